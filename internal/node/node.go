@@ -145,10 +145,11 @@ func (n *Node) register(ctx context.Context) (*clustermap.Map, error) {
 	c, saved := &n.config, n.saved.onDisk
 	registration := control.Registration{
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
-		Saved: saved.Stamp(), Level: clustermap.NewestLevel, Build: c.Server.Version,
+		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
 		Access: c.access(), Cores: n.cpu.Cores(),
 	}
+	registration.Recall(saved)
 	session, welcome, err := controller.Register(ctx, controller.SessionConfig{
 		Controllers: c.Controllers, Credentials: c.Credentials, Registration: registration, Holdings: n.holdings(), Logger: n.logger,
 	})
@@ -163,7 +164,10 @@ func (n *Node) register(ctx context.Context) (*clustermap.Map, error) {
 		return nil, fmt.Errorf("the controllers have map version %d, older than the %d that this node has seen", first.Version, registration.Seen)
 	}
 	n.session, n.self = session, welcome.Member
-	return first, errors.Join(n.checkCurrent(first), n.folder.join(0), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first))
+	if err := n.checkCurrent(first); err != nil {
+		return nil, err
+	}
+	return first, errors.Join(n.folder.join(0), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first, n.self))
 }
 
 func (n *Node) start(life context.Context, first *clustermap.Map) {
@@ -244,7 +248,7 @@ func (n *Node) follow(delta *clustermap.Delta) (*clustermap.Map, error) {
 	if err := n.checkCurrent(next); err != nil {
 		return nil, err
 	}
-	return next, n.saved.saveIfVital(previous, next)
+	return next, n.saved.saveIfVital(previous, next, n.self)
 }
 
 func (n *Node) adoptMap(next *clustermap.Map) {

@@ -61,8 +61,8 @@ func (s *savedMap) save(m *clustermap.Map) error {
 }
 
 // saveIfVital saves next if the node may not go from previous to it otherwise.
-func (s *savedMap) saveIfVital(previous, next *clustermap.Map) error {
-	if !control.MustSaveFirst(previous, next) {
+func (s *savedMap) saveIfVital(previous, next *clustermap.Map, self clustermap.Member) error {
+	if !control.MustSaveFirst(previous, next, self) {
 		return nil
 	}
 	return s.save(next)

@@ -52,13 +52,17 @@ func (d *DiskRecord) holds(incarnation clustermap.Incarnation) bool {
 	return slices.Contains(d.Holds, incarnation) || d.IntactSince != 0 && d.IntactSince <= incarnation
 }
 
+func (d *DiskRecord) heldOf(candidates []clustermap.Incarnation) []clustermap.Incarnation {
+	return slices.DeleteFunc(slices.Clone(candidates), func(i clustermap.Incarnation) bool { return !d.holds(i) })
+}
+
 // intactSince returns the IntactSince of an answer that a node's current incarnation gives about p (R7).
-func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member, end clustermap.Position) clustermap.Incarnation {
-	// After a rebuild any folder that has noted a map passes for the node's own, and so would one that came empty. That one has no entry.
-	swapped := func(former clustermap.Member) bool {
-		return former.Node == from.Node && s.Map.Node(from.Node).Afresh > former.Incarnation
+func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member) clustermap.Incarnation {
+	// Any folder that has noted a map holds the incarnation that a rebuild makes up, so it must hold the real one too.
+	lacked := func(former clustermap.Member) bool {
+		return former.Node == from.Node && !s.Disks[from.Node-1].holds(former.Incarnation)
 	}
-	if end == (clustermap.Position{}) && slices.ContainsFunc(p.Former, swapped) {
+	if slices.ContainsFunc(p.Former, lacked) {
 		return s.LastIncarnation + 1
 	}
 	for _, recorded := range p.InSync {
@@ -72,7 +76,7 @@ func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member, end
 // noteStart records the folder of LastIncarnation, which is about to replace node's incarnation in the new map.
 func (e *edit) noteStart(node *clustermap.Node, r control.Registration) {
 	disk := &e.Disks[node.ID-1]
-	run := Run{ID: r.Disk, Durable: r.Durable}
+	run, named := Run{ID: r.Disk, Durable: r.Durable}, e.namedInSets(node.ID)
 	switch {
 	case e.Map.Level < clustermap.Level2:
 		if disk.IntactSince == 0 || r.Disk != disk.ID || r.Durable < disk.Durable {
@@ -81,34 +85,33 @@ func (e *edit) noteStart(node *clustermap.Node, r control.Registration) {
 	case len(e.Map.Partitions) == 0: // no log has noted a map yet, and no set names an earlier process
 		run.Holds, disk.IntactSince = []clustermap.Incarnation{e.LastIncarnation}, 0
 	default:
-		named := e.namedInSets(node.ID)
 		disk.endRun(e.Map.Version, append(named, node.Incarnation))
 		run.From, run.Holds = e.Map.Version, append(disk.inherit(r, named), e.LastIncarnation)
 		disk.forgetRuns(named)
-		if len(run.Holds) == 1 || r.Disk != disk.ID || r.Stamp().Version < node.Admitted {
-			node.Afresh = e.LastIncarnation
-		}
 	}
-	node.Admitted = e.Map.Version
 	disk.Run = run
+	node.Disk, node.Holds = r.Disk, run.Holds
+	if disk.IntactSince != 0 {
+		node.Holds = disk.heldOf(append(named, e.LastIncarnation))
+	}
 	disk.Boots = append([]uint64{r.Boot}, disk.Boots[:min(len(disk.Boots), rememberedBoots-1)]...)
 }
 
-// namedInSets returns the incarnations of node that an in-sync set names, or that a lapse does.
+// namedInSets returns the incarnations of node that an in-sync set names, or a former one, or a lapse.
 func (s *State) namedInSets(node clustermap.NodeID) (named []clustermap.Incarnation) {
-	for _, p := range s.Map.Partitions {
-		for _, member := range p.InSync {
+	note := func(members []clustermap.Member) {
+		for _, member := range members {
 			if member.Node == node && !slices.Contains(named, member.Incarnation) {
 				named = append(named, member.Incarnation)
 			}
 		}
 	}
+	for _, p := range s.Map.Partitions {
+		note(p.InSync)
+		note(p.Former)
+	}
 	for _, lapses := range s.Lapses {
-		for _, lapse := range lapses {
-			if lapse.Node == node && !slices.Contains(named, lapse.Incarnation) {
-				named = append(named, lapse.Incarnation)
-			}
-		}
+		note(lapses)
 	}
 	slices.Sort(named)
 	return named
@@ -117,7 +120,7 @@ func (s *State) namedInSets(node clustermap.NodeID) (named []clustermap.Incarnat
 // endRun files the current run. If the record has no Holds yet, they are picked from candidates.
 func (d *DiskRecord) endRun(until clustermap.Version, candidates []clustermap.Incarnation) {
 	if d.IntactSince != 0 {
-		d.Holds = slices.DeleteFunc(slices.Clone(candidates), func(i clustermap.Incarnation) bool { return !d.holds(i) })
+		d.Holds = d.heldOf(candidates)
 	}
 	d.Until, d.IntactSince = until, 0
 	if d.ID != anyDisk {
@@ -133,7 +136,9 @@ func (d *DiskRecord) inherit(r control.Registration, named []clustermap.Incarnat
 		return nil
 	}
 	last := d.Earlier[i]
-	if last.ID != anyDisk { // that one stays, for the node's own folder if this is a stray
+	if last.ID == anyDisk { // that one stays, for the node's own folder if this is a stray
+		last.Holds = slices.Concat(r.Holds, last.Holds)
+	} else {
 		d.Earlier = slices.Delete(d.Earlier, i, i+1)
 	}
 	last.ID, last.Durable = r.Disk, r.Durable

@@ -9,9 +9,9 @@ import (
 // Outside the in-sync set, the end of a log does not tell a copy that has only fallen behind from
 // one that is being filled. A forced recovery must know, so the controllers note who leaves a set.
 
-// noteLapses precedes a change of p's set to next.
+// noteLapses precedes a change of p's set to next. A set that a rebuild has made up names every holder, however little it holds.
 func (e *edit) noteLapses(p *clustermap.Partition, next []clustermap.Member) {
-	lapses := slices.Concat(e.Lapses[p.ID], p.InSync)
+	lapses := slices.Concat(e.Lapses[p.ID], p.LastServed())
 	e.keepLapses(p, slices.DeleteFunc(lapses, func(l clustermap.Member) bool { return holdsNode(next, l.Node) }))
 }
 

@@ -68,14 +68,14 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer) {
 	holds := []clustermap.Incarnation{s.LastIncarnation}
 	for _, node := range m.Nodes {
 		node.Changed = m.Version
-		// The records of the folders are gone, so any whose log has noted a map passes for the node's own; but see intactSince.
+		// The records of the folders are gone, so any whose log has noted a map is taken at its word.
 		disk := DiskRecord{Earlier: []Run{{ID: anyDisk, From: 1, Until: m.Version, Holds: holds}}}
 		for _, offer := range offers {
 			if m.NodeNamed(offer.Registration.Name) != node {
 				continue
 			}
-			if mayBeStray(node, offer) {
-				node.Afresh = s.LastIncarnation
+			if isStrayOfAnotherHistory(base, node, offer) {
+				disk.Earlier = append(disk.Earlier, Run{ID: offer.Registration.Disk, From: 1, Until: m.Version})
 			}
 			if offer.Running == node.Member() && !base.History().Contains(offer.Welcomed) {
 				// Controllers on old folders gave it a number that base gives to another process, so it must start again (R2).
@@ -83,17 +83,18 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer) {
 			}
 			disk.Run = Run{ID: offer.Registration.Disk, From: m.Version, Holds: []clustermap.Incarnation{node.Incarnation}}
 			if offer.Running == node.Member() && offer.Stamp.Version != 0 {
-				disk.Holds = append(disk.Holds, holds...)
+				disk.Holds = slices.Concat(node.Holds, holds)
 			}
 		}
 		s.Disks = append(s.Disks, disk)
 	}
 }
 
-// mayBeStray reports whether an offer may come from another folder than the saved node had: one that
-// is from before that was admitted, or one that other controllers have since admitted afresh.
-func mayBeStray(saved *clustermap.Node, offer *control.Offer) bool {
-	return offer.Stamp.Version < saved.Admitted || offer.Afresh != saved.Afresh
+// isStrayOfAnotherHistory reports whether controllers on old folders have admitted another folder than base has for the
+// node. Its word is worth nothing, since base may give the incarnations that it lists to other processes.
+func isStrayOfAnotherHistory(base *clustermap.Map, node *clustermap.Node, offer *control.Offer) bool {
+	history := base.History()
+	return offer.Registration.Disk != node.Disk && (!history.Contains(offer.Registration.Saved) || !history.Contains(offer.Welcomed))
 }
 
 func (s *State) rebuildPartition(old *clustermap.Partition, holders []clustermap.NodeID, epoch clustermap.Epoch) {
@@ -103,9 +104,7 @@ func (s *State) rebuildPartition(old *clustermap.Partition, holders []clustermap
 	for _, member := range old.InSync {
 		asked = append(asked, member.Node)
 	}
-	if p.Former = old.Former; p.Former == nil {
-		p.Former = old.InSync
-	}
+	p.Former = old.LastServed()
 	for _, node := range append(asked, holders...) {
 		if !holdsNode(p.InSync, node) {
 			p.InSync = append(p.InSync, clustermap.Member{Node: node, Incarnation: s.LastIncarnation})

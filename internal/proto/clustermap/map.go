@@ -57,10 +57,10 @@ type Node struct {
 	// Draining says that it is to hold no replicas.
 	Draining bool
 	Removed  bool
-	// Admitted is the version that gave it its incarnation. Afresh is the last incarnation that started on another folder
-	// than its predecessor left, or on one that was rolled back. Both outlast the controllers' records.
-	Admitted Version     `cbor:",omitempty"`
-	Afresh   Incarnation `cbor:",omitempty"`
+	// Disk is the ID of the folder that its incarnation started on, and Holds lists the incarnations all of whose writes
+	// are there, oldest first. The folder saves this, so it outlasts the controllers' records.
+	Disk  uint64        `cbor:",omitempty"`
+	Holds []Incarnation `cbor:",omitempty"`
 }
 
 // Member returns the node's newest incarnation.
@@ -120,6 +120,14 @@ type Replica struct {
 
 // Primary returns the last active primary. It serves only if Phase is Active.
 func (p *Partition) Primary() Member { return p.InSync[0] }
+
+// LastServed returns the last set that served, which is InSync unless a rebuild has made that up.
+func (p *Partition) LastServed() []Member {
+	if p.Former != nil {
+		return p.Former
+	}
+	return p.InSync
+}
 
 // Backups returns the in-sync set without the primary.
 func (p *Partition) Backups() []Member { return p.InSync[1:] }

@@ -31,6 +31,8 @@ type Registration struct {
 	Seen clustermap.Version
 	// Saved names the folder's copy of the map. Seen is older, or of the same era.
 	Saved clustermap.Stamp `cbor:",omitzero"`
+	// Holds is what that copy says of this folder. It counts only once the controllers have lost their own records.
+	Holds []clustermap.Incarnation `cbor:",omitempty"`
 	// Level is the highest that the node's build supports.
 	Level clustermap.Level
 	// Build is the version of the node's binary, for status.
@@ -41,6 +43,14 @@ type Registration struct {
 	Memory               int64
 	Cores                int `cbor:",omitempty"`
 	Access               clustermap.Access
+}
+
+// Recall adds what the folder's copy of the map says.
+func (r *Registration) Recall(saved *clustermap.Map) {
+	r.Saved = saved.Stamp()
+	if self := saved.NodeNamed(r.Name); self != nil && self.Disk == r.Disk {
+		r.Holds = self.Holds
+	}
 }
 
 // Stamp names the newest map that the folder knows of.

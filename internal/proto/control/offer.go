@@ -1,6 +1,10 @@
 package control
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // Offer is what a node tells controllers that have lost the map, so that they can rebuild it.
 type Offer struct {
@@ -12,8 +16,6 @@ type Offer struct {
 	Welcomed clustermap.Stamp
 	// Stamp names the newest map that the node has acted on. It is zero if the folder is blank.
 	Stamp clustermap.Stamp
-	// Afresh is what the node's own map says of it.
-	Afresh clustermap.Incarnation `cbor:",omitempty"`
 	// Map is the newest whole map that the node has, unless the controllers have been given one as new.
 	Map *clustermap.Delta `cbor:",omitempty"`
 	// Copies lists the partitions of which the node may hold data, each with its epoch in that map.
@@ -42,9 +44,6 @@ func (h Holdings) Offer(registration Registration, best clustermap.Stamp) *Offer
 	if h.Map.Created() && (h.Map.Cluster != best.Cluster || h.Map.Version > best.Version) {
 		offer.Map = h.Map.Since(0)
 	}
-	if self := h.Map.NodeNamed(registration.Name); self != nil {
-		offer.Afresh = self.Afresh
-	}
 	if h.Running.Node == 0 {
 		for _, id := range h.Stored {
 			held := HeldCopy{Partition: id}
@@ -68,16 +67,21 @@ func (h Holdings) Offer(registration Registration, best clustermap.Stamp) *Offer
 
 // MustSaveFirst reports whether a node must have next on its disk before it acts on it. A rebuild can
 // work out every other change from the nodes' logs, so the saved map may lag in those.
-func MustSaveFirst(saved, next *clustermap.Map) bool {
+func MustSaveFirst(saved, next *clustermap.Map, self clustermap.Member) bool {
 	if !next.Created() {
 		return false
 	}
 	if saved.Stamp().Era != next.Stamp().Era || saved.Level != next.Level || saved.Restore != next.Restore || saved.Clock != next.Clock ||
-		len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) {
+		len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) || !saved.Current(self) {
 		return true
 	}
+	// For as long as a saved set names a process that ran on another folder, a rebuild counts this one as empty.
+	foreign := func(member clustermap.Member) bool {
+		return member.Node == self.Node && member != self && !slices.Contains(next.Node(self.Node).Holds, member.Incarnation)
+	}
 	for i, p := range next.Partitions {
-		if p.Epoch.Generation() != saved.Partitions[i].Epoch.Generation() {
+		old := saved.Partitions[i]
+		if p.Epoch.Generation() != old.Epoch.Generation() || slices.ContainsFunc(old.LastServed(), foreign) && !slices.ContainsFunc(p.LastServed(), foreign) {
 			return true
 		}
 	}

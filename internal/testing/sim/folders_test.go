@@ -19,7 +19,7 @@ var folderScenarios = []scenario{
 		s.seats[slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.member.role == controller.Leader })].member.crash()
 		s.a.node.crash()
 		s.write(1)
-		s.expect(!control.MustSaveFirst(before, s.maps.latest), "the failover's maps can be acted on at once")
+		s.expect(!control.MustSaveFirst(before, s.maps.latest, s.b.node.self), "the failover's maps can be acted on at once")
 	}},
 	{"only_folder_left_ends_in_a_change_that_was_never_committed", func(s script) {
 		leads := func(seat *seat) bool { return seat.member.role == controller.Leader }

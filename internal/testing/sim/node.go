@@ -81,12 +81,13 @@ func (w *world) startNode(inst *instance) {
 		return
 	}
 	inst.node = n
-	n.openSession(control.Registration{
-		Level:   clustermap.NewestLevel,
-		Cluster: n.disk.saved.Cluster, Saved: n.disk.saved.Stamp(),
+	registration := control.Registration{
+		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster,
 		Boot: w.random.Uint64(), Disk: n.disk.id, Durable: n.disk.log.mark, Seen: n.disk.log.noted,
 		Name: inst.name(), Machine: n.machine.name(), Zone: n.machine.zone,
-	})
+	}
+	registration.Recall(n.disk.saved)
+	n.openSession(registration)
 }
 
 func (n *node) serve(self clustermap.Member, first *clustermap.Map) {

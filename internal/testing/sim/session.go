@@ -119,7 +119,7 @@ func (n *node) saveMap(next *clustermap.Map) {
 			n.disk.saved = next
 		}
 	}
-	if control.MustSaveFirst(n.disk.saved, next) {
+	if control.MustSaveFirst(n.disk.saved, next, n.self) {
 		save()
 	} else {
 		n.post(&n.process, n.upTo(2*time.Second), save)
