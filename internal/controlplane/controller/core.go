@@ -56,7 +56,6 @@ type Core struct {
 	nextPresence time.Time
 	refoundUntil time.Time
 	obstacle     error // why it last declined to found a group
-	shown        Showing
 
 	links []*nodeLink // by ID
 }
@@ -187,9 +186,6 @@ func (c *Core) FromAdmin(now time.Time, id LinkID, request *AdminRequest) {
 	}
 	if c.leader != nil && request.Rebuild {
 		c.leader.forcedUntil = now.Add(refoundPermit)
-	}
-	if request.Shown != nil {
-		c.shown = *request.Shown
 	}
 	if c.leader != nil && request.Order != nil {
 		c.leader.orders = append(c.leader.orders, pendingOrder{id, request})

@@ -80,22 +80,8 @@ type AdminRequest struct {
 	Refound bool
 	// Rebuild has a leader that lacks the nodes' map go on with the offers that it has.
 	Rebuild bool
-	// Shown replaces any controller's note of what an operator was last shown of a recovery, and Recall asks the leader for it.
-	Shown  *Showing `cbor:",omitempty"`
-	Recall bool     `cbor:",omitempty"`
-}
-
-// Showing lets one run of `tallow recover` know what the last one said. It is only in the controllers' memory.
-type Showing struct {
-	// Unfinished says that the run left partitions stuck. If not, there is nothing to compare the next one with.
-	Unfinished bool
-	Losses     map[clustermap.PartitionID]ShownLoss
-}
-
-// ShownLoss is what one partition would have gone on from, and without.
-type ShownLoss struct {
-	Sources []clustermap.Member
-	Lacking []clustermap.NodeID
+	// Shown replaces any controller's note of what an operator was last shown of a recovery.
+	Shown *Showing `cbor:",omitempty"`
 }
 
 // AdminReply answers an AdminRequest.
@@ -107,6 +93,8 @@ type AdminReply struct {
 	Obstacle string `cbor:",omitempty"`
 	// Refused is why the Order was not carried out.
 	Refused string `cbor:",omitempty"`
+	// Shown is the note that the request has replaced.
+	Shown Showing `cbor:",omitzero"`
 }
 
 // SeatStatus is what one controller hears of another.
@@ -124,7 +112,6 @@ type View struct {
 	Failovers  map[clustermap.PartitionID]*failover.Failover
 	Goals      []failover.Goal   `cbor:",omitempty"`
 	Outlook    *failover.Outlook `cbor:",omitempty"`
-	Shown      Showing           `cbor:",omitzero"`
 	// Laggards are as [failover.State.Laggards] has them.
 	Laggards map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
 	// Halted is why the controllers change nothing, if that is so.

@@ -40,6 +40,7 @@ type server struct {
 	addresses  []string
 	seat       Seat
 	core       *Core
+	shown      *showingNote
 	events     chan func(now time.Time)
 	done       <-chan struct{}
 	lastLink   atomic.Uint64
@@ -73,7 +74,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, disk.close()) }()
 
 	s := &server{
-		config: config, addresses: addresses, seat: seat,
+		config: config, addresses: addresses, seat: seat, shown: openShowingNote(config.Dir, config.Logger),
 		events: make(chan func(time.Time), eventBacklog), complaints: rate.Sometimes{Interval: 5 * time.Second},
 		members: make([]*peer.Queue, len(addresses)),
 		nodes:   make(map[LinkID]*peer.Queue), admins: make(map[LinkID]chan<- *AdminReply),
@@ -213,6 +214,9 @@ func (s *server) serveAdmin(conn *peer.Conn) {
 		})
 		select {
 		case reply := <-replies:
+			if request.Shown != nil {
+				reply.Shown = s.shown.replace(*request.Shown)
+			}
 			_ = conn.WriteFrame(encode(reply)) // the next read fails too
 		case <-s.done:
 			return

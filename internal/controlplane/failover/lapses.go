@@ -12,7 +12,16 @@ import (
 // noteLapses precedes a change of p's set to next. A set that a rebuild has made up names every holder, however little it holds.
 func (e *edit) noteLapses(p *clustermap.Partition, next []clustermap.Member) {
 	lapses := slices.Concat(e.Lapses[p.ID], p.LastServed())
-	e.keepLapses(p, slices.DeleteFunc(lapses, func(l clustermap.Member) bool { return holdsNode(next, l.Node) }))
+	e.keepLapses(p, slices.DeleteFunc(lapses, func(l clustermap.Member) bool { return holdsNode(next, l.Node) || e.gaveUpCopy(p, l.Node) }))
+}
+
+// gaveUpCopy reports whether a member of a rebuilt set has no entry. It may have left the partition since the map was saved.
+func (s *State) gaveUpCopy(p *clustermap.Partition, node clustermap.NodeID) bool {
+	if p.Former == nil {
+		return false
+	}
+	answer, answered := s.Failovers[p.ID].AnswerFor(node)
+	return answered && answer.End == clustermap.Position{}
 }
 
 // keepLapses makes p's those whose nodes are still its replicas.

@@ -47,3 +47,51 @@ func TestRemovedNodeStaysOutAfterARebuild(t *testing.T) {
 		t.Error("it could not join with an empty folder, or restart on that")
 	}
 }
+
+// rebuild has the controllers lose their state while every node runs.
+func (s *script) rebuild() {
+	var offers []*control.Offer
+	for node := a; node <= spare; node++ {
+		offers = append(offers, control.Holdings{Map: s.state.Map, Running: s.member(node)}.Offer(s.registration(node), clustermap.Stamp{}))
+	}
+	s.state = rebuild(s.state.Map, offers, 0, Founding{Era: 3})
+	s.director = NewDirector(s.state, s.now)
+}
+
+func TestOnlyAWholeCopyMakesALaggardAfterARebuild(t *testing.T) {
+	for name, test := range map[string]struct {
+		before  func(*script)
+		laggard bool
+	}{
+		"in the last set":     {func(*script) {}, true},
+		"being filled":        {func(s *script) { s.record(a, b); s.wipe(c) }, false},
+		"named, then emptied": {func(s *script) { s.wipe(c) }, false},
+	} {
+		s := newScript(t)
+		test.before(s)
+		s.rebuild()
+		s.answer(a, 9)
+		s.answer(b, 9)
+		s.answer(c, 3)
+		s.record(a, b)
+		if got := s.state.Laggards()[0]; s.partition().Phase != clustermap.Active || (len(got) > 0) != test.laggard {
+			t.Errorf("%s: the laggards are %v of %+v", name, got, s.partition())
+		}
+	}
+}
+
+// Controllers on old folders admit a node on an empty one, under the number that its own folder's process had.
+func TestFolderFromAnotherHistoryIsNotTakenAtItsWord(t *testing.T) {
+	s := newScript(t)
+	base, stray := s.state.Map, s.registration(b)
+	stray.Disk, stray.Holds = stray.Disk+100, []clustermap.Incarnation{s.member(b).Incarnation}
+	for saved, believed := range map[clustermap.Version]bool{base.Version: true, base.Version + 1: false} {
+		stray.Saved = clustermap.Stamp{Cluster: base.Cluster, Version: saved}
+		s.state = rebuild(base, []*control.Offer{{Registration: stray, Stamp: stray.Saved}}, 0, Founding{Era: 3})
+		s.director = NewDirector(s.state, s.now)
+		s.startOn(b, stray)
+		if s.state.Disks[b-1].holds(stray.Holds[0]) != believed {
+			t.Errorf("a folder with map %d of %d: believed is %v", saved, base.Version, !believed)
+		}
+	}
+}

@@ -110,6 +110,28 @@ var folderScenarios = []scenario{
 		s.expectRefusal()
 		s.force()
 	}},
+	{"half_refilled_folder_counts_as_empty_after_a_rebuild", func(s script) {
+		s.c.node.crash()
+		s.crashControllers() // so that the set stays as it is
+		s.write(20)
+		partial := s.b.folder.clone()
+		last, ownA, ownB := s.write(20), s.a.folder, s.b.folder
+		s.strikeAll(s.instances, (*world).crashNode)
+		s.startControllers()
+		s.wipe(s.a)
+		s.wipe(s.b)
+		s.pass(time.Second)
+		s.b.node.crash()
+		s.b.folder.log.partitions, s.b.folder.data = partial.log.partitions, partial.data
+		s.swapControllerDisks(emptyStore)
+		s.heal()
+		s.awaitRebuild()
+		s.expectRefusal()
+		s.swapDisk(s.a, ownA)
+		s.swapDisk(s.b, ownB)
+		s.restart(s.a, s.b)
+		s.expectRead(last)
+	}},
 	{"rebuild_waits_for_every_node", func(s script) {
 		stale := s.maps.latest
 		last := s.writeOnDAndB()

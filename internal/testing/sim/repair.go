@@ -214,8 +214,16 @@ func (a *aging) restart(inst *instance) {
 		a.pass(a.plan.tuning.DropAfter + time.Second)
 		a.await(a.fragile)
 	}
+	a.await(a.failedMember)
 	inst.node.crash()
 	a.start(inst)
+}
+
+// failedMember matters since a node that has only just failed can still be taken into a set, and a restart would then be a second failure.
+func (a *aging) failedMember() string {
+	failed := func(member clustermap.Member) bool { return slices.Contains(a.failed, a.instanceOf(member.Node)) }
+	named := slices.ContainsFunc(a.maps.latest.Partitions, func(p *clustermap.Partition) bool { return slices.ContainsFunc(p.InSync, failed) })
+	return unless(!named, "a node that has failed stays in a set")
 }
 
 // drainNode waits for the controllers' answer, so that the map shows which nodes are sound.

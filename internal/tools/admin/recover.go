@@ -16,6 +16,9 @@ import (
 // offerPatience is long enough for every running node to turn to new controllers, and make its offer.
 const offerPatience = 5 * time.Second
 
+// notePatience allows for a sync of each controller's disk.
+const notePatience = 2 * askTimeout
+
 const partitionsNext = "Partitions that then still wait for a missing node would be forced only if that loses no acknowledged write. The others take a second run."
 
 // ErrUnconfirmed ends a recovery that only described itself.
@@ -24,6 +27,8 @@ var ErrUnconfirmed = errors.New("nothing was changed; bring the missing machines
 // Recover gets the controllers, and then every stuck partition, going again from
 // what is present. It first says what that could lose, and goes on only if confirmed.
 func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) error {
+	// A run that ends before its plan, for whatever reason, has shown no loss.
+	notes := c.replaceNotes(ctx, &controller.Showing{Unfinished: true})
 	_, err := c.glance(ctx)
 	noLeader, refounded := errors.AsType[*NoLeaderError](err)
 	if refounded {
@@ -41,18 +46,14 @@ func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) erro
 		return err
 	}
 	plan.show(say)
-	recalled, err := c.askBriefly(ctx, controller.AdminRequest{Recall: true})
-	if err != nil {
-		return err
-	}
-	if err := c.leaveNote(ctx, plan.showing()); err != nil {
-		return err
-	}
+	c.replaceNotes(ctx, plan.showing())
 	switch {
-	case refounded || rebuilt: // a run without confirmation would have stopped before the plan
+	case refounded || rebuilt || len(notes) == 0: // a run without confirmation would have stopped before the plan
 		plan.holdBack("its loss could not be shown before the controllers ran", func(*loss) bool { return true })
 	case confirmed:
-		plan.holdBack("the last run showed a smaller loss for it, or none", func(l *loss) bool { return plan.cluster.exceeds(l, recalled.View.Shown) })
+		plan.holdBack("the last run showed a smaller loss for it, or none", func(l *loss) bool {
+			return slices.ContainsFunc(notes, func(last controller.Showing) bool { return plan.cluster.exceeds(l, last) })
+		})
 	}
 	switch {
 	case len(plan.losses) == 0 && plan.unfinished() == nil:
@@ -85,26 +86,30 @@ func (c *Client) conclude(ctx context.Context, say Progress) error {
 	if err := plan.unfinished(); err != nil {
 		return err
 	}
-	_ = c.leaveNote(ctx, &controller.Showing{}) // a note that stays costs a later recovery one more run
+	c.replaceNotes(ctx, &controller.Showing{}) // a note that stays costs a later recovery one more run
 	return nil
 }
 
-// leaveNote tells the leader what the operator has been shown, and any other controller that answers, since it may lead next.
-func (c *Client) leaveNote(ctx context.Context, showing *controller.Showing) error {
+// replaceNotes tells every controller that answers what the operator has been shown, since any may be the one that is
+// there for the next run. It returns what they were told before.
+func (c *Client) replaceNotes(ctx context.Context, showing *controller.Showing) (notes []controller.Showing) {
 	request := controller.AdminRequest{Have: c.known.Version, Shown: showing}
-	brief, cancel := context.WithTimeout(ctx, askTimeout)
+	brief, cancel := context.WithTimeout(ctx, notePatience)
 	defer cancel()
 	var askers sync.WaitGroup
+	var mutex sync.Mutex
 	for _, address := range c.addresses {
 		askers.Go(func() {
-			if link, _, err := c.askOne(brief, address, &request); err == nil {
+			if link, reply, err := c.askOne(brief, address, &request); err == nil {
 				link.Close()
+				mutex.Lock()
+				defer mutex.Unlock()
+				notes = append(notes, reply.Shown)
 			}
 		})
 	}
 	askers.Wait()
-	_, err := c.askBriefly(ctx, request)
-	return err
+	return notes
 }
 
 func (c *Client) refound(ctx context.Context, noLeader *NoLeaderError, confirmed bool, say Progress) error {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -235,5 +236,32 @@ func TestRecoveryFailsIfAPartitionGetsStuckMeanwhile(t *testing.T) {
 	})
 	if err == nil || !strings.Contains(err.Error(), "got stuck during") {
 		t.Errorf("the recovery got %v", err)
+	}
+}
+
+func TestRunThatFoundNoLeaderAcceptsNoLossForTheNext(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 4)
+	f.init(4, 1)
+	f.awaitHealthy()
+	f.loseTwo()
+	restart := func(addresses ...string) {
+		for _, address := range f.addresses {
+			f.stops[address]()
+		}
+		for _, address := range addresses {
+			f.startController(address)
+		}
+	}
+	restart(f.addresses[:2]...)
+	if err := f.client.Recover(f.ctx, false, f.log); !errors.Is(err, ErrUnconfirmed) {
+		t.Fatalf("the dry run got %v", err)
+	}
+	for _, want := range []string{"showed a smaller loss", "<nil>"} {
+		restart(f.addresses...)
+		f.await("a leader", func(s *Status) bool { return s.Trouble == "" })
+		if err := f.client.Recover(f.ctx, true, f.log); !strings.Contains(fmt.Sprint(err), want) {
+			t.Fatalf("got %v, want %s", err, want)
+		}
 	}
 }
