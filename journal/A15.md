@@ -19,6 +19,4 @@ particular loss, but nothing recorded which.
 
 **Cost.** To give up a partition's data altogether, all its nodes must be started, on empty folders. One used to be enough.
 
-**Not covered.** The note is lost if the leader restarts between the two runs. The real run then acts on the plan that it prints itself, after the waits of [A16](A16.md).
-
 **Tests.** `TestRecoveryNeverGoesOnFromTheCopyThatItBegan`, `TestRecoveryIsRefusedOnceItWouldLoseMore`, `TestWhatARecoverySays`, `TestLossThatGrewSinceTheDryRunTakesASecondRun`.

@@ -17,6 +17,8 @@ last real set that has so started, and has no entry, counts as empty. The map ke
 | Leaving out the first set | The tester's script lost its keys again, since that set serves from the start |
 | Marking only a folder that holds nothing | A tester booted unmounted twice. The stray folders of the first time held their own earlier run, and one of them used up the only run that a rebuild keeps for the real folder |
 
+[A38](A38.md) has since replaced these marks by a list in each folder.
+
 **Left.** Two folders that are old rather than empty still pass for intact once the controllers' records are lost. That is A6.
 
 **Test.** `TestRebuildDoesNotTakeEmptyFoldersForIntact`.

@@ -9,6 +9,6 @@ Every controller gets the note, so a change of leader keeps it.
 
 **Cost.** After a refusal, or a dry run whose outage then healed by itself, a loss takes one more run.
 
-**Not covered.** The note is in memory, since a dry run writes nothing. A leader that has restarted since has none, and takes the run for one without a dry run.
+The note was at first only in memory: see [A40](A40.md).
 
 **Test.** `TestRunThatShowsNoLossAcceptsNoneForTheNext`.

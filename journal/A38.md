@@ -1,9 +1,21 @@
-# A38: open
+# A38: a half-refilled folder passed for intact after a rebuild of the map
 
-Found by a tester: if the controllers' folders are lost while an emptied node is partly refilled and its primary's disk is missing too, the partial copy passes for intact, and keys are lost.
+**Found by** a tester, against the fix of [A28](A28.md). One backup was down. The other started empty and got some entries, the primary restarted empty, the first returned,
+and the controllers' folders were lost. Half of 6,000 keys were then lost under HEALTHY.
 
-**How it showed.** One backup is down. The other starts empty and gets some entries, the primary restarts empty, the first returns, and the controllers' folders are lost. Half of 6,000 keys were then lost under HEALTHY.
+**Cause.** After a rebuild, a folder that had been swapped in counted as empty only if it had no entry. That was a guess at what only the lost records knew: whose writes the folder holds.
 
-**Cause.** `intactSince` in `failover/disks.go` takes a swapped folder for empty only if it has no entry (A28). A folder could record which incarnation began it.
+**Fix.** The map now carries that list for each node, and a folder saves the map that admits it before it logs anything. After a rebuild, a member of the last set that served
+counts as empty unless its folder lists that member. This replaces A28's marks.
 
-It has no fix and no test yet.
+- Controllers on old folders can give a stray folder the number of a real process. So a folder that another history admitted is believed only if it is the one that the rebuilt map has for the node.
+- A refilled node saves at once when a set stops naming its old folder's process. Otherwise it would count as empty for 2 s longer.
+
+**Found on the way.** The simulator never drew many emptied disks together with lost controllers. A search with both lost writes in 3 seeds of 20,000: a replica had joined a set in the 2 s
+before the loss, and was then emptied with the primary. Nobody asked it, since it was in no saved set and held nothing. Now a replica that is on another folder than the saved map has is asked too.
+
+**Left.** That search still loses writes in 5 seeds of 80,000. Each has two bad disks and no controller's folder, and the last set was unsaved, or saved only on the bad disks. That is [A6](A6.md).
+
+**Cost.** One sync of the map at each start of a node, and a few during a refill.
+
+**Tests.** The scenarios `half_refilled_folder_counts_as_empty_after_a_rebuild` and `replica_that_joined_unsaved_and_was_emptied_counts_after_a_rebuild`, and `TestFolderFromAnotherHistoryIsNotTakenAtItsWord`.

@@ -1,9 +1,9 @@
-# A39: open
+# A39: after a rebuild, `recover` went on from a copy that was being refilled
 
-Found by a tester: after a rebuild of the map, `tallow recover --accept-data-loss` can go on from a copy that was still being refilled, and erase whole ones.
+**Found by** a tester, against the fix of [A33](A33.md). The map was rebuilt during a refill, and the two whole replicas then crashed. `recover` went on from the empty copy: 0 of 6,000 keys.
 
-**How it showed.** The map is rebuilt during a refill, and the two whole replicas then crash. `recover` goes on from the empty copy: 0 of 6,000 keys.
+**Cause.** The first real set after a rebuild noted every other member of the made-up one as a copy that had only fallen behind. But that set names every holder, however little it holds.
 
-**Cause.** `failover/lapses.go` notes every member of the made-up set as a lapse. Only members of `Former` that were not empty should be.
+**Fix.** Only members of the last set that served are noted, under their real incarnations, so [the folder's own list](A38.md) says whether it still is that copy. One with no entry is left out, since it may have given its copy up.
 
-It has no fix and no test yet.
+**Test.** `TestOnlyAWholeCopyMakesALaggardAfterARebuild`.

@@ -36,9 +36,18 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	holders, epochs := make([][]clustermap.NodeID, len(base.Partitions)), make([]clustermap.Epoch, len(base.Partitions))
 	for _, offer := range offers {
 		node := m.NodeNamed(offer.Registration.Name)
+		if node == nil {
+			continue
+		}
 		for _, held := range offer.Copies {
-			if id := held.Partition; node != nil && int(id) < len(holders) {
+			if id := held.Partition; int(id) < len(holders) {
 				holders[id], epochs[id] = append(holders[id], node.ID), max(epochs[id], held.Epoch)
+			}
+		}
+		// A replica may have joined the set since base was saved, and an emptied one can't say that it held anything.
+		for id, p := range base.Partitions {
+			if _, assigned := p.Replica(node.ID); assigned && offer.Registration.Disk != node.Disk {
+				holders[id] = append(holders[id], node.ID)
 			}
 		}
 	}

@@ -132,6 +132,24 @@ var folderScenarios = []scenario{
 		s.restart(s.a, s.b)
 		s.expectRead(last)
 	}},
+	{"replica_that_joined_unsaved_and_was_emptied_counts_after_a_rebuild", func(s script) {
+		s.b.node.crash()
+		s.until("b has left the set", func() bool { return len(s.config().InSync) == 2 })
+		s.restart(s.b)
+		stale := s.maps.latest
+		s.awaitWhole()
+		s.c.node.crash()
+		s.write(20)
+		s.swapControllerDisks(emptyStore)
+		s.swapDisk(s.a, s.newDisk())
+		s.swapDisk(s.b, s.newDisk())
+		s.d.node.crash()
+		s.c.folder.saved, s.d.folder.saved = stale, stale
+		s.heal()
+		s.awaitRebuild()
+		s.expectRefusal()
+		s.force()
+	}},
 	{"rebuild_waits_for_every_node", func(s script) {
 		stale := s.maps.latest
 		last := s.writeOnDAndB()
