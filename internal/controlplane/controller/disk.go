@@ -20,7 +20,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"go.etcd.io/bbolt"
-	bbolterrors "go.etcd.io/bbolt/errors"
 
 	"lanternfall.example/tallow/internal/base/folders"
 )
@@ -51,44 +50,45 @@ var (
 	termKey, snapshotKey      = []byte("term"), []byte("snapshot")
 	seatingKey                = []byte("seating")
 
-	errDamaged = errors.New("the file is damaged")
+	errDamaged    = errors.New("the file is damaged")
+	errUnreadable = errors.New("a page of the file could not be read; check the disk")
 )
 
 // boltDisk is the real Disk.
 type boltDisk struct {
-	db   *bbolt.DB
+	db   *bbolt.DB // nil after a fault
 	path string
 	lock io.Closer
 }
 
 // openDisk claims a folder and reads it. A damaged file is set aside: the controller then
 // counts as one with an empty disk, and gets the state from the others.
-func openDisk(dir string, logger *slog.Logger) (disk boltDisk, stored Stored, err error) {
+func openDisk(dir string, logger *slog.Logger) (disk *boltDisk, stored Stored, err error) {
 	if err := claimFolder(dir); err != nil {
-		return disk, stored, err
-	}
-	if disk.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile)); err != nil {
-		return disk, stored, fmt.Errorf("another controller is using %q: %w", dir, err)
+		return nil, stored, err
 	}
 	path := filepath.Join(dir, diskFile)
+	disk = &boltDisk{path: path}
+	if disk.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile)); err != nil {
+		return nil, stored, fmt.Errorf("another controller is using %q: %w", dir, err)
+	}
 	if stored, err = readFile(path); errors.Is(err, errDamaged) {
 		logger.Error("setting a damaged file aside; the other controllers will supply its state", "file", path, "error", err)
 		stored, err = Stored{}, os.Rename(path, path+damagedSuffix)
 	}
 	if err == nil {
-		disk.path = path
-		disk.db, err = writeAfresh(path, stored)
+		err = disk.writeAfresh(stored)
 	}
 	if err != nil {
-		return disk, stored, errors.Join(fmt.Errorf("open %q: %w", path, err), disk.lock.Close())
+		return nil, stored, errors.Join(fmt.Errorf("open %q: %w", path, err), disk.close())
 	}
 	return disk, stored, nil
 }
 
 // claimFolder makes the folder, unless it holds other things and no controller's file.
 func claimFolder(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, diskFile)); err == nil {
-		return nil
+	if _, err := os.Stat(filepath.Join(dir, diskFile)); err == nil || errors.Is(err, syscall.EIO) {
+		return err
 	}
 	own := []string{lockFile}
 	entries, _ := os.ReadDir(dir) // Stranger reports a failure
@@ -104,55 +104,79 @@ func claimFolder(dir string) error {
 	return errors.Join(err, os.MkdirAll(dir, 0o700))
 }
 
-func (d boltDisk) close() error { return errors.Join(d.db.Close(), d.lock.Close()) }
-
-// readFile survives any damage. bbolt trusts its own pages, and panics or faults on a bad one.
-func readFile(path string) (stored Stored, err error) {
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
-		return stored, nil
+func (d *boltDisk) close() (err error) {
+	if d.db != nil {
+		err = d.db.Close()
 	}
+	return errors.Join(err, d.lock.Close())
+}
+
+// readFile tells damage from a failed read, which bbolt can't: it trusts its own pages, and panics or faults
+// on a bad one just as on one that the disk won't give. So bbolt sees only a copy in memory.
+func readFile(path string) (stored Stored, err error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
+		return stored, nil
+	} else if err != nil {
+		return stored, err
+	}
+	file, err := memoryFile()
+	if err != nil {
+		return stored, err
+	}
+	defer file.Close()
+	if _, err := file.Write(data); err != nil {
+		return stored, err
+	}
+	err = survive(errDamaged, func() error {
+		db, err := bbolt.Open(path, 0, &bbolt.Options{
+			ReadOnly: true, OpenFile: func(string, int, os.FileMode) (*os.File, error) { return file, nil },
+		})
+		if _, isSystem := errors.AsType[syscall.Errno](err); isSystem {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("%w: %w", errDamaged, err)
+		}
+		defer db.Close()
+		return db.View(func(tx *bbolt.Tx) error { return stored.load(tx, data) })
+	})
+	return stored, err
+}
+
+// survive turns a panic in work, or a fault in a mapped file, into an error of the given kind.
+func survive(kind error, work func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
+			err = fmt.Errorf("%w: %v", kind, cause)
 		}
 	}()
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if _, isSystem := errors.AsType[syscall.Errno](err); isSystem || errors.Is(err, bbolterrors.ErrTimeout) {
-		return stored, err
-	} else if err != nil {
-		return stored, fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	defer db.Close()
-	err = db.View(stored.load)
-	return stored, err
+	return work()
 }
 
 // writeAfresh replaces the file by a new one with the same contents, so that
 // no damage to the parts that reading skips can lie in wait for a later write.
-func writeAfresh(path string, stored Stored) (*bbolt.DB, error) {
-	draft, dir := path+draftSuffix, filepath.Dir(path)
+func (d *boltDisk) writeAfresh(stored Stored) error {
+	draft, dir := d.path+draftSuffix, filepath.Dir(d.path)
 	if err := os.RemoveAll(draft); err != nil {
-		return nil, err
+		return err
 	}
-	db, err := bbolt.Open(draft, 0o600, &bbolt.Options{NoFreelistSync: true})
-	if err != nil {
-		return nil, err
-	}
-	if stored.Snapshot.Index > 0 {
-		err = boltDisk{db: db}.Save(Write{Term: stored.Term, Snapshot: &stored.Snapshot, Entries: stored.Entries, Seating: &stored.Seating})
-	}
-	if err == nil {
-		err = errors.Join(os.Rename(draft, path), folders.Sync(dir, filepath.Dir(dir)))
+	// With NoFreelistSync, bbolt would read the file on a goroutine of its own after a failure, where a fault ends the process.
+	err := survive(errUnreadable, func() (err error) {
+		d.db, err = bbolt.Open(draft, 0o600, nil)
+		return err
+	})
+	if err == nil && stored.Snapshot.Index > 0 {
+		err = d.Save(Write{Term: stored.Term, Snapshot: &stored.Snapshot, Entries: stored.Entries, Seating: &stored.Seating})
 	}
 	if err != nil {
-		return nil, errors.Join(err, db.Close())
+		return err
 	}
-	return db, nil
+	return errors.Join(os.Rename(draft, d.path), folders.Sync(dir, filepath.Dir(dir)))
 }
 
-func (s *Stored) load(tx *bbolt.Tx) error {
-	if err := checkPages(tx); err != nil {
+func (s *Stored) load(tx *bbolt.Tx, file []byte) error {
+	if err := checkPages(tx, file); err != nil {
 		return err
 	}
 	head, entries := tx.Bucket(headBucket), tx.Bucket(entriesBucket)
@@ -213,7 +237,18 @@ func resembles(a, b []byte) bool {
 }
 
 // Save implements Disk.
-func (d boltDisk) Save(w Write) error {
+func (d *boltDisk) Save(w Write) error {
+	if d.db == nil {
+		return errUnreadable
+	}
+	err := survive(errUnreadable, func() error { return d.write(w) })
+	if errors.Is(err, errUnreadable) {
+		d.db = nil // it may still hold its locks, so even closing it could hang
+	}
+	return err
+}
+
+func (d *boltDisk) write(w Write) error {
 	if w.KeepCopy {
 		if err := d.keepCopy(); err != nil {
 			return err
@@ -241,7 +276,7 @@ func (d boltDisk) Save(w Write) error {
 	})
 }
 
-func (d boltDisk) keepCopy() error {
+func (d *boltDisk) keepCopy() error {
 	data, err := os.ReadFile(d.path)
 	if err != nil {
 		return err

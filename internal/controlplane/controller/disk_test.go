@@ -120,3 +120,23 @@ func TestPagesThatLoopAreDamage(t *testing.T) {
 		}
 	}
 }
+
+// A page past the end of a mapped file faults as one does that the disk fails to read.
+func TestFaultInTheMappedFileIsAnError(t *testing.T) {
+	for _, pagesLeft := range []int{0, 2} {
+		disk, _, err := openDisk(t.TempDir(), slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		write := Write{Term: 1, Snapshot: &Snapshot{LogPosition{1, 1}, []byte("state")}}
+		if err := errors.Join(disk.Save(write), os.Truncate(disk.path, int64(pagesLeft*os.Getpagesize()))); err != nil {
+			t.Fatal(err)
+		}
+		if err := disk.Save(write); !errors.Is(err, errUnreadable) {
+			t.Errorf("with %d pages left, got %v", pagesLeft, err)
+		}
+		if err := disk.close(); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -1,10 +1,10 @@
 package controller
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
-	"os"
 
 	"go.etcd.io/bbolt"
 )
@@ -17,13 +17,8 @@ const (
 )
 
 // checkPages refuses a file whose pages form a loop, which bbolt would follow until the memory ran out.
-func checkPages(tx *bbolt.Tx) error {
-	file, err := os.Open(tx.DB().Path())
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	walk := pageWalk{file: file, pageSize: int64(tx.DB().Info().PageSize), seen: map[uint64]bool{}}
+func checkPages(tx *bbolt.Tx, file []byte) error {
+	walk := pageWalk{file: bytes.NewReader(file), pageSize: int64(tx.DB().Info().PageSize), seen: map[uint64]bool{}}
 	if err := walk.visit(uint64(tx.Cursor().Bucket().Root())); err != nil {
 		return err
 	}
