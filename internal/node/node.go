@@ -70,6 +70,7 @@ type Node struct {
 	links             map[clustermap.NodeID]*link
 	dialers           map[clustermap.Member]context.CancelFunc
 	tickedAt          time.Time
+	slew              slewMeter
 	absentControllers int // as they then said
 	hotKeys           hotKeys
 }
@@ -192,7 +193,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 		n.tick()
 	})
 	n.tasks.Go(func() { n.keepTime(life) })
-	n.tasks.Go(func() { n.countSleep(life) })
+	n.tasks.Go(func() { n.correctClock(life) })
 	n.tasks.Go(func() { n.examineSelf(life) })
 	n.tasks.Go(func() { n.governMemory(life) })
 	n.tasks.Go(func() { hugepages.KeepAhead(life) })

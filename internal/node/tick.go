@@ -36,12 +36,15 @@ func (n *Node) keepTime(ctx context.Context) {
 	}
 }
 
-// countSleep tells the Host how long the machine has been suspended.
-func (n *Node) countSleep(ctx context.Context) {
-	n.every(ctx, time.Second, func() {
-		asleep := n.timeAsleep()
-		n.OnCore(func() { n.host.NoteSleep(asleep) })
-	})
+// correctClock keeps the Host's time right while it has no word from the controllers.
+func (n *Node) correctClock(ctx context.Context) {
+	n.every(ctx, time.Second, func() { n.OnCore(n.noteClockErrors) })
+}
+
+// noteClockErrors tells the Host how long the machine has been suspended, and how far its clocks have been slewed.
+func (n *Node) noteClockErrors() {
+	n.host.NoteSleep(n.timeAsleep())
+	n.host.NoteSlew(n.timeGained())
 }
 
 // timeAsleep reads its clocks in the order in which a pause between them can only make the result too small.
@@ -77,7 +80,7 @@ func (n *Node) tickHost(diskStalled bool) {
 
 // noteTime passes on the controllers' word, which may have come since the turn began and would then look ahead.
 func (n *Node) noteTime(told control.ClusterTime) {
-	n.host.NoteSleep(n.timeAsleep())
+	n.noteClockErrors()
 	n.host.SetTime(time.Since(n.started))
 	n.host.NoteTime(told)
 }

@@ -30,3 +30,34 @@ func TestLongTurnDoesNotPutTheTimeAhead(t *testing.T) {
 		}
 	}
 }
+
+// No word of the controllers corrects the node here, as while no majority of clocks agrees.
+func TestSlewedMonotonicClockDoesNotMoveTheTime(t *testing.T) {
+	for _, gain := range []time.Duration{time.Minute, -time.Minute} {
+		n := &Node{}
+		n.started = time.Now().Add(-time.Hour)
+		n.host = replica.New(replica.Config{Tuning: replica.DefaultTuning(), Ports: replica.Ports{Log: emptyLog{}}})
+		n.host.SetMap(&clustermap.Map{Version: 1, Clock: clustermap.Clock{Epoch: 1}})
+		for n.host.Now() == 0 {
+			n.noteTime(control.ClusterTime{Epoch: 1, Now: time.Now().UnixMilli(), Keeper: 1, Echo: time.Since(n.started).Milliseconds()})
+		}
+
+		n.started = n.started.Add(-gain)
+		n.noteTime(control.ClusterTime{Epoch: 1, Keeper: 1})
+		if off := time.Until(time.UnixMilli(n.host.Now())); off.Abs() > gain.Abs()/2 {
+			t.Errorf("after a slew of %v the time is off by %v", gain, off)
+		}
+	}
+}
+
+func TestOnlyARateBeyondACrystalsErrorCountsAsSlew(t *testing.T) {
+	for perMillion, want := range map[time.Duration]time.Duration{100: 0, -100: 0, 83_200: 83 * time.Second, -1200: -time.Second} {
+		var m slewMeter
+		for second := range time.Duration(1001) {
+			m.observe(time.Hour+second*time.Second, second*(time.Second+perMillion*time.Microsecond))
+		}
+		if m.gained != want {
+			t.Errorf("at %d parts per million it gained %v, want %v", perMillion, m.gained, want)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type clock struct {
 
 	wall   int64         // the offset of the machine's own clock; zero before the first Tick
 	asleep time.Duration // as last reported
+	gained int64         // by slewing, as last reported
 	// knownAt is when the time was last known, and timeless says that was long ago.
 	knownAt  time.Duration
 	timeless bool
@@ -65,6 +66,13 @@ func (h *Host) NoteSleep(total time.Duration) {
 		return
 	}
 	c.offset, c.asleep = c.offset+missed, total
+}
+
+// NoteSlew takes the total that slewing has added to the monotonic clock. That time has not passed.
+// Call it before each NoteTime too, whose word is free of it.
+func (h *Host) NoteSlew(total time.Duration) {
+	c := &h.clock
+	c.offset, c.gained = c.offset+c.gained-total.Milliseconds(), total.Milliseconds()
 }
 
 // NoteTime takes the controllers' word on the time, unless it comes too late to be right.
