@@ -1,6 +1,11 @@
 package records
 
-import "math"
+import (
+	"cmp"
+	"math"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // A partition keeps expiry on a time line of its own, which never falls, so that no expired key can
 // come back. That line is ahead of Unix time by State.SetBack: the sum of what the cluster's clocks have
@@ -32,17 +37,26 @@ func (s *State) ToUnixTime(own int64) int64 {
 // step is how far that moved it forward, or zero if nobody could measure that.
 //
 // If the clock was set back, the partition time goes back with it, and every key keeps the time that it had left.
-// If it has made up for all that it was set back by, it was wrong to go back, and the keys do not age by its return.
+// If it returns, it was wrong to go back, and the keys do not age by as much of the step as it had been set back by.
+// A step that nobody measured may be time that passed while all nodes were stopped. It is
+// taken for a return if it makes up for a whole step back.
 func (tx *Tx) ResetClock(unixMilli, step int64) {
 	tx.mustBeWritable()
 	reached := tx.partition.state.OwnTime
 	if step != 0 { // the old clock ran on while the partition was idle
 		reached = max(reached, unixMilli-step+tx.SetBack)
 	}
+	moved, least := unixMilli+tx.SetBack-reached, cmp.Or(tx.Settings.LeastSetBack, tx.SetBack)
+	undoesParts := tx.Settings.Level >= clustermap.Level3
 	switch {
-	case unixMilli+tx.SetBack < reached-stampSlack:
-		tx.OwnTime, tx.SetBack = reached, reached-unixMilli
+	case moved < -stampSlack:
+		tx.OwnTime, tx.SetBack, least = reached, reached-unixMilli, min(cmp.Or(least, -moved), -moved)
 	case unixMilli >= reached-stampSlack:
 		tx.OwnTime, tx.SetBack = max(reached, unixMilli), 0
+	case undoesParts && moved > 0 && (step > 0 || moved >= least-stampSlack):
+		tx.OwnTime, tx.SetBack = reached, reached-unixMilli
+	}
+	if undoesParts {
+		tx.Settings.LeastSetBack = min(least, tx.SetBack)
 	}
 }

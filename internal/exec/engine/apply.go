@@ -48,20 +48,23 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if err != nil {
 		return err
 	}
-	settings.Level = max(settings.Level, p.Settings().Level)
-	settings.LastOldVersion = p.Settings().LastOldVersion
-	if p.Settings().Level < clustermap.Level2 {
+	last := p.Settings()
+	settings.Level = max(settings.Level, last.Level)
+	settings.LastOldVersion, settings.LeastSetBack = last.LastOldVersion, last.LeastSetBack
+	if last.Level < clustermap.Level2 {
 		settings.LastOldVersion = p.Version()
 	}
-	switch last := p.Settings(); {
-	case settings.ClockEpoch == 0:
+	if settings.ClockEpoch == 0 {
 		settings.ClockEpoch, settings.ClockStepped = last.ClockEpoch, last.ClockStepped
-	case last.ClockEpoch == 0:
-		tx.ResetClock(now, 0)
-	case settings.ClockEpoch != last.ClockEpoch:
-		tx.ResetClock(now, settings.ClockStepped-last.ClockStepped)
 	}
 	tx.SetSettings(settings)
+	switch {
+	case settings.ClockEpoch == last.ClockEpoch:
+	case last.ClockEpoch == 0:
+		tx.ResetClock(now, 0)
+	default:
+		tx.ResetClock(now, settings.ClockStepped-last.ClockStepped)
+	}
 	tx.RequestIDs().Follow(now, e.retention) // for a partition that was at level zero until now
 	return settings.Level.CheckSupported()
 }

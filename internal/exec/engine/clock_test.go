@@ -185,3 +185,66 @@ func TestBackupFromAClockAheadDoesNotPassItsErrorOn(t *testing.T) {
 		t.Errorf("the version fell from %d to %d", source.Versions, version)
 	}
 }
+
+// restartAfter moves the clock while no node runs, so that nobody can measure the step.
+func (n *node) restartAfter(step time.Duration) {
+	n.wait(step)
+	n.reopen()
+	n.stepClock(0)
+}
+
+func TestWrongStepBackAfterACorrectionAgesNoKeyByItsReturn(t *testing.T) {
+	for name, move := range map[string]func(*node, time.Duration){"running": (*node).stepClock, "restarted": (*node).restartAfter} {
+		for _, correction := range []time.Duration{4 * time.Second, year} {
+			t.Run(fmt.Sprint(name, correction), func(t *testing.T) {
+				n := newNode(t, engine.Options{})
+				n.stepClock(0)
+				n.stepClock(-correction)
+				n.expect("SET before v EX 1800", "+OK")
+				move(n, -time.Hour)
+				n.wait(time.Minute)
+				n.expect("SET during v EX 1800", "+OK")
+				move(n, time.Hour)
+				n.expect("TTL before", ":1740")
+				n.expect("TTL during", ":1800")
+			})
+		}
+	}
+}
+
+func TestClockThatReturnsInPartsAgesNoKey(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.stepClock(0)
+	n.expect("SET k v EX 600", "+OK")
+	n.stepClock(-time.Hour)
+	n.stepClock(20 * time.Minute)
+	n.expect("TTL k", ":600")
+	n.stepClock(41 * time.Minute)
+	n.expect("TTL k", ":540")
+}
+
+func TestKeysAgeThroughARestartAfterACorrection(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.stepClock(0)
+	n.stepClock(-year)
+	n.expect("SET k v EX 600", "+OK")
+	n.restartAfter(time.Minute)
+	n.expect("TTL k", ":540")
+}
+
+func TestPartialReturnAtLevel2ReplaysAsItFirstRan(t *testing.T) {
+	n := newBlankNode(t, engine.Options{})
+	settings := newestSettings
+	settings.Level = clustermap.Level2
+	stepClock := func(step time.Duration) {
+		n.wait(step)
+		settings.ClockEpoch++
+		settings.ClockStepped += step.Milliseconds()
+		n.apply(n.nextEntry(call.SettingsPayload(settings)), nil)
+	}
+	stepClock(0)
+	n.expect("SET k v EX 3600", "+OK")
+	stepClock(-time.Hour)
+	stepClock(20 * time.Minute)
+	n.expect("TTL k", ":2400")
+}

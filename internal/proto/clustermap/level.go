@@ -17,11 +17,13 @@ type Level uint16
 const (
 	// Level2 is that of release 0.2.
 	Level2 Level = 2
+	// Level3 lets a step forward of the clocks undo a part of their steps back. Release 0.2 has it too.
+	Level3 Level = 3
 
 	// OldestLevel is the lowest that a cluster runs at with this build in it.
 	OldestLevel = Level2
 	// NewestLevel is the highest that this build supports.
-	NewestLevel = Level2
+	NewestLevel = Level3
 )
 
 // CheckSupported says why this build cannot run at level l, if it cannot.
@@ -54,6 +56,9 @@ type Settings struct {
 	// LastOldVersion is the highest version that the partition gave a key at level zero. The
 	// partition sets it, so it is zero in an entry.
 	LastOldVersion uint64
+	// LeastSetBack is the smallest step back, in milliseconds, since the partition's time was last level with
+	// Unix time. The partition sets it, from Level3 on.
+	LeastSetBack int64
 }
 
 // Every replica runs a write, so the limits follow the smallest node's memory.
@@ -91,8 +96,12 @@ func LargestSortedSet(memory int64) int64 { return max(memory*37/100, memory*7/1
 
 // Append appends the fields as varints. A new field goes last, and comes with a new level.
 func (s Settings) Append(dst []byte) []byte {
-	return wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
+	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
+	if s.LeastSetBack != 0 { // so that the bytes of Level2 are the same in every build
+		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
+	}
+	return dst
 }
 
 // ParseSettings reads what Append wrote. Fields that are missing at the end are zero.
@@ -107,6 +116,6 @@ func ParseSettings(data []byte) (Settings, error) {
 	return Settings{
 		Level: Level(next()), StoredReplyBytes: int64(next()), ClockEpoch: Version(next()),
 		CallBytes: int64(next()), CallVisits: int64(next()), SortedSetBytes: int64(next()), LastOldVersion: next(),
-		ClockStepped: int64(next()),
+		ClockStepped: int64(next()), LeastSetBack: int64(next()),
 	}, in.Err()
 }
