@@ -51,10 +51,10 @@ func TestSlewedMonotonicClockDoesNotMoveTheTime(t *testing.T) {
 }
 
 func TestOnlyARateBeyondACrystalsErrorCountsAsSlew(t *testing.T) {
-	for perMillion, want := range map[time.Duration]time.Duration{100: 0, -100: 0, 83_200: 83 * time.Second, -1200: -time.Second} {
+	for perMillion, want := range map[int]time.Duration{100: 0, -100: 0, 83_200: 83 * time.Second, -1200: -time.Second} {
 		var m slewMeter
-		for second := range time.Duration(1001) {
-			m.observe(time.Hour+second*time.Second, second*(time.Second+perMillion*time.Microsecond))
+		for second := range 1001 {
+			m.observe(time.Hour+time.Duration(second)*time.Second, time.Duration(second*(1e6+perMillion))*time.Microsecond)
 		}
 		if m.gained != want {
 			t.Errorf("at %d parts per million it gained %v, want %v", perMillion, m.gained, want)
