@@ -142,7 +142,7 @@ func (c *Client) cancel(r *request) {
 	c.mu.Lock()
 	defer c.unlock()
 	if lane := r.lane; lane != nil {
-		lane.fail(r, r.ctx.Err())
+		lane.giveUp(r, r.ctx.Err(), errOutOfTurn)
 		lane.advance(now())
 	}
 }

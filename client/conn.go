@@ -35,6 +35,7 @@ type conn struct {
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
 	heard            instant  // when bytes last arrived, or replies began to be owed
+	wroteAt          instant  // when the node last completed a write
 	arriving         *request // has part of its reply here
 
 	gatherers gatherers
@@ -343,7 +344,7 @@ func (c *conn) confirmWrites(_ Reply, err error) {
 			r.lane.answer(r, r.reply, nil, c.heard)
 		default:
 			lane := r.lane
-			lane.fail(r, err) // in doubt, as it is still in flight
+			lane.giveUp(r, err, err) // in doubt, as it is still in flight
 			lane.advance(c.heard)
 		}
 	}

@@ -20,6 +20,8 @@ type laneKey uint64
 
 func (k laneKey) backsOff() bool { return streamID(k>>16) == backoffStream }
 
+func (k laneKey) isOfStream() bool { return streamID(k>>16) != noStream && !k.backsOff() }
+
 // unrouted is the partition of every request until the client has routes.
 const unrouted = 1<<16 - 1
 
@@ -42,6 +44,7 @@ type lane struct {
 
 	cancellable bool    // some request's context can end
 	searchAt    instant // when to look for those that have
+	sparedUntil instant // no request is overdue before this
 
 	conn     *conn // meaningful while inFlight > 0
 	routedIn int   // the router's edition in which conn was last known to be right
@@ -109,6 +112,9 @@ func (l *lane) add(r *request, now instant) {
 		l.client.hastenReview(now)
 	}
 	l.requests.push(r)
+	if r.prev != nil && r.prev.doom != nil && r.prev.stream == r.stream {
+		l.doomFrom(r, errOutOfTurn, false)
+	}
 	if l.unsent == nil {
 		l.unsent = r
 	}
@@ -134,9 +140,6 @@ func (l *lane) advance(now instant) {
 
 func (l *lane) sendUnsent(now instant) {
 	for r := l.unsent; r != nil && l.inFlight < l.window && !l.awaitsTurn(r); r = l.unsent {
-		if r.lengthy && now-r.submitted > l.client.options.Timeout {
-			return // the next review would give up on it at once, and lose its reply
-		}
 		if l.shouldPin(r) {
 			r.pin(l.client.ids, l.client.clock.estimate(now))
 		}
@@ -161,7 +164,7 @@ func (l *lane) sendUnsent(now instant) {
 			l.client.stats.Resends++
 		}
 		l.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
-		r.sentAt = now
+		r.recalledAt = 0
 		l.inFlight++
 		if !r.write {
 			l.reads++
@@ -203,6 +206,7 @@ func (l *lane) restart(now instant) {
 	}
 	l.stalled, l.resting, l.unsent = false, false, l.requests.head
 	l.rejected, l.shed = false, false
+	l.dropOverdue(now)
 	l.dropCancelled(now)
 	l.advance(now)
 }
@@ -285,6 +289,12 @@ func (l *lane) succeed(r *request, reply Reply, err error) {
 	}
 	l.window, l.rejected = min(l.window+1, maxInFlight), l.rejected && l.inFlight > 0
 	l.client.retries.earn()
+	if r.write {
+		l.conn.wroteAt = l.heard
+	}
+	if r.write && r.prev != nil && l.stalled && l.key.isOfStream() {
+		l.sparedUntil = l.heard + l.client.options.Timeout // those before it have run, and one more round fetches their replies
+	}
 	if !l.stalled && l.setbacks > 0 {
 		l.setbacks, l.lastError = 0, nil
 		l.client.router.learn(l.partition, l.conn.address, l.conn.address)
@@ -339,7 +349,7 @@ func (l *lane) land(r *request) {
 	}
 }
 
-// fail gives up on a request.
+// fail ends one request. Unless the whole lane ends, or the node has merely refused it, use giveUp.
 func (l *lane) fail(r *request, cause error) {
 	if r.inFlight {
 		l.abandon(r)

@@ -191,8 +191,11 @@ func (l *LongReply) takePiece(r *request, piece []byte, more bool, err error) {
 		l.gather(r)
 		return
 	}
-	if err != nil && r.write {
+	switch { // either error leads to another attempt
+	case err != nil && r.write:
 		err = ErrUnknown + Error(" the write's reply was lost: "+err.Error())
+	case err != nil:
+		err = ErrOverloaded + Error(" the read's reply was lost: "+err.Error())
 	}
 	whole := l.start
 	r.gathering = nil

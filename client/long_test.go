@@ -65,21 +65,9 @@ func TestLongReplyOfAWriteGoesOnAtAnotherNode(t *testing.T) {
 			c.reply(bulk(whole.String()[from:to]))
 		}
 	})
-	long, isLong := receive(t, send(t, f.client(Options{}).InPieces(), "LPOP", "k", 9)).Err.(*LongReply) //nolint:errorlint // It is never wrapped.
-	if !isLong {
-		t.Fatal("the reply did not come in pieces")
-	}
-	var got []byte
-	for ends := make(chan bool, 1); ; {
-		long.Next(func(piece []byte, more bool, err error) {
-			if got = append(got, piece...); err != nil {
-				t.Error(err)
-			}
-			ends <- !more
-		})
-		if receive(t, ends) {
-			break
-		}
+	got, err := readToEnd(t, send(t, f.client(Options{}).InPieces(), "LPOP", "k", 9).wantLong(t))
+	if err != nil {
+		t.Error(err)
 	}
 	if first, second := receive(t, ids), receive(t, ids); string(got) != whole.String() || first != second {
 		t.Errorf("got %d bytes of %d, under the IDs %s and %s", len(got), whole.Len(), first, second)
@@ -97,10 +85,7 @@ func TestLongReplyThatWaitsForItsCallerIsKeptAlive(t *testing.T) {
 		}
 	})
 	c := f.client(Options{})
-	long, isLong := receive(t, send(t, c.InPieces(), "LRANGE", "k", 0, -1)).Err.(*LongReply) //nolint:errorlint // It is never wrapped.
-	if !isLong {
-		t.Fatal("the reply did not come in pieces")
-	}
+	long := send(t, c.InPieces(), "LRANGE", "k", 0, -1).wantLong(t)
 	defer long.Close()
 	c.mu.Lock()
 	sent := long.conn.owed.next()

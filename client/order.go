@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -31,23 +33,30 @@ func (l *lane) awaitsTurn(r *request) bool {
 // firstTurn returns the turn of the first of some requests that are all sent before any has its outcome.
 func firstTurn() turns.Turn { return turns.Turn{Refusals: new(turns.Refusals), Number: 1, Since: 1} }
 
-// giveUp fails a request with cause, and the rest of its stream with theirs. Those in flight are
-// refused by the node, whose word is awaited. If the request is itself in flight, they are all left in doubt.
+// giveUp fails a request with cause, and the rest of its stream with theirs. Those in flight are refused by the node,
+// whose word is awaited. If the request is itself in flight, they are left in doubt, unless they take data.
 func (l *lane) giveUp(r *request, cause, theirs error) {
-	if r.stream != noStream && (r.doom == nil || r.inFlight) {
-		for later := range (&requestList{head: r}).all {
-			if later.stream != r.stream {
-				continue
-			}
-			later.doom = theirs
-			later.turn.NoteRefusalIn(clustermap.PartitionID(l.partition), 0)
-			if later != r && later.inFlight && r.inFlight {
-				l.abandon(later)
-			}
-		}
-		l.hasDoomed = true
+	if r.stream != noStream {
+		l.doomFrom(r, theirs, r.inFlight)
 	}
 	l.fail(r, cause)
+}
+
+// doomFrom keeps a request and the rest of its stream from being sent, or sent again. All behind a doomed one are doomed already.
+func (l *lane) doomFrom(first *request, doom error, abandon bool) {
+	for r := range (&requestList{head: first}).all {
+		switch {
+		case r.stream != first.stream:
+			continue
+		case r.doom != nil:
+			return
+		}
+		r.doom, l.hasDoomed = doom, true
+		r.turn.NoteRefusalIn(clustermap.PartitionID(l.partition), 0)
+		if abandon && r.inFlight && !r.taking.Takes {
+			l.abandon(r)
+		}
+	}
 }
 
 // dropDoomed fails the requests that follow one which was given up, unless they are in flight.
@@ -55,7 +64,7 @@ func (l *lane) dropDoomed() {
 	l.hasDoomed = false
 	for r := range l.requests.all {
 		if r.doom != nil && !r.inFlight {
-			l.fail(r, r.doom)
+			l.fail(r, cmp.Or(r.ctx.Err(), r.doom))
 		}
 	}
 }

@@ -53,7 +53,7 @@ type request struct {
 	inFlight   bool // sent on lane.conn, from firstTag on, and not answered yet
 	firstTag   int
 	sentBefore bool
-	sentAt     instant    // when it last was
+	recalledAt instant    // when its node was asked to refuse this attempt
 	doubtful   bool       // it is a write, and an earlier attempt may take effect
 	queueError error      // the first error among a block's replies before EXEC
 	doom       error      // set once an earlier request of its stream has been given up

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -10,8 +11,8 @@ import (
 // The reply of a write may be the only copy of what that removed, so it must outlast its node even after its
 // caller has been given some pieces. Every replica has it under the request ID. The client asks again, and skips as much.
 
-// mostResumes bounds the attempts that give the caller nothing new.
-const mostResumes = 5
+// resumePause spaces the attempts that give the caller nothing new.
+const resumePause = 100 * time.Millisecond
 
 // A storedWrite is a write that has run, and how far its reply has come.
 type storedWrite struct {
@@ -21,7 +22,9 @@ type storedWrite struct {
 	// drop frees the stored reply, if only this client knows its ID.
 	drop []byte
 	// given counts the bytes that the caller has, and repeated those of them that are yet to come again.
-	given, repeated, resumes int
+	given, repeated int
+	// lostAt is when the reply broke off, or zero if the caller has had more since.
+	lostAt instant
 }
 
 func storedWriteOf(r *request) *storedWrite {
@@ -36,16 +39,26 @@ func storedWriteOf(r *request) *storedWrite {
 func (l *LongReply) resuming(done func(piece []byte, more bool, err error)) func([]byte, bool, error) {
 	w := l.write
 	return func(piece []byte, more bool, err error) {
-		if err != nil && w.resumes < mostResumes && !l.conn.client.closed {
+		switch {
+		case err != nil && w.lostAt == 0:
+			w.lostAt = now()
 			l.resume(done)
+			return
+		case err != nil && now()-w.lostAt < longestRun:
+			c := l.conn.client
+			time.AfterFunc(resumePause, func() {
+				c.mu.Lock()
+				defer c.unlock()
+				l.resume(done)
+			})
 			return
 		}
 		old := min(w.repeated, len(piece))
 		w.repeated, w.given = w.repeated-old, w.given+len(piece)-old
 		if len(piece) > old {
-			w.resumes = 0
+			w.lostAt = 0
 		}
-		if !more && w.drop != nil && !l.conn.failed {
+		if !more && err == nil && w.drop != nil && !l.conn.failed {
 			l.conn.ask(w.drop, ignoreReply)
 		}
 		done(piece[old:], more, err)
@@ -55,7 +68,11 @@ func (l *LongReply) resuming(done func(piece []byte, more bool, err error)) func
 // resume sends the write again. Its ID is not the client's to date anew, since it has run.
 func (l *LongReply) resume(done func(piece []byte, more bool, err error)) {
 	c, w, r := l.conn.client, l.write, newRequest()
-	w.resumes, w.repeated = w.resumes+1, w.given
+	if c.closed {
+		done(nil, false, ErrClosed)
+		return
+	}
+	w.repeated, r.taking.Takes = w.given, true
 	r.wire, r.id, r.slot, r.commands = append(r.wire, w.wire...), append(r.id, w.id...), w.slot, w.commands
 	r.ctx, r.write, r.doubtful, r.lengthy, r.inPieces = context.Background(), true, true, true, true
 	r.done = func(whole Reply, err error) {

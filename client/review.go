@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 	"time"
 
@@ -15,12 +14,6 @@ var (
 )
 
 const longestReviewGap = 250 * time.Millisecond
-
-// searchPause is how long each request of a lane puts off the next search for ended contexts.
-const searchPause = 10 * time.Microsecond
-
-// longestRun is how long a node may take over a request that streams a large result.
-const longestRun = 5 * time.Minute
 
 func (c *Client) scheduleReview(delay time.Duration, now instant) {
 	c.reviewDue = now + delay
@@ -87,68 +80,27 @@ func (c *Client) investigateQuietest(now instant) {
 	}
 }
 
-// expire fails the requests whose context or time has ended. Time ends for the oldest first, so
-// only contexts need a search of the whole lane. That comes less often as the lane grows, or a
-// backlog would take the CPU that is needed to clear it.
-func (l *lane) expire(now instant) {
-	for r := range l.requests.all {
-		if now-r.submitted <= l.client.options.Timeout {
-			break
-		}
-		if !r.inFlight || l.conn.arriving != r && r.gathering == nil && !l.mayBeRunning(r, now) {
-			err := l.timeoutError()
-			l.giveUp(r, err, err)
-		}
-	}
-	if now >= l.searchAt {
-		l.dropCancelled(now)
-	}
-	l.advance(now)
-}
-
-// mayBeRunning lets a lengthy request's last attempt in time go on. Its node answers within seconds unless it is
-// running the request, and the client leaves a node that is silent or no longer the primary.
-func (l *lane) mayBeRunning(r *request, now instant) bool {
-	return r.lengthy && r.sentAt-r.submitted <= l.client.options.Timeout && now-r.sentAt < longestRun
-}
-
-// dropCancelled fails the requests whose context has ended.
-func (l *lane) dropCancelled(now instant) {
-	if !l.cancellable {
-		return
-	}
-	l.searchAt = now
-	for r := range l.requests.all {
-		l.searchAt += searchPause
-		if err := r.ctx.Err(); err != nil {
-			l.fail(r, err)
-		}
-	}
-}
-
-func (l *lane) timeoutError() error {
-	err := ErrUnavailable + Error(" no node served the request within "+l.client.options.Timeout.String())
-	last := l.lastError
-	if l.partition == unrouted {
-		last = l.client.router.lastError
-	}
-	if last == nil {
-		return err
-	}
-	return Error(fmt.Sprintf("%v (last error: %v)", err, last))
-}
-
 // followRoutes takes requests back from quiet nodes that are no longer their primary.
 func (c *Client) followRoutes(now instant) {
 	for _, l := range c.lanes {
 		switch {
-		case !l.isMisrouted():
+		case !l.isMisrouted() || l.awaitsOnlyCopy():
 		case now-l.heard >= c.options.QuietAfter:
 			l.withdraw(errReplaced, now)
 		default:
 			c.hastenReview(now)
 		}
 	}
+}
+
+// awaitsOnlyCopy reports whether a request in flight takes data and can't be sent again, so that only its node has the reply.
+func (l *lane) awaitsOnlyCopy() bool {
+	for r := range l.requests.all {
+		if r.inFlight && r.taking.Takes && (len(r.id) == 0 || r.doom != nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // isMisrouted reports whether the lane has requests in flight at a node that is no longer its primary.
@@ -168,8 +120,8 @@ func (l *lane) isMisrouted() bool {
 func (l *lane) investigate(now instant) {
 	c, silence := l.client, now-l.heard
 	l.probeAt = now + max(c.options.QuietAfter/2, silence/4)
-	if l.requests.head.lengthy && now-l.conn.heard <= c.options.patience() {
-		// A node that runs it has nothing to say for long, and must not be taken for silent.
+	if (l.requests.head.lengthy || silence > c.options.patience()/2) && now-l.conn.heard <= c.options.patience() {
+		// A node that runs a long request has nothing to say for long, and must not be taken for silent.
 		l.probeAt = min(l.probeAt, now+c.options.patience()/3)
 		l.conn.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
 	}
