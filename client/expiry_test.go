@@ -193,8 +193,8 @@ func TestLongPopOutlastsOutages(t *testing.T) {
 	c := f.client(Options{QuietAfter: time.Hour})
 	start, attempts, pieces := strings.Repeat("x", gatheredBytes), 0, 0
 	f.setHandler(func(call call) {
-		switch {
-		case call.args[0] == "ONCE":
+		switch call.args[0] {
+		case "ONCE":
 			if attempts++; attempts%2 == 0 {
 				age(c, 2*patience)
 				call.reply("-CLUSTERDOWN")
@@ -202,7 +202,7 @@ func TestLongPopOutlastsOutages(t *testing.T) {
 			}
 			pieces = 0
 			call.reply("-LONG fetch it")
-		case call.args[0] == "DROPREPLY":
+		case "DROPREPLY":
 			call.reply(":1")
 		default:
 			replies := []string{bulk(start), "-ERR dropped"}
