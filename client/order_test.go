@@ -48,17 +48,36 @@ func lead(t *testing.T, cluster *testcluster.Cluster, key string, node *testclus
 		if _, err := cluster.Run("move", "--key", key, "--to", node.Name); err != nil {
 			return err
 		}
-		for _, other := range cluster.Nodes {
-			socket, replies := dialPlain(t, other.Addr)
-			write(t, socket, "LLEN "+key+"\r\n")
-			reply := read(t, replies)
-			_ = socket.Close()
-			if (other != node || reply[0] != ':') && !strings.HasSuffix(reply, " "+node.Addr) {
-				return errors.New(reply)
-			}
-		}
-		return nil
+		return checkLeader(t, cluster, key, node)
 	})
+}
+
+// leadFirmly is lead that leaves the controllers paused, so that a busy machine causes no failover.
+func leadFirmly(t *testing.T, cluster *testcluster.Cluster, key string, node *testcluster.Process) {
+	testcluster.Eventually(t, func() error {
+		for _, controller := range cluster.Controllers {
+			controller.Resume()
+		}
+		lead(t, cluster, key, node)
+		for _, controller := range cluster.Controllers {
+			controller.Pause()
+		}
+		return checkLeader(t, cluster, key, node)
+	})
+}
+
+// checkLeader asks every node who the key's primary is.
+func checkLeader(t *testing.T, cluster *testcluster.Cluster, key string, node *testcluster.Process) error {
+	for _, other := range cluster.Nodes {
+		socket, replies := dialPlain(t, other.Addr)
+		write(t, socket, "LLEN "+key+"\r\n")
+		reply := read(t, replies)
+		_ = socket.Close()
+		if (other != node || reply[0] != ':') && !strings.HasSuffix(reply, " "+node.Addr) {
+			return errors.New(reply)
+		}
+	}
+	return nil
 }
 
 func dialPlain(t *testing.T, address string) (net.Conn, *resp.Reader) {
@@ -124,31 +143,17 @@ func TestPlainPipelineIsRefusedBehindARefusal(t *testing.T) {
 	const key = "list"
 	cluster := testcluster.Start(t, testcluster.Options{})
 	primary, backup := cluster.Primary(key), cluster.Node(cluster.Locate(key).Backups[0])
-	var socket net.Conn
-	var replies *resp.Reader
-	var refusal string
-	testcluster.Eventually(t, func() error { // a spurious failover may have made the backup the primary
-		lead(t, cluster, key, primary)
-		socket, replies = dialPlain(t, backup.Addr)
-		write(t, socket, "DEL list\r\nRPUSH list sec")
-		if refusal = read(t, replies); !strings.HasPrefix(refusal, "-MOVED") {
-			return errors.New(refusal)
-		}
-		return nil
-	})
-	lead(t, cluster, key, backup)
+	leadFirmly(t, cluster, key, primary)
+	socket, replies := dialPlain(t, backup.Addr)
+	write(t, socket, "RPUSH list first\r\nRPUSH list sec")
+	refusal := read(t, replies)
+	leadFirmly(t, cluster, key, backup)
 	write(t, socket, "ond\r\n")
-	if second := read(t, replies); second != refusal {
+	if second := read(t, replies); !strings.HasPrefix(refusal, "-MOVED") || second != refusal {
 		t.Fatalf("got %s and %s, want MOVED twice", refusal, second)
 	}
-	testcluster.Eventually(t, func() error {
-		write(t, socket, "DEL list\r\nRPUSH list second\r\n")
-		if got := read(t, replies) + " " + read(t, replies); !strings.HasSuffix(got, " :1") {
-			lead(t, cluster, key, backup)
-			return errors.New(got)
-		}
-		return nil
-	})
+	write(t, socket, "RPUSH list first\r\nRPUSH list second\r\n")
+	checker(t)(read(t, replies), read(t, replies))(":1 :2")
 }
 
 // The block passes the limit on one call only as it is applied, when the write behind it is in the log too.

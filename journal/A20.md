@@ -11,7 +11,6 @@ A brief read, such as a rank or a length, needs no room and holds up nothing. If
 
 - Making every write wait for every read would limit a connection that pipelines `ZINCRBY` and `ZREVRANK` to one pair a commit.
 - Letting every read share the write's fate leaves `LRANGE`, `DEL` deleting unread under `UNKNOWN`, and a reply that can't be refused for room has no bound on memory.
-- Waiting until a streamed reply has been sent stalls a client that reads later, as Redis allows. A stream that breaks is a lost connection, after which any write may have run.
 
 **Cost.** One connection that alternates `GET` and `SET` in one partition makes one pair a commit, as the gateway did in 0.1.0: at a node 3,200 commands a second against 82,000 in 0.1.0, in one run. With `STRLEN` for `GET` it is 107,000 against 98,000. The Go client no longer pins reads of data, so
 [that gain](gateway-path.md) is gone, and with it the stored copies of what they read. Other partitions of the same pipeline don't wait.

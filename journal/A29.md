@@ -11,7 +11,9 @@ Found by a tester. Release 0.1 did not have it.
 Two other ways lost a read with a removal pipelined behind it. The removal could overflow the read's own view of a sorted set, which now goes on from the disk ([A14](A14.md)).
 And a reader that paused for 2 s under tight buffers was closed; with a write behind its read it now gets the full minute.
 
-**Not fixed.** The write does not wait for the whole of a streamed read ([A20](A20.md)), so a node that dies in mid-stream loses the rest. A block through the gateway does not.
-A node whose buffers are overrun by 32 MiB still drops long reads that have begun and then paused for 2 s.
+**At a node.** A node that died in mid-stream, or dropped a paused reader, still lost the rest of a read whose removal had run. A write now waits at the gate until the last piece is in the connection's output,
+also at the gateway, and a stream that breaks off refuses it. So does one that spans partitions. A client that reads later sees its write run later.
+Only a client that may be stuck in writing a long pipeline has the stream run ahead of it, by 64 MiB at most. What lies in those buffers or the kernel's is lost with the connection, like the reply of a pop.
 
-**Tests.** `TestLongReplyLastsForAsLongAsItsClientIsHeardFrom`, `TestLongReplyThatWaitsForItsCallerIsKeptAlive`, `TestRangeOutlastsWhateverHappensToItsSortedSet`, `TestSlowReaderOfWhatAWriteTookOutlastsOtherSlowReaders`.
+**Tests.** `TestWriteWaitsForTheWholeOfAStreamedRead`, `TestWriteDoesNotRunBehindAStreamThatBreaksOff`, `TestClientThatWritesAllBeforeItReadsGetsPastAStreamedRead`,
+`TestLongReplyLastsForAsLongAsItsClientIsHeardFrom`, `TestLongReplyThatWaitsForItsCallerIsKeptAlive`, `TestRangeOutlastsWhateverHappensToItsSortedSet`, `TestSlowReaderOfWhatAWriteTookOutlastsOtherSlowReaders`.

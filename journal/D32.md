@@ -1,9 +1,23 @@
-# D32: open
+# D32: a busy connection was refused for good
 
-Found by a tester: after one refusal, a connection that keeps sending over about 4,000 commands a second gets `TRYAGAIN` until it pauses or reconnects.
+**Found by** a tester. One connection sent 6,000 commands a second through the gateway, and the nodes paused for 5.5 s. It got `TRYAGAIN` from then on. The fix for [B19](B19.md) brought this in.
 
-**How it showed.** One connection sends 6,000 commands a second through the gateway, and the nodes pause for 5.5 s. It is refused from then on. The fix for B19 brought this in.
+**Cause.** A refusal is withheld until the client pauses, or for 250 ms. The withheld replies filled the pipeline first, which passed for a deep pipeline and began the wait anew.
+A connection also rested for as long as its commands followed a refusal for overload, and so could not catch up with them.
 
-**Cause.** In `conn/lull.go` the withheld replies fill the pipeline, `heldBack` sends them and resets the deadline, and so `endLull` never runs.
+**Fix** (`conn/lull.go`). Withheld replies no longer count against the depth of a pipeline, up to 65,536. What follows depends on the client:
 
-It has no fix and no test yet.
+| client | is served again |
+| --- | --- |
+| Callers that share a connection and wait for their replies | Once they all wait, which is a pause |
+| One that sends regardless, and reads | After 2 s, at the first moment when neither side's socket holds anything back |
+| One that writes a whole pipeline before it reads | When it has done: its unread replies stay in the server's socket, which the kernel tells |
+| One that stays ahead of the server | When it stops. It is a pipeline without end |
+
+Only a refusal of its own prolongs a plain connection's rest.
+
+**Rejected.** A fixed time lets the rest of a deep pipeline run. Closing the connection makes stock clients resend writes that have run.
+
+**Cost.** A connection that fills its pipeline may have its replies withheld for 1 s. In the case above, service was back within a second of the nodes, at 6,000 and 25,000 commands a second and with 8,000 callers.
+
+**Tests.** `server/lull_test.go`.

@@ -68,6 +68,10 @@ func (x *execution) run(cmd *command.Command) (settled bool) {
 		x.refuse(fmt.Sprintf("OOM the reply of a write would exceed %d bytes, so nothing was changed; ask for less at a time", x.out.Limit))
 		return false
 	}
+	if x.out.Withheld != "" && !x.call.Writes { // within the reply of EXEC, the error would hold nothing back
+		x.refuse(string(x.out.Withheld))
+		return false
+	}
 	return true
 }
 

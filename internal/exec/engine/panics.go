@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	errInternal command.Error = "ERR internal error; see the node's log"
+	errInternal command.Error = command.ErrInternal + "; see the node's log"
 	errNotRun   command.Error = errInternal + "; this attempt changed nothing"
 )
 

@@ -20,8 +20,8 @@ const (
 )
 
 var (
-	errTooMany  = command.Error(fmt.Sprintf("ERR this command can build a result of %d elements at most", MaxBuiltElements))
-	errTooLarge = command.Error(fmt.Sprintf("ERR one command or block can build %d bytes at most", MaxBuiltBytes))
+	errTooMany  = command.ErrResultTooLong + command.Error(fmt.Sprintf(" %d elements at most", MaxBuiltElements))
+	errTooLarge = command.ErrResultTooLarge + command.Error(fmt.Sprintf(" %d bytes at most", MaxBuiltBytes))
 )
 
 // elementCost is the memory of a built element, and of its place in an index, beside its bytes.

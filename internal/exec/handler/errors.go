@@ -25,5 +25,5 @@ func replyTooLarge(wrote bool) command.Error {
 	if wrote {
 		return command.Error(fmt.Sprintf("UNKNOWN the command ran, but its reply exceeds %d bytes", MaxReplyBytes))
 	}
-	return command.Error(fmt.Sprintf("ERR the reply would exceed %d bytes; ask for less at a time", MaxReplyBytes))
+	return command.ErrReplyTooLarge + command.Error(fmt.Sprintf(" %d bytes; ask for less at a time", MaxReplyBytes))
 }

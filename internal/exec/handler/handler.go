@@ -90,8 +90,11 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 	if c.failure != "" {
 		out.Body, out.exempt = out.Body[:start], exempt
 		out.Error(c.failure)
+		if command.Withholds(string(c.failure)) {
+			out.Withheld = c.failure
+		}
 	}
-	c.args = nil
+	c.args, out.prepaid = nil, false
 }
 
 // run is one command being run. Its first failure sticks and becomes the reply,

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 const (
@@ -51,7 +52,7 @@ func longestCommonSubsequence(c *run) {
 	options := c.parseSubsequenceOptions()
 	cells := (len(texts[0]) + 1) * (len(texts[1]) + 1)
 	if !c.require(cells <= maxSubsequenceCells || !c.isOld(),
-		"ERR the strings are too long for LCS: the product of their lengths must be under 4 million") {
+		command.ErrTooLongForLCS+": the product of their lengths must be under 4 million") {
 		return
 	}
 	c.Tx.Charge(int64(cells) * cellBytes)

@@ -1,6 +1,8 @@
 package handler
 
 import (
+	"cmp"
+
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -34,6 +36,11 @@ type Output struct {
 	// since what the call removed could never be shown. Without one, each command answers for itself.
 	Limit int
 
+	// Withheld is the error of a command that was refused for its size.
+	Withheld command.Error
+
+	// prepaid says that the running command has been charged for the bytes that it now copies to Body.
+	prepaid bool
 	// exempt counts the bytes of Body that are ranges which a replica may stream, and so do not count towards Limit.
 	exempt int
 	// rangeEnd, if set, is the length of Body at which the range being built is too long.
@@ -88,10 +95,10 @@ func (o *Output) roomy() []byte {
 	return o.Body
 }
 
-// expect makes room at once for so many elements of a value of some size, which spares a write's long reply its copies as it grows.
+// expect makes room at once for so many elements of a value of some size, which spares a long reply its copies as it grows.
 func (o *Output) expect(whole values.Size, count int) {
 	size := int(whole.Part(count).Bytes) + count*usualFramingBytes
-	if size >= longReplyBytes && o.Mode != Muted && size <= o.Limit {
+	if size >= longReplyBytes && o.Mode != Muted && size <= cmp.Or(o.Limit, MaxReplyBytes) {
 		o.grow(size + longReplyBytes)
 	}
 }
@@ -120,7 +127,7 @@ func (o *Output) fits(size int) bool {
 
 // pay accounts for the growth of the reply's buffer, in which replicas differ. So it can refuse only a read.
 func (o *Output) pay(bytes int64) {
-	if o.Owner.Logged() {
+	if o.Owner.Logged() || o.prepaid {
 		o.Owner.Hold(bytes)
 	} else {
 		o.Owner.Charge(bytes)

@@ -166,6 +166,10 @@ func sortKey(c *run) {
 	if !c.canBuild(len(elements) * len(options.gets)) {
 		return
 	}
+	c.prepaid = len(options.gets) == 1 // or else the reply may repeat each member
+	if c.prepaid && string(options.gets[0]) == "#" && len(elements) > 0 {
+		c.expect(key.Size(), len(elements))
+	}
 	c.Array(len(elements) * len(options.gets))
 	for i := range c.following(elements, options.gets...) {
 		c.bulkOrNull(options.get(c, elements, i))

@@ -47,9 +47,11 @@ type Call struct {
 	pieces                       Pieces // the rest of its reply, if another process has it
 	failedWatch                  bool
 	spans                        bool           // several partitions
-	returnsData                  bool           // it is a read, and not a brief one
+	returnsData                  bool           // it is a read, and not a brief one, or a write that may outgrow a limit
 	guard                        *command.Guard // of a block under WATCH
 	holdsGate                    bool
+	sent                         bool // all of its reply is in the output
+	streams                      bool // it holds its gate until the rest of its reply has been sent
 	rendered                     bool // Reply.Body is in wire form
 	// shared, if set, is the reply in wire form, and belongs to someone else.
 	shared []byte

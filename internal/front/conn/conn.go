@@ -24,6 +24,8 @@ type socket interface {
 	drained() bool
 	// hasInput reports whether bytes have arrived that the conn has not been given.
 	hasInput() bool
+	// hasOutput reports whether the kernel has bytes that it has yet to send, as when the client does not read.
+	hasOutput() bool
 	// await says whether the conn wants more input, and whether it has more to send.
 	await(input, room bool)
 	// closeWrite tells the client that nothing follows. The socket must be flushed and drained.
@@ -64,9 +66,9 @@ type Conn struct {
 	// waiting is made when Waiting is first called.
 	waiting     context.Context
 	stopWaiting context.CancelFunc
-	// Later commands wait for blocker's answer, and with awaitsCalls for every call under way.
-	blocker     *Call
-	awaitsCalls bool
+	// Later commands wait for blocker's answer, with awaitsCalls for every call under way, and with awaitsStreams for every streamed read.
+	blocker                    *Call
+	awaitsCalls, awaitsStreams bool
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order
@@ -76,6 +78,7 @@ type Conn struct {
 	replies   callQueue     // in the order of sending
 	headSince time.Duration // when the first of them became first
 	backlog   backlog       // rendered, but refused by the socket
+	written   uint64        // the bytes that the socket has taken
 	started   startedCalls
 	// longReplies are those set aside, by tag. It is nil unless the client takes them in pieces.
 	longReplies       map[int64]*longReply

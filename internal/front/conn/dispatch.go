@@ -20,7 +20,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
-	if c.started.first != nil && parsed.Spec != nil && c.mustWait(parsed, errors.Is(err, command.ErrCrossSlot)) {
+	if parsed.Spec != nil && c.waitsForEarlier(parsed, err != nil && errors.Is(err, command.ErrCrossSlot)) {
 		return false
 	}
 	c.worker.counters.commands.Add(1)
@@ -33,7 +33,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	case transaction.Queues(parsed.Spec):
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
-		op.Takes = parsed.Takes()
+		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)
 		}

@@ -7,8 +7,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// A read that returns data can be refused until its reply has found room, and a write behind it might remove
-// that data. So the write waits here, and with it the connection's later calls to that partition.
+// A call that returns data can be refused until its reply has found room, and a streamed reply can break off until
+// its end. A write behind it might remove that data. So the write waits here, and with it the connection's
+// later calls to that partition. "Read" stands for any such call: a pop with a count is one too.
 // A brief read holds up nothing: it needs no room, and is given up only together with the write behind it.
 
 // A gate is where one connection's calls to one partition wait for its reads.
@@ -25,7 +26,7 @@ func (g *gate) stops(op *Call) bool { return op.Write && g.reads > 0 && op.Since
 // Pass reports whether a started call may go on to its Partition now. If not, its Resume is called later.
 func (op *Call) Pass(brief bool) bool {
 	o := &op.conn.order
-	op.returnsData = !op.Write && !brief
+	op.returnsData = op.returnsData || !op.Write && !brief
 	if op.InRuns || len(o.gates) == 0 && !op.returnsData {
 		return true
 	}
@@ -37,6 +38,7 @@ func (op *Call) Pass(brief bool) bool {
 	switch {
 	case waits:
 		g.waiting = append(g.waiting, op)
+		op.conn.owesTaken = op.conn.owesTaken || op.Write
 	case op.returnsData:
 		g.reads, op.holdsGate = g.reads+1, true
 	default:
@@ -64,6 +66,9 @@ func (op *Call) leaveGate() {
 		next := g.waiting[0]
 		g.waiting[0], g.waiting = nil, g.waiting[1:]
 		next.Trailing = len(g.waiting)
+		if op.streams { // the wait was its client's, and is no sign of overload
+			next.startedAt = op.conn.worker.now
+		}
 		if next.resume(refused) && next.returnsData {
 			g.reads, next.holdsGate = g.reads+1, true
 		}

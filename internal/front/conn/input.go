@@ -98,7 +98,7 @@ func (c *Conn) runFirst(data []byte) (size int, err error) {
 		c.skipRequest(data, command.Error("ERR "+err.Error()))
 		return c.skipper.Skip(data)
 	case len(args) > 0 && !c.dispatch(args):
-		c.heldBack, c.awaitsCalls = true, true
+		c.heldBack = true
 		return 0, nil
 	}
 	return size, err
@@ -113,7 +113,14 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 		return
 	}
 	c.parser, c.skipper = resp.Parser{}, skipper
-	c.refuseCommand(c.newCall(), command.Lookup(resp.RequestName(data)), reason)
+	op, spec := c.newCall(), command.Lookup(resp.RequestName(data))
+	switch returnsData := spec != nil && spec.MayReturnData(); {
+	case c.session.Transaction.Open():
+		c.blockStart.note(returnsData, true)
+	case returnsData:
+		op.noteWithheld()
+	}
+	c.refuseCommand(op, spec, reason)
 	c.noteDropped()
 	c.endDeclaration()
 }

@@ -4,59 +4,78 @@ import "time"
 
 // A plain client can't say which replies it has read, so a command that arrives after a refusal has left might be
 // a retry. One that arrives before can't be. So a refusal stays here until the client pauses in its sending.
+// Callers that wait for their replies all pause in the end. A client that goes on regardless is served again
+// once it shows that it is not writing one long pipeline: it takes its replies, and the server keeps up with it.
 
 const (
 	// lullTime is such a pause. It outlasts the 40 ms for which TCP may keep a client's second small write.
 	lullTime = 50 * time.Millisecond
 	// longestLullWait is for a connection that many callers share, which never pauses.
 	longestLullWait = 250 * time.Millisecond
+	// deepLullWait replaces it for one that has filled its pipeline. That gets its replies for as long again before it
+	// is served. If it has stayed ahead of the server for a third such time, the wait for a pause starts over.
+	deepLullWait = time.Second
 )
 
 // A lull is a plain connection's wait for that pause. The zero value waits for nothing.
 type lull struct {
 	// The client can't know of the refusals from the command numbered first, until the one numbered last has left.
 	first, last uint64
+	// lastByte is where that one ends in the connection's output, once it has been rendered.
+	lastByte uint64
 	// pause is zero after mere redirects, which wait only for input that has arrived. Every move causes them.
 	pause time.Duration
 	// heldBackAt is when the connection last kept its client from sending, which is no pause of the client's.
 	heldBackAt time.Duration
-	deadline   time.Duration
-	timed      bool
+	// readyAt is when the refusals could first have left, and causedAt when the latest came about.
+	readyAt, causedAt time.Duration
+	deep, timed       bool
 }
 
-func (l *lull) begin(number uint64, pause time.Duration) {
+func (c *Conn) beginLull(number uint64, pause time.Duration) {
+	l := &c.order.lull
 	if l.first == 0 {
 		l.first, l.last = number, number
 	}
 	l.first, l.pause = min(l.first, number), max(l.pause, pause)
 	if pause > 0 { // a redirect may only repeat an earlier one
-		l.last = max(l.last, number)
+		l.last, l.causedAt = max(l.last, number), c.worker.now
 	}
 }
 
-// awaitLull reports whether the connection's replies should wait, and else whether its client has stopped sending.
-// A connection that is paused must send replies to go on. Its input then still counts as sent behind the refusal.
+// awaitLull reports whether the connection's replies should wait, and else whether the lull may end once they have left.
 func (c *Conn) awaitLull() (waits, came bool) {
 	l, now := &c.order.lull, c.worker.now
-	switch head := c.replies.head; {
-	case l.first == 0 || c.state >= orphaned || c.stopped || c.inputEnded:
+	if l.first == 0 || c.state >= orphaned || c.stopped || c.inputEnded {
 		return false, false
-	case c.heldBack:
-		l.heldBackAt, l.deadline = now, 0
-		return false, false
-	case head != nil && head.Number <= l.last && !head.answered:
-		l.deadline = 0
-		return false, false
-	case l.deadline == 0:
-		l.deadline = now + longestLullWait
 	}
-	unread, left := c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
-	if now >= l.deadline || c.place.pace == resting || left <= 0 && !unread {
-		return false, !unread
+	if c.heldBack {
+		l.heldBackAt = now
+	}
+	l.deep = l.deep || c.heldBack || c.calls >= c.worker.server.config.MaxPipeline
+	switch head := c.replies.head; {
+	case head != nil && head.Number <= l.last && !head.answered:
+		l.readyAt = 0
+		return false, false
+	case l.readyAt == 0 || now-l.readyAt >= 3*deepLullWait && !c.keepsUp():
+		l.readyAt = now
+	}
+	deadline := l.readyAt + longestLullWait
+	if l.deep {
+		deadline = l.readyAt + deepLullWait
+	}
+	caughtUp, left := !c.heldBack && !c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
+	switch {
+	case left <= 0 && caughtUp, c.place.pace == resting, now >= deadline && !l.deep:
+		return false, caughtUp
+	case now >= deadline:
+		return false, now >= deadline+deepLullWait && c.keepsUp()
+	case c.heldBack && (c.isFull() || c.order.streams > 0): // only sending lets it go on
+		return false, false
 	}
 	if !l.timed {
 		l.timed = true
-		c.worker.after(min(max(left, time.Millisecond), l.deadline-now), func() {
+		c.worker.after(min(max(left, time.Millisecond), deadline-now), func() {
 			if l.timed = false; c.state < orphaned {
 				c.touch()
 			}
@@ -65,10 +84,22 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	return true, false
 }
 
+// keepsUp reports whether the server has taken all that the client has sent, and the client all that the server has.
+func (c *Conn) keepsUp() bool {
+	return !c.midRequest() && !c.socket.hasInput() && !c.congested() && !c.socket.hasOutput()
+}
+
+// noteRendered is told of each reply that has been added to the output.
+func (c *Conn) noteRendered(op *Call) {
+	if l := &c.order.lull; op.Number <= l.last {
+		l.lastByte = c.written + uint64(c.backlog.bytes+len(c.worker.output))
+	}
+}
+
 // endLull is called once replies have been sent during a pause.
 func (c *Conn) endLull() {
 	l := &c.order.lull
-	if head := c.replies.head; (head == nil || head.Number > l.last) && c.backlog.empty() {
+	if head := c.replies.head; (head == nil || head.Number > l.last) && c.written >= l.lastByte {
 		*l = lull{timed: l.timed}
 	}
 }

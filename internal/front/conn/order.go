@@ -27,9 +27,11 @@ type order struct {
 	dropped uint64
 	// spanningReads counts the unanswered reads of several partitions.
 	spanningReads int
-	gates         map[clustermap.PartitionID]gate
-	manyGates     bool
-	lull          lull
+	// streams counts the calls that hold their gates while their replies are sent.
+	streams   int
+	gates     map[clustermap.PartitionID]gate
+	manyGates bool
+	lull      lull
 }
 
 // TagReplies numbers the later commands from 0, and sends each reply behind its number as soon as it is ready.
@@ -70,6 +72,13 @@ func (c *Conn) noteArrival() {
 	} else if c.calls == 0 {
 		o.refusals = call.Refusals{} // nothing can follow them any more
 	}
+}
+
+// waitsForEarlier reports whether a command can't start yet, and if so pauses the connection.
+func (c *Conn) waitsForEarlier(parsed *command.Command, crossesSlots bool) bool {
+	c.awaitsCalls = c.started.first != nil && c.mustWait(parsed, crossesSlots)
+	c.awaitsStreams = c.order.streams > 0 && parsed.Writes() && (crossesSlots || parsed.Spec.Is(command.PerPartition) || c.order.spanningReads > 0)
+	return c.awaitsCalls || c.awaitsStreams
 }
 
 // mustWait reports whether a command may start only once all earlier calls have returned.
@@ -114,7 +123,7 @@ func (op *Call) noteRefusal() {
 	o := &op.conn.order
 	o.refused = max(o.refused, op.Number)
 	if !o.tagged {
-		o.lull.begin(op.Number, lullTime)
+		op.conn.beginLull(op.Number, lullTime)
 	}
 }
 
@@ -122,6 +131,11 @@ func (op *Call) noteRefusal() {
 func (op *Call) settleOrder() {
 	if op.isError() && !op.InRuns {
 		op.noteError(resp.ErrorMessage(op.Reply.Body))
+	}
+	if op.holdsGate && op.hasMore() {
+		op.streams = true
+		op.conn.order.streams++
+		return
 	}
 	op.releaseOrder()
 }
@@ -133,13 +147,14 @@ func (op *Call) noteError(message string) {
 	case message == command.ErrOutOfTurn.Error():
 		// Were this to count as a refusal of its own, a client that never pauses would be refused for good.
 		coversAll = coversAll || o.tagged && op.Outcome != call.OutOfTurn
-	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN":
+	case message == command.ErrOverloaded.Error() && op.Outcome == 0: // NoteShed has been told, unless it only follows another
+	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN" || code == "LOADING":
 		op.noteRefusal()
-	case code == "OOM" && !op.Write && (op.returnsData || op.spans):
+	case (op.returnsData || op.Takes || op.Outcome != 0 && !op.Write || op.spans && !op.Write) && command.Withholds(message):
 		op.noteRefusal()
-		coversAll = true
+		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
 	case code == "MOVED" && !o.tagged:
-		o.lull.begin(op.Number, 0)
+		op.conn.beginLull(op.Number, 0)
 	default:
 		return
 	}
@@ -152,12 +167,29 @@ func (op *Call) noteError(message string) {
 }
 
 // releaseOrder ends a read's hold on later writes.
+// If its streamed reply has broken off, they are refused.
 func (op *Call) releaseOrder() {
+	c, o := op.conn, &op.conn.order
 	if op.spans && !op.Write {
-		op.conn.order.spanningReads--
+		o.spanningReads--
 	}
-	op.spans = false
+	if op.holdsGate && (op.hasMore() || op.streams && !op.sent) {
+		o.barrier = max(o.barrier, op.Number)
+	}
 	op.leaveGate()
+	if op.streams {
+		o.streams--
+		c.awaitsStreams = c.awaitsStreams && o.streams > 0
+	}
+	op.spans, op.streams = false, false
+}
+
+// noteWithheld refuses what follows the command being dispatched, which was to return data and is too large to take.
+func (op *Call) noteWithheld() {
+	if o := &op.conn.order; !o.tagged { // or else noteDropped does
+		op.noteRefusal()
+		o.barrier = max(o.barrier, op.Number)
+	}
 }
 
 // noteDropped refuses what a tagged client has declared to follow the command being dispatched, which will not run.

@@ -37,6 +37,8 @@ func (c *Conn) flush() error {
 		if op.hasMore() {
 			break
 		}
+		op.sent = true
+		c.noteRendered(op)
 		c.replies.pop().Release()
 		c.headSince = w.now
 	}
@@ -67,7 +69,11 @@ func (op *Call) pulled(err error) {
 // wantsPiece lets a stream run ahead of the client only when the client may be
 // unable to read, since it is stuck writing the rest of its pipeline.
 func (c *Conn) wantsPiece() bool {
-	return !c.congested() || c.heldBack && !c.overdrawn(c.backlog.bytes)
+	if !c.congested() {
+		return true
+	}
+	_, seesInput := c.socket.(pollable)
+	return c.heldBack && !c.overdrawn(c.backlog.bytes) && (c.order.streams == 0 || !seesInput || c.socket.hasInput())
 }
 
 // congested reports whether the client has fallen behind in reading.
@@ -168,6 +174,7 @@ func (c *Conn) write(data []byte) (int, error) {
 	sent, err := c.socket.send(data)
 	if sent > 0 {
 		c.worker.counters.bytesOut.Add(uint64(sent))
+		c.written += uint64(sent)
 		c.noteProgress()
 	}
 	return sent, err

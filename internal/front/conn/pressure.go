@@ -87,13 +87,19 @@ func (c *Conn) paused() bool {
 	if c.calls == len(c.longReplies) && c.backlog.empty() {
 		return false
 	}
+	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.isFull() ||
+		!c.order.tagged && c.started.count >= c.worker.server.config.MaxPipeline
+}
+
+// isFull reports whether the connection's calls and replies take all that they may.
+// Replies that wait for a lull leave room for more requests, or the client's callers would never all come to wait.
+func (c *Conn) isFull() bool {
 	config := &c.worker.server.config
-	depth := config.MaxPipeline
-	if c.order.tagged {
+	depth, bytes := config.MaxPipeline, c.callBytes+c.reads.bytes()+c.writes.bytes()
+	if c.order.tagged || c.order.lull.readyAt != 0 {
 		depth = maxTaggedPipeline
 	}
-	return c.blocker != nil || c.awaitsCalls || c.calls-len(c.longReplies) >= depth ||
-		c.callBytes+c.reads.bytes()+c.writes.bytes() >= config.MaxPipelineBytes || c.overdrawn(c.replyBytes())
+	return c.calls-len(c.longReplies) >= depth || bytes >= config.MaxPipelineBytes || c.overdrawn(c.replyBytes())
 }
 
 func (c *Conn) overdrawn(bytes int) bool {

@@ -38,7 +38,10 @@ var overloadedReply = resp.Render(nil, resp.AppendError(nil, command.ErrOverload
 // Shed refuses the call of the command being dispatched, for overload. A run of such refusals takes only one call.
 func (op *Call) Shed() {
 	c := op.conn
-	op.NoteOverload()
+	// A plain connection that rested for as long as its commands followed a refusal might never catch up with them.
+	if c.order.tagged || c.worker.now-c.order.lull.causedAt < refusalMemory {
+		op.NoteOverload()
+	}
 	switch run := c.spell.run; {
 	case op.Then != nil || op.guard != nil:
 		op.Refuse(command.ErrOverloaded.Error())

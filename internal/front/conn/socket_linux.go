@@ -70,6 +70,11 @@ func (s *loopSocket) hasInput() bool {
 	return err == nil && unread > 0
 }
 
+func (s *loopSocket) hasOutput() bool {
+	unsent, err := unix.IoctlGetInt(int(s.fd), unix.SIOCOUTQNSD)
+	return err == nil && unsent > 0
+}
+
 // read reads once, and reports whether there may be more. If there is, the poller says so again.
 func (s *loopSocket) read() (more bool) {
 	n, err := raw.Receive(uintptr(s.fd), s.loop.input)

@@ -45,6 +45,9 @@ func (c *Conn) checkForStall() {
 	case overdue, stalled >= briefStall && !c.owesTaken && c.account.Strained(c.heldBytes()):
 		c.evict("it stalled: no password given, replies unread, or a request unfinished")
 	default:
+		if c.heldBack {
+			c.touch() // its socket is not watched, and wantsPiece must hear of input
+		}
 		c.stallTimer.Reset(c.stallCheckPeriod())
 	}
 }

@@ -22,7 +22,9 @@ func (c *Conn) queue(op *Call, parsed *command.Command) {
 		return
 	}
 	reply := transaction.Queue(op.Reply.Body, *parsed)
-	if transaction.Bytes() <= budget.ChargeUnit || c.hasRoom(0) {
+	fits := transaction.Bytes() <= budget.ChargeUnit || c.hasRoom(0)
+	c.blockStart.note(parsed.Takes() || parsed.MayOutgrow(), !fits || resp.IsError(reply) && command.Withholds(resp.ErrorMessage(reply)))
+	if fits {
 		op.Answer(reply)
 		return
 	}
@@ -33,10 +35,14 @@ func (c *Conn) exec(op *Call) {
 	block, err := c.session.Transaction.Exec()
 	if err != nil {
 		c.noteDropped()
+		if start := &c.blockStart; start.returnsData && start.tooLarge {
+			start.tooLarge = false
+			op.noteWithheld()
+		}
 		op.Refuse(err.Error())
 		return
 	}
-	op.Takes = block.Takes()
+	op.Takes, op.returnsData = block.Takes(), block.MayOutgrow()
 	if !c.order.tagged {
 		op.guard = block.Guard()
 	}
@@ -49,10 +55,16 @@ func (c *Conn) exec(op *Call) {
 type blockStart struct {
 	call   *Call
 	number uint64
+	// These are about the commands that have been sent for the block.
+	returnsData, tooLarge bool
+}
+
+func (b *blockStart) note(returnsData, tooLarge bool) {
+	b.returnsData, b.tooLarge = b.returnsData || returnsData, b.tooLarge || tooLarge
 }
 
 func (c *Conn) multi(op *Call) {
-	c.blockStart = blockStart{op, op.Number}
+	c.blockStart = blockStart{call: op, number: op.Number}
 	op.Answer(c.session.Transaction.Begin(op.Reply.Body))
 }
 

@@ -126,14 +126,16 @@ func TestWriteIsDroppedWhileNoBackupWorks(t *testing.T) {
 
 func TestWriteSentJustBeforeACloseRuns(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})
-	hasty, began := connect(t, address), time.Now() // the gateway has yet to find the nodes
-	hasty.send("INCR n", "GET n", "WATCH n", "MULTI", "INCR n", "EXEC", "DBSIZE", "INCR n")
-	_ = hasty.socket.Close()
-	if time.Since(began) > 50*time.Millisecond {
-		t.Skip("this machine is too busy for the client to have closed at once")
+	for attempt := 0; ; attempt++ { // a client that a busy machine has delayed is not the one to test
+		address, n := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}), fmt.Sprint("n", attempt)
+		hasty, began := connect(t, address), time.Now() // the gateway has yet to find the nodes
+		hasty.send("INCR "+n, "GET "+n, "WATCH "+n, "MULTI", "INCR "+n, "EXEC", "DBSIZE", "INCR "+n)
+		_ = hasty.socket.Close()
+		if time.Since(began) <= 50*time.Millisecond {
+			connect(t, address).awaitValue(n, `"3"`)
+			return
+		}
 	}
-	connect(t, address).awaitValue("n", `"3"`)
 }
 
 func TestLargePopReachesItsClientAtSmallBudgets(t *testing.T) {

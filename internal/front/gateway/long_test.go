@@ -14,6 +14,15 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
+// awaitReply waits until the next reply has begun to arrive.
+func (u *user) awaitReply() {
+	first := make([]byte, 1)
+	if _, err := u.socket.Read(first); err != nil {
+		u.t.Fatal(err)
+	}
+	u.replies = resp.NewReader(io.MultiReader(bytes.NewReader(first), u.socket))
+}
+
 // The reply is larger than the gateway's buffers and the sockets' together, so it can only pass in pieces.
 func TestALongReplyStreamsAndHoldsUpNobody(t *testing.T) {
 	t.Parallel()
@@ -30,19 +39,14 @@ func TestALongReplyStreamsAndHoldsUpNobody(t *testing.T) {
 	}
 
 	reader, quitter := connect(t, address), connect(t, address)
-	reader.send("INCR {board}began", "ZRANGE board 0 -1", "ZREM board "+member(0), "PING")
+	reader.send("ZRANGE board 0 -1", "ZREM board "+member(0), "PING")
 	quitter.send("ZRANGE board 0 -1")
-	testcluster.Eventually(t, func() error {
-		writer.send("ZCARD board")
-		if count := writer.read().Int; count == batches*perBatch {
-			return fmt.Errorf("the write behind the long read has not run: %d members", count)
-		}
-		return nil
-	})
+	reader.awaitReply()
+	quitter.awaitReply()
+	writer.script(fmt.Sprint("ZCARD board => :", batches*perBatch)) // only the reader's own write waits
 	_ = quitter.socket.Close()
 	writer.script("DEL board => :1")
 
-	reader.read()
 	members := reader.read().Elements
 	if len(members) != batches*perBatch {
 		t.Fatalf("got %d members", len(members))
@@ -52,7 +56,7 @@ func TestALongReplyStreamsAndHoldsUpNobody(t *testing.T) {
 			t.Fatalf("member %d is %s", i, got)
 		}
 	}
-	if removed, pong := reader.read(), reader.read(); removed.Int != 1 || pong.Text() != "PONG" {
+	if removed, pong := reader.read(), reader.read(); removed.String() != ":0" || pong.Text() != "PONG" {
 		t.Errorf("the replies behind it are %v and %v", removed, pong)
 	}
 }
@@ -67,11 +71,7 @@ func TestLongPopPassesASmallGatewayInPieces(t *testing.T) {
 		user.script(fmt.Sprintf("RPUSH jobs %s => :%d", job(i), i+1))
 	}
 	popper.send(fmt.Sprint("LPOP jobs ", count))
-	first := make([]byte, 1)
-	if _, err := popper.socket.Read(first); err != nil {
-		t.Fatal(err)
-	}
-	popper.replies = resp.NewReader(io.MultiReader(bytes.NewReader(first), popper.socket))
+	popper.awaitReply()
 	user.send("INFO gateway")
 	var held int
 	if _, err := fmt.Sscanf(user.read().Text(), "# Gateway\r\ngateway_buffered_bytes:%d", &held); err != nil || held > buffers {

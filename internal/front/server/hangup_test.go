@@ -53,16 +53,16 @@ func TestPausedConnectionNoticesThatItsClientGaveUp(t *testing.T) {
 
 // The first replies draw a reset from the closed client, while the last requests are still held back.
 func TestWritesSentJustBeforeACloseRun(t *testing.T) {
-	f := start(t, variants[0], conn.Config{MaxPipeline: 2}, newFakeBackend())
-	c, release := f.dial(), f.backend.hold("a")
-	began := time.Now()
-	c.send(append(slices.Repeat([]string{"SET a 1"}, 50), "SET a last")...)
-	must(t, c.Close())
-	hasty := time.Since(began) < longWait/3
-	time.Sleep(longWait)
-	release()
-	if !hasty {
-		t.Skip("this machine is too busy for the client to have closed at once")
+	var f *fixture
+	for hasty := false; !hasty; { // a client that a busy machine has delayed is not the one to test
+		f = start(t, variants[0], conn.Config{MaxPipeline: 2}, newFakeBackend())
+		c, release := f.dial(), f.backend.hold("a")
+		began := time.Now()
+		c.send(append(slices.Repeat([]string{"SET a 1"}, 50), "SET a last")...)
+		must(t, c.Close())
+		hasty = time.Since(began) < longWait/3
+		time.Sleep(longWait)
+		release()
 	}
 	f.eventually("every write has returned", func() bool { return f.Stats().Writes.Count == 51 })
 	f.dial().converse("GET a", `"last"`)

@@ -16,7 +16,7 @@ const maxGatheredBytes = 32 << 20
 
 const (
 	errPartitionMoved command.Error = "TRYAGAIN a partition has just moved to another node"
-	errTooManyKeys    command.Error = "ERR too many keys for one reply; use SCAN, with a modest COUNT"
+	errTooManyKeys    command.Error = command.ErrTooManyKeys + "; use SCAN, with a modest COUNT"
 )
 
 // runOnOwnPartitions runs a keyless command on the partitions that CLUSTER SLOTS

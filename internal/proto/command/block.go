@@ -97,6 +97,9 @@ func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
 
+// MayOutgrow is [Taking.MayOutgrow] for the block.
+func (b *Block) MayOutgrow() bool { return b.taking.MayOutgrow }
+
 // A Guard is the watches of a block, with a digest of its commands.
 type Guard struct {
 	key, watches []byte

@@ -63,7 +63,13 @@ func Parse(args [][]byte) (Command, error) {
 
 // Writes reports whether the command must go through the log. A read under
 // ONCE does, because its reply is stored.
-func (c *Command) Writes() bool { return c.Spec.Is(Write) || c.RequestID != nil }
+func (c *Command) Writes() bool { return c.Changes() || c.RequestID != nil }
+
+// Changes reports whether the command may change data.
+func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.onlySorts() }
+
+// onlySorts reports whether the command is a SORT without STORE.
+func (c *Command) onlySorts() bool { return c.Spec.Keys.Keyword != "" && c.KeyCount() == 1 }
 
 // MaySetExpiry reports whether the command may give a key an expiry.
 func (c *Command) MaySetExpiry() bool {

@@ -8,6 +8,9 @@ import "slices"
 // mostOptions bounds the search among the options of SET, which can be repeated.
 const mostOptions = 256
 
+// mostBriefKeys is as many as the lowest limits leave room for in a brief read.
+const mostBriefKeys = 64
+
 // Takes reports whether the command takes data by itself.
 func (c *Command) Takes() bool {
 	if c.Spec.Is(ReturnsData) && c.Spec.Load == LoadHeader { // it loads the value only if asked to return it
@@ -21,10 +24,31 @@ func (c *Command) Takes() bool {
 func (c *Command) ReadsData() bool { return c.Spec.Is(Read) && !c.Spec.Is(Brief) && c.HasKey }
 
 // Taking follows the commands of one call, to tell whether that takes data.
-type Taking struct{ hasRead, Takes bool }
+type Taking struct {
+	hasRead, begun, Takes bool
+	// MayOutgrow says that the call returns data, and may be refused for its size as late as when it runs.
+	MayOutgrow bool
+}
 
 // Add notes the call's next command.
 func (t *Taking) Add(c *Command) {
-	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Spec.Is(Write)
-	t.hasRead = t.hasRead || c.ReadsData()
+	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Changes()
+	t.hasRead = t.hasRead || c.ReadsData() || c.onlySorts()
+	t.MayOutgrow = t.MayOutgrow || t.hasRead || t.Takes && (t.begun || !c.popsOne()) || c.Spec.Is(Brief) && c.KeyCount() > mostBriefKeys
+	t.begun = true
+}
+
+// MayOutgrow is [Taking.MayOutgrow] for the command by itself.
+func (c *Command) MayOutgrow() bool {
+	var t Taking
+	t.Add(c)
+	return t.MayOutgrow
+}
+
+// popsOne reports whether a command that takes data is a pop without a count. The lowest limits leave room for any one element.
+func (c *Command) popsOne() bool { return len(c.Args) == 2 && c.Spec.Group != "string" }
+
+// MayReturnData reports whether a command of which only the name is known is one that serves to fetch data.
+func (s *Spec) MayReturnData() bool {
+	return s.Is(Read|Wrapper|FollowsPatterns) || s.Is(ReturnsData) && s.Load != LoadHeader
 }

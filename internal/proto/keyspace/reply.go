@@ -17,7 +17,7 @@ const (
 	// ErrBadCursor is the reply to a cursor that SCAN cannot have given.
 	ErrBadCursor   command.Error = "ERR invalid cursor"
 	errSyntax      command.Error = "ERR syntax error"
-	errTooManyKeys command.Error = "ERR too many keys for one reply; use SCAN"
+	errTooManyKeys command.Error = command.ErrTooManyKeys + "; use SCAN"
 )
 
 // A Keyspace has the methods of [Partitions].

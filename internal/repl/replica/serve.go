@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/overload"
@@ -161,11 +162,20 @@ func (r *replica) startWrite(p pending) {
 	case h.Machine.Admit(r.id, p.Call, h.Now(), &p.Reply):
 		r.logRequest(p)
 	default:
-		if p.Declared {
+		if p.Declared || holdsBack(p.Request) {
 			p.NoteRefusal()
 		}
 		h.finish(p.Request, call.Done)
 	}
+}
+
+// holdsBack reports whether the Machine has answered a request with a refusal that no write may pass.
+func holdsBack(request *call.Request) bool {
+	if !resp.IsError(request.Reply.Body) {
+		return false
+	}
+	message := resp.ErrorMessage(request.Reply.Body)
+	return strings.HasPrefix(message, "LOADING ") || (!request.Write || request.Takes) && command.Withholds(message)
 }
 
 // chargeRecall makes retries wait for the replica's time, as reads do. The log's window does not bound them.
@@ -195,6 +205,9 @@ func (r *replica) endRead(p pending, progress call.Progress) {
 		return
 	}
 	chargeReply(p.Request)
+	if !p.InRuns && holdsBack(p.Request) {
+		p.NoteRefusal()
+	}
 	r.awaitConfirmation(p)
 	r.noteStart()
 }

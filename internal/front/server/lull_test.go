@@ -1,0 +1,122 @@
+package server
+
+import (
+	"bufio"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+)
+
+// refusers have one request to b refused, by the core or before it.
+var refusers = map[string]func(*fixture, *testClient){
+	"by the core": func(f *fixture, c *testClient) {
+		f.backend.refuseNext()
+		c.send("SET b 0")
+	},
+	"for overload": func(f *fixture, c *testClient) {
+		full := &f.backend.full[partitionOf("b")]
+		full.Store(true)
+		c.send("SET b 0")
+		f.eventually("the write is refused", func() bool { return f.Stats().Overloaded > 0 })
+		full.Store(false)
+	},
+}
+
+// keepSending writes batch whenever its turn comes, until stop is called.
+func keepSending[T any](c *testClient, batch string, turns <-chan T) (stop func()) {
+	var sender sync.WaitGroup
+	stopped := make(chan struct{})
+	sender.Go(func() {
+		for err := error(nil); err == nil; {
+			select {
+			case <-turns:
+				_, err = io.WriteString(c, batch)
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		_ = c.Close()
+		sender.Wait()
+	}
+}
+
+// awaitService reads replies until a write has run.
+func awaitService(t *testing.T, c *testClient, each func()) {
+	for replies := bufio.NewReader(c); ; each() {
+		reply, err := replies.ReadString('\n')
+		if err != nil {
+			t.Fatal("the connection was never served again: ", err)
+		}
+		if reply == "+OK\r\n" {
+			return
+		}
+	}
+}
+
+func TestConnectionThatNeverPausesIsServedAgain(t *testing.T) {
+	for name, refuse := range refusers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, variants[0], conn.Config{MaxPipeline: 16}, newFakeBackend())
+			c, ticker := f.dial(), time.NewTicker(2*time.Millisecond)
+			defer ticker.Stop()
+			refuse(f, c)
+			defer keepSending(c, strings.Repeat("SET b 1\r\nGET c\r\n", 10), ticker.C)()
+			awaitService(t, c, func() {})
+		})
+	}
+}
+
+// They are many more than a pipeline holds, and the server is slower than they, so it never catches up.
+func TestCallersThatShareAConnectionAreServedAgain(t *testing.T) {
+	const callers = 500
+	for name, refuse := range refusers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			backend := newFakeBackend()
+			backend.beforeBatch = func() { time.Sleep(time.Millisecond) }
+			f := start(t, variants[0], conn.Config{MaxPipeline: 16}, backend)
+			c, idle, replies := f.dial(), make(chan bool, 2*callers), 0
+			for range callers {
+				idle <- true
+			}
+			refuse(f, c)
+			defer keepSending(c, "SET b 1\r\nGET c\r\n", idle)()
+			awaitService(t, c, func() {
+				if replies++; replies%2 == 0 {
+					idle <- true
+				}
+			})
+		})
+	}
+}
+
+// The server keeps up with this client, which shows only by the replies that it leaves unread that it is no crowd of callers.
+func TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only an event loop can ask a socket for unsent output")
+	}
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{MaxPipeline: 16}, newFakeBackend())
+	c, sent := f.dial(), 0
+	f.backend.refuseNext()
+	c.sendRaw("SET b 0\r\nSET")
+	for began := time.Now(); time.Since(began) < 3500*time.Millisecond; time.Sleep(2 * time.Millisecond) {
+		c.sendRaw(strings.Repeat(" b 1\r\nSET", 20)) // it ends within a command, or a busy machine could make a pause
+		sent += 20
+	}
+	c.sendRaw(" b 1\r\n")
+	c.expect("-CLUSTERDOWN")
+	for range sent + 1 {
+		c.expect(outOfTurn)
+	}
+	c.converse("GET b", "_")
+}
