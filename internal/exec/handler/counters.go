@@ -1,9 +1,7 @@
 package handler
 
 import (
-	"bytes"
 	"math"
-	"math/big"
 	"strconv"
 
 	"lanternfall.example/tallow/internal/data/values"
@@ -83,54 +81,4 @@ func incrementFieldByFloat(c *run) {
 			hash.Put(c.args[2], sum)
 		}
 	}
-}
-
-// Valkey adds in x86 extended precision and prints 17 decimals, which is why 0.1
-// and 0.2 make 0.3. A big.Float of that precision gives the same digits on any processor.
-const (
-	extendedMantissaBits = 64
-	extendedMaxExponent  = 16384
-	extendedMinExponent  = -16444
-	extendedDecimals     = 17
-	extendedMaxTextBytes = 5 << 10
-)
-
-// extended parses text as a number in extended precision. After a failure it returns zero.
-func (c *run) extended(text []byte, notFloat command.Error) *big.Float {
-	if double, ok := parseDouble(text); ok && math.IsInf(double, 0) {
-		return big.NewFloat(double)
-	}
-	if len(text) < extendedMaxTextBytes && !bytes.ContainsAny(text, "pP") {
-		value, _, err := big.ParseFloat(string(text), 10, extendedMantissaBits, big.ToNearestEven)
-		if err == nil && !value.IsInf() {
-			if exponent := value.MantExp(nil); extendedMinExponent <= exponent && exponent <= extendedMaxExponent {
-				return value
-			}
-		}
-	}
-	c.fail(notFloat)
-	return new(big.Float)
-}
-
-// addFloat replies with old plus increment, and returns the sum as text.
-func (c *run) addFloat(old []byte, present bool, increment *big.Float, notFloat command.Error) ([]byte, bool) {
-	const errInfinite = "ERR increment would produce NaN or Infinity"
-	sum := new(big.Float)
-	if present {
-		sum = c.extended(old, notFloat)
-	}
-	if !c.require(!sum.IsInf() && !increment.IsInf(), errInfinite) {
-		return nil, false
-	}
-	sum.SetPrec(extendedMantissaBits).Add(sum, increment)
-	if !c.require(sum.MantExp(nil) <= extendedMaxExponent, errInfinite) {
-		return nil, false
-	}
-	c.scratch = sum.Append(c.scratch[:0], 'f', extendedDecimals)
-	text := bytes.TrimSuffix(bytes.TrimRight(c.scratch, "0"), []byte("."))
-	if string(text) == "-0" {
-		text = text[1:]
-	}
-	c.bulk(text)
-	return text, true
 }
