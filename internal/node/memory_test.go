@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"strconv"
 	"testing"
@@ -64,8 +63,8 @@ func noise(seed, size int) []byte {
 
 func requireWithinBudget(t *testing.T, nodes ...*testcluster.Process) {
 	t.Helper()
-	if runtime.GOOS != "linux" || os.Getenv("TALLOW_TEST_BINARY") != "" {
-		t.Log("memory is checked only on Linux, and not for a binary that may have the race detector")
+	if runtime.GOOS != "linux" || testcluster.RaceDetector() {
+		t.Log("memory is checked only on Linux, and not under the race detector")
 		return
 	}
 	for _, node := range nodes {

@@ -185,6 +185,7 @@ func (c *Cluster) Run(arguments ...string) ([]byte, error) {
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
+	expectNoRace(c.t, "tallow "+strings.Join(arguments, " "), stderr.String())
 	if err != nil {
 		err = fmt.Errorf("tallow %s: %w\n%s%s", strings.Join(arguments, " "), err, output, &stderr)
 	}

@@ -155,11 +155,12 @@ func (p *Process) Log() string {
 	return string(text)
 }
 
-var crashReport = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){0,40}`)
+var crashReport = regexp.MustCompile(`(?m)^(panic: |fatal error: )(.*\n){0,40}`)
 
 // finish kills the process, and fails the test if it ever crashed.
 func (p *Process) finish() {
 	p.Kill()
+	expectNoRace(p.t, p.Name, p.Log())
 	if report := crashReport.FindString(p.Log()); report != "" && !p.MayExit {
 		p.t.Errorf("%s crashed:\n%s", p.Name, report)
 	}

@@ -55,7 +55,7 @@ func Missing(t testing.TB, what string) {
 }
 
 // Binary returns the path of the tallow program, which it builds once.
-// TALLOW_TEST_BINARY names one to use instead, such as a build with -race.
+// TALLOW_TEST_BINARY names one to use instead.
 func Binary(t testing.TB) string {
 	t.Helper()
 	if path := os.Getenv("TALLOW_TEST_BINARY"); path != "" {
@@ -98,6 +98,9 @@ func Build(name string, prepare func(root, dir string) (flags []string, err erro
 			return "", err
 		}
 	}
+	if RaceDetector() {
+		name, flags = name+"-race", append(flags, "-race")
+	}
 	path := filepath.Join(dir, name)
 	arguments := slices.Concat([]string{"build", "-C", root, "-buildvcs=false", "-o", path}, flags, []string{"./cmd/tallow"})
 	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
@@ -117,7 +120,7 @@ func noteSources(root string) {
 // Environ is this process's environment without Tallow's settings, so that the
 // developer's shell cannot point a test at a real cluster.
 func Environ() []string {
-	var env []string
+	env := []string{quickExit}
 	for _, setting := range os.Environ() {
 		if !strings.HasPrefix(setting, "TALLOW_") {
 			env = append(env, setting)
