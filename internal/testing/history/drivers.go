@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,7 +48,8 @@ func newDriver(options Options, number int, g generator) (driver, error) {
 		return goClient{c}, err
 	case kind == 1:
 		return stockClient{redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: options.Seeds, Password: options.Password, Protocol: 2, Dialer: options.dial, ContextTimeoutEnabled: true,
+			Addrs:    slices.Clone(options.Seeds), // go-redis appends to it
+			Password: options.Password, Protocol: 2, Dialer: options.dial, ContextTimeoutEnabled: true,
 		})}, nil
 	case kind == 2 && options.Gateway != "":
 		return &bareClient{via: "gateway", addresses: []string{options.Gateway}, options: options, generator: g}, nil
