@@ -50,8 +50,12 @@ func (e *Engine) refusesGrowth(c *call.Call) command.Error {
 }
 
 // onlyStoresItsReply reports whether a logged call is all reads, as under a request ID. It adds data, and can free none.
+// One brief read stores no more than a delete does, and the Go client gives it an ID that its caller never asked for.
 func onlyStoresItsReply(c *call.Call) bool {
-	return c.RequestID != nil && !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })
+	if c.RequestID == nil || len(c.Commands) == 1 && c.Commands[0].Spec.Is(command.Brief) {
+		return false
+	}
+	return !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })
 }
 
 // promiseDisk sets aside the space for a call's streamed results, and reports whether every replica has it.

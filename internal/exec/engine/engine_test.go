@@ -124,6 +124,8 @@ func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	n.expect("LPOP list", `"a"`)
 	n.expect("LRANGE list 0 -1", `*["b"]`)
 	n.expect(once("read", "LRANGE list 0 -1"), "-OOM")
+	n.expect(once("length", "LLEN list"), ":1")
+	n.expect(once("both", "LLEN list; LRANGE list 0 -1"), "-OOM")
 	n.expect(once("drain", "LRANGE list 0 -1; LTRIM list 0 0"), `*[*["b"] +OK]`)
 	n.expect("DEL list", ":1")
 

@@ -36,6 +36,14 @@ func TestNearlyFullDisksRefuseGrowth(t *testing.T) {
 		})
 		r.expect(fmt.Sprint(":", accepted), "LLEN", "{board}list")
 		r.expect(":1", "DEL", "{board}spare")
+		// A stream puts a brief read that a write follows under a request ID.
+		var steps []*step
+		for _, name := range slices.Repeat([]string{"GET", "DEL", "EXISTS", "DEL"}, 5) {
+			steps = append(steps, &step{commands: [][]string{{name, "{board}spare"}}})
+		}
+		if err := stream(t.Context(), r.client.Stream(), steps); err != nil || slices.ContainsFunc(steps, (*step).metLowDisk) {
+			t.Errorf("a stream of reads and deletes was refused (error: %v)", err)
+		}
 		r.expectBoard(1000)
 		r.mend()
 		r.update(1000)

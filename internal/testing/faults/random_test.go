@@ -48,7 +48,11 @@ var soleStrikes = []strike{
 	{"wipe", func(_ *rig, node *process, _ *rand.Rand) { node.Wipe(); node.Start() }},
 	{"roll back", func(r *rig, node *process, _ *rand.Rand) {
 		rollBack := node.SaveDisk()
-		r.awaitWrites()
+		if r.load != nil {
+			r.awaitWrites()
+		} else {
+			time.Sleep(300 * time.Millisecond)
+		}
 		rollBack()
 		node.Start()
 	}},
@@ -89,7 +93,16 @@ func (r *rig) expectAuditsAgreed() {
 
 func (r *rig) anyNode(random *rand.Rand) *process { return r.Nodes[random.IntN(len(r.Nodes))] }
 
+func strikesWithout(name string) []strike {
+	return slices.DeleteFunc(slices.Clone(strikes), func(s strike) bool { return s.name == name })
+}
+
 func (r *rig) strikeAndMend(round int, strikes []strike, random *rand.Rand) {
+	r.strikeAtRandom(round, strikes, random)
+	r.mend()
+}
+
+func (r *rig) strikeAtRandom(round int, strikes []strike, random *rand.Rand) {
 	for blow := range 1 + random.IntN(3) {
 		choices := strikes
 		if blow == 0 {
@@ -103,7 +116,6 @@ func (r *rig) strikeAndMend(round int, strikes []strike, random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		r.network.reset()
 	}
-	r.mend()
 }
 
 // Rolling back every disk at once is beyond any store's promises, so the checker must object.

@@ -125,6 +125,12 @@ func (r *rig) mend() {
 
 func (r *rig) undoFaults() {
 	r.t.Helper()
+	r.endFaults()
+	r.awaitWhole()
+}
+
+func (r *rig) endFaults() {
+	r.t.Helper()
 	r.network.heal()
 	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
 		r.inject(p, inject.Faults{})
@@ -135,7 +141,6 @@ func (r *rig) undoFaults() {
 		}
 	}
 	r.StartAll()
-	r.awaitWhole()
 }
 
 // awaitWhole waits for health, with every controller a voter. Health alone can be stale

@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/faults/inject"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -50,9 +52,9 @@ func TestLargeCollectionsMatchValkeyUnderRandomFaults(t *testing.T) {
 	forAll((*twin).refill)
 
 	dismiss := r.summon(witnesses)
-	// After either of these a write can rightly stay in doubt, and its twin would not know what to do.
-	leavesDoubt := func(s strike) bool { return s.name == "restart the gateway" || s.name == "nearly fill the disk" }
-	r.strikeDuringMoves(rounds, slices.DeleteFunc(slices.Clone(strikes), leavesDoubt), rand.New(rand.NewPCG(seed, 2)))
+	// The gateway stays up, since a plain client can't tell how far its pipeline got.
+	r.strikeDuringMoves(rounds, strikesWithout("restart the gateway"), rand.New(rand.NewPCG(seed, 2)))
+	r.crashOnLowDisks(twins)
 	dismiss()
 	if t.Failed() {
 		return
@@ -68,21 +70,43 @@ func TestLargeCollectionsMatchValkeyUnderRandomFaults(t *testing.T) {
 		t.Error(err)
 	}
 	r.expectAuditsAgreed()
-	compared := 0
+	compared, doubts := 0, 0
 	for _, w := range twins {
-		compared += w.compared
+		compared, doubts = compared+w.compared, doubts+w.doubts
 	}
-	t.Logf("%d replies matched Valkey's, and the values came to %d MiB", compared, held>>20)
+	t.Logf("%d replies matched Valkey's, %d writes in doubt were explained, and the values came to %d MiB", compared, doubts, held>>20)
+}
+
+// crashOnLowDisks kills every process with writes unanswered, whose retries are then refused.
+func (r *rig) crashOnLowDisks(twins []*twin) {
+	for _, node := range r.Nodes {
+		r.inject(node, inject.Faults{DiskLow: true})
+	}
+	awaitRefusals := func() {
+		for _, w := range twins {
+			w.metLowDisk.Store(false)
+		}
+		r.await("every twin meets a low disk", func() bool {
+			return r.t.Failed() || !slices.ContainsFunc(twins, func(w *twin) bool { return !w.metLowDisk.Load() })
+		})
+	}
+	awaitRefusals()
+	r.KillAll()
+	r.StartAll()
+	awaitRefusals()
+	r.mend()
 }
 
 // A twin keeps groups of keys alike in the cluster and in a Valkey of its own.
 type twin struct {
 	author
-	groups   []string
-	send     courier
-	valkey   net.Conn
-	replies  *resp.Reader
-	compared int
+	groups  []string
+	send    courier
+	valkey  net.Conn
+	replies *resp.Reader
+	// compared counts replies, and doubts the writes that were left in doubt.
+	compared, doubts int
+	metLowDisk       atomic.Bool
 }
 
 func newTwin(t *testing.T, send courier, a author) *twin {
@@ -169,22 +193,27 @@ func (w *twin) run(ctx context.Context, steps ...*step) error {
 	if err := w.send(ctx, steps); err != nil {
 		return breached("a pipeline for %s was not settled: %v", w.key, err)
 	}
-	for _, s := range steps {
-		replies := []resp.Value{s.reply}
-		if s.reply.Kind == 0 {
-			continue
-		} else if len(s.commands) > 1 {
-			replies = s.reply.Elements
+	if doubtful := w.excuseLowDisk(steps); len(doubtful) > 0 {
+		return w.settle(ctx, steps, doubtful)
+	}
+	return w.replay(steps, nil, nil)
+}
+
+func (w *twin) judgeStep(s *step) error {
+	replies := []resp.Value{s.reply}
+	if s.reply.Kind == 0 {
+		return nil
+	} else if len(s.commands) > 1 {
+		replies = s.reply.Elements
+	}
+	if len(replies) != len(s.commands) {
+		return breached("a block for %s gave %.200s", w.key, s.reply)
+	}
+	for i, command := range s.commands {
+		if err := w.judge(command, texts(replies[i])); err != nil {
+			return err
 		}
-		if len(replies) != len(s.commands) {
-			return breached("a block for %s gave %.200s", w.key, s.reply)
-		}
-		for i, command := range s.commands {
-			if err := w.judge(command, texts(replies[i])); err != nil {
-				return err
-			}
-			w.compared++
-		}
+		w.compared++
 	}
 	return nil
 }

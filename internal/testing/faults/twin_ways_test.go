@@ -16,11 +16,11 @@ import (
 type step struct {
 	commands [][]string
 	writes   bool
-	// reply is the zero Value for a read that was not answered.
+	// reply is the zero Value for a step that is not to be judged, such as a read that was not answered.
 	reply resp.Value
 }
 
-// A courier takes a pipeline to the cluster, and fills in the replies. Each write runs once and in order.
+// A courier takes a pipeline to the cluster, and fills in the replies. Each write runs once and in order, unless a disk is low.
 type courier func(ctx context.Context, steps []*step) error
 
 func (r *rig) couriers() map[string]courier {
@@ -41,8 +41,8 @@ func stream(ctx context.Context, caller client.Caller, steps []*step) (err error
 	ended := make(chan error, len(steps))
 	for _, s := range steps {
 		done := func(reply client.Reply, err error) {
-			if refusal, ok := errors.AsType[client.Error](err); ok && !errors.Is(err, client.ErrUnknown) {
-				s.reply, err = resp.Value{Kind: resp.Error, Bytes: []byte(refusal)}, nil
+			if _, isReply := errors.AsType[client.Error](err); isReply || errors.Is(err, client.ErrUnknown) {
+				s.reply, err = resp.Value{Kind: resp.Error, Bytes: []byte(err.Error())}, nil
 			} else if err == nil {
 				s.reply, err = resp.ParseValue(reply.Clone())
 			}
@@ -116,7 +116,7 @@ func (r *rig) sendToPrimary(ctx context.Context, steps []*step) error {
 			for _, s := range run[at:] {
 				s.reply = resp.Value{}
 			}
-			if err := stream(ctx, r.client.Once(id), run[at:at+1]); err != nil {
+			if err := stream(ctx, r.client.Once(id), run[at:at+1]); err != nil || write.metLowDisk() {
 				return err
 			}
 		}
