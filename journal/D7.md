@@ -18,7 +18,15 @@ A candidate now runs the entry before it copies to a replica that has failed the
 
 Status also names it when the only sound copies lack it, so that `tallow recover` does not force away what a fixed build would save.
 
-**Left as it is:** a panic in the upkeep after a commit, which cuts layers and trims a cache that all partitions share, ends the process. Going on could give other partitions wrong answers,
-and that code does not depend on the entry, so it does not strike three replicas alike.
+## The upkeep after a commit
+
+Eviction parses and moves the records that entries made, so a bug there could strike three replicas alike. After a panic in it the cache now starts empty, and the node goes on (`TestPanicInEvictionCostsOnlyTheCache`).
+
+**Open.** A panic while a layer is cut, or while a tree or a mirror is dropped, still ends the process. No input is known to cause one. `TestOpenBugPanicInTheCutOfALayerEndsTheProcess` injects it.
+
+| way to go on | why not |
+| --- | --- |
+| Condemn the partition, and write the layer | The layer has its changes without their request IDs. If all three replicas did that, no sound copy would be left, where a fixed build now replays the log and loses nothing |
+| Keep the layer from Pebble | Flushes and the trimming of the log wait for every layer, so the node would stop anyway, only later |
 
 **Tests:** `faults/panics_test.go` on real processes, and the `panic_` scenarios and random panics of the simulator, whose operator restarts replicas only when status names an entry.

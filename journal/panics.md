@@ -41,5 +41,5 @@ So does one after the request ID has been recorded: that used only to quarantine
 
 ## Not done
 
-- A panic in the upkeep after a commit, which cuts shared layers and trims the shared cache, ends the process. Going on could give other partitions wrong answers.
+- A panic in the upkeep after a commit, which cuts shared layers, ends the process. Going on could give other partitions wrong answers.
 - A primary that is deposed in the few milliseconds before the skip leaves the entry to an operator, although it knows that it answered nobody.

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -58,4 +59,15 @@ func (s *Store) FlushPebble() {
 	s.committer.add(func() { close(committed) })
 	<-committed
 	s.Check(s.db.Flush())
+}
+
+// BreakEviction makes the cache panic when it next chooses a slab to empty.
+func (s *Store) BreakEviction() { s.memory.cache.wasteful = []slabNumber{maxSlabs} }
+
+// BreakNextCut makes the next cut of a partition's layer panic, until mend is called.
+func (p *Partition) BreakNextCut() (mend func()) {
+	p.stripe.inLayer = append(p.stripe.inLayer, nil)
+	return func() {
+		p.stripe.inLayer = slices.DeleteFunc(p.stripe.inLayer, func(other *Partition) bool { return other == nil })
+	}
 }

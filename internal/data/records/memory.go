@@ -1,6 +1,8 @@
 package records
 
 import (
+	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -90,9 +92,22 @@ func (m *memory) trim(steps int) {
 			r.noteWarmth()
 			steps--
 		} else {
-			steps -= m.cache.advance()
+			steps -= m.advanceCache()
 		}
 	}
+}
+
+// advanceCache empties the cache after a panic, since the layers and the disk have all that it held.
+// The record that caused it may be on every replica, and would come back with each replay.
+func (m *memory) advanceCache() (steps int) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("panic in the cache, which starts empty again", "cause", cause, "stack", string(debug.Stack()))
+			m.cache.reset(m.budget.cache)
+			steps = 1
+		}
+	}()
+	return m.cache.advance()
 }
 
 // trimLater trims in turns of its own until the cache fits.
