@@ -8,6 +8,18 @@ Found by testers: pops and picks of many members, differences of many sets, and 
 
 That limit missed a hash's long value that is read and not returned. A block of `HEXISTS`, `HSTRLEN`, `HKEYS` or `HSCAN ... NOVALUES` could read terabytes, on every replica. Each KiB now counts.
 
-**Not fixed.** A call within the limits can still keep its own partition for minutes. A block of 500 `COPY`s of 40,000 members took 142 s on a busy machine, and a union of 100,000 sources 69 s.
+A review of each command's work against its count found that jobs were the worst. From feature level 3, each counts what it reads, and at least 32,768 for the sync of its file:
 
-**Tests.** `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestLongValuesThatAreReadAndNotReturnedAreMetered`, `TestDifferenceLooksAtEachMemberAboutOnce`, `TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition`.
+| repeated in a block | counted before | so one block could |
+| --- | --- | --- |
+| `ZRANGESTORE` of a part, `ZREMRANGEBY...` | Nothing, though the job reads the whole set | Read a board of millions some 100,000 times |
+| `COPY`, a large `SPOP` | The elements, and not their bytes | Run as many jobs as the disk had room for |
+| A stored union of 4 MiB | 4,096 | Run 32,768 jobs, now 4,096 |
+
+**Open.** A call within the limits can still keep its own partition for minutes:
+
+- The limit itself allows that, since the documents promise sources of 134 million elements. A block of 500 `COPY`s of 40,000 members took 142 s on a busy machine, and a union of 100,000 sources 69 s.
+- About one in 32 of a block's changes to the middle of a list rewrites the list, and the limit misses that (`TestOpenBugBlockRewritesAListWithoutLimit`). Replicas differ in which ones do, and in a list's bytes.
+  Counting a 32nd of the list for every change would refuse 500 `LREM`s near the head of a queue of ten million, which take milliseconds.
+
+**Tests.** `TestAllThatJobsReadCountsTowardsTheLimit`, `TestJobsOfLevel2KeepTheirCount`, `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestLongValuesThatAreReadAndNotReturnedAreMetered`, `TestDifferenceLooksAtEachMemberAboutOnce`, `TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition`.

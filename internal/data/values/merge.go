@@ -68,6 +68,7 @@ func (k *Key) Merge(kind Type, sources []*Key, most Size, combine func([]Match) 
 		source.index = i
 		m.sources, total = append(Grow(k.tx, m.sources, 1), source), total.Plus(key.Size())
 	}
+	k.tx.visitInJob(total, total.Elements+int(total.Bytes/kibibyte))
 	windows := max(total.Elements/windowElements, int(total.Bytes/windowBytes), 1)
 	partsEach := max(records.HashParts/windows, 1)
 	handedOver := captured

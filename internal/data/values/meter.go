@@ -2,6 +2,7 @@ package values
 
 import (
 	"bytes"
+	"iter"
 
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -95,11 +96,25 @@ func (tx *Tx) VisitLong(size int) {
 	}
 }
 
+// visitInJob precedes a job that reads sources of some size, of which the caller has counted some visits already.
+// Below Level3 nothing more counts. A job syncs a file, so it costs at least what the fewest elements that get one do.
+func (tx *Tx) visitInJob(sources Size, counted int) {
+	if tx.records.Settings.Level >= clustermap.Level3 {
+		visits := max(sources.Elements, int(sources.Bytes/kibibyte), tx.partition.store.packing.StreamedElements)
+		tx.Visit(max(visits-counted, 0))
+	}
+}
+
 // Grow is slices.Grow that may pause rather than copy a long list on the core.
 func Grow[T any](tx *Tx, list []T, more int) []T { return records.Grow(&tx.records, list, more) }
 
 // Append is append for a list that has the room. It may pause between the pieces of a long text.
 func (tx *Tx) Append(list, text []byte) []byte { return tx.records.Append(list, text) }
+
+// Spill keeps pieces on the disk. See records.Tx.Spill.
+func (tx *Tx) Spill(size int, pieces iter.Seq[[]byte]) *records.Spill {
+	return tx.records.Spill(size, pieces)
+}
 
 // Clone is bytes.Clone that may pause.
 func (tx *Tx) Clone(text []byte) []byte {
@@ -177,7 +192,12 @@ func (k *Key) chargeCopy() {
 	case k.kind == TypeString:
 		k.tx.Charge(k.size)
 	case k.StreamsCopy():
+		source := k.Size()
+		if k.kind == TypeList {
+			source.Bytes = 0 // an estimate, in which replicas differ
+		}
 		k.tx.Visit(k.count)
+		k.tx.visitInJob(source, k.count)
 	case k.kind == TypeList:
 		for element := range k.List().Range(0, k.count) {
 			k.chargeChange(len(element))

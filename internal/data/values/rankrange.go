@@ -53,6 +53,7 @@ func (s SortedSet) StreamRange(start, stop int, destination *Key) {
 // filter replaces a key with the members of a spread set that are inside a range of ranks, or else outside it.
 func (s SortedSet) filter(start, stop int, inside bool, destination *Key) {
 	k := s.key
+	k.tx.visitInJob(k.Size(), 0) // it reads the whole set, however little it keeps
 	source, count := k.records.Capture(k.generationSpan(k.records.Area)), k.count
 	tree := k.tx.partition.ResidentSortedSet(k.generation)
 	if k.sorted != nil {
