@@ -21,9 +21,7 @@ The room for a reply now also covers ranges under an ID, and retries of long rep
 
 **Cost.** A pop can outlast the gateway's timeout. A slow reader of a large pop can make other large pops wait, for a minute at most.
 
-**Not fixed.** A burst of pops from a collection whose elements are far above its average is logged before the first reply shows their size.
-With slow readers that took a node with 256 MiB to 317. Reserving for the worst case would have run ordinary pops of a large queue a few at a time.
-Making a logged pop wait for room would stop its partition, and could deadlock with the replies that hold that room. `TestOpenBugRoomForAPopOfAnUnevenListIsTooSmall` shows it.
+A reply that is far longer than the room set aside for it waits on the disk: see [D8](D8.md).
 
 **Tests.** `TestWriteWhoseReplyIsTooLongChangesNothing`, `TestRepliesOfWritesAreForeseen`, `TestSlowReaderOfWhatAWriteTookOutlastsOtherSlowReaders`, `TestPopIsAwaitedBeyondTheTimeoutWhileItsNodeHasIt`,
 `TestCommittedWriteThatTakesDataWaitsToBeApplied`, `TestNoWriteThatReturnsDataStartsWhileTheBuffersAreOverrun`, `TestLongReplyOfAWriteGoesOnAtAnotherNode`, `TestLongPopPassesASmallGatewayInPieces`.

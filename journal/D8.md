@@ -16,7 +16,22 @@ A search for what the meter still missed, on nodes with 256 MiB, found these:
 | A block of many ranges | 204 MiB | Each view copied its elements, or the changes not yet on the disk, without a charge | They are charged, and count in the buffers |
 | Thirty retries of one long reply | 352 MiB, now 228 | No room was set aside for a stored reply | A quarter of the limit is |
 
-**Open.** A burst of pops from an uneven collection: see [A4](A4.md). And a very large element is held whole several times: `COPY` of one of 29 MiB takes 85, two of them
+## A burst of pops from an uneven collection
+
+Room for a reply goes by the average element, and the whole burst is logged before the first reply shows its size. A reply that is well beyond its room, while the buffers lack the rest,
+is now written to a temporary file and streamed in pieces of 64 KiB. The call keeps its share of memory until then, so the next can't outrun the disk.
+At first spilled replies counted for nothing, which let ever more pops start, and slow readers then piled up in the gateway. They now hold back new pops as if they were in memory.
+
+| option | why not |
+| --- | --- |
+| Reserve for the worst case | Ordinary pops of a large queue would run a few at a time |
+| Keep each collection's longest element | It changes the format, and misses what a `RENAME` or a push ahead in the log brings |
+| Make a logged pop wait for room | One slow reader would stop its partition, and could deadlock with it |
+
+It costs other writes one comparison. If the disk lacks the room or fails, the reply stays in memory.
+Tests: `TestBurstOfPopsFromUnevenCollectionsStaysWithinTheBuffers`, `TestPopThatIsCancelledAtAnyPauseLeavesNoSpill`, `TestReplyThatTheDiskDoesNotTakeIsStillDelivered`.
+
+**Open.** A very large element is held whole several times: `COPY` of one of 29 MiB takes 85, two of them
 shown to be in Pebble's table writer. `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
 
 **Tests.** `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestIntersectionOfManySetsHoldsFewOfTheirPages`, `TestSearchFromTheTailOfAnUnevenListCopiesLittleAtOnce`,

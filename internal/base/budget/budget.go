@@ -15,6 +15,7 @@ type Budget struct {
 	limit    int64
 	used     atomic.Int64
 	accounts atomic.Int64
+	spilled  atomic.Int64
 }
 
 // New returns a budget of limit bytes.
@@ -37,6 +38,12 @@ const overrunBytes = 32 << 20
 
 // Overrun reports whether even those who may overdraw should start nothing new.
 func (b *Budget) Overrun() bool { return b.Free() < -overrunBytes }
+
+// AddSpilled counts bytes that wait on the disk for want of room, or takes them off if bytes is negative.
+func (b *Budget) AddSpilled(bytes int64) { b.spilled.Add(bytes) }
+
+// OverrunWithSpilled is Overrun as it would be with the spilled bytes in memory.
+func (b *Budget) OverrunWithSpilled() bool { return b.Free()-b.spilled.Load() < -overrunBytes }
 
 // Fits reports whether an empty account could hold that many bytes.
 func (b *Budget) Fits(bytes int) bool {

@@ -84,6 +84,7 @@ func (x *execution) applyCommand() error {
 		err = x.executeOnce(c, x.partition, x.entry.Time)
 	} else {
 		x.execute(c)
+		x.spillIfCrowded()
 		x.tx.PrepareEnd(0)
 	}
 	x.stats.Charged += uint64(x.tx.Charged())
@@ -119,6 +120,10 @@ func (x *execution) deliver(reply *call.Reply) {
 		if cap(body) <= maxIdleReplyBytes {
 			x.unsent = body
 		}
+		return
+	}
+	if x.spilled != nil {
+		reply.Body, reply.More, reply.Held, x.spilled = nil, x.spilled, x.spilled.held(), nil
 		return
 	}
 	reply.Body = body

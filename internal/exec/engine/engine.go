@@ -40,6 +40,8 @@ type Stats struct {
 	Charged uint64
 	// PausedCalls counts the calls that did not end in their first slice.
 	PausedCalls uint64
+	// SpilledReplies counts the replies of writes that have waited on the disk.
+	SpilledReplies uint64
 }
 
 // Engine implements replica.Machine.

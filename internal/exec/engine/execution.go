@@ -46,7 +46,9 @@ type task struct {
 	needsLog bool
 	// remembered says that it has begun to record its request ID, which no rollback undoes.
 	remembered bool
-	err        error
+	// spilled, if set, has the reply in place of the output.
+	spilled *spilledReply
+	err     error
 }
 
 // callBuffers holds what is derived from one call at a time.
@@ -158,7 +160,7 @@ func (x *execution) runTask() {
 
 // endTx takes back a call that has failed, panicked or been cancelled. A bug in one command thus
 // costs a read's reply, or this copy of one partition, and not the node.
-// Only a panic in the upkeep that follows a commit, which concerns all partitions, ends the process.
+// A panic after the commit, in the layers that partitions share, ends the process. A restart then loses nothing.
 func (x *execution) endTx() {
 	if x.tx == nil || !x.tx.Open() {
 		return
@@ -166,6 +168,10 @@ func (x *execution) endTx() {
 	cause := recover()
 	x.out.Discard()
 	x.out.Body = nil
+	if x.spilled != nil {
+		x.spilled.Close()
+		x.spilled = nil
+	}
 	x.tx.Abandon()
 	if _, cancelled := cause.(coroutine.Stopped); cause != nil && !cancelled {
 		x.notePanic(cause)

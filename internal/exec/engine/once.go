@@ -104,6 +104,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		x.out = handler.Output{Mode: handler.Streamed, Body: x.out.Body[:0], Owner: x.tx}
 		x.execute(c)
 	}
+	x.spillIfCrowded()
 	if settled || isPinnedRead(c, p) {
 		requests[0].Private = x.isPrivate(c, p)
 		x.remember(requests, stored)
@@ -170,6 +171,7 @@ func (x *execution) repeat(stored idtable.Reply) error {
 	}
 	reply, err := stored.Bytes()
 	x.out.Stored(reply)
+	x.spillIfCrowded()
 	return err
 }
 
@@ -178,5 +180,6 @@ func (x *execution) repeatSlowly(stored idtable.Reply) error {
 	var err error
 	x.tx.OffCore(func(context.Context) { reply, err = stored.Bytes() })
 	x.out.Body = reply
+	x.spillIfCrowded()
 	return err
 }

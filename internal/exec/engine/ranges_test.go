@@ -13,7 +13,6 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func job(i int) string { return playerName(i) + strings.Repeat("x", 1000) }
@@ -177,19 +176,4 @@ func TestLongRangesOfABlockAreChargedForTheChangesThatTheyCopy(t *testing.T) {
 	push := "RPUSH list" + strings.Repeat(" "+job(0), 2000) + ";"
 	n.expect(push+strings.Repeat("LRANGE list 0 -1;", 50), "-OOM one command or block")
 	expectElements(t, n.do(push + "LRANGE list 0 -1").Elements[1], job, 0, 0, 2000)
-}
-
-// A node sets aside this much room before it logs a pop. A burst of such pops is logged before any reply shows its size.
-func TestOpenBugRoomForAPopOfAnUnevenListIsTooSmall(t *testing.T) {
-	n := newNode(t, engine.Options{})
-	n.fill("RPUSH", "list", 100_000, func(int) []string { return []string{"x"} })
-	n.fill("RPUSH", "list", 20, func(int) []string { return []string{strings.Repeat("x", 100_000)} })
-	pop := payloadOf(n, "RPOP list 20")
-	c, room := n.prepare(pop), int64(0)
-	n.onCore(func() { room = n.engine.ReplyBytes(testPartition, c) })
-	var symptom error
-	if size := int64(len(n.submit(pop, true).Body)); room < size/4 {
-		symptom = fmt.Errorf("%d bytes were set aside for a reply of %d", room, size)
-	}
-	knownbug.Expect(t, "D8", symptom)
 }

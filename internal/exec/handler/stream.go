@@ -85,6 +85,24 @@ func (o *Output) Finish() ([]byte, *Stream) {
 	return start, rest
 }
 
+// AroundRanges returns the parts of the body before, between and after the ranges that are left to be streamed.
+func (o *Output) AroundRanges() (texts [][]byte) {
+	start := 0
+	for _, deferred := range o.deferred {
+		texts, start = append(texts, o.Body[start:deferred.offset]), deferred.offset
+	}
+	return append(texts, o.Body[start:])
+}
+
+// TakeRanges stands in for Finish, for a caller that sends AroundRanges itself. It returns a stream of each range.
+func (o *Output) TakeRanges() (ranges []*Stream) {
+	for _, deferred := range o.deferred {
+		ranges = append(ranges, &Stream{views: []deferredView{deferred}})
+	}
+	o.deferred = nil
+	return ranges
+}
+
 // Stream yields the rest of a long reply, as of the instant of its call. A MULTI
 // block can hold several views, with ordinary replies between them.
 type Stream struct {

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/base/budget"
@@ -76,9 +77,10 @@ func (a *Allowance) Wake() {
 // ReserveReply charges the reply that a write is expected to have, or reports that the budget lacks the room.
 // One that is larger than the budget could ever spare is let through while that is not strained.
 func (request *Request) ReserveReply(bytes int64) bool {
-	if bytes > 0 && request.Allowance.Budget.Overrun() { // the estimate may be far too low, as others have been
+	if bytes > 0 && request.Allowance.Budget.OverrunWithSpilled() { // the estimate may be far too low, as others have been
 		return false
 	}
+	request.Reply.budget, request.Reply.reserved = request.Allowance.Budget, 0
 	if bytes < minChargedReply {
 		return true
 	}
@@ -86,7 +88,21 @@ func (request *Request) ReserveReply(bytes int64) bool {
 		return false
 	}
 	request.setCharge(charge{bytes: bytes})
+	request.Reply.reserved = bytes
 	return true
+}
+
+// Crowds reports whether a write's reply of some size is well beyond its reservation, and the budget lacks the rest.
+func (reply *Reply) Crowds(bytes int) bool {
+	excess := int64(bytes) - reply.reserved
+	return excess >= minChargedReply+reply.reserved/8 && reply.budget != nil && excess > reply.budget.Free()
+}
+
+// NoteSpill counts a reply that Crowds, and waits on the disk, until release is called. It holds back new writes that return data.
+func (reply *Reply) NoteSpill(bytes int) (release func()) {
+	buffers := reply.budget
+	buffers.AddSpilled(int64(bytes))
+	return sync.OnceFunc(func() { buffers.AddSpilled(-int64(bytes)) })
 }
 
 // ChargeReply counts a reply that has just been built, in place of any reservation. It reports whether the budget had room.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -81,6 +82,10 @@ type Reply struct {
 	// After, if set, says that the call has left work to the background. The reply is right already,
 	// but is held until After calls done on the core, so that a client can't outrun that work.
 	After func(done func())
+
+	// budget is set for a write whose reply has been given room, and reserved is that room.
+	budget   *budget.Budget
+	reserved int64
 }
 
 // Bytes is the memory that the reply takes.

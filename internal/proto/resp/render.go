@@ -33,7 +33,7 @@ func Render(dst, reply []byte, protocol Protocol) []byte {
 
 func renderItem(dst []byte, tag byte, body []byte, protocol Protocol) (out, rest []byte, ok bool) {
 	switch tag {
-	case tagBulk, tagStatus, tagError, tagVerbatim:
+	case tagBulk, tagStatus, tagError, tagVerbatim, tagWire:
 		text, rest, ok := cutText(body)
 		if !ok {
 			return dst, nil, false
@@ -86,6 +86,8 @@ func cutText(body []byte) (text, rest []byte, ok bool) {
 
 func renderText(dst []byte, tag byte, text []byte, protocol Protocol) []byte {
 	switch {
+	case tag == tagWire:
+		return append(dst, text...)
 	case tag == tagStatus || tag == tagError:
 		dst = append(dst, tag)
 		for _, b := range text {

@@ -44,6 +44,8 @@ const (
 	tagNull      = '_'
 	tagNullArray = 'N'
 	tagOK        = 'K'
+	// tagWire has text that renders as it is. Only Pieces makes it, and it is never stored.
+	tagWire = 'w'
 )
 
 // Text is a string in either of Go's representations.
