@@ -83,6 +83,7 @@ func (h *Host) NoteTime(told control.ClusterTime) {
 	c, now := &h.clock, h.now.Milliseconds()
 	h.reportNow = h.reportNow || c.keeper == 0 // the first report had no vote, for want of an echo
 	c.keeper, c.keeperAhead = told.Keeper, told.Sent-now
+	h.reportEchoed = max(h.reportEchoed, told.Echo)
 	if told.Epoch != h.clusterMap.Clock.Epoch || !control.Timely(told.Echo, now) {
 		return
 	}

@@ -45,6 +45,7 @@ type follower struct {
 	// earlier probe may describe the copy that was replaced, and would set off another snapshot.
 	copiedAt uint32
 
+	questions  questions
 	progressAt time.Duration // when it was last probed or asked again, or acknowledged something new
 	// It is level if it soon reaches what was committed a moment ago: the goal.
 	goal            clustermap.Seq
@@ -79,6 +80,7 @@ func (f *follower) probe() {
 }
 
 func (f *follower) receive(m *message) {
+	f.questions = questions{}
 	switch m.kind {
 	case kindHello:
 		if f.state != copying && m.attempt >= f.copiedAt {
@@ -266,12 +268,14 @@ func (f *follower) tick() bool {
 		return false
 	case f.peer.silent:
 	case overdue && f.state == probing:
-		f.probe()
-	case overdue && f.unacked.len() > 0:
+		if f.mayAsk() {
+			f.probe()
+		}
+	case overdue && f.unacked.len() > 0 && f.mayAsk():
 		// The entries may only be slow. An empty append follows them, and brings a hello if they were lost.
 		f.nudge, f.progressAt = true, h.now
 		r.touch()
-	case f.state == streaming && (f.applyAwaited() || f.synced < f.sent) && f.unacked.len() == 0:
+	case f.state == streaming && (f.applyAwaited() || f.synced < f.sent) && f.unacked.len() == 0 && f.mayAsk():
 		f.nudge = true
 		r.touch()
 	}
@@ -292,7 +296,7 @@ func (f *follower) sweep() {
 	if f.snapshot != nil {
 		f.snapshot.SetUrgent(!r.hasWorkingBackup())
 	}
-	if f.state == streaming && f.applied < r.commit && !f.peer.silent && h.now-f.progressAt >= h.tuning.Sweep/2 {
+	if f.state == streaming && f.applied < r.commit && !f.peer.silent && h.now-f.progressAt >= h.tuning.Sweep/2 && f.mayAsk() {
 		f.nudge = true
 		r.touch()
 	}

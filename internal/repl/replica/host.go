@@ -58,6 +58,9 @@ type Host struct {
 	reportNow  bool
 	retiring   bool
 	reportedAt time.Duration
+	// reportEchoed is when, in milliseconds, the last report left that the controllers have answered.
+	reportEchoed int64
+	usageAt      time.Duration // when usage was last reported
 
 	period     period
 	tailBytes  int
@@ -254,8 +257,12 @@ func (h *Host) flushReport() {
 	h.Controllers.Report(&sent)
 }
 
-// ReportUsage sends usage to the controllers with the next report.
-func (h *Host) ReportUsage(usage *control.Usage) { h.report.Usage = usage }
+// ReportUsage sends usage to the controllers with the next report, unless the last may still be on its way.
+func (h *Host) ReportUsage(usage *control.Usage) {
+	if h.reportPassed(h.usageAt) {
+		h.report.Usage, h.usageAt = usage, h.now
+	}
+}
 
 func (h *Host) replica(id clustermap.PartitionID) *replica {
 	if int(id) >= len(h.replicas) {

@@ -74,7 +74,7 @@ func (r *replica) reviewSet() {
 // marker (R9, R12). It repeats the wish from then on.
 func (r *replica) sendSetChange() {
 	h, l, change := r.host, r.lead, r.lead.change
-	if change.sent && h.now-change.sentAt < h.tuning.Resend {
+	if change.sent && !h.mayRepeatReport(change.sentAt) {
 		return
 	}
 	inNewSet := func(f *follower) bool { return slices.Contains(change.members, f.peer.member) }

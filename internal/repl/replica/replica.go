@@ -225,7 +225,7 @@ func (r *replica) tick() bool {
 	case r.lead != nil:
 		running = r.tickLeader() || running
 	case r.config.Phase == clustermap.Sealing:
-		if r.seal.synced && h.now-r.seal.answeredAt >= h.tuning.Resend {
+		if r.seal.synced && h.mayRepeatReport(r.seal.answeredAt) {
 			r.answer()
 		}
 		running = true
