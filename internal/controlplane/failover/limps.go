@@ -162,9 +162,7 @@ func (d *Director) mayHaveInherited(node clustermap.NodeID) bool {
 // isSaturated reports whether node is alive behind a link that its load fills. Its peers then
 // go seconds without hearing it, as they would with any successor.
 func (d *Director) isSaturated(node clustermap.NodeID) bool {
-	w := &d.nodes[node-1]
-	alive := !w.hungUp && !w.diskHung && d.now.Sub(w.heard) <= d.Policy.DownAfter
-	return alive && d.now.Sub(w.limp.congestedAt) <= episodeGap && d.mayHaveInherited(node)
+	return d.wasCongested(node) && d.runs(node) && d.mayHaveInherited(node)
 }
 
 // endProbation lets an operator's move overrule a bar for slowness. If the node still limps, it is barred again.

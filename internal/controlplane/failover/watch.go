@@ -41,6 +41,7 @@ type partitionWatch struct {
 	copied      int64
 	copiedAt    time.Time
 	handedOver  time.Time
+	jam         jamWatch
 	// primary is the last active one, and formerPrimary the node that was before it.
 	primary, formerPrimary clustermap.NodeID
 
@@ -53,7 +54,10 @@ type partitionWatch struct {
 func (d *Director) watch(p *clustermap.Partition) *partitionWatch {
 	w := &d.partitions[p.ID]
 	if w.epoch != p.Epoch || w.phase != p.Phase {
-		*w = partitionWatch{epoch: p.Epoch, phase: p.Phase, since: d.now, handedOver: w.handedOver, primary: w.primary, formerPrimary: w.formerPrimary}
+		*w = partitionWatch{
+			epoch: p.Epoch, phase: p.Phase, since: d.now,
+			handedOver: w.handedOver, jam: w.jam, primary: w.primary, formerPrimary: w.formerPrimary,
+		}
 	}
 	if primary := p.Primary().Node; primary != w.primary {
 		w.primary, w.formerPrimary = primary, w.primary
@@ -115,11 +119,11 @@ func (d *Director) reviewPartition(command *Command, p *clustermap.Partition) {
 		}
 	case w.resignation != nil:
 		command.Deposals = append(command.Deposals, *w.resignation)
-	case p.Phase == clustermap.Active && d.primaryFailed(p, w):
+	case p.Phase == clustermap.Active && d.primaryFailed(p, w) && d.outlastsJam(p, &w.jam, d.now.Sub(w.accusedAt)):
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: d.failureOf(p.Leader.Node)})
 	case w.setChange != nil:
 		command.SetChanges = append(command.SetChanges, *w.setChange)
-	case p.Phase == clustermap.Levelling && d.candidateFailed(p, w):
+	case p.Phase == clustermap.Levelling && d.candidateFailed(p, w) && d.outlastsJam(p, &w.jam, d.now.Sub(w.since)):
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.CandidateFailed})
 	case d.handoverDue(p, w):
 		command.Handovers, w.handedOver = append(command.Handovers, p.ID), d.now
@@ -182,7 +186,8 @@ func (d *Director) handoverDue(p *clustermap.Partition, w *partitionWatch) bool 
 		return false // the present primary keeps the partition until the preferred node has recovered
 	}
 	accusers, _ := d.accusers(p, d.state.Map.Node(successor).Member())
-	settled := d.now.Sub(w.since) >= driftAfter && d.now.Sub(d.nodes[successor-1].healthySince) >= driftAfter
+	settled := d.now.Sub(w.since) >= driftAfter && d.now.Sub(d.nodes[successor-1].healthySince) >= driftAfter &&
+		d.now.Sub(w.jam.jammedAt) >= driftAfterJam
 	return accusers == 0 && settled && d.joinWave()
 }
 

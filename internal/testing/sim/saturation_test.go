@@ -1,16 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // A full link delivers in bursts, seconds apart. No node has failed, and no other primary would do better.
-func TestOpenBugSaturatedLinksCauseFailoversInCircles(t *testing.T) {
-	var symptom error
+func TestSaturatedLinksCauseNoFailoversInCircles(t *testing.T) {
 	report(t, playScript(newWorld(1, Coverage{}, nil), 4, func(s script) {
 		s.writeSteadily()
 		before, end := s.config().Epoch, s.now+2*time.Minute
@@ -27,8 +23,7 @@ func TestOpenBugSaturatedLinksCauseFailoversInCircles(t *testing.T) {
 		}
 		s.pass(end + 20*time.Second - s.now)
 		if epochs := s.config().Epoch - before; epochs > 5 {
-			symptom = fmt.Errorf("the partition went through %d epochs in two minutes", epochs)
+			t.Errorf("the partition went through %d epochs in two minutes", epochs)
 		}
 	}))
-	knownbug.ExpectSometimes(t, "F3", symptom)
 }
