@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,7 +15,6 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -156,27 +158,55 @@ func TestPlainPipelineIsRefusedBehindARefusal(t *testing.T) {
 	checker(t)(read(t, replies), read(t, replies))(":1 :2")
 }
 
-// The block passes the limit on one call only as it is applied, when the write behind it is in the log too.
-func TestOpenBugDeclaredWriteRunsBehindALimitThatIsMetInTheLog(t *testing.T) {
+// Each limit is met only as an entry is applied, when the write behind it could be in the log too.
+func TestDeclaredWriteDoesNotRunBehindALimitThatIsMetInTheLog(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=192MiB"}})
-	var replies map[string]string
-	testcluster.Eventually(t, func() error {
-		socket, reader := dialPlain(t, cluster.Primary("{k}").Addr)
-		write(t, socket, "TALLOW TAGGED\r\nMULTI\r\nSETRANGE {k}a 20000000 x\r\nSETRANGE {k}b 20000000 x\r\nEXEC\r\nTALLOW AFTER 0\r\nINCR {k}n\r\n")
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=160MiB"}})
+	primary := cluster.Primary("{k}")
+	leadFirmly(t, cluster, "{k}", primary)
+	// chain returns the reply to each command, and declares that each but the first follows the one before.
+	chain := func(commands ...[]string) []string {
+		socket, reader := dialPlain(t, primary.Addr)
+		wire := []byte("TALLOW TAGGED\r\n")
+		for i, words := range commands {
+			if i > 0 {
+				wire = fmt.Appendf(wire, "TALLOW AFTER %d\r\n", i-1)
+			}
+			wire = resp.AppendCommand(wire, words...)
+		}
+		write(t, socket, string(wire))
 		read(t, reader)
-		for replies = map[string]string{}; len(replies) < 5; {
-			tag := read(t, reader)
+		replies := make([]string, len(commands))
+		for range commands {
+			tag, _ := strconv.Atoi(read(t, reader)[1:])
 			replies[tag] = read(t, reader)
 		}
-		if !strings.HasPrefix(replies[":3"], "-OOM") {
-			return errors.New(replies[":3"])
-		}
-		return nil
-	})
-	var symptom error
-	if strings.HasPrefix(replies[":4"], ":") {
-		symptom = errors.New("a write under TALLOW AFTER ran behind a block that got OOM")
+		return replies
 	}
-	knownbug.ExpectSometimes(t, "B26", symptom)
+	requireHeld := func(replies []string) {
+		t.Helper()
+		refused := slices.IndexFunc(replies, func(reply string) bool { return reply[0] == '-' })
+		if refused < 0 || slices.ContainsFunc(replies[refused+1:], func(reply string) bool { return !strings.HasPrefix(reply, "-TRYAGAIN") }) {
+			t.Errorf("the first refusal is at %d of %.30q", refused, replies)
+		}
+	}
+	incr := []string{"INCR", "{k}n"}
+	chain([]string{"RPUSH", "{k}list", strings.Repeat("x", 8<<20)})
+	requireHeld(chain([]string{"SORT", "{k}list", "BY", "none", "GET", "#", "GET", "#", "GET", "#", "GET", "#", "STORE", "{k}copy"}, incr))
+
+	// The board fills in the middle of a chain, by entries that have yet to be applied.
+	for added := 0; ; {
+		var commands [][]string
+		for len(commands) < 100 {
+			add := []string{"ZADD", "{k}board"}
+			for ; len(add) < 500; added++ {
+				add = append(add, "1", fmt.Sprintf("%0400d", added))
+			}
+			commands = append(commands, add, incr)
+		}
+		if replies := chain(commands...); slices.ContainsFunc(replies, func(reply string) bool { return strings.HasPrefix(reply, "-OOM") }) {
+			requireHeld(replies)
+			return
+		}
+	}
 }

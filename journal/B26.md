@@ -7,11 +7,12 @@
 **Fix.** Every replica records such a refusal under a digest of its own. A stream announces a resend after a lost reply (`TALLOW AGAIN`, a flag in the entry), and only such an entry heeds the record.
 The write then ends in `UNKNOWN`, with `OOM` as its cause, since the lost attempt might be another than the recorded one. The caller's own retry under the same ID still runs.
 
-**Rejected.** Remembering the refusal under the ID itself is right only for IDs that the client made. Holding each write until the one before it is applied ends pipelining.
+**Rejected.** Remembering the refusal under the ID itself is right only for IDs that the client made. Holding every write until the one before it is applied ends pipelining.
 
-**Still open.** With no reply lost, a command under `TALLOW AFTER` runs behind such a refusal, as it does behind `WRONGTYPE`: the client sees both outcomes in their true order.
-Closing that would make a Go client of 0.1.0 send one write a commit, and its long pipelines would time out. That client, which announces nothing, keeps the fault.
+**Without `TALLOW RUNS`.** A Go client of 0.1.0 announces nothing, and relies on `TALLOW AFTER` alone. The primary does not log such a request while one that it follows may yet meet a limit (`replica/limits.go`).
+Small, common writes are marked `Modest` and can't, so they still pipeline. One that adds scores can't while the board, with all that unapplied entries may add to it, is below its limit.
 
-**Cost.** One record for each such refusal, and one short command before each resend of a stream.
+**Cost.** One record for each such refusal, and one short command before each resend of a stream. Without `TALLOW RUNS`, a chain of other writes, or of scores for a full board, runs one a commit:
+`APPEND` fell from 11,000 a second to 430 in one run on a busy machine, and `INCR` and `ZINCRBY` lost nothing.
 
-**Tests.** `TestResendDoesNotRunAfterItsLostAttemptWasRefused`, `TestStreamAnnouncesAResendAndEndsWithItsRefusal`, and `TestOpenBugDeclaredWriteRunsBehindALimitThatIsMetInTheLog`.
+**Tests.** `TestResendDoesNotRunAfterItsLostAttemptWasRefused`, `TestStreamAnnouncesAResendAndEndsWithItsRefusal`, and `TestDeclaredWriteDoesNotRunBehindALimitThatIsMetInTheLog`.

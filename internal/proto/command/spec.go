@@ -53,6 +53,8 @@ const (
 	OptionsSetExpiry
 	// ReturnsData marks a write whose reply may hold values or elements.
 	ReturnsData
+	// Modest marks a write that is charged only for its keys and its arguments, or for one element that it pops.
+	Modest
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

@@ -71,6 +71,7 @@ func (r *replica) endEntry(c *runningCall) {
 	r.host.stats.Applied++
 	r.dropNextCall()
 	r.noteEntryCost(c.ran)
+	r.endRisk(c.Request)
 	if c.Request != nil {
 		chargeReply(c.Request)
 		r.host.answer(c.Request)

@@ -37,7 +37,7 @@ const (
 	notLoaded
 	noMemory
 	noReplyRoom
-	// awaitsEarlier keeps a redirect from passing requests that a former primary had started.
+	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that may meet a limit.
 	awaitsEarlier
 )
 

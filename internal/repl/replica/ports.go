@@ -72,6 +72,8 @@ type Machine interface {
 	// Admit decides whether a call may be logged. If not, it has put the refusal,
 	// such as OOM, in reply.
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
+	// MayMeetLimit reports whether Apply could refuse a prepared call, if the entries before it have so much [call.Call.Growth].
+	MayMeetLimit(p clustermap.PartitionID, c *call.Call, growth uint64) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other
 	// calls are served even while the node does not know the time, with a now of zero.
 	NeedsTime(p clustermap.PartitionID, c *call.Call) bool
