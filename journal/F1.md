@@ -8,8 +8,19 @@
 That covers a pipeline in many writes, Nagle's delay and a full socket. It costs each `TRYAGAIN` up to 50 ms, and a connection that never pauses up to 250 ms of all its replies.
 `MOVED` waits only for input that has arrived, since every move causes it, and what follows it runs only if the partition returns in that instant.
 
-**Why the rest can't be fixed.** One client sends A, waits a second, sends B, and then reads. Another sends A, reads its refusal, drops it and sends B. The server sees the same bytes at the same times,
-and TCP's acknowledgements come from the kernel in both. It must run the second's B, or a stock client's connection is refused for good. Closing the connection at each refusal is sound,
-but stock clients then resend whole pipelines, which counts writes twice, and in an overload they all reconnect. `TALLOW AFTER` and the Go client have no gap.
+A pause also counts only once the kernel has sent the refusal, which it can't while a long reply before it is unread.
 
-**Tests.** `TestRefusalWaitsForThePipelineToPause`, and `TestOpenBugCommandPassesARefusalThatItsClientHasNotRead`.
+**Why the rest can't be fixed.** One client sends A, waits a second, sends B, and then reads. Another sends A, reads its refusal, drops it and sends B. The server sees the same bytes at the same times,
+and must run the second's B, or a stock client's connection is refused for good. In the same way a pipeline that is fed slowly looks like many callers that never pause ([D32](D32.md)).
+
+| tried or considered | why it fails |
+| --- | --- |
+| Telling a read from TCP | The kernel acknowledges in both cases. Measured on Linux, the window that the client advertised was 65,536 whether or not it had read four refusals |
+| A refusal too long for the client's socket | It would prove a read, but takes megabytes for each refusal, most of all in an overload |
+| Refusing until the same command comes again | A client that gives up on it is refused for good, and so is the next user of a pooled connection |
+| Closing the connection | Stock clients then resend whole pipelines, which counts writes twice, and in an overload they all reconnect |
+| A longer pause | It moves the gap, and delays every refusal by as much. Stock clients resend after 5 s, of which a held request takes 4 |
+
+`TALLOW AFTER` and the Go client have no gap.
+
+**Tests.** `TestRefusalWaitsForThePipelineToPause`, `TestPauseDoesNotLetAWritePassARefusalThatIsUndelivered`, and `TestOpenBugCommandPassesARefusalThatItsClientHasNotRead`.

@@ -24,8 +24,8 @@ type socket interface {
 	drained() bool
 	// hasInput reports whether bytes have arrived that the conn has not been given.
 	hasInput() bool
-	// hasOutput reports whether the kernel has bytes that it has yet to send, as when the client does not read.
-	hasOutput() bool
+	// unsentBytes counts what the kernel has yet to send, as when the client does not read.
+	unsentBytes() int
 	// await says whether the conn wants more input, and whether it has more to send.
 	await(input, room bool)
 	// closeWrite tells the client that nothing follows. The socket must be flushed and drained.

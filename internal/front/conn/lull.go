@@ -30,6 +30,10 @@ type lull struct {
 	// readyAt is when the refusals could first have left, and causedAt when the latest came about.
 	readyAt, causedAt time.Duration
 	deep, timed       bool
+	// keepsLast has the latest reply wait for the pause, or a client that has finished could retry before that is seen.
+	keepsLast bool
+	// undelivered says that the pause has come, and that the kernel still has a refusal to send.
+	undelivered bool
 }
 
 func (c *Conn) beginLull(number uint64, pause time.Duration) {
@@ -46,6 +50,7 @@ func (c *Conn) beginLull(number uint64, pause time.Duration) {
 // awaitLull reports whether the connection's replies should wait, and else whether the lull may end once they have left.
 func (c *Conn) awaitLull() (waits, came bool) {
 	l, now := &c.order.lull, c.worker.now
+	l.keepsLast = false
 	if l.first == 0 || c.state >= orphaned || c.stopped || c.inputEnded {
 		return false, false
 	}
@@ -68,25 +73,29 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	switch {
 	case left <= 0 && caughtUp, c.place.pace == resting, now >= deadline && !l.deep:
 		return false, caughtUp
-	case now >= deadline:
-		return false, now >= deadline+deepLullWait && c.keepsUp()
-	case c.heldBack && (c.isFull() || c.order.streams > 0): // only sending lets it go on
+	case now >= deadline+deepLullWait && c.keepsUp():
+		return false, true
+	case c.heldBack && (now >= deadline || c.isFull() || c.order.streams > 0): // it may need to send in order to go on
 		return false, false
+	case now >= deadline:
+		l.keepsLast, c.spell.run = true, nil
+	default:
+		left = min(left, deadline-now)
 	}
 	if !l.timed {
 		l.timed = true
-		c.worker.after(min(max(left, time.Millisecond), deadline-now), func() {
+		c.worker.after(max(left, time.Millisecond), func() {
 			if l.timed = false; c.state < orphaned {
 				c.touch()
 			}
 		})
 	}
-	return true, false
+	return !l.keepsLast, false
 }
 
 // keepsUp reports whether the server has taken all that the client has sent, and the client all that the server has.
 func (c *Conn) keepsUp() bool {
-	return !c.midRequest() && !c.socket.hasInput() && !c.congested() && !c.socket.hasOutput()
+	return !c.midRequest() && !c.socket.hasInput() && !c.congested() && c.socket.unsentBytes() == 0
 }
 
 // noteRendered is told of each reply that has been added to the output.
@@ -96,10 +105,14 @@ func (c *Conn) noteRendered(op *Call) {
 	}
 }
 
-// endLull is called once replies have been sent during a pause.
+// endLull is called once replies have been sent during a pause, and again at the next arrival if they were undelivered.
 func (c *Conn) endLull() {
 	l := &c.order.lull
-	if head := c.replies.head; (head == nil || head.Number > l.last) && c.written >= l.lastByte {
+	if head := c.replies.head; head != nil && head.Number <= l.last {
+		return
+	}
+	l.undelivered = c.written < l.lastByte+uint64(c.socket.unsentBytes())
+	if !l.undelivered {
 		*l = lull{timed: l.timed}
 	}
 }

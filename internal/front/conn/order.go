@@ -63,6 +63,10 @@ func (c *Conn) noteArrival() {
 	if o.tagged {
 		return
 	}
+	if o.lull.undelivered {
+		c.endLull()
+		o.lull.undelivered = false
+	}
 	o.since = c.commands + 1
 	if oldest := c.replies.head; oldest != nil {
 		o.since = oldest.Number

@@ -26,6 +26,9 @@ func (c *Conn) flush() error {
 	}
 	w := c.worker
 	for op := c.replies.head; op.sendable(); op = c.replies.head {
+		if c.order.lull.keepsLast && op.nextReply == nil {
+			return c.sendOutput()
+		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside(op.pulled)
 			break

@@ -70,9 +70,9 @@ func (s *loopSocket) hasInput() bool {
 	return err == nil && unread > 0
 }
 
-func (s *loopSocket) hasOutput() bool {
-	unsent, err := unix.IoctlGetInt(int(s.fd), unix.SIOCOUTQNSD)
-	return err == nil && unsent > 0
+func (s *loopSocket) unsentBytes() int {
+	unsent, _ := unix.IoctlGetInt(int(s.fd), unix.SIOCOUTQNSD) // zero for a socket that has failed
+	return unsent
 }
 
 // read reads once, and reports whether there may be more. If there is, the poller says so again.

@@ -120,3 +120,42 @@ func TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal(t *testing.T) {
 	}
 	c.converse("GET b", "_")
 }
+
+// The refusal has left the server's own buffers, but the kernel can't send it while the reply before it is unread.
+func TestPauseDoesNotLetAWritePassARefusalThatIsUndelivered(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only an event loop can ask a socket for unsent output")
+	}
+	f, c := startPlain(t)
+	long := strings.Repeat("x", 1<<20)
+	f.backend.OnCore(func() { f.backend.values["c"] = long })
+	c.send("GET c")
+	f.eventually("the reply has begun", func() bool { return f.Stats().BytesOut > 0 })
+	f.backend.refuseNext()
+	c.send("SET b 1")
+	time.Sleep(longWait)
+	c.send("SET b 2")
+	f.awaitCommands(3, 0)
+	c.expect(`"`+long, "-CLUSTERDOWN", outOfTurn)
+	c.converse("SET b 3", "+OK")
+}
+
+// The client stops while its replies flow, so nothing but the last of them can show it that its retry will be taken for one.
+func TestRetryRightAfterALongPipelineIsServed(t *testing.T) {
+	for name, refuse := range refusers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, variants[0], conn.Config{MaxPipeline: 16}, newFakeBackend())
+			c, sent := f.dial(), 1
+			refuse(f, c)
+			for began := time.Now(); time.Since(began) < 1500*time.Millisecond; time.Sleep(2 * time.Millisecond) {
+				c.send("SET b 1")
+				sent++
+			}
+			for range sent {
+				c.read()
+			}
+			c.converse("SET b 2", "+OK")
+		})
+	}
+}

@@ -33,18 +33,20 @@ func TestAWriteThatLayUnreadDoesNotPassARefusal(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only an event loop has connections rest")
 	}
-	f := start(t, variants[0], conn.Config{}, newFakeBackend())
-	c, full, began := f.dial(), &f.backend.full[partitionOf("b")], time.Now()
-	full.Store(true)
-	c.converse("SET b 0", refusal, "SET b 0", refusal)
-	release := f.backend.hold("c")
-	c.send("SET c 1", "SET b 1")
-	f.eventually("the write is refused", func() bool { return f.Stats().Overloaded == 3 })
-	full.Store(false)
-	c.send("SET b 2")
-	release()
-	if time.Since(began) > 250*time.Millisecond {
-		t.Skip("this machine is too busy to be sure that the connection rested")
+	var c *testClient
+	for rested := false; !rested; { // a busy machine may delay the client until the rest is over
+		f := start(t, variants[0], conn.Config{}, newFakeBackend())
+		c = f.dial()
+		full, began := &f.backend.full[partitionOf("b")], time.Now()
+		full.Store(true)
+		c.converse("SET b 0", refusal, "SET b 0", refusal)
+		release := f.backend.hold("c")
+		c.send("SET c 1", "SET b 1")
+		f.eventually("the write is refused", func() bool { return f.Stats().Overloaded == 3 })
+		full.Store(false)
+		c.send("SET b 2")
+		release()
+		rested = time.Since(began) <= 250*time.Millisecond
 	}
 	c.expect("+OK", refusal, refusal)
 	c.converse("GET b", "_")
