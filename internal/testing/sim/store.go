@@ -217,9 +217,8 @@ func (s *store) Recall(p clustermap.PartitionID, _ *call.Call, _ int64, _ *call.
 	return false
 }
 
-// MayMeetLimit says yes to some calls, so that requests wait for them.
-func (*store) MayMeetLimit(_ clustermap.PartitionID, c *call.Call, _ uint64) bool {
-	return len(c.Payload)%4 == 0
+func (*store) MayMeetLimit(clustermap.PartitionID, *call.Call, uint64) bool {
+	return false
 }
 
 func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
