@@ -28,11 +28,14 @@ At first spilled replies counted for nothing, which let ever more pops start, an
 | Keep each collection's longest element | It changes the format, and misses what a `RENAME` or a push ahead in the log brings |
 | Make a logged pop wait for room | One slow reader would stop its partition, and could deadlock with it |
 
+Forty slow clients each popped 10 MB at once from nodes with 256 MiB, on a swamped machine. Before, the primary peaked at 298 MiB and 22 pops got `UNKNOWN`. Now no node passed 238, and all were delivered. Each is one run.
+
 It costs other writes one comparison. If the disk lacks the room or fails, the reply stays in memory.
 Tests: `TestBurstOfPopsFromUnevenCollectionsStaysWithinTheBuffers`, `TestPopThatIsCancelledAtAnyPauseLeavesNoSpill`, `TestReplyThatTheDiskDoesNotTakeIsStillDelivered`.
 
 **Open.** A very large element is held whole several times: `COPY` of one of 29 MiB takes 85, two of them
 shown to be in Pebble's table writer. `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
+The cure is to store a long element in chunks, as a string is. That changes the store's format and every reader of lists and hashes, and has not been tried.
 
 **Tests.** `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestIntersectionOfManySetsHoldsFewOfTheirPages`, `TestSearchFromTheTailOfAnUnevenListCopiesLittleAtOnce`,
 `TestLongRangesOfABlockAreChargedForTheChangesThatTheyCopy`, `TestCallOverALimitChangesNothingOnAnyReplicaAndKeepsTheBoard`, `TestUnreadRepliesStayWithinTheBudget`.

@@ -23,7 +23,30 @@ and an allocated one 0.25 ns, on the core's thread alone. Coroutines pause by th
 | No pause while arguments are parsed | 0 | 2 |
 | No step for a visited element, which other steps cover | 0 | 0 |
 
-Pebble's own loops are not counted, only its allocations and the calls into it. The heap and the waits are checked as before.
+Pebble's own loops are not counted. The heap and the waits are checked as before.
+
+## Work without calls or loops
+
+A tester then put three faults in, and the count missed those made of look-ups in a map and of hashing: neither runs a counted call. The build now reads the sources' types, and also counts:
+
+| what | price |
+| --- | --- |
+| A look-up in a map | 20 ns, or 100 ns above 4,096 entries, and its key's bytes |
+| Bytes that are compared, searched, cleared or given a fast hash. A copy counts its items' size, not their number | 0.125 ns |
+| Bytes handed to any other code that does not count, 64 at least | 2.5 ns |
+| A call into Pebble | 1 µs |
+
+| fault put into a handler | counted before | now |
+| --- | --- | --- |
+| A look-up in a large map for each argument | Passed | 11 ms |
+| SHA-256 of each argument | Passed | 17 ms |
+| SHA-256 of 5 MB | Passed | 13 ms |
+| CRC-32 of 30 MB | Passed | 3.8 ms |
+| Sorting the arguments | 10 ms | 11 ms |
+
+All five now fail. The longest sound turn counts 1.9 ms.
+
+`TestLongWorkOfEveryKindIsCounted` keeps fourteen such kinds of work counted. Cache misses in a slice still cost nothing beyond their loop's pass.
 
 **Cost.** The first run builds the standard library again, about a minute.
 

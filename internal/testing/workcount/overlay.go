@@ -4,22 +4,18 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"go/ast"
-	"go/parser"
-	"go/token"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
 const internal = "lanternfall.example/tallow/internal/"
 
-// countedPackages hold all that a node's core runs for a command, but for Pebble, of which only allocations and calls of these count.
+// countedPackages hold what a node's core runs for a command. A call of any other is priced by what it is handed.
 var countedPackages = []string{
-	internal + "exec/...", internal + "data/...", internal + "proto/...", internal + "base/...",
-	"bytes", "slices", "maps", "sort", "strconv", "container/...",
+	internal + "exec/...", internal + "data/...", internal + "proto/...", internal + "base/...", internal + "testing/workcount/samples",
+	"bytes", "strings", "slices", "maps", "sort", "strconv", "container/...", "encoding/binary", "math/big", "regexp",
 }
 
 // counter joins package runtime, which alone can tell its thread at little cost. The prices are in picoseconds.
@@ -27,7 +23,13 @@ const counter = `package runtime
 
 import "unsafe"
 
-const stepPrice, copiedBytePrice, allocatedBytePrice = 10_000, 125, 250
+const (
+	stepPrice, storageCallPrice = 10_000, 1_000_000
+	// A look-up in a map of over cachedEntries misses the processor's cache.
+	lookupPrice, farLookupPrice, cachedEntries = 20_000, 100_000, 4096
+	// Bytes are copied, compared, searched and given a fast hash at one price. Unknown code may be as slow as SHA-256.
+	fastBytePrice, allocatedBytePrice, slowBytePrice, slowBlock = 125, 250, 2500, 64
+)
 
 var countedThread *m
 var counted int64
@@ -38,11 +40,33 @@ func countWork(price int64) {
 	}
 }
 
-func CountStep()             { countWork(stepPrice) }
-func CountCopy(size int) int { countWork(int64(size) * copiedBytePrice); return size }
-func CountSpread[T any](stringOrSlice T) T {
-	CountCopy((*[2]int)(unsafe.Pointer(&stringOrSlice))[1])
-	return stringOrSlice
+func lengthOf(stringOrSlice unsafe.Pointer) int64 { return int64((*[2]int)(stringOrSlice)[1]) }
+
+func CountStep()                        { countWork(stepPrice) }
+func CountStorageCall[F any](call F) F  { countWork(storageCallPrice); return call }
+func CountBytes(size int) int           { countWork(int64(size) * fastBytePrice); return size }
+func CountFastText[T any](text T) T     { countWork(lengthOf(unsafe.Pointer(&text)) * fastBytePrice); return text }
+func CountSlowText[T any](text T) T     { countWork(max(lengthOf(unsafe.Pointer(&text)), slowBlock) * slowBytePrice); return text }
+func CountedCopy[E any](to, from []E) int { return copy(CountElements(to[:min(len(to), len(from))]), from) }
+
+func CountShorter[T ~string | ~[]byte](a, b T) (T, T) {
+	CountBytes(min(len(a), len(b)))
+	return a, b
+}
+
+func CountElements[S ~[]E, E any](list S) S {
+	var element E
+	CountBytes(len(list) * int(unsafe.Sizeof(element)))
+	return list
+}
+
+func CountLookup[M ~map[K]V, K comparable, V any](table M) M {
+	if len(table) > cachedEntries {
+		countWork(farLookupPrice)
+	} else {
+		countWork(lookupPrice)
+	}
+	return table
 }
 
 func CountedNanoseconds() int64 { return counted / 1000 }
@@ -90,7 +114,7 @@ func writeOverlay(dir string) (string, error) {
 }
 
 func countingSources() (overlay, error) {
-	files, err := list(`{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, countedPackages...)
+	sources, err := instrumentPackages()
 	if err != nil {
 		return nil, err
 	}
@@ -99,19 +123,11 @@ func countingSources() (overlay, error) {
 		return nil, err
 	}
 	allocator, clock := filepath.Join(dirs[0], "malloc.go"), filepath.Join(dirs[1], "coroutine.go")
-	sources := overlay{}
-	for _, path := range append(files, allocator) {
-		source, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		sources[path] = string(source)
+	source, err := os.ReadFile(allocator)
+	if err != nil {
+		return nil, err
 	}
-	for _, path := range files {
-		if sources[path], err = addCounting(path, sources[path]); err != nil {
-			return nil, err
-		}
-	}
+	sources[allocator] = string(source)
 	sources[filepath.Join(dirs[0], "count.go")], sources[filepath.Join(dirs[2], "measure.go")] = counter, measurer
 	const allocation = "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {"
 	return sources, cmp.Or(
@@ -120,10 +136,10 @@ func countingSources() (overlay, error) {
 	)
 }
 
-func list(format string, packages ...string) ([]string, error) {
-	listing, err := exec.Command("go", append([]string{"list", "-f", format}, packages...)...).Output()
+func list(format string, arguments ...string) ([]string, error) {
+	listing, err := exec.Command("go", append([]string{"list", "-f", format}, arguments...)...).Output()
 	if err != nil {
-		return nil, fmt.Errorf("list %v: %w", packages, err)
+		return nil, fmt.Errorf("list %v: %w", arguments, err)
 	}
 	return strings.FieldsFunc(string(listing), func(r rune) bool { return r == '\n' }), nil
 }
@@ -134,54 +150,4 @@ func (o overlay) replace(path, old, with string) error {
 	}
 	o[path] = strings.Replace(o[path], old, with, 1)
 	return nil
-}
-
-// addCounting inserts calls of the counter, and keeps every line's number.
-func addCounting(path, source string) (string, error) {
-	file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution)
-	if err != nil {
-		return "", err
-	}
-	type insertion struct {
-		at   token.Pos
-		text string
-	}
-	insertions := []insertion{{file.Name.End(), `; import counter "runtime"`}}
-	step := func(body *ast.BlockStmt) {
-		if body != nil {
-			insertions = append(insertions, insertion{body.Lbrace + 1, " counter.CountStep();"})
-		}
-	}
-	wrap := func(function string, node ast.Node) {
-		insertions = append(insertions, insertion{node.Pos(), function + "("}, insertion{node.End(), ")"})
-	}
-	for node := range ast.Preorder(file) {
-		switch node := node.(type) {
-		case *ast.FuncDecl:
-			step(node.Body)
-		case *ast.FuncLit:
-			step(node.Body)
-		case *ast.ForStmt:
-			step(node.Body)
-		case *ast.RangeStmt:
-			step(node.Body)
-		case *ast.CallExpr:
-			switch name, _ := node.Fun.(*ast.Ident); {
-			case name == nil:
-			case name.Name == "copy":
-				wrap("counter.CountCopy", node)
-			case name.Name == "append" && node.Ellipsis.IsValid():
-				wrap("counter.CountSpread", node.Args[1])
-			}
-		}
-	}
-	slices.SortStableFunc(insertions, func(a, b insertion) int { return cmp.Compare(a.at, b.at) })
-	var counting strings.Builder
-	done := 0
-	for _, next := range insertions {
-		offset := int(next.at - file.FileStart)
-		counting.WriteString(source[done:offset] + next.text)
-		done = offset
-	}
-	return counting.String() + source[done:] + "\nvar _ = counter.CountStep\n", nil
 }

@@ -1,0 +1,23 @@
+package workcount_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/testing/workcount"
+	"lanternfall.example/tallow/internal/testing/workcount/samples"
+)
+
+func TestLongWorkOfEveryKindIsCounted(t *testing.T) {
+	if workcount.Rerun(t) {
+		return
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for name, work := range samples.LongWork() {
+		if counted := workcount.Of(func() { work() }); counted < 4*time.Millisecond {
+			t.Errorf("%s: counted only %v", name, counted)
+		}
+	}
+}
