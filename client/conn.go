@@ -35,7 +35,6 @@ type conn struct {
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
 	heard            instant  // when bytes last arrived, or replies began to be owed
-	wroteAt          instant  // when the node last completed a write
 	arriving         *request // has part of its reply here
 
 	gatherers gatherers

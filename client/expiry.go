@@ -13,7 +13,7 @@ const searchPause = 10 * time.Microsecond
 // longestRun is how long an awaited request may outlast its timeout. It is well within the usual retention of request IDs.
 const longestRun = 5 * time.Minute
 
-// recallGrace ends before the second by which stock clients outwait a gateway.
+// recallGrace is how long a node may be silent about a recalled write. Stock clients outwait a gateway by a second.
 const recallGrace = 750 * time.Millisecond
 
 // expire fails the requests whose context or time has ended. Time ends for the oldest first, so
@@ -68,7 +68,7 @@ func (l *lane) isAwaited(r *request, now instant) bool {
 }
 
 // recall asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports
-// whether to wait for the node's word: for a moment, and beyond that for as long as the node completes other writes.
+// whether to wait for the node's word: that comes at once if the write is held or can't commit, and otherwise with its reply.
 func (l *lane) recall(r *request, now instant) bool {
 	if !r.takesTurns || !r.inFlight || !r.write {
 		return false
@@ -77,7 +77,7 @@ func (l *lane) recall(r *request, now instant) bool {
 		r.recalledAt = now
 		l.conn.cancel(r)
 	}
-	return now-max(r.recalledAt, l.conn.wroteAt) < recallGrace && now-r.recalledAt < longestRun
+	return now-max(r.recalledAt, l.conn.heard) < recallGrace && now-r.recalledAt < longestRun
 }
 
 // dropCancelled gives up the requests whose context has ended.

@@ -131,13 +131,13 @@ func TestReadThatItsNodeDropsIsRepeatedBeforeTheWriteBehindIt(t *testing.T) {
 	removed.wantReply(t, ":1")
 }
 
-// setRecalled dates the recall of each lane's first request, and the node's last write, and has the client look at them.
-func setRecalled(c *Client, recalledAt, wroteAt instant) {
+// setRecalled dates the recall of each lane's first request, and the node's last word, and has the client look at them.
+func setRecalled(c *Client, recalledAt, heard instant) {
 	c.mu.Lock()
 	defer c.unlock()
 	for _, l := range c.lanes {
 		l.requests.head.submitted -= 2 * patience
-		l.requests.head.recalledAt, l.conn.wroteAt = recalledAt, wroteAt
+		l.requests.head.recalledAt, l.conn.heard = recalledAt, heard
 		l.expire(now())
 	}
 }
@@ -149,7 +149,7 @@ func TestOverdueWriteOfAGatewayGetsItsNodesWord(t *testing.T) {
 	for word, want := range map[string]string{"-TRYAGAIN": "CLUSTERDOWN", "-WRONGTYPE": "WRONGTYPE"} {
 		counted := send(t, stream, "INCR", "n")
 		count := f.nodes[0].expect("INCR n")
-		setRecalled(c, 0, now()+time.Hour) // the node goes on with other writes
+		setRecalled(c, 0, now()+time.Hour) // the node is not silent
 		if got := receive(t, f.cancels); ":"+got.args[2]+"\r\n" != count.tag {
 			t.Fatalf("got %s for the write tagged %q", got, count.tag)
 		}

@@ -289,9 +289,6 @@ func (l *lane) succeed(r *request, reply Reply, err error) {
 	}
 	l.window, l.rejected = min(l.window+1, maxInFlight), l.rejected && l.inFlight > 0
 	l.client.retries.earn()
-	if r.write {
-		l.conn.wroteAt = l.heard
-	}
 	if r.write && r.prev != nil && l.stalled && l.key.isOfStream() {
 		l.sparedUntil = l.heard + l.client.options.Timeout // those before it have run, and one more round fetches their replies
 	}

@@ -39,10 +39,23 @@ func (r *replica) expireStarted(by time.Duration) {
 
 // expireOverdue is expireStarted for a replica that goes on. It spares a committed write that takes data, and the
 // rest of that one's pipeline: they only wait to be applied, and UNKNOWN would lose what is removed.
+//
+// Tallow's own client keeps time by itself, and cancels a write when that is up. While a backup works, such a write
+// has its full time from when it was logged. While none does, a cancelled one ends at once.
 func (r *replica) expireOverdue(by time.Duration) {
-	if r.writes.len() == 0 || r.writes.front().arrived > by || !r.serving() {
+	if r.writes.len() == 0 || !r.serving() || r.writes.front().arrived > by && r.hasWorkingBackup() {
 		r.expireStarted(by)
 		return
+	}
+	mayCommit := r.hasWorkingBackup()
+	isLate := func(p pending) bool {
+		switch {
+		case !p.Write || !p.InRuns:
+			return p.arrived <= by
+		case mayCommit:
+			return p.started <= by
+		}
+		return p.arrived <= by || p.Abandoned.Load()
 	}
 	isDue := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && !p.Abandoned.Load() }
 	pipelines := map[uint64]bool{}
@@ -52,7 +65,7 @@ func (r *replica) expireOverdue(by time.Duration) {
 	var ended []pending
 	for _, q := range [...]*queue[pending]{&r.reads, &r.writes} {
 		q.truncate(len(slices.DeleteFunc(q.items(), func(p pending) bool {
-			overdue := p.arrived <= by && !isDue(p) && !pipelines[p.Conn]
+			overdue := isLate(p) && !isDue(p) && !pipelines[p.Conn]
 			if overdue {
 				ended = append(ended, p)
 			}

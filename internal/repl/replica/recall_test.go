@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+func TestWriteThatItsClientTimesEndsByWhetherItMayCommit(t *testing.T) {
+	p := newTestPrimary()
+	r, h := p.r, p.r.host
+	h.startPeriod(h.tuning.FlushTime)
+	write := &call.Request{Write: true, Conn: 1, Payload: []byte("call")}
+	write.InRuns = true
+	h.Submit(write)
+	write.Abandoned.Store(true)
+
+	r.writes.front().arrived -= 2 * h.tuning.Hold
+	r.tickRequests()
+	if write.Outcome != 0 {
+		t.Fatalf("a write that was held for long and has just been logged ended with %d", write.Outcome)
+	}
+	r.writes.front().arrived = h.now
+	for _, f := range r.lead.followers {
+		f.peer.silent = true
+	}
+	r.tickRequests()
+	if write.Outcome != call.Unknown {
+		t.Errorf("with no backup, a cancelled write has the outcome %d", write.Outcome)
+	}
+}
