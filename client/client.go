@@ -31,6 +31,7 @@ type Client struct {
 	router       router
 	watcher      watcher
 	lanes        map[laneKey]*lane // only those with requests
+	unread       map[laneKey]int   // counts the reads of streams whose callers have yet to fetch some pieces
 	conns        map[string]*conn  // by address
 	lost         lostConns
 	failed       failedDials
@@ -85,6 +86,7 @@ func newClient(options Options, cluster *identity) *Client {
 		denied:   make(denials),
 		ids:      requestid.NewGenerator(),
 		lanes:    make(map[laneKey]*lane),
+		unread:   make(map[laneKey]int),
 		conns:    make(map[string]*conn),
 		failed:   make(failedDials),
 	}

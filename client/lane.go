@@ -51,8 +51,8 @@ type lane struct {
 	inFlight int
 	window   int     // bounds inFlight
 	runStart int     // the tag of the last request sent with none in flight
-	reads    int     // of those in flight
-	pinned   int     // likewise
+	reads    int     // of those in flight, the ones that hold writes
+	pinned   int     // and the pinned ones
 	heard    instant // when the requests in flight last made progress
 	probeAt  instant // when to ask a backup, if they make no more
 
@@ -143,8 +143,8 @@ func (l *lane) sendUnsent(now instant) {
 		if l.shouldPin(r) {
 			r.pin(l.client.ids, l.client.clock.estimate(now))
 		}
-		if r.stream != noStream && r.write && l.reads > 0 {
-			return // a write must not pass a read that may be sent again
+		if r.stream != noStream && r.write && l.reads > 0 || l.awaitsUnread(r) {
+			return // a write must not pass a read that may yet fail, or be sent again
 		}
 		l.correctDate(r, now)
 		if l.inFlight == 0 {
@@ -166,7 +166,7 @@ func (l *lane) sendUnsent(now instant) {
 		l.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
 		r.recalledAt = 0
 		l.inFlight++
-		if !r.write {
+		if r.holdsWrites() {
 			l.reads++
 		}
 		if r.pinned {
@@ -271,12 +271,12 @@ func (l *lane) mustRunAgain(r *request) bool {
 
 // reject fails a request that the node has refused for good, as with OOM. The node then refuses what its stream sent
 // behind it. That is no reason to rest, but more may be rejected, so the lane starts again with one request at a time.
-// But nothing may pass a read that found no room, or a write in doubt, since its caller may send it again.
+// But nothing may pass a request whose data is withheld, or a write in doubt, since its caller may send it again.
 func (l *lane) reject(r *request, cause error) {
 	if r.stream != noStream {
 		l.rejected, l.window = l.inFlight > 0, 1
 	}
-	if r.doubtful || !r.changesData() && errors.Is(cause, ErrOutOfMemory) {
+	if r.doubtful || r.isWithheldBy(cause) {
 		l.giveUp(r, cause, errOutOfTurn)
 		return
 	}
@@ -295,6 +295,9 @@ func (l *lane) succeed(r *request, reply Reply, err error) {
 	if !l.stalled && l.setbacks > 0 {
 		l.setbacks, l.lastError = 0, nil
 		l.client.router.learn(l.partition, l.conn.address, l.conn.address)
+	}
+	if r.stream != noStream && r.isWithheldBy(err) {
+		l.doomFrom(r, errOutOfTurn, false)
 	}
 	l.remove(r)
 	l.client.finish(r, reply, err)
@@ -338,7 +341,7 @@ func (l *lane) abandon(r *request) {
 func (l *lane) land(r *request) {
 	r.inFlight = false
 	l.inFlight--
-	if !r.write {
+	if r.holdsWrites() {
 		l.reads--
 	}
 	if r.pinned {

@@ -17,6 +17,7 @@ var errLostReply = errors.New("tallow: the connection was lost in the middle of 
 
 // A LongReply is a reply that is still at its node, as of the moment that its command ran. A Caller
 // made by InPieces gets one as its error, and must read it to its end or close it.
+// A Stream's later writes to that partition wait for the end of a read, and fail if it breaks off or is closed.
 type LongReply struct {
 	conn *conn
 	tag  string
@@ -26,6 +27,8 @@ type LongReply struct {
 	start []byte
 	// write is set if the reply is stored under a request ID, and so can be asked for again.
 	write *storedWrite
+	// holds is the lane whose writes wait for the end of this read, or zero.
+	holds laneKey
 	// heartbeat runs from when the caller has the reply until that ends.
 	heartbeat *time.Timer
 }
@@ -44,7 +47,7 @@ func (c Caller) InPieces() Caller {
 func (l *LongReply) Next(done func(piece []byte, more bool, err error)) {
 	l.conn.client.mu.Lock()
 	defer l.conn.client.unlock()
-	done = l.stoppingHeartbeat(done)
+	done = l.noting(done)
 	if l.write != nil {
 		done = l.resuming(done)
 	}
@@ -73,6 +76,7 @@ func (l *LongReply) Close() {
 	defer l.conn.client.unlock()
 	l.stopHeartbeat()
 	l.close()
+	l.notePiece(false, true)
 }
 
 // heartbeatInterval is well within the two minutes after which a node drops the long replies of a silent client.
@@ -98,12 +102,14 @@ func (l *LongReply) stopHeartbeat() {
 	}
 }
 
-func (l *LongReply) stoppingHeartbeat(done func([]byte, bool, error)) func([]byte, bool, error) {
+// noting returns what takes each piece in place of done.
+func (l *LongReply) noting(done func([]byte, bool, error)) func([]byte, bool, error) {
 	return func(piece []byte, more bool, err error) {
 		if !more {
 			l.stopHeartbeat()
 		}
 		done(piece, more, err)
+		l.notePiece(more, err != nil)
 	}
 }
 
@@ -167,6 +173,8 @@ func (l *LongReply) gather(r *request) {
 		r.gathering = nil
 		if r.write && len(r.id) > 0 {
 			l.write = storedWriteOf(r)
+		} else if r.stream != noStream && r.returnsData() {
+			l.holdWrites(r.lane)
 		}
 		l.startHeartbeat()
 		r.lane.answer(r, nil, l, l.conn.heard)

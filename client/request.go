@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -104,6 +106,19 @@ func (r *request) deliver() {
 
 // mayResend reports whether another attempt can neither repeat a write nor pass an earlier request.
 func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len(r.id) > 0) }
+
+// holdsWrites reports whether its stream's writes must wait for its reply. A write can be refused for its size
+// as late as when it is applied, and the next would then be in the log.
+func (r *request) holdsWrites() bool { return !r.write || r.taking.MayOutgrow }
+
+func (r *request) returnsData() bool {
+	return !r.changesData() || r.taking.Takes || r.taking.MayOutgrow
+}
+
+// isWithheldBy reports whether an error leaves the caller without data that a later write might remove.
+func (r *request) isWithheldBy(err error) bool {
+	return err != nil && r.returnsData() && (errors.Is(err, ErrOutOfMemory) || command.Withholds(err.Error()))
+}
 
 // failure returns the error for giving up: any doubt outranks the cause.
 func (r *request) failure(cause error) error {
