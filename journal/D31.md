@@ -1,11 +1,19 @@
-# D31: updates of many cold boards end in doubt
+# D31: updates of many cold boards ended in doubt
 
-Found by a tester, as part of D8. With 8,000 boards that do not fit in memory and 50 deep pipelines through the gateway, the nodes now keep to their budget, but on a busy machine
-3 to 44% of the updates got `UNKNOWN`, with no fault. None was lost or doubled as far as is known; the script does not check that.
+Found by a tester, as part of D8.
 
-**Likely cause.** Each update waits for a load from the disk. The gateway gives up after 4 s, to answer before stock clients resend (B5), and a node may hold a request for just as long.
-So an attempt is often still at the node when the gateway's time ends, above all a retry, and the gateway cannot say that it did not run.
+**How it showed.** With 8,000 boards that do not fit in memory and 50 deep pipelines through the gateway, up to 57% of the updates got `UNKNOWN` on a busy machine, with no fault.
 
-**Open; no fix has been tried.** The gateway could tell the node how long it will wait, so that the node refuses in time.
+**Cause.** Each update waits for a load from the disk. The gateway gave up after 4 s, to answer before stock clients resend (B5), while the node still held the request.
+And a node counted its own 4 s from a write's arrival, so one that was logged at the last moment got `UNKNOWN` just before it committed.
 
-**Test.** `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`, which is expected to fail.
+**Fix.** At its timeout the gateway cancels the write, and waits for the node's word unless that is silent for 750 ms (`recall` in `client/expiry.go`). A held write is then refused, and a logged one gets its reply.
+For Tallow's own client a node counts a logged write's time from the log while a backup works. While none does, it answers a cancelled write at once (`replica/order.go`).
+
+**Tried.** The gateway's part alone left 115 of 39,446 updates in doubt, against 23,321 of 40,697 before. With both parts there were none of 37,918.
+
+**Rejected.** Resending a write in doubt beyond the timeout: in an outage a stock client would resend it too, and it would count twice.
+
+**Cost.** If a node falls silent with a write, the gateway answers up to 750 ms later. A write that is logged late and then commits slowly can outlast the timeout by 4 s, and so a stock client's too.
+
+**Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestUpdatesOfManyColdBoardsDoNotEndInDoubt`.
