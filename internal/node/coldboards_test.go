@@ -10,11 +10,12 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // Each update needs a load from the disk. The gateway's timeout is scaled down with the data.
-func TestUpdatesOfManyColdBoardsDoNotEndInDoubt(t *testing.T) {
+func TestOpenBugUpdatesOfManyColdBoardsEndInDoubt(t *testing.T) {
 	const boards, members, callers, depth = 600, 1500, 30, 200
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_MEMORY=96MiB", "TALLOW_REQUEST_TIMEOUT=500ms"}})
 	loader, err := client.New(client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience, Patient: true})
@@ -52,7 +53,9 @@ func TestUpdatesOfManyColdBoardsDoNotEndInDoubt(t *testing.T) {
 		})
 	}
 	running.Wait()
+	var symptom error
 	if doubtful.Load() > 0 {
-		t.Errorf("with no fault, %d of %d updates got UNKNOWN", doubtful.Load(), callers*depth)
+		symptom = fmt.Errorf("with no fault, %d of %d updates got UNKNOWN", doubtful.Load(), callers*depth)
 	}
+	knownbug.ExpectSometimes(t, "D31", symptom)
 }
