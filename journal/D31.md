@@ -16,4 +16,7 @@ For Tallow's own client a node counts a logged write's time from the log while a
 
 **Cost.** If a node falls silent with a write, the gateway answers up to 750 ms later. A write that is logged late and then commits slowly can outlast the timeout by 4 s, and so a stock client's too.
 
-**Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestUpdatesOfManyColdBoardsDoNotEndInDoubt`.
+**Still open.** On a machine with 25 times more work than cores, `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` showed the doubt in one run of eleven.
+The likely cause is a node that is starved for 750 ms, which looks like a paused one.
+
+**Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`.
