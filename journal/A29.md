@@ -15,5 +15,7 @@ And a reader that paused for 2 s under tight buffers was closed; with a write be
 also at the gateway, and a stream that breaks off refuses it. So does one that spans partitions. A client that reads later sees its write run later.
 Only a client that may be stuck in writing a long pipeline has the stream run ahead of it, by 64 MiB at most. What lies in those buffers or the kernel's is lost with the connection, like the reply of a pop.
 
-**Tests.** `TestWriteWaitsForTheWholeOfAStreamedRead`, `TestWriteDoesNotRunBehindAStreamThatBreaksOff`, `TestClientThatWritesAllBeforeItReadsGetsPastAStreamedRead`,
+**In the Go client.** A `Stream` likewise holds its writes until a read that is fetched in pieces has ended, and fails them if it breaks off (`client/unread.go`). A read that it gathers itself is sent again.
+
+**Tests.** `TestWriteWaitsForTheEndOfAReadInPieces`, `TestWriteWaitsForTheWholeOfAStreamedRead`, `TestWriteDoesNotRunBehindAStreamThatBreaksOff`, `TestClientThatWritesAllBeforeItReadsGetsPastAStreamedRead`,
 `TestLongReplyLastsForAsLongAsItsClientIsHeardFrom`, `TestLongReplyThatWaitsForItsCallerIsKeptAlive`, `TestRangeOutlastsWhateverHappensToItsSortedSet`, `TestSlowReaderOfWhatAWriteTookOutlastsOtherSlowReaders`.
