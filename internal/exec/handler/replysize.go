@@ -1,6 +1,8 @@
 package handler
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -13,7 +15,7 @@ const mostEstimated = 256
 func ReplyBytes(p *values.Partition, c *command.Call) (total int64) {
 	sample := c.Commands[:min(len(c.Commands), mostEstimated)]
 	for i := range sample {
-		if cmd := &sample[i]; cmd.Takes() || cmd.ReadsData() {
+		if cmd := &sample[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlySorts() {
 			key, _ := p.Summarize(cmd.Key)
 			total += 1 + replyBytes(cmd, key, c.RequestID != nil)
 		}
@@ -28,7 +30,7 @@ func ReplyBytes(p *values.Partition, c *command.Call) (total int64) {
 // and the number that a write takes from its last argument.
 func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 	switch {
-	case key.Type == values.TypeString:
+	case key.Type == values.TypeString, cmd.OnlySorts() && !slices.ContainsFunc(cmd.Args[2:min(len(cmd.Args), mostEstimated)], isLimit):
 		return key.Bytes
 	case key.Type == values.TypeNone || cmd.Spec.Is(command.Read) && !stored:
 		return 0
@@ -41,6 +43,8 @@ func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 	}
 	return key.Part(atMost(max(count, 1), key.Elements)).Bytes
 }
+
+func isLimit(option []byte) bool { return command.IsWord(option, "limit") }
 
 // elementsRead counts the elements of a whole collection or a range of positions, and none for any other read.
 func elementsRead(cmd *command.Command, length int) int {

@@ -18,7 +18,7 @@ const (
 	// Level2 is that of release 0.2.
 	Level2 Level = 2
 	// Level3 lets a step forward of the clocks undo a part of their steps back, takes hexadecimal increments,
-	// and counts all that a job reads towards CallVisits. Release 0.2 has it too.
+	// counts all that a job reads towards CallVisits, and keeps the stored reply of a SORT out of backups. Release 0.2 has it too.
 	Level3 Level = 3
 
 	// OldestLevel is the lowest that a cluster runs at with this build in it.

@@ -66,10 +66,10 @@ func Parse(args [][]byte) (Command, error) {
 func (c *Command) Writes() bool { return c.Changes() || c.RequestID != nil }
 
 // Changes reports whether the command may change data.
-func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.onlySorts() }
+func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.OnlySorts() }
 
-// onlySorts reports whether the command is a SORT without STORE.
-func (c *Command) onlySorts() bool { return c.Spec.Keys.Keyword != "" && c.KeyCount() == 1 }
+// OnlySorts reports whether the command is a SORT without STORE.
+func (c *Command) OnlySorts() bool { return c.Spec.Keys.Keyword != "" && c.KeyCount() == 1 }
 
 // MaySetExpiry reports whether the command may give a key an expiry.
 func (c *Command) MaySetExpiry() bool {

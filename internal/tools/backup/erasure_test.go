@@ -28,6 +28,11 @@ func TestBackupHoldsNoDeletedValueInAStoredReply(t *testing.T) {
 	if _, err := c.Multi(t.Context(), client.Command{"GET", "{a}2"}, client.Command{"DEL", "{a}2"}); err != nil {
 		t.Fatal(err)
 	}
+	sample.Do(t, c, "RPUSH", "{a}list", secret)
+	sample.Do(t, c, "SORT", "{a}list", "ALPHA")
+	if _, err := c.Multi(t.Context(), client.Command{"SORT", "{a}list", "ALPHA"}, client.Command{"DEL", "{a}list"}); err != nil {
+		t.Fatal(err)
+	}
 	packed, err := os.ReadFile(filepath.Join(takeBackup(t, cluster), "partition-00000.zst"))
 	if err != nil {
 		t.Fatal(err)
