@@ -70,7 +70,10 @@ func openDisk(dir string, logger *slog.Logger) (disk *boltDisk, stored Stored, e
 	path := filepath.Join(dir, diskFile)
 	disk = &boltDisk{path: path}
 	if disk.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile)); err != nil {
-		return nil, stored, fmt.Errorf("another controller is using %q: %w", dir, err)
+		if _, unopened := errors.AsType[*fs.PathError](err); !unopened {
+			err = fmt.Errorf("another controller is using %q: %w", dir, err)
+		}
+		return nil, stored, err
 	}
 	if stored, err = readFile(path); errors.Is(err, errDamaged) {
 		logger.Error("setting a damaged file aside; the other controllers will supply its state", "file", path, "error", err)

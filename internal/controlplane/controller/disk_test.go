@@ -140,3 +140,17 @@ func TestFaultInTheMappedFileIsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALockThatIsHeldIsBlamedOnAnotherController(t *testing.T) {
+	held, broken, logger := t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler)
+	disk, _, err := openDisk(held, logger)
+	if err := errors.Join(err, os.Mkdir(filepath.Join(broken, lockFile), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	defer disk.close()
+	for dir, want := range map[string]bool{held: true, broken: false} {
+		if _, _, err := openDisk(dir, logger); err == nil || strings.Contains(err.Error(), "another controller") != want {
+			t.Errorf("got %v", err)
+		}
+	}
+}
