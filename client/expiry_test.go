@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // age makes every request older, and has the client look at them.
@@ -69,8 +71,8 @@ func TestPopInDoubtIsAskedForBeyondTheTimeout(t *testing.T) {
 	pop := f.nodes[0].expect("LPOP k")
 	age(c, 2*patience)
 	pop.reply("-UNKNOWN")
-	for range 3 {
-		f.nodes[0].expect(pop.String()).reply("-CLUSTERDOWN")
+	for _, refusal := range []string{"CLUSTERDOWN", string(command.ErrNoRoomForRequest), "TRYAGAIN"} {
+		f.nodes[0].expect(pop.String()).reply("-" + refusal)
 	}
 	f.nodes[0].expect(pop.String()).reply("+job")
 	popped.wantReply(t, "+job")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A streamID names a Stream.
@@ -234,6 +235,9 @@ func (l *lane) answer(r *request, reply Reply, err error, now instant) {
 	}
 	if verdict == stored && r.queueError != nil {
 		verdict = rejected // the block never reached its partition
+	}
+	if r.doubtful && r.taking.Takes && code == Error(command.ErrNoRoomForRequest) {
+		verdict = busy // its reply may be stored, and there was room for it before
 	}
 	switch verdict {
 	case stored:

@@ -43,7 +43,7 @@ func (c *Conn) growInput(size int) {
 	size = max(size, cap(c.input)*5/4, min(2*cap(c.input), c.parser.Needed()))
 	large := !c.heldBack && max(len(c.input), c.parser.Needed()) > maxIdleBytes
 	if large && !c.hasRoom(size-cap(c.input)) {
-		c.skipRequest(c.input, errNoRoomForRequest)
+		c.skipRequest(c.input, command.ErrNoRoomForRequest)
 		c.runBuffered()
 		return
 	}

@@ -27,8 +27,6 @@ const (
 	minRationedBytes = 512
 	// maxIdleBytes is what a connection may hold for as long as it likes.
 	maxIdleBytes = 64 << 10
-
-	errNoRoomForRequest command.Error = "OOM the buffers for clients are full; the request was not run"
 )
 
 // A replyEstimate is what a connection's reads or writes under way are expected to return.

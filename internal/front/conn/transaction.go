@@ -28,7 +28,7 @@ func (c *Conn) queue(op *Call, parsed *command.Command) {
 		op.Answer(reply)
 		return
 	}
-	c.refuseCommand(op, parsed.Spec, errNoRoomForRequest)
+	c.refuseCommand(op, parsed.Spec, command.ErrNoRoomForRequest)
 }
 
 func (c *Conn) exec(op *Call) {

@@ -33,6 +33,8 @@ const (
 	ErrOutOfTurn Error = "TRYAGAIN an earlier request was refused, so this one was not run"
 	// ErrNoRoomForReply takes the place of a read's reply when the budget for clients is spent.
 	ErrNoRoomForReply Error = "OOM the reply does not fit in the buffers for clients"
+	// ErrNoRoomForRequest refuses a large request before its request ID has been looked up.
+	ErrNoRoomForRequest Error = "OOM the buffers for clients are full; the request was not run"
 	// ErrOverloaded is told from other refusals by its text, so that clients can ration their retries.
 	ErrOverloaded Error = "TRYAGAIN too many requests are waiting; this one was not run"
 
