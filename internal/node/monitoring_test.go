@@ -65,7 +65,7 @@ func awaitMetric(t *testing.T, node *testcluster.Process, name string, least flo
 }
 
 func clusterClient(t *testing.T, cluster *testcluster.Cluster) *redis.ClusterClient {
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()})
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds(), ReadTimeout: testcluster.Patience, WriteTimeout: testcluster.Patience})
 	t.Cleanup(func() { _ = client.Close() })
 	return client
 }

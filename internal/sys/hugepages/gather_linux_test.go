@@ -46,8 +46,11 @@ func TestOnlyWhollyResidentMemoryIsGathered(t *testing.T) {
 		t.Skip("this kernel gives out huge pages unasked")
 	}
 
-	if err := gatherOnce(t.Context(), pageMap, scratch, map[uint64]time.Time{}); err != nil {
-		t.Fatal(err)
+	// The kernel may refuse a huge page for a moment, and Gather then makes another pass.
+	for pass := 0; pass == 0 || pass < 10 && small(full); pass++ {
+		if err := gatherOnce(t.Context(), pageMap, scratch, map[uint64]time.Time{}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if !small(sparse) {
 		t.Error("a page that was nearly empty became resident")

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
-
-	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 var largest = flag.Int("largest", 100_000, "elements in the largest collection of each type")
@@ -142,7 +140,7 @@ func TestCollectionsArriveWhole(t *testing.T) {
 	client := r.direct(target)
 	for _, s := range all {
 		var got []string
-		testcluster.Eventually(t, func() (err error) { // after a failover, until the target leads again
+		r.untilServed(func() (err error) { // after a failover, until the target leads again
 			got, err = s.read(t, client)
 			return err
 		})

@@ -26,7 +26,7 @@ const (
 	slowCopy = "TALLOW_COPY_RATE=1MiB"
 )
 
-// longSilence keeps a swamped machine from causing failovers in the tests that allow none.
+// longSilence keeps a swamped machine from causing failovers in a test that counts snapshots.
 const longSilence = "TALLOW_SILENCE=4s"
 
 // rig is a cluster, with a close view of its map.
@@ -56,6 +56,19 @@ func (r *rig) do(words ...any) {
 	if _, err := r.client.Do(r.Context(), words...); err != nil {
 		r.Fatalf("%s %s: %v", words[0], words[1], err)
 	}
+}
+
+// untilServed repeats a request that a node has sent elsewhere or put off. Any other error fails the test.
+func (r *rig) untilServed(request func() error) {
+	r.Helper()
+	testcluster.Eventually(r, func() error {
+		err := request()
+		if putOff := func(code string) bool { return redis.HasErrorPrefix(err, code) }; err != nil &&
+			!slices.ContainsFunc([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN"}, putOff) {
+			r.Fatal(err)
+		}
+		return err
+	})
 }
 
 func (r *rig) bench(arguments ...string) []string {

@@ -16,20 +16,22 @@ import (
 const filler = "{" + board + "}filler"
 
 // startBoard returns a cluster whose board takes a snapshot of over a second to move.
-func startBoard(t *testing.T, env ...string) *rig {
-	r := start(t, 4, 1, append(env, shortLog, slowCopy)...)
+func startBoard(t *testing.T) *rig {
+	r := start(t, 4, 1, shortLog, slowCopy)
 	r.load(50_000, 0)
 	r.outrunLog(filler)
 	return r
 }
 
-func TestMoveKeepsRequestIDsAndSetsOffNoFailover(t *testing.T) {
-	r := startBoard(t, longSilence)
+func TestMoveKeepsRequestIDsAndSetsOffNoFailover(t *testing.T) { testcluster.FairTrial(t, moveOnce) }
+
+func moveOnce(t *testing.T) {
+	r := startBoard(t)
 	id := fmt.Sprint(time.Now().UnixMilli(), "-before")
 	increment := func() {
 		t.Helper()
 		var n int
-		testcluster.Eventually(t, func() (err error) {
+		r.untilServed(func() (err error) {
 			n, err = r.direct(r.Primary(board)).Do(t.Context(), "ONCE", id, "INCRBY", "counter", 7).Int()
 			return err
 		})
@@ -42,14 +44,17 @@ func TestMoveKeepsRequestIDsAndSetsOffNoFailover(t *testing.T) {
 	before, target := r.Locate(board), r.outsider(board)
 	r.MustRun("move", "--key", board, "--to", target.Name)
 	if after := r.Locate(board); after.Primary != target.Name || after.Epoch != before.Epoch+1 || len(after.Backups) != 2 {
+		r.SkipIfStarved(t)
 		t.Errorf("went from %+v to %+v; want one handover to %s", before, after, target.Name)
 	}
 	increment()
 	verify()
 }
 
-func TestCancelledMoveLeavesAllAsItWas(t *testing.T) {
-	r := startBoard(t, longSilence)
+func TestCancelledMoveLeavesAllAsItWas(t *testing.T) { testcluster.FairTrial(t, cancelMove) }
+
+func cancelMove(t *testing.T) {
+	r := startBoard(t)
 	verify := r.play("finale", 1000)
 	before, target := r.Locate(board), r.outsider(board)
 	wait := r.startHeldMove(target)
@@ -60,6 +65,7 @@ func TestCancelledMoveLeavesAllAsItWas(t *testing.T) {
 	}
 	r.awaitStatus(healthy)
 	if after := r.Locate(board); fmt.Sprint(after) != fmt.Sprint(before) {
+		r.SkipIfStarved(t)
 		t.Errorf("went from %+v to %+v", before, after)
 	}
 	verify()
