@@ -53,8 +53,14 @@ func (r *rig) giveOwnDisk(p *process) {
 	r.system("mount", "-o", "loop", diskImage(p), p.Dir)
 	r.t.Cleanup(func() {
 		p.Kill()
-		r.system("umount", p.Dir)
+		r.detachDisk(p)
 	})
+}
+
+// detachDisk waits for any process that another test is just starting, which holds this one's open files until it execs.
+func (r *rig) detachDisk(p *process) {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error { return unix.Unmount(p.Dir, 0) })
 }
 
 func diskImage(p *process) string { return p.Dir + ".image" }
@@ -75,7 +81,7 @@ func (r *rig) cutPower(victims []*process) {
 			r.t.Fatal(err)
 		}
 		p.Kill()
-		r.system("umount", p.Dir)
+		r.detachDisk(p)
 		r.system("mount", "-o", "loop", diskImage(p), p.Dir)
 		if kept, _ := os.ReadFile(witness); len(kept) > 0 {
 			r.t.Fatal("an unsynced write survived, so this proves nothing")
