@@ -82,6 +82,9 @@ func (r *rig) cutPower(victims []*process) {
 		}
 		p.Kill()
 		r.detachDisk(p)
+		// Another program's mount namespace can keep the dead file system alive, and mounting its image would give that again.
+		r.system("cp", "--sparse=always", diskImage(p), diskImage(p)+".next")
+		r.system("mv", diskImage(p)+".next", diskImage(p))
 		r.system("mount", "-o", "loop", diskImage(p), p.Dir)
 		if kept, _ := os.ReadFile(witness); len(kept) > 0 {
 			r.t.Fatal("an unsynced write survived, so this proves nothing")
