@@ -5,7 +5,7 @@
 | assumption | now |
 | --- | --- |
 | The primary stays where it was | Set-up writes go through the Go client, and a wait for a copy looks at every node |
-| No node is starved for 125 ms | The three tests that count epochs or snapshots run with `--silence 4s`, and their checks are as they were |
+| No node is starved for 125 ms | The two tests that count epochs are [fair trials](H.md), at the default `--silence`. The one that counts snapshots runs with `--silence 4s`. Their checks are as they were |
 | The machine can carry 1,000 operations a second | The benchmark's clients wait out refusals (`--patient`). Any error still fails the test |
 | An order arrives within 3 s of a pause | It is given again if the target was already marked down |
 
@@ -13,4 +13,12 @@ No rate, size, limit or seed changed.
 The simulator's `move_under_load_is_one_handover` also requires that a move ends one epoch.
 
 **Tried first:** waiving those checks after any unplanned failover, and allowing refusals as errors. A review found that weaker, since the move itself might have caused them.
-A disk that stalls for over a second, or a node that limps, can still fail the three tests.
+A disk that stalls for over a second can still fail the three tests.
+
+## A second review, against 3df9cb8
+
+| change | verdict |
+| --- | --- |
+| `--silence 4s` in all three | **Weaker.** With a source patched to freeze for 0.8 s as its copy starts, `TestMoveKeepsRequestIDsAndSetsOffNoFailover` passed. As a fair trial it fails. The test that counts snapshots keeps the setting, and so no longer shows that a false alarm restarts no copy |
+| Reads after a move were repeated after any error | **Weaker.** They are now repeated only after `MOVED`, `TRYAGAIN`, `CLUSTERDOWN` or `UNKNOWN` |
+| The patient client | As strict. The client of 3df9cb8 also retried every `TRYAGAIN` until its timeout. No test shows that a move sheds nothing from a default client |

@@ -1,6 +1,6 @@
-# Pipelined reads and deletes were refused on a low disk
+# D41: pipelined reads and deletes were refused on a low disk
 
-**Found by** the comparison with Valkey, as soon as it had its low-disk fault back ([F11](F11.md)). Through the gateway or a Go stream, `LLEN` with a write behind it got
+**Found by** a tester, and by the comparison with Valkey, as soon as it had its low-disk fault back ([F11](F11.md)). Through the gateway or a Go stream, `LLEN` with a write behind it got
 `OOM ... reads and deletes still work`, and the `DEL` behind it was refused too. Release 0.1.0 does not have this.
 
 **Cause.** The Go client puts a brief read that a write follows under a request ID. Since c4de80e a low disk refused every read under an ID, since its reply is stored.
