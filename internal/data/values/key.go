@@ -85,7 +85,7 @@ func (k *Key) save(last bool) {
 		k.records.Clear(k.stored.generationSpan(k.records.Area))
 	}
 	k.saveExpiryListing()
-	if k.kind == TypeString && !k.owned && k.size > longestWhole {
+	if k.kind == TypeString && (k.size > longestUncut || !k.owned && k.size > longestWhole) {
 		k.cutIntoChunks()
 	}
 	if k.sorted != nil {

@@ -52,6 +52,8 @@ type meter struct {
 	visits int64
 	// openedBytes is the memory of the sorted sets that the call has opened, and largestOpened that of one.
 	openedBytes, largestOpened int64
+	// longestRecord is the cost of the longest string of release 0.1 that the call has opened.
+	longestRecord int64
 }
 
 // EnforceLimits has the Tx refuse what the partition's settings do not allow.
@@ -140,6 +142,19 @@ func (k *Key) chargeChange(size int) {
 
 // ChargeSnapshot precedes a view of a long range, which may have to copy all the call's changes so far.
 func (tx *Tx) ChargeSnapshot() { tx.Charge(tx.meter.changed) }
+
+// chargeKey follows the opening of a key, whose record is held as it is read and as it is written.
+// However long one string of release 0.1 is, it can be used, so the call's longest is held but not charged.
+func (k *Key) chargeKey() {
+	m, record := &k.tx.meter, 2*k.recordCost()
+	var exempt int64
+	if record > 2*longestUncut && (m.limits.Level >= clustermap.Level3 || !k.tx.Logged()) {
+		exempt = max(record-m.longestRecord, 0)
+		m.longestRecord += exempt
+		m.unmetered += exempt
+	}
+	k.tx.Charge(keyCost + int64(2*len(k.name())) + record - exempt)
+}
 
 // recordCost is the size of the key's own record on the replica where that is largest.
 func (k *Key) recordCost() int64 {

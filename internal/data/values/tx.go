@@ -281,6 +281,6 @@ func (tx *Tx) Key(name []byte) *Key {
 	if count >= searchedKeys {
 		tx.byName[string(name)] = k
 	}
-	tx.Charge(keyCost + int64(2*len(name)) + 2*k.recordCost())
+	k.chargeKey()
 	return k
 }

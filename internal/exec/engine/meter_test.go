@@ -150,3 +150,23 @@ func TestChangesInTheMiddleOfAListAreNeverRefusedForItsSize(t *testing.T) {
 	n.expect("LPOS list new0; LPOS list new69; LPOS list 100; LINDEX list -1", `*[:201 :270 :271 "199"]`)
 	n.expect("LTRIM list -1 -1; RPUSH list a b; LINSERT list BEFORE b c; LREM list 1 a; LRANGE list 0 -1", `*[+OK :3 :4 :1 *["199" "c" "b"]]`)
 }
+
+func TestOneStringOfTheFirstReleaseCanBeUsedWhateverItsLength(t *testing.T) {
+	const size, limit = 1 << 20, 1<<20 + 1<<17 // as the longest string is to the least limit
+	text := strings.Repeat("x", size)
+	for _, line := range []string{
+		"GET {t}k", "GETRANGE {t}k 0 3", "STRLEN {t}k", "EXISTS {t}k", "TYPE {t}k", "MGET {t}short {t}k", "EXPIRE {t}k 100", "SET {t}k " + text,
+		"GETSET {t}k x", "GETDEL {t}k", "APPEND {t}k x", "SETRANGE {t}k 5 y", "COPY {t}k {t}new", "RENAME {t}k {t}new", "UNLINK {t}k",
+		"DEL {t}short {t}k", once("a", "GET {t}k; DEL {t}k"),
+	} {
+		n := newBlankNode(t, engine.Options{})
+		n.call("MSET", "{t}k", text, "{t}short", text[:40_000])
+		n.changeSettings(func(s *clustermap.Settings) { s.Level, s.CallBytes = clustermap.Level2, limit })
+		n.expect("DEL {t}k", "-OOM") // as such an entry first ran
+		n.expect("STRLEN {t}k", fmt.Sprint(":", size))
+		n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = limit })
+		if reply := n.do(line); reply.Kind == resp.Error {
+			t.Errorf("%.30s: %s", line, reply)
+		}
+	}
+}

@@ -1,0 +1,7 @@
+package values
+
+// SetUncut sets a string of any length as one record, as release 0.1 did.
+func (k *Key) SetUncut(value []byte) {
+	k.SetValue(nil)
+	k.packed, k.owned, k.size = value, false, int64(len(value))
+}
