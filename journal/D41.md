@@ -8,6 +8,8 @@
 **Fix.** One brief read is admitted. Its record is as small as that of a delete, and ages out as fast. Reads of data and blocks of reads under an ID are still refused.
 Admission is decided before the log, so replay is unchanged.
 
+**Still open.** `ONCE id DEL a b` across slots gets `OOM` at the gateway, which first claims the ID with a block of `EXISTS` and `ECHO`.
+
 **Rejected.** The client could send the read again without its ID, but not once an earlier attempt is in doubt, and older clients would keep the fault.
 
 **Cost.** None.
