@@ -214,3 +214,16 @@ func TestFolderWhoseHistoryIsGivenUpIsCopiedFirst(t *testing.T) {
 		t.Errorf("the third kept %d copies, and the first %d", away.copiesKept, w.machines[0].copiesKept)
 	}
 }
+
+// A member that wakes from a slow sync finds old word of a leader, and none of its heartbeats.
+func TestStalledMemberKeepsItsVote(t *testing.T) {
+	for _, stall := range []time.Duration{2 * strandedAfter, 2 * stuckAfter} {
+		w := formed(t, 1, 3)
+		leader, member := w.leader().core, w.leader().after(1).core
+		id, woken := member.id, w.now.Add(stall)
+		member.FromMember(woken, &Message{From: leader.id, Group: leader.group.id, Presence: new(leader.announced)})
+		if err := member.Advance(woken); err != nil || member.id != id || member.Role() != Voter {
+			t.Errorf("after %s it is %v, with error %v", stall, member.Role(), err)
+		}
+	}
+}

@@ -25,7 +25,9 @@ type timers struct {
 	electionAt time.Time
 	leaderSeen time.Time
 	leaderTerm uint64
-	hopeful    time.Time // when there was last no cause to leave the group
+	// stranded is how long there has been cause to leave the group, up to judgedAt.
+	stranded time.Duration
+	judgedAt time.Time
 }
 
 func (g *group) tick() {

@@ -247,23 +247,25 @@ func (c *Core) acceptInvitation(group RaftID, invitation *Invitation) {
 // leaveIfStranded makes a leaderless member an outsider when that can help: when
 // another leads without it, or everyone is there for a founding. It is as safe as a restart.
 func (c *Core) leaveIfStranded() {
-	g, fellows, otherLeads := c.group, 1, false
+	g, fellows, otherLeads, fellowLeads := c.group, 1, false, false
 	for seat := range Seat(len(c.seats)) {
-		role := c.roleOf(seat)
-		if role == Voter && c.seats[seat].group == g.id {
+		role, fellow := c.roleOf(seat), c.seats[seat].group == g.id
+		if role == Voter && fellow {
 			fellows++
 		}
-		otherLeads = otherLeads || role == Leader
+		otherLeads, fellowLeads = otherLeads || role == Leader, fellowLeads || role == Leader && fellow
 	}
+	// A member that has stalled, as in a slow sync, has heard nothing meanwhile.
+	g.stranded, g.judgedAt = g.stranded+min(c.now.Sub(g.judgedAt), presenceInterval), c.now
 	if c.now.Sub(g.leaderSeen) < electionTimeout || !otherLeads && !c.everyoneCounted() {
-		g.hopeful = c.now
+		g.stranded = 0
 		return
 	}
 	patience := strandedAfter
-	if !otherLeads && fellows > len(c.seats)/2 {
+	if fellowLeads || !otherLeads && fellows > len(c.seats)/2 {
 		patience = stuckAfter
 	}
-	if c.now.Sub(g.hopeful) >= patience {
+	if g.stranded >= patience {
 		c.config.Logger.Warn("leaving a controllers' group that has no leader, to join or found another")
 		c.becomeOutsider()
 	}

@@ -60,7 +60,7 @@ func (c *Core) join(id RaftID, term uint64, snapshot *raftpb.Snapshot) bool {
 	if !c.ok(err) {
 		return false
 	}
-	c.group, c.obstacle, g.hopeful, g.leaderTerm = g, nil, c.now, term
+	c.group, c.obstacle, g.judgedAt, g.leaderTerm = g, nil, c.now, term
 	g.postponeElection()
 	return true
 }

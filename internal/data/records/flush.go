@@ -28,7 +28,7 @@ const (
 func (s *Store) flushUntilClosed() {
 	w := &s.writeback
 	defer close(w.stopped)
-	for closing, streak := false, 0; !closing; s.flush() {
+	for closing, streak := false, 0; !closing; s.flush(closing) {
 		streak++
 		if len(w.urgent) == 0 {
 			streak = 0
@@ -64,47 +64,88 @@ type mark struct {
 	applied   Position
 }
 
-// flush runs off the core, and takes a separate turn on it for each stripe.
-func (s *Store) flush() {
+// flushed is what a flush reports: how far each stripe has got, and to whom.
+type flushed struct {
+	marks   [][]mark
+	waiting []func()
+}
+
+// flush runs off the core, and takes a separate turn on it for each stripe. Unless the store is closing it waits
+// for no job, since that may itself be waiting for the space that this flush frees.
+func (s *Store) flush(closing bool) {
 	w := &s.writeback
 	var waiting []func()
 	var reclaimed []Span
 	s.OnCore(func() { w.scheduled, waiting, reclaimed = false, take(&w.awaitingFlush), s.claimReclaim() })
-	marks := make([][]mark, len(w.stripes))
+	var marks [][]mark
 	var committing sync.WaitGroup
+	unsettled := 1 // the held stripes that the waiting callers need, and this flush itself. It belongs to the core.
+	settle := func() {
+		if unsettled--; unsettled == 0 {
+			w.late.waiting = append(w.late.waiting, waiting...)
+		}
+	}
 	for i := range w.stripes {
+		var cut []mark
 		s.OnCore(func() {
-			if w.stripes[i].holds > 0 && len(waiting) == 0 && !s.Closing() {
-				return // its release asks for another flush
+			stripe := &w.stripes[i]
+			if cut = s.cutForFlush(stripe); len(stripe.held) == 0 || closing {
+				marks = append(marks, cut)
+				committing.Add(1)
+				s.afterLayers(stripe, committing.Done)
+			} else if len(cut)+len(waiting) > 0 {
+				unsettled++
+				s.flushLater(stripe, cut, len(waiting) > 0, settle)
 			}
-			committing.Add(1)
-			marks[i] = s.cutForFlush(&w.stripes[i])
-			s.afterLayers(&w.stripes[i], committing.Done)
 		})
 		// Unless someone waits, the stripes' cuts and commits are spread over a fifth of the interval.
-		if len(marks[i]) > 0 && s.pacer.awaited.Load() == 0 {
+		if len(cut) > 0 && s.pacer.awaited.Load() == 0 {
 			untilClosed(s.disk, time.After(s.flushInterval()/5/time.Duration(len(w.stripes))))
 		}
 	}
 	committing.Wait()
+	var done flushed
+	s.OnCore(func() {
+		settle()
+		done, w.late = w.late, flushed{}
+	})
+	done.marks = append(done.marks, marks...)
+	s.makeDurable(done, reclaimed)
+}
+
+// flushLater asks for another flush once Pebble has a held stripe's layers, and leaves their marks to that.
+func (s *Store) flushLater(stripe *stripe, marks []mark, awaited bool, settle func()) {
+	w := &s.writeback
+	s.afterLayers(stripe, func() {
+		s.OnCore(func() {
+			w.late.marks = append(w.late.marks, marks)
+			settle()
+			if signal(w.changed); awaited || s.isShort() {
+				signal(w.urgent)
+			}
+		})
+	})
+}
+
+func (s *Store) makeDurable(done flushed, reclaimed []Span) {
 	var stamp Stamp
-	if all := slices.Concat(marks...); len(all) > 0 {
+	if all := slices.Concat(done.marks...); len(all) > 0 {
 		stamp = s.stampNextFlush(all)
 	}
 	s.Check(s.db.Flush())
 	if stamp != (Stamp{}) && s.options.OnFlush != nil {
 		s.OnCore(func() { s.options.OnFlush(stamp) })
 	}
-	s.pacer.awaited.Add(-int32(len(waiting)))
+	s.pacer.awaited.Add(-int32(len(done.waiting)))
 	if reclaimed != nil {
 		s.reclaim(reclaimed)
 	}
-	for _, stripeMarks := range marks {
+	for _, stripeMarks := range done.marks {
 		if len(stripeMarks) > 0 {
 			s.OnCore(func() { s.reportDurable(stripeMarks) })
 		}
 	}
-	for some := range slices.Chunk(waiting, 64) {
+	for some := range slices.Chunk(done.waiting, 64) {
 		s.OnCore(func() { callAll(some) })
 	}
 }

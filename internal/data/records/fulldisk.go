@@ -162,6 +162,28 @@ func (d *disk) refuseCopy() error {
 	return nil
 }
 
+// awaitRoomToStart matters to a replica that is catching up, and so gets jobs faster than it frees what they replace.
+// A job that may not fit lets the earlier ones end first, and then waits for as long as space keeps coming free.
+func (j *Job) awaitRoomToStart() {
+	s := j.store
+	room := func() int64 { return s.aboveFloor() - s.room.reserve.Load()/2 }
+	if room() >= s.room.jobBytes.Load() {
+		return
+	}
+	for _, written := range j.earlier {
+		select {
+		case <-written:
+		case <-j.ctx.Done():
+		}
+	}
+	for most, since := room(), time.Now(); most < j.size && time.Since(since) < spacePatience && j.ctx.Err() == nil && !s.Closing(); {
+		time.Sleep(spacePoll)
+		if now := room(); now > most {
+			most, since = now, time.Now()
+		}
+	}
+}
+
 // awaitRoom holds up a job while the disk is full. Its entry is committed, so it cannot be refused.
 func (j *Job) awaitRoom() error {
 	for j.store.aboveFloor() < 2*guardStep && j.ctx.Err() == nil && !j.store.Closing() {

@@ -12,7 +12,7 @@ import (
 // A large result does not pass through the change set. A job writes its records straight to Pebble, off
 // the core and under a generation that began in the Tx. No committed header names them until they are whole:
 //
-//   - A Tx that ends before its job holds back its stripe's layers, so a crash replays the entry.
+//   - A Tx that ends before its job holds back its stripe's later layers, so a crash replays the entry.
 //   - A rollback clears the generation, and never gives it out again.
 //   - Open clears what a crash left above a partition's last generation.
 
@@ -32,10 +32,13 @@ const (
 type Job struct {
 	store  *Store
 	keys   Span
+	size   int64
 	ctx    context.Context
 	cancel context.CancelFunc
 	// written is closed once the job will give Pebble nothing more.
 	written chan struct{}
+	// earlier has the written channels of the store's jobs that were under way when it began.
+	earlier []chan struct{}
 
 	// These belong to the job's goroutine.
 	sink      *Sink
@@ -44,21 +47,41 @@ type Job struct {
 	restAt    time.Time
 
 	// These belong to the core.
-	ended, holdsStripe bool
-	waiting            []func()
+	ended   bool
+	waiting []func()
+}
+
+// CaptureForJob is Capture for a job's source. That keeps on the disk whatever Pebble has at the time,
+// so if room is short, what the partition's last job has replaced must be deleted there first.
+func (tx *Tx) CaptureForJob(keys Span) *RangeSnapshot {
+	p := tx.partition
+	if growth, _ := p.store.Room(); p.lastStreamed > 0 && growth < 2*mostHoldingJobs*p.lastStreamed {
+		tx.coroutine.LeaveTry()
+		committed := make(chan struct{})
+		p.store.cut(p.stripe)
+		p.store.afterLayers(p.stripe, func() { close(committed) })
+		tx.OffCore(func(ctx context.Context) {
+			select {
+			case <-committed:
+			case <-ctx.Done():
+			}
+		})
+		p.lastStreamed = 0
+	}
+	return tx.Capture(keys)
 }
 
 // Stream has fill write a span of a new generation, of about some size, off the core. The Tx waits for
 // it. fill may use only what belongs to it, and the sources are closed when it has returned.
 func (tx *Tx) Stream(keys Span, size int64, sources []*RangeSnapshot, fill func(*Job)) {
-	j := tx.newJob(keys)
+	j := tx.newJob(keys, size)
 	p := tx.partition
-	tx.OffCore(func(context.Context) { j.run(p, size, sources, fill) })
+	tx.OffCore(func(context.Context) { j.run(p, sources, fill) })
 }
 
 // StreamCopy is Copy for a large collection. The Tx need not wait for it, and may even end first.
 func (tx *Tx) StreamCopy(keys Span, size int64, to Generation) {
-	source, target := tx.Capture(keys), tx.Area.generation(spaceOf(keys.From), to)
+	source, target := tx.CaptureForJob(keys), tx.Area.generation(spaceOf(keys.From), to)
 	sources := []*RangeSnapshot{source}
 	fill := func(j *Job) {
 		copied := slices.Clone(target.From)
@@ -69,33 +92,37 @@ func (tx *Tx) StreamCopy(keys Span, size int64, to Generation) {
 		})
 	}
 	p := tx.partition
-	if size > mostHoldingBytes || p.store.jobs >= mostHoldingJobs {
+	if size > mostHoldingBytes || len(p.store.jobs) >= mostHoldingJobs {
 		tx.Stream(target, size, sources, fill)
 		return
 	}
-	j := tx.newJob(target)
-	p.store.background.Go(func() { j.run(p, size, sources, fill) })
+	j := tx.newJob(target, size)
+	p.store.background.Go(func() { j.run(p, sources, fill) })
 }
 
-func (tx *Tx) newJob(keys Span) *Job {
+func (tx *Tx) newJob(keys Span, size int64) *Job {
 	tx.mustBeWritable()
 	tx.coroutine.LeaveTry()
 	p := tx.partition
-	j := &Job{store: p.store, keys: keys, written: make(chan struct{})}
+	j := &Job{store: p.store, keys: keys, size: size, written: make(chan struct{})}
 	// A job outlasts the start of Close, whose flush waits for the layers that it holds back.
 	j.ctx, j.cancel = context.WithCancel(context.Background())
 	tx.jobs, p.jobs = append(tx.jobs, j), append(p.jobs, j)
-	p.store.jobs++
+	for _, other := range p.store.jobs {
+		j.earlier = append(j.earlier, other.written)
+	}
+	p.store.jobs = append(p.store.jobs, j)
+	p.store.cut(p.stripe) // earlier deletions must not wait for the job, which may need their space
 	p.store.counters.StreamedResults++
 	return j
 }
 
-func (j *Job) run(p *Partition, size int64, sources []*RangeSnapshot, fill func(*Job)) {
+func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 	s := j.store
 	j.sink = newSink(j.ctx, s.disk, j.awaitRoom)
-	s.room.jobBytes.Add(size)
+	s.room.jobBytes.Add(j.size)
 	defer func() {
-		s.room.jobBytes.Add(-size)
+		s.room.jobBytes.Add(-j.size)
 		for _, source := range sources {
 			source.Close()
 		}
@@ -103,6 +130,7 @@ func (j *Job) run(p *Partition, size int64, sources []*RangeSnapshot, fill func(
 		close(j.written)
 		s.post(func() { p.endJob(j) })
 	}()
+	j.awaitRoomToStart()
 	err := s.jobTurns.Acquire(j.ctx, 1)
 	if err != nil {
 		return
@@ -181,10 +209,9 @@ func (p *Partition) endJob(j *Job) {
 	j.ended = true
 	j.cancel()
 	p.jobs = slices.DeleteFunc(p.jobs, func(other *Job) bool { return other == j })
-	p.store.jobs--
-	if j.holdsStripe {
-		p.store.releaseStripe(p.stripe)
-	}
+	p.store.jobs = slices.DeleteFunc(p.store.jobs, func(other *Job) bool { return other == j })
+	p.store.reclaimer.streamed = true
+	p.store.releaseStripe(p.stripe)
 	callAll(take(&j.waiting))
 }
 
@@ -242,9 +269,10 @@ func (j *Job) whenEnded(done func()) {
 // leaveJobs precedes the changes with which a Tx commits or takes back its jobs' generations.
 func (tx *Tx) leaveJobs() {
 	for _, j := range take(&tx.jobs) {
+		tx.partition.lastStreamed = j.size
 		if !j.ended {
-			j.holdsStripe = true
-			tx.partition.stripe.holds++
+			stripe := tx.partition.stripe
+			stripe.held = append(stripe.held, hold{job: j})
 		}
 	}
 }

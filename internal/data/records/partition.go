@@ -26,6 +26,8 @@ type Partition struct {
 	countedBytes, countedKeys int64 // its part of the reclaimer's totals
 	// jobs have not ended. One that outlives its Tx goes on even if the partition is replaced.
 	jobs []*Job
+	// lastStreamed is the size of the latest job's result, until Pebble is known to have its entry.
+	lastStreamed int64
 	contents
 }
 

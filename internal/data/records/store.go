@@ -22,7 +22,7 @@ type Store struct {
 	writeback  writeback
 	reclaimer  reclaimer
 	counters   Counters
-	jobs       int // that have not ended
+	jobs       []*Job // that have not ended
 }
 
 // Open opens or creates a store. It refuses a foreign or newer directory without

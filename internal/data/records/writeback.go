@@ -13,9 +13,11 @@ type writeback struct {
 	spare   []*layer
 	backlog int64 // bytes of layers that are cut but not committed
 	// scheduled says that a flush is coming that will cover any change made now.
-	scheduled       bool
-	awaitingFlush   []func()
-	awaitingRelief  []func()
+	scheduled      bool
+	awaitingFlush  []func()
+	awaitingRelief []func()
+	// late is what earlier flushes had to leave to the next, since jobs held it back.
+	late            flushed
 	changed, urgent chan struct{}
 	stopped         chan struct{}
 	// key and value hold one record while a cut puts it together.
@@ -30,26 +32,34 @@ type stripe struct {
 	retired uint64       // counts the layers that have gone to Pebble
 	inLayer []*Partition // changed since the last cut
 	inFlush []*Partition // changed since the last flush began
-	// holds counts the jobs that must end before Pebble gets another layer. The committer's tasks wait in heldBack.
-	holds    int
-	heldBack []func()
+	// held has the committer's tasks that wait for a job, and those jobs, in their order. The first is a job that has not ended.
+	held []hold
+}
+
+// A hold is a job whose result the later layers name, or a task behind one.
+type hold struct {
+	job  *Job
+	task func()
 }
 
 // afterLayers has the committer run a task once Pebble has the stripe's cut layers, and no later ones.
 func (s *Store) afterLayers(stripe *stripe, task func()) {
-	if stripe.holds > 0 {
-		stripe.heldBack = append(stripe.heldBack, task)
+	if len(stripe.held) > 0 {
+		stripe.held = append(stripe.held, hold{task: task})
 		return
 	}
 	s.committer.add(task)
 }
 
+// releaseStripe lets go the tasks that no longer have a job before them.
 func (s *Store) releaseStripe(stripe *stripe) {
-	stripe.holds--
-	signal(s.writeback.changed)
-	for _, task := range take(&stripe.heldBack) {
-		s.afterLayers(stripe, task)
+	free := 0
+	for ; free < len(stripe.held) && (stripe.held[free].job == nil || stripe.held[free].job.ended); free++ {
+		if task := stripe.held[free].task; task != nil {
+			s.committer.add(task)
+		}
 	}
+	stripe.held = slices.Delete(stripe.held, 0, free)
 }
 
 // openLayer returns the layer that takes the partition's changes.

@@ -67,7 +67,7 @@ func (l spreadList) moveInMemory(end End, count int, edit listEdit) (done bool) 
 // rebuild has a job write the edited list under a new generation.
 func (l spreadList) rebuild(edit listEdit) {
 	area, old := l.records.Area, l.header
-	source, reader := l.records.Capture(old.elementSpan(area, 0, old.count)), old.readList(0, old.count)
+	source, reader := l.records.CaptureForJob(old.elementSpan(area, 0, old.count)), old.readList(0, old.count)
 	next := old
 	next.generation, next.head, next.exceptions, next.loose, next.count = l.records.NewGeneration(), 0, "", false, 0
 	w := listWriter{packing: &l.store().packing, list: &next, area: area}

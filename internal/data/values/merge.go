@@ -104,7 +104,7 @@ func (k *Key) mergeSource() *mergeSource {
 	var copies elementBuffer
 	switch {
 	case k.spread():
-		source.records = k.records.Capture(k.memberSpan(k.records.Area))
+		source.records = k.records.CaptureForJob(k.memberSpan(k.records.Area))
 	case source.scored:
 		for member, score := range (SortedSet{k}).members().ByHash(0) {
 			copies.add(Element{Member: member, Score: score})

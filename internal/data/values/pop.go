@@ -50,7 +50,7 @@ func (s Set) RemoveSelected(selection Selection, count int) {
 	k := s.key
 	invariant.Check(k.spread(), "a set of so many members is not packed")
 	k.tx.visitInJob(k.Size(), k.count) // which choosing the ranks has counted
-	expiresAt, source := k.ExpiresAt(), k.records.Capture(k.memberSpan(k.records.Area))
+	expiresAt, source := k.ExpiresAt(), k.records.CaptureForJob(k.memberSpan(k.records.Area))
 	k.stream(TypeSet, k.Size().Part(k.count-count), []*records.RangeSnapshot{source}, func(r *result) {
 		rank := 0
 		r.Read(source, func(key, _ []byte) bool {

@@ -54,7 +54,7 @@ func (s SortedSet) StreamRange(start, stop int, destination *Key) {
 func (s SortedSet) filter(start, stop int, inside bool, destination *Key) {
 	k := s.key
 	k.tx.visitInJob(k.Size(), 0) // it reads the whole set, however little it keeps
-	source, count := k.records.Capture(k.generationSpan(k.records.Area)), k.count
+	source, count := k.records.CaptureForJob(k.generationSpan(k.records.Area)), k.count
 	tree := k.tx.partition.ResidentSortedSet(k.generation)
 	if k.sorted != nil {
 		tree = k.sorted

@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -16,14 +18,22 @@ const (
 	errResultTooLarge command.Error = "OOM a disk of the partition has no room for the result; delete keys, or remove a range in smaller pieces"
 )
 
-// promiseLifetime covers the time until an admitted entry's job has begun on every replica, and shows in their room.
-const promiseLifetime = time.Second
+// A promise lasts for shortestPromise, until its job has begun on every replica and shows in their room. It also lasts
+// until its entry has been applied, or for longestPromise, since a failover may take the entry back.
+const shortestPromise, longestPromise = time.Second, 5 * time.Minute
 
-// promises are the streamed results that have lately been admitted.
-type promises struct {
-	madeAt time.Time
-	bytes  int64
-	sizes  map[string]values.Size // by their keys, which later calls may copy in turn
+// A promise is what an admitted call will stream or rename.
+type promise struct {
+	partition *values.Partition
+	seq       clustermap.Seq
+	madeAt    time.Time
+	bytes     int64
+	sizes     map[string]values.Size // by their keys, which later calls may copy in turn
+}
+
+func (p promise) hasLapsed() bool {
+	age := time.Since(p.madeAt)
+	return age > longestPromise || age > shortestPromise && p.partition.State().Applied.Seq >= p.seq
 }
 
 // Room returns what the node can take. Call it on the core.
@@ -58,26 +68,47 @@ func onlyStoresItsReply(c *call.Call) bool {
 	return !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })
 }
 
+// storesACopy reports whether a call's stored reply may hold data that stays in its key too. A pop only moves it.
+func storesACopy(c *call.Call) bool {
+	return c.RequestID != nil && slices.ContainsFunc(c.Commands, func(cmd command.Command) bool {
+		return cmd.ReadsData() || cmd.Takes() && cmd.Spec.Is(command.OptionsSetExpiry)
+	})
+}
+
+// isRunningOut reports whether a replica has used up half of the space that it keeps for deleting.
+func (e *Engine) isRunningOut(c *call.Call) bool {
+	room := e.Room().Least(c.Backups)
+	return room.Spare < -room.Growth
+}
+
 // promiseDisk sets aside the space for a call's streamed results, and reports whether every replica has it.
 // A removal, which writes what it keeps before it frees the rest, may use what is kept for deleting.
 func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) bool {
 	if len(c.Streaming) == 0 {
 		return true
 	}
-	if e.promises.sizes == nil || time.Since(e.promises.madeAt) > promiseLifetime {
-		e.promises = promises{madeAt: time.Now(), sizes: map[string]values.Size{}}
+	e.promises = slices.DeleteFunc(e.promises, promise.hasLapsed)
+	promised, earlier := int64(0), map[string]values.Size{}
+	for _, other := range e.promises {
+		promised += other.bytes
+		if other.partition == p {
+			maps.Copy(earlier, other.sizes)
+		}
 	}
-	tx := p.Read()
+	tx, sizes := p.Read(), maps.Clone(earlier)
 	defer tx.End()
-	need, seldom := handler.ForecastDisk(p, tx, &c.Call, e.promises.sizes)
+	need, seldom := handler.ForecastDisk(p, tx, &c.Call, sizes)
 	room := e.Room().Least(c.Backups)
 	left := room.Spare
 	if c.MayGrow {
 		left = room.Growth
 	}
-	if need+seldom > 0 && need+seldom > left-e.promises.bytes {
+	if need+seldom > 0 && need+seldom > left-promised {
 		return false
 	}
-	e.promises.bytes += need
+	maps.DeleteFunc(sizes, func(key string, size values.Size) bool { return earlier[key] == size })
+	if need > 0 || len(sizes) > 0 {
+		e.promises = append(e.promises, promise{p, p.State().Applied.Seq + c.Unapplied + 1, time.Now(), need, sizes})
+	}
 	return true
 }

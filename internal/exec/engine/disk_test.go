@@ -150,6 +150,9 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 		{"ZREMRANGEBYRANK {t}a 0 9", "", call.Room{Growth: -1}},
 		{"ZREMRANGEBYSCORE {t}a 0 49", "OOM a disk of", call.Room{Growth: -1, Spare: oneCopy / 4}},
 		{"COPY {t}a {t}x; COPY {t}x {t}y", "OOM a disk of", call.Room{Growth: oneCopy * 3 / 2}},
+		{"RENAME {t}a {t}old; COPY {t}old {t}x", "OOM a disk of", call.Room{Growth: oneCopy / 2}},
+		{"RENAME {t}a {t}moved", "", call.Room{Growth: -1}},
+		{"COPY {t}moved {t}x", "OOM a disk of", call.Room{Growth: oneCopy / 2}},
 		{"COPY {t}a {t}x", "", call.Room{Growth: oneCopy * 3 / 2}},
 		{"ZREMRANGEBYRANK {t}a 0 5999", "", call.Room{Growth: -1, Spare: 2 * oneCopy}},
 	} {
@@ -172,4 +175,39 @@ func TestCopyOfAPartitionIsRefusedByAFullDisk(t *testing.T) {
 		t.Errorf("staging gave %v", err)
 	}
 	disk.foreign.Store(0)
+}
+
+func TestDiskThatIsRunningOutStoresNoCopiesOfItsData(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	nearlyFull, runningOut := call.Room{Growth: -1 << 20, Spare: 8 << 20}, call.Room{Growth: -8 << 20, Spare: 1 << 20}
+	for line, staysOpen := range map[string]bool{
+		"GETEX {t}a EX 100": false, "HGETALL {t}a; EXPIRE {t}a 100": false, "GETDEL {t}a": true, "LPOP {t}a; ZCARD {t}b": true, "DEL {t}a": true,
+	} {
+		for room, want := range map[call.Room]bool{nearlyFull: true, runningOut: staysOpen} {
+			prepared, reply := n.prepare(payloadOf(n, n.dated("id", line))), &call.Reply{}
+			prepared.Backups = &room
+			var admitted bool
+			n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, reply) })
+			if admitted != want {
+				t.Errorf("%s with %+v got %q", line, room, reply.Body)
+			}
+		}
+	}
+}
+
+// A replica that is catching up applies what its primary admitted, with no pause between.
+func TestCopiesThatReplaceEachOtherNeedRoomForOneAtATime(t *testing.T) {
+	n, disk := newSmallNode(t, 96<<20)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 200)
+	n.fill("HSET", "{t}live", 60_000, func(i int) []string {
+		_, _ = random.Read(value)
+		return []string{playerName(i), string(value)}
+	})
+	n.flush()
+	for range 10 {
+		n.apply(n.nextEntry(payloadOf(n, "COPY {t}live {t}saved REPLACE")), nil)
+		t.Log(time.Now().Format("05.0"), disk.free()>>20, "MiB are free")
+	}
+	n.flush()
+	n.awaitReply("SET probe 1", "+OK")
 }

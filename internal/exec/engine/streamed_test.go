@@ -125,12 +125,18 @@ type gatedFS struct {
 	reached atomic.Bool
 	opened  chan struct{}
 	open    func()
+	// first, if set, lets the first table through instead.
+	first chan struct{}
 }
 
 func (g *gatedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.Contains(name, "staging") {
 		g.reached.Store(true)
-		<-g.opened
+		if g.first != nil && g.PathBase(name) == "1.sst" {
+			<-g.first
+		} else {
+			<-g.opened
+		}
 	}
 	return g.FS.Create(name, category)
 }
@@ -178,6 +184,36 @@ func TestCopyLetsWritersGoOnAndSurvivesAPowerCut(t *testing.T) {
 	if want := n.digest(); crashed.digest() != want || n.digestAndClose(held) != want {
 		t.Error("a power cut or a snapshot in the middle of the copy gave other data")
 	}
+}
+
+func TestCopyHoldsBackNothingThatCameBeforeIt(t *testing.T) {
+	n, gate, _ := newGatedNode(t)
+	gate.first = make(chan struct{})
+	n.submit(payloadOf(n, "COPY {t}hash {t}r"), true)
+	storetest.Eventually(t, "the first copy is under way", gate.reached.Load)
+	between := n.snapshotOf(testPartition)
+	n.submit(payloadOf(n, "COPY {t}hash {t}s"), true)
+	var flushed, digested atomic.Bool
+	n.onCore(func() { n.engine.Store().Flush(func() { flushed.Store(true) }) })
+	close(gate.first)
+	go func() {
+		n.digestAndClose(between)
+		digested.Store(true)
+	}()
+	storetest.Eventually(t, "a snapshot from before the second copy is read", digested.Load)
+	const other = testPartition + 1
+	for seq := range clustermap.Seq(2) {
+		n.applyTo(other, call.Entry{Position: storetest.Position(uint64(seq) + 1), Time: n.now}, call.New(nil), nil)
+		storetest.Eventually(t, "another partition is flushed meanwhile", func() (done bool) {
+			n.onCore(func() { done = n.engine.Flushed(other) == seq+1 })
+			return done
+		})
+	}
+	if flushed.Load() {
+		t.Error("a flush ended without the second copy")
+	}
+	gate.open()
+	storetest.Eventually(t, "the flush ends", flushed.Load)
 }
 
 func TestUnfinishedResultIsInvisibleAndCanBeCancelled(t *testing.T) {

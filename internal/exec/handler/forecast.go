@@ -58,6 +58,12 @@ func ForecastDisk(p *values.Partition, tx *values.Tx, c *command.Call, expected 
 	sample := c.Streaming[:min(len(c.Streaming), mostForecast)]
 	for _, i := range sample {
 		cmd := &c.Commands[i]
+		if cmd.Renames() {
+			if f := newForecaster(p, tx, cmd, expected); f.streams(f.sizeAt(1)) {
+				expected[string(cmd.Args[2])] = f.sizeAt(1)
+			}
+			continue
+		}
 		next := forecast(p, tx, cmd, expected)
 		written := next.Written
 		seldom = max(seldom, next.Seldom.DiskBytes())
@@ -79,8 +85,11 @@ func forecast(p *values.Partition, tx *values.Tx, cmd *command.Command, expected
 	if !cmd.MayStream() || p.Settings().Level < clustermap.Level2 {
 		return Forecast{}
 	}
-	f := &forecaster{run{Scope: &Scope{Partition: p, Tx: tx}, spec: cmd.Spec, args: cmd.Args, writes: true}, expected}
-	return forecasts[cmd.Spec.Name](f)
+	return forecasts[cmd.Spec.Name](newForecaster(p, tx, cmd, expected))
+}
+
+func newForecaster(p *values.Partition, tx *values.Tx, cmd *command.Command, expected map[string]values.Size) *forecaster {
+	return &forecaster{run{Scope: &Scope{Partition: p, Tx: tx}, spec: cmd.Spec, args: cmd.Args, writes: true}, expected}
 }
 
 func (f *forecaster) sizeAt(i int) values.Size {

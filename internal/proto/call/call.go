@@ -72,6 +72,8 @@ type Call struct {
 	Committed bool
 	// Backups is the least room on their disks, if known. It is valid while the call is admitted.
 	Backups *Room
+	// Unapplied counts the entries that are ahead of it, while it is admitted.
+	Unapplied clustermap.Seq
 
 	// Derived is what the Machine has worked out from a long call, so as to do that once.
 	Derived any

@@ -79,6 +79,9 @@ func (c *Command) MaySetExpiry() bool {
 // MayStream reports whether the command may stream a large result to the disk. A pop without a count does not.
 func (c *Command) MayStream() bool { return c.Spec.Is(StreamsResult) && len(c.Args) > 2 }
 
+// Renames reports whether the command gives its first key's value the name of its second.
+func (c *Command) Renames() bool { return c.Spec.Name == "rename" || c.Spec.Name == "renamenx" }
+
 // unwrap strips the wrappers from args and finds the command inside.
 func (c *Command) unwrap(args [][]byte) error {
 	if len(args) == 0 {

@@ -109,7 +109,7 @@ type Call struct {
 	Resent   bool
 	Watches  []Watch
 	Commands []Command
-	// Streaming has the indexes of the commands that may stream their results.
+	// Streaming has the indexes of the commands that may stream their results, or rename what a later one streams.
 	Streaming []int32
 	// Identity is equal for two calls exactly when they ask for the same thing.
 	// It leaves out the watches, which a retry on a new connection has lost.
@@ -247,7 +247,7 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 		in.Fail()
 	}
 	next.findKeys()
-	if next.MayStream() {
+	if next.MayStream() || next.Renames() {
 		c.Streaming = append(c.Streaming, int32(len(c.Commands)-1))
 	}
 	return true

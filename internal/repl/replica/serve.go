@@ -154,7 +154,7 @@ func (r *replica) runsRequest() bool { return r.running != nil && r.running.Requ
 // startWrite logs a request, unless the Machine refuses it or has its reply already.
 func (r *replica) startWrite(p pending) {
 	h := r.host
-	p.Call.Backups = r.followersRoom()
+	p.Call.Backups, p.Call.Unapplied = r.followersRoom(), r.end().Seq-r.applied
 	switch {
 	case !p.Write && !p.Call.Crowded:
 		r.logRequest(p)
