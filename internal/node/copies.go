@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
@@ -21,7 +22,7 @@ import (
 
 // A snapshot has a connection to itself, so that it delays no write:
 //
-//	sender    a frame of three varints: partition, epoch, origin (see audit.go)
+//	sender    a frame of varints: partition, epoch, origin (see audit.go), and the position that it has applied
 //	receiver  an empty frame, if it expects that snapshot
 //	sender    the store's snapshot stream, with an empty frame before each frame that is urgent
 //	receiver  an empty frame, once it has installed it
@@ -44,6 +45,7 @@ type copier struct {
 	limiter, intake *rate.Limiter
 	exports         *semaphore.Weighted // bytes; see exportRoom
 	copyQueue
+	misfits misfits
 }
 
 func newCopier(n *Node) *copier {
@@ -103,8 +105,10 @@ func (c *copier) send(ctx context.Context, job *outgoingCopy) error {
 
 func (c *copier) stream(ctx context.Context, job *outgoingCopy, conn *peer.Conn) error {
 	var origin clustermap.NodeID
-	c.node.OnCore(func() { origin = c.node.originOf(job.partition) })
-	if err := conn.WriteFrame(wire.AppendUint(nil, uint64(job.partition), uint64(job.epoch), uint64(origin))); err != nil {
+	var applied clustermap.Position
+	c.node.OnCore(func() { origin, applied = c.node.originOf(job.partition), c.node.engine.Applied(job.partition) })
+	header := wire.AppendUint(nil, uint64(job.partition), uint64(job.epoch), uint64(origin), uint64(applied.Epoch), uint64(applied.Seq))
+	if err := conn.WriteFrame(header); err != nil {
 		return err
 	}
 	if err := awaitConsent(conn, copyTimeout); errors.Is(err, io.EOF) {
@@ -204,10 +208,23 @@ func (n *Node) receiveSnapshot(from clustermap.Member, conn *peer.Conn) error {
 	if !wanted {
 		return errUnexpectedSnapshot
 	}
+	committed := clustermap.Position{Epoch: clustermap.Epoch(in.Uint()), Seq: clustermap.Seq(in.Uint())}
 	if err := conn.WriteFrame(nil); err != nil {
 		return err
 	}
+	room, _ := n.store.Room()
+	if n.copier.misfits.recent(p, room, time.Now()) {
+		return records.ErrNoRoom
+	}
 	staged, err := n.engine.Stage(p, &pacedReader{ctx: n.life, limiter: n.copier.intake, conn: conn})
+	if errors.Is(err, records.ErrNoRoom) {
+		n.copier.misfits.note(p, room, time.Now())
+		n.OnCore(func() {
+			if n.host.MakeRoomFor(p, epoch, from, committed) {
+				n.logger.Warn("deleting a copy that has fallen behind, since its replacement does not fit beside it", "partition", p)
+			}
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,10 @@
 package replica
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // Offer gives the Host a snapshot that from has sent as the leader of epoch. If it
 // returns true it has begun to install it, and calls installed when that is done.
@@ -44,6 +48,22 @@ func (r *replica) install(snapshot Snapshot, keepLog bool, installed func()) {
 		h.updatePeers()
 		installed()
 	})
+}
+
+// MakeRoomFor deletes a stale copy that leaves no room for its snapshot, and reports whether it has begun to.
+// committed is as far as the sender had applied. If this log ends before that, two others hold all that is of use in it (R3).
+func (h *Host) MakeRoomFor(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member, committed clustermap.Position) bool {
+	if !h.Expects(id, epoch, from) {
+		return false
+	}
+	r := h.replicas[id]
+	named := slices.ContainsFunc(r.config.InSync, func(member clustermap.Member) bool { return member.Node == h.self.Node })
+	if end := r.end(); named || r.config.Phase != clustermap.Active || end.Seq == 0 || !end.Less(committed) || end.Seq >= committed.Seq {
+		return false
+	}
+	r.follow, r.seal = following{greet: true, attempt: r.follow.attempt}, sealing{}
+	r.drop()
+	return true
 }
 
 // mayRewindTo reports whether applied entries may be undone, which only a forced

@@ -59,8 +59,12 @@ func (t *transfer) stream() {
 		return
 	}
 	staged := snapshot{t, from.store.use(t.partition).partitionData}
+	arrive := staged.offer
+	if from.striking && from.chance(0.1) {
+		arrive = staged.findNoRoom
+	}
 	from.post(&from.process, from.between(time.Millisecond, copyTimeout/2), func() {
-		from.send(&from.process, &t.receiver.process, staged.offer)
+		from.send(&from.process, &t.receiver.process, arrive)
 	})
 }
 
@@ -75,6 +79,15 @@ func (s snapshot) offer() {
 		s.receiver.saw(snapshotRefused)
 		s.answer(s.end)
 	}
+}
+
+var staleCopyDeleted = newEvent("stale copy deleted for want of room")
+
+func (s snapshot) findNoRoom() {
+	if s.receiver.host.MakeRoomFor(s.partition, s.epoch, s.sender.self, s.data.applied) {
+		s.receiver.saw(staleCopyDeleted)
+	}
+	s.answer(s.end)
 }
 
 func (s snapshot) Position() clustermap.Position { return s.data.applied }

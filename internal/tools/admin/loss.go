@@ -105,7 +105,8 @@ func (c *Cluster) isBare(p *clustermap.Partition, node clustermap.NodeID) bool {
 			return !c.keepsOf(p, member) || p.Former != nil && !slices.ContainsFunc(p.Former, served)
 		}
 	}
-	return !slices.Contains(c.View.Laggards[p.ID], node)
+	answer, answered := c.answerOf(p, node) // a laggard deletes its copy if a new one does not fit beside it
+	return !slices.Contains(c.View.Laggards[p.ID], node) || answered && answer.End == clustermap.Position{}
 }
 
 // harmless holds because every acknowledged write is with two members of the set (R3).
