@@ -6,6 +6,8 @@
 
 **Fix.** Every run first replaces the note by one that shows no loss, on each controller that answers, leader or not. The controllers keep it in a file. A write is given up only if no controller's note stands against it.
 
+**Guessed wrong.** The note was at first left before anything else, when controllers that were starting did not yet listen. CI showed that.
+
 **Cost.** An interrupted run costs the next loss one more run.
 
 **Test.** `TestRunThatFoundNoLeaderAcceptsNoLossForTheNext`.

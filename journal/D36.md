@@ -4,6 +4,6 @@
 
 **Cause.** A full disk refused calls that add data, and reads under an ID. `GETEX` is neither, and nor is a block such as `HGETALL` and `EXPIRE`.
 
-**Fix.** Once half of the space that is kept for deleting has gone, any call under an ID that reads data gets `OOM`. Pops and deletes go on. Refusing sooner would stop a block that reads a list and deletes it.
+**Fix.** Once half of the space that is kept for deleting has gone, any call under an ID that reads more than 128 bytes gets `OOM`. Pops and deletes go on. Refusing sooner would stop a block that reads a list and deletes it.
 
 **Test.** `TestDiskThatIsRunningOutStoresNoCopiesOfItsData`.

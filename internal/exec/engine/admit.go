@@ -74,7 +74,7 @@ func (e *Engine) crowdsBackup(c *call.Call, p *values.Partition) (crowds bool) {
 
 // shortage returns the reason why there is no room for a call, or "".
 func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
-	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || storesACopy(c) && e.isRunningOut(c)) {
+	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
 	if c.Crowded || e.crowdsBackup(c, p) {

@@ -68,11 +68,15 @@ func onlyStoresItsReply(c *call.Call) bool {
 	return !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })
 }
 
+// briefReplyBytes is about what a request ID takes by itself.
+const briefReplyBytes = 128
+
 // storesACopy reports whether a call's stored reply may hold data that stays in its key too. A pop only moves it.
-func storesACopy(c *call.Call) bool {
-	return c.RequestID != nil && slices.ContainsFunc(c.Commands, func(cmd command.Command) bool {
+func storesACopy(c *call.Call, p *values.Partition) bool {
+	keeps := func(cmd command.Command) bool {
 		return cmd.ReadsData() || cmd.Takes() && cmd.Spec.Is(command.OptionsSetExpiry)
-	})
+	}
+	return c.RequestID != nil && slices.ContainsFunc(c.Commands, keeps) && handler.ReplyBytes(p, &c.Call) > briefReplyBytes
 }
 
 // isRunningOut reports whether a replica has used up half of the space that it keeps for deleting.

@@ -179,9 +179,11 @@ func TestCopyOfAPartitionIsRefusedByAFullDisk(t *testing.T) {
 
 func TestDiskThatIsRunningOutStoresNoCopiesOfItsData(t *testing.T) {
 	n := newNode(t, engine.Options{})
+	long := strings.Repeat("x", 1000)
+	n.do("SET {t}s " + long + "; HSET {t}h f " + long + "; RPUSH {t}l " + long)
 	nearlyFull, runningOut := call.Room{Growth: -1 << 20, Spare: 8 << 20}, call.Room{Growth: -8 << 20, Spare: 1 << 20}
 	for line, staysOpen := range map[string]bool{
-		"GETEX {t}a EX 100": false, "HGETALL {t}a; EXPIRE {t}a 100": false, "GETDEL {t}a": true, "LPOP {t}a; ZCARD {t}b": true, "DEL {t}a": true,
+		"GETEX {t}s EX 100": false, "HGETALL {t}h; EXPIRE {t}h 100": false, "GETDEL {t}s": true, "LPOP {t}l; LLEN {t}l": true, "DEL {t}s": true,
 	} {
 		for room, want := range map[call.Room]bool{nearlyFull: true, runningOut: staysOpen} {
 			prepared, reply := n.prepare(payloadOf(n, n.dated("id", line))), &call.Reply{}
@@ -197,7 +199,7 @@ func TestDiskThatIsRunningOutStoresNoCopiesOfItsData(t *testing.T) {
 
 // A replica that is catching up applies what its primary admitted, with no pause between.
 func TestCopiesThatReplaceEachOtherNeedRoomForOneAtATime(t *testing.T) {
-	n, disk := newSmallNode(t, 96<<20)
+	n, _ := newSmallNode(t, 96<<20)
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 200)
 	n.fill("HSET", "{t}live", 60_000, func(i int) []string {
 		_, _ = random.Read(value)
@@ -206,7 +208,6 @@ func TestCopiesThatReplaceEachOtherNeedRoomForOneAtATime(t *testing.T) {
 	n.flush()
 	for range 10 {
 		n.apply(n.nextEntry(payloadOf(n, "COPY {t}live {t}saved REPLACE")), nil)
-		t.Log(time.Now().Format("05.0"), disk.free()>>20, "MiB are free")
 	}
 	n.flush()
 	n.awaitReply("SET probe 1", "+OK")
