@@ -8,7 +8,7 @@
 **Fix.** One brief read is admitted. Its record is as small as that of a delete, and ages out as fast. Reads of data and blocks of reads under an ID are still refused.
 Admission is decided before the log, so replay is unchanged.
 
-**Still open.** `ONCE id DEL a b` across slots gets `OOM` at the gateway, which first claims the ID with a block of `EXISTS` and `ECHO`.
+So is the block of `EXISTS` and `ECHO` with which the gateway claims the ID of a `DEL` across slots.
 
 **Rejected.** The client could send the read again without its ID, but not once an earlier attempt is in doubt, and older clients would keep the fault.
 

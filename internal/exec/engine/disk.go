@@ -59,10 +59,20 @@ func (e *Engine) refusesGrowth(c *call.Call) command.Error {
 	return ""
 }
 
+// hasBriefReply reports whether a call is one brief read, perhaps with the ECHO of a number. That stores no more than a delete does,
+// and deletes depend on it: the Go client pins such a read before a write, and the gateway claims a split command's ID with the pair.
+func hasBriefReply(c *call.Call) bool {
+	const longestNumber = 20
+	if len(c.Commands) == 0 || len(c.Commands) > 2 || !c.Commands[0].Spec.Is(command.Brief) {
+		return false
+	}
+	last := &c.Commands[len(c.Commands)-1]
+	return len(c.Commands) == 1 || last.Spec.Name == "echo" && len(last.Args[len(last.Args)-1]) <= longestNumber
+}
+
 // onlyStoresItsReply reports whether a logged call is all reads, as under a request ID. It adds data, and can free none.
-// One brief read stores no more than a delete does, and the Go client gives it an ID that its caller never asked for.
 func onlyStoresItsReply(c *call.Call) bool {
-	if c.RequestID == nil || len(c.Commands) == 1 && c.Commands[0].Spec.Is(command.Brief) {
+	if c.RequestID == nil || hasBriefReply(c) {
 		return false
 	}
 	return !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })

@@ -125,6 +125,8 @@ func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	n.expect("LRANGE list 0 -1", `*["b"]`)
 	n.expect(once("read", "LRANGE list 0 -1"), "-OOM")
 	n.expect(once("length", "LLEN list"), ":1")
+	n.expect(once("claim", "EXISTS list; ECHO 18446744073709551615"), `*[:1 "18446744073709551615"]`)
+	n.expect(once("echo", "EXISTS list; ECHO 184467440737095516150"), "-OOM")
 	n.expect(once("both", "LLEN list; LRANGE list 0 -1"), "-OOM")
 	n.expect(once("drain", "LRANGE list 0 -1; LTRIM list 0 0"), `*[*["b"] +OK]`)
 	n.expect("DEL list", ":1")
