@@ -9,6 +9,7 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 | `TestImportFromServerWithoutExactExpiry` | A real bug: the importer let keys expire a few milliseconds early | In the importer |
 | `TestStoreKeepsToItsShareOfDescriptors` | It counted open files before Pebble's goroutine had closed those that it evicted | It waits for that, with the same bound |
 | `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, for `COPY` of a huge element | A real bug, part of D8: it holds the element three times, in 118 of 120 tries in a row. The test allows two, and had mostly passed because a pooled buffer was in its baseline | Not fixed. That one form is held to three, and a test that is expected to fail holds it to two |
+| Tests of `recover` that restart controllers | Their ports were in the range of outgoing connections, and another process took one meanwhile | They reserve ports like the other tests |
 | `TestDialNamesWhatItReached` | One second for a handshake that must succeed | Only the case that must time out has that |
 | `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A starved primary was replaced ([G4](G4.md)) | A fair trial |
 | `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, not seen to fail | A fixed primary | A fair trial. It also waits for that node to be marked down, not for any |

@@ -178,16 +178,33 @@ func (j *Job) awaitRoomToStart() {
 	}
 	for most, since := room(), time.Now(); most < j.size && time.Since(since) < spacePatience && j.ctx.Err() == nil && !s.Closing(); {
 		time.Sleep(spacePoll)
-		if now := room(); now > most {
+		if now := room(); now > most || s.pacer.reclaiming.Load() {
 			most, since = now, time.Now()
 		}
 	}
 }
 
-// awaitRoom holds up a job while the disk is full. Its entry is committed, so it cannot be refused.
-func (j *Job) awaitRoom() error {
-	for j.store.aboveFloor() < 2*guardStep && j.ctx.Err() == nil && !j.store.Closing() {
-		time.Sleep(spacePoll)
+// checkRoom leaves the wait to a scan that is open, unless one record's visit writes so much that it must be here.
+func (j *Job) checkRoom() error {
+	if j.scans > 0 && !j.cramped && (j.store.isShort() || j.isOutOfRoom()) {
+		j.cramped = true
+	} else {
+		j.awaitRoom()
 	}
 	return nil
+}
+
+func (j *Job) isOutOfRoom() bool { return j.store.aboveFloor() < 2*guardStep }
+
+// awaitRoom holds up a job while the disk is full. Its entry is committed, so it cannot be refused.
+func (j *Job) awaitRoom() {
+	s := j.store
+	j.cramped = false
+	for askedAt := time.Now(); j.isOutOfRoom() && j.ctx.Err() == nil && !s.Closing(); time.Sleep(spacePoll) {
+		if time.Since(askedAt) > spacePatience { // a compaction that failed beside the job may fit by now
+			askedAt = time.Now()
+			s.post(func() { s.reclaimer.streamed = true })
+			signal(s.writeback.urgent)
+		}
+	}
 }

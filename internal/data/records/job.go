@@ -45,6 +45,8 @@ type Job struct {
 	err       error
 	unclocked int
 	restAt    time.Time
+	scans     int  // that are open
+	cramped   bool // room has been found short since the last of them began
 
 	// These belong to the core.
 	ended   bool
@@ -119,7 +121,7 @@ func (tx *Tx) newJob(keys Span, size int64) *Job {
 
 func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 	s := j.store
-	j.sink = newSink(j.ctx, s.disk, j.awaitRoom)
+	j.sink = newSink(j.ctx, s.disk, j.checkRoom)
 	s.room.jobBytes.Add(j.size)
 	defer func() {
 		s.room.jobBytes.Add(-j.size)
@@ -176,14 +178,24 @@ func (j *Job) ReadParts(source *RangeSnapshot, first, end int, visit func(key, v
 	j.read(source, source.keys.parts(first, end), visit)
 }
 
+// read starts its scan anew each time that room is short, since an open one keeps the tables that compactions have replaced.
 func (j *Job) read(source *RangeSnapshot, keys Span, visit func(key, value []byte) bool) {
-	if j.Stopped() {
-		return
+	for again := true; again && !j.Stopped(); {
+		again = false
+		j.scans++
+		source.Scan(keys, func(key, value []byte) bool {
+			j.Step(len(key) + len(value))
+			more := !j.Stopped() && visit(key, value)
+			if more && j.cramped {
+				keys, again = keys.After(key), true
+			}
+			return more && !again
+		})
+		j.scans--
+		if j.cramped {
+			j.awaitRoom()
+		}
 	}
-	source.Scan(keys, func(key, value []byte) bool {
-		j.Step(len(key) + len(value))
-		return !j.Stopped() && visit(key, value)
-	})
 }
 
 // Step counts work that is like the reading of some bytes, and may rest.

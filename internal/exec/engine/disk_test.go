@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -23,14 +24,20 @@ type smallDisk struct {
 	vfs.FS
 	size    int64
 	foreign atomic.Int64 // what other programs have taken
+	linked  sync.Map     // has the names of files that count under another
+}
+
+func (d *smallDisk) Link(name, other string) error {
+	d.linked.Store(name, true)
+	return d.FS.Link(name, other)
 }
 
 func (d *smallDisk) used(dir string) (bytes int64) {
 	names, _ := d.List(dir)
 	for _, name := range names {
 		info, err := d.Stat(d.PathJoin(dir, name))
-		switch {
-		case err != nil: // it has just been deleted
+		switch _, linked := d.linked.Load(d.PathJoin(dir, name)); {
+		case err != nil || linked: // it has just been deleted, or soon will be
 		case info.IsDir():
 			bytes += d.used(d.PathJoin(dir, name))
 		default:

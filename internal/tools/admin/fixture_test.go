@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -38,14 +38,11 @@ func newFixture(t testing.TB, nodes int) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	f := &fixture{TB: t, ctx: ctx, dirs: make(map[string]string), stops: make(map[string]func())}
-	var reserved []net.Listener
 	for range 3 {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-		reserved, f.addresses = append(reserved, listener), append(f.addresses, listener.Addr().String())
+		f.addresses = append(f.addresses, testcluster.Address(t))
 	}
-	for i, address := range f.addresses {
+	for _, address := range f.addresses {
 		f.dirs[address] = t.TempDir()
-		_ = reserved[i].Close()
 		f.startController(address)
 	}
 	for n := range nodes {
