@@ -11,5 +11,6 @@ A snapshot that still does not fit is tried again only when there is more room, 
 **Cost.** Until the new copy has arrived, a forced recovery has no laggard to fall back on.
 
 **Guessed wrong.** The first version read the sender's position from a buffer that the snapshot had since overwritten. The tester's script showed it.
+The second left the leader streaming from what the replica had once acknowledged, which stalled 5 seeds of 100,000. The replica now asks for a snapshot, as a damaged one does.
 
 **Tests.** `TestLaggardDeletesItsCopyWhenANewOneDoesNotFit`. The simulator lets one snapshot in ten find no room.

@@ -38,7 +38,7 @@ func (d *Director) outlastsJam(p *clustermap.Partition, j *jamWatch, waited time
 		j.jammedAt = d.now
 	}
 	patience := j.patience
-	if d.hasOnlyCongestedRivals(p) {
+	if p.Phase == clustermap.Active && d.hasOnlyCongestedRivals(p) { // a candidate has yet to show that its network is sound
 		patience = jamMemory
 	}
 	if waited < patience && d.now.Sub(j.jammedAt) <= jamMemory && d.runs(p.Leader.Node) {

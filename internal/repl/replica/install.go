@@ -63,6 +63,7 @@ func (h *Host) MakeRoomFor(id clustermap.PartitionID, epoch clustermap.Epoch, fr
 	}
 	r.follow, r.seal = following{greet: true, attempt: r.follow.attempt}, sealing{}
 	r.drop()
+	r.damaged = true // or its leader would go on from what it has acknowledged
 	return true
 }
 
