@@ -23,7 +23,7 @@ Files of format 1 are fingerprinted as they are, damage included. For those, the
 | the whole store is missing, older or a stranger's | both | count as empty |
 
 A fingerprint has three sums over the pages' checksums, weighted by 1, n and n². That locates one bad page in 24 bytes, where a checksum for each page would take 30 MB at 30 GB.
-What is sound is copied to a new store. Cutting the bad ranges out in place would need no room, but leaves the bad file to Pebble's compactions, which is where it panics.
+What is sound is copied to a new store. Where that may not fit, the bad files are [cut out of a linked copy](D38.md).
 
 A condemned copy may lead, to pass on its log. If that log no longer reached any sound copy, it was nominated for ever, and `tallow recover` saw nothing to force. Its answer now says where its log starts.
 See `TestDamagedCopyLeadsOnlyIfItsLogReachesAFitOne`.

@@ -180,7 +180,11 @@ func (n *Node) replaceLog() error {
 }
 
 func (n *Node) salvageStore() error {
-	condemned, err := records.Salvage(n.storeOptions(), n.folder.path(salvageDir))
+	condemned, err := records.Patch(n.storeOptions(), n.folder.path(salvageDir))
+	if err != nil {
+		n.logger.Info("copying the store instead of patching it", "reason", err)
+		condemned, err = records.Salvage(n.storeOptions(), n.folder.path(salvageDir))
+	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(n.folder.path(salvageDir)))
 	}

@@ -1,0 +1,332 @@
+package records
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/data/idtable"
+)
+
+// A disk that is over half full has no room for Salvage's copy. A patch shares the sound files with the damaged
+// store, through hard links, and writes anew only what the damaged files hold. The damaged store does not change.
+
+const (
+	// ampleForCopy covers all that the room for growth leaves free by default.
+	ampleForCopy = 4 << 30
+	// patchBatchBytes is how much a patch writes between flushes.
+	patchBatchBytes = 8 * mebibyte
+)
+
+// ErrCopyFits means that Salvage has all the room that it needs.
+var ErrCopyFits = errors.New("the disk has room for a copy")
+
+// Patch does Salvage's job on a disk that may lack room for it, and condemns only the partitions that cannot be read.
+// After any error the folder holds nothing of use, and Salvage is left.
+func Patch(options Options, into string) (condemned []PartitionID, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
+		}
+	}()
+	options = options.withDefaults()
+	format, err := inspectDirectory(options.FS, options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	source, err := inspect(&options, format)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, source.db.Close()) }()
+	if copyFits(&options, source.db) {
+		return nil, ErrCopyFits
+	}
+	if err := source.checkFiles(true, isFaultOfFile); err != nil {
+		return nil, err
+	}
+	found, catalog, err := source.readContents(&options)
+	if err != nil {
+		return nil, err
+	}
+	options.Dir = into
+	p, err := openPatch(options, source)
+	if err != nil {
+		return nil, err
+	}
+	if condemned, err = p.apply(found, catalog); err != nil {
+		return nil, err
+	}
+	// The inventory leaves out the damaged files, so this fails if Pebble still needs one.
+	return condemned, (&disk{options: options, positions: positions{}}).vet(FormatVersion)
+}
+
+func copyFits(options *Options, source *pebble.DB) bool {
+	free, _ := (&disk{options: *options}).usage()
+	metrics := source.Metrics()
+	return free > 2*(metrics.Total().TablesSize+int64(metrics.BlobFiles.LiveSize))+options.DiskReserve+ampleForCopy
+}
+
+// A patch is a store of links to a damaged one's files. Pebble does no work there unasked.
+type patch struct {
+	*disk
+	source  pebble.Reader
+	unsound map[string]bool // by file name
+	pending *pebble.Batch
+}
+
+func openPatch(options Options, source *inspection) (*patch, error) {
+	p := &patch{source: source.db, unsound: map[string]bool{}, disk: &disk{
+		options: options, budget: divide(options.Memory), inventory: newInventory(options.FS, options.Dir),
+	}}
+	if err := p.link(source.inventory); err != nil {
+		return nil, err
+	}
+	lifetime, fail := context.WithCancelCause(context.Background())
+	p.lifetime, p.endLifetime = lifetime, func() { fail(ErrClosed) }
+
+	o := p.newPebbleOptions()
+	defer o.Cache.Unref()
+	p.inventory.files = options.FS
+	o.FS = completeListing{&checkedFiles{FS: spaceGuard{options.FS, p.disk}, inventory: p.inventory, report: hideCorruptionMark}}
+	o.EventListener = &pebble.EventListener{BackgroundError: fail, DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	o.Logger = pebbleLogger{fail: func(err error) { panic(err) }}
+	o.DisableAutomaticCompactions, o.DisableTableStats, o.DisableConsistencyCheck, o.ErrorIfNotExists = true, true, true, true
+	o.L0StopWritesThreshold = math.MaxInt32
+	// Values stay in their blob files, and no new one is made, since Pebble may panic if it cannot finish one.
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: math.MaxInt32, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1}
+	}
+	var err error
+	if p.db, err = pebble.Open(options.FS.PathJoin(options.Dir, pebbleDir), o); err != nil {
+		return nil, err
+	}
+	p.pending = p.db.NewBatch()
+	return p, nil
+}
+
+// link fills the folder with links to the live files, which never change, and copies of the manifests and their markers.
+func (p *patch) link(source *inventory) error {
+	files, dir := p.options.FS, p.options.Dir
+	if err := errors.Join(files.RemoveAll(dir), draftFormat(files, dir), files.MkdirAll(p.inventory.pathOf(""), 0o700)); err != nil {
+		return err
+	}
+	p.inventory.setPositions(source.positions)
+	for path, listed := range source.listings {
+		name := files.PathBase(path)
+		p.inventory.add(p.inventory.pathOf(name), listed.fingerprint, listed.modified.Load())
+		p.inventory.find(p.inventory.pathOf(name)).unsound = listed.unsound
+		if listed.unsound != (stretch{}) {
+			p.unsound[name] = true
+		}
+	}
+	if len(p.unsound) == 0 {
+		return errors.New("no file differs from the inventory")
+	}
+	names, err := files.List(source.pathOf(""))
+	for _, name := range names {
+		switch from, to := source.pathOf(name), p.inventory.pathOf(name); {
+		case err != nil:
+		case source.find(from) != nil:
+			err = files.Link(from, to)
+		case !isDataFile(name) && name != "LOCK":
+			err = vfs.Copy(files, from, to)
+		}
+	}
+	return errors.Join(err, syncDirectory(files, p.inventory.pathOf("")))
+}
+
+// apply rids the patch of the damaged files, and closes it.
+func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (condemned []PartitionID, err error) {
+	defer func() { err = errors.Join(err, p.close()) }()
+	var kept, lost []Span
+	for id, entry := range catalog {
+		areas := []Span{entry.state.Area.whole()}
+		if entry.state.Home != entry.state.Area {
+			areas = append(areas, entry.state.Home.whole())
+		}
+		switch err := p.readThrough(entry.state.Home, areas); {
+		case err == nil:
+			kept = append(kept, areas...)
+		case isFaultOfFile(err):
+			lost, catalog[id] = append(lost, areas...), condemnedEntry(entry.state.Home, entry.state.Applied)
+		default:
+			return nil, err
+		}
+		if catalog[id].condemned {
+			condemned = append(condemned, id)
+		}
+	}
+	// Whatever lies within the bounds of a damaged table goes with it, and is copied back.
+	holes := p.damagedTables()
+	for _, keys := range slices.Concat(holes, lost) {
+		if err := p.db.Excise(p.lifetime, pebble.KeyRange{Start: keys.From, End: keys.To}); err != nil {
+			return nil, err
+		}
+	}
+	for _, area := range kept {
+		if err := errors.Join(p.refill(area, holes), p.moveValues(area)); err != nil {
+			return nil, err
+		}
+	}
+	for id, entry := range catalog {
+		err = errors.Join(err, p.set(catalogKey(nil, id), entry.appendRecord(nil)))
+	}
+	if err = errors.Join(err, p.set(lineageKey(), found.record()), p.flush()); err != nil {
+		return nil, err
+	}
+	return condemned, p.dropDamagedBlobFiles()
+}
+
+func (p *patch) readThrough(home Area, areas []Span) error {
+	_, err := idtable.Open(idtable.NewIndex(0), requestIDReader{p.source, home})
+	for _, area := range areas {
+		if err == nil {
+			err = p.visitSource(area, func(_, _ []byte) error { return nil })
+		}
+	}
+	return err
+}
+
+func (p *patch) visitSource(keys Span, visit func(key, value []byte) error) error {
+	records := scanner{source: p.source}
+	err := records.scanStored(keys, func(key, value []byte) (bool, error) { return true, visit(key, value) })
+	return errors.Join(err, records.close())
+}
+
+func justAfter(key []byte) []byte { return append(slices.Clone(key), 0) }
+
+func (p *patch) damagedTables() (bounds []Span) {
+	version := p.db.DebugCurrentVersion()
+	for level := range version.Levels {
+		for table := range version.Levels[level].All() {
+			if p.unsound[table.TableBacking.DiskFileNum.String()+".sst"] {
+				bounds = append(bounds, Span{table.Smallest().UserKey, justAfter(table.Largest().UserKey)})
+			}
+		}
+	}
+	return bounds
+}
+
+// damagedBlobFiles returns the IDs by which tables know them, and the bounds of the tables that do.
+func (p *patch) damagedBlobFiles() (ids map[uint64]bool, users []Span) {
+	ids, version := map[uint64]bool{}, p.db.DebugCurrentVersion()
+	for file := range version.BlobFiles.All() {
+		if p.unsound[file.Physical.FileNum.String()+".blob"] {
+			ids[uint64(file.FileID)] = true
+		}
+	}
+	for level := range version.Levels {
+		for table := range version.Levels[level].All() {
+			for _, reference := range table.BlobReferences {
+				if ids[uint64(reference.FileID)] {
+					users = append(users, Span{table.Smallest().UserKey, justAfter(table.Largest().UserKey)})
+					break
+				}
+			}
+		}
+	}
+	return ids, users
+}
+
+func (p *patch) refill(area Span, holes []Span) error {
+	for _, hole := range holes {
+		keys := Span{slices.MaxFunc([][]byte{area.From, hole.From}, bytes.Compare), slices.MinFunc([][]byte{area.To, hole.To}, bytes.Compare)}
+		if bytes.Compare(keys.From, keys.To) >= 0 {
+			continue
+		}
+		if err := p.visitSource(keys, p.set); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveValues writes anew the values that lie in the sound parts of damaged blob files.
+func (p *patch) moveValues(area Span) error {
+	damaged, _ := p.damagedBlobFiles()
+	if len(damaged) == 0 {
+		return nil
+	}
+	records, err := p.db.NewIter(&pebble.IterOptions{LowerBound: area.From, UpperBound: area.To})
+	if err != nil {
+		return err
+	}
+	for valid := records.First(); valid && err == nil; valid = records.Next() {
+		if place := records.LazyValue().Fetcher; place != nil && damaged[uint64(place.BlobFileID)] {
+			var value []byte
+			if value, err = records.ValueAndErr(); err == nil {
+				err = p.set(records.Key(), value)
+			}
+		}
+	}
+	return errors.Join(err, records.Close())
+}
+
+// dropDamagedBlobFiles compacts the tables that still refer to one, now only for records that have been replaced.
+func (p *patch) dropDamagedBlobFiles() error {
+	_, users := p.damagedBlobFiles()
+	for tries := 2 * len(users); tries > 0 && len(users) > 0; tries-- {
+		keys := users[0]
+		if err := p.touch(keys.From); err != nil {
+			return err
+		}
+		if err := p.db.Compact(p.lifetime, keys.From, keys.To, false); err != nil {
+			return err
+		}
+		_, users = p.damagedBlobFiles()
+	}
+	return nil
+}
+
+// touch writes a record as it is, since Pebble rewrites no table that has nothing above it.
+func (p *patch) touch(key []byte) error {
+	value, closer, err := p.db.Get(key)
+	if err == nil {
+		err = errors.Join(p.set(key, value), closer.Close())
+	} else if errors.Is(err, pebble.ErrNotFound) {
+		err = p.pending.Delete(key, nil)
+	}
+	return errors.Join(err, p.flush())
+}
+
+func (p *patch) set(key, value []byte) error {
+	if err := p.pending.Set(key, value, nil); err != nil || p.pending.Len() < patchBatchBytes {
+		return err
+	}
+	return p.flush()
+}
+
+// flush does not wait for one that has failed, which Pebble would try for ever.
+func (p *patch) flush() error {
+	if p.aboveFloor() < 2*int64(p.pending.Len()) {
+		return ErrNoRoom
+	}
+	if err := context.Cause(p.lifetime); err != nil {
+		return err
+	}
+	if err := p.pending.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	p.pending = p.db.NewBatch()
+	flushed, err := p.db.AsyncFlush()
+	if err == nil && !p.Await(flushed) {
+		err = context.Cause(p.lifetime)
+	}
+	return err
+}
+
+func (p *patch) close() error {
+	err := errors.Join(context.Cause(p.lifetime), p.disk.close())
+	for name := range p.unsound {
+		p.inventory.forget(p.inventory.pathOf(name))
+	}
+	p.inventory.unsaved = true
+	return errors.Join(err, p.inventory.save(), completeDirectory(p.options.FS, p.options.Dir, true))
+}

@@ -1,0 +1,142 @@
+package records_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/testing/storetest"
+)
+
+// crampedDisk always has the same space free.
+type crampedDisk struct {
+	vfs.FS
+	free uint64
+}
+
+func (d crampedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free, TotalBytes: 1 << 30}, nil
+}
+
+func filesOf(t *testing.T, options records.Options, pattern string) []string {
+	t.Helper()
+	names, err := fs.Glob(os.DirFS(options.Dir), filepath.Join("pebble", pattern))
+	storetest.Must(t, err)
+	return names
+}
+
+func digestsOf(t *testing.T, options records.Options) (digests []any, condemned []records.PartitionID) {
+	t.Helper()
+	options.Verify = true
+	core := storetest.Open(t, options)
+	defer core.Close()
+	storetest.Must(t, core.Store.CompactAll())
+	for p := range records.PartitionID(savePartitions) {
+		opened := storetest.SnapshotOf(core, p)
+		digest, err := opened.Digest()
+		opened.Close()
+		storetest.Must(t, err)
+		digests = append(digests, digest)
+		core.Do(func() {
+			if core.Store.Partition(p).Condemned() {
+				condemned = append(condemned, p)
+			}
+		})
+	}
+	return digests, condemned
+}
+
+// layeredStore has compacted data of several kinds, below newer values for some of its keys.
+func layeredStore(t *testing.T) records.Options {
+	t.Helper()
+	options := storeOfSaves(t, 1)
+	core := storetest.Open(t, options)
+	for p := range records.PartitionID(savePartitions) {
+		storetest.Fill(core, p, "hash", values.TypeHash, 3000)
+		storetest.Fill(core, p, "board", values.TypeSortedSet, 3000)
+	}
+	core.Await(core.Store.Flush)
+	storetest.Must(t, core.Store.CompactAll())
+	for p := range records.PartitionID(savePartitions) {
+		for _, key := range []string{"3", "17", "new"} {
+			storetest.Write(core, p, key, func(k *values.Key) { k.SetValue(saveValue(2, p, len(key))) })
+		}
+		storetest.Write(core, p, "board", func(k *values.Key) { k.SortedSet().Put(storetest.MemberName(5), 77) })
+	}
+	core.Close()
+	return options
+}
+
+func TestPatchCondemnsOnlyWhatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	original := layeredStore(t)
+	want, _ := digestsOf(t, copyOf(t, original))
+	type damage struct {
+		file string
+		harm func(string) error
+	}
+	damages := []damage{{filesOf(t, original, "*.sst")[0], flipMiddleBit}}
+	for _, file := range filesOf(t, original, "*.blob") {
+		damages = append(damages, damage{file, flipMiddleBit}, damage{file, flipAt(func(int) int { return 2 })}, damage{file, os.Remove})
+	}
+	for _, d := range damages {
+		options := copyOf(t, original)
+		storetest.Must(t, d.harm(filepath.Join(options.Dir, d.file)))
+		cramped, into := options, options.Dir+"-patch"
+		cramped.FS = crampedDisk{vfs.Default, 16 << 20} // less than the reserve
+		condemned, err := records.Patch(cramped, into)
+		if err != nil {
+			t.Fatalf("%s: %v", d.file, err)
+		}
+		// A copy with room to spare shows what can be read, and that the damaged store is as it was.
+		unreadable, err := records.Salvage(options, options.Dir+"-copy")
+		storetest.Must(t, err)
+		options.Dir = into
+		got, marked := digestsOf(t, options)
+		if !slices.Equal(marked, slices.Sorted(slices.Values(condemned))) || !slices.Equal(marked, slices.Sorted(slices.Values(unreadable))) {
+			t.Fatalf("%s: reported %v and marked %v, but %v cannot be read", d.file, condemned, marked, unreadable)
+		}
+		for p := range records.PartitionID(savePartitions) {
+			if got[p] != want[p] && !slices.Contains(marked, p) {
+				t.Errorf("%s: partition %d has changed", d.file, p)
+			}
+		}
+	}
+}
+
+func TestPatchLeavesARoomyDiskToSalvage(t *testing.T) {
+	t.Parallel()
+	options := records.Options{FS: vfs.NewMem(), Dir: "store"}
+	storetest.Open(t, options).Close()
+	if _, err := records.Patch(options, "patch"); !errors.Is(err, records.ErrCopyFits) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit(t *testing.T) {
+	t.Parallel()
+	options := layeredStore(t)
+	storetest.Must(t, flipMiddleBit(filepath.Join(options.Dir, filesOf(t, options, "*.sst")[0])))
+	unreadable, err := records.Salvage(options, options.Dir+"-copy")
+	storetest.Must(t, err)
+	options.FS = crampedDisk{vfs.Default, 5 << 20}
+	condemned, err := records.Patch(options, options.Dir+"-new")
+	if errors.Is(err, records.ErrNoRoom) {
+		condemned, err = records.Salvage(options, options.Dir+"-new")
+	}
+	storetest.Must(t, err)
+	var symptom error
+	if len(condemned) > len(unreadable) {
+		symptom = fmt.Errorf("%d partitions were condemned, and only %d are damaged", len(condemned), len(unreadable))
+	}
+	knownbug.Expect(t, "D38", symptom)
+}

@@ -1,0 +1,20 @@
+# D38: on disks over half full, one flipped bit condemned sound partitions
+
+Found by a tester. With three disks 64% full and one bit flipped on each, every node condemned 38 of 64 partitions, and a quarter never served again. It is narrowed, and still open.
+
+**Cause.** The salvage of [F5](F5.md) copies the whole store, and condemned what did not fit.
+
+**Fix.** Unless a copy surely fits, the node patches the store (`data/records/patch.go`). It links the files into a new folder, opens that with no background work,
+and excises the partitions that cannot be read. A damaged table is excised by its bounds, and the sound keys within them are copied back. The sound values of a damaged blob file are written anew,
+and the tables that refer to it are compacted. The result must pass the check of a start without the damaged files. The old store does not change, so a crash or a failure loses nothing.
+The tester's case now costs each node one partition, and so does the same with small values.
+
+**Cost.** The store is read twice, as for a copy. `damaged/` keeps the shared files from being freed until it is deleted.
+
+**What is left.** The links keep the old files, so the patch needs room for all that it rewrites. A table of level 0 may span most keys, and so may the tables that refer to one blob file.
+If that does not fit, or the damage is older than the inventory, or the file system has no hard links, the node copies what fits, as before.
+
+**Rejected.** Waiting for peers to serve before giving up a sound partition stops every partition when two nodes are damaged, which now heals.
+Having each node keep a different third works only up to 70% full, and leaves no room for the refill.
+
+**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead` and `TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit`.
