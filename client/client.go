@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -103,6 +104,11 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	if _, err := c.topology(ctx); err != nil {
+		c.mu.Lock()
+		if last := c.router.lastError; last != nil && errors.Is(err, ctx.Err()) {
+			err = fmt.Errorf("%w (last error: %w)", err, last)
+		}
+		c.unlock()
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil

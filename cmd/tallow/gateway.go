@@ -31,8 +31,8 @@ func (gatewayCommand) Help() string {
 
 Examples:
 
-  tallow gateway --listen 127.0.0.1:6379 --seeds 10.0.0.1:6379,10.0.0.2:6379
-  TALLOW_PASSWORD=... tallow gateway --listen :6379 --seeds n1:6379,n2:6379 --tls-cert gw.pem --tls-key gw.key --tls-ca ca.pem`
+  tallow gateway --listen 127.0.0.1:6379 --seeds 10.0.0.1:6400,10.0.0.2:6400
+  TALLOW_PASSWORD=... tallow gateway --listen :6379 --seeds n1:6400,n2:6400 --tls-cert gw.pem --tls-key gw.key --tls-ca ca.pem`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {

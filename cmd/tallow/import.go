@@ -15,7 +15,7 @@ type importCommand struct {
 	From         string      `required:"" placeholder:"URL" help:"The source, or any node of its cluster: host, host:port or redis[s]://[[user:]password@]host[:port][/database]."`
 	FromPassword verbatim    `group:"Security" placeholder:"TEXT" help:"The source's password, in place of one in the URL. Prefer the variable, since other users can see flags."`
 	FromTLSCA    localPath   `group:"Security" name:"from-tls-ca" placeholder:"FILE" help:"PEM authority of the source's certificate, if the system doesn't know it. With it, connections to the source use TLS."`
-	Seeds        addressList `default:"127.0.0.1:6383" placeholder:"ADDRS" help:"Client addresses of some Tallow nodes (default: one of tallow dev)."`
+	Seeds        addressList `default:"127.0.0.1:6383" placeholder:"ADDRS" help:"Client addresses of some Tallow nodes, not of a gateway (default: one of tallow dev)."`
 	Replace      bool        `xor:"mode" typed:"" help:"Overwrite keys that Tallow holds with another value."`
 	VerifyOnly   bool        `xor:"mode" typed:"" help:"Compare the two, and write nothing."`
 
@@ -28,7 +28,7 @@ type importCommand struct {
 func (importCommand) Help() string {
 	return `Copies strings, hashes, sets, lists and sorted sets with their expiry and freeze, names what it skips, and then compares every element. It only reads the source, and is safe to run again. Writes to the source during the copy may be missed, and then it fails: stop the writers for an exact copy. Examples:
 
-  tallow import --from 10.0.0.9:6379 --seeds 10.0.0.1:6379
+  tallow import --from 10.0.0.9:6379 --seeds 10.0.0.1:6400
   TALLOW_FROM_PASSWORD=... tallow import --from rediss://default:@cache.internal:6380/2 --replace`
 }
 

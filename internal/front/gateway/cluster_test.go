@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,6 +62,20 @@ func TestAsOnePlainServer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { connect(t, address).script(append([]string{"FLUSHALL => +OK"}, script...)...) })
 	}
+}
+
+func TestClientThatIsSeededWithAGatewaySaysSo(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})
+	testcluster.Eventually(t, func() error { // a slow machine may let the time pass with no answer
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.Dial(ctx, client.Options{Seeds: []string{address}})
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "this is a gateway") {
+			return fmt.Errorf("got %w", err)
+		}
+		return nil
+	})
 }
 
 func TestPipelineAcrossAFailover(t *testing.T) {

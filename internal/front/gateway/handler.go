@@ -43,6 +43,8 @@ func (h *handler) useProtocol() {
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	h.useProtocol()
 	switch slot := clustermap.SlotOf(parsed.Key); {
+	case parsed.Spec.Name == "tallow":
+		op.Refuse("ERR this is a gateway; the Go client and the tools need the client port of a node")
 	case parsed.Spec.Is(command.Local):
 		op.Refuse("ERR '" + parsed.Spec.Name + "' is not available here")
 	case parsed.Spec.Is(command.PerPartition):
