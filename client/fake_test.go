@@ -37,6 +37,7 @@ type fakeCluster struct {
 }
 
 type fakeNode struct {
+	muted    sync.Map // has the sockets on which it has fallen silent
 	cluster  *fakeCluster
 	index    int
 	address  string
@@ -166,6 +167,9 @@ func (n *fakeNode) serve(socket net.Conn) {
 }
 
 func (n *fakeNode) dispatch(c call) {
+	if _, muted := n.muted.Load(c.socket); muted {
+		return
+	}
 	n.cluster.mu.Lock()
 	handle := n.cluster.handle
 	n.cluster.mu.Unlock()

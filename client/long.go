@@ -56,7 +56,40 @@ func (l *LongReply) Next(done func(piece []byte, more bool, err error)) {
 		done(start, true, nil)
 		return
 	}
-	l.next(done)
+	l.next(l.watching(done))
+}
+
+// longReadPatience is how long the node of a read in pieces may be silent. Unlike a write's reply, that can't go on elsewhere.
+const longReadPatience = 30 * time.Second
+
+// watching returns what takes a piece in place of done, and ends the connection if the node falls silent first. No lane
+// has the request any more. It counts looks and not time, since this process may be the one that is short of CPU.
+func (l *LongReply) watching(done func([]byte, bool, error)) func([]byte, bool, error) {
+	const looks = 4
+	c, patience := l.conn, longReadPatience
+	if l.write != nil {
+		patience = c.client.options.patience()
+	}
+	var timer *time.Timer
+	heard, quietLooks, answered := c.heard, 0, false
+	timer = c.client.after(patience/looks, func() {
+		if quietLooks++; c.heard != heard {
+			heard, quietLooks = c.heard, 0
+		}
+		switch {
+		case answered || c.failed:
+		case quietLooks > looks:
+			c.fail(errSilent)
+		default:
+			c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+			timer.Reset(patience / looks)
+		}
+	})
+	return func(piece []byte, more bool, err error) {
+		answered = true
+		timer.Stop()
+		done(piece, more, err)
+	}
 }
 
 func (l *LongReply) next(done func(piece []byte, more bool, err error)) {

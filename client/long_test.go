@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,6 +72,31 @@ func TestLongReplyOfAWriteGoesOnAtAnotherNode(t *testing.T) {
 	}
 	if first, second := receive(t, ids), receive(t, ids); string(got) != whole.String() || first != second {
 		t.Errorf("got %d bytes of %d, under the IDs %s and %s", len(got), whole.Len(), first, second)
+	}
+}
+
+func TestLongReplyOfAWriteLeavesASilentConnection(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	start := strings.Repeat("x", gatheredBytes)
+	var attempts, pieces atomic.Int32
+	f.setHandler(func(c call) {
+		switch {
+		case c.args[0] == "ONCE":
+			attempts.Add(1)
+			pieces.Store(0)
+			c.reply("-LONG fetch it")
+		case c.args[1] != "MORE":
+			c.reply("+OK")
+		case attempts.Load() == 1 && pieces.Load() == 1:
+			c.node.muted.Store(c.socket, true)
+		default:
+			c.reply([]string{bulk(start), bulk("end"), "$-1"}[pieces.Add(1)-1])
+		}
+	})
+	got, err := readToEnd(t, send(t, f.client(Options{}).InPieces(), "LPOP", "k", 9).wantLong(t))
+	if err != nil || string(got) != start+"end" || attempts.Load() < 2 {
+		t.Errorf("got %d bytes in %d attempts, and %v", len(got), attempts.Load(), err)
 	}
 }
 

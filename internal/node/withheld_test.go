@@ -68,3 +68,34 @@ func TestNothingIsDeletedBehindAReplyThatIsRefusedForItsSize(t *testing.T) {
 		}
 	}
 }
+
+// The second block waits behind the first, while those of other partitions take the streams that a connection may have.
+func TestPipelinedBlocksWithLongRepliesAreAllDelivered(t *testing.T) {
+	const elements = 2000
+	cluster := testcluster.Start(t, testcluster.Options{})
+	plain, keys := settlePrimary(t, cluster, "{a}"), []string{"{a}1", "{a}2"}
+	for tag := 0; len(keys) < 8; tag++ {
+		if key := fmt.Sprint("{", tag, "}"); plain.Del(t.Context(), key).Err() == nil {
+			keys = append(keys, key)
+		}
+	}
+	for range 3 {
+		pipeline := plain.Pipeline()
+		var blocks []*redis.Cmd
+		for _, key := range keys {
+			requireReply(t, plain, fmt.Sprint(elements), append([]any{"RPUSH", key}, slices.Repeat([]any{noise(0, 1000)}, elements)...)...)
+			pipeline.Do(t.Context(), "MULTI")
+			pipeline.Do(t.Context(), "LRANGE", key, 0, -1)
+			pipeline.Do(t.Context(), "DEL", key)
+			blocks = append(blocks, pipeline.Do(t.Context(), "EXEC"))
+		}
+		if _, err := pipeline.Exec(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for i, block := range blocks {
+			if got := len(block.Val().([]any)[0].([]any)); got != elements {
+				t.Fatalf("%s gave %d elements", keys[i], got)
+			}
+		}
+	}
+}

@@ -46,6 +46,7 @@ type Call struct {
 	isPiece                      bool   // its reply continues one that has begun
 	pieces                       Pieces // the rest of its reply, if another process has it
 	failedWatch                  bool
+	execNumber                   uint64         // of the EXEC for which a MULTI's reply is withheld
 	spans                        bool           // several partitions
 	returnsData                  bool           // it is a read, and not a brief one, or a write that may outgrow a limit
 	guard                        *command.Guard // of a block under WATCH

@@ -71,8 +71,8 @@ func (c *Conn) shareAllowance() {
 	if congested != a.Congested.Load() {
 		a.Congested.Store(congested)
 	}
-	if head := c.replies.head; head != nil && head.Number != a.Awaited.Load() {
-		a.Awaited.Store(head.Number)
+	if head := c.replies.head; head != nil && max(head.Number, head.execNumber) != a.Awaited.Load() {
+		a.Awaited.Store(max(head.Number, head.execNumber))
 	}
 	if !congested && a.TakeWanted() {
 		c.worker.server.service.Post(a.Wake)

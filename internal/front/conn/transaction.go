@@ -75,7 +75,7 @@ func (c *Conn) WithholdBlockReplies(exec *Call) {
 		return
 	}
 	multi := c.blockStart.call
-	multi.answered = false
+	multi.answered, multi.execNumber = false, exec.Number
 	exec.Then = func(*Call) {
 		if exec.Outcome == call.Moved && c.state < orphaned {
 			for queued := multi.nextReply; queued != exec; queued = queued.nextReply {
