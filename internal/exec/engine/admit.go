@@ -77,6 +77,9 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
+	if !e.rationID(c, p) {
+		return errIDsRationed
+	}
 	if c.Crowded || e.crowdsBackup(c, p) {
 		return errCrowded
 	}
