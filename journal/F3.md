@@ -24,5 +24,8 @@ Each row is one run on a very busy host, so only large differences count.
 
 **Cost.** In a jam, a primary that is paused is replaced after up to 3 s, and one that is cut off only from its peers after up to 30 s. A fault of one machine at a time is handled as fast as before.
 
+**Found on the way.** The simulator stalled in 3 seeds of 200,000: after two machines were cut off in turn, each unheard candidate was kept for 30 s. A candidate is now kept only while
+the jam lasts and no replica is heard better (`TestJamKeepsNoCandidateThatIsHeardLessThanAnother`).
+
 **What failed.** The Go client was made to rest longer between retries, the more lanes it had. One version recovered in 17 s, but could keep a gateway waiting
 for half as long as an outage had lasted. Another, bounded by `Timeout`, took 55 s. What is left to try is a window of retries for each node, which a partition that stays down must not be able to fill.

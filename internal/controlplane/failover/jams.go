@@ -41,7 +41,11 @@ func (d *Director) outlastsJam(p *clustermap.Partition, j *jamWatch, waited time
 	if p.Phase == clustermap.Active && d.hasOnlyCongestedRivals(p) { // a candidate has yet to show that its network is sound
 		patience = jamMemory
 	}
-	if waited < patience && d.now.Sub(j.jammedAt) <= jamMemory && d.runs(p.Leader.Node) {
+	jammed := d.now.Sub(j.jammedAt) <= jamMemory
+	if p.Phase != clustermap.Active { // a candidate serves nobody, so it is kept only while no other would do better
+		jammed = j.jammedAt.Equal(d.now) && !d.hasBetterHeardRival(p)
+	}
+	if waited < patience && jammed && d.runs(p.Leader.Node) {
 		return false
 	}
 	j.patience = min(max(4*j.patience, firstJamPatience), jamMemory)
@@ -59,6 +63,15 @@ func (d *Director) isJammed(p *clustermap.Partition) bool {
 		}
 	}
 	return len(machines) > 1
+}
+
+// hasBetterHeardRival reports whether fewer machines suspect another running replica than p's leader.
+func (d *Director) hasBetterHeardRival(p *clustermap.Partition) bool {
+	most, _ := d.accusers(p, p.Leader)
+	return slices.ContainsFunc(p.Replicas, func(replica clustermap.Replica) bool {
+		accusers, _ := d.accusers(p, d.state.Map.Node(replica.Node).Member())
+		return accusers < most && d.runs(replica.Node)
+	})
 }
 
 // hasOnlyCongestedRivals reports whether p's leader is its only replica with a sound network.

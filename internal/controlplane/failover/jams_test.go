@@ -70,3 +70,18 @@ func TestCongestedBackupsDoNotDeposeASoundPrimary(t *testing.T) {
 	s.pass(2 * idleReviewInterval)
 	s.expect(2, clustermap.Sealing, 0)
 }
+
+func TestJamKeepsNoCandidateThatIsHeardLessThanAnother(t *testing.T) {
+	s := newJam(t)
+	s.pass(firstJamPatience + 2*idleReviewInterval)
+	clear(s.suspects)
+	s.accuse(b, a, c)
+	s.accuse(c, a, b)
+	s.answer(b, 9)
+	s.answer(c, 9)
+	s.answer(a, 1)
+	s.pass(0)
+	s.expect(3, clustermap.Levelling, c)
+	s.pass(levellingTimeout)
+	s.expect(4, clustermap.Sealing, 0)
+}

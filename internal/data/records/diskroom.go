@@ -135,6 +135,10 @@ func (d *disk) comingCompaction(metrics *pebble.Metrics) int64 {
 func (d *disk) fitToDisk(options *pebble.Options) {
 	if _, size := d.usage(); size > 0 {
 		options.LBaseMaxBytes = min(options.LBaseMaxBytes, size/32)
+		// A table may lie above ten times its size in the next level, all of which its compaction rewrites. That must fit in the reserve.
+		for level, target := range options.TargetFileSizes {
+			options.TargetFileSizes[level] = min(target, max(size/256, mebibyte))
+		}
 	}
 	options.FS = blobGuard{spaceGuard{vfs.OnDiskFull(options.FS, d.findSpace), d}, d}
 	events := options.EventListener
