@@ -63,6 +63,9 @@ func (l *lane) isAwaited(r *request, now instant) bool {
 		return true
 	case now-r.submitted > l.client.options.Timeout+longestRun:
 		return false
+	case r.takesTurns && r.ownID && !r.hasRun:
+		// A gateway's client that hears nothing may send it again, under another ID. In an outage it must learn of the doubt first.
+		return r.inFlight && r.lengthy && !r.sentLate
 	}
 	return r.inFlight && r.lengthy || r.taking.Takes && r.doubtful && r.mayResend()
 }

@@ -30,7 +30,10 @@ func TestPopOutlastsTheWriteBeforeIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t)
 			c := f.client(Options{QuietAfter: time.Hour})
-			stream := c.Stream().InTurn(firstTurn())
+			stream := c.Stream()
+			if popReply == "+job" { // a gateway tells its client of a doubt
+				stream = stream.InTurn(firstTurn())
+			}
 			counted, popped := send(t, stream, "INCR", "n"), send(t, stream, "LPOP", "k")
 			count, pop := f.nodes[0].expect("INCR n"), f.nodes[0].expect("LPOP k")
 			age(c, 2*patience)
@@ -84,6 +87,17 @@ func TestPopInDoubtIsAskedForBeyondTheTimeout(t *testing.T) {
 		pop.reply("-" + refusal)
 		_ = popped.wantError(t, refusal)
 	}
+}
+
+func TestGatewayTellsOfAPopInDoubtBeforeItsClientSendsItAgain(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
+	pop := f.nodes[0].expect("LPOP k")
+	f.setHandler(func(again call) { again.reply("-UNKNOWN") })
+	age(c, 2*patience)
+	pop.reply("-UNKNOWN")
+	_ = popped.wantError(t, "UNKNOWN")
 }
 
 func TestPopWithoutAnIDIsAwaitedAtAFormerPrimary(t *testing.T) {

@@ -165,7 +165,7 @@ func (l *lane) sendUnsent(now instant) {
 			l.client.stats.Resends++
 		}
 		l.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
-		r.recalledAt = 0
+		r.recalledAt, r.sentLate = 0, now-r.submitted > l.client.options.Timeout
 		l.inFlight++
 		if r.holdsWrites() {
 			l.reads++

@@ -162,7 +162,7 @@ func (c *conn) takeLong(r *request, tag int) {
 		long.close()
 		return
 	}
-	r.gathering = long
+	r.gathering, r.hasRun = long, true
 	c.gatherers.waiting = append(c.gatherers.waiting, gatherer{long, r})
 	c.startGatherers()
 }

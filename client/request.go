@@ -55,6 +55,8 @@ type request struct {
 	inFlight   bool // sent on lane.conn, from firstTag on, and not answered yet
 	firstTag   int
 	sentBefore bool
+	sentLate   bool       // this attempt began after the timeout
+	hasRun     bool       // a node has offered its long reply
 	recalledAt instant    // when its node was asked to refuse this attempt
 	doubtful   bool       // it is a write, and an earlier attempt may take effect
 	queueError error      // the first error among a block's replies before EXEC

@@ -9,6 +9,6 @@ That was also limited to five attempts, after which the client even dropped the 
 
 **Fix.** A write that takes data and may have run is asked for under its ID for 5 minutes (`client/expiry.go`). A long reply is resumed until it has made no progress for that long, and is dropped only at its end.
 
-**Cost.** During an outage, a pop that may have run waits where it got `UNKNOWN` after 4 s. One that can't have run is refused in time, as before.
+**Cost.** During an outage, a pop that may have run waits where it got `UNKNOWN` after 4 s. One that can't have run is refused in time, as before. [B31](B31.md) has since limited this at the gateway.
 
 **Tests.** `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`.

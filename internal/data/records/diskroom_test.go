@@ -1,0 +1,35 @@
+package records
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+type emptyDisk struct {
+	vfs.FS
+	size uint64
+}
+
+func (d emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.size, TotalBytes: d.size}, nil
+}
+
+func TestWhatLiesBelowOneTableFitsInTheReserve(t *testing.T) {
+	const overlap = 10 // the most that Pebble lets one table have in the next level, in its own sizes
+	for _, size := range []uint64{800 << 20, 8 << 30, 2 << 40} {
+		options := Options{Dir: "store", FS: emptyDisk{vfs.NewMem(), size}}
+		d, err := openDisk(options.withDefaults())
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.measureRoom()
+		if most, reserve := overlap*slices.Max(d.pebbleOptions.TargetFileSizes[:]), d.room.reserve.Load(); most > reserve {
+			t.Errorf("on a disk of %d MiB a compaction may rewrite %d MiB, and %d are kept", size>>20, most>>20, reserve>>20)
+		}
+		if err := d.close(); err != nil {
+			t.Error(err)
+		}
+	}
+}
