@@ -25,6 +25,8 @@ const (
 	// minRationedBytes is the size from which a reply must find room in the budget.
 	// Smaller ones are bounded by the depth of a pipeline.
 	minRationedBytes = 512
+	// lullPipelines is how many pipelines' bytes a connection may hold while its replies wait for a lull, if the budget has room.
+	lullPipelines = 16
 	// maxIdleBytes is what a connection may hold for as long as it likes.
 	maxIdleBytes = 64 << 10
 )
@@ -97,7 +99,11 @@ func (c *Conn) isFull() bool {
 	if c.order.tagged || c.order.lull.readyAt != 0 {
 		depth = maxTaggedPipeline
 	}
-	return c.calls-len(c.longReplies) >= depth || bytes >= config.MaxPipelineBytes || c.overdrawn(c.replyBytes())
+	mostBytes := config.MaxPipelineBytes
+	if c.order.lull.readyAt != 0 {
+		mostBytes *= lullPipelines
+	}
+	return c.calls-len(c.longReplies) >= depth || bytes >= mostBytes || c.overdrawn(c.replyBytes())
 }
 
 func (c *Conn) overdrawn(bytes int) bool {

@@ -99,6 +99,33 @@ func TestCallersThatShareAConnectionAreServedAgain(t *testing.T) {
 	}
 }
 
+// Their requests are few, but together larger than a pipeline may be. Those to c run, and are withheld with the refusals.
+func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
+	const callers = 40
+	t.Parallel()
+	backend := newFakeBackend()
+	backend.beforeBatch = func() { time.Sleep(5 * time.Millisecond) }
+	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10}, backend)
+	c, idle := f.dial(), make(chan bool, 2*callers)
+	for range callers {
+		idle <- true
+	}
+	refusers["by the core"](f, c)
+	defer keepSending(c, "SET c "+strings.Repeat("x", 2000)+"\r\nSET b 1\r\n", idle)()
+	replies := bufio.NewReader(c)
+	for count := 0; ; count++ {
+		reply, err := replies.ReadString('\n')
+		switch toB := count%2 == 0; {
+		case err != nil:
+			t.Fatal("the connection was never served again: ", err)
+		case toB && reply == "+OK\r\n":
+			return
+		case toB && count > 0:
+			idle <- true
+		}
+	}
+}
+
 // The server keeps up with this client, which shows only by the replies that it leaves unread that it is no crowd of callers.
 func TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal(t *testing.T) {
 	if runtime.GOOS != "linux" {
