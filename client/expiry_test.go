@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // age makes every request older, and has the client look at them.
@@ -98,6 +99,25 @@ func TestGatewayTellsOfAPopInDoubtBeforeItsClientSendsItAgain(t *testing.T) {
 	age(c, 2*patience)
 	pop.reply("-UNKNOWN")
 	_ = popped.wantError(t, "UNKNOWN")
+}
+
+// The outage ends just after the gateway has answered.
+func TestOpenBugGatewayLosesAPopThatAnOutageOutlasts(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
+	pop := f.nodes[0].expect("LPOP k")
+	f.setHandler(func(again call) {
+		age(c, 2*patience)
+		again.reply("-CLUSTERDOWN")
+	})
+	pop.reply("-UNKNOWN")
+	select {
+	case got := <-popped:
+		knownbug.Expect(t, "A42", got.Err)
+	case <-time.After(patience):
+		knownbug.Expect(t, "A42", nil)
+	}
 }
 
 func TestPopWithoutAnIDIsAwaitedAtAFormerPrimary(t *testing.T) {

@@ -9,6 +9,8 @@ That was also limited to five attempts, after which the client even dropped the 
 
 **Fix.** A write that takes data and may have run is asked for under its ID for 5 minutes (`client/expiry.go`). A long reply is resumed until it has made no progress for that long, and is dropped only at its end.
 
-**Cost.** During an outage, a pop that may have run waits where it got `UNKNOWN` after 4 s. One that can't have run is refused in time, as before. [B31](B31.md) has since limited this at the gateway.
+**Cost.** During an outage, a pop that may have run waits where it got `UNKNOWN` after 4 s. One that can't have run is refused in time, as before.
+
+**Still open.** At the gateway, a pop without a request ID whose reply has not begun gets `UNKNOWN` again, since waiting caused [B31](B31.md). `TestOpenBugGatewayLosesAPopThatAnOutageOutlasts` shows it.
 
 **Tests.** `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`.

@@ -28,12 +28,17 @@ Two faults of the simulator were narrowed for these finds, and both were beyond 
   That is three failures at once, where one is promised. The restarts still come, after the hang has shown, and the random faults before the aging overlap as they did.
 - **An old folder after all were lost.** Then no controller has a current folder, which is known issue F6. An old folder on a minority is still drawn, and so are old folders on all while the nodes can tell.
 
-## The last search
+## Long searches
 
-Seeds 5,000,000 to 5,379,999 at bede43e lost no write and gave no wrong answer. One stalled: in 5300410 all the controllers' folders are lost four times,
-and two nodes have empty disks one after the other. The last rebuilt set of one partition then seems to have two empty copies, so it refuses requests and waits for `tallow recover`.
-The set names four nodes. Two have no entry, and both had started on other folders, which by A28's rule makes them empty, although one may only have left the partition.
-That is a refusal and no loss, but the simulator demands progress there. There is no clean million yet.
+| seeds | commit | result |
+| --- | --- | --- |
+| 5,000,000 to 5,379,999 | bede43e | One stall, after the controllers' folders were lost four times |
+| 1 to 1,000,000 | 6094e26 | Six stalls. Five followed a rebuild of the map |
+| 1 to 200,000 | 9cd573e | Nine stalls, from the first fixes of [D34](D34.md) and [F3](F3.md) |
+| 1 to 1,000,000 | 87f2dba | Clean |
 
-Seeds 1 to 1,000,000 at 6094e26 lost no write and gave no wrong answer. Six stalled, and `TestOpenBugSomeSeedsStall` plays them. Five follow a rebuild of the map and end with
-two or more replicas that have no entry, so A28's rule is the likely cause. Seed 131826 has no rebuild, and is not explained.
+None lost a write or gave a wrong answer. In the one stall after a rebuild that was traced to its end, A28's rule took a sound folder for an empty one. [A38](A38.md) replaced that rule.
+Those seeds no longer play the same, so only the clean search speaks for the others.
+
+The sixth, 131826, had two failures at once. A node that had just died was taken back into a set before anyone could notice, and the simulator then restarted the primary. R6 must wait for the dead node there.
+The simulator's planned restarts now wait until no set names a node that has failed for good. Random faults overlap as before.

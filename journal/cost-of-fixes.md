@@ -15,3 +15,15 @@ So they may add about 0.9 ms to the p99, on the evidence of one quiet turn.
 
 **The failed run is not explained.** Only the ends of the nodes' logs were kept, which show no failover and no error. Refusals for overload would fit, since that run waited longest for the host,
 but a wrong answer is not ruled out. Four later runs were exact.
+
+## A37 to A47 and their neighbours
+
+0294afe and 62e8ec0 took turns three times, on a quiet host. Every run was exact, and both took the same CPU.
+
+| turn | 0294afe, p50 / p99 / p99.9 | 62e8ec0 |
+| --- | --- | --- |
+| 1 | 0.97 / 2.80 / 6.53 | 1.16 / 3.65 / 7.71 |
+| 2 | 1.10 / 3.07 / 6.37 | 1.03 / 2.98 / 8.06 |
+| 3 | 0.92 / 2.81 / 8.13 | 0.91 / 2.73 / 6.72 |
+
+The finale has no pops or long reads, so it does not show what [A37](A37.md) costs those.

@@ -61,8 +61,10 @@ func openFolder(dir, name string) (*folder, error) {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
-	if err != nil {
+	if folders.IsLocked(err) {
 		return nil, fmt.Errorf("data folder %q is in use by another process: %w", dir, err)
+	} else if err != nil {
+		return nil, err
 	}
 	f := &folder{dir: dir, lock: lock}
 	f.identity, err = readIdentity(dir, name)

@@ -40,3 +40,9 @@ func Sync(dirs ...string) error {
 	}
 	return nil
 }
+
+// IsLocked reports whether a failure to lock a folder means that another process holds it, and not that the lock file can't be opened.
+func IsLocked(err error) bool {
+	_, unopened := errors.AsType[*fs.PathError](err)
+	return err != nil && !unopened
+}

@@ -70,7 +70,7 @@ func openDisk(dir string, logger *slog.Logger) (disk *boltDisk, stored Stored, e
 	path := filepath.Join(dir, diskFile)
 	disk = &boltDisk{path: path}
 	if disk.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile)); err != nil {
-		if _, unopened := errors.AsType[*fs.PathError](err); !unopened {
+		if folders.IsLocked(err) {
 			err = fmt.Errorf("another controller is using %q: %w", dir, err)
 		}
 		return nil, stored, err

@@ -19,7 +19,7 @@ const (
 	Level2 Level = 2
 	// Level3 lets a step forward of the clocks undo a part of their steps back, takes hexadecimal increments,
 	// counts all that a job reads towards CallVisits, keeps the stored reply of a SORT out of backups,
-	// and streams a removal that is too large to make in place. Release 0.2 has it too.
+	// streams a removal that is too large to make in place, and does not charge a call for its longest string of release 0.1. Release 0.2 has it too.
 	Level3 Level = 3
 
 	// OldestLevel is the lowest that a cluster runs at with this build in it.

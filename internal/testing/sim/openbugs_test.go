@@ -40,18 +40,3 @@ func TestOpenBugOldControllersMeetNoWitness(t *testing.T) {
 	}
 	knownbug.Expect(t, "F6", symptom)
 }
-
-// A seed means the same run only at the same commit, so these may come to pass without a fix.
-func TestOpenBugSomeSeedsStall(t *testing.T) {
-	var symptom error
-	for _, seed := range []uint64{131826, 167586, 219650, 599865, 625035, 658340} {
-		switch violation := Run(seed, Coverage{}, nil); {
-		case violation == nil:
-		case violation.Check == noProgress:
-			symptom = errors.Join(symptom, violation)
-		default:
-			t.Error(violation)
-		}
-	}
-	knownbug.ExpectSometimes(t, "G3", symptom)
-}
