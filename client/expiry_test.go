@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -118,6 +119,47 @@ func TestOpenBugGatewayLosesAPopThatAnOutageOutlasts(t *testing.T) {
 	case <-time.After(patience):
 		knownbug.Expect(t, "A42", nil)
 	}
+}
+
+func TestGatewayAsksForAPopInDoubtUnderItsClientsID(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := send(t, c.Stream().InTurn(firstTurn()), "ONCE", fmt.Sprint(time.Now().UnixMilli(), "-mine"), "LPOP", "k")
+	pop := f.nodes[0].expect("LPOP k")
+	age(c, 2*patience)
+	pop.reply("-UNKNOWN")
+	f.nodes[0].expect(pop.String()).reply("+job")
+	popped.wantReply(t, "+job")
+}
+
+func TestOpenBugGatewayOutwaitsItsClientForAPopThatANodeHas(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
+	pop := f.nodes[0].expect("LPOP k")
+	age(c, 2*patience)
+	pop.reply("+job")
+	var symptom error
+	if receive(t, popped).Err == nil {
+		symptom = errors.New("the reply came a minute late, and a stock client would have sent the pop again")
+	}
+	knownbug.Expect(t, "B31", symptom)
+}
+
+func TestOpenBugPopInDoubtEndsWithTheContextOfTheWriteBeforeIt(t *testing.T) {
+	f := newFakeCluster(t)
+	stream := f.client(Options{QuietAfter: time.Hour}).Stream()
+	ctx, cancel := context.WithCancel(t.Context())
+	counted := make(outcome, 1)
+	stream.Send(ctx, counted.callback, "INCR", "n")
+	popped := send(t, stream, "LPOP", "k")
+	f.nodes[0].expect("INCR n")
+	pop := f.nodes[0].expect("LPOP k")
+	f.setHandler(func(again call) { again.reply("+job") })
+	cancel()
+	receive(t, counted)
+	pop.reply("-UNKNOWN")
+	knownbug.Expect(t, "A41", receive(t, popped).Err)
 }
 
 func TestPopWithoutAnIDIsAwaitedAtAFormerPrimary(t *testing.T) {

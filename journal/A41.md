@@ -12,7 +12,7 @@ One that can't be sent again, as without a request ID, is awaited at a former pr
 
 **Rejected.** Resending only the pop: it might then run for the first time, behind a write that was given up.
 
-**Limit.** That also holds if the caller ends the context of an earlier request. Should the pop's attempt then end in doubt, the caller gets `ErrUnknown` with the ID, and must ask for itself.
+**Still open** (`TestOpenBugPopInDoubtEndsWithTheContextOfTheWriteBeforeIt`). That also holds if the caller ends the context of an earlier request. Should the pop's attempt then end in doubt, the caller gets `ErrUnknown` with the ID, and must ask for itself.
 The gateway has one context for a connection, and is not affected.
 
 **Cost.** A request before a pop can outlast the timeout as the pop does.

@@ -9,4 +9,7 @@
 **Why not both.** The gateway can't tell a client that will wait from one that will resend. Waiting saves the job of the first, and silently costs the second a job. `UNKNOWN` costs either the same job, and says so.
 A client's own request ID has neither problem, and is still awaited.
 
+**Still open.** A pop that a node has is still awaited. A tester paused the primary 3.7 s into the outage, and go-redis popped twice. So it would with a pop that runs for over 5 s.
+Giving up on a node that is silent for 750 ms would bring [A41](A41.md) back on a busy machine. `TestOpenBugGatewayOutwaitsItsClientForAPopThatANodeHas` shows the wait.
+
 **Test.** `TestGatewayTellsOfAPopInDoubtBeforeItsClientSendsItAgain`.

@@ -20,6 +20,6 @@ Only a refusal of its own prolongs a plain connection's rest.
 
 **Cost.** A connection that fills its pipeline may have its replies withheld for 1 s. In the case above, service was back within a second of the nodes, at 6,000 and 25,000 commands a second and with 8,000 callers.
 
-**Left.** Callers with more than that outstanding are a pipeline without end, and are served again when they pause.
+**Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers with more than that outstanding are a pipeline without end, and are served again when they pause.
 
 **Tests.** `server/lull_test.go`.

@@ -8,6 +8,8 @@ Found by a review of [D36](D36.md). Through the gateway, 3.8 million `EXPIRE`s a
 A delete or pop of a key that exists is not counted, since the data bounds those. Other removals from such a key, and brief reads, have a ration of their own.
 The same flood now gets `OOM` with 19 MiB free, and deleting keys ends the shortage.
 
+A tester then filled the disks with removals that name a key and remove nothing: a failing `IFVERSION`, a frozen key, `LPOP k 0`. Those are now rationed too, and so are pops of the wrong type.
+
 **Cost.** None with room. Past its ration, a call such as `HDEL` gets `OOM` until space comes free or the retention passes.
 
 **Rejected.** Refusing every call that may free nothing would fail plain deletes as soon as another program fills the disk. Answering one without storing its ID would let a delayed attempt run later.

@@ -33,6 +33,12 @@ Forty slow clients each popped 10 MB at once from nodes with 256 MiB, on a swamp
 It costs other writes one comparison. If the disk lacks the room or fails, the reply stays in memory.
 Tests: `TestBurstOfPopsFromUnevenCollectionsStaysWithinTheBuffers`, `TestPopThatIsCancelledAtAnyPauseLeavesNoSpill`, `TestReplyThatTheDiskDoesNotTakeIsStillDelivered`.
 
+## A starved collector
+
+CI saw a node of 160 MiB peak at 163 under writes of 1 MiB. With 32 threads each and 18 nodes on four cores, peaks were 148 to 179, at 0294afe too. A twentieth of so small a budget is too little
+for what is allocated during a slow collection. Nodes under 400 MiB now leave 20 MiB, or an eighth, which costs them that much cache. The same trial then gave 143 to 172, with 3 of 18 over, against 10.
+So a machine that far short of CPU can still pass the budget. Collecting before each allocation of 512 KiB gave about as much, and would slow large values.
+
 **Open.** A very large element is held whole several times: `COPY` of one of 29 MiB takes 85, two of them
 shown to be in Pebble's table writer. `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
 The cure is to store a long element in chunks, as a string is. That changes the store's format and every reader of lists and hashes, and has not been tried.

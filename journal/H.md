@@ -10,6 +10,7 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 | `TestStoreKeepsToItsShareOfDescriptors` | It counted open files before Pebble's goroutine had closed those that it evicted | It waits for that, with the same bound |
 | `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, for `COPY` of a huge element | A real bug, part of D8: it holds the element three times, in 118 of 120 tries in a row. The test allows two, and had mostly passed because a pooled buffer was in its baseline | Not fixed. That one form is held to three, and a test that is expected to fail holds it to two |
 | Tests of `recover` that restart controllers | Their ports were in the range of outgoing connections, and another process took one meanwhile | They reserve ports like the other tests |
+| `TestSeveralLongPopsAtOnceStayWithinTheBudget` | A real bug: [a starved collector](D8.md#a-starved-collector) | Narrowed in the node |
 | `TestDialNamesWhatItReached` | One second for a handshake that must succeed | Only the case that must time out has that |
 | `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A starved primary was replaced ([G4](G4.md)) | A fair trial |
 | `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, not seen to fail | A fixed primary | A fair trial. It also waits for that node to be marked down, not for any |
@@ -19,5 +20,6 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 
 **A fair trial** (`testcluster.FairTrial`) keeps every setting and check. When the check fails, the trial is set aside only if the controllers logged a silent or slow primary, and the kernel counts 60 ms that a node waited for a processor.
 It is then made again on a new cluster, and the test fails if eight in a row are set aside. So on a busy machine it catches a silence that the product always causes, but can miss a rare one.
+**A review found that weaker than a single trial.** The wait is summed over a node's life, so the condition nearly always holds. It should count only a wait at the time of the failover.
 
 The clock and memory tests of the list can meet only real bugs, and are unchanged.

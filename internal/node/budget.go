@@ -29,6 +29,8 @@ const (
 	programBytes = 32 << 20
 	// The heap passes its limit by what is allocated during one collection, so some of the budget is left for that.
 	overshootShare, mostOvershoot = 20, 96 << 20
+	// A collection that is short of CPU lasts as long in a small node, so that leaves leastOvershoot, or an eighth.
+	leastOvershoot = 20 << 20
 	// Live data that outlasts so many checks is not that of one large command.
 	lastingChecks = 20
 	// heapCheckInterval is shorter than the time between collections under most loads.
@@ -47,7 +49,9 @@ func divideMemory(total int64) budget {
 
 // heapLimit is what the Go runtime may hold.
 func (n *Node) heapLimit() int64 {
-	return n.budget.total - programBytes - n.store.OffHeapBytes() - min(n.budget.total/overshootShare, mostOvershoot)
+	total := n.budget.total
+	overshoot := min(max(total/overshootShare, min(total/8, leastOvershoot)), mostOvershoot)
+	return total - programBytes - n.store.OffHeapBytes() - overshoot
 }
 
 // garbageRoom is the part of the heap's limit that is not for live data, without which the

@@ -49,6 +49,7 @@ const (
 type Summary struct {
 	Type      Type
 	ExpiresAt int64
+	Frozen    bool
 	Size
 }
 
@@ -58,7 +59,7 @@ func (p *Partition) Summarize(name []byte) (_ Summary, known bool) {
 	if !known || l.expiredAt(p.State().OwnTime) {
 		return Summary{}, known
 	}
-	return Summary{l.kind, p.State().ToUnixTime(l.expiresAt), l.logicalSize()}, true
+	return Summary{l.kind, p.State().ToUnixTime(l.expiresAt), l.frozen, l.logicalSize()}, true
 }
 
 // WhenWritten returns nil, unless the Tx has a copy under way. See records.Tx.WhenWritten.

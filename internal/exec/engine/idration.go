@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/internal/data/values"
@@ -56,25 +58,41 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 		return mayFree // a delete may be waiting for it
 	}
 	best, looks := freesNothing, 64
+	guarded := len(c.Watches) > 0 || slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion })
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
-		kind := mayFree
-		switch spec := cmd.Spec; {
-		case !spec.Is(command.Write) || spec.Is(command.SetsExpiry) || spec.Is(command.OptionsSetExpiry):
+		if spec := cmd.Spec; !spec.Is(command.Write) || spec.Is(command.SetsExpiry) || spec.Is(command.OptionsSetExpiry) {
 			continue
-		case spec.Name == "del" || spec.Name == "unlink" || cmd.Takes():
-			kind = surelyFrees
 		}
 		for key := range cmd.Keys() {
 			if looks--; looks < 0 {
-				return max(best, mayFree)
+				return mayFree
 			}
-			if summary, known := p.Summarize(key); !known {
-				best = max(best, mayFree)
-			} else if summary.Type != values.TypeNone {
-				best = max(best, kind)
+			if summary, known := p.Summarize(key); known && !guarded && surelyRemoves(cmd, summary) {
+				return surelyFrees
+			} else if !known || summary.Type != values.TypeNone {
+				best = mayFree
 			}
 		}
 	}
 	return best
+}
+
+// popped has the type that each group's pops remove from. A hash's may name an absent field.
+var popped = map[string]values.Type{"string": values.TypeString, "list": values.TypeList, "set": values.TypeSet, "sorted-set": values.TypeSortedSet}
+
+// surelyRemoves reports whether a command that runs takes something from a key.
+func surelyRemoves(cmd *command.Command, key values.Summary) bool {
+	switch {
+	case key.Type == values.TypeNone || key.Frozen:
+		return false
+	case cmd.Spec.Name == "del" || cmd.Spec.Name == "unlink":
+		return true
+	case !cmd.Takes() || popped[cmd.Spec.Group] != key.Type:
+		return false
+	case len(cmd.Args) == 2:
+		return true
+	}
+	count, err := strconv.ParseUint(string(cmd.Args[2]), 10, 63)
+	return len(cmd.Args) == 3 && err == nil && count > 0 && cmd.Args[2][0] != '0'
 }

@@ -10,7 +10,7 @@ import (
 
 func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	n.do("SET {t}s v; HSET {t}h f v; RPUSH {t}l v")
+	n.do("SET {t}s v; HSET {t}h f v; RPUSH {t}l v; ZADD {t}frozen 1 m; FREEZE {t}frozen")
 	n.expect(once("early", "DEL {t}none"), ":0")
 	nearlyFull, runningOut := call.Room{Growth: -1, Spare: 320_000}, call.Room{Growth: -8 << 20, Spare: 320_000}
 	admits := func(line string, room call.Room) (admitted bool) {
@@ -31,6 +31,11 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 		{"LPOP {t}none", runningOut, 0},
 		{"HDEL {t}h none", runningOut, ration},
 		{"EXISTS {t}s", runningOut, 0},
+		{"IFVERSION 1 DEL {t}s", runningOut, 0},
+		{"DEL {t}frozen", runningOut, 0},
+		{"LPOP {t}l 0", runningOut, 0},
+		{"SPOP {t}l", runningOut, 0},
+		{"LPOP {t}l 2", runningOut, tries},
 		{"DEL {t}none {t}s", runningOut, tries},
 		{"LPOP {t}l", runningOut, tries},
 	} {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"runtime"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // refusers have one request to b refused, by the core or before it.
@@ -99,10 +101,8 @@ func TestCallersThatShareAConnectionAreServedAgain(t *testing.T) {
 	}
 }
 
-// Their requests are few, but together larger than a pipeline may be. Those to c run, and are withheld with the refusals.
-func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
-	const callers = 40
-	t.Parallel()
+// awaitLargeCallers reads until a write to b has run, or for most replies. Writes to c run, and are withheld with the refusals.
+func awaitLargeCallers(t *testing.T, callers, most int) (served bool) {
 	backend := newFakeBackend()
 	backend.beforeBatch = func() { time.Sleep(5 * time.Millisecond) }
 	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10}, backend)
@@ -113,17 +113,35 @@ func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
 	refusers["by the core"](f, c)
 	defer keepSending(c, "SET c "+strings.Repeat("x", 2000)+"\r\nSET b 1\r\n", idle)()
 	replies := bufio.NewReader(c)
-	for count := 0; ; count++ {
+	for count := range most {
 		reply, err := replies.ReadString('\n')
 		switch toB := count%2 == 0; {
 		case err != nil:
 			t.Fatal("the connection was never served again: ", err)
 		case toB && reply == "+OK\r\n":
-			return
+			return true
 		case toB && count > 0:
 			idle <- true
 		}
 	}
+	return false
+}
+
+// Their requests are few, but together larger than a pipeline may be.
+func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
+	t.Parallel()
+	if !awaitLargeCallers(t, 40, 1<<20) {
+		t.Error("the connection was never served again")
+	}
+}
+
+func TestOpenBugCallersWithVeryMuchOutstandingStayRefused(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if !awaitLargeCallers(t, 200, 6000) {
+		symptom = errors.New("200 callers were refused 15 times each after one refusal")
+	}
+	knownbug.ExpectSometimes(t, "D32", symptom)
 }
 
 // The server keeps up with this client, which shows only by the replies that it leaves unread that it is no crowd of callers.
