@@ -12,14 +12,13 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 | Tests of `recover` that restart controllers | Their ports were in the range of outgoing connections, and another process took one meanwhile | They reserve ports like the other tests |
 | `TestSeveralLongPopsAtOnceStayWithinTheBudget` | A real bug: [a starved collector](D8.md#a-starved-collector) | Narrowed in the node |
 | `TestDialNamesWhatItReached` | One second for a handshake that must succeed | Only the case that must time out has that |
-| `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A starved primary was replaced ([G4](G4.md)) | A fair trial |
-| `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, not seen to fail | A fixed primary | A fair trial. It also waits for that node to be marked down, not for any |
-| `TestRequestsAreHeldDuringAFailover`, not seen to fail | The failover must end within the 4 s hold | A fair trial, set aside only if the failover took over 2 s |
+| `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A starved primary was replaced ([G4](G4.md)) | None. A fair trial was weaker, and was taken out |
 | The node's tests with go-redis's cluster client, not seen to fail | Its 3 s timeout | The harness's patience |
 | `TestOnlyWhollyResidentMemoryIsGathered`, not seen to fail | The kernel may refuse a huge page for a moment | Up to ten passes, as the product makes |
 
 **A fair trial** (`testcluster.FairTrial`) keeps every setting and check. When the check fails, the trial is set aside only if the controllers logged a silent or slow primary, and the kernel counts 60 ms that a node waited for a processor.
 It is then made again on a new cluster, and the test fails if eight in a row are set aside. So on a busy machine it catches a silence that the product always causes, but can miss a rare one.
 **A review found that weaker than a single trial.** The wait is summed over a node's life, so the condition nearly always holds. It should count only a wait at the time of the failover.
+So five tests have their single trial back. Two tests of moves keep it, in place of a `--silence` of 4 s that was weaker still.
 
 The clock and memory tests of the list can meet only real bugs, and are unchanged.

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,23 +15,9 @@ import (
 )
 
 func TestHugeCommandsSetOffNoFailover(t *testing.T) {
-	testcluster.FairTrial(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{})
-		before := cluster.Locate("{big}")
-		err := sendHugeCommands(t, cluster.Node(before.Primary))
-		cluster.WaitHealthy()
-		if after := cluster.Locate("{big}"); after.Epoch != before.Epoch {
-			cluster.SkipIfStarved(t)
-			t.Errorf("the epoch went from %d to %d", before.Epoch, after.Epoch)
-		}
-		if err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-func sendHugeCommands(t *testing.T, primary *testcluster.Process) error {
-	client := redis.NewClient(&redis.Options{Addr: primary.Addr, ReadTimeout: time.Minute, MaxRetries: -1})
+	cluster := testcluster.Start(t, testcluster.Options{})
+	before := cluster.Locate("{big}")
+	client := redis.NewClient(&redis.Options{Addr: cluster.Node(before.Primary).Addr, ReadTimeout: time.Minute, MaxRetries: -1})
 	t.Cleanup(func() { _ = client.Close() })
 
 	members := make([]redis.Z, 300_000)
@@ -40,16 +25,19 @@ func sendHugeCommands(t *testing.T, primary *testcluster.Process) error {
 		members[i] = redis.Z{Score: float64(i % 1000), Member: "player" + strconv.Itoa(i)}
 	}
 	if added, err := client.ZAdd(t.Context(), "{big}board", members...).Result(); err != nil || added != int64(len(members)) {
-		return fmt.Errorf("ZADD = %d: %w", added, err)
+		t.Fatalf("ZADD = %d, %v", added, err)
 	}
 	value := bytes.Repeat([]byte("0123456789abcdef"), 2<<20)
 	if err := client.Set(t.Context(), "{big}blob", value, 0).Err(); err != nil {
-		return fmt.Errorf("SET: %w", err)
+		t.Fatal(err)
 	}
 	if got, err := client.Get(t.Context(), "{big}blob").Bytes(); err != nil || !bytes.Equal(got, value) {
-		return fmt.Errorf("GET returned %d bytes: %w", len(got), err)
+		t.Fatalf("GET returned %d bytes, %v", len(got), err)
 	}
-	return nil
+	cluster.WaitHealthy()
+	if after := cluster.Locate("{big}"); after.Epoch != before.Epoch {
+		t.Fatalf("the epoch went from %d to %d", before.Epoch, after.Epoch)
+	}
 }
 
 func TestForeignFoldersAreRefusedUntouched(t *testing.T) {

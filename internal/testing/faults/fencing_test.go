@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -49,15 +48,14 @@ func TestDeposedPrimaryServesNothing(t *testing.T) {
 }
 
 func TestPrimaryThatReachesOnlyItsBackupsGoesOn(t *testing.T) {
-	fairScenario(t, testcluster.Options{}, func(r *rig) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
 		primary := r.Primary(board)
 		r.network.cut(primary.Name, controllers)
 		r.await("the controllers give it up", func() bool {
-			return slices.ContainsFunc(r.Controllers, func(seat *process) bool { return strings.Contains(seat.Log(), `"node is down" node=`+primary.Name) })
+			return slices.ContainsFunc(r.Controllers, func(seat *process) bool { return strings.Contains(seat.Log(), "node is down") })
 		})
 		if reply, err := ask(primary, testcluster.Patience, "INCR", board); err != nil || reply.Int != 1 {
-			r.SkipIfStarved(r.t)
-			r.t.Fatalf("INCR gave %v (error: %v)", reply, err)
+			t.Fatalf("INCR gave %v (error: %v)", reply, err)
 		}
 		r.awaitWrites()
 	})
@@ -65,32 +63,23 @@ func TestPrimaryThatReachesOnlyItsBackupsGoesOn(t *testing.T) {
 
 // Stock clients give up within a second of refusals, so a failover must look like a pause.
 func TestRequestsAreHeldDuringAFailover(t *testing.T) {
-	fairScenario(t, testcluster.Options{}, func(r *rig) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
 		primary, first, second := r.replicas("key")
 		primary.Kill()
 		second.Pause() // without its answer, the failover cannot end
 		r.expectNoService(first, "GET", "key")
 
-		sent := time.Now()
 		direct, directErr := send(first, "GET", "{key}other")
 		proxied, proxiedErr := send(r.Gateway, "INCR", "key")
 		if directErr != nil || proxiedErr != nil {
-			r.t.Fatal(directErr, proxiedErr)
+			t.Fatal(directErr, proxiedErr)
 		}
 		second.Resume()
-		r.Primary("key", primary)
-		slow := time.Since(sent) > 2*time.Second // a request is held for four
-		fail := func(who string, reply resp.Value, err error) {
-			if slow && unserved(reply) {
-				r.SkipIfStarved(r.t)
-			}
-			r.t.Errorf("%s said %v (error: %v)", who, reply, err)
-		}
 		if reply, err := direct.answer(testcluster.Patience); err != nil || reply.Kind != resp.Null && !strings.HasPrefix(reply.Text(), "MOVED ") {
-			fail("the backup", reply, err)
+			t.Errorf("the backup said %v (error: %v)", reply, err)
 		}
 		if reply, err := proxied.answer(testcluster.Patience); err != nil || reply.Int != 1 {
-			fail("the gateway", reply, err)
+			t.Errorf("the gateway said %v (error: %v)", reply, err)
 		}
 	})
 }

@@ -16,15 +16,14 @@ func withLaggard(t *testing.T, story func(r *rig, primary, level, laggard *proce
 	t.Parallel()
 	for name, dropAfter := range map[string]string{"in sync": "1h", "dropped": "1s"} {
 		t.Run(name, func(t *testing.T) {
-			fairScenario(t, testcluster.Options{Env: []string{"TALLOW_DROP_AFTER=" + dropAfter}}, func(r *rig) {
+			scenario(t, testcluster.Options{Env: []string{"TALLOW_DROP_AFTER=" + dropAfter}}, func(r *rig) {
 				primary, laggard, level := r.replicas(board) // the laggard is the one that placement prefers
 				r.network.cut(laggard.Name, r.peers(laggard)...)
 				r.update(lag)
 				if name == "dropped" {
 					r.awaitDropped(board, laggard)
 				} else if inSync := r.locate(board).InSync; !slices.Contains(inSync, laggard.Name) {
-					r.SkipIfStarved(r.t) // a failover leaves the laggard out
-					r.t.Fatalf("only %v are in sync", inSync)
+					t.Fatalf("only %v are in sync", inSync)
 				}
 				if now := r.Primary(board); now == level { // a loaded machine can cause a failover
 					primary, level = level, primary

@@ -80,13 +80,6 @@ func scenario(t *testing.T, options testcluster.Options, story func(r *rig)) {
 	scenarioAlone(t, options, story)
 }
 
-// fairScenario is for a story that calls SkipIfStarved. It must fail through r.t.
-func fairScenario(t *testing.T, options testcluster.Options, story func(r *rig)) {
-	t.Helper()
-	t.Parallel()
-	testcluster.FairTrial(t, func(t *testing.T) { scenarioAlone(t, options, story) })
-}
-
 // scenarioAlone is for a story whose clients keep this process busy. The proxies of all
 // clusters run here too, so it would cut the links of any scenario that ran beside it.
 func scenarioAlone(t *testing.T, options testcluster.Options, story func(r *rig)) {
