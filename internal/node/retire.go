@@ -13,9 +13,10 @@ const (
 	retirePoll  = 10 * time.Millisecond
 )
 
-// retire hands over the node's primaries, and lets its clients find them. Stopping
-// is safe at any time; this only spares them an error or a pause.
+// retire hands over the node's primaries, lets its clients find them, and sends the replies of their writes.
+// Stopping is safe at any time; this only spares them an error, a pause or a lost reply.
 func (n *Node) retire() {
+	defer n.server.Drain()
 	n.OnCore(n.host.Retire)
 	started := time.Now()
 	for retired := false; !retired; time.Sleep(retirePoll) {

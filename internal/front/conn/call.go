@@ -163,6 +163,7 @@ func (op *Call) Start(size int, write bool) {
 func (op *Call) start(size int, write bool) {
 	c := op.conn
 	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
+	c.hasWritten = c.hasWritten || write
 	c.started.add(op)
 	op.hold(size)
 }

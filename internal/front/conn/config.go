@@ -34,7 +34,7 @@ type Config struct {
 	// StallTimeout is how long a client may leave replies unread, a request
 	// unfinished, or the password unsaid. The default is a minute.
 	StallTimeout time.Duration
-	// ShutdownGrace is how long commands under way get to finish when the server stops.
+	// ShutdownGrace is how long clients get to finish their pipelines in [Server.Drain]. If it is set, Serve drains before it ends.
 	ShutdownGrace time.Duration
 	// Loops is the number of event loops. The default is half the usable cores, up to two,
 	// which is enough to keep a node's core busy.

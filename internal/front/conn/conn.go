@@ -61,6 +61,7 @@ type Conn struct {
 	input      []byte       // received but not yet run; nil for most connections
 	heldBack   bool         // input was left unparsed because the connection was paused
 	stopped    bool         // no more requests are run, and input is thrown away
+	hasWritten bool
 	inputEnded bool
 	hungUp     bool
 	// waiting is made when Waiting is first called.

@@ -23,15 +23,6 @@ func (c *Conn) stopReading() {
 	c.touch()
 }
 
-// shutDown ends the connection for a server that is stopping.
-func (c *Conn) shutDown() {
-	if c.state < orphaned && c.calls == 0 && c.sendLast() && !c.socket.hasInput() {
-		c.close()
-		return
-	}
-	c.stopReading()
-}
-
 // A hangUp is what a transport knows of when a client ended its connection. Zero means just now, and no more.
 type hangUp struct {
 	ago     time.Duration

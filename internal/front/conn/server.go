@@ -32,8 +32,6 @@ const (
 	// acceptPause is the wait after a failed accept, which usually means that descriptors ran out.
 	acceptPause      = 50 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
-	// drainPoll is how often a stopping server looks whether its clients are done.
-	drainPoll = 5 * time.Millisecond
 )
 
 // A Server serves clients on behalf of a [Service].
@@ -46,6 +44,7 @@ type Server struct {
 	budget     *budget.Budget
 
 	connections        atomic.Int64 // accepted and not closed, with those in their TLS handshake
+	draining           atomic.Bool
 	roster             roster
 	rejecting          chan struct{} // has an element for each client that is being turned away
 	accepted, rejected atomic.Uint64
@@ -102,11 +101,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
-			s.drain()
+			if s.config.ShutdownGrace > 0 {
+				s.Drain()
+			}
 			return nil
 		case err != nil:
 			s.complain("cannot accept clients", "error", err)
 			time.Sleep(acceptPause)
+		case s.draining.Load():
+			_ = socket.Close()
 		case s.findPlace(ctx):
 			s.accepted.Add(1)
 			s.connections.Add(1)
@@ -129,17 +132,6 @@ func (s *Server) handOver(ctx context.Context, transport transport, socket net.C
 		_ = socket.Close()
 		s.connections.Add(-1)
 		s.complain("cannot serve a client", "from", socket.RemoteAddr(), "error", err)
-	}
-}
-
-// drain gives the commands under way ShutdownGrace to finish, and starts no more.
-func (s *Server) drain() {
-	deadline := time.Now().Add(s.config.ShutdownGrace)
-	for _, c := range s.roster.all() {
-		c.Post(c.shutDown)
-	}
-	for s.connections.Load() > 0 && time.Now().Before(deadline) {
-		time.Sleep(drainPoll)
 	}
 }
 

@@ -41,7 +41,7 @@ const (
 	callBytes = 16 << 10
 	// socketsForLoop lets a loop reach 200 nodes in both protocols, and still leaves most sockets to clients.
 	socketsForLoop = 1000
-	// shutdownGrace is how long requests in flight get to finish when the gateway stops.
+	// shutdownGrace is how long clients get to finish their pipelines when the gateway stops. Writes that have begun may take longer.
 	shutdownGrace = 2 * time.Second
 )
 

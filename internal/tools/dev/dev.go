@@ -23,9 +23,11 @@ import (
 
 const (
 	// stopGrace is how long a member gets to stop. Killing it loses nothing that was acknowledged.
-	stopGrace    = 5 * time.Second
-	pollInterval = 20 * time.Millisecond
-	tailLines    = 15
+	stopGrace = 5 * time.Second
+	// gatewayStopGrace outlasts the gateway's own limit.
+	gatewayStopGrace = 7 * time.Minute
+	pollInterval     = 20 * time.Millisecond
+	tailLines        = 15
 )
 
 // RemovedStatus is the exit status of a node that is started after `tallow remove` has removed it.
@@ -211,6 +213,9 @@ func (c *cluster) watch(ctx context.Context) error {
 }
 
 func (c *cluster) stop() {
+	if c.gateway.process != nil {
+		c.gateway.process.Stop(gatewayStopGrace) // it needs the nodes to finish its clients' writes
+	}
 	var stopping sync.WaitGroup
 	for _, m := range c.members() {
 		_ = os.Remove(c.scriptPath(m)) // only a member that died has one

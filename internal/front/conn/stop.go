@@ -1,0 +1,68 @@
+package conn
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// This file stops a server in good order. A write whose reply is cut off loses what it has removed, and a stock client sends it again.
+
+const (
+	// drainPoll is how often a stopping server looks whether its clients are done.
+	drainPoll = 10 * time.Millisecond
+	// longestDrain outlasts the five minutes for which a pop is awaited, and a stall of its reader.
+	longestDrain = 400 * time.Second
+)
+
+// Drain takes no more clients, and gives those that it has ShutdownGrace to finish their pipelines. It then starts no
+// more of their commands, and returns once those that have written have been sent their replies, or have stalled.
+// The service must go on meanwhile.
+func (s *Server) Drain() {
+	s.draining.Store(true)
+	for began := time.Now(); s.connections.Load() > 0; time.Sleep(drainPoll) {
+		waited := time.Since(began)
+		late := waited >= s.config.ShutdownGrace
+		if owed := s.windDown(late); late && !owed {
+			return
+		}
+		if waited >= longestDrain {
+			s.config.Logger.Warn("stopping although clients have yet to get the replies of their writes", "waited", longestDrain)
+			return
+		}
+	}
+}
+
+// windDown has each connection wind down, and reports whether any must be waited for.
+func (s *Server) windDown(late bool) bool {
+	var visits sync.WaitGroup
+	var owed atomic.Bool
+	for _, c := range s.roster.all() {
+		visits.Add(1)
+		c.Post(func() {
+			defer visits.Done()
+			if c.windDown(late) {
+				owed.Store(true)
+			}
+		})
+	}
+	visits.Wait()
+	return owed.Load()
+}
+
+// windDown ends the connection between two pipelines, or wherever it is if that is late. It reports whether
+// replies of a writer are still to be sent. Tallow's own client needs none of this, since another replica has its replies.
+func (c *Conn) windDown(late bool) (owes bool) {
+	if c.state >= orphaned || c.order.tagged {
+		return false
+	}
+	// What the kernel has yet to send is lost if the client sends more to a closed socket.
+	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
+	switch between := !c.midRequest() && !c.socket.hasInput(); {
+	case between && !unsent && c.state == serving:
+		c.close()
+	case between || late:
+		c.stopReading()
+	}
+	return unsent && c.hasWritten
+}

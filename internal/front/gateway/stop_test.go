@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// beginStop sends a process SIGTERM, and returns once it takes no more clients. The result waits for its end.
+func beginStop(t *testing.T, process *testcluster.Process) (awaitEnd func()) {
+	var stopping sync.WaitGroup
+	stopping.Go(process.Stop)
+	t.Cleanup(stopping.Wait)
+	testcluster.Eventually(t, func() error {
+		socket, err := net.Dial("tcp", process.Addr)
+		if err != nil {
+			return nil
+		}
+		defer socket.Close()
+		u := newUser(t, socket)
+		_, _ = socket.Write([]byte("PING\r\n"))
+		if _, err := u.replies.ReadRaw(); err != nil {
+			return nil
+		}
+		return fmt.Errorf("%s still serves", process.Addr)
+	})
+	return stopping.Wait
+}
+
+// The reply is larger than the sockets' buffers.
+func TestStopWaitsForTheReaderOfAPop(t *testing.T) {
+	for name, server := range map[string]func(*testcluster.Cluster) *testcluster.Process{
+		"gateway": func(c *testcluster.Cluster) *testcluster.Process { return c.Gateway },
+		"node":    func(c *testcluster.Cluster) *testcluster.Process { return c.Primary("jobs") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const count = 60
+			cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+			pusher := connect(t, cluster.Gateway.Addr)
+			for range count {
+				pusher.script("RPUSH jobs " + strings.Repeat("x", 256<<10) + " => :...")
+			}
+			process := server(cluster)
+			popper := connect(t, process.Addr)
+			popper.send(fmt.Sprint("LPOP jobs ", count))
+			popper.awaitReply()
+			awaitEnd := beginStop(t, process)
+			time.Sleep(shutdownGrace + time.Second)
+			if got := popper.read(); len(got.Elements) != count {
+				t.Errorf("the pop returned %.100s", got)
+			}
+			awaitEnd()
+		})
+	}
+}
+
+func TestStopWaitsForWritesThatAnOutageHoldsUp(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	popper, counter := connect(t, cluster.Gateway.Addr), connect(t, cluster.Gateway.Addr)
+	popper.script("RPUSH jobs first => :1")
+	counter.script("INCR n => :1")
+	for _, node := range cluster.Nodes {
+		node.Pause()
+	}
+	popper.send("PING", "LPOP jobs")
+	counter.send("PING", "INCR n")
+	_, _ = popper.read(), counter.read()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	time.Sleep(shutdownGrace + time.Second)
+	for _, node := range cluster.Nodes {
+		node.Resume()
+	}
+	if job, n := popper.read(), counter.read(); job.Text() != "first" || n.String() != ":2" {
+		t.Errorf("the replies are %v and %v", job, n)
+	}
+	awaitEnd()
+}
+
+// Stock clients drop all the replies of a pipeline that breaks off.
+func TestStopFinishesAPipelineThatHasBegun(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	if _, err := u.socket.Write([]byte("RPUSH jobs a b\r\nLPOP jobs\r\nPI")); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = u.read(), u.read()
+	began := time.Now()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	_, _ = u.socket.Write([]byte("NG\r\nLPOP jobs\r\n"))
+	if time.Since(began) > shutdownGrace/2 {
+		t.Skip("the machine was too busy to send the rest in time")
+	}
+	if replies := u.drain(); replies != 2 {
+		t.Errorf("the rest of the pipeline got %d replies", replies)
+	}
+	awaitEnd()
+}
