@@ -23,7 +23,7 @@ var (
 type encoder struct {
 	wire    []byte
 	id      []byte // the request ID, if there is one
-	key     []byte // the first key, if the client has made a request ID
+	key     []byte // the first key, if there is a request ID
 	args    [][]byte
 	scratch []byte // holds the arguments that did not come as bytes
 	taking  command.Taking
@@ -131,7 +131,10 @@ func (c *Caller) identify(r *request, first *command.Command) {
 		first.RequestID = []byte(c.id)
 	case first.HasKey && !c.client.options.NoRequestIDs:
 		r.makeID(c.client.ids, c.client.clock.estimate(r.submitted))
-		first.RequestID, r.key = r.id, append(r.key, first.Key...)
+		first.RequestID = r.id
+	}
+	if len(r.id) > 0 && first.HasKey {
+		r.key, r.scoped = append(r.key, first.Key...), true
 	}
 }
 

@@ -64,6 +64,7 @@ func (e Error) Is(target error) bool { return target == Error(e.Code()) }
 // UnknownError is the error of a write that may or may not take effect. It matches ErrUnknown and its cause.
 type UnknownError struct {
 	// RequestID is the write's ID, if it had one. Repeat the call under Once(RequestID) to learn the outcome.
+	// ErrIDReused then means that the client has withdrawn the write, which never ran.
 	RequestID string
 	// Cause is why the client stopped trying.
 	Cause error

@@ -61,13 +61,16 @@ func (l *lane) isAwaited(r *request, now instant) bool {
 	switch {
 	case r.inFlight && (l.conn.arriving == r || r.gathering != nil):
 		return true
-	case now-r.submitted > l.client.options.Timeout+longestRun:
-		return false
-	case r.takesTurns && r.ownID && !r.hasRun:
-		// A gateway's client that hears nothing may send it again, under another ID. In an outage it must learn of the doubt first.
-		return r.inFlight && r.lengthy && !r.sentLate
+	case !l.mayOutlastTimeout(r, now):
+		return r.inFlight && r.lengthy && !r.sentLate && now-r.submitted <= l.client.options.Timeout+longestRun
 	}
-	return r.inFlight && r.lengthy || r.taking.Takes && r.doubtful && r.mayResend()
+	return r.inFlight && r.lengthy || r.taking.Takes && r.doubtful && (r.mayResend() || r.stopSettling != nil)
+}
+
+// mayOutlastTimeout is false for a gateway's write under an ID of the client's own, until its reply has begun.
+// A gateway's client that hears nothing may send it again, under another ID. In an outage it must learn of the doubt first.
+func (l *lane) mayOutlastTimeout(r *request, now instant) bool {
+	return now-r.submitted <= l.client.options.Timeout+longestRun && (!r.takesTurns || !r.ownID || r.hasRun)
 }
 
 // recall asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports

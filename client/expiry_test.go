@@ -146,22 +146,6 @@ func TestOpenBugGatewayOutwaitsItsClientForAPopThatANodeHas(t *testing.T) {
 	knownbug.Expect(t, "B31", symptom)
 }
 
-func TestOpenBugPopInDoubtEndsWithTheContextOfTheWriteBeforeIt(t *testing.T) {
-	f := newFakeCluster(t)
-	stream := f.client(Options{QuietAfter: time.Hour}).Stream()
-	ctx, cancel := context.WithCancel(t.Context())
-	counted := make(outcome, 1)
-	stream.Send(ctx, counted.callback, "INCR", "n")
-	popped := send(t, stream, "LPOP", "k")
-	f.nodes[0].expect("INCR n")
-	pop := f.nodes[0].expect("LPOP k")
-	f.setHandler(func(again call) { again.reply("+job") })
-	cancel()
-	receive(t, counted)
-	pop.reply("-UNKNOWN")
-	knownbug.Expect(t, "A41", receive(t, popped).Err)
-}
-
 func TestPopWithoutAnIDIsAwaitedAtAFormerPrimary(t *testing.T) {
 	f := newFakeCluster(t)
 	c := f.client(Options{NoRequestIDs: true, QuietAfter: time.Hour})

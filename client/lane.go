@@ -141,6 +141,10 @@ func (l *lane) advance(now instant) {
 
 func (l *lane) sendUnsent(now instant) {
 	for r := l.unsent; r != nil && l.inFlight < l.window && !l.awaitsTurn(r); r = l.unsent {
+		if r.stopSettling != nil {
+			l.unsent = r.next
+			continue
+		}
 		if l.shouldPin(r) {
 			r.pin(l.client.ids, l.client.clock.estimate(now))
 		}
@@ -373,8 +377,11 @@ func (l *lane) remove(r *request) {
 	if l.unsent == r {
 		l.unsent = r.next
 	}
-	if next := r.next; next != nil && next.takesTurns {
+	if next := r.next; next != nil && next.takesTurns && next.doom == nil {
 		next.submitted = max(next.submitted, l.heard)
+	}
+	if r.stopSettling != nil {
+		r.stopSettling()
 	}
 	l.requests.remove(r)
 	r.lane = nil

@@ -33,13 +33,13 @@ func (l *lane) awaitsTurn(r *request) bool {
 // firstTurn returns the turn of the first of some requests that are all sent before any has its outcome.
 func firstTurn() turns.Turn { return turns.Turn{Refusals: new(turns.Refusals), Number: 1, Since: 1} }
 
-// giveUp fails a request with cause, and the rest of its stream with theirs. Those in flight are refused by the node,
+// giveUp ends a request with cause, and the rest of its stream with theirs. Those in flight are refused by the node,
 // whose word is awaited. If the request is itself in flight, they are left in doubt, unless they take data.
 func (l *lane) giveUp(r *request, cause, theirs error) {
 	if r.stream != noStream {
 		l.doomFrom(r, theirs, r.inFlight)
 	}
-	l.fail(r, cause)
+	l.end(r, cause)
 }
 
 // doomFrom keeps a request and the rest of its stream from being sent, or sent again. All behind a doomed one are doomed already.
@@ -59,12 +59,12 @@ func (l *lane) doomFrom(first *request, doom error, abandon bool) {
 	}
 }
 
-// dropDoomed fails the requests that follow one which was given up, unless they are in flight.
+// dropDoomed ends the requests that follow one which was given up, unless they are in flight.
 func (l *lane) dropDoomed() {
 	l.hasDoomed = false
 	for r := range l.requests.all {
 		if r.doom != nil && !r.inFlight {
-			l.fail(r, cmp.Or(r.ctx.Err(), r.doom))
+			l.end(r, cmp.Or(r.ctx.Err(), r.doom))
 		}
 	}
 }

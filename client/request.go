@@ -37,6 +37,8 @@ type request struct {
 	// ownID says that the client made the request ID, and dated it by dating.
 	ownID  bool
 	dating dating
+	// scoped says that it has a request ID, whose scope is key.
+	scoped bool
 
 	turn       turns.Turn
 	takesTurns bool
@@ -64,6 +66,9 @@ type request struct {
 	gathering  *LongReply // its reply, while the pieces are fetched
 	reply      Reply
 	err        error
+
+	// stopSettling is set while a settlement finds out what became of it. It is not sent meanwhile.
+	stopSettling context.CancelFunc
 
 	pinned bool
 	passed bool // it is pinned, and a write has been sent behind it

@@ -65,16 +65,23 @@ func (l *LongReply) resuming(done func(piece []byte, more bool, err error)) func
 	}
 }
 
-// resume sends the write again. Its ID is not the client's to date anew, since it has run.
+// newRepeat returns a request for the stored reply of a write. Its ID is not the client's to date anew, since it has run.
+func newRepeat(wire, id []byte, slot clustermap.Slot, commands int) *request {
+	r := newRequest()
+	r.wire, r.id, r.slot, r.commands = append(r.wire, wire...), append(r.id, id...), slot, commands
+	r.write, r.doubtful, r.lengthy, r.taking.Takes = true, true, true, true
+	return r
+}
+
+// resume sends the write again.
 func (l *LongReply) resume(done func(piece []byte, more bool, err error)) {
-	c, w, r := l.conn.client, l.write, newRequest()
+	c, w := l.conn.client, l.write
 	if c.closed {
 		done(nil, false, ErrClosed)
 		return
 	}
-	w.repeated, r.taking.Takes = w.given, true
-	r.wire, r.id, r.slot, r.commands = append(r.wire, w.wire...), append(r.id, w.id...), w.slot, w.commands
-	r.ctx, r.write, r.doubtful, r.lengthy, r.inPieces = context.Background(), true, true, true, true
+	r := newRepeat(w.wire, w.id, w.slot, w.commands)
+	w.repeated, r.ctx, r.inPieces = w.given, context.Background(), true
 	r.done = func(whole Reply, err error) {
 		c.mu.Lock()
 		defer c.unlock()

@@ -3,18 +3,23 @@
 Found by a tester.
 
 **How it showed.** With no fault, gateway pipelines of `INCR` and `LPOP` lost popped jobs beside a command that ran for 10 s.
+A pop in doubt also got `UNKNOWN` if an earlier request of its stream was cancelled, or was in doubt and then got `OOM`.
 
-**Cause.** The client awaited a pop beyond its timeout, but not the `INCR` before it. Giving that up abandoned the rest of the stream, pop and all.
+**Cause.** Giving up one request abandoned the rest of the stream, pop and all. The pop can't just be sent again: it might then run for the first time, behind a write that was given up.
 
-**Fix.** One function says which requests outlast their timeout (`isAwaited` in `client/expiry.go`), and a stream gives up nothing before such a request.
-Once a write has its reply, those in doubt before it get another round, which fetches theirs. A pop in flight is not abandoned when another request's context ends.
-One that can't be sent again, as without a request ID, is awaited at a former primary.
+**Fix.** A stream gives up nothing for its time before a request that outlasts its timeout (`isAwaited` in `client/expiry.go`). A pop in flight is not abandoned when another request's context ends.
 
-**Rejected.** Resending only the pop: it might then run for the first time, behind a write that was given up.
+A pop in doubt that can't be sent again, or gets `OOM` itself, is settled (`client/settle.go`). The client sends `EXISTS` under the pop's request ID, and the log decides:
 
-**Still open** (`TestOpenBugPopInDoubtEndsWithTheContextOfTheWriteBeforeIt`). That also holds if the caller ends the context of an earlier request. Should the pop's attempt then end in doubt, the caller gets `ErrUnknown` with the ID, and must ask for itself.
-The gateway has one context for a connection, and is not affected.
+| answer | meaning | the caller gets |
+| --- | --- | --- |
+| `IDREUSED` | The pop has run, so sending it again only fetches its reply | That reply |
+| A number | The ID is taken, and a copy of the pop that arrives later gets `IDREUSED` | The refusal, with no doubt |
 
-**Cost.** A request before a pop can outlast the timeout as the pop does.
+A caller's own ID must stay usable, so it is only looked up, in a block whose watch never holds. If the pop has not run by then, the caller gets `UNKNOWN` and retries under that ID.
 
-**Tests.** `TestPopOutlastsTheWriteBeforeIt`, `TestPopOutlastsTheContextOfTheWriteBeforeIt`, `TestPopWithoutAnIDIsAwaitedAtAFormerPrimary`.
+**Rejected.** A fetch-only request in the nodes. It would change what an entry does, and so need a feature level, for nothing that the ID table does not give already.
+
+**Cost.** A request before a pop can outlast the timeout as the pop does. Settling takes one or two entries in the log, and the stream's requests to that partition are refused meanwhile.
+
+**Tests.** `client/settle_test.go`, `TestPopOutlastsTheWriteBeforeIt`, `TestPopOutlastsTheContextOfTheWriteBeforeIt`, `TestPopWithoutAnIDIsAwaitedAtAFormerPrimary`.
