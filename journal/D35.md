@@ -6,6 +6,6 @@
 
 **Fix.** A rename of a large key is noted like a result, and each note lasts until its entry has been applied. [D37](D37.md) has why deleting did not help.
 
-**Left.** A committed copy can't be refused. If something else fills the disk meanwhile, it waits for space, and so do later changes to the partitions that share its layers.
+**Left.** [D54](D54.md).
 
 **Test.** `TestStreamedResultsNeedRoomOnEveryDisk`.

@@ -10,6 +10,6 @@ In 16 more runs with `GODEBUG=gctrace=1`, single stops lasted up to 77 ms, of th
 
 **Unexplained.** The run that failed was not traced, so what held that primary is not proved. Nor is it known that the first failure was this one.
 
-**Changed.** Only the test, which now [sets a starved trial aside](H.md). Replacing a primary that is silent for that long is intended.
+**Changed.** Nothing: [setting starved trials aside](H.md) was weaker. Replacing a primary that is silent for that long is intended.
 
 **A limit of that test.** With the timer turned off it still passed twice on the swamped machine, where nodes are more patient with each other. `TestSignsOfLifeDoNotWaitForATurnToEnd` is the direct check.

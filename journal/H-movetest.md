@@ -5,7 +5,7 @@
 | assumption | now |
 | --- | --- |
 | The primary stays where it was | Set-up writes go through the Go client, and a wait for a copy looks at every node |
-| No node is starved for 125 ms | The two tests that count epochs are [fair trials](H.md), at the default `--silence`. The one that counts snapshots runs with `--silence 4s`. Their checks are as they were |
+| No node is starved for 125 ms | Still assumed: a longer `--silence` and [a fair trial](H.md) were both weaker. The three tests are single trials at the default again, and passed 60 runs each on a busy machine |
 | The machine can carry 1,000 operations a second | The benchmark's clients wait out refusals (`--patient`). Any error still fails the test |
 | An order arrives within 3 s of a pause | It is given again if the target was already marked down |
 
@@ -19,6 +19,6 @@ A disk that stalls for over a second can still fail the three tests.
 
 | change | verdict |
 | --- | --- |
-| `--silence 4s` in all three | **Weaker.** With a source patched to freeze for 0.8 s as its copy starts, `TestMoveKeepsRequestIDsAndSetsOffNoFailover` passed. As a fair trial it fails. The test that counts snapshots keeps the setting, and so no longer shows that a false alarm restarts no copy |
+| `--silence 4s` in all three | **Weaker.** With a source patched to freeze for 0.8 s as its copy starts, `TestMoveKeepsRequestIDsAndSetsOffNoFailover` passed. The setting is gone |
 | Reads after a move were repeated after any error | **Weaker.** They are now repeated only after `MOVED`, `TRYAGAIN`, `CLUSTERDOWN` or `UNKNOWN` |
 | The patient client | As strict. The client of 3df9cb8 also retried every `TRYAGAIN` until its timeout. No test shows that a move sheds nothing from a default client |

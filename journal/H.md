@@ -16,9 +16,7 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 | The node's tests with go-redis's cluster client, not seen to fail | Its 3 s timeout | The harness's patience |
 | `TestOnlyWhollyResidentMemoryIsGathered`, not seen to fail | The kernel may refuse a huge page for a moment | Up to ten passes, as the product makes |
 
-**A fair trial** (`testcluster.FairTrial`) keeps every setting and check. When the check fails, the trial is set aside only if the controllers logged a silent or slow primary, and the kernel counts 60 ms that a node waited for a processor.
-It is then made again on a new cluster, and the test fails if eight in a row are set aside. So on a busy machine it catches a silence that the product always causes, but can miss a rare one.
-**A review found that weaker than a single trial.** The wait is summed over a node's life, so the condition nearly always holds. It should count only a wait at the time of the failover.
-So five tests have their single trial back. Two tests of moves keep it, in place of a `--silence` of 4 s that was weaker still.
+**Tried and taken out: a fair trial.** A test that allows no failover was made again, eight times at most, if the controllers had logged a silent primary and the kernel counted 60 ms that a node had waited for a processor.
+A review found that weaker than a single trial: the wait is summed over a node's life, so the condition nearly always held. All seven tests have their single trial back.
 
 The clock and memory tests of the list can meet only real bugs, and are unchanged.

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
@@ -109,6 +111,16 @@ func (n *node) store(valueBytes, most int) (stored int) {
 		stored, refusals = stored+len(commands), 0
 	}
 	return stored
+}
+
+// storeLargeHash flushes a hash of 12 MB that does not compress.
+func (n *node) storeLargeHash(key string) {
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 200)
+	n.fill("HSET", key, 60_000, func(i int) []string {
+		_, _ = random.Read(value)
+		return []string{playerName(i), string(value)}
+	})
+	n.flush()
 }
 
 func TestDeletingMakesAFullDiskTakeWritesAgain(t *testing.T) {
@@ -207,15 +219,30 @@ func TestDiskThatIsRunningOutStoresNoCopiesOfItsData(t *testing.T) {
 // A replica that is catching up applies what its primary admitted, with no pause between.
 func TestCopiesThatReplaceEachOtherNeedRoomForOneAtATime(t *testing.T) {
 	n, _ := newSmallNode(t, 96<<20)
-	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 200)
-	n.fill("HSET", "{t}live", 60_000, func(i int) []string {
-		_, _ = random.Read(value)
-		return []string{playerName(i), string(value)}
-	})
-	n.flush()
+	n.storeLargeHash("{t}live")
 	for range 10 {
 		n.apply(n.nextEntry(payloadOf(n, "COPY {t}live {t}saved REPLACE")), nil)
 	}
+	n.flush()
+	n.awaitReply("SET probe 1", "+OK")
+}
+
+func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
+	n, disk := newSmallNode(t, 96<<20)
+	n.storeLargeHash("{t}live")
+	disk.foreign.Store(disk.free() - 8<<20)
+	n.apply(n.nextEntry(payloadOf(n, "COPY {t}live {t}saved")), nil)
+	n.expect("DEL {t}live {t}saved", ":2")
+	flushed := make(chan struct{})
+	n.onCore(func() { n.engine.Store().Flush(func() { close(flushed) }) })
+	var symptom error
+	select {
+	case <-flushed:
+	case <-time.After(8 * time.Second):
+		symptom = errors.New("the deletion waits for the copy, which waits for space")
+	}
+	knownbug.ExpectSometimes(t, "D54", symptom)
+	disk.foreign.Store(0)
 	n.flush()
 	n.awaitReply("SET probe 1", "+OK")
 }

@@ -22,7 +22,7 @@ func (r *rig) leaveBehind(backup *testcluster.Process) {
 }
 
 func TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns(t *testing.T) {
-	r := start(t, 3, 1, shortLog, slowCopy, longSilence)
+	r := start(t, 3, 1, shortLog, slowCopy)
 	r.load(250_000, 0)
 	laggard := r.Node(r.Locate(board).Backups[0])
 	r.leaveBehind(laggard)

@@ -26,9 +26,6 @@ const (
 	slowCopy = "TALLOW_COPY_RATE=1MiB"
 )
 
-// longSilence keeps a swamped machine from causing failovers in a test that counts snapshots.
-const longSilence = "TALLOW_SILENCE=4s"
-
 // rig is a cluster, with a close view of its map.
 type rig struct {
 	testing.TB

@@ -23,9 +23,7 @@ func startBoard(t *testing.T) *rig {
 	return r
 }
 
-func TestMoveKeepsRequestIDsAndSetsOffNoFailover(t *testing.T) { testcluster.FairTrial(t, moveOnce) }
-
-func moveOnce(t *testing.T) {
+func TestMoveKeepsRequestIDsAndSetsOffNoFailover(t *testing.T) {
 	r := startBoard(t)
 	id := fmt.Sprint(time.Now().UnixMilli(), "-before")
 	increment := func() {
@@ -44,16 +42,13 @@ func moveOnce(t *testing.T) {
 	before, target := r.Locate(board), r.outsider(board)
 	r.MustRun("move", "--key", board, "--to", target.Name)
 	if after := r.Locate(board); after.Primary != target.Name || after.Epoch != before.Epoch+1 || len(after.Backups) != 2 {
-		r.SkipIfStarved(t)
 		t.Errorf("went from %+v to %+v; want one handover to %s", before, after, target.Name)
 	}
 	increment()
 	verify()
 }
 
-func TestCancelledMoveLeavesAllAsItWas(t *testing.T) { testcluster.FairTrial(t, cancelMove) }
-
-func cancelMove(t *testing.T) {
+func TestCancelledMoveLeavesAllAsItWas(t *testing.T) {
 	r := startBoard(t)
 	verify := r.play("finale", 1000)
 	before, target := r.Locate(board), r.outsider(board)
@@ -65,7 +60,6 @@ func cancelMove(t *testing.T) {
 	}
 	r.awaitStatus(healthy)
 	if after := r.Locate(board); fmt.Sprint(after) != fmt.Sprint(before) {
-		r.SkipIfStarved(t)
 		t.Errorf("went from %+v to %+v", before, after)
 	}
 	verify()
