@@ -287,6 +287,36 @@ func TestDamagedBlobFileIsRepaired(t *testing.T) {
 	})
 }
 
+func TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions(t *testing.T) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
+		for number := range 200 {
+			r.expect("+OK", "SET", fmt.Sprint("small", number), number)
+		}
+		r.writeBlobs(blobs)
+		primary := r.Primary(board)
+		primary.Stop()
+		for _, file := range files(t, primary, "store/*/*.blob") {
+			editFile(t, file, func(data []byte) {
+				_, value := blob(blobs / 2)
+				if at := bytes.Index(data, value[1000:1032]); at >= 0 {
+					data[at] ^= 1
+				}
+			})
+		}
+		r.inject(primary, inject.Faults{DiskCramped: true})
+		primary.Launch()
+		r.await("the node sets its store aside", func() bool { return strings.Contains(primary.Log(), "partitions_to_refill=") })
+		if !strings.Contains(primary.Log(), "partitions_to_refill=1\n") {
+			t.Error("the node gave up more than the board's partition")
+		}
+		r.mend()
+		r.lead(board, primary)
+		r.expectBlobs(blobs)
+		r.lead("small7", primary)
+		r.expect(`"7"`, "GET", "small7")
+	})
+}
+
 const blobs = 200
 
 // blob returns the key and value of one of a series of incompressible strings beside the board.

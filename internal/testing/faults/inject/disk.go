@@ -39,6 +39,8 @@ func (d disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		usage.AvailBytes = 0
 	} else if faults.DiskLow {
 		usage.AvailBytes = 1 << 20
+	} else if faults.DiskCramped {
+		usage.AvailBytes = 16 << 20
 	}
 	return usage, err
 }

@@ -29,6 +29,8 @@ type Faults struct {
 	ClockOffset time.Duration
 	// DiskLow reports a megabyte of free space. DiskFull leaves none, so that no file can grow.
 	DiskLow, DiskFull bool
+	// DiskCramped reports less free space than the reserve, but enough for some small tables.
+	DiskCramped bool
 	// LogQuota keeps the log's files from growing, while the disk reports its true free space.
 	LogQuota bool
 	// SyncStalls makes every fsync wait, and SyncFails makes it fail.
