@@ -17,4 +17,4 @@ If that does not fit, or the damage is older than the inventory, or the file sys
 **Rejected.** Waiting for peers to serve before giving up a sound partition stops every partition when two nodes are damaged, which now heals.
 Having each node keep a different third works only up to 70% full, and leaves no room for the refill.
 
-**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead` and `TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit`.
+**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead`, `TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions` and `TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit`.

@@ -2,7 +2,6 @@ package failover
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,9 +20,6 @@ const (
 	busyReviewInterval = 5 * time.Millisecond
 	idleReviewInterval = 100 * time.Millisecond
 )
-
-// ErrNameInUse refuses a registration for now: the other process may be about to stop.
-var ErrNameInUse = errors.New("another process is running under this name")
 
 // Director turns what the leader of the controllers hears into commands. All it
 // holds may be lost with the leadership, since nodes repeat themselves.
@@ -59,6 +55,7 @@ type nodeWatch struct {
 	healthySince time.Time
 	reported     bool // it has sent this leader a report
 	hungUp       bool
+	ended        bool // its link closed while it was being heard, so not by a timeout
 	stopping     bool
 	diskHung     bool
 	limp         limpWatch
@@ -105,28 +102,14 @@ func (d *Director) Register(now time.Time, r control.Registration) error {
 		d.Overtaken(r.Stamp())
 		return nil
 	}
+	if d.originalMayRun(r) {
+		r.Durable = 0 // so that the folder counts as an old one (R7)
+	}
 	// One that finds its name queued is a repeat, or a rival that will ask again.
 	if !slices.ContainsFunc(d.registrations, func(queued control.Registration) bool { return queued.Name == r.Name }) {
 		d.registrations = append(d.registrations, r)
 	}
 	return nil
-}
-
-func (d *Director) contested(r control.Registration) error {
-	node := d.state.Map.NodeNamed(r.Name)
-	if node == nil || d.silent(node.ID) {
-		return nil
-	}
-	disk, err := d.state.Disks[node.ID-1], d.state.vet(r)
-	switch {
-	case errors.Is(err, ErrLostHistory) && d.nodes[node.ID-1].reported:
-		// The process that is running agrees with the map, so this one is from a copy of the cluster.
-	case err != nil || slices.Contains(disk.Boots, r.Boot):
-		return nil
-	case disk.ID == r.Disk && !d.nodes[node.ID-1].reported:
-		return nil // nothing shows that the last process still runs
-	}
-	return fmt.Errorf("%w: %q is at %s", ErrNameInUse, r.Name, node.PeerAddr)
 }
 
 // Overtaken has the next command halt the controllers, since a node has acted on a map that they lack.
@@ -156,7 +139,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 	if report.Stopping && !w.stopping {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
-	w.heard, w.reported, w.hungUp = now, true, false
+	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
 	w.diskHung = report.DiskHung
 	d.hearLimp(report.From.Node, report.Limp)
 	w.have, w.durable, w.suspects = report.Have, max(w.durable, report.Durable), report.Suspects
@@ -170,7 +153,9 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 // HungUp notes that member's link has closed. That starts no failover, but nothing waits for it any more.
 func (d *Director) HungUp(member clustermap.Member) {
 	if d.state.Map.Current(member) {
-		d.nodes[member.Node-1].hungUp = true
+		w := &d.nodes[member.Node-1]
+		w.ended = w.ended || w.reported && !d.silent(member.Node)
+		w.hungUp = true
 	}
 }
 

@@ -4,6 +4,10 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestCopyOfAFolderWaitsWhileTheOriginalRuns(t *testing.T) {
@@ -32,4 +36,62 @@ func TestRestartUnderANewLeaderDoesNotWait(t *testing.T) {
 	if err := s.director.Register(s.now, s.registration(a)); err != nil {
 		t.Error(err)
 	}
+}
+
+func (s *script) cutOff(node clustermap.NodeID) { s.quiet[node] = true }
+
+// stuckAfterReplacement ends the primary and a backup, and starts both again on their folders or on copies.
+func stuckAfterReplacement(t *testing.T, end func(*script, clustermap.NodeID), start func(*control.Registration)) bool {
+	s, pair := newScript(t), []clustermap.NodeID{a, b}
+	for _, node := range pair {
+		s.report(node, control.Report{Durable: 100})
+		end(s, node)
+	}
+	s.pass(downAfter)
+	for _, node := range pair {
+		s.director.HungUp(s.member(node)) // a silent link times out
+		r := s.registration(node)
+		r.Saved = s.state.Map.Stamp()
+		start(&r)
+		if err := s.director.Register(s.now, r); err != nil {
+			t.Fatal(err)
+		}
+		s.settle()
+	}
+	s.answerAll()
+	return s.partition().Phase == clustermap.Sealing
+}
+
+func inPlace(*control.Registration) {}
+
+func TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded(t *testing.T) {
+	cutOff := (*script).cutOff
+	newAddress := func(r *control.Registration) { r.PeerAddr = "elsewhere:1" }
+	for name, test := range map[string]struct {
+		end   func(*script, clustermap.NodeID)
+		start func(*control.Registration)
+		stuck bool
+	}{
+		"cut off, at another address": {cutOff, newAddress, true},
+		"cut off, on another machine": {cutOff, func(r *control.Registration) { r.Machine += "-copy" }, true},
+		"after a power cut":           {cutOff, inPlace, false},
+		"killed":                      {func(s *script, node clustermap.NodeID) { s.kill(node) }, newAddress, false},
+		"with the controllers":        {cutOff, func(r *control.Registration) { newAddress(r); r.Saved.Era++ }, false},
+		"stopped": {func(s *script, node clustermap.NodeID) {
+			s.report(node, control.Report{Stopping: true})
+			s.cutOff(node)
+		}, newAddress, false},
+	} {
+		if stuck := stuckAfterReplacement(t, test.end, test.start); stuck != test.stuck {
+			t.Errorf("%s: stuck is %v", name, stuck)
+		}
+	}
+}
+
+func TestOpenBugCopiesAtTheOldAddressesAnswerForNodesThatAreCutOff(t *testing.T) {
+	var symptom error
+	if !stuckAfterReplacement(t, (*script).cutOff, inPlace) {
+		symptom = errors.New("the partition gets a new primary, though neither of the old pair is sealed")
+	}
+	knownbug.Expect(t, "A49", symptom)
 }

@@ -1,0 +1,51 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// A data folder can be copied, so a start on it does not prove that its last process has ended.
+
+// ErrNameInUse refuses a registration for now: the other process may be about to stop.
+var ErrNameInUse = errors.New("another process is running under this name")
+
+func (d *Director) contested(r control.Registration) error {
+	node := d.state.Map.NodeNamed(r.Name)
+	if node == nil || d.silent(node.ID) {
+		return nil
+	}
+	disk, err := d.state.Disks[node.ID-1], d.state.vet(r)
+	switch {
+	case errors.Is(err, ErrLostHistory) && d.nodes[node.ID-1].reported:
+		// The process that is running agrees with the map, so this one is from a copy of the cluster.
+	case err != nil || slices.Contains(disk.Boots, r.Boot):
+		return nil
+	case disk.ID == r.Disk && !d.nodes[node.ID-1].reported:
+		return nil // nothing shows that the last process still runs
+	}
+	return fmt.Errorf("%w: %q is at %s", ErrNameInUse, r.Name, node.PeerAddr)
+}
+
+// originalMayRun reports whether a folder has turned up on another host, while its last process may be only cut off.
+// That one could go on serving with another that is cut off too, so the newcomer must not answer for it.
+func (d *Director) originalMayRun(r control.Registration) bool {
+	m := d.state.Map
+	node := m.NodeNamed(r.Name)
+	switch {
+	case node == nil || node.Stopping || d.nodes[node.ID-1].ended:
+		return false
+	case r.Saved.Era != m.Stamp().Era: // the controllers stopped with it, and so could not see how it ended
+		return false
+	}
+	return !sameHost(node.Machine, r.Machine) || hostOf(node.PeerAddr) != hostOf(r.PeerAddr)
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address) // a node has checked its own
+	return host
+}
