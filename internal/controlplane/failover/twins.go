@@ -42,7 +42,7 @@ func (d *Director) originalMayRun(r control.Registration) bool {
 	case r.Saved.Era != m.Stamp().Era: // the controllers stopped with it, and so could not see how it ended
 		return false
 	}
-	return !sameHost(node.Machine, r.Machine) || hostOf(node.PeerAddr) != hostOf(r.PeerAddr)
+	return hostOf(node.PeerAddr) != hostOf(r.PeerAddr)
 }
 
 func hostOf(address string) string {

@@ -73,7 +73,7 @@ func TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded(t *testing.T) {
 		stuck bool
 	}{
 		"cut off, at another address": {cutOff, newAddress, true},
-		"cut off, on another machine": {cutOff, func(r *control.Registration) { r.Machine += "-copy" }, true},
+		"relabelled":                  {cutOff, func(r *control.Registration) { r.Machine += "-new" }, false},
 		"after a power cut":           {cutOff, inPlace, false},
 		"killed":                      {func(s *script, node clustermap.NodeID) { s.kill(node) }, newAddress, false},
 		"with the controllers":        {cutOff, func(r *control.Registration) { newAddress(r); r.Saved.Era++ }, false},
