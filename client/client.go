@@ -42,6 +42,7 @@ type Client struct {
 	patientUntil instant     // retries are rationed from then on
 	reviewer     *time.Timer // runs while there are lanes
 	reviewDue    instant
+	starvedUntil instant     // the last review that came late
 	finished     requestList // requests whose callbacks unlock must run
 	gathered     int         // bytes of long replies that no caller has yet
 	stats        Stats

@@ -35,6 +35,7 @@ type conn struct {
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
 	heard            instant  // when bytes last arrived, or replies began to be owed
+	promptedAt       instant  // when the node was last asked for a sign of life about a recalled write
 	arriving         *request // has part of its reply here
 
 	gatherers gatherers

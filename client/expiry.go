@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // This file decides when a request's time or context has ended it.
@@ -15,6 +17,9 @@ const longestRun = 5 * time.Minute
 
 // recallGrace is how long a node may be silent about a recalled write. Stock clients outwait a gateway by a second.
 const recallGrace = 750 * time.Millisecond
+
+// promptInterval is how often such a node is asked for a sign of life, since it has nothing to say while it runs a long write.
+const promptInterval = 50 * time.Millisecond
 
 // expire fails the requests whose context or time has ended. Time ends for the oldest first, so
 // only contexts need a search of the whole lane. That comes less often as the lane grows, or a
@@ -36,6 +41,11 @@ func (l *lane) dropOverdue(now instant) {
 			if l.isAwaited(r, now) {
 				first = r.next
 				break
+			}
+		}
+		for r := l.requests.head; r != first && l.isOverdue(r, now); r = r.next {
+			if r.mayBeRepeatedBlindly() {
+				l.recall(r, now)
 			}
 		}
 	}
@@ -62,15 +72,15 @@ func (l *lane) isAwaited(r *request, now instant) bool {
 	case r.inFlight && (l.conn.arriving == r || r.gathering != nil):
 		return true
 	case !l.mayOutlastTimeout(r, now):
-		return r.inFlight && r.lengthy && !r.sentLate && now-r.submitted <= l.client.options.Timeout+longestRun
+		return r.mayBeRepeatedBlindly() && r.inFlight && r.lengthy && !r.sentLate && (r.recalledAt == 0 || l.awaitsWord(r, now))
 	}
 	return r.inFlight && r.lengthy || r.taking.Takes && r.doubtful && (r.mayResend() || r.stopSettling != nil)
 }
 
-// mayOutlastTimeout is false for a gateway's write under an ID of the client's own, until its reply has begun.
-// A gateway's client that hears nothing may send it again, under another ID. In an outage it must learn of the doubt first.
+// mayOutlastTimeout reports whether a request may still be sent when it is overdue. In an outage,
+// a gateway's client must learn of the doubt before it repeats the write.
 func (l *lane) mayOutlastTimeout(r *request, now instant) bool {
-	return now-r.submitted <= l.client.options.Timeout+longestRun && (!r.takesTurns || !r.ownID || r.hasRun)
+	return now-r.submitted <= l.client.options.Timeout+longestRun && !r.mayBeRepeatedBlindly()
 }
 
 // recall asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports
@@ -83,7 +93,16 @@ func (l *lane) recall(r *request, now instant) bool {
 		r.recalledAt = now
 		l.conn.cancel(r)
 	}
-	return now-max(r.recalledAt, l.conn.heard) < recallGrace && now-r.recalledAt < longestRun
+	if c := l.conn; r.lengthy && now-max(r.recalledAt, c.heard, c.promptedAt) >= promptInterval {
+		c.promptedAt = now
+		c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+	}
+	return l.awaitsWord(r, now)
+}
+
+// awaitsWord reports whether the node of a recalled write is still heard from. While this process was short of CPU, it could not be.
+func (l *lane) awaitsWord(r *request, now instant) bool {
+	return now-max(r.recalledAt, l.conn.heard, l.client.starvedUntil) < recallGrace && now-r.recalledAt < longestRun
 }
 
 // dropCancelled gives up the requests whose context has ended.

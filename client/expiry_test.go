@@ -132,18 +132,29 @@ func TestGatewayAsksForAPopInDoubtUnderItsClientsID(t *testing.T) {
 	popped.wantReply(t, "+job")
 }
 
-func TestOpenBugGatewayOutwaitsItsClientForAPopThatANodeHas(t *testing.T) {
+func TestGatewayAwaitsAnOverduePopOnlyWhileItsNodeIsHeard(t *testing.T) {
 	f := newFakeCluster(t)
 	c := f.client(Options{QuietAfter: time.Hour})
-	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
+	stream := c.Stream().InTurn(firstTurn())
+	popped := send(t, stream, "LPOP", "k")
 	pop := f.nodes[0].expect("LPOP k")
-	age(c, 2*patience)
-	pop.reply("+job")
-	var symptom error
-	if receive(t, popped).Err == nil {
-		symptom = errors.New("the reply came a minute late, and a stock client would have sent the pop again")
+	setRecalled(c, 0, now()+time.Hour)
+	if got := receive(t, f.cancels); ":"+got.args[2]+"\r\n" != pop.tag {
+		t.Fatalf("got %s for the pop tagged %q", got, pop.tag)
 	}
-	knownbug.Expect(t, "B31", symptom)
+	setRecalled(c, now()-2*recallGrace, now()+time.Hour)
+	pop.reply("+job")
+	popped.wantReply(t, "+job")
+
+	counted, popped := send(t, stream, "INCR", "n"), send(t, stream, "LPOP", "k")
+	f.nodes[0].expect("INCR n")
+	f.nodes[0].muted.Store(f.nodes[0].expect("LPOP k").socket, true)
+	age(c, patience) // the connection itself has time left
+	for _, got := range []outcome{counted, popped} {
+		if err := got.wantError(t, "UNKNOWN"); strings.Contains(err.Error(), errSilent.Error()) {
+			t.Errorf("the gateway waited for the connection to fail: %v", err)
+		}
+	}
 }
 
 func TestPopWithoutAnIDIsAwaitedAtAFormerPrimary(t *testing.T) {

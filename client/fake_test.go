@@ -29,6 +29,9 @@ type fakeCluster struct {
 	// cancels and watches have the TALLOW CANCELs and WATCHes that found room.
 	cancels, watches chan call
 
+	// showsChecks passes on the reads that a gateway sends before its pops.
+	showsChecks atomic.Bool
+
 	mu      sync.Mutex
 	version clustermap.Version
 	primary int
@@ -179,6 +182,8 @@ func (n *fakeNode) dispatch(c call) {
 	case text == "TALLOW TAGGED" || text == "TALLOW PIECES" || text == "TALLOW RUNS" || text == "TALLOW AGAIN" ||
 		text == "AUTH right" && !n.denies.Load() || text == "PING":
 		c.reply("+OK")
+	case c.args[0] == "EXISTS" && !n.cluster.showsChecks.Load():
+		c.reply(":1")
 	case c.args[0] == "AUTH":
 		c.reply("-WRONGPASS invalid password")
 	case text == "CLUSTER SLOTS":

@@ -57,6 +57,7 @@ type lane struct {
 	heard    instant // when the requests in flight last made progress
 	probeAt  instant // when to ask a backup, if they make no more
 
+	justServed   bool // a request has had its reply since the lane last advanced
 	stalled      bool
 	hasDoomed    bool // some requests have a doom, and are not in flight
 	resting      bool // stalled, drained, and waiting for a timer
@@ -124,6 +125,8 @@ func (l *lane) add(r *request, now instant) {
 // advance does whatever the lane's state now allows. It ends every change to
 // a lane, and the lane must not be used afterwards: it may have been retired.
 func (l *lane) advance(now instant) {
+	justServed := l.justServed
+	l.justServed = false
 	if l.hasDoomed {
 		l.dropDoomed()
 	}
@@ -132,14 +135,14 @@ func (l *lane) advance(now instant) {
 		l.retire()
 	case l.partition == unrouted:
 	case !l.stalled:
-		l.sendUnsent(now)
+		l.sendUnsent(justServed, now)
 	case l.inFlight > 0 || l.resting:
 	default:
 		l.rest(now)
 	}
 }
 
-func (l *lane) sendUnsent(now instant) {
+func (l *lane) sendUnsent(justServed bool, now instant) {
 	for r := l.unsent; r != nil && l.inFlight < l.window && !l.awaitsTurn(r); r = l.unsent {
 		if r.stopSettling != nil {
 			l.unsent = r.next
@@ -150,6 +153,10 @@ func (l *lane) sendUnsent(now instant) {
 		}
 		if r.stream != noStream && r.write && l.reads > 0 || l.awaitsUnread(r) {
 			return // a write must not pass a read that may yet fail, or be sent again
+		}
+		if !justServed && r.needsCheck() {
+			l.insertCheck()
+			continue
 		}
 		l.correctDate(r, now)
 		if l.inFlight == 0 {
@@ -243,6 +250,9 @@ func (l *lane) answer(r *request, reply Reply, err error, now instant) {
 	if r.doubtful && r.taking.Takes && code == Error(command.ErrNoRoomForRequest) {
 		verdict = busy // its reply may be stored, and there was room for it before
 	}
+	if r.isCheck && verdict == rejected {
+		verdict = stored // the pop gets an answer of its own
+	}
 	switch verdict {
 	case stored:
 		if l.mustRunAgain(r) {
@@ -296,6 +306,12 @@ func (l *lane) succeed(r *request, reply Reply, err error) {
 		reply, err = nil, ErrConflict+" a watched key has changed"
 	}
 	l.window, l.rejected = min(l.window+1, maxInFlight), l.rejected && l.inFlight > 0
+	l.justServed = true
+	if r.isCheck { // it is no sign that the pop will be taken
+		l.remove(r)
+		l.client.finish(r, nil, nil)
+		return
+	}
 	l.client.retries.earn()
 	if r.write && r.prev != nil && l.stalled && l.key.isOfStream() {
 		l.sparedUntil = l.heard + l.client.options.Timeout // those before it have run, and one more round fetches their replies
@@ -377,7 +393,11 @@ func (l *lane) remove(r *request) {
 	if l.unsent == r {
 		l.unsent = r.next
 	}
-	if next := r.next; next != nil && next.takesTurns && next.doom == nil {
+	switch next := r.next; {
+	case next == nil || !next.takesTurns || next.doom != nil:
+	case r.isCheck:
+		next.submitted = max(next.submitted, r.submitted)
+	default:
 		next.submitted = max(next.submitted, l.heard)
 	}
 	if r.stopSettling != nil {

@@ -94,7 +94,7 @@ func TestLongReplyOfAWriteLeavesASilentConnection(t *testing.T) {
 			c.reply([]string{bulk(start), bulk("end"), "$-1"}[pieces.Add(1)-1])
 		}
 	})
-	got, err := readToEnd(t, send(t, f.client(Options{}).InPieces(), "LPOP", "k", 9).wantLong(t))
+	got, err := readToEnd(t, send(t, f.client(Options{QuietAfter: time.Hour}).InPieces(), "LPOP", "k", 9).wantLong(t))
 	if err != nil || string(got) != start+"end" || attempts.Load() < 2 {
 		t.Errorf("got %d bytes in %d attempts, and %v", len(got), attempts.Load(), err)
 	}

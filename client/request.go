@@ -43,6 +43,7 @@ type request struct {
 	turn       turns.Turn
 	takesTurns bool
 	brief      bool // it is a stream's read, whose reply is a few bytes
+	isCheck    bool // the client has put it before a pop
 
 	ctx  context.Context
 	done Callback // nil if its caller waits, on wake or on pending
@@ -114,6 +115,10 @@ func (r *request) deliver() {
 // mayResend reports whether another attempt can neither repeat a write nor pass an earlier request.
 func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len(r.id) > 0) }
 
+// mayBeRepeatedBlindly reports whether it is a gateway's write whose client has no request ID, and has no part of the reply yet.
+// If that client hears nothing for long, it may send the write again, and both would run.
+func (r *request) mayBeRepeatedBlindly() bool { return r.takesTurns && r.ownID && !r.hasRun }
+
 // holdsWrites reports whether its stream's writes must wait for its reply. A write can be refused for its size
 // as late as when it is applied, and the next would then be in the log.
 func (r *request) holdsWrites() bool { return !r.write || r.taking.MayOutgrow }
@@ -146,6 +151,16 @@ func (l *requestList) push(r *request) {
 		l.tail.next = r
 	}
 	l.tail = r
+}
+
+func (l *requestList) insertBefore(r, next *request) {
+	r.prev, r.next = next.prev, next
+	if next.prev == nil {
+		l.head = r
+	} else {
+		next.prev.next = r
+	}
+	next.prev = r
 }
 
 func (l *requestList) remove(r *request) {

@@ -40,6 +40,9 @@ func (c *Client) review() {
 	now := now()
 	// A late review means that this process is short of CPU. Silence then says nothing about the nodes, and more reviews would not help.
 	late := now - c.reviewDue
+	if late >= defaultQuietAfter {
+		c.starvedUntil = now
+	}
 	for _, l := range c.lanes {
 		l.expire(now)
 	}

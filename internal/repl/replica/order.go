@@ -42,6 +42,7 @@ func (r *replica) expireStarted(by time.Duration) {
 //
 // Tallow's own client keeps time by itself, and cancels a write when that is up. While a backup works, such a write
 // has its full time from when it was logged. While none does, a cancelled one ends at once.
+// It still waits for one that takes data and has committed.
 func (r *replica) expireOverdue(by time.Duration) {
 	if r.writes.len() == 0 || !r.serving() || r.writes.front().arrived > by && r.hasWorkingBackup() {
 		r.expireStarted(by)
@@ -57,7 +58,7 @@ func (r *replica) expireOverdue(by time.Duration) {
 		}
 		return p.arrived <= by || p.Abandoned.Load()
 	}
-	isDue := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && !p.Abandoned.Load() }
+	isDue := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && (p.InRuns || !p.Abandoned.Load()) }
 	pipelines := map[uint64]bool{}
 	for _, p := range r.writes.items() {
 		pipelines[p.Conn] = pipelines[p.Conn] || isDue(p) && !p.InRuns

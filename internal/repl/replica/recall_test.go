@@ -6,6 +6,23 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
+// A gateway cancels a pop at its timeout, and goes on waiting for the node's word.
+func TestCancelledPopThatHasCommittedIsAnswered(t *testing.T) {
+	r := newTestPrimary().r
+	h := r.host
+	h.startPeriod(h.tuning.FlushTime)
+	pop := &call.Request{Write: true, Takes: true, Conn: 1, Payload: []byte("call")}
+	pop.InRuns = true
+	h.Submit(pop)
+	pop.Abandoned.Store(true)
+	logged := r.writes.front()
+	logged.arrived, logged.started, r.commit = h.now-2*h.tuning.Hold, h.now-2*h.tuning.Hold, logged.at.Seq
+	r.tickRequests()
+	if pop.Outcome != 0 {
+		t.Errorf("it ended with %d before it was applied", pop.Outcome)
+	}
+}
+
 func TestWriteThatItsClientTimesEndsByWhetherItMayCommit(t *testing.T) {
 	p := newTestPrimary()
 	r, h := p.r, p.r.host

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestGatewayPopsOnlyRightAfterAReply(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	node, c := f.nodes[0], f.client(Options{QuietAfter: time.Hour})
+	stream := c.Stream().InTurn(firstTurn())
+
+	first, second := send(t, stream, "LPOP", "k"), send(t, stream, "RPOP", "k")
+	node.expect("EXISTS k").reply("-CLUSTERDOWN")
+	node.expect("EXISTS k").reply(":1")
+	node.expect("LPOP k").reply("-TRYAGAIN")
+	node.expect("RPOP k").reply("-TRYAGAIN")
+	node.expect("EXISTS k").reply("-OOM") // a pop may be what makes room
+	node.expect("LPOP k").reply("+a")
+	node.expect("RPOP k").reply("+b")
+	first.wantReply(t, "+a")
+	second.wantReply(t, "+b")
+
+	late := send(t, stream, "LPOP", "k")
+	node.expect("EXISTS k")
+	age(c, 2*patience)
+	_ = late.wantError(t, "CLUSTERDOWN")
+
+	ctx, hangUp := context.WithCancel(t.Context())
+	left := make(outcome, 1)
+	stream.Send(ctx, left.callback, "LPOP", "k")
+	check := node.expect("EXISTS k")
+	hangUp()
+	_ = left.wantError(t, context.Canceled.Error())
+	check.reply(":1")
+
+	send(t, stream, "ONCE", NewRequestID(time.Now(), "mine"), "RPOP", "k")
+	node.expect("RPOP k")
+}
+
+func TestCheckGivesAPopNoMoreTime(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
+	check := f.nodes[0].expect("EXISTS k")
+	age(c, patience/2)
+	check.reply(":1")
+	pop := f.nodes[0].expect("LPOP k")
+	age(c, patience/2)
+	pop.reply("-UNKNOWN")
+	_ = popped.wantError(t, "UNKNOWN")
+	if resends := c.Stats().Resends; resends > 0 {
+		t.Errorf("the overdue pop was sent %d more times", resends)
+	}
+}
