@@ -37,7 +37,19 @@ Tests: `TestBurstOfPopsFromUnevenCollectionsStaysWithinTheBuffers`, `TestPopThat
 
 CI saw a node of 160 MiB peak at 163 under writes of 1 MiB. With 32 threads each and 18 nodes on four cores, peaks were 148 to 179, at 0294afe too. A twentieth of so small a budget is too little
 for what is allocated during a slow collection. Nodes under 400 MiB now leave 20 MiB, or an eighth, which costs them that much cache. The same trial then gave 143 to 172, with 3 of 18 over, against 10.
-So a machine that far short of CPU can still pass the budget. Collecting before each allocation of 512 KiB gave about as much, and would slow large values.
+Sampling the heap in that trial showed three more causes:
+
+| cause | fix |
+| --- | --- |
+| A long reply that goes out in pieces was first rendered whole, so a pop of 16 MiB was held three times | It is rendered piece by piece (`resp.Cutter`) |
+| Go throttles a collector that takes half the CPU. It then neither slows allocation nor gives back free pages, of which 28 MiB lay beside a new buffer | `buffers.MakeRoom` then counts free pages as used, and gives them back |
+| Values of 1 MiB never waited for a collection, and Pebble's flushes and compactions make several buffers for each | Allocations of 512 KiB wait, and so do Pebble's writes of that size. Those who wait together share a collection |
+
+Peaks in 36 nodes were 142 to 162 before, 131 to 153 without the wait in Pebble's writes, and 131 to 147 with it. The trial takes as long as it did.
+Below the limit the cost is one reading of the runtime's metrics for each such allocation, and one more copy of each piece.
+Tests: `TestReplyThatIsSentInPiecesIsNotHeldTwice`, `TestValueOfAMebibyteWaitsForACollectionOnlyAtTheLimit`, `TestFreePagesAreNoRoomWhileTheCollectorIsThrottled`.
+
+## Very large elements
 
 **Open.** A very large element is held whole several times: `COPY` of one of 29 MiB takes 85, two of them
 shown to be in Pebble's table writer. `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/base/buffers"
 )
 
 // Left alone, Pebble flushes and compacts as fast as it can. For seconds at a time that takes
@@ -137,5 +139,6 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 		}
 		f.began, f.written = time.Now(), 0
 	}
+	buffers.MakeRoom(len(data)) // Pebble makes new buffers for each large value, and the next is likely to be as large
 	return f.File.Write(data)
 }

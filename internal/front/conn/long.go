@@ -20,6 +20,8 @@ const (
 	pieceBytes, idleStreamBytes = 256 << 10, 1 << 10
 	// longWriteReplyBytes is the length from which a write's reply is set aside, so that it waits here for a slow reader.
 	longWriteReplyBytes = 1 << 20
+	// cutBytes is about how much of a reply that is at hand goes in one piece.
+	cutBytes = 768 << 10
 )
 
 // A longReply is a call that has been set aside. Its memory counts in the server's budget but not
@@ -29,8 +31,8 @@ type longReply struct {
 	ofWrite bool
 	bytes   int64
 	begun   bool
-	// unsent is in wire form.
-	unsent []byte
+	// unsent is the rest of op.Reply.Body. It is rendered piece by piece, so that it is never held twice.
+	unsent resp.Cutter
 	// neglect looks now and then at how long ago the client last asked.
 	neglect *time.Timer
 	askedAt time.Duration
@@ -102,10 +104,8 @@ func (c *Conn) SendPiece(ask *Call, tag int64) {
 	op := long.op
 	then := func(err error) { long.pulled(ask, tag, err) }
 	switch {
-	case len(long.unsent) > 0:
+	case !long.unsent.Done():
 		long.passPiece(ask)
-	case len(op.Reply.Body) >= longReplyBytes:
-		op.renderAside(then)
 	case len(op.Reply.Body) > 0:
 		then(nil)
 	case op.Reply.More == nil:
@@ -131,25 +131,25 @@ func (long *longReply) pulled(ask *Call, tag int64, err error) {
 	case err != nil:
 		op.conn.dropLong(tag)
 		ask.Refuse("ERR " + err.Error())
-	case op.rendered:
-		long.unsent, op.Reply.Body = op.Reply.Body, nil
-		long.passPiece(ask)
 	default:
-		long.unsent = resp.Render(nil, op.Reply.Body, op.protocol)
-		op.Reply.Body = buffers.Recycle(op.Reply.Body, maxPooledBytes)
+		long.unsent = resp.Cut(op.Reply.Body)
 		long.passPiece(ask)
 	}
 }
 
 // passPiece answers ask with the start of what is unsent. A reply that has begun is never refused.
 func (long *longReply) passPiece(ask *Call) {
-	size := min(len(long.unsent), longWriteReplyBytes)
-	piece := resp.AppendBulk(ask.Reply.Body, long.unsent[:size])
-	if long.unsent = long.unsent[size:]; len(long.unsent) == 0 {
-		long.unsent = nil
+	op := long.op
+	size := min(len(op.Reply.Body), cutBytes)
+	piece := long.unsent.Next(buffers.Grow(nil, size+size/8), size)
+	wire := resp.Render(buffers.Grow(nil, size+size/8), piece, op.protocol)
+	if long.unsent.Done() {
+		long.unsent, op.Reply.Body = resp.Cutter{}, buffers.Recycle(op.Reply.Body, maxPooledBytes)
 	}
 	long.askedAt, ask.isPiece = ask.conn.worker.now, true
-	ask.Answer(piece)
+	ask.Answer(resp.AppendBulk(buffers.Grow(ask.Reply.Body, len(wire)+size/16), wire))
+	buffers.Recycle(piece, 0)
+	buffers.Recycle(wire, 0)
 }
 
 // dropLong ends a long reply, if there is one with that tag.

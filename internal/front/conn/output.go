@@ -30,7 +30,7 @@ func (c *Conn) flush() error {
 			return c.sendOutput()
 		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
-			op.renderAside(op.pulled)
+			op.renderAside()
 			break
 		}
 		if err := c.render(op); err != nil {
@@ -113,8 +113,8 @@ func (c *Conn) render(op *Call) error {
 // longReplyBytes is the size from which rendering a reply would keep the loop's other connections waiting.
 const longReplyBytes = 4 << 20
 
-// renderAside has another goroutine render the call's reply into a buffer of its own, and then runs done on the worker.
-func (op *Call) renderAside(done func(error)) {
+// renderAside has another goroutine render the call's reply into a buffer of its own.
+func (op *Call) renderAside() {
 	c, body, protocol := op.conn, op.Reply.Body, op.protocol
 	op.pulling = true
 	go func() {
@@ -124,7 +124,7 @@ func (op *Call) renderAside(done func(error)) {
 		c.Post(func() {
 			op.Reply.Body, op.rendered = wire, true
 			c.touch()
-			done(nil)
+			op.pulled(nil)
 		})
 	}()
 }

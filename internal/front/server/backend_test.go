@@ -203,7 +203,7 @@ func (b *fakeBackend) runOnKey(reply *call.Reply, c command.Command) {
 		b.values[string(c.Key)] = string(c.Args[2])
 		b.changes[string(c.Key)]++
 		reply.Body = resp.AppendOK(reply.Body)
-	case "get":
+	case "get", "getex":
 		if value, found := b.values[string(c.Key)]; found {
 			reply.Body = resp.AppendBulk(reply.Body, value)
 		} else {
