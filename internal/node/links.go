@@ -26,7 +26,27 @@ func (n *Node) hello(purpose peer.Purpose) peer.Hello {
 		Purpose: purpose,
 		Cluster: fmt.Sprintf("%016x", uint64(n.Map().Cluster)),
 		Sender:  n.self.String(),
+		Era:     uint64(n.admitted.Era),
+		Version: uint64(n.admitted.Version),
 	}
+}
+
+var errOtherHistory = errors.New("other controllers than this node's have admitted it, as in a copy of the cluster")
+
+// awaitCommonHistory refuses a peer from a fork of the cluster, where the same incarnations
+// name other processes. It first waits, since this node's map may only be behind.
+func (n *Node) awaitCommonHistory(ctx context.Context, conn *peer.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	admitted := clustermap.Stamp{Era: clustermap.EraID(conn.Remote().Era), Version: clustermap.Version(conn.Remote().Version)}
+	for m := n.Map(); m.Stamp().Era != admitted.Era && !m.History().Contains(admitted); m = n.Map() {
+		select {
+		case <-ctx.Done():
+			return errOtherHistory
+		case <-time.After(minRedial):
+		}
+	}
+	return nil
 }
 
 // remoteMember returns the incarnation at the other end of conn.
@@ -43,12 +63,22 @@ func (n *Node) dial(ctx context.Context, member clustermap.Member, purpose peer.
 	defer cancel()
 	hello := n.hello(purpose)
 	hello.Receiver = member.String()
-	return peer.Dial(ctx, n.Map().Node(member.Node).PeerAddr, n.config.Credentials, hello)
+	conn, err := peer.Dial(ctx, n.Map().Node(member.Node).PeerAddr, n.config.Credentials, hello)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.awaitCommonHistory(ctx, conn); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
 }
 
 // servePeer handles a connection to the peer port.
 func (n *Node) servePeer(conn *peer.Conn) {
 	from, err := remoteMember(conn)
+	if err == nil {
+		err = n.awaitCommonHistory(n.life, conn)
+	}
 	switch purpose := conn.Remote().Purpose; {
 	case purpose == transfer.Purpose:
 		err = n.serveTransfers(conn)

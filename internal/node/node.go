@@ -54,6 +54,7 @@ type Node struct {
 	busiest       atomic.Pointer[[]control.PartitionUsage]
 
 	self       clustermap.Member
+	admitted   clustermap.Stamp // the map of its welcome
 	clusterMap atomic.Pointer[clustermap.Map]
 	updatedAt  atomic.Pointer[time.Time] // when the controllers last spoke
 
@@ -164,7 +165,7 @@ func (n *Node) register(ctx context.Context) (*clustermap.Map, error) {
 	if first.Version < registration.Seen {
 		return nil, fmt.Errorf("the controllers have map version %d, older than the %d that this node has seen", first.Version, registration.Seen)
 	}
-	n.session, n.self = session, welcome.Member
+	n.session, n.self, n.admitted = session, welcome.Member, first.Stamp()
 	if err := n.checkCurrent(first); err != nil {
 		return nil, err
 	}

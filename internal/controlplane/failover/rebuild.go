@@ -34,24 +34,26 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	s.Map = &m
 	s.rebuildNodes(base, offers)
 	holders, epochs := make([][]clustermap.NodeID, len(base.Partitions)), make([]clustermap.Epoch, len(base.Partitions))
+	onOwnFolder := make(map[clustermap.NodeID]bool)
 	for _, offer := range offers {
 		node := m.NodeNamed(offer.Registration.Name)
 		if node == nil {
 			continue
 		}
+		onOwnFolder[node.ID] = offer.Registration.Disk == node.Disk
 		for _, held := range offer.Copies {
 			if id := held.Partition; int(id) < len(holders) {
 				holders[id], epochs[id] = append(holders[id], node.ID), max(epochs[id], held.Epoch)
 			}
 		}
-		// A replica may have joined the set since base was saved, and an emptied one can't say that it held anything.
-		for id, p := range base.Partitions {
-			if _, assigned := p.Replica(node.ID); assigned && offer.Registration.Disk != node.Disk {
-				holders[id] = append(holders[id], node.ID)
-			}
-		}
 	}
 	for id, p := range base.Partitions {
+		// A replica may have joined the set since base was saved, and one that is missing or emptied can't say so.
+		for _, replica := range p.Replicas {
+			if !onOwnFolder[replica.Node] {
+				holders[id] = append(holders[id], replica.Node)
+			}
+		}
 		s.rebuildPartition(p, holders[id], max(p.Epoch, epochs[id])+rebuildGap)
 	}
 	return s

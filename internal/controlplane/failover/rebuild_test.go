@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -93,5 +94,70 @@ func TestFolderFromAnotherHistoryIsNotTakenAtItsWord(t *testing.T) {
 		if s.state.Disks[b-1].holds(stray.Holds[0]) != believed {
 			t.Errorf("a folder with map %d of %d: believed is %v", saved, base.Version, !believed)
 		}
+	}
+}
+
+// offerTo has a node that is starting offer a map, or a blank folder if that is nil.
+func (s *script) offerTo(rebuilder *Rebuilder, node clustermap.NodeID, m *clustermap.Map) {
+	r := s.registration(node)
+	if m == nil {
+		m, r.Disk, r.Seen = new(clustermap.Map), r.Boot, 0
+	} else {
+		r.Cluster, r.Seen, r.Saved = m.Cluster, m.Version, m.Stamp()
+	}
+	rebuilder.Hear(s.now, control.Holdings{Map: m}.Offer(r, clustermap.Stamp{}))
+}
+
+// rebuilderWithoutB has heard from all but b, which is down and in no set by the only map on offer. a has lost its folder.
+func rebuilderWithoutB(s *script) *Rebuilder {
+	s.kill(b)
+	s.record(a, c)
+	s.report(a, control.Report{SetChanges: []control.SetChange{{Partition: 1, Basis: s.state.Map.Partitions[1].Changed, InSync: s.members(a, c)}}})
+	s.pass(2 * downAfter)
+	rebuilder := NewRebuilder(NewState(), Founding{Era: 3})
+	s.offerTo(rebuilder, c, s.state.Map)
+	s.offerTo(rebuilder, spare, s.state.Map)
+	s.offerTo(rebuilder, a, nil)
+	return rebuilder
+}
+
+func TestRebuildWaitsForANodeThatMayHaveReturnedUnseen(t *testing.T) {
+	s := newScript(t)
+	if _, err := rebuilderWithoutB(s).Rebuild(s.now, false); err == nil || !strings.Contains(err.Error(), "wait for n2;") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestForcedRebuildCountsEachMissingReplicaAsAMember(t *testing.T) {
+	s := newScript(t)
+	state, err := rebuilderWithoutB(s).Rebuild(s.now, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if set := state.Map.Partitions[0].InSync; !holdsNode(set, b) {
+		t.Errorf("the set is %v", set)
+	}
+}
+
+func TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing(t *testing.T) {
+	s := newScript(t)
+	abandoned := s.state.Map
+	s.rebuild()
+	s.register(control.Registration{Level: clustermap.NewestLevel, Boot: 99, Disk: 99, Name: "newcomer"})
+	s.apply(&Command{})
+	s.state.Overtaken = abandoned.Version + 1
+	rebuilder := NewRebuilder(s.state, Founding{Era: 4})
+	for node := a; node <= spare; node++ {
+		s.offerTo(rebuilder, node, abandoned)
+	}
+	if _, err := rebuilder.Rebuild(s.now, false); err == nil || !strings.Contains(err.Error(), "wait for newcomer;") {
+		t.Errorf("got %v", err)
+	}
+	state, err := rebuilder.Rebuild(s.now, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if state.Map.Partitions[0].Epoch <= s.partition().Epoch || state.LastIncarnation <= s.state.LastIncarnation {
+		t.Error("an epoch or an incarnation is used again")
 	}
 }

@@ -106,8 +106,8 @@ func (b *Rebuilder) prefers(m *clustermap.Map) bool {
 	return lead > 0
 }
 
-// Rebuild returns the state with which to go on, or why there is none yet. It waits for every node that
-// may hold data or still obey other controllers, unless it is forced.
+// Rebuild returns the state with which to go on, or why there is none yet. Unless it is forced it waits
+// for every node, since any may hold data or still obey other controllers.
 func (b *Rebuilder) Rebuild(now time.Time, forced bool) (*State, error) {
 	base, offers, err := b.survey(now, forced)
 	if err != nil {
@@ -127,12 +127,17 @@ func (b *Rebuilder) survey(now time.Time, forced bool) (base *clustermap.Map, of
 	if base = b.best; base == nil {
 		return nil, nil, errors.New("no node has offered its copy of the map; start the nodes, or a controller on a folder that is up to date")
 	}
+	// The nodes that took a later map from these controllers may be the ones that are missing.
+	own := b.state.Map
+	if own.Cluster == base.Cluster && own.Created() && b.state.Settled > base.Version {
+		base = own
+	}
 	for _, name := range slices.Sorted(maps.Keys(b.offers)) {
 		if offer := b.offers[name]; now.Sub(offer.at) < offerLife && (offer.Stamp.Version == 0 || offer.Stamp.Cluster == base.Cluster) {
 			offers = append(offers, offer.Offer)
 		}
 	}
-	switch awaited := awaitedNodes(base, offers); {
+	switch awaited := awaitedNodes(offers, base, b.best, own); {
 	case forced:
 	case len(awaited) > 0:
 		if len(awaited) > namesShown {
@@ -146,21 +151,22 @@ func (b *Rebuilder) survey(now time.Time, forced bool) (base *clustermap.Map, of
 	return base, offers, err
 }
 
-// awaitedNodes does without a node that was down and in no set, unless some node has acted on a map that none has saved.
-func awaitedNodes(base *clustermap.Map, offers []*control.Offer) (names []string) {
-	present, needed, exact := make(map[*clustermap.Node]bool), make(map[clustermap.NodeID]bool), true
-	for _, offer := range offers {
-		present[base.NodeNamed(offer.Registration.Name)] = true
-		exact = exact && base.History().Contains(offer.Stamp)
-	}
-	for _, p := range base.Partitions {
-		for _, member := range p.InSync {
-			needed[member.Node] = true
+// awaitedNodes does without no node that is down in base: the only other witness of its return may have lost its folder.
+// The other maps may name nodes that base has never heard of.
+func awaitedNodes(offers []*control.Offer, base *clustermap.Map, others ...*clustermap.Map) (names []string) {
+	known := make(map[string]bool)
+	for _, m := range append([]*clustermap.Map{base}, others...) {
+		present := make(map[*clustermap.Node]bool)
+		for _, offer := range offers {
+			present[m.NodeNamed(offer.Registration.Name)] = true
 		}
-	}
-	for _, node := range base.Nodes {
-		if !node.Removed && !present[node] && (!node.Down || needed[node.ID] || !exact) {
-			names = append(names, node.Name)
+		for _, node := range m.Nodes {
+			if m.Cluster == base.Cluster && !node.Removed && !present[node] && !known[node.Name] {
+				names = append(names, node.Name)
+			}
+		}
+		for _, node := range m.Nodes {
+			known[node.Name] = true
 		}
 	}
 	return names

@@ -72,6 +72,9 @@ type Hello struct {
 	// Receiver, if a caller sets it, is the Sender that it means to reach. The handshake fails with any
 	// other, at both ends, since an address may have passed to another process.
 	Receiver string `json:"receiver,omitempty"`
+	// Era and Version name the map with which a node was admitted.
+	Era     uint64 `json:"era,omitempty"`
+	Version uint64 `json:"version,omitempty"`
 }
 
 // handshake runs one side of the exchange under a deadline and a small frame limit.

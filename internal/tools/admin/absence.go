@@ -48,7 +48,7 @@ func (c *Cluster) doubt(p *clustermap.Partition) string {
 func (c *Client) stillRunning(ctx context.Context, cluster *Cluster, losses []*loss) map[clustermap.NodeID]bool {
 	var unheard []clustermap.NodeID
 	for _, l := range losses {
-		for _, node := range l.unusable {
+		for _, node := range l.doneWithout() {
 			if !l.harmless() && !cluster.Heard(node) && !slices.Contains(unheard, node) {
 				unheard = append(unheard, node)
 			}

@@ -19,6 +19,8 @@ type loss struct {
 	lacking, emptied []clustermap.NodeID
 	// unusable are the replicas that are no sources.
 	unusable []clustermap.NodeID
+	// strangers are the missing nodes that may have joined the set unknown to a rebuilt map, if that matters.
+	strangers []clustermap.NodeID
 	// bare says that each source is on an empty or old disk, or has only begun to be filled.
 	bare bool
 }
@@ -93,6 +95,13 @@ func (c *Cluster) assess(p *clustermap.Partition) *loss {
 			l.emptied = append(l.emptied, member.Node)
 		}
 	}
+	if p.Former != nil && len(l.lacking) == 1 {
+		for _, node := range c.Nodes {
+			if !node.Removed && !c.Heard(node.ID) && node.Machine != c.Node(l.lacking[0]).Machine {
+				l.strangers = append(l.strangers, node.ID)
+			}
+		}
+	}
 	return l
 }
 
@@ -110,7 +119,13 @@ func (c *Cluster) isBare(p *clustermap.Partition, node clustermap.NodeID) bool {
 }
 
 // harmless holds because every acknowledged write is with two members of the set (R3).
-func (l *loss) harmless() bool { return len(l.lacking) < 2 }
+func (l *loss) harmless() bool { return len(l.lacking) < 2 && len(l.strangers) == 0 }
+
+// possibleHolders returns the nodes with which writes may be lost.
+func (l *loss) possibleHolders() []clustermap.NodeID { return slices.Concat(l.lacking, l.strangers) }
+
+// doneWithout returns the nodes whose return could make the loss smaller.
+func (l *loss) doneWithout() []clustermap.NodeID { return slices.Concat(l.unusable, l.strangers) }
 
 // obstacleToForce says why no operator's word is enough to force the partition, if that is so. A bare copy would
 // replace any better one that turned up, so each that might be better must first be seen to be gone.
@@ -145,7 +160,7 @@ func (c *Cluster) lacksAny(l *loss, sources []clustermap.Member) bool {
 func (c *Cluster) exceeds(l *loss, last controller.Showing) bool {
 	shown, found := last.Losses[l.partition.ID]
 	unnamed := func(node clustermap.NodeID) bool { return !slices.Contains(shown.Lacking, node) }
-	return last.Unfinished && (!found || c.lacksAny(l, shown.Sources) || slices.ContainsFunc(l.lacking, unnamed))
+	return last.Unfinished && (!found || c.lacksAny(l, shown.Sources) || slices.ContainsFunc(l.possibleHolders(), unnamed))
 }
 
 func (c *Cluster) describe(l *loss) string {
@@ -159,6 +174,9 @@ func (c *Cluster) describe(l *loss) string {
 	text := "would go on from " + list(sources, "or")
 	if l.harmless() {
 		return text + ", and lose no acknowledged write, unless a disk was rolled back unnoticed"
+	}
+	if len(l.strangers) > 0 {
+		return text + fmt.Sprintf(", and lose any acknowledged write that only %s and another missing node held; the rebuilt map may be too old to show one", list(l.lacking, "and"))
 	}
 	text += fmt.Sprintf(", and lose any acknowledged write that only %s held", list(l.lacking, "and"))
 	if len(l.emptied) > 0 {

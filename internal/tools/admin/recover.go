@@ -149,6 +149,7 @@ func (c *Client) rebuild(ctx context.Context, confirmed bool, say Progress) (reb
 		return false, err
 	}
 	say(cluster.View.Halted + ".\nThey can rebuild the map from the nodes that are present. Make sure that no other controllers of this cluster are running.\n" +
+		"If all of those had fallen behind, and two machines or their disks are missing, writes may be lost that nothing here can show.\n" +
 		partitionsNext)
 	if !confirmed {
 		return false, ErrUnconfirmed
@@ -213,8 +214,9 @@ func (c *Client) planRecovery(ctx context.Context, cluster *Cluster) *recoveryPl
 	}
 	running := c.stillRunning(ctx, cluster, plan.losses)
 	plan.losses = slices.DeleteFunc(plan.losses, func(l *loss) bool {
-		if i := slices.IndexFunc(l.unusable, func(node clustermap.NodeID) bool { return running[node] }); i >= 0 && !l.harmless() {
-			node := cluster.Node(l.unusable[i])
+		missing := l.doneWithout()
+		if i := slices.IndexFunc(missing, func(node clustermap.NodeID) bool { return running[node] }); i >= 0 && !l.harmless() {
+			node := cluster.Node(missing[i])
 			putOff(l.partition, fmt.Sprintf("%s is still running at %s, though the controllers don't hear it; let it join, or stop it", node.Name, node.PeerAddr))
 			return true
 		}
@@ -240,7 +242,7 @@ func (p *recoveryPlan) show(say Progress) {
 func (p *recoveryPlan) showing() *controller.Showing {
 	showing := &controller.Showing{Unfinished: len(p.losses) > 0 || p.unfinished() != nil, Losses: map[clustermap.PartitionID]controller.ShownLoss{}}
 	for _, l := range p.losses {
-		showing.Losses[l.partition.ID] = controller.ShownLoss{Sources: l.sources, Lacking: l.lacking}
+		showing.Losses[l.partition.ID] = controller.ShownLoss{Sources: l.sources, Lacking: l.possibleHolders()}
 	}
 	return showing
 }

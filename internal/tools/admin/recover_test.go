@@ -265,3 +265,23 @@ func TestRunThatFoundNoLeaderAcceptsNoLossForTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuiltMapVouchesForNoLossOnlyIfOneMachineIsMissing(t *testing.T) {
+	for name, test := range map[string]struct{ rebuilt, oneMachine, harmless bool }{
+		"the controllers' own map": {false, false, true},
+		"two machines":             {true, false, false},
+		"two nodes of one machine": {true, true, true},
+	} {
+		c := outage(1, 4) // n4 is no replica
+		p := c.Partitions[0]
+		if test.rebuilt {
+			p.Former = p.InSync
+		}
+		if test.oneMachine {
+			c.Node(4).Machine = c.Node(1).Machine
+		}
+		if l := c.assess(p); strings.Contains(c.describe(l), "lose no") != test.harmless || l.harmless() != test.harmless {
+			t.Errorf("%s: %s", name, c.describe(l))
+		}
+	}
+}

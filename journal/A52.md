@@ -1,0 +1,9 @@
+# A52: nodes that a recovery had done without undid it
+
+**Found by** a tester. After a forced rebuild and 500 new writes, the two abandoned nodes came up 2 s before the others. The controllers rebuilt the map from theirs, and the new writes were lost under HEALTHY.
+
+**Cause.** A rebuild took its base from the offers alone, though the controllers' own map was later, and named a node that the offers did not.
+
+**Fix.** The controllers' own map is the base if nodes have acted on it beyond the best offer. A rebuild waits for the nodes of both. Marking nodes down does not count as acting, so controllers that idle on old folders gain nothing.
+
+**Test.** `TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing`.
