@@ -291,3 +291,22 @@ func TestLongPopOutlastsOutages(t *testing.T) {
 		t.Errorf("got %d bytes, and %v", len(got), err)
 	}
 }
+
+func TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	counted := send(t, c.Stream().InTurn(firstTurn()), "INCR", "n")
+	count := f.nodes[0].expect("INCR n")
+	c.mu.Lock()
+	starvedAt := now() - 2*recallGrace
+	c.starvedUntil, c.reviewDue = starvedAt, starvedAt
+	for _, l := range c.lanes {
+		l.requests.head.submitted -= 2 * patience
+		l.requests.head.recalledAt, l.conn.heard = starvedAt, starvedAt
+	}
+	c.review()
+	c.starvedUntil += time.Hour // the reply need not hurry
+	c.unlock()
+	count.reply(":1")
+	counted.wantReply(t, ":1")
+}

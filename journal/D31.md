@@ -9,6 +9,7 @@ And a node counted its own 4 s from a write's arrival, so one that was logged at
 
 **Fix.** At its timeout the gateway cancels the write, and waits for the node's word unless that is silent for 750 ms (`recall` in `client/expiry.go`). A held write is then refused, and a logged one gets its reply.
 For Tallow's own client a node counts a logged write's time from the log while a backup works. While none does, it answers a cancelled write at once (`replica/order.go`).
+Time in which the gateway itself was short of CPU does not count as the node's silence.
 
 **Tried.** The gateway's part alone left 115 of 39,446 updates in doubt, against 23,321 of 40,697 before. With both parts there were none of 37,918.
 
@@ -17,6 +18,6 @@ For Tallow's own client a node counts a logged write's time from the log while a
 **Cost.** If a node falls silent with a write, the gateway answers up to 750 ms later. A write that is logged late and then commits slowly can outlast the timeout by 4 s, and so a stock client's too.
 
 **Still open.** On a machine with 25 times more work than cores, `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` showed the doubt in one run of eleven.
-The likely cause is a node that is starved for 750 ms, which looks like a paused one.
+The likely cause is a node that is starved for 750 ms, which looks like a paused one. Waiting longer for it would bring [B5](B5.md) back. With five times more work than cores, six runs showed no doubt.
 
-**Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`.
+**Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.

@@ -5,7 +5,7 @@
 **Cause.** A refusal is withheld until the client pauses, or for 250 ms. The withheld replies filled the pipeline first, which passed for a deep pipeline and began the wait anew.
 A connection also rested for as long as its commands followed a refusal for overload, and so could not catch up with them.
 
-**Fix** (`conn/lull.go`). Withheld replies no longer count against the depth of a pipeline, up to 65,536. A tester then showed the same with 400 callers of 50 KB each, so they may also take 16 times its bytes, while the buffers have room. What follows depends on the client:
+**Fix** (`conn/lull.go`). Withheld replies no longer count against the depth of a pipeline, up to 65,536. A tester then showed the same with 400 callers of 50 KB each, so they may also take 16 times its bytes, while the buffers have room. A request no longer counts once it has its reply. What follows depends on the client:
 
 | client | is served again |
 | --- | --- |
@@ -20,6 +20,7 @@ Only a refusal of its own prolongs a plain connection's rest.
 
 **Cost.** A connection that fills its pipeline may have its replies withheld for 1 s. In the case above, service was back within a second of the nodes, at 6,000 and 25,000 commands a second and with 8,000 callers.
 
-**Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers with more than that outstanding are a pipeline without end, and are served again when they pause.
+**Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers whose withheld replies pass those limits, or whose requests take over a second to run, can't be told from a pipeline without end. They are served again when they pause.
+Serving them sooner would let such a pipeline run behind its refusal, and withholding for longer would make stock clients resend.
 
 **Tests.** `server/lull_test.go`.

@@ -40,6 +40,7 @@ type Call struct {
 	protocol                     resp.Protocol
 	startedAt                    time.Duration
 	bytes                        int // counted in the conn's callBytes
+	requestBytes                 int // the part of those that its request takes
 	answered                     bool
 	pulling                      bool   // its stream's next piece is being made, or its reply rendered
 	estimated                    bool   // it counts in a replyEstimate
@@ -124,7 +125,7 @@ func (op *Call) SubmitBlock(block *command.Block) {
 // holdDecoded charges the memory that the core needs to decode the call, where that is much.
 func (op *Call) holdDecoded(bytes int) {
 	if bytes > maxPooledBytes {
-		op.hold(bytes)
+		op.holdRequest(bytes)
 	}
 }
 
@@ -165,7 +166,7 @@ func (op *Call) start(size int, write bool) {
 	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
 	c.hasWritten = c.hasWritten || write
 	c.started.add(op)
-	op.hold(size)
+	op.holdRequest(size)
 }
 
 // Go answers the call with the neutral reply or the error reply of work, which runs on a goroutine
@@ -278,6 +279,7 @@ func (op *Call) conclude() {
 	}
 	op.holdReply()
 	op.settleOrder()
+	op.forgetRequestInLull()
 	if op.tag != untagged {
 		c.replies.push(op)
 	}

@@ -30,6 +30,8 @@ type lull struct {
 	// readyAt is when the refusals could first have left, and causedAt when the latest came about.
 	readyAt, causedAt time.Duration
 	deep, timed       bool
+	// forgottenBytes counts the requests that have been freed ahead of their replies.
+	forgottenBytes int
 	// keepsLast has the latest reply wait for the pause, or a client that has finished could retry before that is seen.
 	keepsLast bool
 	// undelivered says that the pause has come, and that the kernel still has a refusal to send.
@@ -57,7 +59,8 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	if c.heldBack {
 		l.heldBackAt = now
 	}
-	l.deep = l.deep || c.heldBack || c.calls >= c.worker.server.config.MaxPipeline
+	config := &c.worker.server.config
+	l.deep = l.deep || c.heldBack || c.calls >= config.MaxPipeline || l.forgottenBytes >= config.MaxPipelineBytes
 	switch head := c.replies.head; {
 	case head != nil && head.Number <= l.last && !head.answered:
 		l.readyAt = 0
@@ -91,6 +94,18 @@ func (c *Conn) awaitLull() (waits, came bool) {
 		})
 	}
 	return !l.keepsLast, false
+}
+
+// forgetRequestInLull frees the request of a call whose whole reply may be withheld.
+// Large requests would otherwise fill the pipeline before the client's callers had all come to wait.
+func (op *Call) forgetRequestInLull() {
+	l := &op.conn.order.lull
+	if l.first == 0 || op.hasMore() {
+		return
+	}
+	l.forgottenBytes += op.requestBytes
+	op.holdRequest(-op.requestBytes)
+	op.Payload = nil
 }
 
 // keepsUp reports whether the server has taken all that the client has sent, and the client all that the server has.

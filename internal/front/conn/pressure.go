@@ -140,6 +140,11 @@ func (op *Call) hold(bytes int) {
 	op.conn.callBytes += bytes
 }
 
+func (op *Call) holdRequest(bytes int) {
+	op.requestBytes += bytes
+	op.hold(bytes)
+}
+
 // mayRefuseReply reports whether a reply of some size must find room. That of a write never does: it
 // may be the only copy of what the write removed. It overdraws the budget, which pauses the connection.
 func (op *Call) mayRefuseReply(size int) bool {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
@@ -101,8 +102,9 @@ func TestCallersThatShareAConnectionAreServedAgain(t *testing.T) {
 	}
 }
 
-// awaitLargeCallers reads until a write to b has run, or for most replies. Writes to c run, and are withheld with the refusals.
-func awaitLargeCallers(t *testing.T, callers, most int) (served bool) {
+// awaitLargeCallers reads until a write to b has run, or for most replies. Each caller sends another command
+// before that write, which runs, and whose reply is withheld with the refusals.
+func awaitLargeCallers(t *testing.T, other string, callers, most int) (served bool) {
 	backend := newFakeBackend()
 	backend.beforeBatch = func() { time.Sleep(5 * time.Millisecond) }
 	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10}, backend)
@@ -111,14 +113,14 @@ func awaitLargeCallers(t *testing.T, callers, most int) (served bool) {
 		idle <- true
 	}
 	refusers["by the core"](f, c)
-	defer keepSending(c, "SET c "+strings.Repeat("x", 2000)+"\r\nSET b 1\r\n", idle)()
-	replies := bufio.NewReader(c)
+	defer keepSending(c, other+"\r\nSET b 1\r\n", idle)()
+	replies := resp.NewReader(c)
 	for count := range most {
-		reply, err := replies.ReadString('\n')
+		reply, err := replies.ReadValue()
 		switch toB := count%2 == 0; {
 		case err != nil:
 			t.Fatal("the connection was never served again: ", err)
-		case toB && reply == "+OK\r\n":
+		case toB && reply.String() == "+OK":
 			return true
 		case toB && count > 0:
 			idle <- true
@@ -127,19 +129,40 @@ func awaitLargeCallers(t *testing.T, callers, most int) (served bool) {
 	return false
 }
 
-// Their requests are few, but together larger than a pipeline may be.
+var largeValue = strings.Repeat("x", 2000)
+
+// Their requests are few, but together larger than a pipeline may be, even while its replies are withheld.
 func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
 	t.Parallel()
-	if !awaitLargeCallers(t, 40, 1<<20) {
-		t.Error("the connection was never served again")
+	for _, callers := range []int{40, 200} {
+		if !awaitLargeCallers(t, "SET c "+largeValue, callers, 1<<20) {
+			t.Errorf("%d callers were never served again", callers)
+		}
+	}
+}
+
+// No reply can leave before the first, so the server takes them all only if it keeps no request that has been answered.
+func TestAnsweredRequestsLeaveRoomBehindARefusal(t *testing.T) {
+	t.Parallel()
+	const writes = 200
+	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10}, newFakeBackend())
+	c, release := f.dial(), f.backend.hold("a")
+	c.send("SET a 1")
+	refusers["for overload"](f, c)
+	c.sendRaw(strings.Repeat("SET c "+largeValue[:200]+"\r\n", writes))
+	f.eventually("all are taken", func() bool { return f.Stats().Commands == 2+writes })
+	release()
+	c.expect("+OK", "-TRYAGAIN")
+	for range writes {
+		c.expect("+OK")
 	}
 }
 
 func TestOpenBugCallersWithVeryMuchOutstandingStayRefused(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	if !awaitLargeCallers(t, 200, 6000) {
-		symptom = errors.New("200 callers were refused 15 times each after one refusal")
+	if !awaitLargeCallers(t, "ECHO "+largeValue, 200, 6000) {
+		symptom = errors.New("200 callers with large replies were refused 15 times each after one refusal")
 	}
 	knownbug.ExpectSometimes(t, "D32", symptom)
 }
