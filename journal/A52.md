@@ -4,6 +4,8 @@
 
 **Cause.** A rebuild took its base from the offers alone, though the controllers' own map was later, and named a node that the offers did not.
 
-**Fix.** The controllers' own map is the base if nodes have acted on it beyond the best offer. A rebuild waits for the nodes of both. Marking nodes down does not count as acting, so controllers that idle on old folders gain nothing.
+**Fix.** The controllers' own map is the base if nodes have acted on it beyond the best offer, and one of its nodes is missing. A rebuild waits for the nodes of both. Marking nodes down does not count as acting, so controllers that idle on old folders gain nothing.
+
+**Guessed wrong.** Taking it also with every node there. That map may have been built on stray folders, and the real ones then counted as empty: `TestRebuildDoesNotTakeEmptyFoldersForIntact`.
 
 **Test.** `TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing`.

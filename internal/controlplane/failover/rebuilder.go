@@ -127,15 +127,15 @@ func (b *Rebuilder) survey(now time.Time, forced bool) (base *clustermap.Map, of
 	if base = b.best; base == nil {
 		return nil, nil, errors.New("no node has offered its copy of the map; start the nodes, or a controller on a folder that is up to date")
 	}
-	// The nodes that took a later map from these controllers may be the ones that are missing.
-	own := b.state.Map
-	if own.Cluster == base.Cluster && own.Created() && b.state.Settled > base.Version {
-		base = own
-	}
 	for _, name := range slices.Sorted(maps.Keys(b.offers)) {
 		if offer := b.offers[name]; now.Sub(offer.at) < offerLife && (offer.Stamp.Version == 0 || offer.Stamp.Cluster == base.Cluster) {
 			offers = append(offers, offer.Offer)
 		}
+	}
+	// The nodes that took a later map from these controllers may be the ones that are missing.
+	own := b.state.Map
+	if own.Cluster == base.Cluster && own.Created() && b.state.Settled > base.Version && len(awaitedNodes(offers, own)) > 0 {
+		base = own
 	}
 	switch awaited := awaitedNodes(offers, base, b.best, own); {
 	case forced:

@@ -25,8 +25,8 @@ func (d *Director) contested(r control.Registration) error {
 		// The process that is running agrees with the map, so this one is from a copy of the cluster.
 	case err != nil || slices.Contains(disk.Boots, r.Boot):
 		return nil
-	case disk.ID == r.Disk && !d.nodes[node.ID-1].reported:
-		return nil // nothing shows that the last process still runs
+	case disk.ID == r.Disk && r.PeerAddr == node.PeerAddr && r.Durable >= disk.Durable && !d.nodes[node.ID-1].reported:
+		return nil // it looks like a restart. Any other waits until a new leader has had the time to hear the last process
 	}
 	return fmt.Errorf("%w: %q is at %s", ErrNameInUse, r.Name, node.PeerAddr)
 }

@@ -109,3 +109,17 @@ func TestOpenBugCopyOfAClusterSendsItsClientsToTheOriginal(t *testing.T) {
 	}
 	knownbug.Expect(t, "A53", symptom)
 }
+
+func TestWaitingCopyDoesNotWinAnElectionOfTheControllers(t *testing.T) {
+	s := newScript(t)
+	behind, elsewhere := s.registration(a), s.registration(a)
+	s.report(a, control.Report{Durable: 100})
+	s.pass(2 * markInterval)
+	elsewhere.PeerAddr, elsewhere.Durable = "elsewhere:1", 100
+	s.director = NewDirector(s.state, s.now)
+	for _, twin := range []control.Registration{behind, elsewhere} {
+		if err := s.director.Register(s.now, twin); !errors.Is(err, ErrNameInUse) {
+			t.Errorf("%+v got %v", twin, err)
+		}
+	}
+}
