@@ -23,5 +23,3 @@ A review of each command's work against its count found that jobs were the worst
   Counting a 32nd of the list for every change would refuse 500 `LREM`s near the head of a queue of ten million, which take milliseconds.
 
 **Tests.** `TestAllThatJobsReadCountsTowardsTheLimit`, `TestJobsOfLevel2KeepTheirCount`, `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestLongValuesThatAreReadAndNotReturnedAreMetered`, `TestDifferenceLooksAtEachMemberAboutOnce`, `TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition`.
-
-**Also seen.** After five million keys expire together, `RANDOMKEY` holds up nobody, but itself took 36 s on a busy machine, and once over 60.

@@ -99,7 +99,9 @@ func (p *Partition) IsArchiveOver(key []byte, bytes int64) bool {
 
 // KeyRanksNeeds returns what must be fetched for Tx.KeyAt not to scan the partition.
 func (p *Partition) KeyRanksNeeds() (missing records.Needs) {
-	missing.Ranks(p.Partition, p.State().Area.Headers(), int(p.KeyCount()))
+	if !p.SearchesForLiveKey() {
+		missing.Ranks(p.Partition, p.State().Area.Headers(), int(p.KeyCount()))
+	}
 	return missing
 }
 

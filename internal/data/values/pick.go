@@ -53,11 +53,20 @@ func (tx *Tx) KeyAt(rank int) (name []byte, live bool) {
 	return name, live
 }
 
+// SearchesForLiveKey reports whether a random key should come from LiveKey without a try of KeyAt. That is so while the sweep
+// lags, as after a mass expiry, in a partition whose keys take no longer to search than to index.
+func (p *Partition) SearchesForLiveKey() bool {
+	state := p.State()
+	return state.KeyCount <= records.ManyRecords && state.NextExpiry != 0 && state.NextExpiry+2*sweepMillis <= state.OwnTime
+}
+
 // LiveKey returns a view of one element, which names a random key that has not expired, or has a nil Member
 // if there is none. The walk over the expired ones happens when the view is loaded, and holds up no other call.
 func (tx *Tx) LiveKey(random *rand.Rand) *View {
-	const enough = 256 // live keys to choose from
-	tx.saveKeys()
+	enough := records.ManyRecords // live keys to choose from
+	if tx.KeyRanks() > enough {
+		enough = 256
+	}
 	s, now, all := tx.partition.store, tx.records.OwnTime, tx.records.Area.Headers()
 	source, start := tx.records.Capture(all), all.StartingAt(Cursor(random.Uint32()))
 	refill := func(buffer *elementBuffer) error {

@@ -127,6 +127,24 @@ func TestPopOfManyMembersIsFairAndNeedsLittleMemory(t *testing.T) {
 	}
 }
 
+func TestRandomKeyAfterAMassExpiryIndexesNoSmallPartition(t *testing.T) {
+	const keys = 10_000
+	n := newNode(t, engine.Options{})
+	args := []string{"MSETEX", fmt.Sprint(keys)}
+	for i := range keys {
+		args = append(args, "{t}"+playerName(i), "1")
+	}
+	n.call(append(args, "EX", "1")...)
+	n.now += 5000
+	n.expect("SET survivor 1", "+OK")
+	n.expect("RANDOMKEY", `"survivor"`)
+	n.onCore(func() {
+		if stats := n.engine.Store().Stats(); stats.RankIndexLoads+stats.BlockingReads > 0 {
+			t.Errorf("it had %d indexes counted, and waited for %d reads", stats.RankIndexLoads, stats.BlockingReads)
+		}
+	})
+}
+
 func TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition(t *testing.T) {
 	const keys = 20_000
 	n := newNode(t, engine.Options{})

@@ -208,11 +208,13 @@ func (c *run) popMany(set values.Set, count int) {
 
 // randomKey draws a few ranks, for one of a key that has not expired. Where nearly all have, it leaves the search to a view.
 func randomKey(c *run) {
-	const draws = 8
-	ranks := c.Tx.KeyRanks()
+	ranks, draws := c.Tx.KeyRanks(), 8
 	if ranks == 0 {
 		c.null()
 		return
+	}
+	if c.Partition.SearchesForLiveKey() {
+		draws = 0
 	}
 	for range draws {
 		if name, live := c.Tx.KeyAt(c.below(ranks)); live {

@@ -17,6 +17,8 @@ import (
 const (
 	// maxScanBatch is the most partitions that Scan asks at once.
 	maxScanBatch = 256
+	// maxDrawBatch is the most that RandomKey does. Each may read its disk, and other keys' reads wait behind those.
+	maxDrawBatch = 64
 	// maxScanKeys is the number of keys from which it asks no more, whatever the COUNT.
 	maxScanKeys = 10_000
 
@@ -50,21 +52,29 @@ func (p Partitions) RandomKey(ctx context.Context) (key string, found bool, err 
 	if err != nil {
 		return "", false, err
 	}
-	for total := sum(sizes); total > 0; total = sum(sizes) {
+	// A partition's keys may have expired, or gone since. After a mass expiry that is true of most, so ever more are asked at once.
+	for batch := 1; sum(sizes) > 0; batch = min(4*batch, maxDrawBatch) {
+		drawn, err := p.Ask(ctx, p.draw(sizes, batch), "RANDOMKEY")
+		if err != nil {
+			return "", false, err
+		}
+		if i := slices.IndexFunc(drawn, func(key resp.Value) bool { return key.Kind != resp.Null }); i >= 0 {
+			return drawn[i].Text(), true, nil
+		}
+	}
+	return "", false, nil
+}
+
+// draw returns up to count partitions in the order of their draws, and sets their sizes to 0.
+func (p Partitions) draw(sizes []resp.Value, count int) (ids []clustermap.PartitionID) {
+	for total := sum(sizes); total > 0 && len(ids) < count; {
 		i := 0
 		for rest := rand.N(total); rest >= sizes[i].Int; i++ {
 			rest -= sizes[i].Int
 		}
-		drawn, err := p.Ask(ctx, p.IDs[i:i+1], "RANDOMKEY")
-		if err != nil {
-			return "", false, err
-		}
-		if drawn[0].Kind != resp.Null {
-			return drawn[0].Text(), true, nil
-		}
-		sizes[i].Int = 0 // its keys have expired, or gone since
+		ids, total, sizes[i].Int = append(ids, p.IDs[i]), total-sizes[i].Int, 0
 	}
-	return "", false, nil
+	return ids
 }
 
 // A PartialError says that FlushAll may have emptied some partitions and not others.

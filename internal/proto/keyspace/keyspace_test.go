@@ -47,6 +47,34 @@ func TestRandomKeyFavoursNoPartition(t *testing.T) {
 	}
 }
 
+func TestRandomKeyAfterAMassExpiryTakesFewRounds(t *testing.T) {
+	const partitions, survivor = 4096, 77
+	for _, survives := range []bool{false, true} {
+		asked, rounds := map[int]int{}, 0
+		p := partitionsOf(partitions, func(id int, name string) (resp.Value, error) {
+			if name == "DBSIZE" {
+				return resp.Value{Kind: resp.Int, Int: 1000}, nil
+			}
+			if asked[id]++; asked[id] > 1 {
+				t.Errorf("partition %d was asked twice", id)
+			}
+			if survives && id == survivor {
+				return resp.Value{Kind: resp.Bulk, Bytes: []byte("key")}, nil
+			}
+			return resp.Value{Kind: resp.Null}, nil
+		})
+		ask := p.Ask
+		p.Ask = func(ctx context.Context, ids []clustermap.PartitionID, args ...string) ([]resp.Value, error) {
+			rounds++
+			return ask(ctx, ids, args...)
+		}
+		_, found, err := p.RandomKey(t.Context())
+		if err != nil || found != survives || rounds > 70 || !found && len(asked) != partitions {
+			t.Errorf("found a key: %v, want %v, after asking %d partitions in %d rounds (error: %v)", found, survives, len(asked), rounds, err)
+		}
+	}
+}
+
 func TestFlushAllSaysWhetherAnythingMayHaveChanged(t *testing.T) {
 	for failing, wantPartial := range map[string]bool{"DBSIZE": false, "FLUSHALL": true} {
 		flushed := false
