@@ -28,3 +28,5 @@ It recorded them every 2 s, and now does so every 500 ms, which matters only if 
 So the rollback goes unseen only over the last 250 ms of writes, or 750 ms if the leader changes, or over all that was written while the controllers were down.
 
 **Test.** `TestOpenBugBothHoldersOfAWriteAreRolledBackUnseen`.
+
+**Checked** by a review, which found that the argument stands. A controller that runs without a majority could narrow the window by noting the marks that it hears. That was not built.

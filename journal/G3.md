@@ -42,3 +42,4 @@ Those seeds no longer play the same, so only the clean search speaks for the oth
 
 The sixth, 131826, had two failures at once. A node that had just died was taken back into a set before anyone could notice, and the simulator then restarted the primary. R6 must wait for the dead node there.
 The simulator's planned restarts now wait until no set names a node that has failed for good. Random faults overlap as before.
+A review found that slightly less strict, and justified: it would wait out a bug that took a dead node back into a set for under a minute, but the condition never arose in 40,000 seeds.

@@ -94,7 +94,7 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer) {
 			}
 			disk.Run = Run{ID: offer.Registration.Disk, From: m.Version, Holds: []clustermap.Incarnation{node.Incarnation}}
 			if offer.Running == node.Member() && offer.Stamp.Version != 0 {
-				disk.Holds = slices.Concat(node.Holds, holds)
+				disk.Holds = slices.Concat(node.Holds, disk.Holds, holds)
 			}
 		}
 		s.Disks = append(s.Disks, disk)

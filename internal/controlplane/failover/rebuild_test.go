@@ -161,3 +161,20 @@ func TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing(t *testing.T) 
 		t.Error("an epoch or an incarnation is used again")
 	}
 }
+
+func TestRebuildFromAMapThatListsNoFoldersTakesNoIntactNodeForEmpty(t *testing.T) {
+	s := newScript(t)
+	for _, node := range s.state.Map.Nodes {
+		node.Disk, node.Holds = 0, nil
+	}
+	restarted := s.registration(b)
+	restarted.Recall(s.state.Map)
+	s.rebuild()
+	s.startOn(b, restarted)
+	s.answerAll()
+	for _, answer := range s.state.Failovers[0].Latest {
+		if answer.EmptyFor(s.partition().InSync[0]) {
+			t.Errorf("%v counts as empty", answer.From)
+		}
+	}
+}

@@ -48,8 +48,12 @@ type Registration struct {
 // Recall adds what the folder's copy of the map says.
 func (r *Registration) Recall(saved *clustermap.Map) {
 	r.Saved = saved.Stamp()
-	if self := saved.NodeNamed(r.Name); self != nil && self.Disk == r.Disk {
+	switch self := saved.NodeNamed(r.Name); {
+	case self == nil:
+	case self.Disk == r.Disk:
 		r.Holds = self.Holds
+	case self.Disk == 0: // the map is from a build that listed nothing, but the process that saved the map ran on this folder
+		r.Holds = []clustermap.Incarnation{self.Incarnation}
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 		}
 		return "a new primary is bringing a backup level", unheard
 	case !c.Heard(p.Leader.Node):
-		return "the primary is not heard, and not every in-sync backup has reported it lost", unheard
+		return "the primary is not heard, and not every in-sync backup has reported it lost, so it may be serving", unheard
 	case !slices.ContainsFunc(p.Backups(), c.present):
 		return "the primary has no in-sync backup", c.Lagging(p)
 	}

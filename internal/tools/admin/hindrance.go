@@ -38,6 +38,9 @@ func (c *Cluster) holdUp(p *clustermap.Partition, target placement.Target) strin
 		reason, awaited := c.Obstacle(p)
 		return explain(reason, c.Names(awaited))
 	}
+	if leader := c.Node(p.Leader.Node); p.Phase == clustermap.Active && leader.Down {
+		return fmt.Sprintf("its primary, %s, cannot hand over, since the controllers don't hear it; mend that link, or stop the node", leader.Name)
+	}
 	if _, stranded := slices.BinarySearch(outlook.Stranded, p.ID); stranded {
 		return noPlace
 	}

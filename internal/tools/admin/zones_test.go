@@ -72,3 +72,11 @@ func TestAMoveThatCannotEndSaysWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveFromAPrimaryThatOnlyTheControllersMissSaysWhy(t *testing.T) {
+	c := zonedCluster("", "", "", "")
+	c.Node(1).Down, c.View.Health[0].Heard = true, false
+	if got := c.holdUp(c.Partitions[0], placement.Target{4, 2, 3}); !strings.Contains(got, "n1, cannot hand over") {
+		t.Errorf("got %q", got)
+	}
+}

@@ -336,3 +336,32 @@ func TestReplicaThatLagsDoesNotPass(t *testing.T) {
 	do(t, primary, client.Command{"SET", "gold", strings.Repeat("new", 4000)})
 	runImport(t, cluster, []string{"--from", replica.Options().Addr}, false)
 }
+
+func TestExpiryAtAReplicasPrimaryIsNoWrite(t *testing.T) {
+	t.Parallel()
+	port := testcluster.Ports(t, 2)
+	primary := startValkey(t, port, redis.Options{}, "--repl-diskless-sync-delay", "0", "--repl-ping-replica-period", "1", "--enable-debug-command", "local")
+	replica := startValkey(t, port+1, redis.Options{}, "--replicaof", "127.0.0.1", strconv.Itoa(port))
+	do(t, primary, client.Command{"SET", "gold", 1})
+	do(t, primary, client.Command{"DEBUG", "SET-ACTIVE-EXPIRE", 0})
+	do(t, primary, client.Command{"SET", "session", 1, "PX", 1})
+	testcluster.Eventually(t, func() error {
+		if info := replica.Info(t.Context()).Val(); !strings.Contains(info, "master_link_status:up") || !strings.Contains(info, "keys=2") {
+			return errors.New(info)
+		}
+		return nil
+	})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2})
+	expire := func() error { return primary.Exists(t.Context(), "session").Err() }
+	runImport(t, cluster, interruptedAt(t, replica, "EXISTS", 1, expire), true, "verified 1 key")
+}
+
+func TestImportOfTheLongestElementsIntoASmallNode(t *testing.T) {
+	t.Parallel()
+	source, long := startValkey(t, testcluster.Ports(t, 1), redis.Options{}), strings.Repeat("x", 30<<20)
+	do(t, source, client.Command{"HSET", "hash", "a", 1, "long", long, "z", 2})
+	do(t, source, client.Command{"RPUSH", "list", "a", long, "z"})
+	do(t, source, client.Command{"HSET", "alone", "long", long})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2, Env: []string{"TALLOW_MEMORY=512MiB"}})
+	runImport(t, cluster, []string{"--from", source.Options().Addr}, true, "verified 3 keys")
+}

@@ -175,7 +175,9 @@ func (k *sourceKey) readable() bool { return k.kind != nil && k.err == nil }
 func (k *sourceKey) isLarge() bool { return k.bytes > smallBytes }
 
 // small reports whether the first page is the whole value, and fits in one write.
-func (k *sourceKey) small() bool { return k.finished() && k.pieceLength(k.page) == len(k.page) }
+func (k *sourceKey) small() bool {
+	return k.finished() && k.pieceLength(k.page) == len(k.page) && !endsInLongValue(k.page)
+}
 
 // pieceLength returns how many of the strings make the next write.
 func (k *sourceKey) pieceLength(texts []string) (length int) {

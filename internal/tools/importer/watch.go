@@ -109,7 +109,11 @@ func (s *source) inspectAll(ctx context.Context, earlier []serverInfo) (all []se
 	for i, master := range s.masters {
 		var info serverInfo
 		if earlier == nil {
-			info, err = s.inspect(ctx, master)
+			if info, err = s.inspect(ctx, master); err == nil && s.first != nil && info.isReplica() {
+				if current, failure := s.inspectAsOfPrimary(ctx, master, info); failure == nil { // one that lasts is reported after the comparison
+					info = current
+				}
+			}
 		} else {
 			info, err = s.inspectOnceCurrent(ctx, master, earlier[i])
 		}
@@ -156,13 +160,25 @@ func (s *source) inspectOnceCurrent(ctx context.Context, server *redis.Client, b
 	if err != nil || !info.isReplica() {
 		return info, err
 	}
-	ahead, err := primaryOffset(ctx, server, info)
+	return s.inspectAsOfPrimary(ctx, server, info)
+}
+
+// inspectAsOfPrimary waits until a replica has all that its primary has, and takes that one's counters
+// of writes for its own. A replica counts its primary's expiries too, since they reach it as deletions.
+func (s *source) inspectAsOfPrimary(ctx context.Context, server *redis.Client, info serverInfo) (serverInfo, error) {
+	primary, err := inspectPrimary(ctx, server, info)
 	failure, ofNetwork := errors.AsType[*net.OpError](err)
 	if connected := !ofNetwork || failure.Op != "dial"; connected && errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, fmt.Errorf("it is a replica whose primary is slow to answer, so the copy may be stale: %w", err)
 	}
 	s.primaryUnasked = s.primaryUnasked || err != nil // it may be on a private network, or have another password
-	return s.awaitOffset(ctx, server, ahead, "has not caught up with its primary")
+	info, err = s.awaitOffset(ctx, server, primary.offset(), "has not caught up with its primary")
+	if err == nil && primary["master_replid"] == info["master_replid"] && info["slave_read_only"] == "1" {
+		for _, field := range []string{changesField, saveTimeField, savesField} {
+			info[field] = primary[field]
+		}
+	}
+	return info, err
 }
 
 func (i serverInfo) offset() int64 {
@@ -170,8 +186,8 @@ func (i serverInfo) offset() int64 {
 	return offset
 }
 
-// primaryOffset asks the head of a replica's chain, with the replica's own credentials.
-func primaryOffset(ctx context.Context, replica *redis.Client, info serverInfo) (int64, error) {
+// inspectPrimary asks the head of a replica's chain, with the replica's own credentials.
+func inspectPrimary(ctx context.Context, replica *redis.Client, info serverInfo) (serverInfo, error) {
 	const longestChain = 8
 	own := replica.Options()
 	for hops := 0; info.isReplica() && hops < longestChain; hops++ {
@@ -179,14 +195,14 @@ func primaryOffset(ctx context.Context, replica *redis.Client, info serverInfo) 
 			Addr: net.JoinHostPort(info["master_host"], info["master_port"]), Username: own.Username, Password: own.Password, TLSConfig: own.TLSConfig,
 			Protocol: own.Protocol, DisableIdentity: true, MaintNotificationsConfig: own.MaintNotificationsConfig, MaxRetries: -1, DialerRetries: 1, ReadTimeout: replicaPatience,
 		})
-		text, err := primary.Info(ctx, "replication").Result()
+		text, err := primary.Info(ctx).Result()
 		_ = primary.Close()
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		info = parseInfo(text)
 	}
-	return info.offset(), nil
+	return info, nil
 }
 
 func (s *source) awaitOffset(ctx context.Context, server *redis.Client, offset int64, failure string) (serverInfo, error) {
@@ -204,17 +220,18 @@ func (s *source) awaitOffset(ctx context.Context, server *redis.Client, offset i
 	}
 }
 
+const changesField, saveTimeField, savesField = "rdb_changes_since_last_save", "rdb_last_save_time", "rdb_saves"
+
 // activityBetween goes by the server's count of unsaved changes, which each save resets.
 func activityBetween(before, after serverInfo) activity {
-	const changes = "rdb_changes_since_last_save"
 	differs := func(field string) bool { return before[field] != after[field] }
-	saved := differs("rdb_last_save_time") || differs("rdb_saves")
+	saved := differs(saveTimeField) || differs(savesField)
 	switch {
 	case differs("master_replid"): // it follows another primary
 		return written
 	case saved: // what is left may be from between the save's start and the comparison's
 		return hidden
-	case differs(changes):
+	case differs(changesField):
 		return written
 	}
 	return still

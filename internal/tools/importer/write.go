@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	draftPrefix = "tallow-import:"
 	// draftLife is how long a draft outlives an import that was killed.
 	draftLife = 10 * time.Minute
+	// A value of longValueBytes or more is sent outside a block.
+	longValueBytes = 4 << 20
 )
 
 // write replaces a key in Tallow in one step, so no reader sees part of a value. It
@@ -60,17 +63,55 @@ func (im *importer) writeDraft(ctx context.Context, key *sourceKey, draft string
 		if err != nil {
 			return err
 		}
+		piece, long := key.withoutLongValue(draft, piece)
 		replies, err := im.block(ctx, client.Command{"EXISTS", draft}, key.writeCommand(draft, piece), keepAlive(draft))
 		if err := cmp.Or(err, firstError(replies)); err != nil {
 			return err
 		}
 		if existed, _ := replies[0].Int(); begun && existed == 0 {
-			return errors.New("its unfinished copy in Tallow expired or was deleted")
+			return errDraftGone
+		}
+		if err := im.fillIn(ctx, long); err != nil {
+			return err
 		}
 		begun = true
 		im.elements.Add(int64(len(piece) / key.kind.width))
 	}
 	return nil
+}
+
+var errDraftGone = errors.New("its unfinished copy in Tallow expired or was deleted")
+
+func endsInLongValue(piece []string) bool {
+	return len(piece) > 0 && len(piece[len(piece)-1]) >= longValueBytes
+}
+
+// withoutLongValue empties a long value that ends a piece, and returns the command that then sets it.
+// A block takes twice its size in a node's buffers, where the longest values fit only once.
+func (k *sourceKey) withoutLongValue(draft string, piece []string) ([]string, client.Command) {
+	if !endsInLongValue(piece) {
+		return piece, nil
+	}
+	last := len(piece) - 1
+	emptied := append(slices.Clone(piece[:last]), "")
+	switch k.kind.write {
+	case "HSET":
+		return emptied, client.Command{"HSET", draft, piece[last-1], piece[last]}
+	case "RPUSH":
+		return emptied, client.Command{"LSET", draft, -1, piece[last]}
+	}
+	return piece, nil
+}
+
+func (im *importer) fillIn(ctx context.Context, long client.Command) error {
+	if long == nil {
+		return nil
+	}
+	reply, err := im.do(ctx, long)
+	if added, _ := reply.Int(); err == nil && added > 0 {
+		return errDraftGone
+	}
+	return err
 }
 
 // checkDraft reads the source's key again. Nothing in its pages shows that it was deleted or
