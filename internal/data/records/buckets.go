@@ -99,6 +99,17 @@ func visitBucket(key, bucket []byte, buffer *[]byte, visit func(key, value []byt
 	return true, nil
 }
 
+// fromStartOfBucket widens a span that begins among a bucket's scores, and so beyond the bucket's
+// own key. The visitor that it returns passes over the scores before the span.
+func fromStartOfBucket(keys Span, visit func(key, value []byte) bool) (Span, func(key, value []byte) bool) {
+	if len(keys.From) <= bucketKeyBytes || spaceOf(keys.From) != spaceScores {
+		return keys, visit
+	}
+	bucket := bytes.Clone(keys.From[:bucketKeyBytes])
+	bucket[bucketKeyBytes-1] &= bucketMask
+	return Span{bucket, keys.To}, func(key, value []byte) bool { return bytes.Compare(key, keys.From) < 0 || visit(key, value) }
+}
+
 // A bucketWriter turns scores, given in key order, into operands.
 type bucketWriter struct {
 	merge  func(key, operand []byte) error

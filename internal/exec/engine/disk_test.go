@@ -227,6 +227,25 @@ func TestCopiesThatReplaceEachOtherNeedRoomForOneAtATime(t *testing.T) {
 	n.awaitReply("SET probe 1", "+OK")
 }
 
+func TestJobsOnAShortDiskReadEveryMemberOfASortedSet(t *testing.T) {
+	const members = 40_000
+	var digests []uint64
+	for _, reserve := range []int64{8 << 20, 1 << 30} {
+		n := newNode(t, engine.Options{Store: records.Options{FS: &smallDisk{FS: vfs.NewMem(), size: 1 << 30}, DiskReserve: 8 << 20}})
+		n.fill("ZADD", "{t}a", members, func(i int) []string { return words(fmt.Sprint(i), playerName(i)+strings.Repeat("x", 100)) })
+		n.options.Store.DiskReserve = reserve
+		n.reopen()
+		for _, line := range []string{"COPY {t}a {t}b", "ZUNIONSTORE {t}c 2 {t}a {t}b", "ZRANGESTORE {t}d {t}c 0 -2", "ZREMRANGEBYRANK {t}a 0 19999"} {
+			n.apply(n.nextEntry(payloadOf(n, line)), nil)
+		}
+		n.expect("ZCOUNT {t}a -inf +inf; ZCOUNT {t}b -inf +inf; ZCOUNT {t}c -inf +inf; ZCOUNT {t}d -inf +inf", "*[:20000 :40000 :40000 :39999]")
+		digests = append(digests, n.digest())
+	}
+	if digests[0] != digests[1] {
+		t.Error("a replica with a short disk differs from one with room")
+	}
+}
+
 func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
 	n, disk := newSmallNode(t, 96<<20)
 	n.storeLargeHash("{t}live")
