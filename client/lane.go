@@ -19,6 +19,10 @@ const noStream streamID = 0
 // A laneKey holds a streamID above a partition's 16 bits.
 type laneKey uint64
 
+func keyOfLane(stream streamID, partition int) laneKey {
+	return laneKey(stream)<<16 | laneKey(partition)
+}
+
 func (k laneKey) backsOff() bool { return streamID(k>>16) == backoffStream }
 
 func (k laneKey) isOfStream() bool { return streamID(k>>16) != noStream && !k.backsOff() }
@@ -94,7 +98,7 @@ func (c *Client) enqueue(r *request, now instant) {
 
 // laneFor returns a lane, which it makes if need be. The caller must add a request.
 func (c *Client) laneFor(stream streamID, partition int, now instant) *lane {
-	key := laneKey(stream)<<16 | laneKey(partition)
+	key := keyOfLane(stream, partition)
 	l := c.lanes[key]
 	if l == nil {
 		l = lanePool.Get().(*lane)
@@ -187,6 +191,9 @@ func (l *lane) sendUnsent(justServed bool, now instant) {
 			r.passPinned()
 		}
 		l.conn.send(r, now)
+		if r.urgent {
+			l.conn.urge(r)
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ type request struct {
 	firstTag   int
 	sentBefore bool
 	sentLate   bool       // this attempt began after the timeout
+	urgent     bool       // see Urge
 	hasRun     bool       // a node has offered its long reply
 	recalledAt instant    // when its node was asked to refuse this attempt
 	doubtful   bool       // it is a write, and an earlier attempt may take effect

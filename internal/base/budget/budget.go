@@ -16,6 +16,7 @@ type Budget struct {
 	used     atomic.Int64
 	accounts atomic.Int64
 	spilled  atomic.Int64
+	passOut  atomic.Bool
 }
 
 // New returns a budget of limit bytes.
@@ -44,6 +45,12 @@ func (b *Budget) AddSpilled(bytes int64) { b.spilled.Add(bytes) }
 
 // OverrunWithSpilled is Overrun as it would be with the spilled bytes in memory.
 func (b *Budget) OverrunWithSpilled() bool { return b.Free()-b.spilled.Load() < -overrunBytes }
+
+// TakePass lets one holder at a time go on without room, unless the budget is overrun. It reports whether the caller is that one.
+func (b *Budget) TakePass() bool { return !b.Overrun() && b.passOut.CompareAndSwap(false, true) }
+
+// ReturnPass follows a TakePass that has succeeded.
+func (b *Budget) ReturnPass() { b.passOut.Store(false) }
 
 // Fits reports whether an empty account could hold that many bytes.
 func (b *Budget) Fits(bytes int) bool {

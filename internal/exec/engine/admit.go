@@ -109,7 +109,7 @@ func (e *Engine) ReplyBytes(id clustermap.PartitionID, c *call.Call) (total int6
 	total, limit := handler.ReplyBytes(p, &c.Call), cmp.Or(p.Settings().StoredReplyBytes, handler.MaxReplyBytes)
 	if total > 0 && c.RequestID != nil {
 		outcome, stored, _ := e.lookUp(p, e.requestsOf(c, p.Settings().Level), p.Time()) // after an error the keys are the guide
-		if outcome == idtable.Stored && !stored.AtHand() {
+		if c.Repeats = outcome == idtable.Stored; c.Repeats && !stored.AtHand() {
 			return limit / longRepliesPerLimit
 		}
 	}

@@ -46,11 +46,13 @@ type Call struct {
 	estimated                    bool   // it counts in a replyEstimate
 	isPiece                      bool   // its reply continues one that has begun
 	pieces                       Pieces // the rest of its reply, if another process has it
+	cameInPieces                 bool
 	failedWatch                  bool
 	execNumber                   uint64         // of the EXEC for which a MULTI's reply is withheld
 	spans                        bool           // several partitions
 	returnsData                  bool           // it is a read, and not a brief one, or a write that may outgrow a limit
 	guard                        *command.Guard // of a block under WATCH
+	fragile                      bool           // its reply may yet break off
 	holdsGate                    bool
 	sent                         bool // all of its reply is in the output
 	streams                      bool // it holds its gate until the rest of its reply has been sent
@@ -94,6 +96,13 @@ func (c *Conn) Cancel(tag int64) {
 	c.dropLong(tag)
 	if op := c.started.find(tag); op != nil && tag != untagged {
 		op.Abandoned.Store(true)
+	}
+}
+
+// Urge makes the call with a tag [call.Request.Urgent], if it is under way.
+func (c *Conn) Urge(tag int64) {
+	if op := c.started.find(tag); op != nil && tag != untagged {
+		op.Urgent.Store(true)
 	}
 }
 
@@ -291,6 +300,9 @@ func (op *Call) Release() {
 	op.releaseOrder()
 	op.closeStream()
 	op.RefundReply()
+	if op.cameInPieces {
+		c.repliesInPieces--
+	}
 	c.calls--
 	c.callBytes -= op.bytes
 	if op.failedWatch {

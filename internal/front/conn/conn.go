@@ -70,6 +70,7 @@ type Conn struct {
 	// Later commands wait for blocker's answer, with awaitsCalls for every call under way, and with awaitsStreams for every streamed read.
 	blocker                    *Call
 	awaitsCalls, awaitsStreams bool
+	awaitsFragile              bool // and for every reply that may break off
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order
@@ -87,6 +88,7 @@ type Conn struct {
 	callBytes         int // their payloads and replies
 	reads, writes     replyEstimate
 	unsentWatchErrors int
+	repliesInPieces   int // calls that have had Pieces, and are not yet released
 	// owesData says that the reply of a read of data may be among those unsent, and owesTaken one of data that a write has taken.
 	owesData, owesTaken bool
 
@@ -172,6 +174,7 @@ func (c *Conn) advance() {
 	}
 	c.settleAccount()
 	c.shareAllowance()
+	c.urgeFirst()
 }
 
 func (c *Conn) sendReplies() {

@@ -20,7 +20,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
-	if parsed.Spec != nil && c.waitsForEarlier(parsed, err != nil && errors.Is(err, command.ErrCrossSlot)) {
+	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
 		return false
 	}
 	c.worker.counters.commands.Add(1)
@@ -34,6 +34,9 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
+		if (parsed.ReadsData() || parsed.OnlySorts()) && parsed.Spec.Group != "string" {
+			op.noteFragile()
+		}
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)
 		}

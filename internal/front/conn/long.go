@@ -188,6 +188,20 @@ func (op *Call) FinishInPieces(pieces Pieces) {
 	op.Finish(op.Reply.Body[:0])
 }
 
+// An Urger is a Handler that finishes calls in pieces. Those hold room in another process until their turn comes.
+type Urger interface {
+	// Urge is told, once, of a write whose reply must be sent before theirs, and so can't wait for that room.
+	Urge(op *Call)
+}
+
+func (c *Conn) urgeFirst() {
+	if first := c.replies.head; c.repliesInPieces > 0 && first != nil && first.Write && !first.answered && !first.Urgent.Swap(true) {
+		if handler, canUrge := c.handler.(Urger); canUrge {
+			handler.Urge(first)
+		}
+	}
+}
+
 // pullPiece is Pull for a call that has Pieces.
 func (op *Call) pullPiece(done func(error)) {
 	c, body := op.conn, op.Reply.Body

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 
@@ -28,7 +29,9 @@ type order struct {
 	// spanningReads counts the unanswered reads of several partitions.
 	spanningReads int
 	// streams counts the calls that hold their gates while their replies are sent.
-	streams   int
+	streams int
+	// fragile counts the calls whose replies may yet break off.
+	fragile   int
 	gates     map[clustermap.PartitionID]gate
 	manyGates bool
 	lull      lull
@@ -79,10 +82,29 @@ func (c *Conn) noteArrival() {
 }
 
 // waitsForEarlier reports whether a command can't start yet, and if so pauses the connection.
-func (c *Conn) waitsForEarlier(parsed *command.Command, crossesSlots bool) bool {
+func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
+	crossesSlots := invalid != nil && errors.Is(invalid, command.ErrCrossSlot)
 	c.awaitsCalls = c.started.first != nil && c.mustWait(parsed, crossesSlots)
 	c.awaitsStreams = c.order.streams > 0 && parsed.Writes() && (crossesSlots || parsed.Spec.Is(command.PerPartition) || c.order.spanningReads > 0)
-	return c.awaitsCalls || c.awaitsStreams
+	c.awaitsFragile = c.order.fragile > 0 && invalid == nil && c.takes(parsed)
+	return c.awaitsCalls || c.awaitsStreams || c.awaitsFragile
+}
+
+// takes reports whether a command would start a call that takes data.
+func (c *Conn) takes(parsed *command.Command) bool {
+	if transaction := &c.session.Transaction; transaction.Open() {
+		return parsed.Spec.Name == "exec" && transaction.Takes()
+	}
+	return parsed.Takes()
+}
+
+// noteFragile says that the call's reply may be streamed. If that breaks off, a plain connection
+// ends, and all later replies are lost. So no later call takes data until then, in any partition.
+func (op *Call) noteFragile() {
+	if o := &op.conn.order; !o.tagged {
+		op.fragile = true
+		o.fragile++
+	}
 }
 
 // mustWait reports whether a command may start only once all earlier calls have returned.
@@ -185,7 +207,11 @@ func (op *Call) releaseOrder() {
 		o.streams--
 		c.awaitsStreams = c.awaitsStreams && o.streams > 0
 	}
-	op.spans, op.streams = false, false
+	if op.fragile {
+		o.fragile--
+		c.awaitsFragile = c.awaitsFragile && o.fragile > 0
+	}
+	op.spans, op.streams, op.fragile = false, false, false
 }
 
 // noteWithheld refuses what follows the command being dispatched, which was to return data and is too large to take.

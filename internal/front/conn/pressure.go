@@ -57,6 +57,8 @@ func (c *Conn) noteReply(op *Call) {
 	if op.pieces != nil { // each ties up memory in two processes until its turn comes
 		e.size = max(e.size, c.worker.server.config.MaxPipelineBytes/piecewiseReplies)
 		op.hold(pieceBytes)
+		op.cameInPieces = true
+		c.repliesInPieces++
 	}
 }
 
@@ -87,7 +89,7 @@ func (c *Conn) paused() bool {
 	if c.calls == len(c.longReplies) && c.backlog.empty() {
 		return false
 	}
-	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.isFull() ||
+	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.awaitsFragile || c.isFull() ||
 		!c.order.tagged && c.started.count >= c.worker.server.config.MaxPipeline
 }
 

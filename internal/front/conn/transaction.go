@@ -43,6 +43,9 @@ func (c *Conn) exec(op *Call) {
 		return
 	}
 	op.Takes, op.returnsData = block.Takes(), block.MayOutgrow()
+	if op.returnsData && !block.Writes() {
+		op.noteFragile()
+	}
 	if !c.order.tagged {
 		op.guard = block.Guard()
 	}

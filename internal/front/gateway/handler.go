@@ -99,6 +99,9 @@ func (h *handler) forward(op *conn.Call, parsed *command.Command, done client.Ca
 	stream.Forward(h.conn.Waiting(), done, parsed, op.Slot)
 }
 
+// Urge implements conn.Urger.
+func (h *handler) Urge(op *conn.Call) { h.stream.Urge(op.Slot) }
+
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	h.useProtocol()
 	key, _ := block.Key()

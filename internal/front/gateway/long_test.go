@@ -110,3 +110,62 @@ func TestOversizedBlockIsRefusedAtOnce(t *testing.T) {
 	user.script(slices.Concat([]string{"MULTI => +OK"}, sets, []string{"EXEC => -OOM..."})...)
 	user.script("EXISTS save => :0")
 }
+
+// The replies behind the first take all the room that the other nodes have, until the first has been read.
+func TestLongPopGoesOnAtANodeThatHoldsThePopsBehindIt(t *testing.T) {
+	t.Parallel()
+	const count = 80
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=256MiB"}})
+	u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}))
+	var pops []string
+	var primaries []*testcluster.Process
+	for i := 0; len(primaries) < len(cluster.Nodes) && i < 100; i++ {
+		if key := fmt.Sprint("jobs", i); !slices.Contains(primaries, cluster.Primary(key)) {
+			pops, primaries = append(pops, fmt.Sprint("LPOP ", key, " ", count)), append(primaries, cluster.Primary(key))
+			for range count {
+				u.script("RPUSH " + key + " " + strings.Repeat("x", 256<<10) + " => :...")
+			}
+		}
+	}
+	u.send(pops...)
+	u.awaitReply()
+	primaries[0].Kill()
+	for _, pop := range pops {
+		if got := u.read(); len(got.Elements) != count {
+			t.Errorf("%s returned %.100s", pop, got)
+		}
+	}
+}
+
+// Each list's second pop waits for its first, while the pops of the other lists run and take the room.
+func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
+	t.Parallel()
+	const lists, count = 4, 60
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=256MiB"}})
+	gateway, node := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}), cluster.Primary("jobs0")
+	var keys []string
+	for i := 0; len(keys) < lists && i < 100; i++ {
+		if key := fmt.Sprint("jobs", i); cluster.Primary(key) == node {
+			keys = append(keys, key)
+		}
+	}
+	for name, address := range map[string]string{"the gateway": gateway, "the node": node.Addr} {
+		pusher, u := connect(t, gateway), connect(t, address)
+		var pops []string
+		for _, key := range slices.Concat(keys[:1], keys) {
+			pops = append(pops, fmt.Sprint("LPOP ", key, " ", count))
+			for range count {
+				pusher.script("RPUSH " + key + " " + strings.Repeat("x", 256<<10) + " => :...")
+			}
+		}
+		u.send(pops...)
+		for _, pop := range pops {
+			if got := u.read(); len(got.Elements) != count {
+				if slices.ContainsFunc(keys, func(key string) bool { return cluster.Primary(key) != node }) {
+					t.Skip("the machine is so busy that a partition has failed over")
+				}
+				t.Errorf("at %s, %s returned %.100s", name, pop, got)
+			}
+		}
+	}
+}

@@ -80,6 +80,8 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		withTag(op, args[2], h.conn.SendPiece)
 	case subcommand == "cancel" && len(args) == 3:
 		withTag(op, args[2], h.cancel)
+	case subcommand == "urge" && len(args) == 3:
+		withTag(op, args[2], h.urge)
 	case subcommand == "time" && len(args) == 2:
 		op.Answer(resp.AppendInt(op.Reply.Body, h.server.backend.Time()))
 	case subcommand == "routes" && len(args) == 3:
@@ -89,7 +91,7 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:])
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, TIME, ROUTES, WATCH and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, URGE, TIME, ROUTES, WATCH and PARTITION"))
 	}
 }
 
@@ -142,4 +144,10 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
 		h.routeToPartition(op, clustermap.PartitionID(partition))
 		op.SubmitCommand(&parsed)
 	}
+}
+
+// urge lets an earlier command start without room for its reply.
+func (h *handler) urge(op *conn.Call, tag int64) {
+	h.conn.Urge(tag)
+	op.Answer(resp.AppendOK(op.Reply.Body))
 }

@@ -78,3 +78,20 @@ func TestExecWithAnArgumentEndsItsBlock(t *testing.T) {
 	f := start(t, variants[0], conn.Config{}, newFakeBackend())
 	f.dial().converse("MULTI", "+OK", "SET b 1", "+QUEUED", "EXEC x", "-EXECABORT Transaction discarded because of: wrong number", "GET b", "_")
 }
+
+func TestNothingIsTakenBehindAReplyThatBreaksOff(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"command": {"SET b new GET"},
+		"block":   {"MULTI", "GET b", "SET b new", "EXEC"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, variants[0], conn.Config{}, newFakeBackend())
+			f.backend.lead("a", true)
+			f.dial().converse("SET b old", "+OK")
+			c := f.dial()
+			c.send(slices.Concat([]string{"LRANGE a 5 3"}, commands)...)
+			_, _ = io.Copy(io.Discard, c)
+			f.dial().converse("GET b", `"old"`)
+		})
+	}
+}

@@ -34,7 +34,10 @@ type Allowance struct {
 }
 
 // A charge is what one reply has been charged.
-type charge struct{ bytes, streams int64 }
+type charge struct {
+	bytes, streams int64
+	pass           bool // it has the Budget's pass
+}
 
 // HasRoom reports whether the core may start the request. If not, Allowance.Wake will call wake.
 func (request *Request) HasRoom(wake func()) bool {
@@ -76,7 +79,28 @@ func (a *Allowance) Wake() {
 
 // ReserveReply charges the reply that a write is expected to have, or reports that the budget lacks the room.
 // One that is larger than the budget could ever spare is let through while that is not strained.
+//
+// The room may be held by replies that can leave only after this one. Such requests go on
+// without room, one at a time, and their replies wait on the disk.
 func (request *Request) ReserveReply(bytes int64) bool {
+	if request.reserve(bytes) {
+		return true
+	}
+	if !request.mayHoldUpReplies() || !request.Allowance.Budget.TakePass() {
+		return false
+	}
+	request.Reply.budget, request.Reply.reserved = request.Allowance.Budget, 0
+	request.setCharge(charge{pass: true})
+	return true
+}
+
+// mayHoldUpReplies is true of any stored reply, since its reader can't do without it.
+func (request *Request) mayHoldUpReplies() bool {
+	a := request.Allowance
+	return request.Urgent.Load() || request.Call != nil && request.Call.Repeats || a.Awaited.Load() == request.Number && a.bytes.Load() > 0
+}
+
+func (request *Request) reserve(bytes int64) bool {
 	if bytes > 0 && request.Allowance.Budget.OverrunWithSpilled() { // the estimate may be far too low, as others have been
 		return false
 	}
@@ -133,6 +157,9 @@ func (request *Request) LeaveBudget() {
 	if request.inBudget {
 		request.Allowance.Budget.Add(-request.charge.bytes)
 		request.inBudget = false
+		if request.charge.pass {
+			request.Allowance.Budget.ReturnPass()
+		}
 	}
 }
 

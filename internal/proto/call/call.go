@@ -68,6 +68,8 @@ type Call struct {
 	Loads *Loads
 	// Crowded says that, when the call was last prepared, a sorted set that it needs had no room in memory.
 	Crowded bool
+	// Repeats says that, when its reply was last estimated, that was stored already.
+	Repeats bool
 	// Committed says that the call is an entry to apply, and no longer a request that could be refused.
 	Committed bool
 	// Backups is the least room on their disks, if known. It is valid while the call is admitted.
@@ -105,7 +107,7 @@ func New(payload []byte) *Call {
 // Reset makes c the call in another payload, and keeps its memory.
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
-	c.Crowded, c.Committed, c.decoded = false, false, false
+	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
 
 // Decode fills in the commands of a call of the kind Command.

@@ -30,6 +30,8 @@ type Request struct {
 	// Abandoned may be set by the submitter at any time, once the client has stopped waiting.
 	// The core then refuses the request rather than start it.
 	Abandoned atomic.Bool
+	// Urgent may be set likewise, once long replies can't be sent until this one has been.
+	Urgent atomic.Bool
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.

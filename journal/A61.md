@@ -1,0 +1,13 @@
+# A61: a pop was lost behind a long read that broke off
+
+Found by a tester.
+
+**How it showed.** A client pipelined two long ranges and a pop through the gateway, in three partitions. A crowd of 800 other readers overran one node's buffers, which dropped the second range. The connection closed, and the popped jobs were gone.
+
+**Cause.** A plain connection ends when a streamed reply breaks off, as it also does if that read's node dies. Only writes to the read's own partition waited for its end.
+
+**Fix.** A write that takes data waits for every earlier read of a collection on its connection, in any partition, until that has its whole reply (`noteFragile` in `conn/order.go`). The crowd still closes that connection, and the jobs stay in their list.
+
+**Cost.** In a pipeline, a pop behind such a read waits for one round trip, and so do the commands behind it.
+
+**Test.** `TestNothingIsTakenBehindAReplyThatBreaksOff`.
