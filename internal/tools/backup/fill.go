@@ -228,6 +228,9 @@ func (d *dealer) Request(record idtable.Record) error {
 	if t == nil {
 		return nil
 	}
+	if int64(len(record.Reply)) > d.room { // it can't be sent in pieces, and its entry would overrun every replica at each replay
+		record.Reply = idtable.DroppedReply
+	}
 	if err := t.batch.Request(record); err != nil || !t.full() {
 		return err
 	}

@@ -174,3 +174,24 @@ func TestRestoreOntoFullDisksWritesNothingAndCanBeAbandoned(t *testing.T) {
 	full.MustRun("restore", "--abandon")
 	sample.Check(t, c, nil)
 }
+
+func TestRestoreLeavesOutAStoredReplyThatItsNodesCannotHold(t *testing.T) {
+	t.Parallel()
+	source := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=1GiB"}})
+	c, id := sample.Connect(t, source), client.NewRequestID(time.Now(), "pop")
+	for range 10 {
+		sample.Do(t, c, "RPUSH", "jobs", make([]byte, 1<<20))
+	}
+	if _, err := c.Once(id).Do(t.Context(), "LPOP", "jobs", 9); err != nil {
+		t.Fatal(err)
+	}
+	target := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=256MiB"}})
+	target.MustRun("restore", takeBackup(t, source))
+	c = sample.Connect(t, target)
+	if _, err := c.Once(id).Do(t.Context(), "LPOP", "jobs", 9); !errors.Is(err, client.Error("DROPPED")) {
+		t.Errorf("the retry got %v", err)
+	}
+	if left, _ := sample.Do(t, c, "LLEN", "jobs").Int(); left != 1 {
+		t.Errorf("%d jobs are left", left)
+	}
+}

@@ -164,7 +164,7 @@ func (im *importer) workOnKey(ctx context.Context, key *sourceKey, work func(con
 	if !key.readable() || !key.isLarge() && key.finished() {
 		return work(ctx, key)
 	}
-	share := int64(min(max(key.elementBytes(), pageBytes), largeBytes))
+	share := shareOf(key)
 	if err := im.large.Acquire(ctx, share); err != nil {
 		return err
 	}
@@ -174,6 +174,15 @@ func (im *importer) workOnKey(ctx context.Context, key *sourceKey, work func(con
 		key.rewind(ctx)
 	}
 	return work(ctx, key)
+}
+
+// shareOf has large sorted sets go one at a time. A node holds each whole, so several might evict each other at every piece.
+func shareOf(key *sourceKey) int64 {
+	const largeBoard = 100_000
+	if key.kind == sortedKind && key.length >= largeBoard {
+		return largeBytes
+	}
+	return int64(min(max(key.elementBytes(), pageBytes), largeBytes))
 }
 
 func (im *importer) showProgress(pass string) (stop func()) {

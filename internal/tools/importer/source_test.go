@@ -38,3 +38,13 @@ func TestWritesDuringAnEarlierSaveDoNotCountAgainstTheComparison(t *testing.T) {
 		t.Errorf("the activity is %d, where the comparison should be made again", got)
 	}
 }
+
+func TestLargeBoardsAreImportedOneAtATime(t *testing.T) {
+	for key, atOnce := range map[*sourceKey]int64{
+		{kind: sortedKind, length: 800_000}: 1, {kind: sortedKind, length: 10_000}: 16, {kind: hashKind, length: 800_000}: 16,
+	} {
+		if got := largeBytes / shareOf(key); got != atOnce {
+			t.Errorf("%d elements by %s: %d at once", key.length, key.kind.write, got)
+		}
+	}
+}
