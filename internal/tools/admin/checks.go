@@ -21,6 +21,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkMachines,
 	checkZones,
 	checkRepairs,
+	checkBackupLinks,
 	checkBars,
 	checkHungDisks,
 	checkNodeReports,

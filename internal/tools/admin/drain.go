@@ -94,13 +94,19 @@ func (c *Client) Rebalance(ctx context.Context, unpin bool, progress Progress) (
 	} else if len(cluster.Partitions) == 0 {
 		return nil, ErrNotCreated
 	}
-	round := cluster.View.Outlook.Balancing.Asked
+	return c.Await(ctx, progress, watchRound(cluster.View.Outlook.Balancing.Asked))
+}
+
+// watchRound returns what Await needs to follow one round of balancing.
+func watchRound(round uint64) func(*Cluster) (string, error) {
 	var meter meter
-	return c.Await(ctx, progress, func(cluster *Cluster) (string, error) {
+	return func(cluster *Cluster) (string, error) {
 		switch outlook := cluster.View.Outlook; {
 		case outlook == nil:
 		case outlook.Balancing.Paused:
 			return "", errors.New("the rebalance has been cancelled")
+		case outlook.Balancing.Asked < round:
+			return "", errors.New("the controllers have lost this order with their history; run it again")
 		case outlook.Balancing.Done >= round:
 			return cluster.unacknowledged(), nil
 		case outlook.Waiting != "":
@@ -109,7 +115,7 @@ func (c *Client) Rebalance(ctx context.Context, unpin bool, progress Progress) (
 			return meter.update(cluster, planned), nil
 		}
 		return meter.String(), nil
-	})
+	}
 }
 
 func anyPartition(*clustermap.Partition, placement.Cause) bool { return true }

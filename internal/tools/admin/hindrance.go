@@ -79,3 +79,18 @@ func checkRepairs(c *Cluster, found *control.Findings) {
 			c.Node(node).Name, someNames(c.Names(peers)), c.Node(node).PeerAddr)
 	}
 }
+
+// checkBackupLinks finds the backups that are both in sync, and yet could not form a set if their primary died.
+func checkBackupLinks(c *Cluster, found *control.Findings) {
+	if c.View.Outlook == nil {
+		return
+	}
+	for _, link := range c.View.Outlook.BrokenLinks {
+		a, b := c.Node(link[0]), c.Node(link[1])
+		if slices.ContainsFunc(c.Partitions, func(p *clustermap.Partition) bool {
+			return slices.Contains(p.Backups(), a.Member()) && slices.Contains(p.Backups(), b.Member())
+		}) {
+			found.Problem("%s and %s cannot reach each other, so the partitions that both back up would stop with their primary", a.Name, b.Name)
+		}
+	}
+}

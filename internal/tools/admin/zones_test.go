@@ -80,3 +80,19 @@ func TestAMoveFromAPrimaryThatOnlyTheControllersMissSaysWhy(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestBackupsThatCannotReachEachOtherAreNotHealthy(t *testing.T) {
+	for link, healthy := range map[[2]clustermap.NodeID]bool{{2, 3}: false, {2, 4}: true} {
+		c := zonedCluster("", "", "", "")
+		c.View.Outlook.BrokenLinks = [][2]clustermap.NodeID{link}
+		if status := c.Status(); status.Healthy != healthy {
+			t.Errorf("with %v cut: %s", link, status.Verdict())
+		}
+	}
+}
+
+func TestRebalanceEndsWhenARebuildHasForgottenIt(t *testing.T) {
+	if line, err := watchRound(1)(zonedCluster("", "", "", "")); err == nil {
+		t.Errorf("it goes on waiting: %s", line)
+	}
+}
