@@ -150,6 +150,7 @@ func isStateless(spec *command.Spec) bool {
 // note takes in what a command means for retries.
 func (r *request) note(c *command.Command) {
 	r.write = r.write || c.Writes()
+	r.changes = r.changes || c.Changes()
 	r.taking.Add(c)
 	r.lengthy = r.lengthy || c.MayStream() || r.taking.Takes
 }

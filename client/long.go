@@ -206,7 +206,9 @@ func (l *LongReply) gather(r *request) {
 		r.gathering = nil
 		if r.write && len(r.id) > 0 {
 			l.write = storedWriteOf(r)
-		} else if r.stream != noStream && r.returnsData() {
+		}
+		// A read under a request ID is not stored if it is too long.
+		if (l.write == nil || !r.changes) && r.stream != noStream && r.returnsData() {
 			l.holdWrites(r.lane)
 		}
 		l.startHeartbeat()

@@ -30,6 +30,7 @@ type request struct {
 	commands  int  // in wire; the reply to the last one is the outcome
 	keyed     bool // slot is that of a key
 	write     bool
+	changes   bool // it is a write, and not only for its request ID
 	guarded   bool // a block under watches: a null reply means a conflict
 	lengthy   bool // it may stream a large result, which takes seconds
 	inPieces  bool // its caller takes a LongReply

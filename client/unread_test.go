@@ -61,3 +61,19 @@ func TestNoWriteRunsBehindDataThatWasWithheld(t *testing.T) {
 		f.nodes[0].expect("GET next")
 	}
 }
+
+// A read that is too long to store is streamed, and its retry is refused.
+func TestWriteWaitsForTheEndOfAReadUnderARequestID(t *testing.T) {
+	f := newFakeCluster(t)
+	stream := f.client(Options{QuietAfter: time.Hour}).Stream().InPieces()
+	read := send(t, stream, "ONCE", NewRequestID(time.Now(), "read"), "LRANGE", "k", 0, -1)
+	removed := send(t, stream, "DEL", "k")
+	f.nodes[0].expect("LRANGE k 0 -1").reply("-LONG fetch it")
+	receive(t, f.probes).reply(bulk(strings.Repeat("x", gatheredBytes)))
+	long := read.wantLong(t)
+	f.setHandler(func(c call) { c.reply("-OOM") })
+	if _, err := readToEnd(t, long); err == nil {
+		t.Fatal("the read did not break off")
+	}
+	_ = removed.wantError(t, "TRYAGAIN")
+}
