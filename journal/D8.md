@@ -51,9 +51,28 @@ Tests: `TestReplyThatIsSentInPiecesIsNotHeldTwice`, `TestValueOfAMebibyteWaitsFo
 
 ## Very large elements
 
-**Open.** A very large element is held whole several times: `COPY` of one of 29 MiB takes 85, two of them
-shown to be in Pebble's table writer. `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
-The cure is to store a long element in chunks, as a string is. That changes the store's format and every reader of lists and hashes, and has not been tried.
+Four clients at once pushed, copied, moved, set and read elements of 31 MiB on nodes of 512 MiB. Heap profiles showed three causes that needed no new format:
+
+| cause | fix |
+| --- | --- |
+| Pebble holds a value five times as it flushes it, and reads blocks outside the heap. Garbage and the cache had filled the heap by then | The heap's limit falls by six times the largest record of late, and by half at most |
+| A `COPY` or a staged partition put the value in a table, whose writer held it about six times, and so did each compaction of that table | A value larger than a memtable goes to a blob file, one at a time, unless the disk is nearly full |
+| A read of the log held an entry twice | A long entry keeps the read's buffer |
+
+| highest peak of three nodes, MiB | before | now |
+| --- | --- | --- |
+| `COPY` | 619 and 656 | 454 to 485 |
+| `HSET` | 445 to 692 | 369 to 512, and once 685 |
+| `RPUSH` | 422 to 577 | 333 to 514 |
+| `LINDEX`, `HGET`, `HGETALL` | 403 to 547 | 234 to 265 |
+| Any of these with 14 MiB on 256 MiB | 330 | 247 |
+
+With room for only two copies, `COPY` still reached 550 to 563, and with none 596 to 623. The cost is cache, on nodes that see such elements, and their writes took about half as long again.
+Tests: `TestHeapLeavesRoomForTheCopiesOfALargeRecord`, `TestCopyOfAPartitionKeepsHugeElementsOutOfTables`, `TestHugeEntriesAreReadWithoutASecondCopy`.
+
+**Open.** The element is still held whole by the request, the log's buffer, each link and each read for a backup that lags, and the room is made only once the node has met one.
+`COPY` of one of 29 MiB takes 85, so `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
+The cure is to store a long element in chunks, as a string is, and to pass long entries on in pieces. That changes the store's format and every reader of lists and hashes, and has not been tried.
 
 **Tests.** `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestIntersectionOfManySetsHoldsFewOfTheirPages`, `TestSearchFromTheTailOfAnUnevenListCopiesLittleAtOnce`,
 `TestLongRangesOfABlockAreChargedForTheChangesThatTheyCopy`, `TestCallOverALimitChangesNothingOnAnyReplicaAndKeepsTheBoard`, `TestUnreadRepliesStayWithinTheBudget`.

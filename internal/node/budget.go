@@ -31,6 +31,8 @@ const (
 	overshootShare, mostOvershoot = 20, 96 << 20
 	// A collection that is short of CPU lasts as long in a small node, so that leaves leastOvershoot, or an eighth.
 	leastOvershoot = 20 << 20
+	// largestCopies is how many copies of a very large record Pebble may make beyond the heap's limit.
+	largestCopies = 6
 	// Live data that outlasts so many checks is not that of one large command.
 	lastingChecks = 20
 	// heapCheckInterval is shorter than the time between collections under most loads.
@@ -49,9 +51,13 @@ func divideMemory(total int64) budget {
 
 // heapLimit is what the Go runtime may hold.
 func (n *Node) heapLimit() int64 {
-	total := n.budget.total
-	overshoot := min(max(total/overshootShare, min(total/8, leastOvershoot)), mostOvershoot)
-	return total - programBytes - n.store.OffHeapBytes() - overshoot
+	return n.budget.heapLimit(n.store.OffHeapBytes(), n.store.LargestRecord())
+}
+
+func (b budget) heapLimit(offHeap, largestRecord int64) int64 {
+	overshoot := min(max(b.total/overshootShare, min(b.total/8, leastOvershoot)), mostOvershoot)
+	usual := b.total - programBytes - offHeap - overshoot
+	return max(usual-largestCopies*largestRecord, usual/2)
 }
 
 // garbageRoom is the part of the heap's limit that is not for live data, without which the

@@ -38,6 +38,7 @@ func (d *disk) commit(l *layer) error {
 			d.pacer.inflow.Add(idtable.PartBytes)
 			d.Check(d.db.Set(key, r.Value, pebble.NoSync))
 		case r.Found:
+			d.largest.note(len(r.Value))
 			d.Check(batch.Set(key, r.Value, nil))
 		default:
 			d.Check(batch.Delete(key, nil))

@@ -146,6 +146,7 @@ func (d *disk) ReadDisk(key []byte) Record {
 		return Absent
 	}
 	d.Check(err)
+	d.largest.note(len(value))
 	buffers.MakeRoom(len(value))
 	value = slices.Clone(value)
 	d.Check(closer.Close())

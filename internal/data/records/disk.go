@@ -21,11 +21,13 @@ type disk struct {
 	positions     positions
 	found         Stamp
 	pacer         pacer
+	largest       largestRecord
 	litter        litter
 	room          diskRoom
 	upkeep        sync.WaitGroup // sets the paces, watches the room, and clears litter
 	snapshots     sync.Map       // the open ones, as *pebble.Snapshot keys
 	stagedTables  atomic.Uint64  // numbers the files of sinks
+	writingHuge   sync.Mutex     // see Sink.putHuge
 
 	// These are for stale.go. heldBytes is the size of the data as of the last cut.
 	heldBytes            atomic.Int64

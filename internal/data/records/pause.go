@@ -143,6 +143,7 @@ func (b *recordBatch) read(d *disk, keys Span, most int) error {
 	b.packed, b.full = b.packed[:0], false
 	count, records := 0, scanner{source: d.db}
 	err := records.scanStored(keys, func(key, value []byte) (bool, error) {
+		d.largest.note(len(value))
 		buffers.MakeRoom(len(value))
 		b.packed = appendRecord(b.packed, key, value)
 		count++

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/base/buffers"
 )
 
 const (
@@ -47,10 +49,34 @@ func newSink(ctx context.Context, d *disk, checkRoom func() error) *Sink {
 
 // Put takes records in any order.
 func (s *Sink) Put(key, value []byte) error {
+	s.disk.largest.note(len(value))
+	if s.isHuge(value) {
+		return s.putHuge(key, value)
+	}
 	if err := s.batch.Set(key, value, nil); err != nil || s.batch.Len() < batchedBytes {
 		return err
 	}
 	return s.commitBatch()
+}
+
+func (s *Sink) isHuge(value []byte) bool {
+	return int64(len(value)) > max(s.disk.budget.memtable, leastNotedBytes)
+}
+
+// putHuge has a flush move a value to a blob file, one such value at a time. In a staged table it would be
+// held about six times by that table's writer, and again by each compaction of the table.
+func (s *Sink) putHuge(key, value []byte) error {
+	d := s.disk
+	d.writingHuge.Lock()
+	defer d.writingHuge.Unlock()
+	buffers.MakeRoom(len(value))
+	d.pacer.inflow.Add(int64(len(value)))
+	if err := d.db.Set(key, value, pebble.NoSync); err != nil {
+		return err
+	}
+	d.pacer.awaited.Add(1)
+	defer d.pacer.awaited.Add(-1)
+	return d.db.Flush()
 }
 
 func (s *Sink) commitBatch() error {
@@ -80,10 +106,12 @@ func (s *Sink) putStored(key, value []byte) error {
 			return err
 		}
 	}
+	s.disk.largest.note(len(value))
 	into := s.spaces[spaceOf(key)]
 	// The record counts first, since the way through the memtable would copy a long one twice more.
 	into.bytes += len(key) + len(value)
-	if into.bytes <= batchedBytes {
+	// A flush that finds the disk full fails the store, where a staged table fails only its copy.
+	if into.bytes <= batchedBytes || s.isHuge(value) && s.disk.aboveFloor() >= 4*int64(len(value)) {
 		return s.Put(key, value)
 	}
 	if into.table == nil {

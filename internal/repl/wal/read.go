@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -16,6 +17,8 @@ const (
 	maxRuns = 64
 	// entryWeight is what an entry counts for in maxBytes, beside its payload.
 	entryWeight = 24
+	// leastUncopied is the size from which a payload that fills most of the read buffer is given that buffer.
+	leastUncopied = 2 << 20
 )
 
 // Read implements [replica.Log]. Damage that it finds goes to Options.Fatal. Once
@@ -110,7 +113,11 @@ func (r *reading) follow(plan []run) error {
 func (r *reading) readExtent(in *run, e extent) error {
 	s, start := in.segment, int(e.start)
 	length := int(min(s.markAt(int(e.end)), r.durable) - s.markAt(start))
-	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
+	if length > cap(r.buffer) {
+		buffers.MakeRoom(length)
+		r.buffer = make([]byte, max(length, min(2*cap(r.buffer), maxExtent)))
+	}
+	r.buffer = r.buffer[:length]
 	if count, err := s.file.reader.ReadAt(r.buffer, int64(start)); count < length {
 		return fmt.Errorf("read log segment %d: %w", s.number, err)
 	}
@@ -163,6 +170,10 @@ func (r *reading) take(record record, last clustermap.Seq) bool {
 func (r *reading) keep(payload []byte) []byte {
 	if len(payload) == 0 {
 		return nil
+	}
+	if len(payload) >= max(leastUncopied, cap(r.buffer)/4*3) {
+		r.buffer = nil
+		return slices.Clip(payload)
 	}
 	if len(payload) > cap(r.payloads)-len(r.payloads) {
 		r.payloads = make([]byte, 0, max(len(payload), min(2*cap(r.payloads), maxExtent)))
