@@ -16,10 +16,14 @@ A review of each command's work against its count found that jobs were the worst
 | `COPY`, a large `SPOP` | The elements, and not their bytes | Run as many jobs as the disk had room for |
 | A stored union of 4 MiB | 4,096 | Run 32,768 jobs, now 4,096 |
 
+A block's changes near one end of a list rewrote all of it again and again, once their small moves added up to 32,768 elements: 800 insertions and removals near the ends of 100,000 did so 20 times.
+Elements that move again overwrite their own changes, so only the growth of the change set now counts, and that block rewrites nothing. No outcome changes (`TestBlockOfChangesNearAnEndNeverRewritesTheList`).
+
 **Open.** A call within the limits can still keep its own partition for minutes:
 
 - The limit itself allows that, since the documents promise sources of 134 million elements. A block of 500 `COPY`s of 40,000 members took 142 s on a busy machine, and a union of 100,000 sources 69 s.
-- About one in 32 of a block's changes to the middle of a list rewrites the list, and the limit misses that (`TestOpenBugBlockRewritesAListWithoutLimit`). Replicas differ in which ones do, and in a list's bytes.
+- Beyond 32,768 elements or 4 MiB from either end, or once a block's moves hold that much, about one change in 32 rewrites the list, and the limit misses that (`TestOpenBugBlockRewritesAListWithoutLimit`). Replicas differ in which ones do, and in a list's bytes.
   Counting a 32nd of the list for every change would refuse 500 `LREM`s near the head of a queue of ten million, which take milliseconds.
+  A count by distance would miss the bytes of the elements beyond it, which only an estimate has.
 
 **Tests.** `TestAllThatJobsReadCountsTowardsTheLimit`, `TestJobsOfLevel2KeepTheirCount`, `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestLongValuesThatAreReadAndNotReturnedAreMetered`, `TestDifferenceLooksAtEachMemberAboutOnce`, `TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition`.

@@ -95,6 +95,9 @@ func (c *changeSet) discard() {
 	c.uses = c.uses[:0]
 }
 
+// ChangedBytes returns the memory of the Tx's changes so far.
+func (tx *Tx) ChangedBytes() int64 { return tx.changes.bytes() }
+
 // absorb moves the contents of a change set into the partition's committed records.
 func (p *Partition) absorb(set *changeSet) {
 	into := p.openLayer()

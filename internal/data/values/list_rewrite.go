@@ -35,9 +35,10 @@ func (l spreadList) rewrite(end End, count int, edit listEdit) {
 	}
 }
 
-// moveInMemory is rewrite, unless the Tx would then have moved too much.
+// moveInMemory is rewrite, unless these elements are too many, or the Tx's moves would then hold too much.
+// Elements that move again mostly overwrite their own changes, so a run of edits near one end needs no job.
 func (l spreadList) moveInMemory(end End, count int, edit listEdit) (done bool) {
-	tx, moved := l.tx, l.tx.meter.moved.Plus(Size{Elements: count})
+	tx, moved := l.tx, Size{Elements: count, Bytes: l.tx.meter.movedBytes}
 	if tx.partition.Streams(moved) {
 		return false
 	}
@@ -58,9 +59,9 @@ func (l spreadList) moveInMemory(end End, count int, edit listEdit) (done bool) 
 	if edit.inserts {
 		copies = slices.Insert(copies, 0, edit.element)
 	}
-	tx.meter.moved = moved
-	start := int(1-end) * count
+	start, held := int(1-end)*count, l.records.ChangedBytes()
 	l.replaceEnds(start, start+l.count-count, end, copies)
+	tx.meter.movedBytes += l.records.ChangedBytes() - held
 	return true
 }
 

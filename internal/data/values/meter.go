@@ -47,9 +47,9 @@ type meter struct {
 	used, unmetered int64
 	// changed is the part of used that is for elements written or removed.
 	changed int64
-	// moved is what changes to lists have shifted in memory.
-	moved  Size
-	visits int64
+	// movedBytes is what the changes have grown by as lists' elements were shifted in memory.
+	movedBytes int64
+	visits     int64
 	// openedBytes is the memory of the sorted sets that the call has opened, and largestOpened that of one.
 	openedBytes, largestOpened int64
 	// longestRecord is the cost of the longest string of release 0.1 that the call has opened.

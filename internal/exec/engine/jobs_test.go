@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,19 +41,48 @@ func TestJobsOfLevel2KeepTheirCount(t *testing.T) {
 	n.expect("ZRANGESTORE {t}new {t}board 1 -1", ":39999")
 }
 
+func TestBlockOfChangesNearAnEndNeverRewritesTheList(t *testing.T) {
+	t.Parallel()
+	const length, changes = 100_000, 800
+	n := newNode(t, engine.Options{})
+	var want []string
+	n.fill("RPUSH", "list", length, func(i int) []string {
+		want = append(want, fmt.Sprint(i))
+		return want[i:]
+	})
+	var block strings.Builder
+	for i := range changes {
+		fmt.Fprintf(&block, "LINSERT list AFTER 4000 new%d; LREM list -1 %d;", i, length-3000-i)
+		want = slices.Insert(want, 4001, fmt.Sprint("new", i))
+	}
+	want = slices.Delete(want, len(want)-2999-changes, len(want)-2999)
+	n.do(block.String())
+	if rewrites := n.storeStats().StreamedResults; rewrites > 0 {
+		t.Errorf("the list was rewritten %d times", rewrites)
+	}
+	n.reopen()
+	same := func(got resp.Value, want string) bool { return got.Text() == want }
+	if !slices.EqualFunc(n.do("LRANGE list 0 -1").Elements, want, same) {
+		t.Error("the list is wrong")
+	}
+}
+
 // Whether a change to the middle of a list rewrites it differs between replicas, so the meter can't count that.
 func TestOpenBugBlockRewritesAListWithoutLimit(t *testing.T) {
 	t.Parallel()
-	const length, inserts, visits = 400_000, 800, 4_000_000
+	const length, depth, removals, matches, visits = 200_000, 33_000, 5, 20, 200_000
 	n := newNode(t, engine.Options{})
-	n.fill("RPUSH", "list", length, func(i int) []string { return []string{fmt.Sprint(i)} })
-	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = visits })
-	n.do(strings.Repeat("LINSERT list AFTER 4000 x;", inserts))
-	var symptom error
-	n.onCore(func() {
-		if rewrites := n.engine.Store().Stats().StreamedResults; rewrites*length > visits {
-			symptom = fmt.Errorf("a block that may look at %d elements rewrote %d of them %d times", visits, length, rewrites)
+	n.fill("RPUSH", "list", length, func(i int) []string {
+		if i >= depth && i < depth+removals*matches {
+			return []string{"x"}
 		}
+		return []string{fmt.Sprint(i)}
 	})
+	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = visits })
+	n.do(strings.Repeat(fmt.Sprintf("LREM list %d x;", matches), removals))
+	var symptom error
+	if rewrites := n.storeStats().StreamedResults; rewrites*length > 2*visits {
+		symptom = fmt.Errorf("a block that may look at %d elements rewrote %d of them %d times", visits, length, rewrites)
+	}
 	knownbug.Expect(t, "D9", symptom)
 }
