@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -13,12 +12,6 @@ import (
 // or its node refuses it. If it takes data, the client settles it instead, by sending another command under its request ID.
 // Whichever of the two the log has first keeps the ID, and the other gets IDREUSED. So either the write never runs, even
 // if a copy is still on its way, or it has run, and sending it again only fetches its reply.
-
-// errStillOpen says that a write has not run, and yet may.
-var errStillOpen = errors.New("tallow: the request ID is unused")
-
-// errFenced says that a write has not run, and never will.
-var errFenced = errors.New("tallow: the request ID is fenced")
 
 // end fails a request that will not be sent again in its turn, unless it can be settled.
 // It then keeps its place, so that its context and time still end it and nothing of its stream passes it.
@@ -82,7 +75,6 @@ func (s *settlement) conclude(ctx context.Context, hasRun bool, reply Reply, err
 		l.remove(r)
 		s.client.finish(r, reply, err)
 	} else {
-		r.doubtful = !errors.Is(err, errFenced)
 		l.fail(r, s.cause)
 	}
 	l.advance(now())
@@ -109,8 +101,8 @@ func (s *settlement) ask(ctx context.Context) error {
 	fence := Command{"ONCE", s.id, "EXISTS", s.key}
 	if s.ownID {
 		_, err := s.client.Do(ctx, fence...)
-		return cmp.Or(err, errFenced)
+		return err
 	}
 	_, err := s.client.Multi(ctx, Command{"IFUNCHANGED", s.key, int64(math.MaxInt64)}, fence)
-	return cmp.Or(err, errStillOpen)
+	return err
 }

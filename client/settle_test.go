@@ -74,7 +74,7 @@ func TestPopInDoubtIsSettledBehindACancelledWrite(t *testing.T) {
 	}{
 		{name: "has run", ran: true, want: `"first"`, left: ":1"},
 		{name: "has run under the caller's ID", ran: true, callerID: true, want: `"first"`, left: ":1"},
-		{name: "arrives late", want: "TRYAGAIN", left: ":2"},
+		{name: "arrives late", want: "UNKNOWN", left: ":2"},
 		{name: "arrives late under the caller's ID", callerID: true, want: "UNKNOWN", left: ":1"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -173,7 +173,7 @@ func TestPopInDoubtThatIsRefusedIsSettled(t *testing.T) {
 	node.expect("INCR n").reply(":1")
 	counted.wantReply(t, ":1")
 	fence.reply(":1")
-	_ = popped.wantError(t, "OOM")
+	_ = popped.wantError(t, "UNKNOWN")
 
 	ctx, cancel := context.WithCancel(t.Context())
 	popped, _ = refuse(ctx, c.Stream())

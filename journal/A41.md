@@ -14,7 +14,7 @@ A pop in doubt that can't be sent again, or gets `OOM` itself, is settled (`clie
 | answer | meaning | the caller gets |
 | --- | --- | --- |
 | `IDREUSED` | The pop has run, so sending it again only fetches its reply | That reply |
-| A number | The ID is taken, and a copy of the pop that arrives later gets `IDREUSED` | The refusal, with no doubt |
+| A number | The ID is taken, and a copy of the pop that arrives later gets `IDREUSED` | `UNKNOWN`, as after any doubtful attempt, but nothing has been removed |
 
 A caller's own ID must stay usable, so it is only looked up, in a block whose watch never holds. If the pop has not run by then, the caller gets `UNKNOWN` and retries under that ID.
 

@@ -6,3 +6,5 @@
 
 **No change to the server.** It can't tell where a client's pipeline begins. Refusing all that follows, in every partition, would let one stuck partition stop a shared connection.
 Saying `UNKNOWN` of a refusal would take the retry from every other client. The manual had this only for the gateway under overload, and now has it with the recipes.
+
+**Test.** `TestOpenBugGoRedisRepeatsAPipelineWhoseFirstCommandIsRefused`.

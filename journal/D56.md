@@ -9,3 +9,5 @@
 **Cost.** That second, after a whole cluster restarts at new addresses.
 
 **Test.** `TestWaitingCopyDoesNotWinAnElectionOfTheControllers`.
+
+**A test changed.** The controllers' own fault tests told their restarts apart by the peer address, which now made each wait. They use the client address. CI found that.

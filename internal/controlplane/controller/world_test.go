@@ -110,7 +110,7 @@ func (m *machine) ToNodes(_ []LinkID, notice *Notice) {
 	whole := notice.Map
 	content := fmt.Sprint(whole.Cluster)
 	for _, node := range whole.Nodes {
-		content += fmt.Sprint(" ", node.Member(), "@", node.PeerAddr)
+		content += fmt.Sprint(" ", node.Member(), "@", node.ClientAddr)
 	}
 	if earlier, ok := m.shown[whole.To]; ok && earlier != content {
 		m.Fatalf("version %d was %s, and is now %s", whole.To, earlier, content)
@@ -139,7 +139,7 @@ func (w *world) step() {
 			w.boots++
 			*link = nodeLink{id: link.id}
 			name := fmt.Sprint("n", min(len(m.core.state.Map.Nodes), clustermap.Copies-1))
-			registration := &control.Registration{Level: clustermap.NewestLevel, Name: name, Machine: name, Boot: w.boots, PeerAddr: fmt.Sprint(w.boots)}
+			registration := &control.Registration{Level: clustermap.NewestLevel, Name: name, Machine: name, Boot: w.boots, ClientAddr: fmt.Sprint(w.boots)}
 			m.core.FromNode(w.now, 1, &NodeMessage{Registration: registration, Follows: m.core.state.LastIncarnation})
 		}
 		if err := m.core.Advance(w.now); errors.Is(err, errPowerCut) {
