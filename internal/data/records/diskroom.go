@@ -13,7 +13,7 @@ import (
 // The disk is budgeted like memory. Its free space is promised in this order:
 //
 //	floor        a little for the node's small files, and what Pebble has yet to flush
-//	jobs         results that are being streamed
+//	jobs         results that are being streamed, and layers that Pebble has yet to be given
 //	compaction   the output of the largest one that Pebble may start, whose input goes only at its end
 //	reserve      for the log, and for what is admitted before the news of a shortage has spread
 //	growth       whatever is left
@@ -41,6 +41,8 @@ type diskRoom struct {
 	jobBytes               atomic.Int64
 	// flushing and flushed are the pacer's inflow when the latest flush began, and when the latest to end did.
 	flushing, flushed atomic.Int64
+	// cut and committed count the bytes of layers, before and after their wait for Pebble. measuredCut is cut as of the last measurement.
+	cut, committed, measuredCut atomic.Int64
 
 	ballastMutex sync.Mutex
 	hasBallast   bool
@@ -48,7 +50,12 @@ type diskRoom struct {
 
 // Room returns how many more bytes of data the disk can take, which is negative if some must go.
 // spare adds what is kept for the work of deleting, and is negative only if the disk is wholly full. Any goroutine may call it.
-func (d *disk) Room() (growth, spare int64) { return d.room.growth.Load(), d.room.spare.Load() }
+func (d *disk) Room() (growth, spare int64) {
+	measured := d.room.measuredCut.Load()
+	growth, spare = d.room.growth.Load(), d.room.spare.Load()
+	since := d.room.cut.Load() - measured
+	return growth - since, max(spare-since, min(spare, 0))
+}
 
 func (d *disk) isShort() bool { return d.room.growth.Load() < 0 }
 
@@ -91,9 +98,10 @@ func (d *disk) measureRoom() {
 	if d.aboveFloor() < 0 {
 		d.dropBallast()
 	}
+	committed, cut := d.room.committed.Load(), d.room.cut.Load()
 	free, size := d.usage()
 	reserve := cmp.Or(d.options.DiskReserve, min(max(size/20, 32*mebibyte), 2<<30))
-	spare := free - d.floor() - d.room.jobBytes.Load()
+	spare := free - d.floor() - d.room.jobBytes.Load() - (cut - committed)
 	growth := spare - reserve - largestCompaction
 	if growth < ampleRoom {
 		metrics := d.db.Metrics()
@@ -111,6 +119,7 @@ func (d *disk) measureRoom() {
 	d.room.reserve.Store(reserve)
 	d.room.spare.Store(spare)
 	d.room.growth.Store(growth)
+	d.room.measuredCut.Store(cut)
 	if d.options.OnScarce != nil {
 		d.options.OnScarce(free < reserve, growth < 0)
 	}

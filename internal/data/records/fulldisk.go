@@ -203,7 +203,7 @@ func (j *Job) awaitRoom() {
 	for askedAt := time.Now(); j.isOutOfRoom() && j.ctx.Err() == nil && !s.Closing(); time.Sleep(spacePoll) {
 		if time.Since(askedAt) > spacePatience { // a compaction that failed beside the job may fit by now
 			askedAt = time.Now()
-			s.post(func() { s.reclaimer.streamed = true })
+			s.post(func() { s.reclaimer.uncounted = true })
 			signal(s.writeback.urgent)
 		}
 	}

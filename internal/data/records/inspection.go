@@ -3,6 +3,7 @@ package records
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -152,5 +153,29 @@ func (d *disk) vet(format int) error {
 	for id, entry := range catalog {
 		d.positions[id] = entry.state.Applied
 	}
-	return errors.Join(blameContents(err), i.db.Close())
+	if err = blameContents(err); err == nil {
+		err = i.removeDeadFiles()
+	}
+	return errors.Join(err, i.db.Close())
+}
+
+// removeDeadFiles deletes the tables and blob files that a sound store does not name. Pebble would too,
+// but only after it has written others, and these may be the half-written ones that have filled the disk.
+func (i *inspection) removeDeadFiles() error {
+	files, live := i.inventory.files, i.liveFiles()
+	for _, part := range []string{pebbleDir, stagingDir} {
+		dir := files.PathJoin(i.inventory.dir, part)
+		names, err := files.List(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, name := range names {
+			if path := files.PathJoin(dir, name); isDataFile(name) && !live[path] {
+				if err := files.Remove(path); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -222,7 +222,7 @@ func (p *Partition) endJob(j *Job) {
 	j.cancel()
 	p.jobs = slices.DeleteFunc(p.jobs, func(other *Job) bool { return other == j })
 	p.store.jobs = slices.DeleteFunc(p.store.jobs, func(other *Job) bool { return other == j })
-	p.store.reclaimer.streamed = true
+	p.store.reclaimer.uncounted = true
 	p.store.releaseStripe(p.stripe)
 	callAll(take(&j.waiting))
 }

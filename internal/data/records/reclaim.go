@@ -26,8 +26,9 @@ type reclaimer struct {
 	// abandoned has the areas that have been replaced or dropped since the last compaction of them.
 	abandoned      []Area
 	abandonedBytes int64
-	// streamed says that a job has ended since the last compaction of everything. Its result may have replaced as much.
-	streamed bool
+	// uncounted says that space may have come free since the last compaction of everything, although the
+	// data is no smaller: a job's result may have replaced as much, or request IDs have been forgotten.
+	uncounted bool
 }
 
 // count follows every change, since data may come and go between two flushes.
@@ -49,7 +50,7 @@ func (r *reclaimer) abandon(old *State) {
 // mayGain reports whether a compaction of everything is worth its cost on a disk that is short of space: a little
 // has been deleted, or enough written for old versions and the upper levels to matter. So is the first since the start.
 func (r *reclaimer) mayGain(inflow int64) bool {
-	return r.inflow == 0 && inflow > 0 || r.abandonedBytes > 0 || r.streamed ||
+	return r.inflow == 0 && inflow > 0 || r.abandonedBytes > 0 || r.uncounted ||
 		r.peakBytes-r.heldBytes >= max(r.heldBytes/1024, 64*kibibyte) || inflow-r.inflow >= max(r.heldBytes/64, 4*mebibyte)
 }
 
@@ -68,7 +69,7 @@ func (s *Store) claimReclaim() (steps []Span) {
 		return nil
 	case r.peakBytes-r.heldBytes >= max(r.peakBytes/4, leastReclaimed), s.isShort() && r.mayGain(s.pacer.inflow.Load()):
 		r.peakBytes, r.inflow, steps = r.heldBytes, s.pacer.inflow.Load(), stepsOverEverything(s.areas.inUse())
-		r.streamed = false
+		r.uncounted = false
 	case r.abandonedBytes >= max(r.heldBytes/16, leastReclaimed):
 		steps = stepsOver(slices.Sorted(slices.Values(r.abandoned)))
 	default:

@@ -65,4 +65,6 @@ func (w requestIDWriter) Put(key, value []byte) {
 func (w requestIDWriter) DeleteRange(from, to []byte) {
 	l := w.openLayer()
 	l.cleared = append(l.cleared, w.state.Home.someRequestIDs(from, to))
+	w.store.reclaimer.uncounted = true
+	signal(w.store.writeback.changed) // the next flush decides on reclaiming
 }

@@ -146,8 +146,11 @@ func (s *Store) cut(stripe *stripe) {
 	stripe.inLayer, stripe.open = stripe.inLayer[:0], nil
 	w.backlog += l.backlogBytes()
 	s.heldBytes.Store(s.reclaimer.heldBytes)
+	bytes := int64(len(l.arena))
+	s.room.cut.Add(bytes)
 	s.afterLayers(stripe, func() {
 		s.Check(s.commit(l))
+		s.room.committed.Add(bytes)
 		s.OnCore(func() { s.retire(stripe, tables) })
 	})
 }

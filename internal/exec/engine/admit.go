@@ -96,6 +96,10 @@ func (e *Engine) isSettled(c *call.Call, p *values.Partition, now int64) bool {
 	return e.outcomeOf(c, p, now) != idtable.New
 }
 
+func replyLimit(p *values.Partition) int64 {
+	return cmp.Or(p.Settings().StoredReplyBytes, handler.MaxReplyBytes)
+}
+
 // longRepliesPerLimit guesses the size of a long stored reply, which only reading it would tell.
 const longRepliesPerLimit = 4
 
@@ -106,7 +110,7 @@ func (e *Engine) ReplyBytes(id clustermap.PartitionID, c *call.Call) (total int6
 		return 0
 	}
 	p := e.store.Partition(id)
-	total, limit := handler.ReplyBytes(p, &c.Call), cmp.Or(p.Settings().StoredReplyBytes, handler.MaxReplyBytes)
+	total, limit := handler.ReplyBytes(p, &c.Call), replyLimit(p)
 	if total > 0 && c.RequestID != nil {
 		outcome, stored, _ := e.lookUp(p, e.requestsOf(c, p.Settings().Level), p.Time()) // after an error the keys are the guide
 		if c.Repeats = outcome == idtable.Stored; c.Repeats && !stored.AtHand() {

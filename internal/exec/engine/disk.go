@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
@@ -17,24 +15,6 @@ const (
 	errBackupDiskFull command.Error = "OOM the disk of one of the partition's backups is nearly full; reads and deletes still work"
 	errResultTooLarge command.Error = "OOM a disk of the partition has no room for the result; delete keys, or remove a range in smaller pieces"
 )
-
-// A promise lasts for shortestPromise, until its job has begun on every replica and shows in their room. It also lasts
-// until its entry has been applied, or for longestPromise, since a failover may take the entry back.
-const shortestPromise, longestPromise = time.Second, 5 * time.Minute
-
-// A promise is what an admitted call will stream or rename.
-type promise struct {
-	partition *values.Partition
-	seq       clustermap.Seq
-	madeAt    time.Time
-	bytes     int64
-	sizes     map[string]values.Size // by their keys, which later calls may copy in turn
-}
-
-func (p promise) hasLapsed() bool {
-	age := time.Since(p.madeAt)
-	return age > longestPromise || age > shortestPromise && p.partition.State().Applied.Seq >= p.seq
-}
 
 // Room returns what the node can take. Call it on the core.
 func (e *Engine) Room() call.Room {
@@ -83,10 +63,7 @@ const briefReplyBytes = 128
 
 // storesACopy reports whether a call's stored reply may hold data that stays in its key too. A pop only moves it.
 func storesACopy(c *call.Call, p *values.Partition) bool {
-	keeps := func(cmd command.Command) bool {
-		return cmd.ReadsData() || cmd.Takes() && cmd.Spec.Is(command.OptionsSetExpiry)
-	}
-	return c.RequestID != nil && slices.ContainsFunc(c.Commands, keeps) && handler.ReplyBytes(p, &c.Call) > briefReplyBytes
+	return c.RequestID != nil && handler.MostCopiedToReply(p, &c.Call) > briefReplyBytes
 }
 
 // isRunningOut reports whether a replica has used up half of the space that it keeps for deleting.
@@ -95,34 +72,73 @@ func (e *Engine) isRunningOut(c *call.Call) bool {
 	return room.Spare < -room.Growth
 }
 
-// promiseDisk sets aside the space for a call's streamed results, and reports whether every replica has it.
-// A removal, which writes what it keeps before it frees the rest, may use what is kept for deleting.
+// ampleRoom is more than the replies that a node has memory for, so none is promised to them while it is left.
+const ampleRoom = 2 << 30
+
+// roomFor returns the least space that a replica has for a call, beyond what is promised.
+// A removal, which stores what it keeps or returns before it frees the rest, may use what is kept for deleting.
+func (e *Engine) roomFor(c *call.Call) int64 {
+	room := e.Room().Least(c.Backups)
+	if c.MayGrow || onlyStoresItsReply(c) {
+		return room.Growth - e.promises.total()
+	}
+	return room.Spare - e.promises.total()
+}
+
+// promiseDisk sets aside the space for a call's results and its stored reply, and reports whether every replica has it.
 func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) bool {
-	if len(c.Streaming) == 0 {
+	var need int64
+	if c.RequestID != nil && e.Room().Least(c.Backups).Growth < ampleRoom {
+		need = max(storedReplyBytes(c, p)-briefReplyBytes, 0)
+	}
+	if need == 0 && len(c.Streaming) == 0 {
 		return true
 	}
-	e.promises = slices.DeleteFunc(e.promises, promise.hasLapsed)
-	promised, earlier := int64(0), map[string]values.Size{}
-	for _, other := range e.promises {
-		promised += other.bytes
-		if other.partition == p {
-			maps.Copy(earlier, other.sizes)
-		}
+	left := e.roomFor(c)
+	var results handler.DiskForecast
+	if len(c.Streaming) > 0 {
+		tx := p.Read()
+		defer tx.End()
+		results = handler.ForecastDisk(p, tx, &c.Call, func(key []byte) values.Size { return e.promises.sizeOf(p, key) })
 	}
-	tx, sizes := p.Read(), maps.Clone(earlier)
-	defer tx.End()
-	need, seldom := handler.ForecastDisk(p, tx, &c.Call, sizes)
-	room := e.Room().Least(c.Backups)
-	left := room.Spare
-	if c.MayGrow {
-		left = room.Growth
-	}
-	if need+seldom > 0 && need+seldom > left-promised {
+	need += results.Bytes
+	if need+results.Seldom > max(left, 0) {
 		return false
 	}
-	maps.DeleteFunc(sizes, func(key string, size values.Size) bool { return earlier[key] == size })
-	if need > 0 || len(sizes) > 0 {
-		e.promises = append(e.promises, promise{p, p.State().Applied.Seq + c.Unapplied + 1, time.Now(), need, sizes})
+	if need > 0 || len(results.Sizes) > 0 {
+		e.promises.add(p, p.State().Applied.Seq+c.Unapplied+1, need, results.Sizes)
 	}
 	return true
+}
+
+func storedReplyBytes(c *call.Call, p *values.Partition) int64 {
+	return min(handler.ReplyBytes(p, &c.Call), replyLimit(p))
+}
+
+// MayOutrunDisk reports whether a prepared write must wait until the entries before it, which carry so many bytes, have
+// been applied. Its forecast knows nothing of what those add to its keys, and takes elements to be of the average size.
+// So only as many such calls are under way as would fit if each were as far off as it can be.
+func (e *Engine) MayOutrunDisk(id clustermap.PartitionID, c *call.Call, unappliedBytes int64) (may bool) {
+	// share leaves room for the node's other partitions, and for other primaries.
+	const share = 16
+	defer survivePanic(id, func() { may = true })
+	if c.Kind != call.Command || c.Decode() != nil || c.RequestID == nil && len(c.Streaming) == 0 {
+		return false
+	}
+	p, unforeseen := e.store.Partition(id), int64(0)
+	if c.MayGrow && len(c.Streaming) > 0 {
+		unforeseen = unappliedBytes * int64(len(c.Streaming))
+		if slices.ContainsFunc(c.Streaming, func(i int32) bool { return handler.CopiesOtherKeys(&c.Commands[i]) }) {
+			unforeseen += p.Settings().CallBytes
+		}
+	}
+	if c.RequestID != nil {
+		if copied := handler.MostCopiedToReply(p, &c.Call); copied > 0 {
+			unforeseen += min(copied+unappliedBytes, replyLimit(p))
+		}
+	}
+	if unforeseen == 0 {
+		return false
+	}
+	return unforeseen > e.roomFor(c)/share/int64(c.Unapplied+1)
 }

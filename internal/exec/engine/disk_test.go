@@ -185,6 +185,86 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 	}
 }
 
+// admits asks about a line, which is not applied, when the backups have some room.
+func (n *node) admits(line string, backups call.Room) (admitted bool) {
+	prepared := n.prepare(payloadOf(n, line))
+	prepared.Backups = &backups
+	n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, &call.Reply{}) })
+	return admitted
+}
+
+func TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom(t *testing.T) {
+	const size, fitting = 100_000, 10
+	long := strings.Repeat("x", size)
+	for _, line := range []string{
+		"COPY {t}h {t}c#", "COPY {t}s {t}c#", "SUNIONSTORE {t}c# {t}set {t}none", "ZRANGESTORE {t}c# {t}z 0 -1", "SORT {t}set ALPHA STORE {t}c#",
+		"RENAME {t}h {t}new; COPY {t}new {t}c#", "SET {t}new# " + long + "; COPY {t}new# {t}c#", "ID HGET {t}h f; EXPIRE {t}h 9", "ID GETDEL {t}s",
+	} {
+		n := newNode(t, engine.Options{})
+		n.do("HSET {t}h f " + long + "; SET {t}s " + long + "; SADD {t}set " + long + "; ZADD {t}z 1 " + long)
+		admitted := 0
+		for i := range 5 * fitting {
+			next, hasID := strings.CutPrefix(strings.ReplaceAll(line, "#", fmt.Sprint(i)), "ID ")
+			if hasID {
+				next = once(fmt.Sprint(i), next)
+			}
+			if n.admits(next, call.Room{Growth: size * (fitting + 0.5), Spare: size * (fitting + 0.5)}) {
+				admitted++
+			}
+		}
+		if admitted != fitting {
+			t.Errorf("%.40s was admitted %d times, and %d fit", line, admitted, fitting)
+		}
+	}
+}
+
+func TestWriteWhoseForecastMayBeFarOffWaitsOnlyWhileRoomIsShort(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("RPUSH {t}l 1; ZADD {t}z 1 " + strings.Repeat("x", 1000))
+	for line, waits := range map[string]bool{
+		"COPY {t}unapplied {t}c": true, "SORT {t}l GET {t}* STORE {t}c": true, once("id", "ZRANGEBYSCORE {t}z 0 9; DEL {t}l"): true,
+		"SET {t}s v": false, once("id", "LPOP {t}l"): false, once("id", "DEL {t}z"): false,
+	} {
+		for room, want := range map[int64]bool{100 << 20: waits, 1 << 40: false} {
+			c := n.prepare(payloadOf(n, line))
+			c.Backups, c.Unapplied = &call.Room{Growth: room, Spare: room}, 10
+			n.onCore(func() {
+				if got := n.engine.MayOutrunDisk(testPartition, c, 1<<20); got != want {
+					t.Errorf("%s with %d MiB waits: %t", line, room>>20, got)
+				}
+			})
+		}
+	}
+}
+
+func TestPopThatRewritesItsSortedSetNeedsRoom(t *testing.T) {
+	n := newNode(t, engine.Options{Packing: streamingPacking})
+	n.fillSources()
+	for line, want := range map[string]bool{
+		"ZPOPMIN {t}a 7000": false, "ZPOPMAX {t}a 7000": false, "ZMPOP 2 {t}none {t}a MIN COUNT 7000": false,
+		"ZPOPMIN {t}a": true, "ZPOPMAX {t}a 2": true, "ZMPOP 1 {t}a MAX": true, "ZPOPMIN {t}a 1000000": true, "ZMPOP 1 {t}a SIDE": true,
+	} {
+		if n.admits(line, call.Room{Growth: -1, Spare: 1000}) != want {
+			t.Errorf("%s is admitted: %t", line, !want)
+		}
+	}
+}
+
+func TestStoreOpensOnADiskThatItsHalfWrittenFilesHaveFilled(t *testing.T) {
+	for _, name := range []string{"store/pebble/009999.sst", "store/pebble/009999.blob", "store/staging/9.sst"} {
+		n, disk := newSmallNode(t, 48<<20)
+		n.store(4000, 100)
+		n.check(n.engine.Close())
+		n.check(disk.RemoveAll("store/BALLAST"))
+		file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
+		n.check(err)
+		n.check(errors.Join(file.Preallocate(0, disk.free()), file.Close()))
+		n.open()
+		n.expect("STRLEN {t}1; DEL {t}1", "*[:4000 :1]")
+		n.flush()
+	}
+}
+
 func TestCopyOfAPartitionIsRefusedByAFullDisk(t *testing.T) {
 	n, disk := newSmallNode(t, 256<<20)
 	disk.foreign.Store(disk.size)
@@ -202,7 +282,9 @@ func TestDiskThatIsRunningOutStoresNoCopiesOfItsData(t *testing.T) {
 	n.do("SET {t}s " + long + "; HSET {t}h f " + long + "; RPUSH {t}l " + long)
 	nearlyFull, runningOut := call.Room{Growth: -1 << 20, Spare: 8 << 20}, call.Room{Growth: -8 << 20, Spare: 1 << 20}
 	for line, staysOpen := range map[string]bool{
-		"GETEX {t}s EX 100": false, "HGETALL {t}h; EXPIRE {t}h 100": false, "GETDEL {t}s": true, "LPOP {t}l; LLEN {t}l": true, "DEL {t}s": true,
+		"GETEX {t}s EX 100": false, "HGETALL {t}h; EXPIRE {t}h 100": false, "HGET {t}h f; EXPIRE {t}h 100": false,
+		"LINDEX {t}l 0; DEL {t}s": false, "MGET {t}none {t}s; DEL {t}none": false, "DEL {t}none; ECHO " + long: false,
+		"GETDEL {t}s": true, "LPOP {t}l; LLEN {t}l": true, "DEL {t}s": true,
 	} {
 		for room, want := range map[call.Room]bool{nearlyFull: true, runningOut: staysOpen} {
 			prepared, reply := n.prepare(payloadOf(n, n.dated("id", line))), &call.Reply{}

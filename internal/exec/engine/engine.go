@@ -50,7 +50,7 @@ type Engine struct {
 	retention time.Duration
 	clockLead int64
 	restore   clustermap.Restore
-	promises  []promise
+	promises  promises
 	idRations idRations
 	warmPages warmPages
 	stats     Stats

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/exec/engine"
@@ -10,15 +11,9 @@ import (
 
 func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	n.do("SET {t}s v; HSET {t}h f v; RPUSH {t}l v; ZADD {t}frozen 1 m; FREEZE {t}frozen")
+	n.do("SET {t}s v; HSET {t}h f v; RPUSH {t}l v; SET {t}large " + strings.Repeat("x", 200) + "; ZADD {t}frozen 1 m; FREEZE {t}frozen")
 	n.expect(once("early", "DEL {t}none"), ":0")
 	nearlyFull, runningOut := call.Room{Growth: -1, Spare: 320_000}, call.Room{Growth: -8 << 20, Spare: 320_000}
-	admits := func(line string, room call.Room) (admitted bool) {
-		prepared := n.prepare(payloadOf(n, line))
-		prepared.Backups = &room
-		n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, &call.Reply{}) })
-		return admitted
-	}
 	const tries, ration = 3000, 2500
 	for _, step := range []struct {
 		line string
@@ -35,13 +30,17 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 		{"DEL {t}frozen", runningOut, 0},
 		{"LPOP {t}l 0", runningOut, 0},
 		{"SPOP {t}l", runningOut, 0},
-		{"LPOP {t}l 2", runningOut, tries},
-		{"DEL {t}none {t}s", runningOut, tries},
-		{"LPOP {t}l", runningOut, tries},
+		{"LPOP {t}l", nearlyFull, tries},
+		{"LPOP {t}l 2", runningOut, ration},
+		{"LPOP {t}l", runningOut, 0},
+		{"DEL {t}none {t}s", runningOut, ration},
+		{"DEL {t}large {t}frozen", runningOut, 0},
+		{"DEL {t}large; LPOP {t}s", runningOut, 0},
+		{"DEL {t}none {t}large", runningOut, tries},
 	} {
 		admitted := 0
 		for i := range tries {
-			if admits(once(fmt.Sprint(i), step.line), step.room) {
+			if n.admits(once(fmt.Sprint(i), step.line), step.room) {
 				admitted++
 			}
 		}
@@ -50,8 +49,25 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 		}
 	}
 	for _, line := range []string{"EXPIRE {t}s 100", once("early", "DEL {t}none")} {
-		if !admits(line, runningOut) {
+		if !n.admits(line, runningOut) {
 			t.Errorf("%s, which stores nothing, was refused", line)
 		}
+	}
+}
+
+func TestRationCountsRepliesByTheirTrueSize(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.fill("RPUSH", "{t}l", 50_000, func(int) []string { return words("1") })
+	n.fill("LPUSH", "{t}l", 100, func(int) []string { return words(strings.Repeat("x", 20_000)) })
+	popped := 0
+	for ; popped < 100; popped++ {
+		line := once(fmt.Sprint(popped), "LPOP {t}l")
+		if !n.admits(line, call.Room{Growth: -8 << 20, Spare: 400_000}) {
+			break
+		}
+		n.apply(n.nextEntry(payloadOf(n, line)), &call.Reply{})
+	}
+	if popped < 15 || popped > 21 {
+		t.Errorf("%d replies of 20,000 bytes were stored in 400,000", popped)
 	}
 }

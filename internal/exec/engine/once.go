@@ -146,6 +146,9 @@ func (x *execution) isPrivate(c *call.Call, p *values.Partition) bool {
 // remember ends the call's pauses, and stores its reply.
 func (x *execution) remember(requests []idtable.Request, reply []byte) {
 	ids := x.partition.RequestIDs()
+	if x.reply != nil {
+		x.idRations.noteReply(len(reply))
+	}
 	if len(reply) >= records.LongReplyBytes {
 		parts := x.tx.PutReply(requests[0], reply)
 		x.tx.PrepareEnd(0)

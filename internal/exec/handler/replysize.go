@@ -26,6 +26,55 @@ func ReplyBytes(p *values.Partition, c *command.Call) (total int64) {
 	return total
 }
 
+// MostCopiedToReply bounds the bytes in a call's reply that are not removed from their keys. It is 0 only if there are none.
+func MostCopiedToReply(p *values.Partition, c *command.Call) (most int64) {
+	looks := mostEstimated
+	for i := range c.Commands {
+		cmd := &c.Commands[i]
+		switch {
+		case !cmd.HasKey && cmd.Spec.Is(command.Read) && !cmd.Spec.Is(command.Brief), CopiesOtherKeys(cmd), i == 16*mostEstimated:
+			return MaxReplyBytes
+		case !cmd.HasKey:
+			most += argumentBytes(cmd) // as for ECHO
+		case cmd.ReadsData() || cmd.OnlySorts() || cmd.Takes() && cmd.Spec.Is(command.OptionsSetExpiry) && !cmd.Spec.Is(command.MayGrow):
+			for name := range cmd.Keys() {
+				key, known := p.Summarize(name)
+				if looks--; looks < 0 || !known {
+					return MaxReplyBytes
+				}
+				most += 1 + key.DiskBytes()*repeats(cmd)
+			}
+		}
+	}
+	return most
+}
+
+// repeats is how often a read may return one element.
+func repeats(cmd *command.Command) int64 {
+	switch cmd.Spec.Name {
+	case "hmget":
+		return int64(len(cmd.Args) - 2)
+	case "hrandfield", "srandmember", "zrandmember":
+		count, _ := parseInteger(cmd.Args[min(2, len(cmd.Args)-1)])
+		return -min(max(count, -MaxBuiltElements), -1)
+	}
+	return 1
+}
+
+// CopiesOtherKeys reports whether a command's result may hold the values of keys that it does not name.
+func CopiesOtherKeys(cmd *command.Command) bool {
+	isGet := func(option []byte) bool { return command.IsWord(option, "get") }
+	return cmd.Spec.Is(command.FollowsPatterns) && slices.ContainsFunc(cmd.Args[2:], isGet)
+}
+
+func argumentBytes(cmd *command.Command) (total int64) {
+	sample := cmd.Args[1:min(len(cmd.Args), 1+mostEstimated)]
+	for _, arg := range sample {
+		total += int64(len(arg))
+	}
+	return total * int64(len(cmd.Args)-1) / int64(max(len(sample), 1))
+}
+
 // replyBytes goes by a command's first key. It takes elements to be of the average size,
 // and the number that a write takes from its last argument.
 func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
@@ -46,11 +95,13 @@ func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 
 func isLimit(option []byte) bool { return command.IsWord(option, "limit") }
 
-// elementsRead counts the elements of a whole collection or a range of positions, and none for any other read.
+// elementsRead counts the elements of a whole collection, a range of positions or some names, and none for any other read.
 func elementsRead(cmd *command.Command, length int) int {
 	switch cmd.Spec.Name {
 	case "hgetall", "hvals", "smembers":
 		return length
+	case "hget", "hmget", "lindex":
+		return min(len(cmd.Args)-2, length)
 	case "lrange", "zrange", "zrevrange":
 		first, isFirst := parseInteger(cmd.Args[2])
 		last, isLast := parseInteger(cmd.Args[3])

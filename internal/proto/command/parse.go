@@ -76,8 +76,10 @@ func (c *Command) MaySetExpiry() bool {
 	return c.Spec.Is(SetsExpiry) || c.Spec.Is(OptionsSetExpiry) && len(c.Args) > -c.Spec.Arity
 }
 
-// MayStream reports whether the command may stream a large result to the disk. A pop without a count does not.
-func (c *Command) MayStream() bool { return c.Spec.Is(StreamsResult) && len(c.Args) > 2 }
+// MayStream reports whether the command may store a large result. A pop without a count does not, nor SORT without STORE.
+func (c *Command) MayStream() bool {
+	return c.Spec.Is(StreamsResult) && len(c.Args) > 2 && !c.OnlySorts()
+}
 
 // Renames reports whether the command gives its first key's value the name of its second.
 func (c *Command) Renames() bool { return c.Spec.Name == "rename" || c.Spec.Name == "renamenx" }

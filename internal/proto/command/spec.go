@@ -44,7 +44,7 @@ const (
 	BeforeAuth
 	// AddsScores marks a write that may add the members that it names to a sorted set.
 	AddsScores
-	// StreamsResult marks a write whose keys' sizes tell that it will stream a large result to the disk, and load nothing.
+	// StreamsResult marks a write whose keys' sizes tell how large a result it will store, and whether it will stream that and load nothing.
 	StreamsResult
 	// ReplacesFirstKey marks a write that stores its result there, and never looks at the elements that were.
 	ReplacesFirstKey

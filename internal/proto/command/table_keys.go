@@ -37,7 +37,7 @@ var keyRows = []row{
 		"key", "O(1)", "Returns the moment of expiry in seconds."},
 	{18, "pexpiretime", 2, Read | Brief, oneKey, LoadHeader, NoMerge,
 		"key", "O(1)", "Returns the moment of expiry in milliseconds."},
-	{19, "sort", -2, grow | FollowsPatterns, keyAndStore, LoadValue, NoMerge,
+	{19, "sort", -2, grow | FollowsPatterns | StreamsResult, keyAndStore, LoadValue, NoMerge,
 		"key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC|DESC] [ALPHA] [STORE destination]", "O(N log N)", "Sorts a list, set or sorted set, and may store the result."},
 	{20, "sort_ro", -2, Read | FollowsPatterns, oneKey, LoadValue, NoMerge,
 		"key [BY pattern] [LIMIT offset count] [GET pattern ...] [ASC|DESC] [ALPHA]", "O(N log N)", "SORT without STORE."},

@@ -9,6 +9,9 @@ import (
 
 // leader is the state of a candidate or primary, for one epoch.
 type leader struct {
+	// drainTo is the entry that must be applied before another write is logged.
+	drainTo clustermap.Seq
+
 	// marker is the epoch's first entry. Once it is applied, so is every write that
 	// an earlier primary acknowledged.
 	marker clustermap.Seq

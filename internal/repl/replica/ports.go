@@ -72,6 +72,8 @@ type Machine interface {
 	// Admit decides whether a call may be logged. If not, it has put the refusal,
 	// such as OOM, in reply.
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
+	// MayOutrunDisk reports whether Admit can tell that a prepared write fits only once the entries before it, of so many bytes, have been applied.
+	MayOutrunDisk(p clustermap.PartitionID, c *call.Call, unappliedBytes int64) bool
 	// MayMeetLimit reports whether Apply could refuse a prepared call, if the entries before it have so much [call.Call.Growth].
 	MayMeetLimit(p clustermap.PartitionID, c *call.Call, growth uint64) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other

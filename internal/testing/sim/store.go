@@ -222,3 +222,8 @@ func (*store) MayMeetLimit(clustermap.PartitionID, *call.Call, uint64) bool {
 }
 
 func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
+
+// MayOutrunDisk has a write wait behind many others.
+func (*store) MayOutrunDisk(_ clustermap.PartitionID, c *call.Call, _ int64) bool {
+	return c.Unapplied >= 64
+}
