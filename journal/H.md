@@ -11,6 +11,8 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 | `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, for `COPY` of a huge element | A real bug, part of D8: it holds the element three times, in 118 of 120 tries in a row. The test allows two, and had mostly passed because a pooled buffer was in its baseline | Not fixed. That one form is held to three, and a test that is expected to fail holds it to two |
 | Tests of `recover` that restart controllers | Their ports were in the range of outgoing connections, and another process took one meanwhile | They reserve ports like the other tests |
 | `TestSeveralLongPopsAtOnceStayWithinTheBudget` | A real bug: [a starved collector](D8.md#a-starved-collector) | Narrowed in the node |
+| `TestFlippedBitInTheLogIsRepaired` | Its fixed offset could lie in the zeroes before a seal, which hold nothing | It flips the first byte from there on that is not zero |
+| The two tests of a season's end during a move, and `TestSortedSetsThatDoNotFitTogetherTakeTurns`, once each | A load average of about 400 on 32 cores. The controllers held over 20 elections in a minute, and requests were refused or ran out of time. No answer was wrong | None |
 | `TestDialNamesWhatItReached` | One second for a handshake that must succeed | Only the case that must time out has that |
 | `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A starved primary was replaced ([G4](G4.md)) | None. A fair trial was weaker, and was taken out |
 | The node's tests with go-redis's cluster client, not seen to fail | Its 3 s timeout | The harness's patience |

@@ -299,3 +299,15 @@ func TestOriginLastsUntilItIsConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestInventoryThatCannotBeReadIsMadeAnew(t *testing.T) {
+	t.Parallel()
+	options := storeOfSaves(t, 1)
+	options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead && filepath.Base(op.Path) == "INVENTORY" {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	expectSaves(t, options, 1)
+}

@@ -95,6 +95,7 @@ func (d *disk) newPebbleOptions() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	d.fitToDisk(options)
 	d.checkFiles(options)
+	d.watchRewrites(options)
 	options.EnsureDefaults()
 	return options
 }

@@ -23,6 +23,7 @@ type disk struct {
 	pacer         pacer
 	largest       largestRecord
 	litter        litter
+	falseGarbage  falseGarbage
 	room          diskRoom
 	upkeep        sync.WaitGroup // sets the paces, watches the room, and clears litter
 	snapshots     sync.Map       // the open ones, as *pebble.Snapshot keys
@@ -83,6 +84,7 @@ func openDisk(options Options) (*disk, error) {
 	d.litter.worst = make(chan Span, 1)
 	d.upkeep.Go(d.setPaces)
 	d.upkeep.Go(d.clearLitter)
+	d.upkeep.Go(d.compactSplitTables)
 	return d, nil
 }
 

@@ -112,11 +112,11 @@ func (v *inventory) load() (found bool, err error) {
 	data, err := readFile(v.files, path, 1<<30)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
-	} else if err != nil {
+	} else if err != nil && !IsReadFault(err) {
 		return false, err
 	}
 	end := len(data) - crc32.Size
-	if end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+	if err != nil || end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
 		slog.Warn("making a damaged file anew", "file", path)
 		return false, nil
 	}

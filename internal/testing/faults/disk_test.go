@@ -230,7 +230,9 @@ func TestFlippedBitInTheLogIsRepaired(t *testing.T) {
 		r.update(10_000)
 		primary := r.Primary(board)
 		primary.Kill()
-		editFile(t, writtenSegments(t, primary)[0], func(data []byte) { data[20_000] ^= 1 })
+		editFile(t, writtenSegments(t, primary)[0], func(data []byte) {
+			data[len(data)-len(bytes.TrimLeft(data[20_000:], "\x00"))] ^= 1 // the zeroes before a seal hold nothing
+		})
 		r.mend()
 		if !wasRebuilt(primary) {
 			t.Error("the damage went unnoticed")
