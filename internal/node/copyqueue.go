@@ -12,8 +12,8 @@ import (
 // keep a core busy at both ends, so more would delay clients and finish no sooner.
 const copySlots = 2
 
-// A lane is the snapshots that wait for each other. Those to a receiver whose last one failed have
-// lanes of their own, since each may hold its slot until a timeout.
+// A lane is the snapshots that wait for each other. Those to a receiver whose last one failed, or
+// whose link is lost, have lanes of their own, since each may hold its slot until a timeout.
 type lane struct{ urgent, doubtful bool }
 
 // copyQueue decides when each snapshot is sent. It belongs to the core.
@@ -37,6 +37,8 @@ type outgoingCopy struct {
 	turn    chan struct{}
 	started bool
 	lane    lane
+	// unlinked says that the link to its receiver is lost.
+	unlinked bool
 }
 
 func (job *outgoingCopy) Cancel() { job.cancel() }
@@ -58,6 +60,21 @@ func (q *copyQueue) release(job *outgoingCopy) {
 	if i := slices.Index(q.sending, job); i >= 0 {
 		q.sending = slices.Delete(q.sending, i, i+1)
 	}
+	q.fillSlots()
+}
+
+// noteLink moves the snapshots for a receiver to their lanes, those under way too, when its link is lost or back.
+func (q *copyQueue) noteLink(to clustermap.Member, up bool) {
+	for _, job := range q.active {
+		if job.to == to {
+			job.unlinked = !up
+			job.lane.doubtful = q.laneOf(job).doubtful
+		}
+	}
+	q.fillSlots()
+}
+
+func (q *copyQueue) fillSlots() {
 	for next := q.next(); next != nil; next = q.next() {
 		q.offerSlot(next)
 	}
@@ -104,5 +121,5 @@ func (q *copyQueue) slotFor(job *outgoingCopy) (free, shared bool) {
 
 func (q *copyQueue) laneOf(job *outgoingCopy) lane {
 	_, failed := q.failures[job.to]
-	return lane{urgent: job.urgent.Load(), doubtful: failed}
+	return lane{urgent: job.urgent.Load(), doubtful: failed || job.unlinked}
 }

@@ -39,6 +39,22 @@ func TestCopiesToFrozenNodesHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+func TestCopiesUnderWayGiveUpTheirSlotsWhileTheirLinkIsLost(t *testing.T) {
+	q := &copyQueue{failures: copyFailures{}}
+	frozen, sound := queueCopies(q, 4, 100), queueCopies(q, 3, 100)
+	for i, job := range sound {
+		q.noteLink(frozen[0].to, true)
+		q.noteLink(frozen[0].to, false)
+		if !job.started || len(q.sending) > 2*copySlots {
+			t.Fatalf("copy %d started: %v, with %d being sent", i, job.started, len(q.sending))
+		}
+		q.remove(job)
+	}
+	if frozen[copySlots].started {
+		t.Error("the frozen node was sent more than its lane allows")
+	}
+}
+
 func TestASlowReceiverKeepsOneSlot(t *testing.T) {
 	q := &copyQueue{failures: copyFailures{}}
 	slow, fast := queueCopies(q, 4, 100), queueCopies(q, 3, 100)

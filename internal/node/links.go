@@ -150,6 +150,7 @@ func (n *Node) runLink(member clustermap.Member, conn *peer.Conn) {
 			delete(n.links, member.Node)
 			n.publishLinks()
 			n.host.LinkDown(member)
+			n.copier.noteLink(member, false)
 			n.logger.Debug("lost a peer link", "peer", member, "error", err)
 		}
 	})
@@ -167,6 +168,7 @@ func (n *Node) adoptLink(l *link) {
 	n.links[l.member.Node] = l
 	n.publishLinks()
 	n.host.LinkUp(l.member)
+	n.copier.noteLink(l.member, true)
 }
 
 // receive takes Host frames, each behind its length.
