@@ -304,11 +304,12 @@ func (f *follower) sweep() {
 
 func (f *follower) holdsMarker() bool { return f.synced >= f.replica.lead.marker }
 
-// trackLevel moves levelAt to the last moment whose commits the follower is known to hold.
+// trackLevel moves levelAt to the last moment whose commits the follower is known to hold. One whose
+// disk hangs, or that does not hear the leader, is not level even if nothing is written, since it could take no write.
 func (f *follower) trackLevel() {
 	r, now := f.replica, f.replica.host.now
 	switch {
-	case f.state == copying || f.peer.silent || !f.holdsMarker():
+	case f.state == copying || f.peer.suspected || !f.holdsMarker():
 	case f.synced >= r.commit:
 		f.goal, f.goalAt, f.levelAt, f.wasLevel = r.commit, now, now, true
 	case f.synced >= f.goal:

@@ -100,6 +100,8 @@ func (r *replica) tickHandover() bool {
 	case state.draining:
 		*state = handover{until: h.now + 4*h.tuning.Resend, since: state.since}
 		r.retry()
+	case !h.reportPassed(state.until):
+		// No controller has answered since the last attempt, so another would pause the partition for nothing.
 	case r.config.Successor != 0 && r.serving() && r.mayStartHandover():
 		*state = handover{draining: true, until: h.now + time.Duration(r.leeway())*h.tuning.Drain, since: state.since}
 		r.touch()

@@ -126,6 +126,36 @@ var scenarios = []scenario{
 		s.move(0, placement.Target{1, 2, 3})
 		s.expectOutOfSet(s.c)
 	}},
+	{"idle_partition_drops_a_backup_whose_disk_hangs", func(s script) {
+		s.fallIdle()
+		s.lasting(s.stallDisk(s.c))
+		s.move(0, placement.Target{1, 3, 2}) // so that c has a map to sync, and no entry
+		s.awaitDrop(s.c)
+		s.a.node.crash()
+		s.until("b is chosen without c's answer", func() bool { return s.config().Leader == s.b.node.self })
+	}},
+	{"idle_partition_drops_a_backup_that_does_not_hear_it", func(s script) {
+		s.fallIdle()
+		s.lasting(s.cut(at(s.a), at(s.c)))
+		s.awaitDrop(s.c)
+	}},
+	{"controllers_die_during_a_handover_and_it_pauses_writers_once", func(s script) {
+		release := s.holdLoads(s.b)
+		s.write(5)
+		s.move(0, placement.Target{2, 1, 3})
+		s.until("a is asked to hand over", func() bool { return s.a.node.clusterMap.Partitions[0].Successor != 0 })
+		s.crashControllers()
+		release()
+		resigned := func() bool { return len(s.a.node.lastReport.Report.Resignations) > 0 }
+		s.until("a resigns", resigned)
+		s.until("a reports again", func() bool { return !resigned() })
+		for end := s.now + 20*s.plan.tuning.Resend; s.now < end; s.pass(s.plan.tuning.Tick / 4) {
+			s.expect(!resigned(), "a goes on serving")
+		}
+		s.write(1)
+		s.startControllers()
+		s.awaitLeader(s.b, clustermap.Active)
+	}},
 	{"controllers_restart_without_one_until_told_to_go_on", func(s script) {
 		s.crashControllers()
 		s.a.node.crash()
@@ -356,4 +386,17 @@ func (s script) expectOutOfSet(inst *instance) {
 		s.pass(20 * time.Millisecond)
 		s.expect(!slices.Contains(s.config().InSync, inst.node.self), inst.name()+" stays out of the set")
 	}
+}
+
+// fallIdle ends the entries that stand for expiry.
+func (s script) fallIdle() {
+	s.healed = true
+	s.pass(2 * s.plan.tuning.Sweep)
+	s.awaitWhole()
+}
+
+// awaitDrop requires that inst leaves the set, well before the controllers would give up on it.
+func (s script) awaitDrop(inst *instance) {
+	s.pass(3 * s.plan.tuning.DropAfter)
+	s.expect(!slices.Contains(s.config().InSync, inst.node.self), inst.name()+" has left the set")
 }
