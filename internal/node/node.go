@@ -237,6 +237,9 @@ func (n *Node) update(update control.Update) {
 			n.adoptMap(next)
 		}
 		n.noteTime(update.Time)
+		if n.host.Monitor(update.Monitor) {
+			n.updateDialers()
+		}
 	})
 }
 

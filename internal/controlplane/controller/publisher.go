@@ -70,7 +70,9 @@ func (p *publisher) tellTime(link *nodeLink, reading control.ClockReading) {
 		return
 	}
 	link.toldTime = c.now
-	p.send([]*nodeLink{link}, &Notice{Update: control.Update{Time: c.leader.keeper.Answer(c.now, c.state.Map, reading)}})
+	p.send([]*nodeLink{link}, &Notice{Update: control.Update{
+		Time: c.leader.keeper.Answer(c.now, c.state.Map, reading), Monitor: c.leader.director.MonitoredBy(link.member),
+	}})
 }
 
 // changed marks the nodes that a new version of the map concerns.

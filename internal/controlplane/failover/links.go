@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -41,6 +42,8 @@ type outage struct {
 	failedCopies [2]int
 	// retrying says that the link is being given another chance, which the next complaint ends.
 	retrying bool
+	// relapses counts the chances that have ended so.
+	relapses int
 	// sharedSince is when the two were first seen in one set since the last complaint.
 	sharedSince time.Time
 }
@@ -62,6 +65,10 @@ func (d *Director) unreachableNodes() []bool {
 }
 
 func (d *Director) outlastsGrace(o *outage) bool { return o.last.Sub(o.since) >= d.Policy.RepairAfter }
+
+func (d *Director) lasting(o *outage) bool {
+	return o.last.Sub(o.since) >= min(d.Policy.DownAfter, d.Policy.RepairAfter)
+}
 
 func (d *Director) noteComplaints() {
 	for i, w := range d.nodes {
@@ -92,9 +99,10 @@ func (d *Director) noteComplaint(accuser, accused clustermap.Member) *outage {
 	}
 	l := linkOf(accuser, accused)
 	if d.outages[l] == nil {
-		d.outages[l] = &outage{since: d.now, last: d.now}
+		d.outages[l] = &outage{since: d.beginningOf(l), last: d.now}
 	}
 	o := d.outages[l]
+	o.relapses += demerit(o.retrying)
 	o.reported, o.round, o.retrying, o.sharedSince = d.now, d.state.Balancing.Asked, false, time.Time{}
 	return o
 }
@@ -142,10 +150,10 @@ func (d *Director) complains(a, b clustermap.Member) bool {
 	return o != nil && o.reported.Equal(d.now)
 }
 
-// retryDue waits as long as the outage has lasted, which doubles the pause each time. It waits
-// just one grace period if replicas have nowhere else to go, and none once a round is asked for.
+// retryDue waits for a grace period without complaints, and twice as long after each relapse. It waits
+// just one if replicas have nowhere else to go, and none once a round is asked for.
 func (d *Director) retryDue(o *outage) bool {
-	pause := min(o.last.Sub(o.since), longestRetryPause*d.Policy.RepairAfter)
+	pause := min(time.Duration(1)<<min(o.relapses, longestRetryPause), longestRetryPause) * d.Policy.RepairAfter
 	if len(d.stranded) > 0 {
 		pause = d.Policy.RepairAfter
 	}
@@ -153,7 +161,8 @@ func (d *Director) retryDue(o *outage) bool {
 }
 
 // blame picks one end of every broken link. It prefers a node that works with no in-sync peer, then one that is
-// in no in-sync set, one cut off from more machines, one that is blamed already, and one that lags in more partitions.
+// in no in-sync set, one cut off from more machines, one that is blamed already, one whose zone has more
+// nodes left, and one that lags in more partitions.
 func (d *Director) blame(broken []link) []bool {
 	blamed := make([]bool, len(d.nodes))
 	if len(broken) == 0 {
@@ -171,7 +180,7 @@ func (d *Director) blame(broken []link) []bool {
 		}
 		guilt := func(node clustermap.NodeID) []int {
 			r, already := records[node-1], d.standings[node-1].standing == unreachable
-			return []int{demerit(!r.connected), demerit(!r.inSync), len(cutFrom[node]), demerit(already), r.lagging}
+			return []int{demerit(!r.connected), demerit(!r.inSync), len(cutFrom[node]), demerit(already), d.leftInZoneOf(node, blamed), r.lagging}
 		}
 		worst := slices.MaxFunc(slices.Collect(maps.Keys(cutFrom)), func(a, b clustermap.NodeID) int {
 			return cmp.Or(slices.Compare(guilt(a), guilt(b)), cmp.Compare(a, b))
@@ -180,6 +189,15 @@ func (d *Director) blame(broken []link) []bool {
 		broken = slices.DeleteFunc(broken, func(l link) bool { return l[0].Node == worst || l[1].Node == worst })
 	}
 	return blamed
+}
+
+// leftInZoneOf counts the other nodes of a node's zone that could take its replicas.
+func (d *Director) leftInZoneOf(id clustermap.NodeID, blamed []bool) (left int) {
+	m := d.state.Map
+	for i, node := range m.Nodes {
+		left += demerit(node.ID != id && node.SharesZone(m.Node(id)) && placement.Usable(node) && !blamed[i])
+	}
+	return left
 }
 
 // workRecord is what speaks for and against a node with a broken link.
@@ -224,6 +242,19 @@ func (d *Director) futileFor(p *clustermap.Partition) (futile []clustermap.NodeI
 		}
 	}
 	return futile
+}
+
+// fallbacksFor returns the unreachable nodes that a serving partition's primary is not known to be cut off from.
+func (d *Director) fallbacksFor(p *clustermap.Partition) (fallbacks []clustermap.NodeID) {
+	if p.Phase != clustermap.Active || len(d.outages) == 0 {
+		return nil
+	}
+	for i, node := range d.state.Map.Nodes {
+		if d.standings[i].standing == unreachable && !d.nodes[i].diskHung && d.outages[linkOf(p.Leader, node.Member())] == nil {
+			fallbacks = append(fallbacks, node.ID)
+		}
+	}
+	return fallbacks
 }
 
 // deposeUnreachable ends the epochs of leaving primaries that cannot copy to their replacements.
@@ -288,7 +319,7 @@ func (d *Director) stalledByLink(p *clustermap.Partition) (stalled bool) {
 // brokenLinks returns the pairs of nodes that can't work together, or couldn't when they last tried, in order.
 func (d *Director) brokenLinks() (pairs [][2]clustermap.NodeID) {
 	for l, o := range d.outages {
-		if !o.retrying && o.last.Sub(o.since) >= min(d.Policy.DownAfter, d.Policy.RepairAfter) {
+		if !o.retrying && d.lasting(o) {
 			pairs = append(pairs, [2]clustermap.NodeID{l[0].Node, l[1].Node})
 		}
 	}

@@ -20,6 +20,8 @@ type crew struct {
 	cut           func(a, b clustermap.NodeID) bool
 	refusesCopies map[clustermap.NodeID]bool
 	beats         int
+	// monitors holds what each node has been told to monitor. Nil stands for builds that ignore that.
+	monitors map[clustermap.Member][]clustermap.Member
 }
 
 func newCrew(t *testing.T, nodes, partitions int) *crew {
@@ -49,6 +51,7 @@ func (c *crew) work(duration time.Duration) {
 func (c *crew) reportOf(self clustermap.Member) *control.Report {
 	m := c.state.Map
 	report := &control.Report{From: self, Have: m.Version, Usage: roomy()}
+	c.monitor(report)
 	for _, p := range m.Partitions {
 		if _, assigned := p.Replica(self.Node); !assigned {
 			continue

@@ -40,6 +40,7 @@ type steward struct {
 	sizes []size    // by partition
 
 	outages   map[link]*outage
+	monitors  map[clustermap.Member][]clustermap.Member
 	stalled   []clustermap.PartitionID // have lost a replica, and the others cannot reach each other
 	standings []nodeStanding
 	restarts  []restarts // by node, as standings are
@@ -73,6 +74,7 @@ func (d *Director) steer(command *Command) {
 	}
 	command.Reachable = d.reviewStandings()
 	command.Deposals = d.deposeUnreachable()
+	d.reviewMonitors()
 	d.reviewStalls()
 	d.waiting = d.obstacleToBalance()
 	basis := planBasis{
@@ -201,7 +203,7 @@ func (d *Director) survey() placement.Survey {
 				partition.Spares = append(partition.Spares, replica.Node)
 			}
 		}
-		partition.Futile = d.futileFor(p)
+		partition.Futile, partition.Fallbacks = d.futileFor(p), d.fallbacksFor(p)
 		survey.Partitions[i] = partition
 	}
 	for _, id := range d.stalled {

@@ -34,6 +34,7 @@ func (l *layout) evacuate() {
 
 // tryUnreachable gives the place of a dead or futile node to an unreachable one, if the partition would
 // otherwise lack a second copy. The wrong end of a broken link may have been blamed, and only trying shows that.
+// For a third copy it takes only a fallback, and only in the place of a dead node.
 func (l *layout) tryUnreachable() {
 	for _, h := range l.holders {
 		if !h.Unreachable || h.Draining {
@@ -47,7 +48,10 @@ func (l *layout) tryUnreachable() {
 			dead := slices.IndexFunc(it.holders[:], func(holder *holder) bool {
 				return holder.Lost && (!holder.Unreachable || slices.Contains(it.Futile, holder.ID)) && !onMachineOf(it.holders.without(holder), h)
 			})
-			if len(standing) < 2 && dead >= 0 && h.hasRoom(it.weight) {
+			if dead < 0 || !h.hasRoom(it.weight) {
+				continue
+			}
+			if len(standing) < 2 || slices.Contains(it.Fallbacks, h.ID) && !it.holders[dead].Unreachable {
 				l.carryOut(shift{from: it.holders[dead], to: h, piece: []*item{it}}, Repair)
 			}
 		}

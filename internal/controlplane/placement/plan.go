@@ -43,6 +43,8 @@ type Partition struct {
 	Stalled bool
 	// Futile lists the unreachable nodes that have failed to work with every running holder of its data.
 	Futile []clustermap.NodeID
+	// Fallbacks lists the unreachable nodes that its primary may well work with.
+	Fallbacks []clustermap.NodeID
 	// Spares hold a copy although Target doesn't name them, so they cost nothing to choose.
 	Spares []clustermap.NodeID
 }

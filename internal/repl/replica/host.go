@@ -39,6 +39,7 @@ type Host struct {
 	replicas   []*replica          // by partition; nil where this node holds no copy
 	peers      []*peer             // in node order
 	peerByNode []*peer
+	monitored  map[clustermap.Member]time.Duration // until when each stays a peer
 
 	dirty    queue[*replica] // have work for the next Flush
 	upcoming []call.Upcoming // gathers what the Machine is shown next
@@ -84,6 +85,7 @@ func New(config Config) *Host {
 		random:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation))),
 		pressure:   overload.Gauge{Wait: config.Tuning.ShedWait},
 		clusterMap: &clustermap.Map{},
+		monitored:  make(map[clustermap.Member]time.Duration),
 		synced:     config.Ports.Log.Mark(),
 		period:     period{number: 1, left: config.Tuning.FlushTime},
 	}
@@ -127,9 +129,11 @@ func (h *Host) SetMap(next *clustermap.Map) {
 		if h.rounds.changed == 0 {
 			h.afterSync(h.startRecorded)
 		}
+		h.rounds.changed, h.reportNow = next.Version, true
+	}
+	if concerned || peersChanged {
 		h.updatePeers()
 		h.rankPeers()
-		h.rounds.changed, h.reportNow = next.Version, true
 	}
 	for _, p := range h.peers {
 		h.noteEcho(p, p.echoAhead)

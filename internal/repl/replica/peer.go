@@ -8,7 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/repl/vitals"
 )
 
-// peer is an incarnation of a node with which this one shares a partition.
+// peer is an incarnation of a node with which this one shares a partition, or which it monitors.
 // Liveness is judged once for each peer, not for each partition.
 type peer struct {
 	member  clustermap.Member
@@ -124,7 +124,7 @@ func (h *Host) replaceRestartedPeers() (changed bool) {
 	return changed
 }
 
-// updatePeers keeps a peer for each node that shares a partition, and no other.
+// updatePeers keeps a peer for each node that shares a partition or is monitored, and no other.
 func (h *Host) updatePeers() {
 	shares := make([]bool, len(h.clusterMap.Nodes)+1)
 	for id, r := range h.replicas {
@@ -136,6 +136,9 @@ func (h *Host) updatePeers() {
 				shares[replica.Node] = replica.Node != h.self.Node
 			}
 		}
+	}
+	for member := range h.monitored {
+		shares[member.Node] = shares[member.Node] || h.clusterMap.Current(member)
 	}
 	h.peers = h.peers[:0]
 	for node, shared := range shares {

@@ -84,6 +84,7 @@ func (n *node) hearUpdate(from *member, notice *controller.Notice) {
 		n.adopt(n.follow(n.clusterMap, update.Map))
 	}
 	n.host.NoteTime(update.Time)
+	n.host.Monitor(update.Monitor)
 }
 
 func (n *node) register(from *member, notice *controller.Notice) {

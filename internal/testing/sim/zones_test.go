@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -25,6 +27,21 @@ var zoneScenarios = []scenario{
 		s.nameZones()
 		s.leadFromB()
 		s.loseZoneDuring(placement.Target{4, 2, 3})
+	}},
+	{"one_cut_link_moves_a_replica_once", func(s script) {
+		s.nameZones()
+		s.order(failover.Order{Rebalance: &failover.Rebalance{}})
+		grace := s.plan.policy.RepairAfter
+		mend := pick(s.random, s.sever, s.cut)(s.eitherWay(slices.Concat(at(s.a), at(s.d)), at(s.b)))
+		s.pass(4 * grace)
+		_, assigned := s.config().Replica(s.b.node.self.Node)
+		s.expect(!assigned, "b has been emptied")
+		changed := s.config().Changed
+		s.pass(5 * grace)
+		s.expect(s.config().Changed == changed, "the partition is left alone")
+		mend()
+		s.pass(grace)
+		s.until("b's zone has a replica again", func() bool { return slices.Contains(s.config().InSync, s.b.node.self) })
 	}},
 	{"move_within_a_zone_serves_when_the_other_zones_are_lost", func(s script) {
 		s.nameZones()

@@ -1,0 +1,40 @@
+package failover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// Complaints about a link would end when its nodes cease to share a partition, and only giving them one again
+// would show whether it is mended. So its ends are told to go on monitoring each other, which moves no data.
+
+// reviewMonitors leaves out short outages, such as the one that two nodes report when they stop monitoring at different moments.
+func (d *Director) reviewMonitors() {
+	d.monitors = make(map[clustermap.Member][]clustermap.Member)
+	for l, o := range d.outages {
+		if d.lasting(o) {
+			d.monitors[l[0]], d.monitors[l[1]] = append(d.monitors[l[0]], l[1]), append(d.monitors[l[1]], l[0])
+		}
+	}
+	for _, members := range d.monitors {
+		slices.SortFunc(members, func(a, b clustermap.Member) int { return cmp.Compare(a.Node, b.Node) })
+	}
+}
+
+// MonitoredBy returns the nodes that member should keep as peers. The result may be handed out.
+func (d *Director) MonitoredBy(member clustermap.Member) []clustermap.Member {
+	return d.monitors[member]
+}
+
+// beginningOf dates a new outage. One that a new leader finds at an empty node has had its grace
+// period under the last leader, and another would only fill that node in order to empty it again.
+func (d *Director) beginningOf(l link) time.Time {
+	m := d.state.Map
+	if d.now.Sub(d.since) < 2*d.Policy.Settle && (replicasOn(m, l[0].Node) == 0 || replicasOn(m, l[1].Node) == 0) {
+		return d.now.Add(-d.Policy.RepairAfter)
+	}
+	return d.now
+}

@@ -1,0 +1,111 @@
+package failover
+
+import (
+	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// monitor adds the complaints about nodes with which the report's sender need share nothing.
+func (c *crew) monitor(report *control.Report) {
+	self := report.From
+	if told := c.director.MonitoredBy(self); len(told) > 0 && c.monitors != nil {
+		c.monitors[self] = told
+	}
+	for _, member := range c.monitors[self] {
+		if c.cut(self.Node, member.Node) {
+			report.Suspects = append(report.Suspects, member)
+		}
+	}
+}
+
+// newZonedCrew has nodes 1, 4 and so on in one zone.
+func newZonedCrew(t *testing.T, nodes int) *crew {
+	c := newCrew(t, nodes, 48)
+	c.monitors = make(map[clustermap.Member][]clustermap.Member)
+	for node := range clustermap.NodeID(nodes) {
+		c.restartInZone(node + 1)
+		c.work(testGrace / 2)
+	}
+	c.work(4 * testGrace)
+	c.expectWhole()
+	return c
+}
+
+func cutBetween(one, other clustermap.NodeID) func(a, b clustermap.NodeID) bool {
+	return func(a, b clustermap.NodeID) bool { return a == one && b == other || a == other && b == one }
+}
+
+// expectRest checks that the map stays as it is for longer than any pause between two tries.
+func (c *crew) expectRest() {
+	c.Helper()
+	version := c.state.Map.Version
+	if c.work((longestRetryPause + 2) * testGrace); c.state.Map.Version != version {
+		c.Fatalf("the map has changed %d more times", c.state.Map.Version-version)
+	}
+}
+
+func TestALastingCutMovesReplicasOnceAndItsEndMovesThemBack(t *testing.T) {
+	zones := func(a, b clustermap.NodeID) bool { return a%3+b%3 == 3 }
+	for name, test := range map[string]struct {
+		nodes int
+		cut   func(a, b clustermap.NodeID) bool
+	}{
+		"two nodes":          {6, cutBetween(1, 2)},
+		"a zone's only node": {4, cutBetween(1, 2)},
+		"two zones":          {6, zones},
+		"a node and all":     {6, cutOff(2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newZonedCrew(t, test.nodes)
+			c.cut = test.cut
+			c.work(10 * testGrace)
+			c.expectRest()
+
+			policy := c.director.Policy
+			c.director = NewDirector(c.state, c.now)
+			c.director.Policy = policy
+			c.expectRest()
+
+			c.cut = noCut
+			c.work(3 * testGrace)
+			c.expectWhole()
+			for _, node := range c.state.Map.Nodes {
+				if replicasOn(c.state.Map, node.ID) == 0 {
+					t.Errorf("node %d is still empty", node.ID)
+				}
+			}
+		})
+	}
+}
+
+func TestABrokenLinkIsBlamedOnTheEndThatItsZoneCanSpare(t *testing.T) {
+	c := newZonedCrew(t, 4)
+	c.cut = cutBetween(1, 2)
+	c.work(3 * testGrace)
+	c.expectWhole(1)
+}
+
+func TestANodeWithABrokenLinkTakesADeadOnesPlaceIfNoOtherCan(t *testing.T) {
+	c := newZonedCrew(t, 4)
+	c.cut = cutBetween(1, 2)
+	c.work(3 * testGrace)
+	c.quiet[3] = true
+	c.work(3 * testGrace)
+	served := 0
+	for _, p := range c.state.Map.Partitions {
+		if p.Leader.Node != 4 {
+			continue
+		}
+		if served++; !slices.Contains(p.InSync, c.member(1)) || !slices.Contains(p.InSync, c.member(2)) {
+			t.Fatalf("partition %d is in sync on %v", p.ID, p.InSync)
+		}
+	}
+	if served == 0 {
+		t.Fatal("node 4 leads nothing")
+	}
+	c.work(3 * testGrace)
+	c.expectRest()
+}
