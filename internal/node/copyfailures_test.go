@@ -2,6 +2,7 @@ package node
 
 import (
 	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -29,4 +30,26 @@ func TestCopyFailuresLastUntilOneArrivesOrNoneIsWanted(t *testing.T) {
 	failures.note(to, io.ErrClosedPipe, now)
 	failures.note(to, nil, now)
 	expect(failures.report(wanted, now))
+}
+
+func TestFailedCopiesAreReportedForAsLongAsProbesFail(t *testing.T) {
+	to, failures, now := clustermap.Member{Node: 2, Incarnation: 1}, copyFailures{}, time.Now()
+	failures.note(to, os.ErrDeadlineExceeded, now)
+	probeFor := func(duration time.Duration, err error) (probes int) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(250 * time.Millisecond) {
+			if failures.dueForProbe(to, nil, now) {
+				probes++
+				failures.noteProbe(to, err, now)
+			}
+			failures.report(nil, now)
+		}
+		return probes
+	}
+	probes := probeFor(time.Minute, os.ErrDeadlineExceeded)
+	if reported := failures.report(nil, now); probes > 30 || len(reported) != 1 || reported[0].Attempts != 1+probes {
+		t.Fatalf("after %d probes that failed it reports %v", probes, reported)
+	}
+	if probes = probeFor(time.Minute, nil); probes != 1 || len(failures) > 0 {
+		t.Errorf("after %d probes that worked it remembers %v", probes, failures)
+	}
 }

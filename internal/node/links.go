@@ -82,7 +82,7 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	switch purpose := conn.Remote().Purpose; {
 	case purpose == transfer.Purpose:
 		err = n.serveTransfers(conn)
-	case err != nil:
+	case err != nil, purpose == purposeProbe:
 	case purpose == purposeReplicate:
 		n.runLink(from, conn)
 	case purpose == purposeSnapshot:

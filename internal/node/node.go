@@ -240,6 +240,7 @@ func (n *Node) update(update control.Update) {
 		if n.host.Monitor(update.Monitor) {
 			n.updateDialers()
 		}
+		n.copier.probe(update.Monitor)
 	})
 }
 

@@ -1,0 +1,20 @@
+# D75: one cut link had a node refilled and emptied for as long as it lasted
+
+**Found by** a review, and reproduced on six machines in three zones with `--repair-after 3s`. One end of the cut was emptied, refilled and emptied again four times in 150 s, with handovers each time.
+On four machines it was five times, and the end that was blamed was its zone's only node.
+
+**Cause.** An empty node has no peers, so nothing showed whether its link was mended. The controllers found out by giving it its share again. All partitions whose primary could reach it were copied in full.
+
+**Fix.**
+
+- The controllers have both ends of a broken link stay peers (`failover/monitors.go`, `replica/monitor.go`). Their complaints go on while it is broken, and the node is given its share a grace period after they end.
+- A node whose snapshots to a monitored peer failed goes on dialling it, since their link may have been made from the other side.
+- A new leader of the controllers takes over such an outage without a new grace period.
+- Of two ends that are otherwise alike, the one whose zone has more nodes left is emptied.
+- A blamed node takes a dead one's place if no other can, and the primary can reach it. The tries used to do that.
+
+The request travels in the answer to a report, so the map and the feature level are as they were. The same runs now empty one node once.
+
+**Tests.** `TestALastingCutMovesReplicasOnceAndItsEndMovesThemBack` and the others of its file, the scenario `one_cut_link_moves_a_replica_once`, and `TestFailedCopiesAreReportedForAsLongAsProbesFail`.
+
+**Cost.** Heartbeats or dials on each broken link. A restart of either end still brings one more try. So do snapshots that fail although a connection can be made, ever more seldom.
