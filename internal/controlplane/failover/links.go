@@ -44,6 +44,8 @@ type outage struct {
 	retrying bool
 	// relapses counts the chances that have ended so.
 	relapses int
+	// inherited says that it needs no grace period.
+	inherited bool
 	// sharedSince is when the two were first seen in one set since the last complaint.
 	sharedSince time.Time
 }
@@ -57,7 +59,7 @@ func (d *Director) unreachableNodes() []bool {
 		if d.outlastsGrace(o) && !o.reported.Equal(d.now) && d.retryDue(o) {
 			o.retrying = true
 		}
-		if d.outlastsGrace(o) && !o.retrying {
+		if (d.outlastsGrace(o) || o.inherited) && !o.retrying {
 			broken = append(broken, l)
 		}
 	}
@@ -99,7 +101,7 @@ func (d *Director) noteComplaint(accuser, accused clustermap.Member) *outage {
 	}
 	l := linkOf(accuser, accused)
 	if d.outages[l] == nil {
-		d.outages[l] = &outage{since: d.beginningOf(l), last: d.now}
+		d.outages[l] = &outage{since: d.now, last: d.now, inherited: d.mayInherit(l)}
 	}
 	o := d.outages[l]
 	o.relapses += demerit(o.retrying)
@@ -150,10 +152,11 @@ func (d *Director) complains(a, b clustermap.Member) bool {
 	return o != nil && o.reported.Equal(d.now)
 }
 
-// retryDue waits for a grace period without complaints, and twice as long after each relapse. It waits
-// just one if replicas have nowhere else to go, and none once a round is asked for.
+// retryDue waits for a grace period without complaints, and twice as long after each relapse, but no longer than
+// the outage has lasted. It waits just one if replicas have nowhere else to go, and none once a round is asked for.
 func (d *Director) retryDue(o *outage) bool {
 	pause := min(time.Duration(1)<<min(o.relapses, longestRetryPause), longestRetryPause) * d.Policy.RepairAfter
+	pause = min(pause, o.last.Sub(o.since))
 	if len(d.stranded) > 0 {
 		pause = d.Policy.RepairAfter
 	}

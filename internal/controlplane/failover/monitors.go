@@ -3,7 +3,6 @@ package failover
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -29,12 +28,9 @@ func (d *Director) MonitoredBy(member clustermap.Member) []clustermap.Member {
 	return d.monitors[member]
 }
 
-// beginningOf dates a new outage. One that a new leader finds at an empty node has had its grace
-// period under the last leader, and another would only fill that node in order to empty it again.
-func (d *Director) beginningOf(l link) time.Time {
+// mayInherit reports whether a new leader has found an outage at an empty node. That has had its grace
+// period under the last leader, and another would only fill the node in order to empty it again.
+func (d *Director) mayInherit(l link) bool {
 	m := d.state.Map
-	if d.now.Sub(d.since) < 2*d.Policy.Settle && (replicasOn(m, l[0].Node) == 0 || replicasOn(m, l[1].Node) == 0) {
-		return d.now.Add(-d.Policy.RepairAfter)
-	}
-	return d.now
+	return d.now.Sub(d.since) < 2*d.Policy.Settle && (replicasOn(m, l[0].Node) == 0 || replicasOn(m, l[1].Node) == 0)
 }

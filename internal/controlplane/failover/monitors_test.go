@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -108,4 +109,23 @@ func TestANodeWithABrokenLinkTakesADeadOnesPlaceIfNoOtherCan(t *testing.T) {
 	}
 	c.work(3 * testGrace)
 	c.expectRest()
+}
+
+func TestALinkThatFlickersIsNotShunnedForLongerThanItsTroubleLasted(t *testing.T) {
+	c := newZonedCrew(t, 3)
+	c.cut = cutBetween(1, 2)
+	c.work(2 * testGrace)
+	for range 8 {
+		c.cut = noCut
+		c.work(2 * time.Second)
+		c.cut = cutBetween(1, 2)
+		c.work(time.Second)
+	}
+	c.restart(4)
+	c.work(testGrace)
+	c.cut = noCut
+	c.work(6 * testGrace)
+	if unreachable := c.director.Outlook().Unreachable; len(unreachable) > 0 {
+		t.Errorf("%v is still shunned", unreachable)
+	}
 }
