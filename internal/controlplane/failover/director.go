@@ -58,6 +58,7 @@ type nodeWatch struct {
 	ended        bool // its link closed while it was being heard, so not by a timeout
 	stopping     bool
 	diskHung     bool
+	monitoring   bool
 	limp         limpWatch
 	have         clustermap.Version
 	durable      control.Mark
@@ -140,7 +141,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
 	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
-	w.diskHung = report.DiskHung
+	w.diskHung, w.monitoring = report.DiskHung, report.Monitoring
 	d.hearLimp(report.From.Node, report.Limp)
 	w.have, w.durable, w.suspects = report.Have, max(w.durable, report.Durable), report.Suspects
 	if report.Usage != nil {

@@ -101,9 +101,10 @@ func (d *Director) noteComplaint(accuser, accused clustermap.Member) *outage {
 	}
 	l := linkOf(accuser, accused)
 	if d.outages[l] == nil {
-		d.outages[l] = &outage{since: d.now, last: d.now, inherited: d.mayInherit(l)}
+		d.outages[l] = &outage{since: d.now, last: d.now}
 	}
 	o := d.outages[l]
+	o.inherited = o.inherited || d.mayInherit(l)
 	o.relapses += demerit(o.retrying)
 	o.reported, o.round, o.retrying, o.sharedSince = d.now, d.state.Balancing.Asked, false, time.Time{}
 	return o

@@ -28,9 +28,10 @@ func (d *Director) MonitoredBy(member clustermap.Member) []clustermap.Member {
 	return d.monitors[member]
 }
 
-// mayInherit reports whether a new leader has found an outage at an empty node. That has had its grace
-// period under the last leader, and another would only fill the node in order to empty it again.
+// mayInherit reports whether a new leader has found an outage at an empty node that the last one had it monitor.
+// That has had its grace period, and another would only fill the node in order to empty it again.
 func (d *Director) mayInherit(l link) bool {
-	m := d.state.Map
-	return d.now.Sub(d.since) < 2*d.Policy.Settle && (replicasOn(m, l[0].Node) == 0 || replicasOn(m, l[1].Node) == 0)
+	return d.now.Sub(d.since) < 2*d.Policy.Settle && slices.ContainsFunc(l[:], func(end clustermap.Member) bool {
+		return d.nodes[end.Node-1].monitoring && replicasOn(d.state.Map, end.Node) == 0
+	})
 }

@@ -15,6 +15,7 @@ func (c *crew) monitor(report *control.Report) {
 	if told := c.director.MonitoredBy(self); len(told) > 0 && c.monitors != nil {
 		c.monitors[self] = told
 	}
+	report.Monitoring = len(c.monitors[self]) > 0
 	for _, member := range c.monitors[self] {
 		if c.cut(self.Node, member.Node) {
 			report.Suspects = append(report.Suspects, member)
@@ -127,5 +128,16 @@ func TestALinkThatFlickersIsNotShunnedForLongerThanItsTroubleLasted(t *testing.T
 	c.work(6 * testGrace)
 	if unreachable := c.director.Outlook().Unreachable; len(unreachable) > 0 {
 		t.Errorf("%v is still shunned", unreachable)
+	}
+}
+
+// A node that is deleting its last copy misses the peers that have already left it.
+func TestANewLeaderDoesNotShunANodeThatHasJustBeenEmptied(t *testing.T) {
+	s := newScript(t)
+	s.director = NewDirector(s.state, s.now)
+	s.accuse(a, spare)
+	s.pass(s.director.Policy.Settle + time.Second)
+	if unreachable := s.director.Outlook().Unreachable; len(unreachable) > 0 {
+		t.Errorf("%v is shunned", unreachable)
 	}
 }

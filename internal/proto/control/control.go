@@ -77,6 +77,8 @@ type Report struct {
 	Durable Mark
 	// Suspects are all the peers that the node cannot work with at present.
 	Suspects []clustermap.Member
+	// Monitoring says that the node keeps some peer at the controllers' request; see [Update].
+	Monitoring bool `cbor:",omitempty"`
 	// Stopping asks for the node's primaries to be handed over, since its process is about to end.
 	Stopping bool
 	// DiskHung says that a read or sync is overdue. It is not part of Usage, which needs the disk.
