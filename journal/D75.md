@@ -17,4 +17,7 @@ The request travels in the answer to a report, so the map and the feature level 
 
 **Tests.** `TestALastingCutMovesReplicasOnceAndItsEndMovesThemBack` and the others of its file, the scenario `one_cut_link_moves_a_replica_once`, and `TestFailedCopiesAreReportedForAsLongAsProbesFail`.
 
+**What failed.** The new leader first took over any complaint about an empty node. But a node that is deleting its last copy misses its peers too, and was then shunned for a minute, so `TestMoveSurvivesADeathInEachPhase` failed.
+Nodes now say whether they are monitoring.
+
 **Cost.** Heartbeats or dials on each broken link. A restart of either end still brings one more try. So do snapshots that fail although a connection can be made, ever more seldom.
