@@ -12,7 +12,7 @@
 Two of three copies are gone within the 4 s after which a silent backup leaves its set, or before the frozen primary has been replaced. Neither the sound backup nor the controllers can know that it has every write, so R6 waits.
 Dropping a silent backup sooner would narrow the first window only. It was not built: every short pause would change thousands of sets, and while the controllers are down that backup would not count again (R12).
 
-**A real fault showed too.** In 14 runs of 22 the refill took 14 to 18 s, where 5 s would do. Two snapshots that were under way to the frozen node kept both of their sender's slots until their 15 s timeout.
+**A real fault showed too.** In 15 runs of 22 the refill took 14 to 18 s, where 5 s would do. Two snapshots that were under way to the frozen node kept both of their sender's slots until their 15 s timeout.
 
 **Fix.** When a link is lost, the snapshots for that peer move to the lane of doubtful receivers, those under way too. Three runs then took 5 to 6 s.
 

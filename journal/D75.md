@@ -1,7 +1,7 @@
 # D75: one cut link had a node refilled and emptied for as long as it lasted
 
 **Found by** a review, and reproduced on six machines in three zones with `--repair-after 3s`. One end of the cut was emptied, refilled and emptied again four times in 150 s, with handovers each time.
-On four machines it was five times, and the end that was blamed was its zone's only node.
+On four machines it was six times, and the end that was blamed was its zone's only node.
 
 **Cause.** An empty node has no peers, so nothing showed whether its link was mended. The controllers found out by giving it its share again. All partitions whose primary could reach it were copied in full.
 

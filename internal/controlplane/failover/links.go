@@ -156,8 +156,8 @@ func (d *Director) complains(a, b clustermap.Member) bool {
 // retryDue waits for a grace period without complaints, and twice as long after each relapse, but no longer than
 // the outage has lasted. It waits just one if replicas have nowhere else to go, and none once a round is asked for.
 func (d *Director) retryDue(o *outage) bool {
-	pause := min(time.Duration(1)<<min(o.relapses, longestRetryPause), longestRetryPause) * d.Policy.RepairAfter
-	pause = min(pause, o.last.Sub(o.since))
+	periods := min(1<<min(o.relapses, longestRetryPause), longestRetryPause)
+	pause := min(time.Duration(periods)*d.Policy.RepairAfter, o.last.Sub(o.since))
 	if len(d.stranded) > 0 {
 		pause = d.Policy.RepairAfter
 	}
