@@ -8,4 +8,6 @@
 
 **Guessed wrong.** Taking it also with every node there. That map may have been built on stray folders, and the real ones then counted as empty: `TestRebuildDoesNotTakeEmptyFoldersForIntact`.
 
-**Test.** `TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing`.
+**A second tester** brought the abandoned machines back with their controllers' folders, which outvoted the one that had the recovery. Of two histories that have parted, the one with more forced recoveries now wins the founding.
+
+**Tests.** `TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing`, `TestForcedRecoveryOutranksTheHistoryThatItGaveUp`.

@@ -43,8 +43,10 @@ type Folder struct {
 	Last    LogPosition
 	History clustermap.History
 	// Needs is as [failover.State.Needs] has it.
-	Needs   clustermap.Stamp
-	Seating Seating
+	Needs clustermap.Stamp
+	// Generations is the sum of the partitions' generations, which each forced recovery raises.
+	Generations uint64 `cbor:",omitempty"`
+	Seating     Seating
 }
 
 // Role is a controller's part in the group.

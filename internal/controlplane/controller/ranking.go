@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // While most folders are intact, the one with the highest log holds all that the others have committed.
@@ -13,10 +15,20 @@ import (
 
 // folder describes this controller's state, for the others to rank it by.
 func (c *Core) folder() Folder {
-	return Folder{Last: c.stored.last(), History: c.state.Map.History(), Needs: c.state.Needs(), Seating: c.stored.Seating}
+	return Folder{Last: c.stored.last(), History: c.state.Map.History(), Needs: c.state.Needs(), Generations: generations(c.state.Map), Seating: c.stored.Seating}
 }
 
-func (f *Folder) covers(other *Folder) bool { return f.History.Contains(other.Needs) }
+func generations(m *clustermap.Map) (sum uint64) {
+	for _, p := range m.Partitions {
+		sum += uint64(p.Epoch.Generation())
+	}
+	return sum
+}
+
+// covers reports whether f may take the place of other. Where they have parted, a forced recovery has given up the other history.
+func (f *Folder) covers(other *Folder) bool {
+	return f.History.Contains(other.Needs) || !other.History.Contains(f.Needs) && f.Generations > other.Generations
+}
 
 // outranks reports whether f has committed history that other lacks, and not the other way round.
 func (f *Folder) outranks(other *Folder) bool { return f.covers(other) && !other.covers(f) }

@@ -56,10 +56,11 @@ func (c *Command) refused(err error) Outcome {
 	return outcome
 }
 
-// NodeMark records how far a node's log was synced.
+// NodeMark records how far a node's log was synced, and whether its process was seen to end.
 type NodeMark struct {
 	Member  clustermap.Member `cbor:"1,keyasint"`
 	Durable control.Mark      `cbor:"2,keyasint"`
+	Ended   bool              `cbor:"3,keyasint,omitempty"`
 }
 
 // Liveness sets or clears a node's Down mark.

@@ -189,8 +189,8 @@ func (d *Director) Next(now time.Time) *Command {
 
 func (d *Director) newMarks() (marks []NodeMark) {
 	for i, node := range d.state.Map.Nodes {
-		if durable := d.nodes[i].durable; durable > d.state.Disks[i].Durable {
-			marks = append(marks, NodeMark{Member: node.Member(), Durable: durable})
+		if w, disk := &d.nodes[i], &d.state.Disks[i]; w.reported && (w.durable > disk.Durable || w.ended != disk.Ended) {
+			marks = append(marks, NodeMark{Member: node.Member(), Durable: w.durable, Ended: w.ended})
 		}
 	}
 	return marks

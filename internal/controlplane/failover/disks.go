@@ -29,6 +29,9 @@ type Run struct {
 	From, Until clustermap.Version `cbor:",omitempty"`
 	// Holds lists the incarnations all of whose writes are in the folder, oldest first. Those that no longer matter are left out.
 	Holds []clustermap.Incarnation `cbor:",omitempty"`
+	// Host is in the process's peer address, and Ended says that it was seen to stop. Only the [Director] goes by them.
+	Host  string `cbor:",omitempty"`
+	Ended bool   `cbor:",omitempty"`
 }
 
 // left reports whether a starting node's folder is as the run left it.
@@ -85,6 +88,7 @@ func (e *edit) noteStart(node *clustermap.Node, r control.Registration) {
 	case len(e.Map.Partitions) == 0: // no log has noted a map yet, and no set names an earlier process
 		run.Holds, disk.IntactSince = []clustermap.Incarnation{e.LastIncarnation}, 0
 	default:
+		disk.Host, disk.Ended = hostOf(node.PeerAddr), disk.Ended || node.Stopping
 		disk.endRun(e.Map.Version, append(named, node.Incarnation))
 		run.From, run.Holds = e.Map.Version, append(disk.inherit(r, named), e.LastIncarnation)
 		disk.forgetRuns(named)
@@ -172,6 +176,6 @@ func (d *DiskRecord) forgetRuns(named []clustermap.Incarnation) {
 func (e *edit) recordMark(mark NodeMark) {
 	if e.Map.Current(mark.Member) {
 		disk := &e.Disks[mark.Member.Node-1]
-		disk.Durable = max(disk.Durable, mark.Durable)
+		disk.Durable, disk.Ended = max(disk.Durable, mark.Durable), mark.Ended
 	}
 }

@@ -31,18 +31,21 @@ func (d *Director) contested(r control.Registration) error {
 	return fmt.Errorf("%w: %q is at %s", ErrNameInUse, r.Name, node.PeerAddr)
 }
 
-// originalMayRun reports whether a folder has turned up on another host, while its last process may be only cut off.
-// That one could go on serving with another that is cut off too, so the newcomer must not answer for it.
+// originalMayRun reports whether a folder has turned up on another host, while the process that last wrote to it may be
+// only cut off. That one could go on serving with another that is cut off too, so the newcomer must not answer for it.
 func (d *Director) originalMayRun(r control.Registration) bool {
 	m := d.state.Map
 	node := m.NodeNamed(r.Name)
-	switch {
-	case node == nil || node.Stopping || d.nodes[node.ID-1].ended:
-		return false
-	case r.Saved.Era != m.Stamp().Era: // the controllers stopped with it, and so could not see how it ended
+	if node == nil || r.Saved.Era != m.Stamp().Era { // controllers that stopped with it could not see how it ended
 		return false
 	}
-	return hostOf(node.PeerAddr) != hostOf(r.PeerAddr)
+	disk, w := &d.state.Disks[node.ID-1], &d.nodes[node.ID-1]
+	current := disk.Run
+	current.Until, current.Host = m.Version+1, hostOf(node.PeerAddr)
+	current.Ended = node.Stopping || w.ended || disk.Ended && !w.reported
+	return slices.ContainsFunc(append([]Run{current}, disk.Earlier...), func(run Run) bool {
+		return run.left(r) && !run.Ended && run.Host != "" && run.Host != hostOf(r.PeerAddr)
+	})
 }
 
 func hostOf(address string) string {

@@ -43,15 +43,24 @@ func (s *script) cutOff(node clustermap.NodeID) { s.quiet[node] = true }
 // stuckAfterReplacement ends the primary and a backup, and starts both again on their folders or on copies.
 func stuckAfterReplacement(t *testing.T, end func(*script, clustermap.NodeID), start func(*control.Registration)) bool {
 	s, pair := newScript(t), []clustermap.NodeID{a, b}
+	folders := map[clustermap.NodeID]control.Registration{}
 	for _, node := range pair {
+		s.state.Map.Node(node).PeerAddr = "here:1"
 		s.report(node, control.Report{Durable: 100})
+	}
+	s.pass(2 * markInterval)
+	for _, node := range pair {
+		r := s.registration(node)
+		r.Saved, r.PeerAddr = s.state.Map.Stamp(), "here:1"
+		folders[node] = r
+	}
+	for _, node := range pair {
 		end(s, node)
 	}
 	s.pass(downAfter)
 	for _, node := range pair {
 		s.director.HungUp(s.member(node)) // a silent link times out
-		r := s.registration(node)
-		r.Saved = s.state.Map.Stamp()
+		r := folders[node]
 		start(&r)
 		if err := s.director.Register(s.now, r); err != nil {
 			t.Fatal(err)
@@ -77,6 +86,19 @@ func TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded(t *testing.T) {
 		"after a power cut":           {cutOff, inPlace, false},
 		"killed":                      {func(s *script, node clustermap.NodeID) { s.kill(node) }, newAddress, false},
 		"with the controllers":        {cutOff, func(r *control.Registration) { newAddress(r); r.Saved.Era++ }, false},
+		"killed, before an election": {func(s *script, node clustermap.NodeID) {
+			s.report(node, control.Report{})
+			s.kill(node)
+			s.pass(2 * markInterval)
+			s.director = NewDirector(s.state, s.now)
+		}, newAddress, false},
+		"cut off, and after a start on an empty folder there": {func(s *script, node clustermap.NodeID) {
+			s.cutOff(node)
+			empty := s.registration(node)
+			empty.Disk, empty.PeerAddr = empty.Boot, "elsewhere:1"
+			s.register(empty)
+			s.report(node, control.Report{Stopping: true})
+		}, newAddress, true},
 		"stopped": {func(s *script, node clustermap.NodeID) {
 			s.report(node, control.Report{Stopping: true})
 			s.cutOff(node)
