@@ -14,6 +14,6 @@ Dropping a silent backup sooner would narrow the first window only. It was not b
 
 **A real fault showed too.** In 15 runs of 22 the refill took 14 to 18 s, where 5 s would do. Two snapshots that were under way to the frozen node kept both of their sender's slots until their 15 s timeout.
 
-**Fix.** When a link is lost, the snapshots for that peer move to the lane of doubtful receivers, those under way too. Three runs then took 5 to 6 s.
+**Fix.** When a link is lost, the snapshots for that peer move to the lane of doubtful receivers, those under way too. Eleven runs then took 5 to 8 s.
 
 **Test.** `TestCopiesUnderWayGiveUpTheirSlotsWhileTheirLinkIsLost`.

@@ -8,7 +8,7 @@ Its 32 MiB `SET` got `MOVED`. The controllers had replaced the primary because i
 **Cause,** most likely starvation. A timer sends signs of life during a long turn, but it needs a processor, and cannot run while the collector has stopped the world.
 In 16 more runs with `GODEBUG=gctrace=1`, single stops lasted up to 77 ms, of the 125 ms that `--silence` allows. The primary collects twice as often as its backups.
 
-**Unexplained.** The run that failed was not traced, so what held that primary is not proved. Nor is it known that the first failure was this one.
+**Unexplained.** The run that failed was not traced, so what held that primary is not proved. Nor is it known that the first failure was this one. Eight later runs, at a load average near 80, all passed.
 
 **Changed.** Nothing: [setting starved trials aside](H.md) was weaker. Replacing a primary that is silent for that long is intended.
 
