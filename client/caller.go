@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -31,6 +32,7 @@ type Caller struct {
 	inPieces   bool
 	turn       turns.Turn
 	takesTurns bool
+	spent      time.Duration
 	watches    []Command // an IFUNCHANGED for each watched key
 }
 

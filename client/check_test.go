@@ -56,3 +56,21 @@ func TestCheckGivesAPopNoMoreTime(t *testing.T) {
 		t.Errorf("the overdue pop was sent %d more times", resends)
 	}
 }
+
+func TestTimeSpentAtTheGatewayCountsTowardsTheTimeout(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	c := f.client(Options{QuietAfter: time.Hour})
+	stream := c.Stream().InTurn(firstTurn()).HavingSpent(c.options.Timeout / 2)
+	popped := send(t, stream, "LPOP", "k")
+	f.nodes[0].expect("EXISTS k")
+	c.mu.Lock()
+	for _, l := range c.lanes {
+		if l.key.isOfStream() && !l.isOverdue(l.requests.head, now()+c.options.Timeout/2) {
+			t.Error("the pop has more than the rest of its time")
+		}
+	}
+	c.unlock()
+	age(c, patience)
+	_ = popped.wantError(t, "CLUSTERDOWN")
+}

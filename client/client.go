@@ -241,9 +241,11 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 			continue
 		}
 		c.router.borrow()
-		c.reconnect(r.submitted)
-		c.router.refresh(r.submitted)
-		c.enqueue(r, r.submitted)
+		now := r.submitted
+		r.submitted -= r.spent
+		c.reconnect(now)
+		c.router.refresh(now)
+		c.enqueue(r, now)
 	}
 }
 

@@ -35,6 +35,7 @@ type request struct {
 	lengthy   bool // it may stream a large result, which takes seconds
 	inPieces  bool // its caller takes a LongReply
 	submitted instant
+	spent     time.Duration // of its timeout, before it came here
 	// ownID says that the client made the request ID, and dated it by dating.
 	ownID  bool
 	dating dating

@@ -6,8 +6,8 @@ Found by a tester.
 
 **Cause.** A plain connection ends when a streamed reply breaks off, as it also does if that read's node dies. Only writes to the read's own partition waited for its end.
 
-**Fix.** A write that takes data waits for every earlier read of a collection on its connection, in any partition, until that has its whole reply (`noteFragile` in `conn/order.go`). The crowd still closes that connection, and the jobs stay in their list.
+**Fix.** A write that takes data waits for every earlier read of a range or a whole collection on its connection, in any partition, until that has its whole reply (`conn/fragile.go`). The crowd still closes that connection, and the jobs stay in their list.
 
-**Cost.** In a pipeline, a pop behind such a read waits for one round trip, and so do the commands behind it.
+**Cost.** In a pipeline, a pop behind such a read waits for one round trip, and so do the commands behind it in its partition. The first form of this fix caused [A63](A63.md).
 
 **Test.** `TestNothingIsTakenBehindAReplyThatBreaksOff`.

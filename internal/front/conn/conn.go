@@ -70,7 +70,6 @@ type Conn struct {
 	// Later commands wait for blocker's answer, with awaitsCalls for every call under way, and with awaitsStreams for every streamed read.
 	blocker                    *Call
 	awaitsCalls, awaitsStreams bool
-	awaitsFragile              bool // and for every reply that may break off
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order

@@ -34,7 +34,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
-		if (parsed.ReadsData() || parsed.OnlySorts()) && parsed.Spec.Group != "string" {
+		if parsed.Spec.Is(command.ReturnsRange) {
 			op.noteFragile()
 		}
 		if op.takeTurn() {

@@ -21,13 +21,19 @@ type gate struct {
 // maxIdleGates is the most gates for which an idle connection keeps room.
 const maxIdleGates = 8
 
-func (g *gate) stops(op *Call) bool { return op.Write && g.reads > 0 && op.Since != op.Number }
+func (g *gate) stops(op *Call) bool {
+	return op.Write && g.reads > 0 && op.Since != op.Number || op.awaitsFragile()
+}
+
+func (g *gate) holdFor(op *Call) {
+	g.reads, op.holdsGate, op.passedAt = g.reads+1, true, op.conn.worker.now
+}
 
 // Pass reports whether a started call may go on to its Partition now. If not, its Resume is called later.
 func (op *Call) Pass(brief bool) bool {
 	o := &op.conn.order
 	op.returnsData = op.returnsData || !op.Write && !brief
-	if op.InRuns || len(o.gates) == 0 && !op.returnsData {
+	if op.InRuns || len(o.gates) == 0 && !op.returnsData && !op.awaitsFragile() {
 		return true
 	}
 	if o.gates == nil {
@@ -39,8 +45,9 @@ func (op *Call) Pass(brief bool) bool {
 	case waits:
 		g.waiting = append(g.waiting, op)
 		op.conn.owesTaken = op.conn.owesTaken || op.Write
+		op.noteTaker()
 	case op.returnsData:
-		g.reads, op.holdsGate = g.reads+1, true
+		g.holdFor(op)
 	default:
 		return true
 	}
@@ -58,26 +65,37 @@ func (op *Call) leaveGate() {
 	o := &op.conn.order
 	g := o.gates[op.Partition]
 	g.reads--
+	o.gates[op.Partition] = g
 	refused := o.barrier
 	if op.Outcome != 0 && op.Outcome != call.Done && op.Outcome != call.Moved { // the core would refuse them too, but only a few in each round trip
 		refused = max(refused, op.Number)
 	}
+	op.openGate(op.Partition, refused)
+}
+
+// openGate lets go the calls at a gate that nothing stops any more, now that op has ended.
+func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
+	o, now := &op.conn.order, op.conn.worker.now
+	g := o.gates[partition]
 	for len(g.waiting) > 0 && !g.stops(g.waiting[0]) {
 		next := g.waiting[0]
 		g.waiting[0], g.waiting = nil, g.waiting[1:]
 		next.Trailing = len(g.waiting)
 		if op.streams { // the wait was its client's, and is no sign of overload
-			next.startedAt = op.conn.worker.now
+			next.startedAt = now
+		}
+		if partition != op.Partition {
+			next.Spent = min(now-max(next.startedAt, op.passedAt-op.Spent), mostSpent)
 		}
 		if next.resume(refused) && next.returnsData {
-			g.reads, next.holdsGate = g.reads+1, true
+			g.holdFor(next)
 		}
 	}
-	if g.reads > 0 {
-		o.gates[op.Partition] = g
+	if g.reads > 0 || len(g.waiting) > 0 {
+		o.gates[partition] = g
 		return
 	}
-	delete(o.gates, op.Partition)
+	delete(o.gates, partition)
 	if o.manyGates && len(o.gates) == 0 {
 		o.gates, o.manyGates = nil, false
 	}
@@ -95,7 +113,7 @@ func (op *Call) resume(refused uint64) bool {
 	case refusal != nil:
 		op.Finish(resp.AppendError(op.Reply.Body, refusal.Error()))
 	default:
-		op.Waited += w.now - op.startedAt
+		op.Waited += w.now - op.startedAt - op.Spent
 		w.add(&op.Request)
 	}
 	return refusal == nil

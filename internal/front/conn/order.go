@@ -29,9 +29,8 @@ type order struct {
 	// spanningReads counts the unanswered reads of several partitions.
 	spanningReads int
 	// streams counts the calls that hold their gates while their replies are sent.
-	streams int
-	// fragile counts the calls whose replies may yet break off.
-	fragile   int
+	streams   int
+	fragile   fragileReads
 	gates     map[clustermap.PartitionID]gate
 	manyGates bool
 	lull      lull
@@ -86,25 +85,7 @@ func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
 	crossesSlots := invalid != nil && errors.Is(invalid, command.ErrCrossSlot)
 	c.awaitsCalls = c.started.first != nil && c.mustWait(parsed, crossesSlots)
 	c.awaitsStreams = c.order.streams > 0 && parsed.Writes() && (crossesSlots || parsed.Spec.Is(command.PerPartition) || c.order.spanningReads > 0)
-	c.awaitsFragile = c.order.fragile > 0 && invalid == nil && c.takes(parsed)
-	return c.awaitsCalls || c.awaitsStreams || c.awaitsFragile
-}
-
-// takes reports whether a command would start a call that takes data.
-func (c *Conn) takes(parsed *command.Command) bool {
-	if transaction := &c.session.Transaction; transaction.Open() {
-		return parsed.Spec.Name == "exec" && transaction.Takes()
-	}
-	return parsed.Takes()
-}
-
-// noteFragile says that the call's reply may be streamed. If that breaks off, a plain connection
-// ends, and all later replies are lost. So no later call takes data until then, in any partition.
-func (op *Call) noteFragile() {
-	if o := &op.conn.order; !o.tagged {
-		op.fragile = true
-		o.fragile++
-	}
+	return c.awaitsCalls || c.awaitsStreams
 }
 
 // mustWait reports whether a command may start only once all earlier calls have returned.
@@ -176,6 +157,7 @@ func (op *Call) noteError(message string) {
 	case message == command.ErrOverloaded.Error() && op.Outcome == 0: // NoteShed has been told, unless it only follows another
 	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN" || code == "LOADING":
 		op.noteRefusal()
+		coversAll = coversAll || op.holdsOtherPartitions() // or they would wait as long again
 	case (op.returnsData || op.Takes || op.Outcome != 0 && !op.Write || op.spans && !op.Write) && command.Withholds(message):
 		op.noteRefusal()
 		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
@@ -202,16 +184,13 @@ func (op *Call) releaseOrder() {
 	if op.holdsGate && (op.hasMore() || op.streams && !op.sent) {
 		o.barrier = max(o.barrier, op.Number)
 	}
+	op.endFragile()
 	op.leaveGate()
 	if op.streams {
 		o.streams--
 		c.awaitsStreams = c.awaitsStreams && o.streams > 0
 	}
-	if op.fragile {
-		o.fragile--
-		c.awaitsFragile = c.awaitsFragile && o.fragile > 0
-	}
-	op.spans, op.streams, op.fragile = false, false, false
+	op.spans, op.streams = false, false
 }
 
 // noteWithheld refuses what follows the command being dispatched, which was to return data and is too large to take.

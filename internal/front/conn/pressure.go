@@ -89,7 +89,7 @@ func (c *Conn) paused() bool {
 	if c.calls == len(c.longReplies) && c.backlog.empty() {
 		return false
 	}
-	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.awaitsFragile || c.isFull() ||
+	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.isFull() ||
 		!c.order.tagged && c.started.count >= c.worker.server.config.MaxPipeline
 }
 

@@ -43,7 +43,7 @@ func (c *Conn) exec(op *Call) {
 		return
 	}
 	op.Takes, op.returnsData = block.Takes(), block.MayOutgrow()
-	if op.returnsData && !block.Writes() {
+	if block.MayBreakOff() {
 		op.noteFragile()
 	}
 	if !c.order.tagged {

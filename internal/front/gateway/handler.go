@@ -92,7 +92,7 @@ func (h *handler) wait(op *conn.Call, send func(client.Callback)) {
 }
 
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done client.Callback) {
-	stream := h.stream.InTurn(op.Turn)
+	stream := h.stream.InTurn(op.Turn).HavingSpent(op.Spent)
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
@@ -129,7 +129,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done client.Callback) {
-		h.stream.InTurn(op.Turn).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.stream.InTurn(op.Turn).HavingSpent(op.Spent).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

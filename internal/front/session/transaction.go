@@ -36,9 +36,6 @@ type Transaction struct {
 // Open reports whether MULTI has been given, and neither EXEC nor DISCARD since.
 func (t *Transaction) Open() bool { return t.open }
 
-// Takes reports whether a block is open that takes data.
-func (t *Transaction) Takes() bool { return t.open && t.block != nil && t.block.Takes() }
-
 // Bytes returns about how much memory the transaction holds, and will take once a node has decoded it.
 func (t *Transaction) Bytes() int {
 	if t.refused != nil {

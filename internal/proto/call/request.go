@@ -34,6 +34,8 @@ type Request struct {
 	Urgent atomic.Bool
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
+	// Spent is how much of the time for which it may be held has gone by before that, and is not part of Waited.
+	Spent time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.

@@ -26,6 +26,8 @@ type Block struct {
 	count     int
 	decoded   int
 	taking    Taking
+	// hasRange says that a command is marked ReturnsRange, and startsKeyless that the first has no key, and so no request ID.
+	hasRange, startsKeyless bool
 }
 
 // Watch makes the block do nothing, and reply nil, if key has changed since
@@ -60,6 +62,8 @@ func (b *Block) Add(c Command) error {
 	}
 	b.body = body
 	b.count++
+	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
+	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.taking.Add(&c)
 	b.decoded += c.DecodedBytes()
 	b.flags |= c.payloadFlags()
@@ -96,6 +100,9 @@ func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
+
+// MayBreakOff reports whether the block's reply may be streamed, with no stored copy to go on from, even through the gateway.
+func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || b.startsKeyless) }
 
 // MayOutgrow is [Taking.MayOutgrow] for the block.
 func (b *Block) MayOutgrow() bool { return b.taking.MayOutgrow }

@@ -55,6 +55,8 @@ const (
 	ReturnsData
 	// Modest marks a write that is charged only for its keys and its arguments, or for one element that it pops.
 	Modest
+	// ReturnsRange marks a read whose reply is streamed if it is long.
+	ReturnsRange
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

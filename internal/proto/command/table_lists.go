@@ -23,7 +23,7 @@ var listRows = []row{
 		"key", "O(1)", "Counts the elements."},
 	{140, "lindex", 3, Read, oneKey, LoadIndex, NoMerge,
 		"key index", "O(1)", "Returns the element at a position."},
-	{141, "lrange", 4, Read, oneKey, LoadRange, NoMerge,
+	{141, "lrange", 4, Read | ReturnsRange, oneKey, LoadRange, NoMerge,
 		"key start stop", "O(M)", "Returns the elements between two positions."},
 	{142, "lpos", -3, Read, oneKey, LoadValue, NoMerge,
 		"key element [RANK rank] [COUNT count] [MAXLEN length]", "O(N)", "Finds an element's positions."},

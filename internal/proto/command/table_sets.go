@@ -15,7 +15,7 @@ var setRows = []row{
 		"key member", "O(1)", "Tells whether a member is in the set."},
 	{106, "smismember", -3, Read, oneKey, LoadMembers, NoMerge,
 		"key member [member ...]", "O(1) per member", "SISMEMBER for several members."},
-	{107, "smembers", 2, Read, oneKey, LoadValue, NoMerge,
+	{107, "smembers", 2, Read | ReturnsRange, oneKey, LoadValue, NoMerge,
 		"key", "O(N)", "Returns all members."},
 	{108, "srandmember", -2, Read, oneKey, LoadRanks, NoMerge,
 		"key [count]", "O(M)", "Returns random members."},
