@@ -6,8 +6,11 @@ Found by a review.
 
 **Cause.** A gateway closed every connection after 2 s, and a node at once. A gateway also stopped in the middle of a pipeline, and stock clients drop all the replies of one that breaks off.
 
-**Fix** (`conn/stop.go`). A connection ends between two pipelines, or at the gateway after 2 s. If it has ever written, the process then waits until the kernel has sent all its replies.
+**Fix** (`conn/stop.go`). A connection ends between two pipelines, or else after 2 s at the gateway and 1 s at a node.
+Its replies are kept until its client has been silent for 250 ms, which shows that the pipeline is whole. If it has ever written, the process then waits until the kernel has sent all its replies.
 `tallow dev` stops its gateway before the nodes, and the systemd units allow for the wait.
+
+**What failed.** At first an empty socket counted as the end of a pipeline. A tester showed that redis-py writes one in parts of 6,000 bytes, and lost jobs in 9 of 10 stops.
 
 **Cost.** A stop can take as long as a write may, plus 60 s for a client that has stopped reading, and 400 s at most. A second signal ends it at once.
 

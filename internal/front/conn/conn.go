@@ -146,7 +146,7 @@ func (c *Conn) touch() {
 // advance does whatever the latest events have made possible.
 func (c *Conn) advance() {
 	holds, inLull := c.awaitLull()
-	holds = holds || c.holdsReplies()
+	holds = holds || c.holdsReplies() || c.awaitsGap()
 	if c.state < orphaned && !holds {
 		c.sendReplies()
 		if inLull {

@@ -11,6 +11,10 @@ import (
 const (
 	// drainPoll is how often a stopping server looks whether its clients are done.
 	drainPoll = 10 * time.Millisecond
+	// pipelineGap is the silence that ends a pipeline. A client may write one in parts, between which it waits for a processor.
+	pipelineGap = 250 * time.Millisecond
+	// leastGrace leaves the time to see such a gap.
+	leastGrace = time.Second
 	// longestDrain outlasts the five minutes for which a pop is awaited, and a stall of its reader.
 	longestDrain = 400 * time.Second
 )
@@ -22,8 +26,8 @@ func (s *Server) Drain() {
 	s.draining.Store(true)
 	for began := time.Now(); s.connections.Load() > 0; time.Sleep(drainPoll) {
 		waited := time.Since(began)
-		late := waited >= s.config.ShutdownGrace
-		if owed := s.windDown(late); late && !owed {
+		late := waited >= max(s.config.ShutdownGrace, leastGrace)
+		if !s.windDown(late) {
 			return
 		}
 		if waited >= longestDrain {
@@ -50,19 +54,25 @@ func (s *Server) windDown(late bool) bool {
 	return owed.Load()
 }
 
-// windDown ends the connection between two pipelines, or wherever it is if that is late. It reports whether
-// replies of a writer are still to be sent. Tallow's own client needs none of this, since another replica has its replies.
+// windDown ends the connection between two pipelines, or wherever it is if that is late. It reports whether to wait for it,
+// which is then only while replies of a writer are unsent. Tallow's own client needs none of this, since another replica has its replies.
 func (c *Conn) windDown(late bool) (owes bool) {
 	if c.state >= orphaned || c.order.tagged {
 		return false
 	}
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
-	switch between := !c.midRequest() && !c.socket.hasInput(); {
+	switch between := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput(); {
 	case between && !unsent && c.state == serving:
 		c.close()
 	case between || late:
 		c.stopReading()
 	}
-	return unsent && c.hasWritten
+	return unsent && c.hasWritten || !late && !c.stopped
+}
+
+// awaitsGap reports whether a stopping server keeps the connection's replies until its client is silent.
+// One that got them would begin its next pipeline at once. A full pipeline needs them in order to go on.
+func (c *Conn) awaitsGap() bool {
+	return c.worker.server.draining.Load() && !c.order.tagged && !c.stopped && !c.heldBack && !c.inputEnded
 }

@@ -103,3 +103,40 @@ func TestStopFinishesAPipelineThatHasBegun(t *testing.T) {
 	}
 	awaitEnd()
 }
+
+// redis-py writes a pipeline in parts that end with whole commands, and begins the next as soon as it has the replies.
+func TestStopCutsNoPipelineThatComesInParts(t *testing.T) {
+	t.Parallel()
+	const parts, pause = 5, 20 * time.Millisecond
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u, begun := connect(t, cluster.Gateway.Addr), make(chan struct{})
+	u.script("SET n 0 => +OK")
+	var stopping sync.WaitGroup
+	stopping.Go(func() {
+		<-begun
+		cluster.Gateway.Stop()
+	})
+	defer stopping.Wait()
+	begin := sync.OnceFunc(func() { close(begun) })
+	for {
+		began := time.Now()
+		for range parts {
+			_, _ = u.socket.Write([]byte("INCR n\r\n"))
+			begin()
+			time.Sleep(pause)
+		}
+		took := time.Since(began)
+		for replies := range parts {
+			if _, err := u.replies.ReadRaw(); err == nil {
+				continue
+			}
+			if took > 2*parts*pause {
+				t.Skip("the machine was too busy to send the parts in time")
+			}
+			if replies > 0 {
+				t.Errorf("the last pipeline broke off after %d replies", replies)
+			}
+			return
+		}
+	}
+}
