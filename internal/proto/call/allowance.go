@@ -89,7 +89,7 @@ func (request *Request) ReserveReply(bytes int64) bool {
 	if !request.mayHoldUpReplies() || !request.Allowance.Budget.TakePass() {
 		return false
 	}
-	request.Reply.budget, request.Reply.reserved = request.Allowance.Budget, 0
+	request.Reply.budget, request.Reply.reserved, request.Reply.passed = request.Allowance.Budget, 0, true
 	request.setCharge(charge{pass: true})
 	return true
 }
@@ -104,7 +104,7 @@ func (request *Request) reserve(bytes int64) bool {
 	if bytes > 0 && request.Allowance.Budget.OverrunWithSpilled() { // the estimate may be far too low, as others have been
 		return false
 	}
-	request.Reply.budget, request.Reply.reserved = request.Allowance.Budget, 0
+	request.Reply.budget, request.Reply.reserved, request.Reply.passed = request.Allowance.Budget, 0, false
 	if bytes < minChargedReply {
 		return true
 	}
@@ -123,7 +123,11 @@ func (reply *Reply) Crowds(bytes int) bool {
 }
 
 // NoteSpill counts a reply that Crowds, and waits on the disk, until release is called. It holds back new writes that return data.
+// One that was meant for the disk is no sign that estimates are too low, and is not counted.
 func (reply *Reply) NoteSpill(bytes int) (release func()) {
+	if reply.passed {
+		return func() {}
+	}
 	buffers := reply.budget
 	buffers.AddSpilled(int64(bytes))
 	return sync.OnceFunc(func() { buffers.AddSpilled(-int64(bytes)) })

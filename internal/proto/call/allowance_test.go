@@ -36,3 +36,23 @@ func TestAConnectionOpensFewStreamsAndItsNextReplyAlwaysHasRoom(t *testing.T) {
 		t.Errorf("after a stream was closed the waiting request was woken %d times", woken)
 	}
 }
+
+func TestReplyThatWentOnWithoutRoomStopsNoOtherPop(t *testing.T) {
+	const long = 100 << 20
+	buffers := budget.New(1 << 20)
+	buffers.Add(1 << 20)
+	request := func() *Request { return &Request{Allowance: &Allowance{Budget: buffers}, Turn: Turn{Number: 1}} }
+	urged, underestimated := request(), request()
+	urged.Urgent.Store(true)
+	if !urged.ReserveReply(long) {
+		t.Fatal("the urged pop waits for room")
+	}
+	defer urged.Reply.NoteSpill(long)()
+	if !underestimated.ReserveReply(10) {
+		t.Fatal("a small pop waits for the reader of the urged one")
+	}
+	defer underestimated.Reply.NoteSpill(long)()
+	if request().ReserveReply(10) {
+		t.Error("a pop starts although estimates have been far too low")
+	}
+}

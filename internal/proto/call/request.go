@@ -90,6 +90,8 @@ type Reply struct {
 	// budget is set for a write whose reply has been given room, and reserved is that room.
 	budget   *budget.Budget
 	reserved int64
+	// passed says that it has gone on without room, as one at a time may.
+	passed bool
 }
 
 // Bytes is the memory that the reply takes.
