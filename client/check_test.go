@@ -74,3 +74,14 @@ func TestTimeSpentAtTheGatewayCountsTowardsTheTimeout(t *testing.T) {
 	age(c, patience)
 	_ = popped.wantError(t, "CLUSTERDOWN")
 }
+
+func TestGatewayChecksBeforeABlockThatHasNoRequestID(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := make(outcome, 1)
+	c.Stream().InTurn(firstTurn()).SendMulti(t.Context(), popped.callback, Command{"TIME"}, Command{"LPOP", "k"})
+	f.nodes[0].expect("EXISTS k")
+	age(c, 2*patience)
+	_ = popped.wantError(t, "CLUSTERDOWN")
+}

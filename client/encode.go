@@ -23,7 +23,7 @@ var (
 type encoder struct {
 	wire    []byte
 	id      []byte // the request ID, if there is one
-	key     []byte // the first key, if there is a request ID
+	key     []byte // the first key of a block, or of a command with a request ID
 	args    [][]byte
 	scratch []byte // holds the arguments that did not come as bytes
 	taking  command.Taking
@@ -134,7 +134,7 @@ func (c *Caller) identify(r *request, first *command.Command) {
 		first.RequestID = r.id
 	}
 	if len(r.id) > 0 && first.HasKey {
-		r.key, r.scoped = append(r.key, first.Key...), true
+		r.key, r.scoped = append(r.key[:0], first.Key...), true
 	}
 }
 
@@ -162,7 +162,7 @@ func (r *request) joinSlot(c *command.Command) bool {
 	}
 	slot := clustermap.SlotOf(c.Key)
 	if !r.keyed {
-		r.keyed, r.slot = true, slot
+		r.keyed, r.slot, r.key = true, slot, append(r.key, c.Key...)
 	}
 	return r.slot == slot
 }

@@ -120,7 +120,9 @@ func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len
 
 // mayBeRepeatedBlindly reports whether it is a gateway's write whose client has no request ID, and has no part of the reply yet.
 // If that client hears nothing for long, it may send the write again, and both would run.
-func (r *request) mayBeRepeatedBlindly() bool { return r.takesTurns && r.ownID && !r.hasRun }
+func (r *request) mayBeRepeatedBlindly() bool {
+	return r.takesTurns && (r.ownID || r.write && len(r.id) == 0) && !r.hasRun
+}
 
 // holdsWrites reports whether its stream's writes must wait for its reply. A write can be refused for its size
 // as late as when it is applied, and the next would then be in the log.
