@@ -16,4 +16,6 @@ The same holds between nodes that follow controllers on old folders and nodes th
 
 Controllers can't tell a copy from a move of themselves, after which the nodes' addresses are right. The map would have to hide each until its node reports, and every client would have to bear a node with none.
 
+A rebuild of the map forgets earlier eras, so the check then passes a copy that was made before it. A tester lost no write that way in six runs.
+
 **Tests.** `TestNodesOfACopiedClusterGetNoLinkToTheOriginals`, `TestOpenBugCopyOfAClusterSendsItsClientsToTheOriginal`.

@@ -8,6 +8,8 @@
 
 **Rejected.** A minimum age for rewrites. Pebble reads it once, sets no timer for it, and still cycles through several such files.
 
+**Guessed wrong.** The first version listed the split tables once, and so compacted the same 30 MB again for each that had already gone.
+
 **Cost.** One needless rewrite, and one compaction of each split table.
 
 **Test.** `TestBlobFileOfASplitTableIsNotRewrittenForEver`.

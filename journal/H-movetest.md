@@ -22,3 +22,5 @@ A disk that stalls for over a second can still fail the three tests.
 | `--silence 4s` in all three | **Weaker.** With a source patched to freeze for 0.8 s as its copy starts, `TestMoveKeepsRequestIDsAndSetsOffNoFailover` passed. The setting is gone |
 | Reads after a move were repeated after any error | **Weaker.** They are now repeated only after `MOVED`, `TRYAGAIN`, `CLUSTERDOWN` or `UNKNOWN` |
 | The patient client | As strict. The client of 3df9cb8 also retried every `TRYAGAIN` until its timeout. No test shows that a move sheds nothing from a default client |
+
+A third review found the checks of epochs and snapshots as strict as at 3df9cb8. Two looser steps were then put back: the retry under `ONCE` after a move allows no error, and the laggard's copy must still be running when the log grows.

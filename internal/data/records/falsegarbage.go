@@ -43,10 +43,14 @@ func (d *disk) watchRewrites(options *pebble.Options) {
 // compactSplitTables runs until the store closes. A table that is written anew has exact figures.
 func (d *disk) compactSplitTables() {
 	for untilClosed(d, d.falseGarbage.found) {
-		for _, keys := range d.splitTables() {
+		// One compaction may take in several. The count ends the round if some do not fit.
+		split := d.splitTables()
+		for tries := len(split); tries > 0 && len(split) > 0 && !d.Closing(); tries-- {
+			keys := split[tries%len(split)]
 			// Pebble rewrites no table that has nothing above it. The store has no range keys, so this deletes nothing.
 			d.Check(d.db.RangeKeyDelete(keys.From, keys.To, pebble.NoSync))
 			d.compact(keys)
+			split = d.splitTables()
 		}
 	}
 }

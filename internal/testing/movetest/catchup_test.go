@@ -31,6 +31,9 @@ func TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns(t *testing.T) {
 	// While the copy runs, the log grows by many times what is otherwise kept of it.
 	laggard.Start()
 	r.awaitCopy(laggard, 0)
+	if r.figure(laggard, "snapshots_installed_total") > 0 {
+		t.Fatal("the copy ended before the log could grow")
+	}
 	for range 256 {
 		r.do("SET", filler, make([]byte, 64<<10))
 	}

@@ -28,13 +28,8 @@ func TestMoveKeepsRequestIDsAndSetsOffNoFailover(t *testing.T) {
 	id := fmt.Sprint(time.Now().UnixMilli(), "-before")
 	increment := func() {
 		t.Helper()
-		var n int
-		r.untilServed(func() (err error) {
-			n, err = r.direct(r.Primary(board)).Do(t.Context(), "ONCE", id, "INCRBY", "counter", 7).Int()
-			return err
-		})
-		if n != 7 {
-			t.Fatalf("got %d; want the first reply", n)
+		if n, err := r.direct(r.Primary(board)).Do(t.Context(), "ONCE", id, "INCRBY", "counter", 7).Int(); n != 7 {
+			t.Fatalf("got %d, %v; want the first reply", n, err)
 		}
 	}
 	increment()
