@@ -5,7 +5,7 @@
 **Cause.** A refusal is withheld until the client pauses, or for 250 ms. The withheld replies filled the pipeline first, which passed for a deep pipeline and began the wait anew.
 A connection also rested for as long as its commands followed a refusal for overload, and so could not catch up with them.
 
-**Fix** (`conn/lull.go`). Withheld replies no longer count against the depth of a pipeline, up to 65,536. A tester then showed the same with 400 callers of 50 KB each, so they may also take 16 times its bytes, while the buffers have room. A request no longer counts once it has its reply. What follows depends on the client:
+**Fix** (`conn/lull.go`). Withheld replies no longer count against the depth of a pipeline, up to 65,536. A tester then showed the same with 400 callers of 50 KB each, so they may also take 16 times its bytes, while the buffers have room. A request no longer counts once it has its reply, so a full pipeline lets its replies go early only when no call is under way. What follows depends on the client:
 
 | client | is served again |
 | --- | --- |

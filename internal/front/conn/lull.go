@@ -73,12 +73,13 @@ func (c *Conn) awaitLull() (waits, came bool) {
 		deadline = l.readyAt + deepLullWait
 	}
 	caughtUp, left := !c.heldBack && !c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
+	stuck := c.isFull() && c.started.first == nil // calls that return make room
 	switch {
 	case left <= 0 && caughtUp, c.place.pace == resting, now >= deadline && !l.deep:
 		return false, caughtUp
 	case now >= deadline+deepLullWait && c.keepsUp():
 		return false, true
-	case c.heldBack && (now >= deadline || c.isFull() || c.order.streams > 0): // it may need to send in order to go on
+	case c.heldBack && (now >= deadline || stuck || c.order.streams > 0): // it may need to send in order to go on
 		return false, false
 	case now >= deadline:
 		l.keepsLast, c.spell.run = true, nil
