@@ -71,3 +71,12 @@ func (p *Partition) BreakNextCut() (mend func()) {
 		p.stripe.inLayer = slices.DeleteFunc(p.stripe.inLayer, func(other *Partition) bool { return other == nil })
 	}
 }
+
+// HoldJobs keeps new jobs from writing until release is called.
+func (s *Store) HoldJobs() (release func()) {
+	s.Check(s.jobTurns.Acquire(s.lifetime, runningJobs))
+	return func() { s.jobTurns.Release(runningJobs) }
+}
+
+// EarnMirror leaves a generation as a read does that is cancelled while it waits.
+func (p *Partition) EarnMirror(g Generation) { p.addMirror(g).credit = mirrorStepRecords }

@@ -152,6 +152,7 @@ func (p *Partition) addMirror(g Generation) *mirror {
 func (tx *Tx) fill(m *mirror) {
 	tx.coroutine.LeaveTry() // a try that ended in the scan would have spent the credit for nothing
 	p := m.partition
+	tx.awaitJob(p.state.Area.Members(m.generation).From)
 	rest, start, left := p.state.Area.Members(m.generation), m.bytes, min(m.credit, mirrorStepRecords)
 	if m.next != nil {
 		rest.From = bytes.Clone(m.next)

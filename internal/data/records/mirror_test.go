@@ -150,3 +150,21 @@ func TestSmallSetIsGatheredOffTheCoreWithTheWritesThatOvertakeIt(t *testing.T) {
 		t.Errorf("the mirror has the wrong %d members", len(members))
 	}
 }
+
+func TestMirrorIsNotFilledFromACopyThatIsStillBeingWritten(t *testing.T) {
+	const size = 40_000
+	for _, kind := range storetest.CollectionTypes[:3] {
+		core := openWithMemory(t, 256<<20)
+		storetest.Fill(core, 0, "k", kind, size)
+		release := core.Store.HoldJobs()
+		storetest.ApplyAt(core, 0, 1, func(tx *values.Tx) { tx.Key([]byte("k")).CopyTo(tx.Key([]byte("copy"))) })
+		core.Do(func() {
+			p := core.Store.Partition(0)
+			p.EarnMirror(p.State().LastGeneration)
+		})
+		time.AfterFunc(100*time.Millisecond, release)
+		if got := storetest.Read(core, 0, "copy", storetest.ElementsOf); len(got) != size {
+			t.Errorf("the copy of a %s shows %d elements", kind, len(got))
+		}
+	}
+}
