@@ -9,7 +9,8 @@ Found by a tester.
 **Fix** (`conn/fragile.go`). A pop waits only for ranges and whole collections, since no other read is streamed. It waits at its partition's gate, so commands to other partitions go on.
 If that read is refused, so is all behind it. Otherwise the wait counts towards the pop's 4 s, of which it keeps 0.5 s at least. Time that a client takes to read a stream does not count.
 
-**Cost.** A pop behind a range waits for that range's round trip. If later ranges go to the pop's partition they wait too, so a pipeline that mixes ranges and pops in all partitions takes a commit for every few pairs.
+**Cost.** A pop behind a range waits for that range's round trip. If later ranges go to the pop's partition they wait too, and each such range may cost a commit.
+20,000 pairs over 16 partitions still outlasted go-redis, so only 256 of those are waited for in one pipeline. [A61](A61.md) stays open beyond that.
 
 **Rejected.** Running the pop at once, and gathering a long reply before its first byte is sent. That needs memory or disk without a bound at the gateway.
 

@@ -14,10 +14,15 @@ import (
 // mostSpent leaves a call that has waited the time to commit.
 const mostSpent = 3500 * time.Millisecond
 
+// mostChained bounds the ranges that are waited for although they wait at a gate themselves, until the connection has
+// answered all. Each may cost a commit, so a deep pipeline would outlast its client's timeout and lose all its replies.
+const mostChained = 256
+
 // fragileReads are a connection's calls whose replies may yet break off, and those that wait for them. Both lists are in order.
 type fragileReads struct {
 	numbers []uint64
 	takers  []taker
+	chained int
 }
 
 type taker struct {
@@ -31,16 +36,20 @@ func (f *fragileReads) anyBefore(number uint64) bool {
 
 // noteFragile says that the reply of the command being dispatched may be streamed.
 func (op *Call) noteFragile() {
-	if o := &op.conn.order; !o.tagged {
+	if o := &op.conn.order; !o.tagged && o.fragile.chained < mostChained {
 		op.fragile, o.fragile.numbers = true, append(o.fragile.numbers, op.Number)
 	}
 }
 
 func (op *Call) awaitsFragile() bool { return op.Takes && op.conn.order.fragile.anyBefore(op.Number) }
 
-// noteTaker is told of each call that has to wait at its gate.
-func (op *Call) noteTaker() {
-	if f := &op.conn.order.fragile; op.awaitsFragile() {
+// noteWait is told of each call that has to wait at its gate.
+func (op *Call) noteWait() {
+	f := &op.conn.order.fragile
+	if op.fragile {
+		f.chained++
+	}
+	if op.awaitsFragile() {
 		f.takers = append(f.takers, taker{op.Number, op.Partition})
 	}
 }
@@ -71,6 +80,6 @@ func (op *Call) endFragile() {
 		op.openGate(partition, o.barrier)
 	}
 	if len(f.numbers) == 0 {
-		*f = fragileReads{}
+		f.numbers, f.takers = nil, nil
 	}
 }

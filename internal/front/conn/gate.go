@@ -45,7 +45,7 @@ func (op *Call) Pass(brief bool) bool {
 	case waits:
 		g.waiting = append(g.waiting, op)
 		op.conn.owesTaken = op.conn.owesTaken || op.Write
-		op.noteTaker()
+		op.noteWait()
 	case op.returnsData:
 		g.holdFor(op)
 	default:

@@ -69,6 +69,9 @@ func (c *Conn) noteArrival() {
 		c.endLull()
 		o.lull.undelivered = false
 	}
+	if c.calls == 0 {
+		o.fragile.chained = 0
+	}
 	o.since = c.commands + 1
 	if oldest := c.replies.head; oldest != nil {
 		o.since = oldest.Number

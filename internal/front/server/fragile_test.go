@@ -1,12 +1,15 @@
 package server
 
 import (
+	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // startWithHeldRead returns a node at which requests for the key "a" wait until release is called.
@@ -72,4 +75,50 @@ func TestNothingIsTakenBehindABlockWithoutAnIDThatBreaksOff(t *testing.T) {
 	c.send("MULTI", "TIME", "SET a 1", "LRANGE a 5 3", "EXEC", "SET b new GET")
 	_, _ = io.Copy(io.Discard, c)
 	f.dial().converse("GET b", `"old"`)
+}
+
+// chain returns ranges that wait at the gate of "a", behind a write.
+func chain(ranges int) []string {
+	return slices.Concat([]string{"GET a", "SET a 1"}, slices.Repeat([]string{"HGETALL a"}, ranges))
+}
+
+func TestOnlySoManyChainedRangesOfOnePipelineAreWaitedFor(t *testing.T) {
+	f, release := startWithHeldRead(t)
+	f.backend.lead("c", true)
+	releaseC := f.backend.hold("c")
+	c, commands := f.dial(), append(chain(300), "HGETALL c", "SET b new GET")
+	c.send(commands...)
+	f.eventually("the last range has started", func() bool { return f.backend.waiting() == 2 })
+	release()
+	f.eventually("the write does not wait for it", func() (ran bool) {
+		f.backend.OnCore(func() { ran = f.backend.values["b"] == "new" })
+		return ran
+	})
+	releaseC()
+	for range commands {
+		c.read()
+	}
+
+	c.send("LRANGE a 5 3", "SET b newer GET")
+	_, _ = io.Copy(io.Discard, c)
+	f.dial().converse("GET b", `"new"`)
+}
+
+func TestOpenBugPopDeepInAPipelineIsLostBehindAReplyThatBreaksOff(t *testing.T) {
+	f, release := startWithHeldRead(t)
+	f.backend.lead("c", true)
+	c, commands := f.dial(), append(chain(300), "LRANGE c 5 3", "SET b new GET")
+	before := f.Stats().Commands
+	c.send(commands...)
+	f.eventually("all have been read", func() bool { return f.Stats().Commands == before+uint64(len(commands)) })
+	release()
+	_, _ = io.Copy(io.Discard, c)
+	f.dial().converse("GET c", "_") // the core has run what it was given
+	var symptom error
+	f.backend.OnCore(func() {
+		if f.backend.values["b"] == "new" {
+			symptom = errors.New("the old value was taken, and its reply was lost")
+		}
+	})
+	knownbug.Expect(t, "A61", symptom)
 }
