@@ -1,15 +1,20 @@
 # D54: a `COPY` that no longer fits keeps deleting from freeing space
 
-**Found by** a review of [D35](D35.md). It is open.
+**Found by** a review of [D35](D35.md). [D60](D60.md) has narrowed it, and the rest is open.
 
 **Shown** on three disks of 1,200 MiB with a hash of 250 MiB. Another program took most of one disk 30 ms after the `COPY` was sent. The copy took the rest, and every write that adds data got `OOM`.
-Deleting both keys freed nothing on that node. Other keys could be read, and no write was lost.
+Other keys could be read, and no write was lost.
 
 **Cause.** A committed entry can't be refused, so its job waits for space. Later changes to the partitions that share its layers must reach the disk after it, deletions too.
 
+**Left.** The wait ends when a copy's destination is deleted, or enough in the partitions that don't share its layers. It does not when only its source is deleted, or while a snapshot of those partitions waits for it.
+A job that its command waits for, as for `ZUNIONSTORE`, keeps its partition, so only other partitions' keys can be deleted.
+
+With 14 MiB left and a source of 12 MiB in level 0, deleting both keys ended the copy, but in about one run in 25 the source's space was not free a minute later.
+A dump showed the deletion flushed, and a compaction that was still writing the source's records into the last of the disk. Why is not known. It was not seen on real processes.
+
 | option | why it was not built |
 | --- | --- |
-| Cancel the job when its result is deleted | Every layer from the copy to the deletion would have to reach the disk as one, or a crash leaves half a copy. It helps only if that one key is deleted |
 | Let the replica give up the partition, and be refilled | Disks of one size fill together, and the last copies must never go |
 | Allocate the space when the job starts | The size is known only before compression. A program that keeps writing takes each piece as the job frees it for a table |
 | Exit, as for a log that finds no space | The entry replays at each start, and reads would stop too |

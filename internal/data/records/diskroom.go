@@ -39,6 +39,7 @@ const (
 type diskRoom struct {
 	growth, spare, reserve atomic.Int64
 	jobBytes               atomic.Int64
+	failedCompactions      atomic.Int64 // for want of room
 	// flushing and flushed are the pacer's inflow when the latest flush began, and when the latest to end did.
 	flushing, flushed atomic.Int64
 	// cut and committed count the bytes of layers, before and after their wait for Pebble. measuredCut is cut as of the last measurement.

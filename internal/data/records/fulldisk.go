@@ -48,7 +48,7 @@ func (d *disk) tendBallast(size, growth int64) (owed int64) {
 	if d.room.hasBallast {
 		return 0
 	}
-	owed = min(size/16, largestBallast)
+	owed = ballastBytes(size)
 	if owed > 0 && growth >= owed {
 		err := d.makeBallast(owed)
 		d.room.hasBallast = true // if it cannot be had, as under a quota, writes must not be refused for it
@@ -57,6 +57,19 @@ func (d *disk) tendBallast(size, growth int64) (owed int64) {
 		}
 	}
 	return owed
+}
+
+func ballastBytes(diskSize int64) int64 { return min(diskSize/16, largestBallast) }
+
+// lackingBallast returns its size while it is given up, and otherwise 0.
+func (d *disk) lackingBallast() int64 {
+	d.room.ballastMutex.Lock()
+	defer d.room.ballastMutex.Unlock()
+	if d.room.hasBallast {
+		return 0
+	}
+	_, size := d.usage()
+	return ballastBytes(size)
 }
 
 func (d *disk) ballastPath() string { return d.options.FS.PathJoin(d.options.Dir, ballastFile) }
@@ -95,7 +108,10 @@ func (d *disk) findSpace() {
 func (d *disk) failUnlessNoRoom(err error) {
 	if !errors.Is(err, ErrNoRoom) {
 		d.Fail(err)
+		return
 	}
+	d.room.failedCompactions.Add(1)
+	d.dropBallast() // nothing else frees what is deleted
 }
 
 // spaceGuard fails a compaction before it takes the floor.
@@ -170,15 +186,17 @@ func (j *Job) awaitRoomToStart() {
 	if room() >= s.room.jobBytes.Load() {
 		return
 	}
+	j.unpin()
 	for _, written := range j.earlier {
 		select {
 		case <-written:
 		case <-j.ctx.Done():
 		}
 	}
+	failed := s.room.failedCompactions.Load()
 	for most, since := room(), time.Now(); most < j.size && time.Since(since) < spacePatience && j.ctx.Err() == nil && !s.Closing(); {
 		time.Sleep(spacePoll)
-		if now := room(); now > most || s.pacer.reclaiming.Load() {
+		if now := room(); now > most || s.pacer.reclaiming.Load() && s.room.failedCompactions.Load() == failed {
 			most, since = now, time.Now()
 		}
 	}
@@ -194,15 +212,24 @@ func (j *Job) checkRoom() error {
 	return nil
 }
 
-func (j *Job) isOutOfRoom() bool { return j.store.aboveFloor() < 2*guardStep }
+// isOutOfRoom leaves the ballast's space to the compactions that free deleted data.
+// A job may use it only if it was free at the start, and so may have been promised, and if the job is likely to end within it.
+func (j *Job) isOutOfRoom() bool {
+	room := j.store.aboveFloor() - 2*guardStep
+	mayEnd := !j.hadBallast && j.size-j.stored <= room && j.stored <= 2*j.size
+	return room < 0 || !mayEnd && room < largestBallast && room < j.store.lackingBallast()
+}
 
-// awaitRoom holds up a job while the disk is full. Its entry is committed, so it cannot be refused.
+// awaitRoom holds up a job while the disk is full. Its entry is committed, so it cannot be refused, unless its result has been deleted.
 func (j *Job) awaitRoom() {
 	s := j.store
 	j.cramped = false
 	for askedAt := time.Now(); j.isOutOfRoom() && j.ctx.Err() == nil && !s.Closing(); time.Sleep(spacePoll) {
+		j.unpin()
+		s.post(s.giveUpDeletedResults)
 		if time.Since(askedAt) > spacePatience { // a compaction that failed beside the job may fit by now
 			askedAt = time.Now()
+			s.dropBallast()
 			s.post(func() { s.reclaimer.uncounted = true })
 			signal(s.writeback.urgent)
 		}

@@ -41,16 +41,22 @@ type Job struct {
 	earlier []chan struct{}
 
 	// These belong to the job's goroutine.
-	sink      *Sink
-	err       error
-	unclocked int
-	restAt    time.Time
-	scans     int  // that are open
-	cramped   bool // room has been found short since the last of them began
+	sources    []*RangeSnapshot
+	hadBallast bool // the store had it when the job began
+	sink       *Sink
+	err        error
+	stored     int64 // the bytes that it has been given, like size
+	unclocked  int
+	restAt     time.Time
+	scans      int  // that are open
+	cramped    bool // room has been found short since the last of them began
 
 	// These belong to the core.
 	ended   bool
 	waiting []func()
+	// deletedIn is the layer that clears its result, if there is one yet. See giveup.go.
+	deletedIn *layer
+	givenUp   bool
 }
 
 // CaptureForJob is Capture for a job's source. That keeps on the disk whatever Pebble has at the time,
@@ -132,10 +138,13 @@ func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 		close(j.written)
 		s.post(func() { p.endJob(j) })
 	}()
+	j.sources, j.hadBallast = sources, s.lackingBallast() == 0
 	j.awaitRoomToStart()
-	err := s.jobTurns.Acquire(j.ctx, 1)
-	if err != nil {
-		return
+	if !s.jobTurns.TryAcquire(1) {
+		j.unpin() // the jobs that have a turn may be waiting for space
+		if s.jobTurns.Acquire(j.ctx, 1) != nil {
+			return
+		}
 	}
 	defer s.jobTurns.Release(1)
 	j.restAt = time.Now().Add(2 * jobRest)
@@ -148,19 +157,29 @@ func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 	}
 }
 
+// unpin precedes a wait, so that what others delete meanwhile can be freed. The sources stay
+// as they are without a snapshot, since the partition's later changes reach Pebble only after the job.
+func (j *Job) unpin() {
+	for _, source := range j.sources {
+		source.unpin()
+	}
+}
+
 // Put writes the next record, in ascending order.
 func (j *Job) Put(key, value []byte) {
-	if j.err == nil {
+	if j.count(key, value); j.err == nil {
 		j.err = j.sink.PutInOrder(key, value)
 	}
 }
 
 // PutOutOfOrder writes a record that may come before the last.
 func (j *Job) PutOutOfOrder(key, value []byte) {
-	if j.err == nil {
+	if j.count(key, value); j.err == nil {
 		j.err = j.sink.Put(key, value)
 	}
 }
+
+func (j *Job) count(key, value []byte) { j.stored += int64(len(key) - generationBytes + len(value)) }
 
 // Stopped reports that the result is no longer wanted. Reads end early from then on.
 func (j *Job) Stopped() bool { return j.err != nil }

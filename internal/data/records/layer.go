@@ -31,6 +31,8 @@ type layer struct {
 	replyBytes int
 	// freed lists the areas whose last records the layer clears.
 	freed []Area
+	// committed says that Pebble has been given it ahead of its task, with others. It belongs to the committer.
+	committed bool
 }
 
 type change struct {

@@ -100,8 +100,15 @@ func stepsOverEverything(areas []Area) []Span {
 // reclaim compacts some spans, in the background.
 func (s *Store) reclaim(steps []Span) {
 	s.background.Go(func() {
+		failed, room := s.room.failedCompactions.Load(), s.aboveFloor()
 		for _, keys := range steps {
 			s.compact(keys)
+		}
+		if s.room.failedCompactions.Load() != failed && s.aboveFloor() > room+guardStep {
+			s.post(func() { // the steps that did not fit may now
+				s.reclaimer.uncounted = true
+				signal(s.writeback.changed)
+			})
 		}
 		s.pacer.reclaiming.Store(false)
 		signal(s.writeback.changed) // more may have gone meanwhile

@@ -103,9 +103,9 @@ func (p *Partition) unwritten(keys Span) (changes runs) {
 // A RangeSnapshot is a span of records at one instant. One goroutine at a time may use it.
 type RangeSnapshot struct {
 	disk    *disk
-	keys    Span     // what is left to read
-	changes []*layer // oldest first
-	source  *pebble.Snapshot
+	keys    Span             // what is left to read
+	changes []*layer         // oldest first
+	source  *pebble.Snapshot // nil once it is unpinned
 	copied  int64
 }
 
@@ -162,7 +162,17 @@ func (s *RangeSnapshot) Read(visit func(key, value []byte) bool) {
 
 // Scan visits the records of a part of the span, until visit returns false.
 func (s *RangeSnapshot) Scan(keys Span, visit func(key, value []byte) bool) {
-	s.disk.scanUnder(s.changesWithin(keys), s.source, keys, visit)
+	var source pebble.Reader = s.disk.db
+	if s.source != nil {
+		source = s.source
+	}
+	s.disk.scanUnder(s.changesWithin(keys), source, keys, visit)
+}
+
+// unpin lets the disk free what is deleted from now on. No later change to the span may reach Pebble while the snapshot is in use.
+func (s *RangeSnapshot) unpin() {
+	s.Close()
+	s.source = nil
 }
 
 // Close releases the snapshot.

@@ -26,11 +26,11 @@ func (p *Partition) Snapshot() *Snapshot {
 		s.cut(p.stripe)
 	}
 	// On the committer this comes after every change so far, and before any later one.
-	s.afterLayers(p.stripe, func() {
+	s.enqueue(p.stripe, hold{snapshots: true, task: func() {
 		snapshot.source = s.openSnapshot()
 		close(snapshot.ready)
 		snapshot.release()
-	})
+	}})
 	return snapshot
 }
 

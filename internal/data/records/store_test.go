@@ -24,6 +24,7 @@ func TestLoadBringsInOnlyWhatIsHinted(t *testing.T) {
 		for _, kind := range storetest.CollectionTypes {
 			storetest.Fill(core, 1, kind.String(), kind, 5000)
 		}
+		storetest.Fill(core, 1, "capped", values.TypeList, 5000)
 	})
 	field := storetest.MemberName(77)
 	for _, test := range []struct {
@@ -31,7 +32,7 @@ func TestLoadBringsInOnlyWhatIsHinted(t *testing.T) {
 		hint values.Hint
 		use  func(*values.Key)
 	}{
-		{"list", values.Hint{HeaderOnly: true}, func(k *values.Key) { k.List().Trim(3, 4000) }},
+		{"capped", values.Hint{Runs: []values.Run{{Last: 2}, {First: -1, Last: -1}}}, func(k *values.Key) { k.List().Trim(3, 4999) }},
 		{"list", values.Hint{Runs: []values.Run{{}}, Pushes: true}, func(k *values.Key) { k.List().Push(values.Head, field) }},
 		{"list", values.Hint{Runs: []values.Run{{Last: 9}, {First: -1, Last: -1}}}, func(k *values.Key) { k.List().Get(9); k.List().Pop(values.Tail) }},
 		{"hash", values.Hint{Members: [][]byte{field}}, func(k *values.Key) { k.Hash().Put(field, nil) }},

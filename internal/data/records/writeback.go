@@ -32,7 +32,7 @@ type stripe struct {
 	retired uint64       // counts the layers that have gone to Pebble
 	inLayer []*Partition // changed since the last cut
 	inFlush []*Partition // changed since the last flush began
-	// held has the committer's tasks that wait for a job, and those jobs, in their order. The first is a job that has not ended.
+	// held has the committer's tasks that wait for a job, and those jobs, in their order. The first is a job that has not ended, or was given up.
 	held []hold
 }
 
@@ -40,26 +40,38 @@ type stripe struct {
 type hold struct {
 	job  *Job
 	task func()
+	// layer is what the task commits, if anything, and snapshots says that it must see no later one.
+	layer     *layer
+	snapshots bool
 }
 
-// afterLayers has the committer run a task once Pebble has the stripe's cut layers, and no later ones.
-func (s *Store) afterLayers(stripe *stripe, task func()) {
+// afterLayers has the committer run a task once Pebble has the stripe's cut layers.
+func (s *Store) afterLayers(stripe *stripe, task func()) { s.enqueue(stripe, hold{task: task}) }
+
+func (s *Store) enqueue(stripe *stripe, h hold) {
 	if len(stripe.held) > 0 {
-		stripe.held = append(stripe.held, hold{task: task})
+		stripe.held = append(stripe.held, h)
 		return
 	}
-	s.committer.add(task)
+	s.committer.add(h.task)
 }
 
 // releaseStripe lets go the tasks that no longer have a job before them.
 func (s *Store) releaseStripe(stripe *stripe) {
-	free := 0
-	for ; free < len(stripe.held) && (stripe.held[free].job == nil || stripe.held[free].job.ended); free++ {
-		if task := stripe.held[free].task; task != nil {
-			s.committer.add(task)
+	rest := stripe.held
+	for count := releasable(rest); count > 0; count = releasable(rest) {
+		if count > 1 {
+			together := slices.Clone(rest[:count])
+			s.committer.add(func() { s.commitTogether(together) })
 		}
+		for _, h := range rest[:count] {
+			if h.task != nil {
+				s.committer.add(h.task)
+			}
+		}
+		rest = rest[count:]
 	}
-	stripe.held = slices.Delete(stripe.held, 0, free)
+	stripe.held = slices.Delete(stripe.held, 0, len(stripe.held)-len(rest))
 }
 
 // openLayer returns the layer that takes the partition's changes.
@@ -105,6 +117,9 @@ func (p *Partition) noteChange() {
 		p.inFlush, stripe.inFlush = true, append(stripe.inFlush, p)
 	}
 	s.reclaimer.count(p)
+	if len(p.jobs) > 0 {
+		p.noteDeletedResults()
+	}
 	if !s.writeback.scheduled {
 		s.writeback.scheduled = true
 		signal(s.writeback.changed)
@@ -148,11 +163,14 @@ func (s *Store) cut(stripe *stripe) {
 	s.heldBytes.Store(s.reclaimer.heldBytes)
 	bytes := int64(len(l.arena))
 	s.room.cut.Add(bytes)
-	s.afterLayers(stripe, func() {
-		s.Check(s.commit(l))
+	s.enqueue(stripe, hold{layer: l, task: func() {
+		if !l.committed {
+			s.Check(s.commit(l))
+		}
+		l.committed = false
 		s.room.committed.Add(bytes)
 		s.OnCore(func() { s.retire(stripe, tables) })
-	})
+	}})
 }
 
 // retire forgets a stripe's oldest layer, which Pebble now has.

@@ -142,7 +142,7 @@ func (l List) PopSeveral(end End, count int, visit func(element []byte)) {
 	l.keep(start, start+l.Len()-count, removedBytes)
 }
 
-// Trim keeps only a range, without reading the rest.
+// Trim keeps only a range.
 func (l List) Trim(start, stop int) {
 	switch {
 	case start >= stop:

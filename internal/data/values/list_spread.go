@@ -84,11 +84,6 @@ func (l spreadList) pushNew(element []byte) {
 	l.write(l.grow(Tail), element, (*records.Tx).PutCold)
 }
 
-// bytesOutside is an estimate, which spares reading the elements.
-func (l spreadList) bytesOutside(start, stop int) int {
-	return int(l.size/int64(l.count)) * (l.count - (stop - start))
-}
-
 func (l spreadList) keep(start, stop, removedBytes int) {
 	l.resize(TypeList, 0, -removedBytes)
 	l.replaceEnds(start, stop, Tail, nil)

@@ -16,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
@@ -328,19 +329,101 @@ func TestJobsOnAShortDiskReadEveryMemberOfASortedSet(t *testing.T) {
 	}
 }
 
-func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
-	n, disk := newSmallNode(t, 96<<20)
+func TestCopyOfATrimmedListNeedsRoomForItsTrueSize(t *testing.T) {
+	const short, long, longBytes = 20_000, 100, 10_000
+	for _, step := range []int{short, 4000, 100} {
+		n := newNode(t, engine.Options{})
+		n.fill("RPUSH", "{t}l", short, func(int) []string { return words("1") })
+		n.fill("RPUSH", "{t}l", long, func(int) []string { return words(strings.Repeat("x", longBytes)) })
+		for range short / step {
+			n.expect(fmt.Sprint("LTRIM {t}l ", step, " -1"), "+OK")
+		}
+		if n.admits("COPY {t}l {t}c", call.Room{Growth: long * longBytes * 0.99}) || !n.admits("COPY {t}l {t}c", call.Room{Growth: long * longBytes * 1.01}) {
+			t.Errorf("after trims of %d the list is not taken for its size", step)
+		}
+	}
+}
+
+// startCopyThatDoesNotFit applies a copy of 12 MB, as a backup must, just after another program has left it less.
+func (n *node) startCopyThatDoesNotFit(disk *smallDisk) {
 	n.storeLargeHash("{t}live")
 	disk.foreign.Store(disk.free() - 8<<20)
 	n.apply(n.nextEntry(payloadOf(n, "COPY {t}live {t}saved")), nil)
-	n.expect("DEL {t}live {t}saved", ":2")
+}
+
+func TestDeletingACopyThatDoesNotFitEndsItsWait(t *testing.T) {
+	t.Parallel()
+	n, disk := newSmallNode(t, 96<<20)
+	n.expect("ZADD {t}z 1 a 2 b; SET {t}gone 1", "*[:2 +OK]")
+	n.startCopyThatDoesNotFit(disk)
+	for _, line := range []string{"ZREM {t}z a", "DEL {t}gone", "DEL {t}saved"} {
+		n.expect(line, ":1")
+		n.onCore(func() { n.engine.Store().Flush(func() {}) }) // which cuts a layer
+		time.Sleep(10 * time.Millisecond)
+	}
+	n.expect("DEL {t}live", ":1")
+	n.flush()
+	if left := disk.used("store/staging"); left > 0 {
+		t.Errorf("the copy still takes %d bytes", left)
+	}
+	disk.foreign.Store(0)
+	n.reopen()
+	n.expect("EXISTS {t}live {t}saved {t}gone; ZRANGE {t}z 0 -1", `*[:0 *["b"]]`)
+}
+
+func TestSnapshotFromBeforeItsDeletionHasTheWholeOfACopyThatWaited(t *testing.T) {
+	t.Parallel()
+	n, disk := newSmallNode(t, 96<<20)
+	n.startCopyThatDoesNotFit(disk)
+	snapshot, roomy := n.snapshotOf(testPartition), newNode(t, engine.Options{})
+	for _, entry := range n.log {
+		roomy.apply(entry, nil)
+	}
+	n.expect("DEL {t}saved", ":1")
+	storetest.Eventually(t, "the copy has begun", func() bool { return disk.used("store/staging") > 0 })
+	time.Sleep(time.Second) // in which it runs out of room
+	disk.foreign.Store(0)
+	if n.digestAndClose(snapshot) != roomy.digest() {
+		t.Error("the snapshot differs from a replica that had room")
+	}
+}
+
+func TestDeletingOtherKeysMakesRoomForAJobThatWaits(t *testing.T) {
+	t.Parallel()
+	const other, values = testPartition + 1, 10_000
+	n, disk := newSmallNode(t, 256<<20)
+	applied, random, value := 0, rand.NewChaCha8([32]byte{}), make([]byte, 4000)
+	applyToOther := func(args ...string) {
+		applied++
+		entry := n.nextEntry(n.block(args).AppendPayload(nil))
+		entry.Seq = clustermap.Seq(applied)
+		n.applyTo(other, entry, n.prepareFor(other, entry.Payload), nil)
+	}
+	for i := range values {
+		_, _ = random.Read(value)
+		applyToOther("SET", fmt.Sprint(i), string(value))
+	}
+	n.startCopyThatDoesNotFit(disk)
+	for i := range values {
+		applyToOther("DEL", fmt.Sprint(i))
+	}
+	n.flush()
+	n.expect("HLEN {t}saved; HSTRLEN {t}saved "+playerName(59_999), "*[:60000 :200]")
+	disk.foreign.Store(0)
+}
+
+func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
+	t.Parallel()
+	n, disk := newSmallNode(t, 96<<20)
+	n.startCopyThatDoesNotFit(disk)
+	n.expect("DEL {t}live", ":1")
 	flushed := make(chan struct{})
 	n.onCore(func() { n.engine.Store().Flush(func() { close(flushed) }) })
 	var symptom error
 	select {
 	case <-flushed:
 	case <-time.After(8 * time.Second):
-		symptom = errors.New("the deletion waits for the copy, which waits for space")
+		symptom = errors.New("the deletion of the source waits for the copy, which waits for space")
 	}
 	knownbug.ExpectSometimes(t, "D54", symptom)
 	disk.foreign.Store(0)
