@@ -5,11 +5,14 @@
 **Reproduced,** or at least one such failure. In 19 runs of those tests at load averages of 250 to 880 on 32 cores, `TestHugeCommandsSetOffNoFailover` failed once, and no other did.
 Its 32 MiB `SET` got `MOVED`. The controllers had replaced the primary because its backups stopped hearing from it, which took 19 ms. No answer was wrong.
 
-**Cause,** most likely starvation. A timer sends signs of life during a long turn, but it needs a processor, and cannot run while the collector has stopped the world.
-In 16 more runs with `GODEBUG=gctrace=1`, single stops lasted up to 77 ms, of the 125 ms that `--silence` allows. The primary collects twice as often as its backups.
+**Cause.** Execution traces of five failures in 75 runs were taken, and the three that were read showed the same. The core copied the 32 MiB into the log's buffer in one go, which took 190 to 280 ms, since the pages were fresh.
+Go can't interrupt a copy. So the collector could not end its cycle, and no sign of life left for longer than `--silence`.
 
-**Unexplained.** The run that failed was not traced, so what held that primary is not proved. Nor is it known that the first failure was this one. Eight later runs, at a load average near 80, all passed.
+**Guessed wrong.** That the machine had starved the node, and that only the test could change. The failures came at load averages under 30 too.
 
-**Changed.** Nothing: [setting starved trials aside](H.md) was weaker. Replacing a primary that is silent for that long is intended.
+**Fix.** Long payloads are copied in pieces of 256 KiB (`buffers.Append`), into the log, frames and the buffers of connections. In 150 runs, six at a time, no primary fell silent.
+One handed over because a sync took half a second on the disk that all of them shared.
+
+**Test.** `TestHugeCommandsSetOffNoFailover`, unchanged.
 
 **A limit of that test.** With the timer turned off it still passed twice on the swamped machine, where nodes are more patient with each other. `TestSignsOfLifeDoNotWaitForATurnToEnd` is the direct check.

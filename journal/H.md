@@ -12,9 +12,9 @@ Found by a review, and by running the whole suite on a swamped machine and on tw
 | Tests of `recover` that restart controllers | Their ports were in the range of outgoing connections, and another process took one meanwhile | They reserve ports like the other tests |
 | `TestSeveralLongPopsAtOnceStayWithinTheBudget` | A real bug: [a starved collector](D8.md#a-starved-collector) | Narrowed in the node |
 | `TestFlippedBitInTheLogIsRepaired` | Its fixed offset could lie in the zeroes before a seal, which hold nothing | It flips the first byte from there on that is not zero |
-| The two tests of a season's end during a move, and `TestSortedSetsThatDoNotFitTogetherTakeTurns`, once each | A load average of about 400 on 32 cores. The controllers held over 20 elections in a minute, and requests were refused or ran out of time. No answer was wrong | None |
+| The two tests of a season's end during a move, once each, and `TestSortedSetsThatDoNotFitTogetherTakeTurns` twice | A load average of 250 to 400 on 32 cores. A load that takes 0.6 s outlasted a request's 4 s. The controllers held over 20 elections in a minute, and requests were refused or ran out of time. No answer was wrong | None |
 | `TestDialNamesWhatItReached` | One second for a handshake that must succeed | Only the case that must time out has that |
-| `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A starved primary was replaced ([G4](G4.md)) | None. A fair trial was weaker, and was taken out |
+| `TestHugeCommandsSetOffNoFailover`, and the laggard that must stay in sync in `TestPrimaryDiesWithABackupFarBehind` | A silent primary was replaced. For the first, a real bug: [G4](G4.md) | The first in the node. A fair trial was weaker, and was taken out |
 | The node's tests with go-redis's cluster client, not seen to fail | Its 3 s timeout | The harness's patience |
 | `TestOnlyWhollyResidentMemoryIsGathered`, not seen to fail | The kernel may refuse a huge page for a moment | Up to ten passes, as the product makes |
 

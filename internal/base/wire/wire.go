@@ -5,6 +5,8 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+
+	"lanternfall.example/tallow/internal/base/buffers"
 )
 
 // ErrMalformed reports input that ends early or holds an impossible value.
@@ -20,7 +22,10 @@ func AppendUint(dst []byte, values ...uint64) []byte {
 
 // AppendBytes appends the length of b, then b.
 func AppendBytes[T []byte | string](dst []byte, b T) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+	if dst = binary.AppendUvarint(dst, uint64(len(b))); len(b) > buffers.PieceBytes {
+		return buffers.Append(dst, b)
+	}
+	return append(dst, b...)
 }
 
 // CutUints fills values from the varints at the start of b, and returns the rest. It is

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -47,7 +48,7 @@ func (c *Conn) growInput(size int) {
 		c.runBuffered()
 		return
 	}
-	c.input = append(make([]byte, 0, size), c.input...)
+	c.input = buffers.Append(make([]byte, 0, size), c.input)
 }
 
 func (c *Conn) runBuffered() {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"lanternfall.example/tallow/internal/base/buffers"
 )
 
 // A frame, little-endian. Its version is the handshake's.
@@ -85,7 +87,7 @@ func (r *frameReader) fill() error {
 	switch size := len(r.buffer); {
 	case len(unread) == size, r.end == size && size < keptBufferSize:
 		r.buffer = make([]byte, max(2*size, minReadBuffer))
-		copy(r.buffer, unread)
+		buffers.Append(r.buffer[:0], unread)
 	case r.start > 0:
 		if size > keptBufferSize && len(unread) < keptBufferSize {
 			r.buffer = make([]byte, keptBufferSize)

@@ -179,6 +179,6 @@ func (r *reading) keep(payload []byte) []byte {
 		r.payloads = make([]byte, 0, max(len(payload), min(2*cap(r.payloads), maxExtent)))
 	}
 	start := len(r.payloads)
-	r.payloads = append(r.payloads, payload...)
+	r.payloads = buffers.Append(r.payloads, payload)
 	return slices.Clip(r.payloads[start:])
 }
