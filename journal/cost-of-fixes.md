@@ -27,3 +27,15 @@ but a wrong answer is not ruled out. Four later runs were exact.
 | 3 | 0.92 / 2.81 / 8.13 | 0.91 / 2.73 / 6.72 |
 
 The finale has no pops or long reads, so it does not show what [A37](A37.md) costs those.
+
+## A48 to A64 and their neighbours
+
+4be6f21 and 698cf63 took turns three times, on a quiet host. Every run was exact, and both took the same CPU.
+
+| turn | 4be6f21, p50 / p99 / p99.9 | 698cf63 |
+| --- | --- | --- |
+| 1 | 0.99 / 2.85 / 5.76 | 1.07 / 3.33 / 9.60 |
+| 2 | 0.99 / 3.02 / 6.05 | 1.03 / 3.06 / 7.13 |
+| 3 | 1.09 / 3.38 / 7.65 | 0.99 / 2.90 / 8.06 |
+
+The p99.9 was higher in each turn. [A42](A42.md), [A63](A63.md) and [D8](D8.md) have the costs to pops and huge elements, which the finale lacks.
