@@ -12,6 +12,9 @@ Its replies are kept until its client has been silent for 250 ms, which shows th
 
 **What failed.** At first an empty socket counted as the end of a pipeline. A tester showed that redis-py writes one in parts of 6,000 bytes, and lost jobs in 9 of 10 stops.
 
+**A third tester** lost ioredis's pops in 7 stops of 10. The process exited once the kernel had sent the replies, the client's next write got `EPIPE`, and it dropped those that it had yet to read.
+A writer now gets 2 s to close its end.
+
 **Cost.** A stop can take as long as a write may, plus 60 s for a client that has stopped reading, and 400 s at most. A second signal ends it at once.
 
 **Tests.** `gateway/stop_test.go`.

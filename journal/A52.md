@@ -9,5 +9,6 @@
 **Guessed wrong.** Taking it also with every node there. That map may have been built on stray folders, and the real ones then counted as empty: `TestRebuildDoesNotTakeEmptyFoldersForIntact`.
 
 **A second tester** brought the abandoned machines back with their controllers' folders, which outvoted the one that had the recovery. Of two histories that have parted, the one with more forced recoveries now wins the founding.
+A third tester showed that this also overthrew a running group, to which an operator had gone back after a recovery. It now counts at a founding only. There the two cases look alike, and the recovery still wins.
 
 **Tests.** `TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing`, `TestForcedRecoveryOutranksTheHistoryThatItGaveUp`.

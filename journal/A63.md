@@ -12,6 +12,9 @@ If that read is refused, so is all behind it. Otherwise the wait counts towards 
 **Cost.** A pop behind a range waits for that range's round trip. If later ranges go to the pop's partition they wait too, and each such range may cost a commit.
 20,000 pairs over 16 partitions still outlasted go-redis, so only 256 of those are waited for in one pipeline. [A61](A61.md) stays open beyond that.
 
+**A second tester** found two more regressions, both fixed. The time that a range spent at its own gate was left out of the pop's, so a pipeline could still wait twice.
+And a write that came after one partition's refusal ran behind writes that were only then refused at their gate. Such a refusal now covers what arrived before it.
+
 **Rejected.** Running the pop at once, and gathering a long reply before its first byte is sent. That needs memory or disk without a bound at the gateway.
 
 **Tests.** `server/fragile_test.go`, `TestTimeSpentAtTheGatewayCountsTowardsTheTimeout`.

@@ -39,9 +39,8 @@ type Call struct {
 	tag                          int64
 	protocol                     resp.Protocol
 	startedAt                    time.Duration
-	passedAt                     time.Duration // when it took its gate
-	bytes                        int           // counted in the conn's callBytes
-	requestBytes                 int           // the part of those that its request takes
+	bytes                        int // counted in the conn's callBytes
+	requestBytes                 int // the part of those that its request takes
 	answered                     bool
 	pulling                      bool   // its stream's next piece is being made, or its reply rendered
 	estimated                    bool   // it counts in a replyEstimate

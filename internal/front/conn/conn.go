@@ -100,6 +100,7 @@ type Conn struct {
 	unlucky      bool // its latest arrival is to be refused, if the worker is late
 	opened       time.Duration
 	lastProgress time.Duration
+	lingersSince time.Duration
 	lastActive   time.Duration
 	// safeUntil is graceEnd as of when it was last asked, so that requests cost no shared write. Any goroutine may read it.
 	safeUntil atomic.Int64

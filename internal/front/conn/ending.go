@@ -101,7 +101,7 @@ func (c *Conn) endIfDone() {
 	case c.inputEnded:
 		c.close()
 	case c.stopped && c.state == serving:
-		c.state, c.lastProgress = lingering, c.worker.now
+		c.state, c.lastProgress, c.lingersSince = lingering, c.worker.now, c.worker.now
 		c.socket.closeWrite()
 	}
 }

@@ -23,6 +23,8 @@ type fragileReads struct {
 	numbers []uint64
 	takers  []taker
 	chained int
+	// streamedAt is when the client last finished reading a stream, which is no part of a call's time.
+	streamedAt time.Duration
 }
 
 type taker struct {

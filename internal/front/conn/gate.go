@@ -26,7 +26,7 @@ func (g *gate) stops(op *Call) bool {
 }
 
 func (g *gate) holdFor(op *Call) {
-	g.reads, op.holdsGate, op.passedAt = g.reads+1, true, op.conn.worker.now
+	g.reads, op.holdsGate = g.reads+1, true
 }
 
 // Pass reports whether a started call may go on to its Partition now. If not, its Resume is called later.
@@ -85,7 +85,11 @@ func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
 			next.startedAt = now
 		}
 		if partition != op.Partition {
-			next.Spent = min(now-max(next.startedAt, op.passedAt-op.Spent), mostSpent)
+			next.Spent = min(now-max(next.startedAt, o.fragile.streamedAt), mostSpent)
+		}
+		if next.Follows(o.barrier) { // what has arrived since that refusal is behind this one
+			o.barrier = max(o.barrier, next.Number)
+			refused = max(refused, next.Number)
 		}
 		if next.resume(refused) && next.returnsData {
 			g.holdFor(next)

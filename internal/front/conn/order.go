@@ -187,6 +187,9 @@ func (op *Call) releaseOrder() {
 	if op.holdsGate && (op.hasMore() || op.streams && !op.sent) {
 		o.barrier = max(o.barrier, op.Number)
 	}
+	if op.streams {
+		o.fragile.streamedAt = c.worker.now
+	}
 	op.endFragile()
 	op.leaveGate()
 	if op.streams {

@@ -15,6 +15,8 @@ const (
 	pipelineGap = 250 * time.Millisecond
 	// leastGrace leaves the time to see such a gap.
 	leastGrace = time.Second
+	// closingGrace lets a client read its last replies. If it wrote to a closed socket first, it might drop them.
+	closingGrace = 2 * time.Second
 	// longestDrain outlasts the five minutes for which a pop is awaited, and a stall of its reader.
 	longestDrain = 400 * time.Second
 )
@@ -55,7 +57,7 @@ func (s *Server) windDown(late bool) bool {
 }
 
 // windDown ends the connection between two pipelines, or wherever it is if that is late. It reports whether to wait for it,
-// which is then only while replies of a writer are unsent. Tallow's own client needs none of this, since another replica has its replies.
+// which is then only while a writer may lack replies. Tallow's own client needs none of this, since another replica has its replies.
 func (c *Conn) windDown(late bool) (owes bool) {
 	if c.state >= orphaned || c.order.tagged {
 		return false
@@ -68,7 +70,8 @@ func (c *Conn) windDown(late bool) (owes bool) {
 	case between || late:
 		c.stopReading()
 	}
-	return unsent && c.hasWritten || !late && !c.stopped
+	mayBeReading := c.stopped && c.state == serving || c.state == lingering && c.worker.now-c.lingersSince < closingGrace
+	return (unsent || mayBeReading) && c.hasWritten || !late && !c.stopped
 }
 
 // awaitsGap reports whether a stopping server keeps the connection's replies until its client is silent.

@@ -140,3 +140,23 @@ func TestStopCutsNoPipelineThatComesInParts(t *testing.T) {
 		}
 	}
 }
+
+// A client whose write meets a closed socket may drop the replies that it has yet to read.
+func TestStopOutlastsTheWritesOfAClientThatIsStillReading(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	u.script("RPUSH jobs first => :1")
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	stopping.Go(cluster.Gateway.Stop)
+	longestPause := time.Duration(0)
+	for began, last := time.Now(), time.Now(); time.Since(began) < shutdownGrace+time.Second; last = time.Now() {
+		if _, err := u.socket.Write([]byte("INCR n\r\n")); err != nil && longestPause < 200*time.Millisecond {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Millisecond)
+		longestPause = max(longestPause, time.Since(last))
+	}
+	_ = u.socket.Close()
+}

@@ -122,3 +122,59 @@ func TestOpenBugPopDeepInAPipelineIsLostBehindAReplyThatBreaksOff(t *testing.T) 
 	})
 	knownbug.Expect(t, "A61", symptom)
 }
+
+func TestWaitOfARangeAtItsOwnGateCountsTowardsAPopsTime(t *testing.T) {
+	const wait = 200 * time.Millisecond
+	f, release := startWithHeldRead(t)
+	defer f.backend.hold("b")()
+	f.dial().send(append(chain(1), "SET b 1 GET", "GET c")...)
+	f.eventually("the first read has started", func() bool { return f.backend.waiting() > 0 })
+	time.Sleep(wait)
+	release()
+	f.eventually("the write has started with less time", func() (counted bool) {
+		f.backend.OnCore(func() {
+			queue := f.backend.queue
+			counted = len(queue) == 1 && queue[0].Write && queue[0].Spent >= wait
+		})
+		return counted
+	})
+}
+
+func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
+	f, releaseA := startWithHeldRead(t)
+	f.backend.lead("c", true)
+	releaseC, c := f.backend.hold("c"), f.dial()
+	c.send("HGETALL a", "HGETALL c", "SET b first GET")
+	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
+	f.backend.endWith("a", call.Unavailable)
+	releaseA()
+	c.expect("-CLUSTERDOWN")
+	before := f.Stats().Commands
+	c.send("SET b second")
+	f.eventually("it has been read", func() bool { return f.Stats().Commands > before })
+	releaseC()
+	c.expect("", "-TRYAGAIN", "-TRYAGAIN")
+	c.converse("GET b", `"old"`)
+}
+
+func TestOpenBugCommandOfSeveralPartitionsGetsItsTimeAnewBehindAWrite(t *testing.T) {
+	const wait = 50 * time.Millisecond
+	f, release := startWithHeldRead(t)
+	f.dial().send("SET a 1", "DBSIZE")
+	f.eventually("the write has started", func() bool { return f.backend.waiting() == 1 })
+	time.Sleep(wait)
+	defer f.backend.hold("b")()
+	release()
+	var symptom error
+	f.eventually("the read has started", func() (started bool) {
+		f.backend.OnCore(func() {
+			for _, request := range f.backend.queue {
+				if started = !request.Write; started && request.Spent < wait {
+					symptom = errors.New("its wait is not counted, so the pipeline can outlast its client's timeout")
+				}
+			}
+		})
+		return started
+	})
+	knownbug.Expect(t, "B35", symptom)
+}
