@@ -13,6 +13,9 @@
 
 **Cost.** On a tight disk, a partition runs such calls one at a time, and its other writes wait a round trip for each. For about a second a result counts twice, so `OOM` may come that much early.
 
+**A regression,** found by a tester: on empty disks of 20 GiB, the 34th of some unions of two sets of 30 got `OOM`. Each forecast took the last for the key's size, even once that had been applied.
+A promised size now counts only until then, and small results feed no forecast while 2 GiB are free. `ZRANGESTORE` is forecast by its range. With less free, a deep pipeline of such unions can still be refused early.
+
 **Rejected.** Charging each call its worst case would refuse a pipeline of tiny copies.
 
-**Tests.** `TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom`, `TestWriteWhoseForecastMayBeFarOffWaitsOnlyWhileRoomIsShort`, `TestWriteThatMayOutrunTheDiskWaitsForTheLogToBeApplied`, `TestStoreOpensOnADiskThatItsHalfWrittenFilesHaveFilled`.
+**Tests.** `TestSmallResultsAreNotRefusedByARoomyDisk`, `TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom`, `TestWriteWhoseForecastMayBeFarOffWaitsOnlyWhileRoomIsShort`, `TestWriteThatMayOutrunTheDiskWaitsForTheLogToBeApplied`, `TestStoreOpensOnADiskThatItsHalfWrittenFilesHaveFilled`.

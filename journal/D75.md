@@ -20,4 +20,8 @@ The request travels in the answer to a report, so the map and the feature level 
 **What failed.** The new leader first took over any complaint about an empty node. But a node that is deleting its last copy misses its peers too, and was then shunned for a minute, so `TestMoveSurvivesADeathInEachPhase` failed.
 Nodes now say whether they are monitoring.
 
+**A tester** then found that one pause of 0.6 s, a minute after the link was mended, emptied a sound node at once, and that a pause every 12 s kept an emptied one empty.
+The two stay peers, and each suspicion counted as a relapse. After a quiet spell one must now last 3 s (`TestHiccupsOnAMendedLinkKeepNoNodeEmpty`).
+A node of an earlier build keeps no such peer, so in a rolling upgrade a mended link counts as broken until that node has restarted.
+
 **Cost.** Heartbeats or dials on each broken link. A restart of either end still brings one more try. So do snapshots that fail although a connection can be made, ever more seldom.

@@ -30,7 +30,7 @@ func (f *Folder) covers(other *Folder) bool { return f.History.Contains(other.Ne
 // overrules reports whether the two have parted, and a forced recovery has given up other's history. That counts only
 // at a founding: a group that is running may be one to which the operator has gone back.
 func (f *Folder) overrules(other *Folder) bool {
-	return !other.covers(f) && f.Generations > other.Generations
+	return other != nil && !other.covers(f) && f.Generations > other.Generations
 }
 
 // outranks reports whether f has committed history that other lacks, and not the other way round.
@@ -40,7 +40,7 @@ func (f *Folder) outranks(other *Folder) bool { return f.covers(other) && !other
 func bestSeat(folders []*Folder) Seat {
 	covered := func(f *Folder) (count int) {
 		for _, other := range folders {
-			if other != nil && (f.covers(other) || f.overrules(other)) {
+			if other != nil && f.covers(other) || f.overrules(other) {
 				count++
 			}
 		}

@@ -48,6 +48,8 @@ type outage struct {
 	inherited bool
 	// sharedSince is when the two were first seen in one set since the last complaint.
 	sharedSince time.Time
+	// The link has been suspected from hiccupSince until hiccupAt, after it had been quiet.
+	hiccupSince, hiccupAt time.Time
 }
 
 // unreachableNodes returns, by index, the nodes to do without so that no broken link is needed.
@@ -76,6 +78,9 @@ func (d *Director) noteComplaints() {
 	for i, w := range d.nodes {
 		accuser := d.state.Map.Nodes[i].Member()
 		for _, accused := range w.suspects {
+			if d.isHiccup(d.outages[linkOf(accuser, accused)]) {
+				continue
+			}
 			o := d.noteComplaint(accuser, accused)
 			if o != nil && !d.silent(accuser.Node) && !d.silent(accused.Node) {
 				o.last = d.now
@@ -92,6 +97,23 @@ func (d *Director) noteComplaints() {
 			}
 		}
 	}
+	for _, o := range d.outages {
+		if !o.hiccupAt.Equal(d.now) {
+			o.hiccupSince = time.Time{}
+		}
+	}
+}
+
+// isHiccup notes a suspicion on a link that has been quiet, and reports whether that is still too short to mean a relapse.
+func (d *Director) isHiccup(o *outage) bool {
+	patience := min(d.Policy.DownAfter, d.Policy.RepairAfter)
+	if o == nil || d.now.Sub(o.reported) < patience {
+		return false
+	}
+	if o.hiccupAt = d.now; o.hiccupSince.IsZero() {
+		o.hiccupSince = d.now
+	}
+	return d.now.Sub(o.hiccupSince) < patience
 }
 
 // noteComplaint returns the link's outage, or nil if an end that is down explains the complaint.

@@ -141,3 +141,18 @@ func TestANewLeaderDoesNotShunANodeThatHasJustBeenEmptied(t *testing.T) {
 		t.Errorf("%v is shunned", unreachable)
 	}
 }
+
+func TestHiccupsOnAMendedLinkKeepNoNodeEmpty(t *testing.T) {
+	c := newZonedCrew(t, 4)
+	c.cut = cutBetween(1, 2)
+	c.work(3 * testGrace)
+	for range 12 {
+		c.cut = noCut
+		c.work(testGrace * 3 / 4)
+		c.cut = cutBetween(1, 2)
+		c.work(600 * time.Millisecond)
+	}
+	if unreachable := c.director.Outlook().Unreachable; len(unreachable) > 0 || replicasOn(c.state.Map, 1) == 0 {
+		t.Errorf("%v is shunned, and node 1 has %d replicas", unreachable, replicasOn(c.state.Map, 1))
+	}
+}

@@ -88,7 +88,8 @@ func (e *Engine) roomFor(c *call.Call) int64 {
 // promiseDisk sets aside the space for a call's results and its stored reply, and reports whether every replica has it.
 func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) bool {
 	var need int64
-	if c.RequestID != nil && e.Room().Least(c.Backups).Growth < ampleRoom {
+	tight := e.Room().Least(c.Backups).Growth < ampleRoom
+	if c.RequestID != nil && tight {
 		need = max(storedReplyBytes(c, p)-briefReplyBytes, 0)
 	}
 	if need == 0 && len(c.Streaming) == 0 {
@@ -99,7 +100,7 @@ func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) bool {
 	if len(c.Streaming) > 0 {
 		tx := p.Read()
 		defer tx.End()
-		results = handler.ForecastDisk(p, tx, &c.Call, func(key []byte) values.Size { return e.promises.sizeOf(p, key) })
+		results = handler.ForecastDisk(p, tx, &c.Call, tight, func(key []byte) values.Size { return e.promises.sizeOf(p, key) })
 	}
 	need += results.Bytes
 	if need+results.Seldom > max(left, 0) {

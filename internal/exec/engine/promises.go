@@ -54,9 +54,12 @@ func (ps *promises) total() int64 {
 	return ps.bytes
 }
 
-// sizeOf returns the size that was last promised for a key.
+// sizeOf returns the size that was last promised for a key, until the key itself shows the truth.
 func (ps *promises) sizeOf(p *values.Partition, key []byte) values.Size {
 	for _, open := range slices.Backward(ps.open[p]) {
+		if open.seq <= p.State().Applied.Seq {
+			break
+		}
 		if size, found := open.sizes[string(key)]; found {
 			return size
 		}

@@ -60,11 +60,11 @@ type DiskForecast struct {
 	Bytes, Seldom int64
 	// Sizes has the keys that it makes, but for small ones.
 	Sizes map[string]values.Size
+	small func(values.Size) bool
 }
 
 func (d *DiskForecast) expect(key []byte, size values.Size) {
-	const leastExpected = 256
-	if size.DiskBytes() < leastExpected {
+	if d.small(size) {
 		return
 	}
 	if d.Sizes == nil {
@@ -74,8 +74,10 @@ func (d *DiskForecast) expect(key []byte, size values.Size) {
 }
 
 // ForecastDisk takes a call of which a command may stream. earlier gives the sizes of keys that earlier calls are about to make.
-func ForecastDisk(p *values.Partition, tx *values.Tx, c *command.Call, earlier func(key []byte) values.Size) DiskForecast {
-	var d DiskForecast
+// A forecast that rests on others can be far too high, so only on a tight disk does one rest on results too small to stream.
+func ForecastDisk(p *values.Partition, tx *values.Tx, c *command.Call, tight bool, earlier func(key []byte) values.Size) DiskForecast {
+	const leastExpected = 256
+	d := DiskForecast{small: func(size values.Size) bool { return size.DiskBytes() < leastExpected || !tight && !p.Streams(size) }}
 	expected := func(key []byte) values.Size { return larger(d.Sizes[string(key)], earlier(key)) }
 	sample, passed := c.Streaming[:min(len(c.Streaming), mostForecast)], 0
 	for _, i := range sample {
@@ -195,11 +197,8 @@ func (f *forecaster) pop() Forecast {
 
 func (f *forecaster) storedRange() Forecast {
 	whole := f.sizeAt(2)
-	if !f.streams(whole) {
-		return Forecast{Written: whole}
-	}
 	count, known := f.selected(&rangeQuery{open: true}, 2)
-	if !known {
+	if !known || whole.Elements == 0 {
 		return Forecast{Written: whole}
 	}
 	return f.result(whole.Part(count))
