@@ -13,6 +13,6 @@
 
 **Cost.** `LTRIM` reads the elements that it removes, so trimming a capped list whose end is cold costs a disk read. It was not measured. Lists that older builds trimmed keep their wrong size until a trim measures what it keeps.
 
-**Left.** [D54](D54.md).
+**Left.** [D54](D54.md). And a tester found that a sample can miss a few long elements: 366 MB was recorded as tiny, and one `LREM` then stopped its partition (`TestOpenBugLongTrimCanRecordAListAsTooSmall`).
 
 **Tests.** `TestCopyOfATrimmedListNeedsRoomForItsTrueSize`, `TestDeletingACopyThatDoesNotFitEndsItsWait`, `TestDeletingOtherKeysMakesRoomForAJobThatWaits`, `TestSnapshotFromBeforeItsDeletionHasTheWholeOfACopyThatWaited`.

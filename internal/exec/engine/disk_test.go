@@ -473,3 +473,20 @@ func TestOpenBugBlockIsForecastByItsFirstResults(t *testing.T) {
 	n.do("SET {t}tiny 1; SET {t}large " + strings.Repeat("x", 1_000_000))
 	n.expectRefusedForRoom(t, "D80", strings.Repeat("COPY {t}tiny {t}a REPLACE;", 290)+"COPY {t}large {t}b;", 1_000_000)
 }
+
+func TestOpenBugLongTrimCanRecordAListAsTooSmall(t *testing.T) {
+	const long = 16 << 20
+	n := newNode(t, engine.Options{})
+	n.fill("RPUSH", "{t}l", 100_000, func(i int) []string {
+		if i == 90_001 {
+			return []string{strings.Repeat("x", long)}
+		}
+		return []string{"1"}
+	})
+	n.do("LTRIM {t}l 80000 -1")
+	var symptom error
+	if n.admits("COPY {t}l {t}c", call.Room{Growth: long / 2, Spare: long / 2}) {
+		symptom = errors.New("its copy was admitted with room for half of it")
+	}
+	knownbug.ExpectSometimes(t, "D60", symptom)
+}
