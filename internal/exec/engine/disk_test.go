@@ -478,7 +478,7 @@ func TestOpenBugLongTrimCanRecordAListAsTooSmall(t *testing.T) {
 	const long = 16 << 20
 	n := newNode(t, engine.Options{})
 	n.fill("RPUSH", "{t}l", 100_000, func(i int) []string {
-		if i == 90_001 {
+		if i == 0 || i == 90_001 { // the sample of what is removed meets the first, and that of the rest misses the second
 			return []string{strings.Repeat("x", long)}
 		}
 		return []string{"1"}
@@ -488,5 +488,5 @@ func TestOpenBugLongTrimCanRecordAListAsTooSmall(t *testing.T) {
 	if n.admits("COPY {t}l {t}c", call.Room{Growth: long / 2, Spare: long / 2}) {
 		symptom = errors.New("its copy was admitted with room for half of it")
 	}
-	knownbug.ExpectSometimes(t, "D60", symptom)
+	knownbug.Expect(t, "D60", symptom)
 }
