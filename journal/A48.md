@@ -15,6 +15,10 @@ Its replies are kept until its client has been silent for 250 ms, which shows th
 **A third tester** lost ioredis's pops in 7 stops of 10. The process exited once the kernel had sent the replies, the client's next write got `EPIPE`, and it dropped those that it had yet to read.
 A writer now gets 2 s to close its end.
 
-**Cost.** A stop can take as long as a write may, plus 60 s for a client that has stopped reading, and 400 s at most. A second signal ends it at once.
+**A fourth** lost them in 10 stops of 10, with callers that work for 300 ms on each job: a writer that was silent at the signal was closed at once. And a client with a backlog needed more than the 2 s.
+Every writer now gets 2 s of silence after the kernel has sent its last reply. None of 8 stops then lost a job.
+A client that stalls for longer with replies unread, and drops them at its next write, looks just like an idle one in a pool. `ONCE` covers it.
+
+**Cost.** A stop takes 2 s more beside an idle stock client that has written. It can take as long as a write may, plus 60 s for a client that has stopped reading, and 400 s at most. A second signal ends it at once.
 
 **Tests.** `gateway/stop_test.go`.

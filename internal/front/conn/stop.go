@@ -15,7 +15,7 @@ const (
 	pipelineGap = 250 * time.Millisecond
 	// leastGrace leaves the time to see such a gap.
 	leastGrace = time.Second
-	// closingGrace lets a client read its last replies. If it wrote to a closed socket first, it might drop them.
+	// closingGrace is the silence after which a client is taken to have read its last replies. If it wrote to a closed socket first, it might drop them.
 	closingGrace = 2 * time.Second
 	// longestDrain outlasts the five minutes for which a pop is awaited, and a stall of its reader.
 	longestDrain = 400 * time.Second
@@ -65,13 +65,24 @@ func (c *Conn) windDown(late bool) (owes bool) {
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
 	switch between := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput(); {
-	case between && !unsent && c.state == serving:
+	case between && !unsent && !c.hasWritten && c.state == serving:
 		c.close()
 	case between || late:
 		c.stopReading()
 	}
-	mayBeReading := c.stopped && c.state == serving || c.state == lingering && c.worker.now-c.lingersSince < closingGrace
-	return (unsent || mayBeReading) && c.hasWritten || !late && !c.stopped
+	if unsent {
+		c.lingersSince = c.worker.now
+	}
+	return (unsent || c.mayBeReading()) && c.hasWritten || !late && !c.stopped
+}
+
+// mayBeReading reports whether a stopped connection's client may have replies left to read. One that still writes has not come to their end.
+func (c *Conn) mayBeReading() bool {
+	if c.state != lingering {
+		return c.stopped && c.state == serving
+	}
+	now := c.worker.now
+	return now-max(c.lingersSince, c.lastProgress) < closingGrace && now-c.lingersSince < c.worker.server.config.StallTimeout
 }
 
 // awaitsGap reports whether a stopping server keeps the connection's replies until its client is silent.

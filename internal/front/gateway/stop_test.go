@@ -160,3 +160,27 @@ func TestStopOutlastsTheWritesOfAClientThatIsStillReading(t *testing.T) {
 	}
 	_ = u.socket.Close()
 }
+
+// A client that is busy with one reply says nothing for a while, and may then go on writing for long before it has read the rest.
+func TestStopOutlastsAWriterThatPausesAndGoesOn(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	u.script("RPUSH jobs first => :1")
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	defer u.socket.Close()
+	stopping.Go(cluster.Gateway.Stop)
+	const pause = 500 * time.Millisecond
+	for range 10 {
+		began := time.Now()
+		time.Sleep(pause)
+		_, err := u.socket.Write([]byte("PING\r\n"))
+		if time.Since(began) > 2*pause {
+			t.Skip("the machine was too busy to write in time")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
