@@ -162,6 +162,21 @@ func TestRebuildKeepsWhatTheControllersDidWithNodesThatAreMissing(t *testing.T) 
 	}
 }
 
+func TestRebuildFromALaterMapWaitsForANodeThatOnlyTheControllersKnow(t *testing.T) {
+	s := newScript(t)
+	later := *s.state.Map
+	later.Version += 100
+	s.register(control.Registration{Level: clustermap.NewestLevel, Boot: 99, Disk: 99, Name: "newcomer"})
+	s.state.Overtaken = later.Version
+	rebuilder := NewRebuilder(s.state, Founding{Era: 4})
+	for node := a; node <= spare; node++ {
+		s.offerTo(rebuilder, node, &later)
+	}
+	if _, err := rebuilder.Rebuild(s.now, false); err == nil || !strings.Contains(err.Error(), "wait for newcomer;") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestRebuildFromAMapThatListsNoFoldersTakesNoIntactNodeForEmpty(t *testing.T) {
 	s := newScript(t)
 	for _, node := range s.state.Map.Nodes {

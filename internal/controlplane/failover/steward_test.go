@@ -232,6 +232,7 @@ func TestFailoverDoesNotWaitForAPlanAndAnOvertakenPlanIsMadeAgain(t *testing.T) 
 func TestPrimariesReturnInWaves(t *testing.T) {
 	const partitions, displaced = 4096, 2000
 	f := newFleet(t, 200, partitions)
+	f.mustOrder(Order{Rebalance: &Rebalance{Cancel: true}}) // or it would hand over other partitions, to make up for these
 	var order Order
 	for id, goal := range f.state.Goals[:displaced] {
 		target := placement.Target{goal.Target[1], goal.Target[0], goal.Target[2]}
@@ -243,7 +244,7 @@ func TestPrimariesReturnInWaves(t *testing.T) {
 		f.wait(driftInterval)
 		before := returning
 		returning = 0
-		for _, p := range f.state.Map.Partitions[:displaced] {
+		for _, p := range f.state.Map.Partitions {
 			returning += demerit(p.Successor != 0)
 		}
 		if returning-before > partitions/driftWaves {

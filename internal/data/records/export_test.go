@@ -80,3 +80,13 @@ func (s *Store) HoldJobs() (release func()) {
 
 // EarnMirror leaves a generation as a read does that is cancelled while it waits.
 func (p *Partition) EarnMirror(g Generation) { p.addMirror(g).credit = mirrorStepRecords }
+
+// HoldCommits keeps layers from Pebble until release is called.
+func (s *Store) HoldCommits() (release func()) {
+	released := make(chan struct{})
+	s.committer.add(func() { <-released })
+	return func() { close(released) }
+}
+
+// CutLayer hands a partition's changes to the committer.
+func (p *Partition) CutLayer() { p.store.cut(p.stripe) }

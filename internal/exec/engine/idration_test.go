@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -48,9 +49,16 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 			t.Errorf("%s with %+v was admitted %d times, want %d", step.line, step.room, admitted, step.want)
 		}
 	}
-	for _, line := range []string{"EXPIRE {t}s 100", once("early", "DEL {t}none")} {
+	for _, line := range []string{"EXPIRE {t}s 100", "LPOP {t}l", "LPOP {t}l 2", "DEL {t}none {t}s", once("early", "DEL {t}none")} {
 		if !n.admits(line, runningOut) {
 			t.Errorf("%s, which stores nothing, was refused", line)
+		}
+	}
+	n.onCore(func() { n.engine.SetIDRetention(time.Millisecond) })
+	time.Sleep(2 * time.Millisecond)
+	for _, line := range []string{"LPOP {t}l", "DEL {t}none {t}s"} {
+		if !n.admits(once("late", line), runningOut) {
+			t.Errorf("%s is still refused after a retention", line)
 		}
 	}
 }

@@ -140,6 +140,31 @@ func TestWaitOfARangeAtItsOwnGateCountsTowardsAPopsTime(t *testing.T) {
 	})
 }
 
+func TestTimeToReadAStreamDoesNotCountTowardsAPopsTime(t *testing.T) {
+	f, release := startWithHeldRead(t)
+	f.backend.lead("c", true)
+	defer f.backend.hold("b")()
+	c := f.dial()
+	c.send("LRANGE c 600 -1", "HGETALL a", "SET b 1 GET", "HGETALL a") // the first is more than the sockets hold
+	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
+	time.Sleep(200 * time.Millisecond)
+	readFrom := time.Now()
+	c.read()
+	release()
+	var spent time.Duration
+	f.eventually("the write has started", func() (started bool) {
+		f.backend.OnCore(func() {
+			if queue := f.backend.queue; len(queue) == 1 && queue[0].Write {
+				started, spent = true, queue[0].Spent
+			}
+		})
+		return started
+	})
+	if since := time.Since(readFrom); spent > since {
+		t.Errorf("it has spent %v, and the client began to read %v ago", spent, since)
+	}
+}
+
 func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
 	f, releaseA := startWithHeldRead(t)
 	f.backend.lead("c", true)

@@ -285,3 +285,14 @@ func TestRebuiltMapVouchesForNoLossOnlyIfOneMachineIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryWaitsForARunningNodeThatARebuiltMapMayNotShowAsAReplica(t *testing.T) {
+	t.Parallel()
+	paused := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer paused.Close()
+	c := outage(1, 4)
+	c.Partitions[0].Former, c.Node(4).PeerAddr = c.Partitions[0].InSync, paused.Addr().String()
+	if plan := new(Client).planRecovery(t.Context(), c); len(plan.losses) > 0 || !strings.Contains(plan.doubt, "n4 is still running") {
+		t.Errorf("it would force %d partitions, and doubts %q", len(plan.losses), plan.doubt)
+	}
+}

@@ -79,6 +79,9 @@ func TestAMoveFromAPrimaryThatOnlyTheControllersMissSaysWhy(t *testing.T) {
 	if got := c.holdUp(c.Partitions[0], placement.Target{4, 2, 3}); !strings.Contains(got, "n1, cannot hand over") {
 		t.Errorf("got %q", got)
 	}
+	if got, _ := c.Obstacle(c.Partitions[0]); !strings.Contains(got, "may be serving") {
+		t.Errorf("the status says %q", got)
+	}
 }
 
 func TestBackupsThatCannotReachEachOtherAreNotHealthy(t *testing.T) {

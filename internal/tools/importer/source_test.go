@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/semaphore"
 )
 
 // failingServer answers every command with one error.
@@ -43,8 +44,18 @@ func TestLargeBoardsAreImportedOneAtATime(t *testing.T) {
 	for key, atOnce := range map[*sourceKey]int64{
 		{kind: sortedKind, length: 800_000}: 1, {kind: sortedKind, length: 10_000}: 16, {kind: hashKind, length: 800_000}: 16,
 	} {
-		if got := largeBytes / shareOf(key); got != atOnce {
-			t.Errorf("%d elements by %s: %d at once", key.length, key.kind.write, got)
+		im, got := &importer{large: semaphore.NewWeighted(largeBytes)}, int64(1)
+		err := im.workOnKey(t.Context(), key, func(context.Context, *sourceKey) error {
+			for im.large.TryAcquire(shareOf(key)) {
+				got++
+			}
+			if atOnce == 1 && im.large.TryAcquire(1) {
+				return errors.New("it leaves room for another key")
+			}
+			return nil
+		})
+		if err != nil || got != atOnce {
+			t.Errorf("%d elements by %s: %d at once (error: %v)", key.length, key.kind.write, got, err)
 		}
 	}
 }
