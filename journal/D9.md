@@ -22,7 +22,7 @@ Elements that move again overwrite their own changes, so only the growth of the 
 **Open.** A call within the limits can still keep its own partition for minutes:
 
 - The limit itself allows that, since the documents promise sources of 134 million elements. A block of 500 `COPY`s of 40,000 members took 142 s on a busy machine, and a union of 100,000 sources 69 s.
-- Beyond 32,768 elements or 4 MiB from either end, or once a block's moves hold that much, about one change in 32 rewrites the list, and the limit misses that (`TestOpenBugBlockRewritesAListWithoutLimit`). Replicas differ in which ones do, and in a list's bytes.
+- Beyond 32,768 elements or 4 MiB from either end, or once a block's moves hold that much, about one change in 32 rewrites the list, and the limit misses that (`TestOpenBugBlockRewritesAListWithoutLimit`, `TestOpenBugBlockOfInsertionsRewritesAListWithoutLimit`). Replicas differ in which ones do, and in a list's bytes.
   Counting a 32nd of the list for every change would refuse 500 `LREM`s near the head of a queue of ten million, which take milliseconds.
   A count by distance would miss the bytes of the elements beyond it, which only an estimate has.
 

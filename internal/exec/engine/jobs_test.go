@@ -78,10 +78,29 @@ func TestOpenBugBlockRewritesAListWithoutLimit(t *testing.T) {
 		}
 		return []string{fmt.Sprint(i)}
 	})
-	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = visits })
-	n.do(strings.Repeat(fmt.Sprintf("LREM list %d x;", matches), removals))
+	n.expectRewritesPastTheLimit(t, strings.Repeat(fmt.Sprintf("LREM list %d x;", matches), removals), length, visits)
+}
+
+// Each insertion looks at the 4 MiB before its pivot, and one in 33 rewrites all that follows too.
+func TestOpenBugBlockOfInsertionsRewritesAListWithoutLimit(t *testing.T) {
+	t.Parallel()
+	const length, depth, insertions, visits = 400_000, 4200, 70, 300_000
+	n := newNode(t, engine.Options{})
+	n.fill("RPUSH", "list", length, func(i int) []string {
+		if i < depth {
+			return []string{strings.Repeat("x", 1000)}
+		}
+		return []string{fmt.Sprint(i)}
+	})
+	n.expectRewritesPastTheLimit(t, strings.Repeat(fmt.Sprintf("LINSERT list AFTER %d new;", depth), insertions), length, visits)
+}
+
+func (n *node) expectRewritesPastTheLimit(t *testing.T, block string, length, visits int) {
+	t.Helper()
+	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = int64(visits) })
+	reply := n.do(block)
 	var symptom error
-	if rewrites := n.storeStats().StreamedResults; rewrites*length > 2*visits {
+	if rewrites := int(n.storeStats().StreamedResults); reply.Kind != resp.Error && rewrites*length > 2*visits {
 		symptom = fmt.Errorf("a block that may look at %d elements rewrote %d of them %d times", visits, length, rewrites)
 	}
 	knownbug.Expect(t, "D9", symptom)
