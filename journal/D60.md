@@ -4,15 +4,23 @@
 
 | cause | fix |
 | --- | --- |
-| `LTRIM` took off the size of as many average elements | It measures what it removes or keeps. Beyond 16,384 elements or 8 MiB it samples both, and goes by the larger list (`values/list_trim.go`) |
+| `LTRIM` took off the size of as many average elements | It measures what it removes or keeps, exactly, and pauses meanwhile (`values/list_trim.go`). No other command estimates a recorded size |
 | A waiting job's snapshot kept everything that was deleted, in any partition | A job that waits gives up its snapshot. Its partition's later changes reach Pebble only after it anyway |
 | The job took the space that compactions need to free anything | A waiting job or a failed compaction gives up the ballast, and the job leaves that space alone |
 | The deletion of its result waited behind it | The job is then given up, and the layers up to the deletion reach Pebble as one batch (`records/giveup.go`) |
 
 **Guessed wrong.** The test still hung after all that. A job waited to start for as long as a compaction was under way, and that one failed for want of room again and again.
 
-**Cost.** `LTRIM` reads the elements that it removes, so trimming a capped list whose end is cold costs a disk read. It was not measured. Lists that older builds trimmed keep their wrong size until a trim measures what it keeps.
+**Sampling failed.** The first fix sampled a trim of over 16,384 elements or 8 MiB. A tester's list had one long element in 1,000: 366 MB was recorded as tiny, and one `LREM` then stopped its partition.
+A review also found that each sample was a wait for the disk, 500 in one trim, and that the test against such waits had been changed to a short trim. A trim now has its own hint, which loads what it reads first, and the long trim is back in `TestLoadBringsInOnlyWhatIsHinted`.
 
-**Left.** [D54](D54.md). And a tester found that a sample can miss a few long elements: 366 MB was recorded as tiny, and one `LREM` then stopped its partition (`TestOpenBugLongTrimCanRecordAListAsTooSmall`).
+**Rejected.** An upper bound in place of reading: a capped list's size would grow for ever. Always reading the side with fewer elements: a block could then read a few huge ones again and again, so the two sides take turns.
 
-**Tests.** `TestCopyOfATrimmedListNeedsRoomForItsTrueSize`, `TestDeletingACopyThatDoesNotFitEndsItsWait`, `TestDeletingOtherKeysMakesRoomForAJobThatWaits`, `TestSnapshotFromBeforeItsDeletionHasTheWholeOfACopyThatWaited`.
+**Cost.** `LTRIM` no longer takes constant time, and keeps its partition while it reads. On a busy machine, halving 4 million short elements took 0.4 s, and halving 400 MiB of long ones 1.4 s.
+So a trim that both removes and keeps gigabytes can outlast a request's 4 s, and end as `UNKNOWN` though it takes effect. No outcome or format changes, since no entry's outcome depends on a list's recorded size.
+
+**Left.** [D54](D54.md). And a list that an older build trimmed keeps its wrong size until a trim measures what it keeps, or a snapshot rebuilds the replica (`TestOpenBugListThatAnOlderBuildTrimmedKeepsItsWrongSize`).
+Its header does not say that the size is a guess, so mending it would take a new format, or a read of every list at each start.
+
+**Tests.** `TestTrimLeavesTheExactSize`, `TestSizeOfACappedListDoesNotDrift`, `TestLongTrimKeepsTheSizeOfOneLongElement`, `TestTrimOfAColdListWaitsForNoRecord`, `TestLongTrimLetsOtherPartitionsGoOn`,
+`TestCopyOfATrimmedListNeedsRoomForItsTrueSize`, `TestDeletingACopyThatDoesNotFitEndsItsWait`, `TestDeletingOtherKeysMakesRoomForAJobThatWaits`, `TestSnapshotFromBeforeItsDeletionHasTheWholeOfACopyThatWaited`.

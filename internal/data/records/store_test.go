@@ -25,6 +25,7 @@ func TestLoadBringsInOnlyWhatIsHinted(t *testing.T) {
 			storetest.Fill(core, 1, kind.String(), kind, 5000)
 		}
 		storetest.Fill(core, 1, "capped", values.TypeList, 5000)
+		storetest.Fill(core, 1, "trimmed", values.TypeList, 5000)
 	})
 	field := storetest.MemberName(77)
 	for _, test := range []struct {
@@ -32,7 +33,8 @@ func TestLoadBringsInOnlyWhatIsHinted(t *testing.T) {
 		hint values.Hint
 		use  func(*values.Key)
 	}{
-		{"capped", values.Hint{Runs: []values.Run{{Last: 2}, {First: -1, Last: -1}}}, func(k *values.Key) { k.List().Trim(3, 4999) }},
+		{"trimmed", values.Hint{Runs: []values.Run{{First: 3, Last: 3999}}, Trims: true}, func(k *values.Key) { k.List().Trim(3, 4000) }},
+		{"capped", values.Hint{Runs: []values.Run{{First: 3, Last: -2}}, Trims: true}, func(k *values.Key) { k.List().Trim(3, 4999) }},
 		{"list", values.Hint{Runs: []values.Run{{}}, Pushes: true}, func(k *values.Key) { k.List().Push(values.Head, field) }},
 		{"list", values.Hint{Runs: []values.Run{{Last: 9}, {First: -1, Last: -1}}}, func(k *values.Key) { k.List().Get(9); k.List().Pop(values.Tail) }},
 		{"hash", values.Hint{Members: [][]byte{field}}, func(k *values.Key) { k.Hash().Put(field, nil) }},

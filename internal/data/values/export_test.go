@@ -5,3 +5,9 @@ func (k *Key) SetUncut(value []byte) {
 	k.SetValue(nil)
 	k.packed, k.owned, k.size = value, false, int64(len(value))
 }
+
+// SetRecordedBytes gives a list the size that an older build's trim might have left it.
+func (k *Key) SetRecordedBytes(size int64) {
+	k.touch()
+	k.size = size
+}

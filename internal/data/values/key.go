@@ -182,8 +182,8 @@ func (k *Key) Len() int {
 	return k.count
 }
 
-// Bytes is the size of the value's names, values and scores. For a long list it is
-// an estimate, because trimming does not read what it removes.
+// Bytes is the size of the value's names, values and scores. For a long list that an
+// older build has trimmed it is an estimate, in which replicas differ.
 func (k *Key) Bytes() int64 { return k.size }
 
 // Packed reports whether the value is one record. Replicas may differ in this.

@@ -56,7 +56,7 @@ func (l List) encoding() listEncoding {
 // Len counts the elements.
 func (l List) Len() int { return l.key.count }
 
-// Size has an estimate of the bytes, in which replicas differ.
+// Size has the recorded bytes, in which replicas may differ: see Key.Bytes.
 func (l List) Size() Size { return l.key.Size() }
 
 // Get returns one element.

@@ -17,6 +17,7 @@ type Hint struct {
 	Members    [][]byte // hash fields or set members
 	Runs       []Run    // elements of a list, or bytes of a string
 	Pushes     bool     // the runs are ends that will be pushed to, and not read
+	Trims      bool     // the runs are what a trim of a list will keep
 	Whole      bool     // a walk over the value from its start
 	Ranks      bool     // fields or members will be found by rank
 	Additions  bool     // many fields or members will be added, which are not named
@@ -146,7 +147,11 @@ func (p *Partition) findNeeds(missing *records.Needs, name []byte, hint *Hint) (
 			p.findElements(missing, h, Run{0, -1}, hint)
 		}
 		for _, run := range hint.Runs {
-			p.findElements(missing, h, run, hint)
+			if hint.Trims {
+				p.findTrimmed(missing, h, run, hint)
+			} else {
+				p.findElements(missing, h, run, hint)
+			}
 		}
 	default:
 		p.findMembers(missing, h, hint)

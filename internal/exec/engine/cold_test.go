@@ -3,7 +3,9 @@ package engine_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -31,6 +33,57 @@ func TestColdCollectionsLoadOnlyWhatIsAskedAndNotOnTheCore(t *testing.T) {
 	n.expect("HGET hash "+playerName(777), `"777"`)
 	if stats := n.storeStats(); stats.BlockingReads != 0 || stats.Records > 20 {
 		t.Errorf("%d reads held up the core, and %d records were loaded", stats.BlockingReads, stats.Records)
+	}
+}
+
+func TestTrimOfAColdListWaitsForNoRecord(t *testing.T) {
+	t.Parallel()
+	const elements = 60_000
+	for line, left := range map[string]int{
+		"LTRIM list 3 39999": 39_997, "LTRIM list 0 -101": elements - 100, "LTRIM list -100 -1": 100, "LTRIM list 30000 30099": 100,
+		"LTRIM list 30000 -1": 30_000, "LTRIM list 5 1": 0, "LPUSH list new; LTRIM list 0 59999": elements, "RPUSH list new; LTRIM list -60000 -1": elements,
+	} {
+		n := newNode(t, engine.Options{})
+		n.fill("RPUSH", "list", elements, func(i int) []string { return []string{playerName(i)} })
+		n.reopen()
+		n.do(line)
+		n.expect("LLEN list", fmt.Sprint(":", left))
+		if stats := n.storeStats(); stats.BlockingReads != 0 || stats.Records > 20 {
+			t.Errorf("%s waited for %d reads, and loaded %d records", line, stats.BlockingReads, stats.Records)
+		}
+	}
+}
+
+func TestLongTrimLetsOtherPartitionsGoOn(t *testing.T) {
+	t.Parallel()
+	const elements, elementBytes = 40_000, 500
+	n := newNode(t, engine.Options{})
+	n.fill("RPUSH", "list", elements, func(i int) []string { return []string{fmt.Sprintf("%0*d", elementBytes, i)} })
+	n.reopen()
+	breaks := 0
+	n.slice.Time, n.betweenSlices = time.Hour, func() { breaks++ } // so only a wait for the disk ends a slice
+	n.expect(fmt.Sprint("LTRIM list ", elements/2, " -1"), "+OK")
+	if least := elements / 2 * elementBytes >> 20; breaks < least {
+		t.Errorf("it left the core %d times while it read %d MiB", breaks, least)
+	}
+}
+
+// Nothing here ends a wait but its load, so however slow that is, a wake-up that is missed fails the test.
+func TestReadOfABoardThatTakesTurnsIsWokenByOneLoad(t *testing.T) {
+	t.Parallel()
+	const boards, members, nameSize, rounds = 4, 10_000, 500, 3
+	n := newNode(t, engine.Options{Store: records.Options{Memory: 16 << 20}})
+	member := func(i int) string { return fmt.Sprintf("%0*d", nameSize, i) }
+	for board := range boards {
+		n.fill("ZADD", fmt.Sprint("board", board), members, func(i int) []string { return words(fmt.Sprint(i), member(i)) })
+	}
+	for i := range boards * rounds {
+		before := n.storeStats()
+		n.expect(fmt.Sprint("ZRANK board", i%boards, " ", member(i)), fmt.Sprint(":", i))
+		after := n.storeStats()
+		if loads, waits := after.SortedSetLoads-before.SortedSetLoads, after.BlockingReads-before.BlockingReads; loads != 1 || waits != 0 {
+			t.Errorf("read %d took %d loads, and kept its partition for %d", i, loads, waits)
+		}
 	}
 }
 

@@ -474,19 +474,17 @@ func TestOpenBugBlockIsForecastByItsFirstResults(t *testing.T) {
 	n.expectRefusedForRoom(t, "D80", strings.Repeat("COPY {t}tiny {t}a REPLACE;", 290)+"COPY {t}large {t}b;", 1_000_000)
 }
 
-func TestOpenBugLongTrimCanRecordAListAsTooSmall(t *testing.T) {
+func TestLongTrimKeepsTheSizeOfOneLongElement(t *testing.T) {
 	const long = 16 << 20
 	n := newNode(t, engine.Options{})
 	n.fill("RPUSH", "{t}l", 100_000, func(i int) []string {
-		if i == 0 || i == 90_001 { // the sample of what is removed meets the first, and that of the rest misses the second
+		if i == 0 || i == 90_001 { // a sample would meet the first, and miss the second
 			return []string{strings.Repeat("x", long)}
 		}
 		return []string{"1"}
 	})
 	n.do("LTRIM {t}l 80000 -1")
-	var symptom error
 	if n.admits("COPY {t}l {t}c", call.Room{Growth: long / 2, Spare: long / 2}) {
-		symptom = errors.New("its copy was admitted with room for half of it")
+		t.Error("its copy was admitted with room for half of it")
 	}
-	knownbug.Expect(t, "D60", symptom)
 }

@@ -118,6 +118,8 @@ const (
 	LoadIndex
 	// LoadRange needs the list elements between the two positions after the key.
 	LoadRange
+	// LoadTrimmed needs what a trim to the two positions after the key measures.
+	LoadTrimmed
 	// LoadBytes needs the part of a string between the two offsets after the key.
 	LoadBytes
 	// LoadPatch needs the end of a string, and what an offset and a value after the key cover.

@@ -33,6 +33,6 @@ var listRows = []row{
 		"key BEFORE|AFTER pivot element", "O(N)", "Inserts an element next to another."},
 	{145, "lrem", 4, Write | StreamsResult, oneKey, LoadValue, NoMerge,
 		"key count element", "O(N)", "Removes elements that equal a value."},
-	{146, "ltrim", 4, Write, oneKey, LoadEnds, NoMerge,
+	{146, "ltrim", 4, Write, oneKey, LoadTrimmed, NoMerge,
 		"key start stop", "O(M)", "Keeps only the elements between two positions."},
 }

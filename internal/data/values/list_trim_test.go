@@ -1,0 +1,97 @@
+package values_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/testing/storetest"
+)
+
+func pushElements(core *storetest.Core, count int, size func(i int) int) {
+	for start := 0; start < count; start += 1000 {
+		storetest.Write(core, 0, "k", func(k *values.Key) {
+			for i := start; i < min(start+1000, count); i++ {
+				k.List().Push(values.Tail, make([]byte, size(i)))
+			}
+		})
+		storetest.AwaitRelief(core)
+	}
+}
+
+// sizeError compares the list's recorded size with that of its elements.
+func sizeError(core *storetest.Core) error {
+	return storetest.Read(core, 0, "k", func(k *values.Key) error {
+		var size int64
+		for element := range k.List().Range(0, k.Len()) {
+			size += int64(len(element))
+		}
+		if k.Bytes() != size {
+			return fmt.Errorf("a list of %d bytes is recorded as %d", size, k.Bytes())
+		}
+		return nil
+	})
+}
+
+func TestTrimLeavesTheExactSize(t *testing.T) {
+	const count = 60_000
+	longWithin := func(start, stop int) func(int) int {
+		return func(i int) int {
+			if i >= start && i < stop && i%1000 == 7 {
+				return 1 << 20
+			}
+			return i % 5
+		}
+	}
+	for name, test := range map[string]struct {
+		size        func(i int) int
+		start, stop int
+	}{
+		"the fewer stay, in several turns":  {longWithin(0, count), 20_000, 40_000},
+		"the fewer go, in several turns":    {longWithin(0, count), 10_000, 50_000},
+		"the fewer stay, and are heavier":   {longWithin(20_000, 40_000), 20_000, 40_000},
+		"the fewer go, and are heavier":     {longWithin(0, 20_000), 20_000, count},
+		"a turn ends with the head's range": {longWithin(0, count), 7008, 50_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			core := storetest.Cold(t, records.Options{}, func(core *storetest.Core) { pushElements(core, count, test.size) })
+			storetest.Write(core, 0, "k", func(k *values.Key) { k.List().Trim(test.start, test.stop) })
+			if err := sizeError(core); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestSizeOfACappedListDoesNotDrift(t *testing.T) {
+	t.Parallel()
+	const limit, batch = 20_000, 17_000
+	core, random := storetest.Open(t, records.Options{}), rand.New(rand.NewPCG(1, 2))
+	size := func(int) int { return random.IntN(10) + random.IntN(1000)/999*10_000 }
+	pushElements(core, limit, size)
+	for round := range 5 {
+		pushElements(core, batch, size)
+		storetest.Write(core, 0, "k", func(k *values.Key) { k.List().Trim(batch, k.Len()) })
+		if err := sizeError(core); err != nil {
+			t.Fatalf("round %d: %v", round, err)
+		}
+	}
+}
+
+func TestOpenBugListThatAnOlderBuildTrimmedKeepsItsWrongSize(t *testing.T) {
+	t.Parallel()
+	core := storetest.Open(t, records.Options{})
+	pushElements(core, 1000, func(int) int { return 1000 })
+	storetest.Write(core, 0, "k", func(k *values.Key) { k.SetRecordedBytes(10_000) })
+	storetest.Write(core, 0, "k", func(k *values.Key) { k.List().Trim(1, k.Len()) })
+	knownbug.Expect(t, "D60", sizeError(core))
+
+	storetest.Install(t, core, 0, storetest.StreamOf(t, core, 0))
+	if err := sizeError(core); err != nil {
+		t.Errorf("after a snapshot: %v", err)
+	}
+}
