@@ -55,7 +55,8 @@ func (op *Call) isLong() bool {
 // setAside moves the call's reply to a part of its own, and leaves the announcement in its place.
 func (op *Call) setAside() {
 	c, tag, size := op.conn, op.tag, op.Reply.Bytes()+idleStreamBytes
-	if !op.Write && (len(c.longReplies) >= maxLongReplies || !c.worker.server.budget.Fits(size) || c.IsOverrun()) {
+	stopping := op.InRuns && c.worker.server.draining.Load() // the stop waits for the reads that are set aside
+	if !op.Write && (stopping || len(c.longReplies) >= maxLongReplies || !c.worker.server.budget.Fits(size) || c.IsOverrun()) {
 		op.refuseReply()
 		if op.InRuns { // its client sends it again, and no write before that
 			op.Reply.Body = resp.AppendError(nil, errManyLong)

@@ -57,10 +57,13 @@ func (s *Server) windDown(late bool) bool {
 }
 
 // windDown ends the connection between two pipelines, or wherever it is if that is late. It reports whether to wait for it,
-// which is then only while a writer may lack replies. Tallow's own client needs none of this, since another replica has its replies.
+// which is then only while a writer may lack replies.
 func (c *Conn) windDown(late bool) (owes bool) {
-	if c.state >= orphaned || c.order.tagged {
+	if c.state >= orphaned {
 		return false
+	}
+	if c.order.tagged {
+		return c.owesPieces()
 	}
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
@@ -74,6 +77,18 @@ func (c *Conn) windDown(late bool) (owes bool) {
 		c.lingersSince = c.worker.now
 	}
 	return (unsent || c.mayBeReading()) && c.hasWritten || !late && !c.stopped
+}
+
+// owesPieces reports whether Tallow's own client is fetching a long read, or has just had its end. Another replica can give it any other reply.
+// If the read broke off, a gateway would have to cut a pipeline short, with the replies of its writes.
+func (c *Conn) owesPieces() bool {
+	now := c.worker.now
+	for _, long := range c.longReplies {
+		if !long.ofWrite && now-long.askedAt < c.worker.server.config.StallTimeout {
+			c.lingersSince = now
+		}
+	}
+	return c.lingersSince > 0 && now-c.lingersSince < closingGrace
 }
 
 // mayBeReading reports whether a stopped connection's client may have replies left to read. One that still writes has not come to their end.

@@ -184,3 +184,22 @@ func TestStopOutlastsAWriterThatPausesAndGoesOn(t *testing.T) {
 		}
 	}
 }
+
+// Only the stopping node has the rest of the range, and stock clients send a pipeline again if it breaks off.
+func TestStopOfANodeWaitsForARangeThatTheGatewayIsFetching(t *testing.T) {
+	t.Parallel()
+	const count = 120 // more than the sockets' buffers hold
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	for range count {
+		u.script("RPUSH log " + strings.Repeat("x", 256<<10) + " => :...")
+	}
+	u.send("LRANGE log 0 -1")
+	u.awaitReply()
+	awaitEnd := beginStop(t, cluster.Primary("log"))
+	time.Sleep(shutdownGrace + time.Second)
+	if got := u.read(); len(got.Elements) != count {
+		t.Errorf("the range is %.100s", got)
+	}
+	awaitEnd()
+}
