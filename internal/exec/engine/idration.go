@@ -13,11 +13,15 @@ import (
 
 // A call that adds no data still stores its request ID and its reply, and enough of those would take the last of a full disk.
 // So a disk that is running out admits only as many in each retention as would fit in what it has left.
+// The same goes for the names that such a call may store.
 
-const errIDsRationed command.Error = "OOM a disk of the partition has no room for more request IDs; DEL of a large key still works"
+const errIDsRationed command.Error = "OOM a disk of the partition has no room for more request IDs, expiries or key names; DEL of a large key still works"
 
 // leastRation fits in what the store keeps for its flushes.
 const leastRation = 2000 * briefReplyBytes
+
+// namesShare leaves room for other primaries, and for the headers that are written anew with the names.
+const namesShare = 8
 
 // A yield says what a call may give back to the disk.
 type yield int
@@ -38,36 +42,67 @@ type idRations struct {
 	used  [freesMore]int64
 	// replies is what the replies that are not brief have turned out to take.
 	replies int64
+	// names is for the whole shortage, since they are not forgotten as IDs are.
+	names int64
 }
 
 func (r *idRations) noteReply(bytes int) { r.replies += int64(max(bytes-briefReplyBytes, 0)) }
 
-// rationID counts a call's request ID, and reports whether the disks have room for it.
+// rationID counts a call's request ID and the names that it stores, and reports whether the disks have room for them.
 func (e *Engine) rationID(c *call.Call, p *values.Partition) bool {
-	if c.RequestID == nil {
-		return true
-	}
 	rations := &e.idRations
 	if !e.isRunningOut(c) {
-		rations.replies = 0 // the room that is left shows them
+		rations.replies, rations.names = 0, 0 // the room that is left shows them
 		return true
 	}
+	if time.Since(rations.since) > e.retention {
+		*rations = idRations{since: time.Now(), names: rations.names}
+	}
+	spare, names := e.Room().Least(c.Backups).Spare, newNameBytes(c, p)
+	if names > 0 && rations.names+names > max(spare/namesShare, leastRation) || c.RequestID != nil && !rations.takeID(c, p, max(spare, leastRation)) {
+		return false
+	}
+	rations.names += names
+	return true
+}
+
+func (r *idRations) takeID(c *call.Call, p *values.Partition, ration int64) bool {
 	kind := yieldOf(c, p)
 	if kind == freesMore {
 		return true
 	}
-	if time.Since(rations.since) > e.retention {
-		*rations = idRations{since: time.Now()}
-	}
-	used := rations.used[kind]
+	used := r.used[kind]
 	if !hasBriefReply(c) && handler.ReplyBytes(p, &c.Call) > 0 {
-		used += rations.replies
+		used += r.replies
 	}
-	if used >= max(e.Room().Least(c.Backups).Spare, leastRation) {
+	if used >= ration {
 		return false
 	}
-	rations.used[kind] += briefReplyBytes
+	r.used[kind] += briefReplyBytes
 	return true
+}
+
+// newNameBytes bounds what a call that adds no data may still keep on the disk:
+// a first expiry lists the key's name, and a move creates its destination.
+func newNameBytes(c *call.Call, p *values.Partition) (total int64) {
+	const recordBytes = 32
+	for i := range c.Commands {
+		var name []byte
+		switch cmd := &c.Commands[i]; {
+		case cmd.MaySetExpiry():
+			name = cmd.KeyAt(0)
+			// An earlier command of a block may have changed the key.
+			if key, known := p.Summarize(name); i == 0 && known && (key.Type == values.TypeNone || key.ExpiresAt != 0) {
+				continue
+			}
+		case cmd.Spec.Name == "rename" || cmd.Spec.Name == "renamenx" || cmd.Spec.Name == "smove":
+			name = cmd.KeyAt(1)
+		default:
+			continue
+		}
+		total += 2 * int64(len(name)+recordBytes) // in the key's header and in the listing
+	}
+	return total
 }
 
 // yieldOf goes by a call's first keys.

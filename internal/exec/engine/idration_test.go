@@ -63,6 +63,36 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 	}
 }
 
+func TestDiskThatIsRunningOutRationsNewNames(t *testing.T) {
+	const tries, ration, spare = 400, 300, 2_400_000
+	long := "{t}" + strings.Repeat("n", 465)
+	for line, want := range map[string]int{
+		"EXPIRE " + long + " 100":                      ration,
+		"GETEX " + long + " EX 100":                    ration,
+		"RENAME {t}set " + long:                        ration,
+		"SMOVE {t}set " + long + " m":                  ration,
+		"PERSIST {t}expiring; EXPIRE " + long + " 100": ration,
+		"EXPIRE {t}expiring 200":                       tries,
+		"EXPIRE {t}none 100":                           tries,
+		"DEL " + long:                                  tries,
+	} {
+		n := newNode(t, engine.Options{})
+		n.do("SET " + long + " v; SET {t}expiring v EX 100; SADD {t}set m")
+		admitted := 0
+		for range tries {
+			if n.admits(line, call.Room{Growth: -8 << 20, Spare: spare}) {
+				admitted++
+			}
+		}
+		if admitted != want {
+			t.Errorf("%.40s was admitted %d times, want %d", line, admitted, want)
+		}
+		if !n.admits(line, call.Room{Growth: -1, Spare: spare}) {
+			t.Errorf("%.40s was refused before the disk ran out", line)
+		}
+	}
+}
+
 func TestRationCountsRepliesByTheirTrueSize(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.fill("RPUSH", "{t}l", 50_000, func(int) []string { return words("1") })
