@@ -24,3 +24,6 @@ A disk that stalls for over a second can still fail the three tests.
 | The patient client | As strict. The client of 3df9cb8 also retried every `TRYAGAIN` until its timeout. No test shows that a move sheds nothing from a default client |
 
 A third review found the checks of epochs and snapshots as strict as at 3df9cb8. Two looser steps were then put back: the retry under `ONCE` after a move allows no error, and the laggard's copy must still be running when the log grows.
+
+A fourth found that the wait for a copy also ended once that was installed. Made to look late, `TestMoveSurvivesADeathInEachPhase` passed with no death during a copy.
+A death now counts only if the source was seen sending. One that comes late is still judged, and another move gets one; three misses fail the test. `TestPartitionRefusesWhenItsOnlyWholeCopyDies` fails at once.

@@ -30,8 +30,7 @@ func TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns(t *testing.T) {
 
 	// While the copy runs, the log grows by many times what is otherwise kept of it.
 	laggard.Start()
-	r.awaitCopy(laggard, 0)
-	if r.figure(laggard, "snapshots_installed_total") > 0 {
+	if r.awaitCopy(laggard, 0) == nil {
 		t.Fatal("the copy ended before the log could grow")
 	}
 	for range 256 {
@@ -53,8 +52,10 @@ func TestPartitionRefusesWhenItsOnlyWholeCopyDies(t *testing.T) {
 	r.leaveBehind(stale)
 	stale.Wipe()
 	stale.Start() // its copy is held to the slow rate, since the other backup works
-	r.awaitCopy(stale, 0)
-	primary := r.Primary(board)
+	primary := r.awaitCopy(stale, 0)
+	if primary == nil {
+		t.Fatal("the copy ended before its source could be paused")
+	}
 	wiped := r.Nodes[slices.IndexFunc(r.Nodes, func(p *testcluster.Process) bool { return p != primary && p != stale })]
 	primary.Pause() // or the second copy, which is urgent, could end before the kill
 	wiped.Wipe()

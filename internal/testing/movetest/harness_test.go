@@ -194,16 +194,21 @@ func (r *rig) awaitFigure(node *testcluster.Process, name string, least int64) {
 	})
 }
 
-// awaitCopy waits until some node is sending a snapshot, or until receiver has installed more than it had.
-func (r *rig) awaitCopy(receiver *testcluster.Process, installedBefore int64) {
+// awaitCopy returns the node that is sending a snapshot, or nil if receiver has already installed more than it had.
+func (r *rig) awaitCopy(receiver *testcluster.Process, installedBefore int64) (sender *testcluster.Process) {
 	r.Helper()
 	sends := func(node *testcluster.Process) bool { return node.Running() && r.figure(node, "copies_running") > 0 }
 	testcluster.Eventually(r, func() error {
-		if !slices.ContainsFunc(r.Nodes, sends) && r.figure(receiver, "snapshots_installed_total") == installedBefore {
+		switch i := slices.IndexFunc(r.Nodes, sends); {
+		case r.figure(receiver, "snapshots_installed_total") > installedBefore:
+		case i < 0:
 			return fmt.Errorf("%s is not being sent a snapshot", receiver.Name)
+		default:
+			sender = r.Nodes[i]
 		}
 		return nil
 	})
+	return sender
 }
 
 // outrunLog overwrites a key until no running node's log reaches back to the present.

@@ -108,26 +108,30 @@ func (r *rig) planMove() move {
 }
 
 // A phase returns once a move has reached it. The last three pass in milliseconds,
-// so a slow machine may be a step further by the time that the victim dies.
+// so a slow machine may be a step further by the time that the victim dies. The first must be met.
 var phases = []struct {
 	name  string
-	reach func(*rig, move)
+	reach func(*rig, move) (met bool)
 }{
-	{"copying", func(r *rig, m move) { r.awaitCopy(m.target, m.installedBefore) }},
-	{"installed", func(r *rig, m move) { r.awaitFigure(m.target, "snapshots_installed_total", m.installedBefore+1) }},
+	{"copying", func(r *rig, m move) bool { return r.awaitCopy(m.target, m.installedBefore) == m.source }},
+	{"installed", func(r *rig, m move) bool {
+		r.awaitFigure(m.target, "snapshots_installed_total", m.installedBefore+1)
+		return true
+	}},
 	{"asked to hand over", inMap(func(p *clustermap.Partition) bool { return p.Successor != 0 || p.Phase != clustermap.Active })},
 	{"sealing", inMap(func(p *clustermap.Partition) bool { return p.Phase != clustermap.Active })},
 	{"releasing", inMap(func(*clustermap.Partition) bool { return false })},
 }
 
 // inMap waits for a state of the board's partition, or else until the target serves it.
-func inMap(reached func(*clustermap.Partition) bool) func(*rig, move) {
-	return func(r *rig, m move) {
+func inMap(reached func(*clustermap.Partition) bool) func(*rig, move) bool {
+	return func(r *rig, m move) bool {
 		c := r.await("a phase of the move", func(c *admin.Cluster) bool {
 			p := partitionOf(c, board)
 			return reached(p) || c.Node(p.Primary().Node).Name == m.target.Name
 		})
 		r.Logf("striking at %+v", *partitionOf(c, board))
+		return true
 	}
 }
 
@@ -137,12 +141,16 @@ func TestMoveSurvivesADeathInEachPhase(t *testing.T) {
 			t.Parallel()
 			r := startBoard(t)
 			verify := r.play("finale", 1000)
-			for _, phase := range phases {
-				m := r.planMove()
+			for next, misses := 0, 0; next < len(phases); {
+				phase, m := phases[next], r.planMove()
 				source, target := m.source, m.target
 				victim := map[string]*testcluster.Process{"source": source, "target": target, "controller": r.leadingController()}[role]
 				wait := r.background("move", "--key", board, "--to", target.Name)
-				phase.reach(r, m)
+				if phase.reach(r, m) { // otherwise this death is judged too, and another move gets one
+					next++
+				} else if misses++; misses == 3 {
+					t.Fatalf("no move was caught while %s", phase.name)
+				}
 				if victim.Kill(); victim == target { // the others stay dead until the move is over
 					victim.Start()
 				}
