@@ -1,9 +1,16 @@
-# D80: a block of over 256 stored results can fill every disk
+# D80: a block of over 256 stored results filled every disk
 
-**Found by** a tester, against the fix of [D57](D57.md). It is open. One block copied 290 tiny strings, and then made 40 copies of 26 MB, with about 300 MiB free. It never replied, its partition answered nobody, and every write got `OOM`.
+**Found by** a tester, against the fix of [D57](D57.md). One block copied 290 tiny strings, and then made 40 copies of 26 MB, with about 300 MiB free. It never replied, its partition answered nobody, and every write got `OOM`.
 
-**Cause.** A forecast can't pause, so it looks at the first 256 such commands and scales their average. Past four copies the block waits for its own jobs, so no deletion can end it ([D54](D54.md)).
+**Cause.** A forecast could not pause, so it scaled the average of the first 256 such commands. For the same reason it took cold keys past a call's first 256 for empty, sampled a union's sources, and missed what a block wrote after its 4,096th command.
+It also saw only the first key of an `MSET`, and forecasts that rested on each other could overflow.
 
-**Not tried.** Forecasting every command, in steps while the block is prepared. A larger sample only moves the line.
+**Fix.** If a call names over 256 keys, or one that is not in memory, the primary surveys it before it logs it (`exec/engine/survey.go`). A survey runs like a read: it keeps the partition, pauses, and waits for the disk. It forecasts every command.
 
-**Test.** `TestOpenBugBlockIsForecastByItsFirstResults`.
+**Cost.** Such a call reads its keys' headers twice. Blocks of 2,000 tiny copies from 24 clients on a loaded machine: 61 and 78 in 5 s, against 70 and 79 before. Until the survey ends the write is not logged, so a gateway's timeout or a failover ends it unrun.
+
+**Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
+
+**Not covered.** An element that a block moves with `LMOVE` or `SMOVE` does not count in later copies of its new key. Several list rewrites in one block need room for the largest only.
+
+**Tests.** `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestForecastsThatRestOnEachOtherDoNotOverflow`, `TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed`, `TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey`.

@@ -62,6 +62,16 @@ func (p *Partition) Summarize(name []byte) (_ Summary, known bool) {
 	return Summary{l.kind, p.State().ToUnixTime(l.expiresAt), l.frozen, l.logicalSize()}, true
 }
 
+// SizeOf is the Size of a key's Summary, for a Tx that has changed nothing. It may wait for the disk, keeps no handle, and is not charged.
+func (tx *Tx) SizeOf(name []byte) Size {
+	tx.StepOver(len(name))
+	l := tx.getKey(name)
+	if l.expiredAt(tx.records.OwnTime) {
+		return Size{}
+	}
+	return l.logicalSize()
+}
+
 // WhenWritten returns nil, unless the Tx has a copy under way. See records.Tx.WhenWritten.
 func (tx *Tx) WhenWritten() func(done func()) { return tx.records.WhenWritten() }
 

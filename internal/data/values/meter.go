@@ -62,6 +62,9 @@ func (tx *Tx) EnforceLimits() { tx.meter.limits = tx.records.Settings }
 // Charged returns the meter's reading, which is the same on every replica.
 func (tx *Tx) Charged() int64 { return tx.meter.used + tx.meter.openedBytes + tx.meter.visits }
 
+// Changed returns the charge for the elements that the call has written or removed in memory.
+func (tx *Tx) Changed() int64 { return tx.meter.changed }
+
 // Charge counts memory that the call is about to hold, and may pause or refuse it.
 func (tx *Tx) Charge(bytes int64) {
 	m := &tx.meter

@@ -83,11 +83,7 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if c.Crowded || e.crowdsBackup(c, p) {
 		return errCrowded
 	}
-	promised := e.promiseDisk(c, p)
-	if !promised {
-		return errResultTooLarge
-	}
-	return ""
+	return e.promiseDisk(c, p)
 }
 
 // isSettled reports whether a call's request ID keeps it from running.

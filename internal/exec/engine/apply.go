@@ -87,6 +87,7 @@ func (x *execution) applyCommand() error {
 		x.spillIfCrowded()
 		x.tx.PrepareEnd(0)
 	}
+	x.endFetcher()
 	x.stats.Charged += uint64(x.tx.Charged())
 	x.deliver(x.reply)
 	if x.reply != nil {

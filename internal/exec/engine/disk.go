@@ -85,31 +85,33 @@ func (e *Engine) roomFor(c *call.Call) int64 {
 	return room.Spare - e.promises.total()
 }
 
-// promiseDisk sets aside the space for a call's results and its stored reply, and reports whether every replica has it.
-func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) bool {
+func (e *Engine) isTight(c *call.Call) bool { return e.Room().Least(c.Backups).Growth < ampleRoom }
+
+// promiseDisk sets aside the space for a call's results and its stored reply, or returns the reason why it can't.
+func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) command.Error {
 	var need int64
-	tight := e.Room().Least(c.Backups).Growth < ampleRoom
-	if c.RequestID != nil && tight {
+	if c.RequestID != nil && e.isTight(c) {
 		need = max(storedReplyBytes(c, p)-briefReplyBytes, 0)
 	}
 	if need == 0 && len(c.Streaming) == 0 {
-		return true
+		return ""
 	}
-	left := e.roomFor(c)
-	var results handler.DiskForecast
-	if len(c.Streaming) > 0 {
-		tx := p.Read()
-		defer tx.End()
-		results = handler.ForecastDisk(p, tx, &c.Call, tight, func(key []byte) values.Size { return e.promises.sizeOf(p, key) })
-	}
+	results := e.takeForecast(c, p)
 	need += results.Bytes
-	if need+results.Seldom > max(left, 0) {
-		return false
+	switch {
+	case results.failed:
+		return errNotRun
+	case need+results.Seldom > max(e.roomFor(c), 0), c.Fetches && !e.survivesFetcher(c, p, results):
+		return errResultTooLarge
 	}
+	seq := p.State().Applied.Seq + c.Unapplied + 1
 	if need > 0 || len(results.Sizes) > 0 {
-		e.promises.add(p, p.State().Applied.Seq+c.Unapplied+1, need, results.Sizes)
+		e.promises.add(p, seq, need, results.Sizes)
 	}
-	return true
+	if c.Fetches {
+		e.fetchers.start(p, seq, results.unmeasured)
+	}
+	return ""
 }
 
 func storedReplyBytes(c *call.Call, p *values.Partition) int64 {
@@ -129,7 +131,7 @@ func (e *Engine) MayOutrunDisk(id clustermap.PartitionID, c *call.Call, unapplie
 	p, unforeseen := e.store.Partition(id), int64(0)
 	if c.MayGrow && len(c.Streaming) > 0 {
 		unforeseen = unappliedBytes * int64(len(c.Streaming))
-		if slices.ContainsFunc(c.Streaming, func(i int32) bool { return handler.CopiesOtherKeys(&c.Commands[i]) }) {
+		if c.Fetches || e.fetchers.has(p) {
 			unforeseen += p.Settings().CallBytes
 		}
 	}

@@ -190,7 +190,9 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 func (n *node) admits(line string, backups call.Room) (admitted bool) {
 	prepared := n.prepare(payloadOf(n, line))
 	prepared.Backups = &backups
-	n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, &call.Reply{}) })
+	n.onCore(func() {
+		admitted = n.forecastWhole(testPartition, prepared) && n.engine.Admit(testPartition, prepared, n.now, &call.Reply{})
+	})
 	return admitted
 }
 
@@ -451,27 +453,6 @@ func TestSmallResultsAreNotRefusedByARoomyDisk(t *testing.T) {
 		}
 		n.do(unions)
 	}
-}
-
-// expectRefusedForRoom marks a bug by which a call is admitted, though it stores ten times what the backups have room for.
-func (n *node) expectRefusedForRoom(t *testing.T, bug, line string, bytes int64) {
-	var symptom error
-	if n.admits(line, call.Room{Growth: bytes / 10, Spare: bytes / 10}) {
-		symptom = fmt.Errorf("a call that stores %d bytes was admitted with room for a tenth of that", bytes)
-	}
-	knownbug.Expect(t, bug, symptom)
-}
-
-func TestOpenBugSortIsPromisedNoRoomForWhatItFetches(t *testing.T) {
-	n := newNode(t, engine.Options{})
-	n.do("SET {t}item:1 " + strings.Repeat("x", 100_000) + "; RPUSH {t}ids" + strings.Repeat(" 1", 10))
-	n.expectRefusedForRoom(t, "D79", "SORT {t}ids BY nosort GET {t}item:* STORE {t}out", 1_000_000)
-}
-
-func TestOpenBugBlockIsForecastByItsFirstResults(t *testing.T) {
-	n := newNode(t, engine.Options{})
-	n.do("SET {t}tiny 1; SET {t}large " + strings.Repeat("x", 1_000_000))
-	n.expectRefusedForRoom(t, "D80", strings.Repeat("COPY {t}tiny {t}a REPLACE;", 290)+"COPY {t}large {t}b;", 1_000_000)
 }
 
 func TestLongTrimKeepsTheSizeOfOneLongElement(t *testing.T) {

@@ -51,6 +51,7 @@ type Engine struct {
 	clockLead int64
 	restore   clustermap.Restore
 	promises  promises
+	fetchers  fetchers
 	idRations idRations
 	warmPages warmPages
 	stats     Stats

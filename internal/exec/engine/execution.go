@@ -43,6 +43,9 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
+	// surveyed is set if the call is a write that is only looked at.
+	surveyed *forecast
+
 	needsLog bool
 	// remembered says that it has begun to record its request ID, which no rollback undoes.
 	remembered bool
@@ -150,7 +153,11 @@ func (x *execution) runTask() {
 		x.err = x.apply()
 	} else {
 		x.tx = x.partition.Read()
-		x.read()
+		if x.surveyed != nil {
+			x.survey()
+		} else {
+			x.read()
+		}
 	}
 	if x.err == nil {
 		x.tx.End()

@@ -164,6 +164,19 @@ func (n *node) readWhole(id clustermap.PartitionID, c *call.Call, now int64, rep
 	}
 }
 
+// forecastWhole is what a primary does before it admits a write. It reports whether that may start.
+func (n *node) forecastWhole(id clustermap.PartitionID, c *call.Call) (mayStart bool) {
+	mayStart = n.engine.Forecast(id, c, func() {})
+	for c.NeedsSurvey {
+		progress := n.engine.Survey(id, c, &n.slice)
+		if !progress.Unfinished() {
+			break
+		}
+		n.leaveCore(progress)
+	}
+	return mayStart
+}
+
 func (n *node) wake() {
 	select {
 	case n.woken <- struct{}{}:
@@ -206,6 +219,7 @@ func (n *node) submit(payload []byte, writes bool) *call.Reply {
 	c := n.prepare(payload)
 	n.onCore(func() {
 		if writes {
+			n.forecastWhole(testPartition, c)
 			logged = n.engine.Admit(testPartition, c, n.now, reply)
 		} else {
 			logged = !n.readWhole(testPartition, c, n.now, reply)

@@ -15,6 +15,8 @@ const (
 	shortestPromise, longestPromise = time.Second, 5 * time.Minute
 	// The calls that a partition admits within promiseStep share a promise.
 	promiseStep = 100 * time.Millisecond
+	// A call that makes more than mostCopiedSizes keys starts a promise, since copying their sizes would take long.
+	mostCopiedSizes = 256
 )
 
 // A promise is what some admitted calls will store, beyond what they carry.
@@ -58,7 +60,7 @@ func (ps *promises) total() int64 {
 func (ps *promises) sizeOf(p *values.Partition, key []byte) values.Size {
 	for _, open := range slices.Backward(ps.open[p]) {
 		if open.seq <= p.State().Applied.Seq {
-			break
+			continue // one that was made as its entry ran may follow those of later entries
 		}
 		if size, found := open.sizes[string(key)]; found {
 			return size
@@ -72,11 +74,15 @@ func (ps *promises) add(p *values.Partition, seq clustermap.Seq, bytes int64, si
 		ps.open = map[*values.Partition][]promise{}
 	}
 	open := ps.open[p]
+	if len(sizes) > mostCopiedSizes {
+		ps.open[p], ps.bytes = append(open, promise{seq, time.Now(), bytes, sizes}), ps.bytes+bytes
+		return
+	}
 	if len(open) == 0 || time.Since(open[len(open)-1].madeAt) > promiseStep {
 		open = append(open, promise{madeAt: time.Now(), sizes: map[string]values.Size{}})
 		ps.open[p] = open
 	}
 	last := &open[len(open)-1]
-	last.seq, last.bytes, ps.bytes = seq, last.bytes+bytes, ps.bytes+bytes
+	last.seq, last.bytes, ps.bytes = max(last.seq, seq), last.bytes+bytes, ps.bytes+bytes
 	maps.Copy(last.sizes, sizes)
 }

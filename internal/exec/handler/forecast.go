@@ -2,7 +2,6 @@ package handler
 
 import (
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -18,10 +17,10 @@ type Forecast struct {
 	Seldom values.Size
 }
 
-// A forecaster looks only at what is in memory, and takes other keys for empty. It has a Tx only if it may open trees.
+// Unless it surveys, a forecaster looks only at what is in memory, and takes other keys for empty.
 type forecaster struct {
 	run
-	expected func(key []byte) values.Size // of results that are on their way; may be nil
+	whole *callForecaster // if nil there is no Tx, and no tree is opened
 }
 
 // forecasts has the commands that are marked command.StreamsResult.
@@ -33,7 +32,7 @@ var forecasts = map[string]func(*forecaster) Forecast{
 	"zpopmin":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
 	"zpopmax":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
 	"zmpop":            (*forecaster).popFirstSortedSet,
-	"sort":             func(f *forecaster) Forecast { return Forecast{Written: f.sizeAt(1)} },
+	"sort":             (*forecaster).sorted,
 	"zrangestore":      (*forecaster).storedRange,
 	"zremrangebyrank":  func(f *forecaster) Forecast { return f.removal(byRank) },
 	"zremrangebyscore": func(f *forecaster) Forecast { return f.removal(byScore) },
@@ -46,89 +45,47 @@ var forecasts = map[string]func(*forecaster) Forecast{
 	"zdiffstore":       func(f *forecaster) Forecast { return f.combination(difference) },
 }
 
-// mostForecast bounds the commands of a call, and the keys and options of a command, that a forecast looks at, since it cannot pause.
+// mostForecast bounds the keys and options that a forecast looks at if it cannot pause.
 const mostForecast = 256
 
 // ForecastOf looks at no sorted set's members.
 func ForecastOf(p *values.Partition, cmd *command.Command) Forecast {
-	return forecast(p, nil, cmd, nil)
-}
-
-// A DiskForecast is what a call will store, beyond what it carries.
-type DiskForecast struct {
-	// Bytes will be written, and Seldom may be.
-	Bytes, Seldom int64
-	// Sizes has the keys that it makes, but for small ones.
-	Sizes map[string]values.Size
-	small func(values.Size) bool
-}
-
-func (d *DiskForecast) expect(key []byte, size values.Size) {
-	if d.small(size) {
-		return
-	}
-	if d.Sizes == nil {
-		d.Sizes = map[string]values.Size{}
-	}
-	d.Sizes[string(key)] = size
-}
-
-// ForecastDisk takes a call of which a command may stream. earlier gives the sizes of keys that earlier calls are about to make.
-// A forecast that rests on others can be far too high, so only on a tight disk does one rest on results too small to stream.
-func ForecastDisk(p *values.Partition, tx *values.Tx, c *command.Call, tight bool, earlier func(key []byte) values.Size) DiskForecast {
-	const leastExpected = 256
-	d := DiskForecast{small: func(size values.Size) bool { return size.DiskBytes() < leastExpected || !tight && !p.Streams(size) }}
-	expected := func(key []byte) values.Size { return larger(d.Sizes[string(key)], earlier(key)) }
-	sample, passed := c.Streaming[:min(len(c.Streaming), mostForecast)], 0
-	for _, i := range sample {
-		for ; passed < min(int(i), 16*mostForecast); passed++ { // a block may fill a key before it copies it
-			if cmd := &c.Commands[passed]; cmd.Spec.Is(command.MayGrow) && !cmd.MayStream() {
-				before := newForecaster(p, tx, cmd, expected).sizeOf(cmd.Key)
-				d.expect(cmd.Key, before.Plus(values.Size{Elements: 1, Bytes: argumentBytes(cmd)}))
-			}
-		}
-		cmd := &c.Commands[i]
-		if cmd.Renames() {
-			d.expect(cmd.Args[2], newForecaster(p, tx, cmd, expected).sizeAt(1))
-			continue
-		}
-		next := forecast(p, tx, cmd, expected)
-		written := next.Written
-		d.Seldom = max(d.Seldom, next.Seldom.DiskBytes())
-		if written.Elements == 0 {
-			continue
-		}
-		d.Bytes += written.DiskBytes()
-		switch {
-		case cmd.Spec.Is(command.ReplacesFirstKey):
-			d.expect(cmd.Key, written)
-		case cmd.Spec.Is(command.MayGrow):
-			d.expect(cmd.KeyAt(cmd.KeyCount()-1), written)
-		}
-	}
-	d.Bytes = d.Bytes / int64(len(sample)) * int64(len(c.Streaming))
-	return d
-}
-
-func forecast(p *values.Partition, tx *values.Tx, cmd *command.Command, expected func([]byte) values.Size) Forecast {
-	if !cmd.MayStream() || p.Settings().Level < clustermap.Level2 {
+	if !cmd.MayStream() {
 		return Forecast{}
 	}
-	return forecasts[cmd.Spec.Name](newForecaster(p, tx, cmd, expected))
+	return newForecaster(&Scope{Partition: p}, cmd, nil).forecast()
 }
 
-func newForecaster(p *values.Partition, tx *values.Tx, cmd *command.Command, expected func([]byte) values.Size) *forecaster {
-	return &forecaster{run{Scope: &Scope{Partition: p, Tx: tx}, spec: cmd.Spec, args: cmd.Args, writes: true}, expected}
+func (f *forecaster) forecast() Forecast {
+	if f.isOld() {
+		return Forecast{}
+	}
+	return forecasts[f.spec.Name](f)
+}
+
+func newForecaster(scope *Scope, cmd *command.Command, whole *callForecaster) *forecaster {
+	return &forecaster{run{Scope: scope, spec: cmd.Spec, args: cmd.Args, writes: true}, whole}
+}
+
+// surveys reports whether the forecast may pause, and wait for the disk.
+func (f *forecaster) surveys() bool { return f.whole != nil && f.whole.Surveys }
+
+// looks returns how many of some keys the forecast looks at.
+func (f *forecaster) looks(keys int) int {
+	if f.whole != nil {
+		return keys
+	}
+	return min(keys, mostForecast)
 }
 
 func (f *forecaster) sizeAt(i int) values.Size { return f.sizeOf(f.args[i]) }
 
 func (f *forecaster) sizeOf(name []byte) values.Size {
-	key, _ := f.Partition.Summarize(name)
-	if f.expected == nil {
-		return key.Size
+	if f.whole != nil {
+		return f.whole.sizeOf(name)
 	}
-	return larger(key.Size, f.expected(name))
+	key, _ := f.Partition.Summarize(name)
+	return key.Size
 }
 
 func larger(a, b values.Size) values.Size {
@@ -153,10 +110,32 @@ func (f *forecaster) selected(query *rangeQuery, i int) (count int, known bool) 
 		return 0, true
 	case query.by == byRank:
 		return clampSpan(query.low.rank, query.high.rank, f.sizeAt(i).Elements).len(), true
-	case f.Tx == nil || !f.Partition.Resident(f.args[i], values.Hint{}) || f.Tx.Key(f.args[i]).Type() != values.TypeSortedSet:
+	case f.whole == nil:
+		return 0, false
+	case !f.surveys() && !f.Partition.Resident(f.args[i], values.Hint{}):
+		f.whole.Partial = true
+		return 0, false
+	case f.Tx.Key(f.args[i]).Type() != values.TypeSortedSet:
 		return 0, false
 	}
 	return query.ranks(f.Tx.Key(f.args[i]).SortedSet()).len(), true
+}
+
+// sorted measures what GET will fetch, if it can.
+func (f *forecaster) sorted() Forecast {
+	if !f.surveys() || !f.whole.measuresSort {
+		return Forecast{Written: f.sizeAt(1)}
+	}
+	var size values.Size
+	options, elements, _ := f.selectSorted()
+	for i := range f.following(elements, options.gets...) {
+		value, _ := options.get(&f.run, elements, i)
+		size = size.Plus(values.Size{Elements: 1, Bytes: int64(len(value))})
+		if !f.canBuild(size.Elements) {
+			break
+		}
+	}
+	return Forecast{Written: size}
 }
 
 func (f *forecaster) listEdit() Forecast {
@@ -178,7 +157,7 @@ func (f *forecaster) popRanks(position int, count int64) Forecast {
 
 func (f *forecaster) popFirstSortedSet() Forecast {
 	request, ok := f.parseMultiPop("min", "max")
-	for i := request.keys.start; ok && i < min(request.keys.stop, mostForecast); i++ {
+	for i := request.keys.start; ok && i < f.looks(request.keys.stop); i++ {
 		if f.sizeAt(i).Elements > 0 {
 			return f.popRanks(i, request.count)
 		}
@@ -219,9 +198,9 @@ func (f *forecaster) removal(by measure) Forecast {
 func (f *forecaster) combination(op operation) Forecast {
 	keys := sourcePositions(&f.run, toKey)
 	var most values.Size
-	seen := min(keys.len(), mostForecast)
+	seen := f.looks(keys.len())
 	for i := range seen {
-		most = op.widen(most, i, f.sizeAt(keys.start+i))
+		most = capped(op.widen(most, i, f.sizeAt(keys.start+i)))
 	}
 	if op == union && seen < keys.len() { // the other sources are taken to be like these
 		most = most.Part(most.Elements / seen * keys.len())

@@ -32,7 +32,7 @@ func MostCopiedToReply(p *values.Partition, c *command.Call) (most int64) {
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
 		switch {
-		case !cmd.HasKey && cmd.Spec.Is(command.Read) && !cmd.Spec.Is(command.Brief), CopiesOtherKeys(cmd), i == 16*mostEstimated:
+		case !cmd.HasKey && cmd.Spec.Is(command.Read) && !cmd.Spec.Is(command.Brief), cmd.CopiesOtherKeys(), i == 16*mostEstimated:
 			return MaxReplyBytes
 		case !cmd.HasKey:
 			most += argumentBytes(cmd) // as for ECHO
@@ -59,12 +59,6 @@ func repeats(cmd *command.Command) int64 {
 		return -min(max(count, -MaxBuiltElements), -1)
 	}
 	return 1
-}
-
-// CopiesOtherKeys reports whether a command's result may hold the values of keys that it does not name.
-func CopiesOtherKeys(cmd *command.Command) bool {
-	isGet := func(option []byte) bool { return command.IsWord(option, "get") }
-	return cmd.Spec.Is(command.FollowsPatterns) && slices.ContainsFunc(cmd.Args[2:], isGet)
 }
 
 func argumentBytes(cmd *command.Command) (total int64) {

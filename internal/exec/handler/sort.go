@@ -145,12 +145,13 @@ func (s *sorting) arrange(c *run, elements []values.Element) []values.Element {
 	return elements
 }
 
-func sortKey(c *run) {
-	options := c.parseSorting()
+// selectSorted returns the elements that a SORT selects, in order.
+func (c *run) selectSorted() (options sorting, elements []values.Element, ok bool) {
+	options = c.parseSorting()
 	c.writes = options.destinationAt != 0
 	key := c.Tx.Key(c.args[1])
 	if !c.require(key.Type() != values.TypeString && key.Type() != values.TypeHash, errWrongType) {
-		return
+		return options, nil, false
 	}
 	if options.unsorted && c.writes && key.Type() == values.TypeSet {
 		options.unsorted, options.alphabetic, options.by = false, true, nil
@@ -158,7 +159,14 @@ func sortKey(c *run) {
 	if len(options.gets) == 0 {
 		options.gets = [][]byte{[]byte("#")}
 	}
-	elements := options.arrange(c, c.collect(key))
+	return options, options.arrange(c, c.collect(key)), true
+}
+
+func sortKey(c *run) {
+	options, elements, ok := c.selectSorted()
+	if !ok {
+		return
+	}
 	if c.writes {
 		options.storeResult(c, elements)
 		return
@@ -168,7 +176,7 @@ func sortKey(c *run) {
 	}
 	c.prepaid = len(options.gets) == 1 // or else the reply may repeat each member
 	if c.prepaid && string(options.gets[0]) == "#" && len(elements) > 0 {
-		c.expect(key.Size(), len(elements))
+		c.expect(c.Tx.Key(c.args[1]).Size(), len(elements))
 	}
 	c.Array(len(elements) * len(options.gets))
 	for i := range c.following(elements, options.gets...) {

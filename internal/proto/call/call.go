@@ -77,6 +77,11 @@ type Call struct {
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
 
+	// NeedsSurvey says that, when the write was last forecast, what it will store could not be told at once.
+	NeedsSurvey bool
+	// Forecast is what the Machine has found that it will store. It is valid until the call is admitted.
+	Forecast any
+
 	// Derived is what the Machine has worked out from a long call, so as to do that once.
 	Derived any
 
@@ -107,6 +112,7 @@ func New(payload []byte) *Call {
 // Reset makes c the call in another payload, and keeps its memory.
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
+	c.NeedsSurvey, c.Forecast = false, nil
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
 

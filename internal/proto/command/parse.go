@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"strconv"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -79,6 +80,12 @@ func (c *Command) MaySetExpiry() bool {
 // MayStream reports whether the command may store a large result. A pop without a count does not, nor SORT without STORE.
 func (c *Command) MayStream() bool {
 	return c.Spec.Is(StreamsResult) && len(c.Args) > 2 && !c.OnlySorts()
+}
+
+// CopiesOtherKeys reports whether the command's result may hold the values of keys that it does not name.
+func (c *Command) CopiesOtherKeys() bool {
+	isGet := func(option []byte) bool { return IsWord(option, "get") }
+	return c.Spec.Is(FollowsPatterns) && slices.ContainsFunc(c.Args[2:], isGet)
 }
 
 // Renames reports whether the command gives its first key's value the name of its second.

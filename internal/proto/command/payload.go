@@ -111,6 +111,8 @@ type Call struct {
 	Commands []Command
 	// Streaming has the indexes of the commands that may stream their results, or rename what a later one streams.
 	Streaming []int32
+	// Fetches says that one of those copies other keys, and FetchesAfterChange that a command before it may change them.
+	Fetches, FetchesAfterChange bool
 	// Identity is equal for two calls exactly when they ask for the same thing.
 	// It leaves out the watches, which a retry on a new connection has lost.
 	Identity []byte
@@ -146,6 +148,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.IsBlock, c.Writes, c.MayGrow = flags&flagBlock != 0, flags&flagWrites != 0, flags&flagMayGrow != 0
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
+	c.Fetches, c.FetchesAfterChange = false, false
 	if c.IsBlock {
 		err := c.decodeWatches(in.Bytes(), mostArguments)
 		if err != nil {
@@ -249,6 +252,10 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	next.findKeys()
 	if next.MayStream() || next.Renames() {
 		c.Streaming = append(c.Streaming, int32(len(c.Commands)-1))
+		if !c.FetchesAfterChange && next.CopiesOtherKeys() {
+			c.Fetches = true
+			c.FetchesAfterChange = slices.ContainsFunc(c.Commands[:len(c.Commands)-1], func(earlier Command) bool { return earlier.Changes() })
+		}
 	}
 	return true
 }

@@ -37,6 +37,8 @@ const (
 	notLoaded
 	noMemory
 	noReplyRoom
+	// noDiskRoom lasts while other partitions' writes may take more than the disks have.
+	noDiskRoom
 	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that may meet a limit.
 	awaitsEarlier
 )
@@ -58,7 +60,7 @@ func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 	switch why {
 	case noLogRoom:
 		return &q.writers
-	case notLoaded, noMemory, noReplyRoom, awaitsEarlier:
+	case notLoaded, noMemory, noReplyRoom, noDiskRoom, awaitsEarlier:
 		return &q.blocked
 	default:
 		return &q.ready

@@ -58,6 +58,15 @@ func (r *replica) drainsFor(c *call.Call) bool {
 	return true
 }
 
+// forecast has the Machine look at what a write will store, and reports whether that may start.
+func (r *replica) forecast(c *call.Call) bool {
+	if len(c.Streaming) == 0 {
+		return true
+	}
+	c.Backups = r.followersRoom()
+	return r.host.Machine.Forecast(r.id, c, r.retry)
+}
+
 // entryInterval returns how often entries have been applied while the oldest write waited, once that is long. On a
 // busy core it is much more than their cost. Waiting for a sync is no sign of that, and the window must cover it.
 func (r *replica) entryInterval() time.Duration {

@@ -74,6 +74,11 @@ type Machine interface {
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
 	// MayOutrunDisk reports whether Admit can tell that a prepared write fits only once the entries before it, of so many bytes, have been applied.
 	MayOutrunDisk(p clustermap.PartitionID, c *call.Call, unappliedBytes int64) bool
+	// Forecast precedes Admit for a prepared write with [command.Call.Streaming] commands, and sets its NeedsSurvey. It returns
+	// false if other partitions' writes must be applied first. It must then be asked again at each tick, and may call ready sooner.
+	Forecast(p clustermap.PartitionID, c *call.Call, ready func()) bool
+	// Survey is Read for a write that needs it. It answers nothing, and finds out for Admit what the write will store.
+	Survey(p clustermap.PartitionID, c *call.Call, slice *call.Slice) call.Progress
 	// MayMeetLimit reports whether Apply could refuse a prepared call, if the entries before it have so much [call.Call.Growth].
 	MayMeetLimit(p clustermap.PartitionID, c *call.Call, growth uint64) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other

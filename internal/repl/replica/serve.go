@@ -114,8 +114,15 @@ func (r *replica) dispatch(p pending) obstacle {
 		return notLoaded
 	case p.Write && r.drainsFor(p.Call):
 		return noLogRoom
+	case p.Write && !r.forecast(p.Call):
+		return noDiskRoom
+	case p.Call.NeedsSurvey && !r.hasTime():
+		r.yield()
+		return noTurn
 	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
 		return noMemory
+	case p.Call.NeedsSurvey:
+		r.run(&runningCall{call: p.Call, pending: p})
 	case logged:
 		r.startWrite(p)
 	default:
@@ -170,6 +177,22 @@ func (r *replica) startWrite(p pending) {
 			p.NoteRefusal()
 		}
 		h.finish(p.Request, call.Done)
+	}
+}
+
+// endSurvey starts a write, unless that has become wrong while its survey paused.
+func (r *replica) endSurvey(p pending) {
+	switch h := r.host; {
+	case p.Abandoned.Load():
+		h.finish(p.Request, call.Unavailable)
+	case p.IsOutOfTurn():
+		p.DiscardReply()
+		h.refuseOutOfTurn(p.Request, true)
+	case r.serving() && !r.waitsForTime(p):
+		r.startWrite(p)
+	default:
+		r.holdFirst(p)
+		r.retry()
 	}
 }
 

@@ -223,6 +223,12 @@ func (*store) MayMeetLimit(clustermap.PartitionID, *call.Call, uint64) bool {
 
 func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
 
+func (*store) Forecast(clustermap.PartitionID, *call.Call, func()) bool { return true }
+
+func (*store) Survey(clustermap.PartitionID, *call.Call, *call.Slice) call.Progress {
+	return call.Finished
+}
+
 // MayOutrunDisk has a write wait behind many others.
 func (*store) MayOutrunDisk(_ clustermap.PartitionID, c *call.Call, _ int64) bool {
 	return c.Unapplied >= 64

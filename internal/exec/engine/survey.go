@@ -1,0 +1,97 @@
+package engine
+
+import (
+	"log/slog"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/handler"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A primary must know what a write will store before it logs it. Nearly always a look at a few keys in
+// memory tells. Otherwise it surveys the write: like a read, that keeps the partition, pauses and waits for the disk.
+
+// A forecast is what a call with stored results is admitted by.
+type forecast struct {
+	handler.DiskForecast
+	// unmeasured says that only the limit on a call bounds what it fetches.
+	unmeasured bool
+	failed     bool
+}
+
+// Forecast looks at what a prepared write will store, and sets its NeedsSurvey. It returns
+// false if the write must wait for others to be applied, and may then call ready.
+func (e *Engine) Forecast(id clustermap.PartitionID, c *call.Call, ready func()) (mayStart bool) {
+	defer survivePanic(id, func() { mayStart = true })
+	c.Forecast, c.NeedsSurvey = nil, false
+	if c.Kind != call.Command || c.Decode() != nil || len(c.Streaming) == 0 || c.Crowded {
+		return true
+	}
+	p := e.store.Partition(id)
+	f := e.glance(c, p)
+	c.Forecast = f
+	if c.Fetches && !e.takeFetchTurn(c, p, ready) {
+		return false
+	}
+	measurable, mayBeCopied := c.Fetches && !c.FetchesAfterChange, len(c.Streaming) > 1
+	c.NeedsSurvey = f.Partial || measurable && (mayBeCopied || !e.fitsFetchers(c, p, 1))
+	return true
+}
+
+// glance forecasts a call from what is in memory.
+func (e *Engine) glance(c *call.Call, p *values.Partition) *forecast {
+	f := new(forecast)
+	if len(c.Streaming) == 0 {
+		return f
+	}
+	f.unmeasured = c.Fetches
+	tx := p.Read()
+	defer tx.End()
+	f.Add(p, tx, &c.Call, e.outlook(c, p))
+	return f
+}
+
+func (e *Engine) outlook(c *call.Call, p *values.Partition) handler.Outlook {
+	return handler.Outlook{Tight: e.isTight(c), Earlier: func(key []byte) values.Size { return e.promises.sizeOf(p, key) }}
+}
+
+// takeForecast returns the forecast of a call that is being admitted.
+func (e *Engine) takeForecast(c *call.Call, p *values.Partition) *forecast {
+	f, found := c.Forecast.(*forecast)
+	c.Forecast = nil
+	if !found {
+		return e.glance(c, p)
+	}
+	return f
+}
+
+// Survey gives a slice to the forecast of a write that needs it. If that is left unfinished, the partition's next call must be the same.
+func (e *Engine) Survey(id clustermap.PartitionID, c *call.Call, slice *call.Slice) call.Progress {
+	f := c.Forecast.(*forecast)
+	x, fresh := e.executionFor(id, c, nil)
+	x.surveyed = f
+	progress, err := x.proceed(slice, fresh)
+	if err != nil {
+		slog.Error("the forecast of a write failed", "partition", id, "error", err)
+		f.failed = true
+	}
+	return progress
+}
+
+// survey ends early at a limit on a call. The write does all that the survey does, so it is about to be refused for that.
+func (x *execution) survey() {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil, values.Refusal:
+		default:
+			panic(cause)
+		}
+	}()
+	f, outlook := x.surveyed, x.outlook(x.call, x.partition)
+	f.DiskForecast, outlook.Surveys = handler.DiskForecast{}, true
+	x.tx.RunOn(x.coroutine)
+	x.tx.EnforceLimits()
+	f.Add(x.partition, x.tx, &x.call.Call, outlook)
+	f.unmeasured = x.call.FetchesAfterChange
+}

@@ -1,0 +1,189 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/storetest"
+)
+
+const fetchingSort = "SORT {t}ids BY nosort GET {t}item:* STORE {t}out"
+
+// reserve is what the backups have free beyond their room.
+const reserve = 4 << 20
+
+// offer takes a line through a primary's checks when the backups have some room. It is not applied.
+func (n *node) offer(id clustermap.PartitionID, line string, room int64) (held, admitted bool) {
+	c := n.prepareFor(id, payloadOf(n, line))
+	c.Backups = &call.Room{Growth: room, Spare: room + reserve}
+	n.onCore(func() {
+		held = !n.forecastWhole(id, c)
+		admitted = !held && n.engine.Admit(id, c, n.now, &call.Reply{})
+	})
+	return held, admitted
+}
+
+func TestWhatAWriteWillStoreIsKnownBeforeItIsLogged(t *testing.T) {
+	const size = 1_000_000
+	numbered := func(format string, count int) (line string) {
+		for i := range count {
+			line += fmt.Sprintf(format, i)
+		}
+		return line
+	}
+	tiny, tenth := strings.Repeat("COPY {t}tiny {t}a REPLACE;", 290), strings.Repeat("x", size/10)
+	for name, line := range map[string]string{
+		"strings that SORT fetches":  fetchingSort,
+		"fields that SORT fetches":   "SORT {t}ids GET {t}hash:*->f STORE {t}out",
+		"two patterns and a limit":   "SORT {t}ids LIMIT 0 5 GET {t}item:* GET {t}hash:*->f STORE {t}out",
+		"members that SORT repeats":  "SORT {t}set ALPHA" + strings.Repeat(" GET #", 10) + " STORE {t}out",
+		"a copy of what SORT stores": "SORT {t}ids LIMIT 0 5 GET {t}item:* STORE {t}out; COPY {t}out {t}b",
+		"a large copy last":          tiny + "COPY {t}large {t}b",
+		"a large copy first":         "COPY {t}large {t}b;" + tiny + tiny,
+		"a copy behind many keys":    numbered("DEL {t}k%d;", 300) + "COPY {t}large {t}b",
+		"a copy behind many members": "SREM {t}none" + numbered(" %d", 1100) + "; COPY {t}large {t}b",
+		"a copy of a key filled late": strings.Repeat("INCR {t}n;", 5000) + "SET {t}new " + tenth + ";" +
+			numbered("COPY {t}new {t}c%d;", 10),
+		"a copy of a key of MSET": "MSET {t}k 1 {t}new " + tenth + ";" + numbered("COPY {t}new {t}c%d;", 10),
+		"a union's last source":   "SUNIONSTORE {t}b" + numbered(" {t}k%d", 300) + " {t}members",
+	} {
+		for _, cold := range []bool{false, true} {
+			n := newNode(t, engine.Options{})
+			n.do("SET {t}tiny 1; SET {t}large " + strings.Repeat("x", size) + "; RPUSH {t}ids" + strings.Repeat(" 1", 10))
+			n.do("SET {t}item:1 " + tenth + "; HSET {t}hash:1 f " + tenth + "; SADD {t}set " + tenth + "; SADD {t}members" + numbered(" %d"+tenth, 10))
+			if cold {
+				n.reopen()
+			}
+			_, inLess := n.offer(testPartition, line, size*0.9)
+			_, inMore := n.offer(testPartition, line, size*1.1)
+			if inLess || !inMore {
+				t.Errorf("%s, cold %t: admitted with too little room: %t, and with enough: %t", name, cold, inLess, inMore)
+			}
+		}
+	}
+}
+
+func TestSortThatFetchesLeavesRoomForThoseOfOtherPrimaries(t *testing.T) {
+	const size = 10 * reserve
+	n := newNode(t, engine.Options{})
+	n.do("SET {t}item:1 " + strings.Repeat("x", reserve) + "; RPUSH {t}ids" + strings.Repeat(" 1", 10))
+	_, inTwice := n.offer(testPartition, fetchingSort, 2*size)
+	_, inThrice := n.offer(testPartition, fetchingSort, 3*size)
+	if inTwice || !inThrice {
+		t.Errorf("admitted with room for two: %t, and for three: %t", inTwice, inThrice)
+	}
+}
+
+func TestForecastsThatRestOnEachOtherDoNotOverflow(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("SADD {t}a " + strings.Repeat("x", 1<<10))
+	for doublings := 50; doublings < 70; doublings++ {
+		if _, admitted := n.offer(testPartition, strings.Repeat("SUNIONSTORE {t}a {t}a {t}a;", doublings), 100); admitted {
+			t.Errorf("%d unions were admitted with no room for one", doublings)
+		}
+	}
+}
+
+func TestMalformedBlockIsForecast(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("SET {t}s 1")
+	for _, line := range []string{"SORT {t}s GET # STORE {t}o", "SORT {t}l GET other* STORE {t}o", "SORT {t}l LIMIT a b GET # STORE {t}o"} {
+		if _, admitted := n.offer(testPartition, line+"; COPY {t}s {t}c", 1<<40); !admitted {
+			t.Errorf("%s was not left to give its own error", line)
+		}
+	}
+}
+
+func TestSortsThatFetchTakeTurnsWhileRoomIsShort(t *testing.T) {
+	const block, partitions = "RPUSH {t}ids 1;" + fetchingSort, 24
+	limit := newestSettings.CallBytes
+	for _, c := range []struct {
+		line   string
+		room   int64
+		atOnce int
+	}{{fetchingSort, 1 << 20, 1}, {block, 2 * limit, 1}, {block, 13 * limit, 3}, {fetchingSort, 13 * limit, 3}, {block, 1 << 40, partitions}} {
+		n := newNode(t, engine.Options{})
+		apply := func(id clustermap.PartitionID, seq clustermap.Seq, payload []byte) {
+			entry := n.nextEntry(payload)
+			entry.Seq = seq
+			n.applyTo(id, entry, n.prepareFor(id, payload), nil)
+		}
+		var waiting []clustermap.PartitionID
+		for id := range clustermap.PartitionID(partitions) {
+			apply(id, 1, call.SettingsPayload(newestSettings))
+			waiting = append(waiting, id)
+		}
+		for len(waiting) > 0 {
+			var started, still []clustermap.PartitionID
+			for _, id := range waiting {
+				switch held, admitted := n.offer(id, c.line, c.room); {
+				case held:
+					still = append(still, id)
+				case admitted:
+					started = append(started, id)
+				default:
+					t.Fatalf("%s was refused with %d MiB", c.line, c.room>>20)
+				}
+			}
+			if len(started) != c.atOnce {
+				t.Fatalf("%d of %s started together with %d MiB, want %d", len(started), c.line, c.room>>20, c.atOnce)
+			}
+			for _, id := range started {
+				apply(id, 2, payloadOf(n, c.line))
+			}
+			waiting = still
+		}
+	}
+}
+
+func TestSortThatWaitsIsWokenAndGoesFirst(t *testing.T) {
+	const other, room = testPartition + 1, 1 << 20
+	n := newNode(t, engine.Options{})
+	settings := call.Entry{Payload: call.SettingsPayload(newestSettings)}
+	n.applyTo(other, settings, n.prepareFor(other, settings.Payload), nil)
+	n.offer(testPartition, fetchingSort, room)
+	waiting, woken := n.prepareFor(other, payloadOf(n, fetchingSort)), false
+	waiting.Backups = &call.Room{Growth: room, Spare: room}
+	ask := func() (mayStart bool) { return n.engine.Forecast(other, waiting, func() { woken = true }) }
+	n.onCore(func() {
+		entry, next := n.nextEntry(payloadOf(n, fetchingSort)), call.New(payloadOf(n, fetchingSort))
+		next.Backups = waiting.Backups
+		askedAt := time.Now()
+		if ask() {
+			t.Error("two sorts started together")
+		}
+		n.check(n.applyWhole(testPartition, &entry, call.New(entry.Payload), nil))
+		passed := n.engine.Forecast(testPartition, next, func() {}) || !ask()
+		if passed && time.Since(askedAt) < 500*time.Millisecond { // after that it has lost its place
+			t.Error("a partition's next sort passed one that had been waiting")
+		}
+	})
+	storetest.Eventually(t, "it is woken", func() (is bool) {
+		n.onCore(func() { is = woken })
+		return is
+	})
+}
+
+func TestSortThatCannotBeMeasuredIsChargedWhatItStored(t *testing.T) {
+	const block, size = "RPUSH {t}ids 1 1 1 1 1 1 1 1 1 1;" + fetchingSort, 1 << 20
+	n := newNode(t, engine.Options{})
+	n.do("SET {t}item:1 " + strings.Repeat("x", size))
+	limit := newestSettings.CallBytes
+	if _, admitted := n.offer(testPartition, block, 5*size); admitted {
+		t.Fatal("it was admitted with room for half of its result")
+	}
+	if _, admitted := n.offer(testPartition, block, limit+size); !admitted {
+		t.Fatal("it was refused with room for its limit")
+	}
+	began := time.Now()
+	n.apply(n.nextEntry(payloadOf(n, block)), nil)
+	_, admitted := n.offer(testPartition, "COPY {t}item:1 {t}b", 5*size)
+	if admitted && time.Since(began) < time.Second { // after that the backups have told their room again
+		t.Error("its result did not count against a room that was told before it ran")
+	}
+}

@@ -1,0 +1,156 @@
+package handler
+
+import (
+	"iter"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// This file adds up the forecasts of a call's commands.
+
+// A DiskForecast is what a call will store, beyond what it carries.
+type DiskForecast struct {
+	// Bytes will be written, and Seldom may be.
+	Bytes, Seldom int64
+	// Sizes has the keys that it makes, but for small ones.
+	Sizes map[string]values.Size
+	// Partial says that only a survey can tell it all.
+	Partial bool
+}
+
+// An Outlook is what a forecast goes by, beside the partition.
+type Outlook struct {
+	// Earlier gives the sizes of keys that earlier calls are about to make.
+	Earlier func(key []byte) values.Size
+	// A forecast that rests on others can be far too high, so only on a Tight disk does one rest on results too small to stream.
+	Tight bool
+	// Surveys says that the Tx can pause. The forecast then covers a call of any length, and reads what it needs from the disk.
+	Surveys bool
+}
+
+type callForecaster struct {
+	Scope
+	Outlook
+	*DiskForecast
+	// measuresSort says that the command is a SORT that fetches, and sees its keys as they are now.
+	measuresSort bool
+}
+
+// Add takes a call of which a command may stream. What it has added stays if the Tx refuses to go on.
+func (d *DiskForecast) Add(p *values.Partition, tx *values.Tx, c *command.Call, outlook Outlook) {
+	w := &callForecaster{Scope: Scope{Partition: p, Tx: tx}, Outlook: outlook, DiskForecast: d}
+	commands := c.Commands[:c.Streaming[len(c.Streaming)-1]+1]
+	if !w.Surveys && isLong(commands) {
+		d.Partial = true
+		return
+	}
+	changed := false
+	for i := range w.ahead(len(commands), func(i int, batch *values.Batch) { addHeaders(batch, &commands[i]) }) {
+		cmd := &commands[i]
+		switch {
+		case cmd.Renames():
+			w.expect(cmd.Args[2], w.sizeOf(cmd.Args[1]))
+		case cmd.MayStream():
+			w.measuresSort = w.Surveys && !changed && cmd.CopiesOtherKeys()
+			w.addResult(cmd)
+		case cmd.Spec.Is(command.MayGrow):
+			w.addArguments(cmd)
+		}
+		changed = changed || cmd.Changes()
+	}
+}
+
+func isLong(commands []command.Command) bool {
+	looks := mostForecast
+	for i := 0; i < len(commands) && looks >= 0; i++ {
+		looks -= max(commands[i].KeyCount(), 1)
+	}
+	return looks < 0
+}
+
+// ahead yields 0 to count-1. A survey may pause at each, and loads what the next ones want.
+func (w *callForecaster) ahead(count int, want func(i int, batch *values.Batch)) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range w.Tx.Ahead(count, want) {
+			if w.Surveys {
+				w.Tx.Step(1)
+			}
+			if !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+func addHeaders(batch *values.Batch, cmd *command.Command) {
+	for i := 0; i < cmd.KeyCount() && !batch.Full(); i++ {
+		batch.Add(cmd.KeyAt(i), values.Hint{HeaderOnly: true})
+	}
+}
+
+// keysOf yields the numbers of a command's keys.
+func (w *callForecaster) keysOf(cmd *command.Command) iter.Seq[int] {
+	return w.ahead(cmd.KeyCount(), func(i int, batch *values.Batch) { batch.Add(cmd.KeyAt(i), values.Hint{HeaderOnly: true}) })
+}
+
+// addArguments follows a command that fills keys, which a later one may copy.
+func (w *callForecaster) addArguments(cmd *command.Command) {
+	if cmd.Spec.Keys.Step != 2 {
+		w.expect(cmd.Key, w.sizeOf(cmd.Key).Plus(values.Size{Elements: 1, Bytes: argumentBytes(cmd)}))
+		return
+	}
+	for i := range w.keysOf(cmd) {
+		w.expect(cmd.KeyAt(i), larger(w.sizeOf(cmd.KeyAt(i)), values.Size{Elements: 1, Bytes: int64(len(cmd.ValueAt(i)))}))
+	}
+}
+
+func (w *callForecaster) addResult(cmd *command.Command) {
+	if w.Surveys && cmd.KeyCount() > 2 { // so that many headers are read in each wait
+		for i := range w.keysOf(cmd) {
+			w.sizeOf(cmd.KeyAt(i))
+		}
+	}
+	next := newForecaster(&w.Scope, cmd, w).forecast()
+	written := capped(next.Written)
+	w.Seldom = max(w.Seldom, next.Seldom.DiskBytes())
+	if written.Elements == 0 {
+		return
+	}
+	w.Bytes = min(w.Bytes+written.DiskBytes(), beyondAnyDisk)
+	switch {
+	case cmd.Spec.Is(command.ReplacesFirstKey):
+		w.expect(cmd.Key, written)
+	case cmd.Spec.Is(command.MayGrow):
+		w.expect(cmd.KeyAt(cmd.KeyCount()-1), written)
+	}
+}
+
+// beyondAnyDisk keeps forecasts that rest on each other from overflowing.
+const beyondAnyDisk = 1 << 52
+
+func capped(size values.Size) values.Size {
+	return values.Size{Elements: min(size.Elements, beyondAnyDisk), Bytes: min(size.Bytes, beyondAnyDisk)}
+}
+
+// sizeOf returns the most that a key holds, now or once the commands so far have run.
+func (w *callForecaster) sizeOf(name []byte) values.Size {
+	expected := larger(w.Sizes[string(name)], w.Earlier(name))
+	if w.Surveys {
+		return larger(w.Tx.SizeOf(name), expected)
+	}
+	key, known := w.Partition.Summarize(name)
+	w.Partial = w.Partial || !known
+	return larger(key.Size, expected)
+}
+
+func (w *callForecaster) expect(key []byte, size values.Size) {
+	const leastExpected = 256
+	if size.DiskBytes() < leastExpected || !w.Tight && !w.Partition.Streams(size) {
+		return
+	}
+	if w.Sizes == nil {
+		w.Sizes = map[string]values.Size{}
+	}
+	w.Sizes[string(key)] = size
+}
