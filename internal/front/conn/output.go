@@ -29,6 +29,12 @@ func (c *Conn) flush() error {
 		if c.order.lull.keepsLast && op.nextReply == nil {
 			return c.sendOutput()
 		}
+		if op.unawaited && op.hasMore() {
+			op.guardStream()
+		}
+		if op.isGathering() {
+			break
+		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside()
 			break
@@ -64,6 +70,8 @@ func (op *Call) pulled(err error) {
 	switch c := op.conn; {
 	case c.state >= orphaned:
 		op.Release()
+	case op.isGathering():
+		op.gather(err)
 	case err != nil:
 		c.evict(err.Error())
 	}
@@ -85,6 +93,9 @@ func (c *Conn) congested() bool { return !c.backlog.empty() || !c.socket.drained
 // render moves what a call has of its reply to the worker's output.
 func (c *Conn) render(op *Call) error {
 	w := c.worker
+	if err := c.sendGathered(op); err != nil {
+		return err
+	}
 	if op.tag != untagged {
 		w.output = resp.AppendWireInt(w.output, op.tag)
 		op.tag = untagged
