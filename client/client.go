@@ -27,25 +27,26 @@ type Client struct {
 	pipelines pipelineLoad
 	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
 
-	mu           sync.Mutex
-	closed       bool
-	router       router
-	watcher      watcher
-	lanes        map[laneKey]*lane // only those with requests
-	unread       map[laneKey]int   // counts the reads of streams whose callers have yet to fetch some pieces
-	conns        map[string]*conn  // by address
-	lost         lostConns
-	failed       failedDials
-	denied       denials
-	probes       pacer
-	retries      retryBudget
-	patientUntil instant     // retries are rationed from then on
-	reviewer     *time.Timer // runs while there are lanes
-	reviewDue    instant
-	starvedUntil instant     // the last review that came late
-	finished     requestList // requests whose callbacks unlock must run
-	gathered     int         // bytes of long replies that no caller has yet
-	stats        Stats
+	mu            sync.Mutex
+	closed        bool
+	router        router
+	watcher       watcher
+	lanes         map[laneKey]*lane // only those with requests
+	unread        map[laneKey]int   // counts the reads of streams whose callers have yet to fetch some pieces
+	conns         map[string]*conn  // by address
+	lost          lostConns
+	failed        failedDials
+	denied        denials
+	probes        pacer
+	retries       retryBudget
+	patientUntil  instant     // retries are rationed from then on
+	troubledUntil instant     // an outage counts as recent until then
+	reviewer      *time.Timer // runs while there are lanes
+	reviewDue     instant
+	starvedUntil  instant     // the last review that came late
+	finished      requestList // requests whose callbacks unlock must run
+	gathered      int         // bytes of long replies that no caller has yet
+	stats         Stats
 }
 
 // Stats counts what a Client has done since it was made.

@@ -21,7 +21,10 @@ const (
 // the nodes for a while, although they can carry the load and every request can still be served.
 const outageAftermath = 15 * time.Second
 
-func (c *Client) noteOutage(now instant) { c.patientUntil = now + outageAftermath }
+func (c *Client) noteOutage(now instant) {
+	c.patientUntil = now + outageAftermath
+	c.noteTrouble(now)
+}
 
 // backoffStream names the lanes in which refused requests of no stream wait, so that new ones need not.
 const backoffStream streamID = 1<<48 - 1

@@ -15,6 +15,9 @@ var (
 
 const longestReviewGap = 250 * time.Millisecond
 
+// probePatience is far longer than a backup takes to name a primary that it hears.
+const probePatience = 500 * time.Millisecond
+
 func (c *Client) scheduleReview(delay time.Duration, now instant) {
 	c.reviewDue = now + delay
 	if c.reviewer == nil {
@@ -155,9 +158,14 @@ func (c *Client) probe(partition int, quiet string) {
 	}
 	c.stats.Probes++
 	wire := resp.AppendCommand(nil, "TALLOW", "PARTITION", strconv.Itoa(partition), "DBSIZE")
+	unanswered := c.after(probePatience, func() { c.noteTrouble(now()) })
 	c.connTo(backup).ask(wire, func(_ Reply, err error) {
 		primary := backup
-		if code, isReply := err.(Error); isReply && code.verdict() == moved { //nolint:errorlint // Replies are never wrapped.
+		code, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.
+		if isReply || err == nil {
+			unanswered.Stop()
+		}
+		if isReply && code.verdict() == moved {
 			primary = code.movedTo()
 		} else if err != nil {
 			return

@@ -176,6 +176,7 @@ func (op *Call) start(size int, write bool) {
 	c := op.conn
 	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
 	c.hasWritten = c.hasWritten || write
+	op.noteStart()
 	c.started.add(op)
 	op.holdRequest(size)
 }
@@ -230,6 +231,7 @@ func (op *Call) returned() {
 	c := op.conn
 	w := c.worker
 	c.started.remove(op)
+	c.noteDelay()
 	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 	c.noteReply(op)
 	op.LeaveBudget()

@@ -73,6 +73,7 @@ type Conn struct {
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order
+	delay    delay
 	// blockStart is that of the latest MULTI.
 	blockStart blockStart
 
@@ -146,6 +147,7 @@ func (c *Conn) touch() {
 
 // advance does whatever the latest events have made possible.
 func (c *Conn) advance() {
+	c.endDelay()
 	holds, inLull := c.awaitLull()
 	holds = holds || c.holdsReplies() || c.awaitsGap()
 	if c.state < orphaned && !holds {

@@ -11,9 +11,6 @@ import (
 // data waits at its own gate for the earlier calls, in any partition, whose replies may be streamed. Calls to
 // other partitions go on meanwhile. The wait is part of its time, or an outage could hold a pipeline twice.
 
-// mostSpent leaves a call that has waited the time to commit.
-const mostSpent = 3500 * time.Millisecond
-
 // mostChained bounds the ranges that are waited for although they wait at a gate themselves, until the connection has
 // answered all. Each may cost a commit, so a deep pipeline would outlast its client's timeout and lose all its replies.
 // The later ones are gathered instead, if they turn out long.

@@ -88,7 +88,8 @@ func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
 			next.startedAt = now
 		}
 		if partition != op.Partition {
-			next.Spent = min(now-max(next.startedAt, o.fragile.streamedAt), mostSpent)
+			next.Spent = min(now-max(next.startedAt, o.fragile.streamedAt), op.conn.mostSpent())
+			next.Delayed = min(next.Delayed, op.conn.mostSpent()-next.Spent)
 		}
 		if next.Follows(o.barrier) { // what has arrived since that refusal is behind this one
 			o.barrier = max(o.barrier, next.Number)

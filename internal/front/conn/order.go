@@ -160,7 +160,8 @@ func (op *Call) noteError(message string) {
 	case message == command.ErrOverloaded.Error() && op.Outcome == 0: // NoteShed has been told, unless it only follows another
 	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN" || code == "LOADING":
 		op.noteRefusal()
-		coversAll = coversAll || op.holdsOtherPartitions() // or they would wait as long again
+		// Or else those that have waited for it would wait as long again.
+		coversAll = coversAll || op.holdsOtherPartitions() || code != "TRYAGAIN" && op.usedLastTime()
 	case (op.returnsData || op.Takes || op.Outcome != 0 && !op.Write || op.spans && !op.Write) && command.Withholds(message):
 		op.noteRefusal()
 		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows

@@ -83,7 +83,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.Loops = cmp.Or(clients.Loops, min(defaultLoops(runtime.GOMAXPROCS(0)), max(sockets/socketsForLoop, 1)))
 	wait.MakeRoom(clients.Loops)
 	clients.MaxPipeline, clients.MaxPipelineBytes, clients.ShutdownGrace = maxPipeline, maxPipelineBytes, shutdownGrace
-	clients.StartedCallBytes = callBytes
+	clients.StartedCallBytes, clients.RequestTimeout = callBytes, model.Timeout()
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,

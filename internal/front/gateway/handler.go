@@ -91,8 +91,16 @@ func (h *handler) wait(op *conn.Call, send func(client.Callback)) {
 	}
 }
 
+// charged returns how much of a command's delay counts towards its time. None does behind work that is merely slow.
+func (h *handler) charged(delay time.Duration) time.Duration {
+	if delay > 0 && h.client.SeesOutage() {
+		return delay
+	}
+	return 0
+}
+
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done client.Callback) {
-	stream := h.stream.InTurn(op.Turn).HavingSpent(op.Spent)
+	stream := h.stream.InTurn(op.Turn).HavingSpent(op.Spent + h.charged(op.Delayed))
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
@@ -129,7 +137,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done client.Callback) {
-		h.stream.InTurn(op.Turn).HavingSpent(op.Spent).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.stream.InTurn(op.Turn).HavingSpent(op.Spent+h.charged(op.Delayed)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

@@ -20,11 +20,17 @@ func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
 		return
 	}
 	request, cluster, write := keyspace.NewRequest(parsed), wholeCluster{h.client}, parsed.Writes()
+	spent, walks := h.charged(h.conn.Delayed()), parsed.Spec.Merge == command.MergeKeys
 	op.Go(write, func(ctx context.Context) ([]byte, error) {
-		if write { // it takes two steps, and must not begin the second when its client is about to resend it
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, cluster.Timeout())
-			defer cancel()
+		limited, cancel := context.WithTimeout(ctx, cluster.Timeout()-spent)
+		defer cancel()
+		switch {
+		case walks && spent > 0: // it may take long, so only its search for an outage is limited
+			if _, err := cluster.DBSize(limited); err != nil {
+				return nil, asReply(err)
+			}
+		case write || spent > 0: // a write takes two steps, and must not begin the second when its client is about to resend it
+			ctx = limited
 		}
 		reply, err := request.Run(ctx, cluster)
 		if err != nil {

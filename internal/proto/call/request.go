@@ -36,6 +36,8 @@ type Request struct {
 	Waited time.Duration
 	// Spent is how much of the time for which it may be held has gone by before that, and is not part of Waited.
 	Spent time.Duration
+	// Delayed is how long its connection stood still before it was read. That counts like Spent, but only in an outage.
+	Delayed time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.
