@@ -47,6 +47,7 @@ type Call struct {
 	isPiece                      bool   // its reply continues one that has begun
 	pieces                       Pieces // the rest of its reply, if another process has it
 	cameInPieces                 bool
+	hasID                        bool // its client has given it a request ID
 	failedWatch                  bool
 	execNumber                   uint64         // of the EXEC for which a MULTI's reply is withheld
 	spans                        bool           // several partitions

@@ -25,6 +25,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	}
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
+	op.hasID = parsed.RequestID != nil
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)

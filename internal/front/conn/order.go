@@ -20,6 +20,8 @@ type order struct {
 	// since is the oldest command that the next may not overtake, or zero for none.
 	since    uint64
 	refusals call.Refusals
+	// opening is the latest command that came while a plain client was owed no reply, until it has its own.
+	opening uint64
 	// resent is the latest command, or MULTI, that NoteResend has announced.
 	resent uint64
 	// barrier is the latest command whose refusal covers all partitions, and refused the latest with any but a redirect.
@@ -75,6 +77,8 @@ func (c *Conn) noteArrival() {
 	o.since = c.commands + 1
 	if oldest := c.replies.head; oldest != nil {
 		o.since = oldest.Number
+	} else {
+		o.opening = o.since
 	}
 	if o.lull.first != 0 {
 		o.since = min(o.since, o.lull.first)

@@ -29,6 +29,9 @@ func (c *Conn) flush() error {
 		if c.order.lull.keepsLast && op.nextReply == nil {
 			return c.sendOutput()
 		}
+		if op.Number == c.order.opening {
+			op.preventResend()
+		}
 		if op.unawaited && op.hasMore() {
 			op.guardStream()
 		}

@@ -42,7 +42,7 @@ func (c *Conn) exec(op *Call) {
 		op.Refuse(err.Error())
 		return
 	}
-	op.Takes, op.returnsData = block.Takes(), block.MayOutgrow()
+	op.Takes, op.returnsData, op.hasID = block.Takes(), block.MayOutgrow(), block.HasRequestID()
 	if block.MayBreakOff() {
 		op.noteFragile()
 	}

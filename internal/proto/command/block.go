@@ -104,6 +104,9 @@ func (b *Block) Takes() bool { return b.taking.Takes }
 // MayBreakOff reports whether the block's reply may be streamed, with no stored copy to go on from, even through the gateway.
 func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || b.startsKeyless) }
 
+// HasRequestID reports whether the block is under ONCE.
+func (b *Block) HasRequestID() bool { return len(b.requestID) > 0 }
+
 // MayOutgrow is [Taking.MayOutgrow] for the block.
 func (b *Block) MayOutgrow() bool { return b.taking.MayOutgrow }
 

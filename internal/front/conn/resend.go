@@ -1,0 +1,64 @@
+package conn
+
+import (
+	"slices"
+	"strings"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// go-redis sends a whole pipeline again if its first reply invites a retry, and so repeats the writes that have run.
+// If there may be any, that reply becomes an UNKNOWN, which go-redis leaves to its caller.
+
+const (
+	resendingLibrary = "go-redis("
+	partlyRunPrefix  = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
+)
+
+// errorCode returns the first word of the call's reply, if that is an error.
+func (op *Call) errorCode() string {
+	var message string
+	switch body := op.Reply.Body; {
+	case op.isError():
+		message = resp.ErrorMessage(body)
+	case op.rendered && len(body) > 0 && body[0] == '-':
+		message = string(body[1:min(len(body), len(overloadedReply))])
+	}
+	code, _, _ := strings.Cut(message, " ")
+	return code
+}
+
+func invitesRetry(code string) bool {
+	return code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
+}
+
+// preventResend is called for the first reply of a pipeline, as that is about to be sent.
+func (op *Call) preventResend() {
+	op.conn.order.opening = 0
+	if !strings.HasPrefix(op.conn.session.Library(), resendingLibrary) || !invitesRetry(op.errorCode()) || !op.precedesWrite() {
+		return
+	}
+	if op.rendered {
+		op.Reply.Body = slices.Insert(op.Reply.Body, 1, []byte(partlyRunPrefix)...)
+		return
+	}
+	op.Reply.Body = resp.AppendError(nil, partlyRunPrefix+resp.ErrorMessage(op.Reply.Body))
+}
+
+// precedesWrite reports whether a write without a request ID has run behind the call, or may yet.
+func (op *Call) precedesWrite() bool {
+	for later := op.nextReply; later != nil; later = later.nextReply {
+		if !later.Write || later.hasID {
+			continue
+		}
+		if !later.answered || later.pulling {
+			return true
+		}
+		if code := later.errorCode(); !invitesRetry(code) && code != "MOVED" {
+			return true
+		}
+	}
+	c := op.conn
+	refusesUnread := max(c.order.barrier, c.spell.barrier) >= op.Number
+	return !refusesUnread && (c.midRequest() || c.socket.hasInput())
+}
