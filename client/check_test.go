@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 func TestGatewayPopsOnlyRightAfterAReply(t *testing.T) {
@@ -73,6 +76,19 @@ func TestTimeSpentAtTheGatewayCountsTowardsTheTimeout(t *testing.T) {
 	c.unlock()
 	age(c, patience)
 	_ = popped.wantError(t, "CLUSTERDOWN")
+}
+
+func TestUnansweredProbeIsASignOfAnOutage(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{Timeout: time.Hour})
+	send(t, c.Stream(), "GET", "k")
+	f.nodes[0].expect("GET k")
+	testcluster.Eventually(t, func() error {
+		if !c.SeesOutage() {
+			return errors.New("the client sees no outage")
+		}
+		return nil
+	})
 }
 
 func TestGatewayChecksBeforeABlockThatHasNoRequestID(t *testing.T) {

@@ -29,14 +29,14 @@ func (c Caller) HavingSpent(wait time.Duration) Caller {
 }
 
 // SeesOutage is for Tallow's gateway. It reports whether a node has failed this client, or left a probe unanswered,
-// within about one Timeout. A partition that is merely busy does neither.
+// within two Timeouts. A partition that is merely busy does neither.
 func (c *Client) SeesOutage() bool {
 	c.mu.Lock()
 	defer c.unlock()
 	return now() < c.troubledUntil
 }
 
-func (c *Client) noteTrouble(now instant) { c.troubledUntil = now + c.options.Timeout }
+func (c *Client) noteTrouble(now instant) { c.troubledUntil = now + 2*c.options.Timeout }
 
 // A node serves one connection's requests to a partition in their order. Once it owes crowdedDebts, a stream
 // that takes turns has only turnLength in flight, or a few deep pipelines would stand before every other client.

@@ -38,7 +38,7 @@ type Call struct {
 	previousStarted, nextStarted *Call
 	tag                          int64
 	protocol                     resp.Protocol
-	startedAt                    time.Duration
+	startedAt, clockAtStart      time.Duration
 	bytes                        int // counted in the conn's callBytes
 	requestBytes                 int // the part of those that its request takes
 	answered                     bool

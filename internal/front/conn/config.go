@@ -34,8 +34,9 @@ type Config struct {
 	// StallTimeout is how long a client may leave replies unread, a request
 	// unfinished, or the password unsaid. The default is a minute.
 	StallTimeout time.Duration
-	// RequestTimeout is how long the service tries a request. The default is 4 s.
-	RequestTimeout time.Duration
+	// RequestTimeout is how long the service tries a request, and ClientMargin how much longer
+	// a stock client waits for a pipeline. The defaults are 4 s and 1 s.
+	RequestTimeout, ClientMargin time.Duration
 	// ShutdownGrace is how long clients get to finish their pipelines in [Server.Drain]. If it is set, Serve drains before it ends.
 	ShutdownGrace time.Duration
 	// Loops is the number of event loops. The default is half the usable cores, up to two,
@@ -58,6 +59,7 @@ func (c Config) withDefaults() Config {
 	c.MaxPipelineBytes = cmp.Or(c.MaxPipelineBytes, 16<<20)
 	c.StallTimeout = cmp.Or(c.StallTimeout, time.Minute)
 	c.RequestTimeout = cmp.Or(c.RequestTimeout, 4*time.Second)
+	c.ClientMargin = cmp.Or(c.ClientMargin, time.Second)
 	c.Loops = cmp.Or(c.Loops, min(max(runtime.GOMAXPROCS(0)/2, 1), 2))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	return c

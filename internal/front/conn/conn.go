@@ -74,6 +74,7 @@ type Conn struct {
 	commands uint64 // so far, which is the Number of the latest
 	order    order
 	delay    delay
+	clock    clock
 	// blockStart is that of the latest MULTI.
 	blockStart blockStart
 

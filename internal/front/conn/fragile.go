@@ -2,7 +2,6 @@ package conn
 
 import (
 	"slices"
-	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -23,8 +22,6 @@ type fragileReads struct {
 	chained int
 	// lastTaker is the latest call that takes data.
 	lastTaker uint64
-	// streamedAt is when the client last finished reading a stream, which is no part of a call's time.
-	streamedAt time.Duration
 }
 
 type taker struct {

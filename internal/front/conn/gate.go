@@ -88,7 +88,7 @@ func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
 			next.startedAt = now
 		}
 		if partition != op.Partition {
-			next.Spent = min(now-max(next.startedAt, o.fragile.streamedAt), op.conn.mostSpent())
+			next.Spent = min(op.conn.readClock()-next.clockAtStart, op.conn.mostSpent())
 			next.Delayed = min(next.Delayed, op.conn.mostSpent()-next.Spent)
 		}
 		if next.Follows(o.barrier) { // what has arrived since that refusal is behind this one
@@ -121,7 +121,7 @@ func (op *Call) resume(refused uint64) bool {
 	case refusal != nil:
 		op.Finish(resp.AppendError(op.Reply.Body, refusal.Error()))
 	default:
-		op.Waited += w.now - op.startedAt - op.Spent
+		op.Waited += max(w.now-op.startedAt-op.Spent, 0)
 		w.add(&op.Request)
 	}
 	return refusal == nil

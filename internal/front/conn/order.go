@@ -165,7 +165,7 @@ func (op *Call) noteError(message string) {
 	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN" || code == "LOADING":
 		op.noteRefusal()
 		// Or else those that have waited for it would wait as long again.
-		coversAll = coversAll || op.holdsOtherPartitions() || code != "TRYAGAIN" && op.usedLastTime()
+		coversAll = coversAll || op.holdsOtherPartitions() || code != "TRYAGAIN" && op.endsPipeline()
 	case (op.returnsData || op.Takes || op.Outcome != 0 && !op.Write || op.spans && !op.Write) && command.Withholds(message):
 		op.noteRefusal()
 		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
@@ -193,7 +193,7 @@ func (op *Call) releaseOrder() {
 		o.barrier = max(o.barrier, op.Number)
 	}
 	if op.streams {
-		o.fragile.streamedAt = c.worker.now
+		c.resumeClock()
 	}
 	op.endFragile()
 	op.leaveGate()

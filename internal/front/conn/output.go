@@ -32,6 +32,9 @@ func (c *Conn) flush() error {
 		if op.Number == c.order.opening {
 			op.preventResend()
 		}
+		if op.streams {
+			c.stopClock()
+		}
 		if op.unawaited && op.hasMore() {
 			op.guardStream()
 		}

@@ -10,10 +10,9 @@ import (
 // go-redis sends a whole pipeline again if its first reply invites a retry, and so repeats the writes that have run.
 // If there may be any, that reply becomes an UNKNOWN, which go-redis leaves to its caller.
 
-const (
-	resendingLibrary = "go-redis("
-	partlyRunPrefix  = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
-)
+const partlyRunPrefix = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
+
+func (c *Conn) isGoRedis() bool { return strings.HasPrefix(c.session.Library(), "go-redis(") }
 
 // errorCode returns the first word of the call's reply, if that is an error.
 func (op *Call) errorCode() string {
@@ -35,7 +34,7 @@ func invitesRetry(code string) bool {
 // preventResend is called for the first reply of a pipeline, as that is about to be sent.
 func (op *Call) preventResend() {
 	op.conn.order.opening = 0
-	if !strings.HasPrefix(op.conn.session.Library(), resendingLibrary) || !invitesRetry(op.errorCode()) || !op.precedesWrite() {
+	if !op.conn.isGoRedis() || !invitesRetry(op.errorCode()) || !op.precedesWrite() {
 		return
 	}
 	if op.rendered {

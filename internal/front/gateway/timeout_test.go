@@ -5,10 +5,13 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -44,5 +47,60 @@ func TestWriteOfTwoStepsHasOneTimeout(t *testing.T) {
 		if got := u.read().String(); !strings.HasPrefix(got, "-UNKNOWN") && !strings.HasPrefix(got, "-CLUSTERDOWN") {
 			t.Errorf("%s outlasted the timeout, and got %s", command, got)
 		}
+	}
+}
+
+// A brittleConn breaks at the first INCR that any of its kind is given.
+type brittleConn struct {
+	net.Conn
+	broken *atomic.Bool
+}
+
+func (c brittleConn) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("INCR")) && !c.broken.Swap(true) {
+		_ = c.Close()
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
+// The write loses its node and is slow. It and the last command would each end within the timeout, and together they can't.
+func TestCommandBehindAWriteInAnOutageSharesItsTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 3 * time.Second
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	var pipelines sync.WaitGroup
+	for _, last := range [][]string{{"MGET a b"}, {"DBSIZE"}, {"KEYS *"}, {"WATCH n", "STRLEN a"}} {
+		var broken atomic.Bool
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, network, address)
+			return brittleConn{slowConn{socket, timeout * 8 / 10, []string{"INCR", "mget", "DBSIZE", "SCAN", "STRLEN"}}, &broken}, err
+		}
+		u := connect(t, start(t, Config{
+			Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial},
+			Clients: conn.Config{ClientMargin: testcluster.Patience},
+		}))
+		u.awaitValue("a", "_")
+		u.send(append([]string{"INCR n"}, last...)...)
+		pipelines.Go(func() {
+			for range len(last) + 1 {
+				if reply, err := u.replies.ReadValue(); err == nil && strings.HasPrefix(reply.String(), "-") {
+					return
+				}
+			}
+			t.Errorf("%s outlasted the timeout", last)
+		})
+	}
+	pipelines.Wait()
+}
+
+func TestDelayIsNotChargedWithoutAnOutage(t *testing.T) {
+	c, err := client.New(client.Options{Seeds: []string{"127.0.0.1:1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if charged := (&handler{client: c}).charged(time.Second); charged > 0 {
+		t.Errorf("%v was charged", charged)
 	}
 }

@@ -229,24 +229,21 @@ func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
 	c.converse("GET b", `"old"`)
 }
 
-func TestOpenBugCommandOfSeveralPartitionsGetsItsTimeAnewBehindAWrite(t *testing.T) {
-	const wait = 50 * time.Millisecond
+func TestWaitBeforeAStreamCountsTowardsAPopsTime(t *testing.T) {
+	const wait = 200 * time.Millisecond
 	f, release := startWithHeldRead(t)
-	f.dial().send("SET a 1", "DBSIZE")
-	f.eventually("the write has started", func() bool { return f.backend.waiting() == 1 })
-	time.Sleep(wait)
 	defer f.backend.hold("b")()
+	c := f.dial()
+	c.send("LRANGE a 5 -1", "SET b 1 GET", "HGETALL a")
+	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
+	time.Sleep(wait)
 	release()
-	var symptom error
-	f.eventually("the read has started", func() (started bool) {
+	c.read()
+	f.eventually("the write has started with less time", func() (counted bool) {
 		f.backend.OnCore(func() {
-			for _, request := range f.backend.queue {
-				if started = !request.Write; started && request.Spent < wait {
-					symptom = errors.New("its wait is not counted, so the pipeline can outlast its client's timeout")
-				}
-			}
+			queue := f.backend.queue
+			counted = len(queue) == 1 && queue[0].Write && queue[0].Spent >= wait
 		})
-		return started
+		return counted
 	})
-	knownbug.Expect(t, "B35", symptom)
 }
