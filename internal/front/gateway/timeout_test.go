@@ -50,21 +50,21 @@ func TestWriteOfTwoStepsHasOneTimeout(t *testing.T) {
 	}
 }
 
-// A brittleConn breaks at the first INCR that any of its kind is given.
+// A brittleConn breaks at the first TTL that any of its kind is given.
 type brittleConn struct {
 	net.Conn
 	broken *atomic.Bool
 }
 
 func (c brittleConn) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte("INCR")) && !c.broken.Swap(true) {
+	if bytes.Contains(data, []byte("TTL")) && !c.broken.Swap(true) {
 		_ = c.Close()
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(data)
 }
 
-// The write loses its node and is slow. It and the last command would each end within the timeout, and together they can't.
+// A node has just been lost. The write and the last command would each end within the timeout, and together they can't.
 func TestCommandBehindAWriteInAnOutageSharesItsTimeout(t *testing.T) {
 	t.Parallel()
 	const timeout = 3 * time.Second
@@ -81,6 +81,7 @@ func TestCommandBehindAWriteInAnOutageSharesItsTimeout(t *testing.T) {
 			Clients: conn.Config{ClientMargin: testcluster.Patience},
 		}))
 		u.awaitValue("a", "_")
+		u.script("TTL a => :-2")
 		u.send(append([]string{"INCR n"}, last...)...)
 		pipelines.Go(func() {
 			for range len(last) + 1 {
