@@ -1,9 +1,21 @@
-# B35: a command of several partitions gets its time anew behind a write
+# B35: a command that had waited unread got its time anew
 
-**Found by** a tester. It is open. A pipeline had `INCR` in a partition that failed over in 1 s, and then an `MGET` that touched one in an outage. Its replies took over 5 s, so go-redis sent it again, and the `INCR` counted twice.
+**Found by** a tester. **Narrowed, and open.** A pipeline had `INCR` in a partition that failed over in 1 s, and then an `MGET` that touched one in an outage. Its replies took over 5 s, so go-redis sent it again, and the `INCR` counted twice.
 
-**Cause.** Such a command stays in the connection's input until the earlier writes have returned, and its 4 s begin only then. That is [B5](B5.md) in another form.
+**Cause.** A command stays in the connection's input behind earlier writes if it spans partitions, behind a `WATCH` or such a command, and when the pipeline is full ([B36](B36.md)). Its 4 s began only when it was read. That is [B5](B5.md) in another form.
 
-**Not tried.** Counting the wait, as for a pop in [A63](A63.md). The input does not record when each command came, and `KEYS` or `FLUSHALL` behind a slow write would be left too little time.
+**Fix** (`conn/delay.go`). A connection sums the times for which it stood still for 250 ms or more, until it has caught up with its client or 5 s have passed. Each call is told that delay, of at most 3.5 s.
+It counts only in an outage. At a node, that is while the call's partition has no primary or no working backup, and no logged write is given up for it.
+At the gateway, it is after a node has failed a request or left a probe unanswered for 0.5 s. `KEYS` then first counts the keys in the time that is left.
 
-**Test.** `TestOpenBugCommandOfSeveralPartitionsGetsItsTimeAnewBehindAWrite`.
+**Cost.** A few comparisons a call. Just after a fault that held a pipeline for most of its 4 s, a command of it that needs over 0.5 s may be refused.
+
+| rejected | why |
+| --- | --- |
+| Counting from each command's arrival | A full pipeline's socket is not read, so that is unknown. A bulk load on a healthy cluster would have no time left |
+| Counting every standstill | A pipeline of long commands, or one in an overload, would be refused with no fault |
+
+**Still open** (`TestOpenBugNamelessGoRedisWaitsForASecondRoundOfAnOutage`). A go-redis that gives no `LIB-NAME` gets the second round of [B36](B36.md).
+Time in which a pipeline moves does not count, and at the gateway nor does a slow `SCAN` or `KEYS` page towards the next. Such a pipeline can take over 5 s with no fault too.
+
+**Tests.** `server/delay_test.go`, `TestDelayCountsOnlyInAnOutage`, `TestCommandBehindAWriteInAnOutageSharesItsTimeout`, `TestUnansweredProbeIsASignOfAnOutage`.
