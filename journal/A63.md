@@ -10,11 +10,13 @@ Found by a tester.
 If that read is refused, so is all behind it. Otherwise the wait counts towards the pop's 4 s, of which it keeps 0.5 s at least. Time that a client takes to read a stream does not count.
 
 **Cost.** A pop behind a range waits for that range's round trip. If later ranges go to the pop's partition they wait too, and each such range may cost a commit.
-20,000 pairs over 16 partitions still outlasted go-redis, so only 256 of those are waited for in one pipeline. [A61](A61.md) stays open beyond that.
+20,000 pairs over 16 partitions still outlasted go-redis, so only 256 of those are waited for in one pipeline. [A61](A61.md) has the rule for the rest.
 
 **A second tester** found two more regressions, both fixed. The time that a range spent at its own gate was left out of the pop's, so a pipeline could still wait twice.
 And a write that came after one partition's refusal ran behind writes that were only then refused at their gate. Such a refusal now covers what arrived before it.
 
-**Rejected.** Running the pop at once, and gathering a long reply before its first byte is sent. That needs memory or disk without a bound at the gateway.
+**A third tester** found that a streamed range made the pop forget all of its wait. The connection's clock now stops only while a stream is being sent (`conn/delay.go`).
+
+**Rejected.** Always running the pop at once, and gathering a long reply before its first byte is sent. That needs memory or disk without a bound at the gateway.
 
 **Tests.** `server/fragile_test.go`, `TestTimeSpentAtTheGatewayCountsTowardsTheTimeout`.

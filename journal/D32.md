@@ -23,4 +23,6 @@ Only a refusal of its own prolongs a plain connection's rest.
 **Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers whose withheld replies pass those limits, or whose requests take over a second to run, can't be told from a pipeline without end. They are served again when they pause.
 Serving them sooner would let such a pipeline run behind its refusal, and withholding for longer would make stock clients resend.
 
+`LIB-NAME` does not tell them apart either, since ioredis sends both kinds on one connection. Higher limits only move the case, and the replies of one connection would take the buffers of all.
+
 **Tests.** `server/lull_test.go`.

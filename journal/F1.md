@@ -13,6 +13,9 @@ A pause also counts only once the kernel has sent the refusal, which it can't wh
 **Why the rest can't be fixed.** One client sends A, waits a second, sends B, and then reads. Another sends A, reads its refusal, drops it and sends B. The server sees the same bytes at the same times,
 and must run the second's B, or a stock client's connection is refused for good. In the same way a pipeline that is fed slowly looks like many callers that never pause ([D32](D32.md)).
 
+A tester showed another form: a command that comes after a refusal has left runs although one before it, which only followed that refusal, has yet to get its own.
+Counting each follower as a refusal would keep a connection that never pauses refused for good.
+
 | tried or considered | why it fails |
 | --- | --- |
 | Telling a read from TCP | The kernel acknowledges in both cases. Measured on Linux, the window that the client advertised was 65,536 whether or not it had read four refusals |
