@@ -25,6 +25,7 @@ type Showing struct {
 type ShownLoss struct {
 	Sources []clustermap.Member
 	Lacking []clustermap.NodeID
+	InSync  []clustermap.Member `cbor:",omitempty"`
 }
 
 // showingFile has a sealed Showing. It is outside the Raft log, since a run may find no leader.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -44,7 +45,7 @@ func (c *Cluster) doubt(p *clustermap.Partition) string {
 }
 
 // stillRunning returns the nodes that the losses would do without, although their processes have not ended.
-// Such a node may be paused, reading its log, or cut off from the controllers alone.
+// Such a node may be paused, reading its log, or kept from the controllers by the network or by its settings.
 func (c *Client) stillRunning(ctx context.Context, cluster *Cluster, losses []*loss) map[clustermap.NodeID]bool {
 	var unheard []clustermap.NodeID
 	for _, l := range losses {
@@ -69,7 +70,7 @@ func (c *Client) stillRunning(ctx context.Context, cluster *Cluster, losses []*l
 	return running
 }
 
-// isAtItsAddress reports whether the node shakes hands, or its port takes a connection and then says nothing.
+// isAtItsAddress reports whether the node may be the process at its address: it shakes hands, says nothing, or has other settings.
 func (c *Client) isAtItsAddress(ctx context.Context, cluster clustermap.ClusterID, node *clustermap.Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -77,7 +78,7 @@ func (c *Client) isAtItsAddress(ctx context.Context, cluster clustermap.ClusterI
 	if err != nil {
 		failure, ofNetwork := errors.AsType[*net.OpError](err)
 		connected := !ofNetwork || failure.Op != "dial"
-		return connected && errors.Is(err, context.DeadlineExceeded)
+		return connected && errors.Is(err, context.DeadlineExceeded) || controller.Hopeless(err)
 	}
 	defer link.Close()
 	return strings.HasPrefix(link.Remote().Sender, fmt.Sprintf("node%d/", node.ID))

@@ -160,7 +160,9 @@ func (c *Cluster) lacksAny(l *loss, sources []clustermap.Member) bool {
 func (c *Cluster) exceeds(l *loss, last controller.Showing) bool {
 	shown, found := last.Losses[l.partition.ID]
 	unnamed := func(node clustermap.NodeID) bool { return !slices.Contains(shown.Lacking, node) }
-	return last.Unfinished && (!found || c.lacksAny(l, shown.Sources) || slices.ContainsFunc(l.possibleHolders(), unnamed))
+	// A member that has left the set has missed writes since.
+	left := func(member clustermap.Member) bool { return !slices.Contains(l.partition.InSync, member) }
+	return last.Unfinished && (!found || c.lacksAny(l, shown.Sources) || slices.ContainsFunc(l.possibleHolders(), unnamed) || slices.ContainsFunc(shown.InSync, left))
 }
 
 func (c *Cluster) describe(l *loss) string {

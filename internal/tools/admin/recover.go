@@ -217,7 +217,7 @@ func (c *Client) planRecovery(ctx context.Context, cluster *Cluster) *recoveryPl
 		missing := l.doneWithout()
 		if i := slices.IndexFunc(missing, func(node clustermap.NodeID) bool { return running[node] }); i >= 0 && !l.harmless() {
 			node := cluster.Node(missing[i])
-			putOff(l.partition, fmt.Sprintf("%s is still running at %s, though the controllers don't hear it; let it join, or stop it", node.Name, node.PeerAddr))
+			putOff(l.partition, fmt.Sprintf("%s is still running at %s, though the controllers don't hear it (its log says why); let it join, or stop it", node.Name, node.PeerAddr))
 			return true
 		}
 		reason, awaited := cluster.obstacleToForce(l)
@@ -242,7 +242,7 @@ func (p *recoveryPlan) show(say Progress) {
 func (p *recoveryPlan) showing() *controller.Showing {
 	showing := &controller.Showing{Unfinished: len(p.losses) > 0 || p.unfinished() != nil, Losses: map[clustermap.PartitionID]controller.ShownLoss{}}
 	for _, l := range p.losses {
-		showing.Losses[l.partition.ID] = controller.ShownLoss{Sources: l.sources, Lacking: l.possibleHolders()}
+		showing.Losses[l.partition.ID] = controller.ShownLoss{Sources: l.sources, Lacking: l.possibleHolders(), InSync: l.partition.InSync}
 	}
 	return showing
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -218,6 +219,38 @@ func TestRunThatShowsNoLossAcceptsNoneForTheNext(t *testing.T) {
 	}{"no run": {controller.Showing{}, false}, "the same loss": {note(c), false}, "no loss": {note(outage(1)), true}, "put off": {note(doubtful), true}} {
 		if c.exceeds(l, test.last) != test.exceeds {
 			t.Errorf("after %s, holding back is %v", name, !test.exceeds)
+		}
+	}
+}
+
+func TestLossHasGrownIfItsSourceHasLeftTheSet(t *testing.T) {
+	shown := *new(Client).planRecovery(t.Context(), outage(1, 2)).showing()
+	c := outage(1, 2)
+	c.Partitions[0].InSync = c.Partitions[0].InSync[:2]
+	if l := c.assess(c.Partitions[0]); !c.exceeds(l, shown) {
+		t.Errorf("the loss passes for the one that was shown: it %s", c.describe(l))
+	}
+}
+
+func TestRecoveryDoesNotGiveUpOnANodeThatRefusesItsHandshake(t *testing.T) {
+	t.Parallel()
+	for setting, answer := range map[string]string{
+		"release": "TALLOW\x00\x01",
+		"TLS":     "this port requires TLS\n",
+	} {
+		node := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+		defer node.Close()
+		go func() {
+			if socket, err := node.Accept(); err == nil {
+				defer socket.Close()
+				_, _ = io.WriteString(socket, answer)
+				_, _ = io.Copy(io.Discard, socket)
+			}
+		}()
+		c := outage(1, 2)
+		c.Nodes[1].PeerAddr = node.Addr().String()
+		if plan := new(Client).planRecovery(t.Context(), c); len(plan.losses) > 0 || !strings.Contains(plan.doubt, "n2 is still running") {
+			t.Errorf("with another %s, the plan has %d losses, and the doubt %q", setting, len(plan.losses), plan.doubt)
 		}
 	}
 }
