@@ -2,6 +2,7 @@ package main
 
 import (
 	"net"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -146,6 +147,22 @@ func TestEveryPathIsLocal(t *testing.T) {
 		}
 		return next(nil)
 	})
+}
+
+func TestFolderNamedTildeIsNotPassedOver(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.MkdirAll("~/c1", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	var path localPath
+	if err := path.UnmarshalText([]byte("~/c1")); err == nil {
+		t.Errorf("the path is %s", path)
+	}
+	for _, text := range []string{"~/c2", "./~/c1"} {
+		if err := path.UnmarshalText([]byte(text)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestNodeAdvertisesTheHostAsWritten(t *testing.T) {

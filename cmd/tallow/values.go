@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"reflect"
 	"regexp"
 	"strconv"
@@ -179,6 +180,10 @@ var (
 func (p *localPath) UnmarshalText(text []byte) error {
 	path := strings.TrimSpace(string(text))
 	if strings.HasPrefix(path, "~/") {
+		// The controllers of release 0.1 took the tilde as a name. Their data must not be passed over.
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%q could be in the home folder, but there is also one under a folder named ~ here; give the path in full", path)
+		}
 		path = kong.ExpandPath(path)
 	}
 	switch {
