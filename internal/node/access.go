@@ -8,10 +8,8 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/repl/peer"
 )
-
-// expiryNotice is how long before a certificate expires `tallow status` begins to say so.
-const expiryNotice = 7 * 24 * time.Hour
 
 // access says what this node demands of clients. The password's digest is keyed
 // by the cluster secret, so that a copy of the map is of no use for guessing it.
@@ -28,7 +26,7 @@ func (c *Config) checkCertificates(usage *control.Usage, now time.Time) {
 		if err := presented.Check(now); err != nil {
 			usage.BadCertificate = true
 			usage.Findings.Problem("%v; renew it and restart the node", err)
-		} else if expiry.Sub(now) < expiryNotice {
+		} else if expiry.Sub(now) < peer.ExpiryNotice {
 			usage.Findings.Notice("the certificate in %s expires at %s", presented.Setting, expiry.UTC().Format(time.RFC3339))
 		}
 	}

@@ -35,6 +35,8 @@ type CoreConfig struct {
 	Policy failover.Policy
 	// Background is given to the director; see [failover.Director].
 	Background func(work func())
+	// CertificateExpires is when this controller's certificate does, in Unix seconds, or 0 without TLS.
+	CertificateExpires int64
 }
 
 // Core is one controller. Give it any number of events, then call Advance. It is
@@ -196,8 +198,8 @@ func (c *Core) FromAdmin(now time.Time, id LinkID, request *AdminRequest) {
 
 func (c *Core) answerAdmin(id LinkID, request *AdminRequest, refusal error) {
 	reply := &AdminReply{}
-	for seat, address := range c.config.Addresses {
-		reply.Seats = append(reply.Seats, SeatStatus{Address: address, Role: c.roleOf(Seat(seat))})
+	for seat := range Seat(len(c.seats)) {
+		reply.Seats = append(reply.Seats, c.statusOf(seat))
 	}
 	if c.leader != nil {
 		reply.View = c.leader.view(request)
@@ -209,6 +211,20 @@ func (c *Core) answerAdmin(id LinkID, request *AdminRequest, refusal error) {
 		reply.Refused = refusal.Error()
 	}
 	c.config.Network.ToAdmin(id, reply)
+}
+
+func (c *Core) statusOf(seat Seat) SeatStatus {
+	status := SeatStatus{Address: c.config.Addresses[seat], Role: c.roleOf(seat), CertificateExpires: c.seats[seat].CertificateExpires}
+	if seat == c.config.Seat {
+		status.CertificateExpires = c.config.CertificateExpires
+	}
+	// While a vote is being swapped, a majority of the old voters is needed too, and the newcomer is none of them.
+	if status.Role == Voter && c.leader != nil {
+		if old := c.group.members.VotersOutgoing; len(old) > 0 && !slices.Contains(old, uint64(c.seats[seat].id)) {
+			status.Role = Learner
+		}
+	}
+	return status
 }
 
 // Role returns this controller's part in the group.

@@ -227,3 +227,32 @@ func TestStalledMemberKeepsItsVote(t *testing.T) {
 		}
 	}
 }
+
+// An operator stops the next controller as soon as every seat is said to vote.
+func TestRestartedControllerIsSaidToVoteOnlyOnceTheSwapHasEnded(t *testing.T) {
+	w := formed(t, 1, 3)
+	leader := w.leader()
+	restarted, slow := leader.after(1), leader.after(2)
+	restarted.start()
+	w.await(5*time.Second, "swap", func() bool { return len(leader.core.group.members.VotersOutgoing) > 0 })
+	slow.mute = true
+	w.await(time.Second, "word of the new vote", func() bool { return leader.core.roleOf(restarted.seat) == Voter })
+	if role := leader.core.statusOf(restarted.seat).Role; role != Learner {
+		t.Errorf("in the middle of the swap it is said to be a %s", role)
+	}
+	slow.mute = false
+	w.await(5*time.Second, "vote", func() bool { return w.whole() && w.leader().core.statusOf(restarted.seat).Role != Learner })
+}
+
+func TestLeaderKnowsWhenEachCertificateExpires(t *testing.T) {
+	w := formed(t, 1, 3)
+	for _, m := range w.machines {
+		m.core.config.CertificateExpires = 100 + int64(m.seat)
+	}
+	w.pass(time.Second)
+	for _, m := range w.machines {
+		if got := w.leader().core.statusOf(m.seat).CertificateExpires; got != 100+int64(m.seat) {
+			t.Errorf("that of seat %d expires at %d", m.seat, got)
+		}
+	}
+}

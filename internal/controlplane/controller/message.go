@@ -31,6 +31,8 @@ type Presence struct {
 	Level clustermap.Level
 	// Hears lists the seats whose messages reach the sender directly.
 	Hears seatSet
+	// CertificateExpires is that of the sender's [CoreConfig].
+	CertificateExpires int64 `cbor:",omitempty"`
 	// Term and Folder describe an outsider's disk.
 	Term   uint64
 	Folder *Folder `cbor:",omitempty"`
@@ -103,6 +105,8 @@ type AdminReply struct {
 type SeatStatus struct {
 	Address string `json:"address"`
 	Role    Role   `json:"role"`
+	// CertificateExpires is that of its [CoreConfig].
+	CertificateExpires int64 `json:"-" cbor:"expires,omitempty"`
 }
 
 // View is the cluster as its leader sees it.

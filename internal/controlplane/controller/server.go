@@ -82,7 +82,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	s.core, err = NewCore(CoreConfig{
 		Addresses: addresses, Seat: seat, Stored: stored, Disk: disk, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
-		Background: func(work func()) { go work() },
+		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Expires(),
 	}, time.Now())
 	if err != nil {
 		return fmt.Errorf("%q: %w", config.Dir, err)

@@ -7,7 +7,10 @@
 // docs/formats/peer.md describes the bytes.
 package peer
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"time"
+)
 
 // Credentials admit a process to the cluster. The zero value works on loopback only.
 type Credentials struct {
@@ -18,6 +21,17 @@ type Credentials struct {
 	Password string
 	// TLS, if set, wraps every link. [LoadMutualTLS] makes one that serves both ends.
 	TLS *tls.Config
+}
+
+// ExpiryNotice is how long before a certificate expires `tallow status` begins to say so.
+const ExpiryNotice = 7 * 24 * time.Hour
+
+// Expires returns when the certificate does, in Unix seconds, or 0 without TLS.
+func (c Credentials) Expires() int64 {
+	if c.TLS == nil {
+		return 0
+	}
+	return c.TLS.Certificates[0].Leaf.NotAfter.Unix()
 }
 
 // proofKey returns what both ends of a link must prove that they know.

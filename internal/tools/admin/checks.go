@@ -5,18 +5,21 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/repl/peer"
 )
 
 // checks find what the partitions' own state does not show. Each adds problems, which make the
 // cluster unhealthy, or notices, which don't. What only a node can know goes in its usage report.
 var checks = []func(*Cluster, *control.Findings){
 	checkControllers,
+	checkControllerCertificates,
 	checkControllerHosts,
 	checkMachines,
 	checkZones,
@@ -48,6 +51,19 @@ func checkControllers(c *Cluster, found *control.Findings) {
 			found.Problem("controller %s does not answer; start it again, or replace it at that address", seat.Address)
 		default:
 			found.Problem("controller %s does not vote yet", seat.Address)
+		}
+	}
+}
+
+// checkControllerCertificates looks ahead, since a controller keeps its links after the expiry, and fails only at the next.
+func checkControllerCertificates(c *Cluster, found *control.Findings) {
+	for _, seat := range c.Seats {
+		switch expiry := time.Unix(seat.CertificateExpires, 0).UTC(); {
+		case seat.CertificateExpires == 0 || seat.Role == controller.Absent:
+		case time.Until(expiry) <= 0:
+			found.Problem("the certificate of controller %s has expired; renew it and restart the controller", seat.Address)
+		case time.Until(expiry) < peer.ExpiryNotice:
+			found.Notice("the certificate of controller %s expires at %s", seat.Address, expiry.Format(time.RFC3339))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/failover"
@@ -39,6 +40,8 @@ func TestStatusFindings(t *testing.T) {
 		{"v0.2.3", true, func(*Cluster) {}},
 		{"UNHEALTHY: controller c2:7000 does not answer", false, func(c *Cluster) { c.Seats[1].Role = controller.Absent }},
 		{"controller c2:7000 does not vote", false, func(c *Cluster) { c.Seats[1].Role = controller.Learner }},
+		{"certificate of controller c2:7000 has expired", false, func(c *Cluster) { c.Seats[1].CertificateExpires = 1 }},
+		{"certificate of controller c2:7000 expires at", true, func(c *Cluster) { c.Seats[1].CertificateExpires = time.Now().Add(time.Hour).Unix() }},
 		{"every replica is on m1 or m3", false, func(c *Cluster) { c.Nodes[1].Machine = "m1" }},
 		{"node n2: too hot", false, func(c *Cluster) { c.View.Health[1].Usage.Findings.Problem("too hot") }},
 		{"node n2: warm", true, func(c *Cluster) { c.View.Health[1].Usage.Findings.Notice("warm") }},

@@ -76,6 +76,8 @@ func (e *NoLeaderError) Error() string {
 		return fmt.Sprintf("no controller answers at %s: %v", strings.Join(absent, ", "), e.Cause)
 	case e.Obstacle != "":
 		return "the controllers have no leader: " + e.Obstacle
+	case controller.Hopeless(e.Cause):
+		return fmt.Sprintf("no leader of the controllers answers, and one of them cannot be asked: %v", e.Cause)
 	case len(absent) == 0:
 		return "the controllers have no leader yet"
 	}
