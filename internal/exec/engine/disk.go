@@ -119,7 +119,7 @@ func storedReplyBytes(c *call.Call, p *values.Partition) int64 {
 }
 
 // MayOutrunDisk reports whether a prepared write must wait until the entries before it, which carry so many bytes, have
-// been applied. Its forecast knows nothing of what those add to its keys, and takes elements to be of the average size.
+// been applied. Its forecast knows nothing of what those do to its keys, and takes a reply's elements to be of the average size.
 // So only as many such calls are under way as would fit if each were as far off as it can be.
 func (e *Engine) MayOutrunDisk(id clustermap.PartitionID, c *call.Call, unappliedBytes int64) (may bool) {
 	// share leaves room for the node's other partitions, and for other primaries.
@@ -130,7 +130,7 @@ func (e *Engine) MayOutrunDisk(id clustermap.PartitionID, c *call.Call, unapplie
 	}
 	p, unforeseen := e.store.Partition(id), int64(0)
 	if c.MayGrow && len(c.Streaming) > 0 {
-		unforeseen = unappliedBytes * int64(len(c.Streaming))
+		unforeseen = unappliedBytes*int64(len(c.Streaming)) + handler.MostInStoredRanges(p, &c.Call)
 		if c.Fetches || e.fetchers.has(p) {
 			unforeseen += p.Settings().CallBytes
 		}

@@ -68,6 +68,49 @@ func TestWhatAWriteWillStoreIsKnownBeforeItIsLogged(t *testing.T) {
 	}
 }
 
+func TestRangeOfLongMembersNeedsRoomForItsTrueSize(t *testing.T) {
+	const short, long, size = 60_000, 2000, 2_000_000
+	n := newNode(t, engine.Options{Packing: streamingPacking})
+	n.fill("ZADD", "{t}z", short+long, func(i int) []string {
+		if i < short {
+			return words("1", fmt.Sprint(i))
+		}
+		return words("2", fmt.Sprintf("%01000d", i))
+	})
+	for line, bytes := range map[string]int64{
+		"ZRANGESTORE {t}c {t}z -100 -1": size / 20, "ZRANGESTORE {t}c {t}z 0 99 REV": size / 20, "ZRANGESTORE {t}c {t}z -2000 -1": size,
+		"ZRANGESTORE {t}c {t}z 2 2 BYSCORE": size, "ZRANGESTORE {t}c {t}z 1 2 BYSCORE LIMIT 60000 100": size / 20,
+		"RENAME {t}z {t}y; ZRANGESTORE {t}c {t}y -2000 -1": size,
+		"ZREMRANGEBYRANK {t}z 0 49999":                     size, "ZREMRANGEBYSCORE {t}z 1 1": size,
+		"ZPOPMIN {t}z 50000": size, "ZMPOP 1 {t}z MIN COUNT 50000": size,
+	} {
+		for _, cold := range []bool{false, true} {
+			n.reopen()                                               // which forgets the promises too
+			if !cold || strings.HasPrefix(line, "ZREMRANGEBYRANK") { // a cold set is cut by rank without being loaded
+				n.expect("ZRANK {t}z 0", ":0")
+			}
+			inLess, inMore := n.admits(line, call.Room{Growth: bytes * 9 / 10, Spare: bytes * 9 / 10}), n.admits(line, call.Room{Growth: 2 * size, Spare: 2 * size})
+			if inLess || !inMore {
+				t.Errorf("%s, cold %t: admitted with too little room: %t, and with enough: %t", line, cold, inLess, inMore)
+			}
+		}
+	}
+}
+
+func TestRangeThatEarlierWritesMayShiftWaitsWhileRoomIsShort(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("ZADD {t}z 1 " + strings.Repeat("x", 200_000) + " 2 short")
+	for room, want := range map[int64]bool{100 << 20: true, 20 << 30: false} {
+		c := n.prepare(payloadOf(n, "ZRANGESTORE {t}c {t}z -1 -1"))
+		c.Backups, c.Unapplied = &call.Room{Growth: room, Spare: room}, 500
+		n.onCore(func() {
+			if got := n.engine.MayOutrunDisk(testPartition, c, 100); got != want {
+				t.Errorf("with %d MiB it waits: %t", room>>20, got)
+			}
+		})
+	}
+}
+
 func TestSortThatFetchesLeavesRoomForThoseOfOtherPrimaries(t *testing.T) {
 	const size = 10 * reserve
 	n := newNode(t, engine.Options{})

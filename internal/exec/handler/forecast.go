@@ -1,6 +1,8 @@
 package handler
 
 import (
+	"math"
+
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -29,8 +31,8 @@ var forecasts = map[string]func(*forecaster) Forecast{
 	"linsert":          (*forecaster).listEdit,
 	"lrem":             (*forecaster).listEdit,
 	"spop":             (*forecaster).pop,
-	"zpopmin":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
-	"zpopmax":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
+	"zpopmin":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2), false) },
+	"zpopmax":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2), true) },
 	"zmpop":            (*forecaster).popFirstSortedSet,
 	"sort":             (*forecaster).sorted,
 	"zrangestore":      (*forecaster).storedRange,
@@ -112,13 +114,12 @@ func (f *forecaster) selected(query *rangeQuery, i int) (count int, known bool) 
 		return clampSpan(query.low.rank, query.high.rank, f.sizeAt(i).Elements).len(), true
 	case f.whole == nil:
 		return 0, false
-	case !f.surveys() && !f.Partition.Resident(f.args[i], values.Hint{}):
-		f.whole.Partial = true
-		return 0, false
-	case f.Tx.Key(f.args[i]).Type() != values.TypeSortedSet:
+	}
+	set, ok := f.open(i, true)
+	if !ok {
 		return 0, false
 	}
-	return query.ranks(f.Tx.Key(f.args[i]).SortedSet()).len(), true
+	return query.ranks(set).len(), true
 }
 
 // sorted measures what GET will fetch, if it can.
@@ -146,20 +147,25 @@ func (f *forecaster) listEdit() Forecast {
 }
 
 // popRanks never says Streams, since the set is loaded for the reply.
-func (f *forecaster) popRanks(position int, count int64) Forecast {
+func (f *forecaster) popRanks(position int, count int64, highest bool) Forecast {
 	whole := f.sizeAt(position)
 	popped := atMost(max(count, 0), whole.Elements)
 	if !f.ok() || !f.streams(whole) || !f.Partition.StreamsRemoval(whole, popped) {
 		return Forecast{}
 	}
-	return Forecast{Written: whole.Part(whole.Elements - popped)}
+	return Forecast{Written: f.kept(position, popped, func(set values.SortedSet) span {
+		if highest {
+			return span{max(set.Len()-popped, 0), set.Len()}
+		}
+		return span{0, min(popped, set.Len())}
+	})}
 }
 
 func (f *forecaster) popFirstSortedSet() Forecast {
 	request, ok := f.parseMultiPop("min", "max")
 	for i := request.keys.start; ok && i < f.looks(request.keys.stop); i++ {
 		if f.sizeAt(i).Elements > 0 {
-			return f.popRanks(i, request.count)
+			return f.popRanks(i, request.count, request.fromEnd)
 		}
 	}
 	return Forecast{}
@@ -176,11 +182,86 @@ func (f *forecaster) pop() Forecast {
 
 func (f *forecaster) storedRange() Forecast {
 	whole := f.sizeAt(2)
-	count, known := f.selected(&rangeQuery{open: true}, 2)
+	query := &rangeQuery{open: true}
+	count, known := f.selected(query, 2)
 	if !known || whole.Elements == 0 {
 		return Forecast{Written: whole}
 	}
-	return f.result(whole.Part(count))
+	forecast := f.result(whole.Part(count))
+	if f.whole == nil || !f.ok() || count == 0 || count == whole.Elements {
+		return forecast
+	}
+	// The members that are there now are measured. On a tight disk, any others may all be in the range.
+	var bytes, unseen int64 = 0, whole.Bytes
+	if set, ok := f.open(2, !forecast.Streams); ok {
+		bytes, unseen = f.measure(set, query.ranks(set)), whole.Bytes-f.Tx.Key(f.args[2]).Size().Bytes
+	}
+	if f.whole.Tight {
+		bytes += longestMembers(count, unseen)
+	}
+	forecast.Written.Bytes = max(forecast.Written.Bytes, bytes)
+	return forecast
+}
+
+// longestMembers bounds the bytes of some members, among others of so many bytes in all.
+func longestMembers(count int, among int64) int64 {
+	return min(among, int64(min(count, math.MaxInt32))*command.MaxMemberBytes)
+}
+
+// MostInStoredRanges bounds what a call's ranges store, if earlier writes move their sets' longest members into them.
+func MostInStoredRanges(p *values.Partition, c *command.Call) (most int64) {
+	if len(c.Streaming) > mostForecast {
+		return beyondAnyDisk
+	}
+	for _, i := range c.Streaming {
+		if cmd := &c.Commands[i]; cmd.Spec.Name == "zrangestore" {
+			source, _ := p.Summarize(cmd.Args[2])
+			most += longestMembers(ForecastOf(p, cmd).Written.Elements, source.Bytes)
+		}
+	}
+	return most
+}
+
+// open returns the sorted set at position i. One that is not in memory is left to a survey, or left alone unless the command loads it.
+func (f *forecaster) open(i int, commandLoads bool) (_ values.SortedSet, ok bool) {
+	if !f.Partition.Resident(f.args[i], values.Hint{}) && (!commandLoads || !f.surveys()) {
+		f.whole.Partial = f.whole.Partial || commandLoads
+		return values.SortedSet{}, false
+	}
+	key := f.Tx.Key(f.args[i])
+	if key.Type() != values.TypeSortedSet {
+		return values.SortedSet{}, false
+	}
+	return key.SortedSet(), true
+}
+
+// measure returns the bytes of some members, since the set's average is no bound on them. It leaves many to a survey.
+func (f *forecaster) measure(set values.SortedSet, ranks span) (bytes int64) {
+	const mostAtOnce, scoreBytes = 4 * mostForecast, 8
+	f.whole.measured += ranks.len()
+	if !f.surveys() && f.whole.measured > mostAtOnce {
+		f.whole.Partial = true
+		return 0
+	}
+	for member := range set.Range(ranks.start, ranks.stop, false) {
+		bytes += int64(len(member)) + scoreBytes
+	}
+	return bytes
+}
+
+// kept is the size of what a job writes as it removes so many members of the sorted set at position i.
+// On a tight disk it is measured, if the set is in memory.
+func (f *forecaster) kept(i, count int, removed func(values.SortedSet) span) values.Size {
+	whole := f.sizeAt(i)
+	kept := whole.Part(whole.Elements - count)
+	if f.whole == nil || !f.whole.Tight || kept.Elements <= 0 || !f.ok() {
+		return kept
+	}
+	if set, ok := f.open(i, false); ok {
+		gap := removed(set)
+		kept.Bytes = max(kept.Bytes, f.measure(set, span{0, gap.start})+f.measure(set, span{max(gap.start, gap.stop), set.Len()}))
+	}
+	return kept
 }
 
 func (f *forecaster) removal(by measure) Forecast {
@@ -188,11 +269,12 @@ func (f *forecaster) removal(by measure) Forecast {
 	if !f.streams(whole) {
 		return Forecast{}
 	}
-	removed, _ := f.selected(&rangeQuery{by: by}, 1)
+	query := &rangeQuery{by: by}
+	removed, _ := f.selected(query, 1)
 	if removed < whole.Elements && !f.Partition.StreamsRemoval(whole, removed) {
 		return Forecast{}
 	}
-	return Forecast{Streams: true, Written: whole.Part(whole.Elements - removed)}
+	return Forecast{Streams: true, Written: f.kept(1, removed, query.ranks)}
 }
 
 func (f *forecaster) combination(op operation) Forecast {

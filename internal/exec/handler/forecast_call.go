@@ -35,6 +35,8 @@ type callForecaster struct {
 	*DiskForecast
 	// measuresSort says that the command is a SORT that fetches, and sees its keys as they are now.
 	measuresSort bool
+	// measured counts the members of sorted sets that have been looked at.
+	measured int
 }
 
 // Add takes a call of which a command may stream. What it has added stays if the Tx refuses to go on.
