@@ -9,6 +9,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -95,7 +96,7 @@ func TestOnlyCallsThatInvolveExpiryNeedTheTime(t *testing.T) {
 	n.expect("SET lock v EX 60", "+OK")
 	for line, want := range map[string]bool{
 		"SET k v": false, "ZINCRBY board 1 a": false, "GETEX k": false, "TTL k": false,
-		"SET k v EX 1": true, "SETEX k 1 v": true, "GETEX k PX 1": true, "EXPIREAT k 1": true,
+		"SET k v EX 1": true, "SETEX k 1 v": true, "GETEX k PX 1": true, "EXPIREAT k 1": true, "MSETEX 1 k v EX 1": true,
 		"GET lock": true, "APPEND lock v": true, "DBSIZE": true,
 	} {
 		cmd, err := parse(strings.Fields(line))
@@ -106,6 +107,14 @@ func TestOnlyCallsThatInvolveExpiryNeedTheTime(t *testing.T) {
 				t.Errorf("%s needs the time: %t", line, got)
 			}
 		})
+	}
+}
+
+func TestEveryCommandThatTakesATimeIsMarkedAsSettingAnExpiry(t *testing.T) {
+	for _, spec := range command.All() {
+		if strings.Contains(spec.Syntax, "seconds") && !spec.Is(command.SetsExpiry|command.OptionsSetExpiry) {
+			t.Errorf("%s would run while the time is unknown", spec.Name)
+		}
 	}
 }
 

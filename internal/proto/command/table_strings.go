@@ -25,7 +25,7 @@ var stringRows = []row{
 		"key value [key value ...]", "O(1) per key", "Sets several strings."},
 	{51, "msetnx", -3, grow | Modest, keysAndValue, LoadHeader, NoMerge,
 		"key value [key value ...]", "O(1) per key", "Sets several strings if none of the keys exists."},
-	{52, "msetex", -4, grow, countedPairs, LoadHeader, NoMerge,
+	{52, "msetex", -4, grow | OptionsSetExpiry, countedPairs, LoadHeader, NoMerge,
 		"numkeys key value [key value ...] [NX|XX] [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|KEEPTTL]", "O(1) per key", "Sets several strings with one expiry."},
 	{53, "append", 3, grow, oneKey, LoadPatch, NoMerge,
 		"key value", "O(M)", "Appends to a string."},
