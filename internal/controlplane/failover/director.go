@@ -167,16 +167,17 @@ func (d *Director) Next(now time.Time) *Command {
 	command := Command{Registrations: d.registrations}
 	if d.state.Overtaken == 0 {
 		command.NodeEra, command.NodeHas, command.Level = d.nodeHas.Era, d.nodeHas.Version, d.nextLevel()
-		// A registration is judged by the newest marks that have been heard.
-		if len(d.registrations) > 0 || !now.Before(d.nextMarks) {
-			command.Marks, d.nextMarks = d.newMarks(), now.Add(markInterval)
-		}
 		if d.reviewed != d.state.Map || !now.Before(d.nextReview) {
 			d.review(&command)
 		}
 		// A step of a failover must not wait even for a survey.
 		if command.empty() && !now.Before(d.nextSteer) {
 			d.steer(&command)
+		}
+		// Marks come last, since with slow commits every command has some, and none would steer.
+		// A registration is judged by the newest marks that have been heard.
+		if len(d.registrations) > 0 || !now.Before(d.nextMarks) {
+			command.Marks, d.nextMarks = d.newMarks(), now.Add(markInterval)
 		}
 	}
 	d.registrations, d.nodeHas = nil, clustermap.Stamp{}

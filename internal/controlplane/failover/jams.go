@@ -91,6 +91,9 @@ func (d *Director) runs(node clustermap.NodeID) bool {
 	return !w.diskHung && (late || !d.silent(node))
 }
 
+// wasCongested goes by a bar too, since that takes away the load that showed the trouble. But the rest of a long probation says nothing.
 func (d *Director) wasCongested(node clustermap.NodeID) bool {
-	return d.now.Sub(d.nodes[node-1].limp.congestedAt) <= episodeGap || d.state.Map.Node(node).Bar == clustermap.PoorNetwork
+	w := &d.nodes[node-1].limp
+	since := d.now.Sub(w.congestedAt)
+	return since <= episodeGap || d.state.Map.Node(node).Bar == clustermap.PoorNetwork && min(since, d.now.Sub(w.barredAt)) <= jamMemory
 }

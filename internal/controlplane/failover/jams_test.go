@@ -33,6 +33,18 @@ func newJam(t *testing.T) *script {
 	return s
 }
 
+func TestProbationForOldPacketLossIsNoJam(t *testing.T) {
+	s := newScript(t)
+	for range 2 { // a relapse makes the probation long
+		s.limpFor(time.Second, well, slow, well, well)
+		s.limpFor(time.Second, well, well, slow, well)
+		s.limpFor(jamMemory+2*releaseGrace, well, well, well, well)
+	}
+	s.expectBars(well, slow, slow, well)
+	s.accuse(a, b, c)
+	s.expect(2, clustermap.Sealing, 0)
+}
+
 func TestJamPutsOffOnlyTheFailoverOfAPrimaryThatRuns(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault func(*script)

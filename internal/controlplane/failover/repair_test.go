@@ -414,3 +414,21 @@ func TestAReplicaThatIsKeptOutOfItsPrimarysZoneTakesNoRoomAmongMoves(t *testing.
 		t.Errorf("the primary takes part in %d repairs", busy.moves)
 	}
 }
+
+// Under writes, every command that takes so long to commit has new marks.
+func TestRepairStartsThoughEachCommitOutlastsTheMarks(t *testing.T) {
+	c := newCrew(t, 4, 8)
+	c.work(time.Second)
+	c.quiet[1] = true
+	c.work(testGrace / 2)
+	for range 100 {
+		c.now, c.beats = c.now.Add(markInterval), c.beats+1
+		for _, node := range c.state.Map.Nodes[1:] {
+			report := c.reportOf(node.Member())
+			report.Durable = control.Mark(c.beats)
+			c.director.Hear(c.now, report)
+		}
+		c.apply(c.director.Next(c.now))
+	}
+	c.expectWhole(1)
+}
