@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 var seeds = flag.Uint64("seeds", 60, "how many seeds TestRandomFaults runs")
@@ -255,4 +257,20 @@ func TestLeaderKnowsWhenEachCertificateExpires(t *testing.T) {
 			t.Errorf("that of seat %d expires at %d", m.seat, got)
 		}
 	}
+}
+
+func TestOpenBugLeaderStepsDownWhileItsOnlyFollowerSyncs(t *testing.T) {
+	w := formed(t, 1, 3)
+	leader := w.leader()
+	leader.after(1).core = nil
+	slow := leader.after(2)
+	core := slow.core
+	slow.core = nil // it says nothing during a sync
+	w.pass(1200 * time.Millisecond)
+	slow.core = core
+	var symptom error
+	if w.leader() != leader {
+		symptom = errors.New("two syncs of 600 ms cost the controllers their leader")
+	}
+	knownbug.Expect(t, "D90", symptom)
 }
