@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func (n *node) setRestore(attempt uint64) {
@@ -127,17 +129,35 @@ func TestRestoreBeyondMemoryLooksForFewKeysOnTheDisk(t *testing.T) {
 }
 
 // Entries of release 0.1 must replay as they first ran, with a whole generation's leap.
+func (n *node) restoreList() {
+	n.setRestore(1)
+	n.expectBatch(batch(1, 0, values.TypeList, 0, "a"), "")
+	n.setRestore(0)
+}
+
+func (n *node) listVersion() uint64 {
+	version, err := strconv.ParseUint(strings.TrimPrefix(n.do("VERSION list").String(), ":"), 10, 64)
+	n.check(err)
+	return version
+}
+
+func TestOpenBugForcedRecoveryWithNoTimeLeapsPastALaterRestore(t *testing.T) {
+	n, next := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+	n.restoreList()
+	write := n.nextEntry(n.block([]string{"RPUSH", "list", "b"}).AppendPayload(nil))
+	write.Epoch, write.Time = write.Epoch.NextGeneration(), 0
+	n.apply(write, nil)
+	next.now = n.now + 10_000
+	next.restoreList()
+	var symptom error
+	if forced, restored := n.listVersion(), next.listVersion(); restored < forced {
+		symptom = fmt.Errorf("versions fell from %d to %d", forced, restored)
+	}
+	knownbug.Expect(t, "B37", symptom)
+}
+
 func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {
-	restore := func(n *node) {
-		n.setRestore(1)
-		n.expectBatch(batch(1, 0, values.TypeList, 0, "a"), "")
-		n.setRestore(0)
-	}
-	version := func(n *node) uint64 {
-		version, err := strconv.ParseUint(strings.TrimPrefix(n.do("VERSION list").String(), ":"), 10, 64)
-		n.check(err)
-		return version
-	}
+	restore, version := (*node).restoreList, (*node).listVersion
 	for passes, n := range map[bool]*node{true: newNode(t, engine.Options{}), false: newBlankNode(t, engine.Options{})} {
 		restore(n)
 		const seconds = 10
