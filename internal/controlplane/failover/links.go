@@ -54,6 +54,7 @@ type outage struct {
 
 // unreachableNodes returns, by index, the nodes to do without so that no broken link is needed.
 func (d *Director) unreachableNodes() []bool {
+	d.reviewTrouble()
 	d.noteComplaints()
 	d.forgetMendedLinks()
 	var broken []link
@@ -70,20 +71,26 @@ func (d *Director) unreachableNodes() []bool {
 
 func (d *Director) outlastsGrace(o *outage) bool { return o.last.Sub(o.since) >= d.Policy.RepairAfter }
 
-func (d *Director) lasting(o *outage) bool {
-	return o.last.Sub(o.since) >= min(d.Policy.DownAfter, d.Policy.RepairAfter)
+func (d *Director) longestHiccup() time.Duration {
+	return min(d.Policy.DownAfter, d.Policy.RepairAfter)
 }
+
+func (d *Director) lasting(o *outage) bool { return o.last.Sub(o.since) >= d.longestHiccup() }
 
 func (d *Director) noteComplaints() {
 	for i, w := range d.nodes {
 		accuser := d.state.Map.Nodes[i].Member()
 		for _, accused := range w.suspects {
-			if d.isHiccup(d.outages[linkOf(accuser, accused)]) {
+			l := linkOf(accuser, accused)
+			if d.isHiccup(d.outages[l]) && !d.mostlyBroken(l) {
 				continue
 			}
 			o := d.noteComplaint(accuser, accused)
 			if o != nil && !d.silent(accuser.Node) && !d.silent(accused.Node) {
 				o.last = d.now
+				if d.mostlyBroken(l) && !d.outlastsGrace(o) {
+					o.since = d.now.Add(-d.Policy.RepairAfter) // the outages before it make up the grace period
+				}
 			}
 		}
 		if w.usage == nil {
@@ -106,7 +113,7 @@ func (d *Director) noteComplaints() {
 
 // isHiccup notes a suspicion on a link that has been quiet, and reports whether that is still too short to mean a relapse.
 func (d *Director) isHiccup(o *outage) bool {
-	patience := min(d.Policy.DownAfter, d.Policy.RepairAfter)
+	patience := d.longestHiccup()
 	if o == nil || d.now.Sub(o.reported) < patience {
 		return false
 	}
@@ -142,7 +149,8 @@ func (d *Director) up(member clustermap.Member) bool {
 func (d *Director) forgetMendedLinks() {
 	maps.DeleteFunc(d.outages, func(l link, o *outage) bool {
 		quiet := d.now.Sub(o.reported)
-		return !d.up(l[0]) || !d.up(l[1]) || quiet > 0 && !d.outlastsGrace(o) || quiet > 2*longestRetryPause*d.Policy.RepairAfter
+		needsProof := d.outlastsGrace(o) || o.inherited && quiet < d.longestHiccup()
+		return !d.up(l[0]) || !d.up(l[1]) || quiet > 0 && !needsProof || quiet > 2*longestRetryPause*d.Policy.RepairAfter
 	})
 	if len(d.outages) == 0 {
 		return
@@ -186,16 +194,36 @@ func (d *Director) retryDue(o *outage) bool {
 	return d.now.Sub(o.reported) >= pause || o.round != d.state.Balancing.Asked
 }
 
-// blame picks one end of every broken link. It prefers a node that works with no in-sync peer, then one that is
-// in no in-sync set, one cut off from more machines, one that is blamed already, one whose zone has more
-// nodes left, and one that lags in more partitions.
+// blame picks one end of every broken link that may be needed. A link to a node that is being drained
+// never counts against a node that stays, and is not needed once the drain is over.
 func (d *Director) blame(broken []link) []bool {
+	m := d.state.Map
+	draining := func(end clustermap.Member) bool { return m.Node(end.Node).Draining }
+	drained := func(end clustermap.Member) bool { return draining(end) && replicasOn(m, end.Node) == 0 }
+	var staying, leaving []link
+	for _, l := range broken {
+		if !slices.ContainsFunc(l[:], draining) {
+			staying = append(staying, l)
+		} else if !slices.ContainsFunc(l[:], drained) {
+			leaving = append(leaving, l)
+		}
+	}
 	blamed := make([]bool, len(d.nodes))
+	d.blameEnds(staying, blamed)
+	d.blameEnds(leaving, blamed)
+	return blamed
+}
+
+// blameEnds adds to blamed until every link has an end in it. It prefers a node that is being drained, then one that
+// works with no in-sync peer, one that is in no in-sync set, one cut off from more machines, one that is blamed already,
+// one whose zone has more nodes left, and one that lags in more partitions.
+func (d *Director) blameEnds(broken []link, blamed []bool) {
 	if len(broken) == 0 {
-		return blamed
+		return
 	}
 	records := d.workRecords()
-	for len(broken) > 0 {
+	settled := func(l link) bool { return blamed[l[0].Node-1] || blamed[l[1].Node-1] }
+	for broken = slices.DeleteFunc(broken, settled); len(broken) > 0; broken = slices.DeleteFunc(broken, settled) {
 		cutFrom := make(map[clustermap.NodeID][]string) // machines
 		for _, l := range broken {
 			for i, end := range l {
@@ -206,15 +234,16 @@ func (d *Director) blame(broken []link) []bool {
 		}
 		guilt := func(node clustermap.NodeID) []int {
 			r, already := records[node-1], d.standings[node-1].standing == unreachable
-			return []int{demerit(!r.connected), demerit(!r.inSync), len(cutFrom[node]), demerit(already), d.leftInZoneOf(node, blamed), r.lagging}
+			return []int{
+				demerit(d.state.Map.Node(node).Draining), demerit(!r.connected), demerit(!r.inSync),
+				len(cutFrom[node]), demerit(already), d.leftInZoneOf(node, blamed), r.lagging,
+			}
 		}
 		worst := slices.MaxFunc(slices.Collect(maps.Keys(cutFrom)), func(a, b clustermap.NodeID) int {
 			return cmp.Or(slices.Compare(guilt(a), guilt(b)), cmp.Compare(a, b))
 		})
 		blamed[worst-1] = true
-		broken = slices.DeleteFunc(broken, func(l link) bool { return l[0].Node == worst || l[1].Node == worst })
 	}
-	return blamed
 }
 
 // leftInZoneOf counts the other nodes of a node's zone that could take its replicas.
@@ -241,7 +270,8 @@ func (d *Director) workRecords() []workRecord {
 		for _, replica := range p.Replicas {
 			node, r := m.Node(replica.Node), &records[replica.Node-1]
 			r.connected = r.connected || slices.ContainsFunc(p.InSync, func(peer clustermap.Member) bool {
-				return d.up(peer) && m.Node(peer.Node).Machine != node.Machine && d.outages[linkOf(node.Member(), peer)] == nil
+				l := linkOf(node.Member(), peer)
+				return d.up(peer) && m.Node(peer.Node).Machine != node.Machine && d.outages[l] == nil && !d.troubled(l)
 			})
 			if InSync(m, p, node.ID) {
 				r.inSync = true

@@ -156,3 +156,24 @@ func TestHiccupsOnAMendedLinkKeepNoNodeEmpty(t *testing.T) {
 		t.Errorf("%v is shunned, and node 1 has %d replicas", unreachable, replicasOn(c.state.Map, 1))
 	}
 }
+
+func TestALinkToADrainedNodeKeepsNoOtherEmpty(t *testing.T) {
+	// With five nodes and a death, the drain has nowhere to go but the node that was emptied.
+	for nodes, dead := range map[int][]clustermap.NodeID{6: nil, 5: {4}} {
+		c := newZonedCrew(t, nodes)
+		c.cut = cutBetween(1, 2)
+		c.work(3 * testGrace)
+		emptied := c.director.Outlook().Unreachable[0]
+		drained := 3 - emptied
+		c.mustOrder(Order{Memberships: []Membership{{Node: drained, Draining: true}}})
+		for _, node := range dead {
+			c.quiet[node] = true
+		}
+		c.work(4 * testGrace)
+		c.expectUnreachable()
+		if m := c.state.Map; replicasOn(m, emptied) == 0 || replicasOn(m, drained) > 0 {
+			t.Fatalf("of %d nodes, the one that stays holds %d replicas, and the drained one %d", nodes, replicasOn(m, emptied), replicasOn(m, drained))
+		}
+		c.expectRest()
+	}
+}

@@ -40,6 +40,8 @@ type steward struct {
 	sizes []size    // by partition
 
 	outages   map[link]*outage
+	trouble   map[link]time.Duration // the levels of the links' leaky buckets, as of troubleAt
+	troubleAt time.Time
 	monitors  map[clustermap.Member][]clustermap.Member
 	stalled   []clustermap.PartitionID // have lost a replica, and the others cannot reach each other
 	standings []nodeStanding

@@ -18,6 +18,8 @@ type peer struct {
 	outbox []byte // the frame being built
 	// sendBy is when the outbox must leave: at once, unless it holds only what can wait for a round.
 	sendBy, sentAt time.Duration
+	// paddingDue is when it is next sent padding, if it is monitored.
+	paddingDue time.Duration
 
 	contacted bool
 	heardAt   time.Duration // when any frame last came
@@ -71,6 +73,7 @@ func (h *Host) LinkUp(member clustermap.Member) {
 		return
 	}
 	h.startFrame(p, 0)
+	h.padIfReconnected(p)
 	for _, r := range h.replicas {
 		if r != nil {
 			r.reconnect(p)
@@ -196,6 +199,7 @@ func (h *Host) tickPeers(sinceLastTick time.Duration) {
 		if h.now-p.sentAt > h.tuning.Heartbeat-h.tuning.Tick/2 {
 			h.startFrame(p, 0)
 		}
+		h.padIfMonitored(p)
 	}
 }
 
