@@ -21,6 +21,11 @@ func (h *header) logicalSize() Size { return Size{h.count, h.size} }
 // Plus returns the sum of two sizes.
 func (s Size) Plus(other Size) Size { return Size{s.Elements + other.Elements, s.Bytes + other.Bytes} }
 
+// Max returns the least size that is no less than either.
+func (s Size) Max(other Size) Size {
+	return Size{max(s.Elements, other.Elements), max(s.Bytes, other.Bytes)}
+}
+
 // Part estimates the size of some of the elements.
 func (s Size) Part(elements int) Size {
 	return Size{elements, int64(float64(s.Bytes) * float64(elements) / float64(max(s.Elements, 1)))}

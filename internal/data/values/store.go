@@ -142,6 +142,9 @@ func (s *Store) Partition(id records.PartitionID) *Partition {
 	return s.addPartition(id)
 }
 
+// MostPartitions is no less than the number of partitions that the store holds.
+func (s *Store) MostPartitions() int { return len(s.partitions) }
+
 func (s *Store) addPartition(id records.PartitionID) *Partition {
 	for len(s.partitions) <= int(id) {
 		s.partitions = append(s.partitions, nil)

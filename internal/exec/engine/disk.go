@@ -94,6 +94,7 @@ func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) command.Error {
 		need = max(storedReplyBytes(c, p)-briefReplyBytes, 0)
 	}
 	if need == 0 && len(c.Streaming) == 0 {
+		e.noteMoves(c, p)
 		return ""
 	}
 	results := e.takeForecast(c, p)
@@ -104,14 +105,40 @@ func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) command.Error {
 	case need+results.Seldom > max(e.roomFor(c), 0), c.Fetches && !e.survivesFetcher(c, p, results):
 		return errResultTooLarge
 	}
-	seq := p.State().Applied.Seq + c.Unapplied + 1
+	e.noteMoves(c, p)
+	seq := nextSeq(c, p)
 	if need > 0 || len(results.Sizes) > 0 {
-		e.promises.add(p, seq, need, results.Sizes)
+		e.promises.add(p, seq, need, results.Sizes, doubtOf(c))
 	}
 	if c.Fetches {
 		e.fetchers.start(p, seq, results.unmeasured)
 	}
 	return ""
+}
+
+// doubtOf returns the most by which the sizes in the forecast of a call that is being admitted are too low.
+func doubtOf(c *call.Call) int64 {
+	switch {
+	case c.Fetches:
+		return anySize
+	case c.Unapplied == 0:
+		return 0
+	}
+	return c.Unforeseen
+}
+
+// nextSeq returns the place in the log of a call that is being admitted.
+func nextSeq(c *call.Call, p *values.Partition) clustermap.Seq {
+	return p.State().Applied.Seq + c.Unapplied + 1
+}
+
+// noteMoves makes copies wait for the lists that a call moves elements to, whose size nothing tells.
+func (e *Engine) noteMoves(c *call.Call, p *values.Partition) {
+	for i := range c.Commands {
+		if cmd := &c.Commands[i]; cmd.MovesElement() {
+			e.promises.add(p, nextSeq(c, p), 0, map[string]values.Size{string(cmd.Args[2]): {}}, anySize)
+		}
+	}
 }
 
 func storedReplyBytes(c *call.Call, p *values.Partition) int64 {
@@ -129,8 +156,19 @@ func (e *Engine) MayOutrunDisk(id clustermap.PartitionID, c *call.Call, unapplie
 		return false
 	}
 	p, unforeseen := e.store.Partition(id), int64(0)
+	c.Unforeseen = unappliedBytes
 	if c.MayGrow && len(c.Streaming) > 0 {
-		unforeseen = unappliedBytes*int64(len(c.Streaming)) + handler.MostInStoredRanges(p, &c.Call)
+		inRanges := handler.MostInStoredRanges(p, &c.Call)
+		unforeseen, c.Unforeseen = unappliedBytes*int64(len(c.Streaming))+inRanges, unappliedBytes+inRanges
+		if slices.ContainsFunc(c.Streaming, func(i int32) bool { return c.Commands[i].StoresResult() }) {
+			doubt, added := e.restingDoubt(c, p)
+			c.Unforeseen += added
+			// Nothing else bounds these across partitions, so all their shares together are half of the room at most.
+			allowed := max(e.roomFor(c), 0) / int64(2*e.store.MostPartitions()) / int64(c.Unapplied+1)
+			if doubt >= anySize || doubt > (allowed-unforeseen)/int64(len(c.Streaming)) || unforeseen > allowed {
+				return true
+			}
+		}
 		if c.Fetches || e.fetchers.has(p) {
 			unforeseen += p.Settings().CallBytes
 		}

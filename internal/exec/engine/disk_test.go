@@ -439,13 +439,15 @@ func TestSmallResultsAreNotRefusedByARoomyDisk(t *testing.T) {
 	n.fill("ZADD", "{t}board", 30_000, func(i int) []string { return words(fmt.Sprint(i), playerName(i)) })
 	n.do("COPY {t}a {t}b")
 	const unions = "SUNIONSTORE {t}a {t}a {t}b; SUNIONSTORE {t}b {t}a {t}b;"
-	roomy := call.Room{Growth: 3 << 30, Spare: 3 << 30}
+	ample := call.Room{Growth: 3 << 30, Spare: 3 << 30}
 	for line, times := range map[string]int{unions: 100, strings.Repeat(unions, 50): 1, "ZRANGESTORE {t}top {t}board 0 9": 5000} {
+		q := &pipeline{node: n}
 		for i := range times {
-			if !n.admits(line, roomy) {
+			if !q.offer(line, ample) {
 				t.Fatalf("%.40s was refused after %d times", line, i)
 			}
 		}
+		q.drain()
 	}
 	for i := range 100 { // on a tight disk the forecasts add up, but only until their entries are applied
 		if !n.admits(unions, call.Room{Growth: 1 << 30, Spare: 1 << 30}) {

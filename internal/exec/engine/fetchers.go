@@ -105,7 +105,7 @@ func (x *execution) endFetcher() {
 	fs, p := &x.fetchers, x.partition
 	if i := slices.IndexFunc(fs.logged, func(f loggedFetcher) bool { return f.partition == p && f.seq == x.entry.Seq }); i >= 0 {
 		if fs.logged[i].unmeasured {
-			x.promises.add(p, x.entry.Seq, x.tx.Changed(), nil)
+			x.promises.add(p, x.entry.Seq, x.tx.Changed(), nil, 0)
 		}
 		fs.logged = slices.Delete(fs.logged, i, i+1)
 		x.wakeFetcher()

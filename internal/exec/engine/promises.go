@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +24,12 @@ type promise struct {
 	madeAt time.Time      // for the first
 	bytes  int64
 	sizes  map[string]values.Size // of the keys that they make, which later calls may copy in turn
+	// doubt is the most by which one of those sizes is too low. It includes that of the promises that were unapplied when it was made.
+	doubt int64
 }
+
+// anySize is the doubt about a key whose size nothing tells.
+const anySize = 1 << 40
 
 // promises is the disk space that has been given away, and may not yet show in the room.
 type promises struct {
@@ -56,26 +60,38 @@ func (ps *promises) total() int64 {
 	return ps.bytes
 }
 
-// sizeOf returns the size that was last promised for a key, until the key itself shows the truth.
-func (ps *promises) sizeOf(p *values.Partition, key []byte) values.Size {
-	for _, open := range slices.Backward(ps.open[p]) {
+// doubt returns the most by which a size is too low, if any promise is for an entry that is yet to be applied.
+func (ps *promises) doubt(p *values.Partition) (most int64, unapplied bool) {
+	for _, open := range ps.open[p] {
+		if open.seq > p.State().Applied.Seq {
+			most, unapplied = max(most, open.doubt), true
+		}
+	}
+	return most, unapplied
+}
+
+// sizeOf returns the largest size that was promised for a key, since a command may fail, until the key itself shows the truth.
+func (ps *promises) sizeOf(p *values.Partition, key []byte) (most values.Size, promised bool) {
+	for _, open := range ps.open[p] {
 		if open.seq <= p.State().Applied.Seq {
 			continue // one that was made as its entry ran may follow those of later entries
 		}
 		if size, found := open.sizes[string(key)]; found {
-			return size
+			most, promised = most.Max(size), true
 		}
 	}
-	return values.Size{}
+	return most, promised
 }
 
-func (ps *promises) add(p *values.Partition, seq clustermap.Seq, bytes int64, sizes map[string]values.Size) {
+func (ps *promises) add(p *values.Partition, seq clustermap.Seq, bytes int64, sizes map[string]values.Size, doubt int64) {
 	if ps.open == nil {
 		ps.open = map[*values.Partition][]promise{}
 	}
-	open := ps.open[p]
+	ps.total() // so that they lapse even if nobody asks for room
+	inherited, _ := ps.doubt(p)
+	open, doubt := ps.open[p], min(inherited+doubt, anySize)
 	if len(sizes) > mostCopiedSizes {
-		ps.open[p], ps.bytes = append(open, promise{seq, time.Now(), bytes, sizes}), ps.bytes+bytes
+		ps.open[p], ps.bytes = append(open, promise{seq, time.Now(), bytes, sizes, doubt}), ps.bytes+bytes
 		return
 	}
 	if len(open) == 0 || time.Since(open[len(open)-1].madeAt) > promiseStep {
@@ -83,6 +99,12 @@ func (ps *promises) add(p *values.Partition, seq clustermap.Seq, bytes int64, si
 		ps.open[p] = open
 	}
 	last := &open[len(open)-1]
+	if last.seq <= p.State().Applied.Seq {
+		clear(last.sizes)
+	}
 	last.seq, last.bytes, ps.bytes = max(last.seq, seq), last.bytes+bytes, ps.bytes+bytes
-	maps.Copy(last.sizes, sizes)
+	last.doubt = doubt
+	for key, size := range sizes {
+		last.sizes[key] = size.Max(last.sizes[key])
+	}
 }

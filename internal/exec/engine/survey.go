@@ -53,7 +53,36 @@ func (e *Engine) glance(c *call.Call, p *values.Partition) *forecast {
 }
 
 func (e *Engine) outlook(c *call.Call, p *values.Partition) handler.Outlook {
-	return handler.Outlook{Tight: e.isTight(c), Earlier: func(key []byte) values.Size { return e.promises.sizeOf(p, key) }}
+	return handler.Outlook{Tight: e.isTight(c), Earlier: func(key []byte) values.Size {
+		size, _ := e.promises.sizeOf(p, key)
+		return size
+	}}
+}
+
+// restingDoubt returns how far off a call's forecast may be because it rests on that of an unapplied result, and how much of that is new.
+// Such a forecast may also be far too high, and is promised all the same, so it is no guide unless it is tiny beside the room.
+func (e *Engine) restingDoubt(c *call.Call, p *values.Partition) (all, added int64) {
+	// tinyShare is about as many such calls as a node admits while a promise lasts.
+	const tinyShare = 1 << 15
+	doubt, unapplied := e.promises.doubt(p)
+	if !unapplied {
+		return 0, 0
+	}
+	tx, rests := p.Read(), false
+	defer tx.End()
+	var worst handler.DiskForecast
+	worst.Add(p, tx, &c.Call, handler.Outlook{Tight: true, Earlier: func(key []byte) values.Size {
+		size, promised := e.promises.sizeOf(p, key)
+		rests = rests || promised
+		return size
+	}})
+	switch {
+	case worst.Partial, rests && worst.Bytes > e.roomFor(c)/tinyShare:
+		return anySize, anySize
+	case rests:
+		return doubt + worst.Bytes, worst.Bytes
+	}
+	return 0, 0
 }
 
 // takeForecast returns the forecast of a call that is being admitted.

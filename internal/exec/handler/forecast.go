@@ -1,6 +1,7 @@
 package handler
 
 import (
+	"bytes"
 	"math"
 
 	"lanternfall.example/tallow/internal/data/values"
@@ -17,6 +18,8 @@ type Forecast struct {
 	Written values.Size
 	// Seldom is what a job writes for a few such commands in a hundred. The disk needs room for it, but none is set aside.
 	Seldom values.Size
+	// added, unless it is empty, is the most that a union adds to a key that its block has written before.
+	added values.Size
 }
 
 // Unless it surveys, a forecaster looks only at what is in memory, and takes other keys for empty.
@@ -90,8 +93,8 @@ func (f *forecaster) sizeOf(name []byte) values.Size {
 	return key.Size
 }
 
-func larger(a, b values.Size) values.Size {
-	return values.Size{Elements: max(a.Elements, b.Elements), Bytes: max(a.Bytes, b.Bytes)}
+func smaller(a, b values.Size) values.Size {
+	return values.Size{Elements: min(a.Elements, b.Elements), Bytes: min(a.Bytes, b.Bytes)}
 }
 
 func (f *forecaster) result(most values.Size) Forecast {
@@ -279,13 +282,26 @@ func (f *forecaster) removal(by measure) Forecast {
 
 func (f *forecaster) combination(op operation) Forecast {
 	keys := sourcePositions(&f.run, toKey)
-	var most values.Size
+	var most, own values.Size
 	seen := f.looks(keys.len())
 	for i := range seen {
-		most = capped(op.widen(most, i, f.sizeAt(keys.start+i)))
+		size := f.sizeAt(keys.start + i)
+		most = capped(op.widen(most, i, size))
+		if op == union && bytes.Equal(f.args[keys.start+i], f.args[1]) {
+			own = size
+		}
 	}
 	if op == union && seen < keys.len() { // the other sources are taken to be like these
 		most = most.Part(most.Elements / seen * keys.len())
 	}
-	return f.result(most)
+	if f.whole == nil || f.whole.seen == nil {
+		return f.result(most)
+	}
+	// No member is in a set twice, however the block's results feed each other.
+	forecast := f.result(smaller(most, f.whole.sources))
+	if _, madeHere := f.whole.expected[string(f.args[1])]; madeHere {
+		others := values.Size{Elements: most.Elements - own.Elements, Bytes: most.Bytes - own.Bytes}
+		forecast.added = smaller(forecast.Written, others)
+	}
+	return forecast
 }

@@ -76,6 +76,8 @@ type Call struct {
 	Backups *Room
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
+	// Unforeseen is the most that those add to its stored results, beyond their forecast. It is valid while Unapplied is above zero.
+	Unforeseen int64
 
 	// NeedsSurvey says that, when the write was last forecast, what it will store could not be told at once.
 	NeedsSurvey bool

@@ -91,6 +91,14 @@ func (c *Command) CopiesOtherKeys() bool {
 // Renames reports whether the command gives its first key's value the name of its second.
 func (c *Command) Renames() bool { return c.Spec.Name == "rename" || c.Spec.Name == "renamenx" }
 
+// StoresResult reports whether the command fills a key from what keys hold.
+func (c *Command) StoresResult() bool {
+	return c.MayStream() && c.Spec.Is(MayGrow) && c.Spec.Name != "linsert"
+}
+
+// MovesElement reports whether the command adds an element that it does not carry to its second key.
+func (c *Command) MovesElement() bool { return c.Spec.Name == "lmove" || c.Spec.Name == "rpoplpush" }
+
 // unwrap strips the wrappers from args and finds the command inside.
 func (c *Command) unwrap(args [][]byte) error {
 	if len(args) == 0 {
