@@ -18,6 +18,6 @@ A promised size now counts only until then, and small results feed no forecast w
 
 **Rejected.** Charging each call its worst case would refuse a pipeline of tiny copies.
 
-**Later.** [D79](D79.md) and [D80](D80.md) closed two gaps in this.
+**Later.** [D79](D79.md) and [D80](D80.md) closed two gaps in this. Since [D91](D91.md), small results feed forecasts again.
 
 **Tests.** `TestSmallResultsAreNotRefusedByARoomyDisk`, `TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom`, `TestWriteWhoseForecastMayBeFarOffWaitsOnlyWhileRoomIsShort`, `TestWriteThatMayOutrunTheDiskWaitsForTheLogToBeApplied`, `TestStoreOpensOnADiskThatItsHalfWrittenFilesHaveFilled`.

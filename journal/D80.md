@@ -11,6 +11,6 @@ It also saw only the first key of an `MSET`, and forecasts that rested on each o
 
 **Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
 
-**Not covered.** An element that a block moves with `LMOVE` or `SMOVE` does not count in later copies of its new key. Several list rewrites in one block need room for the largest only.
+**Not covered.** Several list rewrites in one block need room for the largest only.
 
 **Tests.** `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestForecastsThatRestOnEachOtherDoNotOverflow`, `TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed`, `TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey`.
