@@ -11,11 +11,11 @@ Found by a tester.
 **Cost.** In a pipeline, a pop behind such a read waits for one round trip, and so do the commands behind it in its partition. The first form of this fix caused [A63](A63.md).
 
 **Deep pipelines.** Once 256 ranges have waited behind writes, later ones are not waited for until the connection has answered all, which a busy shared one may never have.
-Waiting for all of them made deep pipelines time out, and lose their pops with no fault. If such a range turns out long and a pop has come behind it, its reply is gathered in the buffers before any is sent (`conn/gather.go`).
-If it breaks off it gets `TRYAGAIN`, or `OOM` if it does not fit, and the connection goes on to deliver the pop. With no pop behind it yet, it is streamed, and later pops wait for it.
+Waiting for all of them made deep pipelines time out, and lose their pops with no fault. That is still open (`TestOpenBugPopDeepInAPipelineIsLostBehindARangeThatBreaksOff`).
 
 **Rejected.** Refusing the pop would refuse deep pipelines of short ranges. Filling a broken reply with errors would pass for a partial collection.
 
-**Still open** (`TestOpenBugPopDeepInAPipelineIsLostBehindAHugeBlockThatBreaksOff`). A block that writes and starts with a keyless command can have a streamed reply too. If that does not fit in the buffers, it is streamed all the same, since it can't be asked for again.
+**Tried and undone** (c02c265). Such a range was gathered whole in the buffers before any of it was sent, so that a break cost only its own reply.
+A tester then had 44 of 100 healthy readers of 30 MB refused with `OOM`, at over twice the memory, and a `DEL` behind a gathered range ran before its client had read any of it. The old bug needs a fault, and those needed none.
 
 **Tests.** `TestNothingIsTakenBehindAReplyThatBreaksOff`, `server/fragile_test.go`.

@@ -54,8 +54,6 @@ type Call struct {
 	returnsData                  bool           // it is a read, and not a brief one, or a write that may outgrow a limit
 	guard                        *command.Guard // of a block under WATCH
 	fragile                      bool           // its reply may yet break off
-	unawaited                    bool           // so may this one's, but nothing waits for that
-	gathered                     *gathered
 	holdsGate                    bool
 	sent                         bool // all of its reply is in the output
 	streams                      bool // it holds its gate until the rest of its reply has been sent

@@ -12,7 +12,6 @@ import (
 
 // mostChained bounds the ranges that are waited for although they wait at a gate themselves, until the connection has
 // answered all. Each may cost a commit, so a deep pipeline would outlast its client's timeout and lose all its replies.
-// The later ones are gathered instead, if they turn out long.
 const mostChained = 256
 
 // fragileReads are a connection's calls whose replies may yet break off, and those that wait for them. Both lists are in order.
@@ -20,8 +19,6 @@ type fragileReads struct {
 	numbers []uint64
 	takers  []taker
 	chained int
-	// lastTaker is the latest call that takes data.
-	lastTaker uint64
 }
 
 type taker struct {
@@ -35,12 +32,8 @@ func (f *fragileReads) anyBefore(number uint64) bool {
 
 // noteFragile says that the reply of the command being dispatched may be streamed.
 func (op *Call) noteFragile() {
-	switch o := &op.conn.order; {
-	case o.tagged:
-	case o.fragile.chained < mostChained:
+	if o := &op.conn.order; !o.tagged && o.fragile.chained < mostChained {
 		op.fragile, o.fragile.numbers = true, append(o.fragile.numbers, op.Number)
-	default:
-		op.unawaited = true
 	}
 }
 

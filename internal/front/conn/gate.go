@@ -33,9 +33,6 @@ func (g *gate) holdFor(op *Call) {
 func (op *Call) Pass(brief bool) bool {
 	o := &op.conn.order
 	op.returnsData = op.returnsData || !op.Write && !brief
-	if op.Takes {
-		o.fragile.lastTaker = op.Number
-	}
 	if op.InRuns || len(o.gates) == 0 && !op.returnsData && !op.awaitsFragile() {
 		return true
 	}

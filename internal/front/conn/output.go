@@ -35,12 +35,6 @@ func (c *Conn) flush() error {
 		if op.streams {
 			c.stopClock()
 		}
-		if op.unawaited && op.hasMore() {
-			op.guardStream()
-		}
-		if op.isGathering() {
-			break
-		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside()
 			break
@@ -76,8 +70,6 @@ func (op *Call) pulled(err error) {
 	switch c := op.conn; {
 	case c.state >= orphaned:
 		op.Release()
-	case op.isGathering():
-		op.gather(err)
 	case err != nil:
 		c.evict(err.Error())
 	}
@@ -99,9 +91,6 @@ func (c *Conn) congested() bool { return !c.backlog.empty() || !c.socket.drained
 // render moves what a call has of its reply to the worker's output.
 func (c *Conn) render(op *Call) error {
 	w := c.worker
-	if err := c.sendGathered(op); err != nil {
-		return err
-	}
 	if op.tag != untagged {
 		w.output = resp.AppendWireInt(w.output, op.tag)
 		op.tag = untagged

@@ -104,69 +104,22 @@ func TestOnlySoManyChainedRangesOfOnePipelineAreWaitedFor(t *testing.T) {
 	f.dial().converse("GET b", `"new"`)
 }
 
-// sendDeep sends commands behind more ranges than are waited for, and reads the replies up to theirs.
-func sendDeep(t *testing.T, config conn.Config, commands ...string) (*fixture, *testClient) {
-	f := start(t, variants[0], config, newFakeBackend())
-	f.backend.lead("a", true)
+func TestOpenBugPopDeepInAPipelineIsLostBehindAReplyThatBreaksOff(t *testing.T) {
+	f, release := startWithHeldRead(t)
 	f.backend.lead("c", true)
-	c, ranges := f.dial(), chain(300)
-	for range 100 { // small replies let it have more reads under way
-		c.converse("GET a", "_")
-	}
-	c.converse("SET b old", "+OK")
-	release, before := f.backend.hold("a"), f.Stats().Commands
-	c.send(slices.Concat(ranges, commands)...)
-	f.eventually("all have been read", func() bool { return f.Stats().Commands == before+uint64(len(ranges)+len(commands)) })
+	c, commands := f.dial(), append(chain(300), "LRANGE c 5 3", "SET b new GET")
+	before := f.Stats().Commands
+	c.send(commands...)
+	f.eventually("all have been read", func() bool { return f.Stats().Commands == before+uint64(len(commands)) })
 	release()
-	for range ranges {
-		c.read()
-	}
-	return f, c
-}
-
-func TestPopDeepInAPipelineIsDeliveredBehindAReplyThatBreaksOff(t *testing.T) {
-	_, c := sendDeep(t, conn.Config{}, "LRANGE c 5 3", "SET b new GET", "SET c new")
-	c.expect("-TRYAGAIN", "+OK", "-TRYAGAIN")
-	c.converse("GET c", "_")
-}
-
-func TestPopDeepInAPipelineIsDeliveredBehindAReplyThatHasNoRoom(t *testing.T) {
-	_, c := sendDeep(t, conn.Config{BufferBytes: 8 << 20}, "LRANGE c 500 499", "SET b new GET", "SET c new")
-	c.expect("-OOM", "+OK", "-TRYAGAIN")
-}
-
-func TestGatheredReplyIsWhole(t *testing.T) {
-	const pieces = 100
-	_, c := sendDeep(t, conn.Config{}, "LRANGE c 100 -1", "SET b new GET", "SET c new")
-	elements := c.read().Elements
-	for i := range pieces * pieceElements {
-		if got := elements[i].Text(); got != streamElement(i) {
-			t.Fatalf("element %d is %s", i, got)
-		}
-	}
-	c.expect("+OK", "+OK")
-}
-
-// The reply is far longer than the buffers, so it is not gathered. It can't end before its client reads.
-func TestPopWaitsForADeepRangeThatHasBegun(t *testing.T) {
-	f, c := sendDeep(t, conn.Config{BufferBytes: 8 << 20}, "LRANGE c 1000 999")
-	f.eventually("the reply has begun", func() bool { return f.backend.pieces.Load() > 0 })
-	c.send("SET b new GET")
 	_, _ = io.Copy(io.Discard, c)
-	f.dial().converse("GET b", `"old"`)
-}
-
-func TestOpenBugPopDeepInAPipelineIsLostBehindAHugeBlockThatBreaksOff(t *testing.T) {
-	f, c := sendDeep(t, conn.Config{BufferBytes: 8 << 20}, "MULTI", "TIME", "SET c 1", "LRANGE c 500 499", "EXEC", "SET b new GET")
-	c.expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED")
+	f.dial().converse("GET c", "_") // the core has run what it was given
 	var symptom error
-	if _, err := c.reader.ReadValue(); err != nil {
-		f.backend.OnCore(func() {
-			if f.backend.values["b"] == "new" {
-				symptom = errors.New("the old value was taken, and its reply was lost")
-			}
-		})
-	}
+	f.backend.OnCore(func() {
+		if f.backend.values["b"] == "new" {
+			symptom = errors.New("the old value was taken, and its reply was lost")
+		}
+	})
 	knownbug.Expect(t, "A61", symptom)
 }
 
