@@ -91,6 +91,24 @@ func TestUnansweredProbeIsASignOfAnOutage(t *testing.T) {
 	})
 }
 
+func TestOneSilentBackupIsNoOutage(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{Timeout: time.Hour, QuietAfter: time.Hour})
+	send(t, c.Stream(), "GET", "k")
+	f.nodes[0].expect("GET k")
+	began := time.Now()
+	c.mu.Lock()
+	c.probe(0, f.nodes[0].address)
+	c.unlock()
+	first, second := receive(t, f.probes), receive(t, f.probes)
+	if first.node == second.node || second.node == f.nodes[0] {
+		t.Errorf("nodes %d and %d were asked", first.node.index, second.node.index)
+	}
+	if c.SeesOutage() && time.Since(began) < 2*probePatience {
+		t.Error("the client sees an outage before the other backup has had its time")
+	}
+}
+
 func TestGatewayChecksBeforeABlockThatHasNoRequestID(t *testing.T) {
 	f := newFakeCluster(t)
 	f.showsChecks.Store(true)

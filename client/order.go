@@ -28,7 +28,7 @@ func (c Caller) HavingSpent(wait time.Duration) Caller {
 	return c
 }
 
-// SeesOutage is for Tallow's gateway. It reports whether a node has failed this client, or left a probe unanswered,
+// SeesOutage is for Tallow's gateway. It reports whether a node has failed this client, or two have left a probe unanswered,
 // within two Timeouts. A partition that is merely busy does neither.
 func (c *Client) SeesOutage() bool {
 	c.mu.Lock()

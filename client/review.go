@@ -156,14 +156,26 @@ func (c *Client) probe(partition int, quiet string) {
 	if backup == quiet {
 		return
 	}
+	// One backup that is down is no outage, so its silence has the next one asked.
+	c.askBackup(partition, quiet, backup, func() {
+		next := c.router.after(partition, backup)
+		if next == quiet {
+			next = c.router.after(partition, next)
+		}
+		c.askBackup(partition, quiet, next, func() { c.noteTrouble(now()) })
+	})
+}
+
+// askBackup sends one probe, and calls unanswered if it has no reply within probePatience.
+func (c *Client) askBackup(partition int, quiet, backup string, unanswered func()) {
 	c.stats.Probes++
 	wire := resp.AppendCommand(nil, "TALLOW", "PARTITION", strconv.Itoa(partition), "DBSIZE")
-	unanswered := c.after(probePatience, func() { c.noteTrouble(now()) })
+	patience := c.after(probePatience, unanswered)
 	c.connTo(backup).ask(wire, func(_ Reply, err error) {
 		primary := backup
 		code, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.
 		if isReply || err == nil {
-			unanswered.Stop()
+			patience.Stop()
 		}
 		if isReply && code.verdict() == moved {
 			primary = code.movedTo()

@@ -6,7 +6,9 @@
 
 **Fix** (`conn/delay.go`). A connection sums the times for which it stood still for 250 ms or more, until it has caught up with its client or 5 s have passed. Each call is told that delay, of at most 3.5 s.
 It counts only in an outage. At a node, that is while the call's partition has no primary or no working backup, and no logged write is given up for it.
-At the gateway, it is after a node has failed a request or left a probe unanswered for 0.5 s. `KEYS` then first counts the keys in the time that is left.
+At the gateway, it is after a node has failed a request or two backups in turn have left a probe unanswered for 0.5 s. `KEYS` then first counts the keys in the time that is left.
+
+**A tester** showed that one probe was too few: with one backup dead, a partition that was merely busy counted as out, and pipelines were refused (`TestOneSilentBackupIsNoOutage`).
 
 **Cost.** A few comparisons a call. Just after a fault that held a pipeline for most of its 4 s, a command of it that needs over 0.5 s may be refused.
 
