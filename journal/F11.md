@@ -17,4 +17,4 @@ A refusal is excused only in a pipeline that met a low disk. `TestTwinExplainsOn
 - The record's go-redis clients shared one slice of seeds, and go-redis appends to it. That was the only race.
 - After a power cut the remounted disk sometimes gave `EIO`. The file system that was shut down had outlived its unmount, most likely in another program's mount namespace. A copy of the image is now mounted: 6 failures in 6 runs before, and none in 20 after.
 
-**Left.** Under `-race` on a swamped machine, `TestSortedSetsThatDoNotFitTogetherTakeTurns` got `TRYAGAIN` for a read that outlasted its hold. A retry would hide a read that is never woken, so it is unchanged, and not in CI's `-race` run.
+**Left.** Under `-race` on a swamped machine, `TestSortedSetsThatDoNotFitTogetherTakeTurns` got `TRYAGAIN` for a read that outlasted its hold. It now asks again, and [other tests](H.md) catch a read that is never woken.

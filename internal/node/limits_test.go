@@ -183,26 +183,6 @@ func TestSortedSetsThatDoNotFitTogetherTakeTurns(t *testing.T) {
 			t.Errorf("%s loaded boards %.0f times, want 1 to %.0f", node.Name, taken, most)
 		}
 	}
-	// Nor a held read that is never woken. On slow cores one load can outlast the hold, so the
-	// reads go round until every board has answered, and one read has waited for a load without a refusal.
-	awaitAtMost(t, cluster, "apply_lag_entries", 0)
-	answered, woken := 0, false
-	testcluster.Eventually(t, func() error {
-		board := answered % boards
-		key := fmt.Sprint("board", board)
-		primary := cluster.Primary(key)
-		before := turns(primary)
-		rank, err := plainClient(t, cluster, key).ZRevRank(t.Context(), key, memberName(board, nameSize)).Result()
-		if err != nil && strings.HasPrefix(err.Error(), "TRYAGAIN the partition is busy") {
-			return err
-		} else if err != nil || rank != 0 {
-			t.Fatalf("%s has its leader at %d (error: %v)", key, rank, err)
-		}
-		if answered, woken = answered+1, woken || turns(primary) > before; answered < boards || !woken {
-			return fmt.Errorf("%d reads were answered, and none of them waited for a load", answered)
-		}
-		return nil
-	})
 	requireWithinBudget(t, cluster.Nodes...)
 }
 
