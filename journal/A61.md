@@ -11,7 +11,7 @@ Found by a tester.
 **Cost.** In a pipeline, a pop behind such a read waits for one round trip, and so do the commands behind it in its partition. The first form of this fix caused [A63](A63.md).
 
 **Deep pipelines.** Once 256 ranges have waited behind writes, later ones are not waited for until the connection has answered all, which a busy shared one may never have.
-Waiting for all of them made deep pipelines time out, and lose their pops with no fault. That is still open (`TestOpenBugPopDeepInAPipelineIsLostBehindARangeThatBreaksOff`).
+Waiting for all of them made deep pipelines time out, and lose their pops with no fault. That is still open (`TestOpenBugPopDeepInAPipelineIsLostBehindAReplyThatBreaksOff`).
 
 **Rejected.** Refusing the pop would refuse deep pipelines of short ranges. Filling a broken reply with errors would pass for a partial collection.
 

@@ -28,8 +28,7 @@ func (s *Server) Drain() {
 	s.draining.Store(true)
 	for began := time.Now(); s.connections.Load() > 0; time.Sleep(drainPoll) {
 		waited := time.Since(began)
-		late := waited >= max(s.config.ShutdownGrace, leastGrace)
-		if !s.windDown(late) {
+		if !s.windDown(waited) {
 			return
 		}
 		if waited >= longestDrain {
@@ -40,14 +39,14 @@ func (s *Server) Drain() {
 }
 
 // windDown has each connection wind down, and reports whether any must be waited for.
-func (s *Server) windDown(late bool) bool {
+func (s *Server) windDown(waited time.Duration) bool {
 	var visits sync.WaitGroup
 	var owed atomic.Bool
 	for _, c := range s.roster.all() {
 		visits.Add(1)
 		c.Post(func() {
 			defer visits.Done()
-			if c.windDown(late) {
+			if c.windDown(waited) {
 				owed.Store(true)
 			}
 		})
@@ -58,7 +57,7 @@ func (s *Server) windDown(late bool) bool {
 
 // windDown ends the connection between two pipelines, or wherever it is if that is late. It reports whether to wait for it,
 // which is then only while a writer may lack replies.
-func (c *Conn) windDown(late bool) (owes bool) {
+func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	if c.state >= orphaned {
 		return false
 	}
@@ -67,7 +66,8 @@ func (c *Conn) windDown(late bool) (owes bool) {
 	}
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
-	switch between := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput(); {
+	late := waited >= c.grace()
+	switch between := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput() && !c.inTransaction(); {
 	case between && !unsent && !c.hasWritten && c.state == serving:
 		c.close()
 	case between || late:
@@ -79,16 +79,26 @@ func (c *Conn) windDown(late bool) (owes bool) {
 	return (unsent || c.mayBeReading()) && c.hasWritten || !late && !c.stopped
 }
 
-// owesPieces reports whether Tallow's own client is fetching a long read, or has just had its end. Another replica can give it any other reply.
-// If the read broke off, a gateway would have to cut a pipeline short, with the replies of its writes.
-func (c *Conn) owesPieces() bool {
-	now := c.worker.now
-	for _, long := range c.longReplies {
-		if !long.ofWrite && now-long.askedAt < c.worker.server.config.StallTimeout {
-			c.lingersSince = now
-		}
+// grace is how long after the signal the connection may start commands. A writer that waits for the server is not to blame for that.
+func (c *Conn) grace() time.Duration {
+	config := &c.worker.server.config
+	grace := max(config.ShutdownGrace, leastGrace)
+	if c.hasWritten && !c.stopped && (c.heldBack || c.blocker != nil || c.socket.hasInput()) {
+		return max(grace, config.StallTimeout)
 	}
-	return c.lingersSince > 0 && now-c.lingersSince < closingGrace
+	return grace
+}
+
+// inTransaction reports whether the client is between WATCH or MULTI and EXEC. Some send the rest on a new connection, unguarded.
+func (c *Conn) inTransaction() bool { return !c.session.Transaction.Empty() }
+
+// owesPieces reports whether Tallow's own client has yet to fetch a long reply, or has just had its end. Another replica can give it any other.
+// If that broke off, a gateway would have to cut a pipeline short, with the replies of its writes.
+func (c *Conn) owesPieces() bool {
+	if len(c.longReplies) > 0 {
+		c.lingersSince = c.worker.now
+	}
+	return c.lingersSince > 0 && c.worker.now-c.lingersSince < closingGrace
 }
 
 // mayBeReading reports whether a stopped connection's client may have replies left to read. One that still writes has not come to their end.
@@ -103,5 +113,5 @@ func (c *Conn) mayBeReading() bool {
 // awaitsGap reports whether a stopping server keeps the connection's replies until its client is silent.
 // One that got them would begin its next pipeline at once. A full pipeline needs them in order to go on.
 func (c *Conn) awaitsGap() bool {
-	return c.worker.server.draining.Load() && !c.order.tagged && !c.stopped && !c.heldBack && !c.inputEnded
+	return c.worker.server.draining.Load() && !c.order.tagged && !c.stopped && !c.heldBack && !c.inputEnded && !c.inTransaction()
 }

@@ -203,3 +203,62 @@ func TestStopOfANodeWaitsForARangeThatTheGatewayIsFetching(t *testing.T) {
 	}
 	awaitEnd()
 }
+
+// A block that starts with a keyless command has no request ID, so no other replica keeps its reply.
+func TestStopOfANodeWaitsForWhatABlockHasTaken(t *testing.T) {
+	t.Parallel()
+	const count = 60
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	for range count {
+		u.script("RPUSH jobs " + strings.Repeat("x", 256<<10) + " => :...")
+	}
+	u.script("MULTI => +OK", "PING => +QUEUED", fmt.Sprint("LPOP jobs ", count, " => +QUEUED"))
+	u.send("EXEC")
+	u.awaitReply()
+	awaitEnd := beginStop(t, cluster.Primary("jobs"))
+	time.Sleep(shutdownGrace + time.Second)
+	if got := u.read(); len(got.Elements) != 2 || len(got.Elements[1].Elements) != count {
+		t.Errorf("the block returned %.100s", got)
+	}
+	awaitEnd()
+}
+
+func TestStopLetsAWatchedBlockEnd(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	u.script("SET n 0 => +OK", "WATCH n => +OK")
+	began := time.Now()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	defer awaitEnd()
+	time.Sleep(500 * time.Millisecond) // longer than the silence that ends a pipeline
+	_, _ = u.socket.Write([]byte("MULTI\r\nINCR n\r\nEXEC\r\n"))
+	if time.Since(began) > shutdownGrace/2 {
+		t.Skip("the machine was too busy to send the block in time")
+	}
+	if replies := u.drain(); replies != 3 {
+		t.Errorf("the block got %d replies", replies)
+	}
+}
+
+func TestStopFinishesAPipelineThatTheGatewayHoldsBack(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	u := connect(t, cluster.Gateway.Addr)
+	u.script("SET n 0 => +OK")
+	for _, node := range cluster.Nodes {
+		node.Pause()
+	}
+	u.send("PING", "INCR n", "DEL a b c d", "INCR n") // a command of several partitions waits for the writes before it
+	_ = u.read()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	defer awaitEnd()
+	time.Sleep(shutdownGrace + time.Second)
+	for _, node := range cluster.Nodes {
+		node.Resume()
+	}
+	if replies := u.drain(); replies != 3 {
+		t.Errorf("the rest of the pipeline got %d replies", replies)
+	}
+}
