@@ -7,10 +7,13 @@ It also saw only the first key of an `MSET`, and forecasts that rested on each o
 
 **Fix.** If a call names over 256 keys, or one that is not in memory, the primary surveys it before it logs it (`exec/engine/survey.go`). A survey runs like a read: it keeps the partition, pauses, and waits for the disk. It forecasts every command.
 
-**Cost.** Such a call reads its keys' headers twice. Blocks of 2,000 tiny copies from 24 clients on a loaded machine: 61 and 78 in 5 s, against 70 and 79 before. Until the survey ends the write is not logged, so a gateway's timeout or a failover ends it unrun.
+**Cost.** Such a call reads its keys' headers twice. Blocks of 2,000 tiny copies from 24 clients on a loaded machine: 61 and 78 in 5 s, against 70 and 79 before. Until the survey ends the write is not logged, so a failover ends it unrun.
+
+**A regression,** found by a tester: a gateway's timeout ended a survey too, so a block that sorted 900,000 IDs and renamed the result got `CLUSTERDOWN` every time.
+A primary that can commit now sees a survey through, as it does a logged write, unless the write takes data. A rename no longer makes a sort need one.
 
 **Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
 
 **Not covered.** Several list rewrites in one block need room for the largest only.
 
-**Tests.** `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestForecastsThatRestOnEachOtherDoNotOverflow`, `TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed`, `TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey`.
+**Tests.** `TestRecalledWriteOutlastsItsSurveyOnAHealthyPrimary`, `TestSortThatIsOnlyRenamedIsNotSurveyedOnARoomyDisk`, `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestForecastsThatRestOnEachOtherDoNotOverflow`, `TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed`, `TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey`.

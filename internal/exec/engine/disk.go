@@ -160,7 +160,7 @@ func (e *Engine) MayOutrunDisk(id clustermap.PartitionID, c *call.Call, unapplie
 	if c.MayGrow && len(c.Streaming) > 0 {
 		inRanges := handler.MostInStoredRanges(p, &c.Call)
 		unforeseen, c.Unforeseen = unappliedBytes*int64(len(c.Streaming))+inRanges, unappliedBytes+inRanges
-		if slices.ContainsFunc(c.Streaming, func(i int32) bool { return c.Commands[i].StoresResult() }) {
+		if storedResults(c) > 0 {
 			doubt, added := e.restingDoubt(c, p)
 			c.Unforeseen += added
 			// Nothing else bounds these across partitions, so all their shares together are half of the room at most.

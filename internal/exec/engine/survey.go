@@ -34,9 +34,19 @@ func (e *Engine) Forecast(id clustermap.PartitionID, c *call.Call, ready func())
 	if c.Fetches && !e.takeFetchTurn(c, p, ready) {
 		return false
 	}
-	measurable, mayBeCopied := c.Fetches && !c.FetchesAfterChange, len(c.Streaming) > 1
-	c.NeedsSurvey = f.Partial || measurable && (mayBeCopied || !e.fitsFetchers(c, p, 1))
+	measurable := c.Fetches && !c.FetchesAfterChange
+	c.NeedsSurvey = f.Partial || measurable && (storedResults(c) > 1 || !e.fitsFetchers(c, p, 1)) // one result may copy another
 	return true
+}
+
+// storedResults counts the commands of a call that fill a key from others.
+func storedResults(c *call.Call) (count int) {
+	for _, i := range c.Streaming {
+		if c.Commands[i].StoresResult() {
+			count++
+		}
+	}
+	return count
 }
 
 // glance forecasts a call from what is in memory.

@@ -132,6 +132,17 @@ func TestForecastsThatRestOnEachOtherDoNotOverflow(t *testing.T) {
 	}
 }
 
+func TestSortThatIsOnlyRenamedIsNotSurveyedOnARoomyDisk(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("SET {t}item:1 x; RPUSH {t}ids 1")
+	c := n.prepare(payloadOf(n, fetchingSort+"; RENAME {t}out {t}live"))
+	c.Backups = &roomy
+	n.onCore(func() { n.engine.Forecast(testPartition, c, func() {}) })
+	if c.NeedsSurvey {
+		t.Error("it would run twice")
+	}
+}
+
 func TestMalformedBlockIsForecast(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.do("SET {t}s 1")

@@ -23,7 +23,7 @@ func (r *replica) tickRequests() bool {
 	if isOut {
 		r.expireDelayedReads()
 	}
-	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() {
+	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() && !r.seesThrough(c.Request) {
 		r.cancelRunningRead()
 	}
 	r.shed()

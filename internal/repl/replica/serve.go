@@ -180,10 +180,16 @@ func (r *replica) startWrite(p pending) {
 	}
 }
 
+// seesThrough reports whether a request that has started goes on though it is abandoned. A gateway recalls every write at its
+// timeout, so one with a longer survey could never run. A survey keeps the partition, and so the write keeps its place as if it were logged.
+func (r *replica) seesThrough(request *call.Request) bool {
+	return request.Write && !request.Takes && r.serving() && r.hasWorkingBackup()
+}
+
 // endSurvey starts a write, unless that has become wrong while its survey paused.
 func (r *replica) endSurvey(p pending) {
 	switch h := r.host; {
-	case p.Abandoned.Load():
+	case p.Abandoned.Load() && !r.seesThrough(p.Request):
 		h.finish(p.Request, call.Unavailable)
 	case p.IsOutOfTurn():
 		p.DiscardReply()

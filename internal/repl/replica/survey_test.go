@@ -85,10 +85,30 @@ func TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed(t *testing.T) {
 	}
 }
 
+func TestRecalledWriteOutlastsItsSurveyOnAHealthyPrimary(t *testing.T) {
+	p := newSurveyingPrimary()
+	p.send(&call.Request{Payload: []byte("long")}).Abandoned.Store(true)
+	p.r.tickRequests()
+	p.surveyEnds = true
+	if p.r.running != nil {
+		p.r.resumeRunning()
+	}
+	if p.r.end().Seq != 1 || p.surveys != 1 {
+		t.Errorf("%d were logged, after %d surveys", p.r.end().Seq, p.surveys)
+	}
+}
+
 func TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey(t *testing.T) {
 	for name, meanwhile := range map[string]func(*surveyingPrimary, *call.Request){
-		"abandoned": func(_ *surveyingPrimary, request *call.Request) { request.Abandoned.Store(true) },
-		"handover":  func(p *surveyingPrimary, _ *call.Request) { p.r.lead.handover.draining = true },
+		"an abandoned pop": func(_ *surveyingPrimary, request *call.Request) {
+			request.Takes = true
+			request.Abandoned.Store(true)
+		},
+		"abandoned in a handover": func(p *surveyingPrimary, request *call.Request) {
+			p.r.lead.handover.draining = true
+			request.Abandoned.Store(true)
+		},
+		"handover": func(p *surveyingPrimary, _ *call.Request) { p.r.lead.handover.draining = true },
 		"out of turn": func(_ *surveyingPrimary, request *call.Request) {
 			(&call.Request{Turn: call.Turn{Refusals: request.Refusals, Number: 1}}).NoteRefusal()
 		},
