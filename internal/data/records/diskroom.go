@@ -160,7 +160,11 @@ func (d *disk) fitToDisk(options *pebble.Options) {
 func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
 	policy := largeValues
 	if d.isShort() {
-		policy.TargetGarbageRatio = 0.01
+		policy.TargetGarbageRatio = min(0.01, float64(d.mostGarbage())/float64(max(d.heldBytes.Load(), 1)))
 	}
 	return policy
 }
+
+// mostGarbage is what a disk that is short of space may leave unfreed, however large it is.
+// Rewrites are admitted by what is spare, and would otherwise use that up before freeing began.
+func (d *disk) mostGarbage() int64 { return max(d.room.spare.Load()/8, 4*mebibyte) }

@@ -33,3 +33,18 @@ func TestWhatLiesBelowOneTableFitsInTheReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeFullDiskFreesOldCopiesBeforeTheyTakeWhatIsSpare(t *testing.T) {
+	const held, spare = 1 << 40, 2 << 30
+	var d disk
+	d.heldBytes.Store(held)
+	d.room.growth.Store(-1)
+	d.room.spare.Store(spare)
+	if garbage := d.blobPolicy().TargetGarbageRatio * held; garbage > spare/4 {
+		t.Errorf("blob files may keep %.0f MiB of garbage", garbage/mebibyte)
+	}
+	r := reclaimer{heldBytes: held, peakBytes: held, inflow: 1}
+	if r.mayGain(mebibyte, d.mostGarbage()) || !r.mayGain(spare/4, d.mostGarbage()) {
+		t.Error("a compaction should follow the rewriting of a quarter of what is spare, and not that of a mebibyte")
+	}
+}

@@ -49,9 +49,9 @@ func (r *reclaimer) abandon(old *State) {
 
 // mayGain reports whether a compaction of everything is worth its cost on a disk that is short of space: a little
 // has been deleted, or enough written for old versions and the upper levels to matter. So is the first since the start.
-func (r *reclaimer) mayGain(inflow int64) bool {
+func (r *reclaimer) mayGain(inflow, mostGarbage int64) bool {
 	return r.inflow == 0 && inflow > 0 || r.abandonedBytes > 0 || r.uncounted ||
-		r.peakBytes-r.heldBytes >= max(r.heldBytes/1024, 64*kibibyte) || inflow-r.inflow >= max(r.heldBytes/64, 4*mebibyte)
+		r.peakBytes-r.heldBytes >= max(r.heldBytes/1024, 64*kibibyte) || inflow-r.inflow >= max(min(r.heldBytes/64, mostGarbage), 4*mebibyte)
 }
 
 // maxAbandoned keeps a stream of tiny copies from making the list long before it is worth a compaction.
@@ -67,7 +67,7 @@ func (s *Store) claimReclaim() (steps []Span) {
 	switch {
 	case s.pacer.reclaiming.Load():
 		return nil
-	case r.peakBytes-r.heldBytes >= max(r.peakBytes/4, leastReclaimed), s.isShort() && r.mayGain(s.pacer.inflow.Load()):
+	case r.peakBytes-r.heldBytes >= max(r.peakBytes/4, leastReclaimed), s.isShort() && r.mayGain(s.pacer.inflow.Load(), s.mostGarbage()):
 		r.peakBytes, r.inflow, steps = r.heldBytes, s.pacer.inflow.Load(), stepsOverEverything(s.areas.inUse())
 		r.uncounted = false
 	case r.abandonedBytes >= max(r.heldBytes/16, leastReclaimed):

@@ -77,13 +77,21 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
+	rewritten, fits := e.rewriteFits(c, p)
+	if !fits {
+		return errRewritesRationed
+	}
 	if !e.rationID(c, p) {
 		return errIDsRationed
 	}
 	if c.Crowded || e.crowdsBackup(c, p) {
 		return errCrowded
 	}
-	return e.promiseDisk(c, p)
+	refusal := e.promiseDisk(c, p)
+	if refusal == "" {
+		rewritten.spend()
+	}
+	return refusal
 }
 
 // isSettled reports whether a call's request ID keeps it from running.

@@ -53,6 +53,7 @@ type Engine struct {
 	promises  promises
 	fetchers  fetchers
 	idRations idRations
+	rewrites  rewrites
 	warmPages warmPages
 	stats     Stats
 

@@ -1,0 +1,112 @@
+package handler
+
+import (
+	"bytes"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// RewriteBytes estimates what a call that adds no data still writes, and the disk holds until it has freed the old copies.
+// It leaves out what jobs write, which is forecast. It is 0 for a call that only deletes whole keys, or finds none.
+func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
+	w := &callForecaster{Scope: Scope{Partition: p}, DiskForecast: new(DiskForecast)}
+	w.Earlier = func([]byte) values.Size { return values.Size{} }
+	if len(c.Streaming) > 0 && len(c.Streaming) <= mostForecast {
+		w.Tx = p.Read()
+		defer w.Tx.End()
+	}
+	var last []byte // a call writes each record once
+	for i := range c.Commands {
+		cmd, found := &c.Commands[i], false
+		if !cmd.Changes() || onlyDeletes(cmd) {
+			continue
+		}
+		for name := range cmd.Keys() {
+			record, spread := p.RewriteBytes(name, cmd.MaySetExpiry() || cmd.Renames())
+			switch {
+			case record == 0 && found:
+				total += int64(len(name)) // a move creates its destination
+			case last == nil || !bytes.Equal(name, last):
+				total += record
+			}
+			if spread && !found {
+				total += w.removalBytes(cmd, name)
+			}
+			last, found = name, found || record > 0
+		}
+	}
+	return total
+}
+
+func onlyDeletes(cmd *command.Command) bool {
+	switch cmd.Spec.Name {
+	case "del", "unlink", "getdel", "delifeq", "dropreply":
+		return true
+	}
+	return false
+}
+
+// removalBytes is what a command writes to remove elements that have records of their own. A member's tombstone repeats its name.
+func (w *callForecaster) removalBytes(cmd *command.Command, name []byte) int64 {
+	key, _ := w.Partition.Summarize(name)
+	switch cmd.Spec.Name {
+	case "hdel", "hgetdel", "srem", "smove", "zrem":
+		return values.Size{Elements: len(cmd.Args) - 2, Bytes: argumentBytes(cmd)}.DiskBytes()
+	case "lpop", "rpop", "lmpop":
+		return values.ListCutBytes(poppedCount(cmd, key.Elements))
+	case "ltrim":
+		return values.ListCutBytes(key.Elements)
+	case "lrem":
+		count, _ := parseInteger(cmd.Args[2])
+		return w.Partition.ListRemovalBytes(key.Size, count == 1 || count == -1)
+	case "spop":
+		if popped := poppedCount(cmd, key.Elements); !w.Partition.StreamsPop(key.Size, popped) {
+			return tombstoneBytes(key.Size, popped)
+		}
+	case "zpopmin", "zpopmax", "zmpop":
+		return w.rankRemovalBytes(key.Size, poppedCount(cmd, key.Elements))
+	case "zremrangebyrank":
+		return w.rangeRemovalBytes(cmd, key.Size, byRank)
+	case "zremrangebyscore":
+		return w.rangeRemovalBytes(cmd, key.Size, byScore)
+	case "zremrangebylex":
+		return w.rangeRemovalBytes(cmd, key.Size, byName)
+	}
+	return 0
+}
+
+// rangeRemovalBytes takes a range that it can't count for half of the set.
+func (w *callForecaster) rangeRemovalBytes(cmd *command.Command, whole values.Size, by measure) int64 {
+	f := newForecaster(&w.Scope, cmd, w)
+	if w.Tx == nil {
+		f.whole = nil
+	}
+	removed, known := f.selected(&rangeQuery{by: by}, 1)
+	if !known {
+		removed = whole.Elements / 2
+	}
+	return w.rankRemovalBytes(whole, removed)
+}
+
+func (w *callForecaster) rankRemovalBytes(whole values.Size, removed int) int64 {
+	if w.Partition.Streams(whole) && w.Partition.StreamsRemoval(whole, removed) {
+		return 0
+	}
+	return tombstoneBytes(whole, removed)
+}
+
+func tombstoneBytes(whole values.Size, removed int) int64 {
+	if removed >= whole.Elements {
+		return 0 // the key is deleted
+	}
+	return whole.Part(removed).DiskBytes()
+}
+
+func poppedCount(cmd *command.Command, length int) int {
+	if len(cmd.Args) == 2 {
+		return 1
+	}
+	count, _ := parseInteger(cmd.Args[len(cmd.Args)-1])
+	return atMost(max(count, 1), length)
+}
