@@ -28,6 +28,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkBars,
 	checkHungDisks,
 	checkNodeReports,
+	checkStoppingNodes,
 	checkAbsentNodes,
 	checkLevels,
 	checkClocks,
@@ -139,6 +140,19 @@ func checkNodeReports(c *Cluster, found *control.Findings) {
 		for _, text := range usage.Findings.Notices {
 			found.Notice("node %s: %s", node.Name, text)
 		}
+	}
+}
+
+// checkStoppingNodes keeps a rolling restart from going on to the next node. A stop can take minutes, in which its replicas are still in sync.
+func checkStoppingNodes(c *Cluster, found *control.Findings) {
+	stopping := c.nodesWhere(func(node *clustermap.Node) bool {
+		return node.Stopping && !node.Down && slices.ContainsFunc(c.Partitions, func(p *clustermap.Partition) bool {
+			_, holds := p.Replica(node.ID)
+			return holds
+		})
+	})
+	if len(stopping) > 0 {
+		found.Problem("stopping: %s; start each again once it has exited", someNames(stopping))
 	}
 }
 

@@ -47,6 +47,8 @@ func TestStatusFindings(t *testing.T) {
 		{"node n2: warm", true, func(c *Cluster) { c.View.Health[1].Usage.Findings.Notice("warm") }},
 		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats[2].Address = "c1:7001" }},
 		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats = c.Seats[:1] }},
+		{"UNHEALTHY: stopping: n2", false, func(c *Cluster) { c.Nodes[1].Stopping = true }},
+		{"stopping", true, func(c *Cluster) { c.Nodes[3].Stopping = true }},
 		{"down: n4", true, func(c *Cluster) { c.Nodes[3].Down = true }},
 		{"level 3 waits for the upgrade of n2, n3, n4", true, func(c *Cluster) { c.Nodes[0].Level++ }},
 	} {
