@@ -9,6 +9,8 @@ It counts only in an outage. At a node, that is while the call's partition has n
 At the gateway, it is after a node has failed a request or two backups in turn have left a probe unanswered for 0.5 s. `KEYS` then first counts the keys in the time that is left.
 
 **A tester** showed that one probe was too few: with one backup dead, a partition that was merely busy counted as out, and pipelines were refused (`TestOneSilentBackupIsNoOutage`).
+And a mere restart broke a bulk load of slow commands, whose healthy running time counted too. Counting no more than the outage had lasted was tried, and let the first case back in.
+So the gateway charges only go-redis, which by default would resend such a pipeline anyway. One with a longer `ReadTimeout` can still be refused so.
 
 **Cost.** A few comparisons a call. Just after a fault that held a pipeline for most of its 4 s, a command of it that needs over 0.5 s may be refused.
 
@@ -17,7 +19,7 @@ At the gateway, it is after a node has failed a request or two backups in turn h
 | Counting from each command's arrival | A full pipeline's socket is not read, so that is unknown. A bulk load on a healthy cluster would have no time left |
 | Counting every standstill | A pipeline of long commands, or one in an overload, would be refused with no fault |
 
-**Still open** (`TestOpenBugNamelessGoRedisWaitsForASecondRoundOfAnOutage`). A go-redis that gives no `LIB-NAME` gets the second round of [B36](B36.md).
+**Still open** (`TestOpenBugNamelessGoRedisWaitsForASecondRoundOfAnOutage`). A go-redis that gives no `LIB-NAME` gets the second round of [B36](B36.md), and at the gateway each wait anew.
 Time in which a pipeline moves does not count, and at the gateway nor does a slow `SCAN` or `KEYS` page towards the next. Such a pipeline can take over 5 s with no fault too.
 
 **Tests.** `server/delay_test.go`, `TestDelayCountsOnlyInAnOutage`, `TestCommandBehindAWriteInAnOutageSharesItsTimeout`, `TestUnansweredProbeIsASignOfAnOutage`.

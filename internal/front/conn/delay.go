@@ -79,5 +79,5 @@ func (c *Conn) endDelay() {
 // A round can take over a second, for which go-redis does not wait.
 func (op *Call) endsPipeline() bool {
 	c := op.conn
-	return c.heldBack && c.Delayed() >= c.mostSpent() && (c.isGoRedis() || op.Spent+op.Delayed >= c.mostSpent())
+	return c.heldBack && c.Delayed() >= c.mostSpent() && (c.IsGoRedis() || op.Spent+op.Delayed >= c.mostSpent())
 }

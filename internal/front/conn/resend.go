@@ -12,7 +12,8 @@ import (
 
 const partlyRunPrefix = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
 
-func (c *Conn) isGoRedis() bool { return strings.HasPrefix(c.session.Library(), "go-redis(") }
+// IsGoRedis goes by the name that the client has given.
+func (c *Conn) IsGoRedis() bool { return strings.HasPrefix(c.session.Library(), "go-redis(") }
 
 // errorCode returns the first word of the call's reply, if that is an error.
 func (op *Call) errorCode() string {
@@ -34,7 +35,7 @@ func invitesRetry(code string) bool {
 // preventResend is called for the first reply of a pipeline, as that is about to be sent.
 func (op *Call) preventResend() {
 	op.conn.order.opening = 0
-	if !op.conn.isGoRedis() || !invitesRetry(op.errorCode()) || !op.precedesWrite() {
+	if !op.conn.IsGoRedis() || !invitesRetry(op.errorCode()) || !op.precedesWrite() {
 		return
 	}
 	if op.rendered {

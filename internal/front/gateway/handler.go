@@ -92,8 +92,9 @@ func (h *handler) wait(op *conn.Call, send func(client.Callback)) {
 }
 
 // charged returns how much of a command's delay counts towards its time. None does behind work that is merely slow.
+// The gateway can't tell which partitions are out, so it charges only go-redis, which has one deadline for a whole pipeline.
 func (h *handler) charged(delay time.Duration) time.Duration {
-	if delay > 0 && h.client.SeesOutage() {
+	if delay > 0 && h.client.SeesOutage() && h.conn.IsGoRedis() {
 		return delay
 	}
 	return 0

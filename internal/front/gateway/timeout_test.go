@@ -64,24 +64,30 @@ func (c brittleConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// writeInAnOutage returns a connection on which the first attempt of an INCR breaks, and it and some reads each take most of the timeout.
+func writeInAnOutage(t *testing.T, cluster *testcluster.Cluster, library string) *user {
+	const timeout = 3 * time.Second
+	var broken atomic.Bool
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		return brittleConn{slowConn{socket, timeout * 8 / 10, []string{"INCR", "mget", "DBSIZE", "SCAN", "STRLEN"}}, &broken}, err
+	}
+	u := connect(t, start(t, Config{
+		Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial},
+		Clients: conn.Config{ClientMargin: testcluster.Patience},
+	}))
+	u.awaitValue("a", "_")
+	u.script("CLIENT SETINFO LIB-NAME "+library+" => +OK", "TTL a => :-2")
+	return u
+}
+
 // A node has just been lost. The write and the last command would each end within the timeout, and together they can't.
 func TestCommandBehindAWriteInAnOutageSharesItsTimeout(t *testing.T) {
 	t.Parallel()
-	const timeout = 3 * time.Second
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	var pipelines sync.WaitGroup
 	for _, last := range [][]string{{"MGET a b"}, {"DBSIZE"}, {"KEYS *"}, {"WATCH n", "STRLEN a"}} {
-		var broken atomic.Bool
-		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-			socket, err := new(net.Dialer).DialContext(ctx, network, address)
-			return brittleConn{slowConn{socket, timeout * 8 / 10, []string{"INCR", "mget", "DBSIZE", "SCAN", "STRLEN"}}, &broken}, err
-		}
-		u := connect(t, start(t, Config{
-			Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial},
-			Clients: conn.Config{ClientMargin: testcluster.Patience},
-		}))
-		u.awaitValue("a", "_")
-		u.script("TTL a => :-2")
+		u := writeInAnOutage(t, cluster, "go-redis(,go)")
 		u.send(append([]string{"INCR n"}, last...)...)
 		pipelines.Go(func() {
 			for range len(last) + 1 {
@@ -93,6 +99,18 @@ func TestCommandBehindAWriteInAnOutageSharesItsTimeout(t *testing.T) {
 		})
 	}
 	pipelines.Wait()
+}
+
+func TestClientWithNoDeadlineForItsPipelineKeepsEachCommandsTime(t *testing.T) {
+	t.Parallel()
+	u := writeInAnOutage(t, testcluster.Start(t, testcluster.Options{Partitions: 1}), "redis-py")
+	began := time.Now()
+	u.send("INCR n", "MGET a b")
+	write, read := u.read().String(), u.read().String()
+	// A busy machine may use up a command's own time, but that of both is over 5 s.
+	if write == ":1" && strings.HasPrefix(read, "-") && time.Since(began) < 5*time.Second {
+		t.Errorf("the read got %s", read)
+	}
 }
 
 func TestDelayIsNotChargedWithoutAnOutage(t *testing.T) {
