@@ -40,6 +40,8 @@ type Host struct {
 	peers      []*peer             // in node order
 	peerByNode []*peer
 	monitored  map[clustermap.Member]time.Duration // until when each stays a peer
+	// paddingDue is when the next of those may be sent padding.
+	paddingDue time.Duration
 
 	dirty    queue[*replica] // have work for the next Flush
 	upcoming []call.Upcoming // gathers what the Machine is shown next

@@ -12,7 +12,7 @@ import (
 
 const (
 	paddingBytes    = 10 << 10
-	paddingInterval = time.Second
+	paddingInterval = 5 * time.Second
 )
 
 // padding is an append to a partition that no cluster has, which every release ignores.
@@ -25,9 +25,10 @@ func (h *Host) padIfReconnected(p *peer) {
 	}
 }
 
+// padIfMonitored pads one link in each interval, in turn. After a cut all of a node's links are monitored, and padding each could fill a narrow one.
 func (h *Host) padIfMonitored(p *peer) {
-	if _, monitored := h.monitored[p.member]; monitored && h.now >= p.paddingDue {
-		p.paddingDue = h.now + paddingInterval
+	if _, monitored := h.monitored[p.member]; monitored && h.now >= max(p.paddingDue, h.paddingDue) {
+		h.paddingDue, p.paddingDue = h.now+paddingInterval, h.now+paddingInterval*time.Duration(len(h.monitored))
 		h.send(p, &padding)
 	}
 }
