@@ -14,8 +14,10 @@
 **Cost.** 24 clients stored tiny sorts through a gateway on a loaded machine: 1,690 a second with 20 GiB free (1,640 before), and 640 with 1.4 GiB. A measured sort runs twice on its primary.
 A block that writes before such a sort gets `OOM` on a disk with less free than the limit, 256 MiB by default, however small its result.
 
+**A regression,** found by a tester: on a disk that was 98% empty, one sort of 9 s kept tiny ones in other partitions waiting until they were refused. With 2 GiB of room, one that can be measured now is, and takes no turn.
+
 **Rejected.** Promising each its limit would refuse all but a few small ones a second. Taking turns alone would still admit one result that is larger than the disk's room.
 
 **Not covered.** Copies that a block makes of a sort that can't be measured are forecast by the sorted key. The padding of `SETRANGE` is not forecast: it compresses, and 3 GB of it from 24 clients did no harm with 190 MiB free.
 
-**Tests.** `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestSortsThatFetchTakeTurnsWhileRoomIsShort`, `TestSortThat...`.
+**Tests.** `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestSortsThatFetchTakeTurnsWhileRoomIsShort`, `TestSortThatFetchesLeavesRoomForThoseOfOtherPrimaries`, `TestSortThatWaitsIsWokenAndGoesFirst`, `TestSortThatCannotBeMeasuredIsChargedWhatItStored`.

@@ -10,7 +10,9 @@ It also saw only the first key of an `MSET`, and forecasts that rested on each o
 **Cost.** Such a call reads its keys' headers twice. Blocks of 2,000 tiny copies from 24 clients on a loaded machine: 61 and 78 in 5 s, against 70 and 79 before. Until the survey ends the write is not logged, so a failover ends it unrun.
 
 **A regression,** found by a tester: a gateway's timeout ended a survey too, so a block that sorted 900,000 IDs and renamed the result got `CLUSTERDOWN` every time.
-A primary that can commit now sees a survey through, as it does a logged write, unless the write takes data. A rename no longer makes a sort need one.
+A primary that can commit now sees a survey through, as it does a logged write, unless the write takes data. A rename no longer makes a sort need one, nor does a copy whose worst case fits (`TestCopiedSortIsNotSurveyedIfItsWorstCaseFits`).
+
+**Another.** A survey opened two boards that its block first deletes, met a limit that the write did not, and let the rest in unforecast. On a tight disk that now refuses the call (`TestSurveyThatMeetsALimitAdmitsNothingUnforecast`).
 
 **Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
 

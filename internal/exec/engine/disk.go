@@ -100,8 +100,8 @@ func (e *Engine) promiseDisk(c *call.Call, p *values.Partition) command.Error {
 	results := e.takeForecast(c, p)
 	need += results.Bytes
 	switch {
-	case results.failed:
-		return errNotRun
+	case results.refusal != "":
+		return results.refusal
 	case need+results.Seldom > max(e.roomFor(c), 0), c.Fetches && !e.survivesFetcher(c, p, results):
 		return errResultTooLarge
 	}

@@ -103,7 +103,7 @@ func (x *execution) catchRefusal() {
 	switch cause := recover().(type) {
 	case nil:
 	case values.Refusal:
-		x.refuse(fmt.Sprintf(refusals[cause.Limit], cause.Value))
+		x.refuse(describeRefusal(cause))
 	default:
 		panic(cause)
 	}
@@ -118,3 +118,5 @@ func (x *execution) refuse(message string) {
 	}
 	x.out.Error(command.Error(message))
 }
+
+func describeRefusal(r values.Refusal) string { return fmt.Sprintf(refusals[r.Limit], r.Value) }

@@ -10,7 +10,7 @@ import (
 )
 
 // A fetcher is a call that stores the values of keys that it does not name. The sizes of its own keys do not bound it,
-// so a primary has only as many under way as would fit if each reached the limit on a call, or else one. The others wait in turn.
+// so a primary has only as many under way as would fit if each reached the limit on a call, or else one. The others are measured, or wait in turn.
 
 const (
 	// fetchersShare leaves room for those of other primaries.
@@ -71,21 +71,27 @@ func (e *Engine) survivesFetcher(c *call.Call, p *values.Partition, f *forecast)
 	return most <= max(e.Room().Least(c.Backups).Spare-e.promises.total(), 0)
 }
 
+// fetchersUnderWay counts those that are logged or being surveyed.
+func (e *Engine) fetchersUnderWay() int {
+	e.fetchers.forgetEnded(time.Now())
+	count := len(e.fetchers.logged)
+	for _, x := range e.unfinished {
+		if x.surveyed != nil && x.call.Fetches {
+			count++
+		}
+	}
+	return count
+}
+
 // takeFetchTurn reports whether a fetcher may start. If not, its partition keeps a place in the queue.
 func (e *Engine) takeFetchTurn(c *call.Call, p *values.Partition, ready func()) bool {
 	fs, now := &e.fetchers, time.Now()
-	fs.forgetEnded(now)
+	underWay := e.fetchersUnderWay()
 	place := slices.IndexFunc(fs.waiting, func(f waitingFetcher) bool { return f.partition == p })
 	if place < 0 {
 		place, fs.waiting = len(fs.waiting), append(fs.waiting, waitingFetcher{})
 	}
-	ahead := len(fs.logged) + place
-	for _, x := range e.unfinished {
-		if x.surveyed != nil && x.call.Fetches {
-			ahead++
-		}
-	}
-	if ahead > 0 && !e.fitsFetchers(c, p, ahead+1) {
+	if ahead := underWay + place; ahead > 0 && !e.fitsFetchers(c, p, ahead+1) {
 		fs.waiting[place] = waitingFetcher{p, now, ready}
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A primary must know what a write will store before it logs it. Nearly always a look at a few keys in
@@ -17,7 +18,8 @@ type forecast struct {
 	handler.DiskForecast
 	// unmeasured says that only the limit on a call bounds what it fetches.
 	unmeasured bool
-	failed     bool
+	// refusal, if set, says why the forecast could not be made.
+	refusal command.Error
 }
 
 // Forecast looks at what a prepared write will store, and sets its NeedsSurvey. It returns
@@ -31,11 +33,24 @@ func (e *Engine) Forecast(id clustermap.PartitionID, c *call.Call, ready func())
 	p := e.store.Partition(id)
 	f := e.glance(c, p)
 	c.Forecast = f
-	if c.Fetches && !e.takeFetchTurn(c, p, ready) {
+	c.NeedsSurvey = f.Partial
+	if !c.Fetches {
+		return true
+	}
+	measurable, ahead := !c.FetchesAfterChange, e.fetchersUnderWay()
+	// A measured result is promised its true size, so with room it need not wait behind a long sort of another partition.
+	if measurable && !e.isTight(c) && !e.fitsFetchers(c, p, ahead+1) {
+		c.NeedsSurvey = true
+		return true
+	}
+	if !e.takeFetchTurn(c, p, ready) {
+		c.NeedsSurvey = false
 		return false
 	}
-	measurable := c.Fetches && !c.FetchesAfterChange
-	c.NeedsSurvey = f.Partial || measurable && (storedResults(c) > 1 || !e.fitsFetchers(c, p, 1)) // one result may copy another
+	// One result may copy another. Those copies count as no fetchers, so only a call that is alone may go unmeasured, with room for twice its worst.
+	results := storedResults(c)
+	fits := results <= 1 && e.fitsFetchers(c, p, 1) || ahead == 0 && e.fitsFetchers(c, p, 2*results)
+	c.NeedsSurvey = f.Partial || measurable && !fits
 	return true
 }
 
@@ -113,16 +128,21 @@ func (e *Engine) Survey(id clustermap.PartitionID, c *call.Call, slice *call.Sli
 	progress, err := x.proceed(slice, fresh)
 	if err != nil {
 		slog.Error("the forecast of a write failed", "partition", id, "error", err)
-		f.failed = true
+		f.refusal = errNotRun
 	}
 	return progress
 }
 
-// survey ends early at a limit on a call. The write does all that the survey does, so it is about to be refused for that.
+// survey ends early at a limit on a call. The write is then about to be refused for that, unless it
+// first deletes what the survey has opened. A tight disk can't take that chance, with the rest unforecast.
 func (x *execution) survey() {
 	defer func() {
 		switch cause := recover().(type) {
-		case nil, values.Refusal:
+		case nil:
+		case values.Refusal:
+			if x.isTight(x.call) {
+				x.surveyed.refusal = command.Error(describeRefusal(cause))
+			}
 		default:
 			panic(cause)
 		}

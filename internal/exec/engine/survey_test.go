@@ -143,6 +143,39 @@ func TestSortThatIsOnlyRenamedIsNotSurveyedOnARoomyDisk(t *testing.T) {
 	}
 }
 
+func TestCopiedSortIsNotSurveyedIfItsWorstCaseFits(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("SET {t}item:1 x; RPUSH {t}ids 1")
+	for limits, want := range map[int64]bool{15: true, 17: false} {
+		c := n.prepare(payloadOf(n, fetchingSort+"; COPY {t}out {t}b; LPOP {t}out"))
+		c.Backups = &call.Room{Growth: limits * newestSettings.CallBytes, Spare: limits * newestSettings.CallBytes}
+		n.onCore(func() { n.engine.Forecast(testPartition, c, func() {}) })
+		if c.NeedsSurvey != want {
+			t.Errorf("with room for %d calls at their limit, it is surveyed: %t", limits, c.NeedsSurvey)
+		}
+	}
+}
+
+func TestSurveyThatMeetsALimitAdmitsNothingUnforecast(t *testing.T) {
+	const size, members = 1_000_000, 5000
+	n := newNode(t, engine.Options{})
+	n.do("SET {t}tiny 1; SET {t}large " + strings.Repeat("x", size))
+	for _, board := range []string{"{t}a", "{t}b"} {
+		n.fill("ZADD", board, members, func(i int) []string { return words("9", fmt.Sprintf("%0100d", i)) })
+	}
+	settings := newestSettings
+	settings.SortedSetBytes, settings.CallBytes = size, 4*size
+	n.apply(n.nextEntry(call.SettingsPayload(settings)), nil)
+	block := "DEL {t}a {t}b; ZRANGESTORE {t}c {t}a 0 5 BYSCORE; ZRANGESTORE {t}c {t}b 0 5 BYSCORE;" +
+		strings.Repeat("COPY {t}tiny {t}d REPLACE;", 290) + "COPY {t}large {t}e"
+	if _, admitted := n.offer(testPartition, block, size/2); admitted {
+		t.Error("it was admitted with room for half of its last copy")
+	}
+	if _, admitted := n.offer(testPartition, block, 1<<40); !admitted {
+		t.Error("it was refused by a roomy disk")
+	}
+}
+
 func TestMalformedBlockIsForecast(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.do("SET {t}s 1")
@@ -160,7 +193,7 @@ func TestSortsThatFetchTakeTurnsWhileRoomIsShort(t *testing.T) {
 		line   string
 		room   int64
 		atOnce int
-	}{{fetchingSort, 1 << 20, 1}, {block, 2 * limit, 1}, {block, 13 * limit, 3}, {fetchingSort, 13 * limit, 3}, {block, 1 << 40, partitions}} {
+	}{{fetchingSort, 1 << 20, 1}, {block, 2 * limit, 1}, {block, 13 * limit, 3}, {fetchingSort, 7 * limit, 1}, {fetchingSort, 13 * limit, partitions}, {block, 1 << 40, partitions}} {
 		n := newNode(t, engine.Options{})
 		apply := func(id clustermap.PartitionID, seq clustermap.Seq, payload []byte) {
 			entry := n.nextEntry(payload)
