@@ -155,13 +155,21 @@ func (d *Director) forgetMendedLinks() {
 	if len(d.outages) == 0 {
 		return
 	}
+	working := make([]bool, len(d.nodes))
 	for _, p := range d.state.Map.Partitions {
 		for i, member := range p.InSync {
+			working[member.Node-1] = true
 			for _, other := range p.InSync[:i] {
 				d.noteShared(linkOf(member, other))
 			}
 		}
 	}
+	// Two that are both back at work may never share a set. Their monitors' silence is then the proof, though not that copies work.
+	vouches := func(end clustermap.Member) bool { return working[end.Node-1] && d.nodes[end.Node-1].monitoring }
+	maps.DeleteFunc(d.outages, func(l link, o *outage) bool {
+		return o.retrying && o.failedCopies == [2]int{} && vouches(l[0]) && vouches(l[1]) &&
+			o.hiccupSince.IsZero() && d.now.Sub(o.reported) >= d.Policy.RepairAfter
+	})
 }
 
 func (d *Director) noteShared(l link) {

@@ -83,6 +83,28 @@ func TestALastingCutMovesReplicasOnceAndItsEndMovesThemBack(t *testing.T) {
 	}
 }
 
+// With few partitions, a refilled node need share none with an old peer.
+func TestAMendedOutageTakesNoGraceFromTheNext(t *testing.T) {
+	const nodes = 12
+	for victim := clustermap.NodeID(2); victim <= nodes; victim++ {
+		c := newCrew(t, nodes, 16)
+		c.monitors = make(map[clustermap.Member][]clustermap.Member)
+		c.work(4 * testGrace)
+		c.cut = cutOff(1)
+		c.work(3 * testGrace)
+		c.cut = noCut
+		c.work(8 * testGrace)
+		if replicasOn(c.state.Map, 1) == 0 {
+			t.Fatal("node 1 is still empty")
+		}
+		c.cut = cutOff(victim)
+		c.work(testGrace * 6 / 10)
+		if unreachable := c.director.Outlook().Unreachable; len(unreachable) > 0 {
+			t.Errorf("a short cut of node %d has %v shunned", victim, unreachable)
+		}
+	}
+}
+
 func TestABrokenLinkIsBlamedOnTheEndThatItsZoneCanSpare(t *testing.T) {
 	c := newZonedCrew(t, 4)
 	c.cut = cutBetween(1, 2)
