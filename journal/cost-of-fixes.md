@@ -1,6 +1,6 @@
 # What the fixes cost the finale
 
-The fixes on the request path were timed together, by the command in [Performance](../docs/performance.md#the-finale-at-peak), which also has the comparison of bffc760 with release 0.1.0.
+The fixes on the request path were timed together, by the command in [Performance](../docs/performance.md#the-finale-at-peak).
 They include the return to the primary's disk in every commit, signed frames (C5), the order of pipelines (A20), replies (A4, A14), and the log's seals (F6).
 
 Against 1f9671a, which has none of them, the two took turns three times. The host withheld cores in the last two turns. Score updates, in ms:
@@ -39,3 +39,15 @@ The finale has no pops or long reads, so it does not show what [A37](A37.md) cos
 | 3 | 1.09 / 3.38 / 7.65 | 0.99 / 2.90 / 8.06 |
 
 The p99.9 was higher in each turn. [A42](A42.md), [A63](A63.md) and [D8](D8.md) have the costs to pops and huge elements, which the finale lacks.
+
+## All of them together
+
+Release 0.1.0 and 35f819b took turns three times, on a quiet host. Every run was exact. The later build also has the work on speed of 1f9671a, which is where the gain and the extra CPU come from.
+
+| turn | 0.1.0, p50 / p99 / p99.9 | 35f819b |
+| --- | --- | --- |
+| 1 | 1.78 / 10.18 / 19.45 | 1.02 / 2.83 / 6.01 |
+| 2 | 1.91 / 11.39 / 18.05 | 1.01 / 2.91 / 8.89 |
+| 3 | 1.60 / 7.68 / 10.94 | 0.99 / 3.10 / 9.47 |
+
+Four earlier turns gave a p99 of 8.7 to 12.7 for 0.1.0, and 2.6 to 3.4 for bffc760.
