@@ -32,6 +32,18 @@ func beginStop(t *testing.T, process *testcluster.Process) (awaitEnd func()) {
 	return stopping.Wait
 }
 
+// stopPastGrace is beginStop, and returns once a stop that waits for nobody would have ended.
+func stopPastGrace(t *testing.T, process *testcluster.Process) (awaitEnd func()) {
+	defer time.Sleep(shutdownGrace + time.Second)
+	return beginStop(t, process)
+}
+
+func (u *user) pushLong(key string, count int) {
+	for range count {
+		u.script("RPUSH " + key + " " + strings.Repeat("x", 256<<10) + " => :...")
+	}
+}
+
 // The reply is larger than the sockets' buffers.
 func TestStopWaitsForTheReaderOfAPop(t *testing.T) {
 	for name, server := range map[string]func(*testcluster.Cluster) *testcluster.Process{
@@ -43,15 +55,12 @@ func TestStopWaitsForTheReaderOfAPop(t *testing.T) {
 			const count = 60
 			cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 			pusher := connect(t, cluster.Gateway.Addr)
-			for range count {
-				pusher.script("RPUSH jobs " + strings.Repeat("x", 256<<10) + " => :...")
-			}
+			pusher.pushLong("jobs", count)
 			process := server(cluster)
 			popper := connect(t, process.Addr)
 			popper.send(fmt.Sprint("LPOP jobs ", count))
 			popper.awaitReply()
-			awaitEnd := beginStop(t, process)
-			time.Sleep(shutdownGrace + time.Second)
+			awaitEnd := stopPastGrace(t, process)
 			if got := popper.read(); len(got.Elements) != count {
 				t.Errorf("the pop returned %.100s", got)
 			}
@@ -72,8 +81,7 @@ func TestStopWaitsForWritesThatAnOutageHoldsUp(t *testing.T) {
 	popper.send("PING", "LPOP jobs")
 	counter.send("PING", "INCR n")
 	_, _ = popper.read(), counter.read()
-	awaitEnd := beginStop(t, cluster.Gateway)
-	time.Sleep(shutdownGrace + time.Second)
+	awaitEnd := stopPastGrace(t, cluster.Gateway)
 	for _, node := range cluster.Nodes {
 		node.Resume()
 	}
@@ -191,13 +199,10 @@ func TestStopOfANodeWaitsForARangeThatTheGatewayIsFetching(t *testing.T) {
 	const count = 120 // more than the sockets' buffers hold
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	u := connect(t, cluster.Gateway.Addr)
-	for range count {
-		u.script("RPUSH log " + strings.Repeat("x", 256<<10) + " => :...")
-	}
+	u.pushLong("log", count)
 	u.send("LRANGE log 0 -1")
 	u.awaitReply()
-	awaitEnd := beginStop(t, cluster.Primary("log"))
-	time.Sleep(shutdownGrace + time.Second)
+	awaitEnd := stopPastGrace(t, cluster.Primary("log"))
 	if got := u.read(); len(got.Elements) != count {
 		t.Errorf("the range is %.100s", got)
 	}
@@ -210,14 +215,11 @@ func TestStopOfANodeWaitsForWhatABlockHasTaken(t *testing.T) {
 	const count = 60
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	u := connect(t, cluster.Gateway.Addr)
-	for range count {
-		u.script("RPUSH jobs " + strings.Repeat("x", 256<<10) + " => :...")
-	}
+	u.pushLong("jobs", count)
 	u.script("MULTI => +OK", "PING => +QUEUED", fmt.Sprint("LPOP jobs ", count, " => +QUEUED"))
 	u.send("EXEC")
 	u.awaitReply()
-	awaitEnd := beginStop(t, cluster.Primary("jobs"))
-	time.Sleep(shutdownGrace + time.Second)
+	awaitEnd := stopPastGrace(t, cluster.Primary("jobs"))
 	if got := u.read(); len(got.Elements) != 2 || len(got.Elements[1].Elements) != count {
 		t.Errorf("the block returned %.100s", got)
 	}
