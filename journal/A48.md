@@ -19,7 +19,7 @@ A writer now gets 2 s to close its end.
 Every writer now gets 2 s of silence after the kernel has sent its last reply. None of 8 stops then lost a job.
 A client that stalls for longer with replies unread, and drops them at its next write, looks just like an idle one in a pool. `ONCE` covers it.
 
-**A fifth** found two more. A connection was closed between `WATCH` and `EXEC`, and ioredis sent the block on a new one, unguarded. It now stays open for the 2 s.
+**A fifth** found two more. A connection was closed between `WATCH` and `EXEC`, and ioredis sent the block on a new one, unguarded. It now stays open for the 2 s, and so it does while the `WATCH` is under way, which a sixth showed to be missing.
 And a pipeline that the gateway itself held back was cut after those, so redis-py sent it again. Such a writer now gets 60 s.
 
 **Cost.** A stop takes 2 s more beside an idle stock client that has written. It can take as long as a write may, plus 60 s for a client that has stopped reading, and 400 s at most. A second signal ends it at once.

@@ -67,7 +67,8 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
 	late := waited >= c.grace()
-	switch between := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput() && !c.inTransaction(); {
+	silent := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput()
+	switch between := silent && !c.inTransaction() && c.blocker == nil; { // the blocker may be a WATCH
 	case between && !unsent && !c.hasWritten && c.state == serving:
 		c.close()
 	case between || late:

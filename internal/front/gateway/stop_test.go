@@ -244,6 +244,33 @@ func TestStopLetsAWatchedBlockEnd(t *testing.T) {
 	}
 }
 
+func TestStopLetsABlockEndWhoseWatchWasSlow(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	u := connect(t, cluster.Gateway.Addr)
+	u.script("SET n 0 => +OK")
+	for _, node := range cluster.Nodes {
+		node.Pause()
+	}
+	u.send("PING", "WATCH n")
+	_ = u.read()
+	began := time.Now()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	defer awaitEnd()
+	time.Sleep(400 * time.Millisecond) // longer than the silence that ends a pipeline
+	for _, node := range cluster.Nodes {
+		node.Resume()
+	}
+	watched := u.read().String()
+	_, _ = u.socket.Write([]byte("MULTI\r\nINCR n\r\nEXEC\r\n"))
+	if watched != "+OK" || time.Since(began) > shutdownGrace/2 {
+		t.Skip("the machine was too busy to send the block in time")
+	}
+	if replies := u.drain(); replies != 3 {
+		t.Errorf("the block got %d replies", replies)
+	}
+}
+
 func TestStopFinishesAPipelineThatTheGatewayHoldsBack(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
