@@ -150,3 +150,15 @@ func TestOpenBugCopiesOfASortThatCannotBeMeasuredAreNotForecast(t *testing.T) {
 	}
 	knownbug.Expect(t, "D81", symptom)
 }
+
+func TestCopiesOfAMovedElementAreNotRefusedByARoomyDisk(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.fill("RPUSH", "{t}queue", 10_000, func(int) []string { return words(strings.Repeat("x", 1000)) })
+	var block string
+	for i := range 500 {
+		block += fmt.Sprintf("LMOVE {t}queue {t}w%d LEFT RIGHT; COPY {t}w%[1]d {t}b%[1]d;", i)
+	}
+	if _, admitted := n.offer(testPartition, block+"PING", roomy.Growth); !admitted {
+		t.Error("a block that stores 1 MB was refused")
+	}
+}

@@ -70,7 +70,11 @@ func (d *DiskForecast) Add(p *values.Partition, tx *values.Tx, c *command.Call, 
 				w.addArguments(cmd)
 			}
 		case cmd.MovesElement():
-			both := w.sizeOf(cmd.Args[2]).Plus(values.Size{Elements: 1, Bytes: w.sizeOf(cmd.Args[1]).Bytes})
+			source := w.sizeOf(cmd.Args[1])
+			if !w.Tight { // or a few hundred such blocks on a long queue would be promised the whole disk
+				source = source.Part(1)
+			}
+			both := w.sizeOf(cmd.Args[2]).Plus(values.Size{Elements: 1, Bytes: source.Bytes})
 			both.Bytes = min(both.Bytes, w.sources.Bytes+w.Bytes)
 			w.expect(cmd.Args[2], both)
 		case cmd.Spec.Name == "smove":
