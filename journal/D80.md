@@ -16,6 +16,8 @@ A primary that can commit now sees a survey through, as it does a logged write, 
 
 **Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
 
+**Open.** A write that takes data is still refused if its survey outlasts a gateway's timeout (`TestOpenBugRecalledPopNeverOutlastsItsSurvey`). That ran before this fix, but the old bug could stop a partition for good.
+
 **Not covered.** Several list rewrites in one block need room for the largest only.
 
 **Tests.** `TestRecalledWriteOutlastsItsSurveyOnAHealthyPrimary`, `TestSortThatIsOnlyRenamedIsNotSurveyedOnARoomyDisk`, `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestForecastsThatRestOnEachOtherDoNotOverflow`, `TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed`, `TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey`.

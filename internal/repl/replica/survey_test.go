@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // A surveyingPrimary's Machine surveys the writes whose payload is "long", for as long as the test likes.
@@ -108,6 +110,12 @@ func TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey(t *testing.T) {
 			p.r.lead.handover.draining = true
 			request.Abandoned.Store(true)
 		},
+		"abandoned with no backup": func(p *surveyingPrimary, request *call.Request) {
+			for _, f := range p.r.lead.followers {
+				f.peer.silent = true
+			}
+			request.Abandoned.Store(true)
+		},
 		"handover": func(p *surveyingPrimary, _ *call.Request) { p.r.lead.handover.draining = true },
 		"out of turn": func(_ *surveyingPrimary, request *call.Request) {
 			(&call.Request{Turn: call.Turn{Refusals: request.Refusals, Number: 1}}).NoteRefusal()
@@ -122,4 +130,17 @@ func TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey(t *testing.T) {
 			t.Errorf("%s: %d were logged, %d ended and %d held", name, p.r.end().Seq, len(p.ended), p.r.held.len())
 		}
 	}
+}
+
+// A primary can't tell a gateway's recall, after which the reply is still wanted, from a hang-up.
+func TestOpenBugRecalledPopNeverOutlastsItsSurvey(t *testing.T) {
+	p := newSurveyingPrimary()
+	p.send(&call.Request{Payload: []byte("long"), Takes: true}).Abandoned.Store(true)
+	p.surveyEnds = true
+	p.r.resumeRunning()
+	var symptom error
+	if p.r.end().Seq == 0 {
+		symptom = errors.New("a healthy primary refused it")
+	}
+	knownbug.Expect(t, "D80", symptom)
 }
