@@ -10,6 +10,8 @@ A short disk now also starts freeing once garbage is an eighth of what is spare.
 
 **Cost.** With room to grow, one comparison. On full disks of 400 MiB, about 1,100 such writes of 4 KB a second are admitted, and the rest get `OOM`. The tester's runs kept over 30 MiB free.
 
+**A regression,** found by a tester: with 16 MiB left, a trickle of `EXPIRE`s took each opening, and an `LTRIM` that would have ended the shortage got none. One that frees a mebibyte is no longer counted (`TestSmallRewritesDoNotShutOutATrimThatFreesMuch`). Other removals still share the ration.
+
 **Rejected.** Holding the writes, since a `DEL` would wait behind them. Refusing them like `SET`, since pops and `HDEL` are ways to make room.
 
 **Limit.** Members are taken to be of their set's average size. If they are longer, the room falls faster, and the share with it.

@@ -162,3 +162,13 @@ func TestCopiesOfAMovedElementAreNotRefusedByARoomyDisk(t *testing.T) {
 		t.Error("a block that stores 1 MB was refused")
 	}
 }
+
+func TestOpenBugLongChainOfSmallUnionsIsRefusedByARoomyDisk(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do(lines("SADD {t}s# "+strings.Repeat("x", 10_000), 1000))
+	var symptom error
+	if !n.admits(lines("SUNIONSTORE {t}r@ {t}r# {t}s#", 1000), roomy) {
+		symptom = errors.New("a block that stores 10 MB was refused with room for 2,100")
+	}
+	knownbug.Expect(t, "D91", symptom)
+}

@@ -10,6 +10,9 @@ import (
 // RewriteBytes estimates what a call that adds no data still writes, and the disk holds until it has freed the old copies.
 // It leaves out what jobs write, which is forecast. It is 0 for a call that only deletes whole keys, or finds none.
 func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
+	if len(c.Commands) == 1 && trimsMuch(p, &c.Commands[0]) {
+		return 0
+	}
 	w := &callForecaster{Scope: Scope{Partition: p}, DiskForecast: new(DiskForecast)}
 	w.Earlier = func([]byte) values.Size { return values.Size{} }
 	if len(c.Streaming) > 0 && len(c.Streaming) <= mostForecast {
@@ -37,6 +40,18 @@ func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
 		}
 	}
 	return total
+}
+
+// trimsMuch reports whether a command frees so much of a list that the data bounds a flood of them, as it does deletes.
+func trimsMuch(p *values.Partition, cmd *command.Command) bool {
+	const much = 1 << 20
+	if cmd.Spec.Name != "ltrim" {
+		return false
+	}
+	list, _ := p.Summarize(cmd.Key)
+	start, _ := parseInteger(cmd.Args[2])
+	stop, _ := parseInteger(cmd.Args[3])
+	return list.Part(list.Elements-clampSpan(start, stop, list.Elements).len()).Bytes >= much
 }
 
 func onlyDeletes(cmd *command.Command) bool {
