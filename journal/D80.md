@@ -12,7 +12,7 @@ It also saw only the first key of an `MSET`, and forecasts that rested on each o
 **A regression,** found by a tester: a gateway's timeout ended a survey too, so a block that sorted 900,000 IDs and renamed the result got `CLUSTERDOWN` every time.
 A primary that can commit now sees a survey through, as it does a logged write, unless the write takes data. A rename no longer makes a sort need one, nor does a copy whose worst case fits (`TestCopiedSortIsNotSurveyedIfItsWorstCaseFits`).
 
-**Another.** A survey opened two boards that its block first deletes, met a limit that the write did not, and let the rest in unforecast. On a tight disk that now refuses the call (`TestSurveyThatMeetsALimitAdmitsNothingUnforecast`).
+**Another.** A survey opened two boards that its block first deletes, met a limit that the write did not, and let the rest in unforecast. That now refuses the call with the limit's error, although it is legal. Doing so only on a tight disk was not enough (`TestSurveyThatMeetsALimitAdmitsNothingUnforecast`).
 
 **Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
 

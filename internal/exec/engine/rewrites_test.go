@@ -84,10 +84,8 @@ func TestSmallRewritesDoNotShutOutATrimThatFreesMuch(t *testing.T) {
 	n, room := newNode(t, engine.Options{}), call.Room{Growth: -64 << 20, Spare: 14 << 20}
 	n.do("SET {t}session " + strings.Repeat("x", 3000) + " EX 100")
 	n.fill("RPUSH", "{t}log", 3000, func(int) []string { return words(strings.Repeat("x", 1000)) })
-	for range 5000 {
-		n.admits("EXPIRE {t}session 100", room)
-	}
-	if n.admits("LTRIM {t}log 1 -1", room) && n.admits("LTRIM {t}log 1 -1", room) {
+	n.countAdmitted("EXPIRE {t}session 100", room, 5000)
+	if n.countAdmitted("LTRIM {t}log 1 -1", room, 2) == 2 {
 		t.Error("trims that free next to nothing are not rationed")
 	}
 	if !n.admits("LTRIM {t}log -10 -1", room) {

@@ -133,16 +133,14 @@ func (e *Engine) Survey(id clustermap.PartitionID, c *call.Call, slice *call.Sli
 	return progress
 }
 
-// survey ends early at a limit on a call. The write is then about to be refused for that, unless it
-// first deletes what the survey has opened. A tight disk can't take that chance, with the rest unforecast.
+// survey refuses a write for which it meets a limit on a call. The write would nearly always
+// meet it too. One that first deletes what the survey has opened would not, and the rest of it has no forecast.
 func (x *execution) survey() {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case values.Refusal:
-			if x.isTight(x.call) {
-				x.surveyed.refusal = command.Error(describeRefusal(cause))
-			}
+			x.surveyed.refusal = command.Error(describeRefusal(cause))
 		default:
 			panic(cause)
 		}

@@ -168,11 +168,10 @@ func TestSurveyThatMeetsALimitAdmitsNothingUnforecast(t *testing.T) {
 	n.apply(n.nextEntry(call.SettingsPayload(settings)), nil)
 	block := "DEL {t}a {t}b; ZRANGESTORE {t}c {t}a 0 5 BYSCORE; ZRANGESTORE {t}c {t}b 0 5 BYSCORE;" +
 		strings.Repeat("COPY {t}tiny {t}d REPLACE;", 290) + "COPY {t}large {t}e"
-	if _, admitted := n.offer(testPartition, block, size/2); admitted {
-		t.Error("it was admitted with room for half of its last copy")
-	}
-	if _, admitted := n.offer(testPartition, block, 1<<40); !admitted {
-		t.Error("it was refused by a roomy disk")
+	for room, copies := range map[int64]int{size / 2: 0, roomy.Growth: 3000} {
+		if _, admitted := n.offer(testPartition, block+";"+lines("COPY {t}large {t}e#", copies), room); admitted {
+			t.Errorf("%d large copies were admitted with room for %d bytes", copies+1, room)
+		}
 	}
 }
 

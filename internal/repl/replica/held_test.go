@@ -26,12 +26,14 @@ func TestReadWaitsForItsLoadForTheWholeHoldAndNoLonger(t *testing.T) {
 		p := newTestPrimary()
 		machine, read := &loadingMachine{testPrimary: p}, &call.Request{Conn: 1, Payload: []byte("call")}
 		r, h := p.r, p.r.host
-		h.Machine = machine
+		h.Machine, r.retry = machine, r.wakeHeld
 		h.startPeriod(tuning.FlushTime)
 		h.Submit(read)
 		p.run(load, func() {})
-		machine.loaded = true
-		machine.ready()
+		machine.loaded, r.dirty, r.retryHeld = true, false, false
+		if machine.ready(); !r.dirty {
+			t.Error("the end of the load gave the replica no turn")
+		}
 		r.dispatchHeld() // with no tick, which would wake it too
 		if ran := r.reads.len() == 1; read.Outcome != want || ran != (want == 0) {
 			t.Errorf("after a load of %v it has the outcome %d, and has run: %t", load, read.Outcome, ran)

@@ -77,7 +77,7 @@ func (h *Host) open(id clustermap.PartitionID, starting bool) *replica {
 	r.pressure.Wait = h.tuning.ShedWait
 	r.wake = func() { r.waiting = false; r.touch() }
 	r.resume = r.wakeRunning
-	r.retry = func() { r.retryHeld = true; r.touch() }
+	r.retry = r.wakeHeld
 
 	applied := h.Machine.Applied(r.id)
 	r.commit, r.applied, r.damaged = applied.Seq, applied.Seq, h.Machine.Condemned(id)
@@ -174,6 +174,11 @@ func (r *replica) touch() {
 		r.dirty = true
 		r.host.dirty.push(r)
 	}
+}
+
+func (r *replica) wakeHeld() {
+	r.retryHeld = true
+	r.touch()
 }
 
 // watch schedules ticks until tick finds nothing left to time.
