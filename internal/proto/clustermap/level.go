@@ -21,11 +21,13 @@ const (
 	// counts all that a job reads towards CallVisits, keeps the stored reply of a SORT out of backups,
 	// streams a removal that is too large to make in place, and does not charge a call for its longest string of release 0.1. Release 0.2 has it too.
 	Level3 Level = 3
+	// Level4 is that of release 0.3. Until a cluster has it, nothing is logged, stored or sent that release 0.2 cannot read.
+	Level4 Level = 4
 
 	// OldestLevel is the lowest that a cluster runs at with this build in it.
 	OldestLevel = Level2
 	// NewestLevel is the highest that this build supports.
-	NewestLevel = Level3
+	NewestLevel = Level4
 )
 
 // CheckSupported says why this build cannot run at level l, if it cannot.
