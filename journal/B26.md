@@ -9,10 +9,10 @@ The write then ends in `UNKNOWN`, with `OOM` as its cause, since the lost attemp
 
 **Rejected.** Remembering the refusal under the ID itself is right only for IDs that the client made. Holding every write until the one before it is applied ends pipelining.
 
-**Without `TALLOW RUNS`.** A Go client of 0.1.0 announces nothing, and relies on `TALLOW AFTER` alone. The primary does not log such a request while one that it follows may yet meet a limit (`replica/limits.go`).
-Small, common writes are marked `Modest` and can't, so they still pipeline. One that adds scores can't while the board, with all that unapplied entries may add to it, is below its limit.
+**Without `TALLOW RUNS`.** A Go client of 0.1.0 announces nothing, and relies on `TALLOW AFTER` alone. The primary does not log such a request until those that it follows have been applied (`replica/order.go`).
+Release 0.2 predicted which writes could meet a limit, so that small ones still pipelined. That took 150 lines and a flag on 38 commands, served only that client, and could not cover a script, so it was deleted.
 
-**Cost.** One record for each such refusal, and one short command before each resend of a stream. Without `TALLOW RUNS`, a chain of other writes, or of scores for a full board, runs one a commit:
-`APPEND` fell from 11,000 a second to 430 in one run on a busy machine, and `INCR` and `ZINCRBY` lost nothing.
+**Cost.** One record for each such refusal, and one short command before each resend of a stream. Without `TALLOW RUNS`, a chain runs one write a commit:
+`APPEND` fell from 11,000 a second to 430 in one run on a busy machine.
 
 **Tests.** `TestResendDoesNotRunAfterItsLostAttemptWasRefused`, `TestStreamAnnouncesAResendAndEndsWithItsRefusal`, and `TestDeclaredWriteDoesNotRunBehindALimitThatIsMetInTheLog`.

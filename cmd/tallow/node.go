@@ -41,7 +41,6 @@ type nodeCommand struct {
 	DropAfter      time.Duration `group:"Tuning" default:"4s" help:"How long a backup may be silent or behind and stay in the in-sync set."`
 	Heartbeat      time.Duration `group:"Tuning" default:"50ms" help:"Longest time between messages to a peer. Idle nodes spend most of their CPU on these."`
 	Silence        time.Duration `group:"Tuning" default:"125ms" help:"How long a peer may go unheard before it is suspected. One that has been slow lately gets longer."`
-	LinkSpacing    time.Duration `hidden:"" help:"Has no effect. It is accepted so that command lines for release 0.1 still work."`
 	AuditInterval  time.Duration `group:"Tuning" default:"6h" help:"How often the replicas of each partition compare their data."`
 	MaxConnections int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
 

@@ -189,20 +189,6 @@ func (k *Key) isFull() bool {
 	return limit != 0 && k.kind == TypeSortedSet && k.sortedSetMemory() >= limit
 }
 
-// IsNearLimit reports whether a small change to a key might be refused: it is unknown, or a long string of release 0.1, which is
-// charged by its size, or the change adds scores and the set may be full once it has grown by so many bytes.
-func (p *Partition) IsNearLimit(name []byte, addsScores bool, growth uint64) bool {
-	l, known := p.peekKey(name)
-	if !known || l.kind == TypeString && l.size > longestUncut && l.version <= p.Settings().LastOldVersion {
-		return true
-	}
-	if l.kind == TypeSortedSet {
-		growth += uint64(l.sortedSetMemory())
-	}
-	limit := p.Settings().SortedSetBytes
-	return addsScores && limit != 0 && growth >= uint64(limit)
-}
-
 // refuseGrowthIf follows the addition of members to a sorted set, or the making of one.
 func (k *Key) refuseGrowthIf(full bool) {
 	if full {

@@ -53,8 +53,6 @@ const (
 	OptionsSetExpiry
 	// ReturnsData marks a write whose reply may hold values or elements.
 	ReturnsData
-	// Modest marks a write that is charged only for its keys and its arguments, or for one element that it pops.
-	Modest
 	// ReturnsRange marks a read whose reply is streamed if it is long.
 	ReturnsRange
 

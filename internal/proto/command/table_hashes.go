@@ -1,11 +1,11 @@
 package command
 
 var hashRows = []row{
-	{70, "hset", -4, grow | Modest, oneKey, LoadPairs, NoMerge,
+	{70, "hset", -4, grow, oneKey, LoadPairs, NoMerge,
 		"key field value [field value ...]", "O(1) per field", "Sets fields."},
-	{71, "hmset", -4, grow | Modest, oneKey, LoadPairs, NoMerge,
+	{71, "hmset", -4, grow, oneKey, LoadPairs, NoMerge,
 		"key field value [field value ...]", "O(1) per field", "Old name for HSET; replies OK."},
-	{72, "hsetnx", 4, grow | Modest, oneKey, LoadMember, NoMerge,
+	{72, "hsetnx", 4, grow, oneKey, LoadMember, NoMerge,
 		"key field value", "O(1)", "Sets a field unless it exists."},
 	{73, "hget", 3, Read, oneKey, LoadMember, NoMerge,
 		"key field", "O(1)", "Returns a field's value."},
@@ -13,7 +13,7 @@ var hashRows = []row{
 		"key field [field ...]", "O(1) per field", "Returns several fields' values."},
 	{75, "hgetdel", -5, Write | ReturnsData, oneKey, LoadMembers, NoMerge,
 		"key FIELDS numfields field [field ...]", "O(1) per field", "Returns fields' values and deletes them."},
-	{76, "hdel", -3, Write | Modest, oneKey, LoadMembers, NoMerge,
+	{76, "hdel", -3, Write, oneKey, LoadMembers, NoMerge,
 		"key field [field ...]", "O(1) per field", "Deletes fields."},
 	{77, "hexists", 3, Read | Brief, oneKey, LoadMember, NoMerge,
 		"key field", "O(1)", "Tells whether a field exists."},
@@ -21,7 +21,7 @@ var hashRows = []row{
 		"key", "O(1)", "Counts the fields."},
 	{79, "hstrlen", 3, Read | Brief, oneKey, LoadMember, NoMerge,
 		"key field", "O(1)", "Returns the length of a field's value."},
-	{80, "hincrby", 4, grow | Modest, oneKey, LoadMember, NoMerge,
+	{80, "hincrby", 4, grow, oneKey, LoadMember, NoMerge,
 		"key field increment", "O(1)", "Adds to a field's integer."},
 	{81, "hincrbyfloat", 4, grow, oneKey, LoadMember, NoMerge,
 		"key field increment", "O(1)", "Adds to a field's decimal number."},

@@ -1,17 +1,17 @@
 package command
 
 var listRows = []row{
-	{130, "lpush", -3, grow | Modest, oneKey, LoadHead, NoMerge,
+	{130, "lpush", -3, grow, oneKey, LoadHead, NoMerge,
 		"key element [element ...]", "O(1) per element", "Adds elements at the head."},
-	{131, "rpush", -3, grow | Modest, oneKey, LoadTail, NoMerge,
+	{131, "rpush", -3, grow, oneKey, LoadTail, NoMerge,
 		"key element [element ...]", "O(1) per element", "Adds elements at the tail."},
-	{132, "lpushx", -3, grow | Modest, oneKey, LoadHead, NoMerge,
+	{132, "lpushx", -3, grow, oneKey, LoadHead, NoMerge,
 		"key element [element ...]", "O(1) per element", "LPUSH, only if the list exists."},
-	{133, "rpushx", -3, grow | Modest, oneKey, LoadTail, NoMerge,
+	{133, "rpushx", -3, grow, oneKey, LoadTail, NoMerge,
 		"key element [element ...]", "O(1) per element", "RPUSH, only if the list exists."},
-	{134, "lpop", -2, Write | ReturnsData | Modest, oneKey, LoadEnds, NoMerge,
+	{134, "lpop", -2, Write | ReturnsData, oneKey, LoadEnds, NoMerge,
 		"key [count]", "O(M)", "Removes and returns elements from the head."},
-	{135, "rpop", -2, Write | ReturnsData | Modest, oneKey, LoadEnds, NoMerge,
+	{135, "rpop", -2, Write | ReturnsData, oneKey, LoadEnds, NoMerge,
 		"key [count]", "O(M)", "Removes and returns elements from the tail."},
 	{136, "lmpop", -4, Write | ReturnsData, countedKeys, LoadEnds, NoMerge,
 		"numkeys key [key ...] LEFT|RIGHT [COUNT count]", "O(keys + M)", "Pops from the first list that exists."},

@@ -13,7 +13,7 @@ var transactionRows = []row{
 		"", "O(1)", "Forgets the watched keys."},
 	{221, "watchtoken", -2, Read | Extension, allKeys, LoadHeader, NoMerge,
 		"key [key ...]", "O(1) per key", "Returns a token per key for IFUNCHANGED: WATCH for a caller that shares its connections."},
-	{230, "dropreply", 3, Write | IgnoresFreeze | Extension | Modest, oneKey, LoadHeader, NoMerge,
+	{230, "dropreply", 3, Write | IgnoresFreeze | Extension, oneKey, LoadHeader, NoMerge,
 		"key request-id", "O(1)", "Frees the long reply that is stored under a request ID. A retry then gets an error, and still changes nothing."},
 	{0, "ifunchanged", 3, Local | Extension | CarriesWatch, oneKey, LoadHeader, NoMerge,
 		"key token", "O(1)", "Inside MULTI, watches a key as of its token. Adds no element to the reply of EXEC."},

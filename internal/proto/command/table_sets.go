@@ -1,13 +1,13 @@
 package command
 
 var setRows = []row{
-	{100, "sadd", -3, grow | Modest, oneKey, LoadMembers, NoMerge,
+	{100, "sadd", -3, grow, oneKey, LoadMembers, NoMerge,
 		"key member [member ...]", "O(1) per member", "Adds members."},
-	{101, "srem", -3, Write | Modest, oneKey, LoadMembers, NoMerge,
+	{101, "srem", -3, Write, oneKey, LoadMembers, NoMerge,
 		"key member [member ...]", "O(1) per member", "Removes members."},
 	{102, "smove", 4, Write, twoKeys, LoadMember, NoMerge,
 		"source destination member", "O(1)", "Moves a member to another set."},
-	{103, "spop", -2, Write | ReturnsData | StreamsResult | Modest, oneKey, LoadRanks, NoMerge,
+	{103, "spop", -2, Write | ReturnsData | StreamsResult, oneKey, LoadRanks, NoMerge,
 		"key [count]", "O(M)", "Removes and returns random members."},
 	{104, "scard", 2, Read | Brief, oneKey, LoadHeader, NoMerge,
 		"key", "O(1)", "Counts the members."},

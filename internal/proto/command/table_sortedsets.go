@@ -1,11 +1,11 @@
 package command
 
 var sortedSetRows = []row{
-	{160, "zadd", -4, grow | AddsScores | Modest, oneKey, LoadValue, NoMerge,
+	{160, "zadd", -4, grow | AddsScores, oneKey, LoadValue, NoMerge,
 		"key [NX|XX] [GT|LT] [CH] [INCR] score member [score member ...]", "O(log N) per member", "Adds members or changes their scores."},
-	{161, "zincrby", 4, grow | AddsScores | Modest, oneKey, LoadIncrement, NoMerge,
+	{161, "zincrby", 4, grow | AddsScores, oneKey, LoadIncrement, NoMerge,
 		"key increment member", "O(log N)", "Adds to a member's score."},
-	{162, "zrem", -3, Write | Modest, oneKey, LoadValue, NoMerge,
+	{162, "zrem", -3, Write, oneKey, LoadValue, NoMerge,
 		"key member [member ...]", "O(log N) per member", "Removes members."},
 	{163, "zcard", 2, Read | Brief, oneKey, LoadHeader, NoMerge,
 		"key", "O(1)", "Counts the members."},
@@ -41,9 +41,9 @@ var sortedSetRows = []row{
 		"key min max", "O(M log N)", "Removes the members between two scores."},
 	{179, "zremrangebylex", 4, Write | StreamsResult, oneKey, LoadValue, NoMerge,
 		"key min max", "O(M log N)", "Removes the members between two names."},
-	{180, "zpopmin", -2, Write | ReturnsData | StreamsResult | Modest, oneKey, LoadValue, NoMerge,
+	{180, "zpopmin", -2, Write | ReturnsData | StreamsResult, oneKey, LoadValue, NoMerge,
 		"key [count]", "O(M log N)", "Removes and returns the lowest members."},
-	{181, "zpopmax", -2, Write | ReturnsData | StreamsResult | Modest, oneKey, LoadValue, NoMerge,
+	{181, "zpopmax", -2, Write | ReturnsData | StreamsResult, oneKey, LoadValue, NoMerge,
 		"key [count]", "O(M log N)", "Removes and returns the highest members."},
 	{182, "zmpop", -4, Write | ReturnsData | StreamsResult, countedKeys, LoadValue, NoMerge,
 		"numkeys key [key ...] MIN|MAX [COUNT count]", "O(keys + M log N)", "Pops from the first sorted set that exists."},
@@ -73,6 +73,6 @@ var sortedSetRows = []row{
 		"key member [member ...]", "O(log N) per member", "Returns several members' ranks and scores, lowest score first."},
 	{195, "zmrevrank", -3, Read | Extension, oneKey, LoadValue, NoMerge,
 		"key member [member ...]", "O(log N) per member", "Returns several members' ranks and scores, highest score first."},
-	{196, "zincrtie", 5, grow | Extension | AddsScores | Modest, oneKey, LoadIncrement, NoMerge,
+	{196, "zincrtie", 5, grow | Extension | AddsScores, oneKey, LoadIncrement, NoMerge,
 		"key points member tiebreak", "O(log N)", "Adds whole points to a score and keeps the smaller fraction, the tie-break."},
 }

@@ -71,8 +71,10 @@ func (r *replica) endEntry(c *runningCall) {
 	r.host.stats.Applied++
 	r.dropNextCall()
 	r.noteEntryCost(c.ran)
-	r.endRisk(c.Request)
 	if c.Request != nil {
+		if c.IsChained() {
+			r.releaseChain(c.Request)
+		}
 		chargeReply(c.Request)
 		r.host.answer(c.Request)
 	}

@@ -39,7 +39,7 @@ const (
 	noReplyRoom
 	// noDiskRoom lasts while other partitions' writes may take more than the disks have.
 	noDiskRoom
-	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that may meet a limit.
+	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
 	awaitsEarlier
 )
 

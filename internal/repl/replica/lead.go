@@ -29,7 +29,6 @@ type leader struct {
 	change   *setChange
 	handover handover
 	pace     backupPace
-	limits   limitWatch
 	// witnesses are the peers of the counted followers, kept here so that a read need not visit those.
 	witnesses   []*peer
 	witnessRoom [clustermap.Copies]*peer

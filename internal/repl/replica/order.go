@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // refuseOutOfTurn ends a request that follows a refusal.
@@ -22,6 +24,22 @@ func (h *Host) refuseOutOfTurn(request *call.Request, wasHeld bool) {
 		request.NoteRefusal()
 	}
 	h.handBack(request)
+}
+
+// followsUnapplied reports whether a request follows one that is still in the log. That one may yet meet a limit,
+// which can't take back the entries behind it. So a chained request, which must not pass any refusal, waits.
+func (r *replica) followsUnapplied(p pending) bool {
+	return slices.ContainsFunc(r.writes.items(), func(earlier pending) bool {
+		return earlier.Conn == p.Conn && p.Follows(earlier.Number)
+	})
+}
+
+// releaseChain lets what waits behind a chained request go on, or be refused with it, once that has been applied.
+func (r *replica) releaseChain(request *call.Request) {
+	if body := request.Reply.Body; resp.IsError(body) && command.Withholds(resp.ErrorMessage(body)) {
+		request.NoteRefusal()
+	}
+	r.retryHeld = true
 }
 
 // expireStarted ends the started requests that arrived by the given time.

@@ -55,7 +55,6 @@ func (p *testPrimary) MayOutrunDisk(clustermap.PartitionID, *call.Call, int64) b
 	return p.shortOfDisk
 }
 
-func (*testPrimary) MayMeetLimit(clustermap.PartitionID, *call.Call, uint64) bool       { return false }
 func (*testPrimary) NeedsTime(clustermap.PartitionID, *call.Call) bool                  { return false }
 func (*testPrimary) Admit(clustermap.PartitionID, *call.Call, int64, *call.Reply) bool  { return true }
 func (*testPrimary) Recall(clustermap.PartitionID, *call.Call, int64, *call.Reply) bool { return false }

@@ -79,8 +79,6 @@ type Machine interface {
 	Forecast(p clustermap.PartitionID, c *call.Call, ready func()) bool
 	// Survey is Read for a write that needs it. It answers nothing, and finds out for Admit what the write will store.
 	Survey(p clustermap.PartitionID, c *call.Call, slice *call.Slice) call.Progress
-	// MayMeetLimit reports whether Apply could refuse a prepared call, if the entries before it have so much [call.Call.Growth].
-	MayMeetLimit(p clustermap.PartitionID, c *call.Call, growth uint64) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other
 	// calls are served even while the node does not know the time, with a now of zero.
 	NeedsTime(p clustermap.PartitionID, c *call.Call) bool

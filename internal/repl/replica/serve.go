@@ -101,7 +101,7 @@ func (r *replica) dispatch(p pending) obstacle {
 		h.redirect(p.Request)
 	case r.running != nil:
 		return noTurn
-	case r.followsRisk(p):
+	case p.IsChained() && r.followsUnapplied(p):
 		return awaitsEarlier
 	case logged && !r.hasLogRoom():
 		return noLogRoom
@@ -220,7 +220,6 @@ func (r *replica) chargeRecall() {
 }
 
 func (r *replica) logRequest(p pending) {
-	r.watchLimits(p)
 	p.at, p.Logged = r.propose(p.Payload), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker

@@ -32,7 +32,6 @@ func (r *replica) wantedSettings() clustermap.Settings {
 
 func (r *replica) proposeSettings() {
 	l, next := r.lead, r.wantedSettings()
-	r.watchSettings()
 	at := r.propose(call.SettingsPayload(next))
 	if next.ClockEpoch != l.settings.ClockEpoch {
 		l.clockFrom = at.Seq

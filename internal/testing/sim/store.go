@@ -217,10 +217,6 @@ func (s *store) Recall(p clustermap.PartitionID, _ *call.Call, _ int64, _ *call.
 	return false
 }
 
-func (*store) MayMeetLimit(clustermap.PartitionID, *call.Call, uint64) bool {
-	return false
-}
-
 func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
 
 func (*store) Forecast(clustermap.PartitionID, *call.Call, func()) bool { return true }

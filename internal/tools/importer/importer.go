@@ -77,9 +77,6 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	if !options.VerifyOnly {
-		if err := im.checkGuards(ctx); err != nil {
-			return nil, err
-		}
 		if err := im.pass(ctx, "copying", im.copyKey); err != nil {
 			return nil, err
 		}

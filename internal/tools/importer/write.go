@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -22,20 +21,6 @@ const (
 	// A value of longValueBytes or more is sent outside a block.
 	longValueBytes = 4 << 20
 )
-
-var errOldCluster = errors.New("the Tallow cluster runs release 0.1, where this import could overwrite what clients write meanwhile: upgrade it first")
-
-// checkGuards makes sure that a failed IFVERSION stops its whole block, which write relies on.
-func (im *importer) checkGuards(ctx context.Context) error {
-	_, err := im.block(ctx, client.Command{"IFVERSION", 1, "DEL", draftName("")}) // an absent key has version 0
-	switch {
-	case err == nil:
-		return errOldCluster
-	case errors.Is(err, client.ErrConflict):
-		return nil
-	}
-	return fmt.Errorf("the Tallow cluster: %w", err)
-}
 
 // write replaces a key in Tallow in one step, so no reader sees part of a value. It
 // fails with client.ErrConflict if the key has left that version, since a client wrote it.
