@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,14 +34,17 @@ const (
 	logOnlyPrefix = "logged:"
 )
 
-// lastingIDs keeps an archive's request IDs from ageing out.
-var lastingIDs = []string{"TALLOW_ID_RETENTION=876000h"}
+// idRetention keeps an archive's request IDs from ageing out.
+const idRetention = 876000 * time.Hour
+
+var lastingIDs = []string{"TALLOW_ID_RETENTION=" + idRetention.String()}
 
 // contents is not JSON, since names and values are not all text.
 type contents struct {
 	Keys     []sample.Key
 	Versions map[string]int64
 	Requests []request
+	Blocks   []storedBlock
 }
 
 // A request is an increment by one that was made under an ID.
@@ -95,11 +99,12 @@ func TestWriteArchive(t *testing.T) {
 	pack(t, dir, filepath.Join("testdata", *write+archiveSuffix))
 }
 
-// add writes keys of every type in both encodings, with expiry, freezes and request IDs.
+// add writes keys of every type in every encoding, with expiry, freezes and request IDs.
 func (want *contents) add(t *testing.T, c *client.Client, seed uint64, prefix string) {
 	keys := sample.Keys(seed, prefix, 4, 600)
 	keys[1].Frozen, keys[len(keys)-2].Frozen = true, true
 	sample.Write(t, c, keys)
+	keys = append(keys, want.addRareEncodings(t, c, prefix)...)
 	for i := range 12 {
 		r := request{ID: client.NewRequestID(time.Now(), "match"), Key: fmt.Sprint(prefix, "counter:", i)}
 		var err error
@@ -115,15 +120,27 @@ func (want *contents) add(t *testing.T, c *client.Client, seed uint64, prefix st
 	want.Keys = append(want.Keys, keys...)
 }
 
-// check returns each key's version.
+// check expects these contents and no other key. It returns each key's version.
 func (want *contents) check(t *testing.T, c *client.Client) map[string]int64 {
 	t.Helper()
+	versions := want.checkKnown(t, c)
+	sample.CheckCount(t, c, len(want.Keys))
+	return versions
+}
+
+func (want *contents) checkKnown(t *testing.T, c *client.Client) map[string]int64 {
+	t.Helper()
+	for _, block := range want.Blocks {
+		if reply := block.send(t, c); !slices.Equal(reply, block.Reply) {
+			t.Errorf("the retry of %q got %.40q", block.Commands, reply)
+		}
+	}
 	for _, r := range want.Requests {
 		if reply, err := c.Once(r.ID).IncrBy(t.Context(), r.Key, 1); err != nil || reply != r.Reply {
 			t.Errorf("the retry on %q got %d, %v; want %d", r.Key, reply, err, r.Reply)
 		}
 	}
-	sample.Check(t, c, want.Keys)
+	sample.CheckEach(t, c, want.Keys)
 	versions := map[string]int64{}
 	for name := range want.Versions {
 		versions[name], _ = sample.Do(t, c, "VERSION", name).Int()

@@ -1,12 +1,15 @@
 package release
 
 import (
+	"fmt"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternfall.example/tallow/internal/data/records"
@@ -28,12 +31,7 @@ func TestDataFoldersOpenWhole(t *testing.T) {
 		if versions := want.check(t, sample.Connect(t, cluster)); !maps.Equal(versions, want.Versions) {
 			t.Errorf("the versions are %v, want %v", versions, want.Versions)
 		}
-		// A node that cannot read its folder would otherwise be rebuilt from the others.
-		for _, node := range cluster.Nodes {
-			if _, err := os.Stat(filepath.Join(node.Dir, "damaged")); err == nil {
-				t.Errorf("%s set its data aside", node.Name)
-			}
-		}
+		expectNothingSetAside(t, cluster)
 	})
 }
 
@@ -70,8 +68,28 @@ func TestArchiveCoversEveryFormat(t *testing.T) {
 				}
 			})
 		}
-		if len(encodings) != 1+4*2 { // a string is always packed
+		if len(encodings) < 1+4*2 { // format 1 has only packed strings
 			t.Errorf("the store has only these encodings: %v", encodings)
+		}
+	})
+}
+
+// The first node's store in each archive, as release 0.2 streams and digests it. Replicas of two releases compare these.
+var releasedContent = map[string]struct{ stream, digests uint64 }{
+	"v1": {0x73a5d2885e026cfd, 0xc9b20cbd333ea04b},
+	"v2": {0x22612cb8987a8258, 0xc16d115550200010},
+}
+
+func TestStoredValuesKeepTheirBytesAndDigests(t *testing.T) {
+	eachArchive(t, func(t *testing.T, dir string, _ contents) {
+		core := storetest.Open(t, records.Options{FS: vfs.Default, Dir: filepath.Join(dir, "n1", "store")})
+		streams, digests := xxhash.New(), xxhash.New()
+		for id := range records.PartitionID(partitions) {
+			_, _ = streams.Write(storetest.StreamOf(t, core, id))
+			fmt.Fprintln(digests, storetest.DigestOf(t, core, id))
+		}
+		if want := releasedContent[path.Base(t.Name())]; streams.Sum64() != want.stream || digests.Sum64() != want.digests {
+			t.Errorf("got {%#x, %#x}, want %#x", streams.Sum64(), digests.Sum64(), want)
 		}
 	})
 }

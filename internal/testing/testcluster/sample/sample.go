@@ -133,14 +133,26 @@ func Do(t testing.TB, c *client.Client, args ...any) client.Reply {
 // Check fails the test unless the cluster holds these keys and no others.
 func Check(t testing.TB, c *client.Client, keys []Key) {
 	t.Helper()
+	CheckEach(t, c, keys)
+	CheckCount(t, c, len(keys))
+}
+
+// CheckEach fails the test unless the cluster holds these keys.
+func CheckEach(t testing.TB, c *client.Client, keys []Key) {
+	t.Helper()
 	for _, want := range keys {
 		got := Read(t, c, want.Name)
 		if got.Type != want.Type || got.ExpiresAt != want.ExpiresAt || got.Frozen != want.Frozen || !slices.Equal(got.content(), want.content()) {
 			t.Errorf("key %q:\n got %.300s\nwant %.300s", want.Name, got, want)
 		}
 	}
-	if count, err := c.DBSize(t.Context()); err != nil || count != int64(len(keys)) {
-		t.Errorf("the cluster has %d keys (%v), want %d", count, err, len(keys))
+}
+
+// CheckCount fails the test unless the cluster holds so many keys.
+func CheckCount(t testing.TB, c *client.Client, want int) {
+	t.Helper()
+	if count, err := c.DBSize(t.Context()); err != nil || count != int64(want) {
+		t.Errorf("the cluster has %d keys (%v), want %d", count, err, want)
 	}
 }
 
