@@ -115,6 +115,7 @@ func New(payload []byte) *Call {
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
 	c.NeedsSurvey, c.Forecast = false, nil
+	c.Level = 0
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 func words(line string) [][]byte { return bytes.Fields([]byte(line)) }
@@ -35,6 +37,23 @@ func TestTableIsConsistent(t *testing.T) {
 				t.Errorf("%s is both in the table and listed as left out", name)
 			}
 		}
+	}
+}
+
+// A new command at a released level would reach replicas that cannot apply it.
+func TestReleasedLevelsGainNoCommand(t *testing.T) {
+	const releasedLevel, releasedOpcodes = clustermap.Level3, 149
+	count := 0
+	for _, spec := range All() {
+		if spec.Opcode != 0 && spec.Level <= releasedLevel {
+			count++
+		}
+		if spec.Level > clustermap.NewestLevel {
+			t.Errorf("%s could never run", spec.Name)
+		}
+	}
+	if count != releasedOpcodes {
+		t.Errorf("%d opcodes claim a released level, and %d were released", count, releasedOpcodes)
 	}
 }
 

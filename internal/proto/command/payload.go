@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A payload is one call, a command or a MULTI block, as the log carries it.
@@ -113,6 +114,8 @@ type Call struct {
 	Streaming []int32
 	// Fetches says that one of those copies other keys, and FetchesAfterChange that a command before it may change them.
 	Fetches, FetchesAfterChange bool
+	// Level is the highest that its commands need.
+	Level clustermap.Level
 	// Identity is equal for two calls exactly when they ask for the same thing.
 	// It leaves out the watches, which a retry on a new connection has lost.
 	Identity []byte
@@ -149,6 +152,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Fetches, c.FetchesAfterChange = false, false
+	c.Level = level0
 	if c.IsBlock {
 		err := c.decodeWatches(in.Bytes(), mostArguments)
 		if err != nil {
@@ -250,6 +254,7 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 		in.Fail()
 	}
 	next.findKeys()
+	c.Level = max(c.Level, next.Spec.Level)
 	if next.MayStream() || next.Renames() {
 		c.Streaming = append(c.Streaming, int32(len(c.Commands)-1))
 		if !c.FetchesAfterChange && next.CopiesOtherKeys() {

@@ -6,6 +6,8 @@
 // clients can import this package without the storage engine.
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 // Opcode names a command in payloads. Logs outlive binaries, so a number is
 // never changed or reused. Commands that never reach the engine have opcode 0.
 type Opcode uint8
@@ -159,6 +161,8 @@ type Spec struct {
 	Opcode Opcode
 	// Name is in lower case.
 	Name string
+	// Level introduces the command. A primary refuses it below that, since a replica on an older release could not apply it.
+	Level clustermap.Level
 	// Arity counts the name too; -n means n arguments or more.
 	Arity int
 	Flags Flags

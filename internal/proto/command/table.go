@@ -1,9 +1,12 @@
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 // row is a Spec as the table_*.go files write it, without its group.
 type row struct {
 	opcode     Opcode
 	name       string
+	level      clustermap.Level
 	arity      int
 	flags      Flags
 	keys       KeyPositions
@@ -58,7 +61,7 @@ func buildTable() []*Spec {
 	for _, group := range groups {
 		for _, r := range group.rows {
 			specs = append(specs, &Spec{
-				Opcode: r.opcode, Name: r.name, Arity: r.arity, Flags: r.flags, Keys: r.keys,
+				Opcode: r.opcode, Name: r.name, Level: r.level, Arity: r.arity, Flags: r.flags, Keys: r.keys,
 				Load: r.load, Merge: r.merge, Group: group.name, Syntax: r.syntax, Complexity: r.complexity,
 				Summary: r.summary, nameBytes: []byte(r.name),
 			})

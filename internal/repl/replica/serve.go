@@ -112,6 +112,8 @@ func (r *replica) dispatch(p pending) obstacle {
 		return noReplyRoom
 	case !h.Machine.Prepare(r.id, h.callOf(p.Request), r.retry) || r.waitsForTime(p):
 		return notLoaded
+	case p.Call.Level > r.lead.settings.Level:
+		r.refuseTooNew(p)
 	case p.Write && r.drainsFor(p.Call):
 		return noLogRoom
 	case p.Write && !r.forecast(p.Call):

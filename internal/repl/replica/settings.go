@@ -3,6 +3,7 @@ package replica
 import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // Settings reach a partition only through its log, so all its replicas change over at the same
@@ -37,6 +38,15 @@ func (r *replica) proposeSettings() {
 		l.clockFrom = at.Seq
 	}
 	l.settings = next
+}
+
+// refuseTooNew keeps a command out of the log until that has the command's level. Even a read might be logged.
+func (r *replica) refuseTooNew(p pending) {
+	p.Reply.Body = resp.AppendError(p.Reply.Body, p.Call.TooNewFor(r.lead.settings.Level).Error())
+	if p.Declared {
+		p.NoteRefusal()
+	}
+	r.host.finish(p.Request, call.Done)
 }
 
 // onClock reports whether the partition has taken up the node's clock. Until then a stamp from a

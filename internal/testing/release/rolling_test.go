@@ -1,9 +1,12 @@
 package release
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,12 +18,14 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/history"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
-// The next release exists only in this test. It has one more feature level, at which DECR takes ten.
+// The next release exists only in this test. It has one more feature level, at which DECR takes ten,
+// and two new commands exist: NEXTINCR and NEXTGET.
 const (
 	nextStep     = 10
 	nextHandlers = `package handler
@@ -29,6 +34,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
+
+var nextHandlers = handlers{"nextincr": func(c *run) { incrementString(c, 1) }, "nextget": stringHandlers["get"]}
 
 func init() {
 	opcode := command.Lookup([]byte("decr")).Opcode
@@ -42,17 +49,23 @@ func init() {
 	}
 }
 `
+	nextRows = `
+	{250, "nextincr", level0 + %[1]d, 2, grow, oneKey, LoadValue, NoMerge, "", "", ""},
+	{251, "nextget", level0 + %[1]d, 2, Read, oneKey, LoadValue, NoMerge, "", "", ""},`
 )
 
 func overlayNextRelease(root, dir string) (flags []string, err error) {
-	levelFile := filepath.Join(root, "internal/proto/clustermap/level.go")
-	levels, err := os.ReadFile(levelFile)
-	if err != nil {
-		return nil, err
-	}
-	sources := map[string]string{
-		levelFile: regexp.MustCompile(`NewestLevel = \w+`).ReplaceAllString(string(levels), "$0 + 1"),
-		filepath.Join(root, "internal/exec/handler/next.go"): nextHandlers,
+	sources := map[string]string{filepath.Join(root, "internal/exec/handler/next.go"): nextHandlers}
+	for file, edit := range map[string]struct{ after, addition string }{
+		"internal/proto/clustermap/level.go":      {`NewestLevel = \w+`, " + 1"},
+		"internal/proto/command/table_strings.go": {`\[\]row\{`, fmt.Sprintf(nextRows, clustermap.NewestLevel+1)},
+		"internal/exec/handler/handler.go":        {`= bind\(`, "nextHandlers, "},
+	} {
+		source, err := os.ReadFile(filepath.Join(root, file))
+		if err != nil {
+			return nil, err
+		}
+		sources[filepath.Join(root, file)] = regexp.MustCompile(edit.after).ReplaceAllString(string(source), "${0}"+edit.addition)
 	}
 	replaced := map[string]string{}
 	for path, source := range sources {
@@ -104,6 +117,33 @@ func countUpgraded(countdowns []*countdown) (count int) {
 	return count
 }
 
+// sendNewCommands sends them in each way that leads to the log, and counts the refusals for their level.
+func sendNewCommands(t *testing.T, address string) (refusals int) {
+	t.Helper()
+	id := func() string { return client.NewRequestID(time.Now(), rand.Text()) }
+	conn, err := net.Dial("tcp", address)
+	check(t, err)
+	defer conn.Close()
+	check(t, conn.SetDeadline(time.Now().Add(testcluster.Patience)))
+	lines := bufio.NewScanner(conn)
+	for _, pipeline := range []string{
+		"NEXTINCR new", "NEXTGET new", "INCR new; NEXTGET new", "ONCE " + id() + " NEXTINCR new", "ONCE " + id() + " NEXTGET new",
+		"MULTI; INCR {new}:block; NEXTINCR new; EXEC", "MULTI; ONCE " + id() + " INCR {new}:block; NEXTGET new; EXEC",
+	} {
+		_, err := fmt.Fprint(conn, strings.ReplaceAll(pipeline+"; ECHO end\r\n", "; ", "\r\n"))
+		check(t, err)
+		for lines.Scan() && lines.Text() != "end" {
+			if strings.Contains(lines.Text(), "needs feature level") {
+				refusals++
+			} else if strings.HasPrefix(lines.Text(), "-") {
+				t.Errorf("%s: %s", pipeline, lines.Text())
+			}
+		}
+		check(t, lines.Err())
+	}
+	return refusals
+}
+
 func TestUpgradeRollsUnderLoad(t *testing.T) {
 	t.Parallel()
 	next, err := testcluster.Build("tallow-next", overlayNextRelease)
@@ -129,30 +169,40 @@ func TestUpgradeRollsUnderLoad(t *testing.T) {
 			}
 		})
 	}
-	restart := func(p *testcluster.Process, binary string) {
-		p.Stop()
-		p.Binary = binary
-		p.Start()
-		cluster.WaitHealthy()
-	}
 
 	// One controller goes last, so that it alone holds the level back. Until then a node can still go back.
 	last := cluster.Controllers[0]
-	for _, p := range members(cluster)[1:] {
-		restart(p, next)
-	}
-	restart(cluster.Nodes[0], current)
-	restart(last, next)
+	restartAs(cluster, next, members(cluster)[1:]...)
+	restartAs(cluster, current, cluster.Nodes[0])
+	restartAs(cluster, next, last)
 	if count := countUpgraded(countdowns); count > 0 {
 		t.Fatalf("%d keys follow the new rule while a process runs the old build", count)
 	}
-	restart(cluster.Nodes[0], next)
+	gateway := cluster.AddGateway()
+	restartAs(cluster, next, gateway)
+	cluster.MustRun("move", "--key", "new", "--to", cluster.Nodes[1].Name)
+	for _, address := range []string{cluster.Nodes[1].Addr, gateway.Addr} {
+		if refusals := sendNewCommands(t, address); refusals != 7 {
+			t.Errorf("%d of 7 new commands were refused while a backup runs the old build", refusals)
+		}
+	}
+	if count, _ := sample.Do(t, c, "EXISTS", "{new}:block").Int(); count != 0 {
+		t.Error("a part of a refused block ran")
+	}
+	restartAs(cluster, next, cluster.Nodes[0])
 	testcluster.Eventually(t, func() error {
 		if count := countUpgraded(countdowns); count < len(countdowns) {
 			return fmt.Errorf("only %d keys follow the new rule", count)
 		}
 		return nil
 	})
+	testcluster.Eventually(t, func() error {
+		if refusals := sendNewCommands(t, gateway.Addr); refusals > 0 {
+			return fmt.Errorf("%d new commands are still refused", refusals)
+		}
+		return nil
+	})
+	expectNothingSetAside(t, cluster)
 	stop()
 	load.Wait()
 	attempts, err := recorder.Finish(t.Context())

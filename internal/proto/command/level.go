@@ -1,0 +1,18 @@
+package command
+
+import (
+	"fmt"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// level0 is the level of the commands that every release has.
+const level0 clustermap.Level = 0
+
+// TooNewFor returns the refusal of a call whose Level is above that of its partition.
+func (c *Call) TooNewFor(level clustermap.Level) Error {
+	newest := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level })
+	return Error(fmt.Sprintf("ERR '%s' needs feature level %d, and the cluster is at %d until every node and controller is upgraded; nothing was run",
+		c.Commands[newest].Spec.Name, c.Level, level))
+}
