@@ -57,6 +57,10 @@ const (
 	ReturnsData
 	// ReturnsRange marks a read whose reply is streamed if it is long.
 	ReturnsRange
+	// Enqueues marks a write that hands work to other clients, such as a push. MayEnqueue marks one that job queues
+	// use for that, and other programs for plain data. A gateway keeps both behind the writes sent ahead of them.
+	Enqueues
+	MayEnqueue
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

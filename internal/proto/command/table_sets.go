@@ -1,11 +1,11 @@
 package command
 
 var setRows = []row{
-	{100, "sadd", level0, -3, grow, oneKey, LoadMembers, NoMerge,
+	{100, "sadd", level0, -3, grow | MayEnqueue, oneKey, LoadMembers, NoMerge,
 		"key member [member ...]", "O(1) per member", "Adds members."},
 	{101, "srem", level0, -3, Write, oneKey, LoadMembers, NoMerge,
 		"key member [member ...]", "O(1) per member", "Removes members."},
-	{102, "smove", level0, 4, Write, twoKeys, LoadMember, NoMerge,
+	{102, "smove", level0, 4, Write | MayEnqueue, twoKeys, LoadMember, NoMerge,
 		"source destination member", "O(1)", "Moves a member to another set."},
 	{103, "spop", level0, -2, Write | ReturnsData | StreamsResult, oneKey, LoadRanks, NoMerge,
 		"key [count]", "O(M)", "Removes and returns random members."},

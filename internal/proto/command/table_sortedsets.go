@@ -1,7 +1,7 @@
 package command
 
 var sortedSetRows = []row{
-	{160, "zadd", level0, -4, grow | AddsScores, oneKey, LoadValue, NoMerge,
+	{160, "zadd", level0, -4, grow | AddsScores | MayEnqueue, oneKey, LoadValue, NoMerge,
 		"key [NX|XX] [GT|LT] [CH] [INCR] score member [score member ...]", "O(log N) per member", "Adds members or changes their scores."},
 	{161, "zincrby", level0, 4, grow | AddsScores, oneKey, LoadIncrement, NoMerge,
 		"key increment member", "O(log N)", "Adds to a member's score."},
