@@ -16,6 +16,7 @@ type controllerCommand struct {
 	Controllers controllerList `required:"" placeholder:"ADDRS" help:"All the controllers, this one included. Give each the same list."`
 	Advertise   advertisedHost `placeholder:"HOST" help:"This controller's host in --controllers, if that is unclear from --listen."`
 	RepairAfter time.Duration  `default:"1m" help:"How long a node may be down, or out of its peers' reach, before its replicas are rebuilt elsewhere. Give each controller the same."`
+	Host        hostFlags      `embed:""`
 	Cluster     clusterFlags   `embed:""`
 }
 
@@ -39,6 +40,6 @@ func (c controllerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	policy.RepairAfter = c.RepairAfter
 	return controller.Serve(ctx, controller.Config{
 		Dir: string(c.Dir), Listen: string(c.Listen), Advertise: string(c.Advertise), Controllers: c.Controllers, Credentials: credentials,
-		Policy: policy, Logger: logger,
+		Host: c.Host.identity(), Policy: policy, Logger: logger,
 	})
 }

@@ -44,6 +44,7 @@ type nodeCommand struct {
 	AuditInterval  time.Duration `group:"Tuning" default:"6h" help:"How often the replicas of each partition compare their data."`
 	MaxConnections int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
 
+	Host      hostFlags     `embed:""`
 	Cluster   clusterFlags  `embed:""`
 	TLS       serveTLSFlags `embed:""`
 	Authority dialTLSFlags  `embed:""`
@@ -87,7 +88,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	config := node.Config{
 		Name: string(c.Name), Machine: cmp.Or(string(c.Machine), hostname), Zone: string(c.Zone), Dir: string(c.Dir),
 		Memory: nodeMemory(c.Memory, memory.Limit(), logger), CopyRate: int64(c.CopyRate), DiskReserve: int64(c.DiskReserve),
-		KeepLog:       int64(c.KeepLog),
+		KeepLog: int64(c.KeepLog), Host: c.Host.identity(),
 		AuditInterval: c.AuditInterval, Controllers: c.Controllers, Tuning: replica.DefaultTuning(), Logger: logger,
 	}
 	config.Tuning.DropAfter, config.Tuning.Silence, config.Tuning.Heartbeat = c.DropAfter, c.Silence, c.Heartbeat

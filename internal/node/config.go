@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/sys/host"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
@@ -20,6 +21,8 @@ import (
 type Config struct {
 	Name, Machine, Zone string
 	Dir                 string
+	// Host is the machine that the process runs on.
+	Host host.Identity
 	// Memory is the budget of the whole process, in bytes.
 	Memory int64
 	// OpenFiles divides the process's descriptors.

@@ -15,6 +15,7 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/sys/host"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
@@ -29,8 +30,10 @@ type Config struct {
 	Advertise   string
 	Controllers []string
 	Credentials peer.Credentials
-	Policy      failover.Policy
-	Logger      *slog.Logger
+	// Host is the machine that the process runs on.
+	Host   host.Identity
+	Policy failover.Policy
+	Logger *slog.Logger
 }
 
 // server gives a Core its network. One goroutine runs the Core; the links'

@@ -149,6 +149,19 @@ func replaceDir(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
+// PlaceOn has the process's next starts take themselves to be on the named machine, in the named boot of it.
+// An empty name stands for an ID that cannot be read.
+func (p *Process) PlaceOn(hardware, boot string) {
+	p.t.Helper()
+	for flag, id := range map[string]string{"--hardware-id-file": hardware, "--boot-id-file": boot} {
+		path := filepath.Join(p.t.TempDir(), "id")
+		if err := os.WriteFile(path, []byte(id), 0o600); err != nil {
+			p.t.Fatal(err)
+		}
+		p.Args = append(p.Args, flag, path)
+	}
+}
+
 // Log returns all that the process has written, over all its starts.
 func (p *Process) Log() string {
 	text, _ := os.ReadFile(p.logPath) // empty before the first start

@@ -1,0 +1,13 @@
+package main
+
+import "lanternfall.example/tallow/internal/sys/host"
+
+// hostFlags say where a process reads which machine, and which boot of it, it runs on.
+type hostFlags struct {
+	BootIDFile     localPath `name:"boot-id-file" group:"Machine" default:"/proc/sys/kernel/random/boot_id" placeholder:"FILE" help:"File whose text changes at each boot of the machine, and only then."`
+	HardwareIDFile localPath `name:"hardware-id-file" group:"Machine" default:"/sys/class/dmi/id/product_uuid" placeholder:"FILE" help:"File whose text names the machine, and differs on a copy of its disks."`
+}
+
+func (f hostFlags) identity() host.Identity {
+	return host.Files{Boot: string(f.BootIDFile), Hardware: string(f.HardwareIDFile)}.Read()
+}
