@@ -55,7 +55,7 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	switch {
 	case len(c.watches) > 0:
 		return errWatchWithoutBlock
-	case parsed.Spec.Is(command.Local) && !isStateless(parsed.Spec):
+	case parsed.Spec.Is(command.Local) && !parsed.Spec.Is(command.Stateless):
 		return Error("ERR '" + parsed.Spec.Name + "' would change a connection that other requests share")
 	case c.hasID && parsed.RequestID != nil || c.ifVersion && parsed.HasVersion:
 		return errWrappedTwice
@@ -119,7 +119,7 @@ func (r *request) parseBlock(commands []Command) ([]command.Command, error) {
 	return block, nil
 }
 
-func isWatch(spec *command.Spec) bool { return spec.Name == "ifunchanged" }
+func isWatch(spec *command.Spec) bool { return spec.Is(command.CarriesWatch) }
 
 // identify gives a write's first command its request ID: its own, the Caller's, or a fresh one.
 func (c *Caller) identify(r *request, first *command.Command) {
@@ -136,15 +136,6 @@ func (c *Caller) identify(r *request, first *command.Command) {
 	if len(r.id) > 0 && first.HasKey {
 		r.key, r.scoped = append(r.key[:0], first.Key...), true
 	}
-}
-
-// isStateless reports whether a command that a node answers by itself leaves its connection as it was.
-func isStateless(spec *command.Spec) bool {
-	switch spec.Name {
-	case "ping", "echo", "info", "time", "role", "cluster", "command", "config":
-		return true
-	}
-	return false
 }
 
 // note takes in what a command means for retries.

@@ -47,7 +47,7 @@ func hasBriefReply(c *call.Call) bool {
 		return false
 	}
 	last := &c.Commands[len(c.Commands)-1]
-	return len(c.Commands) == 1 || last.Spec.Name == "echo" && len(last.Args[len(last.Args)-1]) <= longestNumber
+	return len(c.Commands) == 1 || last.Spec.Is(command.Local) && len(last.Args[len(last.Args)-1]) <= longestNumber
 }
 
 // onlyStoresItsReply reports whether a logged call is all reads, as under a request ID. It adds data, and can free none.

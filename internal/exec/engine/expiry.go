@@ -30,7 +30,7 @@ func (e *Engine) NeedsTime(id clustermap.PartitionID, c *call.Call) (needs bool)
 		return false
 	case len(c.Commands) > preparedKeys:
 		return true
-	case slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.MaySetExpiry() || cmd.Spec.Name == "time" }):
+	case slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.MaySetExpiry() || cmd.Spec.Is(command.ReadsClock) }):
 		return true
 	}
 	p := e.store.Partition(id)

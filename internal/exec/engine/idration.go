@@ -95,7 +95,7 @@ func newNameBytes(c *call.Call, p *values.Partition) (total int64) {
 			if key, known := p.Summarize(name); i == 0 && known && (key.Type == values.TypeNone || key.ExpiresAt != 0) {
 				continue
 			}
-		case cmd.Spec.Name == "rename" || cmd.Spec.Name == "renamenx" || cmd.Spec.Name == "smove":
+		case cmd.Spec.Is(command.Renames|command.MovesElement) && !cmd.Spec.Is(command.MayGrow):
 			name = cmd.KeyAt(1)
 		default:
 			continue
@@ -146,7 +146,7 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 }
 
 func deletesKeys(cmd *command.Command) bool {
-	return cmd.Spec.Name == "del" || cmd.Spec.Name == "unlink"
+	return cmd.Spec.Is(command.DeletesKeys)
 }
 
 // popped has the type that each group's pops remove from. A hash's may name an absent field.

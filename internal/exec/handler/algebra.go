@@ -13,21 +13,23 @@ import (
 
 // algebraHandlers combine sets or sorted sets. One implementation serves both,
 // since a set is a sorted set whose scores are all 1 and go unused.
-var algebraHandlers = handlers{
-	"sunion":      combining(union, values.TypeSet, toReply),
-	"sinter":      combining(intersection, values.TypeSet, toReply),
-	"sdiff":       combining(difference, values.TypeSet, toReply),
-	"sunionstore": combining(union, values.TypeSet, toKey),
-	"sinterstore": combining(intersection, values.TypeSet, toKey),
-	"sdiffstore":  combining(difference, values.TypeSet, toKey),
-	"sintercard":  combining(intersection, values.TypeSet, toCount),
-	"zunion":      combining(union, values.TypeSortedSet, toReply),
-	"zinter":      combining(intersection, values.TypeSortedSet, toReply),
-	"zdiff":       combining(difference, values.TypeSortedSet, toReply),
-	"zunionstore": combining(union, values.TypeSortedSet, toKey),
-	"zinterstore": combining(intersection, values.TypeSortedSet, toKey),
-	"zdiffstore":  combining(difference, values.TypeSortedSet, toKey),
-	"zintercard":  combining(intersection, values.TypeSortedSet, toCount),
+func init() {
+	bind(handlers{
+		"sunion":      combining(union, values.TypeSet, toReply),
+		"sinter":      combining(intersection, values.TypeSet, toReply),
+		"sdiff":       combining(difference, values.TypeSet, toReply),
+		"sunionstore": combining(union, values.TypeSet, toKey),
+		"sinterstore": combining(intersection, values.TypeSet, toKey),
+		"sdiffstore":  combining(difference, values.TypeSet, toKey),
+		"sintercard":  combining(intersection, values.TypeSet, toCount),
+		"zunion":      combining(union, values.TypeSortedSet, toReply),
+		"zinter":      combining(intersection, values.TypeSortedSet, toReply),
+		"zdiff":       combining(difference, values.TypeSortedSet, toReply),
+		"zunionstore": combining(union, values.TypeSortedSet, toKey),
+		"zinterstore": combining(intersection, values.TypeSortedSet, toKey),
+		"zdiffstore":  combining(difference, values.TypeSortedSet, toKey),
+		"zintercard":  combining(intersection, values.TypeSortedSet, toCount),
+	})
 }
 
 type operation uint8

@@ -10,14 +10,16 @@ import (
 
 // blockHandlers serve MULTI blocks and request IDs: the tokens behind WATCH, and the keyless
 // commands that a block may hold.
-var blockHandlers = handlers{
-	"watchtoken": watchToken,
-	"dropreply":  dropReply,
-	"unwatch":    func(c *run) { c.okay() },
-	"echo":       func(c *run) { c.bulk(c.args[1]) },
-	"ping":       ping,
-	"select":     func(c *run) { c.Body = command.AppendSelectReply(c.roomy(), c.args[1]) },
-	"time":       func(c *run) { c.Body = command.AppendTimeReply(c.roomy(), time.UnixMilli(c.Now)) },
+func init() {
+	bind(handlers{
+		"watchtoken": watchToken,
+		"dropreply":  dropReply,
+		"unwatch":    func(c *run) { c.okay() },
+		"echo":       func(c *run) { c.bulk(c.args[1]) },
+		"ping":       ping,
+		"select":     func(c *run) { c.Body = command.AppendSelectReply(c.roomy(), c.args[1]) },
+		"time":       func(c *run) { c.Body = command.AppendTimeReply(c.roomy(), time.UnixMilli(c.Now)) },
+	})
 }
 
 func ping(c *run) {

@@ -9,14 +9,16 @@ import (
 )
 
 // counterHandlers treat a string or a hash field as a number.
-var counterHandlers = handlers{
-	"incr":         func(c *run) { incrementString(c, 1) },
-	"decr":         func(c *run) { incrementString(c, -1) },
-	"incrby":       func(c *run) { incrementString(c, c.integer(2)) },
-	"decrby":       decrementString,
-	"incrbyfloat":  incrementStringByFloat,
-	"hincrby":      incrementField,
-	"hincrbyfloat": incrementFieldByFloat,
+func init() {
+	bind(handlers{
+		"incr":         func(c *run) { incrementString(c, 1) },
+		"decr":         func(c *run) { incrementString(c, -1) },
+		"incrby":       func(c *run) { incrementString(c, c.integer(2)) },
+		"decrby":       decrementString,
+		"incrbyfloat":  incrementStringByFloat,
+		"hincrby":      incrementField,
+		"hincrbyfloat": incrementFieldByFloat,
+	})
 }
 
 func decrementString(c *run) {

@@ -20,16 +20,18 @@ var (
 	atMillisecond  = timeUnit{1, true}
 )
 
-var expiryHandlers = handlers{
-	"expire":      func(c *run) { expire(c, inSeconds) },
-	"pexpire":     func(c *run) { expire(c, inMilliseconds) },
-	"expireat":    func(c *run) { expire(c, atSecond) },
-	"pexpireat":   func(c *run) { expire(c, atMillisecond) },
-	"ttl":         func(c *run) { timeToLive(c, inSeconds) },
-	"pttl":        func(c *run) { timeToLive(c, inMilliseconds) },
-	"expiretime":  func(c *run) { timeToLive(c, atSecond) },
-	"pexpiretime": func(c *run) { timeToLive(c, atMillisecond) },
-	"persist":     persist,
+func init() {
+	bind(handlers{
+		"expire":      func(c *run) { expire(c, inSeconds) },
+		"pexpire":     func(c *run) { expire(c, inMilliseconds) },
+		"expireat":    func(c *run) { expire(c, atSecond) },
+		"pexpireat":   func(c *run) { expire(c, atMillisecond) },
+		"ttl":         func(c *run) { timeToLive(c, inSeconds) },
+		"pttl":        func(c *run) { timeToLive(c, inMilliseconds) },
+		"expiretime":  func(c *run) { timeToLive(c, atSecond) },
+		"pexpiretime": func(c *run) { timeToLive(c, atMillisecond) },
+		"persist":     persist,
+	})
 }
 
 // moment parses argument i, which must be least or more, into Unix milliseconds.

@@ -15,31 +15,20 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// handlers binds the rows of the command table to their code, by name.
+// handlers has the code of some rows of the command table, by name.
 type handlers map[string]func(*run)
 
-var byOpcode = bind(keyHandlers, expiryHandlers, scanHandlers, sortHandlers, stringHandlers, counterHandlers,
-	hashHandlers, setHandlers, listHandlers, randomHandlers, sortedSetHandlers, rangeHandlers, algebraHandlers,
-	leaderboardHandlers, blockHandlers)
+var byOpcode [command.OpcodeLimit]func(*run)
 
-// bind indexes the handlers, and panics unless they match the table one to one.
-func bind(families ...handlers) *[256]func(*run) {
-	var index [256]func(*run)
-	for _, family := range families {
-		for name, handle := range family {
-			spec := command.Lookup([]byte(name))
-			if spec == nil || spec.Opcode == 0 || index[spec.Opcode] != nil {
-				panic(fmt.Sprintf("handler %q has no row of its own in the command table", name))
-			}
-			index[spec.Opcode] = handle
+// bind is called by each file of handlers, for its own.
+func bind(family handlers) {
+	for name, handle := range family {
+		spec := command.Lookup([]byte(name))
+		if spec == nil || spec.Opcode == 0 || byOpcode[spec.Opcode] != nil {
+			panic(fmt.Sprintf("handler %q has no row of its own in the command table", name))
 		}
+		byOpcode[spec.Opcode] = handle
 	}
-	for _, spec := range command.All() {
-		if spec.Opcode != 0 && index[spec.Opcode] == nil {
-			panic(fmt.Sprintf("command %q has no handler", spec.Name))
-		}
-	}
-	return &index
 }
 
 // Scope is what the commands of one call run in.
@@ -72,9 +61,6 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 	}
 	c := &r.run
 	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, scratch: c.scratch[:0], increments: c.increments}
-	if cmd.Spec.Load == command.LoadRanks {
-		c.seedChance()
-	}
 	start, exempt := len(out.Body), out.exempt
 	if writes {
 		c.built = scope.builtByWrites
@@ -111,7 +97,8 @@ type run struct {
 	// elementsCharged is the size of the largest result that the command has paid for.
 	elementsCharged int
 	failure         command.Error
-	chance          rand.PCG
+	generator       rand.PCG // see chance
+	seeded          bool
 	scratch         []byte
 	increments      []zset.Increment
 	slab            []byte // see keep

@@ -4,20 +4,22 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 )
 
-var hashHandlers = handlers{
-	"hset":    func(c *run) { c.count(putFields(c)) },
-	"hmset":   func(c *run) { putFields(c); c.okay() },
-	"hsetnx":  putFieldIfAbsent,
-	"hget":    func(c *run) { c.bulkOrNull(field(c)) },
-	"hexists": func(c *run) { _, present := field(c); c.boolean(present) },
-	"hstrlen": func(c *run) { value, _ := field(c); c.count(len(value)) },
-	"hmget":   getFields,
-	"hgetdel": getAndDeleteFields,
-	"hdel":    deleteFields,
-	"hlen":    lengthOf(values.TypeHash),
-	"hgetall": func(c *run) { wholeHash(c, valueMap) },
-	"hkeys":   func(c *run) { wholeHash(c, memberArray) },
-	"hvals":   func(c *run) { wholeHash(c, valueArray) },
+func init() {
+	bind(handlers{
+		"hset":    func(c *run) { c.count(putFields(c)) },
+		"hmset":   func(c *run) { putFields(c); c.okay() },
+		"hsetnx":  putFieldIfAbsent,
+		"hget":    func(c *run) { c.bulkOrNull(field(c)) },
+		"hexists": func(c *run) { _, present := field(c); c.boolean(present) },
+		"hstrlen": func(c *run) { value, _ := field(c); c.count(len(value)) },
+		"hmget":   getFields,
+		"hgetdel": getAndDeleteFields,
+		"hdel":    deleteFields,
+		"hlen":    lengthOf(values.TypeHash),
+		"hgetall": func(c *run) { wholeHash(c, valueMap) },
+		"hkeys":   func(c *run) { wholeHash(c, memberArray) },
+		"hvals":   func(c *run) { wholeHash(c, valueArray) },
+	})
 }
 
 func putFields(c *run) (added int) {

@@ -7,20 +7,22 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-var keyHandlers = handlers{
-	"del":      del,
-	"unlink":   del,
-	"exists":   countExisting,
-	"touch":    countExisting,
-	"type":     func(c *run) { c.status(c.Tx.Key(c.args[1]).Type().String()) },
-	"version":  func(c *run) { c.number(int64(c.Tx.Key(c.args[1]).Version())) },
-	"object":   object,
-	"rename":   func(c *run) { rename(c, true) },
-	"renamenx": func(c *run) { rename(c, false) },
-	"copy":     copyKey,
-	"dbsize":   func(c *run) { c.number(c.Partition.KeyCount()) },
-	"flushall": flush,
-	"flushdb":  flush,
+func init() {
+	bind(handlers{
+		"del":      del,
+		"unlink":   del,
+		"exists":   countExisting,
+		"touch":    countExisting,
+		"type":     func(c *run) { c.status(c.Tx.Key(c.args[1]).Type().String()) },
+		"version":  func(c *run) { c.number(int64(c.Tx.Key(c.args[1]).Version())) },
+		"object":   object,
+		"rename":   func(c *run) { rename(c, true) },
+		"renamenx": func(c *run) { rename(c, false) },
+		"copy":     copyKey,
+		"dbsize":   func(c *run) { c.number(c.Partition.KeyCount()) },
+		"flushall": flush,
+		"flushdb":  flush,
+	})
 }
 
 func del(c *run) {

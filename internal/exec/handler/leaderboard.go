@@ -8,15 +8,17 @@ import (
 )
 
 // leaderboardHandlers are the operations that Redis lacks; see docs/leaderboards.md.
-var leaderboardHandlers = handlers{
-	"zaround":    func(c *run) { around(c, false) },
-	"zrevaround": func(c *run) { around(c, true) },
-	"zmrank":     func(c *run) { ranksOf(c, false) },
-	"zmrevrank":  func(c *run) { ranksOf(c, true) },
-	"zincrtie":   addPointsWithTieBreak,
-	"freeze":     func(c *run) { setFrozen(c, true) },
-	"thaw":       func(c *run) { setFrozen(c, false) },
-	"frozen":     func(c *run) { c.boolean(c.Tx.Key(c.args[1]).Frozen()) },
+func init() {
+	bind(handlers{
+		"zaround":    func(c *run) { around(c, false) },
+		"zrevaround": func(c *run) { around(c, true) },
+		"zmrank":     func(c *run) { ranksOf(c, false) },
+		"zmrevrank":  func(c *run) { ranksOf(c, true) },
+		"zincrtie":   addPointsWithTieBreak,
+		"freeze":     func(c *run) { setFrozen(c, true) },
+		"thaw":       func(c *run) { setFrozen(c, false) },
+		"frozen":     func(c *run) { c.boolean(c.Tx.Key(c.args[1]).Frozen()) },
+	})
 }
 
 // around replies with a member's rank, the rank of the window's first member,

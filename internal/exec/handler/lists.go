@@ -6,24 +6,26 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 )
 
-var listHandlers = handlers{
-	"lpush":     func(c *run) { push(c, values.Head, true) },
-	"rpush":     func(c *run) { push(c, values.Tail, true) },
-	"lpushx":    func(c *run) { push(c, values.Head, false) },
-	"rpushx":    func(c *run) { push(c, values.Tail, false) },
-	"lpop":      func(c *run) { pop(c, values.Head) },
-	"rpop":      func(c *run) { pop(c, values.Tail) },
-	"lmpop":     popFirstList,
-	"lmove":     func(c *run) { moveElement(c, c.parseEnd(3), c.parseEnd(4)) },
-	"rpoplpush": func(c *run) { moveElement(c, values.Tail, values.Head) },
-	"llen":      lengthOf(values.TypeList),
-	"lindex":    elementAt,
-	"lset":      replaceElement,
-	"lrange":    listRange,
-	"ltrim":     trimList,
-	"linsert":   insertElement,
-	"lrem":      removeElements,
-	"lpos":      findElement,
+func init() {
+	bind(handlers{
+		"lpush":     func(c *run) { push(c, values.Head, true) },
+		"rpush":     func(c *run) { push(c, values.Tail, true) },
+		"lpushx":    func(c *run) { push(c, values.Head, false) },
+		"rpushx":    func(c *run) { push(c, values.Tail, false) },
+		"lpop":      func(c *run) { pop(c, values.Head) },
+		"rpop":      func(c *run) { pop(c, values.Tail) },
+		"lmpop":     popFirstList,
+		"lmove":     func(c *run) { moveElement(c, c.parseEnd(3), c.parseEnd(4)) },
+		"rpoplpush": func(c *run) { moveElement(c, values.Tail, values.Head) },
+		"llen":      lengthOf(values.TypeList),
+		"lindex":    elementAt,
+		"lset":      replaceElement,
+		"lrange":    listRange,
+		"ltrim":     trimList,
+		"linsert":   insertElement,
+		"lrem":      removeElements,
+		"lpos":      findElement,
+	})
 }
 
 func endOf(isTail bool) values.End {

@@ -13,12 +13,14 @@ import (
 // A random element is the one at a random rank, so every element has the same chance
 // whatever the names are, and every replica finds the same one.
 
-var randomHandlers = handlers{
-	"srandmember": func(c *run) { randomElements(c, values.TypeSet, "", memberArray) },
-	"hrandfield":  func(c *run) { randomElements(c, values.TypeHash, "withvalues", valuePairs) },
-	"zrandmember": func(c *run) { randomElements(c, values.TypeSortedSet, "withscores", scorePairs) },
-	"randomkey":   randomKey,
-	"spop":        popMembers,
+func init() {
+	bind(handlers{
+		"srandmember": func(c *run) { randomElements(c, values.TypeSet, "", memberArray) },
+		"hrandfield":  func(c *run) { randomElements(c, values.TypeHash, "withvalues", valuePairs) },
+		"zrandmember": func(c *run) { randomElements(c, values.TypeSortedSet, "withscores", scorePairs) },
+		"randomkey":   randomKey,
+		"spop":        popMembers,
+	})
 }
 
 // randomElements runs "key [count [flag]]", where flag, if there is one, asks for the flagged shape.
@@ -47,18 +49,22 @@ func randomElements(c *run, kind values.Type, flag string, flagged shape) {
 	}
 }
 
-// seedChance starts the command's random numbers. An entry's seed has only 32 bits, which would share
+// chance returns the command's random numbers. An entry's seed has only 32 bits, which would share
 // out unevenly among millions of members, so the entry's version is mixed in.
-func (c *run) seedChance() {
-	stream := c.Seed ^ 0x9e3779b97f4a7c15
-	if !c.keepsOldPicks() {
-		stream ^= c.Tx.Version()
+func (c *run) chance() *rand.PCG {
+	if !c.seeded {
+		stream := c.Seed ^ 0x9e3779b97f4a7c15
+		if !c.keepsOldPicks() {
+			stream ^= c.Tx.Version()
+		}
+		c.generator.Seed(c.Seed, stream)
+		c.seeded = true
 	}
-	c.chance.Seed(c.Seed, stream)
+	return &c.generator
 }
 
 // below returns a random number from 0 to limit-1. The remainder's bias is below limit in 2 to the 64.
-func (c *run) below(limit int) int { return int(c.chance.Uint64() % uint64(limit)) }
+func (c *run) below(limit int) int { return int(c.chance().Uint64() % uint64(limit)) }
 
 // keepsOldPicks reports whether the call is an entry of release 0.1, which must replay as it ran.
 func (c *run) keepsOldPicks() bool { return c.Tx.Logged() && c.Level() < clustermap.Level2 }
@@ -222,5 +228,5 @@ func randomKey(c *run) {
 			return
 		}
 	}
-	c.deferred = append(c.deferred, deferredView{len(c.Body), c.Tx.LiveKey(rand.New(new(c.chance))), memberOrNull, 1})
+	c.deferred = append(c.deferred, deferredView{len(c.Body), c.Tx.LiveKey(rand.New(new(*c.chance()))), memberOrNull, 1})
 }

@@ -11,7 +11,7 @@ import (
 
 func (c *run) oldPick(key *values.Key) (picked values.Element) {
 	if key.Type() != values.TypeSortedSet {
-		return key.PickByCursor(c.chance.Uint64())
+		return key.PickByCursor(c.chance().Uint64())
 	}
 	key.VisitRanks([]int{c.below(key.Len())}, func(_ int, element values.Element) {
 		picked = values.Element{Member: bytes.Clone(element.Member), Score: element.Score}

@@ -13,19 +13,21 @@ import (
 
 // rangeHandlers are the sorted-set commands that name a range. Each turns its
 // range into ranks in O(log N), whatever the bounds and the offset.
-var rangeHandlers = handlers{
-	"zrange":           func(c *run) { readRange(c, rangeQuery{open: true}) },
-	"zrevrange":        func(c *run) { readRange(c, rangeQuery{reverse: true}) },
-	"zrangebyscore":    func(c *run) { readRange(c, rangeQuery{by: byScore}) },
-	"zrevrangebyscore": func(c *run) { readRange(c, rangeQuery{by: byScore, reverse: true}) },
-	"zrangebylex":      func(c *run) { readRange(c, rangeQuery{by: byName}) },
-	"zrevrangebylex":   func(c *run) { readRange(c, rangeQuery{by: byName, reverse: true}) },
-	"zrangestore":      storeRange,
-	"zcount":           func(c *run) { countRange(c, byScore) },
-	"zlexcount":        func(c *run) { countRange(c, byName) },
-	"zremrangebyrank":  func(c *run) { removeRange(c, byRank) },
-	"zremrangebyscore": func(c *run) { removeRange(c, byScore) },
-	"zremrangebylex":   func(c *run) { removeRange(c, byName) },
+func init() {
+	bind(handlers{
+		"zrange":           func(c *run) { readRange(c, rangeQuery{open: true}) },
+		"zrevrange":        func(c *run) { readRange(c, rangeQuery{reverse: true}) },
+		"zrangebyscore":    func(c *run) { readRange(c, rangeQuery{by: byScore}) },
+		"zrevrangebyscore": func(c *run) { readRange(c, rangeQuery{by: byScore, reverse: true}) },
+		"zrangebylex":      func(c *run) { readRange(c, rangeQuery{by: byName}) },
+		"zrevrangebylex":   func(c *run) { readRange(c, rangeQuery{by: byName, reverse: true}) },
+		"zrangestore":      storeRange,
+		"zcount":           func(c *run) { countRange(c, byScore) },
+		"zlexcount":        func(c *run) { countRange(c, byName) },
+		"zremrangebyrank":  func(c *run) { removeRange(c, byRank) },
+		"zremrangebyscore": func(c *run) { removeRange(c, byScore) },
+		"zremrangebylex":   func(c *run) { removeRange(c, byName) },
+	})
 }
 
 // measure is what a range's bounds are given in.

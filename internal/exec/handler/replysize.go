@@ -36,7 +36,7 @@ func MostCopiedToReply(p *values.Partition, c *command.Call) (most int64) {
 			return MaxReplyBytes
 		case !cmd.HasKey:
 			most += argumentBytes(cmd) // as for ECHO
-		case cmd.ReadsData() || cmd.OnlySorts() || cmd.Takes() && cmd.Spec.Is(command.OptionsSetExpiry) && !cmd.Spec.Is(command.MayGrow):
+		case cmd.ReadsData() || cmd.OnlySorts() || cmd.Spec.Is(command.KeepsReturned):
 			for name := range cmd.Keys() {
 				key, known := p.Summarize(name)
 				if looks--; looks < 0 || !known {
@@ -51,14 +51,15 @@ func MostCopiedToReply(p *values.Partition, c *command.Call) (most int64) {
 
 // repeats is how often a read may return one element.
 func repeats(cmd *command.Command) int64 {
-	switch cmd.Spec.Name {
-	case "hmget":
+	switch cmd.Spec.Selects {
+	case command.NamedElements:
 		return int64(len(cmd.Args) - 2)
-	case "hrandfield", "srandmember", "zrandmember":
+	case command.RandomElements:
 		count, _ := parseInteger(cmd.Args[min(2, len(cmd.Args)-1)])
 		return -min(max(count, -MaxBuiltElements), -1)
+	default:
+		return 1
 	}
-	return 1
 }
 
 func argumentBytes(cmd *command.Command) (total int64) {
@@ -81,7 +82,7 @@ func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 		return key.Part(elementsRead(cmd, key.Elements)).Bytes
 	}
 	count, _ := parseInteger(cmd.Args[len(cmd.Args)-1])
-	if cmd.Spec.Load == command.LoadMembers {
+	if cmd.Spec.Selects == command.NamedElements {
 		count = int64(len(cmd.Args)) // each names one, but for a few
 	}
 	return key.Part(atMost(max(count, 1), key.Elements)).Bytes
@@ -91,17 +92,18 @@ func isLimit(option []byte) bool { return command.IsWord(option, "limit") }
 
 // elementsRead counts the elements of a whole collection, a range of positions or some names, and none for any other read.
 func elementsRead(cmd *command.Command, length int) int {
-	switch cmd.Spec.Name {
-	case "hgetall", "hvals", "smembers":
+	switch cmd.Spec.Selects {
+	case command.AllElements:
 		return length
-	case "hget", "hmget", "lindex":
+	case command.NamedElements:
 		return min(len(cmd.Args)-2, length)
-	case "lrange", "zrange", "zrevrange":
+	case command.RankRange:
 		first, isFirst := parseInteger(cmd.Args[2])
 		last, isLast := parseInteger(cmd.Args[3])
 		if isFirst && isLast && (len(cmd.Args) == 4 || command.IsWord(cmd.Args[4], "withscores")) {
 			return clampSpan(first, last, length).len()
 		}
+	default:
 	}
 	return 0
 }

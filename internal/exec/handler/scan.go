@@ -10,12 +10,14 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-var scanHandlers = handlers{
-	"scan":  scanKeys,
-	"keys":  allKeys,
-	"hscan": scanHash,
-	"sscan": scanSet,
-	"zscan": scanSortedSet,
+func init() {
+	bind(handlers{
+		"scan":  scanKeys,
+		"keys":  allKeys,
+		"hscan": scanHash,
+		"sscan": scanSet,
+		"zscan": scanSortedSet,
+	})
 }
 
 // maxScanCount caps COUNT, which is only a hint, so that one page cannot stall the node.

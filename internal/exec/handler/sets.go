@@ -6,14 +6,16 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 )
 
-var setHandlers = handlers{
-	"sadd":       addMembers,
-	"srem":       removeMembers,
-	"smove":      moveMember,
-	"scard":      lengthOf(values.TypeSet),
-	"sismember":  isMember,
-	"smismember": areMembers,
-	"smembers":   allMembers,
+func init() {
+	bind(handlers{
+		"sadd":       addMembers,
+		"srem":       removeMembers,
+		"smove":      moveMember,
+		"scard":      lengthOf(values.TypeSet),
+		"sismember":  isMember,
+		"smismember": areMembers,
+		"smembers":   allMembers,
+	})
 }
 
 func addMembers(c *run) {

@@ -10,7 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-var sortHandlers = handlers{"sort": sortKey, "sort_ro": sortKey}
+func init() { bind(handlers{"sort": sortKey, "sort_ro": sortKey}) }
 
 // sorting holds the options of SORT.
 type sorting struct {

@@ -7,18 +7,20 @@ import (
 	"lanternfall.example/tallow/internal/data/zset"
 )
 
-var sortedSetHandlers = handlers{
-	"zadd":     addScores,
-	"zincrby":  incrementScore,
-	"zrem":     removeScored,
-	"zcard":    lengthOf(values.TypeSortedSet),
-	"zscore":   scoreOf,
-	"zmscore":  scoresOf,
-	"zrank":    func(c *run) { rankOf(c, false) },
-	"zrevrank": func(c *run) { rankOf(c, true) },
-	"zpopmin":  func(c *run) { popScored(c, false) },
-	"zpopmax":  func(c *run) { popScored(c, true) },
-	"zmpop":    popFirstSortedSet,
+func init() {
+	bind(handlers{
+		"zadd":     addScores,
+		"zincrby":  incrementScore,
+		"zrem":     removeScored,
+		"zcard":    lengthOf(values.TypeSortedSet),
+		"zscore":   scoreOf,
+		"zmscore":  scoresOf,
+		"zrank":    func(c *run) { rankOf(c, false) },
+		"zrevrank": func(c *run) { rankOf(c, true) },
+		"zpopmin":  func(c *run) { popScored(c, false) },
+		"zpopmax":  func(c *run) { popScored(c, true) },
+		"zmpop":    popFirstSortedSet,
+	})
 }
 
 // putScore stores -0 as 0. The two compare equal but differ in their bits, and

@@ -7,26 +7,28 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-var stringHandlers = handlers{
-	"get":      func(c *run) { get(c) },
-	"getdel":   getDelete,
-	"getex":    getExpire,
-	"mget":     multiGet,
-	"set":      set,
-	"setnx":    setIfAbsent,
-	"setex":    func(c *run) { setExpiring(c, inSeconds) },
-	"psetex":   func(c *run) { setExpiring(c, inMilliseconds) },
-	"getset":   getSet,
-	"mset":     multiSet,
-	"msetnx":   multiSetIfAbsent,
-	"msetex":   multiSetExpiring,
-	"delifeq":  deleteIfEqual,
-	"strlen":   lengthOf(values.TypeString),
-	"append":   appendString,
-	"getrange": getRange,
-	"substr":   getRange,
-	"setrange": setRange,
-	"lcs":      longestCommonSubsequence,
+func init() {
+	bind(handlers{
+		"get":      func(c *run) { get(c) },
+		"getdel":   getDelete,
+		"getex":    getExpire,
+		"mget":     multiGet,
+		"set":      set,
+		"setnx":    setIfAbsent,
+		"setex":    func(c *run) { setExpiring(c, inSeconds) },
+		"psetex":   func(c *run) { setExpiring(c, inMilliseconds) },
+		"getset":   getSet,
+		"mset":     multiSet,
+		"msetnx":   multiSetIfAbsent,
+		"msetex":   multiSetExpiring,
+		"delifeq":  deleteIfEqual,
+		"strlen":   lengthOf(values.TypeString),
+		"append":   appendString,
+		"getrange": getRange,
+		"substr":   getRange,
+		"setrange": setRange,
+		"lcs":      longestCommonSubsequence,
+	})
 }
 
 // get replies with the string in the first key, and returns that key.

@@ -71,7 +71,7 @@ func (c *Conn) refuseCommand(op *Call, spec *command.Spec, err error) {
 	if isWatch(spec) && !transaction.Open() {
 		op.Then = c.failWatch
 	}
-	if spec != nil && spec.Name == "exec" {
+	if spec != nil && spec.Is(command.RunsBlock) {
 		op.Answer(transaction.RefuseExec(op.Reply.Body, err))
 		return
 	}

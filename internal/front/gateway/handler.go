@@ -40,13 +40,21 @@ func (h *handler) useProtocol() {
 	}
 }
 
+// runLocal answers the connection-level commands that need a node.
+func runLocal(op *conn.Call, parsed *command.Command) {
+	switch parsed.Spec.Name {
+	case "tallow":
+		op.Refuse("ERR this is a gateway; the Go client and the tools need the client port of a node")
+	default:
+		op.Refuse("ERR '" + parsed.Spec.Name + "' is not available here")
+	}
+}
+
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	h.useProtocol()
 	switch slot := clustermap.SlotOf(parsed.Key); {
-	case parsed.Spec.Name == "tallow":
-		op.Refuse("ERR this is a gateway; the Go client and the tools need the client port of a node")
 	case parsed.Spec.Is(command.Local):
-		op.Refuse("ERR '" + parsed.Spec.Name + "' is not available here")
+		runLocal(op, parsed)
 	case parsed.Spec.Is(command.PerPartition):
 		h.runOnCluster(op, parsed)
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):

@@ -112,7 +112,7 @@ func (s *Session) Limits() *resp.Limits {
 	return &resp.StrangerLimits
 }
 
-// A handler appends the reply to a command whose arity has been checked.
+// A handler appends the reply to a command whose arity has been checked. It returns nil to leave the command to the server.
 type handler func(s *Session, dst []byte, args [][]byte) []byte
 
 var handlers = map[string]handler{
@@ -121,6 +121,7 @@ var handlers = map[string]handler{
 	"reset":     (*Session).reset,
 	"quit":      (*Session).leave,
 	"client":    (*Session).client,
+	"cluster":   (*Session).cluster,
 	"command":   (*Session).command,
 	"config":    (*Session).config,
 	"ping":      (*Session).ping,
@@ -149,8 +150,6 @@ func (s *Session) Handle(dst []byte, args [][]byte) (reply []byte, handled bool)
 		return resp.AppendError(dst, "NOAUTH Authentication required."), true
 	case spec == nil || !spec.Is(command.Local):
 		return dst, false
-	case spec.Name == "cluster" && !s.host.config.Cluster:
-		return resp.AppendError(dst, errNoCluster), true
 	}
 	handle := handlers[spec.Name]
 	switch {
@@ -159,7 +158,17 @@ func (s *Session) Handle(dst []byte, args [][]byte) (reply []byte, handled bool)
 	case !spec.AcceptsCount(len(args)):
 		return wrongArity(dst, spec.Name), true
 	}
-	return handle(s, dst, args), true
+	if reply = handle(s, dst, args); reply == nil {
+		return dst, false
+	}
+	return reply, true
+}
+
+func (s *Session) cluster(dst []byte, _ [][]byte) []byte {
+	if s.host.config.Cluster {
+		return nil
+	}
+	return resp.AppendError(dst, errNoCluster)
 }
 
 // looksLikeHTTP spots a web page that has made a browser post to this port.

@@ -46,14 +46,7 @@ func (t *Transaction) Bytes() int {
 
 // Queues reports whether a command is to be passed to Queue rather than run.
 func (t *Transaction) Queues(spec *command.Spec) bool {
-	if !t.open {
-		return false
-	}
-	switch spec.Name {
-	case "multi", "exec", "discard", "watch", "quit", "reset":
-		return false
-	}
-	return true
+	return t.open && !spec.Is(command.NeverQueued)
 }
 
 // Begin answers MULTI.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -27,17 +28,46 @@ func TestTableIsConsistent(t *testing.T) {
 		if Lookup([]byte(strings.ToUpper(spec.Name))) != spec || (spec.Opcode != 0 && byOpcode[spec.Opcode] != spec) {
 			t.Errorf("%s shares its name or its opcode", spec.Name)
 		}
-		if spec.Is(Read|Write) && spec.Opcode == 0 || spec.Is(Read) && spec.Is(Write) || spec.Is(MayGrow) && !spec.Is(Write) {
-			t.Errorf("%s has flags that do not go together", spec.Name)
+		if problem := contradictionIn(spec); problem != "" {
+			t.Errorf("%s %s", spec.Name, problem)
 		}
 	}
-	for _, omission := range Omissions() {
-		for _, name := range omission.Names {
+	for _, f := range families {
+		for _, r := range f.rows {
+			if r.opcode != 0 && (r.opcode < f.first || r.opcode > f.last) {
+				t.Errorf("%s has opcode %d, and its family has %d to %d", r.name, r.opcode, f.first, f.last)
+			}
+		}
+		for name := range strings.FieldsSeq(f.leftOut.Names) {
 			if Lookup([]byte(name)) != nil {
 				t.Errorf("%s is both in the table and listed as left out", name)
 			}
 		}
 	}
+}
+
+func contradictionIn(spec *Spec) string {
+	const (
+		kinds    = Read | Write | Local | Wrapper
+		ofReads  = Brief | ReturnsRange
+		ofLocals = CarriesWatch | BeforeAuth | Stateless | NeverQueued | RunsBlock
+		ofWrites = MayGrow | IgnoresFreeze | AddsScores | StreamsResult | ReplacesFirstKey | SetsExpiry | OptionsSetExpiry | ReturnsData |
+			OptionReturnsData | KeepsReturned | WritesIfStoring | OnlyDeletes | DeletesKeys | Renames | MovesElement | AddsMembers | AddsFields
+	)
+	keys := spec.Keys
+	switch {
+	case bits.OnesCount64(uint64(spec.Flags&kinds)) != 1:
+		return "must be one of Read, Write, Local and Wrapper"
+	case spec.Is(Read|Write) && spec.Opcode == 0:
+		return "needs an opcode"
+	case spec.Is(ofReads) && !spec.Is(Read), spec.Is(ofWrites) && !spec.Is(Write), spec.Is(ofLocals) && !spec.Is(Local):
+		return "has a flag for another kind of command"
+	case keys.CountAt != 0 && keys.First == 0 && keys.badCount == countErrors{}:
+		return "has no errors for a bad numkeys"
+	case spec.Complexity == "" || spec.Summary == "":
+		return "lacks text for the reference"
+	}
+	return ""
 }
 
 // A new command at a released level would reach replicas that cannot apply it.
@@ -106,6 +136,17 @@ func TestPayloadFormatIsStable(t *testing.T) {
 	c := mustParse(t, "ONCE 17-x ZINCRBY z 25 al")
 	if got, want := string(c.AppendPayload(nil)), "\x01\x07\x0417-x\xa1\x01\x06\x01z\x0225\x02al"; got != want {
 		t.Errorf("payload %q, want %q", got, want)
+	}
+}
+
+func TestEveryOpcodeSurvivesEncoding(t *testing.T) {
+	last := *Lookup([]byte("get"))
+	last.Opcode = OpcodeLimit - 1
+	defer func(was *Spec) { byOpcode[last.Opcode] = was }(byOpcode[last.Opcode])
+	byOpcode[last.Opcode] = &last
+	var call Call
+	if err := call.Decode((&Command{Spec: &last, Args: words("get k")}).AppendPayload(nil)); err != nil || call.Commands[0].Spec != &last {
+		t.Errorf("got %+v, %v", call.Commands, err)
 	}
 }
 

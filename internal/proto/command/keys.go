@@ -3,6 +3,52 @@ package command
 import (
 	"iter"
 	"strconv"
+	"strings"
+)
+
+// KeyPositions locates a command's keys among its arguments, counting the name
+// as position 0. First, Last and Step are as COMMAND reports them.
+type KeyPositions struct {
+	// First is the first fixed key, or 0 if there is none.
+	First int
+	// Last is the last fixed key; a negative value counts from the end.
+	Last int
+	// Step is the distance between keys.
+	Step int
+	// CountAt, unless 0, is where a "numkeys" argument stands; that many keys follow it.
+	CountAt int
+	// badCount has the errors for a numkeys that leaves the command without a key.
+	badCount countErrors
+	// find, unless nil, locates a run of keys that depends on the options.
+	find func(args [][]byte) (first, count int)
+}
+
+// countErrors are Valkey's, which differ from one command to the next. In them NAME stands for the command's.
+type countErrors struct{ notNumber, belowOne, tooHigh Error }
+
+// Errors for a bad numkeys.
+const (
+	ErrNumKeys    Error = "ERR numkeys should be greater than 0"
+	errNoInputKey Error = "ERR at least 1 input key is needed for 'NAME' command"
+	errSyntax     Error = "ERR syntax error"
+)
+
+// NoInputKey is the error for a numkeys below 1, in a command that combines sorted sets.
+func NoInputKey(name string) Error { return errNoInputKey.naming(name) }
+
+func (e Error) naming(name string) Error { return Error(strings.Replace(string(e), "NAME", name, 1)) }
+
+// Movable reports whether First, Last and Step alone do not find every key.
+func (p *KeyPositions) Movable() bool { return p.CountAt != 0 || p.find != nil }
+
+// The positions that several families use.
+var (
+	noKeys      = KeyPositions{}
+	oneKey      = KeyPositions{First: 1, Last: 1, Step: 1}
+	twoKeys     = KeyPositions{First: 1, Last: 2, Step: 1}
+	allKeys     = KeyPositions{First: 1, Last: -1, Step: 1}
+	secondKey   = KeyPositions{First: 2, Last: 2, Step: 1}
+	countedKeys = KeyPositions{Step: 1, CountAt: 1, badCount: countErrors{ErrNumKeys, ErrNumKeys, errSyntax}}
 )
 
 // keyPlaces locates one command's keys among its arguments: a leading key at position 1, if there
@@ -44,57 +90,22 @@ func (c *Command) findMovableKeys() {
 			c.keys.first, c.keys.count = int32(at+1), int32(count)
 		}
 	}
-	if positions.Keyword == "" {
-		return
-	}
-	if at := sortDestination(args); at != 0 {
-		c.keys.first, c.keys.count = int32(at), 1
+	if positions.find != nil {
+		first, count := positions.find(args)
+		c.keys.first, c.keys.count = int32(first), int32(count)
 	}
 }
 
-// ErrNumKeys is one of the errors for a numkeys below 1.
-const ErrNumKeys Error = "ERR numkeys should be greater than 0"
-
-// NoInputKey is that error for a command that combines sorted sets.
-func NoInputKey(name string) Error {
-	return Error("ERR at least 1 input key is needed for '" + name + "' command")
-}
-
-// badNumKeys returns Valkey's error for a numkeys that names no keys.
+// badNumKeys returns the error for a numkeys that names no keys.
 func (c *Command) badNumKeys() Error {
-	name := c.Spec.Name
-	count, err := strconv.Atoi(string(c.Args[c.Spec.Keys.CountAt]))
-	switch positive := err == nil && count > 0; {
-	case positive && name == "sintercard":
-		return "ERR Number of keys can't be greater than number of args"
-	case positive:
-		return "ERR syntax error"
-	case name == "msetex":
-		return "ERR invalid numkeys value or out of range"
-	case c.Spec.Group != "sorted-set" || name == "zmpop":
-		return ErrNumKeys
+	positions := &c.Spec.Keys
+	switch count, err := strconv.Atoi(string(c.Args[positions.CountAt])); {
 	case err != nil:
-		return ErrNotInteger
+		return positions.badCount.notNumber
+	case count < 1:
+		return positions.badCount.belowOne.naming(c.Spec.Name)
 	}
-	return NoInputKey(name)
-}
-
-// sortDestination returns the position of the key after SORT's last STORE, or
-// 0. It skips the values of other options, which may themselves read "store".
-func sortDestination(args [][]byte) int {
-	destination := 0
-	for i := 2; i < len(args)-1; i++ {
-		switch {
-		case IsWord(args[i], "limit"):
-			i += 2
-		case IsWord(args[i], "by"), IsWord(args[i], "get"):
-			i++
-		case IsWord(args[i], "store"):
-			i++
-			destination = i
-		}
-	}
-	return destination
+	return positions.badCount.tooHigh
 }
 
 // KeyCount counts the command's keys, repeats included.

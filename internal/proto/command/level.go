@@ -7,7 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// level0 is the level of the commands that every release has.
+// Every release has the commands of level0.
 const level0 clustermap.Level = 0
 
 // TooNewFor returns the refusal of a call whose Level is above that of its partition.

@@ -69,8 +69,8 @@ func (c *Command) Writes() bool { return c.Changes() || c.RequestID != nil }
 // Changes reports whether the command may change data.
 func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.OnlySorts() }
 
-// OnlySorts reports whether the command is a SORT without STORE.
-func (c *Command) OnlySorts() bool { return c.Spec.Keys.Keyword != "" && c.KeyCount() == 1 }
+// OnlySorts reports whether the command is a write that names no destination, such as SORT without STORE.
+func (c *Command) OnlySorts() bool { return c.Spec.Is(WritesIfStoring) && c.KeyCount() == 1 }
 
 // MaySetExpiry reports whether the command may give a key an expiry.
 func (c *Command) MaySetExpiry() bool {
@@ -89,15 +89,17 @@ func (c *Command) CopiesOtherKeys() bool {
 }
 
 // Renames reports whether the command gives its first key's value the name of its second.
-func (c *Command) Renames() bool { return c.Spec.Name == "rename" || c.Spec.Name == "renamenx" }
+func (c *Command) Renames() bool { return c.Spec.Is(Renames) }
 
 // StoresResult reports whether the command fills a key from what keys hold.
 func (c *Command) StoresResult() bool {
-	return c.MayStream() && c.Spec.Is(MayGrow) && c.Spec.Name != "linsert"
+	return c.MayStream() && c.Spec.Is(MayGrow) && c.KeyCount() > 1
 }
 
 // MovesElement reports whether the command adds an element that it does not carry to its second key.
-func (c *Command) MovesElement() bool { return c.Spec.Name == "lmove" || c.Spec.Name == "rpoplpush" }
+func (c *Command) MovesElement() bool {
+	return c.Spec.Is(MovesElement) && c.Spec.Selects == CountedElements
+}
 
 // unwrap strips the wrappers from args and finds the command inside.
 func (c *Command) unwrap(args [][]byte) error {
@@ -181,7 +183,7 @@ func checkSizes(spec *Spec, args [][]byte) error {
 
 // mayAddMemberAt reports whether a long argument at position i would be stored as a member or a field.
 func (s *Spec) mayAddMemberAt(i int) bool {
-	return s.Is(MayGrow) && i > 1 && (s.Group == "set" || s.Group == "sorted-set" || s.Group == "hash" && i%2 == 0)
+	return i > 1 && (s.Is(AddsMembers) || s.Is(AddsFields) && i%2 == 0)
 }
 
 func (c *Command) checkKeys() error {

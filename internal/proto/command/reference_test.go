@@ -21,31 +21,26 @@ N is the number of elements in the values named, and M the number returned or re
 One that *grows* is refused with ` + "`OOM`" + ` when the node is short of room.
 `
 
-var groupTitles = map[string]string{
-	"generic": "Keys", "string": "Strings", "hash": "Hashes", "set": "Sets", "list": "Lists", "sorted-set": "Sorted sets",
-	"transactions": "Transactions, request IDs and versions", "connection": "Connection", "server": "Server",
-}
-
 func reference() string {
-	var page strings.Builder
+	var page, leftOut strings.Builder
 	page.WriteString(referenceIntroduction)
-	group := ""
-	for _, spec := range All() {
-		if spec.Group != group {
-			group = spec.Group
-			fmt.Fprintf(&page, "\n## %s\n\n| command | kind | cost | what it does |\n| --- | --- | --- | --- |\n", groupTitles[group])
+	for _, f := range families {
+		if len(f.rows) > 0 {
+			fmt.Fprintf(&page, "\n## %s\n\n| command | kind | cost | what it does |\n| --- | --- | --- | --- |\n", f.title)
 		}
-		usage := "`" + strings.TrimSpace(strings.ToUpper(spec.Name)+" "+strings.ReplaceAll(spec.Syntax, "|", `\|`)) + "`"
-		if spec.Is(Extension) {
-			usage += " †"
+		for _, r := range f.rows {
+			spec := byName[r.name]
+			usage := "`" + strings.TrimSpace(strings.ToUpper(spec.Name)+" "+strings.ReplaceAll(spec.Syntax, "|", `\|`)) + "`"
+			if spec.Is(Extension) {
+				usage += " †"
+			}
+			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", usage, kindOf(spec), spec.Complexity, spec.Summary)
 		}
-		fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", usage, kindOf(spec), spec.Complexity, spec.Summary)
+		if f.leftOut.Names != "" {
+			fmt.Fprintf(&leftOut, "| %s | %s |\n", f.leftOut.Family, strings.ToUpper(strings.ReplaceAll(f.leftOut.Names, " ", ", ")))
+		}
 	}
-	page.WriteString("\n## Left out\n\nEach of these gets an error that names its family.\n\n| family | commands |\n| --- | --- |\n")
-	for _, omission := range Omissions() {
-		fmt.Fprintf(&page, "| %s | %s |\n", omission.Family, strings.ToUpper(strings.Join(omission.Names, ", ")))
-	}
-	return page.String()
+	return page.String() + "\n## Left out\n\nEach of these gets an error that names its family.\n\n| family | commands |\n| --- | --- |\n" + leftOut.String()
 }
 
 func kindOf(spec *Spec) string {

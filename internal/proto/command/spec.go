@@ -10,10 +10,11 @@ import "lanternfall.example/tallow/internal/proto/clustermap"
 
 // Opcode names a command in payloads. Logs outlive binaries, so a number is
 // never changed or reused. Commands that never reach the engine have opcode 0.
-type Opcode uint8
+type Opcode uint16
 
-// Flags say how a command is routed and admitted.
-type Flags uint32
+// Flags say how a command is routed and admitted. Other code asks these, never a command's name or group.
+// A test of package engine watches each command run, and fails if its row lacks a flag for what it does.
+type Flags uint64
 
 const (
 	// Read marks a command that looks at data and changes none.
@@ -53,8 +54,33 @@ const (
 	// SetsExpiry marks a write that gives a key an expiry, and OptionsSetExpiry one that may if it has options.
 	SetsExpiry
 	OptionsSetExpiry
-	// ReturnsData marks a write whose reply may hold values or elements.
+	// ReadsClock marks a command whose reply is the time.
+	ReadsClock
+	// ReturnsData marks a write whose reply may hold values or elements, and OptionReturnsData one whose reply may with the option GET.
 	ReturnsData
+	OptionReturnsData
+	// KeepsReturned marks a write that adds no data, but may return some that stays in its key.
+	KeepsReturned
+	// WritesIfStoring marks a write that only reads, unless an option names a second key.
+	WritesIfStoring
+	// OnlyDeletes marks a write that removes whole keys or replies, and rewrites nothing.
+	OnlyDeletes
+	// DeletesKeys marks one of those that deletes each key that it names, whatever that holds.
+	DeletesKeys
+	// Renames marks a write that gives its first key's value the name of its second.
+	Renames
+	// MovesElement marks a write that moves one from its first key to its second.
+	MovesElement
+	// AddsMembers marks a write that may store any argument after its key as a member,
+	// and AddsFields one that may store every other one as a field. MaxMemberBytes bounds those.
+	AddsMembers
+	AddsFields
+	// Stateless marks a Local command that leaves its connection as it was, so that callers can share one.
+	Stateless
+	// NeverQueued marks a Local command that runs at once, even after MULTI.
+	NeverQueued
+	// RunsBlock marks one of those that ends the block even if it is refused.
+	RunsBlock
 	// ReturnsRange marks a read whose reply is streamed if it is long.
 	ReturnsRange
 	// Enqueues marks a write that hands work to other clients, such as a push. MayEnqueue marks one that job queues
@@ -66,35 +92,30 @@ const (
 	store = grow | StreamsResult | ReplacesFirstKey
 )
 
-// KeyPositions locates a command's keys among its arguments, counting the name
-// as position 0. First, Last and Step are as COMMAND reports them.
-type KeyPositions struct {
-	// First is the first fixed key, or 0 if there is none.
-	First int
-	// Last is the last fixed key; a negative value counts from the end.
-	Last int
-	// Step is the distance between keys.
-	Step int
-	// CountAt, unless 0, is where a "numkeys" argument stands; that many keys follow it.
-	CountAt int
-	// Keyword, unless empty, is an option whose value is one more key.
-	Keyword string
-}
+// Selection says which of a value's elements a command returns or removes. The room for its reply, and for what it rewrites, is reckoned from that.
+type Selection uint8
 
-// Movable reports whether First, Last and Step alone do not find every key.
-func (p KeyPositions) Movable() bool { return p.CountAt != 0 || p.Keyword != "" }
-
-var (
-	noKeys       = KeyPositions{}
-	oneKey       = KeyPositions{First: 1, Last: 1, Step: 1}
-	twoKeys      = KeyPositions{First: 1, Last: 2, Step: 1}
-	allKeys      = KeyPositions{First: 1, Last: -1, Step: 1}
-	keysAndValue = KeyPositions{First: 1, Last: -1, Step: 2}
-	countedKeys  = KeyPositions{Step: 1, CountAt: 1}
-	countedPairs = KeyPositions{Step: 2, CountAt: 1}
-	keyAndCount  = KeyPositions{First: 1, Last: 1, Step: 1, CountAt: 2}
-	keyAndStore  = KeyPositions{First: 1, Last: 1, Step: 1, Keyword: "store"}
-	secondKey    = KeyPositions{First: 2, Last: 2, Step: 1}
+const (
+	// NoElements is for a command that does neither, though it may add or count some.
+	NoElements Selection = iota
+	// AllElements is the whole value.
+	AllElements
+	// NamedElements are one for each argument after the key, at most.
+	NamedElements
+	// CountedElements are popped: as many as the last argument says, or else one.
+	CountedElements
+	// RandomElements are as many as the argument after the key says, with repeats if that is negative.
+	RandomElements
+	// RankRange lies between the two positions after the key, unless an option says otherwise.
+	RankRange
+	// OutsideRanks are all but those.
+	OutsideRanks
+	// ScoreRange lies between the two scores after the key.
+	ScoreRange
+	// NameRange lies between the two names after the key.
+	NameRange
+	// FoundElements can be told only by running the command.
+	FoundElements
 )
 
 // Load says which part of a cold value to read from disk before a command
@@ -168,11 +189,12 @@ type Spec struct {
 	// Level introduces the command. A primary refuses it below that, since a replica on an older release could not apply it.
 	Level clustermap.Level
 	// Arity counts the name too; -n means n arguments or more.
-	Arity int
-	Flags Flags
-	Keys  KeyPositions
-	Load  Load
-	Merge Merge
+	Arity   int
+	Flags   Flags
+	Keys    KeyPositions
+	Selects Selection
+	Load    Load
+	Merge   Merge
 	// Group is Valkey's name for the command's family, such as "sorted-set".
 	Group      string
 	Syntax     string

@@ -1,8 +1,29 @@
 package command
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"slices"
+	"strings"
 
-// row is a Spec as the table_*.go files write it, without its group.
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A family is the commands of one subject. Each has a table_*.go file.
+type family struct {
+	// title heads its part of the reference, and group is Valkey's name for it.
+	title, group string
+	rows         []row
+	leftOut      Omission
+}
+
+// Omission is the commands of a family that Valkey has and Tallow lacks.
+type Omission struct {
+	// Family is a plural noun phrase, such as "streams".
+	Family string
+	// Names are in lower case, with spaces between them.
+	Names string
+}
+
+// row is a Spec as a family writes it. It is written without field names, so one that lacks a column does not compile.
 type row struct {
 	opcode     Opcode
 	name       string
@@ -10,6 +31,7 @@ type row struct {
 	arity      int
 	flags      Flags
 	keys       KeyPositions
+	selects    Selection
 	load       Load
 	merge      Merge
 	syntax     string
@@ -17,19 +39,35 @@ type row struct {
 	summary    string
 }
 
-var groups = []struct {
-	name string
-	rows []row
+// OpcodeLimit is above every opcode.
+const OpcodeLimit = 640
+
+// families gives each its opcodes.
+var families = []struct {
+	*family
+	first, last Opcode
 }{
-	{"generic", keyRows},
-	{"string", stringRows},
-	{"hash", hashRows},
-	{"set", setRows},
-	{"list", listRows},
-	{"sorted-set", sortedSetRows},
-	{"transactions", transactionRows},
-	{"connection", connectionRows},
-	{"server", serverRows},
+	{&keyFamily, 1, 39},
+	{&stringFamily, 40, 69},
+	{&hashFamily, 70, 99},
+	{&setFamily, 100, 129},
+	{&listFamily, 130, 159},
+	{&sortedSetFamily, 160, 219},
+	{&transactionFamily, 220, 255}, // these three share a file
+	{&connectionFamily, 220, 255},
+	{&serverFamily, 220, 255},
+	{&scriptFamily, 256, 287},
+	{&functionFamily, 288, 319},
+	{&blockingListFamily, 320, 335},
+	{&blockingSortedSetFamily, 336, 351},
+	{&pubSubFamily, 352, 383},
+	{&streamFamily, 384, 447},
+	{&fieldExpiryFamily, 448, 479},
+	{&bitFamily, 480, 511},
+	{&hyperLogLogFamily, 512, 543},
+	{&geoFamily, 544, 575},
+	{&crossSlotFamily, 576, 607},
+	{&databaseFamily, 608, 639},
 }
 
 // maxNameBytes is longer than any command's name.
@@ -56,13 +94,25 @@ func Lookup(name []byte) *Spec {
 	return byName[string(folded[:len(name)])]
 }
 
+// unknownCommand explains why name is not in the table. Client libraries look
+// for the words "unknown command" to fall back on older commands.
+func unknownCommand(name []byte) Error {
+	message := "ERR unknown command " + Quote(name)
+	for _, f := range families {
+		if slices.ContainsFunc(strings.Fields(f.leftOut.Names), func(word string) bool { return IsWord(name, word) }) {
+			return Error(message + ": Tallow does not support " + f.leftOut.Family)
+		}
+	}
+	return Error(message)
+}
+
 func buildTable() []*Spec {
 	var specs []*Spec
-	for _, group := range groups {
-		for _, r := range group.rows {
+	for _, f := range families {
+		for _, r := range f.rows {
 			specs = append(specs, &Spec{
 				Opcode: r.opcode, Name: r.name, Level: r.level, Arity: r.arity, Flags: r.flags, Keys: r.keys,
-				Load: r.load, Merge: r.merge, Group: group.name, Syntax: r.syntax, Complexity: r.complexity,
+				Selects: r.selects, Load: r.load, Merge: r.merge, Group: f.group, Syntax: r.syntax, Complexity: r.complexity,
 				Summary: r.summary, nameBytes: []byte(r.name),
 			})
 		}
@@ -78,8 +128,8 @@ func indexByName() map[string]*Spec {
 	return index
 }
 
-func indexByOpcode() *[256]*Spec {
-	var index [256]*Spec
+func indexByOpcode() *[OpcodeLimit]*Spec {
+	var index [OpcodeLimit]*Spec
 	for _, spec := range table {
 		if spec.Opcode != 0 {
 			index[spec.Opcode] = spec

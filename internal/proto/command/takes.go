@@ -13,7 +13,7 @@ const mostBriefKeys = 64
 
 // Takes reports whether the command takes data by itself.
 func (c *Command) Takes() bool {
-	if c.Spec.Is(ReturnsData) && c.Spec.Load == LoadHeader { // it loads the value only if asked to return it
+	if c.Spec.Is(OptionReturnsData) {
 		options := c.Args[3:min(len(c.Args), mostOptions)]
 		return slices.ContainsFunc(options, func(option []byte) bool { return IsWord(option, "get") })
 	}
@@ -46,9 +46,9 @@ func (c *Command) MayOutgrow() bool {
 }
 
 // popsOne reports whether a command that takes data is a pop without a count. The lowest limits leave room for any one element.
-func (c *Command) popsOne() bool { return len(c.Args) == 2 && c.Spec.Group != "string" }
+func (c *Command) popsOne() bool { return len(c.Args) == 2 && c.Spec.Selects == CountedElements }
 
 // MayReturnData reports whether a command of which only the name is known is one that serves to fetch data.
 func (s *Spec) MayReturnData() bool {
-	return s.Is(Read|Wrapper|FollowsPatterns) || s.Is(ReturnsData) && s.Load != LoadHeader
+	return s.Is(Read | Wrapper | WritesIfStoring | ReturnsData)
 }

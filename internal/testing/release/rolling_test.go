@@ -35,9 +35,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-var nextHandlers = handlers{"nextincr": func(c *run) { incrementString(c, 1) }, "nextget": stringHandlers["get"]}
-
 func init() {
+	bind(handlers{"nextincr": func(c *run) { incrementString(c, 1) }, "nextget": func(c *run) { c.count(0) }})
 	opcode := command.Lookup([]byte("decr")).Opcode
 	older := byOpcode[opcode]
 	byOpcode[opcode] = func(c *run) {
@@ -50,8 +49,8 @@ func init() {
 }
 `
 	nextRows = `
-	{250, "nextincr", level0 + %[1]d, 2, grow, oneKey, LoadValue, NoMerge, "", "", ""},
-	{251, "nextget", level0 + %[1]d, 2, Read, oneKey, LoadValue, NoMerge, "", "", ""},`
+	{68, "nextincr", level0 + %[1]d, 2, grow, oneKey, NoElements, LoadValue, NoMerge, "", "", ""},
+	{69, "nextget", level0 + %[1]d, 2, Read, oneKey, NoElements, LoadValue, NoMerge, "", "", ""},`
 )
 
 func overlayNextRelease(root, dir string) (flags []string, err error) {
@@ -59,7 +58,6 @@ func overlayNextRelease(root, dir string) (flags []string, err error) {
 	for file, edit := range map[string]struct{ after, addition string }{
 		"internal/proto/clustermap/level.go":      {`NewestLevel = \w+`, " + 1"},
 		"internal/proto/command/table_strings.go": {`\[\]row\{`, fmt.Sprintf(nextRows, clustermap.NewestLevel+1)},
-		"internal/exec/handler/handler.go":        {`= bind\(`, "nextHandlers, "},
 	} {
 		source, err := os.ReadFile(filepath.Join(root, file))
 		if err != nil {

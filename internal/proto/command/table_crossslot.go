@@ -1,0 +1,3 @@
+package command
+
+var crossSlotFamily = family{title: "Blocks across slots", group: "transactions"}

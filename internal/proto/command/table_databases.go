@@ -1,0 +1,6 @@
+package command
+
+var databaseFamily = family{
+	title: "Numbered databases", group: "generic",
+	leftOut: Omission{"numbered databases", "move swapdb"},
+}
