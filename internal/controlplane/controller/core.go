@@ -10,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // TickInterval is the longest that a Core should go without a call of Advance.
@@ -23,7 +24,9 @@ type CoreConfig struct {
 	Addresses []string
 	Seat      Seat
 	// Stored is what Disk holds at the start.
-	Stored  Stored
+	Stored Stored
+	// Site is where that is.
+	Site    host.Site
 	Disk    Disk
 	Network Network
 	// Random must be seeded afresh at each start.

@@ -71,7 +71,7 @@ func TestDamageToBothBucketNamesIsNotTakenForAnotherProgram(t *testing.T) {
 
 func TestKeptCopyOpensAsItWas(t *testing.T) {
 	dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-	first := Write{Term: 1, Snapshot: &Snapshot{LogPosition{1, 1}, []byte("first")}, Seating: &Seating{[]string{"a", "b"}, 1}}
+	first := Write{Term: 1, Snapshot: &Snapshot{LogPosition{1, 1}, []byte("first")}, Seating: &Seating{Controllers: []string{"a", "b"}, Seat: 1}}
 	second := Write{Term: 2, Snapshot: &Snapshot{LogPosition{2, 2}, []byte("second")}, KeepCopy: true}
 	disk, want, err := openDisk(dir, logger)
 	if err != nil {

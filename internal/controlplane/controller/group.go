@@ -42,7 +42,7 @@ func (c *Core) join(id RaftID, term uint64, snapshot *raftpb.Snapshot) bool {
 	if !g.restore(snapshot) {
 		return false
 	}
-	write := Write{Term: term, Snapshot: storedSnapshot(snapshot), Seating: &Seating{c.config.Addresses, c.config.Seat}}
+	write := Write{Term: term, Snapshot: storedSnapshot(snapshot), Seating: &Seating{c.config.Addresses, c.config.Seat, c.config.Site}}
 	write.KeepCopy = old.Map.Created() && !c.state.Map.History().Contains(old.Map.History().StampAt(old.Settled))
 	if write.KeepCopy {
 		c.config.Logger.Warn("this folder has history that the group does not share, so a copy of its file is kept", "map_version", old.Map.Version)

@@ -211,6 +211,7 @@ func (l *leader) view(request *AdminRequest) *View {
 	state := l.core.state
 	view := &View{Map: state.Map.Since(request.Have), Health: l.director.Health(l.core.now), Failovers: maps.Clone(state.Failovers)}
 	view.Clocks, view.Attendance = l.keeper.Status(l.core.now, state.Map), l.director.Attendance(l.core.now)
+	view.Doubts = l.director.Doubts()
 	if request.Detail {
 		view.Laggards = state.Laggards()
 		view.Goals, view.Outlook = slices.Clone(state.Goals), l.director.Outlook()

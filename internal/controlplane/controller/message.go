@@ -49,6 +49,8 @@ type Folder struct {
 	// Generations is the sum of the partitions' generations, which each forced recovery raises.
 	Generations uint64 `cbor:",omitempty"`
 	Seating     Seating
+	// Suspect says that the folder may lack what its seat once acknowledged.
+	Suspect bool `cbor:",omitempty"`
 }
 
 // Role is a controller's part in the group.
@@ -120,6 +122,8 @@ type View struct {
 	Outlook    *failover.Outlook `cbor:",omitempty"`
 	// Laggards are as [failover.State.Laggards] has them.
 	Laggards map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
+	// Doubts are as [failover.Director.Doubts] has them.
+	Doubts map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
 	// Halted is why the controllers change nothing, if that is so.
 	Halted string `cbor:",omitempty"`
 }

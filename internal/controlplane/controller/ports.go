@@ -3,6 +3,8 @@ package controller
 import (
 	"cmp"
 	"slices"
+
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // Seat is a controller's place in the sorted list of their addresses.
@@ -63,6 +65,8 @@ type Seating struct {
 	// Controllers lists their addresses by Seat.
 	Controllers []string
 	Seat        Seat
+	// Site is where its folder was. It is zero in a greeting, and below release 0.3.
+	Site host.Site `cbor:",omitzero"`
 }
 
 // Stored is what a disk holds. It has no vote and no membership, because a

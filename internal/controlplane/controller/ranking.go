@@ -15,7 +15,27 @@ import (
 
 // folder describes this controller's state, for the others to rank it by.
 func (c *Core) folder() Folder {
-	return Folder{Last: c.stored.last(), History: c.state.Map.History(), Needs: c.state.Needs(), Generations: generations(c.state.Map), Seating: c.stored.Seating}
+	return Folder{
+		Last: c.stored.last(), History: c.state.Map.History(), Needs: c.state.Needs(), Generations: generations(c.state.Map),
+		Seating: c.stored.Seating, Suspect: c.suspectsFolder(),
+	}
+}
+
+// suspectsFolder reports whether this folder may be old: it is not where its seat last used it, or a group in doubt has filled it.
+func (c *Core) suspectsFolder() bool {
+	return c.config.Site.Differs(c.stored.Seating.Site) || len(c.state.Doubts) > 0
+}
+
+// mayLackHistory reports whether a majority of the last group could have committed something that none of these folders has.
+func (c *Core) mayLackHistory(folders []*Folder) bool {
+	seats := max(len(c.stored.Seating.Controllers), len(folders)) // the list may have changed
+	unaccounted := seats
+	for _, f := range folders {
+		if f != nil && !f.Suspect && f.History.Cluster == c.state.Map.Cluster {
+			unaccounted--
+		}
+	}
+	return unaccounted > seats/2
 }
 
 func generations(m *clustermap.Map) (sum uint64) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,6 +76,10 @@ func Serve(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
+	site, err := config.Host.Locate(filepath.Join(config.Dir, lockFile))
+	if err != nil {
+		return err
+	}
 
 	s := &server{
 		config: config, addresses: addresses, seat: seat, shown: openShowingNote(config.Dir, config.Logger),
@@ -83,7 +88,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 		nodes:   make(map[LinkID]*peer.Queue), admins: make(map[LinkID]chan<- *AdminReply),
 	}
 	s.core, err = NewCore(CoreConfig{
-		Addresses: addresses, Seat: seat, Stored: stored, Disk: disk, Network: s,
+		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Disk: disk, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
 		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Expires(),
 	}, time.Now())
@@ -186,7 +191,7 @@ func (s *server) serveMember(conn *peer.Conn) {
 func (s *server) serveNode(conn *peer.Conn) {
 	id, queue := LinkID(s.lastLink.Add(1)), peer.NewQueue(conn, sendQueueLimit)
 	defer keepOpen(queue)()
-	_ = queue.Send(encode(Notice{Greeting: &Seating{s.addresses, s.seat}})) // after a failure the next read fails too
+	_ = queue.Send(encode(Notice{Greeting: &Seating{Controllers: s.addresses, Seat: s.seat}})) // after a failure the next read fails too
 	s.post(func(now time.Time) {
 		s.nodes[id] = queue
 		s.core.NodeConnected(now, id)

@@ -210,7 +210,7 @@ func (d *Director) review(command *Command) {
 			command.Stopping = append(command.Stopping, node.Member())
 		}
 	}
-	command.Barrings = d.newBars()
+	command.Barrings, command.Vouched = d.newBars(), d.vouched()
 	for _, p := range d.partitionsToReview() {
 		d.reviewPartition(command, p)
 	}

@@ -28,7 +28,7 @@ func (e *edit) depose(d Deposal) {
 func (e *edit) seal(id clustermap.PartitionID, epoch clustermap.Epoch, f Failover) {
 	p := e.changePartition(id)
 	p.Epoch, p.Phase, p.Leader, p.Successor = epoch, clustermap.Sealing, clustermap.Member{}, 0
-	f.Latest = nil
+	f.Latest, f.Doubted = nil, e.doubts(id)
 	e.Failovers[id] = &f
 }
 
@@ -52,6 +52,9 @@ func (e *edit) tally(t Tally) {
 func (e *edit) changeSet(c SetChange) {
 	p := e.partition(c.Partition)
 	if p == nil || p.Phase == clustermap.Sealing || p.Leader != c.From || p.Changed != c.Basis {
+		return
+	}
+	if e.doubts(p.ID) { // R15; the leader asks again
 		return
 	}
 	p = e.changePartition(p.ID)

@@ -36,6 +36,8 @@ type Failover struct {
 	Tried []clustermap.Member
 	// Rebuilt says that the set comes from a rebuild, so that its first member need not have been the primary.
 	Rebuilt bool `cbor:",omitempty"`
+	// Doubted says that the set may not be the last, so that no floor is to be trusted (R15).
+	Doubted bool `cbor:",omitempty"`
 }
 
 // withAnswers returns f with the answers counted that p's replicas gave in their current incarnations (R2).
@@ -148,7 +150,7 @@ func (f *Failover) standing(m *clustermap.Map) []Answer {
 func (f *Failover) MayLead(m *clustermap.Map, member clustermap.Member) bool {
 	reachesFloor := func(a Answer) bool { return f.Floor != nil && !a.End.Less(*f.Floor) }
 	i := slices.IndexFunc(f.Latest, func(a Answer) bool { return a.From == member })
-	if i < 0 || !m.Current(member) || !reachesFloor(f.Latest[i]) {
+	if f.Doubted || i < 0 || !m.Current(member) || !reachesFloor(f.Latest[i]) {
 		return false
 	}
 	fit := f.standing(m)

@@ -61,6 +61,7 @@ func (e *edit) force(r Recovery) {
 	f := *e.Failovers[r.Partition]
 	if best, ok := f.Best(e.Map); ok {
 		f.Floor = &best.End
+		e.release(r.Partition)
 		e.seal(r.Partition, r.Epoch.NextGeneration(), f)
 	}
 }

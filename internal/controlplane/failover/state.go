@@ -1,5 +1,5 @@
 // Package failover decides who holds and leads each partition. It has no I/O,
-// clock or goroutines. docs/failover.md states the rules, R1 to R14, that its
+// clock or goroutines. docs/failover.md states the rules, R1 to R15, that its
 // comments cite.
 //
 // [State] is what the controllers replicate: [State.Apply] takes a [Command] and
@@ -37,6 +37,8 @@ type State struct {
 	Failovers map[clustermap.PartitionID]*Failover
 	// Lapses holds the replicas that have left their partition's in-sync set. Its slices are replaced, never changed.
 	Lapses map[clustermap.PartitionID][]clustermap.Member `cbor:",omitempty"`
+	// Doubts holds the partitions that may have changed without these controllers knowing (R15).
+	Doubts map[clustermap.PartitionID]Witnesses `cbor:",omitempty"`
 	// Overtaken, if set, is a map version that a node held and the controllers
 	// lacked. They have lost history, so they change nothing more: they would
 	// reuse versions, epochs and incarnations that already mean something else.
@@ -104,6 +106,7 @@ func (s *State) Apply(command *Command) Outcome {
 		member, err := e.register(registration)
 		outcome.Admissions = append(outcome.Admissions, Admission{Boot: registration.Boot, Member: member, Err: err})
 	}
+	each(command.Vouched, e.release)
 	each(command.SetChanges, e.changeSet)
 	each(command.Deposals, e.depose)
 	each(command.Tallies, e.tally)

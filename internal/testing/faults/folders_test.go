@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
@@ -216,4 +217,44 @@ func TestRebuildDoesNotTakeEmptyFoldersForIntact(t *testing.T) {
 			r.expectBoardOnEveryReplica(1000 * (boot + 1))
 		}
 	})
+}
+
+// The folder that is left happens to be current, which the controllers cannot know.
+func TestControllersOnMostlyEmptyFoldersWaitForThePrimary(t *testing.T) {
+	t.Parallel()
+	for name, release := range map[string]func(*rig, *process){
+		"until it returns": func(_ *rig, primary *process) { primary.Start() },
+		"until an operator steps in": func(r *rig, primary *process) {
+			output, err := r.Run("recover")
+			if err == nil || !strings.Contains(string(output)+err.Error(), "that "+primary.Name+" took with other replicas") {
+				r.t.Fatalf("a dry run said %s (%v)", output, err)
+			}
+			r.MustRun("recover", "--accept-data-loss")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, testcluster.Options{}, func(r *rig) {
+				r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+				r.update(1000)
+				keeper := r.leader()
+				primary, backup, _ := r.replicas(board)
+				for _, seat := range r.Controllers {
+					if seat.Kill(); seat != keeper {
+						seat.Wipe()
+					}
+				}
+				primary.Kill()
+				startAll(r.Controllers...)
+				r.awaitStatus("waiting for the primary", func(s *admin.Status) bool {
+					return slices.ContainsFunc(s.Unavailable, func(p *admin.Problem) bool {
+						return strings.Contains(p.Reason, "tallow recover") && slices.Equal(p.WaitsFor, []string{primary.Name})
+					})
+				})
+				r.expectNoService(backup, "ZCARD", board)
+				release(r, primary)
+				r.update(1000)
+				r.expectBoard(2000)
+			})
+		})
+	}
 }

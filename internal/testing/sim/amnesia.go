@@ -1,12 +1,18 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // This file has the faults in which all the controllers forget at once.
+
+// doubtForced is too rare for every search to meet, so a scenario has it.
+const doubtForced Event = "forced for want of a witness"
 
 // swapControllerDisks crashes every controller, and gives it the disk that next picks. It returns the disks that they had.
 func (w *world) swapControllerDisks(next func(*seat) controller.Stored) (own []controller.Stored) {
@@ -28,11 +34,33 @@ func (w *world) startControllers() {
 func emptyStore(*seat) controller.Stored { return controller.Stored{} }
 func oldStore(s *seat) controller.Stored { return s.oldStored }
 
+// restoredStore is an old folder that was put back file by file, so that it has another lock file.
+func restoredStore(s *seat) controller.Stored {
+	stored := s.oldStored
+	stored.Seating.Site.Lock.Born++
+	return stored
+}
+
+// oldStoreAt leaves one seat an old disk, which nothing shows to be old, and gives the others what they say.
+func oldStoreAt(one *seat, others func(*seat) controller.Stored) func(*seat) controller.Stored {
+	return func(s *seat) controller.Stored {
+		if s == one {
+			return oldStore(s)
+		}
+		return others(s)
+	}
+}
+
 // loseAllControllerDisks may take the nodes down too, as a power cut does. The controllers' own disks may return later.
 func (w *world) loseAllControllerDisks(*instance) func() {
 	next := emptyStore
-	if w.chance(0.6) && w.makeWitnesses() {
+	switch canDoubt := !slices.ContainsFunc(w.seats, func(s *seat) bool { return s.oldLevel < clustermap.Level4 }); {
+	case w.chance(0.3) && w.makeWitnesses():
 		next = oldStore
+	case w.chance(0.4) && canDoubt && len(w.seats) > 1:
+		next = oldStoreAt(w.someSeat(), pick(w.random, emptyStore, restoredStore))
+	case w.chance(0.5) && canDoubt:
+		next = restoredStore
 	}
 	own := w.swapControllerDisks(next)
 	restartNodes := func() {}
@@ -73,4 +101,19 @@ func (w *world) giveDisksBack(own []controller.Stored) {
 			}
 		})
 	}
+}
+
+// forceDoubtedPartitions does what an operator must when a witness has lost its disk. Every node has had long enough to be heard.
+func (w *world) forceDoubtedPartitions() {
+	w.ask(nil, func(view *controller.View) {
+		m, _ := new(clustermap.Map).Apply(view.Map)
+		for _, p := range m.Partitions {
+			if len(view.Doubts[p.ID]) == 0 {
+				continue
+			}
+			w.saw(doubtForced)
+			w.depose(p)
+			w.order(failover.Order{Recoveries: []failover.Recovery{{Partition: p.ID, Epoch: p.Epoch}}})
+		}
+	})
 }

@@ -24,6 +24,13 @@ var scripted = map[string]string{
 	"R7 a copy that holds anything is not empty":                  "half_refilled_copy_still_counts_as_empty",
 	"R11 the set changes without compare-and-set":                 "request_to_drop_a_backup_arrives_again_much_later",
 
+	"R15 empty folders are accounted for":             "stale_controller_beside_empty_ones",
+	"R15 a restored folder passes for the seat's own": "restored_controllers_meet_no_witness",
+	"R15 the backups alone are witnesses":             "restored_controllers_meet_no_witness",
+	"R15 the primary alone is a witness":              "deposed_primary_alone",
+	"R15 a set changes while it is in doubt":          "deposed_primary_alone",
+	"R15 a node on an empty disk is a witness":        "primary_on_an_empty_disk",
+
 	"R4 an earlier round confirms a read": "idle_primary_is_deposed",
 
 	"a backup joins only when it is four ticks behind":      "distant_backup_rejoins",
@@ -71,6 +78,7 @@ const (
 	disksFile      = "controlplane/failover/disks.go"
 	rebuildFile    = "controlplane/failover/rebuild.go"
 	rankingFile    = "controlplane/controller/ranking.go"
+	doubtFile      = "controlplane/failover/doubt.go"
 	keeperFile     = "controlplane/clock/keeper.go"
 	clockFile      = "repl/replica/clock.go"
 
@@ -185,6 +193,25 @@ var breakages = []breakage{
 	{"R13 a candidate activates with a backup on its machine", []patch{
 		before(backupsFile, "for _, f := range r.lead.followers {\n\t\tkeepsUp", `if r.config.Phase == clustermap.Levelling { ownMachine = "" }`),
 		controllersAcceptAnySet,
+	}},
+	{"R15 empty folders are accounted for", []patch{
+		either(rankingFile, "!f.Suspect && ", "f.History.Cluster == c.state.Map.Cluster", "true"),
+	}},
+	{"R15 a restored folder passes for the seat's own", []patch{
+		either(rankingFile, "", "c.config.Site.Differs(c.stored.Seating.Site)", "false"),
+	}},
+	{"R15 the backups alone are witnesses", []patch{
+		either(doubtFile, "All: ", "p.InSync[:1]", "p.Backups()"),
+	}},
+	{"R15 the primary alone is a witness", []patch{
+		either(doubtFile, "Any: ", "p.Backups()", "nil"),
+	}},
+	{"R15 a set changes while it is in doubt", []patch{
+		either(epochFile, "if ", "e.doubts(p.ID)", "false"),
+		either("controlplane/failover/watch.go", "&& !", "d.state.doubts(p.ID)", "false"),
+	}},
+	{"R15 a node on an empty disk is a witness", []patch{
+		either(doubtFile, "return ", "remembers", "true"),
 	}},
 	{"R7 a folder holds what was written to its copy", []patch{
 		either(disksFile, "run.ID == anyDisk) && ", "run.From <= r.Seen && r.Seen < run.Until", "run.Until > r.Seen+1"),

@@ -9,6 +9,7 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // seat is what outlasts a controller's processes.
@@ -16,6 +17,14 @@ type seat struct {
 	index             controller.Seat
 	member            *member // the latest process, perhaps dead
 	stored, oldStored controller.Stored
+	oldLevel          clustermap.Level // that of oldStored, or a lower one
+}
+
+func (s *seat) copyDisk() {
+	s.oldStored, s.oldLevel = s.stored, 0
+	if m := s.member.clusterMap; m != nil {
+		s.oldLevel = m.Level
+	}
 }
 
 func (s *seat) endpoint() endpoint { return endpoint(s.index) }
@@ -45,7 +54,7 @@ func (w *world) startController(s *seat) {
 	c.process = process{endpoint: s.endpoint(), turn: c.takeTurn}
 	var err error
 	c.core, err = controller.NewCore(controller.CoreConfig{
-		Addresses: make([]string, w.plan.controllers), Seat: s.index, Stored: s.stored, Disk: c, Network: c,
+		Addresses: make([]string, w.plan.controllers), Seat: s.index, Stored: s.stored, Site: host.Site{Lock: host.File{Born: 1}}, Disk: c, Network: c,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: c.logger(),
 		CompactAfter: w.plan.compactAfter, Policy: w.plan.policy,
 	}, w.wallClock())

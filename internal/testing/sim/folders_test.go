@@ -224,7 +224,7 @@ func (s script) expectRead(last *operation) {
 
 func (s script) copyControllerDisks() {
 	for _, seat := range s.seats {
-		seat.oldStored = seat.stored
+		seat.copyDisk()
 	}
 }
 

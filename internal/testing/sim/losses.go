@@ -57,7 +57,7 @@ func (w *world) copyDisks() {
 	}
 	for _, s := range w.seats {
 		if s.oldStored.Term == 0 || w.chance(0.3) {
-			s.oldStored = s.stored
+			s.copyDisk()
 		}
 	}
 	w.after(w.upTo(time.Second), w.copyDisks)

@@ -30,7 +30,7 @@ func (w *world) await(missing func() string) {
 // heal ends every fault but a wrong clock, and starts whatever is down.
 func (w *world) heal() {
 	w.tracef("heal")
-	w.striking, w.healed = false, true
+	w.striking, w.healed, w.healedAt = false, true, w.now
 	for _, remedy := range w.remedies {
 		remedy()
 	}
@@ -122,6 +122,9 @@ func (w *world) unsettled() string {
 	m := w.maps.latest
 	if w.plan.disaster && w.chance(0.05) {
 		w.forceStuckPartitions()
+	}
+	if w.historyLost && w.healed && w.now-w.healedAt > patience/2 && w.chance(0.05) {
+		w.forceDoubtedPartitions()
 	}
 	w.callOffHopelessDrains()
 	for _, s := range w.seats {

@@ -65,6 +65,7 @@ type world struct {
 	maps       *mapHistory
 
 	striking, healed bool
+	healedAt         time.Duration
 	remedies         []func() // end the faults
 }
 

@@ -22,6 +22,7 @@ const unmetExpectation Check = "unmet expectation"
 func TestScenarios(t *testing.T) {
 	playScenarios(t, 4, scenarios)
 	playScenarios(t, 4, folderScenarios)
+	playScenarios(t, 4, doubtScenarios)
 	playScenarios(t, 4, panicScenarios)
 	playScenarios(t, 3, sharedMachineScenarios)
 	playScenarios(t, 4, zoneScenarios)

@@ -40,6 +40,9 @@ func (c *Cluster) Serving(p *clustermap.Partition) bool {
 		slices.ContainsFunc(p.Backups(), c.present)
 }
 
+// doubted reports whether the controllers hold p for want of a node that would know if their map were old.
+func (c *Cluster) doubted(p *clustermap.Partition) bool { return len(c.View.Doubts[p.ID]) > 0 }
+
 func (c *Cluster) present(member clustermap.Member) bool {
 	return c.Current(member) && c.Heard(member.Node)
 }
@@ -65,7 +68,10 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 			unheard = append(unheard, replica.Node)
 		}
 	}
-	switch {
+	switch witnesses, held := c.View.Doubts[p.ID]; {
+	case held && len(witnesses) > 0:
+		return "most controllers started on empty or copied folders, so their map may be old; " +
+			"start the nodes that would know on their own disks, or see `tallow recover`", witnesses
 	case p.Phase == clustermap.Sealing:
 		return c.sealingObstacle(p, c.View.Failovers[p.ID])
 	case p.Phase == clustermap.Levelling:

@@ -65,7 +65,7 @@ func (c *Cluster) preparation(losses []*loss) (*failover.Order, error) {
 	order, load := &failover.Order{}, placement.Load(c.Targets())
 	for _, l := range losses {
 		id, p, target := l.partition.ID, l.partition, c.View.Goals[l.partition.ID].Target
-		if p.Phase != clustermap.Sealing && !c.Heard(p.Leader.Node) {
+		if p.Phase != clustermap.Sealing && (!c.Heard(p.Leader.Node) || c.doubted(p)) {
 			order.Deposals = append(order.Deposals, failover.Deposal{Partition: id, Epoch: p.Epoch, Reason: control.Recovering})
 		}
 		if len(c.machinesOf(c.survivors(p))) > 1 {

@@ -23,6 +23,8 @@ type loss struct {
 	strangers []clustermap.NodeID
 	// bare says that each source is on an empty or old disk, or has only begun to be filled.
 	bare bool
+	// unwitnessed are the nodes that alone could say whether the partition has gone on elsewhere since the controllers' map.
+	unwitnessed []clustermap.NodeID
 }
 
 // survivors returns the replicas of p that are running.
@@ -48,7 +50,7 @@ func (c *Cluster) machinesOf(nodes []clustermap.NodeID) (machines []string) {
 func (c *Cluster) stuck(p *clustermap.Partition) bool {
 	f := c.View.Failovers[p.ID]
 	_, stopped := failover.StoppedEntry(c.Map, p, f)
-	return stopped || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(c.survivors(p))) < 2 ||
+	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(c.survivors(p))) < 2 ||
 		p.Phase == clustermap.Active && c.Node(p.Leader.Node).Down
 }
 
@@ -77,7 +79,7 @@ func (c *Cluster) keepsOf(p *clustermap.Partition, member clustermap.Member) boo
 
 // assess needs a detailed view.
 func (c *Cluster) assess(p *clustermap.Partition) *loss {
-	l := &loss{partition: p, bare: true}
+	l := &loss{partition: p, bare: true, unwitnessed: c.View.Doubts[p.ID]}
 	for _, replica := range p.Replicas {
 		if answer, _ := c.answerOf(p, replica.Node); !c.Heard(replica.Node) || answer.Unfit {
 			l.unusable = append(l.unusable, replica.Node)
@@ -119,10 +121,12 @@ func (c *Cluster) isBare(p *clustermap.Partition, node clustermap.NodeID) bool {
 }
 
 // harmless holds because every acknowledged write is with two members of the set (R3).
-func (l *loss) harmless() bool { return len(l.lacking) < 2 && len(l.strangers) == 0 }
+func (l *loss) harmless() bool { return len(l.lacking) < 2 && len(l.strangers)+len(l.unwitnessed) == 0 }
 
 // possibleHolders returns the nodes with which writes may be lost.
-func (l *loss) possibleHolders() []clustermap.NodeID { return slices.Concat(l.lacking, l.strangers) }
+func (l *loss) possibleHolders() []clustermap.NodeID {
+	return slices.Concat(l.lacking, l.strangers, l.unwitnessed)
+}
 
 // doneWithout returns the nodes whose return could make the loss smaller.
 func (l *loss) doneWithout() []clustermap.NodeID { return slices.Concat(l.unusable, l.strangers) }
@@ -176,6 +180,9 @@ func (c *Cluster) describe(l *loss) string {
 	text := "would go on from " + list(sources, "or")
 	if l.harmless() {
 		return text + ", and lose no acknowledged write, unless a disk was rolled back unnoticed"
+	}
+	if len(l.lacking) < 2 && len(l.unwitnessed) > 0 {
+		return text + fmt.Sprintf(", and lose any acknowledged write that %s took with other replicas than these; the controllers' map may be too old to show one", list(l.unwitnessed, "or"))
 	}
 	if len(l.strangers) > 0 {
 		return text + fmt.Sprintf(", and lose any acknowledged write that only %s and another missing node held; the rebuilt map may be too old to show one", list(l.lacking, "and"))
