@@ -7,34 +7,48 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// A node takes part in this many moves at a time, or this many bytes of them, and
-// as much again in repairs. That keeps its copier busy, lets small partitions
+// A node takes part in this many moves at a time, or this many bytes of them, in
+// each lane. That keeps its copier busy, lets small partitions
 // share a flush, and bounds what a cancellation or a new plan must undo.
 const (
 	movesPerNode = 256
 	bytesPerNode = 256 << 20
 )
 
-// traffic is the moves under way at each node, by index: repairs, and all others.
-type traffic [][2]struct{ moves, bytes int64 }
+// A lane is the moves that wait for each other.
+type lane int
 
-func lane(cause placement.Cause) int {
-	if cause == placement.Repair {
-		return 1
+const (
+	ordinaryLane lane = iota
+	repairLane
+	// outageLane is for partitions that serve nothing until their repair ends.
+	outageLane
+	lanes
+)
+
+func (d *Director) laneOf(id clustermap.PartitionID, cause placement.Cause) lane {
+	switch {
+	case cause != placement.Repair:
+		return ordinaryLane
+	case d.copies(id) < 2 || d.isStalled(id):
+		return outageLane
 	}
-	return 0
+	return repairLane
 }
 
-func (t traffic) admits(nodes []clustermap.NodeID, cause placement.Cause, limit int64) bool {
+// traffic is the moves under way at each node, by index.
+type traffic [][lanes]struct{ moves, bytes int64 }
+
+func (t traffic) admits(nodes []clustermap.NodeID, lane lane, limit int64) bool {
 	return !slices.ContainsFunc(nodes, func(node clustermap.NodeID) bool {
-		busy := t[node-1][lane(cause)]
+		busy := t[node-1][lane]
 		return busy.moves >= limit || busy.bytes >= bytesPerNode
 	})
 }
 
-func (t traffic) add(nodes []clustermap.NodeID, cause placement.Cause, bytes int64) {
+func (t traffic) add(nodes []clustermap.NodeID, lane lane, bytes int64) {
 	for _, node := range nodes {
-		busy := &t[node-1][lane(cause)]
+		busy := &t[node-1][lane]
 		busy.moves++
 		if len(nodes) > 1 { // a handover copies nothing
 			busy.bytes += bytes
@@ -67,10 +81,11 @@ func (d *Director) dispatch() (started []Retarget) {
 		}
 		// The plan stands while it has moves that lack only their turn. One that has none is made again, however long its queue.
 		d.nextSurvey = d.now.Add(surveyInterval)
-		if !busy.admits(nodes, move.Cause, d.Policy.MovesPerNode) {
+		lane := d.laneOf(move.Partition, move.Cause)
+		if !busy.admits(nodes, lane, d.Policy.MovesPerNode) {
 			return false
 		}
-		busy.add(nodes, move.Cause, d.sizes[move.Partition].bytes)
+		busy.add(nodes, lane, d.sizes[move.Partition].bytes)
 		if move.Cause == placement.Balance && len(move.To.Newcomers(move.From)) > 0 {
 			d.sizes[move.Partition].copiedAt = d.now
 		}
@@ -94,7 +109,7 @@ func (d *Director) traffic() traffic {
 		joining := func(node clustermap.NodeID) bool { return node != p.Leader.Node && !d.state.keptOut(p, node) }
 		canEnd := len(awaited) == 0 && goal.Target.Check(m) == nil
 		if canEnd || slices.ContainsFunc(nodes, joining) {
-			busy.add(nodes, goal.Cause, d.sizes[p.ID].bytes)
+			busy.add(nodes, d.laneOf(p.ID, goal.Cause), d.sizes[p.ID].bytes)
 		}
 	}
 	return busy
@@ -128,8 +143,7 @@ func (d *Director) mayStart(move placement.Move) bool {
 	switch copies := d.copies(move.Partition); move.Cause {
 	case placement.Repair:
 		askedFor := slices.ContainsFunc(move.From, func(node clustermap.NodeID) bool { return d.state.Map.Node(node).Draining })
-		_, stalled := slices.BinarySearch(d.stalled, move.Partition)
-		return copies < 2 || stalled || askedFor || !d.inMassFailure()
+		return d.laneOf(move.Partition, move.Cause) == outageLane || askedFor || !d.inMassFailure()
 	case placement.Balance:
 		onlyHandover := len(move.To.Newcomers(move.From)) == 0
 		return (copies >= clustermap.Copies || onlyHandover && copies >= 2) && d.state.Goals[move.Partition].Before == nil

@@ -341,45 +341,6 @@ func (d *Director) deposeUnreachable() (deposals []Deposal) {
 	return deposals
 }
 
-// reviewStalls finds the partitions that a broken link keeps from failing over. Their dead
-// replicas are replaced without the grace period, since any newcomer makes a set possible.
-func (d *Director) reviewStalls() {
-	var stalled []clustermap.PartitionID
-	for _, p := range d.state.Map.Partitions {
-		if len(d.outages) > 0 && d.stalledByLink(p) {
-			stalled = append(stalled, p.ID)
-		}
-	}
-	if !slices.Equal(stalled, d.stalled) {
-		d.stalled, d.stale = stalled, true
-	}
-}
-
-// stalledByLink reports whether p has a replica that is down, and every link on which the others could form a set has stayed broken.
-func (d *Director) stalledByLink(p *clustermap.Partition) (stalled bool) {
-	m := d.state.Map
-	var up []*clustermap.Node
-	for _, replica := range p.Replicas {
-		if node := m.Node(replica.Node); !node.Down {
-			up = append(up, node)
-		}
-	}
-	led := p.Phase == clustermap.Active && d.up(p.Leader)
-	for i, node := range up {
-		for _, other := range up[:i] {
-			l := linkOf(node.Member(), other.Member())
-			if node.Machine == other.Machine || led && !slices.Contains(l[:], p.Leader) {
-				continue
-			}
-			if o := d.outages[l]; !d.complains(l[0], l[1]) || o.last.Sub(o.since) < d.Policy.DownAfter/2 {
-				return false
-			}
-			stalled = len(up) < len(p.Replicas)
-		}
-	}
-	return stalled
-}
-
 // brokenLinks returns the pairs of nodes that can't work together, or couldn't when they last tried, in order.
 func (d *Director) brokenLinks() (pairs [][2]clustermap.NodeID) {
 	for l, o := range d.outages {

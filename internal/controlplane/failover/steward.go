@@ -18,7 +18,7 @@ type Policy struct {
 	RepairAfter time.Duration
 	// Settle is how long a plan waits for more nodes to join, or to report their sizes.
 	Settle time.Duration
-	// MovesPerNode is how many moves a node takes part in at a time, and how many repairs besides.
+	// MovesPerNode is how many moves a node takes part in at a time, in each lane.
 	MovesPerNode int64
 }
 
@@ -43,7 +43,7 @@ type steward struct {
 	trouble   map[link]time.Duration // the levels of the links' leaky buckets, as of troubleAt
 	troubleAt time.Time
 	monitors  map[clustermap.Member][]clustermap.Member
-	stalled   []clustermap.PartitionID // have lost a replica, and the others cannot reach each other
+	stalled   []clustermap.PartitionID // in order
 	standings []nodeStanding
 	restarts  []restarts // by node, as standings are
 	joinedAt  time.Time  // when a node last began to work, or changed its place
@@ -187,6 +187,7 @@ func (d *Director) survey() placement.Survey {
 	survey := placement.Survey{Nodes: make([]placement.Node, len(m.Nodes)), Partitions: make([]placement.Partition, len(m.Partitions))}
 	for i, node := range m.Nodes {
 		survey.Nodes[i] = placement.Node{Node: node, Lost: d.standings[i].givenUp(), Unreachable: d.standings[i].standing == unreachable, CPU: d.nodes[i].cpu}
+		survey.Nodes[i].Missing = len(d.stalled) > 0 && d.missing(node)
 		survey.Nodes[i].Disk = &control.Disk{Device: ^uint64(i)} // it is given nothing until it has said how much it can take
 		if usage := d.nodes[i].usage; usage != nil {
 			survey.Nodes[i].Disk = &usage.Disk
@@ -218,7 +219,7 @@ func (d *Director) survey() placement.Survey {
 func (d *Director) copies(id clustermap.PartitionID) (copies int) {
 	m := d.state.Map
 	for _, member := range m.Partitions[id].InSync {
-		copies += demerit(m.Current(member) && !m.Node(member.Node).Down)
+		copies += demerit(m.Current(member) && !d.missing(m.Node(member.Node)))
 	}
 	return copies
 }

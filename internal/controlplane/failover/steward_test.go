@@ -34,10 +34,12 @@ func newFleet(t *testing.T, nodes, partitions int) fleet {
 
 func roomy() *control.Usage { return &control.Usage{Disk: control.Disk{Room: 1 << 50}} }
 
+func roomyReport() control.Report { return control.Report{Usage: roomy()} }
+
 func (f fleet) wait(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(2 * control.HeartbeatInterval) {
 		for _, node := range f.state.Map.Nodes {
-			report := &control.Report{From: node.Member(), Have: f.state.Map.Version}
+			report := &control.Report{From: node.Member(), Have: f.state.Map.Version, Suspects: f.suspects[node.ID]}
 			if f.director.nodes[node.ID-1].usage == nil {
 				report.Usage = roomy()
 			}
@@ -111,7 +113,7 @@ func TestRepairTakesTheFewestCopiesFirstAndBoundsEachNode(t *testing.T) {
 	busy := f.director.traffic()
 	var most int64
 	for _, node := range busy {
-		most = max(most, node[lane(placement.Repair)].moves)
+		most = max(most, node[repairLane].moves)
 	}
 	queue := f.director.queue
 	byCopies := func(a, b placement.Move) int { return f.director.copies(a.Partition) - f.director.copies(b.Partition) }

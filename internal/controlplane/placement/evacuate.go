@@ -22,7 +22,8 @@ func anyHolder([2]*holder, *holder) bool { return true }
 // first, so that they get whatever room there is.
 func (l *layout) evacuate() {
 	l.empty(Repair, func(h *holder) bool { return h.Lost }, anyItem)
-	l.empty(Repair, func(h *holder) bool { return h.Down }, func(it *item) bool { return it.Stalled })
+	// One newcomer ends a stall, and does so sooner than two that share the source.
+	l.empty(Repair, func(h *holder) bool { return h.Missing }, func(it *item) bool { return it.Stalled && it.cause != Repair })
 	l.tryUnreachable()
 	l.empty(Drain, func(h *holder) bool { return h.Draining && !h.Lost }, anyItem)
 	// Members come to share a machine when a node is started again with another --machine.

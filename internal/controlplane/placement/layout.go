@@ -130,7 +130,7 @@ func (l *layout) share(weight int64) float64 { return float64(weight) / float64(
 // band is the weight of one copyset when every node is in copysetsPerNode of them.
 func (l *layout) band() int64 { return l.meanWeight / copysetsPerNode }
 
-func (h *holder) usable() bool { return !h.Lost && Usable(h.Node.Node) }
+func (h *holder) usable() bool { return !h.Lost && !h.Missing && Usable(h.Node.Node) }
 
 func (h *holder) mayLead() bool { return h.usable() && h.Bar == clustermap.NoBar }
 

@@ -19,6 +19,8 @@ type Node struct {
 	*clustermap.Node
 	// Lost says that it is not expected back, so that its replicas must be rebuilt.
 	Lost bool
+	// Missing says that it has been silent for long enough to be replaced in a partition that is stalled.
+	Missing bool
 	// Unreachable marks a lost node that is running, and that some of its peers cannot work with.
 	Unreachable bool
 	// Disk is nil if nothing bounds what it is given.
@@ -39,7 +41,7 @@ type Partition struct {
 	Steady, Rested bool
 	// Pinned says that an operator chose its primary. Balancing leaves it alone.
 	Pinned bool
-	// Stalled says that it serves nothing until a replica that is down is replaced.
+	// Stalled says that it serves nothing until a replica that is missing is replaced.
 	Stalled bool
 	// Futile lists the unreachable nodes that have failed to work with every running holder of its data.
 	Futile []clustermap.NodeID

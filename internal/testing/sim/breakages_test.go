@@ -276,7 +276,7 @@ var stalls = []breakage{
 		before(relayFile, "if c.hears(to, c.config.Seat) {", "return"),
 	}},
 	{"cut survivors that cannot meet wait for the grace period", []patch{
-		before(linksFile, "var stalled []clustermap.PartitionID", "return"),
+		before("controlplane/failover/stalls.go", "var stalled []clustermap.PartitionID", "return"),
 	}},
 	{"only a node's last folder is remembered", []patch{
 		before(disksFile, "i := slices.IndexFunc(d.Earlier, func", "d.Earlier = d.Earlier[len(d.Earlier)-1:]"),
