@@ -52,7 +52,7 @@ func (n *Node) checkAlive() error {
 // staleMap is how long the controllers may be silent before the node's map proves nothing: it may have left every set since.
 const staleMap = 3 * time.Second
 
-// checkReady passes when the node is known to be in sync wherever it is assigned,
+// checkReady passes when the node is known to be in sync and ready wherever it is assigned,
 // and those partitions serve, so that the next node may be restarted.
 func (n *Node) checkReady() error {
 	m, updatedAt := n.Map(), n.updatedAt.Load()
@@ -69,8 +69,11 @@ func (n *Node) checkReady() error {
 	err := readiness(m, n.self)
 	if err == nil {
 		n.OnCore(func() {
+			isExtra := func(id clustermap.PartitionID) bool { return !slices.Contains(m.Partitions[id].InSync, n.self) }
 			if found := n.findings(); len(found.Problems) > 0 {
 				err = errors.New(found.Problems[0])
+			} else if loading := slices.DeleteFunc(n.host.Unready(), isExtra); len(loading) > 0 {
+				err = fmt.Errorf("loading %d partitions, or applying their logs", len(loading))
 			}
 		})
 	}

@@ -63,6 +63,7 @@ type nodeWatch struct {
 	have         clustermap.Version
 	durable      control.Mark
 	suspects     []clustermap.Member
+	unready      []clustermap.PartitionID
 	usage        *control.Usage
 	hot          *control.PartitionUsage
 	cpu          control.CPU
@@ -141,7 +142,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
 	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
-	w.diskHung, w.monitoring = report.DiskHung, report.Monitoring
+	w.diskHung, w.monitoring, w.unready = report.DiskHung, report.Monitoring, report.Unready
 	d.hearLimp(report.From.Node, report.Limp)
 	w.have, w.durable, w.suspects = report.Have, max(w.durable, report.Durable), report.Suspects
 	if report.Usage != nil {
@@ -234,6 +235,8 @@ type NodeHealth struct {
 	DiskHung bool `cbor:",omitempty"`
 	Have     clustermap.Version
 	Usage    *control.Usage `cbor:",omitempty"`
+	// Unready is that of its latest report.
+	Unready []clustermap.PartitionID `cbor:",omitempty"`
 }
 
 // Health returns that of node n at index n-1. The result may be handed out.
@@ -241,7 +244,7 @@ func (d *Director) Health(now time.Time) []NodeHealth {
 	d.now = now
 	health := make([]NodeHealth, len(d.nodes))
 	for i, w := range d.nodes {
-		health[i] = NodeHealth{Heard: w.reported && !d.silent(clustermap.NodeID(i+1)), DiskHung: w.diskHung, Have: w.have, Usage: w.usage}
+		health[i] = NodeHealth{Heard: w.reported && !d.silent(clustermap.NodeID(i+1)), DiskHung: w.diskHung, Have: w.have, Usage: w.usage, Unready: w.unready}
 	}
 	return health
 }

@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 )
 
 func (s *script) hasNewcomer() bool { return slices.Contains(s.state.Goals[0].Target, spare) }
@@ -58,10 +59,16 @@ func TestLastCopiesPassOtherRepairs(t *testing.T) {
 	f := newFleet(t, 9, 900)
 	f.director.Policy.MovesPerNode = 2
 	target := f.state.Goals[0].Target
-	elsewhere := slices.IndexFunc(f.state.Goals, func(goal Goal) bool {
-		return goal.Target[0] == target[0] && len(goal.Target.Newcomers(target)) == 2
-	})
-	f.quiet[f.state.Goals[elsewhere].Target[1]] = true
+	// The same node leads partitions with two other backups.
+	others := slices.DeleteFunc([]clustermap.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9}, func(node clustermap.NodeID) bool { return slices.Contains(target, node) })
+	for _, p := range f.state.Map.Partitions {
+		if p.Leader.Node == target[0] && p.ID%2 == 1 {
+			f.mustOrder(Order{Retargets: []Retarget{{Partition: p.ID, Goal: Goal{Target: placement.Target{target[0], others[0], others[1]}}}}})
+			change := control.SetChange{Partition: p.ID, Basis: f.state.Map.Partitions[p.ID].Changed, InSync: f.members(target[0], others[0], others[1])}
+			f.report(target[0], control.Report{SetChanges: []control.SetChange{change}})
+		}
+	}
+	f.quiet[others[0]] = true
 	f.wait(f.director.Policy.RepairAfter + 2*time.Second)
 	busy := f.director.traffic()[target[0]-1][repairLane].moves
 	if busy != 2 {

@@ -144,9 +144,20 @@ func TestCacheKeepsToItsBudget(t *testing.T) {
 func TestBigSortedSetsAreWarmedAndListed(t *testing.T) {
 	t.Parallel()
 	core := storetest.Cold(t, records.Options{}, func(core *storetest.Core) { storetest.Fill(core, 1, "board", values.TypeSortedSet, 20_000) })
-	storetest.Eventually(t, "the set is warm after opening", func() bool { return storetest.StatsOf(core).SortedSets == 1 })
+	expectWarm := func(id records.PartitionID) {
+		storetest.Eventually(t, "the warming ends", func() (ended bool) {
+			core.Do(func() {
+				p := core.Store.Partition(id)
+				if ended = !p.Warming(); ended && !p.Resident([]byte("board"), values.Hint{}) {
+					t.Errorf("partition %d has ended its warming without its board", id)
+				}
+			})
+			return ended
+		})
+	}
+	expectWarm(1)
 	storetest.Install(t, core, 2, storetest.StreamOf(t, core, 1))
-	storetest.Eventually(t, "the copy is warm", func() bool { return storetest.StatsOf(core).SortedSets == 2 })
+	expectWarm(2)
 	keys, err := core.Store.LargestKeys(5, everyPartition)
 	if err != nil || len(keys) != 2 || string(keys[0].Name) != "board" || keys[0].Elements != 20_000 {
 		t.Errorf("largest keys: %+v, %v", keys, err)

@@ -123,11 +123,16 @@ func (s *Store) unlistedHeader(recordKey []byte) header {
 	return h
 }
 
+// Warming reports whether big sorted sets are still being loaded, after a start or a snapshot.
+func (p *Partition) Warming() bool { return p.warmings > 0 }
+
 // warming returns a chore that loads the partition's big sorted sets that are likely to be in use, the last
 // changed first, while they fit. So the first command after a restart or a move need not wait.
 func (p *Partition) warming() func() {
 	s, area := p.store, p.State().Area
+	p.warmings++
 	return func() {
+		defer s.OnCore(func() { p.warmings-- })
 		keys := s.listBigKeys(p.ID(), area)
 		slices.SortFunc(keys, func(a, b listedKey) int { return cmp.Compare(b.version, a.version) })
 		for _, key := range keys {

@@ -132,6 +132,8 @@ type Partition struct {
 	*records.Partition
 	store *Store
 	sweep sweep
+	// warmings counts the chores from warming that have not ended.
+	warmings int
 }
 
 // Partition returns a partition, which is empty if the store has never held it.

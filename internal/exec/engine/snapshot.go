@@ -35,6 +35,9 @@ func (s *Staged) Install(done func()) {
 	s.engine.store.Install(s.id, s.Staged, done)
 }
 
+// Warming reports whether a partition is still loading the sorted sets that it is likely to use.
+func (e *Engine) Warming(id clustermap.PartitionID) bool { return e.store.Partition(id).Warming() }
+
 // Condemn marks a partition's data as wrong until a snapshot replaces it.
 func (e *Engine) Condemn(id clustermap.PartitionID) { e.store.Partition(id).Condemn() }
 

@@ -77,6 +77,8 @@ type Report struct {
 	Durable Mark
 	// Suspects are all the peers that the node cannot work with at present.
 	Suspects []clustermap.Member
+	// Unready lists, in order, the node's replicas that could not take over at once.
+	Unready []clustermap.PartitionID `cbor:",omitempty"`
 	// Monitoring says that the node keeps some peer at the controllers' request; see [Update].
 	Monitoring bool `cbor:",omitempty"`
 	// Stopping asks for the node's primaries to be handed over, since its process is about to end.

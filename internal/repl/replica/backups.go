@@ -95,14 +95,14 @@ func replaceWithinMachine(chosen, fit []*follower) {
 	}
 }
 
-// replacementsAreIn reports whether there are followers that stay, and all of them are recorded and chosen again.
+// replacementsAreIn reports whether there are followers that stay, and all of them are recorded, ready and chosen again.
 func (r *replica) replacementsAreIn(chosen []*follower) bool {
 	staying := 0
 	for _, f := range r.lead.followers {
 		if f.leaving() {
 			continue
 		}
-		if !f.recorded() || !slices.Contains(chosen, f) {
+		if !f.recorded() || f.unready || !slices.Contains(chosen, f) {
 			return false
 		}
 		staying++

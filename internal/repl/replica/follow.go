@@ -10,10 +10,12 @@ import (
 type following struct {
 	// matched is the last entry known to be the same as the leader's.
 	matched clustermap.Seq
-	acked   clustermap.Seq
-	reply   bool // an ack is owed even if nothing more is synced
-	greet   bool // a hello is owed
-	missed  bool // because an append did not continue this log
+	// leaderCommit is the highest commit that it has told of, which may be past matched.
+	leaderCommit clustermap.Seq
+	acked        clustermap.Seq
+	reply        bool // an ack is owed even if nothing more is synced
+	greet        bool // a hello is owed
+	missed       bool // because an append did not continue this log
 	// attempt is that of the leader's latest probe.
 	attempt uint32
 	// quietUntil spaces out the hellos that a run of unusable appends would cause.
@@ -54,6 +56,7 @@ func (r *replica) accept(m *message) bool {
 	f := &r.follow
 	f.matched = max(f.matched, m.prev.Seq+clustermap.Seq(len(m.entries)))
 	f.reply = f.reply || len(m.entries) == 0
+	f.leaderCommit = max(f.leaderCommit, m.commit)
 	r.commit = max(r.commit, min(m.commit, f.matched))
 	return true
 }
@@ -84,7 +87,7 @@ func (r *replica) stepFollower() {
 	}
 	if synced := min(f.matched, r.synced); f.reply || synced > f.acked {
 		f.reply, f.acked = false, synced
-		h.sendWithRound(leader, &message{kind: kindAck, partition: r.id, epoch: r.config.Epoch,
+		h.sendWithRound(leader, &message{kind: r.ackKind(), partition: r.id, epoch: r.config.Epoch,
 			since: r.since, synced: synced, applied: min(r.applied, f.matched), panickedAt: r.panickedAt.Seq})
 	}
 }

@@ -24,6 +24,8 @@ type follower struct {
 	state   followerState
 	// counts says that its acks commit entries and its echoes confirm reads.
 	counts bool
+	// unready says that it could not take over at once, by its latest ack.
+	unready bool
 
 	synced  clustermap.Seq // it holds the leader's entries this far, on disk
 	applied clustermap.Seq
@@ -86,8 +88,9 @@ func (f *follower) receive(m *message) {
 		if f.state != copying && m.attempt >= f.copiedAt {
 			f.greeted(m)
 		}
-	case kindAck:
+	case kindAck, kindUnreadyAck:
 		f.acknowledged(m)
+		f.noteReadiness(m.kind == kindUnreadyAck)
 	}
 	f.replica.touch()
 }
@@ -286,7 +289,8 @@ func (f *follower) tick() bool {
 func (f *follower) applyAwaited() bool {
 	r := f.replica
 	watched := r.config.Successor != 0 || r.lead.pace.lagging
-	return f.applied < r.commit && (watched || f.applied < r.lead.marker || f.applied+handoverBacklog < r.commit)
+	behind := f.applied < r.commit && (watched || f.applied < r.lead.marker || f.applied+handoverBacklog < r.commit)
+	return behind || f.readinessAwaited()
 }
 
 // sweep keeps a snapshot's urgency current, and tells a follower of the last commits before a lull. It

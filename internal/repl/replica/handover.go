@@ -69,6 +69,8 @@ func (r *replica) mayStartHandover() bool {
 		return false
 	case r.host.limps():
 		return !f.peer.ailing()
+	case f.unready:
+		return false
 	}
 	h, state := r.host, &r.lead.handover
 	if state.goal == 0 || h.now-state.goalAt > time.Duration(r.leeway())*handoverLag*h.tuning.Tick {
@@ -127,7 +129,7 @@ func (r *replica) cold() bool { return r.applied+handoverBacklog < r.lead.marker
 
 // ready reports whether the follower could serve at once.
 func (f *follower) ready() bool {
-	return f.counts && !f.peer.suspected && f.applied >= f.replica.lead.marker
+	return f.counts && !f.peer.suspected && !f.unready && f.applied >= f.replica.lead.marker
 }
 
 // finishHandover resigns once nothing is in doubt. A primary that limps might never get

@@ -258,7 +258,7 @@ func (h *Host) flushReport() {
 	sent := *report
 	sent.From, sent.Have, sent.Durable, sent.Suspects = h.self, h.clusterMap.Version, h.synced, h.suspects()
 	sent.Stopping, sent.DiskHung, sent.Clock = h.retiring, h.stalled, h.readClocks()
-	sent.Limp, sent.Monitoring = h.vitals.Limp(), len(h.monitored) > 0
+	sent.Limp, sent.Monitoring, sent.Unready = h.vitals.Limp(), len(h.monitored) > 0, h.Unready()
 	h.report, h.reportNow, h.reportedAt = control.Report{}, false, h.now
 	h.Controllers.Report(&sent)
 }

@@ -42,6 +42,7 @@ func (r *replica) install(snapshot Snapshot, keepLog bool, installed func()) {
 		r.commit, r.applied = max(r.commit, at.Seq), at.Seq
 		r.busy, r.damaged, r.waiting = false, false, false
 		r.panickedAt = clustermap.Position{}
+		r.resetReadiness()
 		r.follow, r.seal = following{greet: true, attempt: r.follow.attempt}, sealing{}
 		h.stats.SnapshotsInstalled++
 		r.reconfigure()

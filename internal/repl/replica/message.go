@@ -15,7 +15,7 @@ import (
 //	probe   2 | partition | epoch | attempt
 //	hello   3 | partition | epoch | attempt | since | applied | panicked at | damaged | missed | base | count | end...
 //	append  4 | partition | epoch | commit | previous | count | entry...
-//	ack     5 | partition | epoch | since | synced | applied | panicked at
+//	ack     5 or 10 | partition | epoch | since | synced | applied | panicked at
 //	ask     6 | round | sync
 //	echo    7 | round heard | round settled | map version
 //	pulse   8 | see [vitals.Pulse.AppendTo]
@@ -37,14 +37,15 @@ const (
 type kind uint64
 
 const (
-	kindProbe  kind = iota + 2 // leader: send a hello
-	kindHello                  // follower: this is my log
-	kindAppend                 // leader: entries, and the commit point
-	kindAck                    // follower: how far I have synced and applied
-	kindAsk                    // echo this round
-	kindEcho                   // none of my partitions has changed since this version of the map
-	kindPulse                  // this is how fast I am
-	kindRoom                   // this is the room on my disk
+	kindProbe      kind = iota + 2 // leader: send a hello
+	kindHello                      // follower: this is my log
+	kindAppend                     // leader: entries, and the commit point
+	kindAck                        // follower: how far I have synced and applied
+	kindAsk                        // echo this round
+	kindEcho                       // none of my partitions has changed since this version of the map
+	kindPulse                      // this is how fast I am
+	kindRoom                       // this is the room on my disk
+	kindUnreadyAck                 // follower: an ack, and I could not take over at once
 )
 
 // message is the union of all kinds.
@@ -119,7 +120,7 @@ func (m *message) appendTo(dst []byte) []byte {
 			e := &m.entries[i]
 			dst = wire.AppendBytes(wire.AppendUint(dst, uint64(e.Epoch), uint64(e.Time), uint64(e.Seed)), e.Payload)
 		}
-	case kindAck:
+	case kindAck, kindUnreadyAck:
 		dst = wire.AppendUint(dst, uint64(m.since), uint64(m.synced), uint64(m.applied), uint64(m.panickedAt))
 	}
 	return dst
@@ -160,7 +161,7 @@ func (m *message) read(in *wire.Reader) error {
 	case kindAppend:
 		m.commit, m.prev = clustermap.Seq(in.Uint()), readPosition(in)
 		m.readEntries(in)
-	case kindAck:
+	case kindAck, kindUnreadyAck:
 		m.since = clustermap.Version(in.Uint())
 		m.synced, m.applied = clustermap.Seq(in.Uint()), clustermap.Seq(in.Uint())
 		m.panickedAt = clustermap.Seq(in.Uint())

@@ -24,6 +24,7 @@ var sampleMessages = []message{
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindRoom, room: call.Room{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
 	{kind: kindEcho, echo: echo{heard: 4, settled: 3, version: 9}},
+	{kind: kindUnreadyAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 2},
 	{kind: kindAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 10},
 }
 

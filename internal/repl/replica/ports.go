@@ -57,6 +57,8 @@ type Machine interface {
 	Applied(p clustermap.PartitionID) clustermap.Position
 	// Flushed returns the last entry of p whose effect would survive a crash.
 	Flushed(p clustermap.PartitionID) clustermap.Seq
+	// Warming reports whether p is still loading the large values that are likely to be used, after a start or a snapshot.
+	Warming(p clustermap.PartitionID) bool
 	// Prepare reports whether a call can be run without a long wait for the disk.
 	// If not, it starts to load what is missing and calls ready when it is worth
 	// asking again. It also says no to a write while unsaved changes pile up.

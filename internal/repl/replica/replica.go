@@ -48,6 +48,8 @@ type replica struct {
 	follow following
 	seal   sealing
 
+	readiness readiness
+
 	clientQueues
 
 	dirty, watched, yielded, starved bool
@@ -111,6 +113,7 @@ func (r *replica) reconfigure() {
 		r.commit, r.panickedAt = r.applied, clustermap.Position{} // history is being rewritten
 	}
 	r.config, r.since = config, assignment.Since
+	r.noteMembership(previous)
 	if !assigned {
 		r.drop()
 		return
@@ -225,6 +228,7 @@ func (r *replica) step() {
 // tick runs the replica's timers, and reports whether any is still running.
 func (r *replica) tick() bool {
 	running := r.tickRequests()
+	running = r.reviewReadiness() || running
 	switch h := r.host; {
 	case r.busy:
 	case r.lead != nil:
@@ -241,6 +245,7 @@ func (r *replica) tick() bool {
 // sweep does the chores that even an idle partition needs.
 func (r *replica) sweep() {
 	r.watchForStall()
+	r.reviewReadiness()
 	if r.busy {
 		return
 	}

@@ -78,6 +78,7 @@ func (l *testLog) Mark() control.Mark                                           
 func (l *testLog) Sync()                                                         { l.wanted = l.mark }
 func (*testLog) Recovered(clustermap.PartitionID) (History, bool)                { return History{}, false }
 func (*testNode) Applied(clustermap.PartitionID) clustermap.Position             { return clustermap.Position{} }
+func (*testNode) Warming(clustermap.PartitionID) bool                            { return false }
 func (*testNode) Condemned(clustermap.PartitionID) bool                          { return false }
 func (*testNode) Report(*control.Report)                                         {}
 

@@ -25,6 +25,8 @@ type instance struct {
 	slowness          slowness
 	// loads, if set, holds up every load of cold data, and gathers those that wait.
 	loads *[]func()
+	// keptWarming has every replica say that it is still loading its large values.
+	keptWarming bool
 	// stalls, if set, keeps its commands waiting once they have begun, and gathers what wakes them.
 	stalls *[]func()
 	// overdue makes every read find a key that must expire first.

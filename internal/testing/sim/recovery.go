@@ -139,6 +139,9 @@ func (w *world) unsettled() string {
 		if n := instance.node; n.dead || n.host == nil || n.retiring || n.clusterMap.Version != m.Version {
 			return "a node is not running, or has an old map"
 		}
+		if len(instance.node.host.Unready()) > 0 {
+			return "a replica is not ready"
+		}
 	}
 	for _, p := range m.Partitions {
 		if p.Phase != clustermap.Active {

@@ -29,6 +29,7 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, 4, slowLinkScenarios)
 	playScenarios(t, 3, clockScenarios)
 	playScenarios(t, 4, limpScenarios)
+	playScenarios(t, 4, readinessScenarios)
 }
 
 type scenario struct {

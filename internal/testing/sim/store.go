@@ -35,7 +35,8 @@ type storedPartition struct {
 	partitionData
 	damaged   bool // the Host knows not to trust it
 	flushing  bool
-	replacing bool         // by a snapshot, or by nothing
+	replacing bool // by a snapshot, or by nothing
+	warming   bool
 	failing   bool         // the next Apply finds it damaged
 	running   *runningCall // is unfinished
 }
@@ -51,6 +52,10 @@ func newStore(n *node) *store {
 func (s *store) Applied(p clustermap.PartitionID) clustermap.Position { return s.partitions[p].applied }
 
 func (s *store) Flushed(p clustermap.PartitionID) clustermap.Seq { return s.disk.data[p].applied.Seq }
+
+func (s *store) Warming(p clustermap.PartitionID) bool {
+	return s.partitions[p].warming || s.instance.keptWarming
+}
 
 func (s *store) Prepare(_ clustermap.PartitionID, c *call.Call, ready func()) bool {
 	if c.Kind != call.Command {
@@ -188,7 +193,8 @@ func (s *store) replace(p clustermap.PartitionID, with partitionData, done func(
 	s.background(func() {
 		s.flush(p)
 		s.background(func() {
-			s.partitions[p].replacing = false
+			s.partitions[p].replacing, s.partitions[p].warming = false, true
+			s.background(func() { s.partitions[p].warming = false })
 			done()
 		})
 	})

@@ -43,6 +43,8 @@ func TestStatusFindings(t *testing.T) {
 		{"certificate of controller c2:7000 has expired", false, func(c *Cluster) { c.Seats[1].CertificateExpires = 1 }},
 		{"certificate of controller c2:7000 expires at", true, func(c *Cluster) { c.Seats[1].CertificateExpires = time.Now().Add(time.Hour).Unix() }},
 		{"every replica is on m1 or m3", false, func(c *Cluster) { c.Nodes[1].Machine = "m1" }},
+		{"could not take over at once", false, func(c *Cluster) { c.View.Health[1].Unready = []clustermap.PartitionID{0} }},
+		{"HEALTHY", true, func(c *Cluster) { c.View.Health[3].Unready = []clustermap.PartitionID{0} }},
 		{"node n2: too hot", false, func(c *Cluster) { c.View.Health[1].Usage.Findings.Problem("too hot") }},
 		{"node n2: warm", true, func(c *Cluster) { c.View.Health[1].Usage.Findings.Notice("warm") }},
 		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats[2].Address = "c1:7001" }},

@@ -60,6 +60,30 @@ func (c *Cluster) Lagging(p *clustermap.Partition) (nodes []clustermap.NodeID) {
 	return nodes
 }
 
+// Loading returns the members of p's set that are running, and are not known to be ready to take over at once.
+func (c *Cluster) Loading(p *clustermap.Partition) (nodes []clustermap.NodeID) {
+	for _, member := range p.InSync {
+		health := c.View.Health[member.Node-1]
+		_, unready := slices.BinarySearch(health.Unready, p.ID)
+		if c.present(member) && (unready || health.Have < p.Changed) {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+const reasonLoading = "a replica is loading its data or applying its log, so it could not take over at once"
+
+// stillLoading says which of some serving partitions has a replica that is not ready, or returns "".
+func (c *Cluster) stillLoading(partitions ...*clustermap.Partition) string {
+	for _, p := range partitions {
+		if loading := c.Loading(p); len(loading) > 0 && c.Serving(p) {
+			return fmt.Sprintf("partition %d: %s", p.ID, explain(reasonLoading, c.Names(loading)))
+		}
+	}
+	return ""
+}
+
 // Obstacle says why p is not serving, and names the nodes that it waits for.
 func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []clustermap.NodeID) {
 	var unheard []clustermap.NodeID

@@ -74,7 +74,7 @@ func (c *Client) empty(ctx context.Context, names []string, change failover.Memb
 	return err
 }
 
-// unacknowledged returns "" once every working node acts on the map, so that a
+// unacknowledged returns "" once every working node acts on the map and is ready, so that a
 // status taken straight after a command shows its outcome.
 func (c *Cluster) unacknowledged() string {
 	for _, p := range c.Partitions {
@@ -82,7 +82,7 @@ func (c *Cluster) unacknowledged() string {
 			return "waiting for " + c.Node(primary).Name + " to get the newest map"
 		}
 	}
-	return ""
+	return c.stillLoading(c.Partitions...)
 }
 
 // Rebalance evens out bytes and load, resumes balancing if it was paused, and

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -48,7 +49,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions, progress Progres
 	if cluster.IDRetention != options.IDRetention {
 		progress(fmt.Sprintf("the cluster exists already, and keeps its --id-retention of %s", cluster.IDRetention))
 	}
-	return c.Await(ctx, progress, func(cluster *Cluster) (string, error) { return cluster.notServing(cluster.Partitions), nil })
+	return c.Await(ctx, progress, func(cluster *Cluster) (string, error) {
+		return cmp.Or(cluster.notServing(cluster.Partitions), cluster.stillLoading(cluster.Partitions...)), nil
+	})
 }
 
 func (c *Client) awaitAndCreate(ctx context.Context, options InitOptions, progress Progress) (*Cluster, error) {

@@ -133,11 +133,11 @@ func (c *Cluster) moveStage(p *clustermap.Partition, to *clustermap.Node, meter 
 	case !failover.InSync(c.Map, p, to.ID):
 		return "copying to " + to.Name + ": " + meter.bytes()
 	case p.Leader.Node != to.ID:
-		return "handing over to " + to.Name
+		return cmp.Or(c.stillLoading(p), "handing over to "+to.Name)
 	case leaving && !stayerDown: // while one that stays is down, the old copy is kept
-		return "giving up the old copy"
+		return cmp.Or(c.stillLoading(p), "giving up the old copy")
 	}
-	return ""
+	return c.stillLoading(p)
 }
 
 // CancelMove sends a partition that is on its way back to where it was.

@@ -17,7 +17,7 @@ const topKeys = 5
 
 // Status sums up a cluster.
 type Status struct {
-	// Healthy says that every partition has a primary, all its replicas are in sync, and there is no problem.
+	// Healthy says that every partition has a primary, all its replicas are in sync and ready, and there is no problem.
 	Healthy bool `json:"healthy"`
 	control.Findings
 	// Trouble is what keeps the cluster as a whole from working, if anything.
@@ -33,7 +33,7 @@ type Status struct {
 	// Backlog is what repair, draining and balancing have yet to do, and Waiting what they hold back.
 	Backlog Backlog `json:"backlog"`
 	Waiting string  `json:"waiting,omitempty"`
-	// Unavailable partitions don't serve. Degraded ones do, with too few replicas in sync.
+	// Unavailable partitions don't serve. Degraded ones do, with too few replicas in sync and ready.
 	Unavailable []*Problem   `json:"unavailable"`
 	Degraded    []*Problem   `json:"degraded"`
 	Nodes       []NodeStatus `json:"nodes"`
@@ -105,6 +105,9 @@ func (c *Cluster) Status() *Status {
 		case len(lagging) > 0:
 			s.Serving++
 			degraded.add(p.ID, "a replica is not in sync", c.Names(lagging))
+		case len(c.Loading(p)) > 0:
+			s.Serving++
+			degraded.add(p.ID, reasonLoading, c.Names(c.Loading(p)))
 		default:
 			s.Serving++
 			s.InSync++

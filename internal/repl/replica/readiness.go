@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A replica is ready when it could take over at once: it has applied its epoch's marker, keeps up with
+// the commits, and is not loading its large values. Readiness decides no commit, so a backup that is
+// loading still joins the set and acknowledges writes.
+
+// A replica becomes ready by applying what was committed readyLag ago, and stays so until it is Tuning.DropAfter behind.
+const readyLag = 500 * time.Millisecond
+
+type readiness struct {
+	ready bool
+	// goal was the partition's commit at goalAt, or is zero.
+	goal   clustermap.Seq
+	goalAt time.Duration
+}
+
+// reviewReadiness reports whether the replica has yet to become ready.
+func (r *replica) reviewReadiness() (pending bool) {
+	h, state := r.host, &r.readiness
+	commit, waited := max(r.commit, r.follow.leaderCommit), h.now-state.goalAt
+	knowsCommit := r.lead != nil || r.follow.matched > 0
+	switch {
+	case r.busy || r.unfit() || h.Machine.Warming(r.id):
+		r.resetReadiness()
+	case r.applied < min(state.goal, commit):
+		r.setReady(state.ready && waited < h.tuning.DropAfter)
+	case knowsCommit:
+		keepsUp := r.applied >= commit || state.goal != 0 && waited <= readyLag
+		state.goal, state.goalAt = commit, h.now
+		r.setReady(state.ready || keepsUp && h.Machine.Applied(r.id).Epoch == r.config.Epoch)
+	}
+	return !state.ready && r.since != 0
+}
+
+func (r *replica) resetReadiness() {
+	r.setReady(false)
+	r.readiness.goal = 0
+}
+
+// setReady tells the controllers and the leader of a change.
+func (r *replica) setReady(ready bool) {
+	if r.readiness.ready == ready {
+		return
+	}
+	r.readiness.ready, r.host.reportNow = ready, true
+	r.follow.reply = r.follow.reply || r.follow.matched > 0
+	r.touch()
+	r.watch()
+}
+
+// noteMembership has a replica that joins or leaves the set prove itself again, since it may have been cut off.
+func (r *replica) noteMembership(previous *clustermap.Partition) {
+	if self := r.host.self; slices.Contains(previous.InSync, self) != slices.Contains(r.config.InSync, self) {
+		r.resetReadiness()
+	}
+}
+
+// ackKind says nothing of readiness until every leader can read that.
+func (r *replica) ackKind() kind {
+	if !r.readiness.ready && r.host.clusterMap.Level >= clustermap.Level4 {
+		return kindUnreadyAck
+	}
+	return kindAck
+}
+
+// Unready lists the replicas that are not ready, in order.
+func (h *Host) Unready() (ids []clustermap.PartitionID) {
+	for _, r := range h.replicas {
+		if r != nil && !r.readiness.ready {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
+}
+
+// noteReadiness takes what an ack says of the follower.
+func (f *follower) noteReadiness(unready bool) {
+	awaited := f.readinessAwaited()
+	if f.unready = unready; awaited && !unready {
+		f.replica.reviewSet()
+	} else if f.readinessAwaited() {
+		f.replica.watch()
+	}
+}
+
+// readinessAwaited reports whether a handover or the end of a move may be waiting for the follower.
+func (f *follower) readinessAwaited() bool {
+	config := f.replica.config
+	return f.unready && (config.Successor != 0 || slices.ContainsFunc(config.Replicas, func(r clustermap.Replica) bool { return r.Leaving }))
+}
