@@ -35,3 +35,6 @@ Comparing with the end of its own log was a wrong first idea. A standby learns o
 Status must not pass in the moment between a set's recording and the newcomer's next report. So a member counts only once it reports from that map, and it proves itself again on joining.
 
 Not covered: a board that only reads have brought into the primary's memory is not loaded on the backups.
+
+Requiring readiness at the end of each simulated run found an older fault, in seed 15366 of 40,000. A backup that found its copy damaged said so once. If that hello was lost and nothing was written,
+the copy stayed damaged, under `HEALTHY`. It now repeats the hello each second.

@@ -254,6 +254,10 @@ func (r *replica) sweep() {
 	r.writes.shrink()
 	r.reads.shrink()
 	if r.lead == nil {
+		if r.damaged { // its hello may have been lost, and an idle leader would not ask again
+			r.follow.greet = true
+			r.touch()
+		}
 		return
 	}
 	for _, f := range r.lead.followers {

@@ -26,6 +26,14 @@ var readinessScenarios = []scenario{
 		release()
 		s.until("b says that it is ready", func() bool { return !s.reportsUnready(s.b) })
 	}},
+	{"idle_copy_is_replaced_though_its_first_word_of_damage_is_lost", func(s script) {
+		s.fallIdle()
+		mend := s.cut(at(s.c), at(s.a))
+		s.c.node.store.distrust(0)
+		s.pass(s.plan.tuning.Tick)
+		mend()
+		s.until("c has a sound copy", func() bool { return !s.c.node.store.anyDamage() })
+	}},
 	{"old_copy_stays_until_the_new_one_is_ready", func(s script) {
 		release := s.keepWarming(s.d)
 		s.move(0, placement.Target{1, 2, 4})
