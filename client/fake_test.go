@@ -129,7 +129,7 @@ func (f *fakeCluster) routes(cluster clustermap.ClusterID, have clustermap.Versi
 		m.Nodes = append(m.Nodes, &clustermap.Node{ID: clustermap.NodeID(i + 1), Changed: 1, ClientAddr: node.address})
 		partition.InSync = append(partition.InSync, clustermap.Member{Node: clustermap.NodeID((f.primary+i)%len(f.nodes) + 1)})
 	}
-	return string(resp.AppendArgument(nil, m.AppendRoutes(nil, have)))
+	return string(resp.AppendArgument(nil, m.AppendRoutes(nil, have, 1)))
 }
 
 func (n *fakeNode) accept() {

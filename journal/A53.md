@@ -12,10 +12,27 @@ The same holds between nodes that follow controllers on old folders and nodes th
 
 **Cost.** None within an era. After a founding, a link waits until both ends have the new map.
 
-**What is left.** Until all of a copy's nodes have started, its map has live addresses, and sends its clients there. `docs/backup.md` says to give a copy another password.
+## The copy's clients
 
-Controllers can't tell a copy from a move of themselves, after which the nodes' addresses are right. The map would have to hide each until its node reports, and every client would have to bear a node with none.
+Until all of a copy's nodes had started, its map had live addresses, and sent its clients there.
 
-A rebuild of the map forgets earlier eras, so the check then passes a copy that was made before it. A tester lost no write that way in six runs.
+**Fix.** Each founding starts a roll call in the map. A node that was admitted after the founding hides each node that has not answered: it leaves it out of `CLUSTER NODES`, shows its slots as its own,
+and answers `CLUSTERDOWN` in place of `MOVED`. An absence keeps its first date through later foundings, or a restart of the copy's controllers would reveal everything. It starts at level 4.
 
-**Tests.** `TestNodesOfACopiedClusterGetNoLinkToTheOriginals`, `TestOpenBugCopyOfAClusterSendsItsClientsToTheOriginal`.
+| option | verdict |
+| --- | --- |
+| Hide when the controllers' addresses or hardware have changed | A copy under the same names, with no hardware ID, would pass |
+| Blank the addresses in the map at every founding | Running nodes would refuse clients after a restart of the controllers, which must not touch the data path |
+| Hide at every founding, but only on nodes that start after it | Chosen. It need not recognise a copy at all: every node of a copy starts after the copy's founding |
+| Leave the slots out | Some stock clients refuse a map with a gap, and so would Tallow's own of release 0.2 |
+| A mark in each node's record | A changed record gives old folders standing against a good one ([lost-folders.md](lost-folders.md#ranking-controllers-folders)) |
+
+**Cost.** After a whole restart, a client gets `CLUSTERDOWN` where it got a redirect to a node that had not started. A node that serves while the controllers have not heard it since their restart is hidden by any node that restarts meanwhile.
+
+## What remains
+
+A copy of a running machine's memory is a process that ran before the founding. A copy's node that is given the live controllers is a twin, for which see [A49](A49.md).
+A rebuild of the map forgets earlier eras, so the check of links then passes a copy that was made before it. A tester lost no write that way in six runs.
+
+**Tests.** `TestNodesOfACopiedClusterGetNoLinkToTheOriginals`, `TestCopyOfAClusterSendsNoClientToTheOriginal`, `TestCopyOfAClusterGivesOutOnlyItsOwnAddresses`, `TestRestartOfTheControllersHidesNoNodeThatReports`.
+The simulator's clients have no addresses, so it checks only that every roll call ends.

@@ -30,6 +30,8 @@ type Command struct {
 	SetChanges    []SetChange            `cbor:",omitempty"`
 	Deposals      []Deposal              `cbor:",omitempty"`
 	Tallies       []Tally                `cbor:",omitempty"`
+	// Present lists nodes that have answered the roll call.
+	Present []clustermap.NodeID `cbor:",omitempty"`
 	// Vouched lists held partitions whose witnesses have been heard.
 	Vouched []clustermap.PartitionID `cbor:",omitempty"`
 	// Handovers ask these partitions' primaries to yield to their successors.
@@ -46,7 +48,7 @@ type Command struct {
 
 func (c *Command) empty() bool {
 	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil &&
-		len(c.Marks)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+
+		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+
 			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Reachable) == 0
 }
 

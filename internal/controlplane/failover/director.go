@@ -211,7 +211,7 @@ func (d *Director) review(command *Command) {
 			command.Stopping = append(command.Stopping, node.Member())
 		}
 	}
-	command.Barrings, command.Vouched = d.newBars(), d.vouched()
+	command.Barrings, command.Present, command.Vouched = d.newBars(), d.present(), d.vouched()
 	for _, p := range d.partitionsToReview() {
 		d.reviewPartition(command, p)
 	}

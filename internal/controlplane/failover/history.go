@@ -30,6 +30,7 @@ func (e *edit) beginEra(f *Founding) {
 	}
 	kept := m.Eras[max(len(m.Eras)+1-rememberedEras, 0):]
 	m.Eras, m.Controllers = append(slices.Clone(kept), clustermap.Era{ID: f.Era, From: m.Version}), f.Controllers
+	callRoll(m, e.LastIncarnation)
 }
 
 // settle notes how far the map has come that the next command is planned on, and that is therefore committed.

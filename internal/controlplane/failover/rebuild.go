@@ -33,6 +33,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	s := NewState()
 	s.Map = &m
 	s.rebuildNodes(base, offers)
+	callRoll(s.Map, s.LastIncarnation)
 	holders, epochs := make([][]clustermap.NodeID, len(base.Partitions)), make([]clustermap.Epoch, len(base.Partitions))
 	onOwnFolder := make(map[clustermap.NodeID]bool)
 	for _, offer := range offers {

@@ -30,6 +30,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 	e.LastIncarnation++
 	node := e.changeNode(known.ID)
 	e.noteStart(node, r)
+	e.markPresent(node.ID)
 	node.Incarnation, node.Down, node.Stopping = e.LastIncarnation, false, false
 	node.Machine, node.Zone, node.Memory, node.Level = e.machineOf(r), r.Zone, r.Memory, r.Level
 	node.ClientAddr, node.PeerAddr, node.Build = r.ClientAddr, r.PeerAddr, r.Build

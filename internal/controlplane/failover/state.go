@@ -98,6 +98,7 @@ func (s *State) Apply(command *Command) Outcome {
 	s.Balancing.Done = max(s.Balancing.Done, command.Balanced)
 	// Marks precede registrations, which are judged by them.
 	each(command.Marks, e.recordMark)
+	each(command.Present, e.markPresent)
 	each(command.Liveness, e.markLiveness)
 	each(command.Stopping, e.markStopping)
 	each(command.Barrings, e.bar)

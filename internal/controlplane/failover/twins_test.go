@@ -118,20 +118,6 @@ func TestOpenBugCopiesAtTheOldAddressesAnswerForNodesThatAreCutOff(t *testing.T)
 	knownbug.Expect(t, "A49", symptom)
 }
 
-func TestOpenBugCopyOfAClusterSendsItsClientsToTheOriginal(t *testing.T) {
-	s := newScript(t)
-	original := s.registration(a)
-	original.ClientAddr = "live:6400"
-	s.register(original)
-	s.apply(&Command{Founding: &Founding{Era: 1, Controllers: []string{"live:7000"}}})
-	s.apply(&Command{Founding: &Founding{Era: 2, Controllers: []string{"copy:7000"}}})
-	var symptom error
-	if s.state.Map.Node(a).ClientAddr == original.ClientAddr {
-		symptom = errors.New("the copy's map gives out the address of a node that has never reported to its controllers")
-	}
-	knownbug.Expect(t, "A53", symptom)
-}
-
 func TestWaitingCopyDoesNotWinAnElectionOfTheControllers(t *testing.T) {
 	s := newScript(t)
 	behind, elsewhere := s.registration(a), s.registration(a)

@@ -47,8 +47,9 @@ func (s *Server) explain(op *conn.Call) string {
 }
 
 func (s *Server) movedError(slot clustermap.Slot, target clustermap.NodeID) string {
-	node := s.currentMap().Node(target)
-	if node == nil {
+	layout := s.currentMap()
+	node := layout.Node(target)
+	if node == nil || layout.Hides(s.backend.Self(), target) {
 		s.unavailable.Add(1)
 		return errUnavailable
 	}

@@ -48,7 +48,7 @@ func TestAWatchEndsWhenAPartitionHasLeftANodeInTrouble(t *testing.T) {
 			}
 			c.send(fmt.Sprint("TALLOW WATCH ", have))
 			trouble()
-			want := string(f.backend.Map().AppendRoutes(nil, have))
+			want := string(f.backend.Map().AppendRoutes(nil, have, 1))
 			if got := c.read().Text(); got != want {
 				t.Errorf("after %s the watch got %q, and the routes are %q", name, got, want)
 			}

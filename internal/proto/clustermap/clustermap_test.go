@@ -71,11 +71,11 @@ func TestDeltasLeadToTheSameMap(t *testing.T) {
 
 func TestRoutesFollowTheMap(t *testing.T) {
 	first, second := twoMaps()
-	routes, err := new(Routes).Apply(first.AppendRoutes(nil, 0))
+	routes, err := new(Routes).Apply(first.AppendRoutes(nil, 0, 1))
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, err := routes.Apply(second.AppendRoutes(nil, routes.Version))
+	got, err := routes.Apply(second.AppendRoutes(nil, routes.Version, 1))
 	want := &Routes{Cluster: 9, Version: 3, Addrs: []string{"a:1", "b:1", "c:1"}, Partitions: []Route{{1, 2, 3}, {2, 3, 1}, {3, 1, 2}}}
 	if diff := cmp.Diff(want, got); err != nil || diff != "" {
 		t.Fatal(err, diff)

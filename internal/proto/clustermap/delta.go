@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ type Delta struct {
 	// Eras and Controllers are set only if an era has begun since From.
 	Eras        []Era    `cbor:",omitempty"`
 	Controllers []string `cbor:",omitempty"`
+	// RollCall is set only if it has changed since From.
+	RollCall *RollCall `cbor:",omitempty"`
 }
 
 // Errors of Map.Apply.
@@ -35,6 +38,9 @@ func (m *Map) Since(from Version) *Delta {
 	d := &Delta{Cluster: m.Cluster, From: from, To: m.Version, Level: m.Level, IDRetention: m.IDRetention, Restore: m.Restore, Clock: m.Clock}
 	if len(m.Eras) > 0 && m.Eras[len(m.Eras)-1].From > from {
 		d.Eras, d.Controllers = m.Eras, m.Controllers
+	}
+	if m.RollCall.Changed > from {
+		d.RollCall = &m.RollCall
 	}
 	for _, n := range m.Nodes {
 		if n.Changed > from {
@@ -74,7 +80,7 @@ func (m *Map) Apply(d *Delta) (*Map, error) {
 	}
 	return &Map{
 		Cluster: d.Cluster, Version: d.To, Level: d.Level, IDRetention: d.IDRetention, Restore: d.Restore, Clock: d.Clock,
-		Eras: eras, Controllers: controllers, Nodes: nodes, Partitions: partitions,
+		Eras: eras, Controllers: controllers, RollCall: *cmp.Or(d.RollCall, &m.RollCall), Nodes: nodes, Partitions: partitions,
 	}, nil
 }
 

@@ -23,6 +23,7 @@ type Map struct {
 	// Eras lists the latest foundings of the controllers' group, oldest first, and Controllers the addresses of the last.
 	Eras        []Era    `cbor:",omitempty"`
 	Controllers []string `cbor:",omitempty"`
+	RollCall    RollCall `cbor:",omitzero"`
 	// Nodes holds node n at index n-1. Removed nodes keep their place.
 	Nodes []*Node
 	// Partitions is empty until the cluster is initialised.

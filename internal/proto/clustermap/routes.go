@@ -43,13 +43,21 @@ func (p *Partition) Route() (route Route) {
 	return route
 }
 
-// AppendRoutes encodes the routes that have changed after version have.
-func (m *Map) AppendRoutes(dst []byte, have Version) []byte {
+// AppendRoutes encodes the routes that have changed after version have, as the node self shows them.
+// It gives its own address for a node that it hides, so each that may have been hidden since is sent again.
+func (m *Map) AppendRoutes(dst []byte, have Version, self NodeID) []byte {
 	d := m.Since(have)
+	if d.RollCall != nil {
+		d.Nodes = slices.DeleteFunc(slices.Clone(m.Nodes), func(n *Node) bool { return n.Changed <= have && m.Hides(self, n.ID) })
+	}
 	dst = wire.AppendUint(dst, routesFormat, uint64(m.Cluster), uint64(have), uint64(m.Version),
 		uint64(len(m.Partitions)), uint64(len(d.Nodes)))
 	for _, n := range d.Nodes {
-		dst = wire.AppendBytes(wire.AppendUint(dst, uint64(n.ID)), n.ClientAddr)
+		address := n.ClientAddr
+		if m.Hides(self, n.ID) {
+			address = m.Node(self).ClientAddr
+		}
+		dst = wire.AppendBytes(wire.AppendUint(dst, uint64(n.ID)), address)
 	}
 	for rest := d.Partitions; len(rest) > 0; {
 		first, route, run := rest[0].ID, rest[0].Route(), 1

@@ -11,7 +11,7 @@ import (
 // Routes returns the reply to TALLOW ROUTES for a client that has the given version.
 func (v *View) Routes(have clustermap.Version) []byte {
 	return v.encoded(encodingKey{"routes", resp.RESP2, have}, func() []byte {
-		return resp.AppendBulk(nil, v.layout.AppendRoutes(nil, have))
+		return resp.AppendBulk(nil, v.layout.AppendRoutes(nil, have, v.self))
 	})
 }
 
@@ -95,7 +95,9 @@ func (v *View) Info(protocol resp.Protocol) []byte {
 // members has a node that is down too, since a client that goes by CLUSTER NODES never dials one that has left the list.
 // A node always lists itself, since Redis Cluster's tools look for the flag "myself".
 func (v *View) members() []shard {
-	return slices.DeleteFunc(slices.Clone(v.shards), func(s shard) bool { return s.Removed && len(s.ranges) == 0 && s.ID != v.self })
+	return slices.DeleteFunc(slices.Clone(v.shards), func(s shard) bool {
+		return s.hidden || s.Removed && len(s.ranges) == 0 && s.ID != v.self
+	})
 }
 
 // listed leaves out dead and stopping nodes without slots, which clients would only try to reach.

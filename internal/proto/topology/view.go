@@ -45,6 +45,7 @@ type shard struct {
 	host   string
 	port   int64
 	ranges []slotRange
+	hidden bool
 }
 
 type encodingKey struct {
@@ -60,11 +61,14 @@ func NewView(layout *clustermap.Map, self clustermap.NodeID) *View {
 		// A node checks its address before it registers.
 		host, portText, _ := net.SplitHostPort(node.ClientAddr)
 		port, _ := strconv.ParseInt(portText, 10, 32)
-		v.shards = append(v.shards, shard{Node: node, name: v.nodeName(node.ID), host: host, port: port})
+		v.shards = append(v.shards, shard{Node: node, name: v.nodeName(node.ID), host: host, port: port, hidden: layout.Hides(self, node.ID)})
 	}
 	for _, partition := range layout.Partitions {
 		first, last := partition.ID.Slots(len(layout.Partitions))
 		owner := Owner(layout, partition)
+		if v.shards[owner-1].hidden { // some clients refuse a map with a gap, so they are refused here instead
+			owner = self
+		}
 		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner {
 			v.ranges[n-1].last = last
 		} else {

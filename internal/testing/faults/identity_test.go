@@ -1,8 +1,6 @@
 package faults
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -93,11 +91,7 @@ func TestSecondProcessWithACopiedDiskSupersedesTheFirst(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		original := r.Primary(board)
 		twin := r.NewNode(original.Name)
-		original.Pause()
-		testcluster.Eventually(t, func() error {
-			return errors.Join(os.RemoveAll(twin.Dir), os.CopyFS(twin.Dir, os.DirFS(original.Dir)))
-		})
-		original.Resume()
+		copyFolder(t, original, twin)
 		r.update(1000)
 
 		original.MayExit = true

@@ -242,6 +242,9 @@ var breakages = []breakage{
 
 // stalls are breakages that lose no write, but stop a partition or a move that should go on.
 var stalls = []breakage{
+	{"a node that reports stays absent", []patch{
+		either("controlplane/failover/rollcall.go", "if ", "d.nodes[absence.Node-1].reported", "false"),
+	}},
 	{"reads are confirmed by a backup that is ailing", []patch{
 		before("repl/replica/partner.go", "switch {\n\tcase p.silent != other.silent:", "return p.rank < other.rank"),
 	}},

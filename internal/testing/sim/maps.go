@@ -55,7 +55,7 @@ func (h *mapHistory) followLeader(m *clustermap.Map) {
 }
 
 func digestMap(m *clustermap.Map) uint64 {
-	digest := mix(uint64(m.Cluster), uint64(m.Clock.Epoch))
+	digest := mix(uint64(m.Cluster), uint64(m.Clock.Epoch), uint64(m.RollCall.Changed))
 	for _, n := range m.Nodes {
 		digest = mix(digest, uint64(n.Changed), uint64(n.Incarnation))
 	}

@@ -142,6 +142,9 @@ func (w *world) unsettled() string {
 		if len(instance.node.host.Unready()) > 0 {
 			return "a replica is not ready"
 		}
+		if _, absent := m.RollCall.Find(instance.node.self.Node); absent {
+			return "a node that reports may be hidden from clients"
+		}
 	}
 	for _, p := range m.Partitions {
 		if p.Phase != clustermap.Active {

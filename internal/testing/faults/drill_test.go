@@ -1,0 +1,65 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
+)
+
+// copyFolder gives another process a copy of a running one's folder.
+func copyFolder(t *testing.T, from, to *process) {
+	t.Helper()
+	from.Pause()
+	defer from.Resume()
+	testcluster.Eventually(t, func() error {
+		return errors.Join(os.RemoveAll(to.Dir), os.CopyFS(to.Dir, os.DirFS(from.Dir)))
+	})
+}
+
+func TestCopyOfAClusterSendsNoClientToTheOriginal(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{Nodes: 4, Partitions: 8, Binary: faultyBinary(t)}
+	live, drill := startRig(t, options), &rig{t: t, Cluster: testcluster.New(t, options)}
+	live.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	copies := slices.Concat(drill.Nodes, drill.Controllers) // the controllers last, so that no node knows more
+	for i, original := range slices.Concat(live.Nodes, live.Controllers) {
+		copyFolder(t, original, copies[i])
+	}
+	first := drill.Nodes[0]
+	startAll(append(slices.Clone(drill.Controllers), first)...)
+	drill.awaitLog(first, "serving")
+
+	commands := [][]string{{"CLUSTER", "SLOTS"}, {"CLUSTER", "SHARDS"}, {"CLUSTER", "NODES"}, {"TALLOW", "ROUTES", "0"}}
+	for i := range 16 {
+		commands = append(commands, []string{"GET", fmt.Sprint("key", i)})
+	}
+	replies := make([]resp.Value, len(commands))
+	var askers sync.WaitGroup
+	for i, command := range commands { // each apart, since a refusal also refuses what is sent behind it
+		askers.Go(func() {
+			var err error
+			if replies[i], err = ask(first, testcluster.Patience, command...); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	askers.Wait()
+	for i, reply := range replies {
+		if mentions(reply, publicHost) { // which only the live nodes have
+			t.Errorf("the copy answers %q with %v", commands[i], reply)
+		}
+	}
+}
+
+func mentions(reply resp.Value, text string) bool {
+	return strings.Contains(reply.Text(), text) || slices.ContainsFunc(reply.Elements, func(part resp.Value) bool { return mentions(part, text) })
+}
