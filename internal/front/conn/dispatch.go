@@ -41,6 +41,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)
 		}
+	case isPipelineDeclaration(args):
+		c.declarePipeline(op, args[2])
 	case !c.askSession(op, args):
 		c.runLocal(op, parsed, args)
 	}

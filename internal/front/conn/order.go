@@ -19,6 +19,7 @@ type order struct {
 	nextTag int64
 	// since is the oldest command that the next may not overtake, or zero for none.
 	since    uint64
+	declared declaredPipeline
 	refusals call.Refusals
 	// opening is the latest command that came while a plain client was owed no reply, until it has its own.
 	opening uint64
@@ -57,6 +58,9 @@ func (c *Conn) Turn() call.Turn {
 	if turn.Since == 0 {
 		turn.Since = turn.Number
 	}
+	if o.declared.has(turn.Number) {
+		turn.Since = min(turn.Since, o.declared.first)
+	}
 	return turn
 }
 
@@ -82,7 +86,7 @@ func (c *Conn) noteArrival() {
 	}
 	if o.lull.first != 0 {
 		o.since = min(o.since, o.lull.first)
-	} else if c.calls == 0 {
+	} else if c.calls == 0 && !o.declared.has(c.commands+1) {
 		o.refusals = call.Refusals{} // nothing can follow them any more
 	}
 }

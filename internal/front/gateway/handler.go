@@ -41,9 +41,13 @@ func (h *handler) useProtocol() {
 }
 
 // runLocal answers the connection-level commands that need a node.
-func runLocal(op *conn.Call, parsed *command.Command) {
+func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 	switch parsed.Spec.Name {
 	case "tallow":
+		if len(parsed.Args) == 2 && command.IsWord(parsed.Args[1], "time") {
+			op.Answer(resp.AppendInt(op.Reply.Body, h.client.Now().UnixMilli()))
+			return
+		}
 		op.Refuse("ERR this is a gateway; the Go client and the tools need the client port of a node")
 	default:
 		op.Refuse("ERR '" + parsed.Spec.Name + "' is not available here")
@@ -54,7 +58,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	h.useProtocol()
 	switch slot := clustermap.SlotOf(parsed.Key); {
 	case parsed.Spec.Is(command.Local):
-		runLocal(op, parsed)
+		h.runLocal(op, parsed)
 	case parsed.Spec.Is(command.PerPartition):
 		h.runOnCluster(op, parsed)
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):

@@ -91,7 +91,7 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:])
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, URGE, TIME, ROUTES, WATCH and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, URGE, TIME, ROUTES, WATCH and PARTITION"))
 	}
 }
 

@@ -121,6 +121,19 @@ func TestOpenBugCommandPassesARefusalThatItsClientHasNotRead(t *testing.T) {
 	knownbug.Expect(t, "F1", symptom)
 }
 
+func TestDeclaredPipelineFollowsARefusalThatHasLeft(t *testing.T) {
+	f, c := startPlain(t)
+	c.converse("TALLOW PIPELINE 3", "+OK")
+	f.backend.refuseNext()
+	c.send("SET b 1")
+	c.expect("-CLUSTERDOWN")
+	c.converse("SET b 2", "-TRYAGAIN")
+	c.converse("SET b 3", "-TRYAGAIN")
+	f.dial().converse("GET b", "_")
+	c.converse("SET b 4", "+OK")
+	c.converse("TALLOW PIPELINE many", "-ERR")
+}
+
 // go-redis resends a refused block on the same connection, without its WATCH.
 func TestResentBlockKeepsItsWatches(t *testing.T) {
 	f, c := startPlain(t)
