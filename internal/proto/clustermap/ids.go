@@ -59,3 +59,9 @@ type Member struct {
 }
 
 func (m Member) String() string { return fmt.Sprintf("node%d/%d", m.Node, m.Incarnation) }
+
+// LogPosition names an entry of one partition's log.
+type LogPosition struct {
+	Partition PartitionID
+	Position
+}

@@ -83,11 +83,15 @@ func (r *replica) confirmReads() {
 	if r.lead == nil || r.busy {
 		return
 	}
-	var echoed uint64
-	for _, p := range r.lead.witnesses {
-		echoed = max(echoed, p.echoed)
+	r.finishReads(r.lead.echoed())
+}
+
+// echoed returns the last round that a counted backup has echoed.
+func (l *leader) echoed() (round uint64) {
+	for _, p := range l.witnesses {
+		round = max(round, p.echoed)
 	}
-	r.finishReads(echoed)
+	return round
 }
 
 func (r *replica) finishReads(echoed uint64) {

@@ -56,6 +56,7 @@ type Host struct {
 
 	backlogs backlogs
 	rounds   rounds
+	hold     *Ends // of the cut that is being taken
 
 	report     control.Report
 	reportNow  bool

@@ -11,6 +11,8 @@ import (
 type leader struct {
 	// drainTo is the entry that must be applied before another write is logged.
 	drainTo clustermap.Seq
+	// heldAt, if not zero, is the last entry that may commit while a cut is taken.
+	heldAt clustermap.Seq
 
 	// marker is the epoch's first entry. Once it is applied, so is every write that
 	// an earlier primary acknowledged.
@@ -133,7 +135,7 @@ func (r *replica) advanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
 	if durable := r.durable(func(f *follower) bool { return f.counts }); durable >= r.lead.marker {
-		r.commit = max(r.commit, durable)
+		r.commit = max(r.commit, r.lead.withinHold(durable))
 	}
 }
 

@@ -19,6 +19,7 @@ type partitionLog struct {
 	// nothing about the entries that are there now.
 	rewrites uint32
 	released [2]clustermap.Seq // as last given to Log.Release
+	leases   leases
 }
 
 // syncWait is something to note, or do, when the log is synced up to mark.
@@ -151,6 +152,7 @@ func (r *replica) releaseLog() {
 	if r.lead != nil {
 		released[1] = r.lead.neededFrom()
 	}
+	released[1] = r.leases.neededFrom(released[1], h.now)
 	if released == r.released {
 		return
 	}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// TapLease is how long a log is kept for a reader that has stopped asking.
+const TapLease = 15 * time.Second
+
+// A Tap lets a reader outside the cluster, such as a backup, follow the partitions' committed entries.
+type Tap struct {
+	host   *Host
+	reader uint64
+}
+
+// Tap returns that of the reader with the given random name.
+func (h *Host) Tap(reader uint64) Tap { return Tap{h, reader} }
+
+// Keep has the log keep the entries after a position for TapLease, whether this replica leads or follows.
+// It replaces the reader's last Keep for that partition. The log's hard limit overrides it.
+func (t Tap) Keep(after clustermap.LogPosition) {
+	if r := t.host.replica(after.Partition); r != nil {
+		r.leases = slices.DeleteFunc(r.leases, func(l lease) bool { return l.reader == t.reader })
+		r.leases = append(r.leases, lease{t.reader, after.Seq + 1, t.host.now + TapLease})
+	}
+}
+
+// Unread returns the last committed entry, if this node is the primary and has any after a position.
+// lost says that its log cannot go on from there: it has been trimmed, or rewritten by a forced recovery.
+func (t Tap) Unread(after clustermap.LogPosition) (through clustermap.Seq, lost bool) {
+	r := t.host.replica(after.Partition)
+	if r == nil || r.lead == nil || r.config.Phase != clustermap.Active || r.config.Epoch < after.Epoch {
+		return 0, false
+	}
+	if !r.history.Holds(after.Position) {
+		return 0, true
+	}
+	through = min(r.commit, r.synced)
+	if through <= after.Seq {
+		return 0, false
+	}
+	if oldest := t.host.Log.Oldest(r.id); oldest == 0 || oldest > after.Seq+1 {
+		return 0, true
+	}
+	return through, false
+}
+
+// Read fetches a chunk of what Unread reports. done gets nothing, perhaps at once, if that is nothing.
+func (t Tap) Read(after clustermap.LogPosition, done func([]call.Entry)) {
+	through, _ := t.Unread(after)
+	if through == 0 {
+		done(nil)
+		return
+	}
+	t.host.Log.Read(after.Partition, after.Seq+1, t.host.tuning.ChunkBytes, func(entries []call.Entry) {
+		done(entries[:min(len(entries), int(through-after.Seq))])
+	})
+}
+
+// leases are the readers' claims on one partition's log.
+type leases []lease
+
+type lease struct {
+	reader uint64
+	from   clustermap.Seq
+	until  time.Duration
+}
+
+// neededFrom drops the leases that have run out, and returns the oldest entry that
+// the others need, or that oldest names. Zero stands for none.
+func (l *leases) neededFrom(oldest clustermap.Seq, now time.Duration) clustermap.Seq {
+	*l = slices.DeleteFunc(*l, func(lease lease) bool { return lease.until <= now })
+	for _, lease := range *l {
+		if oldest == 0 || lease.from < oldest {
+			oldest = lease.from
+		}
+	}
+	return oldest
+}

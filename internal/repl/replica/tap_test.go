@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// tappedLog has every entry from oldest on, and notes what it is to keep.
+type tappedLog struct {
+	Log
+	oldest, keep clustermap.Seq
+}
+
+func (l *tappedLog) Oldest(clustermap.PartitionID) clustermap.Seq             { return l.oldest }
+func (l *tappedLog) Release(_ clustermap.PartitionID, _, keep clustermap.Seq) { l.keep = keep }
+func (*tappedLog) Read(p clustermap.PartitionID, from clustermap.Seq, bytes int, done func([]call.Entry)) {
+	instantLog{}.Read(p, from, bytes, done)
+}
+
+type flushedMachine struct{ Machine }
+
+func (flushedMachine) Flushed(clustermap.PartitionID) clustermap.Seq { return 1 }
+
+func tapLog(n *testNode) *tappedLog {
+	log := &tappedLog{Log: n.host.Log, oldest: 1}
+	n.host.Log, n.host.Machine = log, flushedMachine{n.host.Machine}
+	return log
+}
+
+func after(epoch clustermap.Epoch, seq clustermap.Seq) clustermap.LogPosition {
+	return clustermap.LogPosition{Position: clustermap.Position{Epoch: epoch, Seq: seq}}
+}
+
+func TestEveryReplicaKeepsTheLogUntilTheLeasesRunOut(t *testing.T) {
+	c := newTestCluster(t)
+	for _, n := range c.nodes() {
+		log, h := tapLog(n), n.host
+		expect := func(want clustermap.Seq, when string) {
+			t.Helper()
+			if h.replicas[0].releaseLog(); log.keep != want {
+				t.Errorf("%s, node %d keeps its log from %d, want %d", when, h.self.Node, log.keep, want)
+			}
+		}
+		h.Tap(1).Keep(after(1, 1))
+		h.Tap(2).Keep(after(1, 2))
+		expect(2, "with two readers")
+		h.SetTime(h.now + TapLease/2)
+		h.Tap(1).Keep(after(1, 3))
+		expect(3, "after the first has gone on")
+		h.SetTime(h.now + TapLease/2)
+		expect(4, "after the second has died")
+		h.SetTime(h.now + TapLease/2)
+		expect(0, "after both have")
+	}
+}
+
+func TestTapGivesOnlyCommittedEntriesThatFollowTheReaders(t *testing.T) {
+	c := newTestCluster(t)
+	committed := c.primary.host.replicas[0].commit
+	c.write(0)
+	c.round(c.primary) // it is on the primary's disk alone
+	log, tap := tapLog(c.primary), c.primary.host.Tap(1)
+	var read []call.Entry
+	if tap.Read(after(1, 1), func(entries []call.Entry) { read = entries }); len(read) == 0 || read[len(read)-1].Seq != committed {
+		t.Errorf("it read %d entries after the first, and %d are committed", len(read), committed)
+	}
+	if through, lost := c.partner.host.Tap(1).Unread(after(1, 1)); through != 0 || lost {
+		t.Errorf("a backup answered %d, %v", through, lost)
+	}
+	log.oldest = 3
+	for name, test := range map[string]struct {
+		after clustermap.LogPosition
+		lost  bool
+	}{
+		"at the oldest entry":        {after(1, 2), false},
+		"before the oldest entry":    {after(1, 1), true},
+		"in another history":         {after(0, 3), true},
+		"beyond the end":             {after(1, 100), true},
+		"ahead of a deposed primary": {after(2, 100), false},
+	} {
+		if _, lost := tap.Unread(test.after); lost != test.lost {
+			t.Errorf("for a reader %s, lost is %v", name, lost)
+		}
+	}
+}
