@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
@@ -28,6 +29,7 @@ func (b budget) exportRoom() int64 { return b.total / 16 }
 
 // serveTransfers answers `tallow backup` or `tallow restore` until it hangs up.
 func (n *Node) serveTransfers(conn *peer.Conn) error {
+	cuts := cutter{node: n}
 	for {
 		frame, err := conn.ReadFrame()
 		if errors.Is(err, io.EOF) {
@@ -39,19 +41,32 @@ func (n *Node) serveTransfers(conn *peer.Conn) error {
 		if err != nil {
 			return errors.Join(err, writeTransferReply(conn, transfer.Reply{Outcome: transfer.Refused, Reason: err.Error()}))
 		}
-		if err := n.serveTransfer(request, conn); err != nil {
+		if err := n.serveTransfer(request, &cuts, conn); err != nil {
 			return err
 		}
 	}
 }
 
-func (n *Node) serveTransfer(request transfer.Request, conn *peer.Conn) error {
+func (n *Node) serveTransfer(request transfer.Request, cuts *cutter, conn *peer.Conn) error {
 	if m := n.Map(); m == nil || m.Version < request.Map {
 		return writeTransferReply(conn, transfer.Reply{Outcome: transfer.Again, Reason: "it has not yet heard of the restore"})
 	}
-	if request.Verb == transfer.VerbFill {
+	switch request.Verb {
+	case transfer.VerbFill:
 		return writeTransferReply(conn, n.fill(request))
+	case transfer.VerbEntries:
+		return n.sendEntries(request, conn)
+	case transfer.VerbEnds:
+		return writeTransferReply(conn, cuts.reportEnds(request.Hold))
+	case transfer.VerbRelease:
+		return writeTransferReply(conn, cuts.release())
+	default:
+		return n.sendPartition(request, conn)
 	}
+}
+
+// sendPartition answers with the number of keys, and with a snapshot unless that number is all that is wanted.
+func (n *Node) sendPartition(request transfer.Request, conn *peer.Conn) error {
 	reply, snapshot := n.probe(request)
 	if snapshot != nil {
 		defer snapshot.Close()
@@ -68,6 +83,10 @@ func (n *Node) serveTransfer(request transfer.Request, conn *peer.Conn) error {
 		return err
 	}
 	out := bufio.NewWriterSize(pacedWriter{n.life, n.copier.limiter, new(outgoingCopy), conn}, copyChunk)
+	if request.Verb == transfer.VerbBase {
+		_, err := snapshot.WriteTo(out)
+		return errors.Join(err, out.Flush())
+	}
 	return errors.Join(transfer.Export(out, snapshot), out.Flush())
 }
 
@@ -84,13 +103,16 @@ func (n *Node) probe(request transfer.Request) (transfer.Reply, *snapshot.Snapsh
 	own := &call.Request{Partition: request.Partition, Payload: transfer.Probe()}
 	ended := n.runOwn([]*call.Request{own}, func() {
 		switch reply = transferReply(own); {
-		case reply.Outcome != transfer.Done || request.Verb != transfer.VerbExport:
+		case reply.Outcome != transfer.Done || request.Verb == transfer.VerbCount:
 		case n.Map().Restore.UnderWay():
-			reply = transfer.Reply{Outcome: transfer.Refused, Reason: "the cluster is being restored"}
+			reply = restoringReply
 		case n.life.Err() != nil:
 			reply = stoppingReply
 		default:
 			snapshot = n.engine.Snapshot(request.Partition)
+			if request.Verb == transfer.VerbBase {
+				n.host.Tap(request.Reader).Keep(clustermap.LogPosition{Partition: request.Partition, Position: snapshot.Position()})
+			}
 		}
 	})
 	if !ended {
@@ -137,7 +159,10 @@ func (n *Node) runOwn(calls []*call.Request, then func()) bool {
 	}
 }
 
-var stoppingReply = transfer.Reply{Outcome: transfer.Again, Reason: "the node is stopping"}
+var (
+	stoppingReply  = transfer.Reply{Outcome: transfer.Again, Reason: "the node is stopping"}
+	restoringReply = transfer.Reply{Outcome: transfer.Refused, Reason: "the cluster is being restored"}
+)
 
 func transferReply(own *call.Request) transfer.Reply {
 	switch {

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/repl/replica"
+)
+
+const (
+	// confirmWait is how long a cut waits for the backups to confirm their primary.
+	confirmWait = time.Second
+	confirmPoll = 2 * time.Millisecond
+)
+
+// A cutter is the node's side of the cuts that one link takes.
+type cutter struct {
+	node *Node
+	ends *replica.Ends // as last reported
+}
+
+// reportEnds says where the logs end, and holds them there for the given time at most.
+func (c *cutter) reportEnds(hold time.Duration) transfer.Reply {
+	n, reply := c.node, stoppingReply
+	n.onHost(func() {
+		if hold == 0 {
+			c.ends = n.host.Ends()
+		} else if c.ends = n.host.HoldEnds(); c.ends == nil {
+			reply = transfer.Reply{Outcome: transfer.Again, Reason: "another cut is being taken"}
+			return
+		} else {
+			resume := c.ends.Resume
+			time.AfterFunc(min(hold, transfer.LongestHold), func() { n.Post(resume) })
+		}
+		reply = transfer.Reply{Outcome: transfer.Done, Ends: c.ends.Positions()}
+	})
+	return reply
+}
+
+// release ends the hold, and answers with the ends that a cut may use.
+func (c *cutter) release() transfer.Reply {
+	n, ends := c.node, c.ends
+	if c.ends = nil; ends == nil {
+		return transfer.Reply{Outcome: transfer.Refused, Reason: "it has reported no ends"}
+	}
+	reply, more := transfer.Reply{Outcome: transfer.Done}, false
+	confirm := func() { reply.Ends, more = ends.Confirmed() }
+	n.onHost(func() {
+		ends.Check()
+		confirm()
+	})
+	for deadline := time.Now().Add(confirmWait); more && time.Now().Before(deadline); n.onHost(confirm) {
+		time.Sleep(confirmPoll)
+	}
+	if n.Map().Restore.UnderWay() {
+		return restoringReply
+	}
+	return reply
+}
+
+// onHost is OnCore for an event that needs the Host. It runs nothing while the node starts or stops.
+func (n *Node) onHost(event func()) {
+	n.OnCore(func() {
+		if n.host != nil {
+			event()
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/repl/replica"
+)
+
+// longestEntryStream lets the reader ask again long before its leases run out.
+const longestEntryStream = replica.TapLease / 5
+
+// unread is a partition's committed entries that a reader lacks.
+type unread struct {
+	after   clustermap.LogPosition
+	through clustermap.Seq
+	lost    bool
+}
+
+// sendEntries renews a reader's leases, and streams the committed entries of the partitions that this node leads.
+// They are not held to the copy rate, since the reader could then never catch up. One chunk is in memory at a time.
+func (n *Node) sendEntries(request transfer.Request, conn *peer.Conn) error {
+	var partitions []unread
+	n.onHost(func() {
+		tap := n.host.Tap(request.Reader)
+		for _, after := range request.After {
+			tap.Keep(after)
+			if through, lost := tap.Unread(after); through != 0 || lost {
+				partitions = append(partitions, unread{after, through, lost})
+			}
+		}
+	})
+	deadline := time.Now().Add(longestEntryStream)
+	err := errors.Join(writeTransferReply(conn, transfer.Reply{Outcome: transfer.Done}), conn.SetWriteDeadline(deadline.Add(copyTimeout)))
+	out := bufio.NewWriterSize(conn, copyChunk)
+	for _, partition := range partitions {
+		if err == nil {
+			err = n.sendUnread(request.Reader, partition, deadline, out)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(transfer.EndEntries(out), out.Flush())
+}
+
+func (n *Node) sendUnread(reader uint64, partition unread, deadline time.Time, out io.Writer) error {
+	chunk := transfer.Chunk{After: partition.after}
+	if partition.lost {
+		_, err := out.Write(chunk.Append(nil))
+		return err
+	}
+	var encoded []byte
+	for chunk.After.Seq < partition.through && time.Now().Before(deadline) {
+		var err error
+		if chunk.Entries, err = n.readCommitted(reader, chunk.After); len(chunk.Entries) == 0 {
+			return err
+		}
+		encoded = chunk.Append(encoded[:0])
+		if _, err := out.Write(encoded); err != nil {
+			return err
+		}
+		chunk.After.Position = chunk.Entries[len(chunk.Entries)-1].Position
+	}
+	return nil
+}
+
+func (n *Node) readCommitted(reader uint64, after clustermap.LogPosition) ([]call.Entry, error) {
+	read := make(chan []call.Entry, 1)
+	n.Post(func() {
+		if n.host != nil {
+			n.host.Tap(reader).Read(after, func(entries []call.Entry) { read <- entries })
+		}
+	})
+	select {
+	case entries := <-read:
+		return entries, nil
+	case <-n.life.Done():
+		return nil, context.Cause(n.life)
+	}
+}
