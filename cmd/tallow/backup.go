@@ -34,7 +34,7 @@ type backupCommand struct {
 }
 
 func (backupCommand) Help() string {
-	return `The cluster serves throughout, and each node sends at its --copy-rate at most. Each partition is taken at one instant, with every write that was acknowledged before the command began. Example:
+	return `The cluster serves throughout, and each node sends at its --copy-rate at most. The backup is of one instant across all partitions, with every write that was acknowledged before the command began. Example:
 
   tallow backup /backups/monday --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`
 }
@@ -47,13 +47,20 @@ func (c backupCommand) Run(ctx context.Context) error {
 	manifest, err := backup.Take(ctx, options)
 	if err == nil {
 		fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(manifest))
+		if manifest.Instant.IsZero() {
+			showProgress("WARNING the cluster is below feature level 4, so writes made meanwhile may be in some partitions and not in others; " +
+				"stop the writers and back up again, or do so after the upgrade")
+		}
 	}
 	return err
 }
 
 func describeBackup(manifest *backup.Manifest) string {
-	total := manifest.Total()
-	return fmt.Sprintf("%s keys and %s request IDs in %d partitions, %s, begun at %s",
+	total, when := manifest.Total(), "as of "+manifest.Instant.Format(time.RFC3339)
+	if manifest.Instant.IsZero() {
+		when = "begun at " + manifest.Started.Format(time.RFC3339) + "; WARNING its partitions are of different instants"
+	}
+	return fmt.Sprintf("%s keys and %s request IDs in %d partitions, %s, %s",
 		humanize.Comma(total.Keys), humanize.Comma(total.Requests), len(manifest.Partitions),
-		humanize.IBytes(uint64(total.Bytes)), manifest.Started.Format(time.RFC3339))
+		humanize.IBytes(uint64(total.Bytes)), when)
 }

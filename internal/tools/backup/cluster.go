@@ -22,8 +22,10 @@ type cluster struct {
 
 	mutex       sync.Mutex
 	controllers *admin.Client
-	known       *clustermap.Map
 	fetched     time.Time
+	// known is changed under both mutexes, so that reading it never waits for a controller.
+	knownMutex sync.Mutex
+	known      *clustermap.Map
 }
 
 func (o Options) openCluster(ctx context.Context) (*cluster, error) {
@@ -42,8 +44,8 @@ func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 func (c *cluster) close() { c.controllers.Close() }
 
 func (c *cluster) currentMap() *clustermap.Map {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.knownMutex.Lock()
+	defer c.knownMutex.Unlock()
 	return c.known
 }
 
@@ -99,7 +101,10 @@ func (c *cluster) complain(err error) {
 
 func (c *cluster) adopt(view *admin.Cluster, err error) error {
 	c.fetched = time.Now()
-	if view != nil { // a refusal comes with the map too
+	// A refusal comes with the map too. Controllers that have lost their folders have no partitions until they have rebuilt it.
+	if view != nil && (c.known == nil || view.Cluster == c.known.Cluster && view.Created()) {
+		c.knownMutex.Lock()
+		defer c.knownMutex.Unlock()
 		c.known = view.Map
 	}
 	return err

@@ -18,9 +18,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// windowBytes bounds the memory of each compressor and decompressor.
-const windowBytes = 1 << 20
-
 func partitionPath(dir string, p clustermap.PartitionID) string {
 	return filepath.Join(dir, fmt.Sprintf("partition-%05d.zst", p))
 }
@@ -87,27 +84,36 @@ func (w *fileWriter) rewind() (err error) {
 	return errors.Join(err, w.disk.Truncate(0))
 }
 
-// write stores an exported partition, which it checks on the way. A failure of
-// the local disk is final.
-func (w *fileWriter) write(export io.Reader) (file File, generation uint32, err error) {
+// compress replaces the file's content with what fill writes, and shows the compressed
+// bytes to sum. A failure of the local disk is final.
+func (w *fileWriter) compress(sum io.Writer, fill func(io.Writer) error) (size int64, err error) {
 	if err := w.rewind(); err != nil {
-		return file, 0, finalError{err}
+		return 0, finalError{err}
 	}
-	disk, compressor := w.disk, w.compressor
-	var content tally
-	sum := sha256.New()
-	compressor.Reset(io.MultiWriter(disk, sum))
-	if err = transfer.ReadExport(io.TeeReader(export, compressor), &content); err == nil {
-		err = errors.Join(compressor.Close(), disk.Sync())
+	w.compressor.Reset(io.MultiWriter(w.disk, sum))
+	if err = fill(w.compressor); err == nil {
+		err = w.compressor.Close()
 	}
 	if err == nil {
-		file.Bytes, err = disk.Seek(0, io.SeekCurrent)
+		size, err = w.disk.Seek(0, io.SeekCurrent)
 	}
 	if local := (*fs.PathError)(nil); errors.As(err, &local) {
 		err = finalError{err}
 	}
-	file.SHA256, file.Keys, file.Requests = fmt.Sprintf("%x", sum.Sum(nil)), content.keys, content.requests
-	return file, content.generation, err
+	return size, err
+}
+
+// write stores the export stream that fill writes, and syncs it. Its keys and requests are counted when it is read back.
+func (w *fileWriter) write(fill func(io.Writer) error) (file File, err error) {
+	sum := sha256.New()
+	if file.Bytes, err = w.compress(sum, fill); err != nil {
+		return file, err
+	}
+	if err := w.disk.Sync(); err != nil {
+		return file, finalError{err}
+	}
+	file.SHA256 = fmt.Sprintf("%x", sum.Sum(nil))
+	return file, nil
 }
 
 // fileReader reads a backup's files, one at a time.
@@ -133,9 +139,7 @@ func (r *fileReader) read(ctx context.Context, p clustermap.PartitionID, visitor
 		return fmt.Errorf("%q is damaged: it has %d bytes, and the manifest says %d", path, info.Size(), want.Bytes)
 	}
 	if r.decompressor == nil {
-		if r.decompressor, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes)); err != nil {
-			return err
-		}
+		r.decompressor = newDecompressor()
 	}
 	sum := sha256.New()
 	stored := io.TeeReader(r.meter.reader(ctx, disk), sum)

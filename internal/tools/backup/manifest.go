@@ -4,6 +4,9 @@
 // take.go and restore.go are the two commands. Both reach each partition's primary
 // through a primaryClient, which follows failovers and moves. manifest.go and file.go
 // are the folder's format, and package transfer is what nodes see of all this.
+//
+// A backup is of one instant. capture.go gathers each partition's base (base.go), the entries after
+// it (follow.go, spool.go) and a cut (cut.go). rebuild.go then replays the entries up to that cut.
 package backup
 
 import (
@@ -27,7 +30,9 @@ import (
 //	partition-00000.zst ...  one exported partition each, compressed
 //	manifest.json            written last, so a folder without it is partial
 //	in-progress              keeps other backups out while this one is written
+//	scratch/                 entries and stores, until they have been replayed
 const (
+	scratchDir   = "scratch"
 	manifestFile = "manifest.json"
 	manifestKind = "tallow backup"
 	folderFormat = 2
@@ -40,6 +45,9 @@ type Manifest struct {
 	Cluster  clustermap.ClusterID `json:"cluster,string"`
 	Started  time.Time            `json:"started"`
 	Finished time.Time            `json:"finished"`
+	// Instant is about when the cut was taken. It is zero if the partitions are of different instants.
+	// The checksum leaves it out, so that release 0.2 can read the manifest.
+	Instant time.Time `json:"instant,omitzero"`
 	// Generation is the highest that the cluster had reached.
 	Generation uint32 `json:"generation"`
 	// NodeMemory is a --memory that holds any sorted set that the cluster allowed. Format 1 lacks it.
@@ -71,7 +79,7 @@ func total(files []File) (sum File) {
 }
 
 func (m Manifest) checksum() string {
-	m.Checksum = ""
+	m.Checksum, m.Instant = "", time.Time{}
 	text, _ := json.Marshal(m) // these types always encode
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }

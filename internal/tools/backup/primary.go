@@ -107,9 +107,7 @@ func (c *primaryClient) deliver(ctx context.Context, request transfer.Request, r
 		if failed.Sub(failingSince) >= time.Second {
 			c.cluster.complain(err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryPause):
+		if sleep(ctx, retryPause) {
 			_ = c.cluster.refresh(ctx, failed) // without controllers the old map is the best guess
 		}
 	}

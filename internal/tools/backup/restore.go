@@ -24,12 +24,12 @@ func Check(ctx context.Context, options Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = options.checkFiles(ctx, manifest)
+	_, err = options.checkFiles(ctx, manifest, nil)
 	return manifest, err
 }
 
-// checkFiles reads every file, and returns the largest sorted sets in them.
-func (o Options) checkFiles(ctx context.Context, manifest *Manifest) (largestSets, error) {
+// checkFiles reads every file, and returns the largest sorted sets in them. If contents is not nil, it gets each file's tally.
+func (o Options) checkFiles(ctx context.Context, manifest *Manifest, contents []tally) (largestSets, error) {
 	count := len(manifest.Partitions)
 	meter, largest := o.newMeter("checking", count), make(largestSets, clustermap.SlotCount)
 	err := o.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
@@ -38,6 +38,9 @@ func (o Options) checkFiles(ctx context.Context, manifest *Manifest) (largestSet
 			content := tally{largest: largest} // each slot is in one file
 			if err := files.read(ctx, clustermap.PartitionID(job), &content); err != nil {
 				return err
+			}
+			if contents != nil {
+				contents[job] = content
 			}
 			meter.add(1, 0)
 		}
@@ -53,7 +56,7 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	largest, err := options.checkFiles(ctx, manifest)
+	largest, err := options.checkFiles(ctx, manifest, nil)
 	if err != nil {
 		return nil, err
 	}

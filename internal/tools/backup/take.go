@@ -6,17 +6,16 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
+	"os"
+	"path/filepath"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// Take writes a backup of a running cluster into a new or empty folder. Each
-// partition is taken at one instant, and has every write acknowledged before the call.
+// Take writes a backup of a running cluster into a new or empty folder. It has every write acknowledged
+// before the call. From Level4 on it is of one instant. Before that only each partition is, and the manifest has no Instant.
 func Take(ctx context.Context, options Options) (*Manifest, error) {
 	if err := checkUnused(options.Dir); err != nil {
 		return nil, err
@@ -30,6 +29,9 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 	if first.Restore.UnderWay() {
 		return nil, errors.New("the cluster is being restored, so a backup of it would not be whole")
 	}
+	if err := first.Level.CheckSupported(); err != nil {
+		return nil, err
+	}
 	release, err := claim(options.Dir)
 	if err != nil {
 		return nil, err
@@ -39,9 +41,12 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 		Kind: manifestKind, Format: folderFormat, Cluster: first.Cluster, Started: time.Now().UTC(),
 		Generation: first.Generation(), NodeMemory: roomiestPartition(first), Partitions: make([]File, len(first.Partitions)),
 	}
-	if err = c.exportAll(ctx, manifest); err == nil {
-		// The checksums are of what was sent. Only a reading shows that the folder still holds it.
-		_, err = options.checkFiles(ctx, manifest)
+	write := c.writeInstant
+	if first.Level < clustermap.Level4 {
+		write = c.exportEach
+	}
+	if err = write(ctx, manifest); err == nil {
+		err = options.readBack(ctx, manifest)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; %q holds a partial backup, which cannot be restored", err, options.Dir)
@@ -50,21 +55,35 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 	return manifest, manifest.save(options.Dir)
 }
 
-func (c *cluster) exportAll(ctx context.Context, manifest *Manifest) error {
+// writeInstant writes the files of one instant.
+func (c *cluster) writeInstant(ctx context.Context, manifest *Manifest) (err error) {
+	scratch := filepath.Join(c.Dir, scratchDir)
+	if err := os.Mkdir(scratch, 0o700); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
+	capture := c.newCapture(scratch)
+	if err := capture.gather(ctx); err != nil {
+		return err
+	}
+	manifest.Instant = capture.instant.UTC()
+	return capture.rebuild(ctx, scratch, manifest)
+}
+
+// exportEach writes each partition as it is when its turn comes, which is all that release 0.2 can give.
+func (c *cluster) exportEach(ctx context.Context, manifest *Manifest) error {
 	count := len(manifest.Partitions)
-	meter, generations := c.newMeter("backing up", count), make([]uint32, count)
-	err := c.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
-		compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes))
-		if err != nil {
-			return err
-		}
-		primaries := primaryClient{cluster: c}
+	meter := c.newMeter("backing up", count)
+	return c.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
+		compressor, primaries := newCompressor(), primaryClient{cluster: c}
 		defer primaries.close()
 		for job := range jobs {
 			p := clustermap.PartitionID(job)
 			file := fileWriter{path: partitionPath(c.Dir, p), compressor: compressor}
 			_, err := primaries.deliver(ctx, transfer.Request{Verb: transfer.VerbExport, Partition: p}, func(export io.Reader) (err error) {
-				manifest.Partitions[p], generations[p], err = file.write(meter.reader(ctx, export))
+				manifest.Partitions[p], err = file.write(func(into io.Writer) error {
+					return transfer.ReadExport(io.TeeReader(meter.reader(ctx, export), into), new(tally))
+				})
 				return err
 			})
 			if err := errors.Join(err, file.close()); err != nil {
@@ -74,6 +93,15 @@ func (c *cluster) exportAll(ctx context.Context, manifest *Manifest) error {
 		}
 		return nil
 	})
-	manifest.Generation = max(manifest.Generation, slices.Max(generations))
+}
+
+// readBack completes the manifest. Its checksums are of what was written, and only a reading shows that the folder still holds that.
+func (o Options) readBack(ctx context.Context, manifest *Manifest) error {
+	contents := make([]tally, len(manifest.Partitions))
+	_, err := o.checkFiles(ctx, manifest, contents)
+	for p, content := range contents {
+		manifest.Partitions[p].Keys, manifest.Partitions[p].Requests = content.keys, content.requests
+		manifest.Generation = max(manifest.Generation, content.generation)
+	}
 	return err
 }

@@ -81,3 +81,26 @@ func (m *meter) reader(ctx context.Context, source io.Reader) io.Reader {
 type readerFunc func(buffer []byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+// cancellable is a writer that ends with ctx.
+type cancellable struct {
+	ctx  context.Context
+	into io.Writer
+}
+
+func (w cancellable) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.into.Write(data)
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(length):
+		return true
+	}
+}
