@@ -83,7 +83,8 @@ func (r *replica) confirmReads() {
 	if r.lead == nil || r.busy {
 		return
 	}
-	r.finishReads(r.lead.echoed())
+	echoed := r.lead.echoed()
+	r.finishReads(echoed)
 }
 
 // echoed returns the last round that a counted backup has echoed.
