@@ -216,11 +216,23 @@ func (r *trial) run() []byte {
 		}
 		r.turn(func() { progress = r.proceed(&entry, reply) })
 	}
+	r.expectStreamingDeclared(reply)
 	for more := reply.More != nil; more; {
 		r.await(func(done func()) bool { reply.More.Load(done); return false })
 		r.turn(func() { _, more, _ = reply.More.Next(nil) })
 	}
 	return reply.Body
+}
+
+func (r *trial) expectStreamingDeclared(reply *call.Reply) {
+	var results uint64
+	r.onCore(func() { results = r.engine.Store().Stats().StreamedResults })
+	switch first := &r.call.Commands[0]; {
+	case reply.More != nil && !r.call.Writes && !r.call.IsBlock && !first.Spec.Is(command.ReturnsRange):
+		r.t.Errorf("%s streamed its reply, and its row does not say so", first.Spec.Name)
+	case results > 0 && !first.MayStream():
+		r.t.Errorf("%s streamed its result, and its row does not say so", first.Spec.Name)
+	}
 }
 
 func (r *trial) proceed(entry *call.Entry, reply *call.Reply) call.Progress {

@@ -122,8 +122,8 @@ func TestFailedCommandChangesNothing(t *testing.T) {
 	g := newGenerator(*seedFlag, 8, func(spec *command.Spec) bool { return spec.Is(command.Write) })
 	versions := func() string {
 		var reads [][]string
-		for _, group := range groupNames {
-			for _, key := range keysByGroup[group] {
+		for _, kind := range valueTypes {
+			for _, key := range kind.keys {
 				reads = append(reads, []string{"VERSION", key})
 			}
 		}

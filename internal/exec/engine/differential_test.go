@@ -1,10 +1,11 @@
 package engine_test
 
 import (
-	_ "embed"
 	"errors"
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,8 +23,21 @@ var (
 	stepsFlag = flag.Int("steps", 6000, "commands in each random sequence")
 )
 
-//go:embed testdata/traps.txt
-var traps string
+// traps returns the lines of testdata/traps*.txt. A family may add a file of its own.
+func traps(t *testing.T) (lines string) {
+	paths, _ := filepath.Glob("testdata/traps*.txt")
+	if len(paths) == 0 {
+		t.Fatal("testdata has no traps")
+	}
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lines += string(text) + "flushall\n"
+	}
+	return lines
+}
 
 // pair sends the same commands to the engine and to Valkey, and compares.
 type pair struct {
@@ -93,7 +107,7 @@ func TestRandomCommandsMatchValkey(t *testing.T) {
 // TestKnownTrapsMatchValkey holds the cases that other servers have got wrong.
 func TestKnownTrapsMatchValkey(t *testing.T) {
 	inEveryMode(t, func(p *pair, _ uint64, _ int) {
-		for line := range strings.Lines(traps) {
+		for line := range strings.Lines(traps(p.T)) {
 			line = strings.ReplaceAll(strings.TrimSpace(line), "@", "{t}")
 			switch {
 			case line == "" || line[0] == '#':
@@ -218,21 +232,6 @@ func (p *pair) compareKey(key string, after [][]string) {
 		}
 	}
 	p.both("pexpireat", key, p.pinned, "XX")
-}
-
-func dumpCommand(kind, key string) []string {
-	switch kind {
-	case "hash":
-		return []string{"hgetall", key}
-	case "set":
-		return []string{"smembers", key}
-	case "list":
-		return []string{"lrange", key, "0", "-1"}
-	case "zset":
-		return []string{"zrange", key, "0", "-1", "WITHSCORES"}
-	default:
-		return []string{"get", key}
-	}
 }
 
 // hasEqualScores reports whether a range by name is defined on the command's source.

@@ -30,19 +30,14 @@ func newGenerator(seed uint64, population int, include func(*command.Spec) bool)
 	return g
 }
 
-// keysByGroup gives each family its own keys; now and then a command gets another's.
-var keysByGroup = map[string][]string{
-	"string":     {"{t}s1", "{t}s2", "{t}s3"},
-	"hash":       {"{t}h1", "{t}h2"},
-	"set":        {"{t}e1", "{t}e2", "{t}e3"},
-	"list":       {"{t}l1", "{t}l2"},
-	"sorted-set": {"{t}z1", "{t}z2", "{t}z3"},
-}
+// placeholders fills those words of a group's syntax that the generator does not know, or that mean something else there.
+var placeholders = map[groupWord]func(g *generator, syntax []string) string{}
+
+type groupWord struct{ group, word string }
 
 var (
-	groupNames = []string{"string", "hash", "set", "list", "sorted-set"}
-	integers   = strings.Fields("0 0 1 1 2 3 5 10 50 200 -1 -1 -2 -3 -10 -200")
-	oddities   = append(strings.Fields(`9223372036854775807 -9223372036854775808 9223372036854775808
+	integers = strings.Fields("0 0 1 1 2 3 5 10 50 200 -1 -1 -2 -3 -10 -200")
+	oddities = append(strings.Fields(`9223372036854775807 -9223372036854775808 9223372036854775808
 		-9223372036854775807 4611686018427387904 oops 1.5 +1 01 -0 1e3 nan ( 1_0`), "", " 1", "1 ")
 	decimals = strings.Fields(`0 1 1 2 3 -1 0.1 0.2 1.5 -2.5 1e2 3.0 .5 5. 1e-7 0.000001234 1e17 1e21 123456789.125
 		inf -inf +inf 1.7e308 4.9e-324 1e400 1e-400`)
@@ -56,11 +51,11 @@ func (g *generator) oneOf(choices []string) string { return choices[g.IntN(len(c
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
 
 func (g *generator) key() string {
-	keys := keysByGroup[g.spec.Group]
-	if keys == nil || g.chance(7) {
-		keys = keysByGroup[g.oneOf(groupNames)]
+	at := slices.IndexFunc(valueTypes, func(cases typeCases) bool { return cases.group == g.spec.Group })
+	if at < 0 || g.chance(7) {
+		at = g.IntN(len(valueTypes))
 	}
-	return g.oneOf(keys)
+	return g.oneOf(valueTypes[at].keys)
 }
 
 func (g *generator) member() string {
@@ -93,6 +88,9 @@ func (g *generator) bound(args []string) string {
 
 // fill returns a value for a placeholder of the syntax.
 func (g *generator) fill(placeholder string, args []string) string {
+	if own := placeholders[groupWord{g.spec.Group, placeholder}]; own != nil {
+		return own(g, args)
+	}
 	switch placeholder {
 	case "key", "key1", "key2", "newkey", "source", "destination":
 		return g.key()
@@ -103,7 +101,7 @@ func (g *generator) fill(placeholder string, args []string) string {
 	case "score", "weight", "tiebreak":
 		return g.number(decimals)
 	case "increment":
-		if strings.HasSuffix(g.spec.Name, "float") || g.spec.Group == "sorted-set" {
+		if strings.HasSuffix(g.spec.Name, "float") {
 			return g.number(decimals)
 		}
 	case "min", "max", "start", "stop":
@@ -206,26 +204,24 @@ func (g *generator) damage(args []string) []string {
 
 // refill returns commands that replace one key with a full value of its own type.
 func (g *generator) refill() [][]string {
-	group := g.oneOf(groupNames)
-	key := g.oneOf(keysByGroup[group])
-	if group == "string" {
-		return [][]string{{"set", key, g.number(integers)}}
-	}
-	args := []string{map[string]string{"hash": "hset", "set": "sadd", "list": "rpush", "sorted-set": "zadd"}[group], key}
-	plain := g.chance(40) // equal scores suit BYLEX, and numbers suit SORT
+	kind := valueTypes[g.IntN(len(valueTypes))]
+	key := g.oneOf(kind.keys)
+	return [][]string{{"del", key}, kind.refill(g, key)}
+}
+
+// withElements adds some to a command. Either all of them are plain or none is.
+func (g *generator) withElements(args []string, element func(plain bool) []string) []string {
+	plain := g.chance(40)
 	for range 1 + g.IntN(g.population) {
-		switch {
-		case group == "hash":
-			args = append(args, g.member(), g.number(integers))
-		case group == "sorted-set" && plain:
-			args = append(args, "0", g.member())
-		case group == "sorted-set":
-			args = append(args, g.oneOf(integers), g.member())
-		case plain:
-			args = append(args, strconv.Itoa(g.IntN(g.population)))
-		default:
-			args = append(args, g.member())
-		}
+		args = append(args, element(plain)...)
 	}
-	return [][]string{{"del", key}, args}
+	return args
+}
+
+// sortable returns a member. A plain one is a number, which suits SORT.
+func (g *generator) sortable(plain bool) []string {
+	if plain {
+		return words(strconv.Itoa(g.IntN(g.population)))
+	}
+	return words(g.member())
 }

@@ -91,8 +91,8 @@ func TestNoCommandChangesAFrozenKey(t *testing.T) {
 		}
 	}
 	versions := make(map[string]string)
-	for _, group := range groupNames {
-		key := keysByGroup[group][0]
+	for _, kind := range valueTypes {
+		key := kind.keys[0]
 		n.expect("FREEZE "+key, ":1")
 		versions[key] = n.do("VERSION " + key).String()
 	}
