@@ -37,6 +37,7 @@ Examples:
 
 	tallow bench                     # a small finale against tallow dev
 	tallow bench finale --full       # 5M members, 3,000 servers, 30,000 ops/s
+	tallow bench event --full        # 40M members, 3,000 servers, 400,000 ops/s
 	tallow bench game --rate 50000 --duration 1m --json game.json
 	tallow bench search finale --full --target valkey --seeds 127.0.0.1:7000`
 }
@@ -114,7 +115,7 @@ func (f *benchWorkloadFlags) ensureLoaded(ctx context.Context, session *bench.Se
 	if err != nil && !errors.Is(err, bench.ErrNotLoaded) {
 		return err
 	}
-	wanted := f.dataset(f.Workload == workload.Game || f.ColdLogins > 0)
+	wanted := f.neededData()
 	if err == nil && f.satisfiedBy(loaded, wanted) {
 		measure.Printf(os.Stderr, "using the %d members and %d players that are loaded\n", loaded.Members, loaded.Players)
 		return nil

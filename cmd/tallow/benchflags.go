@@ -23,6 +23,9 @@ var (
 )
 
 const (
+	// A world event with --full has these sizes in place of fullData's and fullRun's.
+	eventMembers, eventRate = 40_000_000, 400_000
+
 	pipelinedServers = 32
 	searchStartRate  = 10_000
 	searchTrial      = 4 * time.Second
@@ -49,7 +52,7 @@ func (f *benchTargetFlags) open(ctx context.Context) (*bench.Session, error) {
 type benchSizeFlags struct {
 	Full       bool `help:"Use the full sizes, given second below."`
 	Veterans   bool `group:"Data" help:"Load 1M members, and 1M players of 4.4 KB on average, in many small fields and elements."`
-	Members    *int `group:"Data" placeholder:"N" help:"Members of the board (200,000 or 5M)."`
+	Members    *int `group:"Data" placeholder:"N" help:"Members of the board (200,000 or 5M; 40M for a full event)."`
 	Players    *int `group:"Data" placeholder:"N" help:"Players with a profile, wallet, friends and history (20,000 or 1M)."`
 	Matches    *int `group:"Data" placeholder:"N" help:"Matches in each history (5)."`
 	MatchBytes *int `group:"Data" placeholder:"N" help:"Incompressible bytes in each match (100)."`
@@ -107,11 +110,11 @@ func (f *benchReportFlags) report(result *bench.Result) (err error) {
 }
 
 type benchWorkloadFlags struct {
-	Workload workload.Mix `arg:"" default:"finale" enum:"finale,game,scores" help:"finale, game, or scores for pipelined ZINCRBY."`
+	Workload workload.Mix `arg:"" default:"finale" enum:"finale,event,game,scores" help:"finale, event, game, or scores for pipelined ZINCRBY."`
 	benchTargetFlags
 	benchSizeFlags
 	benchReportFlags
-	Rate          int           `group:"Load" placeholder:"N" help:"Operations a second (3,000 or 30,000), or where a search starts (10,000)."`
+	Rate          int           `group:"Load" placeholder:"N" help:"Operations a second (3,000 or 30,000; 400,000 for a full event), or where a search starts (10,000)."`
 	Servers       int           `group:"Load" placeholder:"N" help:"Game servers, each with its own connections (100 or 3,000; 32 for scores)."`
 	Duration      time.Duration `group:"Load" help:"Length of the run (10s or 1m), or of a search's trials (4s)."`
 	Warmup        time.Duration `group:"Load" default:"2s" help:"Untimed load before that."`
@@ -126,10 +129,24 @@ type benchWorkloadFlags struct {
 	NoVerify      bool          `help:"Leave the final comparison to a later tallow bench verify."`
 }
 
+func (f *benchWorkloadFlags) isFullEvent() bool { return f.Full && f.Workload == workload.Event }
+
+// neededData is what the workload loads if the store has nothing that suits it.
+func (f *benchWorkloadFlags) neededData() workload.Dataset {
+	data := f.dataset(f.Workload == workload.Game || f.ColdLogins > 0)
+	if f.isFullEvent() && f.Members == nil {
+		data.Members = eventMembers
+	}
+	return data
+}
+
 func (f *benchWorkloadFlags) plan() bench.Plan {
 	preset := quickRun
 	if f.Full {
 		preset = fullRun
+	}
+	if f.isFullEvent() {
+		preset.Schedule.Rate = eventRate
 	}
 	if f.Workload == workload.Scores {
 		preset.Servers = pipelinedServers

@@ -120,10 +120,12 @@ func testRepeatedRuns(t *testing.T, session *Session) {
 	plan := testPlan()
 	game := runAndVerify(t, session, plan)
 	requireRight(t, game)
-	if len(game.Figures.Operations) != workload.Kinds {
+	if len(game.Figures.Operations) != workload.Kinds-1 { // it reads no page around a member
 		t.Errorf("the game has only %d kinds of operation", len(game.Figures.Operations))
 	}
 	plan.Schedule.Mix = workload.Finale
+	requireRight(t, runAndVerify(t, session, plan))
+	plan.Schedule.Mix = workload.Event
 	requireRight(t, runAndVerify(t, session, plan))
 	plan.Schedule.Mix, plan.Pipeline = workload.Scores, 8
 	requireRight(t, runAndVerify(t, session, plan))

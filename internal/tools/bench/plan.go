@@ -58,7 +58,7 @@ func (h Habits) validate(target Target) error {
 		return errors.New("a gateway's address and the target tallow-gateway need each other")
 	case h.GiveUpAfter < 0:
 		return errors.New("the time to give up after must not be negative")
-	case h.GiveUpAfter > 0 && (target == Valkey || target == ValkeyDurable):
+	case h.GiveUpAfter > 0 && target.isValkey():
 		return errors.New("without request IDs, writes cannot be sent again")
 	}
 	return nil

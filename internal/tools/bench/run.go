@@ -37,6 +37,7 @@ func (s *Session) run(ctx context.Context, plan Plan, progress io.Writer) (*Resu
 	if err := s.connectServers(ctx, plan); err != nil {
 		return nil, err
 	}
+	plan.Schedule.NoAround = s.target.isValkey()
 	open, err := plan.openLedger()
 	if err != nil {
 		return nil, err

@@ -33,9 +33,11 @@ const (
 	ValkeyDurable Target = "valkey-durable"
 )
 
+func (t Target) isValkey() bool { return t == Valkey || t == ValkeyDurable }
+
 func (t Target) configure(options client.Options) client.Options {
 	options.RedisCluster = t != Tallow && t != TallowGateway
-	options.NoRequestIDs = t == Valkey || t == ValkeyDurable
+	options.NoRequestIDs = t.isValkey()
 	if t == ValkeyDurable {
 		options.AfterWrites = client.Command{"WAITAOF", 1, 1, 0}
 	}

@@ -10,7 +10,7 @@ import (
 
 const (
 	// recentRises is how far back the board can be told, which bounds the work for a row. A read that lasts longer is held to looser bounds.
-	recentRises = 1 << 12
+	recentRises = 1 << 14
 	// countedGrowth is how far above the loaded scores members are told apart by score.
 	countedGrowth = 1 << 20
 )
@@ -21,6 +21,7 @@ type seenBoard struct {
 	data   workload.Dataset
 	growth []atomic.Uint32
 
+	// mutex orders the rises. Most rows of a page are judged without it, since several cores check replies.
 	mutex  sync.Mutex
 	counts scoreCounts
 	recent [recentRises]rise
@@ -50,6 +51,9 @@ func (b *seenBoard) score(member workload.ID) int64 {
 
 // raise notes a score that a reply has shown.
 func (b *seenBoard) raise(s standing) {
+	if s.score <= b.score(s.member) {
+		return
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	from := b.score(s.member)
@@ -58,8 +62,7 @@ func (b *seenBoard) raise(s standing) {
 	}
 	b.growth[s.member].Store(growthOf(s.score, b.data.LoadedScore(s.member)))
 	to := b.score(s.member)
-	b.counts.add(from, -1)
-	b.counts.add(to, 1)
+	b.counts.move(from, to)
 	b.recent[b.rises.Load()%recentRises] = rise{s.member, from, to}
 	b.rises.Add(1)
 }
@@ -78,6 +81,9 @@ func (b *seenBoard) check(asked uint64, rank int64, s standing) error {
 
 // bounds returns the least score and rank that a row may show. It looks back only if the row fails the present ones.
 func (b *seenBoard) bounds(asked uint64, rank int64, s standing) (least, above int64) {
+	if least, above = b.score(s.member), b.counts.above(s.score); s.score >= least && rank >= above {
+		return least, above
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	least, above = b.score(s.member), b.counts.above(s.score)
@@ -98,20 +104,33 @@ func (b *seenBoard) bounds(asked uint64, rank int64, s standing) (least, above i
 }
 
 // scoreCounts is a Fenwick tree of members by score, highest first. Scores beyond it share its first place.
-type scoreCounts []int32
+type scoreCounts []atomic.Int32
 
 func (c scoreCounts) place(score int64) int { return len(c) - int(min(max(score, 0), int64(len(c)-1))) }
 
 func (c scoreCounts) add(score int64, members int32) {
 	for i := c.place(score); i <= len(c); i += i & -i {
-		c[i-1] += members
+		c[i-1].Add(members)
+	}
+}
+
+// move leaves alone the sums that cover both scores, which every reader shares.
+func (c scoreCounts) move(from, to int64) {
+	for left, entered := c.place(from), c.place(to); left != entered && min(left, entered) <= len(c); {
+		if entered < left {
+			c[entered-1].Add(1)
+			entered += entered & -entered
+		} else {
+			c[left-1].Add(-1)
+			left += left & -left
+		}
 	}
 }
 
 // above counts the members that have more than score.
 func (c scoreCounts) above(score int64) (members int64) {
 	for i := c.place(score) - 1; i > 0; i -= i & -i {
-		members += int64(c[i-1])
+		members += int64(c[i-1].Load())
 	}
 	return members
 }

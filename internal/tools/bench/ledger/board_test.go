@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
@@ -29,6 +32,55 @@ func TestRowIsHeldToWhatWasSeenWhenItWasAskedFor(t *testing.T) {
 	} {
 		if err := board.check(asked, c.rank, c.row); (err == nil) != c.right {
 			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
+
+func TestCountsFollowMoves(t *testing.T) {
+	counts, scores := make(scoreCounts, 100), make([]int64, 30)
+	counts.add(0, int32(len(scores)))
+	for range 1000 {
+		member, to := rand.IntN(len(scores)), rand.Int64N(100)
+		counts.move(scores[member], to)
+		scores[member] = to
+		asked, want := rand.Int64N(100), int64(0)
+		for _, score := range scores {
+			if score > asked {
+				want++
+			}
+		}
+		if got := counts.above(asked); got != want {
+			t.Fatalf("%d of %v are counted above %d", got, scores, asked)
+		}
+	}
+}
+
+func TestPageAroundAMemberMustBeCentredOnIt(t *testing.T) {
+	// Member n has rank n.
+	around := func(rank, first int, members ...workload.ID) client.Reply {
+		reply := fmt.Appendf(nil, "*3\r\n:%d\r\n:%d\r\n*%d\r\n", rank, first, len(members))
+		for _, member := range members {
+			reply = fmt.Appendf(reply, "*2\r\n$16\r\n%s\r\n$2\r\n%d\r\n", workload.Name(member), 90-member)
+		}
+		return reply
+	}
+	for _, c := range []struct {
+		member workload.ID
+		reply  client.Reply
+		right  bool
+	}{
+		{6, around(6, 1, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11), true},
+		{1, around(1, 0, 0, 1, 2, 3, 4, 5, 6), true},
+		{19, around(19, 14, 14, 15, 16, 17, 18, 19), true},
+		{2, around(1, 0, 0, 1, 2, 3, 4, 5, 6), false}, // another member's
+		{1, around(1, 0, 0, 1, 2, 3, 4, 5), false},
+		{1, around(1, 0, 0, 1, 2, 4, 3, 5, 6), false},
+		{1, around(1, 1, 1, 2, 3, 4, 5, 6), false},
+		{1, around(25, 20), false},
+		{1, client.Reply("*-1\r\n"), false},
+	} {
+		if _, _, err := decodeAround(nil, workload.Dataset{Members: 20}, c.member, c.reply); (err == nil) != c.right {
+			t.Errorf("%v for member %d gives %v", c.reply, c.member, err)
 		}
 	}
 }

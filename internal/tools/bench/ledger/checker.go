@@ -45,6 +45,7 @@ type Ticket struct {
 // writtenBy maps each kind of operation to the kind of write whose value it shows.
 var writtenBy = [workload.Kinds]workload.Kind{
 	workload.ScoreUpdate: workload.ScoreUpdate, workload.RankRead: workload.ScoreUpdate, workload.PageRead: workload.ScoreUpdate,
+	workload.AroundRead:    workload.ScoreUpdate,
 	workload.ProfileUpdate: workload.ProfileUpdate, workload.ProfileRead: workload.ProfileUpdate, workload.ColdProfileRead: workload.ProfileUpdate,
 	workload.WalletUpdate: workload.WalletUpdate, workload.WalletRead: workload.WalletUpdate,
 	workload.FriendAdd: workload.FriendAdd, workload.FriendsRead: workload.FriendAdd, workload.ColdFriendsRead: workload.FriendAdd,
@@ -103,6 +104,8 @@ func (c *Checker) check(ticket Ticket, reply client.Reply) error {
 		return c.checkRank(ticket, reply)
 	case workload.PageRead:
 		return c.checkPage(ticket, reply)
+	case workload.AroundRead:
+		return c.checkAround(ticket, reply)
 	case workload.ProfileRead, workload.ColdProfileRead:
 		experience, err := decodeProfile(c.data, ticket.Subject, reply)
 		return errors.Join(err, c.checkFresh(ticket, experience))
@@ -173,8 +176,18 @@ func (c *Checker) checkRank(ticket Ticket, reply client.Reply) error {
 func (c *Checker) checkPage(ticket Ticket, reply client.Reply) error {
 	var scratch [workload.PageSize]standing
 	page, err := decodePage(scratch[:0], c.data, reply, workload.PageSize)
+	return errors.Join(err, c.checkRows(ticket, int64(ticket.Subject), page))
+}
+
+func (c *Checker) checkAround(ticket Ticket, reply client.Reply) error {
+	var scratch [2*workload.Radius + 1]standing
+	first, page, err := decodeAround(scratch[:0], c.data, ticket.Subject, reply)
+	return errors.Join(err, c.checkRows(ticket, first, page))
+}
+
+func (c *Checker) checkRows(ticket Ticket, first int64, page []standing) (err error) {
 	for i, entry := range page {
-		err = errors.Join(err, c.checkStanding(ticket, int64(ticket.Subject)+int64(i), entry))
+		err = errors.Join(err, c.checkStanding(ticket, first+int64(i), entry))
 	}
 	return err
 }

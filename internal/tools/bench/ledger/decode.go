@@ -27,7 +27,11 @@ func decodePage(empty []standing, data workload.Dataset, reply client.Reply, len
 	if reply.Len() != 2*length {
 		return nil, fmt.Errorf("%d names and scores, not %d", reply.Len(), 2*length)
 	}
-	page := empty
+	return appendRows(empty, data, reply)
+}
+
+// appendRows decodes names and scores in turn, which must go on in order from those in page.
+func appendRows(page []standing, data workload.Dataset, reply client.Reply) ([]standing, error) {
 	var next standing
 	for i, element := range reply.All() {
 		var err error
@@ -46,6 +50,34 @@ func decodePage(empty []standing, data workload.Dataset, reply client.Reply, len
 		page = append(page, next)
 	}
 	return page, nil
+}
+
+// decodeAround is decodePage for the page around a member, which must be centred on it. first is the first row's rank.
+func decodeAround(empty []standing, data workload.Dataset, member workload.ID, reply client.Reply) (first int64, page []standing, err error) {
+	if reply.Len() != 3 {
+		return 0, nil, fmt.Errorf("%v is not two ranks and a page", reply)
+	}
+	var parts [3]client.Reply
+	for i, part := range reply.All() {
+		parts[i] = part
+	}
+	rank, rankErr := parts[0].Int()
+	first, firstErr := parts[1].Int()
+	page, err = empty, errors.Join(rankErr, firstErr)
+	for _, row := range parts[2].All() {
+		if err == nil {
+			page, err = appendRows(page, data, row)
+		}
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	end := min(rank+workload.Radius+1, int64(data.Members))
+	spansRank := first == max(rank-workload.Radius, 0) && first <= rank && rank < end && int64(len(page)) == end-first
+	if !spansRank || page[rank-first].member != member {
+		return 0, nil, fmt.Errorf("%d rows from rank %d are not centred on it at rank %d", len(page), first, rank)
+	}
+	return first, page, nil
 }
 
 func decodeName(reply client.Reply) (workload.ID, error) {

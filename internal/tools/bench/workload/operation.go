@@ -20,6 +20,7 @@ const (
 	ColdProfileRead
 	ColdFriendsRead
 	ColdHistoryRead
+	AroundRead
 
 	Kinds      = int(iota)
 	WriteKinds = int(RankRead)
@@ -28,7 +29,7 @@ const (
 var kindNames = [Kinds]string{
 	"score update", "profile update", "wallet update", "friend add", "history push",
 	"rank read", "page read", "profile read", "wallet read", "friends read", "history read",
-	"cold profile read", "cold friends read", "cold history read",
+	"cold profile read", "cold friends read", "cold history read", "around read",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -38,6 +39,9 @@ func (k Kind) IsWrite() bool { return int(k) < WriteKinds }
 
 // PageSize is the length of a page of the board or of a history.
 const PageSize = 10
+
+// Radius is how many neighbours on each side the page around a member has.
+const Radius = PageSize / 2
 
 // Operation is one command of a game server.
 type Operation struct {
@@ -65,6 +69,8 @@ func (d Dataset) Command(op Operation) []any {
 		return []any{"ZREVRANK", BoardKey, Name(op.Subject), "WITHSCORE"}
 	case PageRead:
 		return []any{"ZREVRANGE", BoardKey, int(op.Subject), int(op.Subject) + PageSize - 1, "WITHSCORES"}
+	case AroundRead:
+		return []any{"ZREVAROUND", BoardKey, Name(op.Subject), Radius}
 	case ProfileRead, ColdProfileRead:
 		return []any{"HGETALL", Key(op.Subject, Profile)}
 	case WalletRead:

@@ -11,6 +11,7 @@ type Mix string
 // The mixes. Scores is score updates alone, for measuring pipelined throughput.
 const (
 	Finale Mix = "finale"
+	Event  Mix = "event"
 	Game   Mix = "game"
 	Scores Mix = "scores"
 )
@@ -22,6 +23,7 @@ const mixTotal = 300
 // second, Game puts the same load on the board as Finale does at 30,000.
 var shares = map[Mix][Kinds]int{
 	Finale: {ScoreUpdate: 200, RankRead: 50, PageRead: 50},
+	Event:  {ScoreUpdate: 75, RankRead: 75, PageRead: 75, AroundRead: 75},
 	Scores: {ScoreUpdate: mixTotal},
 	Game: {
 		ScoreUpdate: 10, ProfileUpdate: 40, WalletUpdate: 15, FriendAdd: 10, HistoryPush: 15,
@@ -49,6 +51,8 @@ type Schedule struct {
 	ActivePlayers int `json:"active_players"`
 	// ColdLogins is how many of the other players log in each second.
 	ColdLogins int `json:"cold_logins"`
+	// NoAround is for a store without ZREVAROUND. The page around a member is then read by a rank, as if that were known already.
+	NoAround bool `json:"no_around,omitempty"`
 }
 
 // Validate reports why the schedule cannot run on the dataset.
@@ -100,20 +104,22 @@ func (s Schedule) BurstsPerSecond() float64 {
 // sends at one moment: a match's score updates, a login's reads, or one
 // other operation. Each lane of each shard of a run has its own stream.
 type Stream struct {
-	data    Dataset
-	active  int
-	weights [Kinds]int
-	total   int
-	random  random
-	burst   []Operation
+	data     Dataset
+	schedule Schedule
+	active   int
+	weights  [Kinds]int
+	total    int
+	random   random
+	burst    []Operation
 }
 
 // NewStream starts the stream of one lane. The schedule must be valid.
 func NewStream(data Dataset, schedule Schedule, shard, lane int) *Stream {
 	stream := &Stream{
-		data:   data,
-		active: schedule.active(data),
-		random: random(Hash(schedule.Seed, uint64(shard), uint64(lane))),
+		data:     data,
+		schedule: schedule,
+		active:   schedule.active(data),
+		random:   random(Hash(schedule.Seed, uint64(shard), uint64(lane))),
 	}
 	stream.weights, stream.total = schedule.burstWeights()
 	return stream
@@ -131,6 +137,12 @@ func (s *Stream) Next() []Operation {
 		s.add(kind, s.drawMember(), 0)
 	case PageRead:
 		s.add(kind, s.drawPageStart(), 0)
+	case AroundRead:
+		if s.schedule.NoAround {
+			s.add(PageRead, ID(s.random.below(s.data.Members-PageSize+1)), 0)
+		} else {
+			s.add(kind, s.drawMember(), 0)
+		}
 	case ColdProfileRead:
 		player := ID(s.active + s.random.below(s.data.Players-s.active))
 		s.add(ColdProfileRead, player, 0)
@@ -162,10 +174,10 @@ func (s *Stream) drawMember() ID {
 	return ID(uint64(s.random.zipf(s.data.Members)) * scatter % uint64(s.data.Members))
 }
 
-// drawPageStart picks one of the top pages three times in four.
+// drawPageStart picks one of the top pages three times in four, or always if the mix has pages around members too.
 func (s *Stream) drawPageStart() ID {
 	pages := s.data.Members / PageSize
-	if s.random.below(4) != 0 {
+	if s.weights[AroundRead] > 0 || s.random.below(4) != 0 {
 		pages = min(pages, topPages)
 	}
 	return ID(s.random.below(pages) * PageSize)
