@@ -37,6 +37,6 @@ The hold changes what a command does, so it starts at level 4. A folder from bef
 
 Most controllers' disks are put back whole, block for block, on their own hardware, and the machines reboot. Every folder and every file outside it is then as it would be after a power cut at the time of the snapshot.
 With the story above, every running process is in a state that the loss of one primary during that power cut also gives, and that must fail over. The same holds for copies on a file system that keeps no times of birth.
-It is outside the [fault model](../docs/guarantees.md#old-disks).
+It is outside the [fault model](../docs/guarantees.md#fault-model).
 
 **Tests.** `TestControllersOnMostlyEmptyFoldersWaitForThePrimary` on real processes. The simulator has `doubtScenarios`, six broken forms of R15, and random faults that restore or empty the controllers' folders at any moment.

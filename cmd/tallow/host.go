@@ -1,6 +1,11 @@
 package main
 
-import "lanternfall.example/tallow/internal/sys/host"
+import (
+	"os"
+	"path/filepath"
+
+	"lanternfall.example/tallow/internal/sys/host"
+)
 
 // hostFlags say where a process reads which machine, and which boot of it, it runs on.
 type hostFlags struct {
@@ -9,5 +14,10 @@ type hostFlags struct {
 }
 
 func (f hostFlags) identity() host.Identity {
-	return host.Files{Boot: string(f.BootIDFile), Hardware: string(f.HardwareIDFile)}.Read()
+	files := host.Files{Boot: string(f.BootIDFile), Hardware: string(f.HardwareIDFile)}
+	// The systemd units pass on a copy of the file that only root may read. They name it in no flag, so that they also start release 0.2.
+	if credentials := os.Getenv("CREDENTIALS_DIRECTORY"); credentials != "" && files.Read().Hardware == "" {
+		files.Hardware = filepath.Join(credentials, "hardware-id")
+	}
+	return files.Read()
 }

@@ -23,7 +23,7 @@ import (
 //
 //	node.json  whose it is, and in what format
 //	node.copy  the same, in case that is damaged
-//	map        a recent cluster map
+//	map        a recent cluster map, and which process saved it
 //	lock       held while a node runs
 //	crash      the trace of the last run, if it panicked
 //	log/       the shared log

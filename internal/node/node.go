@@ -113,13 +113,20 @@ func (n *Node) fail(err error) {
 }
 
 func (n *Node) run(ctx context.Context) error {
+	if err := n.loadMap(); err != nil {
+		return err
+	}
+	ended, err := n.judgePredecessor()
+	if err != nil {
+		return err
+	}
 	if err := n.openDisk(ctx); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	admitClients := turnAwayClients(n.config.Clients)
-	first, err := n.register(ctx)
+	first, err := n.register(ctx, ended)
 	admitClients()
 	if err != nil {
 		if ctx.Err() != nil {
@@ -136,20 +143,20 @@ func (n *Node) run(ctx context.Context) error {
 	n.OnCore(stop) // no task starts on the core after this
 	n.tasks.Wait()
 	n.session.Close()
+	if err := n.saved.noteStop(n.Map()); err != nil {
+		n.logger.Warn("cannot note the stop in the data folder", "error", err)
+	}
 	return n.closeDisk()
 }
 
 // register obtains an incarnation (R1) and the first map.
-func (n *Node) register(ctx context.Context) (*clustermap.Map, error) {
-	if err := n.loadMap(); err != nil {
-		return nil, err
-	}
+func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clustermap.Map, error) {
 	c, saved := &n.config, n.saved.onDisk
 	registration := control.Registration{
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
-		Access: c.access(), Cores: n.cpu.Cores(),
+		Access: c.access(), Cores: n.cpu.Cores(), Ended: ended,
 	}
 	registration.Recall(saved)
 	session, welcome, err := controller.Register(ctx, controller.SessionConfig{

@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // mapSaveInterval is how often the map is saved while it keeps changing. No failover waits for that.
@@ -23,11 +24,17 @@ type savedMap struct {
 	// mutex is held during a save.
 	mutex  sync.Mutex
 	onDisk *clustermap.Map
+	// process is saved with each map, the first of which precedes any service. predecessor is the one that was found at the start.
+	process, predecessor host.Process
 }
 
 // loadMap reads the folder's map. Without a sound one the node can still join, and the other nodes have copies.
 func (n *Node) loadMap() error {
-	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}}
+	process, err := n.config.Host.Self(n.folder.path(lockFile))
+	if err != nil {
+		return err
+	}
+	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, process: process}
 	data, err := os.ReadFile(n.folder.path(mapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -39,7 +46,7 @@ func (n *Node) loadMap() error {
 		n.logger.Warn("ignoring a saved map that is damaged or from another cluster", "file", n.folder.path(mapFile))
 		return nil
 	}
-	n.saved.onDisk = m
+	n.saved.onDisk, n.saved.predecessor = &m.Map, m.SavedBy
 	return nil
 }
 
@@ -50,10 +57,25 @@ func (s *savedMap) save(m *clustermap.Map) error {
 	if !m.Created() || m.Version <= s.onDisk.Version {
 		return nil
 	}
+	return s.write(m)
+}
+
+// noteStop records that the process will serve no more, so that its folder is whole wherever it starts next.
+func (s *savedMap) noteStop(m *clustermap.Map) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !m.Created() {
+		return nil
+	}
+	s.process.Stopped = true
+	return s.write(m)
+}
+
+func (s *savedMap) write(m *clustermap.Map) error {
 	if err := s.folder.join(m.Cluster); err != nil {
 		return err
 	}
-	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(m)); err != nil {
+	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process})); err != nil {
 		return err
 	}
 	s.onDisk = m

@@ -36,7 +36,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 			largest = n.largestKeys()
 		}
 		n.damagedStores.Store(n.folder.damagedStores())
-		usage := &control.Usage{}
+		usage := &control.Usage{NoHardwareID: n.config.Host.Hardware == ""}
 		for _, key := range largest {
 			usage.Largest = append(usage.Largest, control.KeyUsage{Key: shortKey(key.Name), Amount: key.Bytes})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // format versions every message, Raft entry and snapshot of the controllers.
@@ -62,11 +63,18 @@ func receive[T any](conn *peer.Conn) (*T, error) {
 	return decode[T](frame)
 }
 
-// EncodeMap returns a map in the form in which a node keeps its copy.
-func EncodeMap(m *clustermap.Map) []byte { return seal(m) }
+// SavedMap is a node's copy of the map.
+type SavedMap struct {
+	clustermap.Map
+	// SavedBy is zero if release 0.2 wrote the file, so it never describes an earlier process than the last.
+	SavedBy host.Process `cbor:",omitzero"`
+}
+
+// EncodeMap returns the form in which a node keeps its copy.
+func EncodeMap(m SavedMap) []byte { return seal(m) }
 
 // DecodeMap reads what EncodeMap returned, and notices damage.
-func DecodeMap(data []byte) (*clustermap.Map, error) {
-	m := &clustermap.Map{}
-	return m, unseal(data, m)
+func DecodeMap(data []byte) (m SavedMap, err error) {
+	err = unseal(data, &m)
+	return m, err
 }

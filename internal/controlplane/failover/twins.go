@@ -32,7 +32,8 @@ func (d *Director) contested(r control.Registration) error {
 }
 
 // originalMayRun reports whether a folder has turned up on another host, while the process that last wrote to it may be
-// only cut off. That one could go on serving with another that is cut off too, so the newcomer must not answer for it.
+// only cut off. That one could go on serving with another that is cut off too, so the newcomer must not answer for it (R16).
+// Addresses and closed links prove nothing, so this decides only where the node itself could not tell.
 func (d *Director) originalMayRun(r control.Registration) bool {
 	m := d.state.Map
 	node := m.NodeNamed(r.Name)
@@ -44,7 +45,8 @@ func (d *Director) originalMayRun(r control.Registration) bool {
 	current.Until, current.Host = m.Version+1, hostOf(node.PeerAddr)
 	current.Ended = node.Stopping || w.ended || disk.Ended && !w.reported
 	return slices.ContainsFunc(append([]Run{current}, disk.Earlier...), func(run Run) bool {
-		return run.left(r) && !run.Ended && run.Host != "" && run.Host != hostOf(r.PeerAddr)
+		ended := run.Ended || slices.Contains(run.Holds, r.Ended)
+		return run.left(r) && !ended && run.Host != "" && run.Host != hostOf(r.PeerAddr)
 	})
 }
 

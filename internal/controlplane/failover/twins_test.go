@@ -7,7 +7,6 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestCopyOfAFolderWaitsWhileTheOriginalRuns(t *testing.T) {
@@ -46,12 +45,13 @@ func stuckAfterReplacement(t *testing.T, end func(*script, clustermap.NodeID), s
 	folders := map[clustermap.NodeID]control.Registration{}
 	for _, node := range pair {
 		s.state.Map.Node(node).PeerAddr = "here:1"
+		s.state.Disks[node-1].Holds = []clustermap.Incarnation{s.member(node).Incarnation} // the script starts below Level2
 		s.report(node, control.Report{Durable: 100})
 	}
 	s.pass(2 * markInterval)
 	for _, node := range pair {
 		r := s.registration(node)
-		r.Saved, r.PeerAddr = s.state.Map.Stamp(), "here:1"
+		r.Saved, r.PeerAddr, r.Holds = s.state.Map.Stamp(), "here:1", s.state.Disks[node-1].Holds
 		folders[node] = r
 	}
 	for _, node := range pair {
@@ -82,6 +82,7 @@ func TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded(t *testing.T) {
 		stuck bool
 	}{
 		"cut off, at another address": {cutOff, newAddress, true},
+		"proven to have ended":        {cutOff, func(r *control.Registration) { newAddress(r); r.Ended = r.Holds[0] }, false},
 		"relabelled":                  {cutOff, func(r *control.Registration) { r.Machine += "-new" }, false},
 		"after a power cut":           {cutOff, inPlace, false},
 		"killed":                      {func(s *script, node clustermap.NodeID) { s.kill(node) }, newAddress, false},
@@ -108,14 +109,6 @@ func TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded(t *testing.T) {
 			t.Errorf("%s: stuck is %v", name, stuck)
 		}
 	}
-}
-
-func TestOpenBugCopiesAtTheOldAddressesAnswerForNodesThatAreCutOff(t *testing.T) {
-	var symptom error
-	if !stuckAfterReplacement(t, (*script).cutOff, inPlace) {
-		symptom = errors.New("the partition gets a new primary, though neither of the old pair is sealed")
-	}
-	knownbug.Expect(t, "A49", symptom)
 }
 
 func TestWaitingCopyDoesNotWinAnElectionOfTheControllers(t *testing.T) {

@@ -23,7 +23,7 @@ type Registration struct {
 	Cluster clustermap.ClusterID
 	// Boot is drawn at each start, so that a repeated Registration is recognised.
 	Boot uint64
-	// Disk is drawn when the data folder is made, and again when it is found damaged.
+	// Disk is drawn when the data folder is made, and again when it is found damaged, or to be a copy of one that may be in use.
 	Disk uint64
 	// Durable is where the log ends. Below a mark reported earlier, it shows an old disk.
 	Durable Mark
@@ -33,6 +33,8 @@ type Registration struct {
 	Saved clustermap.Stamp `cbor:",omitzero"`
 	// Holds is what that copy says of this folder. It counts only once the controllers have lost their own records.
 	Holds []clustermap.Incarnation `cbor:",omitempty"`
+	// Ended is the incarnation that last ran on the folder, if the node has proof that it has ended.
+	Ended clustermap.Incarnation `cbor:",omitempty"`
 	// Level is the highest that the node's build supports.
 	Level clustermap.Level
 	// Build is the version of the node's binary, for status.
@@ -143,6 +145,8 @@ type Usage struct {
 	Findings     Findings // what the node knows to be wrong with itself
 	// BadCertificate says that one of the node's certificates is no longer valid.
 	BadCertificate bool
+	// NoHardwareID says that the node cannot tell a copy of its machine from a reboot.
+	NoHardwareID bool `cbor:",omitempty"`
 }
 
 // Disk is the space of a node's file system, in bytes, measured at one moment.

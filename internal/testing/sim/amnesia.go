@@ -85,7 +85,7 @@ func (w *world) makeWitnesses() bool {
 		}
 	}
 	for _, inst := range w.instances {
-		inst.folder.saved = inst.node.clusterMap
+		inst.folder.saved, inst.folder.savedBy = inst.node.clusterMap, inst.node.record
 	}
 	return true
 }

@@ -24,6 +24,9 @@ var scripted = map[string]string{
 	"R7 a copy that holds anything is not empty":                  "half_refilled_copy_still_counts_as_empty",
 	"R11 the set changes without compare-and-set":                 "request_to_drop_a_backup_arrives_again_much_later",
 
+	"R16 any new boot ends the last process":          "clones_do_not_answer",
+	"R16 any free lock ends the last process":         "clones_do_not_answer",
+	"R16 a clean stop is no proof":                    "all_disks_move_to_other_machines_after_a_stop",
 	"R15 empty folders are accounted for":             "stale_controller_beside_empty_ones",
 	"R15 a restored folder passes for the seat's own": "restored_controllers_meet_no_witness",
 	"R15 the backups alone are witnesses":             "restored_controllers_meet_no_witness",
@@ -79,6 +82,7 @@ const (
 	rebuildFile    = "controlplane/failover/rebuild.go"
 	rankingFile    = "controlplane/controller/ranking.go"
 	doubtFile      = "controlplane/failover/doubt.go"
+	processFile    = "sys/host/process.go"
 	keeperFile     = "controlplane/clock/keeper.go"
 	clockFile      = "repl/replica/clock.go"
 
@@ -213,6 +217,12 @@ var breakages = []breakage{
 	{"R15 a node on an empty disk is a witness", []patch{
 		either(doubtFile, "return ", "remembers", "true"),
 	}},
+	{"R16 any new boot ends the last process", []patch{
+		either(processFile, "rebooted := ", "same(p.Hardware, next.Hardware)", "true"),
+	}},
+	{"R16 any free lock ends the last process", []patch{
+		either(processFile, "sameBoot && ", "p.Lock == next.Lock", "true"),
+	}},
 	{"R7 a folder holds what was written to its copy", []patch{
 		either(disksFile, "run.ID == anyDisk) && ", "run.From <= r.Seen && r.Seen < run.Until", "run.Until > r.Seen+1"),
 		before(disksFile, "last := d.Earlier[i]", "i = len(d.Earlier) - 1"),
@@ -242,6 +252,9 @@ var breakages = []breakage{
 
 // stalls are breakages that lose no write, but stop a partition or a move that should go on.
 var stalls = []breakage{
+	{"R16 a clean stop is no proof", []patch{
+		either(processFile, "case ", "p.Stopped", "false"),
+	}},
 	{"a node that reports stays absent", []patch{
 		either("controlplane/failover/rollcall.go", "if ", "d.nodes[absence.Node-1].reported", "false"),
 	}},

@@ -7,19 +7,23 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // disk is what a node's data folder would hold after a crash.
 type disk struct {
-	id    uint64
-	saved *clustermap.Map
-	log   logImage
-	data  []partitionData
+	id      uint64
+	lock    host.File
+	saved   *clustermap.Map
+	savedBy host.Process
+	log     logImage
+	data    []partitionData
 }
 
 func (w *world) newDisk() *disk {
 	return &disk{
 		id:    w.random.Uint64() | 1,
+		lock:  w.newLock(),
 		saved: &clustermap.Map{},
 		log:   logImage{partitions: make([]partitionLog, w.plan.partitions)},
 		data:  make([]partitionData, w.plan.partitions),
@@ -27,7 +31,7 @@ func (w *world) newDisk() *disk {
 }
 
 func (d *disk) clone() *disk {
-	return &disk{id: d.id, saved: d.saved, log: d.log.clone(), data: slices.Clone(d.data)}
+	return &disk{id: d.id, lock: d.lock, saved: d.saved, savedBy: d.savedBy, log: d.log.clone(), data: slices.Clone(d.data)}
 }
 
 // holds reports whether a restart would find a committed entry, in the log or in the data.

@@ -53,6 +53,7 @@ var faults = []fault{
 	{"fault: old disk", (*world).rollDiskBack, noDisaster},
 	{"fault: disk out and back", (*world).swapDiskOutAndBack, always},
 	{"fault: twin", (*world).startTwin, noDisaster},
+	{"fault: two machines cloned", (*world).clonePair, disaster},
 	{"fault: damage", (*world).damageCopy, noDisaster},
 	{"fault: panics", (*world).poisonOperations, noAmnesia},
 	{"fault: machine crash", (*world).crashMachine, always},

@@ -13,8 +13,8 @@ import (
 type losses struct {
 	weakened     []*instance
 	weakenedSeat *seat
-	// ghost is the process that ran on when its twin started.
-	ghost *node
+	// ghosts are the processes that ran on when their twins started.
+	ghosts []*node
 	// historyLost says that all the controllers have forgotten at once, so that versions of the map may fall and fork.
 	historyLost bool
 }
@@ -87,7 +87,7 @@ func (w *world) rollDiskBack(inst *instance) func() {
 	old, present := inst.oldFolder.clone(), inst.folder.clone()
 	switch w.random.IntN(4) {
 	case 0:
-		old.log, old.saved = present.log, present.saved
+		old.log, old.saved, old.savedBy = present.log, present.saved, present.savedBy
 	case 1:
 		old.data = present.data
 	}
@@ -115,14 +115,14 @@ func (w *world) swapDiskOutAndBack(inst *instance) func() {
 // of the first one's. The first is kept from hearing of it for a while.
 func (w *world) startTwin(inst *instance) func() {
 	first := inst.node
-	if first.dead || first.host == nil || w.ghost != nil && !w.ghost.dead || !w.weaken(inst) {
+	if first.dead || first.host == nil || w.anyGhostRuns() || !w.weaken(inst) {
 		return nil
 	}
 	w.saw(twinStarted)
-	w.ghost, first.endpoint = first, ghostEndpoint
-	inst.node, inst.folder = nil, pick(w.random, w.newDisk(), inst.folder.clone())
-	w.startNode(inst)
-	w.remedies = append(w.remedies, first.crash)
+	w.ghosts = nil
+	empty := func(*instance) *disk { return w.newDisk() }
+	unnoticed := func(*instance) *disk { return inst.folder.clone() } // as if the machine's identity were cloned too
+	w.startBeside(inst, pick(w.random, empty, unnoticed, w.cloneMachine)(inst))
 	if w.chance(0.3) {
 		return nil
 	}

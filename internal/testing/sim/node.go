@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/vitals"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // instance is what outlasts a node's processes.
@@ -17,6 +18,8 @@ type instance struct {
 	index   int
 	machine *machine // where its next process starts
 	node    *node    // the latest process, perhaps dead
+	// hardware and boots number what its next process runs on, whatever its machine is called.
+	hardware, boots int
 	// relocated says that it may have shared an in-sync set with a node that is now on its machine.
 	relocated bool
 	// folder is the disk that the next start finds, and oldFolder a copy taken earlier.
@@ -52,6 +55,7 @@ type node struct {
 	disk     *disk
 	log      *sharedLog
 	store    *store
+	record   host.Process // what it saves with the map
 
 	self       clustermap.Member // zero until it is welcomed
 	host       *replica.Host
@@ -82,9 +86,10 @@ func (w *world) startNode(inst *instance) {
 		w.startNode(inst)
 		return
 	}
-	inst.node = n
+	inst.node, n.record = n, w.newProcess(inst)
+	ended := n.judgePredecessor()
 	registration := control.Registration{
-		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster,
+		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended,
 		Boot: w.random.Uint64(), Disk: n.disk.id, Durable: n.disk.log.mark, Seen: n.disk.log.noted,
 		Name: inst.name(), Machine: n.machine.name(), Zone: n.machine.zone,
 	}
@@ -131,6 +136,7 @@ func (n *node) retire() {
 			if retired {
 				n.saw(nodeRetired)
 			}
+			n.disk.savedBy.Stopped = true
 			n.exit()
 		}
 	})
@@ -206,8 +212,10 @@ func (n *node) hintPeers(here func(clustermap.Member), there func(*replica.Host,
 
 // reach returns the process at member's address, which may be another incarnation.
 func (w *world) reach(member clustermap.Member) *node {
-	if w.ghost != nil && w.ghost.self == member && w.ghost.clusterMap.Created() { // else its ID is from a cluster that has been given up
-		return w.ghost
+	for _, ghost := range w.ghosts {
+		if ghost.self == member && ghost.clusterMap.Created() { // else its ID is from a cluster that has been given up
+			return ghost
+		}
 	}
 	return w.instanceOf(member.Node).node
 }

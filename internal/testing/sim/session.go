@@ -117,7 +117,7 @@ func (n *node) holdings() control.Holdings {
 func (n *node) saveMap(next *clustermap.Map) {
 	save := func() {
 		if next.Created() && next.Version > n.disk.saved.Version {
-			n.disk.saved = next
+			n.disk.saved, n.disk.savedBy = next, n.record
 		}
 	}
 	if control.MustSaveFirst(n.disk.saved, next, n.self) {

@@ -22,6 +22,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkControllerCertificates,
 	checkControllerHosts,
 	checkMachines,
+	checkHardwareIDs,
 	checkZones,
 	checkRepairs,
 	checkBackupLinks,
@@ -102,6 +103,18 @@ func checkMachines(c *Cluster, found *control.Findings) {
 	}
 	for _, problem := range crowded.sorted() {
 		found.Problem("%s", problem)
+	}
+}
+
+// checkHardwareIDs passes over nodes on loopback, whose cluster has only one machine.
+func checkHardwareIDs(c *Cluster, found *control.Findings) {
+	anonymous := c.nodesWhere(func(node *clustermap.Node) bool {
+		host, _, _ := net.SplitHostPort(node.PeerAddr)
+		usage := c.View.Health[node.ID-1].Usage
+		return usage != nil && usage.NoHardwareID && !isLoopback(host)
+	})
+	if len(anonymous) > 0 {
+		found.Notice("no hardware ID: %s; a copy of such a machine at its address would pass for it, so stop it first, or give it a --hardware-id-file", someNames(anonymous))
 	}
 }
 

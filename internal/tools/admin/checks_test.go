@@ -46,6 +46,7 @@ func TestStatusFindings(t *testing.T) {
 		{"could not take over at once", false, func(c *Cluster) { c.View.Health[1].Unready = []clustermap.PartitionID{0} }},
 		{"HEALTHY", true, func(c *Cluster) { c.View.Health[3].Unready = []clustermap.PartitionID{0} }},
 		{"node n2: too hot", false, func(c *Cluster) { c.View.Health[1].Usage.Findings.Problem("too hot") }},
+		{"no hardware ID: n2;", true, func(c *Cluster) { c.View.Health[1].Usage.NoHardwareID = true }},
 		{"node n2: warm", true, func(c *Cluster) { c.View.Health[1].Usage.Findings.Notice("warm") }},
 		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats[2].Address = "c1:7001" }},
 		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats = c.Seats[:1] }},

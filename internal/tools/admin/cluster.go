@@ -127,7 +127,7 @@ func (c *Cluster) sealingObstacle(p *clustermap.Partition, f *failover.Failover)
 	case stopped:
 		return panicObstacle(at), unheard
 	case f.Floor == nil && len(empty) > 1:
-		return "too many replicas came back with an old or empty disk, or on another host after falling silent; only `tallow recover` can go on", unanswered
+		return "too many replicas came back with an old or empty disk, or on another machine with no clean stop; only `tallow recover` can go on", unanswered
 	case f.Floor == nil:
 		return "too few replicas have said where their logs end", unanswered
 	case failover.NeedsForce(c.Map, p, f):

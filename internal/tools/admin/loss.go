@@ -189,7 +189,7 @@ func (c *Cluster) describe(l *loss) string {
 	}
 	text += fmt.Sprintf(", and lose any acknowledged write that only %s held", list(l.lacking, "and"))
 	if len(l.emptied) > 0 {
-		text += fmt.Sprintf("; %s came back with an empty or old disk", list(l.emptied, "and"))
+		text += fmt.Sprintf("; %s came back with an empty or old disk, or on another machine with no clean stop", list(l.emptied, "and"))
 	}
 	if len(l.lacking) == len(l.partition.InSync) {
 		text += "; no copy that is left was in sync, so that may be ALL the data"
