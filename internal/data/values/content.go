@@ -28,20 +28,47 @@ type KeyInfo struct {
 	Elements  int
 	// Ordered marks a small hash whose fields come in the order of insertion.
 	Ordered bool
+	// SectionParts counts the strings of the key's section, which holds what is not an element. A key with one may have no elements.
+	SectionParts int
+	// ElementSections says that some elements have a section, of one string. Replicas must agree on both, or their digests differ.
+	ElementSections bool
 }
 
-// Flags returns the type and the marks as one number, as records and snapshots hold them.
+// These flags are in snapshots only, above those of records.
+const (
+	keySectionFlag      = 1 << 9
+	elementSectionsFlag = 1 << 10
+)
+
+// Flags returns the type and the marks as one number, as snapshots hold them.
 func (k *KeyInfo) Flags() uint64 {
 	h := k.header()
-	return h.flags()
+	flags := h.flags()
+	if k.SectionParts > 0 {
+		flags |= keySectionFlag
+	}
+	if k.ElementSections {
+		flags |= elementSectionsFlag
+	}
+	return flags
 }
 
-// SetFlags is the inverse of Flags. It reports whether they are valid for the number of elements.
-func (k *KeyInfo) SetFlags(flags uint64) (valid bool) {
+// SetFlags is the inverse of Flags. It calls parts if the key has a section, and reports whether all agrees with the number of elements.
+func (k *KeyInfo) SetFlags(flags uint64, parts func() int) (valid bool) {
 	var h header
-	valid = h.setFlags(flags)
-	k.Type, k.Frozen, k.Ordered = h.kind, h.frozen, h.ordered
-	return valid && k.Elements > 0 && (k.Type != TypeString || k.Elements == 1) && (!k.Ordered || k.Elements <= maxOrderedFields)
+	valid = h.setFlags(flags &^ (keySectionFlag | elementSectionsFlag))
+	k.Type, k.Frozen, k.Ordered, k.ElementSections = h.kind, h.frozen, h.ordered, flags&elementSectionsFlag != 0
+	if flags&keySectionFlag != 0 {
+		k.SectionParts = parts()
+		valid = valid && k.SectionParts > 0
+	}
+	switch {
+	case types[k.Type].Shape == Text:
+		return valid && k.Elements == 1
+	case k.Ordered && k.Elements > maxOrderedFields:
+		return false
+	}
+	return valid && (k.Elements > 0 || k.SectionParts > 0)
 }
 
 func (k *KeyInfo) header() header {
@@ -49,7 +76,7 @@ func (k *KeyInfo) header() header {
 }
 
 func (h *header) info(name []byte) KeyInfo {
-	return KeyInfo{name, h.kind, h.frozen, h.version, h.expiresAt, h.count, h.ordered}
+	return KeyInfo{Name: name, Type: h.kind, Frozen: h.frozen, Version: h.version, ExpiresAt: h.expiresAt, Elements: h.count, Ordered: h.ordered}
 }
 
 // Visitor receives a snapshot's content in the stream's order. Byte slices are valid
@@ -64,9 +91,18 @@ type Visitor interface {
 	RequestIDs(key, value []byte) error
 }
 
+// A SectionVisitor can also receive sections. Any other Visitor is refused a snapshot that has one, so none is lost unseen.
+type SectionVisitor interface {
+	Visitor
+	// KeySection is called for each part, between Key and the first Element.
+	KeySection(part []byte) error
+	// ElementSection precedes an Element that has one. It is never empty.
+	ElementSection(section []byte) error
+}
+
 // StoredElement decodes a member and the value that is stored with it.
 func StoredElement(kind Type, member, value []byte) Element {
-	if kind == TypeSortedSet {
+	if types[kind].Shape == Scores {
 		return Element{Member: member, Score: records.ParseScore(value)}
 	}
 	return Element{Member: member, Value: value}
@@ -74,7 +110,7 @@ func StoredElement(kind Type, member, value []byte) Element {
 
 // StoredValue is the inverse of StoredElement.
 func (e *Element) StoredValue(kind Type, buffer *[records.ScoreBytes]byte) []byte {
-	if kind == TypeSortedSet {
+	if types[kind].Shape == Scores {
 		return records.AppendScore(buffer[:0], e.Score)
 	}
 	return e.Value

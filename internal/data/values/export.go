@@ -58,23 +58,35 @@ func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor V
 	switch {
 	case err != nil:
 		return err
-	case h.spread() && h.kind == TypeString:
-		return s.walkChunks(scan, &h, visitor)
-	case h.spread() && h.kind == TypeList:
-		return s.walkList(scan, &h, visitor)
 	case h.spread():
-		return s.walkMembers(scan, &h, visitor)
+		return types[h.kind].exportSpread(s, scan, h, visitor)
 	}
-	for member, value := range s.store.packedElements(h.kind, packed) {
-		err := visitor.Element(StoredElement(h.kind, member, value))
-		if err != nil {
+	return types[h.kind].exportPacked(s.store, h.kind, packed, visitor)
+}
+
+func exportText(_ *Store, _ Type, packed []byte, visitor Visitor) error {
+	return visitor.Element(Element{Member: packed})
+}
+
+func exportStrings(_ *Store, kind Type, packed []byte, visitor Visitor) error {
+	for member, value := range packedElements(kind, packed) {
+		if err := visitor.Element(Element{Member: member, Value: value}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Snapshot) walkMembers(scan records.ScanFunc, h *header, visitor Visitor) error {
+func exportScores(s *Store, _ Type, packed []byte, visitor Visitor) error {
+	for member, score := range s.unpackSortedSet(packed).ByHash(0) {
+		if err := visitor.Element(Element{Member: member, Score: score}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Snapshot) walkMembers(scan records.ScanFunc, h header, visitor Visitor) error {
 	seen := 0
 	err := scan(h.memberSpan(s.State.Area), func(key, stored []byte) error {
 		seen++
@@ -86,7 +98,7 @@ func (s *Snapshot) walkMembers(scan records.ScanFunc, h *header, visitor Visitor
 	return err
 }
 
-func (s *Snapshot) walkList(scan records.ScanFunc, h *header, visitor Visitor) error {
+func (s *Snapshot) walkList(scan records.ScanFunc, h header, visitor Visitor) error {
 	reader := h.readList(0, h.count)
 	err := scan(h.memberSpan(s.State.Area), func(key, value []byte) (err error) {
 		reader.offer(key, value, func(element []byte) bool {
@@ -102,7 +114,7 @@ func (s *Snapshot) walkList(scan records.ScanFunc, h *header, visitor Visitor) e
 }
 
 // walkChunks passes a string in chunks to a visitor as one element.
-func (s *Snapshot) walkChunks(scan records.ScanFunc, h *header, visitor Visitor) error {
+func (s *Snapshot) walkChunks(scan records.ScanFunc, h header, visitor Visitor) error {
 	value := make([]byte, 0, h.size)
 	err := scan(h.memberSpan(s.State.Area), func(_, chunk []byte) error {
 		value = append(value, chunk...)

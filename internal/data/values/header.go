@@ -7,24 +7,6 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 )
 
-// Type is the kind of value that a key holds. The numbers are stored.
-type Type uint8
-
-// The types.
-const (
-	TypeNone Type = iota
-	TypeString
-	TypeHash
-	TypeSet
-	TypeList
-	TypeSortedSet
-)
-
-// String is the name that the TYPE command gives.
-func (t Type) String() string {
-	return [...]string{"none", "string", "hash", "set", "list", "zset"}[t]
-}
-
 // A header starts a key's record. Its fields are varints, and the packed value
 // fills the rest of the record if there is no generation. A spread list has its exceptions there.
 //
@@ -82,9 +64,9 @@ func (h *header) flags() uint64 {
 }
 
 func (h *header) setFlags(flags uint64) (valid bool) {
-	kind := flags &^ (frozenFlag | orderedFlag)
-	h.kind, h.frozen, h.ordered = Type(kind), flags&frozenFlag != 0, flags&orderedFlag != 0
-	return kind != uint64(TypeNone) && kind <= uint64(TypeSortedSet) && (!h.ordered || h.kind == TypeHash)
+	h.kind, valid = ParseType(flags &^ (frozenFlag | orderedFlag))
+	h.frozen, h.ordered = flags&frozenFlag != 0, flags&orderedFlag != 0
+	return valid && (!h.ordered || types[h.kind].KeepsOrder)
 }
 
 func (h *header) appendRecord(dst, packed []byte) []byte {
@@ -120,10 +102,7 @@ func (h *header) extent() records.Extent { return records.Extent{Count: h.count,
 
 // generationSpan covers all records of a spread value.
 func (h *header) generationSpan(a records.Area) records.Span {
-	if h.kind == TypeSortedSet {
-		return a.Scores(h.generation)
-	}
-	return a.Members(h.generation)
+	return types[h.kind].span(a, h.generation)
 }
 
 // memberSpan is generationSpan without a list's trimmed places, which may not have been cleared yet.

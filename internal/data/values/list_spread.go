@@ -228,7 +228,7 @@ func (l spreadList) spreadPacked() {
 	packing := &l.store().packing
 	l.bundling = packing.bundlingFor(&l.header)
 	w := listWriter{packing: packing, list: &l.header, area: l.records.Area, put: put, putLoose: put, key: l.tx.keyBuffer, bundle: l.tx.valueBuffer[:0]}
-	for element := range l.store().packedElements(TypeList, l.packed) {
+	for element := range packedElements(TypeList, l.packed) {
 		_ = w.add(element) // put returns no error
 	}
 	_ = w.flush()

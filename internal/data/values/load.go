@@ -132,31 +132,34 @@ func (p *Partition) findNeeds(missing *records.Needs, name []byte, hint *Hint) (
 	if !missing.Written(p.Partition, l.generation) {
 		return false
 	}
-	switch h := &l.header; h.kind {
-	case TypeSortedSet:
-		missing.SortedSet(p.Partition, h.generation, records.Extent{Count: h.count, Bytes: h.sortedSetMemory()})
-		missing.Bytes += h.sortedSetMemory()
-	case TypeString:
-		p.findChunks(missing, h, hint)
-	case TypeList:
-		if hint.Pushes && !h.bundled() {
-			break
-		}
-		missing.Adjacent(h.extent())
-		if hint.Whole {
-			p.findElements(missing, h, Run{0, -1}, hint)
-		}
-		for _, run := range hint.Runs {
-			if hint.Trims {
-				p.findTrimmed(missing, h, run, hint)
-			} else {
-				p.findElements(missing, h, run, hint)
-			}
-		}
-	default:
-		p.findMembers(missing, h, hint)
-	}
+	// What is passed through a function value escapes, so these copies spare the callers an allocation.
+	s := p.store
+	s.needs, s.hint = *missing, *hint
+	types[l.kind].findNeeds(p, &s.needs, &l.header, &s.hint)
+	*missing, s.needs, s.hint = s.needs, records.Needs{}, Hint{}
 	return true
+}
+
+func (p *Partition) findSortedSet(missing *records.Needs, h *header, _ *Hint) {
+	missing.SortedSet(p.Partition, h.generation, records.Extent{Count: h.count, Bytes: h.sortedSetMemory()})
+	missing.Bytes += h.sortedSetMemory()
+}
+
+func (p *Partition) findSlots(missing *records.Needs, h *header, hint *Hint) {
+	if hint.Pushes && !h.bundled() {
+		return
+	}
+	missing.Adjacent(h.extent())
+	if hint.Whole {
+		p.findElements(missing, h, Run{0, -1}, hint)
+	}
+	for _, run := range hint.Runs {
+		if hint.Trims {
+			p.findTrimmed(missing, h, run, hint)
+		} else {
+			p.findElements(missing, h, run, hint)
+		}
+	}
 }
 
 // affordable returns how many of count records of some size fit in a key's share of one load, and counts them.

@@ -149,7 +149,7 @@ func (tx *Tx) ChargeSnapshot() { tx.Charge(tx.meter.changed) }
 // chargeKey follows the opening of a key, whose record is held as it is read and as it is written.
 // However long one string of release 0.1 is, it can be used, so the call's longest is held but not charged.
 func (k *Key) chargeKey() {
-	m, record := &k.tx.meter, 2*k.recordCost()
+	m, record := &k.tx.meter, 2*types[k.kind].recordCost(k)
 	var exempt int64
 	if record > 2*longestUncut && (m.limits.Level >= clustermap.Level3 || !k.tx.Logged()) {
 		exempt = max(record-m.longestRecord, 0)
@@ -159,14 +159,10 @@ func (k *Key) chargeKey() {
 	k.tx.Charge(keyCost + int64(2*len(k.name())) + record - exempt)
 }
 
-// recordCost is the size of the key's own record on the replica where that is largest.
-func (k *Key) recordCost() int64 {
-	switch {
-	case k.kind == TypeList:
-		return listCost
-	case k.kind != TypeString:
-		return min(k.size, packedCost)
-	case k.size <= longestUncut || k.version <= k.tx.meter.limits.LastOldVersion:
+func (k *Key) membersRecordCost() int64 { return min(k.size, packedCost) }
+
+func (k *Key) textRecordCost() int64 {
+	if k.size <= longestUncut || k.version <= k.tx.meter.limits.LastOldVersion {
 		return k.size
 	}
 	return 0
@@ -204,23 +200,27 @@ func (k *Key) deletionCost() int64 {
 	return changeCost * min(k.size/chunkBytes+1, cachedRun)
 }
 
-// chargeCopy precedes a copy. One that a job makes takes no memory.
-func (k *Key) chargeCopy() {
-	switch {
-	case k.kind == TypeString:
-		k.tx.Charge(k.size)
-	case k.StreamsCopy():
-		source := k.Size()
-		if k.kind == TypeList {
-			source.Bytes = 0 // an estimate, in which replicas differ
-		}
+func (k *Key) chargeCopy() { types[k.kind].chargeCopy(k) }
+
+func (k *Key) chargeTextCopy() { k.tx.Charge(k.size) }
+
+func (k *Key) chargeMembersCopy() {
+	if k.StreamsCopy() {
 		k.tx.Visit(k.count)
-		k.tx.visitInJob(source, k.count)
-	case k.kind == TypeList:
-		for element := range k.List().Range(0, k.count) {
-			k.chargeChange(len(element))
-		}
-	default:
-		k.tx.Charge(k.size + changeCost*int64(k.count))
+		k.tx.visitInJob(k.Size(), k.count)
+		return
+	}
+	k.tx.Charge(k.size + changeCost*int64(k.count))
+}
+
+// chargeListCopy does not use the list's recorded bytes, in which replicas differ.
+func (k *Key) chargeListCopy() {
+	if k.StreamsCopy() {
+		k.tx.Visit(k.count)
+		k.tx.visitInJob(Size{Elements: k.count}, k.count)
+		return
+	}
+	for element := range k.List().Range(0, k.count) {
+		k.chargeChange(len(element))
 	}
 }

@@ -29,21 +29,14 @@ func appendElement(dst []byte, kind Type, member, value []byte) []byte {
 	return dst
 }
 
-// packedElements yields the elements of a packed value of any type, in canonical order.
-func (s *Store) packedElements(kind Type, packed []byte) iter.Seq2[[]byte, []byte] {
+// packedElements yields the elements of a packed hash, set or list.
+func packedElements(kind Type, packed []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(member, value []byte) bool) {
-		switch kind {
-		case TypeString:
-			yield(packed, nil)
-		case TypeSortedSet:
-			canonicalScores(s.unpackSortedSet(packed))(yield)
-		default:
-			for rest := packed; len(rest) > 0; {
-				var member, value []byte
-				member, value, rest = nextElement(kind, rest)
-				if !yield(member, value) {
-					return
-				}
+		for rest := packed; len(rest) > 0; {
+			var member, value []byte
+			member, value, rest = nextElement(kind, rest)
+			if !yield(member, value) {
+				return
 			}
 		}
 	}
@@ -87,7 +80,7 @@ func (k *Key) spreadIfFull() {
 	if k.kind == TypeList {
 		spreadList{k}.spreadPacked()
 	} else {
-		for member, value := range k.store().packedElements(k.kind, k.packed) {
+		for member, value := range packedElements(k.kind, k.packed) {
 			k.records.Put(k.tx.keep(k.memberKey(k.tx.keyBuffer[:0], k.records.Area, member)), records.Present(value))
 		}
 	}

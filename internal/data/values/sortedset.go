@@ -66,18 +66,6 @@ func (k *Key) saveSortedSet() {
 	}
 }
 
-// canonicalScores yields a set's members and stored scores in canonical order.
-func canonicalScores(set *zset.SortedSet) iter.Seq2[[]byte, []byte] {
-	return func(yield func(member, score []byte) bool) {
-		var stored [records.ScoreBytes]byte
-		for member, score := range set.ByHash(0) {
-			if !yield(member, records.AppendScore(stored[:0], score)) {
-				return
-			}
-		}
-	}
-}
-
 // Len counts the members.
 func (s SortedSet) Len() int { return s.key.count }
 

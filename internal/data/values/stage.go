@@ -12,7 +12,9 @@ import (
 // Call it off the core.
 func (s *Store) Stage(feed func(Visitor) error) (*records.Staged, error) {
 	return s.Store.Stage(func(state *records.State, sink *records.Sink) error {
-		return feed(&stager{packing: &s.packing, state: state, sink: sink})
+		into := &stager{packing: &s.packing, state: state, sink: sink}
+		into.list = listWriter{packing: &s.packing, list: &into.header, area: state.Area, put: sink.PutInOrder, putLoose: sink.Put}
+		return feed(into)
 	})
 }
 
@@ -54,10 +56,10 @@ func (s *stager) Element(element Element) (err error) {
 	h.count++
 	h.size += int64(len(element.Member) + len(value))
 	if h.spread() {
-		err = s.putMember(element.Member, value)
+		err = types[h.kind].stageSpread(s, element.Member, value)
 	} else {
 		s.held.add(Element{Member: element.Member, Value: value})
-		if h.kind != TypeString && !s.packing.fits(h) {
+		if !s.packing.fits(h) {
 			err = s.spread()
 		}
 	}
@@ -67,60 +69,52 @@ func (s *stager) Element(element Element) (err error) {
 	return err
 }
 
-func (s *stager) putMember(member, value []byte) error {
-	if s.header.kind == TypeList {
-		return s.list.add(member)
-	}
-	s.key = s.header.memberKey(s.key[:0], s.state.Area, member)
-	return s.sink.PutInOrder(s.key, value)
-}
-
 func (s *stager) spread() error {
-	s.header.generation, s.header.bundling = s.state.NewGeneration(), s.packing.bundlingFor(&s.header)
-	if s.header.kind == TypeList {
-		s.list = listWriter{
-			packing: s.packing, list: &s.header, area: s.state.Area,
-			put: s.sink.PutInOrder, putLoose: s.sink.Put, key: s.list.key, bundle: s.list.bundle,
-		}
-	}
+	s.header.generation, s.header.bundling, s.list.slot = s.state.NewGeneration(), s.packing.bundlingFor(&s.header), 0
 	for _, e := range s.held.elements {
-		if err := s.putMember(e.Member, e.Value); err != nil {
+		if err := types[s.header.kind].stageSpread(s, e.Member, e.Value); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// pack encodes the held elements, unless they turn out to need a record each.
-func (s *stager) pack() error {
-	switch kind := s.header.kind; kind {
-	case TypeString:
-		text := s.held.elements[0].Member
-		if len(text) > longestUncut {
-			return s.putChunks(text)
-		}
-		s.packed = append(s.packed, text...)
-	case TypeSortedSet:
-		set := zset.NewSortedSet()
-		for _, e := range s.held.elements {
-			set.Set(e.Member, records.ParseScore(e.Value))
-		}
-		packed, small := set.Packed()
-		if !small {
-			return s.spread()
-		}
-		s.packed = append(s.packed, packed...)
-	default:
-		for _, e := range s.held.elements {
-			s.packed = appendElement(s.packed, kind, e.Member, e.Value)
-		}
+func (s *stager) packText() error {
+	s.packed = append(s.packed, s.held.elements[0].Member...)
+	return nil
+}
+
+func (s *stager) packStrings() error {
+	for _, e := range s.held.elements {
+		s.packed = appendElement(s.packed, s.header.kind, e.Member, e.Value)
 	}
 	return nil
 }
 
-func (s *stager) putChunks(text []byte) error {
+// packScores may find that the set is too large after all.
+func (s *stager) packScores() error {
+	set := zset.NewSortedSet()
+	for _, e := range s.held.elements {
+		set.Set(e.Member, records.ParseScore(e.Value))
+	}
+	packed, small := set.Packed()
+	if !small {
+		return s.spread()
+	}
+	s.packed = append(s.packed, packed...)
+	return nil
+}
+
+func (s *stager) putMember(member, value []byte) error {
+	s.key = s.header.memberKey(s.key[:0], s.state.Area, member)
+	return s.sink.PutInOrder(s.key, value)
+}
+
+func (s *stager) putSlot(element, _ []byte) error { return s.list.add(element) }
+
+func (s *stager) putChunks(text, _ []byte) error {
 	h, slot := &s.header, int64(0)
-	h.generation, h.shift = s.state.NewGeneration(), wideShift
+	h.shift = wideShift
 	for chunk := range slices.Chunk(text, h.chunkSize()) {
 		s.key = s.state.Area.ElementKey(s.key[:0], h.generation, slot)
 		err := s.sink.PutInOrder(s.key, chunk)
@@ -135,10 +129,10 @@ func (s *stager) putChunks(text []byte) error {
 func (s *stager) finishKey() (err error) {
 	h, a := &s.header, s.state.Area
 	s.packed = s.packed[:0]
-	if !h.spread() {
-		err = s.pack()
-	} else if h.kind == TypeList {
-		err = s.list.flush()
+	if h.spread() {
+		err = s.list.flush() // which has nothing for other types
+	} else {
+		err = types[h.kind].stagePacked(s)
 	}
 	h.account(s.state, s.name, +1)
 	s.state.NextExpiry = earlier(s.state.NextExpiry, h.expiresAt)

@@ -28,13 +28,16 @@ type Packing struct {
 	StreamedElements int
 }
 
-// fits reports whether a collection is small enough for one record.
-func (p *Packing) fits(h *header) bool {
-	limit := p.Bytes
-	if h.kind == TypeList {
-		limit /= 4
-	}
-	return h.ordered || h.count <= p.Elements && h.size <= int64(limit)
+func (p *Packing) fits(h *header) bool { return types[h.kind].fits(p, h) }
+
+func (*Packing) fitsText(h *header) bool { return h.size <= longestUncut }
+
+func (p *Packing) fitsList(h *header) bool {
+	return h.count <= p.Elements && h.size <= int64(p.Bytes/4)
+}
+
+func (p *Packing) fitsMembers(h *header) bool {
+	return h.ordered || h.count <= p.Elements && h.size <= int64(p.Bytes)
 }
 
 // fitsUnchanged reports whether a new set that is likely to go cold may be one record until it next gains a member.
@@ -66,6 +69,8 @@ type Store struct {
 	// These are working memory for one call of a method, and never span a pause.
 	lookup    lookup
 	keyBuffer []byte
+	needs     records.Needs
+	hint      Hint
 	preview   previewBuffers
 }
 

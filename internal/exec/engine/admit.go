@@ -21,7 +21,7 @@ const (
 func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool {
 	defer survivePanic(id, func() { refuse(reply, errNotRun) })
 	if c.Kind == call.Restore {
-		return e.admitBatch(c, reply)
+		return e.admitBatch(e.store.Partition(id), c, reply)
 	}
 	if !e.decodeOrRefuse(c, reply) {
 		return false

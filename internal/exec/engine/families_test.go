@@ -3,6 +3,9 @@ package engine_test
 import (
 	"maps"
 	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
 // Each family_*_test.go gives the cases of one family of commands to the tests that go through the whole table.
@@ -36,4 +39,12 @@ func addType(cases typeCases) {
 func dumpCommand(kind, key string) []string {
 	at := slices.IndexFunc(valueTypes, func(cases typeCases) bool { return cases.name == kind })
 	return slices.Insert(slices.Clone(valueTypes[max(at, 0)].read), 1, key)
+}
+
+func TestEveryTypeHasItsCases(t *testing.T) {
+	for _, kind := range storetest.Types() {
+		if !slices.ContainsFunc(valueTypes, func(cases typeCases) bool { return cases.name == kind.String() }) {
+			t.Errorf("no family has called addType for %v", kind)
+		}
+	}
 }

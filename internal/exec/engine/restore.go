@@ -17,6 +17,7 @@ import (
 
 const (
 	errRestoring  command.Error = "LOADING the cluster is being restored from a backup"
+	errTypeTooNew command.Error = "ERR the backup has a type of value that needs a higher feature level; finish the upgrade first"
 	errSuperseded command.Error = "ERR this restore is over, or another has taken its place"
 	errBatchGap   command.Error = "ERR the partition lacks an earlier batch of this restore; run it again"
 )
@@ -62,13 +63,15 @@ func (e *Engine) loadForBatch(p *values.Partition, c *call.Call, ready func()) {
 
 // admitBatch keeps out of the log a batch that is stale, malformed or too much for the disk.
 // The restore command has checked that its sorted sets fit, before it closed the cluster.
-func (e *Engine) admitBatch(c *call.Call, reply *call.Reply) bool {
+func (e *Engine) admitBatch(p *values.Partition, c *call.Call, reply *call.Reply) bool {
 	batch := transfer.OpenBatch(c.Payload)
-	switch err := batch.Check(); {
+	switch level, err := batch.Check(); {
 	case !e.restore.UnderWay() || batch.Attempt != e.restore.Attempt:
 		refuse(reply, errSuperseded)
 	case err != nil:
 		refuse(reply, command.Error("ERR a batch is "+err.Error()))
+	case level > p.Settings().Level:
+		refuse(reply, errTypeTooNew)
 	case batch.Number == 0 && batch.Empty(): // it deletes the partition's keys, which may be what makes room
 		return true
 	case e.refusesGrowth(c) != "":
@@ -140,20 +143,7 @@ func (f *filler) Source(source transfer.Source) {
 
 func (f *filler) Key(name []byte, kind values.Type) { f.key, f.kind = f.tx.Key(name), kind }
 
-func (f *filler) Element(element values.Element) {
-	switch f.kind {
-	case values.TypeHash:
-		f.key.Hash().Put(element.Member, element.Value)
-	case values.TypeSet:
-		f.key.Set().Add(element.Member)
-	case values.TypeList:
-		f.key.List().Push(values.Tail, element.Member)
-	case values.TypeSortedSet:
-		f.key.SortedSet().Put(element.Member, element.Score)
-	default:
-		f.key.SetValue(element.Member)
-	}
-}
+func (f *filler) Element(element values.Element) { f.key.Add(f.kind, element) }
 
 func (f *filler) Piece(piece []byte) { f.key.Patch(f.key.Len(), piece) }
 

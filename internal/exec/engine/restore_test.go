@@ -65,6 +65,20 @@ func TestBatchesCountOnceAndInOrder(t *testing.T) {
 	n.expect("lrange list 0 -1", `*["a" "b"]`)
 }
 
+func TestABatchWaitsForTheLevelOfItsTypes(t *testing.T) {
+	// No type is that new, so one pretends to be. The test is not parallel.
+	traits := values.TypeList.Traits()
+	defer func(level clustermap.Level) { traits.Level = level }(traits.Level)
+	traits.Level = clustermap.NewestLevel
+	n := newBlankNode(t, engine.Options{})
+	n.changeSettings(func(s *clustermap.Settings) { s.Level-- })
+	n.setRestore(1)
+	n.expectBatch(batch(1, 0, values.TypeSet, 0, "a"), "")
+	n.expectBatch(batch(1, 1, values.TypeList, 0, "a"), "feature level")
+	n.changeSettings(func(*clustermap.Settings) {})
+	n.expectBatch(batch(1, 1, values.TypeList, 0, "a"), "")
+}
+
 func TestBatchesOfSortedSets(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.setRestore(1)

@@ -12,24 +12,14 @@ import (
 // element is valid until the next one.
 func (c *run) elementsOf(key *values.Key) iter.Seq[values.Element] {
 	return func(visit func(values.Element) bool) {
-		yield := func(element values.Element) bool {
+		unscored := !key.Type().Traits().Shape.Paired()
+		key.All(func(element values.Element) bool {
 			c.Tx.VisitOne(len(element.Member) + len(element.Value))
+			if unscored {
+				element.Score = 1
+			}
 			return visit(element)
-		}
-		member := func(name []byte) bool { return yield(values.Element{Member: name, Score: 1}) }
-		switch key.Type() {
-		case values.TypeHash:
-			key.Hash().All()(func(name, value []byte) bool { return yield(values.Element{Member: name, Value: value}) })
-		case values.TypeSet:
-			key.Set().All()(member)
-		case values.TypeList:
-			key.List().Range(0, key.Len())(member)
-		case values.TypeSortedSet:
-			key.SortedSet().Range(0, key.Len(), false)(func(name []byte, score float64) bool {
-				return yield(values.Element{Member: name, Score: score})
-			})
-		default:
-		}
+		})
 	}
 }
 

@@ -3,7 +3,6 @@ package handler
 import (
 	"bytes"
 
-	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -100,15 +99,9 @@ func object(c *run) {
 	switch key := c.Tx.Key(c.args[2]); {
 	case !exists(key):
 		c.null()
-	case key.Type() == values.TypeString:
-		c.text("raw")
 	case key.Len() <= longestListpack:
-		c.text("listpack")
-	case key.Type() == values.TypeList:
-		c.text("quicklist")
-	case key.Type() == values.TypeSortedSet:
-		c.text("skiplist")
+		c.text(key.Type().Traits().Encodings[0])
 	default:
-		c.text("hashtable")
+		c.text(key.Type().Traits().Encodings[1])
 	}
 }

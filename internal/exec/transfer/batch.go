@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A transfer's payload travels through a partition as a command's does. Its first
@@ -105,7 +106,7 @@ func (b *Builder) Key(name []byte, kind values.Type) {
 // Element implements Items.
 func (b *Builder) Element(element values.Element) {
 	b.payload = wire.AppendBytes(append(b.payload, itemElement), element.Member)
-	if b.kind == values.TypeSortedSet {
+	if b.kind.Traits().Shape == values.Scores {
 		b.payload = wire.AppendUint(b.payload, math.Float64bits(element.Score))
 	} else {
 		b.payload = wire.AppendBytes(b.payload, element.Value)
@@ -180,12 +181,17 @@ func (b Batch) FirstKey() (name []byte) {
 // Empty reports whether the batch has no items.
 func (b Batch) Empty() bool { return b.in.Len() == 0 }
 
-// Check returns the error that Walk would find in the batch itself.
-func (b Batch) Check() error { return b.Walk(ignored{}) }
+// Check returns the error that Walk would find in the batch itself, and the level that its types need.
+func (b Batch) Check() (clustermap.Level, error) {
+	var level clustermap.Level
+	err := b.Walk(ignored{&level})
+	return level, err
+}
 
-type ignored struct{}
+type ignored struct{ level *clustermap.Level }
 
-func (ignored) Key([]byte, values.Type)      {}
+func (i ignored) Key(_ []byte, kind values.Type) { *i.level = max(*i.level, kind.Traits().Level) }
+
 func (ignored) Element(values.Element)       {}
 func (ignored) Piece([]byte)                 {}
 func (ignored) Unordered()                   {}
@@ -202,7 +208,8 @@ func (b Batch) Walk(items Items) error {
 		switch item := in.Uint(); {
 		case item == itemKey:
 			name, number := in.Bytes(), in.Uint()
-			if kind = values.Type(number); number == 0 || number > uint64(values.TypeSortedSet) {
+			var known bool
+			if kind, known = values.ParseType(number); !known {
 				return wire.ErrMalformed
 			}
 			items.Key(name, kind)
@@ -210,9 +217,9 @@ func (b Batch) Walk(items Items) error {
 			if element := readElement(in, kind); in.Err() == nil {
 				items.Element(element)
 			}
-		case item == itemPiece && kind == values.TypeString:
+		case item == itemPiece && kind.Traits().Shape == values.Text:
 			items.Piece(in.Bytes())
-		case item == itemUnordered && kind == values.TypeHash:
+		case item == itemUnordered && kind.Traits().KeepsOrder:
 			items.Unordered()
 		case item == itemEndOfKey && kind != values.TypeNone:
 			kind = values.TypeNone
@@ -236,7 +243,7 @@ func (b Batch) Walk(items Items) error {
 
 func readElement(in *wire.Reader, kind values.Type) values.Element {
 	element := values.Element{Member: in.Bytes()}
-	if kind != values.TypeSortedSet {
+	if kind.Traits().Shape != values.Scores {
 		element.Value = in.Bytes()
 		return element
 	}

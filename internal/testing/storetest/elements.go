@@ -41,26 +41,15 @@ func ElementsOf(k *values.Key) (all []string) {
 
 // Walk visits a key's elements through its iterators.
 func Walk(k *values.Key, visit func(values.Element)) {
-	switch k.Type() {
-	case values.TypeString:
-		visit(values.Element{Member: k.Value()})
-	case values.TypeHash:
-		for field, value := range k.Hash().All() {
-			visit(values.Element{Member: field, Value: value})
-		}
-	case values.TypeSet:
-		for member := range k.Set().All() {
-			visit(values.Element{Member: member})
-		}
-	case values.TypeList:
-		for element := range k.List().Range(0, k.Len()) {
-			visit(values.Element{Member: element})
-		}
-	default:
-		for member, score := range k.SortedSet().Range(0, k.Len(), false) {
-			visit(values.Element{Member: member, Score: score})
-		}
+	k.All(func(e values.Element) bool { visit(e); return true })
+}
+
+// Types lists every type that a key can have.
+func Types() (all []values.Type) {
+	for kind, valid := values.ParseType(1); valid; kind, valid = values.ParseType(uint64(kind) + 1) {
+		all = append(all, kind)
 	}
+	return all
 }
 
 // MemberAt returns a copy of the member at a rank.

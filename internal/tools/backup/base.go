@@ -43,20 +43,20 @@ func (b *base) fetch(ctx context.Context, primaries *primaryClient, request tran
 // baseReader is the values.Visitor that takes note of a base as it passes.
 type baseReader struct {
 	begin          func(clustermap.Position) error
-	isSortedSet    bool
+	elementMemory  int64
 	sortedSetBytes int64
 }
 
 func (r *baseReader) Begin(partition values.PartitionInfo) error { return r.begin(partition.Applied) }
 
 func (r *baseReader) Key(key values.KeyInfo) error {
-	r.isSortedSet = key.Type == values.TypeSortedSet
+	r.elementMemory = key.Type.Traits().ElementMemory
 	return nil
 }
 
 func (r *baseReader) Element(element values.Element) error {
-	if r.isSortedSet {
-		r.sortedSetBytes += int64(len(element.Member)) + sortedMemberBytes
+	if r.elementMemory > 0 {
+		r.sortedSetBytes += int64(len(element.Member)) + r.elementMemory
 	}
 	return nil
 }

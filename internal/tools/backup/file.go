@@ -27,9 +27,9 @@ type tally struct {
 	keys, requests int64
 	generation     uint32
 	largest        largestSets // nil if they don't matter
-	// sortedSet is the key being read, if isSortedSet.
-	sortedSet   sortedSetSize
-	isSortedSet bool
+	// sortedSet is the key being read, if its type has an elementMemory.
+	sortedSet     sortedSetSize
+	elementMemory int64
 }
 
 func (t *tally) Begin(partition values.PartitionInfo) error {
@@ -39,18 +39,18 @@ func (t *tally) Begin(partition values.PartitionInfo) error {
 
 func (t *tally) Key(key values.KeyInfo) error {
 	t.keys++
-	t.isSortedSet = key.Type == values.TypeSortedSet
-	if t.isSortedSet {
+	t.elementMemory = key.Type.Traits().ElementMemory
+	if t.elementMemory > 0 {
 		t.sortedSet = sortedSetSize{name: string(key.Name), slot: clustermap.SlotOf(key.Name)}
 	}
 	return nil
 }
 
 func (t *tally) Element(element values.Element) error {
-	if !t.isSortedSet {
+	if t.elementMemory == 0 {
 		return nil
 	}
-	t.sortedSet.bytes += int64(len(element.Member)) + sortedMemberBytes
+	t.sortedSet.bytes += int64(len(element.Member)) + t.elementMemory
 	if t.largest != nil {
 		t.largest.note(t.sortedSet)
 	}

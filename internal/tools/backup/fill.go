@@ -192,7 +192,7 @@ func (d *dealer) Element(element values.Element) error {
 		return nil
 	}
 	var rest []byte
-	if d.key.Type == values.TypeString && len(element.Member) > pieceBytes {
+	if d.key.Type.Traits().Shape == values.Text && len(element.Member) > pieceBytes {
 		element.Member, rest = element.Member[:pieceBytes], element.Member[pieceBytes:]
 	}
 	t.batch.Element(element)
@@ -203,7 +203,7 @@ func (d *dealer) Element(element values.Element) error {
 		t.batch.Piece(piece)
 	}
 	if d.key.Elements--; d.key.Elements == 0 {
-		if d.key.Type == values.TypeHash && !d.key.Ordered {
+		if d.key.Type.Traits().KeepsOrder && !d.key.Ordered {
 			t.batch.Unordered()
 		}
 		t.batch.EndKey(d.key.ExpiresAt, d.key.Frozen)

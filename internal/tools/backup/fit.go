@@ -15,9 +15,6 @@ import (
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
-// sortedMemberBytes is about what a member of a sorted set takes in memory, besides its name.
-const sortedMemberBytes = 54
-
 // sortedSetSize is the memory that one sorted set needs.
 type sortedSetSize struct {
 	name  string

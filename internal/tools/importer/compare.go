@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/data/values"
 )
 
 // A header is what Tallow holds under a key's name, apart from the elements.
@@ -61,7 +62,7 @@ func (im *importer) hasElements(ctx context.Context, key *sourceKey, name string
 			}
 		}
 		compared += key.kind.count(piece)
-		im.elements.Add(int64(len(piece) / key.kind.width))
+		im.elements.Add(int64(len(piece) / key.kind.width()))
 	}
 	if onePage || key.kind.isIndexed() { // only a scan of several steps can repeat elements
 		return heldLength == int64(compared), nil
@@ -72,7 +73,7 @@ func (im *importer) hasElements(ctx context.Context, key *sourceKey, name string
 
 // comparePiece takes the elements from position start on.
 func (im *importer) comparePiece(ctx context.Context, key *sourceKey, name string, piece []string, start int) (bool, error) {
-	width, count := key.kind.width, key.kind.count(piece)
+	width, count := key.kind.width(), key.kind.count(piece)
 	if count == 0 {
 		return true, nil
 	}
@@ -90,7 +91,7 @@ func (im *importer) comparePiece(ctx context.Context, key *sourceKey, name strin
 		return false, nil
 	case err != nil:
 		return false, err
-	case key.kind == stringKind:
+	case key.kind.is(values.Text):
 		return key.kind.matches(reply, piece[0]), nil
 	case reply.Len() != count:
 		return false, nil
@@ -105,11 +106,11 @@ func (im *importer) comparePiece(ctx context.Context, key *sourceKey, name strin
 
 // matches compares an answer to lookUp with the last string of the source's element.
 func (k *kind) matches(held client.Reply, want string) bool {
-	switch k {
-	case setKind:
+	switch {
+	case k.is(values.Members):
 		present, _ := held.Int()
 		return present == 1
-	case sortedKind:
+	case k.is(values.Scores):
 		score, err := held.Float()
 		wantScore, wantErr := strconv.ParseFloat(want, 64)
 		return err == nil && wantErr == nil && score == wantScore

@@ -179,7 +179,7 @@ func (im *importer) workOnKey(ctx context.Context, key *sourceKey, work func(con
 // shareOf has large sorted sets go one at a time. A node holds each whole, so several might evict each other at every piece.
 func shareOf(key *sourceKey) int64 {
 	const largeBoard = 100_000
-	if key.kind == sortedKind && key.length >= largeBoard {
+	if key.kind.Traits().ElementMemory > 0 && key.length >= largeBoard {
 		return largeBytes
 	}
 	return int64(min(max(key.elementBytes(), pageBytes), largeBytes))

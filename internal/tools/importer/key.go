@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -26,35 +28,50 @@ const (
 	pieceBytes = 128 << 10
 )
 
-// A kind holds the commands for one of the five types. A string's elements are its bytes.
+// A kind has the commands for one type. A string's elements are its bytes.
 type kind struct {
+	values.Type
 	read, write string
 	// lookUp finds the named elements, and length counts all of them.
 	lookUp, length string
-	// width is the number of strings in an element.
-	width int
 }
 
-var (
-	stringKind = &kind{"GETRANGE", "APPEND", "GETRANGE", "STRLEN", 1}
-	hashKind   = &kind{"HSCAN", "HSET", "HMGET", "HLEN", 2}
-	setKind    = &kind{"SSCAN", "SADD", "SMISMEMBER", "SCARD", 1}
-	listKind   = &kind{"LRANGE", "RPUSH", "LRANGE", "LLEN", 1}
-	sortedKind = &kind{"ZSCAN", "ZADD", "ZMSCORE", "ZCARD", 2}
+var kinds = []*kind{
+	{values.TypeString, "GETRANGE", "APPEND", "GETRANGE", "STRLEN"},
+	{values.TypeHash, "HSCAN", "HSET", "HMGET", "HLEN"},
+	{values.TypeSet, "SSCAN", "SADD", "SMISMEMBER", "SCARD"},
+	{values.TypeList, "LRANGE", "RPUSH", "LRANGE", "LLEN"},
+	{values.TypeSortedSet, "ZSCAN", "ZADD", "ZMSCORE", "ZCARD"},
+}
 
-	kinds = map[string]*kind{"string": stringKind, "hash": hashKind, "set": setKind, "list": listKind, "zset": sortedKind}
-)
+// kindNamed returns nil for a type that Tallow lacks.
+func kindNamed(name string) *kind {
+	if at := slices.IndexFunc(kinds, func(k *kind) bool { return k.String() == name }); at >= 0 {
+		return kinds[at]
+	}
+	return nil
+}
+
+func (k *kind) is(shape values.Shape) bool { return k.Traits().Shape == shape }
+
+// width is the number of strings in an element.
+func (k *kind) width() int {
+	if k.Traits().Shape.Paired() {
+		return 2
+	}
+	return 1
+}
 
 // count returns the number of elements in a page or piece.
 func (k *kind) count(texts []string) int {
-	if k == stringKind {
+	if k.is(values.Text) {
 		return len(texts[0])
 	}
-	return len(texts) / k.width
+	return len(texts) / k.width()
 }
 
 // isIndexed reports whether elements are read by their position.
-func (k *kind) isIndexed() bool { return k == stringKind || k == listKind }
+func (k *kind) isIndexed() bool { return k.Traits().Shape.Positional() }
 
 var (
 	errVanished = errors.New("the key left the source, or changed, while it was being read")
@@ -85,7 +102,7 @@ func (k *sourceKey) elementBytes() int { return max(k.bytes/max(k.length, 1), 1)
 
 func (k *sourceKey) pageElements() int {
 	switch {
-	case k.kind == stringKind:
+	case k.kind.is(values.Text):
 		return pieceBytes
 	case k.bytes == 0:
 		return blindPageElements
@@ -95,7 +112,7 @@ func (k *sourceKey) pageElements() int {
 
 func (k *sourceKey) nextRead() []any {
 	switch {
-	case k.kind == stringKind && k.length <= pieceBytes:
+	case k.kind.is(values.Text) && k.length <= pieceBytes:
 		return []any{"GET", k.name} // which tells an empty string from a deleted one
 	case k.kind.isIndexed():
 		return []any{k.kind.read, k.name, k.read, k.read + k.pageElements() - 1}
@@ -114,14 +131,14 @@ func (k *sourceKey) takePage(result *redis.Cmd) error {
 	count := k.kind.count(k.page)
 	k.read += count
 	switch {
-	case k.kind == stringKind && k.length <= pieceBytes:
+	case k.kind.is(values.Text) && k.length <= pieceBytes:
 	case k.kind.isIndexed() && count == k.pageElements():
 		k.cursor = strconv.Itoa(k.read)
-	case k.kind == stringKind && k.read != k.length, k.read == 0 && k.finished():
+	case k.kind.is(values.Text) && k.read != k.length, k.read == 0 && k.finished():
 		return errVanished
 	}
 	for i, text := range k.page {
-		isMember := !k.kind.isIndexed() && i%k.kind.width == 0
+		isMember := !k.kind.isIndexed() && i%k.kind.width() == 0
 		if len(text) > resp.MaxArgumentBytes || isMember && len(text) > command.MaxMemberBytes {
 			return errTooLarge
 		}
@@ -133,10 +150,10 @@ func (k *sourceKey) takePage(result *redis.Cmd) error {
 func (k *sourceKey) takeSize(length, usage *redis.Cmd) (err error) {
 	k.length, err = length.Int()
 	k.bytes, _ = usage.Int()
-	if k.kind == stringKind {
+	if k.kind.is(values.Text) {
 		k.bytes = k.length
 	}
-	if len(k.name) > command.MaxKeyBytes || k.kind == stringKind && k.length > resp.MaxArgumentBytes {
+	if len(k.name) > command.MaxKeyBytes || k.kind.is(values.Text) && k.length > resp.MaxArgumentBytes {
 		return errTooLarge
 	}
 	return sourceError(err)
@@ -181,8 +198,8 @@ func (k *sourceKey) small() bool {
 
 // pieceLength returns how many of the strings make the next write.
 func (k *sourceKey) pieceLength(texts []string) (length int) {
-	for bytes := 0; length < len(texts) && bytes < pieceBytes; length += k.kind.width {
-		bytes += len(texts[length]) + len(texts[length+k.kind.width-1])*(k.kind.width-1)
+	for bytes := 0; length < len(texts) && bytes < pieceBytes; length += k.kind.width() {
+		bytes += len(texts[length]) + len(texts[length+k.kind.width()-1])*(k.kind.width()-1)
 	}
 	return length
 }
@@ -228,7 +245,7 @@ func (k *sourceKey) rewind(ctx context.Context) {
 
 // writeCommand adds a piece to the key called name.
 func (k *sourceKey) writeCommand(name string, piece []string) client.Command {
-	if k.kind != sortedKind {
+	if !k.kind.is(values.Scores) {
 		return client.Command{k.kind.write, name, piece}
 	}
 	scoresFirst := make([]string, len(piece))

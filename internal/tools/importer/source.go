@@ -216,7 +216,7 @@ func (s *source) describe(ctx context.Context, names []string) (keys []*sourceKe
 		typeName, typeErr := answers[i][0].Text()
 		left, leftErr := answers[i][1].Int64()
 		at, atErr := answers[i][2].Int64()
-		key := &sourceKey{source: s, name: name, typeName: typeName, kind: kinds[typeName], cursor: "0"}
+		key := &sourceKey{source: s, name: name, typeName: typeName, kind: kindNamed(typeName), cursor: "0"}
 		if s.freezes {
 			key.frozen, err = answers[i][3].Bool()
 		}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/semaphore"
+
+	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
 // failingServer answers every command with one error.
@@ -42,7 +44,7 @@ func TestWritesDuringAnEarlierSaveDoNotCountAgainstTheComparison(t *testing.T) {
 
 func TestLargeBoardsAreImportedOneAtATime(t *testing.T) {
 	for key, atOnce := range map[*sourceKey]int64{
-		{kind: sortedKind, length: 800_000}: 1, {kind: sortedKind, length: 10_000}: 16, {kind: hashKind, length: 800_000}: 16,
+		{kind: kindNamed("zset"), length: 800_000}: 1, {kind: kindNamed("zset"), length: 10_000}: 16, {kind: kindNamed("hash"), length: 800_000}: 16,
 	} {
 		im, got := &importer{large: semaphore.NewWeighted(largeBytes)}, int64(1)
 		err := im.workOnKey(t.Context(), key, func(context.Context, *sourceKey) error {
@@ -56,6 +58,14 @@ func TestLargeBoardsAreImportedOneAtATime(t *testing.T) {
 		})
 		if err != nil || got != atOnce {
 			t.Errorf("%d elements by %s: %d at once (error: %v)", key.length, key.kind.write, got, err)
+		}
+	}
+}
+
+func TestEveryTypeCanBeImported(t *testing.T) {
+	for _, kind := range storetest.Types() {
+		if kindNamed(kind.String()) == nil {
+			t.Errorf("a %v has no commands in kinds", kind)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -27,7 +28,7 @@ const (
 func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) error {
 	fill := key.writeCommand(key.name, key.page)
 	if key.small() {
-		im.elements.Add(int64(len(key.page) / key.kind.width))
+		im.elements.Add(int64(len(key.page) / key.kind.width()))
 	} else {
 		draft := draftName(key.name)
 		defer im.discard(ctx, draft)
@@ -75,7 +76,7 @@ func (im *importer) writeDraft(ctx context.Context, key *sourceKey, draft string
 			return err
 		}
 		begun = true
-		im.elements.Add(int64(len(piece) / key.kind.width))
+		im.elements.Add(int64(len(piece) / key.kind.width()))
 	}
 	return nil
 }
@@ -94,10 +95,10 @@ func (k *sourceKey) withoutLongValue(draft string, piece []string) ([]string, cl
 	}
 	last := len(piece) - 1
 	emptied := append(slices.Clone(piece[:last]), "")
-	switch k.kind.write {
-	case "HSET":
+	switch {
+	case k.kind.is(values.Fields):
 		return emptied, client.Command{"HSET", draft, piece[last-1], piece[last]}
-	case "RPUSH":
+	case k.kind.is(values.Sequence):
 		return emptied, client.Command{"LSET", draft, -1, piece[last]}
 	}
 	return piece, nil
