@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -32,7 +31,6 @@ type Caller struct {
 	inPieces   bool
 	turn       turns.Turn
 	takesTurns bool
-	spent      time.Duration
 	watches    []Command // an IFUNCHANGED for each watched key
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -60,22 +61,26 @@ func TestCheckGivesAPopNoMoreTime(t *testing.T) {
 	}
 }
 
-func TestTimeSpentAtTheGatewayCountsTowardsTheTimeout(t *testing.T) {
-	f := newFakeCluster(t)
-	f.showsChecks.Store(true)
-	c := f.client(Options{QuietAfter: time.Hour})
-	stream := c.Stream().InTurn(firstTurn()).HavingSpent(c.options.Timeout / 2)
-	popped := send(t, stream, "LPOP", "k")
-	f.nodes[0].expect("EXISTS k")
-	c.mu.Lock()
-	for _, l := range c.lanes {
-		if l.key.isOfStream() && !l.isOverdue(l.requests.head, now()+c.options.Timeout/2) {
-			t.Error("the pop has more than the rest of its time")
+func TestExpiredWriteGetsItsNodesWord(t *testing.T) {
+	for word, want := range map[string]string{"-UNKNOWN": "UNKNOWN", "-TRYAGAIN": "CLUSTERDOWN"} {
+		f := newFakeCluster(t)
+		c := f.client(Options{QuietAfter: time.Hour})
+		stream := c.Stream().InTurn(firstTurn())
+		written := send(t, stream, "INCR", "k")
+		write := f.nodes[0].expect("INCR k")
+		c.mu.Lock()
+		c.starvedUntil = now() + patience // so that the node is not taken for silent
+		c.unlock()
+		stream.ExpireTurns(clustermap.SlotOf("k"), 1)
+		if asked := receive(t, f.cancels); asked.args[1] != "EXPIRE" {
+			t.Errorf("the node was told %s", asked.args)
+		}
+		write.reply(word)
+		_ = written.wantError(t, want)
+		if resends := c.Stats().Resends; resends > 0 {
+			t.Errorf("the expired write was sent %d more times", resends)
 		}
 	}
-	c.unlock()
-	age(c, patience)
-	_ = popped.wantError(t, "CLUSTERDOWN")
 }
 
 func TestUnansweredProbeIsASignOfAnOutage(t *testing.T) {

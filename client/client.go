@@ -243,7 +243,6 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 		}
 		c.router.borrow()
 		now := r.submitted
-		r.submitted -= r.spent
 		c.reconnect(now)
 		c.router.refresh(now)
 		c.enqueue(r, now)

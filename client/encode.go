@@ -64,7 +64,7 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 		parsed.Version, parsed.HasVersion = c.version, true
 	}
 	r.slot, r.stream, r.turn, r.inPieces = slot, c.stream, c.turn, c.inPieces
-	r.takesTurns, r.spent = c.takesTurns, c.spent
+	r.takesTurns = c.takesTurns
 	r.note(&parsed)
 	if r.write {
 		c.identify(r, &parsed)
@@ -81,7 +81,7 @@ func (c *Caller) encodeBlock(r *request, commands []Command) error {
 		return errVersionOnBlock
 	}
 	r.slot, r.stream, r.turn, r.inPieces, r.guarded = c.home, c.stream, c.turn, c.inPieces, len(c.watches) > 0
-	r.takesTurns, r.spent = c.takesTurns, c.spent
+	r.takesTurns = c.takesTurns
 	block, err := r.parseBlock(slices.Concat(c.watches, commands))
 	if err != nil {
 		return err

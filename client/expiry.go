@@ -2,8 +2,10 @@ package client
 
 import (
 	"fmt"
+	"strconv"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -17,6 +19,9 @@ const longestRun = 5 * time.Minute
 
 // recallGrace is how long a node may be silent about a recalled write. Stock clients outwait a gateway by a second.
 const recallGrace = 750 * time.Millisecond
+
+// expiryGrace replaces recallGrace for an expired request whose node was silent already.
+const expiryGrace = 200 * time.Millisecond
 
 // promptInterval is how often such a node is asked for a sign of life, since it has nothing to say while it runs a long write.
 const promptInterval = 50 * time.Millisecond
@@ -37,6 +42,7 @@ func (l *lane) expire(now instant) {
 func (l *lane) dropOverdue(now instant) {
 	first := l.requests.head
 	if first != nil && l.isOverdue(first, now) && l.key.isOfStream() {
+		l.spreadExpiry(now)
 		for r := l.requests.tail; r != nil; r = r.prev {
 			if l.isAwaited(r, now) {
 				first = r.next
@@ -54,14 +60,27 @@ func (l *lane) dropOverdue(now instant) {
 		case !l.isOverdue(r, now) || l.recall(r, now):
 			return
 		case !l.isAwaited(r, now):
-			err := l.timeoutError()
+			err := l.timeoutError(r)
 			l.giveUp(r, err, err)
 		}
 	}
 }
 
+// spreadExpiry expires a whole stream once its first request has expired and is about to fail. One that is awaited would keep that waiting.
+func (l *lane) spreadExpiry(now instant) {
+	if first := l.requests.head; first.expired && !l.recall(first, now) {
+		for r := range l.requests.all {
+			r.expired = true
+		}
+	}
+}
+
 func (l *lane) isOverdue(r *request, now instant) bool {
-	return now-r.submitted > l.client.options.Timeout && now >= l.sparedUntil
+	timeout := l.client.options.Timeout
+	if r.expired {
+		return now >= l.sparedUntil-max(timeout-recallGrace, 0)
+	}
+	return now-r.submitted > timeout && now >= l.sparedUntil
 }
 
 // isAwaited reports whether a request goes on beyond its timeout: its reply is arriving, a node may be running it,
@@ -86,14 +105,14 @@ func (l *lane) mayOutlastTimeout(r *request, now instant) bool {
 // recall asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports
 // whether to wait for the node's word: that comes at once if the write is held or can't commit, and otherwise with its reply.
 func (l *lane) recall(r *request, now instant) bool {
-	if !r.takesTurns || !r.inFlight || !r.write {
+	if !r.inFlight || !r.expired && (!r.takesTurns || !r.write) {
 		return false
 	}
 	if r.recalledAt == 0 {
 		r.recalledAt = now
-		l.conn.cancel(r)
+		l.conn.recall(r)
 	}
-	if c := l.conn; r.lengthy && now-max(r.recalledAt, c.heard, c.promptedAt) >= promptInterval {
+	if c := l.conn; (r.lengthy || r.expired) && now-max(r.recalledAt, c.heard, c.promptedAt) >= promptInterval {
 		c.promptedAt = now
 		c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
 	}
@@ -102,7 +121,49 @@ func (l *lane) recall(r *request, now instant) bool {
 
 // awaitsWord reports whether the node of a recalled write is still heard from. While this process was short of CPU, it could not be.
 func (l *lane) awaitsWord(r *request, now instant) bool {
-	return now-max(r.recalledAt, l.conn.heard, l.client.starvedUntil) < recallGrace && now-r.recalledAt < longestRun
+	grace := recallGrace
+	if r.expired {
+		grace = expiryGrace
+	}
+	isHeard := now-max(l.conn.heard, l.client.starvedUntil) < recallGrace
+	return now-r.recalledAt < grace || isHeard && now-r.recalledAt < longestRun
+}
+
+func (c *conn) recall(r *request) {
+	if !r.expired {
+		c.cancel(r)
+		return
+	}
+	c.ask(resp.AppendCommand(nil, "TALLOW", "EXPIRE", strconv.Itoa(r.firstTag+r.commands-1)), ignoreReply)
+}
+
+// ExpireTurns is for Tallow's gateway, whose client can wait no longer. It ends the time of the stream's requests to a slot's
+// partition, up to the one whose turn has that number. Each gets its node's word, if the node gives that at once or is running it.
+func (c Caller) ExpireTurns(slot clustermap.Slot, number uint64) {
+	c.client.mu.Lock()
+	defer c.client.unlock()
+	key := keyOfLane(noStream, unrouted)
+	if routes := c.client.router.routes; routes != nil {
+		key = keyOfLane(c.stream, routes.partition(slot))
+	}
+	l := c.client.lanes[key]
+	if l == nil {
+		return
+	}
+	for r := range l.requests.all {
+		if r.stream != c.stream {
+			continue
+		}
+		if r.turn.Number > number {
+			break
+		}
+		if r.expired = true; l.partition == unrouted {
+			l.giveUp(r, l.timeoutError(r), errOutOfTurn)
+		}
+	}
+	if l.partition == unrouted {
+		l.advance(now())
+	}
 }
 
 // dropCancelled gives up the requests whose context has ended.
@@ -119,8 +180,11 @@ func (l *lane) dropCancelled(now instant) {
 	}
 }
 
-func (l *lane) timeoutError() error {
+func (l *lane) timeoutError(r *request) error {
 	err := ErrUnavailable + Error(" no node served the request within "+l.client.options.Timeout.String())
+	if r.expired {
+		err = ErrUnavailable + " no node served the request before its client might resend it"
+	}
 	last := l.lastError
 	if l.partition == unrouted {
 		last = l.client.router.lastError

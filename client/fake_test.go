@@ -201,7 +201,7 @@ func (n *fakeNode) dispatch(c call) {
 		case n.cluster.watches <- c:
 		default:
 		}
-	case strings.HasPrefix(text, "TALLOW CANCEL"):
+	case strings.HasPrefix(text, "TALLOW CANCEL"), strings.HasPrefix(text, "TALLOW EXPIRE"):
 		c.reply("+OK")
 		select {
 		case n.cluster.cancels <- c:

@@ -180,7 +180,7 @@ func (l *lane) sendUnsent(justServed bool, now instant) {
 			l.client.stats.Resends++
 		}
 		l.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
-		r.recalledAt, r.sentLate = 0, now-r.submitted > l.client.options.Timeout
+		r.recalledAt, r.sentLate = 0, r.expired || now-r.submitted > l.client.options.Timeout
 		l.inFlight++
 		if r.holdsWrites() {
 			l.reads++

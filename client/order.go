@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -19,12 +18,6 @@ const errOutOfTurn = Error(command.ErrOutOfTurn)
 // Such streams also take turns on a crowded connection, and a request's Timeout begins again as the one before it is served.
 func (c Caller) InTurn(turn turns.Turn) Caller {
 	c.turn, c.takesTurns = turn, true
-	return c
-}
-
-// HavingSpent is for Tallow's gateway, which has kept a request waiting. That counts towards its timeout, but for the last eighth.
-func (c Caller) HavingSpent(wait time.Duration) Caller {
-	c.spent = min(wait, c.client.options.Timeout-c.client.options.Timeout/8)
 	return c
 }
 

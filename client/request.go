@@ -35,7 +35,6 @@ type request struct {
 	lengthy   bool // it may stream a large result, which takes seconds
 	inPieces  bool // its caller takes a LongReply
 	submitted instant
-	spent     time.Duration // of its timeout, before it came here
 	// ownID says that the client made the request ID, and dated it by dating.
 	ownID  bool
 	dating dating
@@ -62,6 +61,7 @@ type request struct {
 	sentBefore bool
 	sentLate   bool       // this attempt began after the timeout
 	urgent     bool       // see Urge
+	expired    bool       // see ExpireTurns
 	hasRun     bool       // a node has offered its long reply
 	recalledAt instant    // when its node was asked to refuse this attempt
 	doubtful   bool       // it is a write, and an earlier attempt may take effect
@@ -118,10 +118,11 @@ func (r *request) deliver() {
 // mayResend reports whether another attempt can neither repeat a write nor pass an earlier request.
 func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len(r.id) > 0) }
 
-// mayBeRepeatedBlindly reports whether it is a gateway's write whose client has no request ID, and has no part of the reply yet.
-// If that client hears nothing for long, it may send the write again, and both would run.
+// mayBeRepeatedBlindly reports whether it is a gateway's write whose client has no request ID, or holds up such a write's reply,
+// and has no part of its own reply yet. If that client hears nothing for long, it may send the write again, and both would run.
 func (r *request) mayBeRepeatedBlindly() bool {
-	return r.takesTurns && (r.ownID || r.write && len(r.id) == 0) && !r.hasRun
+	isPlainWrite := r.ownID || r.write && len(r.id) == 0
+	return (r.takesTurns && isPlainWrite || r.expired) && !r.hasRun
 }
 
 // holdsWrites reports whether its stream's writes must wait for its reply. A write can be refused for its size

@@ -14,10 +14,13 @@ import (
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
+// defaultRequestTimeout ends before the 5 s after which go-redis hangs up.
+const defaultRequestTimeout = 4 * time.Second
+
 type gatewayCommand struct {
 	Listen         listenAddress `required:"" placeholder:"HOST:PORT" help:"Where clients connect."`
 	Seeds          addressList   `required:"" placeholder:"ADDRS" help:"Client addresses of some nodes, as host:port,host:port,..."`
-	RequestTimeout time.Duration `default:"4s" help:"How long to try a request, across failovers, before giving up. Keep it below the timeout after which your clients resend."`
+	RequestTimeout time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s, and 1.5s for a write without a request ID). If you set it, it holds for both: keep it a second below the timeout after which your clients resend."`
 	MaxConnections uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
 	Buffers        byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
 
@@ -59,15 +62,16 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	debug.SetMemoryLimit(min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
-		Cluster: client.Options{Seeds: c.Seeds, Password: string(c.Password), TLS: clientTLS, Timeout: c.RequestTimeout},
+		Cluster: client.Options{Seeds: c.Seeds, Password: string(c.Password), TLS: clientTLS, Timeout: cmp.Or(c.RequestTimeout, defaultRequestTimeout)},
 		Sockets: files.Clients + files.Links,
 		Clients: conn.Config{
-			Password:       string(c.Password),
-			TLS:            serverTLS,
-			Version:        version(),
-			MaxConnections: min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients),
-			BufferBytes:    buffers,
-			Logger:         logger,
+			Password:          string(c.Password),
+			TLS:               serverTLS,
+			Version:           version(),
+			MaxConnections:    min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients),
+			BufferBytes:       buffers,
+			PlainWriteTimeout: cmp.Or(c.RequestTimeout, conn.DefaultPlainWriteTimeout),
+			Logger:            logger,
 		},
 	})
 }

@@ -33,31 +33,32 @@ type Call struct {
 	// Resume sends on a call that has not been let Pass, or finishes it with the refusal. Submit needs none.
 	Resume func(refusal error)
 
-	conn                         *Conn
-	nextReply                    *Call
-	previousStarted, nextStarted *Call
-	tag                          int64
-	protocol                     resp.Protocol
-	startedAt, clockAtStart      time.Duration
-	bytes                        int // counted in the conn's callBytes
-	requestBytes                 int // the part of those that its request takes
-	answered                     bool
-	pulling                      bool   // its stream's next piece is being made, or its reply rendered
-	estimated                    bool   // it counts in a replyEstimate
-	isPiece                      bool   // its reply continues one that has begun
-	pieces                       Pieces // the rest of its reply, if another process has it
-	cameInPieces                 bool
-	hasID                        bool // its client has given it a request ID
-	failedWatch                  bool
-	execNumber                   uint64         // of the EXEC for which a MULTI's reply is withheld
-	spans                        bool           // several partitions
-	returnsData                  bool           // it is a read, and not a brief one, or a write that may outgrow a limit
-	guard                        *command.Guard // of a block under WATCH
-	fragile                      bool           // its reply may yet break off
-	holdsGate                    bool
-	sent                         bool // all of its reply is in the output
-	streams                      bool // it holds its gate until the rest of its reply has been sent
-	rendered                     bool // Reply.Body is in wire form
+	conn                            *Conn
+	nextReply                       *Call
+	previousStarted, nextStarted    *Call
+	tag                             int64
+	protocol                        resp.Protocol
+	command                         uint64 // the number of the command that it is, or is a part of
+	sentAt, dispatchedAt, startedAt time.Duration
+	bytes                           int // counted in the conn's callBytes
+	requestBytes                    int // the part of those that its request takes
+	answered                        bool
+	pulling                         bool   // its stream's next piece is being made, or its reply rendered
+	estimated                       bool   // it counts in a replyEstimate
+	isPiece                         bool   // its reply continues one that has begun
+	pieces                          Pieces // the rest of its reply, if another process has it
+	cameInPieces                    bool
+	hasID                           bool // its client has given it a request ID
+	failedWatch                     bool
+	execNumber                      uint64         // of the EXEC for which a MULTI's reply is withheld
+	spans                           bool           // several partitions
+	returnsData                     bool           // it is a read, and not a brief one, or a write that may outgrow a limit
+	guard                           *command.Guard // of a block under WATCH
+	fragile                         bool           // its reply may yet break off
+	holdsGate                       bool
+	sent                            bool // all of its reply is in the output
+	streams                         bool // it holds its gate until the rest of its reply has been sent
+	rendered                        bool // Reply.Body is in wire form
 	// shared, if set, is the reply in wire form, and belongs to someone else.
 	shared []byte
 }
@@ -68,6 +69,7 @@ func callOf(request *call.Request) *Call { return request.Owner.(*Call) }
 func (c *Conn) NewPart(then func(*Call)) *Call {
 	part := c.worker.calls.get()
 	part.Owner, part.conn, part.tag, part.Then = part, c, untagged, then
+	part.command, part.sentAt, part.dispatchedAt = c.commands, c.sentAt(), c.worker.now
 	c.calls++
 	return part
 }
@@ -75,9 +77,9 @@ func (c *Conn) NewPart(then func(*Call)) *Call {
 // newCall returns the call for the client's next command. An untagged reply takes
 // its place in the queue now, and a tagged one when it is ready.
 func (c *Conn) newCall() *Call {
+	c.commands++
 	op := c.NewPart(nil)
 	op.protocol = c.session.Protocol()
-	c.commands++
 	op.Turn = c.Turn()
 	switch {
 	case c.order.tagged:
@@ -175,7 +177,6 @@ func (op *Call) start(size int, write bool) {
 	c := op.conn
 	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
 	c.hasWritten = c.hasWritten || write
-	op.noteStart()
 	c.started.add(op)
 	op.holdRequest(size)
 }
@@ -230,7 +231,7 @@ func (op *Call) returned() {
 	c := op.conn
 	w := c.worker
 	c.started.remove(op)
-	c.noteDelay()
+	op.noteReturn()
 	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 	c.noteReply(op)
 	op.LeaveBudget()

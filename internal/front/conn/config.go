@@ -10,6 +10,9 @@ import (
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
+// DefaultPlainWriteTimeout is the default of Config.PlainWriteTimeout.
+const DefaultPlainWriteTimeout = 1500 * time.Millisecond
+
 // Config holds a Server's settings. The zero value of each field is its default.
 type Config struct {
 	// Password, if set, must be given with AUTH or HELLO before any other command.
@@ -34,9 +37,9 @@ type Config struct {
 	// StallTimeout is how long a client may leave replies unread, a request
 	// unfinished, or the password unsaid. The default is a minute.
 	StallTimeout time.Duration
-	// RequestTimeout is how long the service tries a request, and ClientMargin how much longer
-	// a stock client waits for a pipeline. The defaults are 4 s and 1 s.
-	RequestTimeout, ClientMargin time.Duration
+	// PlainWriteTimeout is how long a pipeline may stand still if it has a write without a request ID. It must
+	// end before the client gives up and sends that again, which Jedis does after 2 s. The default is 1.5 s.
+	PlainWriteTimeout time.Duration
 	// ShutdownGrace is how long clients get to finish their pipelines in [Server.Drain]. If it is set, Serve drains before it ends.
 	ShutdownGrace time.Duration
 	// Loops is the number of event loops. The default is half the usable cores, up to two,
@@ -58,8 +61,7 @@ func (c Config) withDefaults() Config {
 	c.MaxPipeline = cmp.Or(c.MaxPipeline, 4096)
 	c.MaxPipelineBytes = cmp.Or(c.MaxPipelineBytes, 16<<20)
 	c.StallTimeout = cmp.Or(c.StallTimeout, time.Minute)
-	c.RequestTimeout = cmp.Or(c.RequestTimeout, 4*time.Second)
-	c.ClientMargin = cmp.Or(c.ClientMargin, time.Second)
+	c.PlainWriteTimeout = cmp.Or(c.PlainWriteTimeout, DefaultPlainWriteTimeout)
 	c.Loops = cmp.Or(c.Loops, min(max(runtime.GOMAXPROCS(0)/2, 1), 2))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	return c

@@ -73,8 +73,7 @@ type Conn struct {
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order
-	delay    delay
-	clock    clock
+	deadline deadline
 	// blockStart is that of the latest MULTI.
 	blockStart blockStart
 
@@ -148,7 +147,7 @@ func (c *Conn) touch() {
 
 // advance does whatever the latest events have made possible.
 func (c *Conn) advance() {
-	c.endDelay()
+	c.noteCatchingUp()
 	holds, inLull := c.awaitLull()
 	holds = holds || c.holdsReplies() || c.awaitsGap()
 	if c.state < orphaned && !holds {
@@ -170,6 +169,7 @@ func (c *Conn) advance() {
 	if c.state < orphaned {
 		c.socket.await(!c.heldBack && !c.inputEnded && c.place.pace == watched, !c.backlog.empty() && !holds)
 		c.watchForStall()
+		c.watchDeadline()
 		c.lastActive = c.worker.now
 	}
 	if c.owesData && c.state < orphaned && c.calls == 0 && !c.congested() {

@@ -35,6 +35,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
+		c.noteWrite(parsed.Writes() && !op.hasID)
 		if parsed.Spec.Is(command.ReturnsRange) {
 			op.noteFragile()
 		}
@@ -62,6 +63,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.handler.RunAcrossSlots(op, parsed):
+		c.noteWrite(parsed.Writes() && parsed.RequestID == nil)
 	default:
 		c.refuseCommand(op, parsed.Spec, err)
 	}

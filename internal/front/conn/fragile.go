@@ -8,7 +8,7 @@ import (
 
 // If a streamed reply breaks off, a plain connection ends, and all later replies are lost. So a call that takes
 // data waits at its own gate for the earlier calls, in any partition, whose replies may be streamed. Calls to
-// other partitions go on meanwhile. The wait is part of its time, or an outage could hold a pipeline twice.
+// other partitions go on meanwhile.
 
 // mostChained bounds the ranges that are waited for although they wait at a gate themselves, until the connection has
 // answered all. Each may cost a commit, so a deep pipeline would outlast its client's timeout and lose all its replies.

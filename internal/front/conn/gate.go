@@ -84,10 +84,6 @@ func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
 		if op.streams { // the wait was its client's, and is no sign of overload
 			next.startedAt = now
 		}
-		if partition != op.Partition {
-			next.Spent = min(op.conn.readClock()-next.clockAtStart, op.conn.mostSpent())
-			next.Delayed = min(next.Delayed, op.conn.mostSpent()-next.Spent)
-		}
 		if next.Follows(o.barrier) { // what has arrived since that refusal is behind this one
 			o.barrier = max(o.barrier, next.Number)
 			refused = max(refused, next.Number)
@@ -114,11 +110,12 @@ func (op *Call) resume(refused uint64) bool {
 	}
 	switch w := op.conn.worker; {
 	case op.Resume != nil:
+		op.SetExpiry(call.Unexpired) // an Expirer could do nothing for it here
 		op.Resume(refusal)
 	case refusal != nil:
 		op.Finish(resp.AppendError(op.Reply.Body, refusal.Error()))
 	default:
-		op.Waited += max(w.now-op.startedAt-op.Spent, 0)
+		op.Waited += max(w.now-op.startedAt, 0)
 		w.add(&op.Request)
 	}
 	return refusal == nil

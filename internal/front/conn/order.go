@@ -83,6 +83,7 @@ func (c *Conn) noteArrival() {
 		o.since = oldest.Number
 	} else {
 		o.opening = o.since
+		c.deadline.beginPipeline()
 	}
 	if o.lull.first != 0 {
 		o.since = min(o.since, o.lull.first)
@@ -169,7 +170,7 @@ func (op *Call) noteError(message string) {
 	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN" || code == "LOADING":
 		op.noteRefusal()
 		// Or else those that have waited for it would wait as long again.
-		coversAll = coversAll || op.holdsOtherPartitions() || code != "TRYAGAIN" && op.endsPipeline()
+		coversAll = op.noteTimeout() || coversAll || op.holdsOtherPartitions()
 	case (op.returnsData || op.Takes || op.Outcome != 0 && !op.Write || op.spans && !op.Write) && command.Withholds(message):
 		op.noteRefusal()
 		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
@@ -195,9 +196,6 @@ func (op *Call) releaseOrder() {
 	}
 	if op.holdsGate && (op.hasMore() || op.streams && !op.sent) {
 		o.barrier = max(o.barrier, op.Number)
-	}
-	if op.streams {
-		c.resumeClock()
 	}
 	op.endFragile()
 	op.leaveGate()

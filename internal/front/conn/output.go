@@ -32,9 +32,6 @@ func (c *Conn) flush() error {
 		if op.Number == c.order.opening {
 			op.preventResend()
 		}
-		if op.streams {
-			c.stopClock()
-		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside()
 			break

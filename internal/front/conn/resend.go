@@ -8,12 +8,10 @@ import (
 )
 
 // go-redis sends a whole pipeline again if its first reply invites a retry, and so repeats the writes that have run.
-// If there may be any, that reply becomes an UNKNOWN, which go-redis leaves to its caller.
+// If there may be any, that reply becomes an UNKNOWN, which every client leaves to its caller.
+// It is so for all clients, since go-redis need not name itself.
 
 const partlyRunPrefix = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
-
-// IsGoRedis goes by the name that the client has given.
-func (c *Conn) IsGoRedis() bool { return strings.HasPrefix(c.session.Library(), "go-redis(") }
 
 // errorCode returns the first word of the call's reply, if that is an error.
 func (op *Call) errorCode() string {
@@ -35,7 +33,7 @@ func invitesRetry(code string) bool {
 // preventResend is called for the first reply of a pipeline, as that is about to be sent.
 func (op *Call) preventResend() {
 	op.conn.order.opening = 0
-	if !op.conn.IsGoRedis() || !invitesRetry(op.errorCode()) || !op.precedesWrite() {
+	if !invitesRetry(op.errorCode()) || !op.precedesWrite() {
 		return
 	}
 	if op.rendered {

@@ -43,6 +43,7 @@ func (c *Conn) exec(op *Call) {
 		return
 	}
 	op.Takes, op.returnsData, op.hasID = block.Takes(), block.MayOutgrow(), block.HasRequestID()
+	c.noteWrite(block.Writes() && !op.hasID)
 	if block.MayBreakOff() {
 		op.noteFragile()
 	}

@@ -26,7 +26,7 @@ import (
 type Config struct {
 	// Cluster says how to reach the nodes.
 	Cluster client.Options
-	// Clients says how to serve the gateway's own clients. BufferBytes defaults to 1 GiB here.
+	// Clients says how to serve the gateway's own clients. BufferBytes defaults to 1 GiB here, and PlainWriteTimeout to Cluster.Timeout.
 	Clients conn.Config
 	// Sockets, if set, bounds the connections of clients and those to nodes together.
 	Sockets int
@@ -83,7 +83,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.Loops = cmp.Or(clients.Loops, min(defaultLoops(runtime.GOMAXPROCS(0)), max(sockets/socketsForLoop, 1)))
 	wait.MakeRoom(clients.Loops)
 	clients.MaxPipeline, clients.MaxPipelineBytes, clients.ShutdownGrace = maxPipeline, maxPipelineBytes, shutdownGrace
-	clients.StartedCallBytes, clients.RequestTimeout = callBytes, model.Timeout()
+	clients.StartedCallBytes, clients.PlainWriteTimeout = callBytes, cmp.Or(clients.PlainWriteTimeout, model.Timeout())
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,

@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -19,6 +20,7 @@ type handler struct {
 	protocol resp.Protocol // of client and stream
 	client   *client.Client
 	stream   client.Caller
+	walk     walk
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
@@ -103,17 +105,22 @@ func (h *handler) wait(op *conn.Call, send func(client.Callback)) {
 	}
 }
 
-// charged returns how much of a command's delay counts towards its time. None does behind work that is merely slow.
-// The gateway can't tell which partitions are out, so it charges only go-redis, which has one deadline for a whole pipeline.
-func (h *handler) charged(delay time.Duration) time.Duration {
-	if delay > 0 && h.client.SeesOutage() && h.conn.IsGoRedis() {
-		return delay
+// Expire implements conn.Expirer. A walk of the cluster may take long with no fault, so only an outage ends it.
+func (h *handler) Expire(op *conn.Call, expiry call.Expiry) bool {
+	isWalk := op == h.walk.op
+	switch {
+	case h.client == nil, (isWalk || expiry == call.ExpiredInOutage) && !h.client.SeesOutage():
+		return false
+	case isWalk:
+		h.walk.stop()
+	default:
+		h.stream.ExpireTurns(op.Slot, op.Number)
 	}
-	return 0
+	return true
 }
 
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done client.Callback) {
-	stream := h.stream.InTurn(op.Turn).HavingSpent(op.Spent + h.charged(op.Delayed))
+	stream := h.stream.InTurn(op.Turn)
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
@@ -150,7 +157,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done client.Callback) {
-		h.stream.InTurn(op.Turn).HavingSpent(op.Spent+h.charged(op.Delayed)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.stream.InTurn(op.Turn).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

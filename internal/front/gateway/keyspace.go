@@ -3,12 +3,19 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/keyspace"
 )
+
+// A walk is a connection's command that spans all partitions, while that runs. Later commands wait for it.
+type walk struct {
+	op   *conn.Call
+	stop context.CancelFunc
+}
 
 // runOnCluster runs a command that spans all partitions.
 func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
@@ -20,17 +27,16 @@ func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
 		return
 	}
 	request, cluster, write := keyspace.NewRequest(parsed), wholeCluster{h.client}, parsed.Writes()
-	spent, walks := h.charged(h.conn.Delayed()), parsed.Spec.Merge == command.MergeKeys
-	op.Go(write, func(ctx context.Context) ([]byte, error) {
-		limited, cancel := context.WithTimeout(ctx, cluster.Timeout()-spent)
-		defer cancel()
-		switch {
-		case walks && spent > 0: // it may take long, so only its search for an outage is limited
-			if _, err := cluster.DBSize(limited); err != nil {
-				return nil, asReply(err)
-			}
-		case write || spent > 0: // a write takes two steps, and must not begin the second when its client is about to resend it
-			ctx = limited
+	ctx, stop := context.WithCancel(h.conn.Waiting())
+	h.walk = walk{op, stop}
+	op.Then = func(*conn.Call) {
+		stop()
+		h.walk = walk{}
+		op.Answer(op.Reply.Body)
+	}
+	op.Go(write, func(context.Context) ([]byte, error) {
+		if write { // it takes two steps, which share one timeout
+			defer time.AfterFunc(cluster.Timeout(), stop).Stop()
 		}
 		reply, err := request.Run(ctx, cluster)
 		if err != nil {

@@ -76,7 +76,7 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 	whole := idtable.NewRequest(id, s.args[0], 0, resp.AppendCommand([]byte(s.spec.Name), s.args...))
 	partsID := fmt.Appendf(nil, "%d-%x", id.Time, whole.Digest)
 	s.args = cloneArgs(s.args)
-	s.ctx, s.release = context.WithTimeout(s.ctx, h.client.Timeout()-h.charged(h.conn.Delayed()))
+	s.ctx, s.release = context.WithTimeout(s.ctx, h.client.Timeout())
 	claim := h.conn.NewPart(func(claim *conn.Call) {
 		defer claim.Release()
 		if err := claim.Err(); err != nil {
@@ -111,10 +111,9 @@ func (h *handler) sendParts(s *split, wrapper [][]byte) {
 		s.values = make([]client.Reply, len(s.args))
 	}
 	s.due, s.args = len(parts), nil
-	stream := h.stream.HavingSpent(h.charged(h.conn.Delayed()))
 	for _, part := range parts {
 		op := h.conn.NewPart(func(op *conn.Call) { s.take(part.positions, op) })
-		stream.Send(s.ctx, h.startPart(op, part.slot, sizeOf(part.args), s.whole.Write), wrapper, s.spec.Name, part.args)
+		h.stream.Send(s.ctx, h.startPart(op, part.slot, sizeOf(part.args), s.whole.Write), wrapper, s.spec.Name, part.args)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -50,76 +51,65 @@ func TestWriteOfTwoStepsHasOneTimeout(t *testing.T) {
 	}
 }
 
-// A brittleConn breaks at the first TTL that any of its kind is given.
-type brittleConn struct {
+// stall is a connection to a node that loses every write which holds the word "stuck", and all that follows it.
+type stall struct {
 	net.Conn
-	broken *atomic.Bool
+	stuck *atomic.Bool
 }
 
-func (c brittleConn) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte("TTL")) && !c.broken.Swap(true) {
-		_ = c.Close()
-		return 0, net.ErrClosed
+func (c stall) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("stuck")) {
+		c.stuck.Store(true)
+	}
+	if c.stuck.Load() {
+		return len(data), nil
 	}
 	return c.Conn.Write(data)
 }
 
-// writeInAnOutage returns a connection on which the first attempt of an INCR breaks, and it and some reads each take most of the timeout.
-func writeInAnOutage(t *testing.T, cluster *testcluster.Cluster, library string) *user {
-	const timeout = 3 * time.Second
-	var broken atomic.Bool
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return brittleConn{slowConn{socket, timeout * 8 / 10, []string{"INCR", "mget", "DBSIZE", "SCAN", "STRLEN"}}, &broken}, err
-	}
-	u := connect(t, start(t, Config{
-		Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial},
-		Clients: conn.Config{ClientMargin: testcluster.Patience},
-	}))
-	u.awaitValue("a", "_")
-	u.script("CLIENT SETINFO LIB-NAME "+library+" => +OK", "TTL a => :-2")
-	return u
-}
-
-// A node has just been lost. The write and the last command would each end within the timeout, and together they can't.
-func TestCommandBehindAWriteInAnOutageSharesItsTimeout(t *testing.T) {
+// The gateway's own timeout is an hour, so only the pipeline's deadline can end these.
+func TestPipelineWithAPlainWriteEndsWhileItsNodeIsSilent(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		return stall{socket, new(atomic.Bool)}, err
+	}
+	id := client.NewRequestID(time.Now(), "event")
 	var pipelines sync.WaitGroup
-	for _, last := range [][]string{{"MGET a b"}, {"DBSIZE"}, {"KEYS *"}, {"WATCH n", "STRLEN a"}} {
-		u := writeInAnOutage(t, cluster, "go-redis(,go)")
-		u.send(append([]string{"INCR n"}, last...)...)
+	for _, commands := range [][]string{
+		{"INCR stuck"}, {"LPOP stuck"}, {"MSET stuck 1 b 2"}, {"MULTI", "INCR stuck", "EXEC"},
+		{"INCR n", "GET stuck"}, {"INCR n", "MGET stuck b"}, {"INCR n", "WATCH stuck"}, {"INCR n", "ONCE " + id + " LPOP stuck"},
+	} {
+		u := connect(t, start(t, Config{
+			Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: time.Hour, QuietAfter: time.Hour, Dial: dial},
+			Clients: conn.Config{PlainWriteTimeout: 200 * time.Millisecond},
+		}))
+		u.awaitValue("a", "_")
+		u.send(commands...)
 		pipelines.Go(func() {
-			for range len(last) + 1 {
-				if reply, err := u.replies.ReadValue(); err == nil && strings.HasPrefix(reply.String(), "-") {
-					return
-				}
+			var last resp.Value
+			var err error
+			for range commands {
+				last, err = u.replies.ReadValue()
 			}
-			t.Errorf("%s outlasted the timeout", last)
+			if err != nil || !strings.HasPrefix(last.String(), "-") {
+				t.Errorf("%s ended with %s and %v", commands, last, err)
+			}
 		})
 	}
 	pipelines.Wait()
 }
 
-func TestClientWithNoDeadlineForItsPipelineKeepsEachCommandsTime(t *testing.T) {
+func TestPlainWriteIsRefusedWhileTheGatewayHasNoRoutes(t *testing.T) {
 	t.Parallel()
-	u := writeInAnOutage(t, testcluster.Start(t, testcluster.Options{Partitions: 1}), "redis-py")
-	began := time.Now()
-	u.send("INCR n", "MGET a b")
-	write, read := u.read().String(), u.read().String()
-	// A busy machine may use up a command's own time, but that of both is over 5 s.
-	if write == ":1" && strings.HasPrefix(read, "-") && time.Since(began) < 5*time.Second {
-		t.Errorf("the read got %s", read)
-	}
-}
-
-func TestDelayIsNotChargedWithoutAnOutage(t *testing.T) {
-	c, err := client.New(client.Options{Seeds: []string{"127.0.0.1:1"}})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer c.Close()
-	if charged := (&handler{client: c}).charged(time.Second); charged > 0 {
-		t.Errorf("%v was charged", charged)
-	}
+	defer listener.Close()
+	connect(t, start(t, Config{
+		Cluster: client.Options{Seeds: []string{listener.Addr().String()}, Timeout: time.Hour},
+		Clients: conn.Config{PlainWriteTimeout: 50 * time.Millisecond},
+	})).script("INCR n => -CLUSTERDOWN...")
 }

@@ -44,6 +44,8 @@ type fakeBackend struct {
 	call     command.Call
 	// refusesNext has one request refused, with those that follow it.
 	refusesNext bool
+	// endsExpired has held requests refused once they have expired, as in an outage.
+	endsExpired bool
 }
 
 func newFakeBackend() *fakeBackend {
@@ -143,7 +145,7 @@ func (b *fakeBackend) run(ctx context.Context) {
 		}
 		b.OnCore(func() {
 			b.queue = slices.DeleteFunc(b.queue, func(request *call.Request) bool {
-				if b.held[request.Partition] {
+				if b.held[request.Partition] && !b.refusesHeld(request) {
 					return false
 				}
 				b.serve(request)
@@ -154,6 +156,11 @@ func (b *fakeBackend) run(ctx context.Context) {
 		conn.Finish(finished)
 		finished = finished[:0]
 	}
+}
+
+func (b *fakeBackend) refusesHeld(request *call.Request) bool {
+	b.refusesNext = b.refusesNext || b.endsExpired && request.HasExpired(true)
+	return b.endsExpired && (b.refusesNext || request.IsOutOfTurn())
 }
 
 func (b *fakeBackend) serve(request *call.Request) {

@@ -80,6 +80,8 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		withTag(op, args[2], h.conn.SendPiece)
 	case subcommand == "cancel" && len(args) == 3:
 		withTag(op, args[2], h.cancel)
+	case subcommand == "expire" && len(args) == 3:
+		withTag(op, args[2], h.expire)
 	case subcommand == "urge" && len(args) == 3:
 		withTag(op, args[2], h.urge)
 	case subcommand == "time" && len(args) == 2:
@@ -91,7 +93,7 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:])
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, URGE, TIME, ROUTES, WATCH and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH and PARTITION"))
 	}
 }
 
@@ -108,6 +110,12 @@ func withTag(op *conn.Call, number []byte, run func(op *conn.Call, tag int64)) {
 // cancel keeps an earlier command from starting, if it has not yet. That command's own reply tells which.
 func (h *handler) cancel(op *conn.Call, tag int64) {
 	h.conn.Cancel(tag)
+	op.Answer(resp.AppendOK(op.Reply.Body))
+}
+
+// expire has an earlier command answered with what is known of it. Unlike cancel, it lets a running read finish.
+func (h *handler) expire(op *conn.Call, tag int64) {
+	h.conn.Expire(tag)
 	op.Answer(resp.AppendOK(op.Reply.Body))
 }
 

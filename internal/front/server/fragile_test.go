@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -49,23 +48,6 @@ func TestPopIsRefusedWithTheRangeThatItWaitedFor(t *testing.T) {
 	release()
 	c.expect("-CLUSTERDOWN", "-TRYAGAIN", "-TRYAGAIN", "-")
 	c.converse("GET b", `"old"`)
-}
-
-func TestWaitForARangeCountsTowardsAPopsTime(t *testing.T) {
-	const wait = 50 * time.Millisecond
-	f, release := startWithHeldRead(t)
-	defer f.backend.hold("b")()
-	f.dial().send("HGETALL a", "SET b 1 GET", "HGETALL a")
-	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
-	time.Sleep(wait)
-	release()
-	f.eventually("the write has started with less time", func() (counted bool) {
-		f.backend.OnCore(func() {
-			queue := f.backend.queue
-			counted = len(queue) == 1 && queue[0].Write && queue[0].Spent >= wait
-		})
-		return counted
-	})
 }
 
 func TestNothingIsTakenBehindABlockWithoutAnIDThatBreaksOff(t *testing.T) {
@@ -123,48 +105,6 @@ func TestOpenBugPopDeepInAPipelineIsLostBehindAReplyThatBreaksOff(t *testing.T) 
 	knownbug.Expect(t, "A61", symptom)
 }
 
-func TestWaitOfARangeAtItsOwnGateCountsTowardsAPopsTime(t *testing.T) {
-	const wait = 200 * time.Millisecond
-	f, release := startWithHeldRead(t)
-	defer f.backend.hold("b")()
-	f.dial().send(append(chain(1), "SET b 1 GET", "GET c")...)
-	f.eventually("the first read has started", func() bool { return f.backend.waiting() > 0 })
-	time.Sleep(wait)
-	release()
-	f.eventually("the write has started with less time", func() (counted bool) {
-		f.backend.OnCore(func() {
-			queue := f.backend.queue
-			counted = len(queue) == 1 && queue[0].Write && queue[0].Spent >= wait
-		})
-		return counted
-	})
-}
-
-func TestTimeToReadAStreamDoesNotCountTowardsAPopsTime(t *testing.T) {
-	f, release := startWithHeldRead(t)
-	f.backend.lead("c", true)
-	defer f.backend.hold("b")()
-	c := f.dial()
-	c.send("LRANGE c 600 -1", "HGETALL a", "SET b 1 GET", "HGETALL a") // the first is more than the sockets hold
-	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
-	time.Sleep(200 * time.Millisecond)
-	readFrom := time.Now()
-	c.read()
-	release()
-	var spent time.Duration
-	f.eventually("the write has started", func() (started bool) {
-		f.backend.OnCore(func() {
-			if queue := f.backend.queue; len(queue) == 1 && queue[0].Write {
-				started, spent = true, queue[0].Spent
-			}
-		})
-		return started
-	})
-	if since := time.Since(readFrom); spent > since {
-		t.Errorf("it has spent %v, and the client began to read %v ago", spent, since)
-	}
-}
-
 func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
 	f, releaseA := startWithHeldRead(t)
 	f.backend.lead("c", true)
@@ -173,30 +113,11 @@ func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
 	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
 	f.backend.endWith("a", call.Unavailable)
 	releaseA()
-	c.expect("-CLUSTERDOWN")
+	c.expect("-UNKNOWN this command was refused")
 	before := f.Stats().Commands
 	c.send("SET b second")
 	f.eventually("it has been read", func() bool { return f.Stats().Commands > before })
 	releaseC()
 	c.expect("", "-TRYAGAIN", "-TRYAGAIN")
 	c.converse("GET b", `"old"`)
-}
-
-func TestWaitBeforeAStreamCountsTowardsAPopsTime(t *testing.T) {
-	const wait = 200 * time.Millisecond
-	f, release := startWithHeldRead(t)
-	defer f.backend.hold("b")()
-	c := f.dial()
-	c.send("LRANGE a 5 -1", "SET b 1 GET", "HGETALL a")
-	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
-	time.Sleep(wait)
-	release()
-	c.read()
-	f.eventually("the write has started with less time", func() (counted bool) {
-		f.backend.OnCore(func() {
-			queue := f.backend.queue
-			counted = len(queue) == 1 && queue[0].Write && queue[0].Spent >= wait
-		})
-		return counted
-	})
 }

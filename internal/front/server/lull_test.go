@@ -182,7 +182,7 @@ func TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal(t *testing.T) {
 		sent += 20
 	}
 	c.sendRaw(" b 1\r\n")
-	c.expect("-CLUSTERDOWN")
+	c.expect("-UNKNOWN this command was refused")
 	for range sent + 1 {
 		c.expect(outOfTurn)
 	}

@@ -19,10 +19,11 @@ func TestRunsOfRefusalsKeepEveryReplyInPlace(t *testing.T) {
 		f.backend.full[partitionOf("b")].Store(true)
 		for range 3 { // it rests from the second round on
 			c.send("SET b 1", "SET b 2", "SET c 1", "GET b", "PING", "GET b", "GET b", "MULTI", "SET b 3", "EXEC", "GET c")
-			c.expect(refusal, refusal, "+OK", refusal, "+PONG", refusal, refusal, "+OK", "+QUEUED", refusal, `"1"`)
+			c.expect("-UNKNOWN this command was refused", refusal, "+OK", refusal, "+PONG", refusal, refusal, "+OK", "+QUEUED", refusal, `"1"`)
 		}
 		c.send(slices.Repeat([]string{"GET b"}, long)...)
-		c.expect(slices.Repeat([]string{refusal}, long)...)
+		c.expect("-") // UNKNOWN, if it leaves while a write may lie unread
+		c.expect(slices.Repeat([]string{refusal}, long-1)...)
 		f.backend.full[partitionOf("b")].Store(false)
 		c.converse("GET b", "_")
 	})

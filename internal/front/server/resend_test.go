@@ -10,7 +10,6 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // runPipeline has go-redis send commands as one pipeline, and returns the first error.
@@ -43,12 +42,14 @@ var waysToRefuse = map[string]func(*fakeBackend){
 func TestGoRedisRepeatsNoWriteBehindARefusedFirstCommand(t *testing.T) {
 	t.Parallel()
 	for code, refuse := range waysToRefuse {
-		f := start(t, variants[0], conn.Config{}, newFakeBackend())
-		f.backend.lead("a", true)
-		refuse(f.backend)
-		err := runPipeline(t, f, redis.Options{}, "SET a 1", "SET a 2", "SET b 1")
-		if runs := f.backend.changesOf("b"); runs != 1 || !strings.HasPrefix(fmt.Sprint(err), "UNKNOWN") {
-			t.Errorf("behind a %s, the last write ran %d times, and the first got %v", code, runs, err)
+		for _, options := range []redis.Options{{}, {DisableIdentity: true}} {
+			f := start(t, variants[0], conn.Config{}, newFakeBackend())
+			f.backend.lead("a", true)
+			refuse(f.backend)
+			err := runPipeline(t, f, options, "SET a 1", "SET a 2", "SET b 1")
+			if runs := f.backend.changesOf("b"); runs != 1 || !strings.HasPrefix(fmt.Sprint(err), "UNKNOWN") {
+				t.Errorf("behind a %s, the last write ran %d times, and the first got %v", code, runs, err)
+			}
 		}
 	}
 }
@@ -64,18 +65,4 @@ func TestGoRedisMayRetryAPipelineThatIsSafeToRepeat(t *testing.T) {
 			t.Errorf("got %v, want %s", err, code)
 		}
 	}
-}
-
-func TestOpenBugNamelessGoRedisRepeatsAPipelineWhoseFirstCommandIsRefused(t *testing.T) {
-	t.Parallel()
-	f := start(t, variants[0], conn.Config{}, newFakeBackend())
-	f.backend.endWith("a", call.Unavailable)
-	if runPipeline(t, f, redis.Options{DisableIdentity: true}, "SET a 1", "SET b 1") == nil {
-		t.Fatal("the first write was not refused")
-	}
-	var symptom error
-	if runs := f.backend.changesOf("b"); runs > 1 {
-		symptom = fmt.Errorf("the second write ran %d times", runs)
-	}
-	knownbug.Expect(t, "B33", symptom)
 }

@@ -30,9 +30,6 @@ func (s *Session) labelSetBy(args [][]byte) (label *string, text []byte) {
 	return nil, nil
 }
 
-// Library returns what the client has given as its LIB-NAME.
-func (s *Session) Library() string { return s.library }
-
 // Origin names the client's library and host, or is empty if it has named no library.
 func (s *Session) Origin() string {
 	if s.library == "" {

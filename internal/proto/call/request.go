@@ -32,12 +32,9 @@ type Request struct {
 	Abandoned atomic.Bool
 	// Urgent may be set likewise, once long replies can't be sent until this one has been.
 	Urgent atomic.Bool
+	expiry atomic.Uint32
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
-	// Spent is how much of the time for which it may be held has gone by before that, and is not part of Waited.
-	Spent time.Duration
-	// Delayed is how long its connection stood still before it was read. That counts like Spent, but only in an outage.
-	Delayed time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -20,9 +18,7 @@ func (r *replica) tickRequests() bool {
 	h := r.host
 	r.expireOverdue(h.now - h.tuning.Hold)
 	isOut := !r.serving() || !r.hasWorkingBackup()
-	if isOut {
-		r.expireDelayedReads()
-	}
+	r.endExpiredStarted(isOut)
 	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() && !r.seesThrough(c.Request) {
 		r.cancelRunningRead()
 	}
@@ -42,28 +38,11 @@ func (r *replica) tickRequests() bool {
 	case r.hasWorkingBackup():
 		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
 	}
-	r.endHeld(func(f *flow) bool {
-		held := h.now - f.movedAt
-		return held >= patience || isOut && held+f.requests.front().Delayed >= h.tuning.Hold
-	}, end)
+	r.endExpiredInRuns(end)
+	r.endHeld(func(f *flow) bool { return h.now-f.movedAt >= patience || f.requests.front().HasExpired(isOut) }, end)
 	r.updateFull()
 	r.retry()
 	return true
-}
-
-// expireDelayedReads ends the unconfirmed reads whose time is up if their delay counts. It leaves no write in doubt.
-func (r *replica) expireDelayedReads() {
-	var ended []pending
-	r.reads.truncate(len(slices.DeleteFunc(r.reads.items(), func(p pending) bool {
-		overdue := p.Delayed > 0 && r.host.now-p.arrived+p.Delayed >= r.host.tuning.Hold && !r.mayHaveWrite(p.Conn)
-		if overdue {
-			ended = append(ended, p)
-		}
-		return overdue
-	})))
-	if len(ended) > 0 {
-		r.giveUpStarted(ended...)
-	}
 }
 
 // redirect names the primary, or during a failover a replica that will hold the request.

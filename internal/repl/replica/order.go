@@ -76,15 +76,20 @@ func (r *replica) expireOverdue(by time.Duration) {
 		}
 		return p.arrived <= by || p.Abandoned.Load()
 	}
-	isDue := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && (p.InRuns || !p.Abandoned.Load()) }
+	willDeliver := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && (p.InRuns || !p.Abandoned.Load()) }
+	r.giveUpWhere(willDeliver, isLate)
+}
+
+// giveUpWhere gives up the started requests that are late. It spares a write that will deliver what it takes, and the rest of that one's pipeline.
+func (r *replica) giveUpWhere(willDeliver, isLate func(pending) bool) {
 	pipelines := map[uint64]bool{}
 	for _, p := range r.writes.items() {
-		pipelines[p.Conn] = pipelines[p.Conn] || isDue(p) && !p.InRuns
+		pipelines[p.Conn] = pipelines[p.Conn] || willDeliver(p) && !p.InRuns
 	}
 	var ended []pending
 	for _, q := range [...]*queue[pending]{&r.reads, &r.writes} {
 		q.truncate(len(slices.DeleteFunc(q.items(), func(p pending) bool {
-			overdue := isLate(p) && !isDue(p) && !pipelines[p.Conn]
+			overdue := isLate(p) && !willDeliver(p) && !pipelines[p.Conn]
 			if overdue {
 				ended = append(ended, p)
 			}

@@ -27,30 +27,6 @@ func TestRefusalRunsDownAChainOfRequests(t *testing.T) {
 	}
 }
 
-func TestDelayCountsOnlyInAnOutage(t *testing.T) {
-	p := newTestPrimary()
-	h := p.r.host
-	submit := func(conn uint64, write bool, delayed time.Duration) *call.Request {
-		request := &call.Request{Write: write, Conn: conn, Delayed: delayed, Payload: []byte("call")}
-		h.startPeriod(h.tuning.FlushTime)
-		h.Submit(request)
-		return request
-	}
-	prompt, read, logged := submit(1, false, 0), submit(2, false, h.tuning.Hold-time.Second), submit(3, true, h.tuning.Hold-time.Second)
-	h.now += time.Second
-	if p.r.tickRequests(); read.Outcome != 0 {
-		t.Fatalf("with a working backup, the read ended as %v", read.Outcome)
-	}
-	p.backup.peer.silent = true
-	held := submit(4, true, h.tuning.Hold-time.Second)
-	h.now += time.Second
-	p.r.tickRequests()
-	got := []call.Outcome{prompt.Outcome, read.Outcome, logged.Outcome, held.Outcome}
-	if want := []call.Outcome{0, call.Unavailable, 0, call.Unavailable}; !slices.Equal(got, want) {
-		t.Errorf("the outcomes are %v, want %v", got, want)
-	}
-}
-
 // Nothing is confirmed or committed here, as when both backups are frozen.
 func TestRequestsBehindAnExpiredOneEndWithIt(t *testing.T) {
 	p, turn := newTestPrimary(), call.Turn{Refusals: new(call.Refusals)}

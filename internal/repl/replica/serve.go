@@ -59,7 +59,7 @@ func (h *Host) Submit(request *call.Request) {
 		return
 	}
 	h.tickets++
-	p := pending{Request: request, ticket: h.tickets, arrived: h.now - request.Spent}
+	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
 	why := r.queueAhead(request)
 	if why == none {
 		why = r.dispatch(p)

@@ -3,8 +3,6 @@ package replica
 import (
 	"testing"
 	"time"
-
-	"lanternfall.example/tallow/internal/proto/call"
 )
 
 // stalledAfter sweeps for a while, with work before each sweep.
@@ -41,18 +39,5 @@ func TestAPrimaryThatAnswersNobodyIsStalled(t *testing.T) {
 	p.r.lead.marker = p.r.applied + 1000
 	if !p.stalledAfter(hold/2, func() { p.r.applied++ }) {
 		t.Error("a primary that replays its log is not stalled")
-	}
-}
-
-func TestTimeSpentInItsConnectionCountsTowardsARequestsHold(t *testing.T) {
-	p := newTestPrimary()
-	h := p.r.host
-	h.now, p.r.running = h.tuning.Hold, &runningCall{}
-	fresh, waited := p.write(1), &call.Request{Write: true, Conn: 2, Payload: []byte("call"), Spent: h.tuning.Hold / 2}
-	h.Submit(waited)
-	h.now += h.tuning.Hold / 2
-	p.r.tickRequests()
-	if fresh.Outcome != 0 || waited.Outcome != call.Busy {
-		t.Errorf("a fresh request has outcome %d, and one that had waited %d", fresh.Outcome, waited.Outcome)
 	}
 }

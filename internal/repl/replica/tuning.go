@@ -21,8 +21,8 @@ type Tuning struct {
 	Resend time.Duration
 	// DropAfter is how long a backup may be silent or behind and stay in sync.
 	DropAfter time.Duration
-	// Hold is how long a request may wait for a primary, a commit or a confirmation. It must
-	// end before the 5 s after which stock clients hang up and send a write again.
+	// Hold is how long a request may wait for a primary, a commit or a confirmation, unless its
+	// submitter expires it. It ends before the 5 s after which stock clients hang up.
 	Hold time.Duration
 	// ShedWait is how long a request may wait while its partition is overloaded.
 	ShedWait time.Duration

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+const shortTimeout = 120 * time.Millisecond
+
+// startWithOutage returns a node whose partitions of the keys "a" and "c" hold requests until they expire.
+func startWithOutage(t *testing.T, config conn.Config) *fixture {
+	f := start(t, variants[0], config, newFakeBackend())
+	for _, key := range []string{"a", "c"} {
+		f.backend.lead(key, true)
+		t.Cleanup(f.backend.hold(key))
+	}
+	stopped := make(chan struct{})
+	t.Cleanup(func() { close(stopped) })
+	go func() {
+		for ticks := time.Tick(time.Millisecond); ; {
+			select {
+			case <-ticks:
+				f.backend.change(func() { f.backend.endsExpired = true })
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return f
+}
+
+// expiries returns those of the requests that are held.
+func (b *fakeBackend) expiries() (all []call.Expiry) {
+	b.OnCore(func() {
+		for _, request := range b.queue {
+			all = append(all, request.Expiry())
+		}
+	})
+	return all
+}
+
+func once(command string) string {
+	return fmt.Sprintf("ONCE %d-event %s", time.Now().UnixMilli(), command)
+}
+
+func TestPipelineWithAPlainWriteIsAnsweredInAnOutage(t *testing.T) {
+	for name, script := range map[string][2][]string{
+		"lone write":          {{"SET a 1"}, {"-CLUSTERDOWN"}},
+		"read behind it":      {{"SET b 1", "GET a"}, {"+OK", "-CLUSTERDOWN"}},
+		"read before it":      {{"STRLEN a", "SET b 1"}, {"-UNKNOWN", "+OK"}},
+		"write with an ID":    {{"SET b 1", once("SET a 1")}, {"+OK", "-CLUSTERDOWN"}},
+		"block":               {{"MULTI", "SET a 1", "EXEC"}, {"+OK", "+QUEUED", "-CLUSTERDOWN"}},
+		"unread behind watch": {{"PING", "WATCH a", "SET a 1"}, {"+PONG", "-CLUSTERDOWN", "-TRYAGAIN"}},
+		"all partitions":      {{"FLUSHALL"}, {"-"}},
+		"pop behind a range":  {{"SET b 1", "HGETALL a", "SET c 1 GET"}, {"+OK", "-CLUSTERDOWN", "-TRYAGAIN"}},
+		"two partitions":      {{"SET b 1", "SET a 1", "SET c 1"}, {"+OK", "-CLUSTERDOWN", "-CLUSTERDOWN"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startWithOutage(t, conn.Config{PlainWriteTimeout: shortTimeout}).dial()
+			c.send(script[0]...)
+			c.expect(script[1]...)
+		})
+	}
+}
+
+func TestRequestsThatAreSafeToResendDoNotExpire(t *testing.T) {
+	t.Parallel()
+	f := startWithOutage(t, conn.Config{PlainWriteTimeout: shortTimeout})
+	patient, tagged := f.dial(), f.dial()
+	patient.converse("SET b 1", "+OK")
+	patient.send("STRLEN a", once("SET a 1"))
+	tagged.converse("TALLOW TAGGED", "+OK")
+	tagged.send("SET a 1")
+	f.eventually("all are held", func() bool { return f.backend.waiting() == 3 })
+	for range 2 {
+		f.dial().converse("SET a 1", "-CLUSTERDOWN")
+	}
+	if got := f.backend.expiries(); !slices.Equal(got, make([]call.Expiry, 3)) {
+		t.Errorf("the held requests have the expiries %v", got)
+	}
+	tagged.send("TALLOW EXPIRE 0")
+	f.eventually("the tagged write has ended", func() bool { return f.backend.waiting() == 2 })
+}
+
+// The first command may be running, and nothing is gained by refusing those whose replies must wait for it.
+func TestOnlyTheNextReplyExpiresUntilOneHasTimedOut(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+	defer f.backend.hold("b")()
+	f.dial().send("SET b 1", "SET b 2")
+	f.eventually("only the first has expired", func() bool {
+		return slices.Equal(f.backend.expiries(), []call.Expiry{call.Expired, call.Unexpired})
+	})
+}
+
+func TestPipelineGetsOneMoreRoundAfterATimeout(t *testing.T) {
+	t.Parallel()
+	c := startWithOutage(t, conn.Config{MaxPipeline: 1, PlainWriteTimeout: conn.DefaultPlainWriteTimeout}).dial()
+	c.send("SET a 1", "SET b 1", "SET c 1", "SET b 2")
+	c.expect("-UNKNOWN", "+OK", "-CLUSTERDOWN", "-TRYAGAIN")
+	c.converse("GET b", `"1"`)
+}
+
+func TestTimeToReadAStreamDoesNotCountTowardsATimeout(t *testing.T) {
+	t.Parallel()
+	f := startWithOutage(t, conn.Config{PlainWriteTimeout: shortTimeout})
+	c := f.dial()
+	c.send("LRANGE b 600 -1") // more than the sockets hold
+	f.eventually("the range has begun", func() bool { return f.backend.pieces.Load() > 0 })
+	c.send("SET a 1")
+	f.eventually("the write is held", func() bool { return f.backend.waiting() == 1 })
+	for range 2 {
+		f.dial().converse("SET c 1", "-CLUSTERDOWN")
+	}
+	if got := f.backend.expiries(); !slices.Equal(got, []call.Expiry{call.Unexpired}) {
+		t.Errorf("the held requests have the expiries %v", got)
+	}
+	c.expect("*", "-CLUSTERDOWN")
+}

@@ -1,0 +1,26 @@
+package call
+
+// Expiry says that a request's client can wait no longer, and should be told what is known. An expired request is refused
+// if it is held, and ends as Unknown if it is in the log. It goes on if it is running, and so does one that takes
+// data and is certain to commit, since its reply is the only copy.
+type Expiry uint32
+
+// Each is stronger than the one before.
+const (
+	Unexpired Expiry = iota
+	// ExpiredInOutage counts only while the partition has no primary or no working backup.
+	ExpiredInOutage
+	Expired
+)
+
+// SetExpiry may be called by the submitter at any time.
+func (request *Request) SetExpiry(expiry Expiry) { request.expiry.Store(uint32(expiry)) }
+
+// Expiry returns what SetExpiry was last given.
+func (request *Request) Expiry() Expiry { return Expiry(request.expiry.Load()) }
+
+// HasExpired applies the request's Expiry to the state of its partition.
+func (request *Request) HasExpired(inOutage bool) bool {
+	expiry := request.Expiry()
+	return expiry == Expired || expiry == ExpiredInOutage && inOutage
+}

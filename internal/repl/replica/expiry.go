@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// This file ends the requests that their submitter has expired. [call.Expiry] has the rules.
+
+// briefWait is longer than a request usually waits for its turn, or for its commit.
+const briefWait = 100 * time.Millisecond
+
+// endExpiredStarted ends the expired requests that wait for a commit or a confirmation.
+func (r *replica) endExpiredStarted(inOutage bool) {
+	isExpired := func(p pending) bool { return p.HasExpired(inOutage) }
+	if !slices.ContainsFunc(r.writes.items(), isExpired) && !slices.ContainsFunc(r.reads.items(), isExpired) {
+		return
+	}
+	willDeliver := func(p pending) bool { return p.Takes && (p.at.Seq <= r.commit || !inOutage) }
+	r.giveUpWhere(willDeliver, func(p pending) bool {
+		justLogged := p.Write && !inOutage && r.host.now-p.started < briefWait
+		return isExpired(p) && !justLogged
+	})
+}
+
+// endExpiredInRuns ends a gateway's expired requests that are held behind those of its other clients. The first of a flow is left to endHeld.
+func (r *replica) endExpiredInRuns(end func(*call.Request)) {
+	for f := range r.held.all {
+		requests := f.requests.items()
+		if !requests[0].InRuns || r.host.now-requests[0].arrived < briefWait {
+			continue
+		}
+		kept := 1
+		for _, p := range requests[1:] {
+			if p.Expiry() == call.Expired {
+				end(p.Request)
+				continue
+			}
+			requests[kept] = p
+			kept++
+		}
+		if ended := len(requests) - kept; ended > 0 {
+			f.requests.truncate(kept)
+			f.prepared = 0
+			r.held.count -= ended
+			r.host.held -= ended
+		}
+	}
+}

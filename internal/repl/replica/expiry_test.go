@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+func (p *testPrimary) submitExpired(request *call.Request, expiry call.Expiry) *call.Request {
+	h := p.r.host
+	request.Payload = []byte("call")
+	h.startPeriod(h.tuning.FlushTime)
+	h.Submit(request)
+	request.SetExpiry(expiry)
+	return request
+}
+
+func (p *testPrimary) expectAfterBriefWait(t *testing.T, requests []*call.Request, want ...call.Outcome) {
+	t.Helper()
+	p.r.host.now += briefWait
+	p.r.tickRequests()
+	var got []call.Outcome
+	for _, request := range requests {
+		got = append(got, request.Outcome)
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the outcomes are %v, want %v", got, want)
+	}
+}
+
+func TestStartedRequestsEndByTheirExpiry(t *testing.T) {
+	p := newTestPrimary()
+	requests := []*call.Request{
+		p.submitExpired(&call.Request{Conn: 1, Write: true, Takes: true}, call.Expired),
+		p.submitExpired(&call.Request{Conn: 2, Write: true, Takes: true}, call.Expired),
+		p.submitExpired(&call.Request{Conn: 3, Write: true}, call.Expired),
+		p.submitExpired(&call.Request{Conn: 4, Write: true}, call.ExpiredInOutage),
+		p.submitExpired(&call.Request{Conn: 5}, call.ExpiredInOutage),
+		p.submitExpired(&call.Request{Conn: 6, Write: true}, call.Unexpired),
+	}
+	if p.r.tickRequests(); requests[2].Outcome != 0 {
+		t.Fatal("a write that had just been logged got no time to commit")
+	}
+	p.expectAfterBriefWait(t, requests, 0, 0, call.Unknown, 0, 0, 0)
+	p.r.commit, p.backup.peer.silent = p.r.writes.front().at.Seq, true
+	p.expectAfterBriefWait(t, requests, 0, call.Unknown, call.Unknown, call.Unknown, call.Unavailable, 0)
+}
+
+func TestHeldRequestsEndByTheirExpiry(t *testing.T) {
+	p, ofGateway := newTestPrimary(), call.Turn{InRuns: true}
+	p.r.running = &runningCall{}
+	requests := []*call.Request{
+		p.submitExpired(&call.Request{Conn: 1, Write: true}, call.Expired),
+		p.submitExpired(&call.Request{Conn: 2, Write: true}, call.ExpiredInOutage),
+		p.submitExpired(&call.Request{Conn: 3, Turn: ofGateway}, call.Unexpired),
+		p.submitExpired(&call.Request{Conn: 3, Turn: ofGateway, Write: true}, call.Expired),
+		p.submitExpired(&call.Request{Conn: 3, Turn: ofGateway}, call.Unexpired),
+	}
+	p.expectAfterBriefWait(t, requests, call.Busy, 0, 0, call.Busy, 0)
+	p.backup.peer.silent = true
+	p.expectAfterBriefWait(t, requests, call.Busy, call.Unavailable, 0, call.Busy, 0)
+	if held := p.r.held.len(); held != 2 || p.r.host.held != 2 {
+		t.Errorf("%d requests count as held", held)
+	}
+}
