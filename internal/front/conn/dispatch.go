@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -20,6 +21,9 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
+	if parsed.Spec != nil {
+		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
+	}
 	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
 		return false
 	}
@@ -66,6 +70,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 		c.noteWrite(parsed.Writes() && parsed.RequestID == nil)
 	default:
 		c.refuseCommand(op, parsed.Spec, err)
+		c.session.NoteRefusal(parsed.Spec, args)
 	}
 }
 

@@ -122,6 +122,7 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 		op.noteWithheld()
 	}
 	c.refuseCommand(op, spec, reason)
+	c.session.NoteRefusal(spec, nil)
 	c.noteDropped()
 	c.endDeclaration()
 }

@@ -40,7 +40,10 @@ type order struct {
 }
 
 // TagReplies numbers the later commands from 0, and sends each reply behind its number as soon as it is ready.
-func (c *Conn) TagReplies() { c.order.tagged = true }
+func (c *Conn) TagReplies() {
+	c.order.tagged = true
+	c.session.Share()
+}
 
 // TakeRuns says that the client sends its commands as [call.Turn.InRuns] describes, once they are tagged.
 func (c *Conn) TakeRuns() { c.order.inRuns = true }

@@ -43,13 +43,13 @@ func (s *Session) auth(dst []byte, args [][]byte) []byte {
 	if !s.host.admits(user, args[len(args)-1]) {
 		return resp.AppendError(dst, errWrongPassword)
 	}
-	s.authenticated = true
+	s.authenticated, s.refused.user = true, false
 	return resp.AppendOK(dst)
 }
 
 // hello changes nothing unless all of the command is accepted.
 func (s *Session) hello(dst []byte, args [][]byte) []byte {
-	protocol, name, authenticated := s.protocol, s.name, s.authenticated
+	protocol, name, loggedIn := s.protocol, s.name, false
 	if len(args) > 1 {
 		version, err := strconv.Atoi(string(args[1]))
 		if err != nil {
@@ -66,7 +66,7 @@ func (s *Session) hello(dst []byte, args [][]byte) []byte {
 			if !s.host.admits(string(options[1]), options[2]) {
 				return resp.AppendError(dst, errWrongPassword)
 			}
-			authenticated, options = true, options[3:]
+			loggedIn, options = true, options[3:]
 		case command.IsWord(options[0], "setname") && len(options) >= 2:
 			if !isLabel(options[1]) {
 				return resp.AppendError(dst, errBadName)
@@ -76,11 +76,11 @@ func (s *Session) hello(dst []byte, args [][]byte) []byte {
 			return resp.AppendError(dst, "ERR Syntax error in HELLO option "+command.Quote(options[0]))
 		}
 	}
-	if !authenticated {
+	if !s.authenticated && !loggedIn {
 		return resp.AppendError(dst, "NOAUTH HELLO must be called with the client already authenticated, "+
 			"or as HELLO <proto> AUTH <user> <pass>")
 	}
-	s.authenticated = true
+	s.authenticated, s.refused.user = true, s.refused.user && !loggedIn
 	s.locked(func() { s.protocol, s.name = protocol, name })
 	return s.appendGreeting(dst)
 }

@@ -43,7 +43,8 @@ func (*Session) ping(dst []byte, args [][]byte) []byte {
 
 func (*Session) echo(dst []byte, args [][]byte) []byte { return resp.AppendBulk(dst, args[1]) }
 
-func (*Session) selectDatabase(dst []byte, args [][]byte) []byte {
+func (s *Session) selectDatabase(dst []byte, args [][]byte) []byte {
+	s.refused.database = false // unless this one is refused too
 	return command.AppendSelectReply(dst, args[1])
 }
 

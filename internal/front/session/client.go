@@ -55,6 +55,8 @@ func (s *Session) client(dst []byte, args [][]byte) []byte {
 		return resp.AppendVerbatim(dst, s.describe(nil))
 	case subcommand == "list" && len(args) == 2:
 		return resp.AppendVerbatim(dst, s.host.describeSessions())
+	case subcommand == "reply" && len(args) == 3 && command.IsWord(args[2], "on"):
+		return resp.AppendOK(dst)
 	case subcommand == "tracking" && len(args) == 3 && command.IsWord(args[2], "off"):
 		return resp.AppendOK(dst)
 	case subcommand == "tracking":

@@ -60,6 +60,8 @@ type Session struct {
 	remoteAddr, localAddr string
 	opened                time.Time
 	authenticated, quit   bool
+	shared                bool
+	refused               refusedSettings
 
 	// CLIENT LIST reads these from other sessions, so changes take the host's lock.
 	protocol                      resp.Protocol
@@ -142,6 +144,14 @@ var handlers = map[string]handler{
 // [Transaction.Queues] is false belong here.
 func (s *Session) Handle(dst []byte, args [][]byte) (reply []byte, handled bool) {
 	spec := command.Lookup(args[0])
+	reply, handled = s.answer(dst, spec, args)
+	if handled && resp.IsError(reply[len(dst):]) {
+		s.NoteRefusal(spec, args)
+	}
+	return reply, handled
+}
+
+func (s *Session) answer(dst []byte, spec *command.Spec, args [][]byte) (reply []byte, handled bool) {
 	switch {
 	case spec == nil && looksLikeHTTP(args[0]):
 		s.quit = true
@@ -183,7 +193,7 @@ func allowedToStrangers(spec *command.Spec) bool {
 
 func (s *Session) reset(dst []byte, _ [][]byte) []byte {
 	s.Transaction.Reset()
-	s.authenticated = s.host.config.Password == ""
+	s.authenticated, s.refused = s.host.config.Password == "", refusedSettings{}
 	s.locked(func() { s.protocol, s.name = resp.RESP2, "" })
 	return resp.AppendStatus(dst, "RESET")
 }

@@ -28,6 +28,8 @@ type Transaction struct {
 	unguarded bool
 	// refused is the guard of the last block, if its client has been told to send that again.
 	refused *command.Guard
+	// selects says that the block has a SELECT, which takes effect at EXEC.
+	selects bool
 	// labels are those that the block's CLIENT commands give to session at EXEC.
 	labels  map[*string]string
 	session *Session
@@ -58,11 +60,21 @@ func (t *Transaction) Begin(dst []byte) []byte {
 	return resp.AppendOK(dst)
 }
 
+// beginDoomed opens a block that can only abort.
+func (t *Transaction) beginDoomed() { t.open, t.doomed, t.block, t.bytes = true, true, nil, 0 }
+
 // replyOK takes the place in a block of a command that concerns only the session.
 var replyOK, _ = command.Parse([][]byte{[]byte("SELECT"), []byte("0")})
 
 // Queue adds a command to the open block, and appends QUEUED or an error.
 func (t *Transaction) Queue(dst []byte, c command.Command) []byte {
+	if c.Spec == replyOK.Spec {
+		err := command.CheckDatabase(c.Args[1])
+		if t.selects = err == nil; err != nil {
+			t.session.NoteRefusal(c.Spec, c.Args)
+			return t.Refuse(dst, err)
+		}
+	}
 	if label, text := t.session.labelSetBy(c.Args); label != nil {
 		if !isLabel(text) {
 			return t.Refuse(dst, command.Error(errBadName))
@@ -73,6 +85,7 @@ func (t *Transaction) Queue(dst []byte, c command.Command) []byte {
 		t.labels[label], c = string(text), replyOK
 	}
 	if err := t.ensureBlock().Add(c); err != nil {
+		t.session.NoteRefusal(c.Spec, c.Args)
 		return t.Refuse(dst, err)
 	}
 	t.bytes += c.DecodedBytes()
@@ -136,6 +149,7 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	if t.doomed {
 		return nil, ErrAborted
 	}
+	t.session.refused.database = t.session.refused.database && !t.selects
 	for label, text := range t.labels {
 		t.session.locked(func() { *label = text })
 	}

@@ -9,13 +9,21 @@ import (
 
 // A session answers these commands, and within a block the engine does.
 
-// AppendSelectReply answers SELECT.
-func AppendSelectReply(dst, database []byte) []byte {
+// CheckDatabase returns the error for an argument of SELECT that does not name database 0, the only one.
+func CheckDatabase(database []byte) error {
 	switch number, err := strconv.Atoi(string(database)); {
 	case err != nil:
-		return resp.AppendError(dst, ErrNotInteger.Error())
+		return ErrNotInteger
 	case number != 0:
-		return resp.AppendError(dst, "ERR DB index is out of range")
+		return Error("ERR DB index is out of range")
+	}
+	return nil
+}
+
+// AppendSelectReply answers SELECT.
+func AppendSelectReply(dst, database []byte) []byte {
+	if err := CheckDatabase(database); err != nil {
+		return resp.AppendError(dst, err.Error())
 	}
 	return resp.AppendOK(dst)
 }
