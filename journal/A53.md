@@ -17,7 +17,7 @@ The same holds between nodes that follow controllers on old folders and nodes th
 Until all of a copy's nodes had started, its map had live addresses, and sent its clients there.
 
 **Fix.** Each founding starts a roll call in the map. A node that was admitted after the founding hides each node that has not answered: it leaves it out of `CLUSTER NODES`, shows its slots as its own,
-and answers `CLUSTERDOWN` in place of `MOVED`. An absence keeps its first date through later foundings, or a restart of the copy's controllers would reveal everything. It starts at level 4.
+and answers `CLUSTERDOWN` in place of `MOVED`. Backups and restores wait for such a node too. An absence keeps its first date through later foundings, or a restart of the copy's controllers would reveal everything. It starts at level 4.
 
 | option | verdict |
 | --- | --- |

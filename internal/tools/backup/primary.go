@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -114,6 +115,9 @@ func (c *primaryClient) deliver(ctx context.Context, request transfer.Request, r
 }
 
 func (c *primaryClient) exchange(ctx context.Context, id clustermap.ClusterID, address string, request transfer.Request, receive func(io.Reader) error) (reply transfer.Reply, err error) {
+	if isUnconfirmed(c.cluster.currentMap(), address) {
+		return reply, errUnconfirmed
+	}
 	if err := c.connect(ctx, id, address); err != nil {
 		return reply, err
 	}
@@ -155,4 +159,14 @@ func (c *primaryClient) connect(ctx context.Context, id clustermap.ClusterID, ad
 	c.address = address
 	c.link, err = peer.Dial(ctx, address, c.cluster.Credentials, hello)
 	return err
+}
+
+var errUnconfirmed = errors.New("the controllers have not heard it since they all started")
+
+// isUnconfirmed reports whether an address may be that of another cluster, from whose folders this one was copied.
+func isUnconfirmed(m *clustermap.Map, address string) bool {
+	return len(m.RollCall.Absent) > 0 && !slices.ContainsFunc(m.Nodes, func(node *clustermap.Node) bool {
+		_, absent := m.RollCall.Find(node.ID)
+		return node.PeerAddr == address && !absent
+	})
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,5 +76,14 @@ func TestLongStringTravelsInPiecesWithinTheRoom(t *testing.T) {
 		d.Element(values.Element{Member: make([]byte, length)}), d.endBatch(&d.targets[0], true))
 	if err != nil || sent.Load() < length {
 		t.Errorf("%d bytes were sent: %v", sent.Load(), err)
+	}
+}
+
+func TestNoRequestGoesToAnAddressThatTheControllersHaveNotConfirmed(t *testing.T) {
+	t.Parallel()
+	c := clientOfWillingNode(t, time.Millisecond, func([]byte) { t.Error("a node of the original cluster was asked") })
+	c.cluster.known.RollCall.Absent = []clustermap.Absence{{Node: 1}}
+	if _, err := c.deliver(t.Context(), transfer.Request{Verb: transfer.VerbExport}, nil); err == nil || !strings.Contains(err.Error(), errUnconfirmed.Error()) {
+		t.Errorf("got %v", err)
 	}
 }
