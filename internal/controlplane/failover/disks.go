@@ -60,12 +60,12 @@ func (d *DiskRecord) heldOf(candidates []clustermap.Incarnation) []clustermap.In
 }
 
 // intactSince returns the IntactSince of an answer that a node's current incarnation gives about p (R7).
-func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member) clustermap.Incarnation {
+func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member, end clustermap.Position) clustermap.Incarnation {
 	// Any folder that has noted a map holds the incarnation that a rebuild makes up, so it must hold the real one too.
 	lacked := func(former clustermap.Member) bool {
 		return former.Node == from.Node && !s.Disks[from.Node-1].holds(former.Incarnation)
 	}
-	if slices.ContainsFunc(p.Former, lacked) {
+	if slices.ContainsFunc(p.Former, lacked) && !s.refilled(p, from.Node, end) {
 		return s.LastIncarnation + 1
 	}
 	for _, recorded := range p.InSync {

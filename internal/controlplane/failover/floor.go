@@ -36,6 +36,8 @@ type Failover struct {
 	Tried []clustermap.Member
 	// Rebuilt says that the set comes from a rebuild, so that its first member need not have been the primary.
 	Rebuilt bool `cbor:",omitempty"`
+	// Saved is what the rebuild's map said, if there was one.
+	Saved *SavedSet `cbor:",omitempty"`
 	// Doubted says that the set may not be the last, so that no floor is to be trusted (R15).
 	Doubted bool `cbor:",omitempty"`
 }

@@ -56,6 +56,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 			}
 		}
 		s.rebuildPartition(p, holders[id], max(p.Epoch, epochs[id])+rebuildGap)
+		s.Failovers[p.ID].Saved = savedSet(base, p)
 	}
 	return s
 }
@@ -133,4 +134,37 @@ func (s *State) rebuildPartition(old *clustermap.Partition, holders []clustermap
 	}
 	m.Partitions, s.Goals = append(m.Partitions, p), append(s.Goals, goal)
 	s.Failovers[p.ID] = &Failover{Successor: cmp.Or(old.Leader.Node, old.Primary().Node), Rebuilt: true}
+}
+
+// SavedSet lets a node that was being refilled when a rebuild's map was saved show that it has since caught up.
+type SavedSet struct {
+	// Later is the first epoch after those in which the partition's last set served.
+	Later clustermap.Epoch
+	// Restarted has the map's processes of that set's nodes, where they are not those that it names.
+	Restarted []clustermap.Member
+}
+
+func savedSet(base *clustermap.Map, p *clustermap.Partition) *SavedSet {
+	saved := &SavedSet{Later: p.Epoch}
+	if p.Phase == clustermap.Active {
+		saved.Later++
+	}
+	for _, member := range p.LastServed() {
+		if !base.Current(member) {
+			saved.Restarted = append(saved.Restarted, base.Node(member.Node).Member())
+		}
+	}
+	if len(saved.Restarted) == 0 {
+		return nil
+	}
+	return saved
+}
+
+// refilled reports whether a log has all that its node ever acknowledged. One that reaches a later epoch has what
+// the last set committed (R8, R9), and a folder that holds the map's process has lost nothing since.
+func (s *State) refilled(p *clustermap.Partition, node clustermap.NodeID, end clustermap.Position) bool {
+	saved := s.Failovers[p.ID].Saved
+	return saved != nil && end.Epoch >= saved.Later && slices.ContainsFunc(saved.Restarted, func(process clustermap.Member) bool {
+		return process.Node == node && s.Disks[node-1].holds(process.Incarnation)
+	})
 }

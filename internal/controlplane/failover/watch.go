@@ -71,7 +71,7 @@ func (d *Director) hearOfPartitions(report *control.Report) {
 		if p := d.state.partition(a.Partition); p != nil && p.Epoch == a.Epoch && p.Phase == clustermap.Sealing {
 			d.hearAnswer(p, Answer{
 				From: report.From, End: a.End, Unfit: a.Unfit, LogFrom: a.LogFrom, Backlogged: a.Backlogged, PanickedAt: a.PanickedAt,
-				IntactSince: d.state.intactSince(p, report.From),
+				IntactSince: d.state.intactSince(p, report.From, a.End),
 			})
 		}
 	}

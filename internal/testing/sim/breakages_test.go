@@ -24,15 +24,17 @@ var scripted = map[string]string{
 	"R7 a copy that holds anything is not empty":                  "half_refilled_copy_still_counts_as_empty",
 	"R11 the set changes without compare-and-set":                 "request_to_drop_a_backup_arrives_again_much_later",
 
-	"R16 any new boot ends the last process":          "clones_do_not_answer",
-	"R16 any free lock ends the last process":         "clones_do_not_answer",
-	"R16 a clean stop is no proof":                    "all_disks_move_to_other_machines_after_a_stop",
-	"R15 empty folders are accounted for":             "stale_controller_beside_empty_ones",
-	"R15 a restored folder passes for the seat's own": "restored_controllers_meet_no_witness",
-	"R15 the backups alone are witnesses":             "restored_controllers_meet_no_witness",
-	"R15 the primary alone is a witness":              "deposed_primary_alone",
-	"R15 a set changes while it is in doubt":          "deposed_primary_alone",
-	"R15 a node on an empty disk is a witness":        "primary_on_an_empty_disk",
+	"R16 any new boot ends the last process":                    "clones_do_not_answer",
+	"R16 any free lock ends the last process":                   "clones_do_not_answer",
+	"R7 a refilled folder stays empty through a second rebuild": "refilled_folder_counts_after",
+	"R7 a log of any epoch shows a folder to be refilled":       "half_refilled_folder_counts",
+	"R16 a clean stop is no proof":                              "all_disks_move_to_other_machines_after_a_stop",
+	"R15 empty folders are accounted for":                       "stale_controller_beside_empty_ones",
+	"R15 a restored folder passes for the seat's own":           "restored_controllers_meet_no_witness",
+	"R15 the backups alone are witnesses":                       "restored_controllers_meet_no_witness",
+	"R15 the primary alone is a witness":                        "deposed_primary_alone",
+	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
+	"R15 a node on an empty disk is a witness":                  "primary_on_an_empty_disk",
 
 	"R4 an earlier round confirms a read": "idle_primary_is_deposed",
 
@@ -223,6 +225,9 @@ var breakages = []breakage{
 	{"R16 any free lock ends the last process", []patch{
 		either(processFile, "sameBoot && ", "p.Lock == next.Lock", "true"),
 	}},
+	{"R7 a log of any epoch shows a folder to be refilled", []patch{
+		either(rebuildFile, "&& ", "end.Epoch >= saved.Later", "true"),
+	}},
 	{"R7 a folder holds what was written to its copy", []patch{
 		either(disksFile, "run.ID == anyDisk) && ", "run.From <= r.Seen && r.Seen < run.Until", "run.Until > r.Seen+1"),
 		before(disksFile, "last := d.Earlier[i]", "i = len(d.Earlier) - 1"),
@@ -252,6 +257,9 @@ var breakages = []breakage{
 
 // stalls are breakages that lose no write, but stop a partition or a move that should go on.
 var stalls = []breakage{
+	{"R7 a refilled folder stays empty through a second rebuild", []patch{
+		either(disksFile, "&& !", "s.refilled(p, from.Node, end)", "false"),
+	}},
 	{"R16 a clean stop is no proof", []patch{
 		either(processFile, "case ", "p.Stopped", "false"),
 	}},

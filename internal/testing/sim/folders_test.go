@@ -132,6 +132,37 @@ var folderScenarios = []scenario{
 		s.restart(s.a, s.b)
 		s.expectRead(last)
 	}},
+	{"refilled_folder_counts_after_a_second_rebuild", func(s script) {
+		s.write(20)
+		s.strikeAll(s.instances, (*world).crashNode)
+		s.swapDisk(s.b, s.newDisk())
+		s.swapControllerDisks(emptyStore)
+		s.startControllers()
+		saved := map[*instance]*clustermap.Map{}
+		for _, inst := range s.instances {
+			s.startNode(inst)
+		}
+		s.until("all have the rebuilt map", func() bool {
+			for _, inst := range s.instances {
+				if saved[inst] == nil && inst.node.host != nil && inst.node.clusterMap.Created() { // empty controllers may first admit b to a cluster of their own
+					saved[inst] = inst.folder.saved
+				}
+			}
+			return len(saved) == len(s.instances)
+		})
+		s.awaitWhole()
+		last := s.write(20)
+		s.awaitWhole()
+		s.pass(time.Second)
+		s.strikeAll(s.instances, (*world).crashNode)
+		for inst, first := range saved { // as if no later map had been saved
+			inst.folder.saved = first
+		}
+		s.swapDisk(s.c, s.newDisk())
+		s.swapControllerDisks(emptyStore)
+		s.heal()
+		s.expectRead(last)
+	}},
 	{"replica_that_joined_unsaved_and_was_emptied_counts_after_a_rebuild", func(s script) {
 		s.b.node.crash()
 		s.until("b has left the set", func() bool { return len(s.config().InSync) == 2 })
