@@ -15,6 +15,7 @@ func (l *lane) insertCheck() {
 	check.wire, check.commands = resp.AppendCommand(check.wire, []byte("EXISTS"), r.key), 1
 	check.slot, check.stream, check.lane, check.ctx, check.done = r.slot, r.stream, l, r.ctx, ignoreReply
 	check.submitted, check.takesTurns, check.isCheck = r.submitted, true, true
+	check.checkedBytes, check.bulk = r.size(), r.bulk
 	l.requests.insertBefore(check, r)
 	l.unsent = check
 }

@@ -33,7 +33,9 @@ type Client struct {
 	watcher       watcher
 	lanes         map[laneKey]*lane // only those with requests
 	unread        map[laneKey]int   // counts the reads of streams whose callers have yet to fetch some pieces
+	unfinished    map[streamID]int  // the bytes of each stream's requests, but for tiny ones
 	conns         map[string]*conn  // by address
+	bulkConns     map[string]*conn  // likewise
 	lost          lostConns
 	failed        failedDials
 	denied        denials
@@ -84,14 +86,16 @@ func (c *Client) SiblingOn(loop Loop, resp3 bool) *Client {
 
 func newClient(options Options, cluster *identity) *Client {
 	c := &Client{
-		options:  options,
-		identity: cluster,
-		denied:   make(denials),
-		ids:      requestid.NewGenerator(),
-		lanes:    make(map[laneKey]*lane),
-		unread:   make(map[laneKey]int),
-		conns:    make(map[string]*conn),
-		failed:   make(failedDials),
+		options:    options,
+		identity:   cluster,
+		denied:     make(denials),
+		ids:        requestid.NewGenerator(),
+		lanes:      make(map[laneKey]*lane),
+		unread:     make(map[laneKey]int),
+		unfinished: make(map[streamID]int),
+		conns:      make(map[string]*conn),
+		bulkConns:  make(map[string]*conn),
+		failed:     make(failedDials),
 	}
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
@@ -213,6 +217,9 @@ func (c *Client) close() {
 	for _, conn := range c.conns {
 		conn.fail(ErrClosed)
 	}
+	for _, conn := range c.bulkConns {
+		conn.fail(ErrClosed)
+	}
 }
 
 // NewRequestID returns a request ID for an event that happened at the given time.
@@ -241,6 +248,7 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 			c.finish(r, nil, refusal)
 			continue
 		}
+		c.weigh(r)
 		c.router.borrow()
 		now := r.submitted
 		c.reconnect(now)
@@ -252,6 +260,7 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 // finish records a request's outcome for unlock to deliver.
 func (c *Client) finish(r *request, reply Reply, err error) {
 	r.reply, r.err = reply, err
+	c.unweigh(r)
 	c.finished.push(r)
 }
 

@@ -16,13 +16,14 @@ import (
 
 var errStrayReply = errors.New("the node sent a reply that was not asked for")
 
-// A conn is the one connection to a node. Its commands are numbered from 0: their tags.
+// A conn is a connection to a node: the main one, or the one for bulk. Its commands are numbered from 0: their tags.
 //
 // Unless a Loop drives it, it has a writing goroutine only while there is something to write, and a reading one
 // only while replies are owed. Whatever is submitted during one write goes out together in the next.
 type conn struct {
 	client  *Client
 	address string
+	bulk    bool
 	stop    context.CancelFunc // abandons the dial
 
 	// The rest is guarded by Client.mu.
@@ -34,7 +35,9 @@ type conn struct {
 	out              *buffer // commands not yet handed to the socket
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
+	window           window
 	heard            instant  // when bytes last arrived, or replies began to be owed
+	answeredAt       instant  // when bytes last arrived
 	promptedAt       instant  // when the node was last asked for a sign of life about a recalled write
 	arriving         *request // has part of its reply here
 
@@ -58,14 +61,27 @@ func (b *buffer) release() {
 	}
 }
 
-// connTo returns the connection to a node, which may still be opening.
-func (c *Client) connTo(address string) *conn {
-	if existing := c.conns[address]; existing != nil {
+// connTo returns the main connection to a node, which may still be opening.
+func (c *Client) connTo(address string) *conn { return c.connFor(address, false) }
+
+func (c *Client) connsOfKind(bulk bool) map[string]*conn {
+	if bulk {
+		return c.bulkConns
+	}
+	return c.conns
+}
+
+func (c *Client) connFor(address string, bulk bool) *conn {
+	conns := c.connsOfKind(bulk)
+	if existing := conns[address]; existing != nil {
 		return existing
 	}
 	ctx, stop := context.WithTimeout(context.Background(), c.options.patience())
-	opened := &conn{client: c, address: address, stop: stop, writing: true}
-	c.conns[address] = opened
+	opened := &conn{client: c, address: address, bulk: bulk, stop: stop, writing: true}
+	conns[address] = opened
+	if bulk {
+		opened.window.byPartition = make(map[int]int)
+	}
 	if err := c.failed.recent(address, now()); err != nil {
 		go opened.lockAndFail(err)
 		return opened
@@ -104,9 +120,11 @@ func (c *conn) open(ctx context.Context) {
 func (c *conn) send(r *request, now instant) {
 	c.queue(r.wire, now)
 	r.firstTag = c.owed.next()
-	for range r.commands {
+	for range r.commands - 1 {
 		c.owed.add(debt{request: r})
 	}
+	c.owed.add(debt{request: r, bytes: int32(r.size()), partition: uint16(r.lane.partition)})
+	c.window.add(r.lane.partition, r.size())
 	c.needsBarrier = c.needsBarrier || r.write && c.client.options.AfterWrites != nil
 }
 
@@ -255,6 +273,7 @@ func (c *conn) receive(frames *frameReader, data []byte, readErr error) (used in
 	c.client.mu.Lock()
 	defer c.client.unlock()
 	c.heard, c.arriving = now(), nil
+	c.answeredAt = c.heard
 	for !c.failed {
 		tag, reply, size, err := frames.next(data[used:], !c.client.options.RedisCluster, c.owed.first)
 		if err == nil && size > 0 {
@@ -275,6 +294,7 @@ func (c *conn) receive(frames *frameReader, data []byte, readErr error) (used in
 	case c.owed.count == 0 && used < len(data):
 		c.fail(errStrayReply)
 	}
+	c.scheduleAdmission()
 	c.reading = !c.failed && c.owed.count > 0
 	return used, c.reading
 }
@@ -295,6 +315,7 @@ func (c *conn) dispatch(tag int, reply Reply) error {
 	if !ok {
 		return errStrayReply
 	}
+	c.window.add(int(debt.partition), -int(debt.bytes))
 	err := reply.Err()
 	if err != nil {
 		reply = nil
@@ -370,7 +391,8 @@ func (c *conn) fail(cause error) {
 		go c.socket.Close()
 		client.lost.add(c.address, now)
 	}
-	delete(client.conns, c.address)
+	delete(client.connsOfKind(c.bulk), c.address)
+	c.scheduleAdmission()
 	cause = fmt.Errorf("node %s: %w", c.address, cause)
 	for _, lane := range client.lanes {
 		switch {

@@ -112,9 +112,9 @@ func (l *lane) recall(r *request, now instant) bool {
 		r.recalledAt = now
 		l.conn.recall(r)
 	}
-	if c := l.conn; (r.lengthy || r.expired) && now-max(r.recalledAt, c.heard, c.promptedAt) >= promptInterval {
+	if c := l.conn; (r.lengthy || r.expired) && now-max(r.recalledAt, c.nodeHeard(), c.promptedAt) >= promptInterval {
 		c.promptedAt = now
-		c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+		c.ping()
 	}
 	return l.awaitsWord(r, now)
 }
@@ -125,7 +125,7 @@ func (l *lane) awaitsWord(r *request, now instant) bool {
 	if r.expired {
 		grace = expiryGrace
 	}
-	isHeard := now-max(l.conn.heard, l.client.starvedUntil) < recallGrace
+	isHeard := now-max(l.conn.nodeHeard(), l.client.starvedUntil) < recallGrace
 	return now-r.recalledAt < grace || isHeard && now-r.recalledAt < longestRun
 }
 

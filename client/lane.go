@@ -25,7 +25,9 @@ func keyOfLane(stream streamID, partition int) laneKey {
 
 func (k laneKey) backsOff() bool { return streamID(k>>16) == backoffStream }
 
-func (k laneKey) isOfStream() bool { return streamID(k>>16) != noStream && !k.backsOff() }
+func (k laneKey) isOfStream() bool {
+	return streamID(k>>16) != noStream && streamID(k>>16) < bulkStream
+}
 
 // unrouted is the partition of every request until the client has routes.
 const unrouted = 1<<16 - 1
@@ -47,14 +49,17 @@ type lane struct {
 	requests  requestList
 	unsent    *request // this one and all after it await their turn
 
-	cancellable bool    // some request's context can end
-	searchAt    instant // when to look for those that have
-	sparedUntil instant // no request is overdue before this
+	hasCallbacks bool    // some request was started with Send
+	cancellable  bool    // some request's context can end
+	searchAt     instant // when to look for those that have
+	sparedUntil  instant // no request is overdue before this
 
-	conn     *conn // meaningful while inFlight > 0
+	conn     *conn // meaningful while the lane awaitsNode
 	routedIn int   // the router's edition in which conn was last known to be right
 	inFlight int
+	bytes    int     // the sizes of those
 	window   int     // bounds inFlight
+	bulky    int     // of those in flight, the bulk ones
 	runStart int     // the tag of the last request sent with none in flight
 	reads    int     // of those in flight, the ones that hold writes
 	pinned   int     // and the pinned ones
@@ -62,6 +67,8 @@ type lane struct {
 	probeAt  instant // when to ask a backup, if they make no more
 
 	justServed   bool // a request has had its reply since the lane last advanced
+	awaitsRoom   bool // it has nothing in flight, and is among those that wait for conn's window
+	admitted     bool // its next request has been given room there
 	stalled      bool
 	hasDoomed    bool // some requests have a doom, and are not in flight
 	resting      bool // stalled, drained, and waiting for a timer
@@ -89,6 +96,9 @@ func (c *Client) enqueue(r *request, now instant) {
 			c.finish(r, nil, errOutOfTurn)
 			return
 		}
+		if c.mayStepAside(r, partition) {
+			stream = bulkStream
+		}
 		c.noteUse(partition, now)
 	}
 	l := c.laneFor(stream, partition, now)
@@ -112,7 +122,7 @@ func (c *Client) laneFor(stream streamID, partition int, now instant) *lane {
 }
 
 func (l *lane) add(r *request, now instant) {
-	r.lane = l
+	r.lane, l.hasCallbacks = l, l.hasCallbacks || r.done != nil
 	if !l.cancellable && r.ctx.Done() != nil {
 		l.cancellable = true
 		l.client.hastenReview(now)
@@ -146,8 +156,11 @@ func (l *lane) advance(now instant) {
 	}
 }
 
+// awaitsNode reports whether the lane depends on replies from conn's node: to its own requests, or to those that hold the window.
+func (l *lane) awaitsNode() bool { return l.inFlight > 0 || l.awaitsRoom }
+
 func (l *lane) sendUnsent(justServed bool, now instant) {
-	for r := l.unsent; r != nil && l.inFlight < l.window && !l.awaitsTurn(r); r = l.unsent {
+	for r := l.unsent; r != nil && (l.inFlight == 0 || l.hasRoomFor(r)); r = l.unsent {
 		if r.stopSettling != nil {
 			l.unsent = r.next
 			continue
@@ -162,12 +175,10 @@ func (l *lane) sendUnsent(justServed bool, now instant) {
 			l.insertCheck()
 			continue
 		}
-		l.correctDate(r, now)
-		if l.inFlight == 0 {
-			l.conn = l.client.connTo(l.client.router.primary(l.partition))
-			l.routedIn = l.client.router.edition
-			l.noteProgress(now)
+		if l.inFlight == 0 && !l.beginRun(r, now) {
+			return
 		}
+		l.correctDate(r, now)
 		if r.doubtful && r.stream != noStream {
 			l.conn.announceResend()
 		}
@@ -181,13 +192,9 @@ func (l *lane) sendUnsent(justServed bool, now instant) {
 		}
 		l.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
 		r.recalledAt, r.sentLate = 0, r.expired || now-r.submitted > l.client.options.Timeout
-		l.inFlight++
-		if r.holdsWrites() {
-			l.reads++
-		}
-		if r.pinned {
-			l.pinned++
-		} else if r.write && l.pinned > 0 {
+		l.count(r, 1)
+		l.admitted = false
+		if r.changesData() && l.pinned > 0 {
 			r.passPinned()
 		}
 		l.conn.send(r, now)
@@ -257,6 +264,9 @@ func (l *lane) answer(r *request, reply Reply, err error, now instant) {
 	if r.doubtful && r.taking.Takes && code == Error(command.ErrNoRoomForRequest) {
 		verdict = busy // its reply may be stored, and there was room for it before
 	}
+	if l.conn.bulk && l.conn.window.bytes > l.bytes && code == Error(command.ErrNoRoomForRequest) {
+		verdict = busy // other callers' requests may hold the room
+	}
 	if r.isCheck && verdict == rejected {
 		verdict = stored // the pop gets an answer of its own
 	}
@@ -315,6 +325,7 @@ func (l *lane) succeed(r *request, reply Reply, err error) {
 	l.window, l.rejected = min(l.window+1, maxInFlight), l.rejected && l.inFlight > 0
 	l.justServed = true
 	if r.isCheck { // it is no sign that the pop will be taken
+		l.admitted = r.next != nil && l.inFlight == 0
 		l.remove(r)
 		l.client.finish(r, nil, nil)
 		return
@@ -371,12 +382,21 @@ func (l *lane) abandon(r *request) {
 
 func (l *lane) land(r *request) {
 	r.inFlight = false
-	l.inFlight--
+	l.count(r, -1)
+}
+
+// count adds a request to those in flight, or takes it off.
+func (l *lane) count(r *request, change int) {
+	l.inFlight += change
+	l.bytes += change * r.size()
+	if r.bulk {
+		l.bulky += change
+	}
 	if r.holdsWrites() {
-		l.reads--
+		l.reads += change
 	}
 	if r.pinned {
-		l.pinned--
+		l.pinned += change
 	}
 }
 

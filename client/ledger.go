@@ -4,7 +4,10 @@ package client
 type debt struct {
 	request *request
 	answer  Callback
-	open    bool
+	// A request holds bytes of the window for its partition, until the reply to its last command.
+	bytes     int32
+	partition uint16
+	open      bool
 }
 
 // A ledger finds debts by tag. Tags are consecutive and mostly settled in order, so it is a ring.

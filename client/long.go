@@ -81,7 +81,7 @@ func (l *LongReply) watching(done func([]byte, bool, error)) func([]byte, bool, 
 		case quietLooks > looks:
 			c.fail(errSilent)
 		default:
-			c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+			c.ping()
 			timer.Reset(patience / looks)
 		}
 	})
@@ -122,7 +122,7 @@ func (l *LongReply) startHeartbeat() {
 			return
 		}
 		if !l.conn.failed && now()-l.conn.heard >= heartbeatInterval {
-			l.conn.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+			l.conn.ping()
 		}
 		l.startHeartbeat()
 	})

@@ -31,15 +31,6 @@ func (c *Client) SeesOutage() bool {
 
 func (c *Client) noteTrouble(now instant) { c.troubledUntil = now + 2*c.options.Timeout }
 
-// A node serves one connection's requests to a partition in their order. Once it owes crowdedDebts, a stream
-// that takes turns has only turnLength in flight, or a few deep pipelines would stand before every other client.
-const crowdedDebts, turnLength = 1024, 16
-
-// awaitsTurn reports whether the lane's next request should stay here until one in flight has its reply.
-func (l *lane) awaitsTurn(r *request) bool {
-	return r.takesTurns && l.inFlight >= turnLength && l.conn.owed.count >= crowdedDebts
-}
-
 // firstTurn returns the turn of the first of some requests that are all sent before any has its outcome.
 func firstTurn() turns.Turn { return turns.Turn{Refusals: new(turns.Refusals), Number: 1, Since: 1} }
 

@@ -46,6 +46,11 @@ type request struct {
 	brief      bool // it is a stream's read, whose reply is a few bytes
 	isCheck    bool // the client has put it before a pop
 
+	// checkedBytes is the size of that pop.
+	checkedBytes int
+	bulk         bool // it goes on the bulk connection
+	weight       int  // what it counts for in Client.unfinished
+
 	ctx  context.Context
 	done Callback // nil if its caller waits, on wake or on pending
 	wake chan struct{}

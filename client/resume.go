@@ -70,6 +70,7 @@ func newRepeat(wire, id []byte, slot clustermap.Slot, commands int) *request {
 	r := newRequest()
 	r.wire, r.id, r.slot, r.commands = append(r.wire, wire...), append(r.id, id...), slot, commands
 	r.write, r.doubtful, r.lengthy, r.taking.Takes = true, true, true, true
+	r.bulk = len(wire) >= bulkBytes
 	return r
 }
 

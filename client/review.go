@@ -15,6 +15,9 @@ var (
 
 const longestReviewGap = 250 * time.Millisecond
 
+// bulkPatience is how long a bulk connection may be silent while its node is not: enough for the largest request at 20 Mbit/s.
+const bulkPatience = 30 * time.Second
+
 // probePatience is far longer than a backup takes to name a primary that it hears.
 const probePatience = 500 * time.Millisecond
 
@@ -66,7 +69,7 @@ func (c *Client) untilReview(now instant) time.Duration {
 		switch {
 		case l.cancellable || l.isMisrouted():
 			due = now
-		case l.inFlight > 0:
+		case l.awaitsNode():
 			due = min(due, max(l.probeAt, c.probes.due()))
 		}
 	}
@@ -77,7 +80,7 @@ func (c *Client) investigateQuietest(now instant) {
 	c.followRoutes(now)
 	var quietest *lane
 	for _, l := range c.lanes {
-		if l.inFlight > 0 && l.probeAt <= now && (quietest == nil || l.probeAt < quietest.probeAt) {
+		if l.awaitsNode() && l.probeAt <= now && (quietest == nil || l.probeAt < quietest.probeAt) {
 			quietest = l
 		}
 	}
@@ -112,7 +115,7 @@ func (l *lane) awaitsOnlyCopy() bool {
 // isMisrouted reports whether the lane has requests in flight at a node that is no longer its primary.
 func (l *lane) isMisrouted() bool {
 	router := &l.client.router
-	if l.inFlight == 0 || l.routedIn == router.edition {
+	if !l.awaitsNode() || l.routedIn == router.edition {
 		return false
 	}
 	if l.conn.address != router.primary(l.partition) {
@@ -126,14 +129,14 @@ func (l *lane) isMisrouted() bool {
 func (l *lane) investigate(now instant) {
 	c, silence := l.client, now-l.heard
 	l.probeAt = now + max(c.options.QuietAfter/2, silence/4)
-	if (l.requests.head.lengthy || silence > c.options.patience()/2) && now-l.conn.heard <= c.options.patience() {
+	if (l.requests.head.lengthy || silence > c.options.patience()/2) && !l.conn.isSilent(now) {
 		// A node that runs a long request has nothing to say for long, and must not be taken for silent.
 		l.probeAt = min(l.probeAt, now+c.options.patience()/3)
-		l.conn.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+		l.conn.ping()
 	}
 	switch {
-	case now-l.conn.heard > c.options.patience():
-		l.conn.fail(errSilent)
+	case l.conn.isSilent(now):
+		l.conn.failAsSilent()
 	case c.options.RedisCluster:
 		c.router.suspect()
 	case now < c.probes.due():
@@ -144,8 +147,37 @@ func (l *lane) investigate(now instant) {
 		if silence > 10*c.options.QuietAfter {
 			c.router.suspect() // the backups may have changed too
 			// If the node has restarted and its reset was lost, only a write brings another.
-			l.conn.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+			l.conn.ping()
 		}
+	}
+}
+
+// ping asks for a sign of life. On a bulk connection that may wait long for the wire, so the main one asks too.
+func (c *conn) ping() {
+	c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
+	if c.bulk {
+		c.client.connTo(c.address).ping()
+	}
+}
+
+// nodeHeard is heard, or for a bulk connection the latest sign of life on either.
+func (c *conn) nodeHeard() instant {
+	if main := c.client.conns[c.address]; c.bulk && main != nil {
+		return max(c.heard, main.answeredAt)
+	}
+	return c.heard
+}
+
+func (c *conn) isSilent(now instant) bool {
+	patience := c.client.options.patience()
+	return now-c.nodeHeard() > patience || now-c.heard > max(patience, bulkPatience)
+}
+
+// failAsSilent also ends the node's bulk connection, whose loss would otherwise be noticed only after bulkPatience.
+func (c *conn) failAsSilent() {
+	c.fail(errSilent)
+	if bulk := c.client.bulkConns[c.address]; bulk != nil {
+		bulk.fail(errSilent)
 	}
 }
 

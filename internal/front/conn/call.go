@@ -55,6 +55,7 @@ type Call struct {
 	returnsData                     bool           // it is a read, and not a brief one, or a write that may outgrow a limit
 	guard                           *command.Guard // of a block under WATCH
 	fragile                         bool           // its reply may yet break off
+	stuck                           bool           // it counts in its link's stuck load
 	holdsGate                       bool
 	sent                            bool // all of its reply is in the output
 	streams                         bool // it holds its gate until the rest of its reply has been sent
@@ -114,6 +115,9 @@ func (op *Call) HoldBackLaterCommands() { op.conn.blocker = op }
 
 // SubmitCommand is Submit for the payload of one command.
 func (op *Call) SubmitCommand(parsed *command.Command) {
+	if !op.fitsLink() {
+		return
+	}
 	w := op.conn.worker
 	payload := parsed.AppendPayload(w.payload)
 	w.payload = buffers.Reuse(payload, w.maxScratch)
@@ -126,6 +130,9 @@ func (op *Call) SubmitCommand(parsed *command.Command) {
 
 // SubmitBlock is Submit for the payload of a block.
 func (op *Call) SubmitBlock(block *command.Block) {
+	if !op.fitsLink() {
+		return
+	}
 	payload := block.AppendPayload(nil)
 	if op.conn.blockStart.number == op.conn.order.resent {
 		command.MarkResent(payload)
@@ -231,6 +238,7 @@ func (op *Call) returned() {
 	c := op.conn
 	w := c.worker
 	c.started.remove(op)
+	op.endStuck()
 	op.noteReturn()
 	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 	c.noteReply(op)

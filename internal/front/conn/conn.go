@@ -82,6 +82,7 @@ type Conn struct {
 	backlog   backlog       // rendered, but refused by the socket
 	written   uint64        // the bytes that the socket has taken
 	started   startedCalls
+	link      *link // nil unless the client is Tallow's own
 	// longReplies are those set aside, by tag. It is nil unless the client takes them in pieces.
 	longReplies       map[int64]*longReply
 	calls             int // not yet released
@@ -174,6 +175,9 @@ func (c *Conn) advance() {
 	}
 	if c.owesData && c.state < orphaned && c.calls == 0 && !c.congested() {
 		c.owesData, c.owesTaken = false, false
+	}
+	if c.heldBack && c.link != nil && c.started.first != nil {
+		c.link.watch()
 	}
 	c.settleAccount()
 	c.shareAllowance()

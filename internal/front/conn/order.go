@@ -46,7 +46,10 @@ func (c *Conn) TagReplies() {
 }
 
 // TakeRuns says that the client sends its commands as [call.Turn.InRuns] describes, once they are tagged.
-func (c *Conn) TakeRuns() { c.order.inRuns = true }
+func (c *Conn) TakeRuns() {
+	c.order.inRuns = true
+	c.becomeLink()
+}
 
 // NoteResend says that the next command or block is [command.Call.Resent].
 func (c *Conn) NoteResend() { c.order.resent = c.commands + 1 }

@@ -95,7 +95,9 @@ func (c *Conn) paused() bool {
 
 // isFull reports whether the connection's calls and replies take all that they may.
 // Replies that wait for a lull leave room for more requests, or the client's callers would never all come to wait.
-func (c *Conn) isFull() bool {
+func (c *Conn) isFull() bool { return c.isFullWithout(c.link.exempt()) }
+
+func (c *Conn) isFullWithout(exempt load) bool {
 	config := &c.worker.server.config
 	depth, bytes := config.MaxPipeline, c.callBytes+c.reads.bytes()+c.writes.bytes()
 	if c.order.tagged || c.order.lull.readyAt != 0 {
@@ -105,7 +107,8 @@ func (c *Conn) isFull() bool {
 	if c.order.lull.readyAt != 0 {
 		mostBytes *= lullPipelines
 	}
-	return c.calls-len(c.longReplies) >= depth || bytes >= mostBytes || c.overdrawn(c.replyBytes())
+	return c.calls-len(c.longReplies)-exempt.calls >= depth || bytes-exempt.bytes >= mostBytes ||
+		c.overdrawn(c.replyBytes()-exempt.bytes-exempt.calls*callBytes)
 }
 
 func (c *Conn) overdrawn(bytes int) bool {

@@ -40,7 +40,7 @@ const (
 	// than return well within their timeout, and the rest wait in the clients' sockets, where none is in doubt.
 	callBytes = 16 << 10
 	// socketsForLoop lets a loop reach 200 nodes in both protocols, and still leaves most sockets to clients.
-	socketsForLoop = 1000
+	socketsForLoop = 2000
 	// shutdownGrace is how long clients get to finish their pipelines when the gateway stops. Writes that have begun may take longer.
 	shutdownGrace = 2 * time.Second
 )
@@ -120,14 +120,14 @@ func (g *gateway) clients(yield func(*client.Client) bool) {
 	}
 }
 
-// socketsOfShard returns how many connections one loop may need: in each protocol, one to each node and one for news.
+// socketsOfShard returns how many connections one loop may need: in each protocol, two to each node and one for news.
 func (g *gateway) socketsOfShard() int {
 	const protocols = 2
 	nodes := 0
 	for c := range g.clients {
 		nodes = max(nodes, c.Nodes())
 	}
-	return protocols * (nodes + 1)
+	return protocols * (2*nodes + 1)
 }
 
 func (g *gateway) closeClients() {

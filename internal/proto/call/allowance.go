@@ -25,6 +25,8 @@ type Allowance struct {
 	Congested atomic.Bool
 	// Awaited is the Number of the request whose reply must be sent next, if there is one. It needs no room.
 	Awaited atomic.Uint64
+	// Shares is set for a connection that many callers share.
+	Shares atomic.Pointer[Shares]
 
 	bytes, streams atomic.Int64
 	wanted         atomic.Bool
@@ -37,32 +39,41 @@ type Allowance struct {
 type charge struct {
 	bytes, streams int64
 	pass           bool // it has the Budget's pass
+	shares         *Shares
 }
 
 // HasRoom reports whether the core may start the request. If not, Allowance.Wake will call wake.
 func (request *Request) HasRoom(wake func()) bool {
 	a := request.Allowance
-	if a == nil || a.admits(request.Number) {
+	if a == nil || a.admits(request) {
 		return true
 	}
 	a.wanted.Store(true)
-	if a.admits(request.Number) { // the connection may have made room before it saw the flag
+	if a.admits(request) { // the connection may have made room before it saw the flag
 		return true
 	}
 	if request.waitsFor != a.wakes+1 {
 		request.waitsFor = a.wakes + 1
 		a.waiters = append(a.waiters, wake)
+		if shares := a.Shares.Load(); shares != nil {
+			shares.LookAgain()
+		}
 	}
 	return false
 }
 
-func (a *Allowance) admits(number uint64) bool {
+func (a *Allowance) admits(request *Request) bool {
 	if a.Congested.Load() {
 		return false
 	}
-	bytes := a.bytes.Load()
-	hasBytes := bytes == 0 || bytes < a.Limit && !a.Budget.Strained()
-	return hasBytes && a.streams.Load() < maxStreams || a.Awaited.Load() == number
+	return a.hasRoomWithout(share{}) || a.Awaited.Load() == request.Number ||
+		a.hasRoomWithout(a.Shares.Load().stuckBeside(request.Partition))
+}
+
+func (a *Allowance) hasRoomWithout(exempt share) bool {
+	bytes := a.bytes.Load() - exempt.bytes
+	hasBytes := bytes <= 0 || bytes < a.Limit && !a.Budget.Strained()
+	return hasBytes && a.streams.Load()-exempt.streams < maxStreams
 }
 
 // TakeWanted reports, once, that a request has found no room. The caller must then have the core call Wake.
@@ -150,10 +161,12 @@ func (request *Request) ChargeReply() (fits bool) {
 
 func (request *Request) setCharge(c charge) {
 	a := request.Allowance
+	c.shares = a.Shares.Load()
 	request.charge, request.inBudget = c, true
 	a.Budget.Add(c.bytes)
 	a.bytes.Add(c.bytes)
 	a.streams.Add(c.streams)
+	c.shares.add(request.Partition, c, 1)
 }
 
 // LeaveBudget takes the reply off the shared budget, for a connection that charges it to its own account from now on.
@@ -175,5 +188,6 @@ func (request *Request) RefundReply() {
 	request.LeaveBudget()
 	request.Allowance.bytes.Add(-request.charge.bytes)
 	request.Allowance.streams.Add(-request.charge.streams)
+	request.charge.shares.add(request.Partition, request.charge, -1)
 	request.charge = charge{}
 }

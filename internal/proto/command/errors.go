@@ -35,6 +35,8 @@ const (
 	ErrNoRoomForReply Error = "OOM the reply does not fit in the buffers for clients"
 	// ErrNoRoomForRequest refuses a large request before its request ID has been looked up.
 	ErrNoRoomForRequest Error = "OOM the buffers for clients are full; the request was not run"
+	// ErrLinkFull refuses a request to a partition whose earlier ones fill a shared connection.
+	ErrLinkFull Error = "TRYAGAIN earlier requests fill the connection's buffers; this one was not run"
 	// ErrOverloaded is told from other refusals by its text, so that clients can ration their retries.
 	ErrOverloaded Error = "TRYAGAIN too many requests are waiting; this one was not run"
 

@@ -1,0 +1,104 @@
+package conn
+
+import (
+	"sync/atomic"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// A link is a connection of Tallow's own client, which many callers share. A pause stops them all, and leaves their
+// cancellations and pings unread. So calls that a partition keeps for long do not pause a link. Further requests
+// to that partition are refused instead, for as long as the link would be full, and the client sends them again.
+type link struct {
+	conn    *Conn
+	watched atomic.Bool // review is due
+	// stuck counts the calls that have been under way for call.StuckAfter while the link was paused.
+	stuck   load
+	stuckIn map[clustermap.PartitionID]int
+	// refused has the Number of the latest request that was refused for them, by partition.
+	refused map[clustermap.PartitionID]uint64
+}
+
+// A load counts calls, and the bytes of their requests.
+type load struct{ calls, bytes int }
+
+func (c *Conn) becomeLink() {
+	if c.link != nil {
+		return
+	}
+	c.link = &link{conn: c}
+	started := c.worker.server.started
+	c.allowance.Shares.Store(&call.Shares{Now: func() time.Duration { return time.Since(started) }, LookAgain: c.link.watch})
+}
+
+// exempt returns what does not count towards a pause. The link may be nil.
+func (l *link) exempt() load {
+	if l == nil {
+		return load{}
+	}
+	return l.stuck
+}
+
+// watch has a link that is held up reviewed shortly. Any goroutine may call it.
+func (l *link) watch() {
+	if !l.watched.Swap(true) {
+		l.conn.worker.after(call.StuckAfter/4, l.review)
+	}
+}
+
+func (l *link) review() {
+	c := l.conn
+	l.watched.Store(false)
+	if c.started.first == nil {
+		return
+	}
+	for op := c.started.first; op != nil && c.heldBack; op = op.nextStarted {
+		if !op.stuck && c.worker.now-op.startedAt >= call.StuckAfter {
+			op.stuck = true
+			l.countStuck(op, 1)
+		}
+	}
+	c.touch()
+}
+
+func (l *link) countStuck(op *Call, change int) {
+	if l.stuckIn == nil {
+		l.stuckIn, l.refused = map[clustermap.PartitionID]int{}, map[clustermap.PartitionID]uint64{}
+	}
+	l.stuck.calls += change
+	l.stuck.bytes += change * op.requestBytes
+	if l.stuckIn[op.Partition] += change; l.stuckIn[op.Partition] == 0 {
+		delete(l.stuckIn, op.Partition)
+	}
+}
+
+// endStuck is told of each call that returns.
+func (op *Call) endStuck() {
+	if op.stuck {
+		op.stuck = false
+		op.conn.link.countStuck(op, -1)
+	}
+}
+
+// fitsLink reports whether a command may go on to its Partition, and else refuses it. Once the budget is spent,
+// a full link takes none at all, or each partition in turn could add stuck calls.
+func (op *Call) fitsLink() bool {
+	c, l, isPart := op.conn, op.conn.link, op.Number == 0
+	if l == nil || l.stuckIn == nil || isPart {
+		return true
+	}
+	if op.Follows(l.refused[op.Partition]) {
+		op.Refuse(command.ErrOutOfTurn.Error())
+		return false
+	}
+	addsToStuck := l.stuckIn[op.Partition] > 0 || l.stuck.calls > 0 && c.worker.server.budget.Free() <= 0
+	if !addsToStuck || !c.isFullWithout(load{}) {
+		return true
+	}
+	l.refused[op.Partition] = op.Number
+	op.Refuse(command.ErrLinkFull.Error())
+	return false
+}
