@@ -40,6 +40,6 @@ func (c controllerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	policy.RepairAfter = c.RepairAfter
 	return controller.Serve(ctx, controller.Config{
 		Dir: string(c.Dir), Listen: string(c.Listen), Advertise: string(c.Advertise), Controllers: c.Controllers, Credentials: credentials,
-		Host: c.Host.identity(), Policy: policy, Logger: logger,
+		Host: c.Host.identity(), Marks: c.Host.marks(), Policy: policy, Logger: logger,
 	})
 }

@@ -88,7 +88,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	config := node.Config{
 		Name: string(c.Name), Machine: cmp.Or(string(c.Machine), hostname), Zone: string(c.Zone), Dir: string(c.Dir),
 		Memory: nodeMemory(c.Memory, memory.Limit(), logger), CopyRate: int64(c.CopyRate), DiskReserve: int64(c.DiskReserve),
-		KeepLog: int64(c.KeepLog), Host: c.Host.identity(),
+		KeepLog: int64(c.KeepLog), Host: c.Host.identity(), Marks: c.Host.marks(),
 		AuditInterval: c.AuditInterval, Controllers: c.Controllers, Tuning: replica.DefaultTuning(), Logger: logger,
 	}
 	config.Tuning.DropAfter, config.Tuning.Silence, config.Tuning.Heartbeat = c.DropAfter, c.Silence, c.Heartbeat

@@ -47,8 +47,7 @@ func (f *folder) startNewLog() error {
 	if err := f.setAside(logDir); err != nil {
 		return err
 	}
-	f.Disk, f.Store = rand.Uint64()|1, f.owner()
-	return f.save()
+	return f.disown()
 }
 
 // takeSalvage puts a finished salvage in the store's place.

@@ -14,6 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/sys/host"
+	"lanternfall.example/tallow/internal/sys/marks"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
@@ -23,6 +24,8 @@ type Config struct {
 	Dir                 string
 	// Host is the machine that the process runs on.
 	Host host.Identity
+	// Marks is where the log's mark is kept, outside Dir.
+	Marks marks.Places
 	// Memory is the budget of the whole process, in bytes.
 	Memory int64
 	// OpenFiles divides the process's descriptors.

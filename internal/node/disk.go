@@ -43,6 +43,9 @@ func (n *Node) openDisk(ctx context.Context) error {
 	if err := n.openOrMend(ctx, n.openStore, n.salvageStore, n.replaceBoth); err != nil {
 		return err
 	}
+	if err := n.openMark(); err != nil {
+		return err
+	}
 	n.store = n.engine.Store()
 	debug.SetMemoryLimit(n.heapLimit())
 	return n.folder.clearSuspicion()
@@ -57,6 +60,7 @@ func (n *Node) openLog() (err error) {
 		BeforeSync: n.loop.Accompany, ObserveSync: n.observeSync,
 		Synced: func(mark control.Mark) {
 			if n.host != nil {
+				n.mark.Store(uint64(mark)) // before anything is acknowledged
 				n.host.Synced(mark)
 			}
 		},
@@ -110,5 +114,5 @@ func (n *Node) openStore() (err error) {
 
 func (n *Node) closeDisk() error {
 	n.OnCore(func() { n.host = nil })
-	return errors.Join(n.log.Close(), n.engine.Close(), n.folder.lock.Close())
+	return errors.Join(n.log.Close(), n.engine.Close(), n.mark.Close(), n.folder.lock.Close())
 }

@@ -17,8 +17,8 @@ type identity struct {
 	Format  int                  `json:"format"`
 	Name    string               `json:"name"`
 	Cluster clustermap.ClusterID `json:"cluster,string"`
-	// Disk changes whenever the log starts again from nothing, or the folder is found to be a copy of one in use, which tells the
-	// controllers that every copy here counts as empty (R7).
+	// Disk changes whenever the log starts again from nothing, or the folder is found to be a copy of one in use, or behind its
+	// mark, which tells the controllers that every copy here counts as empty (R7).
 	Disk uint64 `json:"disk,string"`
 	// Store is the Disk under which the store was made, if that was an earlier one.
 	Store uint64 `json:"store,string,omitempty"`

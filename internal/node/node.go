@@ -24,6 +24,7 @@ import (
 	"lanternfall.example/tallow/internal/sys/cores"
 	"lanternfall.example/tallow/internal/sys/cpu"
 	"lanternfall.example/tallow/internal/sys/hugepages"
+	"lanternfall.example/tallow/internal/sys/marks"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -42,6 +43,7 @@ type Node struct {
 	folder  *folder
 	saved   savedMap
 	log     *wal.Log
+	mark    *marks.Mark
 	store   *values.Store
 	engine  *engine.Engine
 	server  *server.Server

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"math/rand/v2"
-
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/sys/host"
 )
@@ -21,8 +19,7 @@ func (n *Node) judgePredecessor() (ended clustermap.Incarnation, err error) {
 		return self.Incarnation, nil
 	case host.MayRun:
 		n.logger.Warn("the data folder was copied or moved, and its last process did not stop cleanly, so it counts as an old disk until it has caught up")
-		n.folder.Disk, n.folder.Store = rand.Uint64()|1, n.folder.owner()
-		return 0, n.folder.save()
+		return 0, n.folder.disown()
 	case host.Unknown:
 	}
 	return 0, nil

@@ -25,7 +25,9 @@ type CoreConfig struct {
 	Seat      Seat
 	// Stored is what Disk holds at the start.
 	Stored Stored
-	// Site is where that is.
+	// Reached is the [Stored.Mark] that Disk is known to have had, or zero.
+	Reached uint64
+	// Site is where Disk is.
 	Site    host.Site
 	Disk    Disk
 	Network Network
@@ -257,6 +259,7 @@ func (c *Core) save(w Write) bool {
 		return c.ok(fmt.Errorf("write the controller's log: %w", err))
 	}
 	c.stored.Apply(w)
+	c.config.Reached = 0 // the first write is a group's whole state
 	return true
 }
 

@@ -17,6 +17,7 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/sys/host"
+	"lanternfall.example/tallow/internal/sys/marks"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
@@ -32,7 +33,9 @@ type Config struct {
 	Controllers []string
 	Credentials peer.Credentials
 	// Host is the machine that the process runs on.
-	Host   host.Identity
+	Host host.Identity
+	// Marks is where the log's mark is kept, outside Dir.
+	Marks  marks.Places
 	Policy failover.Policy
 	Logger *slog.Logger
 }
@@ -80,6 +83,11 @@ func Serve(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	mark, err := config.Marks.Open(config.Dir, 0, config.Logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, mark.Close()) }()
 
 	s := &server{
 		config: config, addresses: addresses, seat: seat, shown: openShowingNote(config.Dir, config.Logger),
@@ -88,7 +96,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 		nodes:   make(map[LinkID]*peer.Queue), admins: make(map[LinkID]chan<- *AdminReply),
 	}
 	s.core, err = NewCore(CoreConfig{
-		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Disk: disk, Network: s,
+		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Reached: mark.Found, Disk: &markedDisk{disk, stored, mark}, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
 		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Expires(),
 	}, time.Now())

@@ -118,17 +118,20 @@ func (r *rig) strikeAtRandom(round int, strikes []strike, random *rand.Rand) {
 	}
 }
 
-// Rolling back every disk at once is beyond any store's promises, so the checker must object.
+// Putting every machine back whole, with its marks, is beyond any store's promises, so the checker must object.
 func TestCheckerNoticesRealLoss(t *testing.T) {
 	t.Parallel()
 	r := startScenario(t, testcluster.Options{}, 1)
 	r.KillAll()
 	var rollBacks []func()
 	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
-		rollBacks = append(rollBacks, p.SaveDisk())
+		rollBacks = append(rollBacks, r.saveDiskInPlace(p))
 	}
 	r.mend()
 	r.KillAll()
+	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
+		p.Args = append(p.Args, "--marks-in-memory", t.TempDir(), "--marks-on-disk", t.TempDir())
+	}
 	for _, rollBack := range rollBacks {
 		rollBack()
 	}

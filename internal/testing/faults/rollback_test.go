@@ -1,36 +1,101 @@
 package faults
 
 import (
-	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 
-	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
-// Afterwards every disk is as if the write had never been sent.
-func TestOpenBugBothHoldersOfAWriteAreRolledBackUnseen(t *testing.T) {
-	t.Parallel()
-	r := startRig(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_SILENCE=4s"}})
-	r.client = r.newClient()
-	r.expect("+OK", "SET", board, "old")
-	primary, backup, absent := r.replicas(board)
-	absent.Kill()
-	r.awaitDropped(board, absent)
-	r.expect("+OK", "SET", board, "old")
-	for _, seat := range r.Controllers {
-		seat.Kill()
+// saveDiskInPlace is SaveDisk as a snapshot of the block device does it: the lock file stays the same file.
+func (r *rig) saveDiskInPlace(p *process) (rollBack func()) {
+	lock, kept, putBack := p.Dir+"/lock", p.Dir+".lock", p.SaveDisk()
+	return func() {
+		p.Kill()
+		r.must(os.Rename(lock, kept))
+		putBack()
+		r.must(os.Rename(kept, lock))
 	}
-	rollBackPrimary, rollBackBackup := primary.SaveDisk(), backup.SaveDisk()
-	r.expect("+OK", "SET", board, "new")
-	rollBackPrimary()
-	rollBackBackup()
-	r.StartAll()
+}
 
-	var symptom error
-	reply, err := r.client.Do(t.Context(), "GET", board)
-	if value, _ := reply.Bytes(); err == nil && string(value) != "new" {
-		symptom = fmt.Errorf("the acknowledged value is gone, and GET gives %q", value)
+func (r *rig) awaitRecoveryAdvice() {
+	r.t.Helper()
+	r.awaitStatus("naming tallow recover", func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Unavailable, func(p *admin.Problem) bool { return strings.Contains(p.Reason, "tallow recover") })
+	})
+}
+
+// Afterwards every folder is as if the write had never been sent.
+func TestBothHoldersOfAWriteAreRolledBack(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*rig, *process){
+		"after a kill": func(_ *rig, p *process) { p.Kill() },
+		"after a stop and a reboot": func(r *rig, p *process) {
+			p.Stop()
+			p.Args = append(p.Args, "--marks-in-memory", r.t.TempDir())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRig(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_SILENCE=4s"}})
+			r.client = r.newClient()
+			r.expect("+OK", "SET", board, "old")
+			primary, backup, absent := r.replicas(board)
+			absent.Kill()
+			r.awaitDropped(board, absent)
+			r.expect("+OK", "SET", board, "old")
+			for _, seat := range r.Controllers {
+				seat.Kill()
+			}
+			rollBackPrimary, rollBackBackup := r.saveDiskInPlace(primary), r.saveDiskInPlace(backup)
+			r.expect("+OK", "SET", board, "new")
+			end(r, primary)
+			end(r, backup)
+			rollBackPrimary()
+			rollBackBackup()
+			r.StartAll()
+
+			r.awaitRecoveryAdvice()
+			r.expectNoService(primary, "GET", board)
+			r.awaitLog(backup, "as if put back from an older copy")
+		})
 	}
-	knownbug.Expect(t, "A6", symptom)
+}
+
+// No process is left that has seen the later writes.
+func TestEveryFolderIsRolledBack(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	r.expect(":1", "INCR", board)
+	r.KillAll()
+	var rollBacks []func()
+	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
+		rollBacks = append(rollBacks, r.saveDiskInPlace(p))
+	}
+	r.StartAll()
+	r.awaitWhole()
+	r.expect(":2", "INCR", board)
+	r.KillAll()
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	r.StartAll()
+	r.awaitRecoveryAdvice()
+	r.expectNoService(r.Nodes[0], "GET", board)
+	if !slices.ContainsFunc(r.Controllers, func(p *process) bool { return strings.Contains(p.Log(), "each partition is held") }) {
+		t.Error("the controllers took their folders for current")
+	}
+
+	if output, err := r.Run("recover"); err == nil || !strings.Contains(string(output), "lose any acknowledged write") {
+		t.Fatalf("a dry run said %s (%v)", output, err)
+	}
+	r.MustRun("recover", "--accept-data-loss")
+	r.awaitWhole()
+	r.expect(":1", "INCRBY", board, 0)
 }

@@ -32,11 +32,19 @@ func (w *world) startControllers() {
 }
 
 func emptyStore(*seat) controller.Stored { return controller.Stored{} }
-func oldStore(s *seat) controller.Stored { return s.oldStored }
+
+// oldStore puts the whole machine back, so that nothing shows the folder to be old.
+func oldStore(s *seat) controller.Stored {
+	s.mark = 0
+	return s.oldStored
+}
+
+// markedStore is an old folder that only its mark shows to be old.
+func markedStore(s *seat) controller.Stored { return s.oldStored }
 
 // restoredStore is an old folder that was put back file by file, so that it has another lock file.
 func restoredStore(s *seat) controller.Stored {
-	stored := s.oldStored
+	stored := oldStore(s)
 	stored.Seating.Site.Lock.Born++
 	return stored
 }
@@ -60,7 +68,7 @@ func (w *world) loseAllControllerDisks(*instance) func() {
 	case w.chance(0.4) && canDoubt && len(w.seats) > 1:
 		next = oldStoreAt(w.someSeat(), pick(w.random, emptyStore, restoredStore))
 	case w.chance(0.5) && canDoubt:
-		next = restoredStore
+		next = pick(w.random, restoredStore, markedStore)
 	}
 	own := w.swapControllerDisks(next)
 	restartNodes := func() {}

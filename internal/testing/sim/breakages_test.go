@@ -31,6 +31,7 @@ var scripted = map[string]string{
 	"R16 a clean stop is no proof":                              "all_disks_move_to_other_machines_after_a_stop",
 	"R15 empty folders are accounted for":                       "stale_controller_beside_empty_ones",
 	"R15 a restored folder passes for the seat's own":           "restored_controllers_meet_no_witness",
+	"R15 a folder behind its mark passes for current":           "controllers_behind_their_marks",
 	"R15 the backups alone are witnesses":                       "restored_controllers_meet_no_witness",
 	"R15 the primary alone is a witness":                        "deposed_primary_alone",
 	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
@@ -205,6 +206,9 @@ var breakages = []breakage{
 	}},
 	{"R15 a restored folder passes for the seat's own", []patch{
 		either(rankingFile, "", "c.config.Site.Differs(c.stored.Seating.Site)", "false"),
+	}},
+	{"R15 a folder behind its mark passes for current", []patch{
+		either(rankingFile, "", "c.stored.Mark() < c.config.Reached", "false"),
 	}},
 	{"R15 the backups alone are witnesses", []patch{
 		either(doubtFile, "All: ", "p.InSync[:1]", "p.Backups()"),

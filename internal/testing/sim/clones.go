@@ -62,7 +62,7 @@ func (w *world) anyGhostRuns() bool {
 func (w *world) startBeside(inst *instance, folder *disk) {
 	first := inst.node
 	w.ghosts, first.endpoint = append(w.ghosts, first), ghostEndpoint
-	inst.node, inst.folder = nil, folder
+	inst.node, inst.folder, inst.marks = nil, folder, nil
 	w.startNode(inst)
 	w.remedies = append(w.remedies, first.crash)
 }

@@ -18,6 +18,8 @@ type seat struct {
 	member            *member // the latest process, perhaps dead
 	stored, oldStored controller.Stored
 	oldLevel          clustermap.Level // that of oldStored, or a lower one
+	// mark is kept outside the folder.
+	mark uint64
 }
 
 func (s *seat) copyDisk() {
@@ -54,7 +56,7 @@ func (w *world) startController(s *seat) {
 	c.process = process{endpoint: s.endpoint(), turn: c.takeTurn}
 	var err error
 	c.core, err = controller.NewCore(controller.CoreConfig{
-		Addresses: make([]string, w.plan.controllers), Seat: s.index, Stored: s.stored, Site: host.Site{Lock: host.File{Born: 1}}, Disk: c, Network: c,
+		Addresses: make([]string, w.plan.controllers), Seat: s.index, Stored: s.stored, Reached: s.mark, Site: host.Site{Lock: host.File{Born: 1}}, Disk: c, Network: c,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: c.logger(),
 		CompactAfter: w.plan.compactAfter, Policy: w.plan.policy,
 	}, w.wallClock())
@@ -152,6 +154,7 @@ func (c *member) Save(write controller.Write) error {
 		c.crash()
 		return errPowerCut
 	}
+	c.seat.mark = c.seat.stored.Mark()
 	return nil
 }
 

@@ -41,6 +41,7 @@ var (
 
 	diskEmptied       = newEvent("disk emptied")
 	diskRolledBack    = newEvent("disk rolled back")
+	diskBehindMark    = newEvent("disk behind its mark")
 	diskReturned      = newEvent("disk swapped out and back")
 	diskRejected      = newEvent("disk rejected at start")
 	twinStarted       = newEvent("twin started")

@@ -51,6 +51,7 @@ var faults = []fault{
 	{"fault: empty disk", (*world).emptyDisk, always},
 	{"fault: empty disk", (*world).emptyDisk, disaster},
 	{"fault: old disk", (*world).rollDiskBack, noDisaster},
+	{"fault: old folder beside its mark", (*world).rollFolderBack, disaster},
 	{"fault: disk out and back", (*world).swapDiskOutAndBack, always},
 	{"fault: twin", (*world).startTwin, noDisaster},
 	{"fault: two machines cloned", (*world).clonePair, disaster},

@@ -85,6 +85,7 @@ func (w *world) rollDiskBack(inst *instance) func() {
 	}
 	w.saw(diskRolledBack)
 	old, present := inst.oldFolder.clone(), inst.folder.clone()
+	inst.marks = nil // the whole machine is put back
 	switch w.random.IntN(4) {
 	case 0:
 		old.log, old.saved, old.savedBy = present.log, present.saved, present.savedBy
@@ -101,11 +102,15 @@ func (w *world) swapDiskOutAndBack(inst *instance) func() {
 	}
 	inst.node.crash()
 	own := inst.folder
+	marksLost := !w.plan.disaster && w.chance(0.7)
 	restart := w.swapDisk(inst, pick(w.random, w.newDisk(), own.clone()))
 	w.after(w.upTo(50*time.Millisecond), restart)
 	return func() {
 		if w.weaken(inst) {
 			w.saw(diskReturned)
+			if marksLost {
+				inst.marks = nil
+			}
 			w.swapDisk(inst, own)()
 		}
 	}

@@ -24,6 +24,7 @@ type instance struct {
 	relocated bool
 	// folder is the disk that the next start finds, and oldFolder a copy taken earlier.
 	folder, oldFolder *disk
+	marks             marks
 	diskStalls        int
 	slowness          slowness
 	// loads, if set, holds up every load of cold data, and gathers those that wait.
@@ -53,6 +54,7 @@ type node struct {
 	instance *instance
 	machine  *machine
 	disk     *disk
+	marks    marks
 	log      *sharedLog
 	store    *store
 	record   host.Process // what it saves with the map
@@ -74,7 +76,8 @@ func (w *world) startNode(inst *instance) {
 		return
 	}
 	w.tracef("start %s on %s", inst.name(), inst.machine.name())
-	n := &node{world: w, instance: inst, machine: inst.machine, disk: inst.folder}
+	w.checkMark(inst)
+	n := &node{world: w, instance: inst, machine: inst.machine, disk: inst.folder, marks: inst.marks}
 	n.process = process{endpoint: inst.endpoint(), turn: n.takeTurn}
 	n.log, n.store = newSharedLog(n), newStore(n)
 	if !replica.Intact(n.log, n.store, w.partitionIDs()) {

@@ -24,6 +24,7 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, 4, folderScenarios)
 	playScenarios(t, 4, doubtScenarios)
 	playScenarios(t, 4, cloneScenarios)
+	playScenarios(t, 4, markScenarios)
 	playScenarios(t, 4, panicScenarios)
 	playScenarios(t, 3, sharedMachineScenarios)
 	playScenarios(t, 4, zoneScenarios)

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -27,6 +28,7 @@ const (
 	// gatewayStopGrace outlasts the gateway's own limit.
 	gatewayStopGrace = 7 * time.Minute
 	pollInterval     = 20 * time.Millisecond
+	relayInterval    = 5 * time.Second
 	tailLines        = 15
 )
 
@@ -147,6 +149,7 @@ func (c *cluster) initialize(ctx context.Context) error {
 		return err
 	}
 	defer m.process.Kill()
+	defer c.relayAdvice(m)()
 	if err := await(ctx, c, m.process.Exited()); err != nil {
 		return err
 	}
@@ -154,6 +157,32 @@ func (c *cluster) initialize(ctx context.Context) error {
 		return m.failure()
 	}
 	return nil
+}
+
+// relayAdvice shows each line of m's log that names a command for the operator, until it is stopped.
+func (c *cluster) relayAdvice(m *member) (stop func()) {
+	stopped, shown := make(chan struct{}), map[string]bool{}
+	look := func() {
+		for line := range strings.SplitSeq(child.Tail(m.logPath, 2), "\n") {
+			if strings.Contains(line, "`tallow ") && !shown[line] {
+				shown[line] = true
+				fmt.Fprintf(c.config.Output, "%s\nAdmin commands take --controllers %s\n", line, addresses(c.controllers))
+			}
+		}
+	}
+	var relaying sync.WaitGroup
+	relaying.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				look()
+				return
+			case <-time.After(relayInterval):
+				look()
+			}
+		}
+	})
+	return func() { close(stopped); relaying.Wait() }
 }
 
 // await waits for an event during the start, when the death of any member but a removed node is an error.

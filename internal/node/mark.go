@@ -1,0 +1,30 @@
+package node
+
+import "math/rand/v2"
+
+// openMark compares the log with its mark outside the folder. It must come before anything is logged, and after all else that changes the disk ID.
+func (n *Node) openMark() (err error) {
+	if n.mark, err = n.config.Marks.Open(n.config.Dir, n.folder.Disk, n.logger); err != nil {
+		return err
+	}
+	durable := uint64(n.log.Durable())
+	if n.mark.Found <= durable {
+		n.mark.Store(durable)
+		return nil
+	}
+	n.logger.Warn("the folder lacks writes that it once had, as if put back from an older copy; it counts as empty until it has caught up",
+		"log_mark", durable, "reached", n.mark.Found)
+	if err := n.mark.Close(); err != nil { // it stays, in case the same copy is put back again
+		return err
+	}
+	if err := n.folder.disown(); err != nil {
+		return err
+	}
+	return n.openMark()
+}
+
+// disown makes the folder count as an empty one (R7). Its log and store stay, so it can be caught up, and a forced recovery can go on from it.
+func (f *folder) disown() error {
+	f.Disk, f.Store = rand.Uint64()|1, f.owner()
+	return f.save()
+}

@@ -1,0 +1,102 @@
+// Package marks keeps, outside a data folder, how far its log has got. A folder that is put back from an
+// older copy takes all its own records back with it, and is then behind its mark.
+//
+// A mark is stored only after the log has been synced that far. So one that is lost or stale shows
+// nothing, and a folder that is intact is never behind.
+package marks
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// copyInterval is how far the mark on disk may lag.
+const copyInterval = 250 * time.Millisecond
+
+// Places names the two directories that hold a machine's marks. An empty one is not used.
+type Places struct {
+	// Memory is on a file system in memory. Its mark is exact, and lasts until the machine or the container restarts.
+	Memory string
+	// Disk has a copy that outlasts such a restart. It is exact after a clean stop.
+	Disk string
+}
+
+// Mark is one folder's.
+type Mark struct {
+	// Found is where the folder's last process left the mark, or zero.
+	Found uint64
+
+	value        *atomic.Uint64
+	memory, disk *file // nil if the place can't be used
+	stop         context.CancelFunc
+	copying      sync.WaitGroup
+}
+
+// Open returns the mark of the log with this ID in the folder at dir. A copy at another path has its own, since it may
+// be part of another cluster. A place that can't be used is logged and left out: the folder is no worse for that.
+func (p Places) Open(dir string, id uint64, logger *slog.Logger) (*Mark, error) {
+	path, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256([]byte(path))
+	name := fmt.Sprintf("%x-%016x", digest[:8], id)
+	m := &Mark{value: new(atomic.Uint64)}
+	open := func(place string) *file {
+		if place == "" {
+			return nil
+		}
+		f, found, err := openFile(place, name)
+		if err != nil {
+			logger.Warn("cannot keep a mark there, so a folder that is put back from an older copy may go unnoticed", "place", place, "error", err)
+		}
+		m.Found = max(m.Found, found)
+		return f
+	}
+	if m.memory, m.disk = open(p.Memory), open(p.Disk); m.memory != nil {
+		if m.value, err = m.memory.mapValue(); err != nil {
+			return nil, errors.Join(err, m.memory.close(), m.disk.close())
+		}
+	}
+	m.Store(m.Found)
+	var ctx context.Context
+	ctx, m.stop = context.WithCancel(context.Background())
+	m.copying.Go(func() { m.keepCopied(ctx, logger) })
+	return m, nil
+}
+
+// Store sets the mark, with no system call.
+func (m *Mark) Store(value uint64) { m.value.Store(value) }
+
+func (m *Mark) keepCopied(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(copyInterval)
+	defer ticker.Stop()
+	var failed error
+	for stopping := false; !stopping; {
+		select {
+		case <-ctx.Done():
+			stopping = true
+		case <-ticker.C:
+		}
+		err := errors.Join(m.disk.write(m.value.Load()), m.disk.touch(), m.memory.touch())
+		if err != nil && failed == nil {
+			logger.Warn("cannot copy the mark", "error", err)
+		}
+		failed = cmp.Or(failed, err)
+	}
+}
+
+// Close leaves the mark for the folder's next process. Store must not be called afterwards.
+func (m *Mark) Close() error {
+	m.stop()
+	m.copying.Wait()
+	return errors.Join(m.memory.close(), m.disk.close())
+}

@@ -1,0 +1,100 @@
+package marks
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, places Places, dir string, id uint64) *Mark {
+	t.Helper()
+	m, err := places.Open(dir, id, slog.New(slog.DiscardHandler))
+	check(t, err)
+	return m
+}
+
+func found(t *testing.T, places Places, dir string, id uint64) uint64 {
+	t.Helper()
+	m := open(t, places, dir, id)
+	check(t, m.Close())
+	return m.Found
+}
+
+func TestMarkIsKeptForOneLogAtOnePath(t *testing.T) {
+	places := Places{t.TempDir(), t.TempDir()}
+	m := open(t, places, "/data/n1", 1)
+	m.Store(7)
+	if got := found(t, Places{Memory: places.Memory}, "/data/n1/", 1); got != 7 {
+		t.Errorf("before its process has closed it, the mark is %d", got)
+	}
+	m.Store(8)
+	check(t, m.Close())
+	if got := found(t, places, "/copy/n1", 1) + found(t, places, "/data/n1", 2); got != 0 {
+		t.Errorf("another folder or log has the mark %d", got)
+	}
+	rebooted := Places{t.TempDir(), places.Disk}
+	for range 2 {
+		if got := found(t, rebooted, "/data/n1", 1); got != 8 {
+			t.Errorf("after a reboot the mark is %d", got)
+		}
+	}
+}
+
+func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
+	for name, spoil := range map[string]func(dir string) error{
+		"writable": func(dir string) error { return os.Chmod(dir, 0o777) },
+		"link": func(dir string) error {
+			check(t, os.Rename(dir, dir+".real"))
+			return os.Symlink(dir+".real", dir)
+		},
+		"missing": func(dir string) error { return os.RemoveAll(filepath.Dir(dir)) },
+	} {
+		places := Places{t.TempDir(), t.TempDir()}
+		planted := open(t, Places{Memory: places.Memory}, "n1", 1)
+		planted.Store(100)
+		check(t, planted.Close())
+		dir, err := ownDirectory(places.Memory)
+		check(t, err)
+		check(t, spoil(dir))
+
+		m := open(t, places, "n1", 1)
+		m.Store(5)
+		check(t, m.Close())
+		if again := found(t, places, "n1", 1); m.Found != 0 || again != 5 {
+			t.Errorf("%s: found %d and then %d; want 0 and 5", name, m.Found, again)
+		}
+	}
+}
+
+func TestMarksLongestOutOfUseMakeRoom(t *testing.T) {
+	places := Places{Memory: t.TempDir()}
+	dir, err := ownDirectory(places.Memory)
+	check(t, err)
+	m := open(t, places, "recent", 1)
+	m.Store(7)
+	check(t, m.Close())
+	for i := range mostFiles {
+		path, longAgo := filepath.Join(dir, fmt.Sprint(i)), time.Now().Add(-time.Hour)
+		check(t, os.WriteFile(path, nil, 0o600))
+		check(t, os.Chtimes(path, longAgo, longAgo))
+	}
+	for id := range uint64(2 * pruneStep) {
+		found(t, places, "other", id)
+		if entries, _ := os.ReadDir(dir); len(entries) > mostFiles {
+			t.Fatalf("%d files are left", len(entries))
+		}
+	}
+	if got := found(t, places, "recent", 1); got != 7 {
+		t.Errorf("a recent mark is now %d", got)
+	}
+}
