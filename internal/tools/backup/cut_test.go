@@ -172,3 +172,18 @@ func TestCutCountsOnlyOnceItsOwnEntryHasCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestLogThatIsLostAfterTheCutCostsNoEntry(t *testing.T) {
+	entries := spool{path: filepath.Join(t.TempDir(), "entries")}
+	chunk := chunkAfter(clustermap.Position{Epoch: 1, Seq: 10}, 1, 3)
+	end := chunk.Entries[2].Position
+	err := errors.Join(entries.begin(chunk.After.Position),
+		entries.add(chunk, chunkCompressor().EncodeAll(chunk.Append(nil), nil)), entries.add(chunkAfter(end, 1, 0), nil))
+	count := 0
+	for read, readErr := range entries.entries(newDecompressor()) {
+		count, err = count+len(read), errors.Join(err, readErr)
+	}
+	if reached, _ := entries.reach(end); !reached || count != 3 || err != nil {
+		t.Errorf("%d of 3 entries are left, and reached is %v: %v", count, reached, err)
+	}
+}

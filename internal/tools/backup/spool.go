@@ -23,7 +23,7 @@ type spool struct {
 	path string
 
 	mutex sync.Mutex
-	// open is false until a base has begun, and again once its entries can't be had or aren't wanted.
+	// open is false until a base has begun, and again once later entries can't be had or aren't wanted.
 	open    bool
 	history replica.History
 	bytes   int64
@@ -46,7 +46,7 @@ func (s *spool) discard() error {
 }
 
 func (s *spool) discardLocked() error {
-	s.open, s.bytes = false, 0
+	s.open, s.history, s.bytes = false, replica.History{}, 0
 	if err := os.Remove(s.path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -75,7 +75,8 @@ func (s *spool) add(chunk transfer.Chunk, frame []byte) error {
 		return nil
 	}
 	if len(chunk.Entries) == 0 {
-		return s.discardLocked()
+		s.open = false // a cut may already count on the entries that it has
+		return nil
 	}
 	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600) // a cluster may have more partitions than a process has files
 	if err != nil {
@@ -93,7 +94,7 @@ func (s *spool) add(chunk transfer.Chunk, frame []byte) error {
 func (s *spool) reach(end clustermap.Position) (reached, never bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.open && s.history.Holds(end) {
+	if s.history.Holds(end) {
 		return true, false
 	}
 	last := s.history.End()
