@@ -3,7 +3,7 @@
 ## The table and its handlers are separate packages
 
 The Go client and the gateway need key positions and the write flag, and must not link Pebble. Handlers in the table's rows would have needed the store behind
-interfaces, where the iterators and closures passed to it escape to the heap. So `command` holds the rows, and `handler` binds to them by name and panics at start
+interfaces, where the iterators and closures passed to it escape to the heap. So `command` holds the rows, and `handler` binds to them by name. A test fails
 unless the two match one to one. We did not build the interface version.
 
 The log carries an opcode and the arguments, not RESP: `ONCE 17-x ZINCRBY z 25 al` is 18 bytes. Parsing, encoding, decoding and applying `ONCE … ZINCRBY` allocate nothing per call, which tests assert.
