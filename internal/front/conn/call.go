@@ -49,7 +49,7 @@ type Call struct {
 	pieces                          Pieces // the rest of its reply, if another process has it
 	cameInPieces                    bool
 	hasID                           bool // its client has given it a request ID
-	failedWatch                     bool
+	isWatch, failedWatch            bool
 	execNumber                      uint64         // of the EXEC for which a MULTI's reply is withheld
 	spans                           bool           // several partitions
 	returnsData                     bool           // it is a read, and not a brief one, or a write that may outgrow a limit

@@ -59,8 +59,9 @@ type Conn struct {
 	parser     resp.Parser
 	skipper    resp.Skipper // reads past a request that has been refused
 	input      []byte       // received but not yet run; nil for most connections
-	heldBack   bool         // input was left unparsed because the connection was paused
-	stopped    bool         // no more requests are run, and input is thrown away
+	ahead      readAhead
+	heldBack   bool // input was left unparsed because the connection was paused
+	stopped    bool // no more requests are run, and input is thrown away
 	hasWritten bool
 	inputEnded bool
 	hungUp     bool
@@ -102,6 +103,7 @@ type Conn struct {
 	unlucky      bool // its latest arrival is to be refused, if the worker is late
 	opened       time.Duration
 	lastProgress time.Duration
+	lastOutput   time.Duration // the latest progress that was not input
 	lingersSince time.Duration
 	lastActive   time.Duration
 	// safeUntil is graceEnd as of when it was last asked, so that requests cost no shared write. Any goroutine may read it.
@@ -159,7 +161,7 @@ func (c *Conn) advance() {
 	}
 	c.place.visiting = false
 	if c.heldBack && !c.paused() {
-		c.runBuffered()
+		c.resumeInput()
 	}
 	if c.stopped || c.inputEnded && !c.heldBack {
 		c.dropLongReplies() // nobody can ask for them
@@ -168,7 +170,7 @@ func (c *Conn) advance() {
 		c.endIfDone()
 	}
 	if c.state < orphaned {
-		c.socket.await(!c.heldBack && !c.inputEnded && c.place.pace == watched, !c.backlog.empty() && !holds)
+		c.socket.await(c.wantsInput() && !c.inputEnded && c.place.pace == watched, !c.backlog.empty() && !holds)
 		c.watchForStall()
 		c.watchDeadline()
 		c.lastActive = c.worker.now

@@ -15,6 +15,10 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if c.order.tagged && c.declareOrder(args) {
 		return true
 	}
+	if c.ahead.overflow != nil {
+		c.ahead.overflow.add(command.Lookup(args[0]), args)
+		return true
+	}
 	if c.shedUnparsed(args[0]) {
 		return true
 	}

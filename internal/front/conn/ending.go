@@ -19,7 +19,7 @@ func (c *Conn) fail(message string) {
 
 // stopReading runs no more requests. The client still gets the replies that it is owed.
 func (c *Conn) stopReading() {
-	c.stopped, c.input, c.heldBack = true, nil, false
+	c.stopped, c.input, c.ahead.input, c.heldBack = true, nil, backlog{}, false
 	c.touch()
 }
 
@@ -87,7 +87,7 @@ func (c *Conn) disconnect() {
 	c.noteHangUp(hangUp{})
 	if c.state < orphaned {
 		c.closeSocket()
-		c.state = orphaned
+		c.state, c.ahead.input = orphaned, backlog{} // like what lay in the socket
 	}
 }
 
@@ -101,7 +101,8 @@ func (c *Conn) endIfDone() {
 	case c.inputEnded:
 		c.close()
 	case c.stopped && c.state == serving:
-		c.state, c.lastProgress, c.lingersSince = lingering, c.worker.now, c.worker.now
+		c.state, c.lingersSince = lingering, c.worker.now
+		c.restartStallClock()
 		c.socket.closeWrite()
 	}
 }

@@ -11,20 +11,27 @@ import (
 
 // receive takes bytes from the client, and keeps no reference to them.
 func (c *Conn) receive(data []byte) {
-	c.noteProgress()
+	c.noteInput()
 	if c.stopped {
 		return
 	}
 	c.worker.counters.bytesIn.Add(uint64(len(data)))
 	c.touch()
 	c.receivedAt, c.unlucky = c.worker.now, c.worker.strain.draw()
-	if len(c.input) == 0 {
+	switch {
+	case c.heldBack && c.keepAhead(data):
+	case len(c.input) > 0:
+		c.runBehindBuffered(data)
+	default:
 		c.noteArrival()
 		if rest := c.run(data); len(rest) > 0 {
 			c.input = bytes.Clone(rest)
 		}
-		return
 	}
+}
+
+// runBehindBuffered adds data to the input that has been kept, and runs that.
+func (c *Conn) runBehindBuffered(data []byte) {
 	if size := len(c.input) + len(data); size > cap(c.input) {
 		c.growInput(size)
 	}
@@ -35,7 +42,9 @@ func (c *Conn) receive(data []byte) {
 }
 
 // midRequest reports whether the client has begun a request that the connection is not done with.
-func (c *Conn) midRequest() bool { return len(c.input) > 0 || c.skipper.Active() }
+func (c *Conn) midRequest() bool {
+	return len(c.input) > 0 || c.skipper.Active() || !c.ahead.input.empty()
+}
 
 // growInput makes room for size bytes, or refuses the unfinished request if it is large and the budget is spent.
 func (c *Conn) growInput(size int) {
@@ -114,7 +123,12 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 		return
 	}
 	c.parser, c.skipper = resp.Parser{}, skipper
-	op, spec := c.newCall(), command.Lookup(resp.RequestName(data))
+	spec := command.Lookup(resp.RequestName(data))
+	if c.ahead.overflow != nil {
+		c.ahead.overflow.add(spec, nil)
+		return
+	}
+	op := c.newCall()
 	switch returnsData := spec != nil && spec.MayReturnData(); {
 	case c.session.Transaction.Open():
 		c.blockStart.note(returnsData, true)

@@ -6,7 +6,7 @@ import (
 )
 
 // A connection that reaches one of these limits, or Config.MaxPipeline or MaxPipelineBytes, is paused:
-// its next request waits, and once TCP's buffers are full, so does the client. Nothing is refused.
+// its next request waits, and once TCP's buffers are full, so does the client, unless that would be for good (readahead.go).
 const (
 	// maxTaggedPipeline is higher than MaxPipeline, since one held partition must not block
 	// the rest: 20,000 updates a second, held for three seconds, are 60,000.
@@ -71,7 +71,7 @@ func (op *Call) expectReply() {
 // shareAllowance tells the core how the client's reading goes, and wakes the requests that wait for that.
 func (c *Conn) shareAllowance() {
 	a := &c.allowance
-	congested := !c.backlog.empty() && c.overdrawn(c.backlog.bytes)
+	congested := c.hasTooMuchUnread()
 	if congested != a.Congested.Load() {
 		a.Congested.Store(congested)
 	}
@@ -86,7 +86,7 @@ func (c *Conn) shareAllowance() {
 // paused reports whether the next request must wait. Every reason ends without
 // more input, as calls return or the client reads.
 func (c *Conn) paused() bool {
-	if c.calls == len(c.longReplies) && c.backlog.empty() {
+	if c.calls == len(c.longReplies) && c.backlog.empty() || c.ahead.overflow != nil {
 		return false
 	}
 	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.isFull() ||
@@ -111,6 +111,8 @@ func (c *Conn) isFullWithout(exempt load) bool {
 		c.overdrawn(c.replyBytes()-exempt.bytes-exempt.calls*callBytes)
 }
 
+func (c *Conn) hasTooMuchUnread() bool { return !c.backlog.empty() && c.overdrawn(c.backlog.bytes) }
+
 func (c *Conn) overdrawn(bytes int) bool {
 	return c.backlog.bytes >= maxBacklogBytes || c.account.Strained(bytes)
 }
@@ -123,7 +125,7 @@ func (c *Conn) replyBytes() int {
 	return c.backlog.bytes + c.callBytes + c.calls*callBytes + c.started.count*c.worker.server.config.StartedCallBytes
 }
 
-func (c *Conn) heldBytes() int { return c.unfinishedBytes() + c.replyBytes() }
+func (c *Conn) heldBytes() int { return c.unfinishedBytes() + c.ahead.input.bytes + c.replyBytes() }
 
 // IsOverrun reports whether the replies that could not be refused have taken the server far past its budget.
 func (c *Conn) IsOverrun() bool { return c.worker.server.budget.Overrun() }

@@ -6,11 +6,28 @@ import "time"
 // unless closing it would lose data that a write has removed.
 const briefStall = 2 * time.Second
 
-// noteProgress restarts the stall clock, which a stranger cannot do.
+// noteProgress is told that the client has taken output. A stranger cannot restart the stall clock.
 func (c *Conn) noteProgress() {
+	if c.session.Authenticated() {
+		c.restartStallClock()
+	}
+}
+
+func (c *Conn) noteInput() {
 	if c.session.Authenticated() {
 		c.lastProgress = c.worker.now
 	}
+}
+
+func (c *Conn) restartStallClock() { c.lastProgress, c.lastOutput = c.worker.now, c.worker.now }
+
+// isOverdue does not count input that is thrown away, or a client could hold its replies, and a stop, for good.
+func (c *Conn) isOverdue() bool {
+	since := c.lastProgress
+	if c.stopped || c.ahead.overflow != nil {
+		since = c.lastOutput
+	}
+	return c.worker.now-since >= c.worker.server.config.StallTimeout
 }
 
 // awaitsClient reports whether the connection ties up something that only the client can free.
@@ -26,7 +43,7 @@ func (c *Conn) watchForStall() {
 	if c.stallTimer != nil || !c.awaitsClient() {
 		return
 	}
-	c.lastProgress = c.worker.now
+	c.restartStallClock()
 	c.stallTimer = c.worker.after(c.stallCheckPeriod(), c.checkForStall)
 }
 
@@ -36,7 +53,7 @@ func (c *Conn) stallCheckPeriod() time.Duration {
 
 func (c *Conn) checkForStall() {
 	stalled := c.worker.now - c.lastProgress
-	overdue := stalled >= c.worker.server.config.StallTimeout
+	overdue := c.isOverdue()
 	switch {
 	case c.state >= orphaned || !c.awaitsClient():
 		c.stallTimer = nil

@@ -80,11 +80,15 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	return (unsent || c.mayBeReading()) && c.hasWritten || !late && !c.stopped
 }
 
-// grace is how long after the signal the connection may start commands. A writer that waits for the server is not to blame for that.
+// grace is how long after the signal the connection may start commands. A writer that waits for the server is not to blame
+// for that. Nor is a client within a transaction, whose time begins anew with each reply.
 func (c *Conn) grace() time.Duration {
 	config := &c.worker.server.config
 	grace := max(config.ShutdownGrace, leastGrace)
-	if c.hasWritten && !c.stopped && (c.heldBack || c.blocker != nil || c.socket.hasInput()) {
+	writerWaits := c.hasWritten && (c.heldBack || c.blocker != nil || c.socket.hasInput())
+	awaitsWatch := c.blocker != nil && c.blocker.isWatch
+	transactionMoves := c.inTransaction() && (c.calls > 0 || c.worker.now-c.lastOutput < grace)
+	if !c.stopped && (writerWaits || awaitsWatch || transactionMoves) {
 		return max(grace, config.StallTimeout)
 	}
 	return grace

@@ -109,6 +109,7 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		return
 	}
 	op.HoldBackLaterCommands()
+	op.isWatch = true
 	op.Then = func(*Call) {
 		if err := c.recordWatches(op, args[1:]); err != nil {
 			op.Then = c.failWatch
@@ -141,8 +142,14 @@ func (c *Conn) recordWatches(op *Call, keys [][]byte) error {
 // may have handed the connection to other code. sendReplies notes when that moment comes.
 // The error is held back, so that a block that was sent right behind the WATCH arrives first.
 func (c *Conn) failWatch(op *Call) {
-	c.session.Transaction.FailWatch()
-	c.unsentWatchErrors++
-	op.failedWatch = true
+	op.noteFailedWatch()
 	c.worker.after(lullTime, func() { op.Answer(op.Reply.Body) })
+}
+
+func (op *Call) noteFailedWatch() {
+	op.conn.session.Transaction.FailWatch()
+	if !op.failedWatch {
+		op.failedWatch = true
+		op.conn.unsentWatchErrors++
+	}
 }

@@ -101,11 +101,21 @@ func (t *Transaction) Queue(dst []byte, c command.Command) []byte {
 // Refuse appends the error for a request that cannot be run or queued. If a
 // block is open, its EXEC will abort.
 func (t *Transaction) Refuse(dst []byte, err error) []byte {
-	if t.open {
-		t.doomed, t.block, t.bytes = true, nil, 0
-	}
+	t.Skip(nil)
 	return resp.AppendError(dst, err.Error())
 }
+
+// Skip is told of a command that is neither run nor queued, whose spec may be nil. An open block ends with it, or else will abort.
+func (t *Transaction) Skip(spec *command.Spec) {
+	switch {
+	case spec != nil && (spec.Is(command.RunsBlock) || spec == discardSpec):
+		t.Reset()
+	case t.open:
+		t.beginDoomed()
+	}
+}
+
+var discardSpec = command.Lookup([]byte("discard"))
 
 // RefuseExec is Refuse for an EXEC, which ends the block all the same.
 func (t *Transaction) RefuseExec(dst []byte, err error) []byte {

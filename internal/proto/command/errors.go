@@ -37,6 +37,8 @@ const (
 	ErrNoRoomForRequest Error = "OOM the buffers for clients are full; the request was not run"
 	// ErrLinkFull refuses a request to a partition whose earlier ones fill a shared connection.
 	ErrLinkFull Error = "TRYAGAIN earlier requests fill the connection's buffers; this one was not run"
+	// ErrUnreadReplies refuses the rest of a pipeline. No stock client resends a command after OOM.
+	ErrUnreadReplies Error = "OOM too many replies are unread, so this command was not run; send shorter pipelines"
 	// ErrOverloaded is told from other refusals by its text, so that clients can ration their retries.
 	ErrOverloaded Error = "TRYAGAIN too many requests are waiting; this one was not run"
 

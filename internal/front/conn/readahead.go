@@ -1,0 +1,135 @@
+package conn
+
+import (
+	"bytes"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// Many clients write a whole pipeline before they read. If the connection stopped reading because its replies pile up,
+// both sides would wait for ever, and closing it would have the client send everything again. So it reads ahead, and keeps
+// that input until the client reads. Input that finds no room either overflows: it is refused, at the cost of a count.
+
+const (
+	// maxReadAheadBytes bounds the input that is kept.
+	maxReadAheadBytes = 64 << 20
+	// A client that has read nothing for readAheadAfter may be stuck in a write. One that
+	// is merely slow has until overflowAfter, which is well within a stock client's timeout for writing.
+	readAheadAfter, overflowAfter = 50 * time.Millisecond, 500 * time.Millisecond
+)
+
+// A readAhead is the input behind the request at which a plain connection is paused. While there is any, the connection is held back.
+type readAhead struct {
+	input backlog
+	// overflow is set while all requests are refused, which lasts until the client reads.
+	overflow *overflow
+	timed    bool
+}
+
+// isJammed reports whether the connection can go on only once its client reads.
+func (c *Conn) isJammed() bool { return c.heldBack && !c.order.tagged && c.hasTooMuchUnread() }
+
+func (c *Conn) hasRoomAhead() bool {
+	bytes := c.ahead.input.bytes
+	return bytes < maxIdleBytes || bytes < maxReadAheadBytes && !c.account.Strained(c.heldBytes())
+}
+
+// wantsInput reports whether the socket should be read.
+func (c *Conn) wantsInput() bool {
+	if !c.isJammed() {
+		return !c.heldBack
+	}
+	wait := readAheadAfter
+	if !c.hasRoomAhead() {
+		wait = overflowAfter
+	}
+	left := c.lastOutput + wait - c.worker.now
+	if left > 0 && !c.ahead.timed {
+		c.ahead.timed = true
+		c.worker.after(left, func() {
+			c.ahead.timed = false
+			c.touch()
+		})
+	}
+	return left <= 0
+}
+
+// keepAhead takes input that has arrived behind a jam, and reports whether it did.
+func (c *Conn) keepAhead(data []byte) bool {
+	a, jammed := &c.ahead, c.isJammed()
+	if !jammed && a.input.empty() {
+		return false
+	}
+	if jammed && a.overflow == nil && !c.hasRoomAhead() && c.worker.now-c.lastOutput >= overflowAfter {
+		a.overflow = &overflow{conn: c}
+		c.worker.server.complain("refusing the rest of a pipeline whose client does not read", "client", c.session.ID())
+	}
+	if len(data) > 0 {
+		a.input.push(segment{data: data})
+	}
+	return true
+}
+
+// resumeInput runs the input that has waited. It takes one piece of what was read ahead in each turn, as the socket would give.
+func (c *Conn) resumeInput() {
+	c.runBuffered()
+	ahead := &c.ahead.input
+	if c.heldBack || ahead.empty() {
+		return
+	}
+	piece := ahead.front()
+	ahead.consume(len(piece))
+	c.runBehindBuffered(piece)
+	if !c.heldBack && !ahead.empty() {
+		c.heldBack = true
+		c.touch()
+	}
+}
+
+// An overflow is a run of refusals, which one call sends as its [Pieces].
+type overflow struct {
+	conn  *Conn
+	call  *Call
+	count int
+}
+
+var overflowReply = resp.Render(nil, resp.AppendError(nil, command.ErrUnreadReplies.Error()), resp.RESP2)
+
+// add refuses the next command. Spec is nil if that is unknown, and args if they are too large to read.
+func (o *overflow) add(spec *command.Spec, args [][]byte) {
+	c := o.conn
+	o.count++
+	c.session.Transaction.Skip(spec)
+	c.session.NoteRefusal(spec, args)
+	if c.state >= orphaned {
+		c.stopReading()
+		return
+	}
+	if o.call != nil {
+		c.commands++
+	} else {
+		o.call = c.newCall()
+		o.call.pieces = o
+		o.call.noteWithheld()
+		o.call.AnswerRendered(o.call.Reply.Body)
+	}
+	if isWatch(spec) {
+		o.call.noteFailedWatch()
+	}
+}
+
+// Next is first called when the client has begun to read. What it sends from then on is behind a refusal like any other.
+func (o *overflow) Next(done func(piece []byte, more bool, err error)) {
+	o.Close()
+	count := min(o.count, writeSize/len(overflowReply))
+	o.count -= count
+	done(bytes.Repeat(overflowReply, count), o.count > 0, nil)
+}
+
+func (o *overflow) Close() {
+	if ahead := &o.conn.ahead; ahead.overflow == o {
+		ahead.overflow = nil
+	}
+}

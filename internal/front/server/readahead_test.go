@@ -1,0 +1,122 @@
+package server
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+var (
+	echoed     = strings.Repeat("x", 32<<10)
+	overflowed = "-" + command.ErrUnreadReplies.Error()
+)
+
+// echoes returns commands whose requests and replies each take so many MiB.
+func echoes(mebibytes int) []string {
+	return slices.Repeat([]string{"ECHO " + echoed}, mebibytes<<20/len(echoed))
+}
+
+func TestPipelineWithMoreRepliesThanMayWaitIsServed(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{BufferBytes: 1 << 30}, newFakeBackend())
+	c, commands := f.dial(), echoes(120)
+	c.send(slices.Concat([]string{"SET b 1"}, commands, []string{"SET b 2"})...)
+	c.expect("+OK")
+	for range commands {
+		if got := c.read().Text(); got != echoed {
+			t.Fatalf("got %.100s", got)
+		}
+	}
+	c.expect("+OK")
+}
+
+// expectOverflow reads so many replies, which must be echoes and then only refusals.
+func (c *testClient) expectOverflow(count int) {
+	c.t.Helper()
+	refused := 0
+	for range count {
+		switch got := c.read(); {
+		case refused == 0 && got.Text() == echoed:
+		case got.String() == overflowed, refused > 0 && strings.HasPrefix(got.String(), outOfTurn):
+			refused++
+		case refused > 0 && got.Text() == echoed: // it came once the client had begun to read, and reaches no data
+		default:
+			c.t.Fatalf("got %.100s after %d refusals", got, refused)
+		}
+	}
+	if refused == 0 {
+		c.t.Fatal("nothing was refused")
+	}
+}
+
+func TestRestOfAPipelineThatFindsNoRoomIsRefused(t *testing.T) {
+	const budget = 4 << 20
+	for _, v := range variants[:3] {
+		t.Run(v.name, func(t *testing.T) {
+			f := start(t, v, conn.Config{BufferBytes: budget}, newFakeBackend())
+			c, tail := f.dial(), slices.Repeat([]string{"SET b 2"}, 100_000)
+			commands := slices.Concat(echoes(48), tail)
+			c.send(slices.Concat([]string{"SET b 1 GET"}, commands)...) // the pop spares a slow test from being closed
+			if held := f.Stats().BufferedBytes; held > budget {
+				t.Errorf("%d bytes are held", held)
+			}
+			c.expect("+OK")
+			c.expectOverflow(len(commands))
+			f.eventually("the connection is served again", func() bool {
+				c.send("GET b")
+				return c.read().Text() == "1"
+			})
+		})
+	}
+}
+
+func TestSettingsThatOverflowStayRefused(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{BufferBytes: 4 << 20}, newFakeBackend())
+	c, commands := f.dial(), slices.Concat(echoes(48), []string{"MULTI", "EXEC", "SELECT 1", "MULTI"}, echoes(48))
+	c.send(slices.Concat([]string{"SET b 1 GET"}, commands)...)
+	c.expect("+OK")
+	for range commands {
+		c.read()
+	}
+	c.converse("EXEC", "-EXECABORT", "SET b 2", "-ERR this connection's SELECT")
+}
+
+func sendForGood(c *testClient) {
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+			_, err = io.WriteString(c, "ECHO "+echoed+"\r\n")
+		}
+	}()
+}
+
+func TestClientThatOnlySendsIsClosed(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{BufferBytes: 4 << 20, StallTimeout: time.Second}, newFakeBackend())
+	c := f.dial()
+	c.send("SET b 1 GET")
+	sendForGood(c)
+	f.eventually("it is closed", func() bool { return f.Stats().Evicted == 1 })
+}
+
+func TestClientThatOnlySendsDoesNotHoldAStop(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{StallTimeout: 500 * time.Millisecond}, newFakeBackend())
+	c := f.dial()
+	c.converse("SET b 1", "+OK")
+	must(t, c.SetDeadline(time.Time{}))
+	c.send(echoes(16)...)
+	sendForGood(c)
+	drained, done := context.WithCancel(t.Context())
+	go func() {
+		f.Drain()
+		done()
+	}()
+	f.eventually("the stop has ended", func() bool { return drained.Err() != nil })
+}
