@@ -56,6 +56,8 @@ type Call struct {
 	guard                           *command.Guard // of a block under WATCH
 	fragile                         bool           // its reply may yet break off
 	stuck                           bool           // it counts in its link's stuck load
+	unawaited                       bool           // it would be fragile, were it not so deep in its pipeline
+	gathered                        *gathered      // its reply so far, while none may be sent
 	holdsGate                       bool
 	sent                            bool // all of its reply is in the output
 	streams                         bool // it holds its gate until the rest of its reply has been sent

@@ -45,7 +45,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
 		c.noteWrite(parsed.Writes() && !op.hasID)
 		if parsed.Spec.Is(command.ReturnsRange) {
-			op.noteFragile()
+			op.noteFragile(parsed.Changes())
 		}
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)

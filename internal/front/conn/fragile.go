@@ -12,6 +12,7 @@ import (
 
 // mostChained bounds the ranges that are waited for although they wait at a gate themselves, until the connection has
 // answered all. Each may cost a commit, so a deep pipeline would outlast its client's timeout and lose all its replies.
+// gather.go makes the others safe.
 const mostChained = 256
 
 // fragileReads are a connection's calls whose replies may yet break off, and those that wait for them. Both lists are in order.
@@ -31,9 +32,13 @@ func (f *fragileReads) anyBefore(number uint64) bool {
 }
 
 // noteFragile says that the reply of the command being dispatched may be streamed.
-func (op *Call) noteFragile() {
-	if o := &op.conn.order; !o.tagged && o.fragile.chained < mostChained {
+func (op *Call) noteFragile(write bool) {
+	switch o := &op.conn.order; {
+	case o.tagged:
+	case o.fragile.chained < mostChained || write: // a write's reply can't be refused instead
 		op.fragile, o.fragile.numbers = true, append(o.fragile.numbers, op.Number)
+	default:
+		op.unawaited = true
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -56,11 +57,13 @@ func (op *Call) isLong() bool {
 func (op *Call) setAside() {
 	c, tag, size := op.conn, op.tag, op.Reply.Bytes()+idleStreamBytes
 	stopping := op.InRuns && c.worker.server.draining.Load() // the stop waits for the reads that are set aside
-	if !op.Write && (stopping || len(c.longReplies) >= maxLongReplies || !c.worker.server.budget.Fits(size) || c.IsOverrun()) {
-		op.refuseReply()
+	lacksMemory := !c.worker.server.budget.Fits(size) || c.IsOverrun()
+	if !op.Write && (stopping || lacksMemory || len(c.longReplies) >= maxLongReplies) {
+		reason := command.ErrNoRoomForReply
 		if op.InRuns { // its client sends it again, and no write before that
-			op.Reply.Body = resp.AppendError(nil, errManyLong)
+			reason = errManyLong
 		}
+		op.refuseReply(reason)
 		return
 	}
 	op.RefundReply()

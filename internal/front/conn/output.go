@@ -29,6 +29,9 @@ func (c *Conn) flush() error {
 		if c.order.lull.keepsLast && op.nextReply == nil {
 			return c.sendOutput()
 		}
+		if op.unawaited && !op.secureReply() {
+			return c.sendOutput()
+		}
 		if op.Number == c.order.opening {
 			op.preventResend()
 		}
@@ -67,6 +70,8 @@ func (op *Call) pulled(err error) {
 	switch c := op.conn; {
 	case c.state >= orphaned:
 		op.Release()
+	case err != nil && op.gathered != nil:
+		op.refuseGathered(errBrokeOff)
 	case err != nil:
 		c.evict(err.Error())
 	}

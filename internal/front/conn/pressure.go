@@ -180,11 +180,11 @@ func (op *Call) holdReply() {
 	c.owesTaken = c.owesTaken || op.Takes || op.Write && c.owesData
 	c.owesData = c.owesData || op.Takes || op.returnsData
 	if !op.Reserve(op.Reply.Bytes()) {
-		op.refuseReply()
+		op.refuseReply(command.ErrNoRoomForReply)
 	}
 }
 
-func (op *Call) refuseReply() {
+func (op *Call) refuseReply(reason command.Error) {
 	op.closeStream()
-	op.Reply.Body, op.Reply.Held, op.rendered = resp.AppendError(nil, command.ErrNoRoomForReply.Error()), 0, false
+	op.Reply.Body, op.Reply.Held, op.rendered = resp.AppendError(nil, reason.Error()), 0, false
 }

@@ -45,7 +45,7 @@ func (c *Conn) exec(op *Call) {
 	op.Takes, op.returnsData, op.hasID = block.Takes(), block.MayOutgrow(), block.HasRequestID()
 	c.noteWrite(block.Writes() && !op.hasID)
 	if block.MayBreakOff() {
-		op.noteFragile()
+		op.noteFragile(block.Writes())
 	}
 	if !c.order.tagged {
 		op.guard = block.Guard()

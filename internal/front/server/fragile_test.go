@@ -1,14 +1,12 @@
 package server
 
 import (
-	"errors"
 	"io"
 	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // startWithHeldRead returns a node at which requests for the key "a" wait until release is called.
@@ -86,23 +84,59 @@ func TestOnlySoManyChainedRangesOfOnePipelineAreWaitedFor(t *testing.T) {
 	f.dial().converse("GET b", `"new"`)
 }
 
-func TestOpenBugPopDeepInAPipelineIsLostBehindAReplyThatBreaksOff(t *testing.T) {
+// passDeepRange has a write that takes data run while a range before it, deep in their pipeline, is held. It reads up to that range's reply.
+func passDeepRange(t *testing.T, config conn.Config, deepRange string) *testClient {
+	f := start(t, variants[0], config, newFakeBackend())
+	f.backend.lead("a", true)
+	f.backend.lead("c", true)
+	release, releaseC := f.backend.hold("a"), f.backend.hold("c")
+	c, before := f.dial(), chain(300)
+	c.send(slices.Concat(before, []string{deepRange, "SET b new GET", "SET c 1"})...)
+	f.eventually("all have been read", func() bool { return f.Stats().Commands == uint64(len(before)+3) })
+	release()
+	f.eventually("the write has run", func() bool { return f.backend.changesOf("b") == 1 })
+	releaseC()
+	for range before {
+		c.read()
+	}
+	return c
+}
+
+func TestPopDeepInAPipelineIsDeliveredBehindAReplyThatBreaksOff(t *testing.T) {
+	c := passDeepRange(t, conn.Config{}, "LRANGE c 5 3")
+	c.expect("-TRYAGAIN the long reply", "+OK", outOfTurn)
+	c.converse("GET c", "_")
+}
+
+func TestLongRangeThatAPopHasPassedIsServedIfItFits(t *testing.T) {
+	c := passDeepRange(t, conn.Config{}, "LRANGE c 50 -1")
+	elements := c.read().Elements
+	if len(elements) != 50*pieceElements {
+		t.Fatalf("got %d elements", len(elements))
+	}
+	for i, element := range elements {
+		if element.Text() != streamElement(i) {
+			t.Fatalf("element %d is %s", i, element)
+		}
+	}
+	c.expect("+OK", "+OK")
+
+	passDeepRange(t, conn.Config{BufferBytes: 4 << 20}, "LRANGE c 100 -1").expect("-OOM", "+OK", outOfTurn)
+}
+
+func TestPopWaitsForADeepRangeThatHasTurnedOutLong(t *testing.T) {
 	f, release := startWithHeldRead(t)
 	f.backend.lead("c", true)
-	c, commands := f.dial(), append(chain(300), "LRANGE c 5 3", "SET b new GET")
-	before := f.Stats().Commands
-	c.send(commands...)
-	f.eventually("all have been read", func() bool { return f.Stats().Commands == before+uint64(len(commands)) })
+	c, before := f.dial(), chain(300)
+	c.send(append(before, "LRANGE c 600 599")...) // more than the sockets hold
+	f.eventually("the range has been read", func() bool { return f.backend.openStreams.Load() == 1 })
 	release()
+	f.eventually("the range has begun", func() bool { return f.backend.pieces.Load() > 0 })
+	commands := f.Stats().Commands
+	c.send("SET b new GET")
+	f.eventually("the write has been read", func() bool { return f.Stats().Commands > commands })
 	_, _ = io.Copy(io.Discard, c)
-	f.dial().converse("GET c", "_") // the core has run what it was given
-	var symptom error
-	f.backend.OnCore(func() {
-		if f.backend.values["b"] == "new" {
-			symptom = errors.New("the old value was taken, and its reply was lost")
-		}
-	})
-	knownbug.Expect(t, "A61", symptom)
+	f.dial().converse("GET b", `"old"`)
 }
 
 func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
