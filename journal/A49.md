@@ -40,7 +40,8 @@ A restart in place at a new address no longer does, since proof outranks the add
 
 A copy with the original's hardware ID and a new boot ID reads, in every local file, what the original would read after a power cut. A power cut of two machines must need no operator, so such copies pass.
 The same holds for a copy of a machine's memory, and for a block copy on a machine with no hardware ID, where only the first fix applies; `tallow status` names such machines.
-One passing copy is harmless, since the failover seals the other two replicas. Two are outside the [fault model](../docs/guarantees.md#fault-model).
+One passing copy is harmless while the other two replicas are the originals, since the failover seals those. If a second node that is cut off is replaced too, even by an empty one, it counts as the one bad disk that R6 allows,
+and nothing seals either. That is outside the [fault model](../docs/guarantees.md#fault-model).
 
 **Tests.** `TestCopiesDoNotAnswerForAPairThatIsCutOff` and `TestOnlyACrashAndAnotherMachineTogetherNeedAnOperator` on real processes, `TestFateOfTheLastProcess`, and `TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded`.
 The simulator has `cloneScenarios`, a random fault that clones a pair, and three broken forms of R16.

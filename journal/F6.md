@@ -35,7 +35,7 @@ The hold changes what a command does, so it starts at level 4. A folder from bef
 
 ## What remains
 
-Most controllers' disks are put back whole, block for block, on their own hardware, and the machines reboot. Every folder and every file outside it is then as it would be after a power cut at the time of the snapshot.
+Most controllers' disks are put back whole, block for block, on their own hardware, and the machines reboot. One such disk does the same beside an empty one and one that was down. Every folder and every file outside it is then as it would be after a power cut at the time of the snapshot, and the loss of one folder at most.
 With the story above, every running process is in a state that the loss of one primary during that power cut also gives, and that must fail over. The same holds for copies on a file system that keeps no times of birth.
 It is outside the [fault model](../docs/guarantees.md#fault-model).
 
