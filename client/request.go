@@ -140,7 +140,7 @@ func (r *request) returnsData() bool {
 
 // isWithheldBy reports whether an error leaves the caller without data that a later write might remove.
 func (r *request) isWithheldBy(err error) bool {
-	return err != nil && r.returnsData() && (errors.Is(err, ErrOutOfMemory) || command.Withholds(err.Error()))
+	return err != nil && r.returnsData() && (errors.Is(err, ErrOutOfMemory) || command.Error(err.Error()).Refusal() == command.Withheld)
 }
 
 // failure returns the error for giving up: any doubt outranks the cause.

@@ -4,7 +4,7 @@
 
 **Cause.** Only reads held later writes back, and only `OOM` refused those. `SORT` counted as a write, and the limit on a built reply is an `ERR`.
 
-**Fix.** Two functions in `proto/command` now decide: `MayOutgrow` says which calls hold the gate (`conn/gate.go`), and `Withholds` which errors refuse what waits there.
+**Fix.** Two functions in `proto/command` now decide: `MayOutgrow` says which calls hold the gate (`conn/gate.go`), and `Error.Refusal` which errors refuse what waits there.
 
 | refused | now |
 | --- | --- |

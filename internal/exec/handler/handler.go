@@ -76,7 +76,7 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 	if c.failure != "" {
 		out.Body, out.exempt = out.Body[:start], exempt
 		out.Error(c.failure)
-		if command.Withholds(string(c.failure)) {
+		if c.failure.Refusal() == command.Withheld {
 			out.Withheld = c.failure
 		}
 	}

@@ -338,6 +338,18 @@ func (op *Call) Release() {
 
 func (op *Call) isError() bool { return !op.rendered && resp.IsError(op.Reply.Body) }
 
+// refusal classifies the call's reply. One in wire form may be a run of refusals, of which the first counts.
+func (op *Call) refusal() command.Refusal {
+	if !op.rendered {
+		return command.RefusalIn(op.Reply.Body)
+	}
+	if rest, isError := bytes.CutPrefix(op.Reply.Body, []byte("-")); isError {
+		message, _, _ := bytes.Cut(rest, []byte("\r"))
+		return command.Error(message).Refusal()
+	}
+	return command.NotRefused
+}
+
 // Err returns the call's reply if that is an error.
 func (op *Call) Err() error {
 	if !op.isError() {

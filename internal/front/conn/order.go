@@ -3,12 +3,10 @@ package conn
 import (
 	"errors"
 	"strconv"
-	"strings"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // order gives each request its tag and its [call.Turn], by which a refusal in a partition refuses the requests
@@ -155,7 +153,7 @@ func (op *Call) noteRefusal() {
 // settleOrder applies a command's final answer to the commands behind it.
 func (op *Call) settleOrder() {
 	if op.isError() && !op.InRuns {
-		op.noteError(resp.ErrorMessage(op.Reply.Body))
+		op.noteError(op.refusal())
 	}
 	if op.holdsGate && op.hasMore() {
 		op.streams = true
@@ -165,22 +163,28 @@ func (op *Call) settleOrder() {
 	op.releaseOrder()
 }
 
-func (op *Call) noteError(message string) {
+// wasToReturnData reports whether the call's client is left without data if that is withheld.
+func (op *Call) wasToReturnData() bool {
+	startedAsRead := !op.Write && (op.Outcome != 0 || op.spans)
+	return op.returnsData || op.Takes || startedAsRead
+}
+
+func (op *Call) noteError(refusal command.Refusal) {
 	o := &op.conn.order
 	coversAll := op.spans
-	switch code, _, _ := strings.Cut(message, " "); {
-	case message == command.ErrOutOfTurn.Error():
+	switch {
+	case refusal == command.OutOfTurn:
 		// Were this to count as a refusal of its own, a client that never pauses would be refused for good.
 		coversAll = coversAll || o.tagged && op.Outcome != call.OutOfTurn
-	case message == command.ErrOverloaded.Error() && op.Outcome == 0: // NoteShed has been told, unless it only follows another
-	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNKNOWN" || code == "LOADING":
+	case refusal == command.Overloaded && op.Outcome == 0: // NoteShed has been told, unless it only follows another
+	case refusal.InvitesRetry() || refusal == command.InDoubt:
 		op.noteRefusal()
 		// Or else those that have waited for it would wait as long again.
 		coversAll = op.noteTimeout() || coversAll || op.holdsOtherPartitions()
-	case (op.returnsData || op.Takes || op.Outcome != 0 && !op.Write || op.spans && !op.Write) && command.Withholds(message):
+	case refusal == command.Withheld && op.wasToReturnData():
 		op.noteRefusal()
 		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
-	case code == "MOVED" && !o.tagged:
+	case refusal == command.Redirected && !o.tagged:
 		op.conn.beginLull(op.Number, 0)
 	default:
 		return

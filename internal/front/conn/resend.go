@@ -2,8 +2,8 @@ package conn
 
 import (
 	"slices"
-	"strings"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -13,27 +13,10 @@ import (
 
 const partlyRunPrefix = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
 
-// errorCode returns the first word of the call's reply, if that is an error.
-func (op *Call) errorCode() string {
-	var message string
-	switch body := op.Reply.Body; {
-	case op.isError():
-		message = resp.ErrorMessage(body)
-	case op.rendered && len(body) > 0 && body[0] == '-':
-		message = string(body[1:min(len(body), len(overloadedReply))])
-	}
-	code, _, _ := strings.Cut(message, " ")
-	return code
-}
-
-func invitesRetry(code string) bool {
-	return code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING"
-}
-
 // preventResend is called for the first reply of a pipeline, as that is about to be sent.
 func (op *Call) preventResend() {
 	op.conn.order.opening = 0
-	if !invitesRetry(op.errorCode()) || !op.precedesWrite() {
+	if !op.refusal().InvitesRetry() || !op.precedesWrite() {
 		return
 	}
 	if op.rendered {
@@ -52,7 +35,7 @@ func (op *Call) precedesWrite() bool {
 		if !later.answered || later.pulling {
 			return true
 		}
-		if code := later.errorCode(); !invitesRetry(code) && code != "MOVED" {
+		if refusal := later.refusal(); !refusal.InvitesRetry() && refusal != command.Redirected {
 			return true
 		}
 	}

@@ -23,7 +23,7 @@ func (c *Conn) queue(op *Call, parsed *command.Command) {
 	}
 	reply := transaction.Queue(op.Reply.Body, *parsed)
 	fits := transaction.Bytes() <= budget.ChargeUnit || c.hasRoom(0)
-	c.blockStart.note(parsed.Takes() || parsed.MayOutgrow(), !fits || resp.IsError(reply) && command.Withholds(resp.ErrorMessage(reply)))
+	c.blockStart.note(parsed.Takes() || parsed.MayOutgrow(), !fits || command.RefusalIn(reply) == command.Withheld)
 	if fits {
 		op.Answer(reply)
 		return

@@ -6,7 +6,6 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // refuseOutOfTurn ends a request that follows a refusal.
@@ -36,7 +35,7 @@ func (r *replica) followsUnapplied(p pending) bool {
 
 // releaseChain lets what waits behind a chained request go on, or be refused with it, once that has been applied.
 func (r *replica) releaseChain(request *call.Request) {
-	if body := request.Reply.Body; resp.IsError(body) && command.Withholds(resp.ErrorMessage(body)) {
+	if command.RefusalIn(request.Reply.Body) == command.Withheld {
 		request.NoteRefusal()
 	}
 	r.retryHeld = true

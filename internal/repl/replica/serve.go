@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/overload"
@@ -206,11 +205,8 @@ func (r *replica) endSurvey(p pending) {
 
 // holdsBack reports whether the Machine has answered a request with a refusal that no write may pass.
 func holdsBack(request *call.Request) bool {
-	if !resp.IsError(request.Reply.Body) {
-		return false
-	}
-	message := resp.ErrorMessage(request.Reply.Body)
-	return strings.HasPrefix(message, "LOADING ") || (!request.Write || request.Takes) && command.Withholds(message)
+	refusal, returnsData := command.RefusalIn(request.Reply.Body), !request.Write || request.Takes
+	return refusal == command.Restoring || refusal == command.Withheld && returnsData
 }
 
 // chargeRecall makes retries wait for the replica's time, as reads do. The log's window does not bound them.
