@@ -76,7 +76,7 @@ func TestPopInDoubtIsAskedForBeyondTheTimeout(t *testing.T) {
 	pop := f.nodes[0].expect("LPOP k")
 	age(c, 2*patience)
 	pop.reply("-UNKNOWN")
-	for _, refusal := range []string{"CLUSTERDOWN", string(command.ErrNoRoomForRequest), "TRYAGAIN"} {
+	for _, refusal := range []string{"CLUSTERDOWN", string(command.ErrNoMemoryForRequest), "TRYAGAIN"} {
 		f.nodes[0].expect(pop.String()).reply("-" + refusal)
 	}
 	f.nodes[0].expect(pop.String()).reply("+job")

@@ -261,10 +261,10 @@ func (l *lane) answer(r *request, reply Reply, err error, now instant) {
 	if verdict == stored && r.queueError != nil {
 		verdict = rejected // the block never reached its partition
 	}
-	if r.doubtful && r.taking.Takes && code == Error(command.ErrNoRoomForRequest) {
+	if r.doubtful && r.taking.Takes && code == Error(command.ErrNoMemoryForRequest) {
 		verdict = busy // its reply may be stored, and there was room for it before
 	}
-	if l.conn.bulk && l.conn.window.bytes > l.bytes && code == Error(command.ErrNoRoomForRequest) {
+	if l.conn.bulk && l.conn.window.bytes > l.bytes && code == Error(command.ErrNoMemoryForRequest) {
 		verdict = busy // other callers' requests may hold the room
 	}
 	if r.isCheck && verdict == rejected {

@@ -228,7 +228,7 @@ func (op *Call) Finish(reply []byte) {
 // FinishRendered is Finish for a reply in wire form, which it copies.
 func (op *Call) FinishRendered(wire []byte) {
 	if op.mayRefuseReply(len(wire)) && !op.conn.worker.server.budget.Fits(len(wire)) {
-		op.Finish(resp.AppendError(op.Reply.Body, command.ErrNoRoomForReply.Error()))
+		op.Finish(resp.AppendError(op.Reply.Body, command.ErrNoMemoryForReply.Error()))
 		return
 	}
 	op.rendered = true

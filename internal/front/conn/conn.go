@@ -27,7 +27,7 @@ type socket interface {
 	// unsentBytes counts what the kernel has yet to send, as when the client does not read.
 	unsentBytes() int
 	// await says whether the conn wants more input, and whether it has more to send.
-	await(input, room bool)
+	await(input, output bool)
 	// closeWrite tells the client that nothing follows. The socket must be flushed and drained.
 	closeWrite()
 	close()

@@ -7,10 +7,10 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// A call that returns data can be refused until its reply has found room, and a streamed reply can break off until
+// A call that returns data can be refused until its reply has found memory, and a streamed reply can break off until
 // its end. A write behind it might remove that data. So the write waits here, and with it the connection's
 // later calls to that partition. "Read" stands for any such call: a pop with a count is one too.
-// A brief read holds up nothing: it needs no room, and is given up only together with the write behind it.
+// A brief read holds up nothing: it needs no memory, and is given up only together with the write behind it.
 
 // A gate is where one connection's calls to one partition wait for its reads.
 type gate struct {
@@ -18,7 +18,7 @@ type gate struct {
 	waiting []*Call
 }
 
-// maxIdleGates is the most gates for which an idle connection keeps room.
+// maxIdleGates is the most gates for which an idle connection keeps memory.
 const maxIdleGates = 8
 
 func (g *gate) stops(op *Call) bool {

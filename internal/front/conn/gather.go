@@ -10,7 +10,7 @@ import (
 
 // Deep in a pipeline, calls that take data no longer wait for each range before them (fragile.go). If such a range turns
 // out long, and a call that takes data has passed it, its reply must not break off. So that is gathered before any of
-// it is sent, and the read is refused if it breaks off or finds no room. The connection and the later replies survive.
+// it is sent, and the read is refused if it breaks off or finds no memory. The connection and the later replies survive.
 
 const errBrokeOff command.Error = "TRYAGAIN the long reply of this read broke off before any of it was sent"
 
@@ -33,7 +33,7 @@ func (op *Call) secureReply() (maySend bool) {
 	c.settleAccount()
 	switch {
 	case c.account.Strained(c.heldBytes()):
-		op.refuseGathered(command.ErrNoRoomForReply)
+		op.refuseGathered(command.ErrNoMemoryForReply)
 	case op.hasMore():
 		op.pulling = true
 		op.Pull(op.pulled)

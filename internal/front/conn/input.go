@@ -46,14 +46,14 @@ func (c *Conn) midRequest() bool {
 	return len(c.input) > 0 || c.skipper.Active() || !c.ahead.input.empty()
 }
 
-// growInput makes room for size bytes, or refuses the unfinished request if it is large and the budget is spent.
+// growInput finds memory for size bytes, or refuses the unfinished request if it is large and the budget is spent.
 func (c *Conn) growInput(size int) {
 	// Growth trusts only bytes that have come. An announced size merely stops
 	// the last doubling from overshooting.
 	size = max(size, cap(c.input)*5/4, min(2*cap(c.input), c.parser.Needed()))
 	large := !c.heldBack && max(len(c.input), c.parser.Needed()) > maxIdleBytes
-	if large && !c.hasRoom(size-cap(c.input)) {
-		c.skipRequest(c.input, command.ErrNoRoomForRequest)
+	if large && !c.hasMemory(size-cap(c.input)) {
+		c.skipRequest(c.input, command.ErrNoMemoryForRequest)
 		c.runBuffered()
 		return
 	}

@@ -59,7 +59,7 @@ func (op *Call) setAside() {
 	stopping := op.InRuns && c.worker.server.draining.Load() // the stop waits for the reads that are set aside
 	lacksMemory := !c.worker.server.budget.Fits(size) || c.IsOverrun()
 	if !op.Write && (stopping || lacksMemory || len(c.longReplies) >= maxLongReplies) {
-		reason := command.ErrNoRoomForReply
+		reason := command.ErrNoMemoryForReply
 		if op.InRuns { // its client sends it again, and no write before that
 			reason = errManyLong
 		}
@@ -192,9 +192,9 @@ func (op *Call) FinishInPieces(pieces Pieces) {
 	op.Finish(op.Reply.Body[:0])
 }
 
-// An Urger is a Handler that finishes calls in pieces. Those hold room in another process until their turn comes.
+// An Urger is a Handler that finishes calls in pieces. Those hold memory in another process until their turn comes.
 type Urger interface {
-	// Urge is told, once, of a write whose reply must be sent before theirs, and so can't wait for that room.
+	// Urge is told, once, of a write whose reply must be sent before theirs, and so can't wait for that memory.
 	Urge(op *Call)
 }
 

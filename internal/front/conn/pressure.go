@@ -22,10 +22,10 @@ const (
 	firstReads = 64
 	// piecewiseReplies is how many replies that come in pieces a connection should await at once.
 	piecewiseReplies = 8
-	// minRationedBytes is the size from which a reply must find room in the budget.
+	// minBudgetedBytes is the size from which a reply must find memory in the budget.
 	// Smaller ones are bounded by the depth of a pipeline.
-	minRationedBytes = 512
-	// lullPipelines is how many pipelines' bytes a connection may hold while its replies wait for a lull, if the budget has room.
+	minBudgetedBytes = 512
+	// lullPipelines is how many pipelines' bytes a connection may hold while its replies wait for a lull, if the budget allows.
 	lullPipelines = 16
 	// maxIdleBytes is what a connection may hold for as long as it likes.
 	maxIdleBytes = 64 << 10
@@ -94,7 +94,7 @@ func (c *Conn) paused() bool {
 }
 
 // isFull reports whether the connection's calls and replies take all that they may.
-// Replies that wait for a lull leave room for more requests, or the client's callers would never all come to wait.
+// While replies wait for a lull it may take more, or the client's callers would never all come to wait.
 func (c *Conn) isFull() bool { return c.isFullWithout(c.link.exempt()) }
 
 func (c *Conn) isFullWithout(exempt load) bool {
@@ -130,8 +130,8 @@ func (c *Conn) heldBytes() int { return c.unfinishedBytes() + c.ahead.input.byte
 // IsOverrun reports whether the replies that could not be refused have taken the server far past its budget.
 func (c *Conn) IsOverrun() bool { return c.worker.server.budget.Overrun() }
 
-// hasRoom reports whether the connection may hold more bytes than it does.
-func (c *Conn) hasRoom(more int) bool { return c.account.Allows(c.heldBytes() + more) }
+// hasMemory reports whether the connection may hold more bytes than it does.
+func (c *Conn) hasMemory(more int) bool { return c.account.Allows(c.heldBytes() + more) }
 
 // settleAccount brings the connection's charge up to date. A closed one pays for its calls until the last returns.
 func (c *Conn) settleAccount() {
@@ -152,20 +152,20 @@ func (op *Call) holdRequest(bytes int) {
 	op.hold(bytes)
 }
 
-// mayRefuseReply reports whether a reply of some size must find room. That of a write never does: it
+// mayRefuseReply reports whether a reply of some size must find memory. That of a write never does: it
 // may be the only copy of what the write removed. It overdraws the budget, which pauses the connection.
 func (op *Call) mayRefuseReply(size int) bool {
-	return size > minRationedBytes && !op.Write && !op.isPiece
+	return size > minBudgetedBytes && !op.Write && !op.isPiece
 }
 
-// Reserve charges some of the call's reply to its connection until the call is released, or reports that there is no room.
+// Reserve charges some of the call's reply to its connection until the call is released, or reports that there is no memory.
 func (op *Call) Reserve(size int) bool {
 	c := op.conn
-	if op.mayRefuseReply(size) && !c.hasRoom(size) {
+	if op.mayRefuseReply(size) && !c.hasMemory(size) {
 		return false
 	}
 	op.hold(size)
-	if size > minRationedBytes {
+	if size > minBudgetedBytes {
 		c.settleAccount()
 	}
 	return true
@@ -174,13 +174,13 @@ func (op *Call) Reserve(size int) bool {
 // Unreserve gives back bytes that Reserve has charged.
 func (op *Call) Unreserve(size int) { op.hold(-size) }
 
-// holdReply charges the call's reply, or an error in its place if there is no room. The connection stays usable.
+// holdReply charges the call's reply, or an error in its place if there is no memory. The connection stays usable.
 func (op *Call) holdReply() {
 	c := op.conn
 	c.owesTaken = c.owesTaken || op.Takes || op.Write && c.owesData
 	c.owesData = c.owesData || op.Takes || op.returnsData
 	if !op.Reserve(op.Reply.Bytes()) {
-		op.refuseReply(command.ErrNoRoomForReply)
+		op.refuseReply(command.ErrNoMemoryForReply)
 	}
 }
 

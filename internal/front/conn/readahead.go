@@ -10,7 +10,7 @@ import (
 
 // Many clients write a whole pipeline before they read. If the connection stopped reading because its replies pile up,
 // both sides would wait for ever, and closing it would have the client send everything again. So it reads ahead, and keeps
-// that input until the client reads. Input that finds no room either overflows: it is refused, at the cost of a count.
+// that input until the client reads. Input that finds no memory either overflows: it is refused, at the cost of a count.
 
 const (
 	// maxReadAheadBytes bounds the input that is kept.
@@ -31,7 +31,7 @@ type readAhead struct {
 // isJammed reports whether the connection can go on only once its client reads.
 func (c *Conn) isJammed() bool { return c.heldBack && !c.order.tagged && c.hasTooMuchUnread() }
 
-func (c *Conn) hasRoomAhead() bool {
+func (c *Conn) hasMemoryAhead() bool {
 	bytes := c.ahead.input.bytes
 	return bytes < maxIdleBytes || bytes < maxReadAheadBytes && !c.account.Strained(c.heldBytes())
 }
@@ -42,7 +42,7 @@ func (c *Conn) wantsInput() bool {
 		return !c.heldBack
 	}
 	wait := readAheadAfter
-	if !c.hasRoomAhead() {
+	if !c.hasMemoryAhead() {
 		wait = overflowAfter
 	}
 	left := c.lastOutput + wait - c.worker.now
@@ -62,7 +62,7 @@ func (c *Conn) keepAhead(data []byte) bool {
 	if !jammed && a.input.empty() {
 		return false
 	}
-	if jammed && a.overflow == nil && !c.hasRoomAhead() && c.worker.now-c.lastOutput >= overflowAfter {
+	if jammed && a.overflow == nil && !c.hasMemoryAhead() && c.worker.now-c.lastOutput >= overflowAfter {
 		a.overflow = &overflow{conn: c}
 		c.worker.server.complain("refusing the rest of a pipeline whose client does not read", "client", c.session.ID())
 	}

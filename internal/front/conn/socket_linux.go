@@ -134,7 +134,7 @@ func (s *loopSocket) flush() error { return errors.Join(s.sendCiphertext(), s.ou
 
 func (s *loopSocket) drained() bool { return !s.hasCiphertext() && !s.outlet.Behind() }
 
-func (s *loopSocket) await(input, room bool) {
+func (s *loopSocket) await(input, output bool) {
 	var interest uint32
 	if input {
 		interest |= unix.EPOLLIN
@@ -142,7 +142,7 @@ func (s *loopSocket) await(input, room bool) {
 	if !s.hungUp {
 		interest |= unix.EPOLLRDHUP
 	}
-	if room || !s.drained() {
+	if output || !s.drained() {
 		interest |= unix.EPOLLOUT
 	}
 	if interest != s.interest {

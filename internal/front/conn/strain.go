@@ -51,7 +51,7 @@ type strain struct {
 func (s *strain) isLate() bool { return s.refused > 0 }
 
 // judge sets the share to refuse. Resting connections show that there is an overload already. Otherwise the sockets must.
-func (s *strain) judge(now time.Duration, queue socketQueue, resting *rota) {
+func (s *strain) judge(now time.Duration, queue socketQueue, resting *runQueue) {
 	s.gauge.NoteMove(queue.wait)
 	s.gauge.Tick(now, int(queue.wait.Milliseconds()), queue.haveWaited)
 	var wait time.Duration

@@ -12,7 +12,7 @@ import (
 func firstRefusal(sockets int, wait func(now time.Duration) time.Duration) time.Duration {
 	s := strain{gauge: overload.Gauge{Wait: overload.UsualWait}}
 	for now := time.Millisecond; now < 3*time.Second; now += time.Millisecond {
-		s.judge(now, socketQueue{wait(now), sockets}, new(rota))
+		s.judge(now, socketQueue{wait(now), sockets}, new(runQueue))
 		if s.isLate() {
 			return now
 		}

@@ -22,13 +22,13 @@ func (c *Conn) queue(op *Call, parsed *command.Command) {
 		return
 	}
 	reply := transaction.Queue(op.Reply.Body, *parsed)
-	fits := transaction.Bytes() <= budget.ChargeUnit || c.hasRoom(0)
+	fits := transaction.Bytes() <= budget.ChargeUnit || c.hasMemory(0)
 	c.blockStart.note(parsed.Takes() || parsed.MayOutgrow(), !fits || command.RefusalIn(reply) == command.Withheld)
 	if fits {
 		op.Answer(reply)
 		return
 	}
-	c.refuseCommand(op, parsed.Spec, command.ErrNoRoomForRequest)
+	c.refuseCommand(op, parsed.Spec, command.ErrNoMemoryForRequest)
 }
 
 func (c *Conn) exec(op *Call) {

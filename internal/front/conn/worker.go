@@ -22,7 +22,7 @@ type worker struct {
 
 	now     time.Duration // since the server started; read once for many requests
 	sockets socketQueue   // as of late, if its transport knows
-	rotas
+	runQueues
 	strain strain
 	batch  []*call.Request // parsed but not yet submitted
 	dirty  []*Conn         // those that must advance

@@ -150,7 +150,7 @@ func (s *split) take(positions []int, op *conn.Call) {
 			s.values[positions[i]] = value
 		}
 	default:
-		s.err = command.ErrNoRoomForReply
+		s.err = command.ErrNoMemoryForReply
 	}
 	op.Release()
 	s.due--

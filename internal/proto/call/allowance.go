@@ -14,16 +14,16 @@ const (
 	maxStreams = 2
 )
 
-// An Allowance lets the core stop serving a connection whose replies pile up. The core reserves room for a write's reply
-// and charges a read's as it builds it. It starts the connection's next request only if there is still room.
-// A nil Allowance always has room.
+// An Allowance lets the core stop serving a connection whose replies pile up. The core reserves memory for a write's reply
+// and charges a read's as it builds it. It starts the connection's next request only if there is still memory.
+// A nil Allowance admits everything.
 type Allowance struct {
 	Budget *budget.Budget
 	// Limit is what the replies may take while the Budget is not strained.
 	Limit int64
 	// Congested is set by the connection while its client has too much left to read.
 	Congested atomic.Bool
-	// Awaited is the Number of the request whose reply must be sent next, if there is one. It needs no room.
+	// Awaited is the Number of the request whose reply must be sent next, if there is one. It needs no memory.
 	Awaited atomic.Uint64
 	// Shares is set for a connection that many callers share.
 	Shares atomic.Pointer[Shares]
@@ -42,14 +42,14 @@ type charge struct {
 	shares         *Shares
 }
 
-// HasRoom reports whether the core may start the request. If not, Allowance.Wake will call wake.
-func (request *Request) HasRoom(wake func()) bool {
+// HasReplyMemory reports whether the core may start the request. If not, Allowance.Wake will call wake.
+func (request *Request) HasReplyMemory(wake func()) bool {
 	a := request.Allowance
 	if a == nil || a.admits(request) {
 		return true
 	}
 	a.wanted.Store(true)
-	if a.admits(request) { // the connection may have made room before it saw the flag
+	if a.admits(request) { // the connection may have freed memory before it saw the flag
 		return true
 	}
 	if request.waitsFor != a.wakes+1 {
@@ -66,20 +66,20 @@ func (a *Allowance) admits(request *Request) bool {
 	if a.Congested.Load() {
 		return false
 	}
-	return a.hasRoomWithout(share{}) || a.Awaited.Load() == request.Number ||
-		a.hasRoomWithout(a.Shares.Load().stuckBeside(request.Partition))
+	return a.hasMemoryWithout(share{}) || a.Awaited.Load() == request.Number ||
+		a.hasMemoryWithout(a.Shares.Load().stuckBeside(request.Partition))
 }
 
-func (a *Allowance) hasRoomWithout(exempt share) bool {
+func (a *Allowance) hasMemoryWithout(exempt share) bool {
 	bytes := a.bytes.Load() - exempt.bytes
 	hasBytes := bytes <= 0 || bytes < a.Limit && !a.Budget.Strained()
 	return hasBytes && a.streams.Load()-exempt.streams < maxStreams
 }
 
-// TakeWanted reports, once, that a request has found no room. The caller must then have the core call Wake.
+// TakeWanted reports, once, that a request has found no memory. The caller must then have the core call Wake.
 func (a *Allowance) TakeWanted() bool { return a.wanted.Load() && a.wanted.Swap(false) }
 
-// Wake has the requests that found no room look again.
+// Wake has the requests that found no memory look again.
 func (a *Allowance) Wake() {
 	for _, wake := range a.waiters {
 		wake()
@@ -88,11 +88,11 @@ func (a *Allowance) Wake() {
 	a.wakes++
 }
 
-// ReserveReply charges the reply that a write is expected to have, or reports that the budget lacks the room.
+// ReserveReply charges the reply that a write is expected to have, or reports that the budget lacks the memory.
 // One that is larger than the budget could ever spare is let through while that is not strained.
 //
-// The room may be held by replies that can leave only after this one. Such requests go on
-// without room, one at a time, and their replies wait on the disk.
+// The memory may be held by replies that can leave only after this one. Such requests go on
+// without memory, one at a time, and their replies wait on the disk.
 func (request *Request) ReserveReply(bytes int64) bool {
 	if request.reserve(bytes) {
 		return true
@@ -144,7 +144,7 @@ func (reply *Reply) NoteSpill(bytes int) (release func()) {
 	return sync.OnceFunc(func() { buffers.AddSpilled(-int64(bytes)) })
 }
 
-// ChargeReply counts a reply that has just been built, in place of any reservation. It reports whether the budget had room.
+// ChargeReply counts a reply that has just been built, in place of any reservation. It reports whether the budget had memory.
 func (request *Request) ChargeReply() (fits bool) {
 	request.RefundReply()
 	built := charge{bytes: int64(request.Reply.Bytes())}

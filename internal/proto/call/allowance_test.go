@@ -25,14 +25,14 @@ func TestAConnectionOpensFewStreamsAndItsNextReplyAlwaysHasRoom(t *testing.T) {
 		open.ChargeReply()
 	}
 	later := request(9)
-	if later.HasRoom(wake) || !request(1).HasRoom(wake) {
+	if later.HasReplyMemory(wake) || !request(1).HasReplyMemory(wake) {
 		t.Fatal("only the request whose reply is sent next should have room")
 	}
 	open.DiscardReply()
 	if a.TakeWanted() {
 		a.Wake()
 	}
-	if woken != 1 || !later.HasRoom(wake) {
+	if woken != 1 || !later.HasReplyMemory(wake) {
 		t.Errorf("after a stream was closed the waiting request was woken %d times", woken)
 	}
 }

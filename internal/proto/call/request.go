@@ -86,10 +86,10 @@ type Reply struct {
 	// but is held until After calls done on the core, so that a client can't outrun that work.
 	After func(done func())
 
-	// budget is set for a write whose reply has been given room, and reserved is that room.
+	// budget is set for a write whose reply has been given memory, and reserved is that memory.
 	budget   *budget.Budget
 	reserved int64
-	// passed says that it has gone on without room, as one at a time may.
+	// passed says that it has gone on without memory, as one at a time may.
 	passed bool
 }
 

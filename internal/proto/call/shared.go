@@ -11,11 +11,11 @@ import (
 const StuckAfter = 200 * time.Millisecond
 
 // Shares divides what an Allowance has been charged by partition. A partition that can't confirm its reads or commit
-// its writes keeps their room for seconds, and that must not count against the other partitions.
+// its writes keeps their memory for seconds, and that must not count against the other partitions.
 type Shares struct {
 	// Now is a monotonic clock.
 	Now func() time.Duration
-	// LookAgain is called on the core when a request finds no room. It must soon lead to Allowance.Wake, even if no reply leaves.
+	// LookAgain is called on the core when a request finds no memory. It must soon lead to Allowance.Wake, even if no reply leaves.
 	LookAgain func()
 
 	mu sync.Mutex

@@ -21,17 +21,17 @@ func TestRepliesStuckInOnePartitionTakeNoRoomFromAnother(t *testing.T) {
 			for range maxStreams {
 				request(1).ChargeReply()
 			}
-			if request(2).HasRoom(func() {}) || looks != 1 {
+			if request(2).HasReplyMemory(func() {}) || looks != 1 {
 				t.Fatalf("a request has room beside fresh replies, or is looked at %d times", looks)
 			}
 			now += StuckAfter
-			if request(1).HasRoom(func() {}) || !request(2).HasRoom(func() {}) {
+			if request(1).HasReplyMemory(func() {}) || !request(2).HasReplyMemory(func() {}) {
 				t.Fatal("only the other partition should have room")
 			}
 			for range maxStreams {
 				request(2).ChargeReply()
 			}
-			if request(3).HasRoom(func() {}) {
+			if request(3).HasReplyMemory(func() {}) {
 				t.Error("stuck replies have lifted the limit for all others")
 			}
 		})

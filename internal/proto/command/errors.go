@@ -31,10 +31,10 @@ const (
 
 	// ErrOutOfTurn refuses a request that was sent behind one that has been refused.
 	ErrOutOfTurn Error = "TRYAGAIN an earlier request was refused, so this one was not run"
-	// ErrNoRoomForReply takes the place of a read's reply when the budget for clients is spent.
-	ErrNoRoomForReply Error = "OOM the reply does not fit in the buffers for clients"
-	// ErrNoRoomForRequest refuses a large request before its request ID has been looked up.
-	ErrNoRoomForRequest Error = "OOM the buffers for clients are full; the request was not run"
+	// ErrNoMemoryForReply takes the place of a read's reply when the budget for clients is spent.
+	ErrNoMemoryForReply Error = "OOM the reply does not fit in the buffers for clients"
+	// ErrNoMemoryForRequest refuses a large request before its request ID has been looked up.
+	ErrNoMemoryForRequest Error = "OOM the buffers for clients are full; the request was not run"
 	// ErrLinkFull refuses a request to a partition whose earlier ones fill a shared connection.
 	ErrLinkFull Error = "TRYAGAIN earlier requests fill the connection's buffers; this one was not run"
 	// ErrUnreadReplies refuses the rest of a pipeline. No stock client resends a command after OOM.

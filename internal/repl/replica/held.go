@@ -33,10 +33,10 @@ const (
 	noTurn
 	// noLogRoom holds up every write.
 	noLogRoom
-	// The rest hold up one connection. With noReplyRoom its own replies pile up, and with noMemory everyone's.
+	// The rest hold up one connection. With noReplyMemory its own replies pile up, and with noMemory everyone's.
 	notLoaded
 	noMemory
-	noReplyRoom
+	noReplyMemory
 	// noDiskRoom lasts while other partitions' writes may take more than the disks have.
 	noDiskRoom
 	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
@@ -60,7 +60,7 @@ func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 	switch why {
 	case noLogRoom:
 		return &q.writers
-	case notLoaded, noMemory, noReplyRoom, noDiskRoom, awaitsEarlier:
+	case notLoaded, noMemory, noReplyMemory, noDiskRoom, awaitsEarlier:
 		return &q.blocked
 	default:
 		return &q.ready
@@ -198,7 +198,7 @@ func (r *replica) giveTurn(list *queue[*flow]) (more bool) {
 	switch why {
 	case notLoaded:
 		r.prepareAhead(f)
-	case noReplyRoom:
+	case noReplyMemory:
 		f.movedAt = h.now // its own client keeps it waiting
 	default:
 	}

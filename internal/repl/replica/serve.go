@@ -107,8 +107,8 @@ func (r *replica) dispatch(p pending) obstacle {
 	case (!logged || r.recalledIn == h.period.number) && !r.hasTime():
 		r.yield()
 		return noTurn
-	case !p.HasRoom(r.retry):
-		return noReplyRoom
+	case !p.HasReplyMemory(r.retry):
+		return noReplyMemory
 	case !h.Machine.Prepare(r.id, h.callOf(p.Request), r.retry) || r.waitsForTime(p):
 		return notLoaded
 	case p.Call.Level > r.lead.settings.Level:
@@ -259,7 +259,7 @@ func (r *replica) logRead(p pending) {
 func chargeReply(request *call.Request) {
 	if !request.ChargeReply() && !request.Write {
 		request.DiscardReply()
-		request.Reply.Body = resp.AppendError(nil, command.ErrNoRoomForReply.Error())
+		request.Reply.Body = resp.AppendError(nil, command.ErrNoMemoryForReply.Error())
 	}
 }
 

@@ -6,7 +6,7 @@ import "time"
 // therefore takes the crowd's sockets out of the poller, and visits a few of them in each turn.
 
 const (
-	// A turn's visits to one rota end at either of these bounds.
+	// A turn's visits to one run queue end at either of these bounds.
 	visitsInTurn, callsInTurn = 32, 512
 	// refusalsAsCall is about how many refusals cost as much as a call that is started.
 	refusalsAsCall = 4
@@ -28,10 +28,10 @@ const (
 	resting
 )
 
-// A place is a connection's part in its worker's rotas.
+// A place is a connection's part in its worker's run queues.
 type place struct {
 	pace     pace
-	listed   bool // in a rota, which it leaves or changes only when it is due
+	listed   bool // in a run queue, which it leaves or changes only when it is due
 	visiting bool // its socket has just been read
 	next     *Conn
 	since    time.Duration
@@ -63,13 +63,13 @@ func (c *Conn) visit() {
 	c.touch()
 }
 
-// A rota holds connections in the order of their visits.
-type rota struct {
+// A runQueue holds connections in the order of their visits.
+type runQueue struct {
 	first, last *Conn
 	count       int
 }
 
-func (r *rota) push(c *Conn) {
+func (r *runQueue) push(c *Conn) {
 	c.place.listed, c.place.since = true, c.worker.now
 	if r.first == nil {
 		r.first = c
@@ -80,7 +80,7 @@ func (r *rota) push(c *Conn) {
 	r.count++
 }
 
-func (r *rota) pop() *Conn {
+func (r *runQueue) pop() *Conn {
 	c := r.first
 	r.first, c.place.next, c.place.listed = c.place.next, nil, false
 	r.count--
@@ -91,16 +91,16 @@ func (r *rota) pop() *Conn {
 }
 
 // wait returns how long the first connection has gone without a visit.
-func (r *rota) wait(now time.Duration) time.Duration {
+func (r *runQueue) wait(now time.Duration) time.Duration {
 	if r.first == nil {
 		return 0
 	}
 	return now - r.first.place.since
 }
 
-// rotas are a worker's connections that the poller does not watch.
-type rotas struct {
-	queued, resting rota
+// runQueues are a worker's connections that the poller does not watch.
+type runQueues struct {
+	queued, resting runQueue
 	// pacedAt is when the next resting connection should be visited, if the visits are to be spread
 	// evenly. In clumps they would overfill the queues of partitions, and then leave them empty.
 	pacedAt time.Duration
@@ -135,7 +135,7 @@ func (w *worker) makeVisits() {
 }
 
 // visitFirst returns the work that a visit has brought, in calls.
-func (w *worker) visitFirst(r *rota) (calls int) {
+func (w *worker) visitFirst(r *runQueue) (calls int) {
 	c := r.pop()
 	commands, started := c.commands, c.started.count
 	if c.place.pace != watched {
