@@ -77,7 +77,7 @@ func (r *rebuilder) withStore(memory int64, work func(*replay.Store) error) erro
 	if err != nil {
 		return err
 	}
-	return errors.Join(work(store), store.Close())
+	return cmp.Or(work(store), store.Close())
 }
 
 func (r *rebuilder) rebuildOne(ctx context.Context, p clustermap.PartitionID, usual *replay.Store, codecs codecs) error {

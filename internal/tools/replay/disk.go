@@ -13,6 +13,11 @@ func (d unsyncedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 
 func (d unsyncedDisk) OpenDir(name string) (vfs.File, error) { return unsynced(d.FS.OpenDir(name)) }
 
+// GetDiskUsage reports no size and ample room, so that a Store sets no space aside as a node does. A full disk just ends the replay.
+func (unsyncedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 60}, nil
+}
+
 type unsyncedFile struct{ vfs.File }
 
 func unsynced(file vfs.File, err error) (vfs.File, error) {

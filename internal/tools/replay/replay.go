@@ -68,7 +68,7 @@ func Open(options Options) (*Store, error) {
 	s.slice = call.Slice{Time: sliceTime, Wake: s.wake}
 	err := s.unlessDiskFails(func() (err error) {
 		s.engine, err = engine.Open(engine.Options{Store: records.Options{
-			Dir: options.Dir, FS: scratchDisk(), Memory: options.Memory, OpenFiles: openFiles, DiskReserve: 1, Post: s.onCore,
+			Dir: options.Dir, FS: scratchDisk(), Memory: options.Memory, OpenFiles: openFiles, Post: s.onCore,
 			OnFatal: func(err error) {
 				fail(fmt.Errorf("the scratch store in %q has failed: %w", options.Dir, err))
 				select {}
