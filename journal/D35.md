@@ -8,4 +8,6 @@
 
 **Left.** [D54](D54.md).
 
-**Test.** `TestStreamedResultsNeedRoomOnEveryDisk`.
+**Replaced** by [a grant in the log](disk-grants.md).
+
+**Tests.** `TestPipelineStoresWhatFitsAndNoMore`, `TestWriteRunsOnlyIfWhatItStoresFits`, `TestStreamedResultsNeedRoomOnEveryDisk`.

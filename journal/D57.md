@@ -20,4 +20,6 @@ A promised size now counts only until then, and small results feed no forecast w
 
 **Later.** [D79](D79.md) and [D80](D80.md) closed two gaps in this. Since [D91](D91.md), small results feed forecasts again.
 
-**Tests.** `TestSmallResultsAreNotRefusedByARoomyDisk`, `TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom`, `TestWriteWhoseForecastMayBeFarOffWaitsOnlyWhileRoomIsShort`, `TestWriteThatMayOutrunTheDiskWaitsForTheLogToBeApplied`, `TestStoreOpensOnADiskThatItsHalfWrittenFilesHaveFilled`.
+**Replaced** by [a grant in the log](disk-grants.md).
+
+**Tests.** `TestPipelineStoresWhatFitsAndNoMore`, `TestWriteRunsOnlyIfWhatItStoresFits`, `TestStoreOpensOnADiskThatItsHalfWrittenFilesHaveFilled`.

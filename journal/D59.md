@@ -8,4 +8,4 @@
 
 **Cost.** On a disk that is running out, a block under an ID that reads a short field of a large hash gets `OOM` too.
 
-**Tests.** `TestDiskThatIsRunningOutStoresNoCopiesOfItsData`, `TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom`.
+**Tests.** `TestDiskThatIsRunningOutStoresNoCopiesOfItsData`, `TestWriteRunsOnlyIfWhatItStoresFits`. A stored reply now draws on [a grant in the log](disk-grants.md).

@@ -20,4 +20,6 @@ A block that writes before such a sort gets `OOM` on a disk with less free than 
 
 **Not covered.** Copies that a block makes of a sort that can't be measured are forecast by the sorted key. The padding of `SETRANGE` is not forecast: it compresses, and 3 GB of it from 24 clients did no harm with 190 MiB free.
 
-**Tests.** `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestSortsThatFetchTakeTurnsWhileRoomIsShort`, `TestSortThatFetchesLeavesRoomForThoseOfOtherPrimaries`, `TestSortThatWaitsIsWokenAndGoesFirst`, `TestSortThatCannotBeMeasuredIsChargedWhatItStored`.
+**Replaced** by [a grant in the log](disk-grants.md).
+
+**Tests.** `TestPipelineStoresWhatFitsAndNoMore`, `TestWriteRunsOnlyIfWhatItStoresFits`, `TestPartitionsTogetherAreGrantedNoMoreThanTheDisksHave`.

@@ -16,8 +16,10 @@ A primary that can commit now sees a survey through, as it does a logged write, 
 
 **Rejected.** Forecasting in steps while the call is prepared. Other writes could change its keys between the steps.
 
-**Open.** A write that takes data is still refused if its survey outlasts a gateway's timeout (`TestOpenBugRecalledPopNeverOutlastsItsSurvey`). That ran before this fix, but the old bug could stop a partition for good.
+**Left open in 0.2.** A write that takes data was still refused if its survey outlasts a gateway's timeout. That ran before this fix, but the old bug could stop a partition for good.
 
 **Not covered.** Several list rewrites in one block need room for the largest only.
 
-**Tests.** `TestRecalledWriteOutlastsItsSurveyOnAHealthyPrimary`, `TestSortThatIsOnlyRenamedIsNotSurveyedOnARoomyDisk`, `TestWhatAWriteWillStoreIsKnownBeforeItIsLogged`, `TestForecastsThatRestOnEachOtherDoNotOverflow`, `TestWriteKeepsItsPlaceWhileItIsHeldOrSurveyed`, `TestWriteIsNotLoggedIfThatBecameWrongDuringItsSurvey`.
+**Closed** by [a grant in the log](disk-grants.md), which replaced the survey and its tests. A write that exceeds its grant is logged again even if it has been cancelled.
+
+**Tests.** `TestCancelledPopThatExceedsTheGrantStillRuns`, `TestWriteRunsOnlyIfWhatItStoresFits`.

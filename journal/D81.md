@@ -17,7 +17,9 @@
 
 **Not covered.** A cold set that is cut by rank, a range that its own block shifts by a removal, and unseen members with 2 GiB of room still go by the average. `SPOP` picks at random, so the average suits it.
 
-**Open.** The worst guess that is left is from [D79](D79.md): a block that writes, stores a `SORT ... GET`, and copies that. With 563 MiB free, 40 copies of 30 MB were admitted, and the block did not reply.
+**Left open in 0.2.** The worst guess that was left is from [D79](D79.md): a block that writes, stores a `SORT ... GET`, and copies that. With 563 MiB free, 40 copies of 30 MB were admitted, and the block did not reply.
 Charging each copy the limit on a call would refuse a few tiny ones on a roomy disk.
 
-**Tests.** `TestOpenBugCopiesOfASortThatCannotBeMeasuredAreNotForecast`, `TestRangeOfLongMembersNeedsRoomForItsTrueSize`, `TestRangeThatEarlierWritesMayShiftWaitsWhileRoomIsShort`.
+**Closed** by [a grant in the log](disk-grants.md), which replaced all of these guesses.
+
+**Tests.** `TestCopiesOfASortThatFollowsAChangeCannotFillTheDisk`, `TestStreamedResultNeedsSpaceForItsTrueSize`.

@@ -16,8 +16,10 @@ A chain of larger results runs one for each commit, and the partition's other wr
 
 **Rejected.** Making every such call wait, however small. That ran 600 a second, and a fifth of the calls of 32 pipelining clients timed out.
 
-**Tests.** `exec/engine/chain_test.go`.
-
 **A regression,** found by a tester: a moved element counted as its whole list, so blocks that took a job from a long queue and copied it got `OOM` with 19 GiB free. With 2 GiB of room it now counts as an average one, which is one more guess of [D81](D81.md) (`TestCopiesOfAMovedElementAreNotRefusedByARoomyDisk`).
 
-**Open,** and caused by this fix. Members that sets share are counted each time, so 730 chained unions of 10 KB are forecast as 5 GB (`TestOpenBugLongChainOfSmallUnionsIsRefusedByARoomyDisk`). No cure was tried. The fix stays, since the old bug ended every replica.
+**Left open in 0.2,** and caused by this fix. Members that sets share are counted each time, so 730 chained unions of 10 KB are forecast as 5 GB. No cure was tried. The fix stays, since the old bug ended every replica.
+
+**Closed** by [a grant in the log](disk-grants.md), which replaced the forecasts and their tests.
+
+**Tests.** `TestSmallResultsAreNotRefusedByARoomyDisk`, `TestPipelineStoresWhatFitsAndNoMore`.

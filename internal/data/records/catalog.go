@@ -57,7 +57,7 @@ func (e *catalogEntry) appendRecord(dst []byte) []byte {
 		condemned = 1
 	}
 	dst = append(wire.AppendBytes(dst, s.Metadata), condemned)
-	var settings [80]byte
+	var settings [112]byte
 	dst = wire.AppendUint(wire.AppendBytes(dst, s.Settings.Append(settings[:0])), uint64(s.SetBack), uint64(e.origin))
 	return e.warm.appendTo(dst)
 }

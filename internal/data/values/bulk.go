@@ -21,11 +21,6 @@ func (h *header) logicalSize() Size { return Size{h.count, h.size} }
 // Plus returns the sum of two sizes.
 func (s Size) Plus(other Size) Size { return Size{s.Elements + other.Elements, s.Bytes + other.Bytes} }
 
-// Max returns the least size that is no less than either.
-func (s Size) Max(other Size) Size {
-	return Size{max(s.Elements, other.Elements), max(s.Bytes, other.Bytes)}
-}
-
 // Part estimates the size of some of the elements.
 func (s Size) Part(elements int) Size {
 	return Size{elements, int64(float64(s.Bytes) * float64(elements) / float64(max(s.Elements, 1)))}
@@ -67,16 +62,6 @@ func (p *Partition) Summarize(name []byte) (_ Summary, known bool) {
 	return Summary{l.kind, p.State().ToUnixTime(l.expiresAt), l.frozen, l.logicalSize()}, true
 }
 
-// SizeOf is the Size of a key's Summary, for a Tx that has changed nothing. It may wait for the disk, keeps no handle, and is not charged.
-func (tx *Tx) SizeOf(name []byte) Size {
-	tx.StepOver(len(name))
-	l := tx.getKey(name)
-	if l.expiredAt(tx.records.OwnTime) {
-		return Size{}
-	}
-	return l.logicalSize()
-}
-
 // WhenWritten returns nil, unless the Tx has a copy under way. See records.Tx.WhenWritten.
 func (tx *Tx) WhenWritten() func(done func()) { return tx.records.WhenWritten() }
 
@@ -113,7 +98,9 @@ func (k *Key) copyRecords(to records.Generation) {
 type result struct {
 	*records.Job
 	header
-	area  records.Area
+	area records.Area
+	// disk is the call's meter as the job began. What does not fit in it is only counted.
+	disk  diskMeter
 	key   []byte
 	score [records.ScoreBytes]byte
 }
@@ -125,16 +112,27 @@ func (r *result) add(member []byte, score float64) {
 	r.key = r.memberKey(r.key[:0], r.area, member)
 	r.count++
 	r.size += int64(len(member) + len(value))
-	r.Put(r.key, value)
+	if r.disk.allows(r.logicalSize().DiskBytes()) {
+		r.Put(r.key, value)
+	}
 }
 
 // stream replaces the key with what fill makes, off the core, of some sources. It has no expiry afterwards.
-func (k *Key) stream(kind Type, most Size, sources []*records.RangeSnapshot, fill func(*result)) {
-	r := &result{header: header{kind: kind, generation: k.records.NewGeneration()}, area: k.records.Area}
-	k.records.Stream(r.generationSpan(r.area), most.DiskBytes(), sources, func(job *records.Job) {
+// The result is charged by its true size. The expected one only spares a job that would be refused.
+func (k *Key) stream(kind Type, expected Size, sources []*records.RangeSnapshot, fill func(*result)) {
+	k.chargeName()
+	if !k.tx.meter.disk.allows(expected.DiskBytes()) {
+		for _, source := range sources {
+			source.Close()
+		}
+		k.chargeStreamed(expected) // which refuses the call
+	}
+	r := &result{header: header{kind: kind, generation: k.records.NewGeneration()}, area: k.records.Area, disk: k.tx.meter.disk}
+	k.records.Stream(r.generationSpan(r.area), expected.DiskBytes(), sources, func(job *records.Job) {
 		r.Job = job
 		fill(r)
 	})
+	k.chargeStreamed(r.logicalSize())
 	k.Delete()
 	if r.count > 0 {
 		k.header, k.committedCount = r.header, int64(r.count)

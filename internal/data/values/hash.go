@@ -37,7 +37,7 @@ func (h Hash) Get(field []byte) ([]byte, bool) {
 
 // Put sets a field, and reports whether it is new.
 func (h Hash) Put(field, value []byte) (added bool) {
-	h.key.chargeChange(len(field) + len(value))
+	h.key.chargeWrite(len(field) + len(value))
 	if start := h.key.standIn(value); start != nil {
 		added = h.key.members().put(TypeHash, field, start)
 	}

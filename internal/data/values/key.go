@@ -32,6 +32,7 @@ type Key struct {
 	changed bool
 	// opened says that the call has been charged for a sorted set, and wasFull that this took no more members then.
 	opened, wasFull bool
+	nameCharged     bool
 	// sorted is a sorted set that has been opened. A small one works in the memory of packed, and supersedes it.
 	sorted *zset.SortedSet
 }
@@ -246,6 +247,7 @@ func (k *Key) CopyTo(destination *Key) {
 		k.saveSortedSet()
 	}
 	k.chargeCopy()
+	k.chargeDiskForCopy(destination)
 	destination.header, destination.frozen = k.header, false
 	destination.touch()
 	destination.setPacked(k.packed)

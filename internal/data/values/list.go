@@ -65,6 +65,7 @@ func (l List) Get(index int) []byte { return l.encoding().get(index) }
 // Put replaces one element.
 func (l List) Put(index int, element []byte) {
 	l.key.chargeChange(listCost + len(element))
+	l.key.chargeBuffered(Size{1, int64(len(element))})
 	if start := l.key.standIn(element); start != nil {
 		l.encoding().put(index, start)
 	}
@@ -73,7 +74,7 @@ func (l List) Put(index int, element []byte) {
 
 // Insert adds an element before an index, or at the tail if the index is Len.
 func (l List) Insert(index int, element []byte) {
-	l.key.chargeChange(len(element))
+	l.key.chargeWrite(len(element))
 	if start := l.key.standIn(element); start != nil {
 		l.encoding().insert(index, start)
 		l.encoding().put(index, element)
@@ -89,7 +90,7 @@ func (l List) Fill(elements []Element) {
 			l.Push(Tail, e.Member)
 			continue
 		}
-		l.key.chargeChange(len(e.Member))
+		l.key.chargeWrite(len(e.Member))
 		l.encoding().pushNew(e.Member)
 	}
 }

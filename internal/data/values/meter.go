@@ -39,6 +39,8 @@ const (
 	OpenLimit
 	// VisitLimit bounds the elements that a call looks at.
 	VisitLimit
+	// DiskLimit bounds what a call adds to the disk.
+	DiskLimit
 )
 
 type meter struct {
@@ -54,16 +56,16 @@ type meter struct {
 	openedBytes, largestOpened int64
 	// longestRecord is the cost of the longest string of release 0.1 that the call has opened.
 	longestRecord int64
+	disk          diskMeter
 }
 
 // EnforceLimits has the Tx refuse what the partition's settings do not allow.
 func (tx *Tx) EnforceLimits() { tx.meter.limits = tx.records.Settings }
 
 // Charged returns the meter's reading, which is the same on every replica.
-func (tx *Tx) Charged() int64 { return tx.meter.used + tx.meter.openedBytes + tx.meter.visits }
-
-// Changed returns the charge for the elements that the call has written or removed in memory.
-func (tx *Tx) Changed() int64 { return tx.meter.changed }
+func (tx *Tx) Charged() int64 {
+	return tx.meter.used + tx.meter.openedBytes + tx.meter.visits + tx.meter.disk.buffered + tx.meter.disk.streamed
+}
 
 // Charge counts memory that the call is about to hold, and may pause or refuse it.
 func (tx *Tx) Charge(bytes int64) {
@@ -141,6 +143,12 @@ func (k *Key) get(key []byte, familySize int64) records.Record {
 func (k *Key) chargeChange(size int) {
 	k.tx.meter.changed += int64(changeCost + size)
 	k.tx.Charge(int64(changeCost + size))
+}
+
+// chargeWrite is chargeChange for an element that is stored.
+func (k *Key) chargeWrite(size int) {
+	k.chargeChange(size)
+	k.chargeBuffered(Size{1, int64(size)})
 }
 
 // ChargeSnapshot precedes a view of a long range, which may have to copy all the call's changes so far.

@@ -76,7 +76,7 @@ func (f *finder) turnTo(cursor Cursor) {
 
 // Add adds a member, and reports whether it is new.
 func (s Set) Add(member []byte) bool {
-	s.key.chargeChange(len(member))
+	s.key.chargeWrite(len(member))
 	return s.key.members().put(TypeSet, member, nil)
 }
 
@@ -85,7 +85,7 @@ func (s Set) AddAll(members [][]byte) (added int) {
 	before := s.Len()
 	for _, member := range members {
 		s.key.records.Step(1)
-		s.key.chargeChange(len(member))
+		s.key.chargeWrite(len(member))
 	}
 	if store := s.key.store(); !s.key.exists() && store.CacheIsFull() && store.packing.fitsUnchanged(members) {
 		packedMembers{s.key}.merge(members)
@@ -117,7 +117,7 @@ func (s Set) RemovePresent(member []byte) {
 // Fill makes the set of some distinct members under an absent key, without looking for each or caching it.
 func (s Set) Fill(elements []Element) {
 	for _, e := range elements {
-		s.key.chargeChange(len(e.Member))
+		s.key.chargeWrite(len(e.Member))
 		s.key.members().addNew(e.Member)
 	}
 }

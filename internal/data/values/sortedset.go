@@ -100,7 +100,7 @@ func (s SortedSet) CountBelowMember(member []byte, orEqual bool) int {
 
 // Increment adds to a member's score, from 0 if it is absent. If the sum is NaN, ok is false and nothing changes.
 func (s SortedSet) Increment(member []byte, amount float64) (score float64, ok bool) {
-	s.key.chargeChange(len(member))
+	s.key.chargeWrite(len(member))
 	set := s.mutable()
 	old, existed := set.Increment(member, amount)
 	score = amount
@@ -116,7 +116,7 @@ func (s SortedSet) Increment(member []byte, amount float64) (score float64, ok b
 
 // Put sets a member's score, and reports whether the member is new. An equal score changes nothing.
 func (s SortedSet) Put(member []byte, score float64) (added bool) {
-	s.key.chargeChange(len(member))
+	s.key.chargeWrite(len(member))
 	set := s.mutable()
 	old, existed := set.Set(member, score)
 	s.noteScore(set, member, score, old, existed)
@@ -176,6 +176,7 @@ func (s SortedSet) build(elements []Element) {
 		k.chargeChange(2 * len(e.Member))
 		size += len(e.Member) + records.ScoreBytes
 	}
+	k.chargeBuffered(Size{len(elements), int64(size)})
 	var set *zset.SortedSet
 	k.tx.Compute(len(elements), func() { set = buildSortedSet(elements) })
 	k.sorted = set

@@ -85,7 +85,7 @@ func (k *Key) chunksAhead(first, end int) iter.Seq[int] {
 // SetValue replaces a value of any type with a string. It keeps the expiry and the frozen mark.
 func (k *Key) SetValue(value []byte) {
 	next := header{kind: TypeString, frozen: k.frozen, expiresAt: k.expiresAt, count: 1, size: int64(len(value))}
-	k.chargeChange(len(value))
+	k.chargeWrite(len(value))
 	k.Delete()
 	k.header = next
 	k.touch()
@@ -101,7 +101,9 @@ func (k *Key) SetValue(value []byte) {
 func (k *Key) Patch(offset int, patch []byte) {
 	k.expect(TypeString)
 	size := max(k.Len(), offset+len(patch))
-	k.chargeChange(max(offset-k.Len(), 0) + len(patch) + min(size, longestUncut))
+	written := max(offset-k.Len(), 0) + len(patch)
+	k.chargeChange(written + min(size, longestUncut))
+	k.chargeBuffered(Size{1, int64(written)})
 	k.touch()
 	k.kind, k.count = TypeString, 1
 	if !k.spread() && size <= longestWhole {

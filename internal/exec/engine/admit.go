@@ -39,6 +39,7 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		refusal = cmp.Or(refusal, errIDCrowded)
 	}
 	if refusal == "" || e.isSettled(c, p, now) {
+		e.grantFor(c, p)
 		return true
 	}
 	e.stats.Refusals++
@@ -87,11 +88,11 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if c.Crowded || e.crowdsBackup(c, p) {
 		return errCrowded
 	}
-	refusal := e.promiseDisk(c, p)
-	if refusal == "" {
-		rewritten.spend()
+	if !e.fitsOnDisk(c, p) {
+		return errResultTooLarge
 	}
-	return refusal
+	rewritten.spend()
+	return ""
 }
 
 // isSettled reports whether a call's request ID keeps it from running.

@@ -38,6 +38,8 @@ func (x *execution) apply() error {
 		return x.applyBatch(p, tx, c.Payload, x.reply)
 	case call.Settings:
 		return x.applySettings(p, tx, c, x.entry.Time)
+	case call.Grant:
+		return x.applyGrant()
 	}
 	return nil
 }
@@ -50,7 +52,7 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	}
 	last := p.Settings()
 	settings.Level = max(settings.Level, last.Level)
-	settings.LastOldVersion, settings.LeastSetBack = last.LastOldVersion, last.LeastSetBack
+	settings.LastOldVersion, settings.LeastSetBack, settings.DiskGrant = last.LastOldVersion, last.LeastSetBack, last.DiskGrant
 	if last.Level < clustermap.Level2 {
 		settings.LastOldVersion = p.Version()
 	}
@@ -78,16 +80,18 @@ func (x *execution) applyCommand() error {
 	if x.reply == nil && !c.Writes {
 		return nil // a logged read leaves nothing behind, so backups need not load its keys
 	}
+	if c.Writes && !x.openGrant() {
+		return nil
+	}
 	x.scope = handler.Scope{Tx: x.tx, Partition: x.partition, Now: x.tx.Time(), Seed: uint64(x.entry.Seed) << 32}
 	x.startReply(c, x.reply)
 	if c.RequestID != nil {
 		err = x.executeOnce(c, x.partition, x.entry.Time)
 	} else {
-		x.execute(c)
+		x.executeInGrant(c)
 		x.spillIfCrowded()
 		x.tx.PrepareEnd(0)
 	}
-	x.endFetcher()
 	x.stats.Charged += uint64(x.tx.Charged())
 	x.deliver(x.reply)
 	if x.reply != nil {

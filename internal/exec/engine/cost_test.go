@@ -184,16 +184,6 @@ func (r *trial) prepare(reply *call.Reply) (admitted bool) {
 			<-loaded
 		}
 	}
-	if r.call.Writes {
-		r.turn(func() { r.engine.Forecast(testPartition, r.call, func() {}) })
-	}
-	for progress := call.Paused; r.call.NeedsSurvey && progress.Unfinished(); {
-		if progress == call.Waiting {
-			r.waits++
-			<-r.woken
-		}
-		r.turn(func() { progress = r.engine.Survey(testPartition, r.call, &r.slice) })
-	}
 	admitted = true
 	r.turn(func() {
 		r.engine.NeedsTime(testPartition, r.call)

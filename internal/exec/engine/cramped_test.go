@@ -42,6 +42,9 @@ func TestCrampedEngineAnswersLikeARoomyOne(t *testing.T) {
 			c := newComparison(t, seed)
 			for c.step = range 1200 {
 				c.runCall()
+				if seed%2 == 1 && !c.streamsSmall() {
+					c.changeGrant()
+				}
 				c.readStreams(c.IntN(8) / 7)
 				c.disturb()
 			}
@@ -118,6 +121,17 @@ func newComparison(t *testing.T, seed uint64) *comparison {
 }
 
 func (c *comparison) streamsSmall() bool { return c.cramped.options.Packing.StreamedElements != 0 }
+
+// changeGrant now and then gives partition 0 a grant that some writes exceed, and answers its stops a few calls later.
+func (c *comparison) changeGrant() {
+	if c.step%5 != 0 {
+		return
+	}
+	var grant clustermap.DiskGrant
+	c.roomy.onCore(func() { grant = c.roomy.engine.Store().Partition(0).Settings().DiskGrant })
+	grant.Growth, grant.Spare = oneOf[int64](c.Rand, 0, 5000, 1<<30), oneOf[int64](c.Rand, 0, 5000, 1<<30)
+	c.logCall(0, call.GrantPayload(grant), nil, nil)
+}
 
 // makeCall returns a payload, and words that describe it.
 func (c *comparison) makeCall() (payload []byte, what string, writes bool) {

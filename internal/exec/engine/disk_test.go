@@ -159,8 +159,6 @@ func TestDiskThatAnotherProgramFillsStillDeletes(t *testing.T) {
 }
 
 func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
-	n := newNode(t, engine.Options{Packing: streamingPacking})
-	n.fillSources()
 	const oneCopy = boardMembers * 40
 	for _, c := range []struct {
 		line, refusal string
@@ -172,16 +170,13 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 		{"COPY {t}a {t}x; COPY {t}x {t}y", "OOM a disk of", call.Room{Growth: oneCopy * 3 / 2}},
 		{"RENAME {t}a {t}old; COPY {t}old {t}x", "OOM a disk of", call.Room{Growth: oneCopy / 2}},
 		{"RENAME {t}a {t}moved", "", call.Room{Growth: -1}},
-		{"COPY {t}moved {t}x", "OOM a disk of", call.Room{Growth: oneCopy / 2}},
 		{"COPY {t}a {t}x", "", call.Room{Growth: oneCopy * 3 / 2}},
 		{"ZREMRANGEBYRANK {t}a 0 5999", "", call.Room{Growth: -1, Spare: 2 * oneCopy}},
 	} {
-		prepared, reply := n.prepare(payloadOf(n, c.line)), &call.Reply{}
-		prepared.Backups = &c.backups
-		var admitted bool
-		n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, reply) })
-		if admitted != (c.refusal == "") || !strings.Contains(string(reply.Body), c.refusal) {
-			t.Errorf("%s with %+v got %q", c.line, c.backups, reply.Body)
+		n := newNode(t, engine.Options{Packing: streamingPacking})
+		n.fillSources()
+		if reply := n.pipeline(c.backups, c.line)[0]; (reply[0] != '-') != (c.refusal == "") || !strings.Contains(reply, c.refusal) {
+			t.Errorf("%s with %+v got %q", c.line, c.backups, reply)
 		}
 	}
 }
@@ -190,64 +185,18 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 func (n *node) admits(line string, backups call.Room) (admitted bool) {
 	prepared := n.prepare(payloadOf(n, line))
 	prepared.Backups = &backups
-	n.onCore(func() {
-		admitted = n.forecastWhole(testPartition, prepared) && n.engine.Admit(testPartition, prepared, n.now, &call.Reply{})
-	})
+	n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, &call.Reply{}) })
 	return admitted
 }
 
-func TestWhatIsAdmittedAndNotYetAppliedFitsInTheRoom(t *testing.T) {
-	const size, fitting = 100_000, 10
-	long := strings.Repeat("x", size)
-	for _, line := range []string{
-		"COPY {t}h {t}c#", "COPY {t}s {t}c#", "SUNIONSTORE {t}c# {t}set {t}none", "ZRANGESTORE {t}c# {t}z 0 -1", "SORT {t}set ALPHA STORE {t}c#",
-		"RENAME {t}h {t}new; COPY {t}new {t}c#", "SET {t}new# " + long + "; COPY {t}new# {t}c#", "ID HGET {t}h f; EXPIRE {t}h 9", "ID GETDEL {t}s",
-	} {
-		n := newNode(t, engine.Options{})
-		n.do("HSET {t}h f " + long + "; SET {t}s " + long + "; SADD {t}set " + long + "; ZADD {t}z 1 " + long)
-		admitted := 0
-		for i := range 5 * fitting {
-			next, hasID := strings.CutPrefix(strings.ReplaceAll(line, "#", fmt.Sprint(i)), "ID ")
-			if hasID {
-				next = once(fmt.Sprint(i), next)
-			}
-			if n.admits(next, call.Room{Growth: size * (fitting + 0.5), Spare: size * (fitting + 0.5)}) {
-				admitted++
-			}
-		}
-		if admitted != fitting {
-			t.Errorf("%.40s was admitted %d times, and %d fit", line, admitted, fitting)
-		}
-	}
-}
-
-func TestWriteWhoseForecastMayBeFarOffWaitsOnlyWhileRoomIsShort(t *testing.T) {
-	n := newNode(t, engine.Options{})
-	n.do("RPUSH {t}l 1; ZADD {t}z 1 " + strings.Repeat("x", 1000))
-	for line, waits := range map[string]bool{
-		"COPY {t}unapplied {t}c": true, "SORT {t}l GET {t}* STORE {t}c": true, once("id", "ZRANGEBYSCORE {t}z 0 9; DEL {t}l"): true,
-		"SET {t}s v": false, once("id", "LPOP {t}l"): false, once("id", "DEL {t}z"): false,
-	} {
-		for room, want := range map[int64]bool{100 << 20: waits, 1 << 40: false} {
-			c := n.prepare(payloadOf(n, line))
-			c.Backups, c.Unapplied = &call.Room{Growth: room, Spare: room}, 10
-			n.onCore(func() {
-				if got := n.engine.MayOutrunDisk(testPartition, c, 1<<20); got != want {
-					t.Errorf("%s with %d MiB waits: %t", line, room>>20, got)
-				}
-			})
-		}
-	}
-}
-
 func TestPopThatRewritesItsSortedSetNeedsRoom(t *testing.T) {
-	n := newNode(t, engine.Options{Packing: streamingPacking})
-	n.fillSources()
 	for line, want := range map[string]bool{
 		"ZPOPMIN {t}a 7000": false, "ZPOPMAX {t}a 7000": false, "ZMPOP 2 {t}none {t}a MIN COUNT 7000": false,
 		"ZPOPMIN {t}a": true, "ZPOPMAX {t}a 2": true, "ZMPOP 1 {t}a MAX": true, "ZPOPMIN {t}a 1000000": true, "ZMPOP 1 {t}a SIDE": true,
 	} {
-		if n.admits(line, call.Room{Growth: -1, Spare: 1000}) != want {
+		n := newNode(t, engine.Options{Packing: streamingPacking})
+		n.fillSources()
+		if reply := n.pipeline(call.Room{Growth: -1, Spare: 1000}, line)[0]; strings.HasPrefix(reply, "-OOM") == want {
 			t.Errorf("%s is admitted: %t", line, !want)
 		}
 	}
@@ -340,7 +289,7 @@ func TestCopyOfATrimmedListNeedsRoomForItsTrueSize(t *testing.T) {
 		for range short / step {
 			n.expect(fmt.Sprint("LTRIM {t}l ", step, " -1"), "+OK")
 		}
-		if n.admits("COPY {t}l {t}c", call.Room{Growth: long * longBytes * 0.99}) || !n.admits("COPY {t}l {t}c", call.Room{Growth: long * longBytes * 1.01}) {
+		if n.runs("COPY {t}l {t}c", space(buffered*long*longBytes*0.99)) || !n.runs("COPY {t}l {t}c", space(buffered*long*longBytes*1.01)) {
 			t.Errorf("after trims of %d the list is not taken for its size", step)
 		}
 	}
@@ -433,30 +382,6 @@ func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
 	n.awaitReply("SET probe 1", "+OK")
 }
 
-func TestSmallResultsAreNotRefusedByARoomyDisk(t *testing.T) {
-	n := newNode(t, engine.Options{})
-	n.fill("SADD", "{t}a", 30, func(i int) []string { return []string{playerName(i)} })
-	n.fill("ZADD", "{t}board", 30_000, func(i int) []string { return words(fmt.Sprint(i), playerName(i)) })
-	n.do("COPY {t}a {t}b")
-	const unions = "SUNIONSTORE {t}a {t}a {t}b; SUNIONSTORE {t}b {t}a {t}b;"
-	ample := call.Room{Growth: 3 << 30, Spare: 3 << 30}
-	for line, times := range map[string]int{unions: 100, strings.Repeat(unions, 50): 1, "ZRANGESTORE {t}top {t}board 0 9": 5000} {
-		q := &pipeline{node: n}
-		for i := range times {
-			if !q.offer(line, ample) {
-				t.Fatalf("%.40s was refused after %d times", line, i)
-			}
-		}
-		q.drain()
-	}
-	for i := range 100 { // on a tight disk the forecasts add up, but only until their entries are applied
-		if !n.admits(unions, call.Room{Growth: 1 << 30, Spare: 1 << 30}) {
-			t.Fatalf("unions that are applied in turn were refused after %d times", i)
-		}
-		n.do(unions)
-	}
-}
-
 func TestLongTrimKeepsTheSizeOfOneLongElement(t *testing.T) {
 	const long = 16 << 20
 	n := newNode(t, engine.Options{})
@@ -467,7 +392,7 @@ func TestLongTrimKeepsTheSizeOfOneLongElement(t *testing.T) {
 		return []string{"1"}
 	})
 	n.do("LTRIM {t}l 80000 -1")
-	if n.admits("COPY {t}l {t}c", call.Room{Growth: long / 2, Spare: long / 2}) {
+	if n.runs("COPY {t}l {t}c", space(long/2)) {
 		t.Error("its copy was admitted with room for half of it")
 	}
 }

@@ -34,6 +34,8 @@ type Stats struct {
 	Retries uint64
 	// Refusals counts writes that got OOM.
 	Refusals uint64
+	// GrantsExceeded counts the entries that were rolled back for want of a larger disk grant.
+	GrantsExceeded uint64
 	// ColdCalls counts the times that a call had to wait for the disk.
 	ColdCalls uint64
 	// Charged is the sum of the entries' meter readings. Replicas agree on those of writes.
@@ -50,8 +52,7 @@ type Engine struct {
 	retention time.Duration
 	clockLead int64
 	restore   clustermap.Restore
-	promises  promises
-	fetchers  fetchers
+	ledger    ledger
 	idRations idRations
 	rewrites  rewrites
 	warmPages warmPages

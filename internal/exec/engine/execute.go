@@ -12,6 +12,19 @@ import (
 
 const errConflict command.Error = "CONFLICT the key is not at the version that IFVERSION names"
 
+// executeInGrant is execute for an entry. It sets overGrant, and leaves no output, if the grant does not cover the call.
+func (x *execution) executeInGrant(c *call.Call) (settled bool) {
+	settled = x.execute(c)
+	if !c.Writes || !settled && !x.overGrant {
+		return settled
+	}
+	var storedReply int
+	if settled && c.RequestID != nil {
+		storedReply = len(x.out.Body)
+	}
+	return x.drawGrant(storedReply)
+}
+
 // execute runs a call's commands. As in Redis, one command's error does not stop the rest of a block.
 // It returns false if the call was refused for a reason that a retry may not meet.
 func (x *execution) execute(c *call.Call) (settled bool) {
@@ -103,7 +116,9 @@ func (x *execution) catchRefusal() {
 	switch cause := recover().(type) {
 	case nil:
 	case values.Refusal:
-		x.refuse(describeRefusal(cause))
+		if x.overGrant = cause.Limit == values.DiskLimit; !x.overGrant {
+			x.refuse(fmt.Sprintf(refusals[cause.Limit], cause.Value))
+		}
 	default:
 		panic(cause)
 	}
@@ -118,5 +133,3 @@ func (x *execution) refuse(message string) {
 	}
 	x.out.Error(command.Error(message))
 }
-
-func describeRefusal(r values.Refusal) string { return fmt.Sprintf(refusals[r.Limit], r.Value) }

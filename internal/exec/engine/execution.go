@@ -43,10 +43,7 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
-	// surveyed is set if the call is a write that is only looked at.
-	surveyed *forecast
-
-	needsLog bool
+	needsLog, overGrant bool
 	// remembered says that it has begun to record its request ID, which no rollback undoes.
 	remembered bool
 	// spilled, if set, has the reply in place of the output.
@@ -117,6 +114,8 @@ func (x *execution) finish(inOneSlice bool) (progress call.Progress, err error) 
 	}
 	if x.needsLog {
 		progress = call.NeedsLog
+	} else if x.overGrant {
+		progress = call.OverGrant
 	}
 	err, x.task = x.err, task{}
 	if len(x.idle) < maxIdleExecutions && max(cap(x.keys), cap(x.lifetimes)) <= maxIdleKeys {
@@ -153,11 +152,7 @@ func (x *execution) runTask() {
 		x.err = x.apply()
 	} else {
 		x.tx = x.partition.Read()
-		if x.surveyed != nil {
-			x.survey()
-		} else {
-			x.read()
-		}
+		x.read()
 	}
 	if x.err == nil {
 		x.tx.End()

@@ -164,19 +164,6 @@ func (n *node) readWhole(id clustermap.PartitionID, c *call.Call, now int64, rep
 	}
 }
 
-// forecastWhole is what a primary does before it admits a write. It reports whether that may start.
-func (n *node) forecastWhole(id clustermap.PartitionID, c *call.Call) (mayStart bool) {
-	mayStart = n.engine.Forecast(id, c, func() {})
-	for c.NeedsSurvey {
-		progress := n.engine.Survey(id, c, &n.slice)
-		if !progress.Unfinished() {
-			break
-		}
-		n.leaveCore(progress)
-	}
-	return mayStart
-}
-
 func (n *node) wake() {
 	select {
 	case n.woken <- struct{}{}:
@@ -201,10 +188,12 @@ func (n *node) leaveCore(progress call.Progress) {
 	}
 }
 
-// apply applies an entry as a backup does, or as a primary if reply is not nil.
-func (n *node) apply(entry call.Entry, reply *call.Reply) {
-	n.applyTo(testPartition, entry, n.prepare(entry.Payload), reply)
+// apply applies an entry as a backup does, or as a primary if reply is not nil. It returns what a write needs that has exceeded the grant.
+func (n *node) apply(entry call.Entry, reply *call.Reply) (diskNeed int64) {
+	c := n.prepare(entry.Payload)
+	n.applyTo(testPartition, entry, c, reply)
 	n.log = append(n.log, entry)
+	return c.DiskNeed
 }
 
 func (n *node) nextEntry(payload []byte) call.Entry {
@@ -213,22 +202,29 @@ func (n *node) nextEntry(payload []byte) call.Entry {
 	return call.Entry{Position: position, Time: n.now, Seed: uint32(seq), Payload: payload}
 }
 
-// submit runs a call and leaves any stream in its reply unread.
+// submit runs a call and leaves any stream in its reply unread. It renews a disk grant, but gives no first one.
 func (n *node) submit(payload []byte, writes bool) *call.Reply {
-	reply, logged := &call.Reply{}, false
-	c := n.prepare(payload)
-	n.onCore(func() {
-		if writes {
-			n.forecastWhole(testPartition, c)
-			logged = n.engine.Admit(testPartition, c, n.now, reply)
-		} else {
-			logged = !n.readWhole(testPartition, c, n.now, reply)
+	reply, logged, granted := &call.Reply{}, false, false
+	for c := n.prepare(payload); ; {
+		n.onCore(func() {
+			granted = n.engine.Store().Partition(testPartition).Settings().DiskGrant.Given
+			if writes {
+				logged = n.engine.Admit(testPartition, c, n.now, reply)
+			} else {
+				logged = !n.readWhole(testPartition, c, n.now, reply)
+			}
+		})
+		if !logged {
+			return reply
 		}
-	})
-	if logged {
-		n.apply(n.nextEntry(payload), reply)
+		if granted && c.Grant != nil {
+			n.apply(n.nextEntry(c.Grant), nil)
+		}
+		c.DiskNeed, c.Grant = n.apply(n.nextEntry(payload), reply), nil
+		if c.DiskNeed == 0 {
+			return reply
+		}
 	}
-	return reply
 }
 
 // readPieces reads some pieces of a reply's stream, or with -1 all of them.

@@ -96,7 +96,11 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 
 func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idtable.Request, now int64) error {
 	x.out.Mode = handler.Whole
-	settled := x.execute(c)
+	settled := x.executeInGrant(c)
+	if x.overGrant {
+		x.tx.PrepareEnd(0)
+		return nil
+	}
 	stored := x.out.Body
 	if !settled && isPinnedRead(c, p) && x.reply != nil {
 		// A reply that is too long to store can still be streamed, like that of any logged read. Only a retry gets the refusal.

@@ -95,6 +95,7 @@ func TestBackupAnswersARetryAfterPromotion(t *testing.T) {
 // scoreUpdates returns a function that takes one fresh ONCE ZINCRBY on a large
 // board through every step that a primary would.
 func scoreUpdates(n *node, members, count int) func() {
+	n.pipeline(space(1<<62), "DEL none") // which logs the first disk grant
 	n.fill("ZADD", "board", members, func(i int) []string { return []string{fmt.Sprint(i % 1000), playerName(i)} })
 	entries := make([]call.Entry, count)
 	for i := range entries {

@@ -8,16 +8,15 @@ import (
 )
 
 // RewriteBytes estimates what a call that adds no data still writes, and the disk holds until it has freed the old copies.
-// It leaves out what jobs write, which is forecast. It is 0 for a call that only deletes whole keys, or finds none.
+// It leaves out what jobs write, which the grant covers. It is 0 for a call that only deletes whole keys, or finds none.
 func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
 	if len(c.Commands) == 1 && trimsMuch(p, &c.Commands[0]) {
 		return 0
 	}
-	w := &callForecaster{Scope: Scope{Partition: p}, DiskForecast: new(DiskForecast)}
-	w.Earlier = func([]byte) values.Size { return values.Size{} }
+	scope := &Scope{Partition: p}
 	if len(c.Streaming) > 0 && len(c.Streaming) <= mostForecast {
-		w.Tx = p.Read()
-		defer w.Tx.End()
+		scope.Tx = p.Read()
+		defer scope.Tx.End()
 	}
 	var last []byte // a call writes each record once
 	for i := range c.Commands {
@@ -34,7 +33,7 @@ func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
 				total += record
 			}
 			if spread && !found {
-				total += w.removalBytes(cmd, name)
+				total += scope.removalBytes(cmd, name)
 			}
 			last, found = name, found || record > 0
 		}
@@ -63,8 +62,8 @@ func onlyDeletes(cmd *command.Command) bool {
 }
 
 // removalBytes is what a command writes to remove elements that have records of their own. A member's tombstone repeats its name.
-func (w *callForecaster) removalBytes(cmd *command.Command, name []byte) int64 {
-	key, _ := w.Partition.Summarize(name)
+func (s *Scope) removalBytes(cmd *command.Command, name []byte) int64 {
+	key, _ := s.Partition.Summarize(name)
 	switch cmd.Spec.Name {
 	case "hdel", "hgetdel", "srem", "smove", "zrem":
 		return values.Size{Elements: len(cmd.Args) - 2, Bytes: argumentBytes(cmd)}.DiskBytes()
@@ -74,38 +73,34 @@ func (w *callForecaster) removalBytes(cmd *command.Command, name []byte) int64 {
 		return values.ListCutBytes(key.Elements)
 	case "lrem":
 		count, _ := parseInteger(cmd.Args[2])
-		return w.Partition.ListRemovalBytes(key.Size, count == 1 || count == -1)
+		return s.Partition.ListRemovalBytes(key.Size, count == 1 || count == -1)
 	case "spop":
-		if popped := poppedCount(cmd, key.Elements); !w.Partition.StreamsPop(key.Size, popped) {
+		if popped := poppedCount(cmd, key.Elements); !s.Partition.StreamsPop(key.Size, popped) {
 			return tombstoneBytes(key.Size, popped)
 		}
 	case "zpopmin", "zpopmax", "zmpop":
-		return w.rankRemovalBytes(key.Size, poppedCount(cmd, key.Elements))
+		return s.rankRemovalBytes(key.Size, poppedCount(cmd, key.Elements))
 	case "zremrangebyrank":
-		return w.rangeRemovalBytes(cmd, key.Size, byRank)
+		return s.rangeRemovalBytes(cmd, key.Size, byRank)
 	case "zremrangebyscore":
-		return w.rangeRemovalBytes(cmd, key.Size, byScore)
+		return s.rangeRemovalBytes(cmd, key.Size, byScore)
 	case "zremrangebylex":
-		return w.rangeRemovalBytes(cmd, key.Size, byName)
+		return s.rangeRemovalBytes(cmd, key.Size, byName)
 	}
 	return 0
 }
 
 // rangeRemovalBytes takes a range that it can't count for half of the set.
-func (w *callForecaster) rangeRemovalBytes(cmd *command.Command, whole values.Size, by measure) int64 {
-	f := newForecaster(&w.Scope, cmd, w)
-	if w.Tx == nil {
-		f.whole = nil
-	}
-	removed, known := f.selected(&rangeQuery{by: by}, 1)
+func (s *Scope) rangeRemovalBytes(cmd *command.Command, whole values.Size, by measure) int64 {
+	removed, known := newForecaster(s, cmd).selected(&rangeQuery{by: by}, 1)
 	if !known {
 		removed = whole.Elements / 2
 	}
-	return w.rankRemovalBytes(whole, removed)
+	return s.rankRemovalBytes(whole, removed)
 }
 
-func (w *callForecaster) rankRemovalBytes(whole values.Size, removed int) int64 {
-	if w.Partition.Streams(whole) && w.Partition.StreamsRemoval(whole, removed) {
+func (s *Scope) rankRemovalBytes(whole values.Size, removed int) int64 {
+	if s.Partition.Streams(whole) && s.Partition.StreamsRemoval(whole, removed) {
 		return 0
 	}
 	return tombstoneBytes(whole, removed)

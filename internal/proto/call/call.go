@@ -5,6 +5,7 @@ package call
 import (
 	"errors"
 
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -27,6 +28,8 @@ const (
 	Audit
 	// Settings replaces the partition's clustermap.Settings.
 	Settings
+	// Grant replaces the partition's clustermap.DiskGrant.
+	Grant
 )
 
 // A payload's first byte gives its kind. Any other value is a command's version.
@@ -34,6 +37,7 @@ const (
 	auditTag    = 0x00
 	RestoreTag  = 0x81
 	settingsTag = 0x82
+	grantTag    = 0x83
 )
 
 // KindOf returns the kind of a payload.
@@ -48,6 +52,8 @@ func KindOf(payload []byte) Kind {
 		return Restore
 	case settingsTag:
 		return Settings
+	case grantTag:
+		return Grant
 	}
 	return Command
 }
@@ -59,6 +65,9 @@ func AuditPayload() []byte { return []byte{auditTag} }
 func SettingsPayload(settings clustermap.Settings) []byte {
 	return settings.Append([]byte{settingsTag})
 }
+
+// GrantPayload returns the payload that gives a partition a grant.
+func GrantPayload(grant clustermap.DiskGrant) []byte { return grant.Append([]byte{grantTag}) }
 
 // Call is one payload on its way through a node. It is decoded once, however often it is looked at.
 type Call struct {
@@ -76,13 +85,11 @@ type Call struct {
 	Backups *Room
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
-	// Unforeseen is the most that those add to its stored results, beyond their forecast. It is valid while Unapplied is above zero.
-	Unforeseen int64
-
-	// NeedsSurvey says that, when the write was last forecast, what it will store could not be told at once.
-	NeedsSurvey bool
-	// Forecast is what the Machine has found that it will store. It is valid until the call is admitted.
-	Forecast any
+	// DiskNeed is the grant that the write has needed at least, if it has exceeded one, and Stops how often it has.
+	DiskNeed int64
+	Stops    int
+	// Grant, if admitting the write has set it, is a payload that must be logged just before it.
+	Grant []byte
 
 	// Derived is what the Machine has worked out from a long call, so as to do that once.
 	Derived any
@@ -114,7 +121,7 @@ func New(payload []byte) *Call {
 // Reset makes c the call in another payload, and keeps its memory.
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
-	c.NeedsSurvey, c.Forecast = false, nil
+	c.DiskNeed, c.Stops, c.Grant = 0, 0, nil
 	c.Level = 0
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
@@ -158,4 +165,11 @@ func (c *Call) Adopt(other *Call) {
 // Settings returns what a call of the kind Settings carries.
 func (c *Call) Settings() (clustermap.Settings, error) {
 	return clustermap.ParseSettings(c.Payload[1:])
+}
+
+// DiskGrant returns what a call of the kind Grant carries.
+func (c *Call) DiskGrant() (clustermap.DiskGrant, error) {
+	in := wire.NewReader(c.Payload[1:])
+	grant := clustermap.ReadDiskGrant(&in)
+	return grant, in.Err()
 }

@@ -63,6 +63,8 @@ type Settings struct {
 	// LeastSetBack is the smallest step back, in milliseconds, since the partition's time was last level with
 	// Unix time. The partition sets it, from Level3 on.
 	LeastSetBack int64
+	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
+	DiskGrant DiskGrant
 }
 
 // Every replica runs a write, so the limits follow the smallest node's memory.
@@ -102,8 +104,11 @@ func LargestSortedSet(memory int64) int64 { return max(memory*37/100, memory*7/1
 func (s Settings) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
-	if s.LeastSetBack != 0 { // so that the bytes of Level2 are the same in every build
+	if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
+	}
+	if s.DiskGrant.Given {
+		dst = s.DiskGrant.Append(dst)
 	}
 	return dst
 }
@@ -117,9 +122,13 @@ func ParseSettings(data []byte) (Settings, error) {
 		}
 		return in.Uint()
 	}
-	return Settings{
+	settings := Settings{
 		Level: Level(next()), StoredReplyBytes: int64(next()), ClockEpoch: Version(next()),
 		CallBytes: int64(next()), CallVisits: int64(next()), SortedSetBytes: int64(next()), LastOldVersion: next(),
 		ClockStepped: int64(next()), LeastSetBack: int64(next()),
-	}, in.Err()
+	}
+	if in.Len() > 0 {
+		settings.DiskGrant = ReadDiskGrant(&in)
+	}
+	return settings, in.Err()
 }

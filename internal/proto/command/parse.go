@@ -96,11 +96,6 @@ func (c *Command) StoresResult() bool {
 	return c.MayStream() && c.Spec.Is(MayGrow) && c.KeyCount() > 1
 }
 
-// MovesElement reports whether the command adds an element that it does not carry to its second key.
-func (c *Command) MovesElement() bool {
-	return c.Spec.Is(MovesElement) && c.Spec.Selects == CountedElements
-}
-
 // unwrap strips the wrappers from args and finds the command inside.
 func (c *Command) unwrap(args [][]byte) error {
 	if len(args) == 0 {

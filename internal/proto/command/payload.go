@@ -110,10 +110,8 @@ type Call struct {
 	Resent   bool
 	Watches  []Watch
 	Commands []Command
-	// Streaming has the indexes of the commands that may stream their results, or rename what a later one streams.
+	// Streaming has the indexes of the commands that may stream their results.
 	Streaming []int32
-	// Fetches says that one of those copies other keys, and FetchesAfterChange that a command before it may change them.
-	Fetches, FetchesAfterChange bool
 	// Level is the highest that its commands need.
 	Level clustermap.Level
 	// Identity is equal for two calls exactly when they ask for the same thing.
@@ -122,6 +120,9 @@ type Call struct {
 
 	args [][]byte
 }
+
+// ArgumentCount counts the arguments of all commands, with their names.
+func (c *Call) ArgumentCount() int { return len(c.args) }
 
 // Decode replaces the call with the one in payload, and points into it.
 func (c *Call) Decode(payload []byte) error { return c.decode(payload, math.MaxInt) }
@@ -151,7 +152,6 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.IsBlock, c.Writes, c.MayGrow = flags&flagBlock != 0, flags&flagWrites != 0, flags&flagMayGrow != 0
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
-	c.Fetches, c.FetchesAfterChange = false, false
 	c.Level = level0
 	if c.IsBlock {
 		err := c.decodeWatches(in.Bytes(), mostArguments)
@@ -255,12 +255,8 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	}
 	next.findKeys()
 	c.Level = max(c.Level, next.Spec.Level)
-	if next.MayStream() || next.Renames() {
+	if next.MayStream() {
 		c.Streaming = append(c.Streaming, int32(len(c.Commands)-1))
-		if !c.FetchesAfterChange && next.CopiesOtherKeys() {
-			c.Fetches = true
-			c.FetchesAfterChange = slices.ContainsFunc(c.Commands[:len(c.Commands)-1], func(earlier Command) bool { return earlier.Changes() })
-		}
 	}
 	return true
 }

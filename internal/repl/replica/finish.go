@@ -19,7 +19,7 @@ func (r *replica) tickRequests() bool {
 	r.expireOverdue(h.now - h.tuning.Hold)
 	isOut := !r.serving() || !r.hasWorkingBackup()
 	r.endExpiredStarted(isOut)
-	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() && !r.seesThrough(c.Request) {
+	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() {
 		r.cancelRunningRead()
 	}
 	r.shed()

@@ -37,8 +37,8 @@ const (
 	notLoaded
 	noMemory
 	noReplyMemory
-	// noDiskRoom lasts while other partitions' writes may take more than the disks have.
-	noDiskRoom
+	// noDiskSpace lasts while the space that a write needs has been granted to others.
+	noDiskSpace
 	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
 	awaitsEarlier
 )
@@ -60,7 +60,7 @@ func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 	switch why {
 	case noLogRoom:
 		return &q.writers
-	case notLoaded, noMemory, noReplyMemory, noDiskRoom, awaitsEarlier:
+	case notLoaded, noMemory, noReplyMemory, noDiskSpace, awaitsEarlier:
 		return &q.blocked
 	default:
 		return &q.ready

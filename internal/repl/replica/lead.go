@@ -9,10 +9,10 @@ import (
 
 // leader is the state of a candidate or primary, for one epoch.
 type leader struct {
-	// drainTo is the entry that must be applied before another write is logged.
-	drainTo clustermap.Seq
 	// heldAt, if not zero, is the last entry that may commit while a cut is taken.
 	heldAt clustermap.Seq
+	// restartedAt is where the log ended when a write last exceeded the disk grant.
+	restartedAt clustermap.Seq
 
 	// marker is the epoch's first entry. Once it is applied, so is every write that
 	// an earlier primary acknowledged.

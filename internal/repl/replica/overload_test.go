@@ -23,11 +23,10 @@ type testPrimary struct {
 	r      *replica
 	backup *follower
 	// backupRate is how many entries the backup applies in a step.
-	backupRate  clustermap.Seq
-	replyBytes  int
-	full        bool
-	shortOfDisk bool
-	ended       []*call.Request
+	backupRate clustermap.Seq
+	replyBytes int
+	full       bool
+	ended      []*call.Request
 }
 
 func newTestPrimary() *testPrimary {
@@ -49,10 +48,6 @@ func (p *testPrimary) SetFull(_ clustermap.PartitionID, full bool) { p.full = fu
 
 func (p *testPrimary) ReplyBytes(clustermap.PartitionID, *call.Call) int64 {
 	return int64(p.replyBytes)
-}
-
-func (p *testPrimary) MayOutrunDisk(clustermap.PartitionID, *call.Call, int64) bool {
-	return p.shortOfDisk
 }
 
 func (*testPrimary) NeedsTime(clustermap.PartitionID, *call.Call) bool                  { return false }
@@ -356,23 +351,5 @@ func TestRequestsThatWaitInTheirConnectionsCountAsOverload(t *testing.T) {
 	})
 	if !p.r.isShedding() {
 		t.Error("the partition is not overloaded")
-	}
-}
-
-func TestWriteThatMayOutrunTheDiskWaitsForTheLogToBeApplied(t *testing.T) {
-	p := newTestPrimary()
-	p.shortOfDisk = true
-	const writes = 20
-	for conn := range writes {
-		p.write(conn % 4)
-	}
-	for range 2 * writes {
-		p.run(stepTime, func() {})
-		if unapplied := p.r.end().Seq - p.r.applied; unapplied > 1 {
-			t.Fatalf("%d entries are under way", unapplied)
-		}
-	}
-	if p.r.applied != writes {
-		t.Errorf("%d of %d writes were applied", p.r.applied, writes)
 	}
 }

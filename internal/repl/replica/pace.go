@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -36,35 +35,12 @@ func (r *replica) hasLogRoom() bool {
 		return false
 	case unapplied == 0:
 		return true
-	case h.tailBytes > h.tuning.TailBytes || unapplied >= mostWindow || r.applied < r.lead.drainTo:
+	case h.tailBytes > h.tuning.TailBytes || unapplied >= mostWindow || r.outrunsRestart(unapplied):
 		return false
 	case unapplied < leastWindow:
 		return true
 	}
 	return time.Duration(unapplied)*r.entryCost < logAhead && time.Duration(unapplied)*r.entryInterval() < logAhead
-}
-
-// drainsFor reports whether a write must wait until the log has been applied, and then closes the log until it has.
-func (r *replica) drainsFor(c *call.Call) bool {
-	end := r.end().Seq
-	if end == r.applied {
-		return false
-	}
-	c.Backups, c.Unapplied = r.followersRoom(), end-r.applied
-	if !r.host.Machine.MayOutrunDisk(r.id, c, int64(r.tailBytes)) {
-		return false
-	}
-	r.lead.drainTo = end
-	return true
-}
-
-// forecast has the Machine look at what a write will store, and reports whether that may start.
-func (r *replica) forecast(c *call.Call) bool {
-	if len(c.Streaming) == 0 {
-		return true
-	}
-	c.Backups = r.followersRoom()
-	return r.host.Machine.Forecast(r.id, c, r.retry)
 }
 
 // entryInterval returns how often entries have been applied while the oldest write waited, once that is long. On a

@@ -72,15 +72,11 @@ type Machine interface {
 	// It may miss one, which then goes through the log.
 	Recall(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
 	// Admit decides whether a call may be logged. If not, it has put the refusal,
-	// such as OOM, in reply.
+	// such as OOM, in reply. If so, it may have set the call's Grant.
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
-	// MayOutrunDisk reports whether Admit can tell that a prepared write fits only once the entries before it, of so many bytes, have been applied.
-	MayOutrunDisk(p clustermap.PartitionID, c *call.Call, unappliedBytes int64) bool
-	// Forecast precedes Admit for a prepared write with [command.Call.Streaming] commands, and sets its NeedsSurvey. It returns
-	// false if other partitions' writes must be applied first. It must then be asked again at each tick, and may call ready sooner.
-	Forecast(p clustermap.PartitionID, c *call.Call, ready func()) bool
-	// Survey is Read for a write that needs it. It answers nothing, and finds out for Admit what the write will store.
-	Survey(p clustermap.PartitionID, c *call.Call, slice *call.Slice) call.Progress
+	// AwaitsDiskSpace precedes Admit for a prepared write that has a DiskNeed or [command.Call.Streaming] commands. It
+	// reports whether that must wait for space that others have been granted, and must then be asked again at each tick.
+	AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other
 	// calls are served even while the node does not know the time, with a now of zero.
 	NeedsTime(p clustermap.PartitionID, c *call.Call) bool
@@ -89,7 +85,8 @@ type Machine interface {
 	Preview(calls []call.Upcoming)
 	// Apply runs p's next committed entry, whose call is c, for one slice. It may be a read.
 	// reply is nil if nobody waits for it. An error means that this copy of p can no
-	// longer be trusted.
+	// longer be trusted. It returns call.OverGrant, and sets the call's DiskNeed, for a write that
+	// exceeds the disk grant. So it does for one that is skipped behind that, if there is a reply.
 	//
 	// An unfinished call has changed nothing yet. It goes on when Apply or Read is called with the
 	// same arguments. Until it finishes or is cancelled, p is given no other call, is not asked

@@ -10,9 +10,9 @@ import (
 // A call that does not end in one slice stays with its replica, and has the partition to itself. Meanwhile
 // new requests are held, outside the log, where they can still be refused and take no room from other partitions.
 
-// A runningCall is an entry, a read or the survey of a write that the Machine has begun.
+// A runningCall is an entry or a read that the Machine has begun.
 type runningCall struct {
-	entry *call.Entry // nil for a read or a survey
+	entry *call.Entry // nil for a read
 	call  *call.Call
 	// pending has the request that waits for the call, if any. It is in no queue, so no deadline ends it.
 	pending
@@ -28,12 +28,9 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	h := r.host
 	var progress call.Progress
 	var err error
-	switch {
-	case c.entry != nil:
+	if c.entry != nil {
 		progress, err = h.Machine.Apply(r.id, c.entry, c.call, c.reply(), r.slice())
-	case c.call.NeedsSurvey:
-		progress = h.Machine.Survey(r.id, c.call, r.slice())
-	default:
+	} else {
 		progress = h.Machine.Read(r.id, c.call, c.now, c.reply(), r.slice())
 	}
 	c.ran += r.spend()
@@ -47,10 +44,10 @@ func (r *replica) run(c *runningCall) (ended bool) {
 		r.stopAt(c)
 	case err != nil:
 		r.failEntry(c)
+	case progress == call.OverGrant:
+		r.restartOverGrant(c)
 	case c.entry != nil:
 		r.endEntry(c)
-	case c.call.NeedsSurvey:
-		r.endSurvey(c.pending)
 	default:
 		r.endRead(c.pending, progress)
 	}
@@ -117,7 +114,7 @@ func (r *replica) resumeRunning() {
 	r.retryHeld = r.retryHeld || ended
 }
 
-// cancelRunning takes back the unfinished call. A read or a surveyed write is held again, ahead of its connection's later requests.
+// cancelRunning takes back the unfinished call. A read is held again, ahead of its connection's later requests.
 func (r *replica) cancelRunning() {
 	c := r.running
 	if c == nil {
@@ -141,9 +138,6 @@ func (r *replica) cancelRunningRead() {
 }
 
 func (r *replica) holdFirst(p pending) {
-	if p.Write {
-		p.DiscardReply() // its room is reserved again when it starts
-	}
 	later := r.takeHeld()
 	r.hold(p, noTurn)
 	for _, other := range later {

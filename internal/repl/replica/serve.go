@@ -44,6 +44,9 @@ type pending struct {
 	round uint64
 	// place is how many entries were unapplied once a write had been logged.
 	place clustermap.Seq
+	// diskNeed and stops are those of a write's Call, which it gives up when it is logged.
+	diskNeed int64
+	stops    int
 }
 
 // Submit starts a client's request.
@@ -113,17 +116,10 @@ func (r *replica) dispatch(p pending) obstacle {
 		return notLoaded
 	case p.Call.Level > r.lead.settings.Level:
 		r.refuseTooNew(p)
-	case p.Write && r.drainsFor(p.Call):
-		return noLogRoom
-	case p.Write && !r.forecast(p.Call):
-		return noDiskRoom
-	case p.Call.NeedsSurvey && !r.hasTime():
-		r.yield()
-		return noTurn
+	case p.Write && r.awaitsDiskSpace(p):
+		return noDiskSpace
 	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
 		return noMemory
-	case p.Call.NeedsSurvey:
-		r.run(&runningCall{call: p.Call, pending: p})
 	case logged:
 		r.startWrite(p)
 	default:
@@ -172,34 +168,15 @@ func (r *replica) startWrite(p pending) {
 		r.chargeRecall()
 		r.endRead(p, call.Finished)
 	case h.Machine.Admit(r.id, p.Call, h.Now(), &p.Reply):
+		if p.Call.Grant != nil {
+			r.propose(p.Call.Grant)
+		}
 		r.logRequest(p)
 	default:
 		if p.Declared || holdsBack(p.Request) {
 			p.NoteRefusal()
 		}
 		h.finish(p.Request, call.Done)
-	}
-}
-
-// seesThrough reports whether a request that has started goes on though it is abandoned. A gateway recalls every write at its
-// timeout, so one with a longer survey could never run. A survey keeps the partition, and so the write keeps its place as if it were logged.
-func (r *replica) seesThrough(request *call.Request) bool {
-	return request.Write && !request.Takes && r.serving() && r.hasWorkingBackup()
-}
-
-// endSurvey starts a write, unless that has become wrong while its survey paused.
-func (r *replica) endSurvey(p pending) {
-	switch h := r.host; {
-	case p.Abandoned.Load() && !r.seesThrough(p.Request):
-		h.finish(p.Request, call.Unavailable)
-	case p.IsOutOfTurn():
-		p.DiscardReply()
-		h.refuseOutOfTurn(p.Request, true)
-	case r.serving() && !r.waitsForTime(p):
-		r.startWrite(p)
-	default:
-		r.holdFirst(p)
-		r.retry()
 	}
 }
 
@@ -285,9 +262,15 @@ func (r *replica) settleEarlierRequests(e *call.Entry) {
 // restartRequests holds again the requests of an epoch that has ended without
 // them. Epochs never fall along a log, so they can no longer commit.
 func (r *replica) restartRequests() {
-	all := slices.Concat(r.reads.items(), r.writes.items(), r.takeHeld())
+	started := slices.Concat(r.reads.items(), r.writes.items())
 	r.reads.truncate(0)
 	r.writes.truncate(0)
+	r.holdAgain(started)
+}
+
+// holdAgain holds requests that had started, ahead of those that arrived later.
+func (r *replica) holdAgain(started []pending) {
+	all := slices.Concat(started, r.takeHeld())
 	slices.SortFunc(all, byTicket)
 	for _, p := range all {
 		p.DiscardReply()

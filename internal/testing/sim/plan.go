@@ -33,6 +33,8 @@ type plan struct {
 	disaster bool
 	// amnesia lets all the controllers lose their disks at once. No node is then removed, so that IDs keep their names.
 	amnesia bool
+	// smallGrants has some writes exceed their partition's disk grant.
+	smallGrants bool
 }
 
 func drawPlan(random *rand.Rand) plan {

@@ -71,3 +71,17 @@ func TestASeedAlwaysPlaysTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsWithSmallGrants(t *testing.T) {
+	if *oneSeed != 0 {
+		report(t, Run(*oneSeed, Coverage{}, os.Stdout))
+		return
+	}
+	violations, coverage := Search(FirstGrantSeed+*firstSeed, *seedCount/4, *enough, counts)
+	for _, violation := range violations {
+		report(t, violation)
+	}
+	if coverage[grantExceeded] == 0 || coverage[writeSkipped] == 0 {
+		t.Errorf("%d grants were exceeded, and %d writes skipped", coverage[grantExceeded], coverage[writeSkipped])
+	}
+}

@@ -15,6 +15,7 @@ type partitionData struct {
 	written   clustermap.Seq // the last write
 	digest    uint64
 	condemned bool
+	grant     clustermap.DiskGrant
 }
 
 func mix(digest uint64, values ...uint64) uint64 {
@@ -76,12 +77,13 @@ func (s *store) Prepare(_ clustermap.PartitionID, c *call.Call, ready func()) bo
 	return false
 }
 
-func (s *store) Admit(p clustermap.PartitionID, _ *call.Call, _ int64, reply *call.Reply) bool {
+func (s *store) Admit(p clustermap.PartitionID, c *call.Call, _ int64, reply *call.Reply) bool {
 	s.mustBeIdle(p)
 	if s.chance(s.plan.coldData / 8) {
 		reply.Body = append(reply.Body, outOfMemory...)
 		return false
 	}
+	s.grantFor(p, c)
 	return true
 }
 
@@ -110,6 +112,10 @@ func (s *store) Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Call,
 		s.saw(entryPanicked)
 		s.provoke(s.instance)
 		return call.Finished, call.ErrPanicked
+	}
+	if runs, progress := s.drawGrant(p, entry, c, reply); !runs {
+		s.advance(p, entry, nil)
+		return progress, nil
 	}
 	s.advance(p, entry, op)
 	if reply != nil {
@@ -224,14 +230,3 @@ func (s *store) Recall(p clustermap.PartitionID, _ *call.Call, _ int64, _ *call.
 }
 
 func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
-
-func (*store) Forecast(clustermap.PartitionID, *call.Call, func()) bool { return true }
-
-func (*store) Survey(clustermap.PartitionID, *call.Call, *call.Slice) call.Progress {
-	return call.Finished
-}
-
-// MayOutrunDisk has a write wait behind many others.
-func (*store) MayOutrunDisk(_ clustermap.PartitionID, c *call.Call, _ int64) bool {
-	return c.Unapplied >= 64
-}

@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A committed entry can't be refused for one replica's disk. So the primary logs how much its partition may
+// store, and every replica enforces that. This file is the replicas' side, and ledger.go the primary's.
+//
+// A write that exceeds the grant is rolled back, and stops the partition: the writes behind it are skipped too,
+// until a grant that answers the stop. The primary can therefore log them all again, and their order holds.
+
+// applyGrant ignores a grant that was logged before its primary knew of a stop.
+func (x *execution) applyGrant() error {
+	grant, err := x.call.DiskGrant()
+	if stop := x.grant().StoppedAt; err == nil && (stop == 0 || stop == grant.StoppedAt) {
+		grant.StoppedAt = 0
+		x.setGrant(grant)
+	}
+	return err
+}
+
+func (x *execution) grant() *clustermap.DiskGrant { return &x.partition.State().Settings.DiskGrant }
+
+func (x *execution) setGrant(grant clustermap.DiskGrant) {
+	settings := x.partition.Settings()
+	settings.DiskGrant = grant
+	x.tx.SetSettings(settings)
+}
+
+// openGrant precedes a write, and reports whether that may run.
+func (x *execution) openGrant() (runs bool) {
+	c, grant := x.call, x.grant()
+	if grant.StoppedAt != 0 {
+		x.overGrant = x.reply != nil
+		return false
+	}
+	carried := values.Size{Elements: c.ArgumentCount(), Bytes: int64(len(c.Payload))}
+	if c.RequestID != nil {
+		carried.Bytes += briefReplyBytes
+	}
+	x.tx.Carry(carried)
+	if grant.Given {
+		x.tx.LimitDisk(diskSpace{grant.Growth, grant.Spare}.forCall(c))
+	}
+	return true
+}
+
+// drawGrant follows a write that no other limit has refused. If the grant does not
+// cover it, with a stored reply of some bytes, it takes the write back and stops the partition.
+func (x *execution) drawGrant(replyBytes int) (covered bool) {
+	x.tx.ChargeDisk(replyBytes)
+	charge := x.tx.DiskCharge()
+	if charge == 0 {
+		return true
+	}
+	grant := *x.grant()
+	if x.tx.ExceedsDiskLimit() {
+		x.out.Discard()
+		x.tx.RollBack()
+		x.stats.GrantsExceeded++
+		x.overGrant, x.call.DiskNeed, grant.StoppedAt = true, charge, x.entry.Seq
+		x.setGrant(grant)
+		return false
+	}
+	x.ledger.noteDraw(charge)
+	grant.Growth, grant.Spare = max(grant.Growth-charge, 0), max(grant.Spare-charge, 0)
+	x.setGrant(grant)
+	return true
+}

@@ -1,0 +1,175 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/handler"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A primary sizes grants by the fullest disk among a partition's replicas. Each partition has a standing share
+// of that, so small that all can use theirs at once. A write that needs more gets a raised grant to itself.
+
+const (
+	// The standing grants of all partitions together are half of the space. They are
+	// sized for fewestPartitions at least, since a new node has yet to see the others.
+	standingShare, fewestPartitions = 2, 64
+	// A write is granted forecastFactor times its forecast, while such raises take a quarter of the space at most.
+	forecastFactor, forecastShare = 4, 4
+	// A draw shows in the space that every replica has told within drawDelay.
+	drawDelay = 750 * time.Millisecond
+)
+
+// A ledger has the disk space that a node has granted, and that its peers' reports may not show yet.
+type ledger struct {
+	pending []pendingGrant
+	// drawn is what entries have been charged since drawnSince, and drawnBefore what in the drawDelay before.
+	drawn, drawnBefore int64
+	drawnSince         time.Time
+}
+
+// A pendingGrant is a partition's latest grant, until the write behind it has been applied.
+type pendingGrant struct {
+	partition *values.Partition
+	until     clustermap.Position
+	stoppedAt clustermap.Seq
+	// reserved is the sum of the raises, of which the last ends at raisedUntil.
+	reserved    int64
+	raisedUntil clustermap.Seq
+}
+
+func (l *ledger) noteDraw(bytes int64) {
+	l.forgetOldDraws()
+	l.drawn += bytes
+}
+
+func (l *ledger) forgetOldDraws() {
+	switch age := time.Since(l.drawnSince); {
+	case age >= 2*drawDelay:
+		l.drawn, l.drawnBefore, l.drawnSince = 0, 0, time.Now()
+	case age >= drawDelay:
+		l.drawn, l.drawnBefore, l.drawnSince = 0, l.drawn, l.drawnSince.Add(drawDelay)
+	}
+}
+
+// outstanding first forgets the grants that have been used, or that a failover has ended.
+func (l *ledger) outstanding() int64 {
+	if l.drawn+l.drawnBefore > 0 {
+		l.forgetOldDraws()
+	}
+	total := l.drawn + l.drawnBefore
+	l.pending = slices.DeleteFunc(l.pending, func(g pendingGrant) bool {
+		applied := g.partition.Applied()
+		return applied.Epoch != g.until.Epoch || applied.Seq >= g.until.Seq
+	})
+	for i := range l.pending {
+		g := &l.pending[i]
+		if g.partition.Applied().Seq >= g.raisedUntil {
+			g.reserved = 0
+		}
+		total += g.reserved
+	}
+	return total
+}
+
+func (l *ledger) pendingIn(p *values.Partition) *pendingGrant {
+	for i := range l.pending {
+		if l.pending[i].partition == p {
+			return &l.pending[i]
+		}
+	}
+	return nil
+}
+
+// noteGrant records a grant for the write that will be logged at seq.
+func (l *ledger) noteGrant(p *values.Partition, seq clustermap.Seq, raise int64) {
+	g := l.pendingIn(p)
+	if g == nil {
+		l.pending = append(l.pending, pendingGrant{partition: p})
+		g = &l.pending[len(l.pending)-1]
+	}
+	g.until, g.stoppedAt = clustermap.Position{Epoch: p.Applied().Epoch, Seq: seq}, p.Settings().DiskGrant.StoppedAt
+	if raise > 0 {
+		g.reserved, g.raisedUntil = g.reserved+raise, seq
+	}
+}
+
+// AwaitsDiskSpace reports whether a prepared write fits on the disks only once what
+// has been granted to others shows there, or proves to be unused. Ask again at each tick.
+func (e *Engine) AwaitsDiskSpace(id clustermap.PartitionID, c *call.Call) (waits bool) {
+	defer survivePanic(id, func() { waits = false })
+	if c.Kind != call.Command || c.Decode() != nil {
+		return false
+	}
+	need, space := diskNeed(c, e.store.Partition(id)), e.diskSpace(c).forCall(c)
+	return need > 0 && need <= space && need > space-e.ledger.outstanding()
+}
+
+// diskNeed is what a write is known to need. Below Level4 nothing would stop it, so the sizes of its keys must do.
+func diskNeed(c *call.Call, p *values.Partition) int64 {
+	if len(c.Streaming) > 0 && p.Settings().Level < clustermap.Level4 {
+		written, _ := handler.ForecastBytes(p, &c.Call)
+		return written
+	}
+	return c.DiskNeed
+}
+
+// fitsOnDisk reports whether every replica has the space that a write is known to need.
+func (e *Engine) fitsOnDisk(c *call.Call, p *values.Partition) bool {
+	_, rewritten := handler.ForecastBytes(p, &c.Call)
+	need, space := diskNeed(c, p), e.diskSpace(c).forCall(c)
+	return (rewritten == 0 || rewritten <= space) && (need == 0 || need <= space-e.ledger.outstanding())
+}
+
+// grantFor sets the grant that must precede a write that has been admitted, if it needs one.
+func (e *Engine) grantFor(c *call.Call, p *values.Partition) {
+	settings, outstanding := &p.State().Settings, e.ledger.outstanding()
+	seq := p.Applied().Seq + c.Unapplied + 1
+	if settings.Level < clustermap.Level4 {
+		if need := diskNeed(c, p); need > 0 {
+			e.ledger.noteGrant(p, seq, need)
+		}
+		return
+	}
+	free := e.diskSpace(c).less(outstanding)
+	shares := int64(standingShare * max(e.store.MostPartitions(), fewestPartitions))
+	grant := clustermap.DiskGrant{Growth: free.growth / shares, Spare: free.spare / shares, StoppedAt: settings.DiskGrant.StoppedAt}
+	raise := raiseAfterStop(c, free.forCall(c))
+	if written, _ := handler.ForecastBytes(p, &c.Call); raise == 0 && written > 0 {
+		likely := forecastFactor * written
+		if likely > free.forCall(c)/shares && outstanding+likely <= free.forCall(c)/forecastShare {
+			raise = likely // which spares it a stop
+		}
+	}
+	if raise == 0 && e.grantServes(p, grant) {
+		return
+	}
+	grant.Growth, grant.Spare = max(grant.Growth, min(raise, free.growth)), max(grant.Spare, raise)
+	c.Grant = call.GrantPayload(grant)
+	e.ledger.noteGrant(p, seq+1, raise)
+}
+
+// raiseAfterStop returns the grant for a write that has exceeded one, or 0. Its need is nearly always the whole, unless that
+// write is stopped again, at a later job. The grant then grows fast. Others keep half of what the write may not need.
+func raiseAfterStop(c *call.Call, free int64) int64 {
+	need := min(c.DiskNeed, free)
+	headroom := need / 4
+	if c.Stops > 1 {
+		headroom = 7 * need
+	}
+	return need + min(headroom, (free-need)/2)
+}
+
+// grantServes reports whether the partition's latest grant will do in place of a new standing one.
+func (e *Engine) grantServes(p *values.Partition, wanted clustermap.DiskGrant) bool {
+	if pending := e.ledger.pendingIn(p); pending != nil {
+		isRaised := pending.raisedUntil == pending.until.Seq
+		return !isRaised && (wanted.StoppedAt == 0 || wanted.StoppedAt == pending.stoppedAt)
+	}
+	isNear := func(left, wanted int64) bool { return wanted/2 <= left && left <= 2*wanted }
+	left := &p.State().Settings.DiskGrant
+	return left.Given && left.StoppedAt == 0 && isNear(left.Growth, wanted.Growth) && isNear(left.Spare, wanted.Spare)
+}

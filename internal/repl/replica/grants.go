@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A write that exceeds its partition's disk grant changes nothing, and neither do the writes that are in the
+// log behind it. The primary starts them all again, in order, and the Machine gives the first a larger grant or refuses it.
+
+// awaitsDiskSpace reports whether a prepared write should wait for space that will soon be free.
+// It stops waiting early enough to be refused for want of space, and not to time out.
+func (r *replica) awaitsDiskSpace(p pending) bool {
+	h, c := r.host, p.Call
+	c.DiskNeed, c.Stops = p.diskNeed, p.stops
+	if c.DiskNeed == 0 && len(c.Streaming) == 0 || h.now-p.arrived >= h.tuning.Hold/2 {
+		return false
+	}
+	c.Backups = r.followersRoom()
+	return h.Machine.AwaitsDiskSpace(r.id, c)
+}
+
+// restartOverGrant follows the entry that has exceeded the grant.
+func (r *replica) restartOverGrant(c *runningCall) {
+	p, decoded := c.pending, c.call
+	c.Request = nil
+	if p.Request != nil { // decoding a long call again would keep the core
+		p.Call, r.nextCall = decoded, nil
+		decoded.Committed, decoded.Crowded = false, false
+		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
+	}
+	r.endEntry(c)
+	skipped := slices.Clone(r.writes.items())
+	r.writes.truncate(0)
+	for i := range skipped {
+		skipped[i].arrived = r.host.now
+	}
+	if r.lead != nil {
+		r.lead.restartedAt = r.end().Seq
+	}
+	switch {
+	case p.Request == nil:
+		r.holdAgain(skipped)
+	case r.mayLogAgain(p):
+		r.holdAgain(skipped)
+		p.arrived = r.host.now
+		r.startWrite(p)
+	default:
+		r.holdAgain(append(skipped, p))
+	}
+}
+
+// mayLogAgain reports whether a write can go straight back into the log. It then does so even if it has been abandoned,
+// as it would have run the first time. A gateway cancels every write at its timeout, and a long one could otherwise never run.
+func (r *replica) mayLogAgain(p pending) bool {
+	canCommit := r.serving() && r.hasWorkingBackup()
+	return canCommit && !p.IsOutOfTurn() && !r.waitsForTime(p) && !r.awaitsDiskSpace(p)
+}
+
+// outrunsRestart lets the log run only as far ahead as it has been applied since writes were last
+// started again. So a pipeline in which every write exceeds the grant is not logged once for each.
+func (r *replica) outrunsRestart(unapplied clustermap.Seq) bool {
+	return r.lead.restartedAt != 0 && r.applied < r.lead.restartedAt+unapplied
+}

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/base/budget"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// In a grantingPrimary's Machine, a write whose payload starts with "large" needs a grant to itself.
+type grantingPrimary struct {
+	*testPrimary
+	waits, refuses  bool
+	stopped, raised bool
+	ran             []string
+}
+
+func newGrantingPrimary() *grantingPrimary {
+	p := &grantingPrimary{testPrimary: newTestPrimary()}
+	p.r.host.Machine = p
+	return p
+}
+
+func (p *grantingPrimary) AwaitsDiskSpace(clustermap.PartitionID, *call.Call) bool { return p.waits }
+
+func (p *grantingPrimary) Admit(_ clustermap.PartitionID, c *call.Call, _ int64, _ *call.Reply) bool {
+	if p.stopped || c.DiskNeed > 0 {
+		c.Grant = call.GrantPayload(clustermap.DiskGrant{Growth: c.DiskNeed})
+	}
+	return !p.refuses || c.DiskNeed == 0
+}
+
+func (p *grantingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
+	switch {
+	case c.Kind == call.Grant:
+		grant, _ := c.DiskGrant()
+		p.stopped, p.raised = false, grant.Growth > 0
+	case p.stopped:
+	case strings.HasPrefix(string(c.Payload), "large") && !p.raised:
+		p.stopped, c.DiskNeed = true, 1
+		return call.OverGrant, nil
+	default:
+		p.ran, p.raised = append(p.ran, string(c.Payload)), false
+	}
+	return call.Finished, nil
+}
+
+func (p *grantingPrimary) send(payload string, request *call.Request) *call.Request {
+	request.Write, request.Behind, request.Payload = true, true, []byte(payload)
+	p.r.host.startPeriod(p.r.host.tuning.FlushTime)
+	p.r.host.Submit(request)
+	return request
+}
+
+func (p *grantingPrimary) settle() { p.run(20*stepTime, func() {}) }
+
+func TestWritesKeepTheirOrderWhenOneExceedsTheGrant(t *testing.T) {
+	for _, waits := range []bool{false, true} {
+		p, buffers := newGrantingPrimary(), budget.New(1<<30)
+		p.waits, p.replyBytes = waits, 1<<20
+		want := []string{"first", "large", "behind", "later"}
+		for _, payload := range want[:3] {
+			p.send(payload, &call.Request{Allowance: &call.Allowance{Budget: buffers, Limit: 1 << 30}})
+		}
+		p.run(stepTime, func() {})
+		p.send("later", &call.Request{})
+		p.waits = false
+		p.settle()
+		for _, request := range p.ended {
+			request.RefundReply()
+		}
+		if served, _ := p.tally(); !slices.Equal(p.ran, want) || served != len(want) || buffers.Free() != 1<<30 {
+			t.Errorf("%q ran, %d were answered, and %d bytes are still reserved", p.ran, served, 1<<30-buffers.Free())
+		}
+	}
+}
+
+// A primary can't tell a gateway's cancel, after which the reply is still wanted, from a hang-up.
+func TestCancelledPopThatExceedsTheGrantStillRuns(t *testing.T) {
+	p := newGrantingPrimary()
+	pop := p.send("large", &call.Request{Takes: true})
+	pop.Abandoned.Store(true)
+	p.settle()
+	if pop.Outcome != call.Done || len(p.ran) != 1 {
+		t.Errorf("it ended as %v, and %q ran", pop.Outcome, p.ran)
+	}
+}
+
+func TestDeclaredWriteDoesNotPassOneThatFindsNoDiskSpace(t *testing.T) {
+	p, turn := newGrantingPrimary(), call.Turn{Refusals: new(call.Refusals), Number: 1, Since: 1, Declared: true, InRuns: true}
+	p.refuses = true
+	p.send("large", &call.Request{Turn: turn})
+	turn.Number++
+	behind := p.send("behind", &call.Request{Turn: turn})
+	p.send("other", &call.Request{Conn: 1})
+	p.settle()
+	if behind.Outcome != call.OutOfTurn || !slices.Equal(p.ran, []string{"other"}) {
+		t.Errorf("it ended as %v, and %q ran", behind.Outcome, p.ran)
+	}
+}
+
+func TestWriteThatWaitsForDiskSpaceIsAnsweredBeforeItTimesOut(t *testing.T) {
+	p := newGrantingPrimary()
+	p.waits, p.refuses = true, true
+	large := p.send("large", &call.Request{})
+	p.run(2*p.r.host.tuning.Hold, func() {})
+	if large.Outcome != call.Done || len(p.ran) > 0 {
+		t.Errorf("it ended as %v, and %q ran", large.Outcome, p.ran)
+	}
+}
+
+func TestPipelineOfWritesThatAllExceedTheGrantIsLoggedOnlyAFewTimes(t *testing.T) {
+	const writes = 200
+	p := newGrantingPrimary()
+	for i := range writes {
+		p.send(fmt.Sprint("large", i), &call.Request{})
+	}
+	p.run(5*writes*stepTime, func() {})
+	if len(p.ran) != writes || p.r.end().Seq > 8*writes {
+		t.Errorf("%d ran, in %d entries", len(p.ran), p.r.end().Seq)
+	}
+}
