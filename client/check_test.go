@@ -124,3 +124,21 @@ func TestGatewayChecksBeforeABlockThatHasNoRequestID(t *testing.T) {
 	age(c, 2*patience)
 	_ = popped.wantError(t, "CLUSTERDOWN")
 }
+
+func TestGatewayPushesNoJobBehindAWriteThatFoundNoRoom(t *testing.T) {
+	f := newFakeCluster(t)
+	node, c := f.nodes[0], quietClient(t, f)
+	stream, turn := c.Stream(), firstTurn()
+	inTurn := func(args ...any) outcome {
+		defer func() { turn.Number++ }()
+		return send(t, stream.InTurn(turn), args...)
+	}
+	job, plain, push := inTurn("HSET", "job", "f", "v"), inTurn("DEL", "k"), inTurn("LPUSH", "queue", "job")
+	for _, attempt := range []struct{ words, reply string }{{"f v", "-OOM"}, {"DEL k", "-TRYAGAIN"}, {"queue job", "-TRYAGAIN"}} {
+		node.expect(attempt.words).reply(attempt.reply)
+	}
+	node.expect("DEL k").reply(":1")
+	_ = job.wantError(t, "OOM")
+	plain.wantReply(t, ":1")
+	_ = push.wantError(t, string(errOutOfTurn))
+}

@@ -143,6 +143,7 @@ func (r *request) note(c *command.Command) {
 	r.write = r.write || c.Writes()
 	r.changes = r.changes || c.Changes()
 	r.taking.Add(c)
+	r.staging.Add(c)
 	r.lengthy = r.lengthy || c.MayStream() || r.taking.Takes
 }
 

@@ -165,6 +165,11 @@ func (l *lane) sendUnsent(justServed bool, now instant) {
 			l.unsent = r.next
 			continue
 		}
+		if r.takesTurns && r.turn.FollowsFailedWriteIn(clustermap.PartitionID(l.partition), r.staging.Awaits()) {
+			l.doomFrom(r, errOutOfTurn, false)
+			l.advance(now)
+			return
+		}
 		if l.shouldPin(r) {
 			r.pin(l.client.ids, l.client.clock.estimate(now))
 		}
@@ -310,6 +315,9 @@ func (l *lane) mustRunAgain(r *request) bool {
 func (l *lane) reject(r *request, cause error) {
 	if r.stream != noStream {
 		l.rejected, l.window = l.inFlight > 0, 1
+	}
+	if r.takesTurns && errors.Is(cause, ErrOutOfMemory) {
+		r.turn.NoteFailedWriteIn(clustermap.PartitionID(l.partition), r.staging.Stage())
 	}
 	if r.doubtful || r.isWithheldBy(cause) {
 		l.giveUp(r, cause, errOutOfTurn)

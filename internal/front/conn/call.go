@@ -26,6 +26,8 @@ const (
 type Call struct {
 	call.Request // Reply holds the answer, even if no backend sees the call
 
+	staged
+
 	// Slot is for the handler's use.
 	Slot clustermap.Slot
 	// Then, if set, takes the call's next answer in place of the client. It must answer or release the call.
@@ -281,6 +283,7 @@ func (op *Call) Refuse(message string) { op.Answer(resp.AppendError(op.Reply.Bod
 func (op *Call) conclude() {
 	c := op.conn
 	c.touch()
+	op.leaveStage()
 	if c.blocker == op {
 		c.blocker = nil
 	}
@@ -311,6 +314,7 @@ func (op *Call) conclude() {
 // Release ends a call that is not under way.
 func (op *Call) Release() {
 	c := op.conn
+	op.leaveStage()
 	op.releaseOrder()
 	op.closeStream()
 	op.RefundReply()

@@ -47,6 +47,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		if parsed.Spec.Is(command.ReturnsRange) {
 			op.noteFragile(parsed.Changes())
 		}
+		op.enterStage(parsed.Staging(), parsed.Key)
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)
 		}
@@ -68,6 +69,9 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 
 // handleInvalid handles a command that Parse refused.
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
+	if command.IsTooLong(err) {
+		op.noteOversizedWrite(parsed.Spec)
+	}
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.handler.RunAcrossSlots(op, parsed):

@@ -22,7 +22,7 @@ type gate struct {
 const maxIdleGates = 8
 
 func (g *gate) stops(op *Call) bool {
-	return op.Write && g.reads > 0 && op.Since != op.Number || op.awaitsFragile()
+	return op.Write && g.reads > 0 && op.Since != op.Number || op.awaitsFragile() || op.awaitsWrite()
 }
 
 func (g *gate) holdFor(op *Call) {
@@ -33,7 +33,8 @@ func (g *gate) holdFor(op *Call) {
 func (op *Call) Pass(brief bool) bool {
 	o := &op.conn.order
 	op.returnsData = op.returnsData || !op.Write && !brief
-	if op.InRuns || len(o.gates) == 0 && !op.returnsData && !op.awaitsFragile() {
+	needsGate := len(o.gates) > 0 || op.returnsData || op.awaitsFragile() || op.awaitsWrite()
+	if op.InRuns || !needsGate {
 		return true
 	}
 	if o.gates == nil {
@@ -43,8 +44,9 @@ func (op *Call) Pass(brief bool) bool {
 	waits := len(g.waiting) > 0 || g.stops(op)
 	switch {
 	case waits:
+		op.joinStage(g.waiting)
 		g.waiting = append(g.waiting, op)
-		op.conn.owesTaken = op.conn.owesTaken || op.Write
+		op.conn.owesTaken = op.conn.owesTaken || op.Write && (g.reads > 0 || op.Takes)
 		op.noteWait()
 	case op.returnsData:
 		g.holdFor(op)
@@ -92,6 +94,11 @@ func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
 			g.holdFor(next)
 		}
 	}
+	o.keepGate(partition, g)
+}
+
+// keepGate stores a gate, or drops it if it is idle.
+func (o *order) keepGate(partition clustermap.PartitionID, g gate) {
 	if g.reads > 0 || len(g.waiting) > 0 {
 		o.gates[partition] = g
 		return

@@ -135,6 +135,7 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 	case returnsData:
 		op.noteWithheld()
 	}
+	op.noteOversizedWrite(spec)
 	c.refuseCommand(op, spec, reason)
 	c.session.NoteRefusal(spec, nil)
 	c.noteDropped()

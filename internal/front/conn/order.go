@@ -32,6 +32,7 @@ type order struct {
 	// streams counts the calls that hold their gates while their replies are sent.
 	streams   int
 	fragile   fragileReads
+	stages    *stages // nil at a node
 	gates     map[clustermap.PartitionID]gate
 	manyGates bool
 	lull      lull
@@ -133,6 +134,7 @@ func (op *Call) Span(write bool) bool {
 	op.Write, op.spans = write, true
 	if write {
 		op.HoldBackLaterCommands()
+		op.enterStageOfSpan()
 	} else {
 		op.conn.order.spanningReads++
 	}

@@ -35,6 +35,9 @@ func (c *Conn) exec(op *Call) {
 	block, err := c.session.Transaction.Exec()
 	if err != nil {
 		c.noteDropped()
+		if c.blockStart.tooLarge {
+			op.noteOversizedWrite(nil)
+		}
 		if start := &c.blockStart; start.returnsData && start.tooLarge {
 			start.tooLarge = false
 			op.noteWithheld()
@@ -50,6 +53,8 @@ func (c *Conn) exec(op *Call) {
 	if !c.order.tagged {
 		op.guard = block.Guard()
 	}
+	key, _ := block.Key()
+	op.enterStage(block.Staging(), key)
 	if op.takeTurn() {
 		c.handler.RunBlock(op, block)
 	}

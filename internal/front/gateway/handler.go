@@ -24,6 +24,7 @@ type handler struct {
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
+	c.OrderAcrossPartitions()
 	return &handler{conn: c, shard: g.shardOf(c.Loop())}
 }
 
@@ -87,6 +88,10 @@ func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write boo
 	if count := h.client.PartitionCount(); count > 0 {
 		op.Partition = slot.Partition(count)
 	} else if !op.Span(write) {
+		return false
+	}
+	if op.FollowsFailedWrite() {
+		op.Refuse(command.ErrOutOfTurn.Error())
 		return false
 	}
 	op.Start(size, write)

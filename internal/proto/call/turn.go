@@ -1,6 +1,11 @@
 package call
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
 
 // Turn is a request's place on its connection.
 //
@@ -27,6 +32,8 @@ type Turn struct {
 // one who runs its requests may touch it: a node's core, or the Go client.
 type Refusals struct {
 	latest map[clustermap.PartitionID]refusal
+	// writes has the latest write of each stage that was refused for good. Only the Go client notes those.
+	writes map[clustermap.PartitionID][command.LastStage + 1]uint64
 }
 
 type refusal struct {
@@ -56,6 +63,29 @@ func (t *Turn) NoteRefusalIn(partition clustermap.PartitionID, movedTo clusterma
 // FollowsRefusalIn reports whether the request was sent behind one to a partition that has been refused.
 func (t *Turn) FollowsRefusalIn(partition clustermap.PartitionID) bool {
 	return t.Since != t.Number && t.Follows(t.Refusals.latest[partition].number)
+}
+
+// NoteFailedWriteIn records that a write has been refused for good. Only a call that hands over work may not pass it.
+func (t *Turn) NoteFailedWriteIn(partition clustermap.PartitionID, stage command.Stage) {
+	all := t.Refusals
+	if all == nil {
+		return
+	}
+	if all.writes == nil {
+		all.writes = map[clustermap.PartitionID][command.LastStage + 1]uint64{}
+	}
+	latest := all.writes[partition]
+	latest[stage] = max(latest[stage], t.Number)
+	all.writes[partition] = latest
+}
+
+// FollowsFailedWriteIn reports whether the request was sent behind such a write, of a stage that it awaits.
+func (t *Turn) FollowsFailedWriteIn(partition clustermap.PartitionID, awaits command.Stage) bool {
+	if awaits == command.NoStage || t.Refusals == nil {
+		return false
+	}
+	latest := t.Refusals.writes[partition]
+	return t.Follows(slices.Max(latest[command.DataStage : awaits+1]))
 }
 
 // NoteRefusal is NoteRefusalIn for the request's own partition.

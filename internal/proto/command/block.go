@@ -26,6 +26,7 @@ type Block struct {
 	count     int
 	decoded   int
 	taking    Taking
+	staging   Staging
 	// hasRange says that a command is marked ReturnsRange, and startsKeyless that the first has no key, and so no request ID.
 	hasRange, startsKeyless bool
 }
@@ -65,6 +66,7 @@ func (b *Block) Add(c Command) error {
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.taking.Add(&c)
+	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()
 	b.flags |= c.payloadFlags()
 	b.requestID = append(b.requestID, c.RequestID...)
@@ -100,6 +102,9 @@ func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
+
+// Staging returns that of the block's commands together.
+func (b *Block) Staging() Staging { return b.staging }
 
 // MayBreakOff reports whether the block's reply may be streamed, with no stored copy to go on from, even through the gateway.
 func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || b.startsKeyless) }

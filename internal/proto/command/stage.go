@@ -1,0 +1,74 @@
+package command
+
+import "errors"
+
+// A Stage orders the writes of one pipeline across partitions. A call that hands work to others waits for the earlier
+// calls of lower stages. It does not wait for its own, or a thousand pushes to different keys would take a thousand commits.
+type Stage uint8
+
+// A block that hands over work and also writes data is a stage below the bare command, which therefore waits for it.
+const (
+	// NoStage is that of a call which changes nothing.
+	NoStage Stage = iota
+	// DataStage has the writes that are in no other.
+	DataStage
+	addsWithDataStage
+	// addsStage has what is marked MayEnqueue, and score updates, which such a call does not wait for.
+	addsStage
+	pushesWithDataStage
+	// LastStage has what is marked Enqueues. Nothing waits for it.
+	LastStage
+)
+
+// Staging follows the commands of one call, to find its Stage.
+type Staging struct{ data, scores, adds, pushes bool }
+
+// Add notes the call's next command.
+func (s *Staging) Add(c *Command) {
+	switch {
+	case c.Spec.Is(Enqueues):
+		s.pushes = true
+	case c.Spec.Is(MayEnqueue):
+		s.adds = true
+	case c.Spec.Is(AddsScores):
+		s.scores = true
+	case c.Changes():
+		s.data = true
+	}
+}
+
+// Stage returns the call's stage.
+func (s Staging) Stage() Stage {
+	switch {
+	case s.pushes && s == Staging{pushes: true}:
+		return LastStage
+	case s.pushes:
+		return pushesWithDataStage
+	case s.adds && s.data:
+		return addsWithDataStage
+	case s.data:
+		return DataStage
+	case s.adds || s.scores:
+		return addsStage
+	}
+	return NoStage
+}
+
+// Awaits returns the highest stage that the call waits for, which is NoStage unless it hands over work.
+func (s Staging) Awaits() Stage {
+	if s.pushes || s.adds {
+		return s.Stage() - 1
+	}
+	return NoStage
+}
+
+// Staging returns that of the command by itself.
+func (c *Command) Staging() (s Staging) {
+	s.Add(c)
+	return s
+}
+
+// IsTooLong reports whether Parse has refused a command for the length of an argument.
+func IsTooLong(err error) bool {
+	return errors.Is(err, errKeyTooLong) || errors.Is(err, errMemberTooLong) || errors.Is(err, ErrValueTooLong)
+}
