@@ -31,7 +31,11 @@ func (w *world) startControllers() {
 	}
 }
 
-func emptyStore(*seat) controller.Stored { return controller.Stored{} }
+// emptyStore is that of a new machine, which has no mark either.
+func emptyStore(s *seat) controller.Stored {
+	s.mark = 0
+	return controller.Stored{}
+}
 
 // oldStore puts the whole machine back, so that nothing shows the folder to be old.
 func oldStore(s *seat) controller.Stored {

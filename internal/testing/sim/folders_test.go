@@ -60,6 +60,7 @@ var folderScenarios = []scenario{
 		s.pass(3 * time.Second)
 		own := s.b.folder
 		s.swapDisk(s.b, copied)
+		s.b.marks = nil // which would give the copy away
 		s.restart(s.b)
 		s.awaitWhole()
 		s.c.node.crash()
