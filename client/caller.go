@@ -1,13 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
-	turns "lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/client/driver"
 )
 
 // A Command is a name and its arguments: strings, byte slices, integers and floats.
@@ -20,129 +16,66 @@ type Callback func(Reply, error)
 
 // A Caller issues commands through a Client. It is a small value: Once, IfVersion
 // and Watch return a changed copy, meant for one call.
-type Caller struct {
-	client     *Client
-	stream     streamID
-	home       clustermap.Slot // stands in for the key of a command that has none
-	id         string
-	hasID      bool
-	version    uint64
-	ifVersion  bool
-	inPieces   bool
-	turn       turns.Turn
-	takesTurns bool
-	watches    []Command // an IFUNCHANGED for each watched key
-}
+type Caller struct{ caller driver.Caller }
 
 // Once returns a Caller whose writes carry the given request ID instead of a fresh one.
 // Use it when the event itself may be handled twice, say by a second process.
-func (c Caller) Once(id string) Caller {
-	c.id, c.hasID = id, true
-	return c
-}
+func (c Caller) Once(id string) Caller { return Caller{c.caller.Once(id)} }
 
 // IfVersion returns a Caller whose command runs only if its first key is at the
 // given version, and otherwise fails with ErrConflict. For a block, use Watch.
-func (c Caller) IfVersion(version uint64) Caller {
-	c.version, c.ifVersion = version, true
-	return c
-}
+func (c Caller) IfVersion(version uint64) Caller { return Caller{c.caller.IfVersion(version)} }
 
 // At returns a Caller whose commands without a key, such as INFO, go to the primary of the given key.
-func (c Caller) At(key string) Caller {
-	c.home = clustermap.SlotOf(key)
-	return c
-}
+func (c Caller) At(key string) Caller { return Caller{c.caller.At(key)} }
 
 // Watch returns a Caller whose Multi runs only if none of the keys has changed since this call, and
 // otherwise fails with ErrConflict. The keys must be in the block's slot. Watches add up.
 func (c Caller) Watch(ctx context.Context, keys ...string) (Caller, error) {
-	tokens, err := Caller{client: c.client, stream: c.stream}.Do(ctx, "WATCHTOKEN", keys)
-	if err != nil {
-		return c, err
-	}
-	if tokens.Len() != len(keys) {
-		return c, tokens.mismatch("a token for each key")
-	}
-	c.watches = slices.Clip(c.watches)
-	for i, token := range tokens.All() {
-		c.watches = append(c.watches, Command{"IFUNCHANGED", keys[i], token.item().Int})
-	}
-	return c, nil
+	watching, err := c.caller.Watch(ctx, keys...)
+	return Caller{watching}, err
 }
 
 // Do runs one command. An error reply is returned as an Error, and a null as a Reply.
 func (c Caller) Do(ctx context.Context, args ...any) (Reply, error) {
-	r := newRequest()
-	if err := c.encodeCommand(r, args); err != nil {
-		return nil, err
-	}
-	return c.client.await(ctx, r)
+	return outcome(c.caller.Do(ctx, args...))
 }
 
 // Send starts one command and returns without waiting. It has copied args by then.
 // It notices the end of ctx within 25 ms, or later behind thousands of requests to one partition.
 // Only Options.Timeout limits the requests that wait: to hold fewer is up to the caller.
 func (c Caller) Send(ctx context.Context, done Callback, args ...any) {
-	r := newRequest()
-	if err := c.encodeCommand(r, args); err != nil {
-		done(nil, err)
-		return
-	}
-	c.client.submit(ctx, r, done)
-}
-
-// Forward is Send for Tallow's gateway, which has parsed the command and found its slot already.
-func (c Caller) Forward(ctx context.Context, done Callback, parsed *command.Command, slot clustermap.Slot) {
-	r := newRequest()
-	if err := cmp.Or(checkLimits(parsed.Args), c.encodeParsed(r, *parsed, slot)); err != nil {
-		done(nil, err)
-		return
-	}
-	c.client.submit(ctx, r, done)
+	c.caller.Send(ctx, receiver(done), args...)
 }
 
 // Multi runs commands whose keys share a slot as one atomic block, under one request ID.
 // The reply has an element for each. As in Redis, one may be an error while the others commit.
 func (c Caller) Multi(ctx context.Context, commands ...Command) (Reply, error) {
-	r := newRequest()
-	if err := c.encodeBlock(r, commands); err != nil {
-		return nil, err
-	}
-	return c.client.await(ctx, r)
+	return outcome(c.caller.Multi(ctx, blockOf(commands)...))
 }
 
 // SendMulti is Multi without the wait.
 func (c Caller) SendMulti(ctx context.Context, done Callback, commands ...Command) {
-	r := newRequest()
-	if err := c.encodeBlock(r, commands); err != nil {
-		done(nil, err)
-		return
-	}
-	c.client.submit(ctx, r, done)
+	c.caller.SendMulti(ctx, receiver(done), blockOf(commands)...)
 }
 
-// await submits a request and waits for its outcome or the end of ctx.
-func (c *Client) await(ctx context.Context, r *request) (Reply, error) {
-	if r.wake == nil {
-		r.wake = make(chan struct{}, 1)
+func blockOf(commands []Command) []driver.Command {
+	block := make([]driver.Command, len(commands))
+	for i, command := range commands {
+		block[i] = command
 	}
-	c.submit(ctx, r, nil)
-	select {
-	case <-r.wake:
-	case <-ctx.Done():
-		c.cancel(r)
-		<-r.wake
-	}
-	defer r.release()
-	return r.reply, r.err
+	return block
 }
 
-func (c *Client) cancel(r *request) {
-	c.mu.Lock()
-	defer c.unlock()
-	if lane := r.lane; lane != nil {
-		lane.giveUp(r, r.ctx.Err(), errOutOfTurn)
-		lane.advance(now())
+// A receiver is a Callback as a driver.Receiver. The conversion allocates nothing.
+type receiver Callback
+
+func (done receiver) Receive(reply driver.Reply, err error) { done(outcome(reply, err)) }
+
+// outcome gives a request's outcome this package's types.
+func outcome(reply driver.Reply, err error) (Reply, error) {
+	if long, isLong := err.(*driver.LongReply); isLong { //nolint:errorlint // A long reply is never wrapped.
+		return nil, &LongReply{long}
 	}
+	return Reply(reply), err
 }

@@ -1,5 +1,5 @@
 // Package client is Tallow's Go client. It routes each command to its partition's
-// primary, pipelines everything on one connection per node, and gives every write
+// primary, pipelines everything on shared connections, and gives every write
 // a request ID, so that it can retry across a failover without repeating anything.
 //
 //	c, err := client.Dial(ctx, client.Options{Seeds: []string{"10.0.0.1:6379"}})
@@ -12,20 +12,13 @@
 //
 // # Order
 //
-// Calls that overlap are concurrent: they are sent in the order submitted, but a retry may
-// change the order of their effects. Within a [Client.Stream] or a [Client.Pipeline], requests
-// to one partition take effect in order across retries too, though a write that ends in
+// Calls that overlap are concurrent: Send passes on those to one partition in the order submitted,
+// but a retry may change the order of their effects. Within a [Client.Stream] or a [Client.Pipeline],
+// requests to one partition take effect in order across retries too, though a write that ends in
 // [ErrUnknown] may take effect at any later time.
 //
 // # Cost
 //
 // An idle connection has no goroutine and no buffer, and an idle Client has no timer.
 // A request costs no goroutine or timer of its own, and its memory is pooled.
-//
-// # Reading the source
-//
-// A Caller (caller.go) encodes a request (encode.go) and queues it on the lane of its
-// partition (lane.go), which sends it on a conn (conn.go) and decides about retries.
-// routes.go knows where partitions are, and review.go notices silence. One mutex guards
-// all of it; nothing blocks and no callback runs while it is held.
 package client

@@ -2,7 +2,8 @@ package client
 
 import (
 	"context"
-	"sync"
+
+	"lanternfall.example/tallow/internal/client/driver"
 )
 
 // Result is the outcome of one command of a pipeline.
@@ -11,41 +12,29 @@ type Result struct {
 	Err   error
 }
 
-// maxSubmitted is how many of a pipeline's requests are queued under one hold of the mutex.
-const maxSubmitted = 128
-
 // Pipeline starts all the commands on a new Stream, and then waits for them. It is not atomic.
 func (c *Client) Pipeline(ctx context.Context, commands ...Command) []Result {
-	runner := c
-	if c.pipelines.begin() {
-		runner = c.anyOfSpread()
-	}
-	results := runner.runPipeline(ctx, commands)
-	c.pipelines.end(results)
-	return results
+	b := &batch{commands, make([]Result, len(commands))}
+	c.driver.Pipeline(ctx, b)
+	return b.results
 }
 
-func (c *Client) runPipeline(ctx context.Context, commands []Command) []Result {
-	results, stream := make([]Result, len(commands)), c.Stream()
-	var pending sync.WaitGroup
-	batch := make([]*request, 0, maxSubmitted)
-	turn := firstTurn()
-	for i, command := range commands {
-		r := newRequest()
-		if err := stream.encodeCommand(r, command); err != nil {
-			results[i].Err = err
-			continue
-		}
-		r.result, r.pending, r.turn = &results[i], &pending, turn
-		turn.Number++
-		pending.Add(1)
-		batch = append(batch, r)
-		if len(batch) == maxSubmitted {
-			c.submitAll(ctx, batch...)
-			batch = batch[:0]
-		}
-	}
-	c.submitAll(ctx, batch...)
-	pending.Wait()
-	return results
+// A batch is a pipeline as a driver.Batch.
+type batch struct {
+	commands []Command
+	results  []Result
+}
+
+func (b *batch) Len() int { return len(b.commands) }
+
+func (b *batch) At(i int) (driver.Command, driver.Receiver) {
+	return b.commands[i], (*resultReceiver)(&b.results[i])
+}
+
+func (b *batch) Succeeded() bool { return b.Len() > 0 && b.results[b.Len()-1].Err == nil }
+
+type resultReceiver Result
+
+func (r *resultReceiver) Receive(reply driver.Reply, err error) {
+	r.Reply, r.Err = outcome(reply.Clone(), err)
 }

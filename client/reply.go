@@ -1,12 +1,10 @@
 package client
 
 import (
-	"bytes"
-	"fmt"
 	"iter"
 	"strconv"
 
-	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/client/driver"
 )
 
 // Reply is one reply, in RESP2 or RESP3, as the server encoded it. Its methods
@@ -14,30 +12,16 @@ import (
 type Reply []byte
 
 // Clone returns a copy that outlives a Callback.
-func (r Reply) Clone() Reply { return bytes.Clone(r) }
+func (r Reply) Clone() Reply { return Reply(driver.Reply(r).Clone()) }
 
 // IsNull reports whether the reply says that there is no value.
-func (r Reply) IsNull() bool { return r.item().Kind == resp.Null }
+func (r Reply) IsNull() bool { return driver.Reply(r).IsNull() }
 
 // Err returns the reply's Error, or nil if it is not an error reply.
-func (r Reply) Err() error {
-	if !r.isError() {
-		return nil
-	}
-	return Error(r.item().Bytes)
-}
+func (r Reply) Err() error { return driver.Reply(r).Err() }
 
 // Bytes returns the text of a string or a number, without copying it.
-func (r Reply) Bytes() ([]byte, error) {
-	switch item := r.item(); item.Kind {
-	case resp.Bulk, resp.Status, resp.Double:
-		return item.Bytes, nil
-	case resp.Int:
-		return r[len(":") : item.Size-len("\r\n")], nil
-	default:
-		return nil, r.mismatch("a string or a number")
-	}
-}
+func (r Reply) Bytes() ([]byte, error) { return driver.Reply(r).Bytes() }
 
 // Text returns the text of a string or a number.
 func (r Reply) Text() (string, error) {
@@ -46,13 +30,7 @@ func (r Reply) Text() (string, error) {
 }
 
 // Int returns an integer, or a string that holds one.
-func (r Reply) Int() (int64, error) {
-	text, err := r.Bytes()
-	if err != nil {
-		return 0, err
-	}
-	return strconv.ParseInt(string(text), 10, 64)
-}
+func (r Reply) Int() (int64, error) { return driver.Reply(r).Int() }
 
 // Float returns a number, or a string that holds one, such as a score.
 func (r Reply) Float() (float64, error) {
@@ -65,20 +43,15 @@ func (r Reply) Float() (float64, error) {
 
 // Len returns the number of elements of an array, a set or a map, and 0 for
 // any other reply. A map's keys and values both count.
-func (r Reply) Len() int { return r.item().Children }
+func (r Reply) Len() int { return driver.Reply(r).Len() }
 
 // All iterates over the elements that Len counts, without copying them.
 func (r Reply) All() iter.Seq2[int, Reply] {
 	return func(yield func(int, Reply) bool) {
-		header := r.item()
-		rest := r[header.Size:]
-		for i := range header.Children {
-			var framer resp.Framer
-			size, _ := framer.Frame(rest)
-			if size == 0 || !yield(i, rest[:size:size]) {
+		for i, element := range driver.Reply(r).All() {
+			if !yield(i, Reply(element)) {
 				return
 			}
-			rest = rest[size:]
 		}
 	}
 }
@@ -121,33 +94,8 @@ func (r Reply) Strings() ([]string, error) {
 }
 
 // String shows the reply on one line, with its strings quoted: +OK, :1, "text", *[:1 :2].
-func (r Reply) String() string {
-	value, err := resp.ParseValue(r)
-	if err != nil {
-		return "no reply"
-	}
-	return value.String()
-}
+func (r Reply) String() string { return driver.Reply(r).String() }
 
-// item decodes the reply, or its header. The zero Item stands for no reply at all.
-func (r Reply) item() resp.Item {
-	item, _ := resp.ParseItem(r)
-	return item
-}
+func (r Reply) isAggregate() bool { return driver.Reply(r).IsAggregate() }
 
-func (r Reply) isError() bool { return len(r) > 0 && r[0] == byte(resp.Error) }
-
-func (r Reply) isAggregate() bool {
-	kind := r.item().Kind
-	return kind == resp.Array || kind == resp.Set || kind == resp.Map
-}
-
-func (r Reply) mismatch(wanted string) error {
-	switch {
-	case r.IsNull():
-		return ErrNull
-	case r.isError():
-		return r.Err()
-	}
-	return fmt.Errorf("tallow: wanted %s, but the reply has type %q", wanted, r.item().Kind)
-}
+func (r Reply) mismatch(wanted string) error { return driver.Reply(r).Mismatch(wanted) }

@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/gateway"
 	"lanternfall.example/tallow/internal/sys/memory"
@@ -62,7 +62,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	debug.SetMemoryLimit(min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
-		Cluster: client.Options{Seeds: c.Seeds, Password: string(c.Password), TLS: clientTLS, Timeout: cmp.Or(c.RequestTimeout, defaultRequestTimeout)},
+		Cluster: driver.Options{Seeds: c.Seeds, Password: string(c.Password), TLS: clientTLS, Timeout: cmp.Or(c.RequestTimeout, defaultRequestTimeout)},
 		Sockets: files.Clients + files.Links,
 		Clients: conn.Config{
 			Password:          string(c.Password),

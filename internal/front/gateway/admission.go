@@ -113,7 +113,6 @@ func (a *admission) newRelay() *relay {
 	r := a.spare
 	if r == nil {
 		r = &relay{admission: a}
-		r.done = r.finish
 	}
 	a.spare = r.next
 	return r

@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 func TestAsOnePlainServer(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	once := "ONCE " + client.NewRequestID(time.Now(), "event") + " "
 	for name, script := range map[string][]string{
 		"order": {"SET a 1 => +OK", "GET a => \"1\"", "PING => +PONG", "INCR a => :2", "NOSUCH => -ERR unknown...", "GET a => \"2\""},
@@ -66,7 +67,7 @@ func TestAsOnePlainServer(t *testing.T) {
 
 func TestClientThatIsSeededWithAGatewaySaysSo(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	testcluster.Eventually(t, func() error { // a slow machine may let the time pass with no answer
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -80,7 +81,7 @@ func TestClientThatIsSeededWithAGatewaySaysSo(t *testing.T) {
 
 func TestPipelineAcrossAFailover(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}))
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
 	u.script("WATCH watched => +OK", "MSET a 0 b 0 c 0 => +OK")
 	var lines []string
 	for i := range 300 {
@@ -97,7 +98,7 @@ func TestPipelineAcrossAFailover(t *testing.T) {
 func TestReadsAndWritesInTurnWhileThePrimaryDies(t *testing.T) {
 	const rounds = 4000
 	cluster := testcluster.Start(t, testcluster.Options{})
-	u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}))
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
 	u.script("HSET h n 0 => :1")
 	primary := cluster.Primary("h")
 	u.send(slices.Repeat([]string{"HGET h n", "HVALS h", "HINCRBY h n 1"}, rounds)...)
@@ -116,13 +117,13 @@ func TestReadsAndWritesInTurnWhileThePrimaryDies(t *testing.T) {
 func TestRequestLargerThanASocketsBuffer(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	value := strings.Repeat("0123456789abcdef", 1<<20)
-	connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})).script(
+	connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})).script(
 		"SET big "+value+" => +OK", "APPEND big x => :16777217", `GET big => "`+value+`x"`)
 }
 
 func TestMemoryIsBounded(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	options := client.Options{Seeds: cluster.Seeds()}
+	options := driver.Options{Seeds: cluster.Seeds()}
 	value := strings.Repeat("x", 256<<10)
 	connect(t, start(t, Config{Cluster: options})).script("SET big " + value + " => +OK")
 	gets := strings.Split(strings.Repeat("GET big,", 1000)+"QUIT", ",")

@@ -1,7 +1,7 @@
 // Package gateway makes a cluster look like one plain Redis server.
 //
-// It keeps no state of its own. Package conn serves its clients. Each connection is a Stream of the
-// Go client, which routes, keeps order and retries under request IDs. Replies pass through as the
+// It keeps no state of its own. Package conn serves its clients. Each connection is a Stream of
+// package driver, which routes, keeps order and retries under request IDs. Replies pass through as the
 // nodes encoded them, so the gateway has clients that speak RESP2 and others that speak RESP3.
 package gateway
 
@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -25,7 +25,7 @@ import (
 // Config holds a gateway's settings.
 type Config struct {
 	// Cluster says how to reach the nodes.
-	Cluster client.Options
+	Cluster driver.Options
 	// Clients says how to serve the gateway's own clients. BufferBytes defaults to 1 GiB here, and PlainWriteTimeout to Cluster.Timeout.
 	Clients conn.Config
 	// Sockets, if set, bounds the connections of clients and those to nodes together.
@@ -48,7 +48,7 @@ const (
 // A gateway is what its connections share.
 type gateway struct {
 	server *conn.Server
-	model  *client.Client // never used, but to make others like it
+	model  *driver.Client // never used, but to make others like it
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
@@ -57,7 +57,7 @@ type gateway struct {
 
 // A shard has a client for each protocol. One that is never used never connects.
 type shard struct {
-	clients   map[resp.Protocol]*client.Client
+	clients   map[resp.Protocol]*driver.Client
 	admission *admission
 }
 
@@ -72,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 }
 
 func newGateway(config Config) (*gateway, error) {
-	model, err := client.New(config.Cluster)
+	model, err := driver.New(config.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -101,14 +101,14 @@ func (g *gateway) shardOf(loop conn.Loop) shard {
 	defer g.mu.Unlock()
 	if _, made := g.shards[loop]; !made {
 		g.shards[loop] = shard{
-			clients:   map[resp.Protocol]*client.Client{resp.RESP2: g.model.SiblingOn(loop, false), resp.RESP3: g.model.SiblingOn(loop, true)},
+			clients:   map[resp.Protocol]*driver.Client{resp.RESP2: g.model.SiblingOn(loop, false), resp.RESP3: g.model.SiblingOn(loop, true)},
 			admission: newAdmission(),
 		}
 	}
 	return g.shards[loop]
 }
 
-func (g *gateway) clients(yield func(*client.Client) bool) {
+func (g *gateway) clients(yield func(*driver.Client) bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, shard := range g.shards {

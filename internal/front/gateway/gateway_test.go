@@ -10,19 +10,19 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // noCluster returns options whose only seed accepts connections and never answers.
-func noCluster(t *testing.T) client.Options {
+func noCluster(t *testing.T) driver.Options {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	return client.Options{Seeds: []string{listener.Addr().String()}, Timeout: 100 * time.Millisecond}
+	return driver.Options{Seeds: []string{listener.Addr().String()}, Timeout: 100 * time.Millisecond}
 }
 
 func TestPassword(t *testing.T) {
@@ -117,7 +117,7 @@ func TestSocketsAreKeptForEveryNode(t *testing.T) {
 	t.Parallel()
 	const sockets, loops = 100, 4
 	cluster := testcluster.Start(t, testcluster.Options{})
-	u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{Loops: loops}, Sockets: sockets}))
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{Loops: loops}, Sockets: sockets}))
 	u.script("SET k v => +OK")
 	u.send("INFO clients")
 	want := fmt.Sprintf("maxclients:%d\r", sockets-loops*2*(2*len(cluster.Seeds())+1))

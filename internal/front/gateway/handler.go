@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -18,8 +18,8 @@ type handler struct {
 	shard shard
 
 	protocol resp.Protocol // of client and stream
-	client   *client.Client
-	stream   client.Caller
+	client   *driver.Client
+	stream   driver.Caller
 	walk     walk
 }
 
@@ -70,7 +70,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	default:
 		kept := *parsed
 		kept.Args, kept.Key, kept.RequestID = cloneArgs(kept.Args), bytes.Clone(kept.Key), bytes.Clone(kept.RequestID)
-		h.wait(op, func(done client.Callback) { h.forward(op, &kept, done) })
+		h.wait(op, func(done driver.Receiver) { h.forward(op, &kept, done) })
 	}
 }
 
@@ -99,11 +99,11 @@ func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write boo
 }
 
 // wait has a call sent when its turn comes. It counts as under way meanwhile, or an overload would go unseen.
-func (h *handler) wait(op *conn.Call, send func(client.Callback)) {
+func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 	done := h.relay(op)
 	op.Resume = func(refusal error) {
 		if refusal != nil {
-			done(nil, refusal)
+			done.Receive(nil, refusal)
 			return
 		}
 		send(done)
@@ -124,7 +124,7 @@ func (h *handler) Expire(op *conn.Call, expiry call.Expiry) bool {
 	return true
 }
 
-func (h *handler) forward(op *conn.Call, parsed *command.Command, done client.Callback) {
+func (h *handler) forward(op *conn.Call, parsed *command.Command, done driver.Receiver) {
 	stream := h.stream.InTurn(op.Turn)
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
@@ -147,21 +147,21 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	if !h.start(op, clustermap.SlotOf(key), len(payload), call.Writes) {
 		return
 	}
-	commands := make([]client.Command, 0, len(call.Watches)+len(call.Commands))
+	commands := make([]driver.Command, 0, len(call.Watches)+len(call.Commands))
 	for _, watch := range call.Watches {
-		commands = append(commands, client.Command{"IFUNCHANGED", watch.Key, watch.Token})
+		commands = append(commands, driver.Command{"IFUNCHANGED", watch.Key, watch.Token})
 	}
 	for i, queued := range call.Commands {
-		var wrappers client.Command
+		var wrappers driver.Command
 		if i == 0 && call.RequestID != nil {
-			wrappers = client.Command{"ONCE", call.RequestID}
+			wrappers = driver.Command{"ONCE", call.RequestID}
 		}
 		if queued.HasVersion {
 			wrappers = append(wrappers, "IFVERSION", queued.Version)
 		}
 		commands = append(commands, append(wrappers, queued.Args))
 	}
-	send := func(done client.Callback) {
+	send := func(done driver.Receiver) {
 		h.stream.InTurn(op.Turn).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
@@ -194,8 +194,6 @@ func sizeOf(args [][]byte) (size int) {
 // A relay carries the cluster's answer to a call.
 type relay struct {
 	op *conn.Call
-	// done is finish, bound once so that a request allocates nothing.
-	done client.Callback
 
 	admission      *admission
 	previous, next *relay
@@ -204,29 +202,30 @@ type relay struct {
 	arrived        time.Duration
 }
 
-// relay returns the callback that finishes a started call.
-func (h *handler) relay(op *conn.Call) client.Callback {
-	return h.shard.admission.add(h.conn.Now(), op, h.conn.Session().ID(), op.Slot).done
+// relay returns what finishes a started call.
+func (h *handler) relay(op *conn.Call) driver.Receiver {
+	return h.shard.admission.add(h.conn.Now(), op, h.conn.Session().ID(), op.Slot)
 }
 
-func (r *relay) finish(reply client.Reply, err error) {
+// Receive implements driver.Receiver.
+func (r *relay) Receive(reply driver.Reply, err error) {
 	op := r.op
 	r.admission.remove(r, err == nil)
 	switch err := err.(type) { //nolint:errorlint // The client never wraps a long reply.
 	case nil:
 		op.FinishRendered(reply)
-	case *client.LongReply:
+	case *driver.LongReply:
 		op.FinishInPieces(err)
 	default:
 		op.Finish(resp.AppendError(op.Reply.Body, asReply(err).Error()))
 	}
 }
 
-// asReply returns the error reply for an error of the Go client.
+// asReply returns the error reply for an error of the driver.
 func asReply(err error) command.Error {
 	switch err.(type) { //nolint:errorlint // A wrapped reply is about the gateway's own connection.
-	case client.Error, command.Error, *client.UnknownError:
+	case driver.Error, command.Error, *driver.UnknownError:
 		return command.Error(err.Error())
 	}
-	return command.Error(string(client.ErrUnavailable) + " the gateway cannot use the cluster: " + err.Error())
+	return command.Error(string(driver.ErrUnavailable) + " the gateway cannot use the cluster: " + err.Error())
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -76,7 +76,7 @@ func TestWriteIsDroppedWhenItsClientGivesUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{})
-			address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})
+			address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 			viaGateway, retry := connect(t, address), connect(t, address)
 			viaGateway.script("SET n 0 => +OK")
 			primary, backups := pauseControllers(t, cluster, "n")
@@ -104,7 +104,7 @@ func TestWriteIsDroppedWhenItsClientGivesUp(t *testing.T) {
 // A write that is in the log can't be dropped, so a primary must not log one that it knows can't commit.
 func TestWriteIsDroppedWhileNoBackupWorks(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	viaGateway, retry := connect(t, address), connect(t, address)
 	viaGateway.script("SET n 0 => +OK")
 	primary, backups := pauseControllers(t, cluster, "n")
@@ -127,7 +127,7 @@ func TestWriteIsDroppedWhileNoBackupWorks(t *testing.T) {
 func TestWriteSentJustBeforeACloseRuns(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for attempt := 0; ; attempt++ { // a client that a busy machine has delayed is not the one to test
-		address, n := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}), fmt.Sprint("n", attempt)
+		address, n := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}), fmt.Sprint("n", attempt)
 		hasty, began := connect(t, address), time.Now() // the gateway has yet to find the nodes
 		hasty.send("INCR "+n, "GET "+n, "WATCH "+n, "MULTI", "INCR "+n, "EXEC", "DBSIZE", "INCR "+n)
 		_ = hasty.socket.Close()
@@ -140,7 +140,7 @@ func TestWriteSentJustBeforeACloseRuns(t *testing.T) {
 
 func TestLargePopReachesItsClientAtSmallBudgets(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=192MiB"}})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: 2 << 20}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: 2 << 20}})
 	const elements = 100 // 25 MiB, which is more than a node's buffers too
 	gateway, push := connect(t, address), "RPUSH q "+strings.Repeat("x", 256<<10)+" => :..."
 	for name, dial := range map[string]func() *user{

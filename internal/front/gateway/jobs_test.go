@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -14,7 +14,7 @@ import (
 func TestJobIsNotPushedBehindAWriteThatTimedOut(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 16})
-	u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: time.Second}}))
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: time.Second}}))
 	job := "job"
 	for i := 0; cluster.Primary(job) == cluster.Primary("queue"); i++ {
 		job = fmt.Sprint("job", i)

@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/keyspace"
@@ -26,7 +24,7 @@ func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
 	if !op.Span(parsed.Writes()) {
 		return
 	}
-	request, cluster, write := keyspace.NewRequest(parsed), wholeCluster{h.client}, parsed.Writes()
+	request, cluster, write := keyspace.NewRequest(parsed), h.client, parsed.Writes()
 	ctx, stop := context.WithCancel(h.conn.Waiting())
 	h.walk = walk{op, stop}
 	op.Then = func(*conn.Call) {
@@ -44,15 +42,4 @@ func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
 		}
 		return reply, nil
 	})
-}
-
-// wholeCluster is the Go client as a keyspace.Keyspace.
-type wholeCluster struct{ *client.Client }
-
-func (c wholeCluster) RandomKey(ctx context.Context) (key string, found bool, err error) {
-	key, err = c.Client.RandomKey(ctx)
-	if errors.Is(err, client.ErrNull) {
-		return "", false, nil
-	}
-	return key, err == nil, err
 }

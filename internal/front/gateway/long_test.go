@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -28,7 +28,7 @@ func TestALongReplyStreamsAndHoldsUpNobody(t *testing.T) {
 	t.Parallel()
 	const batches, perBatch = 100, 1000
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: 8 << 20}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: 8 << 20}})
 	writer, member := connect(t, address), func(i int) string { return fmt.Sprintf("%0200d", i) }
 	for batch := range batches {
 		var add strings.Builder
@@ -65,7 +65,7 @@ func TestLongPopPassesASmallGatewayInPieces(t *testing.T) {
 	t.Parallel()
 	const count, buffers = 30, 8 << 20
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: buffers}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: buffers}})
 	user, popper, job := connect(t, address), connect(t, address), func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 1<<20)) }
 	for i := range count {
 		user.script(fmt.Sprintf("RPUSH jobs %s => :%d", job(i), i+1))
@@ -90,7 +90,7 @@ func TestManyLongReadsOnOneLinkAreAllServed(t *testing.T) {
 	t.Parallel()
 	const reads, length = 1000, 1500
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{Loops: 1}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{Loops: 1}})
 	user := connect(t, address)
 	user.script(fmt.Sprintf("RPUSH list%s => :%d", strings.Repeat(" x", length), length))
 	user.script(slices.Repeat([]string{"LINDEX list 0 => \"x\""}, 200)...) // so that it expects short replies
@@ -105,7 +105,7 @@ func TestManyLongReadsOnOneLinkAreAllServed(t *testing.T) {
 func TestOversizedBlockIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=256MiB"}})
-	user := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}))
+	user := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
 	sets := slices.Repeat([]string{"SET save " + strings.Repeat("x", 1<<20) + " => +QUEUED"}, 30)
 	user.script(slices.Concat([]string{"MULTI => +OK"}, sets, []string{"EXEC => -OOM..."})...)
 	user.script("EXISTS save => :0")
@@ -116,7 +116,7 @@ func TestLongPopGoesOnAtANodeThatHoldsThePopsBehindIt(t *testing.T) {
 	t.Parallel()
 	const count = 80
 	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=256MiB"}})
-	u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}))
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
 	var pops []string
 	var primaries []*testcluster.Process
 	for i := 0; len(primaries) < len(cluster.Nodes) && i < 100; i++ {
@@ -142,7 +142,7 @@ func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
 	t.Parallel()
 	const lists, count = 4, 60
 	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=256MiB"}})
-	gateway, node := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}), cluster.Primary("jobs0")
+	gateway, node := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}), cluster.Primary("jobs0")
 	var keys []string
 	for i := 0; len(keys) < lists && i < 100; i++ {
 		if key := fmt.Sprint("jobs", i); cluster.Primary(key) == node {

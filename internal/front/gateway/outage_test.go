@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -13,8 +13,8 @@ import (
 func TestPopThatComesInAnOutageRemovesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: time.Second}})
-	patient, hasty, pusher := connect(t, address), connect(t, address), connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds()}}))
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Second}})
+	patient, hasty, pusher := connect(t, address), connect(t, address), connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
 	pusher.script("RPUSH {n}jobs a b c => :3")
 	for _, u := range []*user{patient, hasty} {
 		u.awaitValue("n", "_")

@@ -3,10 +3,9 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
-	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -38,7 +37,7 @@ type split struct {
 	args    [][]byte // without the name
 
 	due      int
-	values   []client.Reply // of MGET, by position
+	values   []driver.Reply // of MGET, by position
 	reserved int            // their bytes
 	count    int64          // of DEL, UNLINK and EXISTS
 	changed  bool           // some part of a write has taken effect, or may have
@@ -87,11 +86,11 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 		h.sendParts(s, [][]byte{[]byte("ONCE"), partsID})
 	})
 	h.stream.SendMulti(s.ctx, h.startPart(claim, clustermap.SlotOf(s.args[0]), sizeOf(s.args), true),
-		client.Command{"ONCE", id.Text, "EXISTS", s.args[0]}, client.Command{"ECHO", whole.Fingerprint})
+		driver.Command{"ONCE", id.Text, "EXISTS", s.args[0]}, driver.Command{"ECHO", whole.Fingerprint})
 }
 
-// startPart starts one of a split command's calls, and returns the callback that finishes it.
-func (h *handler) startPart(op *conn.Call, slot clustermap.Slot, size int, write bool) client.Callback {
+// startPart starts one of a split command's calls, and returns what finishes it.
+func (h *handler) startPart(op *conn.Call, slot clustermap.Slot, size int, write bool) driver.Receiver {
 	op.Slot = slot
 	op.Start(size, write)
 	return h.relay(op)
@@ -108,7 +107,7 @@ func cloneArgs(args [][]byte) [][]byte {
 func (h *handler) sendParts(s *split, wrapper [][]byte) {
 	parts := partsBySlot(s.args, s.spec.Keys.Step)
 	if s.spec.Merge == command.MergeValues {
-		s.values = make([]client.Reply, len(s.args))
+		s.values = make([]driver.Reply, len(s.args))
 	}
 	s.due, s.args = len(parts), nil
 	for _, part := range parts {
@@ -136,7 +135,7 @@ func partsBySlot(args [][]byte, step int) []part {
 
 // take adds the answer to one part.
 func (s *split) take(positions []int, op *conn.Call) {
-	reply, err := client.Reply(op.Reply.Body), op.Err()
+	reply, err := driver.Reply(op.Reply.Body), op.Err()
 	s.changed = s.changed || s.spec.Is(command.Write) && (err == nil || isUnknown(err))
 	switch {
 	case err != nil:
@@ -159,7 +158,7 @@ func (s *split) take(positions []int, op *conn.Call) {
 	}
 }
 
-func isUnknown(reply error) bool { return errors.Is(client.Error(reply.Error()), client.ErrUnknown) }
+func isUnknown(reply error) bool { return command.Error(reply.Error()).Refusal() == command.InDoubt }
 
 func (s *split) answer() {
 	op := s.whole
@@ -167,7 +166,7 @@ func (s *split) answer() {
 	op.Unreserve(s.reserved)
 	switch {
 	case s.err != nil && s.changed && !isUnknown(s.err):
-		op.Refuse(string(client.ErrUnknown) + " the command was applied to only some of its slots: " + s.err.Error())
+		op.Refuse(string(driver.ErrUnknown) + " the command was applied to only some of its slots: " + s.err.Error())
 	case s.err != nil:
 		op.Refuse(s.err.Error())
 	case s.spec.Merge == command.MergeOK:

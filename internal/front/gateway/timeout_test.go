@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -43,7 +44,7 @@ func TestWriteOfTwoStepsHasOneTimeout(t *testing.T) {
 		return slowConn{socket, timeout * 6 / 10, []string{"ECHO", "mset", "DBSIZE", "FLUSHALL"}}, err
 	}
 	for _, command := range []string{"FLUSHALL", "ONCE " + client.NewRequestID(time.Now(), "event") + " MSET a 1 b 2"} {
-		u := connect(t, start(t, Config{Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial}}))
+		u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial}}))
 		u.send(command)
 		if got := u.read().String(); !strings.HasPrefix(got, "-UNKNOWN") && !strings.HasPrefix(got, "-CLUSTERDOWN") {
 			t.Errorf("%s outlasted the timeout, and got %s", command, got)
@@ -82,7 +83,7 @@ func TestPipelineWithAPlainWriteEndsWhileItsNodeIsSilent(t *testing.T) {
 		{"INCR n", "GET stuck"}, {"INCR n", "MGET stuck b"}, {"INCR n", "WATCH stuck"}, {"INCR n", "ONCE " + id + " LPOP stuck"},
 	} {
 		u := connect(t, start(t, Config{
-			Cluster: client.Options{Seeds: cluster.Seeds(), Timeout: time.Hour, QuietAfter: time.Hour, Dial: dial},
+			Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour, QuietAfter: time.Hour, Dial: dial},
 			Clients: conn.Config{PlainWriteTimeout: 200 * time.Millisecond},
 		}))
 		u.awaitValue("a", "_")
@@ -109,7 +110,7 @@ func TestPlainWriteIsRefusedWhileTheGatewayHasNoRoutes(t *testing.T) {
 	}
 	defer listener.Close()
 	connect(t, start(t, Config{
-		Cluster: client.Options{Seeds: []string{listener.Addr().String()}, Timeout: time.Hour},
+		Cluster: driver.Options{Seeds: []string{listener.Addr().String()}, Timeout: time.Hour},
 		Clients: conn.Config{PlainWriteTimeout: 50 * time.Millisecond},
 	})).script("INCR n => -CLUSTERDOWN...")
 }

@@ -1,0 +1,144 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+func TestGatewayPopsOnlyRightAfterAReply(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	node, c := f.nodes[0], f.client(Options{QuietAfter: time.Hour})
+	stream := c.Stream().InTurn(firstTurn())
+
+	first, second := send(t, stream, "LPOP", "k"), send(t, stream, "RPOP", "k")
+	node.expect("EXISTS k").reply("-CLUSTERDOWN")
+	node.expect("EXISTS k").reply(":1")
+	node.expect("LPOP k").reply("-TRYAGAIN")
+	node.expect("RPOP k").reply("-TRYAGAIN")
+	node.expect("EXISTS k").reply("-OOM") // a pop may be what makes room
+	node.expect("LPOP k").reply("+a")
+	node.expect("RPOP k").reply("+b")
+	first.wantReply(t, "+a")
+	second.wantReply(t, "+b")
+
+	late := send(t, stream, "LPOP", "k")
+	node.expect("EXISTS k")
+	age(c, 2*patience)
+	_ = late.wantError(t, "CLUSTERDOWN")
+
+	ctx, hangUp := context.WithCancel(t.Context())
+	left := make(outcome, 1)
+	stream.Send(ctx, left, "LPOP", "k")
+	check := node.expect("EXISTS k")
+	hangUp()
+	_ = left.wantError(t, context.Canceled.Error())
+	check.reply(":1")
+
+	send(t, stream, "ONCE", idNow("mine"), "RPOP", "k")
+	node.expect("RPOP k")
+}
+
+func TestCheckGivesAPopNoMoreTime(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
+	check := f.nodes[0].expect("EXISTS k")
+	age(c, patience/2)
+	check.reply(":1")
+	pop := f.nodes[0].expect("LPOP k")
+	age(c, patience/2)
+	pop.reply("-UNKNOWN")
+	_ = popped.wantError(t, "UNKNOWN")
+	if resends := c.Stats().Resends; resends > 0 {
+		t.Errorf("the overdue pop was sent %d more times", resends)
+	}
+}
+
+func TestExpiredWriteGetsItsNodesWord(t *testing.T) {
+	for word, want := range map[string]string{"-UNKNOWN": "UNKNOWN", "-TRYAGAIN": "CLUSTERDOWN"} {
+		f := newFakeCluster(t)
+		c := f.client(Options{QuietAfter: time.Hour})
+		stream := c.Stream().InTurn(firstTurn())
+		written := send(t, stream, "INCR", "k")
+		write := f.nodes[0].expect("INCR k")
+		c.mu.Lock()
+		c.starvedUntil = now() + patience // so that the node is not taken for silent
+		c.unlock()
+		stream.ExpireTurns(clustermap.SlotOf("k"), 1)
+		if asked := receive(t, f.cancels); asked.args[1] != "EXPIRE" {
+			t.Errorf("the node was told %s", asked.args)
+		}
+		write.reply(word)
+		_ = written.wantError(t, want)
+		if resends := c.Stats().Resends; resends > 0 {
+			t.Errorf("the expired write was sent %d more times", resends)
+		}
+	}
+}
+
+func TestUnansweredProbeIsASignOfAnOutage(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{Timeout: time.Hour})
+	send(t, c.Stream(), "GET", "k")
+	f.nodes[0].expect("GET k")
+	testcluster.Eventually(t, func() error {
+		if !c.SeesOutage() {
+			return errors.New("the client sees no outage")
+		}
+		return nil
+	})
+}
+
+func TestOneSilentBackupIsNoOutage(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{Timeout: time.Hour, QuietAfter: time.Hour})
+	send(t, c.Stream(), "GET", "k")
+	f.nodes[0].expect("GET k")
+	began := time.Now()
+	c.mu.Lock()
+	c.probe(0, f.nodes[0].address)
+	c.unlock()
+	first, second := receive(t, f.probes), receive(t, f.probes)
+	if first.node == second.node || second.node == f.nodes[0] {
+		t.Errorf("nodes %d and %d were asked", first.node.index, second.node.index)
+	}
+	if c.SeesOutage() && time.Since(began) < 2*probePatience {
+		t.Error("the client sees an outage before the other backup has had its time")
+	}
+}
+
+func TestGatewayChecksBeforeABlockThatHasNoRequestID(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsChecks.Store(true)
+	c := f.client(Options{QuietAfter: time.Hour})
+	popped := make(outcome, 1)
+	c.Stream().InTurn(firstTurn()).SendMulti(t.Context(), popped, Command{"TIME"}, Command{"LPOP", "k"})
+	f.nodes[0].expect("EXISTS k")
+	age(c, 2*patience)
+	_ = popped.wantError(t, "CLUSTERDOWN")
+}
+
+func TestGatewayPushesNoJobBehindAWriteThatFoundNoRoom(t *testing.T) {
+	f := newFakeCluster(t)
+	node, c := f.nodes[0], quietClient(t, f)
+	stream, turn := c.Stream(), firstTurn()
+	inTurn := func(args ...any) outcome {
+		defer func() { turn.Number++ }()
+		return send(t, stream.InTurn(turn), args...)
+	}
+	job, plain, push := inTurn("HSET", "job", "f", "v"), inTurn("DEL", "k"), inTurn("LPUSH", "queue", "job")
+	for _, attempt := range []struct{ words, reply string }{{"f v", "-OOM"}, {"DEL k", "-TRYAGAIN"}, {"queue job", "-TRYAGAIN"}} {
+		node.expect(attempt.words).reply(attempt.reply)
+	}
+	node.expect("DEL k").reply(":1")
+	_ = job.wantError(t, "OOM")
+	plain.wantReply(t, ":1")
+	_ = push.wantError(t, string(errOutOfTurn))
+}

@@ -1,0 +1,273 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+var (
+	errWatchWithoutBlock = errors.New("tallow: Watch guards a block; use Multi, or IfVersion for one command")
+	errVersionOnBlock    = errors.New("tallow: IfVersion guards one command; use Watch for a block")
+	errWrappedTwice      = errors.New("tallow: the command already starts with ONCE or IFVERSION")
+)
+
+// An encoder holds a request in wire form, and the memory that it took to get there.
+type encoder struct {
+	wire    []byte
+	id      []byte // the request ID, if there is one
+	key     []byte // the first key of a block, or of a command with a request ID
+	args    [][]byte
+	scratch []byte // holds the arguments that did not come as bytes
+	taking  command.Taking
+}
+
+func (e *encoder) emptied() encoder {
+	clear(e.args)
+	return encoder{wire: e.wire[:0], id: e.id[:0], key: e.key[:0], args: e.args[:0], scratch: e.scratch[:0]}
+}
+
+// encodeCommand makes r one command.
+func (c *Caller) encodeCommand(r *request, args []any) error {
+	parsed, err := r.parse(args)
+	if err != nil {
+		return err
+	}
+	return c.encodeParsed(r, parsed, c.slotOf(&parsed))
+}
+
+// slotOf returns where a command goes.
+func (c *Caller) slotOf(parsed *command.Command) clustermap.Slot {
+	if parsed.HasKey {
+		return clustermap.SlotOf(parsed.Key)
+	}
+	return c.home
+}
+
+func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clustermap.Slot) error {
+	switch {
+	case len(c.watches) > 0:
+		return errWatchWithoutBlock
+	case parsed.Spec.Is(command.Local) && !parsed.Spec.Is(command.Stateless):
+		return Error("ERR '" + parsed.Spec.Name + "' would change a connection that other requests share")
+	case c.hasID && parsed.RequestID != nil || c.ifVersion && parsed.HasVersion:
+		return errWrappedTwice
+	}
+	if c.ifVersion {
+		parsed.Version, parsed.HasVersion = c.version, true
+	}
+	r.slot, r.stream, r.turn, r.inPieces = slot, c.stream, c.turn, c.inPieces
+	r.takesTurns = c.takesTurns
+	r.note(&parsed)
+	if r.write {
+		c.identify(r, &parsed)
+	}
+	r.brief = c.stream != noStream && !c.client.options.NoRequestIDs && parsed.Spec.Is(command.Brief)
+	r.appendCommand(&parsed)
+	return nil
+}
+
+// encodeBlock makes r a MULTI block. Whether it needs a request ID depends on all
+// its commands, and the ID goes on the first, so they are parsed before any is written.
+func (c *Caller) encodeBlock(r *request, commands []Command) error {
+	if c.ifVersion {
+		return errVersionOnBlock
+	}
+	r.slot, r.stream, r.turn, r.inPieces, r.guarded = c.home, c.stream, c.turn, c.inPieces, len(c.watches) > 0
+	r.takesTurns = c.takesTurns
+	block, err := r.parseBlock(slices.Concat(c.watches, commands))
+	if err != nil {
+		return err
+	}
+	if r.write {
+		first := &block[slices.IndexFunc(block, func(c command.Command) bool { return !isWatch(c.Spec) })]
+		if c.hasID && first.RequestID != nil {
+			return errWrappedTwice
+		}
+		c.identify(r, first)
+	}
+	r.appendWords("MULTI")
+	for i := range block {
+		r.appendCommand(&block[i])
+	}
+	r.appendWords("EXEC")
+	return nil
+}
+
+func (r *request) parseBlock(commands []Command) ([]command.Command, error) {
+	block := make([]command.Command, len(commands))
+	for i, args := range commands {
+		var err error
+		if block[i], err = r.parse(args); err != nil {
+			return nil, err
+		}
+		if spec := block[i].Spec; spec.Opcode == 0 && !isWatch(spec) {
+			return nil, Error("ERR '" + spec.Name + "' is not allowed inside a MULTI block")
+		}
+		r.note(&block[i])
+		if !r.joinSlot(&block[i]) {
+			return nil, Error(command.ErrCrossSlot)
+		}
+	}
+	return block, nil
+}
+
+func isWatch(spec *command.Spec) bool { return spec.Is(command.CarriesWatch) }
+
+// identify gives a write's first command its request ID: its own, the Caller's, or a fresh one.
+func (c *Caller) identify(r *request, first *command.Command) {
+	switch {
+	case first.RequestID != nil:
+		r.id = append(r.id, first.RequestID...)
+	case c.hasID:
+		r.id = append(r.id, c.id...)
+		first.RequestID = []byte(c.id)
+	case first.HasKey && !c.client.options.NoRequestIDs:
+		r.makeID(c.client.ids, c.client.clock.estimate(r.submitted))
+		first.RequestID = r.id
+	}
+	if len(r.id) > 0 && first.HasKey {
+		r.key, r.scoped = append(r.key[:0], first.Key...), true
+	}
+}
+
+// note takes in what a command means for retries.
+func (r *request) note(c *command.Command) {
+	r.write = r.write || c.Writes()
+	r.changes = r.changes || c.Changes()
+	r.taking.Add(c)
+	r.staging.Add(c)
+	r.lengthy = r.lengthy || c.MayStream() || r.taking.Takes
+}
+
+// joinSlot routes a block by one more of its commands, and reports whether that fits the others.
+func (r *request) joinSlot(c *command.Command) bool {
+	if !c.HasKey {
+		return true
+	}
+	slot := clustermap.SlotOf(c.Key)
+	if !r.keyed {
+		r.keyed, r.slot, r.key = true, slot, append(r.key, c.Key...)
+	}
+	return r.slot == slot
+}
+
+func (r *request) appendWords(words ...string) {
+	r.commands++
+	r.wire = resp.AppendCommand(r.wire, words...)
+}
+
+func (r *request) appendCommand(c *command.Command) {
+	r.commands++
+	count := len(c.Args)
+	if c.RequestID != nil {
+		count += 2
+	}
+	if c.HasVersion {
+		count += 2
+	}
+	r.wire = resp.AppendCommandHeader(r.wire, count)
+	if c.RequestID != nil {
+		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "ONCE"), c.RequestID)
+	}
+	if c.HasVersion {
+		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "IFVERSION"), strconv.FormatUint(c.Version, 10))
+	}
+	for _, arg := range c.Args {
+		r.wire = resp.AppendArgument(r.wire, arg)
+	}
+}
+
+// parse checks a command as a node would. Past the protocol's limits a node closes
+// the connection, which others share, so such a command must never be sent.
+func (e *encoder) parse(args []any) (command.Command, error) {
+	flat, err := e.flatten(args)
+	if err != nil {
+		return command.Command{}, err
+	}
+	if err := checkLimits(flat); err != nil {
+		return command.Command{}, err
+	}
+	parsed, err := command.Parse(flat)
+	switch {
+	case err != nil:
+		return parsed, Error(err.Error())
+	case parsed.Spec.Is(command.PerPartition):
+		return parsed, Error("ERR '" + parsed.Spec.Name + "' spans the cluster; use Client.Scan, DBSize, RandomKey or FlushAll")
+	}
+	return parsed, nil
+}
+
+func checkLimits(args [][]byte) error {
+	const wrapperArguments, wrapperBytes, framingBytes = 4, 512, len("$33554432\r\n\r\n")
+	size := wrapperBytes
+	for _, arg := range args {
+		size += len(arg) + framingBytes
+	}
+	if len(args)+wrapperArguments > resp.MaxArguments || size > resp.MaxRequestBytes {
+		return Error(fmt.Sprintf("ERR a command may have %d arguments and %d bytes at most", resp.MaxArguments, resp.MaxRequestBytes))
+	}
+	return nil
+}
+
+// flatten turns a Command into bytes, which stay valid until the encoder is emptied.
+func (e *encoder) flatten(args []any) ([][]byte, error) {
+	start := len(e.args)
+	for _, arg := range args {
+		switch arg := arg.(type) {
+		case string:
+			e.keep(append(e.scratch, arg...))
+		case []byte:
+			e.args = append(e.args, arg)
+		case [][]byte:
+			e.args = append(e.args, arg...)
+		case []string:
+			for _, text := range arg {
+				e.keep(append(e.scratch, text...))
+			}
+		case int:
+			e.keep(strconv.AppendInt(e.scratch, int64(arg), 10))
+		case float64:
+			e.keep(resp.FormatDouble(e.scratch, arg))
+		default:
+			if err := e.keepByKind(reflect.ValueOf(arg)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return e.args[start:], nil
+}
+
+// keepByKind adds an argument of a sized or named type, such as int64 or a PlayerID.
+func (e *encoder) keepByKind(value reflect.Value) error {
+	switch {
+	case value.IsValid() && value.Type() == reflect.TypeFor[time.Duration]():
+		return errors.New("tallow: a time.Duration is not an argument; pass seconds or milliseconds")
+	case value.CanInt():
+		e.keep(strconv.AppendInt(e.scratch, value.Int(), 10))
+	case value.CanUint():
+		e.keep(strconv.AppendUint(e.scratch, value.Uint(), 10))
+	case value.CanFloat():
+		e.keep(strconv.AppendFloat(e.scratch, value.Float(), 'g', -1, value.Type().Bits()))
+	case value.Kind() == reflect.String:
+		e.keep(append(e.scratch, value.String()...))
+	default:
+		return fmt.Errorf("tallow: an argument must be text or a number, not %s", value.Kind())
+	}
+	return nil
+}
+
+// keep adds as an argument what has just been appended to scratch.
+func (e *encoder) keep(scratch []byte) {
+	if scratch == nil {
+		scratch = []byte{} // to command.Parse, nil means no request ID
+	}
+	e.args, e.scratch = append(e.args, scratch[len(e.scratch):]), scratch
+}

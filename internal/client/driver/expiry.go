@@ -1,0 +1,196 @@
+package driver
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// This file decides when a request's time or context has ended it.
+
+// searchPause is how long each request of a queue puts off the next search for ended contexts.
+const searchPause = 10 * time.Microsecond
+
+// longestRun is how long an awaited request may outlast its timeout. It is well within the usual retention of request IDs.
+const longestRun = 5 * time.Minute
+
+// cancelGrace is how long a node may be silent about a cancelled write. Stock clients outwait a gateway by a second.
+const cancelGrace = 750 * time.Millisecond
+
+// expiryGrace replaces cancelGrace for an expired request whose node was silent already.
+const expiryGrace = 200 * time.Millisecond
+
+// promptInterval is how often such a node is asked for a sign of life, since it has nothing to say while it runs a long write.
+const promptInterval = 50 * time.Millisecond
+
+// expire fails the requests whose context or time has ended. Time ends for the oldest first, so
+// only contexts need a search of the whole queue. That comes less often as the queue grows, or a
+// backlog would take the CPU that is needed to clear it.
+func (q *partitionQueue) expire(now instant) {
+	q.dropOverdue(now)
+	if now >= q.searchAt {
+		q.dropCancelled(now)
+	}
+	q.advance(now)
+}
+
+// dropOverdue gives up the requests whose time has ended, except those that are awaited.
+// A stream can go on only from its oldest request, so whatever is before an awaited one stays too.
+func (q *partitionQueue) dropOverdue(now instant) {
+	first := q.requests.head
+	if first != nil && q.isOverdue(first, now) && q.key.isOfStream() {
+		q.spreadExpiry(now)
+		for r := q.requests.tail; r != nil; r = r.prev {
+			if q.isAwaited(r, now) {
+				first = r.next
+				break
+			}
+		}
+		for r := q.requests.head; r != first && q.isOverdue(r, now); r = r.next {
+			if r.mayBeRepeatedBlindly() {
+				q.cancelOverdue(r, now)
+			}
+		}
+	}
+	for r := range (&requestList{head: first}).all {
+		switch {
+		case !q.isOverdue(r, now) || q.cancelOverdue(r, now):
+			return
+		case !q.isAwaited(r, now):
+			err := q.timeoutError(r)
+			q.giveUp(r, err, err)
+		}
+	}
+}
+
+// spreadExpiry expires a whole stream once its first request has expired and is about to fail. One that is awaited would keep that waiting.
+func (q *partitionQueue) spreadExpiry(now instant) {
+	if first := q.requests.head; first.expired && !q.cancelOverdue(first, now) {
+		for r := range q.requests.all {
+			r.expired = true
+		}
+	}
+}
+
+func (q *partitionQueue) isOverdue(r *request, now instant) bool {
+	timeout := q.client.options.Timeout
+	if r.expired {
+		return now >= q.sparedUntil-max(timeout-cancelGrace, 0)
+	}
+	return now-r.submitted > timeout && now >= q.sparedUntil
+}
+
+// isAwaited reports whether a request goes on beyond its timeout: its reply is arriving, a node may be running it,
+// or it may have taken data, which only its stored reply can bring back. A node answers within seconds
+// unless it is running a request, and the client leaves one that is silent or no longer the primary.
+func (q *partitionQueue) isAwaited(r *request, now instant) bool {
+	switch {
+	case r.inFlight && (q.conn.arriving == r || r.gathering != nil):
+		return true
+	case !q.mayOutlastTimeout(r, now):
+		return r.mayBeRepeatedBlindly() && r.inFlight && r.lengthy && !r.sentLate && (r.cancelledAt == 0 || q.awaitsWord(r, now))
+	}
+	return r.inFlight && r.lengthy || r.taking.Takes && r.doubtful && (r.mayResend() || r.stopSettling != nil)
+}
+
+// mayOutlastTimeout reports whether a request may still be sent when it is overdue. In an outage,
+// a gateway's client must learn of the doubt before it repeats the write.
+func (q *partitionQueue) mayOutlastTimeout(r *request, now instant) bool {
+	return now-r.submitted <= q.client.options.Timeout+longestRun && !r.mayBeRepeatedBlindly()
+}
+
+// cancelOverdue asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports
+// whether to wait for the node's word: that comes at once if the write is held or can't commit, and otherwise with its reply.
+func (q *partitionQueue) cancelOverdue(r *request, now instant) bool {
+	if !r.inFlight || !r.expired && (!r.takesTurns || !r.write) {
+		return false
+	}
+	if r.cancelledAt == 0 {
+		r.cancelledAt = now
+		q.conn.cancelOrExpire(r)
+	}
+	if c := q.conn; (r.lengthy || r.expired) && now-max(r.cancelledAt, c.nodeHeard(), c.promptedAt) >= promptInterval {
+		c.promptedAt = now
+		c.ping()
+	}
+	return q.awaitsWord(r, now)
+}
+
+// awaitsWord reports whether the node of a cancelled write is still heard from. While this process was short of CPU, it could not be.
+func (q *partitionQueue) awaitsWord(r *request, now instant) bool {
+	grace := cancelGrace
+	if r.expired {
+		grace = expiryGrace
+	}
+	isHeard := now-max(q.conn.nodeHeard(), q.client.starvedUntil) < cancelGrace
+	return now-r.cancelledAt < grace || isHeard && now-r.cancelledAt < longestRun
+}
+
+func (c *conn) cancelOrExpire(r *request) {
+	if !r.expired {
+		c.cancel(r)
+		return
+	}
+	c.ask(resp.AppendCommand(nil, "TALLOW", "EXPIRE", strconv.Itoa(r.firstTag+r.commands-1)), ignoreReply)
+}
+
+// ExpireTurns is for a gateway, whose client can wait no longer. It ends the time of the stream's requests to a slot's
+// partition, up to the one whose turn has that number. Each gets its node's word, if the node gives that at once or is running it.
+func (c Caller) ExpireTurns(slot clustermap.Slot, number uint64) {
+	c.client.mu.Lock()
+	defer c.client.unlock()
+	key := keyOfQueue(noStream, unrouted)
+	if routes := c.client.router.routes; routes != nil {
+		key = keyOfQueue(c.stream, routes.partition(slot))
+	}
+	q := c.client.queues[key]
+	if q == nil {
+		return
+	}
+	for r := range q.requests.all {
+		if r.stream != c.stream {
+			continue
+		}
+		if r.turn.Number > number {
+			break
+		}
+		if r.expired = true; q.partition == unrouted {
+			q.giveUp(r, q.timeoutError(r), errOutOfTurn)
+		}
+	}
+	if q.partition == unrouted {
+		q.advance(now())
+	}
+}
+
+// dropCancelled gives up the requests whose context has ended.
+func (q *partitionQueue) dropCancelled(now instant) {
+	if !q.cancellable {
+		return
+	}
+	q.searchAt = now
+	for r := range q.requests.all {
+		q.searchAt += searchPause
+		if err := r.ctx.Err(); err != nil {
+			q.giveUp(r, err, errOutOfTurn)
+		}
+	}
+}
+
+func (q *partitionQueue) timeoutError(r *request) error {
+	err := ErrUnavailable + Error(" no node served the request within "+q.client.options.Timeout.String())
+	if r.expired {
+		err = ErrUnavailable + " no node served the request before its client might resend it"
+	}
+	last := q.lastError
+	if q.partition == unrouted {
+		last = q.client.router.lastError
+	}
+	if last == nil {
+		return err
+	}
+	return Error(fmt.Sprintf("%v (last error: %v)", err, last))
+}

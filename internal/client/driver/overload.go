@@ -1,0 +1,71 @@
+package driver
+
+import (
+	"cmp"
+	"time"
+)
+
+// This file handles refusals for overload. If every refused request came back, an overload would feed itself.
+
+const (
+	// A retry costs as much as retryPrice successes earn, and the budget saves up for savedRetries.
+	retryPrice   = 10
+	savedRetries = 20
+
+	// The wait after a refusal doubles from firstBackoff, up to maxBackoffDoublings times.
+	firstBackoff        = 50 * time.Millisecond
+	maxBackoffDoublings = 4
+)
+
+// outageAftermath is how long after an outage retries are not rationed. Its backlog overloads
+// the nodes for a while, although they can carry the load and every request can still be served.
+const outageAftermath = 15 * time.Second
+
+func (c *Client) noteOutage(now instant) {
+	c.patientUntil = now + outageAftermath
+	c.noteTrouble(now)
+}
+
+// backoffStream names the queues in which refused requests of no stream wait, so that new ones need not.
+const backoffStream streamID = 1<<48 - 1
+
+// A retryBudget keeps retries to a small share of the requests that succeed. The zero value is full.
+type retryBudget struct{ owed int }
+
+func (b *retryBudget) earn() { b.owed = max(b.owed-1, 0) }
+
+// spend reports whether a retry could be paid for.
+func (b *retryBudget) spend() bool {
+	if b.owed+retryPrice > savedRetries*retryPrice {
+		return false
+	}
+	b.owed += retryPrice
+	return true
+}
+
+// answerShed retries a request that a node had no time for, or gives up on it.
+// A doubtful one is always retried, since only its stored reply can end the doubt.
+func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
+	c := q.client
+	c.stats.Overloads++
+	switch {
+	case r.doom != nil || !r.doubtful && !c.options.Patient && now >= c.patientUntil && !c.retries.spend():
+		q.giveUp(r, refusal, refusal)
+	case r.stream == noStream && !q.key.backsOff():
+		q.remove(r)
+		backoff := c.queueFor(backoffStream, q.partition, now)
+		backoff.conn = cmp.Or(backoff.conn, q.conn)
+		backoff.add(r, now)
+		backoff.shed = true
+		backoff.setBack(r, refusal, now)
+		backoff.advance(now)
+	default:
+		q.shed = true
+		q.setBack(r, refusal, now)
+	}
+}
+
+// backoff returns the longest wait before the next round of a queue that was shed.
+func (q *partitionQueue) backoff() time.Duration {
+	return firstBackoff << min(max(q.setbacks-1, 0), maxBackoffDoublings)
+}

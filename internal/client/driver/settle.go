@@ -1,0 +1,108 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"time"
+)
+
+// A write in doubt can't always be sent again: it might then run for the first time behind a request that was given up,
+// or its node refuses it. If it takes data, the client settles it instead, by sending another command under its request ID.
+// Whichever of the two the log has first keeps the ID, and the other gets IDREUSED. So either the write never runs, even
+// if a copy is still on its way, or it has run, and sending it again only fetches its reply.
+
+// end fails a request that will not be sent again in its turn, unless it can be settled.
+// It then keeps its place, so that its context and time still end it and nothing of its stream passes it.
+func (q *partitionQueue) end(r *request, cause error) {
+	switch {
+	case !q.maySettle(r, cause):
+		q.fail(r, cause)
+	case r.stopSettling == nil:
+		var ctx context.Context
+		ctx, r.stopSettling = context.WithCancel(context.Background())
+		s := settlement{client: q.client, request: r, cause: cause, key: bytes.Clone(r.key), id: bytes.Clone(r.id), ownID: r.ownID}
+		s.fetch = newRepeat(r.wire, r.id, r.slot, r.commands)
+		s.fetch.guarded, s.fetch.inPieces = r.guarded, r.inPieces
+		go s.run(ctx)
+	}
+}
+
+func (q *partitionQueue) maySettle(r *request, cause error) bool {
+	if !r.doubtful || !r.taking.Takes || !r.scoped || r.inFlight || r.ctx.Err() != nil || q.client.options.RedisCluster {
+		return false
+	}
+	if code, isReply := cause.(Error); isReply && code.verdict() == rejected && !code.Is(ErrOutOfMemory) { //nolint:errorlint // Replies are never wrapped.
+		return false // the ID is of no use
+	}
+	now := now()
+	return !q.isOverdue(r, now) || q.mayOutlastTimeout(r, now)
+}
+
+// A settlement finds out what became of one write.
+type settlement struct {
+	client  *Client
+	request *request // may be used only under the mutex, and until the settlement's context ends
+	cause   error    // of its failure, if it has not run
+	key, id []byte
+	ownID   bool
+	fetch   *request
+}
+
+func (s *settlement) run(ctx context.Context) {
+	var reply Reply
+	err := s.askUntilAnswered(ctx)
+	hasRun := errors.Is(err, ErrIDReused)
+	if hasRun {
+		reply, err = s.client.await(ctx, s.fetch)
+	}
+	var long *LongReply
+	if !s.conclude(ctx, hasRun, reply, err) && errors.As(err, &long) {
+		long.Close()
+	}
+}
+
+// conclude ends the request, unless it has ended already.
+func (s *settlement) conclude(ctx context.Context, hasRun bool, reply Reply, err error) (concluded bool) {
+	s.client.mu.Lock()
+	defer s.client.unlock()
+	if ctx.Err() != nil {
+		return false
+	}
+	r, q := s.request, s.request.queue
+	if hasRun {
+		q.remove(r)
+		s.client.finish(r, reply, err)
+	} else {
+		q.fail(r, s.cause)
+	}
+	q.advance(now())
+	return true
+}
+
+// askUntilAnswered outlasts any outage. A node that has no room for another ID still says IDREUSED, once it has applied the write.
+func (s *settlement) askUntilAnswered(ctx context.Context) error {
+	for began := now(); ; time.Sleep(resumePause) {
+		switch err := s.ask(ctx); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, ErrUnknown), errors.Is(err, ErrUnavailable), errors.Is(err, ErrOverloaded):
+		case errors.Is(err, ErrOutOfMemory) && now()-began < s.client.options.Timeout:
+		default:
+			return err
+		}
+	}
+}
+
+// ask returns ErrIDReused if the write has run. A caller's own ID must stay usable for its retry, so
+// that is only looked up, by a block whose watch never holds and which is therefore not remembered.
+func (s *settlement) ask(ctx context.Context) error {
+	fence := Command{"ONCE", s.id, "EXISTS", s.key}
+	if s.ownID {
+		_, err := s.client.Do(ctx, fence...)
+		return err
+	}
+	_, err := s.client.Multi(ctx, Command{"IFUNCHANGED", s.key, int64(math.MaxInt64)}, fence)
+	return err
+}

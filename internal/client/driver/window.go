@@ -1,0 +1,111 @@
+package driver
+
+// Many callers share the connections to a node, and whatever is sent on one stands before all that follows. So a queue
+// keeps what exceeds its share of a connection's window, where that delays nobody else and is not in doubt if its
+// time ends.
+
+const (
+	// windowBytes is what a node takes on one connection before it pauses. Nobody may hold more of it than is
+	// left free, so the requests to a partition that is held leave room for the others.
+	windowBytes = 16 << 20
+	// leastShare is what a queue may have in flight however full the window is.
+	leastShare = 16 << 10
+	// mostBulkBytes ends the allowance of one bulk request to each partition.
+	mostBulkBytes = 4 * windowBytes
+)
+
+// A node serves one connection's requests to a partition in their order. Once it owes crowdedDebts, a stream
+// that takes turns has only turnLength in flight, or a few deep pipelines would stand before every other client.
+const crowdedDebts, turnLength = 1024, 16
+
+// A window counts the bytes of a connection's unanswered requests, even those that were given up.
+type window struct {
+	bytes int
+	// The rest is kept for a bulk connection only.
+	byPartition map[int]int
+	// waiting has the queues with a bulk request to send and nothing in flight, in order of arrival.
+	waiting   []queueKey
+	admitting bool // admitWaiting is about to run
+}
+
+func (w *window) add(partition, bytes int) {
+	w.bytes += bytes
+	if w.byPartition == nil {
+		return
+	}
+	if w.byPartition[partition] += bytes; w.byPartition[partition] == 0 {
+		delete(w.byPartition, partition)
+	}
+}
+
+// admits reports whether a partition may have another bulk request in flight.
+func (w *window) admits(partition int) bool {
+	if held := w.byPartition[partition]; held > 0 {
+		return held < windowBytes-w.bytes
+	}
+	return w.bytes < mostBulkBytes
+}
+
+// size is what a request counts for in a window. A check holds the place of its pop.
+func (r *request) size() int { return max(len(r.wire), r.checkedBytes) }
+
+// hasRoomFor reports whether a queue with requests in flight may add its next. If not, a reply has it look again.
+func (q *partitionQueue) hasRoomFor(r *request) bool {
+	c := q.conn
+	switch {
+	case q.inFlight >= q.window:
+		return false
+	case r.takesTurns && q.inFlight >= turnLength && c.owed.count >= crowdedDebts:
+		return false
+	case r.bulk:
+		return c.bulk && len(c.window.waiting) == 0 && c.window.admits(q.partition)
+	case c.bulk && q.bulky == 0 && r.weight == 0:
+		return false // it goes back to the main connection
+	}
+	return q.bytes < max(windowBytes-c.window.bytes, leastShare)
+}
+
+// beginRun chooses the connection of a queue with nothing in flight. If it returns false, the queue waits for room there.
+func (q *partitionQueue) beginRun(r *request, now instant) bool {
+	client := q.client
+	c := client.connFor(client.router.primary(q.partition), r.bulk)
+	q.routedIn = client.router.edition
+	if q.awaitsRoom && q.conn == c && !q.admitted {
+		return false
+	}
+	q.conn = c
+	q.noteProgress(now)
+	w := &c.window
+	q.awaitsRoom = r.bulk && !q.admitted && (len(w.waiting) > 0 || !w.admits(q.partition))
+	if q.awaitsRoom {
+		w.waiting = append(w.waiting, q.key)
+		c.scheduleAdmission()
+	}
+	return !q.awaitsRoom
+}
+
+// scheduleAdmission has the waiting queues look for room, but not at once: the caller may be in the middle of a change to one.
+func (c *conn) scheduleAdmission() {
+	if w := &c.window; len(w.waiting) > 0 && !w.admitting {
+		w.admitting = true
+		c.client.after(0, c.admitWaiting)
+	}
+}
+
+// admitWaiting lets go the queues for which there is room, or all if the connection has failed.
+func (c *conn) admitWaiting() {
+	w, now := &c.window, now()
+	w.admitting = false
+	waiting := w.waiting
+	w.waiting = nil
+	for _, key := range waiting {
+		switch q := c.client.queues[key]; {
+		case q == nil || !q.awaitsRoom || q.conn != c: // it has ended or moved on
+		case c.failed || w.admits(q.partition):
+			q.awaitsRoom, q.admitted = false, !c.failed
+			q.advance(now)
+		default:
+			w.waiting = append(w.waiting, key)
+		}
+	}
+}
