@@ -67,3 +67,10 @@ The failover test first took over a minute with go-redis, and 5.7 s with node-re
 
 What `CLUSTER SLOTS` or `SHARDS` say can't help: neither library asks in that time, and both send writes only to the one primary of a slot. Live nodes could force a reload by
 answering a harmless command with a false `MOVED` to themselves. That was not built: it would reorder a pipelining client's commands, and at 200 nodes every client would reload many times.
+
+## The driver and its public face
+
+The gateway used the public client, which had grown six methods that no other program could call. Connections, queues and routing are now `internal/client/driver`.
+
+Aliases for all types would have taken no code, but `go doc` shows neither the methods nor the fields of an alias, and it is the client's reference. So `client` has types of its own that forward.
+Only `Error` and `UnknownError` are aliases, since converting those would not reach an error that is wrapped. The driver takes a `Receiver` in place of a function, so that forwarding a callback allocates nothing.
