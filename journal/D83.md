@@ -12,7 +12,12 @@ A short disk now also starts freeing once garbage is an eighth of what is spare.
 
 **A regression,** found by a tester: with 16 MiB left, a trickle of `EXPIRE`s took each opening, and an `LTRIM` that would have ended the shortage got none. One that frees a mebibyte is no longer counted (`TestSmallRewritesDoNotShutOutATrimThatFreesMuch`). Other removals still share the ration.
 
-**Rejected.** Holding the writes, since a `DEL` would wait behind them. Refusing them like `SET`, since pops and `HDEL` are ways to make room.
+**Later,** a tester found such trims refused inside a block, or when the list's average hid what they free. Each command is now judged by itself, and trims of long lists have a quota of their own.
+
+Keys could not be expired to make room either: of 185,000 pipelined `EXPIRE key 5` on full disks of 700 MiB, 33,000 were admitted. An expiry that brings a key's end nearer now waits for the quota, for up to 2 s.
+All then ran, at about 6,500 a second. With values of 4 KB, or with another program's files on the disk, up to 3% of a batch still got an error (`TestExpiryThatFreesAFullDiskWaitsForTheQuota`).
+
+**Rejected.** Holding all such writes, since a `DEL` would wait behind them. Refusing them like `SET`, since pops and `HDEL` are ways to make room.
 
 **Limit.** Members are taken to be of their set's average size. If they are longer, the room falls faster, and the share with it.
 

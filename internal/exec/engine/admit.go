@@ -78,8 +78,8 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
-	rewritten, fits := e.rewriteFits(c, p)
-	if !fits {
+	rewritten := e.rewriteOf(c, p)
+	if rewritten.tooLarge || rewritten.overQuota {
 		return errRewritesRationed
 	}
 	if !e.rationID(c, p) {

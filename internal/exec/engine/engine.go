@@ -55,6 +55,7 @@ type Engine struct {
 	ledger    ledger
 	idRations idRations
 	rewrites  rewrites
+	trims     rewrites
 	warmPages warmPages
 	stats     Stats
 

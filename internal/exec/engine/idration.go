@@ -58,7 +58,7 @@ func (e *Engine) rationID(c *call.Call, p *values.Partition) bool {
 	if time.Since(rations.since) > e.retention {
 		*rations = idRations{since: time.Now(), names: rations.names}
 	}
-	spare, names := e.Room().Least(c.Backups).Spare, newNameBytes(c, p)
+	spare, names := e.diskSpace(c).spare, newNameBytes(c, p)
 	if names > 0 && rations.names+names > max(spare/namesShare, leastRation) || c.RequestID != nil && !rations.takeID(c, p, max(spare, leastRation)) {
 		return false
 	}
@@ -89,7 +89,7 @@ func newNameBytes(c *call.Call, p *values.Partition) (total int64) {
 	for i := range c.Commands {
 		var name []byte
 		switch cmd := &c.Commands[i]; {
-		case cmd.MaySetExpiry():
+		case cmd.MaySetExpiry() && !handler.ExpiresAtOnce(p, cmd):
 			name = cmd.KeyAt(0)
 			// An earlier command of a block may have changed the key.
 			if key, known := p.Summarize(name); i == 0 && known && (key.Type == values.TypeNone || key.ExpiresAt != 0) {

@@ -97,15 +97,18 @@ func (l *ledger) noteGrant(p *values.Partition, seq clustermap.Seq, raise int64)
 	}
 }
 
-// AwaitsDiskSpace reports whether a prepared write fits on the disks only once what
-// has been granted to others shows there, or proves to be unused. Ask again at each tick.
+// AwaitsDiskSpace reports whether a prepared write fits on the disks only once what has been granted to
+// others shows there or proves to be unused, or once old copies have been freed. Ask again at each tick.
 func (e *Engine) AwaitsDiskSpace(id clustermap.PartitionID, c *call.Call) (waits bool) {
 	defer survivePanic(id, func() { waits = false })
 	if c.Kind != call.Command || c.Decode() != nil {
 		return false
 	}
-	need, space := diskNeed(c, e.store.Partition(id)), e.diskSpace(c).forCall(c)
-	return need > 0 && need <= space && need > space-e.ledger.outstanding()
+	p := e.store.Partition(id)
+	if need, space := diskNeed(c, p), e.diskSpace(c).forCall(c); need > 0 {
+		return need <= space && need > space-e.ledger.outstanding()
+	}
+	return e.awaitsRewriteQuota(c, p)
 }
 
 // diskNeed is what a write is known to need. Below Level4 nothing would stop it, so the sizes of its keys must do.

@@ -21,6 +21,8 @@ const (
 	keptForFreeing = 16 << 20
 	// largestRewriteShare bounds one call, which may be larger than a ration.
 	largestRewriteShare = 4
+	// Trims of long lists have a smaller quota of their own, so that small rewrites cannot shut them out.
+	trimsShare = 4
 )
 
 // A tally is a count of bytes that fades.
@@ -39,21 +41,23 @@ type rewrites struct{ full, runningOut, last tally }
 
 // ration returns the tally for some room, how long that remembers, and the most that it may hold.
 // Each share leaves room for the other primaries that write to the disk.
-func (r *rewrites) ration(room call.Room) (_ *tally, memory time.Duration, most int64) {
-	kept := max((room.Spare-room.Growth)/2, keptForFreeing) // the first is where a disk is running out
-	if most = (room.Spare - kept) / 4; most >= leastRation {
+func (r *rewrites) ration(space diskSpace) (_ *tally, memory time.Duration, most int64) {
+	kept := max((space.spare-space.growth)/2, keptForFreeing) // the first is where a disk is running out
+	if most = (space.spare - kept) / 4; most >= leastRation {
 		return &r.full, 2 * time.Second, most // by then the writes show in every replica's room
 	}
-	if most = (room.Spare - keptForFreeing) / 8; most >= leastRation {
+	if most = (space.spare - keptForFreeing) / 8; most >= leastRation {
 		return &r.runningOut, time.Minute, most
 	}
-	return &r.last, time.Hour, max(room.Spare/8, leastRation)
+	return &r.last, time.Hour, max(space.spare/8, leastRation)
 }
 
 // A rewrite is what a call will cost once it is admitted.
 type rewrite struct {
 	tally *tally
 	bytes int64
+	// tooLarge says that the disks have no space for it, and overQuota that it comes too soon after others.
+	tooLarge, overQuota bool
 }
 
 func (r rewrite) spend() {
@@ -62,19 +66,35 @@ func (r rewrite) spend() {
 	}
 }
 
-// rewriteFits reports whether the disks have room for what a call that adds no data writes anew.
-func (e *Engine) rewriteFits(c *call.Call, p *values.Partition) (_ rewrite, fits bool) {
-	room := e.Room().Least(c.Backups)
-	if room.Growth >= 0 {
-		return rewrite{}, true
+// rewriteOf returns what a call that adds no data writes anew, if a disk is full.
+func (e *Engine) rewriteOf(c *call.Call, p *values.Partition) rewrite {
+	space := e.diskSpace(c)
+	if space.growth >= 0 {
+		return rewrite{}
 	}
-	bytes := handler.RewriteBytes(p, &c.Call)
+	estimate := handler.RewritesOf(p, &c.Call)
+	bytes := estimate.ByTrims + estimate.ByOthers
 	if c.RequestID != nil {
 		bytes -= briefReplyBytes // the ration of IDs bounds such small writes
 	}
 	if bytes <= 0 {
-		return rewrite{}, true
+		return rewrite{}
 	}
-	used, memory, most := e.rewrites.ration(room)
-	return rewrite{used, bytes}, used.fade(time.Now(), memory) < most && bytes <= max(room.Spare/largestRewriteShare, leastRation)
+	used, memory, most := e.rewrites.ration(space)
+	if estimate.ByOthers == 0 {
+		used, memory, most = e.trims.ration(space)
+		most /= trimsShare
+	}
+	return rewrite{used, bytes, bytes > max(space.spare/largestRewriteShare, leastRation), used.fade(time.Now(), memory) >= most}
+}
+
+// awaitsRewriteQuota has a command wait for the quota that brings its key's end nearer, since that is a way to free
+// a disk. Other rewrites are refused at once. They may come in floods, and the reads and deletes behind them would wait too.
+func (e *Engine) awaitsRewriteQuota(c *call.Call, p *values.Partition) bool {
+	if len(c.Commands) != 1 || !c.Commands[0].Spec.Is(command.SetsExpiry) || !e.rewriteOf(c, p).overQuota {
+		return false
+	}
+	moment, ok := handler.ExpiryOf(p, &c.Commands[0])
+	key, _ := p.Summarize(c.Commands[0].Key)
+	return ok && (key.ExpiresAt == 0 || moment < key.ExpiresAt)
 }

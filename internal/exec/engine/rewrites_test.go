@@ -84,11 +84,41 @@ func TestSmallRewritesDoNotShutOutATrimThatFreesMuch(t *testing.T) {
 	n, room := newNode(t, engine.Options{}), call.Room{Growth: -64 << 20, Spare: 14 << 20}
 	n.do("SET {t}session " + strings.Repeat("x", 3000) + " EX 100")
 	n.fill("RPUSH", "{t}log", 3000, func(int) []string { return words(strings.Repeat("x", 1000)) })
+	n.do("RPUSH {t}uneven " + strings.Repeat("x", 2<<20))
+	n.fill("RPUSH", "{t}uneven", 3000, func(int) []string { return words("1") })
 	n.countAdmitted("EXPIRE {t}session 100", room, 5000)
-	if n.countAdmitted("LTRIM {t}log 1 -1", room, 2) == 2 {
-		t.Error("trims that free next to nothing are not rationed")
+	if !n.admits("LTRIM {t}uneven 1 -1", room) {
+		t.Error("a trim that frees one element of 2 MiB was refused")
 	}
-	if !n.admits("LTRIM {t}log -10 -1", room) {
-		t.Error("a trim that frees 3 MB was refused")
+	if n.countAdmitted("LTRIM {t}log 1 -1", room, 1000) == 1000 {
+		t.Error("trims that free next to nothing have no quota")
+	}
+	for _, line := range []string{"LTRIM {t}log -10 -1", "LTRIM {t}log -10 -1; LLEN {t}log"} {
+		if !n.admits(line, room) {
+			t.Errorf("%s frees 3 MB, and was refused", line)
+		}
+	}
+}
+
+func TestExpiryThatFreesAFullDiskWaitsForTheQuota(t *testing.T) {
+	n, full := nodeWithLongRecords(t), call.Room{Growth: -64 << 20, Spare: 2 << 20}
+	n.countAdmitted("EXPIRE {t}s 2000", full, 5000)
+	for line, want := range map[string]string{
+		"EXPIRE {t}h 5000": "waits", "EXPIRE {t}s 10": "waits", fmt.Sprint("PEXPIREAT {t}s ", n.now+1): "waits",
+		"EXPIRE {t}h 0": "runs", "PEXPIREAT {t}s 1": "runs",
+		"EXPIRE {t}s 1000": "is refused", "EXPIRE {t}s soon": "is refused", "HDEL {t}h old": "is refused",
+	} {
+		c, got := n.prepare(payloadOf(n, line)), "is refused"
+		c.Backups = &full
+		n.onCore(func() {
+			if n.engine.AwaitsDiskSpace(testPartition, c) {
+				got = "waits"
+			} else if n.engine.Admit(testPartition, c, n.now, &call.Reply{}) {
+				got = "runs"
+			}
+		})
+		if got != want {
+			t.Errorf("%s %s, but should be one that %s", line, got, want)
+		}
 	}
 }

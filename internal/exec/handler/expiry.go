@@ -20,18 +20,37 @@ var (
 	atMillisecond  = timeUnit{1, true}
 )
 
+// expiryUnits has the commands that only set an expiry.
+var expiryUnits = map[string]timeUnit{"expire": inSeconds, "pexpire": inMilliseconds, "expireat": atSecond, "pexpireat": atMillisecond}
+
 func init() {
+	for name, unit := range expiryUnits {
+		bind(handlers{name: func(c *run) { expire(c, unit) }})
+	}
 	bind(handlers{
-		"expire":      func(c *run) { expire(c, inSeconds) },
-		"pexpire":     func(c *run) { expire(c, inMilliseconds) },
-		"expireat":    func(c *run) { expire(c, atSecond) },
-		"pexpireat":   func(c *run) { expire(c, atMillisecond) },
 		"ttl":         func(c *run) { timeToLive(c, inSeconds) },
 		"pttl":        func(c *run) { timeToLive(c, inMilliseconds) },
 		"expiretime":  func(c *run) { timeToLive(c, atSecond) },
 		"pexpiretime": func(c *run) { timeToLive(c, atMillisecond) },
 		"persist":     persist,
 	})
+}
+
+// ExpiryOf returns the moment that a command asks for, by the partition's time, if it only sets an expiry.
+func ExpiryOf(p *values.Partition, cmd *command.Command) (moment int64, ok bool) {
+	unit, ok := expiryUnits[cmd.Spec.Name]
+	if !ok {
+		return 0, false
+	}
+	c := run{Scope: &Scope{Partition: p, Now: p.Time()}, spec: cmd.Spec, args: cmd.Args}
+	moment = c.moment(2, unit, math.MinInt64)
+	return moment, c.ok()
+}
+
+// ExpiresAtOnce reports whether a command only sets an expiry that has passed, and so deletes its key.
+func ExpiresAtOnce(p *values.Partition, cmd *command.Command) bool {
+	moment, ok := ExpiryOf(p, cmd)
+	return ok && moment <= p.Time()
 }
 
 // moment parses argument i, which must be least or more, into Unix milliseconds.

@@ -7,12 +7,14 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// RewriteBytes estimates what a call that adds no data still writes, and the disk holds until it has freed the old copies.
-// It leaves out what jobs write, which the grant covers. It is 0 for a call that only deletes whole keys, or finds none.
-func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
-	if len(c.Commands) == 1 && trimsMuch(p, &c.Commands[0]) {
-		return 0
-	}
+// Rewrites estimates what a call that adds no data still writes, and the disk holds until it has freed the old copies.
+type Rewrites struct {
+	// ByTrims is for trims of long lists, which may free far more than their elements' average size shows.
+	ByTrims, ByOthers int64
+}
+
+// RewritesOf leaves out what jobs write, which the grant covers. It is zero for a call that only deletes whole keys, or finds none.
+func RewritesOf(p *values.Partition, c *command.Call) (rewrites Rewrites) {
 	scope := &Scope{Partition: p}
 	if len(c.Streaming) > 0 && len(c.Streaming) <= mostForecast {
 		scope.Tx = p.Read()
@@ -21,36 +23,42 @@ func RewriteBytes(p *values.Partition, c *command.Call) (total int64) {
 	var last []byte // a call writes each record once
 	for i := range c.Commands {
 		cmd, found := &c.Commands[i], false
-		if !cmd.Changes() || onlyDeletes(cmd) {
+		mayFreeMuch, freesMuch := trimsMuch(p, cmd)
+		if !cmd.Changes() || onlyDeletes(cmd) || ExpiresAtOnce(p, cmd) || freesMuch {
 			continue
+		}
+		total := &rewrites.ByOthers
+		if mayFreeMuch {
+			total = &rewrites.ByTrims
 		}
 		for name := range cmd.Keys() {
 			record, spread := p.RewriteBytes(name, cmd.MaySetExpiry() || cmd.Renames())
 			switch {
 			case record == 0 && found:
-				total += int64(len(name)) // a move creates its destination
+				*total += int64(len(name)) // a move creates its destination
 			case last == nil || !bytes.Equal(name, last):
-				total += record
+				*total += record
 			}
 			if spread && !found {
-				total += scope.removalBytes(cmd, name)
+				*total += scope.removalBytes(cmd, name)
 			}
 			last, found = name, found || record > 0
 		}
 	}
-	return total
+	return rewrites
 }
 
-// trimsMuch reports whether a command frees so much of a list that the data bounds a flood of them, as it does deletes.
-func trimsMuch(p *values.Partition, cmd *command.Command) bool {
+// trimsMuch reports whether a command may free so much of a list that the data bounds a flood of them, as it does deletes,
+// and whether that is likely.
+func trimsMuch(p *values.Partition, cmd *command.Command) (may, likely bool) {
 	const much = 1 << 20
 	if cmd.Spec.Name != "ltrim" {
-		return false
+		return false, false
 	}
 	list, _ := p.Summarize(cmd.Key)
 	start, _ := parseInteger(cmd.Args[2])
 	stop, _ := parseInteger(cmd.Args[3])
-	return list.Part(list.Elements-clampSpan(start, stop, list.Elements).len()).Bytes >= much
+	return list.Bytes >= much, list.Part(list.Elements-clampSpan(start, stop, list.Elements).len()).Bytes >= much
 }
 
 func onlyDeletes(cmd *command.Command) bool {

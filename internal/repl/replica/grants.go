@@ -14,7 +14,8 @@ import (
 func (r *replica) awaitsDiskSpace(p pending) bool {
 	h, c := r.host, p.Call
 	c.DiskNeed, c.Stops = p.diskNeed, p.stops
-	if c.DiskNeed == 0 && len(c.Streaming) == 0 || h.now-p.arrived >= h.tuning.Hold/2 {
+	onlyAdds := c.MayGrow && c.DiskNeed == 0 && len(c.Streaming) == 0 // like most writes, which are spared the question
+	if onlyAdds || h.now-p.arrived >= h.tuning.Hold/2 {
 		return false
 	}
 	c.Backups = r.followersRoom()

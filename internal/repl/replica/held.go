@@ -37,7 +37,7 @@ const (
 	notLoaded
 	noMemory
 	noReplyMemory
-	// noDiskSpace lasts while the space that a write needs has been granted to others.
+	// noDiskSpace lasts while the space that a write needs has been granted to others, or is being freed.
 	noDiskSpace
 	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
 	awaitsEarlier

@@ -50,6 +50,7 @@ func (p *testPrimary) ReplyBytes(clustermap.PartitionID, *call.Call) int64 {
 	return int64(p.replyBytes)
 }
 
+func (*testPrimary) AwaitsDiskSpace(clustermap.PartitionID, *call.Call) bool            { return false }
 func (*testPrimary) NeedsTime(clustermap.PartitionID, *call.Call) bool                  { return false }
 func (*testPrimary) Admit(clustermap.PartitionID, *call.Call, int64, *call.Reply) bool  { return true }
 func (*testPrimary) Recall(clustermap.PartitionID, *call.Call, int64, *call.Reply) bool { return false }

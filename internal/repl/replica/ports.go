@@ -74,8 +74,8 @@ type Machine interface {
 	// Admit decides whether a call may be logged. If not, it has put the refusal,
 	// such as OOM, in reply. If so, it may have set the call's Grant.
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
-	// AwaitsDiskSpace precedes Admit for a prepared write that has a DiskNeed or [command.Call.Streaming] commands. It
-	// reports whether that must wait for space that others have been granted, and must then be asked again at each tick.
+	// AwaitsDiskSpace reports whether a prepared write that Admit would refuse will soon have disk space.
+	// It must then be asked again at each tick.
 	AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other
 	// calls are served even while the node does not know the time, with a now of zero.

@@ -17,9 +17,9 @@ const (
 // isLarge marks a write that needs a grant to itself.
 func (op *operation) isLarge() bool { return op.node.plan.smallGrants && op.id%5 == 0 }
 
-func (s *store) AwaitsDiskSpace(p clustermap.PartitionID, _ *call.Call) bool {
+func (s *store) AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool {
 	s.mustBeIdle(p)
-	return s.chance(0.2)
+	return c.DiskNeed > 0 && s.chance(0.2)
 }
 
 // grantFor raises the grant for a write that has exceeded it, and answers a stop.
