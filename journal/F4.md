@@ -1,15 +1,43 @@
-# F4: wrong clocks on most machines win at a start
+# F4: wrong clocks on most machines won at a start
 
-Found by a review. If all nodes start together and most machines' clocks are a year ahead, the cluster takes that time, and keys expire for good.
+Found by a review. If all nodes started together and most machines' clocks were a year ahead, the cluster took that time, and keys expired for good.
 
-**After a reboot it cannot be told from a right clock.** Stop a cluster, wait a year, and start it. Every disk and every clock is then exactly as in the fault. That cluster must expire its keys,
-and must not serve a lock or a session that ended months ago. Only the operator knows which happened, and asking after every long stop would make an unattended restart refuse ordinary work.
+## The wrong argument
 
-A review found one case that could be told: the machines keep running, and only the nodes stop. The kernel's time since boot then shows that no year has passed.
-It is not used, because stopping the nodes, setting the clocks and starting again is also how an operator makes the cluster take a leap that is right. Refusing that needs another way to say so,
-and would not help against the usual cause, a wrong hardware clock at boot. One right clock among wrong ones proves nothing either: a machine without a battery resumes from the time at which it stopped.
+This page used to say that a year's leap can't be told from a year's outage, and that asking would make an unattended restart refuse ordinary work. It also knew that a kernel which has not rebooted can tell, and did not use that,
+because stopping all nodes was the operator's way to take a leap. But a new command can be that way, and an outage of over a day is no ordinary restart.
 
-The rest of what can be known is used. While any node runs, it keeps the time on its monotonic clock, a step is waited out for `--id-retention`, and one of over 30 days is not followed.
-A minority of clocks never decides (A2). The shipped units wait until the clock is synchronised (E6). Once the clocks are put right the cluster works again (B8).
+## The fix
 
-**Tests.** `TestLeapForwardIsFollowedOnlyWhenAllNodesHaveStopped`, `TestClocksStepOnEveryMachine`.
+Each node notes the cluster's time in its folder, with the boot ID and the kernel's clocks since boot (`node/timenote.go`). It does so when the time is set, each minute, and when the note has drifted by 250 ms, all off the write path.
+A starting node passes that on with its vote, and the controllers' leader judges (`clock/start.go`).
+
+| the nodes remember | the leader |
+| --- | --- |
+| A kernel has kept the time, and most clocks show it | Goes on in the same epoch, with no commit |
+| Most kernels have kept it, and the clocks are ahead | Goes on as if the nodes had never stopped: the step is waited out, or is a leap |
+| Most kernels have kept it, and the clocks are behind | Follows at once, as before, but with a measured step |
+| Too few kernels have kept it, and the clocks differ | Asks |
+| Only the last time noted, up to a day ago, or in the future | Takes the clocks' time. A step back is recorded, so that its return is no leap |
+| Only that, and over a day ago | Asks |
+
+While it asks, the cluster has no time, a mode that existed for clocks that disagree. Setting the clocks right ends it, and so does `tallow clock accept`, which holds only for the time that the command saw.
+
+| rejected | why |
+| --- | --- |
+| A restarted node uses its own note, as a running one uses its clock | A virtual machine that was paused has a kernel that missed the pause. Starting first, it would give all the others a stale time, and one wrong machine must never decide |
+| The time since boot as it is | A time daemon slews that too, by up to a tenth. The note has the raw clock beside it, and the slew is taken out as in a running node |
+| Notes of earlier epochs count | A step back that they missed would look like another, and its measure would age keys |
+| The note beside the log's mark, outside the folder | A new container would lose it, and the last time noted matters most after a reboot |
+
+No message or log entry changes its meaning. A leader of release 0.2 skips the new field, and decides as it did.
+
+## What remains
+
+After a reboot of all machines, clocks that are ahead by under a day are taken, and keys age by that much. The disks and clocks are then exactly those of a power cut of that length, which must need no operator.
+Any lower limit only moves the line. The same holds with no note of the present epoch, as in the first start on folders of release 0.2, and on macOS every start counts as a reboot.
+
+A step forward of up to 30 days that lasts for `--id-retention` is followed, across a restart on the same kernels too. A pause of all virtual machines looks the same, and then the step is right.
+The price is in that case: nodes that restart after such a pause now run behind until it has been waited out or accepted, as running nodes always did.
+
+**Tests.** `clock.TestStartIsJudgedByWhatTheNodesRemember`, `faults.TestClocksLeapWhileAllNodesAreStopped`. The simulator fails any stamp that is a year ahead while every node has a note.

@@ -24,6 +24,7 @@ import (
 //	node.json  whose it is, and in what format
 //	node.copy  the same, in case that is damaged
 //	map        a recent cluster map, and which process saved it
+//	time       the cluster's time, as last noted
 //	lock       held while a node runs
 //	crash      the trace of the last run, if it panicked
 //	log/       the shared log
@@ -35,6 +36,7 @@ const (
 	identityFile = "node.json"
 	identityCopy = "node.copy"
 	mapFile      = "map"
+	timeFile     = "time"
 	lockFile     = "lock"
 	crashFile    = "crash"
 	logDir       = "log"

@@ -61,6 +61,7 @@ type Node struct {
 	updatedAt  atomic.Pointer[time.Time] // when the controllers last spoke
 
 	allLinks   atomic.Pointer[[]*link] // for use off the core
+	timeSet    chan struct{}           // says that the Host has taken up a new epoch of the time
 	timeAtTick atomic.Int64            // the Host's, for use off the core
 
 	// life ends when the node stops, and tasks are what it then waits for.
@@ -83,7 +84,7 @@ type Node struct {
 func Run(ctx context.Context, config Config) error {
 	n := &Node{
 		config: config, budget: divideMemory(config.Memory), cpu: cpu.NewMeter(), logger: config.Logger.With("node", config.Name),
-		syncTimes: newSyncHistogram(), failed: make(chan error, 1),
+		syncTimes: newSyncHistogram(), failed: make(chan error, 1), timeSet: make(chan struct{}, 1),
 		links: map[clustermap.NodeID]*link{}, dialers: map[clustermap.Member]context.CancelFunc{},
 	}
 	var err error
@@ -188,6 +189,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	serverConfig.BufferBytes, serverConfig.Host = n.budget.clients, n.loop
 	tuning.TailBytes, tuning.WindowBytes = int(n.budget.tail), int(n.budget.window)
 	n.server = server.New(serverConfig, n)
+	note := n.loadTimeNote()
 
 	n.OnCore(func() {
 		ports := corePorts{n}
@@ -198,12 +200,14 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 			Log: n.log, Machine: n.auditor, Network: ports, Controllers: ports, Clients: ports, Copies: n.copier,
 		}})
 		n.host.NoteSleep(n.timeAsleep())
+		n.recallTime(note)
 		n.adoptMap(first)
 		n.noteFlush(n.store.Found())
 		n.tick()
 	})
 	n.tasks.Go(func() { n.keepTime(life) })
 	n.tasks.Go(func() { n.correctClock(life) })
+	n.tasks.Go(func() { n.keepTimeNoted(life) })
 	n.tasks.Go(func() { n.examineSelf(life) })
 	n.tasks.Go(func() { n.governMemory(life) })
 	n.tasks.Go(func() { hugepages.KeepAhead(life) })

@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -47,13 +44,13 @@ func (n *Node) noteClockErrors() {
 	n.host.NoteSlew(n.timeGained())
 }
 
-// timeAsleep reads its clocks in the order in which a pause between them can only make the result too small.
+// timeAsleep can only come out too small, since the clock with sleep is read first.
 func (n *Node) timeAsleep() time.Duration {
-	var all, awake unix.Timespec
-	if err := errors.Join(unix.ClockGettime(clockWithSleep, &all), unix.ClockGettime(clockWithoutSleep, &awake)); err != nil {
+	now, err := readUptime()
+	if err != nil {
 		n.fail(err)
 	}
-	return time.Duration(all.Nano() - awake.Nano())
+	return now.WithSleep - now.Awake
 }
 
 func (n *Node) every(ctx context.Context, interval time.Duration, tick func()) {
@@ -82,7 +79,13 @@ func (n *Node) tickHost(diskStalled bool) {
 func (n *Node) noteTime(told control.ClusterTime) {
 	n.noteClockErrors()
 	n.host.SetTime(time.Since(n.started))
-	n.host.NoteTime(told)
+	knew := n.host.Now() != 0
+	if n.host.NoteTime(told); !knew && n.host.Now() != 0 {
+		select {
+		case n.timeSet <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // clockSkew returns how many seconds the machine's clock is ahead of the cluster's time.

@@ -19,7 +19,7 @@ const (
 	patience      = 2 * time.Second
 	countInterval = 100 * time.Millisecond
 	// maxStep is the most, in milliseconds, by which even a majority can move the time forward. More is likelier a
-	// bad time server than a long sleep, and would expire nearly every key. Stopping every node accepts it.
+	// bad time server than a long sleep, and would expire nearly every key. An operator can accept it.
 	maxStep = 30 * 24 * 3600 * 1000
 )
 
@@ -41,6 +41,7 @@ type Keeper struct {
 	// proposed is the offset of the next epoch, once Count has asked for one.
 	proposed *int64
 	dispute  dispute
+	accepted *Acceptance
 }
 
 // dispute is another offset that most machines' clocks show. The zero value is none.
@@ -110,7 +111,12 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 	k.nextCount = now.Add(countInterval)
 	poll := k.poll(now, m)
 	walls, agreed := majorityTime(poll.walls, poll.machines)
-	k.known = k.known && len(poll.walls) > 0 // so stopping all nodes is enough to start afresh
+	k.known = k.known && len(poll.walls) > 0 // this one machine's clock is not enough to go on from
+	k.checkAcceptance(now, poll)
+	if !k.known && len(poll.kept) == 0 {
+		k.confirmed, k.dispute = false, dispute{}
+		return k.start(m, poll)
+	}
 	k.learnFromNodes(now, poll)
 	k.confirmed = agreed && k.confirms(walls, poll)
 	switch {
@@ -118,12 +124,13 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 		k.dispute = dispute{}
 	case k.confirmed:
 		k.known, k.offset, k.dispute = true, walls, dispute{}
-	case !k.known && len(poll.kept) == 0:
-		return k.propose(walls, 0) // no running node has the time
+		if k.accepted != nil && m.Clock.SetBack != 0 && m.Level >= clustermap.Level4 {
+			return &clustermap.ClockChange{Settles: true}
+		}
 	case !k.known:
 	case k.dispute.since.IsZero() || !control.ClocksAgree(walls, k.dispute.offset):
 		k.dispute = dispute{walls, now}
-	case !now.Before(k.followAt(m)) && !isLeap(k.step(), m):
+	case k.accepted != nil || !now.Before(k.followAt(m)) && !isLeap(k.step(), m):
 		return k.propose(walls, walls-k.offset)
 	}
 	return nil

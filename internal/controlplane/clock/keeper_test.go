@@ -24,12 +24,15 @@ type rig struct {
 	keeper *Keeper
 	kept   time.Duration // by the nodes
 	delay  time.Duration // of their reports
+	// noted is the time and epoch at which the nodes stopped, and recalls has its error for those that have not rebooted.
+	noted   control.TimeMemory
+	recalls map[int]time.Duration
 }
 
 // newRig has one node for each letter, which names its machine.
 func newRig(t *testing.T, machines string) *rig {
 	r := &rig{t: t, now: time.UnixMilli(1_800_000_000_000), kept: unknown}
-	r.m = &clustermap.Map{IDRetention: retention, Partitions: make([]*clustermap.Partition, 1)}
+	r.m = &clustermap.Map{Level: clustermap.NewestLevel, IDRetention: retention, Partitions: make([]*clustermap.Partition, 1)}
 	for i, machine := range machines {
 		r.m.Nodes = append(r.m.Nodes, &clustermap.Node{ID: clustermap.NodeID(i + 1), Name: strconv.Itoa(i), Machine: string(machine)})
 	}
@@ -46,6 +49,11 @@ func (r *rig) run(span time.Duration, clocks ...time.Duration) {
 			reading := control.ClockReading{Wall: sent.Add(clock).UnixMilli(), Keeper: r.keeper.id(), Echo: r.keeper.elapsed(sent)}
 			if r.kept != unknown {
 				reading.Kept, reading.Epoch = sent.Add(r.kept).UnixMilli(), r.m.Clock.Epoch
+			} else {
+				reading.Memory = r.noted
+				if kept, sameKernel := r.recalls[i]; sameKernel {
+					reading.Memory.Now = sent.Add(kept).UnixMilli()
+				}
 			}
 			if clock != silent {
 				r.keeper.Hear(r.now, r.m, &control.Report{From: r.m.Nodes[i].Member(), Clock: reading})
@@ -157,7 +165,7 @@ func TestSecondStepWaitsItsOwnTime(t *testing.T) {
 	r.expect(0, day)
 }
 
-func TestLeapForwardIsFollowedOnlyWhenAllNodesHaveStopped(t *testing.T) {
+func TestLeapForwardIsFollowedOnlyWhenAccepted(t *testing.T) {
 	r := newRig(t, "abc")
 	r.runAll(time.Second, 0)
 	r.runAll(10*retention, year)
@@ -165,8 +173,10 @@ func TestLeapForwardIsFollowedOnlyWhenAllNodesHaveStopped(t *testing.T) {
 	if !r.keeper.Status(r.now, r.m).Leap {
 		t.Error("the status hides the leap")
 	}
-	r.runAll(5*time.Second, silent)
-	r.kept = unknown
+	r.stop(5*time.Second, 0, 1, 2)
+	r.runAll(10*retention, year)
+	r.expect(0, 0)
+	r.accept(nil)
 	r.runAll(time.Second, year)
 	r.expect(year, 0)
 }

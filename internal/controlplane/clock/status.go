@@ -15,6 +15,15 @@ type Status struct {
 	Unknown bool `cbor:",omitempty"`
 	// Heard counts the machines that vote, of all Machines.
 	Heard, Machines int
+	// Untold counts the nodes that are heard, and don't have the time.
+	Untold int `cbor:",omitempty"`
+	// Shown is the time of most of the machines that are heard, in Unix milliseconds, or zero if they differ.
+	Shown int64 `cbor:",omitempty"`
+	// Followed says that the cluster has that time.
+	Followed bool `cbor:",omitempty"`
+	// Doubt is why that is not taken while the time is Unknown. It is Gap milliseconds ahead of what the nodes remember.
+	Doubt Doubt `cbor:",omitempty"`
+	Gap   int64 `cbor:",omitempty"`
 	// Outvoted lists the machines whose clocks differ from most, or else from the cluster's time.
 	Outvoted []Error `cbor:",omitempty"`
 	// Step is how many milliseconds most clocks are ahead of the cluster's time. It is
@@ -33,8 +42,16 @@ type Error struct {
 // Status describes the clocks as last counted.
 func (k *Keeper) Status(now time.Time, m *clustermap.Map) Status {
 	poll := k.poll(now, m)
-	status := Status{Unknown: !k.known, Heard: len(poll.walls), Machines: poll.machines}
+	status := Status{Unknown: !k.known, Heard: len(poll.walls), Machines: poll.machines, Untold: poll.untold}
+	shown, agreed := poll.shown()
+	if agreed {
+		status.Shown, status.Followed = shown+k.elapsed(now), k.known && control.ClocksAgree(shown, k.offset)
+	}
 	if !k.known {
+		if agreed && len(poll.kept) == 0 {
+			v := judge(shown, poll, m.Clock)
+			status.Doubt, status.Gap = v.doubt, v.gap
+		}
 		return status
 	}
 	step := k.step()

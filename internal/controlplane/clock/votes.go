@@ -40,10 +40,20 @@ type poll struct {
 	walls  []int64
 	// kept has, in order, the time of each machine that knows the cluster's.
 	kept []int64
+	// untold counts the nodes that are heard, and don't know it.
+	untold int
+	// recalled has, in order, the time that each machine's kernel has kept for a node that has just started.
+	recalled []int64
+	// last is the offset that would show the latest time that such a node has noted, if any has.
+	last *int64
 }
+
+// shown returns the time of most of the machines that are heard, however few those are.
+func (p poll) shown() (offset int64, agreed bool) { return majorityTime(p.walls, len(p.walls)) }
 
 func (k *Keeper) poll(now time.Time, m *clustermap.Map) poll {
 	machines, wallOf, keptOf := map[string]bool{}, map[string]int64{}, map[string]int64{}
+	recalledOf, untold, last := map[string]int64{}, 0, int64(0)
 	for i, node := range m.Nodes {
 		if node.Removed {
 			continue
@@ -60,9 +70,19 @@ func (k *Keeper) poll(now time.Time, m *clustermap.Map) poll {
 		keepHighest(wallOf, voter, v.wall())
 		if v.Kept != 0 && v.Epoch == k.epoch {
 			keepHighest(keptOf, voter, v.Kept-v.elapsed)
+			continue
+		}
+		if untold++; v.Memory.Epoch == k.epoch {
+			if last = max(last, v.Memory.Last); v.Memory.Now != 0 {
+				keepHighest(recalledOf, voter, v.Memory.Now-v.elapsed)
+			}
 		}
 	}
-	return poll{machines: len(machines), wallOf: wallOf, walls: sortedValues(wallOf), kept: sortedValues(keptOf)}
+	p := poll{machines: len(machines), wallOf: wallOf, walls: sortedValues(wallOf), kept: sortedValues(keptOf), untold: untold, recalled: sortedValues(recalledOf)}
+	if last != 0 {
+		p.last = new(last - k.elapsed(now))
+	}
+	return p
 }
 
 // keepHighest keeps, of the votes of one machine's nodes, the one that was least delayed.

@@ -194,6 +194,9 @@ func (c *Core) FromAdmin(now time.Time, id LinkID, request *AdminRequest) {
 	if c.leader != nil && request.Rebuild {
 		c.leader.forcedUntil = now.Add(refoundPermit)
 	}
+	if c.leader != nil && request.AcceptClocks != nil {
+		c.leader.keeper.Accept(request.AcceptClocks)
+	}
 	if c.leader != nil && request.Order != nil {
 		c.leader.orders = append(c.leader.orders, pendingOrder{id, request})
 		return

@@ -86,6 +86,8 @@ type AdminRequest struct {
 	Refound bool
 	// Rebuild has a leader that lacks the nodes' map go on with the offers that it has.
 	Rebuild bool
+	// AcceptClocks has the leader take the machines' time.
+	AcceptClocks *clock.Acceptance `cbor:",omitempty"`
 	// Shown replaces any controller's note of what an operator was last shown of a recovery.
 	Shown *Showing `cbor:",omitempty"`
 }

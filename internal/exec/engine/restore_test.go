@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func (n *node) setRestore(attempt uint64) {
@@ -155,19 +153,17 @@ func (n *node) listVersion() uint64 {
 	return version
 }
 
-func TestOpenBugForcedRecoveryWithNoTimeLeapsPastALaterRestore(t *testing.T) {
-	n, next := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+// `tallow recover` gets the time first. An entry that has none all the same must still pass every lost version.
+func TestForcedRecoveryWithNoTimeReusesNoVersion(t *testing.T) {
+	n := newNode(t, engine.Options{})
 	n.restoreList()
+	before := n.listVersion()
 	write := n.nextEntry(n.block([]string{"RPUSH", "list", "b"}).AppendPayload(nil))
 	write.Epoch, write.Time = write.Epoch.NextGeneration(), 0
 	n.apply(write, nil)
-	next.now = n.now + 10_000
-	next.restoreList()
-	var symptom error
-	if forced, restored := n.listVersion(), next.listVersion(); restored < forced {
-		symptom = fmt.Errorf("versions fell from %d to %d", forced, restored)
+	if forced := n.listVersion(); forced < before+1<<40 {
+		t.Errorf("versions rose only from %d to %d", before, forced)
 	}
-	knownbug.Expect(t, "B37", symptom)
 }
 
 func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {

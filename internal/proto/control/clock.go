@@ -26,6 +26,17 @@ type ClockReading struct {
 	Sent   int64    `cbor:"4,keyasint,omitempty"`
 	Keeper KeeperID `cbor:"5,keyasint,omitempty"`
 	Echo   int64    `cbor:"6,keyasint,omitempty"`
+	// Memory is sent until the node has first been told the time.
+	Memory TimeMemory `cbor:"7,keyasint,omitzero"`
+}
+
+// TimeMemory is what a node that has just started knows of the cluster's time in Epoch.
+type TimeMemory struct {
+	Epoch clustermap.Version `cbor:"1,keyasint,omitempty"`
+	// Last is the time that its folder last noted.
+	Last int64 `cbor:"2,keyasint,omitempty"`
+	// Now adds what its kernel has counted since. It is zero after a reboot.
+	Now int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ClusterTime answers a ClockReading with the time that most machines have confirmed.

@@ -17,6 +17,8 @@ type clock struct {
 	offset int64
 	lead   int64
 	toldAt int64 // when offset was last set, on the monotonic clock
+	// memory counts until the first epoch. If it has a Now, offset keeps that running.
+	memory control.TimeMemory
 
 	// keeper last told the time, and its monotonic clock is at least keeperAhead ahead of this node's.
 	keeper      control.KeeperID
@@ -55,6 +57,12 @@ func (h *Host) Now() int64 {
 // ClockLead returns the milliseconds by which most machines' clocks are ahead of Now
 // while the cluster waits to follow them. Their clients may date request IDs by either.
 func (h *Host) ClockLead() int64 { return h.clock.lead }
+
+// Recall takes what the node's folder remembers of the time. That is only passed on to the controllers,
+// since one machine's word is not enough. Call it once, after the first NoteSleep.
+func (h *Host) Recall(memory control.TimeMemory) {
+	h.clock.memory, h.clock.offset = memory, h.offsetOf(memory.Now)
+}
 
 // NoteSleep takes the total time for which the machine has been suspended. That time has
 // truly passed, though the monotonic clock misses it, so it is counted without a vote.
@@ -133,6 +141,11 @@ func (h *Host) readClocks() control.ClockReading {
 	reading := control.ClockReading{Kept: h.Now(), Epoch: c.epoch, Sent: now, Keeper: c.keeper, Echo: now + c.keeperAhead}
 	if c.wall != 0 {
 		reading.Wall = c.wall + now
+	}
+	if c.epoch == 0 {
+		if reading.Memory = c.memory; c.memory.Now != 0 {
+			reading.Memory.Now = c.offset + now
+		}
 	}
 	return reading
 }

@@ -106,7 +106,7 @@ func TestWrongClockAtARestartExpiresNothing(t *testing.T) {
 		for _, p := range append([]*process{wrong}, r.Controllers...) {
 			r.inject(p, inject.Faults{ClockOffset: year})
 		}
-		r.KillAll()
+		r.rebootAll()
 		for _, p := range append([]*process{wrong, r.Nodes[1]}, r.Controllers...) {
 			p.Start()
 		}

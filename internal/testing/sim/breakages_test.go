@@ -111,6 +111,12 @@ var breakages = []breakage{
 	{"a node without the cluster's time takes its own clock", []patch{
 		before(clockFile, "running := h.knowsTime()", "if c.wall != 0 && !h.knowsTime() { offset = c.wall }"),
 	}},
+	{"a long outage is taken on trust", []patch{
+		either("controlplane/clock/start.go", "if ", "v.gap-v.step > longestOutage", "false"),
+	}},
+	{"a step that was measured at a start is followed at once", []patch{
+		either("controlplane/clock/start.go", "if ", "byMost && walls < recalled", "true"),
+	}},
 	{"a clock that was set is used before the log says so", []patch{
 		before("repl/replica/settings.go", "return r.lead.settings.ClockEpoch ==", "return true"),
 	}},

@@ -23,6 +23,8 @@ type clocks struct {
 	errors map[string]errorRange
 	// excused is the errors that most of the cluster's machines have had, and so may have confirmed.
 	excused errorRange
+	// mayLeap says that a clock was a year ahead under a node that remembered no time, or that an operator accepted such.
+	mayLeap bool
 }
 
 type errorRange struct{ low, high time.Duration }
@@ -130,6 +132,9 @@ func (h *history) checkStamp(entry *call.Entry, op *operation) {
 	if lead > h.excused.high || lead < h.excused.low-lateness {
 		h.fail(wrongTime, "%v is stamped %v", entry.Position, stamp)
 	}
+	if lead > year/2 && !h.mayLeap {
+		h.fail(wrongTime, "%v is stamped %v, although the nodes remembered better", entry.Position, stamp)
+	}
 	epoch := h.stamps.epoch
 	if c := call.New(entry.Payload); c.Kind == call.Settings {
 		settings, _ := c.Settings()
@@ -152,9 +157,12 @@ func (w *world) wrongAboutTime() string {
 	if w.serverError != 0 {
 		return "the time server is still wrong"
 	}
+	if w.chance(0.05) {
+		w.acceptClocks(isRight)
+	}
 	voters := slices.Collect(maps.Keys(machinesOf(w.maps.latest)))
 	wrong := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.clockError == 0 || !slices.Contains(voters, m.name()) })
-	if 2*len(wrong) >= len(voters) || w.excused.low < -year/2 { // the way forward from there takes an operator
+	if 2*len(wrong) >= len(voters) {
 		return ""
 	}
 	for _, inst := range w.instances {

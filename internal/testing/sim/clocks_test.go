@@ -20,6 +20,7 @@ var clockScenarios = []scenario{
 		s.write(1)
 		s.until("the dead backup is dropped", func() bool { return len(s.config().InSync) == 2 })
 		s.forgetTheTime()
+		s.rebootAll()
 		s.startNode(s.a)
 		s.startNode(s.b)
 		s.startNode(s.d)
@@ -28,6 +29,27 @@ var clockScenarios = []scenario{
 			op := s.succeed(0, true)
 			s.expect(!op.needsTime(), "a call that needs the time waits")
 		}
+	}},
+	{"leap_during_a_restart_on_the_same_kernels_is_not_followed", func(s script) {
+		s.restartWithClocks(year, s.keepAllUp)
+		s.expect(s.keepsTime(s.a, 0), "the time has run on")
+		s.write(4)
+		s.setTimeServer(0)
+	}},
+	{"leap_during_a_reboot_waits_for_an_operator", func(s script) {
+		s.restartWithClocks(year, s.rebootAll)
+		s.expect(s.a.node.host.Now() == 0, "there is no time")
+		s.expect(!s.succeed(0, true).needsTime(), "a call that needs the time waits")
+		s.mayLeap = true
+		s.acceptClocks(func(time.Duration) bool { return true })
+		s.until("the leap is taken", func() bool { return s.keepsTime(s.a, year) })
+		s.write(4)
+		s.setTimeServer(0)
+	}},
+	{"reboot_after_an_hour_needs_no_operator", func(s script) {
+		s.restartWithClocks(time.Hour, s.rebootAll)
+		s.expect(s.keepsTime(s.a, time.Hour), "the hour has passed")
+		s.setTimeServer(0)
 	}},
 	{"paused_read_is_not_logged_ahead_of_a_step", func(s script) {
 		s.write(2)
@@ -60,6 +82,28 @@ var clockScenarios = []scenario{
 		s.write(2)
 		s.setTimeServer(0)
 	}},
+}
+
+func (s script) rebootAll() {
+	for _, inst := range s.instances {
+		inst.boots++
+	}
+}
+
+func (s script) keepAllUp() {
+	for _, inst := range s.instances {
+		inst.staysUp = true
+	}
+}
+
+// restartWithClocks stops everything, sets all clocks, and gives the cluster ample time to take them up.
+func (s script) restartWithClocks(lead time.Duration, meanwhile func()) {
+	s.awaitNewestLevel()
+	startNodes := s.forgetTheTime()
+	s.setTimeServer(lead)
+	meanwhile()
+	startNodes()
+	s.pass(20 * time.Second)
 }
 
 // keepsTime reports whether a node's time is ahead by about so much.

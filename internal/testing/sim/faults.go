@@ -48,6 +48,7 @@ var faults = []fault{
 	{"fault: clock jump", (*world).jumpClocks, always},
 	{"fault: wrong clocks start first", (*world).startWrongClocksFirst, always},
 	{"fault: all clocks step", (*world).stepAllClocks, always},
+	{"fault: all clocks step during a restart", (*world).restartUnderOtherClocks, always},
 	{"fault: empty disk", (*world).emptyDisk, always},
 	{"fault: empty disk", (*world).emptyDisk, disaster},
 	{"fault: old disk", (*world).rollDiskBack, noDisaster},
@@ -77,6 +78,7 @@ var faults = []fault{
 	{"order: rebalance", (*world).orderRebalance, always},
 	{"order: stop", (*world).stopNode, always},
 	{"order: failover", (*world).orderFailover, always},
+	{"order: accept the clocks", (*world).orderAcceptance, always},
 	{"order: force", (*world).orderForce, disaster},
 }
 

@@ -20,6 +20,8 @@ type instance struct {
 	node    *node    // the latest process, perhaps dead
 	// hardware and boots number what its next process runs on, whatever its machine is called.
 	hardware, boots int
+	// staysUp keeps its machine from rebooting by chance.
+	staysUp bool
 	// relocated says that it may have shared an in-sync set with a node that is now on its machine.
 	relocated bool
 	// folder is the disk that the next start finds, and oldFolder a copy taken earlier.
@@ -106,11 +108,13 @@ func (n *node) serve(self clustermap.Member, first *clustermap.Map) {
 	n.host = replica.New(replica.Config{Self: self, Seed: n.random.Uint64(), Tuning: n.plan.tuning, Ports: replica.Ports{
 		Log: n.log, Machine: n.store, Network: n, Controllers: n, Clients: n, Copies: copier{n},
 	}})
+	n.recallTime()
 	if n.adopt(first); n.dead {
 		return
 	}
 	n.repeat(&n.process, n.plan.tuning.Tick, func() {
 		n.host.Tick(n.clockOf(n.machine).UnixMilli(), n.log.stalled())
+		n.noteTime()
 	})
 	n.repeat(&n.process, 500*time.Millisecond, n.reportUsage)
 	n.repeat(&n.process, vitals.Period, n.examine)

@@ -13,12 +13,16 @@ import (
 
 // ask does what an admin command does. The answer may never come.
 func (w *world) ask(order *failover.Order, answered func(*controller.View)) {
+	w.request(&controller.AdminRequest{Detail: true, Order: order}, answered)
+}
+
+func (w *world) request(request *controller.AdminRequest, answered func(*controller.View)) {
 	link := controller.LinkID(len(w.adminCalls))
 	w.adminCalls = append(w.adminCalls, answered)
 	for _, s := range w.seats {
 		if c := s.member; c.role == controller.Leader {
 			w.post(&c.process, 0, func() {
-				c.core.FromAdmin(w.wallClock(), link, &controller.AdminRequest{Detail: true, Order: order})
+				c.core.FromAdmin(w.wallClock(), link, request)
 			})
 		}
 	}

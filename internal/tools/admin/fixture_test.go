@@ -128,6 +128,9 @@ func (f *fixture) runNode(ctx context.Context, session *controller.Session, welc
 // report is that of a node whose logs are all empty, so that every live replica is level at once.
 func (f *fixture) report(m *clustermap.Map, self clustermap.Member, told *control.ClusterTime) control.Report {
 	clock := control.ClockReading{Wall: time.Now().UnixMilli(), Keeper: told.Keeper, Echo: told.Sent}
+	if told.Epoch != 0 {
+		clock.Kept, clock.Epoch = clock.Wall, told.Epoch
+	}
 	report := control.Report{From: self, Have: m.Version, Clock: clock}
 	for _, p := range m.Partitions {
 		if _, assigned := p.Replica(self.Node); !assigned {

@@ -49,9 +49,13 @@ func (c *Client) Init(ctx context.Context, options InitOptions, progress Progres
 	if cluster.IDRetention != options.IDRetention {
 		progress(fmt.Sprintf("the cluster exists already, and keeps its --id-retention of %s", cluster.IDRetention))
 	}
-	return c.Await(ctx, progress, func(cluster *Cluster) (string, error) {
+	cluster, err = c.Await(ctx, progress, func(cluster *Cluster) (string, error) {
 		return cmp.Or(cluster.notServing(cluster.Partitions), cluster.stillLoading(cluster.Partitions...)), nil
 	})
+	if err == nil && cluster.awaitedTime() != "" {
+		progress(cluster.awaitedTime())
+	}
+	return cluster, err
 }
 
 func (c *Client) awaitAndCreate(ctx context.Context, options InitOptions, progress Progress) (*Cluster, error) {

@@ -61,8 +61,16 @@ func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) erro
 		return nil
 	case len(plan.losses) == 0:
 		return plan.unfinished()
+	}
+	switch needsTime, err := plan.cluster.timeForRecovery(say); {
+	case err != nil:
+		return errors.Join(plan.unfinished(), err)
 	case !confirmed:
 		return errors.Join(plan.unfinished(), ErrUnconfirmed)
+	case needsTime:
+		if err := c.AcceptClocks(ctx, nil, say); err != nil {
+			return err
+		}
 	}
 	recovered, err := c.force(ctx, plan, say)
 	if recovered > 0 {

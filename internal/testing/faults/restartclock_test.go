@@ -1,0 +1,150 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/testing/faults/inject"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// startClockRig has no recorded load, since its checker knows the true time.
+func startClockRig(t *testing.T, options testcluster.Options) *rig {
+	options.Binary, options.Partitions = faultyBinary(t), 4
+	r := startRig(t, options)
+	r.client = r.newClient()
+	return r
+}
+
+func (r *rig) setClocks(offset time.Duration) {
+	for _, node := range r.Nodes {
+		r.inject(node, inject.Faults{ClockOffset: offset})
+	}
+}
+
+// stopWithNotes stops everything, once each node has noted the time anew.
+func (r *rig) stopWithNotes(since time.Time) {
+	for _, node := range r.Nodes {
+		r.await(node.Name+" has noted the time", func() bool {
+			info, err := os.Stat(filepath.Join(node.Dir, "time"))
+			return err == nil && info.ModTime().After(since)
+		})
+	}
+	r.KillAll()
+}
+
+// rebootAll kills everything, and has it next start on new kernels.
+func (r *rig) rebootAll() {
+	r.KillAll()
+	for _, node := range r.Nodes {
+		node.PlaceOn("", fmt.Sprint(rand.Uint64()))
+	}
+}
+
+func TestClocksLeapWhileAllNodesAreStopped(t *testing.T) {
+	t.Parallel()
+	for name, reboot := range map[string]bool{"on the same kernels": false, "with a reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startClockRig(t, testcluster.Options{})
+			r.expect("+OK", "SET", "{k}session", "x", "EX", 3600)
+			r.expect("+OK", "SET", "{k}plain", "x")
+			restartAhead := func() {
+				if r.stopWithNotes(time.Time{}); reboot {
+					r.rebootAll()
+				}
+				r.setClocks(year)
+				r.StartAll()
+				r.awaitFinding(!reboot, "if they are right run `tallow clock accept`")
+			}
+			restartAhead()
+			r.expect(":1", "EXISTS", "{k}plain")
+			if reboot {
+				r.expectNoService(r.Primary("{k}"), "EXISTS", "{k}session")
+			}
+			r.setClocks(0)
+			r.awaitWhole()
+			r.expect(":1", "EXISTS", "{k}session")
+
+			restartAhead()
+			r.MustRun("clock", "accept")
+			r.expect(":0", "EXISTS", "{k}session")
+			r.awaitWhole()
+		})
+	}
+}
+
+func TestClocksReturnPartWayWhileAllNodesAreStopped(t *testing.T) {
+	t.Parallel()
+	for name, reboot := range map[string]bool{"on the same kernels": false, "with a reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startClockRig(t, testcluster.Options{Env: []string{"TALLOW_ID_RETENTION=3s"}})
+			awaitFollowed := func(offset time.Duration) {
+				r.awaitWhole()
+				r.client = r.newClient() // the last would be in doubt of a write that it sent to a dead node
+				r.await("the cluster follows its clocks", func() bool { return (r.timeError("{k}probe") - offset).Abs() < time.Minute })
+			}
+			r.expect("+OK", "SET", "{k}session", "x", "EX", 1200)
+			r.stopWithNotes(time.Time{})
+			stepped := time.Now()
+			r.setClocks(-2 * time.Hour)
+			r.StartAll()
+			awaitFollowed(-2 * time.Hour)
+			if r.stopWithNotes(stepped); reboot {
+				r.rebootAll()
+			}
+			r.setClocks(-time.Hour)
+			if r.StartAll(); reboot {
+				r.awaitFinding(false, "may only have returned")
+				r.MustRun("clock", "accept", "--stopped-for", "1m")
+			}
+			awaitFollowed(-time.Hour)
+			r.expect(":1", "EXISTS", "{k}session")
+		})
+	}
+}
+
+// Two machines of four can't confirm a time.
+func TestForcedRecoveryOfTooFewMachinesKeepsVersionsBelowTheTime(t *testing.T) {
+	t.Parallel()
+	r := startClockRig(t, testcluster.Options{Nodes: 4})
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.MustRun("backup", backup)
+	r.MustRun("restore", backup) // which takes versions up to the time
+	version := func() int64 {
+		r.expect("+OK", "SET", board, "x")
+		reply, _ := r.client.Do(t.Context(), "VERSION", board)
+		number, _ := reply.Int()
+		return number
+	}
+	before := version()
+	primary, first, _ := r.replicas(board)
+	r.stopWithNotes(time.Time{})
+	r.rebootAll()
+	r.setClocks(year)
+	startAll(r.Controllers...)
+	for _, node := range r.Nodes {
+		if node != primary && node != first {
+			node.Start()
+		}
+	}
+	r.awaitFinding(false, "a long time to have been stopped")
+	if output, err := r.Run("recover", "--accept-data-loss"); err == nil || !strings.Contains(err.Error(), "nothing was forced") {
+		t.Fatalf("with the survivors' clocks a year ahead, it said %s (%v)", output, err)
+	}
+	r.setClocks(0)
+	r.awaitFinding(false, "or if it is ")
+	if output, _ := r.Run("recover"); !strings.Contains(string(output), "taken from their clocks") {
+		t.Fatalf("a dry run said %s", output)
+	}
+	r.MustRun("recover", "--accept-data-loss")
+	if after := version(); after <= before || after > time.Now().UnixMicro() {
+		t.Errorf("versions went from %d to %d, at %d", before, after, time.Now().UnixMicro())
+	}
+}
