@@ -3,6 +3,7 @@ package server
 import (
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,8 +23,11 @@ func TestRunsOfRefusalsKeepEveryReplyInPlace(t *testing.T) {
 			c.expect("-UNKNOWN this command was refused", refusal, "+OK", refusal, "+PONG", refusal, refusal, "+OK", "+QUEUED", refusal, `"1"`)
 		}
 		c.send(slices.Repeat([]string{"GET b"}, long)...)
-		c.expect("-") // UNKNOWN, if it leaves while a write may lie unread
-		c.expect(slices.Repeat([]string{refusal}, long-1)...)
+		for range long { // one that leaves while a write may lie unread is quoted by an UNKNOWN
+			if got := c.read().String(); !strings.HasSuffix(got, command.ErrOverloaded.Error()) {
+				c.t.Fatalf("got %s", got)
+			}
+		}
 		f.backend.full[partitionOf("b")].Store(false)
 		c.converse("GET b", "_")
 	})

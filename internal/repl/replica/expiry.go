@@ -18,11 +18,17 @@ func (r *replica) endExpiredStarted(inOutage bool) {
 	if !slices.ContainsFunc(r.writes.items(), isExpired) && !slices.ContainsFunc(r.reads.items(), isExpired) {
 		return
 	}
-	willDeliver := func(p pending) bool { return p.Takes && (p.at.Seq <= r.commit || !inOutage) }
+	willCommit := !inOutage && r.hearsBackup()
+	willDeliver := func(p pending) bool { return p.Takes && (p.at.Seq <= r.commit || willCommit) }
 	r.giveUpWhere(willDeliver, func(p pending) bool {
 		justLogged := p.Write && !inOutage && r.host.now-p.started < briefWait
 		return isExpired(p) && !justLogged
 	})
+}
+
+// hearsBackup does not wait for a backup to count as silent, which takes seconds on a busy machine.
+func (r *replica) hearsBackup() bool {
+	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool { return f.counts && r.host.now-f.peer.heardAt < time.Second })
 }
 
 // endExpiredInRuns ends a gateway's expired requests that are held behind those of its other clients. The first of a flow is left to endHeld.

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 )
@@ -63,4 +64,12 @@ func TestHeldRequestsEndByTheirExpiry(t *testing.T) {
 	if held := p.r.held.len(); held != 2 || p.r.host.held != 2 {
 		t.Errorf("%d requests count as held", held)
 	}
+}
+
+func TestExpiredPopIsNotAwaitedWhileNoBackupIsHeard(t *testing.T) {
+	p := newTestPrimary()
+	pop := []*call.Request{p.submitExpired(&call.Request{Conn: 1, Write: true, Takes: true}, call.Expired)}
+	p.expectAfterBriefWait(t, pop, 0)
+	p.r.host.now += time.Second
+	p.expectAfterBriefWait(t, pop, call.Unknown)
 }
