@@ -87,6 +87,7 @@ func (c *Conn) run(data []byte) (rest []byte) {
 			return data
 		}
 		data = data[size:]
+		c.order.noteConsumed(size)
 	}
 	return nil
 }

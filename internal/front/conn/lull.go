@@ -56,7 +56,8 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	if l.first == 0 || c.state >= orphaned || c.stopped || c.inputEnded {
 		return false, false
 	}
-	if c.heldBack {
+	blocksClient := c.heldBack && !c.listensForLull()
+	if blocksClient {
 		l.heldBackAt = now
 	}
 	config := &c.worker.server.config
@@ -72,14 +73,14 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	if l.deep {
 		deadline = l.readyAt + deepLullWait
 	}
-	caughtUp, left := !c.heldBack && !c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
+	caughtUp, left := !blocksClient && !c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
 	stuck := c.isFull() && c.started.first == nil // calls that return make room
 	switch {
 	case left <= 0 && caughtUp, c.place.pace == resting, now >= deadline && !l.deep:
 		return false, caughtUp
 	case now >= deadline+deepLullWait && c.keepsUp():
 		return false, true
-	case c.heldBack && (now >= deadline || stuck || c.order.streams > 0): // it may need to send in order to go on
+	case c.heldBack && now >= deadline, blocksClient && (stuck || c.order.streams > 0): // it may need to send in order to go on
 		return false, false
 	case now >= deadline:
 		l.keepsLast, c.spell.run = true, nil
@@ -96,6 +97,9 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	}
 	return !l.keepsLast, false
 }
+
+// listensForLull reports whether a connection that is held back should read ahead, so that its client's pause can be seen.
+func (c *Conn) listensForLull() bool { return c.order.lull.pause > 0 && c.hasMemoryAhead() }
 
 // forgetRequestInLull frees the request of a call whose whole reply may be withheld.
 // Large requests would otherwise fill the pipeline before the client's callers had all come to wait.
@@ -128,7 +132,35 @@ func (c *Conn) endLull() {
 		return
 	}
 	l.undelivered = c.written < l.lastByte+uint64(c.socket.unsentBytes())
-	if !l.undelivered {
-		*l = lull{timed: l.timed}
+	if l.undelivered {
+		return
+	}
+	*l = lull{timed: l.timed}
+	if c.heldBack {
+		c.order.stale = staleInput{bytes: len(c.input) + c.ahead.input.bytes, nextSince: c.oldestUnsent()}
+	}
+}
+
+// endUndeliveredLull is called as input arrives.
+func (c *Conn) endUndeliveredLull() {
+	if l := &c.order.lull; l.undelivered {
+		c.endLull()
+		l.undelivered = false
+	}
+}
+
+// staleInput is what had arrived, but was still unread, when a lull ended. It is behind that lull's refusals, and what follows it is not.
+type staleInput struct {
+	bytes     int
+	nextSince uint64
+}
+
+// noteConsumed is told of the input that the connection is done with.
+func (o *order) noteConsumed(bytes int) {
+	if o.stale.bytes <= 0 {
+		return
+	}
+	if o.stale.bytes -= bytes; o.stale.bytes <= 0 {
+		o.setSince(o.stale.nextSince)
 	}
 }

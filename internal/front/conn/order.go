@@ -36,6 +36,7 @@ type order struct {
 	gates     map[clustermap.PartitionID]gate
 	manyGates bool
 	lull      lull
+	stale     staleInput
 }
 
 // TagReplies numbers the later commands from 0, and sends each reply behind its number as soon as it is ready.
@@ -76,24 +77,33 @@ func (c *Conn) noteArrival() {
 	if o.tagged {
 		return
 	}
-	if o.lull.undelivered {
-		c.endLull()
-		o.lull.undelivered = false
-	}
+	c.endUndeliveredLull()
 	if c.calls == 0 {
 		o.fragile.chained = 0
 	}
-	o.since = c.commands + 1
-	if oldest := c.replies.head; oldest != nil {
-		o.since = oldest.Number
-	} else {
-		o.opening = o.since
+	o.setSince(c.oldestUnsent())
+	if c.replies.head == nil {
+		o.opening = c.commands + 1
 		c.deadline.beginPipeline()
 	}
-	if o.lull.first != 0 {
-		o.since = min(o.since, o.lull.first)
-	} else if c.calls == 0 && !o.declared.has(c.commands+1) {
+	if o.lull.first == 0 && c.calls == 0 && !o.declared.has(c.commands+1) {
 		o.refusals = call.Refusals{} // nothing can follow them any more
+	}
+}
+
+// oldestUnsent returns the number of the oldest command whose reply has not left, which may be the next.
+func (c *Conn) oldestUnsent() uint64 {
+	if oldest := c.replies.head; oldest != nil {
+		return oldest.Number
+	}
+	return c.commands + 1
+}
+
+// setSince keeps later commands behind the refusals of a lull.
+func (o *order) setSince(number uint64) {
+	o.since = number
+	if o.lull.first != 0 {
+		o.since = min(number, o.lull.first)
 	}
 }
 

@@ -38,8 +38,11 @@ func (c *Conn) hasMemoryAhead() bool {
 
 // wantsInput reports whether the socket should be read.
 func (c *Conn) wantsInput() bool {
+	if !c.heldBack || c.listensForLull() {
+		return true
+	}
 	if !c.isJammed() {
-		return !c.heldBack
+		return false
 	}
 	wait := readAheadAfter
 	if !c.hasMemoryAhead() {
@@ -56,12 +59,13 @@ func (c *Conn) wantsInput() bool {
 	return left <= 0
 }
 
-// keepAhead takes input that has arrived behind a jam, and reports whether it did.
+// keepAhead takes input that the connection has read ahead, and reports whether it did.
 func (c *Conn) keepAhead(data []byte) bool {
 	a, jammed := &c.ahead, c.isJammed()
-	if !jammed && a.input.empty() {
+	if !jammed && a.input.empty() && !c.listensForLull() {
 		return false
 	}
+	c.endUndeliveredLull()
 	if jammed && a.overflow == nil && !c.hasMemoryAhead() && c.worker.now-c.lastOutput >= overflowAfter {
 		a.overflow = &overflow{conn: c}
 		c.worker.server.complain("refusing the rest of a pipeline whose client does not read", "client", c.session.ID())

@@ -104,10 +104,10 @@ func TestCallersThatShareAConnectionAreServedAgain(t *testing.T) {
 
 // awaitLargeCallers reads until a write to b has run, or for most replies. Each caller sends another command
 // before that write, which runs, and whose reply is withheld with the refusals.
-func awaitLargeCallers(t *testing.T, other string, callers, most int) (served bool) {
+func awaitLargeCallers(t *testing.T, bufferBytes int64, other string, callers, most int) (served bool) {
 	backend := newFakeBackend()
 	backend.beforeBatch = func() { time.Sleep(5 * time.Millisecond) }
-	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10}, backend)
+	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10, BufferBytes: bufferBytes}, backend)
 	c, idle := f.dial(), make(chan bool, 2*callers)
 	for range callers {
 		idle <- true
@@ -135,7 +135,7 @@ var largeValue = strings.Repeat("x", 2000)
 func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
 	t.Parallel()
 	for _, callers := range []int{40, 200} {
-		if !awaitLargeCallers(t, "SET c "+largeValue, callers, 1<<20) {
+		if !awaitLargeCallers(t, 0, "SET c "+largeValue, callers, 1<<20) {
 			t.Errorf("%d callers were never served again", callers)
 		}
 	}
@@ -158,11 +158,19 @@ func TestAnsweredRequestsLeaveRoomBehindARefusal(t *testing.T) {
 	}
 }
 
+func TestCallersWithLargeRepliesAreServedAgain(t *testing.T) {
+	t.Parallel()
+	if !awaitLargeCallers(t, 0, "ECHO "+largeValue, 200, 6000) {
+		t.Error("200 callers were refused 15 times each after one refusal")
+	}
+}
+
+// Their requests take more than the connection may read ahead.
 func TestOpenBugCallersWithVeryMuchOutstandingStayRefused(t *testing.T) {
 	t.Parallel()
 	var symptom error
-	if !awaitLargeCallers(t, "ECHO "+largeValue, 200, 6000) {
-		symptom = errors.New("200 callers with large replies were refused 15 times each after one refusal")
+	if !awaitLargeCallers(t, 256<<10, "ECHO "+largeValue[:400], 2000, 60_000) {
+		symptom = errors.New("2,000 callers were refused 15 times each after one refusal")
 	}
 	knownbug.ExpectSometimes(t, "D32", symptom)
 }
