@@ -15,8 +15,8 @@ If that read is refused, so is all behind it. Otherwise the wait counts towards 
 **A second tester** found two more regressions, both fixed. The time that a range spent at its own gate was left out of the pop's, so a pipeline could still wait twice.
 And a write that came after one partition's refusal ran behind writes that were only then refused at their gate. Such a refusal now covers what arrived before it.
 
-**A third tester** found that a streamed range made the pop forget all of its wait. The connection's clock now stops only while a stream is being sent (`conn/delay.go`).
+**A third tester** found that a streamed range made the pop forget all of its wait. The connection's clock now stops only while a stream is being sent. All this counting has since given way to [one deadline for the pipeline](plain-write-deadline.md).
 
 **Rejected.** Always running the pop at once, and gathering a long reply before its first byte is sent. That needs memory or disk without a bound at the gateway.
 
-**Tests.** `server/fragile_test.go`, `TestTimeSpentAtTheGatewayCountsTowardsTheTimeout`.
+**Tests.** `server/fragile_test.go`, `server/deadline_test.go`.

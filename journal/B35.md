@@ -4,7 +4,7 @@
 
 **Cause.** A command stays in the connection's input behind earlier writes if it spans partitions, behind a `WATCH` or such a command, and when the pipeline is full ([B36](B36.md)). Its 4 s began only when it was read. That is [B5](B5.md) in another form.
 
-**Fix** (`conn/delay.go`). A connection sums the times for which it stood still for 250 ms or more, until it has caught up with its client or 5 s have passed. Each call is told that delay, of at most 3.5 s.
+**First fix**, since replaced by [one deadline for the pipeline](plain-write-deadline.md). A connection sums the times for which it stood still for 250 ms or more, until it has caught up with its client or 5 s have passed. Each call is told that delay, of at most 3.5 s.
 It counts only in an outage. At a node, that is while the call's partition has no primary or no working backup, and no logged write is given up for it.
 At the gateway, it is after a node has failed a request or two backups in turn have left a probe unanswered for 0.5 s. `KEYS` then first counts the keys in the time that is left.
 
@@ -19,7 +19,7 @@ So the gateway charges only go-redis, which by default would resend such a pipel
 | Counting from each command's arrival | A full pipeline's socket is not read, so that is unknown. A bulk load on a healthy cluster would have no time left |
 | Counting every standstill | A pipeline of long commands, or one in an overload, would be refused with no fault |
 
-**Still open** (`TestOpenBugNamelessGoRedisWaitsForASecondRoundOfAnOutage`). A go-redis that gives no `LIB-NAME` gets the second round of [B36](B36.md), and at the gateway each wait anew.
-Time in which a pipeline moves does not count, and at the gateway nor does a slow `SCAN` or `KEYS` page towards the next. Such a pipeline can take over 5 s with no fault too.
+**Still open** (`TestOpenBugPipelineThatKeepsMovingOutlastsItsClient`). The deadline holds for a client with no `LIB-NAME` too, and in an outage it counts the time for which the pipeline has moved.
+But a pipeline that never stands still can outlast its client with no fault, as on any Redis server. Cutting it short would refuse every bulk load of a patient client, which looks the same. Request IDs cure it.
 
-**Tests.** `server/delay_test.go`, `TestDelayCountsOnlyInAnOutage`, `TestCommandBehindAWriteInAnOutageSharesItsTimeout`, `TestUnansweredProbeIsASignOfAnOutage`.
+**Tests.** `conn/deadline_test.go`, `server/deadline_test.go`, `TestUnansweredProbeIsASignOfAnOutage`.

@@ -20,7 +20,9 @@ Only a refusal of its own prolongs a plain connection's rest.
 
 **Cost.** A connection that fills its pipeline may have its replies withheld for 1 s. In the case above, service was back within a second of the nodes, at 6,000 and 25,000 commands a second and with 8,000 callers.
 
-**Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers whose withheld replies pass those limits, or whose requests take over a second to run, can't be told from a pipeline without end. They are served again when they pause.
+**Narrowed again.** A full connection now [reads ahead](read-ahead.md) while a refusal waits, so it sees its callers pause whatever their replies take. What it had read by then stays behind the refusal, and what comes later is served.
+
+**Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers whose outstanding requests pass what may be read ahead, 64 MiB or less in tight buffers, can't be told from a pipeline without end. They are served again when they pause.
 Serving them sooner would let such a pipeline run behind its refusal, and withholding for longer would make stock clients resend.
 
 `LIB-NAME` does not tell them apart either, since ioredis sends both kinds on one connection. Higher limits only move the case, and the replies of one connection would take the buffers of all.

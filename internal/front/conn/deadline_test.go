@@ -1,11 +1,13 @@
 package conn
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // A timeline is a connection whose worker's clock is set by hand, in tenths of the timeout.
@@ -105,4 +107,17 @@ func TestTimeoutSparesALaterCallerOnTheSameConnection(t *testing.T) {
 	line.answer().noteTimeout()
 	line.at(17).expect(t, call.Unexpired)
 	line.at(18).expect(t, call.Expired)
+}
+
+func TestOpenBugPipelineThatKeepsMovingOutlastsItsClient(t *testing.T) {
+	const clientTimeout = 20
+	line := newTimeline().receive().start()
+	symptom := errors.New("a pipeline that moves was still being run when its client would resend it")
+	for now := 2; now <= clientTimeout; now += 2 {
+		if line.at(now).expireCalls(); line.answer().Expiry() == call.Expired {
+			symptom = nil
+		}
+		line.start()
+	}
+	knownbug.Expect(t, "B35", symptom)
 }

@@ -1,0 +1,37 @@
+# One deadline for a pipeline with a plain write
+
+**Problem.** A write without a request ID was held for 4 s, which was chosen for the 5 s of go-redis 9.22. Earlier versions wait 3 s and Jedis 2 s. With both backups paused for 5 s, one `ZINCRBY` of 25 gave a score of 50.
+[B33](B33.md), [B35](B35.md) and [B36](B36.md) had each added a rule for a client that names itself go-redis, so one that gave no name had none of them.
+
+| option | why not |
+| --- | --- |
+| Lower the 4 s for everything | Reads and writes under `ONCE` are safe to resend, and would lose the time that hides a slow failover |
+| A shorter time on each plain write | The client's timer runs for its pipeline. A read behind an `INCR` that has run repeats the `INCR` just as well, and it may have been submitted before the write was read |
+| A limit on the age of a pipeline | It refuses bulk loads with no fault |
+| Expire all calls of a connection that stands still | A pipeline of commands that each run for 2 s loses all but the first, and gains nothing: their replies wait for the first anyway |
+| Use `TALLOW CANCEL` from the gateway | It stops a running read, and leaves a logged write its 4 s |
+
+**Chosen** (`conn/deadline.go`). The connection watches the one reply that its client needs next, and sets an expiry on that call. The core, or the gateway's client, then gives what it knows.
+Only a timeout spreads to the rest of the pipeline. This replaced `Spent`, `Delayed` and the connection's stoppable clock, which predicted each request's share of the time.
+A blocking command will be exempt by one more case in `expiryOfNextReply`.
+
+Time to the last reply, with the fault lasting 6 s, on a machine with a load of 400:
+
+| pipeline | both backups paused, at a node | the same, at the gateway | all nodes paused, at the gateway |
+| --- | --- | --- | --- |
+| `INCR`, a block, or `GET` and `INCR` | 1.52 s | 1.54 s | 1.74 s |
+| 6,000 `INCR`s over 64 partitions | 1.65 s | 2.23 s | 2.10 s |
+| A lone `GET`, or `INCR` under `ONCE` | 4.03 s | 4.03 s | 4.03 and 4.50 s |
+
+**Wrong guesses.**
+
+- Expiring only the first request of a gateway's stream was not enough. A pop behind it is awaited for minutes, and kept it waiting. A failure now expires the whole stream.
+- A pop was awaited while any backup counted as working. On that machine a paused one counted for 2.2 s, so the rule is now that one has been heard within a second.
+- One round for a deep pipeline looked safest. But then one stuck partition has nearly everything on a busy shared connection refused ([B36](B36.md)). The second round stays, at 0.25 s.
+
+**Cost.** An outage of 1.5 to 4 s, a cold board that takes that long to load, or a queue of slow commands now gives plain writes errors.
+A plain pop that is in the log when such an outage begins gets `UNKNOWN` and loses its job ([A42](A42.md)). Before, a patient client got the job, and an impatient one lost it with no error.
+
+**What still outlasts a client.** A running command, and a pipeline that keeps moving, as on any Redis server. And a logged pop while a backup is heard, for up to 4 s: it will commit, so `UNKNOWN` would lose its job for certain.
+
+**Tests.** `conn/deadline_test.go`, `server/deadline_test.go`, `replica/expiry_test.go`, `gateway/timeout_test.go`, `TestExpiredWriteGetsItsNodesWord`.
