@@ -110,7 +110,7 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 			return err
 		}
 		file := fileWriter{path: partitionPath(r.cluster.Dir, p), compressor: codecs.compressor}
-		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return transfer.Export(cancellable{ctx, into}, result) })
+		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return transfer.Export(r.meter.writer(ctx, into), result) })
 		return errors.Join(err, file.close())
 	})
 }

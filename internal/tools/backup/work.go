@@ -82,18 +82,20 @@ type readerFunc func(buffer []byte) (int, error)
 
 func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
-// cancellable is a writer that ends with ctx.
-type cancellable struct {
-	ctx  context.Context
-	into io.Writer
+// writer is reader for a source that pushes its bytes.
+func (m *meter) writer(ctx context.Context, into io.Writer) io.Writer {
+	return writerFunc(func(data []byte) (int, error) {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
+		m.add(0, len(data))
+		return into.Write(data)
+	})
 }
 
-func (w cancellable) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.into.Write(data)
-}
+type writerFunc func(data []byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // sleep reports whether the time passed before ctx ended.
 func sleep(ctx context.Context, length time.Duration) bool {
