@@ -63,10 +63,11 @@ func expectLevel(cluster *testcluster.Cluster, want clustermap.Level) error {
 	var status struct {
 		Level clustermap.Level `json:"feature_level"`
 	}
-	if _, err := cluster.Status(&status); err != nil || status.Level != want {
-		return fmt.Errorf("the feature level is %d (%v), want %d", status.Level, err, want)
+	_, err := cluster.Status(&status)
+	if err == nil && status.Level != want {
+		err = fmt.Errorf("the feature level is %d, want %d", status.Level, want)
 	}
-	return nil
+	return err
 }
 
 var troubleLine = regexp.MustCompile(`.*(cannot apply an entry|replicas hold different data|a copy contradicts itself|sent a bad frame).*`)
