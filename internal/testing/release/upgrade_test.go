@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -85,10 +88,53 @@ func expectNothingSetAside(t *testing.T, cluster *testcluster.Cluster) {
 	}
 }
 
+func figure(t *testing.T, node *testcluster.Process, name string) (value int64) {
+	t.Helper()
+	direct := redis.NewClient(&redis.Options{Addr: node.Addr})
+	defer direct.Close()
+	testcluster.Eventually(t, func() error {
+		info, err := direct.Info(t.Context(), "everything").Result()
+		if err == nil {
+			_, rest, _ := strings.Cut(info, "\n"+name+":")
+			_, err = fmt.Sscan(rest, &value)
+		}
+		return err
+	})
+	return value
+}
+
+func awaitFigure(t *testing.T, node *testcluster.Process, name string, holds func(int64) bool) {
+	t.Helper()
+	testcluster.Eventually(t, func() error {
+		if value := figure(t, node, name); !holds(value) {
+			return fmt.Errorf("%s of %s is %d", name, node.Name, value)
+		}
+		return nil
+	})
+}
+
+// refillBySnapshots empties a node once no log reaches back to the start.
+func refillBySnapshots(t *testing.T, c *client.Client, cluster *testcluster.Cluster, empty *testcluster.Process) {
+	t.Helper()
+	const fillerBytes, pieces = 6 << 20, 96
+	for range pieces {
+		sample.Do(t, c, "SET", "filler", strings.Repeat("x", fillerBytes/pieces))
+	}
+	for _, node := range cluster.Nodes {
+		awaitFigure(t, node, "log_disk_bytes", func(bytes int64) bool { return bytes < fillerBytes/2 })
+	}
+	empty.Kill()
+	empty.Wipe()
+	empty.Start()
+	awaitFigure(t, empty, "snapshots_installed_total", func(count int64) bool { return count >= partitions })
+	cluster.WaitHealthy()
+}
+
 func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
 	t.Parallel()
 	old, current := lastRelease(t), testcluster.Binary(t)
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: lastingIDs})
+	settings := append([]string{"TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s"}, lastingIDs...)
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: settings})
 	c := sample.Connect(t, cluster)
 	recorder, err := history.Start(history.Options{
 		Seeds: cluster.Seeds(), Gateway: cluster.Gateway.Addr, Clients: 8, Pause: 10 * time.Millisecond, Seed: 1, IDRetention: idRetention,
@@ -98,18 +144,17 @@ func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
 	want := contents{Versions: map[string]int64{}}
 	want.add(t, c, 1, "old:")
 
-	// One node stays behind, and holds the level back. Each build applies what the other logs, and is filled by it.
+	// One node stays behind, and holds the level back. Each build applies what the other logs, is filled by it, and compares digests with it.
 	laggard, others := cluster.Nodes[2], cluster.Nodes[:2]
 	restartAs(cluster, current, cluster.Controllers...)
 	restartAs(cluster, current, others...)
 	want.add(t, c, 2, "mixed:")
-	for _, node := range []*testcluster.Process{laggard, others[0]} {
-		node.Kill()
-		node.Wipe()
-		node.Start()
-		cluster.WaitHealthy()
-	}
+	want.checkOn(t, c, cluster, others[1])
+	refillBySnapshots(t, c, cluster, laggard)
 	want.checkOn(t, c, cluster, laggard)
+	refillBySnapshots(t, c, cluster, others[0])
+	agreed := figure(t, laggard, "audits_agreed_total")
+	awaitFigure(t, laggard, "audits_agreed_total", func(count int64) bool { return count >= agreed+partitions })
 	check(t, expectLevel(cluster, lastReleaseLevel))
 
 	// The old build opens the folders of the new one, after a stop and after a crash.
