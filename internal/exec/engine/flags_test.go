@@ -87,7 +87,7 @@ var flagRules = []struct {
 	{"set an expiry", (*observation).setExpiry, (*command.Command).MaySetExpiry, command.SetsExpiry | command.OptionsSetExpiry},
 	{
 		"returned data", func(o *observation) bool { return o.returnedData },
-		func(cmd *command.Command) bool { return cmd.Takes() || cmd.ReadsData() || cmd.OnlySorts() },
+		func(cmd *command.Command) bool { return cmd.Takes() || cmd.ReadsData() || cmd.OnlyReads() },
 		command.ReturnsData | command.OptionReturnsData | command.WritesIfStoring,
 	},
 	{

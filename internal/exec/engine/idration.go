@@ -2,7 +2,6 @@ package engine
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/internal/data/values"
@@ -132,7 +131,7 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 				best = max(best, mayFree)
 			case deletesKeys(cmd):
 				best, deleted = deletes, deleted+int64(len(key))+summary.Bytes
-			case surelyPops(cmd, summary):
+			case handler.SurelyPops(cmd, summary.Type):
 				best = max(best, pops)
 			default:
 				best = max(best, mayFree)
@@ -147,19 +146,4 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 
 func deletesKeys(cmd *command.Command) bool {
 	return cmd.Spec.Is(command.DeletesKeys)
-}
-
-// popped has the type that each group's pops remove from. A hash's may name an absent field.
-var popped = map[string]values.Type{"string": values.TypeString, "list": values.TypeList, "set": values.TypeSet, "sorted-set": values.TypeSortedSet}
-
-// surelyPops reports whether a command that runs takes something from a key.
-func surelyPops(cmd *command.Command, key values.Summary) bool {
-	switch {
-	case !cmd.Takes() || popped[cmd.Spec.Group] != key.Type:
-		return false
-	case len(cmd.Args) == 2:
-		return true
-	}
-	count, err := strconv.ParseUint(string(cmd.Args[2]), 10, 63)
-	return len(cmd.Args) == 3 && err == nil && count > 0 && cmd.Args[2][0] != '0'
 }

@@ -139,7 +139,7 @@ func isPinnedRead(c *call.Call, p *values.Partition) bool {
 func (x *execution) isPrivate(c *call.Call, p *values.Partition) bool {
 	for i := range c.Commands {
 		x.tx.Step(1)
-		if cmd := &c.Commands[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlySorts() && p.Settings().Level >= clustermap.Level3 {
+		if cmd := &c.Commands[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlyReads() && p.Settings().Level >= clustermap.Level3 {
 			_, generated := c.ID.Era()
 			return generated && p.Settings().Level >= clustermap.Level2
 		}

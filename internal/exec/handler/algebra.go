@@ -30,6 +30,14 @@ func init() {
 		"zdiffstore":  combining(difference, values.TypeSortedSet, toKey),
 		"zintercard":  combining(intersection, values.TypeSortedSet, toCount),
 	})
+	bindForecasts(forecasts{
+		"sunionstore": func(f *forecaster) Forecast { return f.combination(union) },
+		"sinterstore": func(f *forecaster) Forecast { return f.combination(intersection) },
+		"sdiffstore":  func(f *forecaster) Forecast { return f.combination(difference) },
+		"zunionstore": func(f *forecaster) Forecast { return f.combination(union) },
+		"zinterstore": func(f *forecaster) Forecast { return f.combination(intersection) },
+		"zdiffstore":  func(f *forecaster) Forecast { return f.combination(difference) },
+	})
 }
 
 type operation uint8

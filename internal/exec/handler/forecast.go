@@ -22,27 +22,12 @@ type Forecast struct {
 // A forecaster looks at a sorted set's members only if its Scope has a Tx.
 type forecaster struct{ run }
 
-// forecasts has the commands that are marked command.StreamsResult.
-var forecasts = map[string]func(*forecaster) Forecast{
-	"copy":             func(f *forecaster) Forecast { return f.result(f.sizeAt(1)) },
-	"linsert":          (*forecaster).listEdit,
-	"lrem":             (*forecaster).listEdit,
-	"spop":             (*forecaster).pop,
-	"zpopmin":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
-	"zpopmax":          func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
-	"zmpop":            (*forecaster).popFirstSortedSet,
-	"sort":             func(f *forecaster) Forecast { return Forecast{Written: f.sizeAt(1)} },
-	"zrangestore":      (*forecaster).storedRange,
-	"zremrangebyrank":  func(f *forecaster) Forecast { return f.removal(byRank) },
-	"zremrangebyscore": func(f *forecaster) Forecast { return f.removal(byScore) },
-	"zremrangebylex":   func(f *forecaster) Forecast { return f.removal(byName) },
-	"sunionstore":      func(f *forecaster) Forecast { return f.combination(union) },
-	"sinterstore":      func(f *forecaster) Forecast { return f.combination(intersection) },
-	"sdiffstore":       func(f *forecaster) Forecast { return f.combination(difference) },
-	"zunionstore":      func(f *forecaster) Forecast { return f.combination(union) },
-	"zinterstore":      func(f *forecaster) Forecast { return f.combination(intersection) },
-	"zdiffstore":       func(f *forecaster) Forecast { return f.combination(difference) },
-}
+// forecasts has some of the commands that are marked command.StreamsResult, by name. Each needs one.
+type forecasts map[string]func(*forecaster) Forecast
+
+var forecastByOpcode [command.OpcodeLimit]func(*forecaster) Forecast
+
+func bindForecasts(family forecasts) { fill(&forecastByOpcode, family) }
 
 // mostForecast bounds the keys and options that the forecast of a command looks at, since it cannot pause.
 const mostForecast = 256
@@ -56,7 +41,7 @@ func ForecastOf(p *values.Partition, cmd *command.Command) Forecast {
 	if f.isOld() {
 		return Forecast{}
 	}
-	return forecasts[cmd.Spec.Name](f)
+	return forecastByOpcode[cmd.Spec.Opcode](f)
 }
 
 // ForecastBytes returns the disk space of a call's results, and of the largest list that it may rewrite. It goes by the first commands of a long call.

@@ -21,13 +21,15 @@ type handlers map[string]func(*run)
 var byOpcode [command.OpcodeLimit]func(*run)
 
 // bind is called by each file of handlers, for its own.
-func bind(family handlers) {
-	for name, handle := range family {
+func bind(family handlers) { fill(&byOpcode, family) }
+
+func fill[T func(*run) | func(*forecaster) Forecast](index *[command.OpcodeLimit]T, byName map[string]T) {
+	for name, code := range byName {
 		spec := command.Lookup([]byte(name))
-		if spec == nil || spec.Opcode == 0 || byOpcode[spec.Opcode] != nil {
-			panic(fmt.Sprintf("handler %q has no row of its own in the command table", name))
+		if spec == nil || spec.Opcode == 0 || index[spec.Opcode] != nil {
+			panic(fmt.Sprintf("%q has no row of its own in the command table", name))
 		}
-		byOpcode[spec.Opcode] = handle
+		index[spec.Opcode] = code
 	}
 }
 

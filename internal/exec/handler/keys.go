@@ -22,6 +22,7 @@ func init() {
 		"flushall": flush,
 		"flushdb":  flush,
 	})
+	bindForecasts(forecasts{"copy": func(f *forecaster) Forecast { return f.result(f.sizeAt(1)) }})
 }
 
 func del(c *run) {

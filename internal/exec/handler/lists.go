@@ -26,6 +26,11 @@ func init() {
 		"lrem":      removeElements,
 		"lpos":      findElement,
 	})
+	bindForecasts(forecasts{
+		"linsert": (*forecaster).listEdit,
+		"lrem":    (*forecaster).listEdit,
+	})
+	bindPops(values.TypeList, "lpop", "rpop")
 }
 
 func endOf(isTail bool) values.End {

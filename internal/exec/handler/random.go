@@ -21,6 +21,8 @@ func init() {
 		"randomkey":   randomKey,
 		"spop":        popMembers,
 	})
+	bindForecasts(forecasts{"spop": (*forecaster).pop})
+	bindPops(values.TypeSet, "spop")
 }
 
 // randomElements runs "key [count [flag]]", where flag, if there is one, asks for the flagged shape.

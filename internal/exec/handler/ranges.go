@@ -28,6 +28,12 @@ func init() {
 		"zremrangebyscore": func(c *run) { removeRange(c, byScore) },
 		"zremrangebylex":   func(c *run) { removeRange(c, byName) },
 	})
+	bindForecasts(forecasts{
+		"zrangestore":      (*forecaster).storedRange,
+		"zremrangebyrank":  func(f *forecaster) Forecast { return f.removal(byRank) },
+		"zremrangebyscore": func(f *forecaster) Forecast { return f.removal(byScore) },
+		"zremrangebylex":   func(f *forecaster) Forecast { return f.removal(byName) },
+	})
 }
 
 // measure is what a range's bounds are given in.

@@ -15,7 +15,7 @@ const mostEstimated = 256
 func ReplyBytes(p *values.Partition, c *command.Call) (total int64) {
 	sample := c.Commands[:min(len(c.Commands), mostEstimated)]
 	for i := range sample {
-		if cmd := &sample[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlySorts() {
+		if cmd := &sample[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlyReads() {
 			key, _ := p.Summarize(cmd.Key)
 			total += 1 + replyBytes(cmd, key, c.RequestID != nil)
 		}
@@ -36,7 +36,7 @@ func MostCopiedToReply(p *values.Partition, c *command.Call) (most int64) {
 			return MaxReplyBytes
 		case !cmd.HasKey:
 			most += argumentBytes(cmd) // as for ECHO
-		case cmd.ReadsData() || cmd.OnlySorts() || cmd.Spec.Is(command.KeepsReturned):
+		case cmd.ReadsData() || cmd.OnlyReads() || cmd.Spec.Is(command.KeepsReturned):
 			for name := range cmd.Keys() {
 				key, known := p.Summarize(name)
 				if looks--; looks < 0 || !known {
@@ -74,7 +74,7 @@ func argumentBytes(cmd *command.Command) (total int64) {
 // and the number that a write takes from its last argument.
 func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 	switch {
-	case key.Type == values.TypeString, cmd.OnlySorts() && !slices.ContainsFunc(cmd.Args[2:min(len(cmd.Args), mostEstimated)], isLimit):
+	case key.Type == values.TypeString, cmd.OnlyReads() && !slices.ContainsFunc(cmd.Args[2:min(len(cmd.Args), mostEstimated)], isLimit):
 		return key.Bytes
 	case key.Type == values.TypeNone || cmd.Spec.Is(command.Read) && !stored:
 		return 0

@@ -72,30 +72,40 @@ func onlyDeletes(cmd *command.Command) bool {
 // removalBytes is what a command writes to remove elements that have records of their own. A member's tombstone repeats its name.
 func (s *Scope) removalBytes(cmd *command.Command, name []byte) int64 {
 	key, _ := s.Partition.Summarize(name)
-	switch cmd.Spec.Name {
-	case "hdel", "hgetdel", "srem", "smove", "zrem":
+	switch cmd.Spec.Selects {
+	case command.NamedElements:
 		return values.Size{Elements: len(cmd.Args) - 2, Bytes: argumentBytes(cmd)}.DiskBytes()
-	case "lpop", "rpop", "lmpop":
-		return values.ListCutBytes(poppedCount(cmd, key.Elements))
-	case "ltrim":
+	case command.CountedElements:
+		return s.popBytes(key, poppedCount(cmd, key.Elements))
+	case command.OutsideRanks:
 		return values.ListCutBytes(key.Elements)
-	case "lrem":
-		count, _ := parseInteger(cmd.Args[2])
-		return s.Partition.ListRemovalBytes(key.Size, count == 1 || count == -1)
-	case "spop":
-		if popped := poppedCount(cmd, key.Elements); !s.Partition.StreamsPop(key.Size, popped) {
-			return tombstoneBytes(key.Size, popped)
-		}
-	case "zpopmin", "zpopmax", "zmpop":
-		return s.rankRemovalBytes(key.Size, poppedCount(cmd, key.Elements))
-	case "zremrangebyrank":
+	case command.RankRange:
 		return s.rangeRemovalBytes(cmd, key.Size, byRank)
-	case "zremrangebyscore":
+	case command.ScoreRange:
 		return s.rangeRemovalBytes(cmd, key.Size, byScore)
-	case "zremrangebylex":
+	case command.NameRange:
 		return s.rangeRemovalBytes(cmd, key.Size, byName)
+	case command.FoundElements, command.RandomElements:
+		if key.Type != values.TypeList {
+			return key.DiskBytes()
+		}
+		count, _ := parseInteger(cmd.Args[min(2, len(cmd.Args)-1)])
+		return s.Partition.ListRemovalBytes(key.Size, count == 1 || count == -1)
+	case command.NoElements, command.AllElements:
 	}
 	return 0
+}
+
+func (s *Scope) popBytes(key values.Summary, popped int) int64 {
+	switch {
+	case key.Type == values.TypeList:
+		return values.ListCutBytes(popped)
+	case key.Type == values.TypeSortedSet:
+		return s.rankRemovalBytes(key.Size, popped)
+	case s.Partition.StreamsPop(key.Size, popped):
+		return 0
+	}
+	return tombstoneBytes(key.Size, popped)
 }
 
 // rangeRemovalBytes takes a range that it can't count for half of the set.
@@ -127,4 +137,22 @@ func poppedCount(cmd *command.Command, length int) int {
 	}
 	count, _ := parseInteger(cmd.Args[len(cmd.Args)-1])
 	return atMost(max(count, 1), length)
+}
+
+// poppedTypes has, for each command of the form "key [count]" that removes and returns data, the type that it takes.
+var poppedTypes [command.OpcodeLimit]values.Type
+
+func bindPops(kind values.Type, names ...string) {
+	for _, name := range names {
+		poppedTypes[command.Lookup([]byte(name)).Opcode] = kind
+	}
+}
+
+// SurelyPops reports whether a command that runs takes something from a key of some type.
+func SurelyPops(cmd *command.Command, kind values.Type) bool {
+	if poppedTypes[cmd.Spec.Opcode] != kind {
+		return false
+	}
+	count, isNumber := parseInteger(cmd.Args[len(cmd.Args)-1])
+	return len(cmd.Args) == 2 || len(cmd.Args) == 3 && isNumber && count > 0
 }

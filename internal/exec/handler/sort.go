@@ -10,7 +10,10 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-func init() { bind(handlers{"sort": sortKey, "sort_ro": sortKey}) }
+func init() {
+	bind(handlers{"sort": sortKey, "sort_ro": sortKey})
+	bindForecasts(forecasts{"sort": func(f *forecaster) Forecast { return Forecast{Written: f.sizeAt(1)} }})
+}
 
 // sorting holds the options of SORT.
 type sorting struct {

@@ -21,6 +21,12 @@ func init() {
 		"zpopmax":  func(c *run) { popScored(c, true) },
 		"zmpop":    popFirstSortedSet,
 	})
+	bindForecasts(forecasts{
+		"zpopmin": func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
+		"zpopmax": func(f *forecaster) Forecast { return f.popRanks(1, f.integer(2)) },
+		"zmpop":   (*forecaster).popFirstSortedSet,
+	})
+	bindPops(values.TypeSortedSet, "zpopmin", "zpopmax")
 }
 
 // putScore stores -0 as 0. The two compare equal but differ in their bits, and

@@ -29,6 +29,7 @@ func init() {
 		"setrange": setRange,
 		"lcs":      longestCommonSubsequence,
 	})
+	bindPops(values.TypeString, "getdel")
 }
 
 // get replies with the string in the first key, and returns that key.

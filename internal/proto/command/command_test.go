@@ -34,8 +34,8 @@ func TestTableIsConsistent(t *testing.T) {
 	}
 	for _, f := range families {
 		for _, r := range f.rows {
-			if r.opcode != 0 && (r.opcode < f.first || r.opcode > f.last) {
-				t.Errorf("%s has opcode %d, and its family has %d to %d", r.name, r.opcode, f.first, f.last)
+			if r.Opcode != 0 && (r.Opcode < f.first || r.Opcode > f.last) {
+				t.Errorf("%s has opcode %d, and its family has %d to %d", r.Name, r.Opcode, f.first, f.last)
 			}
 		}
 		for name := range strings.FieldsSeq(f.leftOut.Names) {

@@ -119,14 +119,6 @@ func (c *Command) KeyAt(i int) []byte {
 	return c.Args[int(c.keys.first)+(i-int(c.keys.leading))*int(c.keys.step)]
 }
 
-// ValueAt returns what follows a key, in a command whose keys and values come in pairs. It is nil if that is missing.
-func (c *Command) ValueAt(i int) []byte {
-	if at := int(c.keys.first) + i*int(c.keys.step) + 1; at < len(c.Args) {
-		return c.Args[at]
-	}
-	return nil
-}
-
 // Keys yields the command's keys in order.
 func (c *Command) Keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

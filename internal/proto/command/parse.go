@@ -67,10 +67,10 @@ func Parse(args [][]byte) (Command, error) {
 func (c *Command) Writes() bool { return c.Changes() || c.RequestID != nil }
 
 // Changes reports whether the command may change data.
-func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.OnlySorts() }
+func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.OnlyReads() }
 
-// OnlySorts reports whether the command is a write that names no destination, such as SORT without STORE.
-func (c *Command) OnlySorts() bool { return c.Spec.Is(WritesIfStoring) && c.KeyCount() == 1 }
+// OnlyReads reports whether the command is a write that names no destination, such as SORT without STORE.
+func (c *Command) OnlyReads() bool { return c.Spec.Is(WritesIfStoring) && c.KeyCount() == 1 }
 
 // MaySetExpiry reports whether the command may give a key an expiry.
 func (c *Command) MaySetExpiry() bool {
@@ -79,7 +79,7 @@ func (c *Command) MaySetExpiry() bool {
 
 // MayStream reports whether the command may store a large result. A pop without a count does not, nor SORT without STORE.
 func (c *Command) MayStream() bool {
-	return c.Spec.Is(StreamsResult) && len(c.Args) > 2 && !c.OnlySorts()
+	return c.Spec.Is(StreamsResult) && len(c.Args) > 2 && !c.OnlyReads()
 }
 
 // CopiesOtherKeys reports whether the command's result may hold the values of keys that it does not name.
@@ -90,11 +90,6 @@ func (c *Command) CopiesOtherKeys() bool {
 
 // Renames reports whether the command gives its first key's value the name of its second.
 func (c *Command) Renames() bool { return c.Spec.Is(Renames) }
-
-// StoresResult reports whether the command fills a key from what keys hold.
-func (c *Command) StoresResult() bool {
-	return c.MayStream() && c.Spec.Is(MayGrow) && c.KeyCount() > 1
-}
 
 // unwrap strips the wrappers from args and finds the command inside.
 func (c *Command) unwrap(args [][]byte) error {

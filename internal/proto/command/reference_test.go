@@ -29,7 +29,7 @@ func reference() string {
 			fmt.Fprintf(&page, "\n## %s\n\n| command | kind | cost | what it does |\n| --- | --- | --- | --- |\n", f.title)
 		}
 		for _, r := range f.rows {
-			spec := byName[r.name]
+			spec := byName[r.Name]
 			usage := "`" + strings.TrimSpace(strings.ToUpper(spec.Name)+" "+strings.ReplaceAll(spec.Syntax, "|", `\|`)) + "`"
 			if spec.Is(Extension) {
 				usage += " †"

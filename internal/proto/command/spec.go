@@ -181,8 +181,16 @@ const (
 	MergeRandom
 )
 
-// Spec is one row of the command table.
+// Spec describes one command.
 type Spec struct {
+	row
+	// Group is Valkey's name for the command's family, such as "sorted-set".
+	Group     string
+	nameBytes []byte
+}
+
+// A row is written without field names, so one that lacks a column does not compile.
+type row struct {
 	Opcode Opcode
 	// Name is in lower case.
 	Name string
@@ -195,13 +203,8 @@ type Spec struct {
 	Selects Selection
 	Load    Load
 	Merge   Merge
-	// Group is Valkey's name for the command's family, such as "sorted-set".
-	Group      string
-	Syntax     string
-	Complexity string
-	Summary    string
-
-	nameBytes []byte
+	// These are for the reference, and tests make random commands from the syntax.
+	Syntax, Complexity, Summary string
 }
 
 // Is reports whether the command has any of flags.

@@ -3,8 +3,6 @@ package command
 import (
 	"slices"
 	"strings"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A family is the commands of one subject. Each has a table_*.go file.
@@ -21,22 +19,6 @@ type Omission struct {
 	Family string
 	// Names are in lower case, with spaces between them.
 	Names string
-}
-
-// row is a Spec as a family writes it. It is written without field names, so one that lacks a column does not compile.
-type row struct {
-	opcode     Opcode
-	name       string
-	level      clustermap.Level
-	arity      int
-	flags      Flags
-	keys       KeyPositions
-	selects    Selection
-	load       Load
-	merge      Merge
-	syntax     string
-	complexity string
-	summary    string
 }
 
 // OpcodeLimit is above every opcode.
@@ -110,11 +92,7 @@ func buildTable() []*Spec {
 	var specs []*Spec
 	for _, f := range families {
 		for _, r := range f.rows {
-			specs = append(specs, &Spec{
-				Opcode: r.opcode, Name: r.name, Level: r.level, Arity: r.arity, Flags: r.flags, Keys: r.keys,
-				Selects: r.selects, Load: r.load, Merge: r.merge, Group: f.group, Syntax: r.syntax, Complexity: r.complexity,
-				Summary: r.summary, nameBytes: []byte(r.name),
-			})
+			specs = append(specs, &Spec{r, f.group, []byte(r.Name)})
 		}
 	}
 	return specs

@@ -33,7 +33,7 @@ type Taking struct {
 // Add notes the call's next command.
 func (t *Taking) Add(c *Command) {
 	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Changes()
-	t.hasRead = t.hasRead || c.ReadsData() || c.OnlySorts()
+	t.hasRead = t.hasRead || c.ReadsData() || c.OnlyReads()
 	t.MayOutgrow = t.MayOutgrow || t.hasRead || t.Takes && (t.begun || !c.popsOne()) || c.Spec.Is(Brief) && c.KeyCount() > mostBriefKeys
 	t.begun = true
 }
