@@ -115,7 +115,7 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 	guarded := len(c.Watches) > 0 || slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion })
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
-		mayFail = mayFail || !deletesKeys(cmd)
+		mayFail = mayFail || !cmd.Spec.Is(command.DeletesKeys)
 		if spec := cmd.Spec; !spec.Is(command.Write) || spec.Is(command.SetsExpiry) || spec.Is(command.OptionsSetExpiry) {
 			continue
 		}
@@ -129,7 +129,7 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 			case known && summary.Type == values.TypeNone:
 			case !known || guarded || summary.Frozen:
 				best = max(best, mayFree)
-			case deletesKeys(cmd):
+			case cmd.Spec.Is(command.DeletesKeys):
 				best, deleted = deletes, deleted+int64(len(key))+summary.Bytes
 			case handler.SurelyPops(cmd, summary.Type):
 				best = max(best, pops)
@@ -142,8 +142,4 @@ func yieldOf(c *call.Call, p *values.Partition) yield {
 		return freesMore
 	}
 	return best
-}
-
-func deletesKeys(cmd *command.Command) bool {
-	return cmd.Spec.Is(command.DeletesKeys)
 }

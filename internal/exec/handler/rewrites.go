@@ -24,7 +24,7 @@ func RewritesOf(p *values.Partition, c *command.Call) (rewrites Rewrites) {
 	for i := range c.Commands {
 		cmd, found := &c.Commands[i], false
 		mayFreeMuch, freesMuch := trimsMuch(p, cmd)
-		if !cmd.Changes() || onlyDeletes(cmd) || ExpiresAtOnce(p, cmd) || freesMuch {
+		if !cmd.Changes() || cmd.Spec.Is(command.OnlyDeletes) || ExpiresAtOnce(p, cmd) || freesMuch {
 			continue
 		}
 		total := &rewrites.ByOthers
@@ -32,7 +32,7 @@ func RewritesOf(p *values.Partition, c *command.Call) (rewrites Rewrites) {
 			total = &rewrites.ByTrims
 		}
 		for name := range cmd.Keys() {
-			record, spread := p.RewriteBytes(name, cmd.MaySetExpiry() || cmd.Renames())
+			record, spread := p.RewriteBytes(name, cmd.MaySetExpiry() || cmd.Spec.Is(command.Renames))
 			switch {
 			case record == 0 && found:
 				*total += int64(len(name)) // a move creates its destination
@@ -52,21 +52,13 @@ func RewritesOf(p *values.Partition, c *command.Call) (rewrites Rewrites) {
 // and whether that is likely.
 func trimsMuch(p *values.Partition, cmd *command.Command) (may, likely bool) {
 	const much = 1 << 20
-	if cmd.Spec.Name != "ltrim" {
+	if cmd.Spec.Selects != command.OutsideRanks {
 		return false, false
 	}
 	list, _ := p.Summarize(cmd.Key)
 	start, _ := parseInteger(cmd.Args[2])
 	stop, _ := parseInteger(cmd.Args[3])
 	return list.Bytes >= much, list.Part(list.Elements-clampSpan(start, stop, list.Elements).len()).Bytes >= much
-}
-
-func onlyDeletes(cmd *command.Command) bool {
-	switch cmd.Spec.Name {
-	case "del", "unlink", "getdel", "delifeq", "dropreply":
-		return true
-	}
-	return false
 }
 
 // removalBytes is what a command writes to remove elements that have records of their own. A member's tombstone repeats its name.

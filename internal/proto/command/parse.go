@@ -88,9 +88,6 @@ func (c *Command) CopiesOtherKeys() bool {
 	return c.Spec.Is(FollowsPatterns) && slices.ContainsFunc(c.Args[2:], isGet)
 }
 
-// Renames reports whether the command gives its first key's value the name of its second.
-func (c *Command) Renames() bool { return c.Spec.Is(Renames) }
-
 // unwrap strips the wrappers from args and finds the command inside.
 func (c *Command) unwrap(args [][]byte) error {
 	if len(args) == 0 {
