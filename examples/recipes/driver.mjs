@@ -8,6 +8,8 @@ import { ioredisOptions, nodeRedisClusterOptions, withIoredis, withNodeRedis } f
 /** @typedef {{host: string, port: number}} Address */
 /** @typedef {{tour(prefix: string): Promise<unknown[]>, addPoints(award: import("./once.mjs").Award): Promise<number>}} Driver */
 
+const keyPrefix = process.env.KEY_PREFIX;
+
 /** @type {(address: string) => Address} */
 const split = (address) => ({ host: address.replace(/:\d+$/, ""), port: Number(address.replace(/^.*:/, "")) });
 
@@ -22,7 +24,9 @@ const logError = (error) => {
 /** @type {(mode: string, seed: Address, proxies: Record<string, Address>) => Driver} */
 function ioredis(mode, seed, proxies) {
   const client =
-    mode === "cluster" ? new Cluster([seed], { natMap: proxies, redisOptions: ioredisOptions }) : new Redis({ ...seed, ...ioredisOptions });
+    mode === "cluster"
+      ? new Cluster([seed], { keyPrefix, natMap: proxies, redisOptions: ioredisOptions })
+      : new Redis({ keyPrefix, ...seed, ...ioredisOptions });
   client.on("error", logError);
   return {
     addPoints: (award) => withIoredis(client, award),
@@ -50,8 +54,8 @@ async function nodeRedis(mode, seed, proxies) {
   /** @type {import("redis").RedisClientType | import("redis").RedisClusterType} */
   const client =
     mode === "cluster"
-      ? createCluster({ ...nodeRedisClusterOptions, rootNodes: [{ socket: seed }], nodeAddressMap: proxies })
-      : createClient({ socket: seed });
+      ? createCluster({ ...nodeRedisClusterOptions, keyPrefix, rootNodes: [{ socket: seed }], nodeAddressMap: proxies })
+      : createClient({ keyPrefix, socket: seed });
   client.on("error", logError);
   await client.connect();
   return {

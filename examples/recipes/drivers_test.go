@@ -16,6 +16,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
 
+	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -39,7 +40,7 @@ type target struct {
 }
 
 func (t target) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, network, cmp.Or(t.proxies[address], address))
+	return proxy.Dialer(t.proxies)(ctx, network, address)
 }
 
 var libraries = map[string]func(*testing.T, target) driver{
@@ -155,7 +156,7 @@ func newPythonScript(t *testing.T, to target) driver {
 }
 
 func newNodeScript(t *testing.T, library string, to target) driver {
-	if _, err := os.Stat("node_modules"); err != nil {
+	if _, err := os.Stat("node_modules/tallow-redis"); err != nil {
 		testcluster.Missing(t, "ioredis and node-redis (run npm ci in examples/recipes)")
 	}
 	return startScript(t, to, testcluster.Program(t, "node"), "driver.mjs", library)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -41,8 +42,8 @@ func TestLibraries(t *testing.T) {
 	for library, connect := range libraries {
 		for _, to := range targets(cluster, "any") {
 			t.Run(library+"/"+to.mode, func(t *testing.T) {
-				proxies := startProxies(t, append(cluster.Seeds(), cluster.Gateway.Addr))
-				to.proxies = proxies.addresses
+				proxies := proxy.Start(t, append(cluster.Seeds(), cluster.Gateway.Addr))
+				to.proxies = proxies.Addresses
 				d := connect(t, to)
 				checkTour(t, d)
 				checkDirectRouting(t, d, proxies)
@@ -59,29 +60,46 @@ func checkTour(t *testing.T, d driver) {
 	}
 }
 
-func checkDirectRouting(t *testing.T, d driver, proxies *proxies) {
-	before := proxies.redirects.Load()
+func checkDirectRouting(t *testing.T, d driver, proxies *proxy.Set) {
+	before := proxies.Redirects.Load()
 	for i := range 30 {
 		id := client.NewRequestID(time.Now(), "routing")
 		if score, err := d.addPoints(patientContext(t), id, fmt.Sprint(t.Name(), i), 25, "alice"); score != 25 || err != nil {
 			t.Fatalf("got %v, %v; want 25", score, err)
 		}
 	}
-	if redirects := proxies.redirects.Load() - before; redirects != 0 {
+	if redirects := proxies.Redirects.Load() - before; redirects != 0 {
 		t.Errorf("%d of 30 calls went to the wrong node first", redirects)
 	}
 }
 
-func checkLostReply(t *testing.T, d driver, proxies *proxies, witness *client.Client) {
+func checkLostReply(t *testing.T, d driver, proxies *proxy.Set, witness *client.Client) {
 	id := client.NewRequestID(time.Now(), "lost")
-	proxies.loseReplyTo(id)
+	proxies.Inject(proxy.Fault{Marker: id, Times: 1})
 	returned, err := d.addPoints(patientContext(t), id, t.Name(), 25, "alice")
 	if err != nil {
 		t.Fatal(err)
 	}
 	stored, err := witness.ZScore(t.Context(), t.Name(), "alice")
-	if lost := proxies.lost.Load(); lost != 1 || returned != 25 || stored != 25 || err != nil {
+	if lost := proxies.Spoiled.Load(); lost != 1 || returned != 25 || stored != 25 || err != nil {
 		t.Errorf("after %d lost replies the recipe returned %v, and the score is %v, %v; want 1, 25 and 25", lost, returned, stored, err)
+	}
+}
+
+func TestNodeRecipesKeepToTheKeyPrefix(t *testing.T) {
+	t.Setenv("KEY_PREFIX", "staging:")
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	witness := dialTallow(t, cluster)
+	for _, library := range []string{"ioredis", "node-redis"} {
+		for _, to := range targets(cluster, "any") {
+			member, id := library+"/"+to.mode, client.NewRequestID(time.Now(), library+to.mode)
+			if _, err := newNodeScript(t, library, to).addPoints(t.Context(), id, "board", 25, member); err != nil {
+				t.Fatal(err)
+			}
+			if stored, err := witness.ZScore(t.Context(), "staging:board", member); stored != 25 || err != nil {
+				t.Errorf("%s left %v, %v on the board with the prefix; want 25", member, stored, err)
+			}
+		}
 	}
 }
 

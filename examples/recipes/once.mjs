@@ -1,12 +1,12 @@
 // Add points exactly once with ioredis or node-redis, in cluster mode or through the gateway.
+// Each recipe adapts its client, whose other writes then count once too.
 
-import { setTimeout as sleep } from "node:timers/promises";
-import { Command } from "ioredis";
-import { ErrorReply } from "redis";
+import * as forIoredis from "tallow-redis/ioredis";
+import * as forNodeRedis from "tallow-redis/node-redis";
 
 /** @typedef {{id: string, board: string, points: number, member: string}} Award */
 
-/** Pass these to Redis, or to Cluster as its redisOptions. By default ioredis waits for a silent node for ever. */
+/** Pass these to Redis, or to Cluster as its redisOptions. By default ioredis's own connections wait for a silent node for ever. */
 export const ioredisOptions = { socketTimeout: 5000, connectTimeout: 2000 };
 
 /**
@@ -15,18 +15,11 @@ export const ioredisOptions = { socketTimeout: 5000, connectTimeout: 2000 };
  * @param {Award} award
  * @returns {Promise<number>}
  */
-export function withIoredis(client, { id, board, points, member }) {
-  return untilDefinite(
-    () => {
-      const command = new Command("ONCE", [id, "ZINCRBY", board, points, member], { replyEncoding: "utf8" });
-      command.getKeys = () => [board];
-      return client.sendCommand(command);
-    },
-    (error) => error.name === "ReplyError",
-  );
+export async function withIoredis(client, { id, board, points, member }) {
+  return Number(await forIoredis.withRequestId(id, () => forIoredis.adapt(client).zincrby(board, points, member)));
 }
 
-/** Pass these to createCluster. By default node-redis redials a dead primary for 5 s before it looks for another. */
+/** Pass these to createCluster. By default node-redis redials a dead node for 5 s before it looks for another. */
 export const nodeRedisClusterOptions = { topologyRefreshOnReconnectionAttemptStrategy: 1 };
 
 /**
@@ -35,39 +28,6 @@ export const nodeRedisClusterOptions = { topologyRefreshOnReconnectionAttemptStr
  * @param {Award} award
  * @returns {Promise<number>}
  */
-export function withNodeRedis(client, { id, board, points, member }) {
-  const command = ["ONCE", id, "ZINCRBY", board, String(points), member];
-  return untilDefinite(
-    // node-redis never leaves a silent node. Without the key it picks another, whose MOVED makes it fetch the slots.
-    (afterSilence) =>
-      "masters" in client ? client.sendCommand(afterSilence ? undefined : board, false, command) : client.sendCommand(command),
-    (error) => error instanceof ErrorReply,
-  );
-}
-
-/**
- * Repeats a command while its connection fails or is silent, or its reply says to, for 30 seconds at most.
- * @param {(afterSilence: boolean) => unknown} send
- * @param {(error: Error) => boolean} isReply
- * @returns {Promise<number>}
- */
-async function untilDefinite(send, isReply) {
-  const deadline = Date.now() + 30_000;
-  for (let afterSilence = false; ; ) {
-    const answered = new AbortController();
-    const silence = sleep(5000, undefined, { signal: answered.signal }).then(() => {
-      afterSilence = true;
-      throw new Error("no reply within 5 s");
-    });
-    try {
-      return Number(await Promise.race([silence, send(afterSilence)]));
-    } catch (error) {
-      const definite = !(error instanceof Error) || (isReply(error) && !/^(UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED)/.test(error.message));
-      if (definite || Date.now() > deadline) throw error;
-      await sleep(50);
-    } finally {
-      silence.catch(() => undefined);
-      answered.abort();
-    }
-  }
+export async function withNodeRedis(client, { id, board, points, member }) {
+  return Number(await forNodeRedis.withRequestId(id, () => forNodeRedis.adapt(client).zIncrBy(board, points, member)));
 }

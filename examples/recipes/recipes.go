@@ -1,39 +1,28 @@
 // Package recipes shows how to add points exactly once with stock Redis clients: go-redis and
 // rueidis here, redis-py in once.py, and ioredis and node-redis in once.mjs.
 //
-// Each recipe wraps the write in ONCE, tells the library which argument is the key so that it goes
+// All but rueidis have an adapter, to which the recipe gives the event's ID. The recipe for rueidis shows what a
+// library without one needs: it wraps the write in ONCE, names the key so that the command goes
 // straight to the right node, and repeats the very same command until it has a definite answer.
 // The tests run every library against a real cluster, directly and through the gateway.
 package recipes
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
+
+	"lanternfall.example/tallow/adapters/goredis"
 )
 
 // GoRedis adds points to a member's score once for each id, and returns the new score.
+// It adapts the client, whose other writes then count once too.
 func GoRedis(ctx context.Context, client redis.UniversalClient, id, board string, points int64, member string) (float64, error) {
-	for {
-		command := redis.NewFloatCmd(ctx, "ONCE", id, "ZINCRBY", board, points, member)
-		command.SetFirstKeyPos(3)
-		attempt, cancel := context.WithTimeout(ctx, 5*time.Second) // or go-redis tries a silent node four times
-		err := client.Process(attempt, command)
-		cancel()
-		if _, isReply := errors.AsType[redis.Error](err); !again(ctx, err, isReply) {
-			return command.Val(), err
-		}
-		// go-redis reloads its routes when its own dialer gives up. After a timeout, or with a
-		// custom Dialer, it keeps to a dead primary until its periodic reload, up to a minute away.
-		if cluster, ok := client.(*redis.ClusterClient); ok {
-			cluster.ReloadState(ctx)
-		}
-	}
+	return goredis.Adapt(client).ZIncrBy(goredis.WithRequestID(ctx, id), board, float64(points), member).Result()
 }
 
 // Rueidis adds points to a member's score once for each id, and returns the new score.

@@ -1,0 +1,102 @@
+// Package goredis makes each write of a go-redis client take effect once, whatever is lost or retried.
+//
+//	rdb := goredis.Adapt(redis.NewClusterClient(options))
+//
+// The program's calls and their replies stay as they are. The adapter gives each write a request ID,
+// and repeats a call until it has a definite answer or its context's deadline, which is 30 s by default.
+// docs/adapters.md has the rules that all adapters share.
+package goredis
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/singleflight"
+
+	"lanternfall.example/tallow/internal/proto/requestid"
+)
+
+// Adapt changes a *redis.Client or *redis.ClusterClient in place, and returns it. A second call does nothing.
+// Add your own hooks first: one that is added later may miss commands.
+func Adapt[C redis.UniversalClient](client C) C {
+	switch client := any(client).(type) {
+	case *redis.Client:
+		firstTime(client, func() { (&hook{adapter: newAdapter(client, nil)}).addTo(client) })
+	case *redis.ClusterClient:
+		firstTime(client, func() { adaptCluster(client) })
+	default:
+		panic(fmt.Sprintf("goredis: cannot adapt a %T", client))
+	}
+	return client
+}
+
+// adaptCluster hooks the nodes' clients too, since Watch runs on those.
+func adaptCluster(cluster *redis.ClusterClient) {
+	a := newAdapter(nil, cluster)
+	(&hook{adapter: a, walks: true}).addTo(cluster)
+	adaptNode := func(node *redis.Client) { firstTime(node, func() { (&hook{adapter: a}).addTo(node) }) }
+	cluster.OnNewNode(adaptNode)
+	// A client that has been used has its routes, and so its nodes, at hand. One that has not must not wait for them.
+	if cluster.PoolStats().TotalConns > 0 {
+		_ = cluster.ForEachShard(context.Background(), func(_ context.Context, node *redis.Client) error {
+			adaptNode(node)
+			return nil
+		})
+	}
+}
+
+// adapted has a *sync.Once for each live client that has been adapted.
+var adapted sync.Map
+
+func firstTime[T any](client *T, adapt func()) {
+	key := weak.Make(client)
+	once, _ := adapted.LoadOrStore(key, new(sync.Once))
+	once.(*sync.Once).Do(func() {
+		runtime.AddCleanup(client, adapted.Delete, any(key))
+		adapt()
+	})
+}
+
+// An adapter is what the calls of one client share.
+type adapter struct {
+	// One of these is nil.
+	gateway *redis.Client
+	cluster *redis.ClusterClient
+
+	ids      *requestid.Generator
+	clock    clock
+	commands atomic.Pointer[table]
+	learning singleflight.Group
+	// partitionTotal is 0 until a walk has needed it.
+	partitionTotal atomic.Int64
+}
+
+func newAdapter(gateway *redis.Client, cluster *redis.ClusterClient) *adapter {
+	return &adapter{gateway: gateway, cluster: cluster, ids: requestid.NewGenerator()}
+}
+
+type requestIDKey struct{}
+
+// WithRequestID has the writes that are made with the returned context carry id, in place of fresh ones.
+// Use it for an event that may be handled twice. An ID serves one write or block for each key.
+func WithRequestID(ctx context.Context, id string) context.Context {
+	return context.WithValue(ctx, requestIDKey{}, id)
+}
+
+// An UnknownError says that a write may have taken effect, or may yet. Repeat it under
+// [WithRequestID] to learn which. A FLUSHALL has no ID, and is simply repeated.
+type UnknownError struct {
+	RequestID string
+	Cause     error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("UNKNOWN the write with request ID %q may have run: %v", e.RequestID, e.Cause)
+}
+
+func (e *UnknownError) Unwrap() error { return e.Cause }

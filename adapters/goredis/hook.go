@@ -1,0 +1,101 @@
+package goredis
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// A hook takes a client's commands before go-redis sends them.
+type hook struct {
+	adapter *adapter
+	// walks is set for a cluster client, whose SCAN and its kin cover all partitions.
+	walks bool
+
+	// go-redis gives a hook no sign of which Tx calls it. But it builds a chain of hooks for each client, Tx
+	// and Conn: hook by hook, from the last that was added, and each with its DialHook first. building is
+	// held from this hook's DialHook to that of its chainEnd, so all the parts of one chain share a session.
+	building sync.Mutex
+	session  atomic.Pointer[session]
+}
+
+func (h *hook) addTo(client redis.UniversalClient) {
+	client.AddHook(chainEnd{h})
+	client.AddHook(h)
+}
+
+func (h *hook) DialHook(next redis.DialHook) redis.DialHook {
+	h.building.Lock()
+	h.session.Store(&session{hook: h})
+	return next
+}
+
+// currentSession gives a new one to the chains that go-redis builds for a single call.
+// Such a chain may get another's by chance, which is harmless: it has no WATCH or block.
+func (h *hook) currentSession() *session {
+	if s := h.session.Load(); s != nil {
+		return s
+	}
+	return &session{hook: h}
+}
+
+func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	s := h.currentSession()
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		if isOwn(ctx) || isHandshake(cmd) {
+			err := next(ctx, cmd)
+			s.noteSelect(cmd, err)
+			return err
+		}
+		return s.run(ctx, []redis.Cmder{cmd}, func(ctx context.Context, _ []redis.Cmder) error { return next(ctx, cmd) })
+	}
+}
+
+func (h *hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	s := h.currentSession()
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		switch {
+		case isOwn(ctx) || !slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return !isHandshake(cmd) }):
+			err := next(ctx, cmds)
+			for _, cmd := range cmds {
+				s.noteSelect(cmd, cmd.Err())
+			}
+			return err
+		case isTxPipeline(cmds):
+			return s.runBlock(ctx, cmds)
+		}
+		return s.run(ctx, cmds, next)
+	}
+}
+
+type chainEnd struct{ hook *hook }
+
+func (e chainEnd) DialHook(next redis.DialHook) redis.DialHook {
+	if e.hook.session.Swap(nil) != nil {
+		e.hook.building.Unlock()
+	}
+	return next
+}
+
+func (chainEnd) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+
+func (chainEnd) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func isTxPipeline(cmds []redis.Cmder) bool {
+	last, isSlice := cmds[len(cmds)-1].(*redis.SliceCmd)
+	return isSlice && last.Name() == "exec" && cmds[0].Name() == "multi"
+}
+
+// isHandshake reports whether go-redis sends such a command to get ready. Those can't wait for the table.
+func isHandshake(cmd redis.Cmder) bool {
+	switch cmd.Name() {
+	case "hello", "auth", "select", "client", "readonly", "ping", "cluster", "command":
+		return true
+	}
+	return false
+}

@@ -1,0 +1,161 @@
+package goredis
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+const (
+	// tableLife is how often a busy client asks again for the commands and the time.
+	tableLife = time.Minute
+	// unknownNameDelay is how soon it does so for a name that it lacks, which an upgrade may have brought.
+	unknownNameDelay = time.Second
+)
+
+// A table is the server's reply to COMMAND.
+type table struct {
+	specs     map[string]*spec // by name, or name|subcommand
+	learnedAt time.Time
+}
+
+type spec struct {
+	first, last, step                       int
+	movable, readOnly, fast, hasSubcommands bool
+}
+
+func (t *table) add(entries []resp.Value) {
+	for _, entry := range entries {
+		fields := entry.Elements
+		if len(fields) < 10 {
+			continue
+		}
+		has := func(flag string) bool {
+			return slices.ContainsFunc(fields[2].Elements, func(v resp.Value) bool { return v.Text() == flag })
+		}
+		s := &spec{readOnly: has("readonly"), fast: has("fast"), hasSubcommands: len(fields[9].Elements) > 0}
+		if !has("pubsub") { // a channel is no key
+			s.first, s.last, s.step, s.movable = int(fields[3].Int), int(fields[4].Int), int(fields[5].Int), has("movablekeys")
+		}
+		t.specs[fields[0].Text()] = s
+		t.add(fields[9].Elements)
+	}
+}
+
+// lookup returns a command's spec, or nil, and its arguments without the wrappers.
+func (t *table) lookup(args []any) (*spec, []any) {
+	for len(args) > 0 {
+		name := strings.ToLower(text(args[0]))
+		if width := wrapperWidths[name]; width > 0 && len(args) > width {
+			args = args[width:]
+			continue
+		}
+		s := t.specs[name]
+		if s != nil && s.hasSubcommands && len(args) > 1 {
+			s = t.specs[name+"|"+strings.ToLower(text(args[1]))]
+		}
+		return s, args
+	}
+	return nil, nil
+}
+
+var wrapperWidths = map[string]int{"once": 2, "ifversion": 2, "strict": 1}
+
+// keys returns a command's keys. Where some are fixed and others movable it returns the fixed ones, which share their slot.
+func (s *spec) keys(args []any) (keys []any) {
+	first, last, step := s.first, s.last, max(s.step, 1)
+	switch {
+	case first == 0 && s.movable:
+		first = movableKeyPosition(args)
+		last = first
+	case last < 0:
+		last += len(args)
+	}
+	if first == last && 0 < first && first < len(args) {
+		return args[first : first+1]
+	}
+	for i := first; 0 < i && i <= last && i < len(args); i += step {
+		keys = append(keys, args[i])
+	}
+	return keys
+}
+
+// movableKeyPosition finds the first key, which follows STREAMS or a count of keys. It returns 0 if there is none.
+func movableKeyPosition(args []any) int {
+	name, countAt := strings.ToLower(text(args[0])), 1
+	switch {
+	case strings.HasPrefix(name, "xread"):
+		return slices.IndexFunc(args, func(arg any) bool { return strings.EqualFold(text(arg), "streams") }) + 1
+	case strings.HasPrefix(name, "eval"), strings.HasPrefix(name, "fcall"), strings.HasPrefix(name, "b"):
+		countAt = 2 // behind a script or a timeout
+	}
+	if countAt >= len(args) {
+		return 0
+	}
+	if count, _ := strconv.Atoi(text(args[countAt])); count <= 0 {
+		return 0
+	}
+	return countAt + 1
+}
+
+func text(arg any) string {
+	switch arg := arg.(type) {
+	case string:
+		return arg
+	case []byte:
+		return string(arg)
+	}
+	return fmt.Sprint(arg)
+}
+
+func slotOf(key any) clustermap.Slot { return clustermap.SlotOf([]byte(text(key))) }
+
+// table returns the server's commands. It waits for them only if it has none, or none with one of these names.
+func (a *adapter) table(ctx context.Context, cmds []redis.Cmder) (*table, error) {
+	known := a.commands.Load()
+	learn := func() (any, error) { return a.learn(context.WithoutCancel(ctx)) }
+	if known != nil {
+		age := time.Since(known.learnedAt)
+		isUnknown := func(cmd redis.Cmder) bool { s, _ := known.lookup(cmd.Args()); return s == nil }
+		if age < unknownNameDelay || !slices.ContainsFunc(cmds, isUnknown) {
+			if age > tableLife && a.commands.CompareAndSwap(known, &table{known.specs, time.Now()}) {
+				a.learning.DoChan("", learn)
+			}
+			return known, nil
+		}
+	}
+	for {
+		select {
+		case learned := <-a.learning.DoChan("", learn):
+			if _, hasDeadline := ctx.Deadline(); hasDeadline && isTransient(learned.Err) {
+				continue
+			}
+			return learned.Val.(*table), learned.Err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// learn asks any server for its commands and the cluster's time.
+func (a *adapter) learn(ctx context.Context) (*table, error) {
+	commands, err := a.askAny(ctx, "COMMAND")
+	if err != nil {
+		return nil, err
+	}
+	if now, err := a.askAny(ctx, "TALLOW", "TIME"); err == nil && now.Int > 0 {
+		a.clock.set(now.Int)
+	}
+	t := &table{specs: map[string]*spec{}, learnedAt: time.Now()}
+	t.add(commands.Elements)
+	a.commands.Store(t)
+	return t, nil
+}

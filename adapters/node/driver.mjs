@@ -1,0 +1,188 @@
+// Lets the Go tests drive ioredis and node-redis. See order in ../drivers_test.go for the protocol.
+
+import { createInterface } from "node:readline";
+import { inspect } from "node:util";
+import { Cluster, Redis } from "ioredis";
+import { createClient, createCluster, RESP_TYPES, WatchError } from "redis";
+import * as forIoredis from "./src/ioredis.js";
+import * as forNodeRedis from "./src/node-redis.js";
+
+/** @typedef {{host: string, port: number}} Address */
+/** @typedef {[name: string, key: string, ...rest: string[]]} Command */
+/** @typedef {{Kind: string, Key: string, ID: string, Commands: Command[] | null}} Order */
+/** @typedef {Record<string, (key: string, commands: Command[]) => Promise<unknown[]>>} Driver */
+
+/** @type {(text: string) => unknown} */
+const parse = (text) => JSON.parse(text);
+/** @type {(address: string) => Address} */
+const split = (address) => ({ host: address.replace(/:\d+$/, ""), port: Number(address.replace(/^.*:/, "")) });
+/** @type {(error: Error) => void} */
+const logError = (error) => console.error(error.message);
+/** @type {(value: unknown) => string} */
+const show = (value) => (value instanceof Error ? `${value.constructor.name} ${value.message}` : inspect(value, { depth: 9 }).replace(/^ +at .*\n/gm, ""));
+
+const [library, mode, seedText = "", proxyJSON = "{}", timeoutText] = process.argv.slice(2);
+const [isCluster, seed, timeout] = [mode === "cluster", split(seedText), Number(timeoutText)];
+const proxies = Object.fromEntries(Object.entries(/** @type {Record<string, string>} */ (parse(proxyJSON))).map(([node, proxy]) => [node, split(proxy)]));
+
+// This program's clock is an hour behind.
+const realNow = Date.now;
+Date.now = () => realNow() - 3_600_000;
+
+/** @type {(options?: import("ioredis").RedisOptions) => Redis} */
+function connectIoredis(options = {}) {
+  const { keyPrefix, enableAutoPipelining, ...redisOptions } = options;
+  const client = isCluster ? new Cluster([seed], { natMap: proxies, keyPrefix, enableAutoPipelining, redisOptions }) : new Redis({ ...seed, ...options });
+  return /** @type {Redis} */ (client).on("error", logError);
+}
+
+/** @type {(client: Redis, key: string) => Promise<unknown[]>} */
+async function tourIoredis(client, key) {
+  const replies = await Promise.all([
+    client.del(`${key}text`, `${key}hash`, `${key}board`, `${key}list`, `${key}count`).then(() => "emptied"),
+    client.set(`${key}text`, Buffer.from([255, 0]), "EX", 600),
+    client.getBuffer(`${key}text`),
+    client.hset(`${key}hash`, { level: 3 }),
+    client.hgetall(`${key}hash`),
+    client.zadd(`${key}board`, 1.5, "alice", 2, "bob"),
+    client.zincrby(`${key}board`, 1, "alice"),
+    client.zpopmax(`${key}board`),
+    client.zmpop(1, `${key}board`, "MIN"),
+    client.incr(`${key}hash`).catch(show),
+    client.lpop(`${key}list`),
+  ]);
+  const later = [
+    await client.pipeline().rpush(`${key}list`, "a", "b").ping().lrange(`${key}list`, 0, -1).lpop(`${key}list`).exec(),
+    await client.multi().incr(`${key}count`).hgetall(`${key}hash`).getBuffer(`${key}text`).exec(),
+    await client.multi().incr(`${key}count`).call("INCR", `${key}count`, "extra").exec().catch(show),
+  ];
+  await client.quit();
+  return [...replies, ...later];
+}
+
+/** @type {() => Driver} */
+function ioredis() {
+  const client = forIoredis.adapt(connectIoredis(), { timeout });
+  /** @type {(batch: import("ioredis").ChainableCommander, commands: Command[]) => Promise<unknown[]>} */
+  const run = async (batch, commands) => {
+    for (const [name, ...args] of commands) batch.call(name, ...args);
+    return (await batch.exec())?.map(([error, reply]) => error ?? reply) ?? ["conflict"];
+  };
+  return {
+    calls: (_, commands) => Promise.all(commands.map(([name, ...args]) => client.call(name, ...args).catch((/** @type {Error} */ error) => error))),
+    pipeline: (_, commands) => run(client.pipeline(), commands),
+    block: (_, commands) => run(client.multi(), commands),
+    async watched(key, [between, ...commands]) {
+      await client.watch(key);
+      if (between) await client.call(...between);
+      return run(client.multi(), commands);
+    },
+    async walk() {
+      const scanned = [];
+      let cursor = "0";
+      do {
+        const [next, keys] = await client.scan(cursor, "COUNT", 7);
+        scanned.push(...keys);
+        cursor = next;
+      } while (cursor !== "0");
+      return [new Set(scanned).size, (await client.keys("*")).length, await client.dbsize()];
+    },
+    flush: async () => [await client.flushall()],
+    async compare(key) {
+      /** @type {import("ioredis").RedisOptions[]} */
+      const variants = [{}, { keyPrefix: "game:", enableAutoPipelining: true }, { protocol: 2, stringNumbers: true }, { replyMapping: "resp3" }];
+      const tours = [];
+      for (const options of variants) {
+        const counter = `${options.keyPrefix ?? ""}${key}count`;
+        tours.push(show(await tourIoredis(connectIoredis(options), key)));
+        await client.del(counter);
+        tours.push(show(await tourIoredis(forIoredis.adapt(connectIoredis(options)), key)));
+        tours.push("1", String(await client.exists(counter)));
+      }
+      return tours;
+    },
+  };
+}
+
+/** @typedef {import("redis").RedisClientType} NodeRedis */
+
+/** @type {(options?: object) => Promise<NodeRedis>} */
+function connectNodeRedis(options = {}) {
+  const client = isCluster ? createCluster({ ...options, rootNodes: [{ socket: seed }], nodeAddressMap: proxies }) : createClient({ ...options, socket: seed });
+  return /** @type {NodeRedis} */ (client).on("error", logError).connect();
+}
+
+/** @type {(client: NodeRedis, key: string) => Promise<unknown[]>} */
+async function tourNodeRedis(client, key) {
+  await client.del([`${key}text`, `${key}hash`, `${key}board`, `${key}list`, `${key}count`]);
+  const replies = await Promise.all([
+    client.set(`${key}text`, Buffer.from([255, 0]), { expiration: { type: "EX", value: 600 } }),
+    client.withTypeMapping({ [RESP_TYPES.BLOB_STRING]: Buffer }).get(`${key}text`),
+    client.hSet(`${key}hash`, { level: 3 }),
+    client.hGetAll(`${key}hash`),
+    client.zAdd(`${key}board`, [{ score: 1.5, value: "alice" }, { score: 2, value: "bob" }]),
+    client.zIncrBy(`${key}board`, 1, "alice"),
+    client.zPopMax(`${key}board`),
+    client.zmPop(`${key}board`, "MIN"),
+    client.incr(`${key}hash`).catch(show),
+    client.lPop(`${key}list`),
+    client.ping(),
+  ]);
+  const later = [
+    await client.multi().rPush(`${key}list`, ["a", "b"]).lRange(`${key}list`, 0, -1).lPop(`${key}list`).execAsPipeline(),
+    await client.multi().incr(`${key}count`).hGetAll(`${key}hash`).exec(),
+    await client.multi().hLen(`${key}hash`).incr(`${key}hash`).exec().catch(show),
+    await client.mSet({ "spread:a": "1", "spread:b": "2" }),
+    await client.del(["spread:a", "spread:b"]),
+  ];
+  await client.close();
+  return [...replies, ...later];
+}
+
+/** @type {() => Promise<Driver>} */
+async function nodeRedis() {
+  const client = forNodeRedis.adapt(await connectNodeRedis(), { timeout });
+  const cluster = /** @type {import("redis").RedisClusterType} */ (/** @type {unknown} */ (client));
+  /** @type {(command: Command) => Promise<unknown>} */
+  const call = (command) => (isCluster ? cluster.sendCommand(command[1], false, command) : client.sendCommand(command));
+  /** @type {(commands: Command[]) => {exec(): Promise<unknown[]>, execAsPipeline(): Promise<unknown[]>}} */
+  const batch = (commands) => commands.reduce((multi, command) => multi.sendCommand(command), client.multi());
+  return {
+    calls: (_, commands) => Promise.all(commands.map((command) => call(command).catch((/** @type {Error} */ error) => error))),
+    pipeline: (_, commands) => batch(commands).execAsPipeline(),
+    block: (_, commands) => batch(commands).exec(),
+    async watched(key, [between, ...commands]) {
+      await (isCluster ? call(["WATCH", key]) : client.watch(key));
+      if (between) await call(between);
+      return batch(commands).exec().catch((/** @type {Error} */ error) => [error instanceof WatchError ? "conflict" : error]);
+    },
+    async walk() {
+      const scanned = [];
+      for await (const keys of client.scanIterator({ COUNT: 7 })) scanned.push(...keys);
+      return [new Set(scanned).size, (await client.keys("*")).length, await client.dbSize()];
+    },
+    flush: async () => [await client.flushAll()],
+    async compare(key) {
+      const typeMapping = { [RESP_TYPES.NUMBER]: String, [RESP_TYPES.MAP]: Map };
+      const tours = [];
+      for (const options of [{}, { keyPrefix: "game:" }, { RESP: 2 }, { commandOptions: { typeMapping } }]) {
+        tours.push(show(await tourNodeRedis(await connectNodeRedis(options), key)));
+        await client.del(`${options.keyPrefix ?? ""}${key}count`);
+        tours.push(show(await tourNodeRedis(forNodeRedis.adapt(await connectNodeRedis(options)), key)));
+        tours.push("1", String(await client.exists(`${options.keyPrefix ?? ""}${key}count`)));
+      }
+      return tours;
+    },
+  };
+}
+
+const driver = library === "ioredis" ? ioredis() : await nodeRedis();
+for await (const line of createInterface({ input: process.stdin })) {
+  const { Kind, Key, ID, Commands } = /** @type {Order} */ (parse(line));
+  const work = async () => (await driver[Kind]?.(Key, Commands ?? [])) ?? [];
+  const replies = await (ID ? forIoredis.withRequestId(ID, work) : work()).catch((/** @type {Error} */ error) => [error]);
+  /** @type {(reply: unknown) => string} */
+  const text = (reply) => (reply instanceof forIoredis.UnknownError ? `unknown ${String(reply.requestId)}` : reply instanceof Error ? `-${reply.message}` : String(reply));
+  console.log(JSON.stringify(replies.map(text)));
+}
+process.exit(0);

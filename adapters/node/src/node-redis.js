@@ -1,0 +1,234 @@
+// The adapter for node-redis. It takes each command once the library has applied its options, such as keyPrefix.
+
+import { ClientClosedError, ClientOfflineError, createClient, ErrorReply, RESP_TYPES, SimpleError, WatchError } from "redis";
+import { Session } from "./session.js";
+import { slotOf } from "./table.js";
+
+export { UnknownError, withRequestId } from "./request.js";
+
+/** @import {CallOptions} from "./request.js" */
+/** @import {Address, Library, Link} from "./servers.js" */
+/** @import {Args} from "./table.js" */
+
+/**
+ * The parts of the library that the adapter uses or replaces. Those with an underscore are not public.
+ * @typedef {(args: Args, options?: object) => Promise<unknown>} Send
+ * @typedef {{redisArgs: Args, keys: Args, preserve?: unknown}} Parser
+ * @typedef {(reply: unknown, preserve: unknown, typeMapping: unknown) => unknown} Transform
+ * @typedef {(client: object, options: CallOptions | undefined) => Promise<unknown>} Run
+ * @typedef {Record<"close" | "quit" | "QUIT" | "destroy" | "disconnect", (() => unknown) | undefined>} Closers
+ * @typedef {Closers & {isOpen: boolean, _commandOptions?: CallOptions, _keyPrefix: unknown, duplicate: (this: object, overrides?: object) => object}} Common
+ * @typedef {Common & {
+ *   options: {commandsQueueMaxLength?: number}, isReady: boolean, isWatching: boolean, UNWATCH(): Promise<unknown>, sendCommand: Send,
+ *   _executeMulti(this: Common, commands: {args: Args}[]): Promise<unknown>,
+ *   _executePipeline(this: Common, commands: {args: Args}[]): Promise<unknown>,
+ *   _resetDesyncedConnection(error: Error): void,
+ * }} Client
+ * @typedef {Common & {
+ *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts">, masters: (Address & {address: string})[],
+ *   Multi: new (...args: unknown[]) => object, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
+ *   emit(event: string, ...args: unknown[]): void,
+ *   _execute(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, run: Run, ...rest: unknown[]): Promise<unknown>,
+ *   _executeWithPolicies(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, makeRun: (parser: Parser) => Run): Promise<unknown>,
+ * }} Cluster
+ */
+
+/** @type {WeakSet<object>} */
+const adapted = new WeakSet();
+
+/**
+ * @template {object} Adapted
+ * @param {Adapted} client
+ * @param {import("./index.js").Options} [options]
+ * @returns {Adapted}
+ */
+export function adapt(client, options) {
+  // What withCommandOptions and its kin return inherits from this.
+  const self = /** @type {{_self?: Client | Cluster}} */ (client)._self;
+  if (!self || !("_executeMulti" in self || "masters" in self)) throw new TypeError("adapt takes what createClient or createCluster returns");
+  if (adapted.has(self)) return client;
+  const session = "masters" in self ? adaptCluster(self, options) : adaptClient(self, options);
+  adapted.add(self);
+
+  const { duplicate } = self;
+  self.duplicate = function (overrides) {
+    return adapt(duplicate.call(this, overrides), options);
+  };
+  for (const name of /** @type {const} */ (["close", "quit", "QUIT", "destroy", "disconnect"])) {
+    const end = self[name]?.bind(self);
+    const endAll = () => {
+      session.close();
+      return end?.();
+    };
+    if (end) self[name] = name === "destroy" || name === "disconnect" ? endAll : () => session.drain().then(endAll);
+  }
+  return client;
+}
+
+/** @type {(self: Client, options?: import("./index.js").Options) => Session} */
+function adaptClient(self, adapterOptions) {
+  if (self.options.commandsQueueMaxLength) throw new TypeError("commandsQueueMaxLength could cut a block short, so the adapter can't work with it");
+  const sendCommand = self.sendCommand.bind(self);
+  const gateway = linkOver(sendCommand, (isSilent) => {
+    if (isSilent && self.isReady) self._resetDesyncedConnection(new Error("the server is silent"));
+  });
+  const session = new Session({ ...replies, gateway, isClosed: () => !self.isOpen }, adapterOptions);
+
+  /** @this {Common} */
+  self.sendCommand = function (args, options) {
+    const merged = { ...this._commandOptions, ...options };
+    return send(session, args, merged, () => sendCommand(args, merged));
+  };
+  self._executePipeline = function (commands) {
+    return Promise.all(commands.map(({ args }) => self.sendCommand.call(this, args)));
+  };
+  self._executeMulti = function (commands) {
+    const replies = runBlock(session, commands, this._commandOptions);
+    if (self.isWatching) void self.UNWATCH().catch(() => undefined); // it is for the library's own record
+    return replies;
+  };
+  return session;
+}
+
+/** Is thrown through the library's code for a command that the library must route itself. */
+const keyless = new Error("the command has no key");
+
+/** @type {(self: Cluster, options?: import("./index.js").Options) => Session} */
+function adaptCluster(self, adapterOptions) {
+  const session = new Session({ ...replies, cluster: nodesOf(self), isClosed: () => !self.isOpen }, adapterOptions);
+
+  /** @type {Send} */
+  const sendCommand = (args, options) => send(session, args, options, () => Promise.reject(keyless));
+  /** It stands in for the client of a node. */
+  const node = {
+    sendCommand,
+    /** @type {(command: unknown, parser: Parser, options: CallOptions | undefined, transform?: Transform) => Promise<unknown>} */
+    async _executeCommand(_, parser, options, transform) {
+      const reply = await sendCommand(parser.redisArgs, options);
+      return transform ? transform(reply, parser.preserve, options?.typeMapping) : reply;
+    },
+    /** @type {(script: {IS_READ_ONLY?: boolean, SCRIPT: string}, parser: Parser, options: CallOptions | undefined, transform?: Transform) => Promise<unknown>} */
+    _executeScript: (script, parser, options, transform) =>
+      node._executeCommand(script, parser, options, transform).catch((/** @type {Error} */ error) => {
+        if (!error.message.startsWith("NOSCRIPT")) throw error;
+        const redisArgs = [script.IS_READ_ONLY ? "EVAL_RO" : "EVAL", script.SCRIPT, ...parser.redisArgs.slice(2)];
+        return node._executeCommand(script, { redisArgs, keys: parser.keys, preserve: parser.preserve }, options, transform);
+      }),
+  };
+  /** @type {(run: Run, options: CallOptions | undefined, otherwise: () => Promise<unknown>) => Promise<unknown>} */
+  const runHere = (run, options, otherwise) =>
+    run(node, options).catch((/** @type {unknown} */ error) => {
+      if (error !== keyless) throw error;
+      return otherwise();
+    });
+
+  // The library splits a command with keys in several slots, and gives each part to _execute.
+  const [execute, executeWithPolicies] = [self._execute.bind(self), self._executeWithPolicies.bind(self)];
+  self._executeWithPolicies = (parser, isReadonly, options, makeRun) => {
+    const byLibrary = () => executeWithPolicies(parser, isReadonly, options, makeRun);
+    const spansSlots = parser.keys.length > 1 && new Set(parser.keys.map(slotOf)).size > 1;
+    return spansSlots ? byLibrary() : runHere(makeRun(parser), options, byLibrary);
+  };
+  self._execute = (parser, isReadonly, options, run, ...rest) => {
+    const byLibrary = () => execute(parser, isReadonly, options, run, ...rest);
+    return parser.keys.length === 0 ? byLibrary() : runHere(run, options, byLibrary);
+  };
+
+  self.multi = self.MULTI = function (routing) {
+    const options = this._commandOptions;
+    /** @typedef {(firstKey: unknown, isReadonly: unknown, commands: {args: Args}[]) => Promise<unknown>} Execute */
+    /** @type {Execute} */
+    const asBlock = (_key, _isReadonly, commands) => runBlock(session, commands, options);
+    /** @type {Execute} */
+    const asPipeline = (_key, _isReadonly, commands) => Promise.all(commands.map(({ args }) => send(session, args, options)));
+    return new this.Multi(asBlock, asPipeline, routing, options?.typeMapping, self._keyPrefix);
+  };
+  return session;
+}
+
+/** @type {(self: Cluster) => Library["cluster"]} */
+function nodesOf(self) {
+  const { nodeAddressMap = {}, defaults, RESP, rootNodes } = self._options;
+  /** @type {(address: Address) => Address} */
+  const map = (address) => {
+    const name = `${address.host}:${String(address.port)}`;
+    return (typeof nodeAddressMap === "function" ? nodeAddressMap(name) : nodeAddressMap[name]) ?? { host: address.host, port: address.port };
+  };
+  /** @type {(root: (typeof rootNodes)[number]) => Address} */
+  const addressOf = ({ url, socket }) => {
+    const { hostname, port } = new URL(url ?? "redis://localhost");
+    return { host: hostname.replace(/^\[|\]$/g, ""), port: Number(port || 6379), ...socket };
+  };
+  return {
+    seeds: () => [...rootNodes.map(addressOf), ...self.masters.map(map)],
+    map,
+    connect({ host, port }) {
+      const socket = { ...defaults?.socket, host, port, reconnectStrategy: false };
+      const own = { RESP, socket, disableOfflineQueue: false, commandsQueueMaxLength: undefined };
+      const node = createClient(/** @type {object} */ ({ ...defaults, ...own }));
+      node.on("error", (error) => self.emit("node-error", error, { host, port }));
+      const connecting = node.connect().catch(() => undefined); // its commands get the error
+      const close = () => void (node.isOpen && node.destroy());
+      return linkOver(
+        (args, options) => node.sendCommand(args, options),
+        () => {
+          close();
+          void connecting.then(close);
+        },
+      );
+    },
+  };
+}
+
+/** @type {(session: Session, args: Args, options: CallOptions | undefined, passOn?: () => unknown) => Promise<unknown>} */
+function send(session, args, options, passOn) {
+  const refusal = refusalOf(session, args);
+  return refusal ? Promise.reject(refusal) : session.send(args, options, passOn);
+}
+
+/** @type {(session: Session, commands: {args: Args}[], options: CallOptions | undefined) => Promise<unknown>} */
+async function runBlock(session, commands, options) {
+  for (const { args } of commands) {
+    const refusal = refusalOf(session, args);
+    if (refusal) throw refusal;
+  }
+  const request = session.block(commands.map(({ args }) => args), options);
+  const replies = await request.promise.catch((/** @type {Error} */ error) => {
+    throw (error.message.startsWith("EXECABORT") && request.queueReplies.find((reply) => reply instanceof Error)) || error;
+  });
+  if (replies === null) throw new WatchError();
+  return replies;
+}
+
+/**
+ * The library finds a bad argument only as it writes it, and would then send the rest of the round.
+ * @type {(session: Session, args: Args) => Error | undefined}
+ */
+function refusalOf(session, args) {
+  if (session.library.isClosed()) return new ClientClosedError();
+  const bad = args.findIndex((arg) => typeof arg !== "string" && !Buffer.isBuffer(arg));
+  return bad < 0 ? undefined : new TypeError(`"arguments[${String(bad)}]" must be of type "string | Buffer", got ${typeof args[bad]} instead.`);
+}
+
+const replies = {
+  isReply: (/** @type {Error} */ error) => error instanceof ErrorReply,
+  isDeclined: (/** @type {Error} */ error) => error instanceof ClientOfflineError,
+  status: (/** @type {string} */ text) => text,
+  error: (/** @type {string} */ text) => new SimpleError(text),
+};
+
+const asBytes = { [RESP_TYPES.BLOB_STRING]: Buffer, [RESP_TYPES.NUMBER]: String };
+
+/** @type {(sendCommand: Send, drop: Link["drop"]) => Link} */
+function linkOver(sendCommand, drop) {
+  return {
+    send(commands) {
+      // When a connection fails, the library drops the rest of a chain. Nothing else may take a command out of it.
+      const chainId = Symbol("round");
+      return commands.map(([args, options]) =>
+        sendCommand(args, { chainId, typeMapping: options?.bytes ? asBytes : options?.typeMapping, timeout: undefined, abortSignal: undefined, asap: false }),
+      );
+    },
+    drop,
+  };
+}

@@ -1,0 +1,168 @@
+// The connections to the gateway or to the nodes, and which node serves which slot.
+
+import { slotCount } from "./table.js";
+
+/** @import {CallOptions} from "./request.js" */
+/** @import {Args} from "./table.js" */
+
+/** @typedef {{host: string, port: number}} Address */
+/** @typedef {[args: Args, options: CallOptions | undefined]} Outgoing */
+
+/**
+ * A connection that the library has made. It never sends a part of a round without what came before it.
+ * @typedef {object} Link
+ * @property {(round: Outgoing[]) => Promise<unknown>[]} send
+ * @property {(isSilent: boolean) => void} drop Is called after a failure. A node's link is not used again.
+ */
+
+/**
+ * What the shared logic needs of a library's client. It has either a gateway or a cluster.
+ * @typedef {object} Library
+ * @property {Link} [gateway]
+ * @property {{seeds(): Address[], map(address: Address): Address, connect(address: Address): Link}} [cluster]
+ * @property {() => boolean} isClosed
+ * @property {(error: Error) => boolean} isReply
+ * @property {(error: Error) => boolean} isDeclined Whether the library would not send a command, as its options say.
+ * @property {(text: string) => unknown} status Makes a status reply.
+ * @property {(text: string) => Error} error Makes an error reply.
+ */
+
+/** A node holds a request for 4 s at most. */
+export const silenceLimit = 5000;
+/** How long a node may take to give the routes before the next is asked too. */
+const routesPatience = 250;
+
+/** @type {(address: Address) => string} */
+const nameOf = ({ host, port }) => `${host}:${String(port)}`;
+
+/** The libraries' own routes forget nodes, or wait for silent ones. So these are fetched apart from them. */
+export class Servers {
+  /** @type {Map<string, Address>} */
+  #known = new Map();
+  /** @type {Map<string, Link>} */
+  #links = new Map();
+  /** @type {string[]} */
+  #primaries = [];
+  /** @type {Promise<void> | undefined} */
+  #fetching;
+
+  /** @param {Library} library */
+  constructor(library) {
+    this.library = library;
+  }
+
+  /**
+   * Returns the name of a slot's server, or "" for the gateway and while there are no routes.
+   * @param {number} slot
+   */
+  primary(slot = Math.floor(Math.random() * slotCount)) {
+    return this.#primaries[slot] ?? "";
+  }
+
+  /**
+   * Sends a round, and returns a reply or an error for each command.
+   * @param {string} server
+   * @param {Outgoing[]} round
+   * @param {number} patience For how long the server may be silent.
+   * @returns {Promise<unknown[]>}
+   */
+  exchange(server, round, patience) {
+    const link = this.#link(server);
+    if (!link) return Promise.resolve(round.map(() => new Error("no node has told where the slots are")));
+    return new Promise((resolve) => {
+      /** @type {unknown[]} */
+      const replies = new Array(round.length);
+      let [missing, heardAt] = [round.length, performance.now()];
+      /** @type {(error: Error, isSilent: boolean) => void} */
+      const fail = (error, isSilent) => {
+        missing = 0;
+        clearTimeout(timer);
+        if (this.#links.get(server) === link) this.#links.delete(server);
+        link.drop(isSilent);
+        resolve(Array.from(replies, (reply) => (reply === undefined ? error : reply)));
+      };
+      const checkSilence = () => {
+        const left = heardAt + patience - performance.now();
+        if (missing > 0 && left > 0) timer = setTimeout(checkSoon, left);
+        else if (missing > 0) fail(new Error(`no reply within ${String(patience)} ms`), true);
+      };
+      // Replies that came while the program was busy are read first.
+      const checkSoon = () => setImmediate(checkSilence);
+      let timer = patience < Infinity ? setTimeout(checkSoon, patience) : undefined;
+      for (const [i, promise] of link.send(round).entries()) {
+        /** @type {(reply: unknown) => void} */
+        const take = (reply) => {
+          if (missing === 0) return;
+          if (reply instanceof Error && !this.library.isReply(reply)) return fail(reply, false);
+          replies[i] = reply;
+          if (--missing > 0) return void (heardAt = performance.now());
+          clearTimeout(timer);
+          resolve(replies);
+        };
+        promise.then(take, take);
+      }
+    });
+  }
+
+  /** @type {(server: string) => Link | undefined} */
+  #link(server) {
+    const { gateway, cluster } = this.library;
+    const address = this.#known.get(server);
+    if (!cluster || !address || this.library.isClosed()) return gateway;
+    const link = this.#links.get(server) ?? cluster.connect(address);
+    this.#links.set(server, link);
+    return link;
+  }
+
+  /**
+   * Fetches the routes from whichever node gives them first. It does not fail.
+   * @param {string} [suspect] Is asked last.
+   */
+  fetchRoutes(suspect) {
+    return (this.#fetching ??= this.#fetch(suspect).finally(() => (this.#fetching = undefined)));
+  }
+
+  /** @param {string | undefined} suspect */
+  async #fetch(suspect) {
+    const { cluster } = this.library;
+    if (!cluster) return;
+    for (const seed of cluster.seeds()) this.#known.set(nameOf(seed), seed);
+    const order = [...this.#known].map(([name, address]) => ({ address, rank: name === suspect ? 1 : Math.random() }));
+    for (const { address } of order.sort((a, b) => a.rank - b.rank)) {
+      if (this.library.isClosed()) return;
+      // A link of its own keeps the question from waiting behind a request that is held.
+      const link = cluster.connect(address);
+      const [asked] = link.send([[["CLUSTER", "SLOTS"], { bytes: true }]]);
+      const patience = this.#primaries.length > 0 ? routesPatience : silenceLimit;
+      const answer = new Promise((resolve) => {
+        const timers = [setTimeout(resolve, patience, false), setTimeout(() => link.drop(true), silenceLimit)];
+        void asked
+          ?.then((ranges) => resolve(this.#takeRoutes(ranges)))
+          .catch(() => resolve(false))
+          .finally(() => {
+            timers.forEach(clearTimeout);
+            link.drop(false);
+          });
+      });
+      if (await answer) return;
+    }
+  }
+
+  /** @type {(ranges: unknown) => true} */
+  #takeRoutes(ranges) {
+    const primaries = /** @type {string[]} */ (new Array(slotCount));
+    for (const [first, last, [host, port]] of /** @type {[unknown, unknown, unknown[]][]} */ (ranges)) {
+      const told = { host: String(host), port: Number(port) };
+      const address = this.library.cluster?.map(told) ?? told;
+      this.#known.set(nameOf(address), address);
+      primaries.fill(nameOf(address), Number(first), Number(last) + 1);
+    }
+    this.#primaries = primaries;
+    return true;
+  }
+
+  close() {
+    for (const link of this.#links.values()) link.drop(false);
+    this.#links.clear();
+  }
+}

@@ -1,0 +1,81 @@
+// What the server's COMMAND table says about a command: its keys, and whether it writes.
+
+/** @typedef {readonly (string | Buffer)[]} Args */
+/** @typedef {{flags: Set<string>, first: number, last: number, step: number, hasSubcommands: boolean}} Spec */
+/** @typedef {[name: unknown, arity: unknown, flags: Iterable<unknown>, first: unknown, last: unknown, step: unknown, ...rest: Iterable<unknown>[]]} Entry */
+
+export const slotCount = 16384;
+
+const wrapperWidths = new Map([["once", 2], ["ifversion", 2], ["strict", 1]]);
+
+/** @type {(word: unknown) => string} */
+export const lower = (word) => String(word).toLowerCase();
+
+export class Table {
+  /** @type {Map<string, Spec>} */
+  #specs = new Map();
+
+  /** @param {unknown} reply The reply to COMMAND. */
+  constructor(reply) {
+    this.#add(reply);
+  }
+
+  /** @param {unknown} entries */
+  #add(entries) {
+    for (const [name, , flags, first, last, step, , , , subcommands = []] of /** @type {Entry[]} */ (entries)) {
+      this.#specs.set(String(name), {
+        flags: new Set([...flags].map(String)),
+        first: Number(first),
+        last: Number(last),
+        step: Number(step),
+        hasSubcommands: [...subcommands].length > 0,
+      });
+      this.#add(subcommands);
+    }
+  }
+
+  /**
+   * Returns a command's flags and keys. If only some keys are movable, the fixed ones stand for them.
+   * @param {Args} args
+   * @returns {{flags: Set<string>, keys: Args} | undefined}
+   */
+  lookup(args) {
+    const name = lower(args[0]);
+    const width = wrapperWidths.get(name);
+    if (width && width < args.length) return this.lookup(args.slice(width));
+    let spec = this.#specs.get(name);
+    if (spec?.hasSubcommands && args.length > 1) spec = this.#specs.get(`${name}|${lower(args[1])}`);
+    return spec && { flags: spec.flags, keys: keysOf(spec, name, args) };
+  }
+}
+
+/** @type {(spec: Spec, name: string, args: Args) => Args} */
+function keysOf({ flags, first, last, step }, name, args) {
+  if (flags.has("pubsub")) return []; // a channel is no key
+  if (first > 0) return args.slice(first, (last < 0 ? args.length + last : last) + 1).filter((_, i) => i % step === 0);
+  if (!flags.has("movablekeys")) return [];
+  // The first key follows STREAMS, or a count of keys. A script or a timeout may come before the count.
+  const before = name.startsWith("xread") ? args.findIndex((arg) => lower(arg) === "streams") : /^(eval|fcall|b)/.test(name) ? 2 : 1;
+  return before < 0 || String(args[before]) === "0" ? [] : args.slice(before + 1, before + 2);
+}
+
+const crcTable = Uint16Array.from({ length: 256 }, (_, byte) => {
+  let crc = byte << 8;
+  for (let bit = 0; bit < 8; bit++) crc = crc & 0x8000 ? (crc << 1) ^ 0x1021 : crc << 1;
+  return crc;
+});
+
+/**
+ * Returns a key's slot. The two libraries keep their own functions for this private.
+ * @type {(key: string | Buffer) => number}
+ */
+export function slotOf(key) {
+  const bytes = typeof key === "string" ? Buffer.from(key) : key;
+  const open = bytes.indexOf(0x7b);
+  const close = open < 0 ? -1 : bytes.indexOf(0x7d, open);
+  let crc = 0;
+  for (const byte of close > open + 1 ? bytes.subarray(open + 1, close) : bytes) {
+    crc = ((crc << 8) & 0xffff) ^ (crcTable[(crc >> 8) ^ byte] ?? 0);
+  }
+  return crc % slotCount;
+}

@@ -1,0 +1,145 @@
+"""Lets the Go tests drive redis-py. See order in ../drivers_test.go for the protocol."""
+
+import asyncio
+import contextlib
+import inspect
+import json
+import sys
+import time
+from typing import Any
+
+import redis
+import redis.asyncio
+import tallow_redis
+
+LIBRARY, MODE, SEED, PROXIES, TIMEOUT = sys.argv[1:]
+
+
+def connect(**options: Any) -> Any:
+    """Connect, reaching each node through its proxy if it has one."""
+
+    def remap(address: tuple[str, int]) -> tuple[str, int]:
+        direct = f"{address[0]}:{address[1]}"
+        host, port = json.loads(PROXIES).get(direct, direct).split(":")
+        return host, int(port)
+
+    module: Any = redis.asyncio if LIBRARY.endswith("asyncio") else redis
+    host, port = SEED.split(":")
+    if MODE == "cluster":
+        return module.RedisCluster(host, int(port), address_remap=remap, **options)
+    return module.Redis(host=host, port=int(port), **options)
+
+
+async def done(result: Any) -> Any:
+    """Let one piece of code drive both kinds of client."""
+    return await result if inspect.isawaitable(result) else result
+
+
+async def caught(call: Any, *args: Any) -> Any:
+    """Return a call's result, or its error."""
+    try:
+        return await done(call(*args))
+    except redis.RedisError as error:
+        return error
+
+
+async def tour(client: Any, key: str) -> str:
+    """Run commands whose replies the library converts."""
+    text, fields, board, items, count = (key + name for name in "abcde")
+    await done(client.delete(text, fields, board, items, count))
+    replies = [
+        await done(client.set(text, "héllo", ex=600)),
+        await done(client.set(text, "again", get=True)),
+        await done(client.hset(fields, mapping={"level": 3})),
+        await done(client.hgetall(fields)),
+        await done(client.zadd(board, {"alice": 1.5, "bob": 2})),
+        await done(client.zincrby(board, 1, "alice")),
+        await done(client.zpopmax(board)),
+        await done(client.zmpop(1, [board], min=True)),
+        await caught(client.incr, fields),
+        await done(client.lpop(items)),
+        await done(client.mget([])) if MODE == "gateway" else None,
+        await done(client.delete("spread:a", "spread:b")),
+        await done(client.ping()),
+    ]
+    piped = client.pipeline(transaction=False).rpush(items, "a", "b").incr(items)
+    replies += await done(piped.lrange(items, 0, -1).lpop(items).execute(False))
+    block = client.pipeline(transaction=True).incr(count).set(text, "last")
+    return repr(replies + await done(block.hlen(fields).execute()))
+
+
+async def queued(pipeline: Any, commands: list[list[str]]) -> Any:
+    """Run commands in a pipeline."""
+    for command in commands:
+        pipeline.execute_command(*command)
+    return await done(pipeline.execute(raise_on_error=False))
+
+
+async def obey(client: Any, kind: str, key: str, commands: list[list[str]]) -> Any:
+    """Carry out one order."""
+    match kind:
+        case "calls":
+            return [await caught(client.execute_command, *c) for c in commands]
+        case "pipeline" | "block":
+            return await queued(client.pipeline(transaction=kind == "block"), commands)
+        case "watched":
+            pipeline = client.pipeline(transaction=True)
+            await done(pipeline.watch(key))
+            await done(client.execute_command(*commands[0]))
+            pipeline.multi()
+            return await queued(pipeline, commands[1:])
+        case "walk":
+            scan = client.scan_iter(count=7)
+            keys = {k async for k in scan} if inspect.isasyncgen(scan) else set(scan)
+            listed = await done(client.keys())
+            return [len(keys), len(listed), await done(client.dbsize())]
+        case "flush":
+            return [await done(client.flushall())]
+    variants: list[dict[str, Any]] = [
+        {},
+        {"decode_responses": True, "encoding": "latin-1"},
+        {"protocol": 3},
+    ]
+    tours = []
+    for options in variants:
+        for each in connect(**options), tallow_redis.adapt(connect(**options)):
+            tours.append(await tour(each, key))
+            await done(getattr(each, "aclose", each.close)())
+    return tours
+
+
+def show(reply: Any) -> str:
+    """Return a reply as the Go tests expect it."""
+    if isinstance(reply, tallow_redis.UnknownError):
+        return f"unknown {reply.request_id}"
+    if isinstance(reply, redis.WatchError):
+        return "conflict"
+    if isinstance(reply, Exception):
+        return f"-{getattr(reply, 'status_code', None) or ''} {reply}".replace(
+            "- ", "-"
+        )
+    if isinstance(reply, list):
+        return ",".join(reply)
+    return "OK" if reply is True else str(reply)
+
+
+async def main() -> None:
+    """Answer each line of standard input."""
+    real_time = time.time
+    time.time = lambda: real_time() - 3600  # this program's clock is an hour behind
+    client = tallow_redis.adapt(connect(decode_responses=True))
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        order = json.loads(line)
+        with contextlib.ExitStack() as scope:
+            scope.enter_context(tallow_redis.timeout(int(TIMEOUT) / 1000))
+            if order["ID"]:
+                scope.enter_context(tallow_redis.request_id(order["ID"]))
+            replies = await caught(
+                obey, client, order["Kind"], order["Key"], order["Commands"]
+            )
+        replies = replies if isinstance(replies, list) else [replies]
+        print(json.dumps([show(reply) for reply in replies]), flush=True)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -1,0 +1,153 @@
+"""The adapter for redis.Redis and redis.RedisCluster."""
+
+import time
+from collections import ChainMap
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any, TypeVar
+
+import redis
+from redis import exceptions
+
+from ._calls import Calls, PipelineCalls
+from ._engine import Address, Exchange, PassOn, Steps
+
+T = TypeVar("T")
+LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
+
+
+class Adapter(Calls):
+    """Carries out the engine's steps with blocking calls."""
+
+    def __init__(self, client: Any) -> None:
+        if isinstance(client, redis.RedisCluster):
+            node = client.get_redis_connection(client.get_default_node())  # type: ignore[no-untyped-call]
+            callbacks: Any = ChainMap(
+                client.cluster_response_callbacks, node.response_callbacks
+            )
+        else:
+            callbacks = client.response_callbacks
+        super().__init__(client, callbacks)
+        if self.is_cluster:  # redis-py leaves most replies in such a block unconverted
+            self.block_callbacks = client.cluster_response_callbacks
+        self._nodes: dict[tuple[Address, bool], Any] = {}
+
+    def install(self) -> None:
+        """Put the adapter in the way of the client's calls."""
+        client, close = self.client, self.client.close
+
+        def close_all() -> None:
+            close()
+            for node in list(self._nodes.values()):
+                node.connection_pool.disconnect()
+
+        def pipeline(
+            transaction: Any = not self.is_cluster, shard_hint: Any = None
+        ) -> Any:
+            return Pipeline(self, transaction, shard_hint)
+
+        client._tallow, client.pipeline, client.close = self, pipeline, close_all
+        client.execute_command = lambda *args, **options: self.run(
+            self.command((args, options))
+        )
+
+    def run(self, steps: Steps[T]) -> T:
+        """Carry out steps, and return their result."""
+        try:
+            step = next(steps)
+            while True:
+                try:
+                    if isinstance(step, list):
+                        self._exchange(step)
+                    elif isinstance(step, PassOn):
+                        step.result = self.pass_on(*step.args, **step.options)
+                    else:
+                        time.sleep(step)
+                except exceptions.ResponseError as error:
+                    step = steps.throw(error)
+                else:
+                    step = next(steps)
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
+
+    def _exchange(self, exchanges: list[Exchange]) -> None:
+        """Send to all servers before reading from any, so that they work at once."""
+        with ExitStack() as stack:
+            sent = []
+            for exchange in exchanges:
+                try:
+                    connection = stack.enter_context(self._connection(exchange))
+                    packed = connection.pack_commands(a for a, _ in exchange.commands)
+                    exchange.sent = True
+                    connection.send_packed_command(packed)
+                    sent.append((exchange, connection))
+                except LOST as error:
+                    exchange.fail(error)
+            for exchange, connection in sent:
+                for _, undecoded in exchange.commands:
+                    try:
+                        exchange.replies.append(connection.read_response(undecoded))
+                    except exceptions.ResponseError as error:
+                        exchange.replies.append(error)
+                    except LOST as error:
+                        exchange.fail(error)
+                        break
+
+    @contextmanager
+    def _connection(self, exchange: Exchange) -> Iterator[Any]:
+        server = self._server(exchange)
+        pinned = server.connection
+        connection = pinned or server.connection_pool.get_connection()
+        if pinned:
+            server.single_connection_lock.acquire()
+        try:
+            yield connection
+        except BaseException:
+            connection.disconnect()  # it may have replies that are unread
+            raise
+        finally:
+            if pinned:
+                server.single_connection_lock.release()
+            else:
+                server.connection_pool.release(connection)
+
+    def _server(self, exchange: Exchange) -> Any:
+        if exchange.address is None:
+            return self.client
+        key = (exchange.address, exchange.blocking)
+        if key not in self._nodes:
+            node = self.client.nodes_manager.create_redis_node(
+                *exchange.address, **self.node_options(exchange.blocking)
+            )
+            self._nodes.setdefault(key, node)
+        return self._nodes[key]
+
+
+class Pipeline(PipelineCalls, redis.client.Pipeline):
+    """redis-py's pipeline, which holds no connection of its own."""
+
+    calls: Adapter
+
+    def __init__(self, adapter: Adapter, transaction: Any, shard_hint: Any) -> None:
+        pool: Any = getattr(adapter.client, "connection_pool", None)
+        super().__init__(pool, adapter.callbacks, transaction, shard_hint)
+        self.calls, self.atomic = adapter, bool(transaction)
+
+    def get_encoder(self) -> Any:
+        return self.calls.encoder
+
+    def immediate_execute_command(self, *args: Any, **options: Any) -> Any:
+        return self.calls.run(self._immediate(args, options))
+
+    def execute(self, raise_on_error: bool = True) -> list[Any]:
+        try:
+            if self.scripts:
+                self.load_scripts()  # type: ignore[no-untyped-call]
+            return self.calls.run(self._execute(raise_on_error))
+        finally:
+            self.reset()
+
+    def reset(self) -> None:
+        self.guards = ()
+        super().reset()

@@ -1,0 +1,72 @@
+"""What the server's COMMAND table says about a command: its keys, and whether it writes."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+Args = Sequence[Any]
+
+WRAPPER_WIDTHS = {"once": 2, "ifversion": 2, "strict": 1}
+
+
+def text(word: Any) -> str:
+    """Return an argument or a reply as text, for comparing with a keyword."""
+    return word.decode(errors="replace") if isinstance(word, bytes) else str(word)
+
+
+@dataclass(frozen=True)
+class Spec:
+    """One command's entry."""
+
+    flags: frozenset[str]
+    first: int
+    last: int
+    step: int
+    has_subcommands: bool
+
+    def keys(self, args: Args) -> Args:
+        """Return the keys. If only some are movable, the fixed ones stand for them."""
+        if "pubsub" in self.flags:  # a channel is no key
+            return ()
+        if self.first:
+            end = self.last + 1 if self.last >= 0 else len(args) + self.last + 1
+            return args[self.first : end : self.step]
+        return movable_key(args) if "movablekeys" in self.flags else ()
+
+
+def movable_key(args: Args) -> Args:
+    """Return the first key, which follows STREAMS or a count of keys."""
+    name = text(args[0]).lower()
+    if name.startswith("xread"):
+        ends = (i for i, arg in enumerate(args) if text(arg).lower() == "streams")
+        at = next(ends, len(args))
+        return args[at + 1 : at + 2]
+    # A script or a timeout may come before the count.
+    at = 2 if name.startswith(("eval", "fcall", "b")) else 1
+    has_keys = at < len(args) and text(args[at]) != "0"
+    return args[at + 1 : at + 2] if has_keys else ()
+
+
+class Table:
+    """The reply to COMMAND."""
+
+    def __init__(self, entries: Sequence[Args]) -> None:
+        self._specs: dict[str, Spec] = {}
+        self._add(entries)
+
+    def _add(self, entries: Sequence[Args]) -> None:
+        for name, _, flags, first, last, step, _, _, _, subcommands, *_ in entries:
+            self._specs[text(name)] = Spec(
+                frozenset(map(text, flags)), first, last, step, bool(subcommands)
+            )
+            self._add(subcommands)
+
+    def lookup(self, args: Args) -> tuple[Spec | None, Args]:
+        """Return a command's entry, and its arguments without the wrappers."""
+        name = text(args[0]).lower()
+        if 0 < (width := WRAPPER_WIDTHS.get(name, 0)) < len(args):
+            return self.lookup(args[width:])
+        spec = self._specs.get(name)
+        if spec and spec.has_subcommands and len(args) > 1:
+            spec = self._specs.get(f"{name}|{text(args[1]).lower()}")
+        return spec, args

@@ -1,0 +1,200 @@
+package adapters
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/testing/proxy"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// A bench is one adapted client behind proxies. In commands, @ stands for a hash tag of the test's own.
+type bench struct {
+	*testing.T
+	to      target
+	obey    driver
+	proxies *proxy.Set
+	witness *client.Client
+}
+
+func (b bench) expand(text string) string { return strings.ReplaceAll(text, "@", "{"+b.Name()+"}") }
+
+func (b bench) order(kind string, commands ...string) order {
+	for i := range commands {
+		commands[i] = b.expand(commands[i])
+	}
+	o := newOrder(kind, commands...)
+	o.Key = b.expand("@")
+	return o
+}
+
+// expect matches the replies, joined by spaces, against a pattern, and returns its first group.
+func (b bench) expect(o order, pattern string) string {
+	b.Helper()
+	got := strings.Join(b.obey(o), " ")
+	match := regexp.MustCompile("^" + pattern + "()$").FindStringSubmatch(got)
+	if match == nil {
+		b.Fatalf("%.300s gave %.300q, want %q", fmt.Sprint(o), got, pattern)
+	}
+	return match[1]
+}
+
+// expectDespite has a fault strike the order's first attempt.
+func (b bench) expectDespite(fault proxy.Fault, o order, pattern string) {
+	b.Helper()
+	before := b.proxies.Spoiled.Load()
+	fault.Times = 1
+	b.proxies.Inject(fault)
+	if b.expect(o, pattern); b.proxies.Spoiled.Load() != before+1 {
+		b.Fatalf("no request held %q", fault.Marker)
+	}
+}
+
+func (b bench) expectStored(key, want string) {
+	b.Helper()
+	if got, err := b.witness.Get(b.Context(), b.expand(key)); got != want || err != nil {
+		b.Fatalf("%s holds %q, %v; want %q", key, got, err, want)
+	}
+}
+
+func dialWitness(t *testing.T, cluster *testcluster.Cluster) *client.Client {
+	c, err := client.Dial(t.Context(), client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func TestAdapters(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	witness := dialWitness(t, cluster)
+	for _, to := range targets(cluster, cluster.Nodes[0].Addr) {
+		t.Run(to.String(), func(t *testing.T) {
+			proxies := proxy.Start(t, append(cluster.Seeds(), cluster.Gateway.Addr))
+			to.proxies = proxies.Addresses
+			obey := to.connect(t)
+			for name, check := range checks {
+				t.Run(name, func(t *testing.T) { check(bench{t, to, obey, proxies, witness}) })
+			}
+		})
+	}
+}
+
+var lostWrite = proxy.Fault{Marker: "INCR"}
+
+var checks = map[string]func(bench){
+	"replies are the bare library's": func(b bench) {
+		tours := b.obey(b.order("compare"))
+		if len(tours) < 4 {
+			b.Fatalf("the tours gave %q", tours)
+		}
+		for i := 0; i < len(tours); i += 2 {
+			if tours[i] != tours[i+1] {
+				b.Errorf("the bare library gave\n%s\nand the adapted one\n%s", tours[i], tours[i+1])
+			}
+		}
+	},
+	"commands go straight to their node": func(b bench) {
+		before := b.proxies.Redirects.Load()
+		for i := range 10 {
+			key := fmt.Sprint(b.Name(), i)
+			b.expect(b.order("calls", "RPUSH "+key+" a", "IFVERSION 0 LMPOP 1 "+key+" LEFT", "ZINTERCARD 1 {"+key+"}z"), "1 -CONFLICT.* 0")
+			b.expect(b.order("block", "LLEN "+key, "DEL "+key), "1 1")
+		}
+		if redirects := b.proxies.Redirects.Load() - before; redirects != 0 {
+			b.Errorf("%d commands went to the wrong node first", redirects)
+		}
+	},
+	"a command whose reply is lost": func(b bench) {
+		b.expectDespite(lostWrite, b.order("calls", "INCR @n"), "1")
+		b.expectDespite(proxy.Fault{Marker: "INCR", Reply: "-UNKNOWN it may have run\r\n"}, b.order("calls", "INCR @n"), "2")
+		b.expectStored("@n", "2")
+	},
+	"a pop whose reply is lost": func(b bench) {
+		b.expect(b.order("calls", "RPUSH @jobs a b c"), "3")
+		b.expectDespite(proxy.Fault{Marker: "LPOP"}, b.order("calls", "LPOP @jobs", "LRANGE @jobs 0 -1"), "a b,c")
+	},
+	"a pipeline whose replies are lost": func(b bench) {
+		b.expectDespite(lostWrite, b.order("pipeline", "INCR @n", "INCR @n", "INCR "+b.Name(), "INCR @n"), "1 2 1 3")
+		b.expectStored("@n", "3")
+	},
+	"a repeated read sees no later write": func(b bench) {
+		b.expectDespite(proxy.Fault{Marker: "LLEN"}, b.order("pipeline", "LLEN @l", "RPUSH @l a", "LLEN @l", "RPUSH @l b"), "0 1 1 2")
+		b.expectDespite(proxy.Fault{Marker: "LRANGE"}, b.order("pipeline", "LRANGE @l 0 -1", "DEL @l"), "a,b 1")
+	},
+	"no write runs behind a read that was too large": func(b bench) {
+		b.expect(b.order("calls", "SET @n 1"), "OK")
+		b.expectDespite(proxy.Fault{Marker: "GET", Reply: "-OOM the reply does not fit\r\n"}, b.order("pipeline", "GET @n", "DEL @n"), "-OOM .*")
+		b.expectStored("@n", "1")
+	},
+	"a pipeline is declared": func(b bench) {
+		b.expect(b.order("calls", "INCR @n"), "1")
+		b.proxies.TakeRequests()
+		b.expect(b.order("pipeline", "INCR @n", "INCR @n", "STRLEN @n"), "2 3 1")
+		if sent := b.proxies.TakeRequests(); !strings.Contains(sent, "PIPELINE\r\n$1\r\n3\r\n*4\r\n$4\r\nONCE") {
+			b.Errorf("the client sent %q", sent)
+		}
+	},
+	"a pipeline of several rounds": func(b bench) {
+		const length = 9000
+		commands := make([]string, length)
+		for i := range commands {
+			commands[i] = "INCR @n"
+		}
+		replies := b.obey(b.order("pipeline", commands...))
+		for i := range length {
+			if len(replies) != length || replies[i] != fmt.Sprint(i+1) {
+				b.Fatalf("reply %d of %d is %q", i+1, len(replies), replies[i])
+			}
+		}
+	},
+	"a block whose reply is lost": func(b bench) {
+		b.expectDespite(lostWrite, b.order("block", "INCR @n", "INCR @n"), "1 2")
+		b.expectDespite(lostWrite, b.order("block", "ECHO first", "INCR @n"), "first 3")
+		b.expectStored("@n", "3")
+	},
+	"a watched block whose reply is lost": func(b bench) {
+		b.expectDespite(lostWrite, b.order("watched", "EXISTS @", "INCR @"), "1")
+		b.expectDespite(lostWrite, b.order("watched", "SET @ 10", "INCR @"), "conflict")
+		b.expect(b.order("block", "INCR @"), "11")
+	},
+	"an event that is delivered twice": func(b bench) {
+		for _, o := range []order{b.order("calls", "INCR @a"), b.order("pipeline", "INCR @b", "INCR @c"), b.order("block", "INCR @d", "INCR @e")} {
+			o.ID = client.NewRequestID(time.Now(), "match")
+			b.expect(o, "1( 1)?")
+			b.expect(o, "1( 1)?")
+		}
+		spelled := "ONCE " + client.NewRequestID(time.Now(), "match") + " INCR @f"
+		b.expect(b.order("calls", spelled, spelled, "INCR @f"), "1 1 2")
+		expired := b.order("calls", "INCR @a")
+		expired.ID = client.NewRequestID(time.Now().Add(-time.Hour), "old")
+		b.expect(expired, "-IDEXPIRED.*")
+	},
+	"an ID that is refused for its date is replaced": func(b bench) {
+		refusal := fmt.Sprintf("-IDEXPIRED this request ID's date is forgotten; this attempt changed nothing, but an earlier one may have run (time %d, era 0)\r\n", time.Now().UnixMilli())
+		b.expectDespite(proxy.Fault{Marker: "EXPIRE", Reply: refusal}, b.order("calls", "EXPIRE @absent 10"), "(0|False)")
+	},
+	"a write that stays in doubt names its ID": func(b bench) {
+		b.to.timeout = 2 * time.Second
+		impatient := b
+		impatient.obey = b.to.connect(b.T)
+		testcluster.Eventually(b.T, func() error { // on a busy machine even this may outlast that timeout
+			if replies := impatient.obey(b.order("calls", "STRLEN @n")); replies[0] != "0" {
+				return fmt.Errorf("STRLEN gave %q", replies)
+			}
+			return nil
+		})
+		b.proxies.Inject(proxy.Fault{Marker: "INCR", Times: 1000})
+		again := b.order("calls", "INCR @n")
+		again.ID = impatient.expect(again, "unknown (.*)")
+		b.proxies.Inject(proxy.Fault{})
+		b.expect(again, "1")
+		b.expectStored("@n", "1")
+	},
+}

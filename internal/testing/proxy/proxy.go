@@ -1,0 +1,134 @@
+// Package proxy stands between a stock client and its servers, to lose or change what the servers reply.
+package proxy
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// A Set has a proxy for each server.
+type Set struct {
+	// Addresses has each server's proxy.
+	Addresses map[string]string
+	// Redirects counts the MOVED replies, and Spoiled the times that a fault has struck.
+	Redirects, Spoiled atomic.Int64
+
+	mu       sync.Mutex
+	fault    Fault
+	requests bytes.Buffer
+}
+
+// A Fault strikes requests that hold its marker. They reach the server, but the client gets Reply
+// in place of the server's. Without a Reply, its connection is cut when the server has replied and paused.
+type Fault struct {
+	Marker string
+	Reply  string
+	// Times is how many requests it strikes.
+	Times int
+}
+
+// Start starts the proxies, which last as long as the test.
+func Start(t *testing.T, servers []string) *Set {
+	s := &Set{Addresses: map[string]string{}}
+	for _, server := range servers {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = listener.Close() })
+		s.Addresses[server] = listener.Addr().String()
+		go func() {
+			for {
+				client, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				go s.relay(client, server)
+			}
+		}()
+	}
+	return s
+}
+
+// Dialer returns a dialer that reaches each server through its proxy in addresses, if it has one.
+func Dialer(addresses map[string]string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, cmp.Or(addresses[address], address))
+	}
+}
+
+// Inject replaces the fault.
+func (s *Set) Inject(fault Fault) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fault = fault
+}
+
+// TakeRequests returns what the client has sent since the last call.
+func (s *Set) TakeRequests() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.requests.Reset()
+	return s.requests.String()
+}
+
+// note records a request, and returns the fault that strikes it, or nil.
+func (s *Set) note(request []byte) *Fault {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.requests.Write(request)
+	if s.fault.Times == 0 || !bytes.Contains(request, []byte(s.fault.Marker)) {
+		return nil
+	}
+	s.fault.Times--
+	s.Spoiled.Add(1)
+	return new(s.fault)
+}
+
+func (s *Set) relay(client net.Conn, address string) {
+	defer client.Close()
+	server, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	var struck atomic.Pointer[Fault]
+	go forward(server, client, func(request []byte) []byte {
+		if struck.Load() == nil {
+			struck.Store(s.note(request))
+		}
+		return request
+	})
+	forward(client, server, func(reply []byte) []byte {
+		s.Redirects.Add(int64(bytes.Count(reply, []byte("-MOVED "))))
+		switch fault := struck.Load(); {
+		case fault == nil:
+			return reply
+		case fault.Reply != "":
+			struck.Store(nil)
+			return []byte(fault.Reply)
+		}
+		_ = server.SetReadDeadline(time.Now().Add(50 * time.Millisecond)) // it fails only once the connection has
+		return nil
+	})
+}
+
+// forward copies bytes through a filter, and then closes the destination.
+func forward(to, from net.Conn, filter func([]byte) []byte) {
+	defer to.Close()
+	buffer := make([]byte, 64<<10)
+	for {
+		size, err := from.Read(buffer)
+		if err != nil {
+			return
+		}
+		if _, err := to.Write(filter(buffer[:size])); err != nil {
+			return
+		}
+	}
+}
