@@ -27,7 +27,7 @@ While it asks, the cluster has no time, a mode that existed for clocks that disa
 | --- | --- |
 | A restarted node uses its own note, as a running one uses its clock | A virtual machine that was paused has a kernel that missed the pause. Starting first, it would give all the others a stale time, and one wrong machine must never decide |
 | The time since boot as it is | A time daemon slews that too, by up to a tenth. The note has the raw clock beside it, and the slew is taken out as in a running node |
-| Notes of earlier epochs count | A step back that they missed would look like another, and its measure would age keys |
+| Notes of earlier epochs measure a step too | A step back that they missed would look like another, and its measure would age keys. They only show a long gap |
 | The note beside the log's mark, outside the folder | A new container would lose it, and the last time noted matters most after a reboot |
 
 No message or log entry changes its meaning. A leader of release 0.2 skips the new field, and decides as it did.
@@ -35,7 +35,7 @@ No message or log entry changes its meaning. A leader of release 0.2 skips the n
 ## What remains
 
 After a reboot of all machines, clocks that are ahead by under a day are taken, and keys age by that much. The disks and clocks are then exactly those of a power cut of that length, which must need no operator.
-Any lower limit only moves the line. The same holds with no note of the present epoch, as in the first start on folders of release 0.2, and on macOS every start counts as a reboot.
+Any lower limit only moves the line. The same holds with no note at all, as in the first start on folders of release 0.2, and on macOS every start counts as a reboot.
 
 A step forward of up to 30 days that lasts for `--id-retention` is followed, across a restart on the same kernels too. A pause of all virtual machines looks the same, and then the step is right.
 The price is in that case: nodes that restart after such a pause now run behind until it has been waited out or accepted, as running nodes always did.

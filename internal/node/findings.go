@@ -17,6 +17,9 @@ func (n *Node) findings() (found control.Findings) {
 	if n.damagedStores.Load() > 0 {
 		found.Notice("it has set damaged data aside; check its disk, and delete %s once the cluster is healthy", n.folder.path(damagedDir))
 	}
+	if !n.mark.Kept() {
+		found.Notice("it has nowhere to keep its mark, so an old copy of its folder may go unnoticed; see its log, and --marks-on-disk")
+	}
 	n.auditor.findDisputes(&found)
 	n.findStalls(&found)
 	n.findStrain(&found)

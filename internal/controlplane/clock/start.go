@@ -58,6 +58,7 @@ func judge(walls int64, poll poll, clock clustermap.Clock) verdict {
 	}
 	v, setBack := verdict{gap: walls - *poll.last}, clock.OpenSetBack()
 	switch {
+	case poll.outdated: // the gap may include a step that has been followed already
 	case v.gap < -control.ClockTolerance:
 		v.step = v.gap
 	case v.gap >= setBack-control.ClockTolerance: // if that was no return, keys only live longer

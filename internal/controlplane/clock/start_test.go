@@ -73,6 +73,18 @@ func TestStartIsJudgedByWhatTheNodesRemember(t *testing.T) {
 	}
 }
 
+func TestNotesOfAnEarlierEpochShowALeapAndMeasureNoStep(t *testing.T) {
+	for clock, want := range map[time.Duration]time.Duration{-time.Hour: -time.Hour, year: unknown} {
+		r := newRig(t, "abc")
+		r.runAll(time.Second, 0)
+		r.stop(time.Second, 0, 1, 2)
+		r.noted.Epoch--
+		r.runAll(time.Second, clock)
+		r.expect(want, 0)
+		r.expectStepped(0)
+	}
+}
+
 func TestPartialReturnOnTheSameKernelsIsMeasured(t *testing.T) {
 	r := newRig(t, "abc")
 	r.runAll(time.Second, 0)

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,7 +46,9 @@ type poll struct {
 	// recalled has, in order, the time that each machine's kernel has kept for a node that has just started.
 	recalled []int64
 	// last is the offset that would show the latest time that such a node has noted, if any has.
-	last *int64
+	// outdated says that all the notes are of earlier epochs.
+	last     *int64
+	outdated bool
 }
 
 // shown returns the time of most of the machines that are heard, however few those are.
@@ -53,7 +56,7 @@ func (p poll) shown() (offset int64, agreed bool) { return majorityTime(p.walls,
 
 func (k *Keeper) poll(now time.Time, m *clustermap.Map) poll {
 	machines, wallOf, keptOf := map[string]bool{}, map[string]int64{}, map[string]int64{}
-	recalledOf, untold, last := map[string]int64{}, 0, int64(0)
+	recalledOf, untold, last, lastOfAny := map[string]int64{}, 0, int64(0), int64(0)
 	for i, node := range m.Nodes {
 		if node.Removed {
 			continue
@@ -72,15 +75,16 @@ func (k *Keeper) poll(now time.Time, m *clustermap.Map) poll {
 			keepHighest(keptOf, voter, v.Kept-v.elapsed)
 			continue
 		}
-		if untold++; v.Memory.Epoch == k.epoch {
+		untold, lastOfAny = untold+1, max(lastOfAny, v.Memory.Last)
+		if v.Memory.Epoch == k.epoch {
 			if last = max(last, v.Memory.Last); v.Memory.Now != 0 {
 				keepHighest(recalledOf, voter, v.Memory.Now-v.elapsed)
 			}
 		}
 	}
 	p := poll{machines: len(machines), wallOf: wallOf, walls: sortedValues(wallOf), kept: sortedValues(keptOf), untold: untold, recalled: sortedValues(recalledOf)}
-	if last != 0 {
-		p.last = new(last - k.elapsed(now))
+	if lastOfAny != 0 {
+		p.last, p.outdated = new(cmp.Or(last, lastOfAny)-k.elapsed(now)), last == 0
 	}
 	return p
 }

@@ -73,6 +73,9 @@ func (p Places) Open(dir string, id uint64, logger *slog.Logger) (*Mark, error) 
 	return m, nil
 }
 
+// Kept reports whether the mark will outlast the process.
+func (m *Mark) Kept() bool { return m.memory != nil || m.disk != nil }
+
 // Store sets the mark, with no system call.
 func (m *Mark) Store(value uint64) { m.value.Store(value) }
 

@@ -76,6 +76,17 @@ func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
 	}
 }
 
+func TestMarkWithNoPlaceSaysSo(t *testing.T) {
+	missing := filepath.Join(t.TempDir(), "missing")
+	for places, want := range map[Places]bool{{missing, missing}: false, {missing, t.TempDir()}: true} {
+		m := open(t, places, "n1", 1)
+		if m.Store(1); m.Kept() != want {
+			t.Errorf("in %v, Kept is %v", places, !want)
+		}
+		check(t, m.Close())
+	}
+}
+
 func TestMarksLongestOutOfUseMakeRoom(t *testing.T) {
 	places := Places{Memory: t.TempDir()}
 	dir, err := ownDirectory(places.Memory)
