@@ -105,3 +105,23 @@ func TestSeedIsAskedAfterOneFailedFetch(t *testing.T) {
 		t.Errorf("it asks %s", source)
 	}
 }
+
+// A sibling may share its routes at any moment, even between a request's look for them and its own fetch.
+func TestRequestIsRoutedByRoutesThatComeAsItIsQueued(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{})
+	late := c.SiblingOn(nil, false)
+	defer late.Close()
+	send(t, c.Caller, "PING").wantReply(t, "+OK")
+	r, result := newRawRequest(0, "GET", "k"), make(outcome, 1)
+	r.ctx, r.done = t.Context(), result
+	late.mu.Lock()
+	late.enqueue(r, now())
+	_, isStranded := late.queues[unrouted]
+	late.unlock()
+	if isStranded {
+		t.Fatal("the request waits for routes that the client has")
+	}
+	f.nodes[0].expect("GET k").reply(":1")
+	result.wantReply(t, ":1")
+}

@@ -85,7 +85,7 @@ func (c *Client) enqueue(r *request, now instant) {
 	partition, stream := unrouted, noStream
 	switch routes := c.router.routes; {
 	case routes == nil:
-		c.router.fetchFirst()
+		defer c.router.fetchFirst() // it may find a sibling's routes at once, and routes only what waits by then
 	case r.commands == 0:
 		c.finish(r, nil, nil)
 		return
