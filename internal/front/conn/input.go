@@ -23,7 +23,9 @@ func (c *Conn) receive(data []byte) {
 	case len(c.input) > 0:
 		c.runBehindBuffered(data)
 	default:
-		c.noteArrival()
+		if !c.skipper.Active() {
+			c.noteArrival()
+		}
 		if rest := c.run(data); len(rest) > 0 {
 			c.input = bytes.Clone(rest)
 		}

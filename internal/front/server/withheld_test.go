@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 func TestWriteDoesNotPassARequestForDataThatIsTooLargeToTake(t *testing.T) {
@@ -69,4 +70,15 @@ func TestClientThatWritesAllBeforeItReadsGetsPastAStreamedRead(t *testing.T) {
 		c.read()
 		c.expect(slices.Repeat([]string{"+OK"}, writes)...)
 	})
+}
+
+func TestPauseWithinARefusedRequestLetsNoWritePassIt(t *testing.T) {
+	f := start(t, variants[0], conn.Config{BufferBytes: 1 << 20}, newFakeBackend())
+	c, key := f.dial(), strings.Repeat("x", 2<<20)
+	wire := string(resp.AppendCommand(nil, "GET", key))
+	c.sendRaw(wire[:len(wire)-10])
+	c.expect("-OOM")
+	c.sendRaw(wire[len(wire)-10:] + "SET b 1\r\n")
+	c.expect(outOfTurn)
+	c.converse("GET b", "_")
 }
