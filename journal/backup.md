@@ -10,6 +10,14 @@ Taking it from a backup replica would spare the primary's disk, but would need a
 It was not built. A file is the snapshot stream, except that request IDs are listed one by one with their slots: the table's own
 pages can't be split between partitions.
 
+## S3
+
+A backup is made in a local folder as ever, and each finished file is sent and deleted. Streaming to the bucket would save no disk, since the bases must wait somewhere for the cut, and a file can be sent again after a failure.
+The library is minio-go, one module. It is given the variables' credentials and no chain of providers, so a missing variable is an error at once, and not a wait for a metadata service.
+
+The library repeats a request, but not a body that breaks off. A restore reads only as fast as its cluster takes the data, so its downloads are long and idle through failovers. They go on by range, and the file's SHA-256 covers the joins.
+It was tested against SeaweedFS only, through a proxy that refuses requests and cuts answers.
+
 ## Restoring
 
 Only the last of these was built.

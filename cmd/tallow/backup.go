@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -10,14 +11,26 @@ import (
 	"lanternfall.example/tallow/internal/tools/backup"
 )
 
+// backupPath is a localPath, or a place in S3.
+type backupPath string
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *backupPath) UnmarshalText(text []byte) error {
+	if path := strings.TrimSpace(string(text)); strings.HasPrefix(path, backup.BucketScheme) {
+		*p = backupPath(path)
+		return nil
+	}
+	return (*localPath)(p).UnmarshalText(text)
+}
+
 // transferFlags are those that backup and restore share.
 type transferFlags struct {
 	Admin    adminFlags    `embed:""`
 	Parallel int           `default:"16" help:"How many partitions to work on at once."`
-	Patience time.Duration `default:"2m" help:"How long one partition may keep failing, or the controllers lack a leader, before the command gives up."`
+	Patience time.Duration `default:"2m" help:"How long one partition may keep failing, or the controllers lack a leader, or S3 be away, before the command gives up."`
 }
 
-func (f transferFlags) options(dir localPath) (backup.Options, error) {
+func (f transferFlags) options(dir backupPath) (backup.Options, error) {
 	credentials, err := f.Admin.Cluster.credentials()
 	if err == nil && (f.Parallel < 1 || f.Patience <= 0) {
 		err = fmt.Errorf("--parallel and --patience must be above zero, not %d and %s", f.Parallel, f.Patience)
@@ -29,7 +42,8 @@ func (f transferFlags) options(dir localPath) (backup.Options, error) {
 }
 
 type backupCommand struct {
-	Folder   localPath     `arg:"" help:"A new or empty folder on this machine."`
+	Folder   backupPath    `arg:"" help:"A new or empty folder on this machine, or s3://bucket/prefix."`
+	WorkDir  localPath     `placeholder:"DIR" help:"Where a backup to S3 is made, which takes as much room as the backup (default: the folder for temporary files)."`
 	Transfer transferFlags `embed:""`
 }
 
@@ -44,6 +58,7 @@ func (c backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	options.WorkDir = string(c.WorkDir)
 	manifest, err := backup.Take(ctx, options)
 	if err == nil {
 		fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(manifest))

@@ -28,7 +28,7 @@ type commandLine struct {
 	Rebalance  rebalanceCommand  `cmd:"" help:"Even out the nodes' bytes and load."`
 	Recover    recoverCommand    `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`
 	Clock      clockCommand      `cmd:"" help:"Settle what time it is."`
-	Backup     backupCommand     `cmd:"" help:"Copy a running cluster into a folder."`
+	Backup     backupCommand     `cmd:"" help:"Copy a running cluster into a folder or S3."`
 	Restore    restoreCommand    `cmd:"" help:"Fill an empty cluster from a backup."`
 	Import     importCommand     `cmd:"" help:"Copy the keys of a running Redis or Valkey, and verify them."`
 	Node       nodeCommand       `cmd:"" help:"Run a storage node."`

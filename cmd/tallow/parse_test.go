@@ -48,9 +48,10 @@ func TestSettingsAreReadAsMeant(t *testing.T) {
 		{nodeLine, "TALLOW_HTTP_LISTEN=", "Node.HTTPListen", listenAddress("")},
 		{"drain|n1\r| N2", "", "Drain.Flags.Nodes", []nodeName{"n1", "N2"}},
 		{"locate| a key", "", "Locate.Key", verbatim(" a key")},
-		{"backup|full-2027-01-06T09:30:00+01:00", "", "Backup.Folder", localPath("full-2027-01-06T09:30:00+01:00")},
-		{"backup|./s3:/monday\r", "", "Backup.Folder", localPath("./s3:/monday")},
-		{"backup|~/monday", "", "Backup.Folder", localPath(kong.ExpandPath("~/monday"))},
+		{"backup|full-2027-01-06T09:30:00+01:00", "", "Backup.Folder", backupPath("full-2027-01-06T09:30:00+01:00")},
+		{"backup|s3://bucket/monday\r", "", "Backup.Folder", backupPath("s3://bucket/monday")},
+		{"backup|./s3:/monday\r", "", "Backup.Folder", backupPath("./s3:/monday")},
+		{"backup|~/monday", "", "Backup.Folder", backupPath(kong.ExpandPath("~/monday"))},
 		{"recover|--accept-data-loss", "TALLOW_ACCEPT_DATA_LOSS=true", "Recover.AcceptDataLoss", true},
 		{"recover", "TALLOW_ACCEPT_DATA_LOSS=false", "Recover.AcceptDataLoss", false},
 		{"dev", "TALLOW_PORT=7000", "Dev.Port", 7000},
@@ -107,7 +108,8 @@ func TestDoubtfulSettingsAreRefused(t *testing.T) {
 		{"only on the command line", "drain|n1", "TALLOW_CANCEL=1"},
 		{"only on the command line", "rebalance", "TALLOW_UNPIN=1"},
 
-		{"is a URL", "backup|s3://bucket/monday"},
+		{"is a URL", "backup|s3://bucket/monday|--work-dir|s3://bucket/work"},
+		{"is a URL", "backup|gs://bucket/monday"},
 		{"another host", "backup|user@host:/dir"},
 		{"another host", "backup|10.0.0.11:22/dir"},
 		{"another host", "restore|nas1:2027-01-06"},
@@ -141,7 +143,11 @@ func TestEveryPathIsLocal(t *testing.T) {
 	_ = kong.Visit(newParser(new(commandLine)).Model, func(node kong.Visitable, next kong.Next) error {
 		if value, ok := node.(*kong.Value); ok {
 			isPath := slices.Contains([]string{"dir", "folder"}, value.Name) || slices.Contains([]string{"FILE", "DIR"}, value.Tag.PlaceHolder)
-			if isPath && value.Target.Type() != reflect.TypeFor[localPath]() {
+			want := reflect.TypeFor[localPath]()
+			if value.Name == "folder" {
+				want = reflect.TypeFor[backupPath]() // which refuses all but S3's
+			}
+			if isPath && value.Target.Type() != want {
 				t.Errorf("%s has the type %s", value.Summary(), value.Target.Type())
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 type restoreCommand struct {
-	Folder   localPath     `arg:"" optional:"" help:"The folder that tallow backup wrote."`
+	Folder   backupPath    `arg:"" optional:"" help:"The folder or s3://bucket/prefix that tallow backup wrote."`
 	Check    bool          `xor:"mode" typed:"" help:"Only check the backup. This needs no cluster."`
 	Abandon  bool          `xor:"mode" typed:"" help:"Delete what an unfinished restore has written, and open the cluster to clients."`
 	Transfer transferFlags `embed:""`

@@ -46,7 +46,7 @@ func (c *cluster) newCapture(scratch string) *capture {
 		bases:    make([]base, count), cutter: cutter{partitions: count, hold: usualHold}, links: cutLinks{},
 	}
 	for p := range clustermap.PartitionID(count) {
-		made.bases[p].path = partitionPath(c.Dir, p)
+		made.bases[p].path = c.workPath(p)
 		made.spools[p].path = filepath.Join(scratch, fmt.Sprintf("entries-%05d.zst", p))
 	}
 	return made

@@ -18,8 +18,11 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-func partitionPath(dir string, p clustermap.PartitionID) string {
-	return filepath.Join(dir, fmt.Sprintf("partition-%05d.zst", p))
+func partitionFile(p clustermap.PartitionID) string { return fmt.Sprintf("partition-%05d.zst", p) }
+
+// workPath is where a partition's file is made.
+func (o Options) workPath(p clustermap.PartitionID) string {
+	return filepath.Join(o.work, partitionFile(p))
 }
 
 // tally is the transfer.Visitor that only counts.
@@ -103,22 +106,17 @@ func (w *fileWriter) compress(sum io.Writer, fill func(io.Writer) error) (size i
 	return size, err
 }
 
-// write stores the export stream that fill writes, and syncs it. Its keys and requests are counted when it is read back.
+// write stores the export stream that fill writes. Its keys and requests are counted when it is read back.
 func (w *fileWriter) write(fill func(io.Writer) error) (file File, err error) {
 	sum := sha256.New()
-	if file.Bytes, err = w.compress(sum, fill); err != nil {
-		return file, err
-	}
-	if err := w.disk.Sync(); err != nil {
-		return file, finalError{err}
-	}
+	file.Bytes, err = w.compress(sum, fill)
 	file.SHA256 = fmt.Sprintf("%x", sum.Sum(nil))
-	return file, nil
+	return file, err
 }
 
 // fileReader reads a backup's files, one at a time.
 type fileReader struct {
-	dir          string
+	location     location
 	manifest     *Manifest
 	meter        *meter
 	decompressor *zstd.Decoder
@@ -127,16 +125,16 @@ type fileReader struct {
 // read passes a partition's content to visitor, whose own errors must be final.
 // The content is whole only if the result is nil.
 func (r *fileReader) read(ctx context.Context, p clustermap.PartitionID, visitor transfer.Visitor) (err error) {
-	path, want := partitionPath(r.dir, p), r.manifest.Partitions[p]
-	disk, err := os.Open(path)
+	path, want := r.location.path(partitionFile(p)), r.manifest.Partitions[p]
+	disk, size, err := r.location.open(ctx, partitionFile(p))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the backup is partial: %q is missing", path)
 	} else if err != nil {
 		return err
 	}
 	defer disk.Close()
-	if info, err := disk.Stat(); err == nil && info.Size() != want.Bytes {
-		return fmt.Errorf("%q is damaged: it has %d bytes, and the manifest says %d", path, info.Size(), want.Bytes)
+	if size != want.Bytes {
+		return fmt.Errorf("%q is damaged: it has %d bytes, and the manifest says %d", path, size, want.Bytes)
 	}
 	if r.decompressor == nil {
 		r.decompressor = newDecompressor()

@@ -76,7 +76,7 @@ func (c *cluster) fillAll(ctx context.Context, manifest *Manifest, attempt uint6
 	return c.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		d := dealer{
 			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room,
-			files: fileReader{dir: c.Dir, manifest: manifest, meter: meter},
+			files: fileReader{location: c.location, manifest: manifest, meter: meter},
 		}
 		defer d.primaries.close()
 		for job := range jobs {

@@ -1,5 +1,5 @@
-// Package backup copies a running cluster into a folder, and fills an empty
-// cluster from such a folder.
+// Package backup copies a running cluster into a folder or a bucket (location.go), and fills an empty
+// cluster from there.
 //
 // take.go and restore.go are the two commands. Both reach each partition's primary
 // through a primaryClient, which follows failovers and moves. manifest.go and file.go
@@ -10,18 +10,15 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
-	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -84,28 +81,34 @@ func (m Manifest) checksum() string {
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
-// save completes a backup whose files have been synced.
-func (m *Manifest) save(dir string) error {
+// save completes a backup whose files have been kept.
+func (m *Manifest) save(ctx context.Context, into location) error {
 	m.Checksum = m.checksum()
 	text, err := json.MarshalIndent(m, "", " ")
-	if err := errors.Join(err, folders.Sync(dir)); err != nil {
+	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return folders.Sync(dir, filepath.Dir(filepath.Clean(dir)))
+	return into.finish(ctx, manifestFile, append(text, '\n'))
 }
 
-func readManifest(dir string) (*Manifest, error) {
-	if _, err := os.ReadDir(dir); err != nil {
-		return nil, fmt.Errorf("%q is not a backup's folder: %w", dir, errors.Unwrap(err))
+// maxManifestBytes is several times that of the most partitions.
+const maxManifestBytes = 16 << 20
+
+// openBackup locates a backup, and reads its manifest.
+func (o *Options) openBackup(ctx context.Context) (*Manifest, error) {
+	if err := o.locate(); err != nil {
+		return nil, err
 	}
-	path := filepath.Join(dir, manifestFile)
-	text, err := os.ReadFile(path)
+	dir, path := o.Dir, o.location.path(manifestFile)
+	file, _, err := o.location.open(ctx, manifestFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%q is a partial backup, or not a backup: it has no %s", dir, manifestFile)
 	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxManifestBytes))
+	if err != nil {
 		return nil, err
 	}
 	m := new(Manifest)

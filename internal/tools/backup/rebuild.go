@@ -105,12 +105,16 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 		return err
 	}
 	job := replay.Job{Partition: p, Base: codecs.base, Entries: r.spools[p].entries(codecs.entries), Until: r.cut[p]}
-	return store.Replay(ctx, job, func(result *snapshot.Snapshot) error {
+	err = store.Replay(ctx, job, func(result *snapshot.Snapshot) error {
 		if err := errors.Join(os.Remove(base.Name()), r.spools[p].discard()); err != nil {
 			return err
 		}
-		file := fileWriter{path: partitionPath(r.cluster.Dir, p), compressor: codecs.compressor}
+		file := fileWriter{path: r.cluster.workPath(p), compressor: codecs.compressor}
 		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return transfer.Export(r.meter.writer(ctx, into), result) })
 		return errors.Join(err, file.close())
 	})
+	if err != nil {
+		return err
+	}
+	return r.cluster.location.keep(ctx, r.cluster.workPath(p))
 }

@@ -20,7 +20,7 @@ import (
 
 // Check reads a whole backup, and names the first file that is missing or damaged.
 func Check(ctx context.Context, options Options) (*Manifest, error) {
-	manifest, err := readManifest(options.Dir)
+	manifest, err := options.openBackup(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (o Options) checkFiles(ctx context.Context, manifest *Manifest, contents []
 	count := len(manifest.Partitions)
 	meter, largest := o.newMeter("checking", count), make(largestSets, clustermap.SlotCount)
 	err := o.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
-		files := fileReader{dir: o.Dir, manifest: manifest, meter: meter}
+		files := fileReader{location: o.location, manifest: manifest, meter: meter}
 		for job := range jobs {
 			content := tally{largest: largest} // each slot is in one file
 			if err := files.read(ctx, clustermap.PartitionID(job), &content); err != nil {
@@ -52,7 +52,7 @@ func (o Options) checkFiles(ctx context.Context, manifest *Manifest, contents []
 // Restore fills a cluster that has no keys, or whose restore was interrupted, from
 // a backup.
 func Restore(ctx context.Context, options Options) (*Manifest, error) {
-	manifest, err := readManifest(options.Dir)
+	manifest, err := options.openBackup(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -14,10 +14,13 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// Take writes a backup of a running cluster into a new or empty folder. It has every write acknowledged
+// Take writes a backup of a running cluster into a new or empty location. It has every write acknowledged
 // before the call. From Level4 on it is of one instant. Before that only each partition is, and the manifest has no Instant.
 func Take(ctx context.Context, options Options) (*Manifest, error) {
-	if err := checkUnused(options.Dir); err != nil {
+	if err := options.locate(); err != nil {
+		return nil, err
+	}
+	if err := options.checkUnused(ctx); err != nil {
 		return nil, err
 	}
 	c, err := options.openCluster(ctx)
@@ -32,11 +35,17 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 	if err := first.Level.CheckSupported(); err != nil {
 		return nil, err
 	}
-	release, err := claim(options.Dir)
+	release, err := options.claim(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	work, clearWork, err := c.location.workFolder()
+	if err != nil {
+		return nil, err
+	}
+	defer clearWork()
+	c.work = work
 	manifest := &Manifest{
 		Kind: manifestKind, Format: folderFormat, Cluster: first.Cluster, Started: time.Now().UTC(),
 		Generation: first.Generation(), NodeMemory: roomiestPartition(first), Partitions: make([]File, len(first.Partitions)),
@@ -52,12 +61,12 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 		return nil, fmt.Errorf("%w; %q holds a partial backup, which cannot be restored", err, options.Dir)
 	}
 	manifest.Finished = time.Now().UTC()
-	return manifest, manifest.save(options.Dir)
+	return manifest, manifest.save(ctx, c.location)
 }
 
 // writeInstant writes the files of one instant.
 func (c *cluster) writeInstant(ctx context.Context, manifest *Manifest) (err error) {
-	scratch := filepath.Join(c.Dir, scratchDir)
+	scratch := filepath.Join(c.work, scratchDir)
 	if err := os.Mkdir(scratch, 0o700); err != nil {
 		return err
 	}
@@ -79,7 +88,7 @@ func (c *cluster) exportEach(ctx context.Context, manifest *Manifest) error {
 		defer primaries.close()
 		for job := range jobs {
 			p := clustermap.PartitionID(job)
-			file := fileWriter{path: partitionPath(c.Dir, p), compressor: compressor}
+			file := fileWriter{path: c.workPath(p), compressor: compressor}
 			_, err := primaries.deliver(ctx, transfer.Request{Verb: transfer.VerbExport, Partition: p}, func(export io.Reader) (err error) {
 				manifest.Partitions[p], err = file.write(func(into io.Writer) error {
 					return transfer.ReadExport(io.TeeReader(meter.reader(ctx, export), into), new(tally))
@@ -89,13 +98,16 @@ func (c *cluster) exportEach(ctx context.Context, manifest *Manifest) error {
 			if err := errors.Join(err, file.close()); err != nil {
 				return err
 			}
+			if err := c.location.keep(ctx, file.path); err != nil {
+				return err
+			}
 			meter.add(1, 0)
 		}
 		return nil
 	})
 }
 
-// readBack completes the manifest. Its checksums are of what was written, and only a reading shows that the folder still holds that.
+// readBack completes the manifest. Its checksums are of what was written, and only a reading shows that the location still holds that.
 func (o Options) readBack(ctx context.Context, manifest *Manifest) error {
 	contents := make([]tally, len(manifest.Partitions))
 	_, err := o.checkFiles(ctx, manifest, contents)

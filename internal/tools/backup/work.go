@@ -17,7 +17,10 @@ import (
 
 // Options are what backups and restores have in common.
 type Options struct {
-	Dir         string
+	// Dir is a folder, or starts with BucketScheme.
+	Dir string
+	// WorkDir is where a backup to a bucket is made. If it is empty, that is the system's folder for temporary files.
+	WorkDir     string
 	Controllers []string
 	Credentials peer.Credentials
 	// Parallel is how many partitions are worked on at once: 1 or more.
@@ -25,6 +28,9 @@ type Options struct {
 	// Patience is how long one partition may keep failing, or the controllers lack a leader.
 	Patience time.Duration
 	Progress admin.Progress
+
+	location location // of Dir
+	work     string   // the folder in which a backup's files are made
 }
 
 // inParallel shares out jobs, which callers shuffle since neighbouring partitions

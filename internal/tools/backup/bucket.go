@@ -1,0 +1,245 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/time/rate"
+)
+
+// BucketScheme starts the name of a location in S3, as in s3://bucket/prefix.
+const BucketScheme = "s3://"
+
+// A bucket is a location in S3. Files are made in a local folder, and sent when they are finished.
+type bucket struct {
+	options      Options
+	client       minio.Core
+	name, prefix string // the prefix is empty, or ends in a slash
+	// reached says that the server has answered. Until then its address is more likely wrong than it is down.
+	reached    atomic.Bool
+	complaints rate.Sometimes
+}
+
+// openBucket takes its settings from the AWS_ variables alone, and asks no other service for credentials.
+func openBucket(options Options) (*bucket, error) {
+	name, prefix, _ := strings.Cut(strings.TrimPrefix(options.Dir, BucketScheme), "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, fmt.Errorf("%q is not s3://bucket/prefix: %w", options.Dir, err)
+	}
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || secret == "" {
+		return nil, fmt.Errorf("%q needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", options.Dir)
+	}
+	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || !slices.Contains([]string{"http", "https"}, endpoint.Scheme) || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("AWS_ENDPOINT_URL must be http://host:port or https://host:port")
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.DialContext = dialBucket
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Transport: transport,
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: 3,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %w", err)
+	}
+	return &bucket{options: options, client: *client, name: name, prefix: prefix, complaints: rate.Sometimes{Interval: progressInterval}}, nil
+}
+
+func (b *bucket) path(name string) string { return BucketScheme + b.name + "/" + b.prefix + name }
+
+// persist repeats a request about a file for as long as the server is away or busy, within the patience.
+func (b *bucket) persist(ctx context.Context, name string, request func() error) error {
+	var failingSince time.Time
+	for {
+		err := request()
+		if err == nil {
+			b.reached.Store(true)
+			return nil
+		}
+		failingSince = cmp.Or(failingSince, time.Now())
+		refusal := minio.ToErrorResponse(err)
+		_, local := errors.AsType[*fs.PathError](err)
+		refused := refusal.StatusCode >= http.StatusMultipleChoices && refusal.StatusCode < http.StatusInternalServerError &&
+			refusal.StatusCode != http.StatusTooManyRequests && refusal.Code != "RequestTimeout"
+		err = fmt.Errorf("%q: %w", b.path(name), err)
+		if local || refused || !b.reached.Load() || time.Since(failingSince) >= b.options.Patience {
+			return err
+		}
+		if !sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+		b.complaints.Do(func() { b.options.Progress(err.Error() + "; still trying") })
+	}
+}
+
+func hasCode(err error, code string) bool {
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	return refusal.Code == code
+}
+
+func (b *bucket) stranger(ctx context.Context, own ...string) (found string, err error) {
+	err = b.persist(ctx, "", func() error {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			// Some programs stand an empty name for the folder itself.
+			if name := strings.TrimPrefix(object.Key, b.prefix); name != "" && !slices.Contains(own, name) {
+				found = name
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+	return found, err
+}
+
+func (b *bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	options.SendContentMd5 = true
+	return b.persist(ctx, name, func() error {
+		_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
+}
+
+func (b *bucket) createEmpty(ctx context.Context, name string) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := b.put(ctx, name, nil, options)
+	if hasCode(err, minio.PreconditionFailed) || hasCode(err, "ConditionalRequestConflict") {
+		return fs.ErrExist
+	}
+	return err
+}
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+}
+
+func (b *bucket) workFolder() (string, func(), error) {
+	dir, err := os.MkdirTemp(b.options.WorkDir, "tallow-backup-")
+	return dir, func() { _ = os.RemoveAll(dir) }, err
+}
+
+func (b *bucket) keep(ctx context.Context, path string) error {
+	name := filepath.Base(path)
+	err := b.persist(ctx, name, func() error {
+		_, err := b.client.FPutObject(ctx, b.name, b.prefix+name, path, minio.PutObjectOptions{})
+		return err
+	})
+	return cmp.Or(err, os.Remove(path))
+}
+
+func (b *bucket) finish(ctx context.Context, name string, data []byte) error {
+	return b.put(ctx, name, data, minio.PutObjectOptions{})
+}
+
+func (b *bucket) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+	d := &download{ctx: ctx, bucket: b, name: name}
+	err := b.persist(ctx, name, d.start)
+	if hasCode(err, minio.NoSuchKey) {
+		err = fs.ErrNotExist
+	}
+	return d, d.size, err
+}
+
+// A download reads one object, and goes on from where it was if its connection breaks. That is
+// likely, since a restore reads only as fast as its cluster takes the data, and pauses for failovers.
+type download struct {
+	ctx          context.Context
+	bucket       *bucket
+	name         string
+	body         io.ReadCloser // nil while it is broken
+	offset, size int64
+}
+
+func (d *download) start() error {
+	var options minio.GetObjectOptions
+	if d.offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
+	}
+	body, info, _, err := d.bucket.client.GetObject(d.ctx, d.bucket.name, d.bucket.prefix+d.name, options)
+	if err == nil {
+		d.body, d.size = body, d.offset+info.Size
+	}
+	return err
+}
+
+func (d *download) Read(buffer []byte) (count int, err error) {
+	if d.offset == d.size {
+		return 0, io.EOF
+	}
+	err = d.bucket.persist(d.ctx, d.name, func() (err error) {
+		if d.body == nil {
+			if err := d.start(); err != nil {
+				return err
+			}
+		}
+		count, err = d.body.Read(buffer)
+		if d.offset += int64(count); count > 0 || err == nil {
+			return nil
+		}
+		return cmp.Or(err, d.Close())
+	})
+	if err != nil {
+		return 0, finalError{err}
+	}
+	return count, nil
+}
+
+func (d *download) Close() error {
+	body := d.body
+	if d.body = nil; body == nil {
+		return nil
+	}
+	return body.Close()
+}
+
+// bucketSilence is how long a connection may carry nothing before its request is made again.
+const bucketSilence = 30 * time.Second
+
+// dialBucket makes connections that notice a server that hangs, which HTTP's own timeouts do not within a body.
+func dialBucket(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return watchedConn{conn}, nil
+}
+
+type watchedConn struct{ net.Conn }
+
+func (c watchedConn) Read(buffer []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(bucketSilence)) // if that fails, so does the read
+	return c.Conn.Read(buffer)
+}
+
+func (c watchedConn) Write(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(bucketSilence))
+	return c.Conn.Write(data)
+}

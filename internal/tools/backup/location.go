@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+)
+
+// claimFile is in a location while a backup is being written to it.
+const claimFile = "in-progress"
+
+// A location holds a backup's files: a folder, or a prefix in an S3 bucket.
+type location interface {
+	// path names a file in messages.
+	path(name string) string
+	// stranger names a file that is not one of own, or returns "".
+	stranger(ctx context.Context, own ...string) (string, error)
+	// createEmpty fails with fs.ErrExist if there is such a file.
+	createEmpty(ctx context.Context, name string) error
+	remove(ctx context.Context, name string) error
+	// workFolder returns the local folder in which files are made, and what clears it up.
+	workFolder() (dir string, clear func(), err error)
+	// keep takes over a finished file of that folder, and makes it durable.
+	keep(ctx context.Context, path string) error
+	// finish writes the last file, whole or not at all, once the others are durable.
+	finish(ctx context.Context, name string, data []byte) error
+	// open fails with fs.ErrNotExist if only that file is missing. An error of the reader is final if it says nothing of the content.
+	open(ctx context.Context, name string) (file io.ReadCloser, size int64, err error)
+}
+
+// locate completes the options.
+func (o *Options) locate() (err error) {
+	if strings.HasPrefix(o.Dir, BucketScheme) {
+		o.location, err = openBucket(*o)
+	} else {
+		o.location = folder(o.Dir)
+	}
+	return err
+}
+
+func (o Options) checkUnused(ctx context.Context, own ...string) error {
+	name, err := o.location.stranger(ctx, own...)
+	if err == nil && name != "" {
+		return o.usedError(name)
+	}
+	return err
+}
+
+func (o Options) usedError(name string) error {
+	return fmt.Errorf("%q already holds %q; a backup needs a new or empty folder", o.Dir, name)
+}
+
+// claim takes a new or empty location. Of any number of backups that try at once, on any hosts, one at most succeeds.
+func (o Options) claim(ctx context.Context) (release func(), err error) {
+	if err := o.location.createEmpty(ctx, claimFile); errors.Is(err, fs.ErrExist) {
+		return nil, o.usedError(claimFile)
+	} else if err != nil {
+		return nil, err
+	}
+	release = func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), silenceTimeout)
+		defer cancel()
+		_ = o.location.remove(ctx, claimFile) // a restore ignores one that is left
+	}
+	// Another backup may have come and gone since the location was last looked at.
+	if err := o.checkUnused(ctx, claimFile); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
