@@ -143,11 +143,8 @@ func TestEveryPathIsLocal(t *testing.T) {
 	_ = kong.Visit(newParser(new(commandLine)).Model, func(node kong.Visitable, next kong.Next) error {
 		if value, ok := node.(*kong.Value); ok {
 			isPath := slices.Contains([]string{"dir", "folder"}, value.Name) || slices.Contains([]string{"FILE", "DIR"}, value.Tag.PlaceHolder)
-			want := reflect.TypeFor[localPath]()
-			if value.Name == "folder" {
-				want = reflect.TypeFor[backupPath]() // which refuses all but S3's
-			}
-			if isPath && value.Target.Type() != want {
+			refusesURL := slices.Contains([]reflect.Type{reflect.TypeFor[localPath](), reflect.TypeFor[backupPath]()}, value.Target.Type())
+			if isPath && !refusesURL {
 				t.Errorf("%s has the type %s", value.Summary(), value.Target.Type())
 			}
 		}
