@@ -15,6 +15,6 @@ Asking whenever a step back is outstanding would have made every later power cut
 | An operator has accepted the clocks since | `status` asks for that as soon as the step is followed, so it need not be done during an outage |
 | The gap is under five minutes | That is a plain reboot |
 
-**What remains.** In the first and third case, and if the operator was wrong, a partial return during a reboot of all machines ages keys: by under five minutes in the third, and under a day in the others. It is then F4's remainder.
+**What remains.** In the first and third case, and if the operator was wrong, a partial return during a reboot of all machines ages keys: by under five minutes in the third, and under a day in the others. It is then F4's remainder. So does a restart that comes before any node has noted the step back, which takes one sync.
 
 **Tests.** `faults.TestClocksReturnPartWayWhileAllNodesAreStopped`, `clock.TestOperatorTellsAReturnFromAnOutage`, `engine.TestMeasuredPartialReturnOfTheClocksAcrossARestartAgesNoKey`.

@@ -27,7 +27,7 @@ While it asks, the cluster has no time, a mode that existed for clocks that disa
 | --- | --- |
 | A restarted node uses its own note, as a running one uses its clock | A virtual machine that was paused has a kernel that missed the pause. Starting first, it would give all the others a stale time, and one wrong machine must never decide |
 | The time since boot as it is | A time daemon slews that too, by up to a tenth. The note has the raw clock beside it, and the slew is taken out as in a running node |
-| Notes of earlier epochs measure a step too | A step back that they missed would look like another, and its measure would age keys. They only show a long gap |
+| Notes of earlier epochs measure a step too | A step back that they missed would look like another, and its measure would age keys. They only show a long gap. At first they were ignored, and on a busy disk a test then killed the nodes before the new epoch was noted, and a leap went through |
 | The note beside the log's mark, outside the folder | A new container would lose it, and the last time noted matters most after a reboot |
 
 No message or log entry changes its meaning. A leader of release 0.2 skips the new field, and decides as it did.

@@ -15,6 +15,7 @@ const (
 	errNoMap       = "CLUSTERDOWN the cluster is not initialised, or this node has not joined it yet"
 	errUnavailable = "CLUSTERDOWN the partition has no working primary; the request was not run"
 	errBusy        = "TRYAGAIN the partition is busy with a long command or a slow load; this request was not run"
+	errNoTime      = "TRYAGAIN this node does not know the cluster's time yet; see `tallow status`; this request was not run"
 	errUnknown     = "UNKNOWN the write may or may not take effect; retry with the same request ID to find out"
 	errUnknownRead = "UNKNOWN the read has no answer, and a write that was sent behind it may or may not take effect"
 )
@@ -34,6 +35,9 @@ func (s *Server) explain(op *conn.Call) string {
 		return command.ErrOverloaded.Error()
 	case call.Busy:
 		s.overloaded.Add(1)
+		if s.backend.Time() == 0 {
+			return errNoTime
+		}
 		return errBusy
 	case call.OutOfTurn:
 		return command.ErrOutOfTurn.Error()

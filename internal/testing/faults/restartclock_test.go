@@ -65,7 +65,10 @@ func TestClocksLeapWhileAllNodesAreStopped(t *testing.T) {
 			restartAhead()
 			r.expect(":1", "EXISTS", "{k}plain")
 			if reboot {
-				r.expectNoService(r.Primary("{k}"), "EXISTS", "{k}session")
+				r.await("a key with an expiry is refused for want of the time", func() bool {
+					reply, _ := ask(r.Primary("{k}"), testcluster.Patience, "EXISTS", "{k}session")
+					return strings.Contains(reply.String(), "does not know the cluster's time")
+				})
 			}
 			r.setClocks(0)
 			r.awaitWhole()
