@@ -29,18 +29,26 @@ func (r *replica) noteEntryCost(ran time.Duration) { r.entryCost += (ran - r.ent
 // hasLogRoom reports whether a serving primary may log another request. One that
 // can't commit yet stays out of the log too.
 func (r *replica) hasLogRoom() bool {
-	h, unapplied := r.host, r.end().Seq-r.applied
+	unapplied := r.end().Seq - r.applied
 	switch {
 	case !r.hasWorkingBackup() || r.outrunsBackups():
 		return false
 	case unapplied == 0:
 		return true
-	case h.tailBytes > h.tuning.TailBytes || unapplied >= mostWindow || r.outrunsRestart(unapplied):
+	case r.fillsTail() || unapplied >= mostWindow || r.outrunsRestart(unapplied):
 		return false
 	case unapplied < leastWindow:
 		return true
 	}
 	return time.Duration(unapplied)*r.entryCost < logAhead && time.Duration(unapplied)*r.entryInterval() < logAhead
+}
+
+// fillsTail reports whether the partition holds more of the node's memory for entries than is left free. So one with
+// large writes leaves room for the others, and each has a little however full that is, or it would commit one write at a time.
+func (r *replica) fillsTail() bool {
+	const leastShares = 4096
+	all := r.host.tuning.TailBytes
+	return r.tailBytes > max(all-r.host.tailBytes, all/leastShares)
 }
 
 // entryInterval returns how often entries have been applied while the oldest write waited, once that is long. On a

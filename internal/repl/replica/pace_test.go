@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -46,5 +47,22 @@ func TestBackupThatStopsIsNotWaitedFor(t *testing.T) {
 	before := p.r.commit
 	if p.run(time.Second, p.open(perStep)); p.r.commit-before < 4000 {
 		t.Errorf("%d entries were logged in its second second", p.r.commit-before)
+	}
+}
+
+func TestLargeWritesLeaveOtherPartitionsRoomInTheLog(t *testing.T) {
+	entriesBeside := func(others, size int) (count int) {
+		r := newTestPrimary().r
+		for r.host.tailBytes = others; r.hasLogRoom(); count++ {
+			r.appendEntry(&call.Entry{Position: clustermap.Position{Epoch: 1, Seq: r.end().Seq + 1}, Payload: make([]byte, size)})
+		}
+		return count
+	}
+	tail := DefaultTuning().TailBytes
+	if large := entriesBeside(0, tail/4); large != 2 {
+		t.Errorf("one partition logged %d entries of a quarter of the tail", large)
+	}
+	if small := entriesBeside(2*tail, 100); small < 32 || small > 100 {
+		t.Errorf("beside a full tail a partition logged %d small entries", small)
 	}
 }
