@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -98,6 +99,7 @@ func TestWritesCountOnceAndInOrderAcrossFaults(t *testing.T) {
 		"a killed primary": func(c *testcluster.Cluster) { c.Primary(board).Kill() },
 		"a silent primary": func(c *testcluster.Cluster) { c.Primary(board).Pause() },
 		"moves":            moveAround,
+		"an outage":        outlastTheGateway,
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
@@ -108,6 +110,15 @@ func TestWritesCountOnceAndInOrderAcrossFaults(t *testing.T) {
 			progress()
 		})
 	}
+}
+
+// outlastTheGateway leaves writes in the primary's log, uncommitted, for longer than the gateway tries one.
+func outlastTheGateway(cluster *testcluster.Cluster) {
+	for _, name := range cluster.Locate(board).Backups {
+		cluster.Node(name).Pause()
+		defer cluster.Node(name).Resume()
+	}
+	time.Sleep(6 * time.Second)
 }
 
 func moveAround(cluster *testcluster.Cluster) {

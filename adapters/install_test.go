@@ -18,7 +18,7 @@ import (
 func TestPythonPackageInstalls(t *testing.T) {
 	t.Parallel()
 	python, source, site := pythonWithRedis(t), t.TempDir(), t.TempDir()
-	if exec.CommandContext(t.Context(), python, "-c", "import pip, setuptools").Run() != nil {
+	if exec.CommandContext(t.Context(), python, "-c", "import setuptools, pip").Run() != nil {
 		testcluster.Missing(t, "pip and setuptools")
 	}
 	if err := os.CopyFS(source, os.DirFS("python")); err != nil { // the build leaves files beside its source

@@ -2,7 +2,9 @@ package adapters
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,8 +81,8 @@ func TestAdapters(t *testing.T) {
 			proxies := proxy.Start(t, append(cluster.Seeds(), cluster.Gateway.Addr))
 			to.proxies = proxies.Addresses
 			obey := to.connect(t)
-			for name, check := range checks {
-				t.Run(name, func(t *testing.T) { check(bench{t, to, obey, proxies, witness}) })
+			for _, name := range slices.Sorted(maps.Keys(checks)) {
+				t.Run(name, func(t *testing.T) { checks[name](bench{t, to, obey, proxies, witness}) })
 			}
 		})
 	}
@@ -158,6 +160,13 @@ var checks = map[string]func(bench){
 		b.expectDespite(lostWrite, b.order("block", "INCR @n", "INCR @n"), "1 2")
 		b.expectDespite(lostWrite, b.order("block", "ECHO first", "INCR @n"), "first 3")
 		b.expectStored("@n", "3")
+	},
+	"a block across nodes fails at once": func(b bench) {
+		b.proxies.TakeRequests()
+		b.expect(b.order("block", "INCR a", "INCR b", "INCR c"), "-.*(CROSSSLOT|EXECABORT|one slot).*")
+		if attempts := strings.Count(b.proxies.TakeRequests(), "MULTI"); attempts > 1 {
+			b.Errorf("it was sent %d times", attempts)
+		}
 	},
 	"a watched block whose reply is lost": func(b bench) {
 		b.expectDespite(lostWrite, b.order("watched", "EXISTS @", "INCR @"), "1")

@@ -29,4 +29,6 @@ A further round of asking only moves the moment, since some last message must ma
 - Fencing the ID at the timeout. A fence needs the partition, and when that works a resend gets the reply itself.
 - Having a primary void an entry that has not committed. It would cover paused backups, but not a cut link or a paused primary. And replicas could no longer apply an entry without knowing the ones behind it.
 
+An [adapter](adapters.md) gives the pop an ID, and so delivers it.
+
 **Tests.** `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `client/check_test.go`.

@@ -22,4 +22,6 @@ So the gateway charges only go-redis, which by default would resend such a pipel
 **Still open** (`TestOpenBugPipelineThatKeepsMovingOutlastsItsClient`). The deadline holds for a client with no `LIB-NAME` too, and in an outage it counts the time for which the pipeline has moved.
 But a pipeline that never stands still can outlast its client with no fault, as on any Redis server. Cutting it short would refuse every bulk load of a patient client, which looks the same. Request IDs cure it.
 
+An [adapter](adapters.md) gives each write an ID, so a pipeline that is sent again counts once.
+
 **Tests.** `conn/deadline_test.go`, `server/deadline_test.go`, `TestUnansweredProbeIsASignOfAnOutage`.

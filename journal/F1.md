@@ -26,6 +26,8 @@ Counting each follower as a refusal would keep a connection that never pauses re
 
 `TALLOW AFTER` and the Go client have no gap.
 
+An [adapter](adapters.md) closes the gap with `TALLOW PIPELINE`, which any plain client may send.
+
 **Tests.** `TestRefusalWaitsForThePipelineToPause`, `TestPauseDoesNotLetAWritePassARefusalThatIsUndelivered`, and `TestOpenBugCommandPassesARefusalThatItsClientHasNotRead`.
 
 A pause in the middle of a request never counts, except that it did while an oversized one was being read past. A busy machine showed that (`TestPauseWithinARefusedRequestLetsNoWritePassIt`).

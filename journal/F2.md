@@ -11,4 +11,6 @@ The gateway and the Go client go by partition, and have none.
 
 **Cost.** A long scan at the nodes must start again after a failover or a move.
 
+A client with an [adapter](adapters.md) walks by partition, and has no such gap.
+
 **Tests.** `TestScanFailsOnceAPartitionHasChangedHands`, and `TestOpenBugWalkMissesAPartitionThatMovesBetweenTwoNodesTurns`.

@@ -41,13 +41,13 @@ func adaptCluster(cluster *redis.ClusterClient) {
 	(&hook{adapter: a, walks: true}).addTo(cluster)
 	adaptNode := func(node *redis.Client) { firstTime(node, func() { (&hook{adapter: a}).addTo(node) }) }
 	cluster.OnNewNode(adaptNode)
-	// A client that has been used has its routes, and so its nodes, at hand. One that has not must not wait for them.
-	if cluster.PoolStats().TotalConns > 0 {
-		_ = cluster.ForEachShard(context.Background(), func(_ context.Context, node *redis.Client) error {
-			adaptNode(node)
-			return nil
-		})
-	}
+	// With a context that has ended, this visits the nodes that the client has, and fails at once if it has none.
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = cluster.ForEachShard(ended, func(_ context.Context, node *redis.Client) error {
+		adaptNode(node)
+		return nil
+	})
 }
 
 // adapted has a *sync.Once for each live client that has been adapted.

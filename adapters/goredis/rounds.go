@@ -48,7 +48,10 @@ func (a *adapter) settle(ctx context.Context, requests []*request) {
 	deadline, hasDeadline := ctx.Deadline()
 	var failingSince time.Time
 	for pause := firstPause; len(requests) > 0; {
-		cause := a.sendRounds(ctx, requests)
+		cause := ctx.Err()
+		if cause == nil {
+			cause = a.sendRounds(ctx, requests)
+		}
 		requests = slices.DeleteFunc(requests, func(r *request) bool { return r.settled })
 		if cause == nil {
 			failingSince, pause = time.Time{}, firstPause

@@ -153,6 +153,9 @@ func (s *session) runSpelledBlock(ctx context.Context, table *table, cmds []redi
 // exec runs a block, and returns its commands' replies in wire form. A command that could not be queued gets its error.
 func (s *session) exec(ctx context.Context, table *table, queued []redis.Cmder) ([]byte, error) {
 	r := newBlock(ctx, table, s.takeGuards(), queued)
+	if s.adapter.cluster != nil && len(slices.Compact(slices.Clone(r.slots))) > 1 {
+		return nil, redis.ErrCrossSlot // a node would redirect some of its commands, and so would the next
+	}
 	s.adapter.settle(ctx, []*request{r})
 	return r.blockReplies()
 }

@@ -2,6 +2,7 @@ package goredis
 
 import (
 	"context"
+	"encoding"
 	"fmt"
 	"slices"
 	"strconv"
@@ -106,12 +107,23 @@ func movableKeyPosition(args []any) int {
 	return countAt + 1
 }
 
+// text returns an argument as go-redis sends it.
 func text(arg any) string {
 	switch arg := arg.(type) {
 	case string:
 		return arg
 	case []byte:
 		return string(arg)
+	case *string:
+		if arg == nil {
+			return ""
+		}
+		return *arg
+	case float64:
+		return strconv.FormatFloat(arg, 'f', -1, 64)
+	case encoding.BinaryMarshaler:
+		data, _ := arg.MarshalBinary() // go-redis reports the error as it sends the command
+		return string(data)
 	}
 	return fmt.Sprint(arg)
 }

@@ -39,7 +39,7 @@ async def caught(call: Any, *args: Any) -> Any:
     """Return a call's result, or its error."""
     try:
         return await done(call(*args))
-    except redis.RedisError as error:
+    except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         return error
 
 
@@ -94,7 +94,8 @@ async def obey(client: Any, kind: str, key: str, commands: list[list[str]]) -> A
             listed = await done(client.keys())
             return [len(keys), len(listed), await done(client.dbsize())]
         case "flush":
-            return [await done(client.flushall())]
+            flushed = await done(client.flushall())
+            return list(flushed.values()) if MODE == "cluster" else [flushed]
     variants: list[dict[str, Any]] = [
         {},
         {"decode_responses": True, "encoding": "latin-1"},

@@ -100,7 +100,7 @@ const replies = {
 
 /** @type {(client: Redis, sendCommand: Send) => Library} */
 function gatewayLibrary(client, sendCommand) {
-  const gateway = linkOver(sendCommand, (isSilent) => {
+  const gateway = linkOver(client, sendCommand, (isSilent) => {
     if (isSilent && client.status === "ready") client.stream.destroy();
   });
   return { ...replies, gateway, isClosed: () => client.status === "end" };
@@ -124,23 +124,27 @@ function clusterLibrary(client) {
         const own = { retryStrategy: null, enableOfflineQueue: true, enableReadyCheck: false, lazyConnect: false, disconnectTimeout: 0 };
         const node = new Redis({ username, password, ...client.options.redisOptions, ...address, ...own });
         node.on("error", (error) => client.emit("node error", error, `${address.host}:${String(address.port)}`));
-        return linkOver((command) => node.sendCommand(command), () => node.disconnect());
+        return linkOver(node, (command) => node.sendCommand(command), () => node.disconnect());
       },
     },
   };
 }
 
-/** @type {(sendCommand: Send, drop: Link["drop"]) => Link} */
-function linkOver(sendCommand, drop) {
+/** @type {(connection: Redis, sendCommand: Send, drop: Link["drop"]) => Link} */
+function linkOver(connection, sendCommand, drop) {
   let round = { isDropped: false };
   return {
     send(commands) {
       round = { isDropped: false };
-      return commands.map(([args]) => {
+      const socket = connection.status === "ready" ? connection.stream : undefined;
+      socket?.cork(); // or each command costs a system call
+      const replies = commands.map(([args]) => {
         const command = new SingleAttempt(args, round);
         sendCommand(command);
         return command.promise;
       });
+      socket?.uncork();
+      return replies;
     },
     drop(isSilent) {
       round.isDropped = true;

@@ -21,6 +21,8 @@ const unknownNameDelay = 1000;
 /** These are sent before the server's commands are known, as a server may demand. */
 const handshake = new Set(["auth", "hello", "ping", "select", "client", "info", "cluster", "quit"]);
 
+const crossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
+
 const ignore = () => undefined;
 
 export class Session {
@@ -167,6 +169,8 @@ export class Session {
     }
     request.classify(table, call.id);
     if (request.slots.length === 0 && call.passOn) return this.#runKeyless(call, args);
+    // A node would redirect some of its commands, and so would the next.
+    if (request.guards && this.library.cluster && new Set(request.slots).size > 1) throw this.library.error(crossSlot);
     const answer = this.rounds.add(request);
     const forget = () => this.#unanswered.delete(answer);
     this.#unanswered.add(answer);

@@ -15,8 +15,8 @@ from ._walk import WALKS, walk
 # A call's arguments, and the options for its reply.
 Call = tuple[Args, dict[str, Any]]
 
-# A cluster client's SCAN returns a cursor for each node. The adapter's has one, under this name.
-CURSOR_NAME = "cluster"
+# A cluster client's SCAN and FLUSHALL return a value for each node. The adapter's have one, under this name.
+NODE_NAME = "cluster"
 # These are sent before the server's commands are known, as a server may demand.
 HANDSHAKE = frozenset({"auth", "hello", "ping", "select"})
 # redis-py waits for a silent node for ever by default. A node holds a request for 4 s at most.
@@ -68,6 +68,8 @@ class Calls:
     def pipeline(self, calls: Sequence[Call]) -> Steps[list[Any]]:
         """Run commands in their order. Each result is a value or an exception."""
         commands = [words(args) for args, _ in calls]
+        if any(text(command[0]).lower() in ("multi", "watch") for command in commands):
+            raise exceptions.RedisError("MULTI and WATCH need a pipeline's own methods")
         table = yield from self.engine.table(commands)
         results: list[Any] = []
         waiting: list[Request] = []
@@ -111,6 +113,9 @@ class Calls:
         request = self._request(table, [*opener, *commands])
         request.guards, request.brief, request.blocking = guards, False, False
         request.slots += [self._slot(key) for _, key, _ in guards]
+        # A node would redirect some of its commands, and so would the next.
+        if self.is_cluster and len(set(request.slots)) > 1:
+            raise exceptions.CrossSlotTransactionError("a block's keys need one slot")  # type: ignore[no-untyped-call]
         yield from self.engine.settle([request])
         if isinstance(request.result, Exception):
             raise request.result
@@ -159,8 +164,9 @@ class Calls:
             return step.result
         reply = yield from walk(self.engine, args)
         if name == "scan":
-            return {CURSOR_NAME: reply[0]}, reply[1]
-        return self._convert(call, reply, self.callbacks)
+            return {NODE_NAME: reply[0]}, reply[1]
+        reply = self._convert(call, reply, self.callbacks)
+        return {NODE_NAME: reply} if name.startswith("flush") else reply
 
     @staticmethod
     def _convert(call: Call, reply: Any, callbacks: Mapping[str, Any]) -> Any:
