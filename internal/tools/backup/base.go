@@ -19,6 +19,7 @@ import (
 type base struct {
 	path  string
 	bytes int64
+	taken int // times
 	// sortedSetBytes is the memory of all its sorted sets.
 	sortedSetBytes int64
 }

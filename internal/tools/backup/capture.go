@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -14,8 +13,8 @@ import (
 )
 
 const (
-	// maxRounds is how often a capture takes the bases that it lacks. Only the first renewingRounds discard any by choice.
-	maxRounds, renewingRounds = 20, 3
+	// maxBases is how many bases one partition may need. Only its first maxRenewals are given up by choice.
+	maxBases, maxRenewals = 20, 3
 	// leastRenewed is the size up to which a spool is replayed, however small its base is.
 	leastRenewed = 256 << 10
 	// surveyInterval is how long the nodes are watched to find the busiest.
@@ -56,12 +55,8 @@ func (c *cluster) newCapture(scratch string) *capture {
 func (c *capture) gather(ctx context.Context) error {
 	defer c.links.close()
 	return alongside(ctx, c.run, func(ctx context.Context) error {
-		for round := 0; c.cut == nil; round++ {
-			lacking := c.lacking()
-			if round == maxRounds {
-				return fmt.Errorf("the logs were trimmed before they could be read, %d times; give the nodes more free disk, or this command a faster link", round)
-			}
-			if err := c.takeBases(ctx, lacking, round < renewingRounds); err != nil {
+		for c.cut == nil {
+			if err := c.takeBases(ctx, c.lacking()); err != nil {
 				return err
 			}
 			if err := c.takeCut(ctx); err != nil {
@@ -82,37 +77,43 @@ func (c *capture) lacking() (partitions []int) {
 	return partitions
 }
 
-// takeBases makes one round. If it renews, a partition whose entries outgrow its base while it waits for the others
-// is left for the next round. That bounds the spools and the replay by the size of the data, however long a backup takes.
-func (c *capture) takeBases(ctx context.Context, partitions []int, renews bool) error {
+// takeBases makes one round.
+func (c *capture) takeBases(ctx context.Context, partitions []int) error {
 	meter := c.cluster.newMeter("copying", len(partitions))
-	var limits sync.Map // of the spools that wait, by partition
-	renew := func(ctx context.Context) (err error) {
-		for renews && err == nil && sleep(ctx, pollInterval) {
-			limits.Range(func(p, limit any) bool {
-				if entries := &c.spools[p.(int)]; entries.size() > limit.(int64) {
-					err = entries.discard()
-				}
-				return err == nil
-			})
-		}
-		return err
-	}
-	return alongside(ctx, renew, func(ctx context.Context) error {
+	return alongside(ctx, c.dropOutgrown, func(ctx context.Context) error {
 		return c.cluster.inParallel(ctx, partitions, func(ctx context.Context, jobs <-chan int) error {
 			compressor, primaries := newCompressor(), primaryClient{cluster: c.cluster}
 			defer primaries.close()
 			for p := range jobs {
+				base, entries := &c.bases[p], &c.spools[p]
+				if base.taken++; base.taken > maxBases {
+					return fmt.Errorf("the log of partition %d was lost before it could be read, time after time; give the nodes more free disk, or this command a faster link", p)
+				}
 				request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.reader}
-				if err := c.bases[p].fetch(ctx, &primaries, request, &c.spools[p], compressor, meter); err != nil {
+				if err := base.fetch(ctx, &primaries, request, entries, compressor, meter); err != nil {
 					return err
 				}
-				limits.Store(p, c.spools[p].size()+max(c.bases[p].bytes, leastRenewed))
+				if base.taken <= maxRenewals {
+					entries.allow(max(base.bytes, leastRenewed))
+				}
 				meter.add(1, 0)
 			}
 			return nil
 		})
 	})
+}
+
+// dropOutgrown leaves for the next round each partition whose entries outgrow its base while it waits for the others.
+// That bounds the spools and the replay by the size of the data, however long a backup takes.
+func (c *capture) dropOutgrown(ctx context.Context) error {
+	for sleep(ctx, pollInterval) {
+		for p := range c.spools {
+			if err := c.spools[p].dropIfOutgrown(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // takeCut tries until it has a cut, or some partition needs a new base.

@@ -27,6 +27,8 @@ type spool struct {
 	open    bool
 	history replica.History
 	bytes   int64
+	// limit, if not zero, is the size beyond which a new base is better.
+	limit int64
 }
 
 // begin empties the spool, for a base at some position.
@@ -45,8 +47,24 @@ func (s *spool) discard() error {
 	return s.discardLocked()
 }
 
+// allow sets the limit to so many bytes more than the spool has.
+func (s *spool) allow(bytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.limit = s.bytes + bytes
+}
+
+func (s *spool) dropIfOutgrown() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.limit == 0 || s.bytes <= s.limit {
+		return nil
+	}
+	return s.discardLocked()
+}
+
 func (s *spool) discardLocked() error {
-	s.open, s.history, s.bytes = false, replica.History{}, 0
+	s.open, s.history, s.bytes, s.limit = false, replica.History{}, 0, 0
 	if err := os.Remove(s.path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
