@@ -20,11 +20,11 @@ None but the last was built, so there are no figures to compare.
 
 ## The design
 
-`records/diskroom.go` takes from the free space what is unflushed, what jobs will write, the two top levels of tables, and the reserve. Nodes tell their peers the rest twice a second,
+`diskspace/budget.go` takes from the free space what is unflushed, what jobs will write, the two top levels of tables, and the reserve. Nodes tell their peers the rest twice a second,
 and at once when its sign changes. While it is negative a node flushes every 2 s, compacts everything in steps of 16 MiB after any deletion worth the name, and rewrites blob files at 1% of garbage instead of 10%.
 That also empties the top levels, so a filling disk refuses, compacts and accepts in turns until it is really full.
 
-`records/fulldisk.go` has the last resorts. A compaction fails rather than take what flushes need, and Pebble deletes its output. A ballast of 32 MiB goes when another
+`diskspace/fulldisk.go` has the last resorts. A compaction fails rather than take what flushes need, and Pebble deletes its output. A ballast of 32 MiB goes when another
 program fills the disk, and at each start. It is small because a machine may run many nodes. The log gives up what it keeps for laggards, which is usually more.
 
 A backup whose disk has no byte left even then is ignored by its primaries. It will stop whatever they refuse, and the first version only added seconds of `OOM` before that.

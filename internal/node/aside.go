@@ -99,7 +99,7 @@ func (f *folder) filesAside() (paths []string, bytes int64) {
 func (n *Node) freeSpaceAside(ctx context.Context) {
 	paths, bytes := n.folder.filesAside()
 	for len(paths) > 0 && ctx.Err() == nil {
-		if growth, _ := n.store.Room(); growth < bytes && everyCopyHasALeader(n.Map(), n.self.Node, n.isRunning) {
+		if growth, _ := n.store.DiskSpace(); growth < bytes && everyCopyHasALeader(n.Map(), n.self.Node, n.isRunning) {
 			n.logger.Warn("deleting the data that was set aside, since the disk needs the room and no partition needs the data", "bytes", bytes)
 			for _, path := range paths {
 				if err := n.files().Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
@@ -212,13 +212,13 @@ func (n *Node) receiveSnapshot(from clustermap.Member, conn *peer.Conn) error {
 	if err := conn.WriteFrame(nil); err != nil {
 		return err
 	}
-	room, _ := n.store.Room()
-	if n.copier.misfits.recent(p, room, time.Now()) {
-		return records.ErrNoRoom
+	space, _ := n.store.DiskSpace()
+	if n.copier.misfits.recent(p, space, time.Now()) {
+		return diskspace.ErrNoSpace
 	}
 	staged, err := n.engine.Stage(p, &pacedReader{ctx: n.life, limiter: n.copier.intake, conn: conn})
-	if errors.Is(err, records.ErrNoRoom) {
-		n.copier.misfits.note(p, room, time.Now())
+	if errors.Is(err, diskspace.ErrNoSpace) {
+		n.copier.misfits.note(p, space, time.Now())
 		n.OnCore(func() {
 			if n.host.MakeRoomFor(p, epoch, from, committed) {
 				n.logger.Warn("deleting a copy that has fallen behind, since its replacement does not fit beside it", "partition", p)

@@ -11,8 +11,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/storefiles"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/wal"
 )
@@ -58,7 +62,7 @@ func (f *folder) explain(err error) error {
 	case !isDamage(err) && !f.isUnreadable(err):
 		return err
 	}
-	if failure := errors.Join(records.ReleaseBallast(f.path(storeDir)), f.suspect(complaint)); failure != nil {
+	if failure := errors.Join(diskspace.ReleaseBallast(vfs.Default, f.path(storeDir)), f.suspect(complaint)); failure != nil {
 		return errors.Join(err, failure)
 	}
 	return errors.Join(ErrDamaged, err)
@@ -84,11 +88,11 @@ func (f *folder) clearSuspicion() error {
 // A disk that fails altogether may come back with its data, which must then be used.
 func (f *folder) isUnreadable(err error) bool {
 	var failed *fs.PathError
-	if !errors.As(err, &failed) || failed.Op == "sync" || !records.IsReadFault(failed) {
+	if !errors.As(err, &failed) || failed.Op == "sync" || !storefiles.IsReadFault(failed) {
 		return false
 	}
 	err = f.save()
-	return err == nil && records.IsReadFault(readThrough(failed.Path))
+	return err == nil && storefiles.IsReadFault(readThrough(failed.Path))
 }
 
 func readThrough(path string) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"lanternfall.example/tallow/internal/base/folders"
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/wal"
@@ -71,7 +72,7 @@ func openFolder(dir, name string) (*folder, error) {
 	f := &folder{dir: dir, lock: lock}
 	f.identity, err = readIdentity(dir, name)
 	if err == nil {
-		err = records.ReleaseBallast(f.path(storeDir))
+		err = diskspace.ReleaseBallast(vfs.Default, f.path(storeDir))
 	}
 	if err == nil {
 		err = f.mendIdentity()

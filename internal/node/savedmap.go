@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
-	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/storefiles"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/sys/host"
@@ -38,7 +38,7 @@ func (n *Node) loadMap() error {
 	data, err := os.ReadFile(n.folder.path(mapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil && !records.IsReadFault(err) {
+	} else if err != nil && !storefiles.IsReadFault(err) {
 		return err
 	}
 	m, err := controller.DecodeMap(data)

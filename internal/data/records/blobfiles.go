@@ -1,6 +1,10 @@
 package records
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/data/storefiles"
+)
 
 // blobGuard fails the store as soon as a blob file cannot be written. Pebble would report
 // that too, but if the error comes as it finishes the file, version 2.1.7 panics first.
@@ -11,7 +15,7 @@ type blobGuard struct {
 
 func (g blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
-	if err != nil || !isBlobFile(name) {
+	if err != nil || !storefiles.IsBlobFile(name) {
 		return file, err
 	}
 	return guardedBlob{file, g.disk}, nil

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/data/values"
@@ -56,7 +57,7 @@ func copyOf(t *testing.T, options records.Options) records.Options {
 	t.Helper()
 	from := options.Dir
 	options.Dir = filepath.Join(t.TempDir(), "store")
-	storetest.Must(t, records.ReleaseBallast(from))
+	storetest.Must(t, diskspace.ReleaseBallast(vfs.Default, from))
 	storetest.Must(t, os.CopyFS(options.Dir, os.DirFS(from)))
 	return options
 }
@@ -119,7 +120,7 @@ func TestDamageToAnyFileIsHarmlessOrFoundAtTheStart(t *testing.T) {
 	t.Parallel()
 	original := storeOfSaves(t, 1)
 	addSaves(t, &original, 2)
-	storetest.Must(t, records.ReleaseBallast(original.Dir))
+	storetest.Must(t, diskspace.ReleaseBallast(vfs.Default, original.Dir))
 	top, _ := filepath.Glob(filepath.Join(original.Dir, "[A-Z]*"))
 	below, _ := filepath.Glob(filepath.Join(original.Dir, "pebble", "*"))
 	for _, path := range slices.Concat(top, below) {

@@ -3,16 +3,13 @@ package records
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternfall.example/tallow/internal/base/buffers"
 )
@@ -70,7 +67,7 @@ func (d *disk) newPebbleOptions() *pebble.Options {
 
 		Logger: pebbleLogger{d.Fail},
 		EventListener: &pebble.EventListener{
-			BackgroundError: d.failUnlessNoRoom,
+			BackgroundError: d.failUnlessNoSpace,
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { d.pacer.release() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.Fail(info.Details) },
 		},
@@ -93,39 +90,12 @@ func (d *disk) newPebbleOptions() *pebble.Options {
 		options.TargetFileSizes[level] = 16 * mebibyte << (level / 2)
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	d.fitToDisk(options)
-	d.checkFiles(options)
+	d.space.Fit(options)
+	options.FS = blobGuard{options.FS, d}
+	d.inventory.Watch(options, d.Fail, d.failUnlessNoSpace)
 	d.watchRewrites(options)
 	options.EnsureDefaults()
 	return options
-}
-
-// removeNeedlessFiles deletes the log files that Pebble makes although it writes no log. It would replay and flush
-// them as it opens, which starts any compaction that is due, and it would then wait seconds for that to end.
-// It also deletes Pebble's record of its options, damage to which would keep a sound store shut.
-func removeNeedlessFiles(files vfs.FS, dir string) error {
-	const trailerBytes = 19 // all that a clean close leaves in one, and less than any record takes
-	names, err := files.List(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // Pebble reports it
-	} else if err != nil {
-		return err
-	}
-	for _, name := range names {
-		isLog := strings.HasSuffix(name, ".log")
-		if !isLog && !strings.HasPrefix(name, "OPTIONS-") {
-			continue
-		}
-		path := files.PathJoin(dir, name)
-		info, err := files.Stat(path)
-		if err == nil && (!isLog || info.Size() <= trailerBytes) {
-			err = files.Remove(path)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 type pebbleLogger struct{ fail func(error) }

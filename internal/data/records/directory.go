@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 // FormatVersion is the version of the store's directory and records.
@@ -22,13 +24,11 @@ const (
 	formatFile      = "FORMAT"
 	formatDraftFile = "FORMAT.new"
 	formatLine      = "tallow store %d\n"
-	pebbleDir       = "pebble"
-	stagingDir      = "staging"
 )
 
 // CheckFormat changes nothing, and returns ErrFormat if dir holds a newer store or something else. Damage is left for Open to find.
 func CheckFormat(dir string) error {
-	if _, err := inspectDirectory(vfs.Default, dir); !errors.Is(err, ErrCorrupt) && !IsReadFault(err) {
+	if _, err := inspectDirectory(vfs.Default, dir); !errors.Is(err, ErrCorrupt) && !storefiles.IsReadFault(err) {
 		return err
 	}
 	return nil
@@ -43,14 +43,14 @@ func inspectDirectory(files vfs.FS, dir string) (format int, err error) {
 		return readFormat(files, dir)
 	case len(names) == 0 || slices.Contains(names, formatDraftFile):
 		return 0, nil
-	case slices.Contains(names, pebbleDir) && slices.Contains(names, stagingDir):
+	case slices.Contains(names, storefiles.PebbleDir) && slices.Contains(names, storefiles.StagingDir):
 		return 0, fmt.Errorf("%w: it has lost %s", ErrCorrupt, formatFile)
 	}
 	return 0, fmt.Errorf("%w: the directory has files but no %s", ErrFormat, formatFile)
 }
 
 func readFormat(files vfs.FS, dir string) (format int, err error) {
-	line, err := readFile(files, files.PathJoin(dir, formatFile), 64)
+	line, err := storefiles.ReadFile(files, files.PathJoin(dir, formatFile), 64)
 	if err != nil {
 		return 0, err
 	}
@@ -78,13 +78,13 @@ func draftFormat(files vfs.FS, dir string) error {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	err := writeFile(files, files.PathJoin(dir, formatDraftFile), fmt.Appendf(nil, formatLine, FormatVersion))
-	return errors.Join(err, syncDirectory(files, dir), syncDirectory(files, files.PathDir(dir)))
+	err := storefiles.WriteFile(files, files.PathJoin(dir, formatDraftFile), fmt.Appendf(nil, formatLine, FormatVersion))
+	return errors.Join(err, storefiles.SyncDirectory(files, dir), storefiles.SyncDirectory(files, files.PathDir(dir)))
 }
 
 // completeDirectory runs once Pebble is open, and so holds the lock on the store.
 func completeDirectory(files vfs.FS, dir string, fresh bool) error {
-	staging := files.PathJoin(dir, stagingDir)
+	staging := files.PathJoin(dir, storefiles.StagingDir)
 	if err := errors.Join(files.RemoveAll(staging), files.MkdirAll(staging, 0o700)); err != nil || !fresh {
 		return err
 	}
@@ -92,13 +92,5 @@ func completeDirectory(files vfs.FS, dir string, fresh bool) error {
 }
 
 func publishFormat(files vfs.FS, dir string) error {
-	return errors.Join(files.Rename(files.PathJoin(dir, formatDraftFile), files.PathJoin(dir, formatFile)), syncDirectory(files, dir))
-}
-
-func syncDirectory(files vfs.FS, dir string) error {
-	file, err := files.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(files.Rename(files.PathJoin(dir, formatDraftFile), files.PathJoin(dir, formatFile)), storefiles.SyncDirectory(files, dir))
 }

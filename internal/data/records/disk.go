@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"lanternfall.example/tallow/internal/data/diskspace"
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 // disk is Pebble and its directory. Any goroutine may use it.
@@ -16,7 +19,7 @@ type disk struct {
 	db            *pebble.DB
 	batch         *pebble.Batch // the committer's, for layers of the usual size
 	pebbleOptions *pebble.Options
-	inventory     *inventory
+	inventory     *storefiles.Inventory
 	lineage       lineage // belongs to the goroutine that flushes, as does positions
 	positions     positions
 	found         Stamp
@@ -24,8 +27,8 @@ type disk struct {
 	largest       largestRecord
 	litter        litter
 	falseGarbage  falseGarbage
-	room          diskRoom
-	upkeep        sync.WaitGroup // sets the paces, watches the room, and clears litter
+	space         *diskspace.Budget
+	upkeep        sync.WaitGroup // sets the paces, watches the disk space, and clears litter
 	snapshots     sync.Map       // the open ones, as *pebble.Snapshot keys
 	stagedTables  atomic.Uint64  // numbers the files of sinks
 	writingHuge   sync.Mutex     // see Sink.putHuge
@@ -43,6 +46,7 @@ type disk struct {
 
 func openDisk(options Options) (*disk, error) {
 	d := &disk{options: options, budget: divide(options.Memory), positions: positions{}, pacer: pacer{wrote: make(chan struct{}, 1)}}
+	d.space = d.newSpaceBudget()
 	files, dir := options.FS, options.Dir
 	format, err := inspectDirectory(files, dir)
 	if err != nil {
@@ -51,7 +55,7 @@ func openDisk(options Options) (*disk, error) {
 	fresh := format == 0
 	lifetime, end := context.WithCancelCause(context.Background())
 	d.lifetime, d.endLifetime = lifetime, func() { end(ErrClosed) }
-	err = files.RemoveAll(d.ballastPath()) // it is made again below, if there is room
+	err = diskspace.ReleaseBallast(files, dir) // it is made again below, if there is space
 	if err != nil {
 		return nil, err
 	}
@@ -64,14 +68,14 @@ func openDisk(options Options) (*disk, error) {
 		return nil, err
 	}
 	d.notePositions()
-	if err = d.inventory.save(); err != nil {
+	if err = d.inventory.Save(); err != nil {
 		return nil, err
 	}
 	d.pacer.release() // Pebble may compact as it opens
 	d.pebbleOptions = d.newPebbleOptions()
 	defer d.pebbleOptions.Cache.Unref() // an open database has its own reference
 	d.pebbleOptions.ErrorIfNotExists = !fresh
-	d.db, err = pebble.Open(files.PathJoin(dir, pebbleDir), d.pebbleOptions)
+	d.db, err = pebble.Open(files.PathJoin(dir, storefiles.PebbleDir), d.pebbleOptions)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +84,7 @@ func openDisk(options Options) (*disk, error) {
 		return nil, errors.Join(err, d.db.Close())
 	}
 	d.batch = d.db.NewBatch(pebble.WithMaxRetainedSizeBytes(int(4 * d.budget.layer)))
-	d.measureRoom()
+	d.space.Measure(d.db)
 	d.litter.worst = make(chan Span, 1)
 	d.upkeep.Go(d.setPaces)
 	d.upkeep.Go(d.clearLitter)
@@ -94,7 +98,7 @@ func (d *disk) create() error {
 	if err := d.lineage.vouch(&d.options); err != nil {
 		return err
 	}
-	d.inventory = newInventory(files, dir)
+	d.inventory = storefiles.NewInventory(files, dir)
 	return draftFormat(files, dir)
 }
 

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/storefiles"
 	"lanternfall.example/tallow/internal/data/zset"
 )
 
@@ -20,7 +20,7 @@ var (
 	ErrFormat = errors.New("unknown format")
 	// ErrCorrupt marks an error, from Open or given to OnFatal, which says that the files are damaged, missing or
 	// inconsistent. A plain I/O error does not have it. One read can be wrong, so the proof is an Open with Options.Verify.
-	ErrCorrupt = errors.New("the store is corrupt")
+	ErrCorrupt = storefiles.ErrCorrupt
 	// ErrClosed reports that the store closed during a transfer.
 	ErrClosed = errors.New("the store is closed")
 	// ErrMissingElements says that a collection's records do not match its header. Their checksums are right, so the cause may
@@ -30,22 +30,6 @@ var (
 
 var signsOfCorruption = []error{
 	fs.ErrNotExist, wire.ErrMalformed, idtable.ErrCorrupt, zset.ErrCorrupt,
-}
-
-// isSystemError reports whether the system refused an operation on a file that is there, which says nothing
-// of its contents. Pebble marks even those as corruption if they come while it merges.
-func isSystemError(err error) bool {
-	var number syscall.Errno
-	return errors.As(err, &number) && !errors.Is(number, fs.ErrNotExist)
-}
-
-// isFaultOfFile reports whether an error is about one file, and not about the machine, as a want of descriptors is.
-func isFaultOfFile(err error) bool { return !isSystemError(err) || IsReadFault(err) }
-
-// IsReadFault reports whether an error is the disk's or the file system's way of saying that it cannot deliver a file's bytes.
-func IsReadFault(err error) bool {
-	const structureNeedsCleaning = syscall.Errno(117) // Linux's EUCLEAN
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, structureNeedsCleaning)
 }
 
 // classify adds ErrCorrupt where it applies.
@@ -58,14 +42,14 @@ func classify(err error) error {
 
 // blameContents is for work that only reads. If the system refused nothing, the files must be at fault.
 func blameContents(err error) error {
-	if err == nil || isSystemError(err) || errors.Is(err, ErrCorrupt) {
+	if err == nil || storefiles.IsSystemError(err) || errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 // CrashShowsCorruption reports whether the trace of a crash comes from a damaged file. Pebble 2.1.7 panics as it
-// reports some kinds of damage, perhaps on a goroutine of its own. checkedFiles finds nearly all of them first.
+// reports some kinds of damage, perhaps on a goroutine of its own. Package storefiles finds nearly all of them first.
 func CrashShowsCorruption(trace []byte) bool {
 	return bytes.Contains(trace, []byte("pebble/v2.(*DB).reportCorruption("))
 }

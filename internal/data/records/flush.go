@@ -51,7 +51,7 @@ func (s *Store) flushUntilClosed() {
 
 // flushInterval is shorter while space is, since deletions free none before they are flushed.
 func (d *disk) flushInterval() time.Duration {
-	if d.isShort() {
+	if d.space.IsShort() {
 		return min(d.options.FlushInterval, 2*time.Second)
 	}
 	return d.options.FlushInterval
@@ -120,7 +120,7 @@ func (s *Store) flushLater(stripe *stripe, marks []mark, awaited bool, settle fu
 		s.OnCore(func() {
 			w.late.marks = append(w.late.marks, marks)
 			settle()
-			if signal(w.changed); awaited || s.isShort() {
+			if signal(w.changed); awaited || s.space.IsShort() {
 				signal(w.urgent)
 			}
 		})

@@ -63,7 +63,7 @@ type Job struct {
 // so if room is short, what the partition's last job has replaced must be deleted there first.
 func (tx *Tx) CaptureForJob(keys Span) *RangeSnapshot {
 	p := tx.partition
-	if growth, _ := p.store.Room(); p.lastStreamed > 0 && growth < 2*mostHoldingJobs*p.lastStreamed {
+	if growth, _ := p.store.DiskSpace(); p.lastStreamed > 0 && growth < 2*mostHoldingJobs*p.lastStreamed {
 		tx.coroutine.LeaveTry()
 		committed := make(chan struct{})
 		p.store.cut(p.stripe)
@@ -127,10 +127,10 @@ func (tx *Tx) newJob(keys Span, size int64) *Job {
 
 func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 	s := j.store
-	j.sink = newSink(j.ctx, s.disk, j.checkRoom)
-	s.room.jobBytes.Add(j.size)
+	j.sink = newSink(j.ctx, s.disk, j.checkSpace)
+	s.space.NoteJob(j.size)
 	defer func() {
-		s.room.jobBytes.Add(-j.size)
+		s.space.NoteJob(-j.size)
 		for _, source := range sources {
 			source.Close()
 		}
@@ -138,8 +138,8 @@ func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 		close(j.written)
 		s.post(func() { p.endJob(j) })
 	}()
-	j.sources, j.hadBallast = sources, s.lackingBallast() == 0
-	j.awaitRoomToStart()
+	j.sources, j.hadBallast = sources, s.space.LackingBallast() == 0
+	j.awaitSpaceToStart()
 	if !s.jobTurns.TryAcquire(1) {
 		j.unpin() // the jobs that have a turn may be waiting for space
 		if s.jobTurns.Acquire(j.ctx, 1) != nil {
@@ -212,7 +212,7 @@ func (j *Job) read(source *RangeSnapshot, keys Span, visit func(key, value []byt
 		})
 		j.scans--
 		if j.cramped {
-			j.awaitRoom()
+			j.awaitSpace()
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 // heldTables makes new tables wait until release is closed.
@@ -52,7 +54,7 @@ func leaveCompactionDue(t *testing.T, options Options) {
 	if err := d.close(); err != nil {
 		t.Fatal(err)
 	}
-	db, err := pebble.Open(options.FS.PathJoin(options.Dir, pebbleDir), &pebble.Options{
+	db, err := pebble.Open(options.FS.PathJoin(options.Dir, storefiles.PebbleDir), &pebble.Options{
 		Merger: bucketMerger, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: mostSublevels,
 	})
 	if err != nil {
@@ -61,7 +63,7 @@ func leaveCompactionDue(t *testing.T, options Options) {
 	for range 3 * usualSublevels {
 		err = errors.Join(err, db.Set([]byte("key"), nil, pebble.NoSync), db.Flush())
 	}
-	if err := errors.Join(err, db.Close(), options.FS.Remove(options.FS.PathJoin(options.Dir, inventoryFile))); err != nil {
+	if err := errors.Join(err, db.Close(), options.FS.Remove(options.FS.PathJoin(options.Dir, "INVENTORY"))); err != nil {
 		t.Fatal(err)
 	}
 }

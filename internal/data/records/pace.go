@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/data/diskspace"
 )
 
 // Left alone, Pebble flushes and compacts as fast as it can. For seconds at a time that takes
@@ -81,7 +82,7 @@ func (d *disk) setPaces() {
 			flushes = fullSpeed
 		}
 		compactions := compactionPace(inflow, metrics.Compact.EstimatedDebt, int(metrics.Levels[0].Sublevels))
-		if d.pacer.reclaiming.Load() || d.isShort() { // Pebble rewrites blob files after the reclaiming compactions
+		if d.pacer.reclaiming.Load() || d.space.IsShort() { // Pebble rewrites blob files after the reclaiming compactions
 			compactions += reclaimPace
 		}
 		p.flushes.Store(flushes)
@@ -113,7 +114,7 @@ func (p pacedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	case err != nil:
 	case category == "pebble-memtable-flush":
 		file = &pacedFile{File: file, pacer: p.pacer, pace: &p.pacer.flushes, began: time.Now()}
-	case isCompaction(category):
+	case diskspace.IsCompaction(category):
 		file = &pacedFile{File: file, pacer: p.pacer, pace: &p.pacer.compactions, began: time.Now()}
 	}
 	return file, err

@@ -9,9 +9,10 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 // A disk that is over half full has no room for Salvage's copy. A patch shares the sound files with the damaged
@@ -44,14 +45,14 @@ func Patch(options Options, into string) (condemned []PartitionID, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, source.db.Close()) }()
-	if copyFits(&options, source.db) {
+	defer func() { err = errors.Join(err, source.DB.Close()) }()
+	if copyFits(&options, source.DB) {
 		return nil, ErrCopyFits
 	}
-	if err := source.checkFiles(true, isFaultOfFile); err != nil {
+	if err := source.CheckFiles(true, storefiles.IsFaultOfFile); err != nil {
 		return nil, err
 	}
-	found, catalog, err := source.readContents(&options)
+	found, catalog, err := readContents(source.DB, &options)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +69,7 @@ func Patch(options Options, into string) (condemned []PartitionID, err error) {
 }
 
 func copyFits(options *Options, source *pebble.DB) bool {
-	free, _ := (&disk{options: *options}).usage()
+	free, _ := diskspace.New(diskspace.Options{FS: options.FS, Dir: options.Dir}).Usage()
 	metrics := source.Metrics()
 	return free > 2*(metrics.Total().TablesSize+int64(metrics.BlobFiles.LiveSize))+options.DiskReserve+ampleForCopy
 }
@@ -81,11 +82,16 @@ type patch struct {
 	pending *pebble.Batch
 }
 
-func openPatch(options Options, source *inspection) (*patch, error) {
-	p := &patch{source: source.db, unsound: map[string]bool{}, disk: &disk{
-		options: options, budget: divide(options.Memory), inventory: newInventory(options.FS, options.Dir),
+func openPatch(options Options, source *storefiles.Inspection) (*patch, error) {
+	p := &patch{source: source.DB, disk: &disk{
+		options: options, budget: divide(options.Memory), inventory: storefiles.NewInventory(options.FS, options.Dir),
 	}}
-	if err := p.link(source.inventory); err != nil {
+	p.space = p.newSpaceBudget()
+	err := errors.Join(options.FS.RemoveAll(options.Dir), draftFormat(options.FS, options.Dir))
+	if err == nil {
+		p.unsound, err = p.inventory.LinkFrom(source.Inventory)
+	}
+	if err != nil {
 		return nil, err
 	}
 	lifetime, fail := context.WithCancelCause(context.Background())
@@ -93,8 +99,7 @@ func openPatch(options Options, source *inspection) (*patch, error) {
 
 	o := p.newPebbleOptions()
 	defer o.Cache.Unref()
-	p.inventory.files = options.FS
-	o.FS = completeListing{&checkedFiles{FS: spaceGuard{options.FS, p.disk}, inventory: p.inventory, report: hideCorruptionMark}}
+	o.FS = p.inventory.Tolerant(p.space.Guard(options.FS))
 	o.EventListener = &pebble.EventListener{BackgroundError: fail, DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	o.Logger = pebbleLogger{fail: func(err error) { panic(err) }}
 	o.DisableAutomaticCompactions, o.DisableTableStats, o.DisableConsistencyCheck, o.ErrorIfNotExists = true, true, true, true
@@ -103,43 +108,11 @@ func openPatch(options Options, source *inspection) (*patch, error) {
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: math.MaxInt32, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1}
 	}
-	var err error
-	if p.db, err = pebble.Open(options.FS.PathJoin(options.Dir, pebbleDir), o); err != nil {
+	if p.db, err = pebble.Open(options.FS.PathJoin(options.Dir, storefiles.PebbleDir), o); err != nil {
 		return nil, err
 	}
 	p.pending = p.db.NewBatch()
 	return p, nil
-}
-
-// link fills the folder with links to the live files, which never change, and copies of the manifests and their markers.
-func (p *patch) link(source *inventory) error {
-	files, dir := p.options.FS, p.options.Dir
-	if err := errors.Join(files.RemoveAll(dir), draftFormat(files, dir), files.MkdirAll(p.inventory.pathOf(""), 0o700)); err != nil {
-		return err
-	}
-	p.inventory.setPositions(source.positions)
-	for path, listed := range source.listings {
-		name := files.PathBase(path)
-		p.inventory.add(p.inventory.pathOf(name), listed.fingerprint, listed.modified.Load())
-		p.inventory.find(p.inventory.pathOf(name)).unsound = listed.unsound
-		if listed.unsound != (stretch{}) {
-			p.unsound[name] = true
-		}
-	}
-	if len(p.unsound) == 0 {
-		return errors.New("no file differs from the inventory")
-	}
-	names, err := files.List(source.pathOf(""))
-	for _, name := range names {
-		switch from, to := source.pathOf(name), p.inventory.pathOf(name); {
-		case err != nil:
-		case source.find(from) != nil:
-			err = files.Link(from, to)
-		case !isDataFile(name) && name != "LOCK":
-			err = vfs.Copy(files, from, to)
-		}
-	}
-	return errors.Join(err, syncDirectory(files, p.inventory.pathOf("")))
 }
 
 // apply rids the patch of the damaged files, and closes it.
@@ -154,7 +127,7 @@ func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (cond
 		switch err := p.readThrough(entry.state.Home, areas); {
 		case err == nil:
 			kept = append(kept, areas...)
-		case isFaultOfFile(err):
+		case storefiles.IsFaultOfFile(err):
 			lost, catalog[id] = append(lost, areas...), condemnedEntry(entry.state.Home, entry.state.Applied)
 		default:
 			return nil, err
@@ -305,8 +278,8 @@ func (p *patch) set(key, value []byte) error {
 
 // flush does not wait for one that has failed, which Pebble would try for ever.
 func (p *patch) flush() error {
-	if p.aboveFloor() < 2*int64(p.pending.Len()) {
-		return ErrNoRoom
+	if p.space.AboveFloor() < 2*int64(p.pending.Len()) {
+		return diskspace.ErrNoSpace
 	}
 	if err := context.Cause(p.lifetime); err != nil {
 		return err
@@ -324,9 +297,5 @@ func (p *patch) flush() error {
 
 func (p *patch) close() error {
 	err := errors.Join(context.Cause(p.lifetime), p.disk.close())
-	for name := range p.unsound {
-		p.inventory.forget(p.inventory.pathOf(name))
-	}
-	p.inventory.unsaved = true
-	return errors.Join(err, p.inventory.save(), completeDirectory(p.options.FS, p.options.Dir, true))
+	return errors.Join(err, p.inventory.SaveWithout(p.unsound), completeDirectory(p.options.FS, p.options.Dir, true))
 }

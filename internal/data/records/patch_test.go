@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/testing/knownbug"
@@ -130,7 +131,7 @@ func TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit(t *testing.T) 
 	storetest.Must(t, err)
 	options.FS = crampedDisk{vfs.Default, 5 << 20}
 	condemned, err := records.Patch(options, options.Dir+"-new")
-	if errors.Is(err, records.ErrNoRoom) {
+	if errors.Is(err, diskspace.ErrNoSpace) {
 		condemned, err = records.Salvage(options, options.Dir+"-new")
 	}
 	storetest.Must(t, err)

@@ -22,7 +22,7 @@ func (d *disk) notePositions() {
 			record = wire.AppendUint(record, uint64(id), uint64(at.Epoch), uint64(at.Seq))
 		}
 	}
-	d.inventory.setPositions(record)
+	d.inventory.SetPositions(record)
 }
 
 // condemnedCatalog returns the lineage, and an empty and condemned copy of each partition, from what notePositions gave the inventory.

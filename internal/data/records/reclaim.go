@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"lanternfall.example/tallow/internal/data/diskspace"
 )
 
 const (
@@ -67,7 +69,7 @@ func (s *Store) claimReclaim() (steps []Span) {
 	switch {
 	case s.pacer.reclaiming.Load():
 		return nil
-	case r.peakBytes-r.heldBytes >= max(r.peakBytes/4, leastReclaimed), s.isShort() && r.mayGain(s.pacer.inflow.Load(), s.mostGarbage()):
+	case r.peakBytes-r.heldBytes >= max(r.peakBytes/4, leastReclaimed), s.space.IsShort() && r.mayGain(s.pacer.inflow.Load(), s.space.MostGarbage()):
 		r.peakBytes, r.inflow, steps = r.heldBytes, s.pacer.inflow.Load(), stepsOverEverything(s.areas.inUse())
 		r.uncounted = false
 	case r.abandonedBytes >= max(r.heldBytes/16, leastReclaimed):
@@ -100,11 +102,11 @@ func stepsOverEverything(areas []Area) []Span {
 // reclaim compacts some spans, in the background.
 func (s *Store) reclaim(steps []Span) {
 	s.background.Go(func() {
-		failed, room := s.room.failedCompactions.Load(), s.aboveFloor()
+		failed, room := s.space.FailedCompactions(), s.space.AboveFloor()
 		for _, keys := range steps {
 			s.compact(keys)
 		}
-		if s.room.failedCompactions.Load() != failed && s.aboveFloor() > room+guardStep {
+		if s.space.FailedCompactions() != failed && s.space.AboveFloor() > room+diskspace.GuardStep {
 			s.post(func() { // the steps that did not fit may now
 				s.reclaimer.uncounted = true
 				signal(s.writeback.changed)
@@ -123,7 +125,7 @@ func (d *disk) compact(keys Span) {
 		}
 		err := d.db.Compact(d.lifetime, step.From, step.To, false)
 		if err != nil && !d.Closing() {
-			d.failUnlessNoRoom(err)
+			d.failUnlessNoSpace(err)
 		}
 	}
 }

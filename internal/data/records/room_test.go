@@ -24,13 +24,13 @@ func TestLayerTakesRoomBeforePebbleHasIt(t *testing.T) {
 	const keys, valueBytes = 1000, 200
 	core := storetest.Open(t, records.Options{FS: steadyDisk{vfs.NewMem()}, Dir: "store", FlushInterval: time.Hour})
 	defer core.Store.HoldCommits()()
-	_, before := core.Store.Room()
+	_, before := core.Store.DiskSpace()
 	for i := range keys {
 		storetest.Write(core, 0, string(storetest.MemberName(i)), func(k *values.Key) { k.SetValue(make([]byte, valueBytes)) })
 	}
 	core.Do(func() { core.Store.Partition(0).CutLayer() })
 	for range 30 { // both before and after the disk is next measured
-		if _, spare := core.Store.Room(); before-spare < keys*valueBytes {
+		if _, spare := core.Store.DiskSpace(); before-spare < keys*valueBytes {
 			t.Fatalf("%d bytes took %d of the room", keys*valueBytes, before-spare)
 		}
 		time.Sleep(10 * time.Millisecond)

@@ -7,7 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 // Salvage copies the damaged store that options describes to a new folder. A partition that cannot be read
@@ -16,14 +18,14 @@ import (
 func Salvage(options Options, into string) (condemned []PartitionID, err error) {
 	options = options.withDefaults()
 	condemned, err = salvageData(options, into)
-	if err == nil || !isFaultOfFile(err) {
+	if err == nil || !storefiles.IsFaultOfFile(err) {
 		return condemned, err
 	}
-	listed := newInventory(options.FS, options.Dir)
-	if _, err := listed.load(); err != nil {
+	listed := storefiles.NewInventory(options.FS, options.Dir)
+	if _, err := listed.Load(); err != nil {
 		return nil, blameContents(err)
 	}
-	found, catalog, err := condemnedCatalog(listed.positions)
+	found, catalog, err := condemnedCatalog(listed.Positions())
 	if err == nil {
 		err = found.vouch(&options)
 	}
@@ -44,15 +46,15 @@ func salvageData(options Options, into string) (condemned []PartitionID, err err
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, source.db.Close()) }()
-	if err := source.checkFiles(true, isFaultOfFile); err != nil {
+	defer func() { err = errors.Join(err, source.DB.Close()) }()
+	if err := source.CheckFiles(true, storefiles.IsFaultOfFile); err != nil {
 		return nil, err
 	}
-	found, catalog, err := source.readContents(&options)
+	found, catalog, err := readContents(source.DB, &options)
 	if err != nil {
 		return nil, err
 	}
-	return writeSalvage(options, into, source.db, found, catalog)
+	return writeSalvage(options, into, source.DB, found, catalog)
 }
 
 // writeSalvage needs no source if every partition is condemned.
@@ -83,15 +85,15 @@ func writeSalvage(options Options, into string, source pebble.Reader, found line
 func (d *disk) salvagePartition(source pebble.Reader, entry *catalogEntry) error {
 	areas := slices.Compact([]Area{entry.state.Area, entry.state.Home})
 	_, err := idtable.Open(idtable.NewIndex(0), requestIDReader{source, entry.state.Home})
-	if growth, _ := d.Room(); err == nil && growth < entry.state.Bytes {
-		err = ErrNoRoom
+	if growth, _ := d.DiskSpace(); err == nil && growth < entry.state.Bytes {
+		err = diskspace.ErrNoSpace
 	}
 	for _, area := range areas {
 		if err == nil {
 			err = d.copyArea(source, area)
 		}
 	}
-	if err != nil && !isFaultOfFile(err) {
+	if err != nil && !storefiles.IsFaultOfFile(err) {
 		return err
 	}
 	if err != nil {
@@ -100,14 +102,14 @@ func (d *disk) salvagePartition(source pebble.Reader, entry *catalogEntry) error
 		}
 		*entry = condemnedEntry(entry.state.Home, entry.state.Applied)
 	}
-	d.measureRoom()
+	d.space.Measure(d.db)
 	return nil
 }
 
 func (d *disk) copyArea(source pebble.Reader, area Area) error {
 	sink := newSink(d.lifetime, d, func() error {
-		d.measureRoom()
-		return d.refuseCopy()
+		d.space.Measure(d.db)
+		return d.space.RefuseCopy()
 	})
 	records := scanner{source: source}
 	err := records.scanStored(area.whole(), func(key, value []byte) (bool, error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/data/diskspace"
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 const (
@@ -29,9 +31,9 @@ type Sink struct {
 	batch  *pebble.Batch
 	spaces map[space]*spaceSink
 	scores bucketWriter
-	// checkRoom is called after each guardStep of bytes.
-	checkRoom func() error
-	unchecked int
+	// checkSpace is called after each diskspace.GuardStep of bytes.
+	checkSpace func() error
+	unchecked  int
 }
 
 type spaceSink struct {
@@ -40,8 +42,8 @@ type spaceSink struct {
 	table *sstable.Writer
 }
 
-func newSink(ctx context.Context, d *disk, checkRoom func() error) *Sink {
-	into := &Sink{ctx: ctx, disk: d, checkRoom: checkRoom, batch: d.db.NewBatch()}
+func newSink(ctx context.Context, d *disk, checkSpace func() error) *Sink {
+	into := &Sink{ctx: ctx, disk: d, checkSpace: checkSpace, batch: d.db.NewBatch()}
 	into.spaces = map[space]*spaceSink{spaceKeys: {}, spaceMembers: {}, spaceScores: {}, spaceRequestIDs: {}}
 	into.scores.merge = into.putStored
 	return into
@@ -100,9 +102,9 @@ func (s *Sink) putStored(key, value []byte) error {
 		return context.Cause(s.ctx)
 	}
 	s.unchecked += len(key) + len(value)
-	if s.unchecked >= guardStep {
+	if s.unchecked >= diskspace.GuardStep {
 		s.unchecked = 0
-		if err := s.checkRoom(); err != nil {
+		if err := s.checkSpace(); err != nil {
 			return err
 		}
 	}
@@ -111,7 +113,7 @@ func (s *Sink) putStored(key, value []byte) error {
 	// The record counts first, since the way through the memtable would copy a long one twice more.
 	into.bytes += len(key) + len(value)
 	// A flush that finds the disk full fails the store, where a staged table fails only its copy.
-	if into.bytes <= batchedBytes || s.isHuge(value) && s.disk.aboveFloor() >= 4*int64(len(value)) {
+	if into.bytes <= batchedBytes || s.isHuge(value) && s.disk.space.AboveFloor() >= 4*int64(len(value)) {
 		return s.Put(key, value)
 	}
 	if into.table == nil {
@@ -128,7 +130,7 @@ func (s *Sink) putStored(key, value []byte) error {
 func (s *Sink) startTable(into *spaceSink) error {
 	files, options := s.disk.pebbleOptions.FS, s.disk.pebbleOptions
 	name := fmt.Sprintf("%d.sst", s.disk.stagedTables.Add(1))
-	into.path = files.PathJoin(s.disk.options.Dir, stagingDir, name)
+	into.path = files.PathJoin(s.disk.options.Dir, storefiles.StagingDir, name)
 	file, err := files.Create(into.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -149,7 +151,7 @@ func (s *Sink) ingest(from *spaceSink) error {
 		s.disk.pacer.awaited.Add(-1)
 	}
 	if err != nil {
-		s.disk.inventory.forget(from.path)
+		s.disk.inventory.Forget(from.path)
 		return errors.Join(err, s.disk.options.FS.RemoveAll(from.path))
 	}
 	return nil

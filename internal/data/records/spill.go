@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
 // A Spill is a temporary file of pieces for which there is no room in memory. It keeps no descriptor open,
@@ -31,12 +33,12 @@ type spilledPiece struct {
 // Spill writes pieces of about some size in all, off the core, and waits. It returns nil if the disk can't take them.
 func (tx *Tx) Spill(size int, pieces iter.Seq[[]byte]) (kept *Spill) {
 	s := tx.partition.store
-	if _, spare := s.Room(); spare-int64(size) < s.room.reserve.Load()/2 {
+	if _, spare := s.DiskSpace(); spare-int64(size) < s.space.Reserve()/2 {
 		return nil
 	}
 	tx.coroutine.LeaveTry()
 	name := fmt.Sprintf("%d.spill", s.stagedTables.Add(1))
-	spill := &Spill{store: s, path: s.options.FS.PathJoin(s.options.Dir, stagingDir, name), written: make(chan struct{})}
+	spill := &Spill{store: s, path: s.options.FS.PathJoin(s.options.Dir, storefiles.StagingDir, name), written: make(chan struct{})}
 	defer func() {
 		if kept == nil { // also if the call is cancelled
 			spill.Close()

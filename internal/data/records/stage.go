@@ -23,8 +23,8 @@ type Staged struct {
 func (s *Store) Stage(fill func(*State, *Sink) error) (*Staged, error) {
 	staged := &Staged{store: s, state: emptyState(s.areas.take())}
 	err := s.WhileOpen(func() error {
-		sink := newSink(s.lifetime, s.disk, s.refuseCopy)
-		err := s.refuseCopy()
+		sink := newSink(s.lifetime, s.disk, s.space.RefuseCopy)
+		err := s.space.RefuseCopy()
 		if err == nil {
 			err = fill(&staged.state, sink)
 		}

@@ -49,7 +49,7 @@ func open(options Options) (*Store, error) {
 	s.workers = startWorkers(options.Post)
 	s.memory.start(d.budget, s.Later)
 	s.startWriteback()
-	s.upkeep.Go(s.watchRoom)
+	s.upkeep.Go(s.watchDiskSpace)
 	return s, nil
 }
 

@@ -162,13 +162,13 @@ func (s *Store) cut(stripe *stripe) {
 	w.backlog += l.backlogBytes()
 	s.heldBytes.Store(s.reclaimer.heldBytes)
 	bytes := int64(len(l.arena))
-	s.room.cut.Add(bytes)
+	s.space.NoteCut(bytes)
 	s.enqueue(stripe, hold{layer: l, task: func() {
 		if !l.committed {
 			s.Check(s.commit(l))
 		}
 		l.committed = false
-		s.room.committed.Add(bytes)
+		s.space.NoteCommitted(bytes)
 		s.OnCore(func() { s.retire(stripe, tables) })
 	}})
 }

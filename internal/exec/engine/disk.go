@@ -17,13 +17,13 @@ const (
 
 // Room returns what the node can take. Call it on the core.
 func (e *Engine) Room() call.Room {
-	growth, spare := e.store.Room()
+	growth, spare := e.store.DiskSpace()
 	return call.Room{Growth: growth, Spare: spare, SortedSet: e.store.RoomBesideLiveSets()}
 }
 
 // DiskIsFull reports whether writes that add data are being refused for want of this node's disk space.
 func (e *Engine) DiskIsFull() bool {
-	growth, _ := e.store.Room()
+	growth, _ := e.store.DiskSpace()
 	return growth < 0
 }
 
@@ -76,7 +76,7 @@ type diskSpace struct{ growth, spare int64 }
 
 // diskSpace returns the least that a replica has, for a call that is being admitted.
 func (e *Engine) diskSpace(c *call.Call) diskSpace {
-	growth, spare := e.store.Room()
+	growth, spare := e.store.DiskSpace()
 	if c.Backups == nil {
 		return diskSpace{growth, spare}
 	}

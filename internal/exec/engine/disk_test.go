@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -222,7 +223,7 @@ func TestCopyOfAPartitionIsRefusedByAFullDisk(t *testing.T) {
 	disk.foreign.Store(disk.size)
 	storetest.Eventually(t, "the disk is found full", n.engine.DiskIsFull)
 	_, err := n.engine.Stage(testPartition, strings.NewReader(""))
-	if err == nil || !strings.Contains(err.Error(), records.ErrNoRoom.Error()) {
+	if err == nil || !strings.Contains(err.Error(), diskspace.ErrNoSpace.Error()) {
 		t.Errorf("staging gave %v", err)
 	}
 	disk.foreign.Store(0)

@@ -1,4 +1,4 @@
-package records
+package storefiles
 
 import (
 	"hash/crc32"

@@ -1,4 +1,4 @@
-package records
+package storefiles
 
 import (
 	"context"
@@ -20,33 +20,44 @@ import (
 // on a damaged footer, and on any damage that it meets in a rewrite.
 type checkedFiles struct {
 	vfs.FS
-	inventory *inventory
+	inventory *Inventory
 	// report is told of each fault, and returns the error for Pebble.
 	report    func(error) error
 	rewriting atomic.Value // the path of the blob file that was last chosen for a rewrite
 }
 
-func isBlobFile(path string) bool { return strings.HasSuffix(path, ".blob") }
+// BlobRewrite is the category of the file into which Pebble rewrites a blob file.
+const BlobRewrite vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 
-func isDataFile(path string) bool { return isBlobFile(path) || strings.HasSuffix(path, ".sst") }
+// IsBlobFile tells one of those from a table.
+func IsBlobFile(path string) bool { return strings.HasSuffix(path, ".blob") }
+
+func isDataFile(path string) bool { return IsBlobFile(path) || strings.HasSuffix(path, ".sst") }
 
 func isManifest(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
 
-// checkFiles puts Pebble's files under the inventory.
-func (d *disk) checkFiles(options *pebble.Options) {
-	d.inventory.files = options.FS
-	files := &checkedFiles{FS: options.FS, inventory: d.inventory, report: func(err error) error { d.Fail(err); return err }}
+// Watch puts Pebble's files under the inventory. report is told of each fault in a file, and rewriteFailed of a blob file's failed rewrite.
+func (v *Inventory) Watch(options *pebble.Options, report, rewriteFailed func(error)) {
+	v.files = options.FS
+	files := &checkedFiles{FS: options.FS, inventory: v, report: func(err error) error { report(err); return err }}
 	options.FS = files
 	events := options.EventListener
 	events.BlobFileRewriteBegin = func(info pebble.BlobFileRewriteInfo) {
-		files.rewriting.Store(d.inventory.pathOf(info.Input.DiskFileNum.String() + ".blob"))
+		files.rewriting.Store(v.pathOf(info.Input.DiskFileNum.String() + ".blob"))
 	}
 	// Pebble would drop the error, keep the output, and try again at once.
 	events.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) {
 		if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
-			d.failUnlessNoRoom(info.Err)
+			rewriteFailed(info.Err)
 		}
 	}
+}
+
+// Tolerant returns Pebble's file system for a store that may be damaged. Pebble then sees
+// plain errors, since it would report corruption by itself, and might panic.
+func (v *Inventory) Tolerant(files vfs.FS) vfs.FS {
+	v.files = files
+	return completeListing{&checkedFiles{FS: files, inventory: v, report: hideCorruptionMark}}
 }
 
 func (c *checkedFiles) Unwrap() vfs.FS { return c.FS }
@@ -56,7 +67,7 @@ func (c *checkedFiles) Create(path string, category vfs.DiskWriteCategory) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	if input, chosen := c.rewriting.Load().(string); chosen && category == blobRewrite {
+	if input, chosen := c.rewriting.Load().(string); chosen && category == BlobRewrite {
 		if _, err := c.inventory.check(input, true); err != nil {
 			return nil, errors.Join(c.report(err), file.Close())
 		}
@@ -79,7 +90,7 @@ func (c *checkedFiles) Link(from, to string) error {
 }
 
 func (c *checkedFiles) Remove(path string) error {
-	c.inventory.forget(path)
+	c.inventory.Forget(path)
 	return c.FS.Remove(path)
 }
 
@@ -98,7 +109,7 @@ func (c *checkedFiles) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 		return nil, err
 	}
 	file := &listedFile{opened, c, path, listed}
-	if isBlobFile(path) {
+	if IsBlobFile(path) {
 		if err := readFooter(file); err != nil {
 			return nil, errors.Join(c.report(err), file.Close())
 		}
@@ -116,7 +127,7 @@ func readFooter(file vfs.File) error {
 
 type newFile struct {
 	vfs.File
-	inventory *inventory
+	inventory *Inventory
 	path      string
 	contents  fingerprinter
 }
@@ -136,11 +147,11 @@ func (f *newFile) Close() error {
 
 type manifestFile struct {
 	vfs.File
-	inventory *inventory
+	inventory *Inventory
 }
 
 func (f manifestFile) Write(data []byte) (int, error) {
-	if err := f.inventory.save(); err != nil {
+	if err := f.inventory.Save(); err != nil {
 		return 0, err
 	}
 	return f.File.Write(data)

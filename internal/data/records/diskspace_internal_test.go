@@ -24,8 +24,8 @@ func TestWhatLiesBelowOneTableFitsInTheReserve(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		d.measureRoom()
-		if most, reserve := overlap*slices.Max(d.pebbleOptions.TargetFileSizes[:]), d.room.reserve.Load(); most > reserve {
+		d.space.Measure(d.db)
+		if most, reserve := overlap*slices.Max(d.pebbleOptions.TargetFileSizes[:]), d.space.Reserve(); most > reserve {
 			t.Errorf("on a disk of %d MiB a compaction may rewrite %d MiB, and %d are kept", size>>20, most>>20, reserve>>20)
 		}
 		if err := d.close(); err != nil {
@@ -36,15 +36,18 @@ func TestWhatLiesBelowOneTableFitsInTheReserve(t *testing.T) {
 
 func TestLargeFullDiskFreesOldCopiesBeforeTheyTakeWhatIsSpare(t *testing.T) {
 	const held, spare = 1 << 40, 2 << 30
-	var d disk
+	options := Options{Dir: "store", FS: emptyDisk{vfs.NewMem(), spare}, DiskReserve: 2 * spare}
+	d, err := openDisk(options.withDefaults())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { d.Check(d.close()) }()
 	d.heldBytes.Store(held)
-	d.room.growth.Store(-1)
-	d.room.spare.Store(spare)
 	if garbage := d.blobPolicy().TargetGarbageRatio * held; garbage > spare/4 {
 		t.Errorf("blob files may keep %.0f MiB of garbage", garbage/mebibyte)
 	}
 	r := reclaimer{heldBytes: held, peakBytes: held, inflow: 1}
-	if r.mayGain(mebibyte, d.mostGarbage()) || !r.mayGain(spare/4, d.mostGarbage()) {
+	if r.mayGain(mebibyte, d.space.MostGarbage()) || !r.mayGain(spare/4, d.space.MostGarbage()) {
 		t.Error("a compaction should follow the rewriting of a quarter of what is spare, and not that of a mebibyte")
 	}
 }

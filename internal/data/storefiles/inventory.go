@@ -1,4 +1,4 @@
-package records
+package storefiles
 
 import (
 	"bytes"
@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"log/slog"
 	"sync"
@@ -23,14 +22,17 @@ import (
 
 const inventoryFile, inventoryDraftFile = "INVENTORY", "INVENTORY.new"
 
-// inventory lists the files that have been finished. Any goroutine may use it.
-type inventory struct {
+// readStep is how much of a file is read at a time.
+const readStep = 128 * kibibyte
+
+// An Inventory lists the files that have been finished. Any goroutine may use it.
+type Inventory struct {
 	files vfs.FS
 	dir   string
 
 	mutex     sync.Mutex
 	listings  map[string]*listing // by path
-	positions []byte              // see notePositions
+	positions []byte
 	unsaved   bool
 }
 
@@ -42,19 +44,20 @@ type listing struct {
 	unsound stretch
 }
 
-func newInventory(files vfs.FS, dir string) *inventory {
-	return &inventory{files: files, dir: dir, listings: map[string]*listing{}}
+// NewInventory returns an empty one for the store in dir.
+func NewInventory(files vfs.FS, dir string) *Inventory {
+	return &Inventory{files: files, dir: dir, listings: map[string]*listing{}}
 }
 
-func (v *inventory) pathOf(name string) string { return v.files.PathJoin(v.dir, pebbleDir, name) }
+func (v *Inventory) pathOf(name string) string { return v.files.PathJoin(v.dir, PebbleDir, name) }
 
-func (v *inventory) find(path string) *listing {
+func (v *Inventory) find(path string) *listing {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.listings[path]
 }
 
-func (v *inventory) add(path string, contents fingerprint, modified int64) {
+func (v *Inventory) add(path string, contents fingerprint, modified int64) {
 	added := &listing{fingerprint: contents}
 	added.modified.Store(modified)
 	v.mutex.Lock()
@@ -62,36 +65,40 @@ func (v *inventory) add(path string, contents fingerprint, modified int64) {
 	v.listings[path], v.unsaved = added, true
 }
 
-func (v *inventory) setPositions(record []byte) {
+// Positions returns what SetPositions was last given.
+func (v *Inventory) Positions() []byte { return v.positions }
+
+// SetPositions keeps a record of the store's with the inventory, where it outlasts damage to Pebble's files.
+func (v *Inventory) SetPositions(record []byte) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.positions, v.unsaved = record, v.unsaved || !bytes.Equal(record, v.positions)
 }
 
-// forget needs no saving, since only the files that Pebble's manifest names are ever looked for.
-func (v *inventory) forget(path string) {
+// Forget needs no saving, since only the files that Pebble's manifest names are ever looked for.
+func (v *Inventory) Forget(path string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	delete(v.listings, path)
 }
 
-// save writes the inventory if it has changed. Calls must not overlap.
-func (v *inventory) save() error {
+// Save writes the inventory if it has changed. Calls must not overlap.
+func (v *Inventory) Save() error {
 	data := v.encodeIfUnsaved()
 	if data == nil {
 		return nil
 	}
 	draft := v.files.PathJoin(v.dir, inventoryDraftFile)
-	if err := writeFile(v.files, draft, data); err != nil {
+	if err := WriteFile(v.files, draft, data); err != nil {
 		return err
 	}
 	if err := v.files.Rename(draft, v.files.PathJoin(v.dir, inventoryFile)); err != nil {
 		return err
 	}
-	return syncDirectory(v.files, v.dir)
+	return SyncDirectory(v.files, v.dir)
 }
 
-func (v *inventory) encodeIfUnsaved() (data []byte) {
+func (v *Inventory) encodeIfUnsaved() (data []byte) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if !v.unsaved {
@@ -106,10 +113,10 @@ func (v *inventory) encodeIfUnsaved() (data []byte) {
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 
-// load reports whether the store has a sound inventory.
-func (v *inventory) load() (found bool, err error) {
+// Load reports whether the store has a sound inventory.
+func (v *Inventory) Load() (found bool, err error) {
 	path := v.files.PathJoin(v.dir, inventoryFile)
-	data, err := readFile(v.files, path, 1<<30)
+	data, err := ReadFile(v.files, path, 1<<30)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil && !IsReadFault(err) {
@@ -130,7 +137,7 @@ func (v *inventory) load() (found bool, err error) {
 }
 
 // adopt lists a file as it is.
-func (v *inventory) adopt(path string) error {
+func (v *Inventory) adopt(path string) error {
 	info, err := v.files.Stat(path)
 	if err != nil {
 		return err
@@ -144,7 +151,7 @@ func (v *inventory) adopt(path string) error {
 
 // check returns an error unless a file is as it was written, and then says where it is not.
 // It reads the file only if told to be thorough, or if its size or time has changed.
-func (v *inventory) check(path string, thorough bool) (unsound stretch, err error) {
+func (v *Inventory) check(path string, thorough bool) (unsound stretch, err error) {
 	listed := v.find(path)
 	if listed == nil {
 		return wholeFile, fmt.Errorf("%w: its inventory lacks %s", ErrCorrupt, path)
@@ -177,14 +184,14 @@ func (l *listing) untouched(info fs.FileInfo) bool {
 
 // measure reads a file. It takes the first page that cannot be read for zeroes, so that the
 // result is of use even beside an error.
-func (v *inventory) measure(path string, size int64) (fingerprint, error) {
+func (v *Inventory) measure(path string, size int64) (fingerprint, error) {
 	file, err := v.files.Open(path)
 	if err != nil {
 		return fingerprint{}, err
 	}
 	var contents fingerprinter
 	var failure error
-	buffer := make([]byte, min(size, writeStep))
+	buffer := make([]byte, min(size, readStep))
 	for step := len(buffer); contents.soFar.size < size; {
 		part := buffer[:min(int64(step), size-contents.soFar.size)]
 		switch count, err := file.ReadAt(part, contents.soFar.size); {
@@ -201,22 +208,4 @@ func (v *inventory) measure(path string, size int64) (fingerprint, error) {
 		}
 	}
 	return contents.result(), errors.Join(failure, file.Close())
-}
-
-func readFile(files vfs.FS, path string, limit int64) ([]byte, error) {
-	file, err := files.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(io.LimitReader(file, limit))
-	return data, errors.Join(err, file.Close())
-}
-
-func writeFile(files vfs.FS, path string, data []byte) error {
-	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
 }

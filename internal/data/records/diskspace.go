@@ -1,0 +1,112 @@
+package records
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"lanternfall.example/tallow/internal/data/diskspace"
+)
+
+// This file has what the store does about the budget in package diskspace.
+
+// spacePoll is how often a job that waits for disk space looks for it.
+const spacePoll = 50 * time.Millisecond
+
+func (d *disk) newSpaceBudget() *diskspace.Budget {
+	return diskspace.New(diskspace.Options{
+		FS: d.options.FS, Dir: d.options.Dir, Reserve: d.options.DiskReserve, OnScarce: d.options.OnScarce, OtherwiseFull: d.options.OtherwiseFull,
+		Inflow: d.pacer.inflow.Load, Check: d.Check, Sleep: func(length time.Duration) { untilClosed(d, time.After(length)) },
+	})
+}
+
+// DiskSpace is diskspace.Budget.Left.
+func (d *disk) DiskSpace() (growth, spare int64) { return d.space.Left() }
+
+// watchDiskSpace runs until the store closes.
+func (s *Store) watchDiskSpace() {
+	for untilClosed(s.disk, time.After(s.space.Interval())) {
+		wasShort := s.space.IsShort()
+		s.space.Measure(s.db)
+		if s.space.IsShort() && !wasShort {
+			signal(s.writeback.urgent) // a flush decides on reclaiming
+		}
+	}
+}
+
+// failUnlessNoSpace takes the errors of Pebble's background work.
+func (d *disk) failUnlessNoSpace(err error) {
+	if !errors.Is(err, diskspace.ErrNoSpace) {
+		d.Fail(err)
+		return
+	}
+	d.space.NoteFailedCompaction()
+}
+
+// blobPolicy rewrites blob files for less garbage while space is short.
+func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
+	policy := largeValues
+	if d.space.IsShort() {
+		policy.TargetGarbageRatio = min(0.01, float64(d.space.MostGarbage())/float64(max(d.heldBytes.Load(), 1)))
+	}
+	return policy
+}
+
+// awaitSpaceToStart matters to a replica that is catching up, and so gets jobs faster than it frees what they replace.
+// A job that may not fit lets the earlier ones end first, and then waits for as long as space keeps coming free.
+func (j *Job) awaitSpaceToStart() {
+	s := j.store
+	space := func() int64 { return s.space.AboveFloor() - s.space.Reserve()/2 }
+	if space() >= s.space.JobBytes() {
+		return
+	}
+	j.unpin()
+	for _, written := range j.earlier {
+		select {
+		case <-written:
+		case <-j.ctx.Done():
+		}
+	}
+	failed := s.space.FailedCompactions()
+	for most, since := space(), time.Now(); most < j.size && time.Since(since) < diskspace.Patience && j.ctx.Err() == nil && !s.Closing(); {
+		time.Sleep(spacePoll)
+		if now := space(); now > most || s.pacer.reclaiming.Load() && s.space.FailedCompactions() == failed {
+			most, since = now, time.Now()
+		}
+	}
+}
+
+// checkSpace leaves the wait to a scan that is open, unless one record's visit writes so much that it must be here.
+func (j *Job) checkSpace() error {
+	if j.scans > 0 && !j.cramped && (j.store.space.IsShort() || j.isOutOfSpace()) {
+		j.cramped = true
+	} else {
+		j.awaitSpace()
+	}
+	return nil
+}
+
+// isOutOfSpace leaves the ballast's space to the compactions that free deleted data.
+// A job may use it only if it was free at the start, and so may have been promised, and if the job is likely to end within it.
+func (j *Job) isOutOfSpace() bool {
+	space := j.store.space.AboveFloor() - 2*diskspace.GuardStep
+	mayEnd := !j.hadBallast && j.size-j.stored <= space && j.stored <= 2*j.size
+	return space < 0 || !mayEnd && space < diskspace.LargestBallast && space < j.store.space.LackingBallast()
+}
+
+// awaitSpace holds up a job while the disk is full. Its entry is committed, so it cannot be refused, unless its result has been deleted.
+func (j *Job) awaitSpace() {
+	s := j.store
+	j.cramped = false
+	for askedAt := time.Now(); j.isOutOfSpace() && j.ctx.Err() == nil && !s.Closing(); time.Sleep(spacePoll) {
+		j.unpin()
+		s.post(s.giveUpDeletedResults)
+		if time.Since(askedAt) > diskspace.Patience { // a compaction that failed beside the job may fit by now
+			askedAt = time.Now()
+			s.space.DropBallast()
+			s.post(func() { s.reclaimer.uncounted = true })
+			signal(s.writeback.urgent)
+		}
+	}
+}
