@@ -7,4 +7,4 @@ A read that was cancelled in that wait had already earned the mirror, so the nex
 
 **Fix.** Filling waits too. The other readers of Pebble were checked: gathering, filters, rank indexes, trees and single records all wait, in `Needs.Written` or by themselves.
 
-**Test.** `TestMirrorIsNotFilledFromACopyThatIsStillBeingWritten`.
+**Test.** `TestScanCacheIsNotFilledFromACopyThatIsStillBeingWritten`.

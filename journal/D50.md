@@ -4,7 +4,7 @@ Found by a review of [D36](D36.md). Through the gateway, 3.8 million `EXPIRE`s a
 
 **Cause.** A full disk admits writes that add no data, but each stores a request ID for the retention.
 
-**Fix.** Once half of the space that is kept for deleting has gone, a primary admits one ID for each 128 bytes that are left, and at least 2,000, in each retention (`exec/engine/idration.go`).
+**Fix.** Once half of the space that is kept for deleting has gone, a primary admits one ID for each 128 bytes that are left, and at least 2,000, in each retention (`exec/engine/idquota.go`).
 A delete or pop of a key that exists is not counted, since the data bounds those. Other removals from such a key, and brief reads, have a ration of their own.
 The same flood now gets `OOM` with 19 MiB free, and deleting keys ends the shortage.
 

@@ -1,5 +1,7 @@
 # Mirrors of hashes, sets and lists that are scanned often
 
+The code and the manual now call a mirror a scan cache.
+
 ## The problem
 
 A large hash, set or list is a record for each element in Pebble, and a walk or a random pick is a scan. [Timing](wide-timing.md) showed scans at 5 to 8 times Valkey's CPU.

@@ -220,7 +220,7 @@ func (n *Node) receiveSnapshot(from clustermap.Member, conn *peer.Conn) error {
 	if errors.Is(err, diskspace.ErrNoSpace) {
 		n.copier.misfits.note(p, space, time.Now())
 		n.OnCore(func() {
-			if n.host.MakeRoomFor(p, epoch, from, committed) {
+			if n.host.FreeSpaceFor(p, epoch, from, committed) {
 				n.logger.Warn("deleting a copy that has fallen behind, since its replacement does not fit beside it", "partition", p)
 			}
 		})

@@ -61,7 +61,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 
 // measure fills in usage. served holds each partition's request count at the last call.
 func (n *Node) measure(usage *control.Usage, served map[clustermap.PartitionID]uint64, largest []values.BigKey) {
-	usage.Disk.Room = n.engine.Room().Growth
+	usage.Disk.Room = n.engine.Capacity().Growth
 	for status := range n.host.Replicas() {
 		usage.Disk.Held += n.store.Partition(status.Partition).Bytes()
 		if !status.Leading {

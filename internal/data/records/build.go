@@ -70,15 +70,15 @@ func (s *Store) startQuickBuilds() {
 func (b *treeBuild) runInTurn(room int64) {
 	s := b.partition.store
 	sets := &s.memory.sortedSets
-	err := sets.buildRoom.Acquire(s.lifetime, room)
+	err := sets.buildMemory.Acquire(s.lifetime, room)
 	if err != nil {
 		return
 	}
-	defer sets.buildRoom.Release(room)
+	defer sets.buildMemory.Release(room)
 	var members *RangeSnapshot
 	var displaces bool
 	s.OnCore(func() {
-		displaces = !s.hasRoomForSortedSet(b.need) && sets.recent.Len() > 0
+		displaces = !s.hasMemoryForSortedSet(b.need) && sets.recent.Len() > 0
 		members = b.begin()
 	})
 	began := time.Now()

@@ -137,7 +137,7 @@ func (p *Partition) commitPut(key []byte, r Record, use recordUse) (number int32
 	if f := s.fetches[string(key)]; f != nil {
 		f.overtaken = true
 	}
-	if m := p.mirrorOf(key); m != nil {
+	if m := p.scanCacheOf(key); m != nil {
 		m.follow(key, r)
 	}
 	return p.openLayer().put(key, use.hash, r)
@@ -151,7 +151,7 @@ func (p *Partition) forgetDerivedFrom(keys Span) {
 	case spaceMembers:
 		p.forgetRanks(familyOf(keys.From))
 		p.forgetFilter(familyOf(keys.From))
-		if m := p.mirrorOf(keys.From); m != nil {
+		if m := p.scanCacheOf(keys.From); m != nil {
 			m.drop()
 		}
 	default:

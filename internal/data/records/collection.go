@@ -1,8 +1,8 @@
 package records
 
-// This file reads the records of one collection in order, from its mirror if it has one.
+// This file reads the records of one collection in order, from its scan cache if it has one.
 
-// Extent is the size of a whole collection. One of a single element, as a string is, gets no mirror.
+// Extent is the size of a whole collection. One of a single element, as a string is, gets no scan cache.
 type Extent struct {
 	Count int
 	Bytes int64
@@ -10,7 +10,7 @@ type Extent struct {
 
 // ScanCollection is Scan for part of a collection. Scanning one often makes it cheaper.
 func (tx *Tx) ScanCollection(keys Span, size Extent, visit func(key, value []byte) bool) {
-	if m := tx.mirrorForScan(keys); m != nil {
+	if m := tx.scanCacheForScan(keys); m != nil {
 		o := newOverlay(tx.ownChanges(nil, keys))
 		counted := func(key, value []byte) bool {
 			tx.StepOver(len(key) + len(value))
@@ -25,12 +25,12 @@ func (tx *Tx) ScanCollection(keys Span, size Extent, visit func(key, value []byt
 		passed++
 		return visit(key, value)
 	})
-	tx.earnMirror(keys, size, passed)
+	tx.earnScanCache(keys, size, passed)
 }
 
 // ScansInMemory reports whether even a short scan of a generation costs less than getting each record.
 func (tx *Tx) ScansInMemory(g Generation) bool {
-	m := tx.partition.mirrors[g]
+	m := tx.partition.scanCaches[g]
 	return m != nil && m.complete
 }
 
@@ -45,25 +45,25 @@ type Reader interface {
 // ReadCollection returns a span of a collection, which has count records, as this Tx sees it now.
 func (tx *Tx) ReadCollection(keys Span, count int, size Extent) Reader {
 	s := tx.partition.store
-	if m := tx.mirrorForScan(keys); m != nil && len(tx.ownChanges(nil, keys)) == 0 {
+	if m := tx.scanCacheForScan(keys); m != nil && len(tx.ownChanges(nil, keys)) == 0 {
 		runs, shared := m.share(keys)
-		if mirrors := &s.memory.mirrors; s.memory.fitsMirror(mirrors.viewedBytes.Load() + shared) {
-			mirrors.viewedBytes.Add(shared)
-			return &mirrorReader{mirrors, runs, shared}
+		if scanCaches := &s.memory.scanCaches; s.memory.fitsScanCache(scanCaches.viewedBytes.Load() + shared) {
+			scanCaches.viewedBytes.Add(shared)
+			return &scanCacheReader{scanCaches, runs, shared}
 		}
 	}
-	tx.earnMirror(keys, size, count)
+	tx.earnScanCache(keys, size, count)
 	return tx.Capture(keys)
 }
 
-// A mirrorReader shares blocks that the mirror copies before it changes them.
-type mirrorReader struct {
-	mirrors *mirrorCache
-	runs    [][]byte
-	shared  int64
+// A scanCacheReader shares blocks that the scan cache copies before it changes them.
+type scanCacheReader struct {
+	scanCaches *scanCacheSet
+	runs       [][]byte
+	shared     int64
 }
 
-func (r *mirrorReader) Read(visit func(key, value []byte) bool) {
+func (r *scanCacheReader) Read(visit func(key, value []byte) bool) {
 	for more := true; more && len(r.runs) > 0; {
 		if len(r.runs[0]) == 0 {
 			r.runs[0], r.runs = nil, r.runs[1:]
@@ -75,7 +75,7 @@ func (r *mirrorReader) Read(visit func(key, value []byte) bool) {
 	}
 }
 
-func (r *mirrorReader) Close() { r.mirrors.viewedBytes.Add(-r.shared) }
+func (r *scanCacheReader) Close() { r.scanCaches.viewedBytes.Add(-r.shared) }
 
 // LoadThen runs a read of the disk off the core, and then done on it.
 func (s *Store) LoadThen(read, done func()) {

@@ -13,7 +13,7 @@
 // partition comes back whole at some position and the node's log supplies the rest.
 //
 // Four structures in memory are derived from the records of one collection, and may be dropped at
-// any time: a sorted set's tree, a mirror, a name filter and a rank index. No result depends on their presence.
+// any time: a sorted set's tree, a scan cache, a name filter and a rank index. No result depends on their presence.
 //
 // Everything runs on the node's core unless its comment says otherwise. Byte slices passed in
 // are copied. Byte slices handed out are read-only, and valid until the next change to that record

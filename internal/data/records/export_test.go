@@ -26,8 +26,10 @@ func (s *Store) BucketBytes() (total int) {
 	return total
 }
 
-// Mirrored reports whether a generation is read from a mirror.
-func (p *Partition) Mirrored(g Generation) bool { return p.mirrors[g] != nil && p.mirrors[g].complete }
+// HasScanCache reports whether a generation is read from a scan cache.
+func (p *Partition) HasScanCache(g Generation) bool {
+	return p.scanCaches[g] != nil && p.scanCaches[g].complete
+}
 
 // SkipAreasTo makes the next area follow a number.
 func (s *Store) SkipAreasTo(last Area) { s.areas.last = last }
@@ -78,8 +80,8 @@ func (s *Store) HoldJobs() (release func()) {
 	return func() { s.jobTurns.Release(runningJobs) }
 }
 
-// EarnMirror leaves a generation as a read does that is cancelled while it waits.
-func (p *Partition) EarnMirror(g Generation) { p.addMirror(g).credit = mirrorStepRecords }
+// EarnScanCache leaves a generation as a read does that is cancelled while it waits.
+func (p *Partition) EarnScanCache(g Generation) { p.addScanCache(g).credit = scanCacheStepRecords }
 
 // HoldCommits keeps layers from Pebble until release is called.
 func (s *Store) HoldCommits() (release func()) {

@@ -157,7 +157,7 @@ func (f *nameFilter) finishScan(names bloomFilter, room int) {
 // reserveFilter returns a family's filter, charged with a new size, or nil if those in use leave no room.
 func (p *Partition) reserveFilter(f family, bytes int64) *nameFilter {
 	memory := &p.store.memory
-	if p.changesMuch() || Area(f.area) != p.state.Area || f.generation > p.state.LastGeneration || !memory.makeRoomForFilter(bytes) {
+	if p.changesMuch() || Area(f.area) != p.state.Area || f.generation > p.state.LastGeneration || !memory.freeMemoryForFilter(bytes) {
 		return nil
 	}
 	filter := p.filters[f]
@@ -178,8 +178,8 @@ func (p *Partition) reserveFilter(f family, bytes int64) *nameFilter {
 	return filter
 }
 
-// makeRoomForFilter drops only filters that are not in use, or they would keep displacing each other.
-func (m *memory) makeRoomForFilter(bytes int64) (fits bool) {
+// freeMemoryForFilter drops only filters that are not in use, or they would keep displacing each other.
+func (m *memory) freeMemoryForFilter(bytes int64) (fits bool) {
 	room := m.budget.filters() - bytes
 	for passed := 0; room >= 0 && m.filters.bytes > room && passed < min(filtersExamined, m.filters.recent.Len()); {
 		oldest := m.filters.recent.Back().Value.(*nameFilter)

@@ -49,7 +49,7 @@ type Job struct {
 	unclocked  int
 	restAt     time.Time
 	scans      int  // that are open
-	cramped    bool // room has been found short since the last of them began
+	cramped    bool // disk space has been found short since the last of them began
 
 	// These belong to the core.
 	ended   bool
@@ -60,7 +60,7 @@ type Job struct {
 }
 
 // CaptureForJob is Capture for a job's source. That keeps on the disk whatever Pebble has at the time,
-// so if room is short, what the partition's last job has replaced must be deleted there first.
+// so if disk space is short, what the partition's last job has replaced must be deleted there first.
 func (tx *Tx) CaptureForJob(keys Span) *RangeSnapshot {
 	p := tx.partition
 	if growth, _ := p.store.DiskSpace(); p.lastStreamed > 0 && growth < 2*mostHoldingJobs*p.lastStreamed {
@@ -197,7 +197,7 @@ func (j *Job) ReadParts(source *RangeSnapshot, first, end int, visit func(key, v
 	j.read(source, source.keys.parts(first, end), visit)
 }
 
-// read starts its scan anew each time that room is short, since an open one keeps the tables that compactions have replaced.
+// read starts its scan anew each time that disk space is short, since an open one keeps the tables that compactions have replaced.
 func (j *Job) read(source *RangeSnapshot, keys Span, visit func(key, value []byte) bool) {
 	for again := true; again && !j.Stopped(); {
 		again = false

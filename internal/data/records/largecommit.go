@@ -35,7 +35,7 @@ func (tx *Tx) PrepareCommit(laterBytes int) {
 func (tx *Tx) prepareLargeCommit(laterBytes int) {
 	const catalogBytes, catalogChanges = 64 * kibibyte, 1024
 	p, set := tx.partition, &tx.changes
-	tx.NeedRoom(set.bytes())
+	tx.NeedMemory(set.bytes())
 	p.uncaching = true
 	for number, use := range set.uses {
 		tx.Step(1)
@@ -74,14 +74,14 @@ func (tx *Tx) publishWhole() {
 	for _, keys := range set.cleared {
 		p.forgetDerivedFrom(keys)
 	}
-	for _, m := range p.mirrors {
+	for _, m := range p.scanCaches {
 		m.drop()
 	}
 	for key, f := range s.fetches {
 		f.overtaken = f.overtaken || set.layer.find([]byte(key), hashKey([]byte(key))) >= 0
 	}
 	s.memory.cache.version++
-	set.room, tx.room = tx.room, room{} // the memory is in use until Pebble has the changes
+	set.heldMemory, tx.heldMemory = tx.heldMemory, heldMemory{} // the memory is in use until Pebble has the changes
 	p.stripe.open, p.stripe.layers = set.layer, append(p.stripe.layers, set.layer)
 }
 
@@ -90,11 +90,11 @@ func (p *Partition) changesMuch() bool {
 	return p.uncaching || slices.ContainsFunc(p.stripe.layers, func(l *layer) bool { return l.sorted != nil })
 }
 
-// releaseLayer frees the room of a layer that Pebble has been given. Pebble keeps a
-// batch that would fill half a memtable in the heap, so that one's room lasts until a flush.
+// releaseLayer frees the memory of a layer that Pebble has been given. Pebble keeps a
+// batch that would fill half a memtable in the heap, so that one's memory lasts until a flush.
 func (s *Store) releaseLayer(l *layer) {
-	held := l.room
-	l.room = room{}
+	held := l.heldMemory
+	l.heldMemory = heldMemory{}
 	if !held.permitted || l.bytes()-int64(l.replyBytes) < s.budget.memtable/2 {
 		s.release(&held)
 		return

@@ -25,8 +25,8 @@ type layer struct {
 	groups map[string]*sortedGroup
 	// sorted is set if the layer was one large change set, or is a snapshot's copy. It has the latest
 	// change to each key, in order. Such a layer is never reused, so any goroutine may scan it once it is cut.
-	sorted []int32
-	room   room
+	sorted     []int32
+	heldMemory heldMemory
 	// replyBytes is how much of the arena the whole parts of a long reply take.
 	replyBytes int
 	// freed lists the areas whose last records the layer clears.
@@ -243,7 +243,7 @@ func (l *layer) inOrder() []int32 {
 	return sorted
 }
 
-// backlogBytes is what a cut layer counts for in congestion. A large change set has its own room, and holds up no other write.
+// backlogBytes is what a cut layer counts for in congestion. A large change set holds its own memory, and holds up no other write.
 func (l *layer) backlogBytes() int64 {
 	if l.sorted != nil {
 		return 0

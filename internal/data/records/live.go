@@ -62,11 +62,11 @@ func (c *sortedSetCache) forgetLive(r *residentSet) {
 	}
 }
 
-// A set that has no room beside the live ones in the sorted sets' share may come as a
-// guest, in the room of the cached records. It stays until it has been idle for guestPatience.
+// A set that has no memory beside the live ones in the sorted sets' share may come as a
+// guest, in the memory of the cached records. It stays until it has been idle for guestPatience.
 const guestPatience = 5 * time.Second
 
-func (m *memory) roomWithGuest() int64 {
+func (m *memory) memoryWithGuest() int64 {
 	return max(m.budget.sortedSets(), m.limit-m.budget.leastRecords())
 }
 
@@ -94,22 +94,22 @@ func (m *memory) sortedSetsOverflow() bool {
 		sets.guest = nil
 		return true
 	}
-	return sets.bytes > m.roomWithGuest()
+	return sets.bytes > m.memoryWithGuest()
 }
 
 // displacesLive reports whether sets of some bytes cannot be held beside the live ones.
 func (m *memory) displacesLive(bytes int64) bool {
 	live := m.sortedSets.liveBytes()
-	return live > 0 && live+max(bytes-quickBuildBytes, 0) > m.budget.sortedSets() && live+bytes > m.roomWithGuest()
+	return live > 0 && live+max(bytes-quickBuildBytes, 0) > m.budget.sortedSets() && live+bytes > m.memoryWithGuest()
 }
 
-// RoomBesideLiveSets returns the most that building a set may take without displacing the live ones, or 0 if there are none.
-func (s *Store) RoomBesideLiveSets() int64 {
+// MemoryBesideLiveSets returns the most that building a set may take without displacing the live ones, or 0 if there are none.
+func (s *Store) MemoryBesideLiveSets() int64 {
 	live := s.memory.sortedSets.liveBytes()
 	if live == 0 {
 		return 0
 	}
-	return max(max(s.budget.sortedSets()-live, 0)+quickBuildBytes, s.memory.roomWithGuest()-live)
+	return max(max(s.budget.sortedSets()-live, 0)+quickBuildBytes, s.memory.memoryWithGuest()-live)
 }
 
 // HoldsSortedSets reports whether any of the partition's trees is in memory, or on its way there.

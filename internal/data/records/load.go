@@ -39,18 +39,18 @@ type Needs struct {
 	sortedSet Generation
 	ranks     Span
 	filter    Span
-	mirror    Generation
+	scanCache Generation
 	size      Extent // of the tree, or of the family to be indexed or filtered
 	job       *Job   // must end before anything else is asked for
 }
 
 // None reports whether everything asked for is in memory.
 func (n *Needs) None() bool {
-	return len(n.records) == 0 && n.sortedSet == 0 && n.mirror == 0 && n.ranks.From == nil && n.filter.From == nil && n.job == nil
+	return len(n.records) == 0 && n.sortedSet == 0 && n.scanCache == 0 && n.ranks.From == nil && n.filter.From == nil && n.job == nil
 }
 
 func (n *Needs) onlyRecords() bool {
-	rest := Needs{sortedSet: n.sortedSet, mirror: n.mirror, ranks: n.ranks, filter: n.filter, job: n.job}
+	rest := Needs{sortedSet: n.sortedSet, scanCache: n.scanCache, ranks: n.ranks, filter: n.filter, job: n.job}
 	return rest.None() && n.walk.From == nil
 }
 
@@ -98,11 +98,11 @@ func (n *Needs) Walk(p *Partition, keys Span) {
 
 // Members asks for the start of a hash or a set, or for all of a small one.
 func (n *Needs) Members(p *Partition, g Generation, size Extent) {
-	m := p.mirrors[g]
+	m := p.scanCaches[g]
 	switch {
 	case m != nil && m.complete:
 	case p.store.memory.canGather(size):
-		n.mirror = g
+		n.scanCache = g
 	default:
 		n.Walk(p, p.state.Area.Members(g))
 	}
@@ -152,8 +152,8 @@ func (p *Partition) Fetch(missing Needs, done func()) {
 		p.loadRanks(missing.ranks, missing.size.Count, done)
 	case missing.filter.From != nil:
 		p.loadFilter(familyOf(missing.filter.From), int64(missing.size.Count), done)
-	case missing.mirror != 0:
-		p.gather(missing.mirror, done)
+	case missing.scanCache != 0:
+		p.gather(missing.scanCache, done)
 	default:
 		p.fetchRecords(missing, done)
 	}

@@ -33,7 +33,7 @@ func IsLong(text []byte) bool { return len(text) > copiedOnCore }
 func (tx *Tx) fillLong(number int32, value []byte) []byte {
 	l := tx.changes.layer
 	key := l.key(number)
-	tx.NeedRoom(l.bytes() + int64(len(value)))
+	tx.NeedMemory(l.bytes() + int64(len(value)))
 	l.arena = Grow(tx, l.arena, len(key)+len(value)+copiedOnCore) // or the next change would copy it all
 	offset := len(l.arena)
 	l.arena = tx.Append(append(l.arena, key...), value)
@@ -46,7 +46,7 @@ func (tx *Tx) fillLong(number int32, value []byte) []byte {
 // The change set then becomes a layer of its own, so the copies that are returned never change.
 func (tx *Tx) PutReply(request idtable.Request, reply []byte) (parts [][]byte) {
 	set := &tx.changes
-	tx.NeedRoom(set.bytes() + int64(len(reply)))
+	tx.NeedMemory(set.bytes() + int64(len(reply)))
 	set.arena = Grow(tx, set.arena, len(reply)+2*copiedOnCore)
 	for key, part := range request.Parts(reply) {
 		tx.PutListed(tx.Home.RequestIDKey(nil, key), Present(nil))

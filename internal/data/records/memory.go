@@ -21,12 +21,12 @@ type memory struct {
 	cache      cache
 	sortedSets sortedSetCache
 	calls      callMemory
-	mirrors    mirrorCache
+	scanCaches scanCacheSet
 	ranks      rankCache
 	filters    filterCache
 	// areaRound is the areaAllocator's round when the cache was last emptied.
 	areaRound uint64
-	// patience is how long a big set may lie idle while records want its room, for each MiB of it and ten more.
+	// patience is how long a big set may lie idle while records want its memory, for each MiB of it and ten more.
 	// A command would wait for it to be built again, which takes about a hundredth of that.
 	patience time.Duration
 	later    func(func())
@@ -36,10 +36,10 @@ type memory struct {
 func (m *memory) start(b budget, later func(func())) {
 	m.budget, m.limit, m.cache, m.later = b, b.cache, newCache(b.cache), later
 	m.patience = time.Second
-	m.sortedSets.buildRoom = semaphore.NewWeighted(b.sortedSets())
+	m.sortedSets.buildMemory = semaphore.NewWeighted(b.sortedSets())
 }
 
-// LimitCache lowers the room for records and sorted sets together, or raises it again
+// LimitCache lowers the memory for records and sorted sets together, or raises it again
 // as far as Options.Memory allows. Big sorted sets in use keep their share whatever the limit.
 func (s *Store) LimitCache(bytes int64) {
 	s.memory.limit = min(bytes, s.budget.cache)
@@ -50,7 +50,7 @@ func (s *Store) LimitCache(bytes int64) {
 func (s *Store) CacheVersion() uint64 { return s.memory.cache.version }
 
 func (m *memory) recordBytes() int64 {
-	return m.cache.bytes() + m.mirrors.bytes + m.ranks.bytes + m.filters.bytes
+	return m.cache.bytes() + m.scanCaches.bytes + m.ranks.bytes + m.filters.bytes
 }
 
 // CacheIsFull reports whether more records would soon evict others.
@@ -83,8 +83,8 @@ func (m *memory) payDebt() {
 // trim works towards a cache that fits its budget.
 func (m *memory) trim(steps int) {
 	m.trimViewed()
-	if m.mirrors.bytes > 0 {
-		m.trimMirrors()
+	if m.scanCaches.bytes > 0 {
+		m.trimScanCaches()
 	}
 	for steps > 0 && m.needsTrim() {
 		if r := m.sortedSetToEvict(); r != nil {
@@ -153,9 +153,9 @@ func (m *memory) checkTotals() {
 		invariant.Check(r.partition.Busy() || r.generation <= r.partition.state.LastGeneration, "a tree that was rolled back is gone")
 		setBytes += r.bytes
 	}
-	var mirroredBytes, rankBytes, filterBytes int64
-	for e := m.mirrors.recent.Front(); e != nil; e = e.Next() {
-		mirroredBytes += e.Value.(*mirror).bytes + mirrorOverhead
+	var scanCachedBytes, rankBytes, filterBytes int64
+	for e := m.scanCaches.recent.Front(); e != nil; e = e.Next() {
+		scanCachedBytes += e.Value.(*scanCache).bytes + scanCacheOverhead
 	}
 	for e := m.ranks.recent.Front(); e != nil; e = e.Next() {
 		rankBytes += e.Value.(*rankIndex).bytes()
@@ -163,7 +163,7 @@ func (m *memory) checkTotals() {
 	for e := m.filters.recent.Front(); e != nil; e = e.Next() {
 		filterBytes += e.Value.(*nameFilter).bytes
 	}
-	invariant.Check(setBytes == m.sortedSets.bytes && mirroredBytes == m.mirrors.bytes && rankBytes == m.ranks.bytes && filterBytes == m.filters.bytes,
+	invariant.Check(setBytes == m.sortedSets.bytes && scanCachedBytes == m.scanCaches.bytes && rankBytes == m.ranks.bytes && filterBytes == m.filters.bytes,
 		"each total of memory is the sum of its parts")
 }
 

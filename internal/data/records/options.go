@@ -29,7 +29,7 @@ type Options struct {
 	// DiskReserve is free space that is kept beyond what flushes and compactions will need.
 	// It defaults to a twentieth of the disk, from 32 MiB to 2 GiB.
 	DiskReserve int64
-	// OnScarce, if set, is told now and then, off the core, whether less than that is free, and whether there is no room to grow.
+	// OnScarce, if set, is told now and then, off the core, whether less than that is free, and whether there is no disk space to grow.
 	OnScarce func(belowReserve, short bool)
 	// OtherwiseFull, if set, reports off the core that space can't be had whatever is free, as under a quota.
 	OtherwiseFull func() bool
@@ -94,10 +94,10 @@ func divide(memory int64) budget {
 	return b
 }
 
-// sortedSets is the most of the cache that large sorted sets keep when records want room too.
+// sortedSets is the most of the cache that large sorted sets keep when records want memory too.
 func (b *budget) sortedSets() int64 { return b.cache - b.cache/4 }
 
-// leastRecords is the room that records always have, so that a load is not evicted before its use.
+// leastRecords is the memory that records always have, so that a load is not evicted before its use.
 func (b *budget) leastRecords() int64 { return b.cache / 16 }
 
 // callPool is the memory that all calls share but the one that may grow.

@@ -38,7 +38,7 @@ type contents struct {
 	durable    Position
 	requestIDs *idtable.Table
 	sortedSets map[Generation]*residentSet
-	mirrors    map[Generation]*mirror
+	scanCaches map[Generation]*scanCache
 	ranks      map[family]*rankIndex
 	filters    map[family]*nameFilter
 	keyFilter  *nameFilter // the one of those for the headers
@@ -108,7 +108,7 @@ func (p *Partition) peek(key []byte, hash uint32, familySize int64) (r Record, k
 	if cache.found[familyOf(key)] == familySize || familySize != Uncounted && p.filterOf(key).rulesOut(key) {
 		return Absent, true
 	}
-	if m := p.mirrorOf(key); m != nil && m.complete {
+	if m := p.scanCacheOf(key); m != nil && m.complete {
 		m.touch()
 		return m.get(key), true
 	}
@@ -184,14 +184,14 @@ func (p *Partition) replace(next State, origin clustermap.NodeID, held bool) {
 	p.noteChange()
 }
 
-// forgetDerived drops the trees, mirrors, filters and rank indexes of all committed records.
+// forgetDerived drops the trees, scan caches, filters and rank indexes of all committed records.
 func (p *Partition) forgetDerived() {
 	for g := range p.sortedSets {
 		if g <= p.state.LastGeneration {
 			p.forgetSortedSet(g)
 		}
 	}
-	for _, m := range p.mirrors {
+	for _, m := range p.scanCaches {
 		m.drop()
 	}
 	for f := range p.filters {

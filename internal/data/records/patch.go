@@ -15,20 +15,20 @@ import (
 	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
-// A disk that is over half full has no room for Salvage's copy. A patch shares the sound files with the damaged
+// A disk that is over half full has no disk space for Salvage's copy. A patch shares the sound files with the damaged
 // store, through hard links, and writes anew only what the damaged files hold. The damaged store does not change.
 
 const (
-	// ampleForCopy covers all that the room for growth leaves free by default.
+	// ampleForCopy covers all that the disk space for growth leaves free by default.
 	ampleForCopy = 4 << 30
 	// patchBatchBytes is how much a patch writes between flushes.
 	patchBatchBytes = 8 * mebibyte
 )
 
-// ErrCopyFits means that Salvage has all the room that it needs.
+// ErrCopyFits means that Salvage has all the disk space that it needs.
 var ErrCopyFits = errors.New("the disk has room for a copy")
 
-// Patch does Salvage's job on a disk that may lack room for it, and condemns only the partitions that cannot be read.
+// Patch does Salvage's job on a disk that may lack disk space for it, and condemns only the partitions that cannot be read.
 // After any error the folder holds nothing of use, and Salvage is left.
 func Patch(options Options, into string) (condemned []PartitionID, err error) {
 	defer func() {

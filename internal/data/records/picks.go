@@ -29,7 +29,7 @@ func (tx *Tx) visitRanksOnDisk(x *rankIndex, whole Span, size Extent, ranks []in
 		if picked == nil {
 			panic(ErrMissingElements)
 		}
-		tx.earnMirror(whole, size, passed)
+		tx.earnScanCache(whole, size, passed)
 		for ; len(picked) > 0; next++ {
 			var key, value []byte
 			key, value, picked = nextRecord(picked)

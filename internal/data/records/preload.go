@@ -14,7 +14,7 @@ const (
 	preloadedCaches = 2
 )
 
-// Preloading returns a chore that caches the partition's keys, with their packed values, while there is room.
+// Preloading returns a chore that caches the partition's keys, with their packed values, while there is memory.
 func (p *Partition) Preloading() func() {
 	s, area := p.store, p.state.Area
 	return func() {

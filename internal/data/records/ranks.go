@@ -168,7 +168,7 @@ func (s *Store) countRanks(x *rankIndex, records *RangeSnapshot, count int) {
 	})
 }
 
-// PrepareRanks has a family that has just grown to ManyRecords indexed after this Tx, if there is room.
+// PrepareRanks has a family that has just grown to ManyRecords indexed after this Tx, if there is memory.
 // That scan is short, and spares the first pick a long one.
 func (tx *Tx) PrepareRanks(whole Span) {
 	p := tx.partition
@@ -222,7 +222,7 @@ func (tx *Tx) VisitRanks(whole Span, size Extent, ranks []int, visit func(i int,
 		x = tx.rankIndex(whole, size.Count)
 		x.checkTotal(size.Count)
 	}
-	if x != nil && len(ranks) >= leastPickedTogether && tx.mirrorForScan(whole) == nil {
+	if x != nil && len(ranks) >= leastPickedTogether && tx.scanCacheForScan(whole) == nil {
 		tx.visitRanksOnDisk(x, whole, size, ranks, visit)
 		return
 	}

@@ -102,11 +102,11 @@ func stepsOverEverything(areas []Area) []Span {
 // reclaim compacts some spans, in the background.
 func (s *Store) reclaim(steps []Span) {
 	s.background.Go(func() {
-		failed, room := s.space.FailedCompactions(), s.space.AboveFloor()
+		failed, space := s.space.FailedCompactions(), s.space.AboveFloor()
 		for _, keys := range steps {
 			s.compact(keys)
 		}
-		if s.space.FailedCompactions() != failed && s.space.AboveFloor() > room+diskspace.GuardStep {
+		if s.space.FailedCompactions() != failed && s.space.AboveFloor() > space+diskspace.GuardStep {
 			s.post(func() { // the steps that did not fit may now
 				s.reclaimer.uncounted = true
 				signal(s.writeback.changed)

@@ -68,7 +68,7 @@ func writeSalvage(options Options, into string, source pebble.Reader, found line
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, target.close()) }()
-	for id, entry := range catalog { // in random order, so that nodes that lack room keep different partitions
+	for id, entry := range catalog { // in random order, so that nodes that lack disk space keep different partitions
 		if source != nil {
 			if err := target.salvagePartition(source, &entry); err != nil {
 				return nil, err

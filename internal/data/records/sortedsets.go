@@ -33,8 +33,8 @@ type sortedSetCache struct {
 	// A set that has become urgent is in both lists.
 	queued      [Urgent + 1][]*treeBuild
 	quickBuilds int
-	// buildRoom is for any goroutine. A big set is built once it has its bytes of it.
-	buildRoom *semaphore.Weighted
+	// buildMemory is for any goroutine. A big set is built once it has its bytes of it.
+	buildMemory *semaphore.Weighted
 }
 
 // A residentSet is a tree that is in memory or on its way there. Its members and scores are
@@ -89,8 +89,8 @@ func (p *Partition) LargestResidentSortedSet() (bytes int64) {
 	return bytes
 }
 
-// hasRoomForSortedSet reports whether a tree of some size would evict no other.
-func (s *Store) hasRoomForSortedSet(bytes int64) bool {
+// hasMemoryForSortedSet reports whether a tree of some size would evict no other.
+func (s *Store) hasMemoryForSortedSet(bytes int64) bool {
 	return s.memory.sortedSets.bytes+bytes <= s.budget.sortedSets()
 }
 
@@ -228,5 +228,5 @@ func (tx *Tx) rememberScore(key []byte, step scoreUndo) {
 	if !tx.isNew(familyOf(key)) {
 		tx.undo.scores = append(tx.undo.scores, step)
 	}
-	tx.makeRoomForChange(len(key) + ScoreBytes) // only now would a rollback mend the tree
+	tx.takeMemoryForChange(len(key) + ScoreBytes) // only now would a rollback mend the tree
 }

@@ -15,7 +15,7 @@ type Stats struct {
 	Counters
 	CacheBudget    int64 // for RecordBytes and SortedSetBytes together
 	Records        int
-	RecordBytes    int64 // mirrors, filters and rank indexes included
+	RecordBytes    int64 // scan caches, filters and rank indexes included
 	SortedSets     int
 	SortedSetBytes int64
 	RequestIDBytes int64

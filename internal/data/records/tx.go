@@ -26,7 +26,7 @@ type Tx struct {
 	last       lastChange
 	draft      State
 	changes    changeSet // empty unless writable
-	room       room
+	heldMemory heldMemory
 	// undo takes back what was changed in place, in the trees and rank indexes.
 	undo undoList
 	// requestIDs is the table in the draft's Home, if that is not the partition's.
@@ -158,8 +158,8 @@ func (tx *Tx) Abandon() {
 // leave frees the partition for the next Tx.
 func (tx *Tx) leave(p *Partition) {
 	p.tx, p.uncaching = nil, false
-	if tx.room != (room{}) {
-		p.store.release(&tx.room)
+	if tx.heldMemory != (heldMemory{}) {
+		p.store.release(&tx.heldMemory)
 	}
 	if p.afterTx != nil {
 		p.resumeWaiting()
@@ -206,11 +206,11 @@ func (tx *Tx) put(key []byte, r Record, how caching) {
 	tx.mustBeWritable()
 	use := recordUse{hashKey(key), how}
 	if IsLong(r.Value) {
-		tx.makeRoomForChange(len(key))
+		tx.takeMemoryForChange(len(key))
 		tx.fillLong(tx.changes.put(key, Present(nil), use), r.Value)
 		return
 	}
-	tx.makeRoomForChange(len(key) + len(r.Value))
+	tx.takeMemoryForChange(len(key) + len(r.Value))
 	tx.changes.put(key, r, use)
 }
 
@@ -233,7 +233,7 @@ func (tx *Tx) PutNew(key, value []byte) { tx.put(key, Present(value), notCached)
 // PutListed changes a record of a kind that only scans read.
 func (tx *Tx) PutListed(key []byte, r Record) {
 	tx.mustBeWritable()
-	tx.makeRoomForChange(len(key) + len(r.Value))
+	tx.takeMemoryForChange(len(key) + len(r.Value))
 	tx.changes.append(key, r, recordUse{})
 }
 
@@ -279,7 +279,7 @@ func (tx *Tx) Copy(keys Span, size Extent, to Generation) {
 	tx.ScanCollection(keys, size, func(key, value []byte) bool {
 		copied = append(copied[:generationBytes], key[generationBytes:]...)
 		if kind == spaceScores {
-			tx.makeRoomForChange(len(copied) + len(value))
+			tx.takeMemoryForChange(len(copied) + len(value))
 			tx.putScore(copied, Present(value), true)
 		} else {
 			tx.PutNew(copied, value)

@@ -7,7 +7,7 @@ import (
 )
 
 // A tree that is evicted or deleted stays in memory for as long as a reader has a view of it. Such trees get the
-// room that the cached ones leave of their share. Beyond that the oldest's views fail, which closes its readers.
+// memory that the cached ones leave of their share. Beyond that the oldest's views fail, which closes its readers.
 
 func (c *sortedSetCache) keepForViews(set *zset.SortedSet) {
 	if set.Viewed() {
@@ -15,7 +15,7 @@ func (c *sortedSetCache) keepForViews(set *zset.SortedSet) {
 	}
 }
 
-// trimViewed lets go of the trees that have no reader left, or no room.
+// trimViewed lets go of the trees that have no reader left, or no memory.
 func (m *memory) trimViewed() {
 	sets := &m.sortedSets
 	if len(sets.viewed) == 0 {

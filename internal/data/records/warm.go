@@ -43,7 +43,7 @@ func (w *warmList) parse(r *wire.Reader) {
 
 // WorthWarming reports whether a tree of some size is likely to be used, and would evict no other.
 func (p *Partition) WorthWarming(g Generation, bytes int64) bool {
-	return (p.warm.unknown || slices.Contains(p.warm.trees, g)) && p.store.hasRoomForSortedSet(bytes)
+	return (p.warm.unknown || slices.Contains(p.warm.trees, g)) && p.store.hasMemoryForSortedSet(bytes)
 }
 
 // noteWarmth saves the list after a tree has come or gone outside a Tx.

@@ -74,13 +74,13 @@ func (tx *Tx) Charge(bytes int64) {
 	if m.used > m.limits.CallBytes && m.limits.CallBytes != 0 {
 		panic(Refusal{CallLimit, m.limits.CallBytes})
 	}
-	tx.records.NeedRoom(m.used + m.unmetered)
+	tx.records.NeedMemory(m.used + m.unmetered)
 }
 
 // Hold is Charge for memory that has a limit of its own, or in which replicas differ. It refuses nothing.
 func (tx *Tx) Hold(bytes int64) {
 	tx.meter.unmetered += bytes
-	tx.records.NeedRoom(tx.meter.used + tx.meter.unmetered)
+	tx.records.NeedMemory(tx.meter.used + tx.meter.unmetered)
 }
 
 // Visit counts elements that the call looks at, and may pause or refuse it.
@@ -134,7 +134,7 @@ func (tx *Tx) Clone(text []byte) []byte {
 // get returns a record of the value. It first makes room for one of the usual size, which may have to be read.
 func (k *Key) get(key []byte, familySize int64) records.Record {
 	if m := &k.tx.meter; k.size > keptBufferBytes*int64(k.count) && k.kind != TypeString {
-		k.records.NeedRoom(m.used + m.unmetered + k.size/int64(max(k.count, 1)))
+		k.records.NeedMemory(m.used + m.unmetered + k.size/int64(max(k.count, 1)))
 	}
 	return k.records.Get(key, familySize)
 }

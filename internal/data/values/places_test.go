@@ -53,7 +53,7 @@ func TestListMatchesModelUnderChangesInTheMiddle(t *testing.T) {
 		"in small bundles":            {values.Packing{Bytes: 64}, 0, 1},
 		"some too long to be bundled": {values.Packing{Bytes: 400}, 300, 2},
 	} {
-		// Only the larger budget has room for a mirror.
+		// Only the larger budget has room for a scan cache.
 		for _, memory := range []int64{256 << 10, 64 << 20} {
 			t.Run(fmt.Sprint(name, " in ", memory), func(t *testing.T) {
 				t.Parallel()

@@ -57,7 +57,7 @@ func (e *Engine) refusesCrowded(c *call.Call, reply *call.Reply) bool {
 }
 
 // crowdsBackup reports whether a backup would evict a board that is being written to run a prepared call.
-// As in hasRoomFor, only a command that adds scores may do that.
+// As in hasMemoryFor, only a command that adds scores may do that.
 func (e *Engine) crowdsBackup(c *call.Call, p *values.Partition) (crowds bool) {
 	if c.Backups == nil || c.Backups.SortedSet == 0 || !p.HoldsSortedSets() {
 		return false
@@ -80,10 +80,10 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	}
 	rewritten := e.rewriteOf(c, p)
 	if rewritten.tooLarge || rewritten.overQuota {
-		return errRewritesRationed
+		return errRewriteQuota
 	}
-	if !e.rationID(c, p) {
-		return errIDsRationed
+	if !e.takeQuota(c, p) {
+		return errIDQuota
 	}
 	if c.Crowded || e.crowdsBackup(c, p) {
 		return errCrowded

@@ -15,10 +15,10 @@ const (
 	errResultTooLarge command.Error = "OOM a disk of the partition has no room for the result; delete keys, or remove a range in smaller pieces"
 )
 
-// Room returns what the node can take. Call it on the core.
-func (e *Engine) Room() call.Room {
+// Capacity returns what the node can take. Call it on the core.
+func (e *Engine) Capacity() call.Capacity {
 	growth, spare := e.store.DiskSpace()
-	return call.Room{Growth: growth, Spare: spare, SortedSet: e.store.RoomBesideLiveSets()}
+	return call.Capacity{Growth: growth, Spare: spare, SortedSet: e.store.MemoryBesideLiveSets()}
 }
 
 // DiskIsFull reports whether writes that add data are being refused for want of this node's disk space.

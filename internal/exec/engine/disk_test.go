@@ -163,16 +163,16 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 	const oneCopy = boardMembers * 40
 	for _, c := range []struct {
 		line, refusal string
-		backups       call.Room
+		backups       call.Capacity
 	}{
-		{"SET k v", "OOM the disk of one of", call.Room{Growth: -1}},
-		{"ZREMRANGEBYRANK {t}a 0 9", "", call.Room{Growth: -1}},
-		{"ZREMRANGEBYSCORE {t}a 0 49", "OOM a disk of", call.Room{Growth: -1, Spare: oneCopy / 4}},
-		{"COPY {t}a {t}x; COPY {t}x {t}y", "OOM a disk of", call.Room{Growth: oneCopy * 3 / 2}},
-		{"RENAME {t}a {t}old; COPY {t}old {t}x", "OOM a disk of", call.Room{Growth: oneCopy / 2}},
-		{"RENAME {t}a {t}moved", "", call.Room{Growth: -1}},
-		{"COPY {t}a {t}x", "", call.Room{Growth: oneCopy * 3 / 2}},
-		{"ZREMRANGEBYRANK {t}a 0 5999", "", call.Room{Growth: -1, Spare: 2 * oneCopy}},
+		{"SET k v", "OOM the disk of one of", call.Capacity{Growth: -1}},
+		{"ZREMRANGEBYRANK {t}a 0 9", "", call.Capacity{Growth: -1}},
+		{"ZREMRANGEBYSCORE {t}a 0 49", "OOM a disk of", call.Capacity{Growth: -1, Spare: oneCopy / 4}},
+		{"COPY {t}a {t}x; COPY {t}x {t}y", "OOM a disk of", call.Capacity{Growth: oneCopy * 3 / 2}},
+		{"RENAME {t}a {t}old; COPY {t}old {t}x", "OOM a disk of", call.Capacity{Growth: oneCopy / 2}},
+		{"RENAME {t}a {t}moved", "", call.Capacity{Growth: -1}},
+		{"COPY {t}a {t}x", "", call.Capacity{Growth: oneCopy * 3 / 2}},
+		{"ZREMRANGEBYRANK {t}a 0 5999", "", call.Capacity{Growth: -1, Spare: 2 * oneCopy}},
 	} {
 		n := newNode(t, engine.Options{Packing: streamingPacking})
 		n.fillSources()
@@ -183,7 +183,7 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 }
 
 // admits asks about a line, which is not applied, when the backups have some room.
-func (n *node) admits(line string, backups call.Room) (admitted bool) {
+func (n *node) admits(line string, backups call.Capacity) (admitted bool) {
 	prepared := n.prepare(payloadOf(n, line))
 	prepared.Backups = &backups
 	n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, &call.Reply{}) })
@@ -197,7 +197,7 @@ func TestPopThatRewritesItsSortedSetNeedsRoom(t *testing.T) {
 	} {
 		n := newNode(t, engine.Options{Packing: streamingPacking})
 		n.fillSources()
-		if reply := n.pipeline(call.Room{Growth: -1, Spare: 1000}, line)[0]; strings.HasPrefix(reply, "-OOM") == want {
+		if reply := n.pipeline(call.Capacity{Growth: -1, Spare: 1000}, line)[0]; strings.HasPrefix(reply, "-OOM") == want {
 			t.Errorf("%s is admitted: %t", line, !want)
 		}
 	}
@@ -233,13 +233,13 @@ func TestDiskThatIsRunningOutStoresNoCopiesOfItsData(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	long := strings.Repeat("x", 1000)
 	n.do("SET {t}s " + long + "; HSET {t}h f " + long + "; RPUSH {t}l " + long)
-	nearlyFull, runningOut := call.Room{Growth: -1 << 20, Spare: 8 << 20}, call.Room{Growth: -8 << 20, Spare: 1 << 20}
+	nearlyFull, runningOut := call.Capacity{Growth: -1 << 20, Spare: 8 << 20}, call.Capacity{Growth: -8 << 20, Spare: 1 << 20}
 	for line, staysOpen := range map[string]bool{
 		"GETEX {t}s EX 100": false, "HGETALL {t}h; EXPIRE {t}h 100": false, "HGET {t}h f; EXPIRE {t}h 100": false,
 		"LINDEX {t}l 0; DEL {t}s": false, "MGET {t}none {t}s; DEL {t}none": false, "DEL {t}none; ECHO " + long: false,
 		"GETDEL {t}s": true, "LPOP {t}l; LLEN {t}l": true, "DEL {t}s": true,
 	} {
-		for room, want := range map[call.Room]bool{nearlyFull: true, runningOut: staysOpen} {
+		for room, want := range map[call.Capacity]bool{nearlyFull: true, runningOut: staysOpen} {
 			prepared, reply := n.prepare(payloadOf(n, n.dated("id", line))), &call.Reply{}
 			prepared.Backups = &room
 			var admitted bool

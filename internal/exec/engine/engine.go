@@ -53,7 +53,7 @@ type Engine struct {
 	clockLead int64
 	restore   clustermap.Restore
 	ledger    ledger
-	idRations idRations
+	idQuotas  idQuotas
 	rewrites  rewrites
 	trims     rewrites
 	warmPages warmPages

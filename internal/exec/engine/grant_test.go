@@ -18,7 +18,7 @@ const (
 	buffered = 3
 )
 
-func space(bytes int64) call.Room { return call.Room{Growth: bytes, Spare: bytes} }
+func space(bytes int64) call.Capacity { return call.Capacity{Growth: bytes, Spare: bytes} }
 
 var roomy = space(2100 << 20)
 
@@ -34,13 +34,13 @@ func lines(format string, count int) string {
 type pipeline struct {
 	*node
 	// backups is their space at the start. They tell what is left only when a write waits for that.
-	backups call.Room
+	backups call.Capacity
 	replies []string
 	// needs has what each line has needed, at each of its stops.
 	needs map[int][]int64
 }
 
-func (n *node) pipeline(backups call.Room, all ...string) (replies []string) {
+func (n *node) pipeline(backups call.Capacity, all ...string) (replies []string) {
 	n.onCore(n.engine.ForgetDraws)
 	q, told := &pipeline{n, backups, make([]string, len(all)), map[int][]int64{}}, n.storedBytes()
 	for first := 0; first < len(all); {
@@ -107,7 +107,7 @@ func (q *pipeline) applyAll(entries [][]byte, lineOf map[int]int) (stopped int) 
 }
 
 // runs reports whether a line runs when the backups have some space. If not, it must have changed no key.
-func (n *node) runs(line string, backups call.Room) bool {
+func (n *node) runs(line string, backups call.Capacity) bool {
 	n.t.Helper()
 	keys, bytes := n.do("DBSIZE").String(), n.storedBytes()
 	reply := n.pipeline(backups, line)[0]

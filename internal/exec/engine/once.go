@@ -151,7 +151,7 @@ func (x *execution) isPrivate(c *call.Call, p *values.Partition) bool {
 func (x *execution) remember(requests []idtable.Request, reply []byte) {
 	ids := x.partition.RequestIDs()
 	if x.reply != nil {
-		x.idRations.noteReply(len(reply))
+		x.idQuotas.noteReply(len(reply))
 	}
 	if len(reply) >= records.LongReplyBytes {
 		parts := x.tx.PutReply(requests[0], reply)

@@ -121,7 +121,7 @@ func (e *Engine) loadKeys(p *values.Partition, c *call.Call, cmd *command.Comman
 		switch name := cmd.KeyAt(i); {
 		case streams || replaces(cmd, i):
 			e.load(p, c, name, headerOnly, ready)
-		case !p.Resident(name, hint) && e.hasRoomFor(p, c, cmd, name, hint):
+		case !p.Resident(name, hint) && e.hasMemoryFor(p, c, cmd, name, hint):
 			e.loadValue(p, c, name, hint, ready)
 		}
 	}
@@ -151,16 +151,16 @@ func (e *Engine) loadBigSortedSets(p *values.Partition, c *call.Call, ready func
 		for k := range keys {
 			name := cmd.KeyAt(k)
 			missing := p.NeedsOf(name, hint)
-			if missing.BigSortedSet() && !replaces(cmd, k) && e.hasRoomFor(p, c, cmd, name, hint) {
+			if missing.BigSortedSet() && !replaces(cmd, k) && e.hasMemoryFor(p, c, cmd, name, hint) {
 				e.loadValue(p, c, name, hint, ready)
 			}
 		}
 	})
 }
 
-// hasRoomFor lets only a command that adds scores displace a board that is being written. It marks any
+// hasMemoryFor lets only a command that adds scores displace a board that is being written. It marks any
 // other call as crowded, for the primary to refuse. An entry in the log runs all the same, and loads the set then.
-func (e *Engine) hasRoomFor(p *values.Partition, c *call.Call, cmd *command.Command, name []byte, hint values.Hint) bool {
+func (e *Engine) hasMemoryFor(p *values.Partition, c *call.Call, cmd *command.Command, name []byte, hint values.Hint) bool {
 	missing := p.NeedsOf(name, hint)
 	crowded := !cmd.Spec.Is(command.AddsScores) && p.DisplacesLiveSet(&missing)
 	c.Crowded = c.Crowded || crowded

@@ -11,15 +11,15 @@ import (
 )
 
 // A write that adds no data still writes its records anew, and the old copies stay until compactions have freed them.
-// While a disk has room to grow, that is paid for like any other write. Once it has none, such writes get a share of
-// what is left. The share shrinks with the room, so they go only as fast as the space comes back.
+// While a disk has space to grow, that is paid for like any other write. Once it has none, such writes get a share of
+// what is left. The share shrinks with the space, so they go only as fast as the space comes back.
 
-const errRewritesRationed command.Error = "OOM a disk of the partition is nearly full, and has yet to free the old copies of changed keys; try again, or change less at once; DEL still works"
+const errRewriteQuota command.Error = "OOM a disk of the partition is nearly full, and has yet to free the old copies of changed keys; try again, or change less at once; DEL still works"
 
 const (
 	// keptForFreeing lets a compaction and the rewrite of a blob file run side by side.
 	keptForFreeing = 16 << 20
-	// largestRewriteShare bounds one call, which may be larger than a ration.
+	// largestRewriteShare bounds one call, which may be larger than a quota.
 	largestRewriteShare = 4
 	// Trims of long lists have a smaller quota of their own, so that small rewrites cannot shut them out.
 	trimsShare = 4
@@ -39,17 +39,17 @@ func (t *tally) fade(now time.Time, memory time.Duration) int64 {
 // rewrites counts what has been admitted at each depth of a shortage.
 type rewrites struct{ full, runningOut, last tally }
 
-// ration returns the tally for some room, how long that remembers, and the most that it may hold.
-// Each share leaves room for the other primaries that write to the disk.
-func (r *rewrites) ration(space diskSpace) (_ *tally, memory time.Duration, most int64) {
+// quota returns the tally for some space, how long that remembers, and the most that it may hold.
+// Each share leaves some for the other primaries that write to the disk.
+func (r *rewrites) quota(space diskSpace) (_ *tally, memory time.Duration, most int64) {
 	kept := max((space.spare-space.growth)/2, keptForFreeing) // the first is where a disk is running out
-	if most = (space.spare - kept) / 4; most >= leastRation {
-		return &r.full, 2 * time.Second, most // by then the writes show in every replica's room
+	if most = (space.spare - kept) / 4; most >= leastQuota {
+		return &r.full, 2 * time.Second, most // by then the writes show in every replica's space
 	}
-	if most = (space.spare - keptForFreeing) / 8; most >= leastRation {
+	if most = (space.spare - keptForFreeing) / 8; most >= leastQuota {
 		return &r.runningOut, time.Minute, most
 	}
-	return &r.last, time.Hour, max(space.spare/8, leastRation)
+	return &r.last, time.Hour, max(space.spare/8, leastQuota)
 }
 
 // A rewrite is what a call will cost once it is admitted.
@@ -75,17 +75,17 @@ func (e *Engine) rewriteOf(c *call.Call, p *values.Partition) rewrite {
 	estimate := handler.RewritesOf(p, &c.Call)
 	bytes := estimate.ByTrims + estimate.ByOthers
 	if c.RequestID != nil {
-		bytes -= briefReplyBytes // the ration of IDs bounds such small writes
+		bytes -= briefReplyBytes // the quota of IDs bounds such small writes
 	}
 	if bytes <= 0 {
 		return rewrite{}
 	}
-	used, memory, most := e.rewrites.ration(space)
+	used, memory, most := e.rewrites.quota(space)
 	if estimate.ByOthers == 0 {
-		used, memory, most = e.trims.ration(space)
+		used, memory, most = e.trims.quota(space)
 		most /= trimsShare
 	}
-	return rewrite{used, bytes, bytes > max(space.spare/largestRewriteShare, leastRation), used.fade(time.Now(), memory) >= most}
+	return rewrite{used, bytes, bytes > max(space.spare/largestRewriteShare, leastQuota), used.fade(time.Now(), memory) >= most}
 }
 
 // awaitsRewriteQuota has a command wait for the quota that brings its key's end nearer, since that is a way to free

@@ -29,7 +29,7 @@ func nodeWithLongRecords(t *testing.T) *node {
 	return n
 }
 
-func (n *node) countAdmitted(line string, room call.Room, tries int) (admitted int) {
+func (n *node) countAdmitted(line string, room call.Capacity, tries int) (admitted int) {
 	for range tries {
 		if n.admits(line, room) {
 			admitted++
@@ -40,13 +40,13 @@ func (n *node) countAdmitted(line string, room call.Room, tries int) (admitted i
 
 func TestFullDiskRationsRewritesByWhatTheyWrite(t *testing.T) {
 	const spare, tries = 4 << 20, 400
-	full, fitting := call.Room{Growth: -1, Spare: spare}, spare/8/rewrittenBytes
+	full, fitting := call.Capacity{Growth: -1, Spare: spare}, spare/8/rewrittenBytes
 	for _, line := range rewritingLines {
 		n := nodeWithLongRecords(t)
 		if admitted := n.countAdmitted(line, full, tries); admitted < fitting/2 || admitted > fitting+5 {
 			t.Errorf("%.40s was admitted %d times, and about %d fit", line, admitted, fitting)
 		}
-		if admitted := n.countAdmitted(line, call.Room{Growth: 1 << 20, Spare: spare}, tries); admitted != tries {
+		if admitted := n.countAdmitted(line, call.Capacity{Growth: 1 << 20, Spare: spare}, tries); admitted != tries {
 			t.Errorf("%.40s was admitted %d times of %d with room to grow", line, admitted, tries)
 		}
 		for _, free := range []string{"DEL {t}s {t}z", "UNLINK {t}h", "GETDEL {t}s", "EXPIRE {t}none 1", once("id", "DEL {t}s")} {
@@ -59,7 +59,7 @@ func TestFullDiskRationsRewritesByWhatTheyWrite(t *testing.T) {
 
 func TestRewritesAreAdmittedAgainWhileTheRoomLasts(t *testing.T) {
 	const line = "EXPIRE {t}s 100"
-	n, full := nodeWithLongRecords(t), call.Room{Growth: -1, Spare: 18 << 20}
+	n, full := nodeWithLongRecords(t), call.Capacity{Growth: -1, Spare: 18 << 20}
 	for tries := 0; n.admits(line, full); tries++ {
 		if tries > 18<<20/rewrittenBytes {
 			t.Fatal("more was admitted than the disk has left")
@@ -67,13 +67,13 @@ func TestRewritesAreAdmittedAgainWhileTheRoomLasts(t *testing.T) {
 	}
 	for deadline := time.Now().Add(time.Minute); !n.admits(line, full); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("the ration was not renewed")
+			t.Fatal("the quota was not renewed")
 		}
 	}
 }
 
 func TestOneRewriteMustFitInAFullDisk(t *testing.T) {
-	n, full := newNode(t, engine.Options{}), call.Room{Growth: -1, Spare: 2 << 20}
+	n, full := newNode(t, engine.Options{}), call.Capacity{Growth: -1, Spare: 2 << 20}
 	n.fill("ZADD", "{t}z", 5000, func(i int) []string { return []string{fmt.Sprint(i), fmt.Sprintf("%0400d", i)} })
 	if n.admits("ZREMRANGEBYSCORE {t}z 0 2000", full) || !n.admits("ZREMRANGEBYSCORE {t}z 0 200", full) {
 		t.Error("the removal of 800 KB should be refused, and that of 80 KB admitted")
@@ -81,7 +81,7 @@ func TestOneRewriteMustFitInAFullDisk(t *testing.T) {
 }
 
 func TestSmallRewritesDoNotShutOutATrimThatFreesMuch(t *testing.T) {
-	n, room := newNode(t, engine.Options{}), call.Room{Growth: -64 << 20, Spare: 14 << 20}
+	n, room := newNode(t, engine.Options{}), call.Capacity{Growth: -64 << 20, Spare: 14 << 20}
 	n.do("SET {t}session " + strings.Repeat("x", 3000) + " EX 100")
 	n.fill("RPUSH", "{t}log", 3000, func(int) []string { return words(strings.Repeat("x", 1000)) })
 	n.do("RPUSH {t}uneven " + strings.Repeat("x", 2<<20))
@@ -101,7 +101,7 @@ func TestSmallRewritesDoNotShutOutATrimThatFreesMuch(t *testing.T) {
 }
 
 func TestExpiryThatFreesAFullDiskWaitsForTheQuota(t *testing.T) {
-	n, full := nodeWithLongRecords(t), call.Room{Growth: -64 << 20, Spare: 2 << 20}
+	n, full := nodeWithLongRecords(t), call.Capacity{Growth: -64 << 20, Spare: 2 << 20}
 	n.countAdmitted("EXPIRE {t}s 2000", full, 5000)
 	for line, want := range map[string]string{
 		"EXPIRE {t}h 5000": "waits", "EXPIRE {t}s 10": "waits", fmt.Sprint("PEXPIREAT {t}s ", n.now+1): "waits",

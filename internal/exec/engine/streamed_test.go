@@ -313,7 +313,7 @@ func TestPrimaryLogsNothingThatWouldEvictABackupsLiveBoard(t *testing.T) {
 	} {
 		for room, tight := range map[int64]bool{0: false, 1 << 20: true, 1 << 30: false} {
 			prepared, reply := n.prepare(payloadOf(n, line)), &call.Reply{}
-			prepared.Backups = &call.Room{SortedSet: room}
+			prepared.Backups = &call.Capacity{SortedSet: room}
 			var admitted bool
 			n.onCore(func() { admitted = n.engine.Admit(testPartition, prepared, n.now, reply) })
 			if admitted == (refused && tight) {

@@ -81,8 +81,8 @@ type Call struct {
 	Repeats bool
 	// Committed says that the call is an entry to apply, and no longer a request that could be refused.
 	Committed bool
-	// Backups is the least room on their disks, if known. It is valid while the call is admitted.
-	Backups *Room
+	// Backups is the least that one of them has, if known. It is valid while the call is admitted.
+	Backups *Capacity
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
 	// DiskNeed is the grant that the write has needed at least, if it has exceeded one, and Stops how often it has.

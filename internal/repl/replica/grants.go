@@ -18,7 +18,7 @@ func (r *replica) awaitsDiskSpace(p pending) bool {
 	if onlyAdds || h.now-p.arrived >= h.tuning.Hold/2 {
 		return false
 	}
-	c.Backups = r.followersRoom()
+	c.Backups = r.followersCapacity()
 	return h.Machine.AwaitsDiskSpace(r.id, c)
 }
 

@@ -31,8 +31,8 @@ const (
 	none obstacle = iota
 	// noTurn holds up the whole partition: it has no primary, runs a long call, or has used its time.
 	noTurn
-	// noLogRoom holds up every write.
-	noLogRoom
+	// noWindow holds up every write.
+	noWindow
 	// The rest hold up one connection. With noReplyMemory its own replies pile up, and with noMemory everyone's.
 	notLoaded
 	noMemory
@@ -58,7 +58,7 @@ func (q *heldRequests) lists() [3]*queue[*flow] {
 
 func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 	switch why {
-	case noLogRoom:
+	case noWindow:
 		return &q.writers
 	case notLoaded, noMemory, noReplyMemory, noDiskSpace, awaitsEarlier:
 		return &q.blocked
@@ -156,7 +156,7 @@ func (r *replica) dispatchHeld() {
 	}
 	for previewed := 0; ; previewed-- {
 		list := &q.ready
-		if q.writers.len() > 0 && (!r.serving() || r.hasLogRoom()) {
+		if q.writers.len() > 0 && (!r.serving() || r.hasWindow()) {
 			list = &q.writers
 		}
 		if previewed == 0 && r.running == nil && r.hasTime() {

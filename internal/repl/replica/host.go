@@ -66,16 +66,16 @@ type Host struct {
 	reportEchoed int64
 	usageAt      time.Duration // when usage was last reported
 
-	period     period
-	tailBytes  int
-	held       int
-	pressure   overload.Gauge
-	spareFlows queue[*flow]
-	tickets    uint64 // numbers requests in order of arrival
-	calls      call.Pool
-	incoming   message
-	leastRoom  call.Room // working memory of followersRoom
-	stats      Stats
+	period        period
+	tailBytes     int
+	held          int
+	pressure      overload.Gauge
+	spareFlows    queue[*flow]
+	tickets       uint64 // numbers requests in order of arrival
+	calls         call.Pool
+	incoming      message
+	leastCapacity call.Capacity // working memory of followersCapacity
+	stats         Stats
 }
 
 // New returns a Host that holds nothing until SetMap is called. Its log must have
@@ -176,8 +176,8 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 			p.answering.noteAsk(m.ask)
 		case kindPulse:
 			p.link.Hear(h.now, m.pulse)
-		case kindRoom:
-			p.room, p.knowsRoom = m.room, true
+		case kindCapacity:
+			p.capacity, p.knowsCapacity = m.capacity, true
 		case kindEcho:
 			p.asking.noteSettled(m.settled, h.now)
 			h.noteEcho(p, m.echo)

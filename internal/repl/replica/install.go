@@ -51,9 +51,9 @@ func (r *replica) install(snapshot Snapshot, keepLog bool, installed func()) {
 	})
 }
 
-// MakeRoomFor deletes a stale copy that leaves no room for its snapshot, and reports whether it has begun to.
+// FreeSpaceFor deletes a stale copy that leaves no room for its snapshot, and reports whether it has begun to.
 // committed is as far as the sender had applied. If this log ends before that, two others hold all that is of use in it (R3).
-func (h *Host) MakeRoomFor(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member, committed clustermap.Position) bool {
+func (h *Host) FreeSpaceFor(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member, committed clustermap.Position) bool {
 	if !h.Expects(id, epoch, from) {
 		return false
 	}

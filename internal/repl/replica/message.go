@@ -44,7 +44,7 @@ const (
 	kindAsk                        // echo this round
 	kindEcho                       // none of my partitions has changed since this version of the map
 	kindPulse                      // this is how fast I am
-	kindRoom                       // this is the room on my disk
+	kindCapacity                   // this is the room on my disk
 	kindUnreadyAck                 // follower: an ack, and I could not take over at once
 )
 
@@ -66,7 +66,7 @@ type message struct {
 	prev       clustermap.Position
 	entries    []call.Entry
 
-	room call.Room
+	capacity call.Capacity
 
 	ask
 	echo
@@ -96,8 +96,8 @@ func (m *message) appendTo(dst []byte) []byte {
 	switch m.kind {
 	case kindAsk:
 		return wire.AppendUint(dst, uint64(m.kind), m.round, flag(m.sync))
-	case kindRoom:
-		return wire.AppendUint(dst, uint64(m.kind), uint64(m.room.Growth), uint64(m.room.Spare), uint64(m.room.SortedSet))
+	case kindCapacity:
+		return wire.AppendUint(dst, uint64(m.kind), uint64(m.capacity.Growth), uint64(m.capacity.Spare), uint64(m.capacity.SortedSet))
 	case kindEcho:
 		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.version))
 	case kindPulse:
@@ -133,8 +133,8 @@ func (m *message) read(in *wire.Reader) error {
 	case kindAsk:
 		m.round, m.sync = in.Uint(), in.Uint() != 0
 		return in.Err()
-	case kindRoom:
-		m.room = call.Room{Growth: int64(in.Uint()), Spare: int64(in.Uint()), SortedSet: int64(in.Uint())}
+	case kindCapacity:
+		m.capacity = call.Capacity{Growth: int64(in.Uint()), Spare: int64(in.Uint()), SortedSet: int64(in.Uint())}
 		return in.Err()
 	case kindEcho:
 		m.heard, m.settled, m.version = in.Uint(), in.Uint(), clustermap.Version(in.Uint())

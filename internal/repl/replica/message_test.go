@@ -22,7 +22,7 @@ var sampleMessages = []message{
 	{kind: kindAppend, partition: 2, epoch: 7, commit: 10, prev: position(6, 11),
 		entries: []call.Entry{{Position: position(7, 12)}, {Position: position(7, 13), Time: 5, Seed: 6, Payload: []byte("call")}}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
-	{kind: kindRoom, room: call.Room{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
+	{kind: kindCapacity, capacity: call.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
 	{kind: kindEcho, echo: echo{heard: 4, settled: 3, version: 9}},
 	{kind: kindUnreadyAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 2},
 	{kind: kindAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 10},

@@ -26,9 +26,9 @@ const (
 // noteEntryCost learns from an entry that has run.
 func (r *replica) noteEntryCost(ran time.Duration) { r.entryCost += (ran - r.entryCost) / costMemory }
 
-// hasLogRoom reports whether a serving primary may log another request. One that
+// hasWindow reports whether a serving primary may log another request. One that
 // can't commit yet stays out of the log too.
-func (r *replica) hasLogRoom() bool {
+func (r *replica) hasWindow() bool {
 	unapplied := r.end().Seq - r.applied
 	switch {
 	case !r.hasWorkingBackup() || r.outrunsBackups():

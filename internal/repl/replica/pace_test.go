@@ -16,7 +16,7 @@ func paceLongEntries(onPrimary, onBackup, length time.Duration) (lag time.Durati
 	r.entryCost = onPrimary
 	var primaryFree, backupFree time.Duration
 	for ; h.now < length; h.now += h.tuning.Tick {
-		if h.now >= primaryFree && r.hasLogRoom() {
+		if h.now >= primaryFree && r.hasWindow() {
 			r.history.Extend(clustermap.Position{Epoch: 1, Seq: r.end().Seq + 1})
 			r.commit, r.applied, primaryFree = r.end().Seq, r.end().Seq, h.now+onPrimary
 		}
@@ -53,7 +53,7 @@ func TestBackupThatStopsIsNotWaitedFor(t *testing.T) {
 func TestLargeWritesLeaveOtherPartitionsRoomInTheLog(t *testing.T) {
 	entriesBeside := func(others, size int) (count int) {
 		r := newTestPrimary().r
-		for r.host.tailBytes = others; r.hasLogRoom(); count++ {
+		for r.host.tailBytes = others; r.hasWindow(); count++ {
 			r.appendEntry(&call.Entry{Position: clustermap.Position{Epoch: 1, Seq: r.end().Seq + 1}, Payload: make([]byte, size)})
 		}
 		return count

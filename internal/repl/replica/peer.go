@@ -46,7 +46,7 @@ type peer struct {
 	asking    asking
 	answering answering
 	confirming
-	peerRoom
+	peerCapacity
 }
 
 const (

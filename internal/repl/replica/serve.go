@@ -80,7 +80,7 @@ func (r *replica) queueAhead(request *call.Request) obstacle {
 	case q.ready.len() > 0 || request.Behind && q.flows[request.Conn] != nil:
 		return noTurn
 	case q.writers.len() > 0 && request.Write:
-		return noLogRoom
+		return noWindow
 	}
 	return none
 }
@@ -105,8 +105,8 @@ func (r *replica) dispatch(p pending) obstacle {
 		return noTurn
 	case p.IsChained() && r.followsUnapplied(p):
 		return awaitsEarlier
-	case logged && !r.hasLogRoom():
-		return noLogRoom
+	case logged && !r.hasWindow():
+		return noWindow
 	case (!logged || r.recalledIn == h.period.number) && !r.hasTime():
 		r.yield()
 		return noTurn
@@ -160,7 +160,7 @@ func (r *replica) runsRequest() bool { return r.running != nil && r.running.Requ
 // startWrite logs a request, unless the Machine refuses it or has its reply already.
 func (r *replica) startWrite(p pending) {
 	h := r.host
-	p.Call.Backups, p.Call.Unapplied = r.followersRoom(), r.end().Seq-r.applied
+	p.Call.Backups, p.Call.Unapplied = r.followersCapacity(), r.end().Seq-r.applied
 	switch {
 	case !p.Write && !p.Call.Crowded:
 		r.logRequest(p)

@@ -84,7 +84,7 @@ func (s snapshot) offer() {
 var staleCopyDeleted = newEvent("stale copy deleted for want of room")
 
 func (s snapshot) findNoRoom() {
-	if s.receiver.host.MakeRoomFor(s.partition, s.epoch, s.sender.self, s.data.applied) {
+	if s.receiver.host.FreeSpaceFor(s.partition, s.epoch, s.sender.self, s.data.applied) {
 		s.receiver.saw(staleCopyDeleted)
 	}
 	s.answer(s.end)

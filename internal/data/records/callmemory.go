@@ -11,45 +11,45 @@ import (
 // Calls that run side by side share a small pool of memory. One at a time may grow beyond that, as far
 // as its limits allow, and the others wait for it. Were two to grow, each could wait for the other.
 
-// freeRoomBytes is what any call may hold without asking.
-const freeRoomBytes = 64 * kibibyte
+// unaskedBytes is what any call may hold without asking.
+const unaskedBytes = 64 * kibibyte
 
-// room is the memory that one call holds, and later its large layer.
-type room struct {
+// heldMemory is the memory that one call holds, and later its large layer.
+type heldMemory struct {
 	bytes int64
 	// permitted says that it is the one that may grow. Otherwise the bytes are the pool's.
 	permitted bool
 }
 
-// callMemory is the store's account of all rooms.
+// callMemory is the store's account of what all calls hold.
 type callMemory struct {
 	bytes, pooled int64
 	permitTaken   bool
-	waiting       []*roomWait
+	waiting       []*memoryWait
 }
 
-type roomWait struct {
+type memoryWait struct {
 	tx   *Tx
 	done func()
 }
 
-// NeedRoom says that the call is about to hold so much memory in all, and waits if others hold too much.
+// NeedMemory says that the call is about to hold so much memory in all, and waits if others hold too much.
 // The cache gives way to it.
-func (tx *Tx) NeedRoom(bytes int64) {
-	if bytes > tx.room.bytes+freeRoomBytes && tx.coroutine != nil {
-		tx.takeRoom(bytes)
+func (tx *Tx) NeedMemory(bytes int64) {
+	if bytes > tx.heldMemory.bytes+unaskedBytes && tx.coroutine != nil {
+		tx.takeMemory(bytes)
 	}
 }
 
-func (tx *Tx) takeRoom(bytes int64) {
+func (tx *Tx) takeMemory(bytes int64) {
 	const callsPerPool = 8
 	memory := &tx.partition.store.memory
-	calls, pool, more := &memory.calls, memory.budget.callPool(), bytes-tx.room.bytes
-	if !tx.room.permitted && (bytes > pool/callsPerPool || calls.pooled+more > pool) {
+	calls, pool, more := &memory.calls, memory.budget.callPool(), bytes-tx.heldMemory.bytes
+	if !tx.heldMemory.permitted && (bytes > pool/callsPerPool || calls.pooled+more > pool) {
 		tx.awaitPermit(calls)
 	}
-	tx.room.bytes, calls.bytes = bytes, calls.bytes+more
-	if !tx.room.permitted {
+	tx.heldMemory.bytes, calls.bytes = bytes, calls.bytes+more
+	if !tx.heldMemory.permitted {
 		calls.pooled += more
 	}
 	memory.trimLater()
@@ -57,25 +57,25 @@ func (tx *Tx) takeRoom(bytes int64) {
 
 func (tx *Tx) awaitPermit(calls *callMemory) {
 	if !calls.permitTaken {
-		calls.permit(&tx.room)
+		calls.permit(&tx.heldMemory)
 		return
 	}
-	wait := &roomWait{tx: tx}
+	wait := &memoryWait{tx: tx}
 	defer func() { // the call may have been cancelled
-		calls.waiting = slices.DeleteFunc(calls.waiting, func(other *roomWait) bool { return other == wait })
+		calls.waiting = slices.DeleteFunc(calls.waiting, func(other *memoryWait) bool { return other == wait })
 	}()
 	tx.Await(func(done func()) { wait.done, calls.waiting = done, append(calls.waiting, wait) })
 }
 
-func (m *callMemory) permit(r *room) {
+func (m *callMemory) permit(r *heldMemory) {
 	m.permitTaken, r.permitted = true, true
 	m.pooled -= r.bytes
 }
 
-// release empties a room, and lets the call that has waited longest grow.
-func (s *Store) release(r *room) {
+// release empties a memory, and lets the call that has waited longest grow.
+func (s *Store) release(r *heldMemory) {
 	m, released := &s.memory.calls, *r
-	*r = room{}
+	*r = heldMemory{}
 	m.bytes -= released.bytes
 	if !released.permitted {
 		m.pooled -= released.bytes
@@ -85,7 +85,7 @@ func (s *Store) release(r *room) {
 	if len(m.waiting) > 0 {
 		next := m.waiting[0]
 		m.waiting = m.waiting[1:]
-		m.permit(&next.tx.room)
+		m.permit(&next.tx.heldMemory)
 		s.Later(next.done)
 	}
 }
@@ -112,12 +112,12 @@ func regrow[T any](tx *Tx, list []T, more int) []T {
 	return grown
 }
 
-// makeRoomForChange precedes the writing of a record of some size, and may pause.
-func (tx *Tx) makeRoomForChange(size int) {
+// takeMemoryForChange precedes the writing of a record of some size, and may pause.
+func (tx *Tx) takeMemoryForChange(size int) {
 	tx.StepOver(size)
 	set := &tx.changes
-	if held := set.bytes() + int64(size); held > freeRoomBytes {
-		tx.NeedRoom(held)
+	if held := set.bytes() + int64(size); held > unaskedBytes {
+		tx.NeedMemory(held)
 		set.arena, set.changes, set.uses = Grow(tx, set.arena, size+size/4), Grow(tx, set.changes, 1), Grow(tx, set.uses, 1)
 		tx.undo.scores, tx.undo.tallies = Grow(tx, tx.undo.scores, 1), Grow(tx, tx.undo.tallies, 1)
 	}

@@ -14,12 +14,12 @@ import (
 // So a disk that is running out admits only as many in each retention as would fit in what it has left.
 // The same goes for the names that such a call may store.
 
-const errIDsRationed command.Error = "OOM a disk of the partition has no room for more request IDs, expiries or key names; DEL of a large key still works"
+const errIDQuota command.Error = "OOM a disk of the partition has no room for more request IDs, expiries or key names; DEL of a large key still works"
 
-// leastRation fits in what the store keeps for its flushes.
-const leastRation = 2000 * briefReplyBytes
+// leastQuota fits in what the store keeps for its flushes.
+const leastQuota = 2000 * briefReplyBytes
 
-// namesShare leaves room for other primaries, and for the headers that are written anew with the names.
+// namesShare leaves some for other primaries, and for the headers that are written anew with the names.
 const namesShare = 8
 
 // A yield says what a call may give back to the disk.
@@ -35,8 +35,8 @@ const (
 	freesMore
 )
 
-// idRations counts the bytes of each yield's IDs apart, so that calls that free less cannot shut out those that free more.
-type idRations struct {
+// idQuotas counts the bytes of each yield's IDs apart, so that calls that free less cannot shut out those that free more.
+type idQuotas struct {
 	since time.Time
 	used  [freesMore]int64
 	// replies is what the replies that are not brief have turned out to take.
@@ -45,27 +45,27 @@ type idRations struct {
 	names int64
 }
 
-func (r *idRations) noteReply(bytes int) { r.replies += int64(max(bytes-briefReplyBytes, 0)) }
+func (r *idQuotas) noteReply(bytes int) { r.replies += int64(max(bytes-briefReplyBytes, 0)) }
 
-// rationID counts a call's request ID and the names that it stores, and reports whether the disks have room for them.
-func (e *Engine) rationID(c *call.Call, p *values.Partition) bool {
-	rations := &e.idRations
+// takeQuota counts a call's request ID and the names that it stores, and reports whether the disks have space for them.
+func (e *Engine) takeQuota(c *call.Call, p *values.Partition) bool {
+	quotas := &e.idQuotas
 	if !e.isRunningOut(c) {
-		rations.replies, rations.names = 0, 0 // the room that is left shows them
+		quotas.replies, quotas.names = 0, 0 // the space that is left shows them
 		return true
 	}
-	if time.Since(rations.since) > e.retention {
-		*rations = idRations{since: time.Now(), names: rations.names}
+	if time.Since(quotas.since) > e.retention {
+		*quotas = idQuotas{since: time.Now(), names: quotas.names}
 	}
 	spare, names := e.diskSpace(c).spare, newNameBytes(c, p)
-	if names > 0 && rations.names+names > max(spare/namesShare, leastRation) || c.RequestID != nil && !rations.takeID(c, p, max(spare, leastRation)) {
+	if names > 0 && quotas.names+names > max(spare/namesShare, leastQuota) || c.RequestID != nil && !quotas.takeID(c, p, max(spare, leastQuota)) {
 		return false
 	}
-	rations.names += names
+	quotas.names += names
 	return true
 }
 
-func (r *idRations) takeID(c *call.Call, p *values.Partition, ration int64) bool {
+func (r *idQuotas) takeID(c *call.Call, p *values.Partition, quota int64) bool {
 	kind := yieldOf(c, p)
 	if kind == freesMore {
 		return true
@@ -74,7 +74,7 @@ func (r *idRations) takeID(c *call.Call, p *values.Partition, ration int64) bool
 	if !hasBriefReply(c) && handler.ReplyBytes(p, &c.Call) > 0 {
 		used += r.replies
 	}
-	if used >= ration {
+	if used >= quota {
 		return false
 	}
 	r.used[kind] += briefReplyBytes

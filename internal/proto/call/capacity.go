@@ -2,8 +2,8 @@ package call
 
 import "cmp"
 
-// Room is the space on a node's disk and in its memory, in bytes.
-type Room struct {
+// Capacity is the space on a node's disk and in its memory, in bytes.
+type Capacity struct {
 	// Growth is how much more data it can take. Writes that may add data are refused while it is negative.
 	Growth int64
 	// Spare adds the space that is kept for the work of deleting. It is negative only if the disk is wholly full.
@@ -13,10 +13,10 @@ type Room struct {
 }
 
 // Least returns what both of two nodes have. other may be nil.
-func (r Room) Least(other *Room) Room {
+func (c Capacity) Least(other *Capacity) Capacity {
 	if other == nil {
-		return r
+		return c
 	}
-	sortedSet := min(cmp.Or(r.SortedSet, other.SortedSet), cmp.Or(other.SortedSet, r.SortedSet))
-	return Room{min(r.Growth, other.Growth), min(r.Spare, other.Spare), sortedSet}
+	sortedSet := min(cmp.Or(c.SortedSet, other.SortedSet), cmp.Or(other.SortedSet, c.SortedSet))
+	return Capacity{min(c.Growth, other.Growth), min(c.Spare, other.Spare), sortedSet}
 }

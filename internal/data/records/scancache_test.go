@@ -20,9 +20,9 @@ func openWithMemory(t *testing.T, memory int64) *storetest.Core {
 	return storetest.Open(t, records.Options{FS: vfs.NewMem(), Dir: "store", Memory: memory})
 }
 
-// mirrored reports whether the nth collection of partition 0 is read from a mirror.
-func mirrored(core *storetest.Core, nth int) (complete bool) {
-	core.Do(func() { complete = core.Store.Partition(0).Mirrored(records.Generation(nth)) })
+// in a scan cache reports whether the nth collection of partition 0 is read from a scan cache.
+func scanCached(core *storetest.Core, nth int) (complete bool) {
+	core.Do(func() { complete = core.Store.Partition(0).HasScanCache(records.Generation(nth)) })
 	return complete
 }
 
@@ -50,8 +50,8 @@ func churn(k *values.Key, size int, random *rand.Rand) {
 	}
 }
 
-// The mirror takes several steps to fill, with changes on both sides of its edge in between.
-func TestMirrorAgreesWithAStoreThatHasNoRoomForOne(t *testing.T) {
+// The scan cache takes several steps to fill, with changes on both sides of its edge in between.
+func TestScanCacheAgreesWithAStoreThatHasNoRoomForOne(t *testing.T) {
 	const size = 20_000
 	for _, kind := range storetest.CollectionTypes[:3] {
 		t.Run(kind.String(), func(t *testing.T) {
@@ -72,27 +72,27 @@ func TestMirrorAgreesWithAStoreThatHasNoRoomForOne(t *testing.T) {
 					t.Fatalf("round %d: the stores differ", round)
 				}
 			}
-			if !mirrored(roomy, 1) || mirrored(tight, 1) {
-				t.Error("only the store with room should have a mirror")
+			if !scanCached(roomy, 1) || scanCached(tight, 1) {
+				t.Error("only the store with room should have a scan cache")
 			}
 		})
 	}
 }
 
-func TestOnlyRepeatedScansEarnMirrorsAndTheyStayInTheBudget(t *testing.T) {
+func TestOnlyRepeatedScansEarnScanCachesAndTheyStayInTheBudget(t *testing.T) {
 	core := openWithMemory(t, 8<<20)
 	for i := range 100 {
 		name := fmt.Sprint("set", i)
 		storetest.Fill(core, 0, name, values.TypeSet, 2000)
 		for walk, want := range []bool{false, false, true} {
 			storetest.Read(core, 0, name, storetest.ElementsOf)
-			if mirrored(core, i+1) != want {
-				t.Fatalf("%s after walk %d: mirrored is not %v", name, walk+1, want)
+			if scanCached(core, i+1) != want {
+				t.Fatalf("%s after walk %d: having a scan cache is not %v", name, walk+1, want)
 			}
 		}
 	}
-	if mirrored(core, 1) {
-		t.Error("the oldest mirror is still there")
+	if scanCached(core, 1) {
+		t.Error("the oldest scan cache is still there")
 	}
 	if stats := storetest.StatsOf(core); stats.RecordBytes > stats.CacheBudget+stats.CacheBudget/16 {
 		t.Errorf("the cache holds %d bytes of a budget of %d", stats.RecordBytes, stats.CacheBudget)
@@ -100,7 +100,7 @@ func TestOnlyRepeatedScansEarnMirrorsAndTheyStayInTheBudget(t *testing.T) {
 }
 
 // Each walk is first tried without its coroutine, as a short call is, and gives up when it must read the disk.
-func TestTriesThatGiveUpDoNotStarveAMirror(t *testing.T) {
+func TestTriesThatGiveUpDoNotStarveAScanCache(t *testing.T) {
 	core := openWithMemory(t, 8<<20)
 	storetest.Fill(core, 0, "set", values.TypeSet, 2000)
 	for range 3 {
@@ -122,8 +122,8 @@ func TestTriesThatGiveUpDoNotStarveAMirror(t *testing.T) {
 		})
 		storetest.Read(core, 0, "set", storetest.ElementsOf)
 	}
-	if !mirrored(core, 1) {
-		t.Error("three walks earned no mirror")
+	if !scanCached(core, 1) {
+		t.Error("three walks earned no scan cache")
 	}
 }
 
@@ -139,19 +139,19 @@ func TestSmallSetIsGatheredOffTheCoreWithTheWritesThatOvertakeIt(t *testing.T) {
 		set.Add([]byte("new"))
 		tx.End()
 	})
-	if !mirrored(core, 1) {
-		t.Fatal("the set has no mirror")
+	if !scanCached(core, 1) {
+		t.Fatal("the set has no scan cache")
 	}
 	members := storetest.Read(core, 0, "set", storetest.ElementsOf)
 	has := func(member []byte) bool {
 		return slices.Contains(members, storetest.Describe(values.Element{Member: member}))
 	}
 	if len(members) != 500 || !has([]byte("new")) || has(storetest.MemberName(7)) {
-		t.Errorf("the mirror has the wrong %d members", len(members))
+		t.Errorf("the scan cache has the wrong %d members", len(members))
 	}
 }
 
-func TestMirrorIsNotFilledFromACopyThatIsStillBeingWritten(t *testing.T) {
+func TestScanCacheIsNotFilledFromACopyThatIsStillBeingWritten(t *testing.T) {
 	const size = 40_000
 	for _, kind := range storetest.CollectionTypes[:3] {
 		core := openWithMemory(t, 256<<20)
@@ -160,7 +160,7 @@ func TestMirrorIsNotFilledFromACopyThatIsStillBeingWritten(t *testing.T) {
 		storetest.ApplyAt(core, 0, 1, func(tx *values.Tx) { tx.Key([]byte("k")).CopyTo(tx.Key([]byte("copy"))) })
 		core.Do(func() {
 			p := core.Store.Partition(0)
-			p.EarnMirror(p.State().LastGeneration)
+			p.EarnScanCache(p.State().LastGeneration)
 		})
 		time.AfterFunc(100*time.Millisecond, release)
 		if got := storetest.Read(core, 0, "copy", storetest.ElementsOf); len(got) != size {

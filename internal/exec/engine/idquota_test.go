@@ -14,27 +14,27 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.do("SET {t}s v; HSET {t}h f v; RPUSH {t}l v; SET {t}large " + strings.Repeat("x", 200) + "; ZADD {t}frozen 1 m; FREEZE {t}frozen")
 	n.expect(once("early", "DEL {t}none"), ":0")
-	nearlyFull, runningOut := call.Room{Growth: -1, Spare: 320_000}, call.Room{Growth: -8 << 20, Spare: 320_000}
-	const tries, ration = 3000, 2500
+	nearlyFull, runningOut := call.Capacity{Growth: -1, Spare: 320_000}, call.Capacity{Growth: -8 << 20, Spare: 320_000}
+	const tries, quota = 3000, 2500
 	for _, step := range []struct {
 		line string
-		room call.Room
+		room call.Capacity
 		want int
 	}{
 		{"EXPIRE {t}s 100", nearlyFull, tries},
-		{"EXPIRE {t}s 100", runningOut, ration},
+		{"EXPIRE {t}s 100", runningOut, quota},
 		{"DEL {t}none", runningOut, 0},
 		{"LPOP {t}none", runningOut, 0},
-		{"HDEL {t}h none", runningOut, ration},
+		{"HDEL {t}h none", runningOut, quota},
 		{"EXISTS {t}s", runningOut, 0},
 		{"IFVERSION 1 DEL {t}s", runningOut, 0},
 		{"DEL {t}frozen", runningOut, 0},
 		{"LPOP {t}l 0", runningOut, 0},
 		{"SPOP {t}l", runningOut, 0},
 		{"LPOP {t}l", nearlyFull, tries},
-		{"LPOP {t}l 2", runningOut, ration},
+		{"LPOP {t}l 2", runningOut, quota},
 		{"LPOP {t}l", runningOut, 0},
-		{"DEL {t}none {t}s", runningOut, ration},
+		{"DEL {t}none {t}s", runningOut, quota},
 		{"DEL {t}large {t}frozen", runningOut, 0},
 		{"DEL {t}large; LPOP {t}s", runningOut, 0},
 		{"DEL {t}none {t}large", runningOut, tries},
@@ -64,14 +64,14 @@ func TestDiskThatIsRunningOutRationsRequestIDs(t *testing.T) {
 }
 
 func TestDiskThatIsRunningOutRationsNewNames(t *testing.T) {
-	const tries, ration, spare = 400, 300, 2_400_000
+	const tries, quota, spare = 400, 300, 2_400_000
 	long := "{t}" + strings.Repeat("n", 465)
 	for line, want := range map[string]int{
-		"EXPIRE " + long + " 100":                      ration,
-		"GETEX " + long + " EX 100":                    ration,
-		"RENAME {t}set " + long:                        ration,
-		"SMOVE {t}set " + long + " m":                  ration,
-		"PERSIST {t}expiring; EXPIRE " + long + " 100": ration,
+		"EXPIRE " + long + " 100":                      quota,
+		"GETEX " + long + " EX 100":                    quota,
+		"RENAME {t}set " + long:                        quota,
+		"SMOVE {t}set " + long + " m":                  quota,
+		"PERSIST {t}expiring; EXPIRE " + long + " 100": quota,
 		"EXPIRE {t}expiring 200":                       tries,
 		"EXPIRE {t}none 100":                           tries,
 		"DEL " + long:                                  tries,
@@ -80,14 +80,14 @@ func TestDiskThatIsRunningOutRationsNewNames(t *testing.T) {
 		n.do("SET " + long + " v; SET {t}expiring v EX 100; SADD {t}set m")
 		admitted := 0
 		for range tries {
-			if n.admits(line, call.Room{Growth: -8 << 20, Spare: spare}) {
+			if n.admits(line, call.Capacity{Growth: -8 << 20, Spare: spare}) {
 				admitted++
 			}
 		}
 		if admitted != want {
 			t.Errorf("%.40s was admitted %d times, want %d", line, admitted, want)
 		}
-		if !n.admits(line, call.Room{Growth: -1, Spare: spare}) {
+		if !n.admits(line, call.Capacity{Growth: -1, Spare: spare}) {
 			t.Errorf("%.40s was refused before the disk ran out", line)
 		}
 	}
@@ -100,7 +100,7 @@ func TestRationCountsRepliesByTheirTrueSize(t *testing.T) {
 	popped := 0
 	for ; popped < 100; popped++ {
 		line := once(fmt.Sprint(popped), "LPOP {t}l")
-		if !n.admits(line, call.Room{Growth: -8 << 20, Spare: 400_000}) {
+		if !n.admits(line, call.Capacity{Growth: -8 << 20, Spare: 400_000}) {
 			break
 		}
 		n.apply(n.nextEntry(payloadOf(n, line)), &call.Reply{})

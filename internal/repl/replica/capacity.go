@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// A backup cannot refuse an entry, so nodes tell their peers how much disk space and memory they have, and a
+// primary refuses a write that one of its followers could not hold.
+
+// capacityInterval is how often the capacity is told. A disk that becomes full, or has space again, is told at once.
+const capacityInterval = 500 * time.Millisecond
+
+// peerCapacity is what a peer and this node have told each other of their disks.
+type peerCapacity struct {
+	capacity       call.Capacity
+	knowsCapacity  bool
+	toldCapacityAt time.Duration
+	toldFull       bool
+}
+
+// TellCapacity passes this node's capacity to the peers that are due to hear of it. Call it at each tick.
+func (h *Host) TellCapacity(capacity call.Capacity) {
+	full := capacity.Growth < 0
+	for _, p := range h.peers {
+		delay := h.tuning.Heartbeat // it needs no frame of its own
+		if full != p.toldFull {
+			delay = 0
+		} else if h.now-p.toldCapacityAt < capacityInterval {
+			continue
+		}
+		p.toldCapacityAt, p.toldFull = h.now, full
+		h.sendWithin(delay, p, &message{kind: kindCapacity, capacity: capacity})
+	}
+}
+
+// followersCapacity returns the least capacity of the followers that are being sent entries, or nil if none has
+// told its capacity. One that is down, awaits a snapshot, or is about to stop on a wholly full disk, holds up no write.
+func (r *replica) followersCapacity() (least *call.Capacity) {
+	for _, f := range r.lead.followers {
+		if p := f.peer; p.knowsCapacity && p.capacity.Spare >= 0 && !p.suspected && f.state == streaming {
+			r.host.leastCapacity = p.capacity.Least(least)
+			least = &r.host.leastCapacity
+		}
+	}
+	return least
+}
