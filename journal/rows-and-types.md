@@ -41,3 +41,16 @@ passes copies that the store keeps, and packed values are exported by plain loop
 | **Two flags on a key, a counted run of strings for it, and one string before each element** | Chosen. A key without sections keeps its bytes |
 
 No type has a section yet. Sections reach only a visitor that asks for them, and any other gets an error, so a tool that was overlooked cannot drop them.
+
+## Cost
+
+The machine was too busy for timings, so these are instructions per call in the engine's benchmarks, counted by Cachegrind, in one run each. The first has a noise of about 2%, from its set-up.
+
+| call | release 0.2 | with rows and the table |
+| --- | --- | --- |
+| A score update under `ONCE`, on a large board | 27,200 | 26,200 |
+| `ZREVRANK` on 100 members | 6,800 | 6,800 |
+| `GET` | 2,670 | 2,670 |
+| `HINCRBY` on a large hash | 10,260 | 10,400 |
+
+The source was meant to shrink, and grew by 425 lines. The branches that went were a line or two each, and the table, the flags' comments, the sections and eleven new families' files outweigh them.
