@@ -11,3 +11,6 @@ func (k *Key) SetRecordedBytes(size int64) {
 	k.touch()
 	k.size = size
 }
+
+// Tx returns the key's own.
+func (k *Key) Tx() *Tx { return k.tx }

@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
@@ -94,4 +95,22 @@ func TestOpenBugListThatAnOlderBuildTrimmedKeepsItsWrongSize(t *testing.T) {
 	if err := sizeError(core); err != nil {
 		t.Errorf("after a snapshot: %v", err)
 	}
+}
+
+func TestCopyOfAListWithAWrongSizeIsChargedItsTrueSize(t *testing.T) {
+	t.Parallel()
+	const elements, size = 5000, 1000
+	core := storetest.Open(t, records.Options{})
+	pushElements(core, elements, func(int) int { return size })
+	storetest.Write(core, 0, "k", func(k *values.Key) {
+		k.SetRecordedBytes(10_000)
+		k.Tx().SetSettings(clustermap.Settings{LastOldVersion: 1})
+	})
+	storetest.Write(core, 0, "k", func(k *values.Key) {
+		k.Tx().LimitDisk(1 << 30)
+		k.CopyTo(k.Tx().Key([]byte("copy")))
+		if charge := k.Tx().DiskCharge(); charge < elements*size || charge > elements*size*1.1 {
+			t.Errorf("a copy of %d bytes is charged %d", elements*size, charge)
+		}
+	})
 }

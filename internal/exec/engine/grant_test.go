@@ -344,16 +344,6 @@ func TestPartitionsTogetherAreGrantedNoMoreThanTheDisksHave(t *testing.T) {
 	}
 }
 
-func TestListOfAPartitionThatRanRelease01IsMeasured(t *testing.T) {
-	const elements, size = 3000, 1000
-	n := newBlankNode(t, engine.Options{Packing: streamingPacking})
-	n.fill("RPUSH", "{t}l", elements, func(int) []string { return words(strings.Repeat("x", size)) })
-	n.changeSettings(func(*clustermap.Settings) {})
-	if n.runs("COPY {t}l {t}c", space(elements*size)) || !n.runs("COPY {t}l {t}c", space(elements*size*1.1)) {
-		t.Error("it is not taken for its size")
-	}
-}
-
 func TestBelowLevel4NoGrantIsLoggedAndTheKeysSizesDecide(t *testing.T) {
 	const size, fitting = 100_000, 10
 	n := newBlankNode(t, engine.Options{})
