@@ -32,6 +32,8 @@ While it asks, the cluster has no time, a mode that existed for clocks that disa
 
 No message or log entry changes its meaning. A leader of release 0.2 skips the new field, and decides as it did.
 
+From killing three nodes and three controllers and starting them again to the first `SET ... EX`, on a very busy 32-core machine, in two alternating rounds of seven: release 0.2 took 0.34 and 0.41 s in the median, and at worst 0.70 s. With the notes and the [marks](A6.md) it took 0.31 and 0.26 s, and at worst 0.54 s.
+
 ## What remains
 
 After a reboot of all machines, clocks that are ahead by under a day are taken, and keys age by that much. The disks and clocks are then exactly those of a power cut of that length, which must need no operator.
