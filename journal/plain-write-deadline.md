@@ -15,12 +15,12 @@
 Only a timeout spreads to the rest of the pipeline. This replaced `Spent`, `Delayed` and the connection's stoppable clock, which predicted each request's share of the time.
 A blocking command will be exempt by one more case in `expiryOfNextReply`.
 
-Time to the last reply, with the fault lasting 6 s, on a machine with a load of 400:
+Time to the last reply, with the fault lasting 6 s, on a machine with a load of 150 to 400:
 
 | pipeline | both backups paused, at a node | the same, at the gateway | all nodes paused, at the gateway |
 | --- | --- | --- | --- |
 | `INCR`, a block, or `GET` and `INCR` | 1.52 s | 1.54 s | 1.74 s |
-| 6,000 `INCR`s over 64 partitions | 1.65 s | 2.23 s | 2.10 s |
+| 6,000 `INCR`s over 64 partitions | 1.66 s | 2.26 s | 1.99 s |
 | A lone `GET`, or `INCR` under `ONCE` | 4.03 s | 4.03 s | 4.03 and 4.50 s |
 
 **Wrong guesses.**
@@ -31,6 +31,8 @@ Time to the last reply, with the fault lasting 6 s, on a machine with a load of 
 
 **Cost.** An outage of 1.5 to 4 s, a cold board that takes that long to load, or a queue of slow commands now gives plain writes errors.
 A plain pop that is in the log when such an outage begins gets `UNKNOWN` and loses its job ([A42](A42.md)). Before, a patient client got the job, and an impatient one lost it with no error.
+
+The CPU time of a `ZINCRBY` under `ONCE` in `BenchmarkNetwork` was 18.7 to 19.1 µs, against 18.2 to 19.3 before, in three alternating runs on that machine.
 
 **What still outlasts a client.** A running command, and a pipeline that keeps moving, as on any Redis server. And a logged pop while a backup is heard, for up to 4 s: it will commit, so `UNKNOWN` would lose its job for certain.
 

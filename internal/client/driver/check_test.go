@@ -142,3 +142,15 @@ func TestGatewayPushesNoJobBehindAWriteThatFoundNoRoom(t *testing.T) {
 	plain.wantReply(t, ":1")
 	_ = push.wantError(t, string(errOutOfTurn))
 }
+
+func TestNodeThatHasIgnoredOneExpiryGetsNoGraceForTheNext(t *testing.T) {
+	const askedAt = time.Hour
+	q := &partitionQueue{client: new(Client), conn: &conn{client: new(Client)}}
+	r := &request{expired: true, cancelledAt: askedAt}
+	if !q.awaitsWord(r, askedAt) {
+		t.Error("the first expiry got no grace")
+	}
+	if q.conn.expiringSince = askedAt - expiryGrace; q.awaitsWord(r, askedAt) {
+		t.Error("a silent node is waited for again")
+	}
+}

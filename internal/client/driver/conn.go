@@ -38,6 +38,7 @@ type conn struct {
 	window           window
 	heard            instant  // when bytes last arrived, or replies began to be owed
 	answeredAt       instant  // when bytes last arrived
+	expiringSince    instant  // since when the node has left every TALLOW EXPIRE unanswered, or zero
 	promptedAt       instant  // when the node was last asked for a sign of life about a cancelled write
 	arriving         *request // has part of its reply here
 

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
@@ -121,12 +122,12 @@ func (q *partitionQueue) cancelOverdue(r *request, now instant) bool {
 
 // awaitsWord reports whether the node of a cancelled write is still heard from. While this process was short of CPU, it could not be.
 func (q *partitionQueue) awaitsWord(r *request, now instant) bool {
-	grace := cancelGrace
-	if r.expired {
-		grace = expiryGrace
+	askedAt, grace := r.cancelledAt, cancelGrace
+	if r.expired { // a pipeline's second round need not find out again that the node is silent
+		askedAt, grace = cmp.Or(q.conn.expiringSince, askedAt), expiryGrace
 	}
 	isHeard := now-max(q.conn.nodeHeard(), q.client.starvedUntil) < cancelGrace
-	return now-r.cancelledAt < grace || isHeard && now-r.cancelledAt < longestRun
+	return now-askedAt < grace || isHeard && now-r.cancelledAt < longestRun
 }
 
 func (c *conn) cancelOrExpire(r *request) {
@@ -134,7 +135,8 @@ func (c *conn) cancelOrExpire(r *request) {
 		c.cancel(r)
 		return
 	}
-	c.ask(resp.AppendCommand(nil, "TALLOW", "EXPIRE", strconv.Itoa(r.firstTag+r.commands-1)), ignoreReply)
+	c.expiringSince = cmp.Or(c.expiringSince, r.cancelledAt)
+	c.ask(resp.AppendCommand(nil, "TALLOW", "EXPIRE", strconv.Itoa(r.firstTag+r.commands-1)), func(Reply, error) { c.expiringSince = 0 })
 }
 
 // ExpireTurns is for a gateway, whose client can wait no longer. It ends the time of the stream's requests to a slot's
