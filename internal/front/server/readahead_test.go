@@ -62,7 +62,7 @@ func TestRestOfAPipelineThatFindsNoRoomIsRefused(t *testing.T) {
 			f := start(t, v, conn.Config{BufferBytes: budget}, newFakeBackend())
 			c, tail := f.dial(), slices.Repeat([]string{"SET b 2"}, 100_000)
 			commands := slices.Concat(echoes(48), tail)
-			c.send(slices.Concat([]string{"SET b 1 GET"}, commands)...) // the pop spares a slow test from being closed
+			c.send(slices.Concat([]string{"SET b 1"}, commands)...)
 			if held := f.Stats().BufferedBytes; held > budget {
 				t.Errorf("%d bytes are held", held)
 			}
@@ -80,7 +80,7 @@ func TestSettingsThatOverflowStayRefused(t *testing.T) {
 	t.Parallel()
 	f := start(t, variants[0], conn.Config{BufferBytes: 4 << 20}, newFakeBackend())
 	c, commands := f.dial(), slices.Concat(echoes(48), []string{"MULTI", "EXEC", "SELECT 1", "MULTI"}, echoes(48))
-	c.send(slices.Concat([]string{"SET b 1 GET"}, commands)...)
+	c.send(slices.Concat([]string{"SET b 1"}, commands)...)
 	c.expect("+OK")
 	for range commands {
 		c.read()
@@ -100,7 +100,6 @@ func TestClientThatOnlySendsIsClosed(t *testing.T) {
 	t.Parallel()
 	f := start(t, variants[0], conn.Config{BufferBytes: 4 << 20, StallTimeout: time.Second}, newFakeBackend())
 	c := f.dial()
-	c.send("SET b 1 GET")
 	sendForGood(c)
 	f.eventually("it is closed", func() bool { return f.Stats().Evicted == 1 })
 }
@@ -111,8 +110,11 @@ func TestClientThatOnlySendsDoesNotHoldAStop(t *testing.T) {
 	c := f.dial()
 	c.converse("SET b 1", "+OK")
 	must(t, c.SetDeadline(time.Time{}))
-	c.send(echoes(16)...)
 	sendForGood(c)
+	f.eventually("its replies fill the sockets", func() bool {
+		stats := f.Stats()
+		return stats.BytesIn > 16<<20 || stats.Evicted > 0 // a busy machine can make it stall sooner
+	})
 	drained, done := context.WithCancel(t.Context())
 	go func() {
 		f.Drain()
