@@ -75,7 +75,7 @@ func partitionOf(key string) clustermap.PartitionID {
 }
 
 func (b *fakeBackend) Map() *clustermap.Map { return b.layout.Load() }
-func (b *fakeBackend) Time() int64          { return 0 }
+func (b *fakeBackend) Time() int64          { return 1_799_145_600_000 }
 
 func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].Load() }
 
