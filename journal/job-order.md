@@ -26,5 +26,12 @@ Strict order among N pushes to different partitions takes N commits, short of a 
   Such an `OOM` now also waits for the client to pause, like other refusals, so that a push in the next packet still counts as behind it.
 - **A refusal that only follows another passes on its cause,** not its own number. Otherwise a refused push would refuse the next hash, and that the next push, for as long as the client kept sending.
 
+## Numbers
+
+Three producers pipelined up to 300 jobs at a time to three queues, with blocks, `ONCE` and `SADD`, while nodes were stopped and killed. Release 0.2.0 showed 220 of 73,880 jobs too early, and this design none of 38,949.
+That is half the jobs in the same 14 s: with three queues in 64 partitions, one hash in 21 shares a queue's partition and may cost a commit. The two runs also differed in their refusals.
+
+Pipelined `ZINCRBY` took the gateway 5.0 to 6.0 µs of CPU with the stages and 5.9 to 6.1 without, and `ZADD` to 1,000 boards 8.0 to 9.2 and 8.5 to 8.9, in three alternate runs at a load of 170.
+
 **Tests.** `TestWorkIsHandedOverAfterTheWritesAheadOfIt` lists each pipeline's commits, and `TestManyJobsTakeOneMoreCommit` counts two for 500 jobs.
 `TestJobIsNotPushedBehindAWriteThatTimedOut` runs on real processes, and `TestGatewayPushesNoJobBehindAWriteThatFoundNoRoom` covers one partition.
