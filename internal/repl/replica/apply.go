@@ -22,7 +22,7 @@ func (r *replica) apply() {
 	h := r.host
 	for from := r.applied; r.running == nil && !r.waiting && r.canApply(); {
 		if !r.hasTimeToApply(from) {
-			r.yield()
+			r.share.yield()
 			return
 		}
 		e := r.nextToApply()
@@ -47,20 +47,20 @@ func (r *replica) apply() {
 // hasTimeToApply reports whether a step that began after some entry may go on.
 func (r *replica) hasTimeToApply(from clustermap.Seq) bool {
 	if r.lead != nil {
-		return r.hasTime()
+		return r.share.hasTime()
 	}
 	whole := r.host.tuning.FlushTime
-	stepped := r.host.starved.len() == 0 && r.used() >= whole/backupStepDivisor && r.applied > from && r.applied-from >= (r.commit-from)/backlogDivisor
+	stepped := r.host.starved.len() == 0 && r.share.used() >= whole/backupStepDivisor && r.applied > from && r.applied-from >= (r.commit-from)/backlogDivisor
 	catchingUp := r.commit-r.applied > handoverBacklog
-	return r.hasTime() && !stepped && (!catchingUp || r.used() <= whole/catchUpDivisor)
+	return r.share.hasTime() && !stepped && (!catchingUp || r.share.used() <= whole/catchUpDivisor)
 }
 
 // startEntry answers the requests whose fate e settles, and begins to apply it.
 func (r *replica) startEntry(e *call.Entry, c *call.Call) {
-	r.settleEarlierRequests(e)
+	r.inflight.settleEarlier(e)
 	started := runningCall{entry: e, call: c}
-	if r.awaited(e) {
-		started.pending = r.writes.pop()
+	if r.inflight.awaits(e) {
+		started.pending = r.inflight.writes.pop()
 	}
 	r.run(&started)
 }
@@ -70,15 +70,15 @@ func (r *replica) endEntry(c *runningCall) {
 	r.applied = c.entry.Seq
 	r.host.stats.Applied++
 	r.dropNextCall()
-	r.noteEntryCost(c.ran)
+	r.window.noteEntryCost(c.ran)
 	if c.Request != nil {
 		if c.IsChained() {
-			r.releaseChain(c.Request)
+			r.inflight.releaseChain(c.Request)
 		}
 		chargeReply(c.Request)
 		r.host.answer(c.Request)
 	}
-	r.retryHeld = r.retryHeld || mayBeMarker
+	r.admission.retryHeld = r.admission.retryHeld || mayBeMarker
 }
 
 func (r *replica) failEntry(c *runningCall) {
@@ -93,7 +93,7 @@ func (r *replica) giveUpEntry(c *runningCall) {
 	if c.inDoubt {
 		r.host.finish(c.Request, call.Unknown)
 	} else if c.Request != nil {
-		r.giveUpStarted(c.pending)
+		r.inflight.giveUp(c.pending)
 	}
 }
 

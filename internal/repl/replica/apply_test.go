@@ -46,7 +46,7 @@ func entriesFrom(first clustermap.Seq, count int) (entries []call.Entry) {
 func backupsBehind(tuning Tuning, counts ...int) *Host {
 	h := New(Config{Tuning: tuning, Ports: Ports{Log: instantLog{}, Machine: idleMachine{}}})
 	for id, count := range counts {
-		r := &replica{host: h, id: clustermap.PartitionID(id), config: &clustermap.Partition{Epoch: 1}}
+		r := newReplica(h, clustermap.PartitionID(id), &clustermap.Partition{Epoch: 1})
 		h.replicas = append(h.replicas, r)
 		r.accept(&message{entries: entriesFrom(1, count), commit: clustermap.Seq(count)})
 		r.writeLog()

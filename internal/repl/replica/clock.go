@@ -129,8 +129,8 @@ func (h *Host) tickClock(wall int64) {
 	case !c.timeless && h.now-c.knownAt >= timelessAfter:
 		c.timeless = true
 		for _, r := range h.replicas {
-			if r != nil && r.held.len() > 0 {
-				r.retry()
+			if r != nil && r.admission.held.len() > 0 {
+				r.admission.retry()
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (h *Host) readClocks() control.ClockReading {
 }
 
 // waitsForTime reports whether a request must be held because the node does not know the time.
-func (r *replica) waitsForTime(p pending) bool {
-	h := r.host
+func (a *admission) waitsForTime(p pending) bool {
+	r, h := a.replica, a.replica.host
 	return !h.knowsTime() && (!h.clock.timeless || h.Machine.NeedsTime(r.id, h.callOf(p.Request)))
 }

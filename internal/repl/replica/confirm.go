@@ -30,10 +30,10 @@ type roundWait struct {
 func (r *replica) awaitConfirmation(p pending) {
 	h := r.host
 	p.at, p.round = r.end(), h.rounds.last+1
-	if reads := r.reads.items(); len(reads) == 0 || reads[len(reads)-1].round != p.round {
+	if reads := r.inflight.reads.items(); len(reads) == 0 || reads[len(reads)-1].round != p.round {
 		h.rounds.wanted = append(h.rounds.wanted, r)
 	}
-	r.reads.push(p)
+	r.inflight.reads.push(p)
 }
 
 // askWitnesses asks one backup of each partition that has new reads.
@@ -52,7 +52,7 @@ func (h *Host) askWitnesses() {
 // askOtherWitnesses finds another backup for the reads that wait for a peer that is late.
 func (h *Host) askOtherWitnesses(late *peer) {
 	for _, wait := range late.waiting.items() {
-		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > 1 && r.reads.len() > 0 {
+		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > 1 && r.inflight.reads.len() > 0 {
 			if p := r.lead.chooseWitness(); p != late {
 				r.ask(p)
 			}
@@ -96,8 +96,8 @@ func (l *leader) echoed() (round uint64) {
 }
 
 func (r *replica) finishReads(echoed uint64) {
-	for r.reads.len() > 0 && r.reads.front().at.Epoch == r.config.Epoch && r.reads.front().round <= echoed {
-		r.host.finish(r.reads.pop().Request, call.Done)
+	for r.inflight.reads.len() > 0 && r.inflight.reads.front().at.Epoch == r.config.Epoch && r.inflight.reads.front().round <= echoed {
+		r.host.finish(r.inflight.reads.pop().Request, call.Done)
 	}
 	if r.lead.handover.draining {
 		r.touch()
@@ -115,12 +115,12 @@ func (h *Host) tickConfirmations(p *peer) {
 // the map that an echo names, it has an entry committed instead, which confirms them too.
 func (r *replica) tickReads() {
 	h := r.host
-	if r.confirmReads(); r.reads.len() == 0 || h.now-r.reads.front().arrived < h.tuning.Tick/2 {
+	if r.confirmReads(); r.inflight.reads.len() == 0 || h.now-r.inflight.reads.front().arrived < h.tuning.Tick/2 {
 		return
 	}
 	for _, p := range r.lead.witnesses {
 		r.ask(p)
-		if p.echoAhead.version > h.clusterMap.Version && r.reads.front().at == r.end() && r.onClock() {
+		if p.echoAhead.version > h.clusterMap.Version && r.inflight.reads.front().at == r.end() && r.onClock() {
 			r.propose(nil)
 		}
 	}

@@ -12,15 +12,16 @@ import (
 // briefWait is longer than a request usually waits for its turn, or for its commit.
 const briefWait = 100 * time.Millisecond
 
-// endExpiredStarted ends the expired requests that wait for a commit or a confirmation.
-func (r *replica) endExpiredStarted(inOutage bool) {
+// endExpired ends the expired requests that wait for a commit or a confirmation.
+func (in *inflight) endExpired(inOutage bool) {
+	r := in.replica
 	isExpired := func(p pending) bool { return p.HasExpired(inOutage) }
-	if !slices.ContainsFunc(r.writes.items(), isExpired) && !slices.ContainsFunc(r.reads.items(), isExpired) {
+	if !slices.ContainsFunc(in.writes.items(), isExpired) && !slices.ContainsFunc(in.reads.items(), isExpired) {
 		return
 	}
 	willCommit := !inOutage && r.hearsBackup()
 	willDeliver := func(p pending) bool { return p.Takes && (p.at.Seq <= r.commit || willCommit) }
-	r.giveUpWhere(willDeliver, func(p pending) bool {
+	in.giveUpWhere(willDeliver, func(p pending) bool {
 		justLogged := p.Write && !inOutage && r.host.now-p.started < briefWait
 		return isExpired(p) && !justLogged
 	})
@@ -32,8 +33,9 @@ func (r *replica) hearsBackup() bool {
 }
 
 // endExpiredInRuns ends a gateway's expired requests that are held behind those of its other clients. The first of a flow is left to endHeld.
-func (r *replica) endExpiredInRuns(end func(*call.Request)) {
-	for f := range r.held.all {
+func (a *admission) endExpiredInRuns(end func(*call.Request)) {
+	r := a.replica
+	for f := range a.held.all {
 		requests := f.requests.items()
 		if !requests[0].InRuns || r.host.now-requests[0].arrived < briefWait {
 			continue
@@ -50,7 +52,7 @@ func (r *replica) endExpiredInRuns(end func(*call.Request)) {
 		if ended := len(requests) - kept; ended > 0 {
 			f.requests.truncate(kept)
 			f.prepared = 0
-			r.held.count -= ended
+			a.held.count -= ended
 			r.host.held -= ended
 		}
 	}

@@ -20,7 +20,7 @@ func (p *testPrimary) submitExpired(request *call.Request, expiry call.Expiry) *
 func (p *testPrimary) expectAfterBriefWait(t *testing.T, requests []*call.Request, want ...call.Outcome) {
 	t.Helper()
 	p.r.host.now += briefWait
-	p.r.tickRequests()
+	p.r.admission.tick()
 	var got []call.Outcome
 	for _, request := range requests {
 		got = append(got, request.Outcome)
@@ -40,11 +40,11 @@ func TestStartedRequestsEndByTheirExpiry(t *testing.T) {
 		p.submitExpired(&call.Request{Conn: 5}, call.ExpiredInOutage),
 		p.submitExpired(&call.Request{Conn: 6, Write: true}, call.Unexpired),
 	}
-	if p.r.tickRequests(); requests[2].Outcome != 0 {
+	if p.r.admission.tick(); requests[2].Outcome != 0 {
 		t.Fatal("a write that had just been logged got no time to commit")
 	}
 	p.expectAfterBriefWait(t, requests, 0, 0, call.Unknown, 0, 0, 0)
-	p.r.commit, p.backup.peer.silent = p.r.writes.front().at.Seq, true
+	p.r.commit, p.backup.peer.silent = p.r.inflight.writes.front().at.Seq, true
 	p.expectAfterBriefWait(t, requests, 0, call.Unknown, call.Unknown, call.Unknown, call.Unavailable, 0)
 }
 
@@ -61,7 +61,7 @@ func TestHeldRequestsEndByTheirExpiry(t *testing.T) {
 	p.expectAfterBriefWait(t, requests, call.Busy, 0, 0, call.Busy, 0)
 	p.backup.peer.silent = true
 	p.expectAfterBriefWait(t, requests, call.Busy, call.Unavailable, 0, call.Busy, 0)
-	if held := p.r.held.len(); held != 2 || p.r.host.held != 2 {
+	if held := p.r.admission.held.len(); held != 2 || p.r.host.held != 2 {
 		t.Errorf("%d requests count as held", held)
 	}
 }

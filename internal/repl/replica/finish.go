@@ -7,41 +7,35 @@ import (
 
 // This file ends requests: with their reply, with a redirect, or because they have waited too long.
 
-// abandonRequests gives up on started requests, when the log will not tell their fate.
-func (r *replica) abandonRequests() {
-	r.cancelRunning()
-	r.expireStarted(r.host.now)
-}
-
-// tickRequests ends requests that have waited too long, and reports whether any remain.
-func (r *replica) tickRequests() bool {
-	h := r.host
-	r.expireOverdue(h.now - h.tuning.Hold)
+// tick ends requests that have waited too long, and reports whether any remain.
+func (a *admission) tick() bool {
+	r, h := a.replica, a.replica.host
+	r.inflight.expireOverdue(h.now - h.tuning.Hold)
 	isOut := !r.serving() || !r.hasWorkingBackup()
-	r.endExpiredStarted(isOut)
+	r.inflight.endExpired(isOut)
 	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() {
 		r.cancelRunningRead()
 	}
-	r.shed()
-	if r.held.len() == 0 {
-		return r.hasStarted()
+	r.shedder.shed()
+	if a.held.len() == 0 {
+		return r.inflight.any()
 	}
 	// If only this node has lost touch with the primary, no failover will come.
 	end, patience := func(request *call.Request) { h.finish(request, call.Unavailable) }, h.tuning.Hold
-	if r.config.Phase == clustermap.Active && r.lead == nil && r.writes.len() == 0 && !r.runsRequest() {
+	if r.config.Phase == clustermap.Active && r.lead == nil && r.inflight.writes.len() == 0 && !r.inflight.runsRequest() {
 		end, patience = h.redirect, h.tuning.Hold/4
 	}
 	switch {
 	case !r.serving():
-	case r.isShedding():
+	case r.shedder.isShedding():
 		end = func(request *call.Request) { h.finish(request, call.Overloaded) }
 	case r.hasWorkingBackup():
 		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
 	}
-	r.endExpiredInRuns(end)
-	r.endHeld(func(f *flow) bool { return h.now-f.movedAt >= patience || f.requests.front().HasExpired(isOut) }, end)
-	r.updateFull()
-	r.retry()
+	a.endExpiredInRuns(end)
+	a.endHeld(func(f *flow) bool { return h.now-f.movedAt >= patience || f.requests.front().HasExpired(isOut) }, end)
+	r.shedder.updateFull()
+	a.retry()
 	return true
 }
 

@@ -84,7 +84,8 @@ func TestReadsOfHugeEntriesAreRationedByTheirSize(t *testing.T) {
 		log := &hugeLog{}
 		h := New(Config{Tuning: DefaultTuning(), Ports: Ports{Log: log}})
 		for id := range clustermap.PartitionID(100) {
-			r := &replica{host: h, id: id, commit: 1}
+			r := newReplica(h, id, nil)
+			r.commit = 1
 			r.history.Extend(clustermap.Position{Epoch: 1, Seq: 1})
 			r.synced, h.replicas = 1, append(h.replicas, r)
 			c.read(r)

@@ -11,7 +11,8 @@ import (
 
 // awaitsDiskSpace reports whether a prepared write should wait for space that will soon be free.
 // It stops waiting early enough to be refused for want of space, and not to time out.
-func (r *replica) awaitsDiskSpace(p pending) bool {
+func (a *admission) awaitsDiskSpace(p pending) bool {
+	r := a.replica
 	h, c := r.host, p.Call
 	c.DiskNeed, c.Stops = p.diskNeed, p.stops
 	onlyAdds := c.MayGrow && c.DiskNeed == 0 && len(c.Streaming) == 0 // like most writes, which are spared the question
@@ -23,7 +24,8 @@ func (r *replica) awaitsDiskSpace(p pending) bool {
 }
 
 // restartOverGrant follows the entry that has exceeded the grant.
-func (r *replica) restartOverGrant(c *runningCall) {
+func (a *admission) restartOverGrant(c *runningCall) {
+	r := a.replica
 	p, decoded := c.pending, c.call
 	c.Request = nil
 	if p.Request != nil { // decoding a long call again would keep the core
@@ -32,8 +34,8 @@ func (r *replica) restartOverGrant(c *runningCall) {
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
 	}
 	r.endEntry(c)
-	skipped := slices.Clone(r.writes.items())
-	r.writes.truncate(0)
+	skipped := slices.Clone(r.inflight.writes.items())
+	r.inflight.writes.truncate(0)
 	for i := range skipped {
 		skipped[i].arrived = r.host.now
 	}
@@ -42,25 +44,27 @@ func (r *replica) restartOverGrant(c *runningCall) {
 	}
 	switch {
 	case p.Request == nil:
-		r.holdAgain(skipped)
-	case r.mayLogAgain(p):
-		r.holdAgain(skipped)
+		a.holdAgain(skipped)
+	case a.mayLogAgain(p):
+		a.holdAgain(skipped)
 		p.arrived = r.host.now
-		r.startWrite(p)
+		a.startWrite(p)
 	default:
-		r.holdAgain(append(skipped, p))
+		a.holdAgain(append(skipped, p))
 	}
 }
 
 // mayLogAgain reports whether a write can go straight back into the log. It then does so even if it has been abandoned,
 // as it would have run the first time. A gateway cancels every write at its timeout, and a long one could otherwise never run.
-func (r *replica) mayLogAgain(p pending) bool {
+func (a *admission) mayLogAgain(p pending) bool {
+	r := a.replica
 	canCommit := r.serving() && r.hasWorkingBackup()
-	return canCommit && !p.IsOutOfTurn() && !r.waitsForTime(p) && !r.awaitsDiskSpace(p)
+	return canCommit && !p.IsOutOfTurn() && !a.waitsForTime(p) && !a.awaitsDiskSpace(p)
 }
 
 // outrunsRestart lets the log run only as far ahead as it has been applied since writes were last
 // started again. So a pipeline in which every write exceeds the grant is not logged once for each.
-func (r *replica) outrunsRestart(unapplied clustermap.Seq) bool {
+func (w *window) outrunsRestart(unapplied clustermap.Seq) bool {
+	r := w.replica
 	return r.lead.restartedAt != 0 && r.applied < r.lead.restartedAt+unapplied
 }

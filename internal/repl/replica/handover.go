@@ -91,7 +91,7 @@ func (r *replica) tickHandover() bool {
 	case h.now < state.until:
 	case r.unfit():
 		if r.config.Phase == clustermap.Active || r.hasPassedLogOn() {
-			r.abandonRequests()
+			r.inflight.abandon()
 			r.resign(0, control.Unfit)
 		}
 	case r.cold():
@@ -101,7 +101,7 @@ func (r *replica) tickHandover() bool {
 		}
 	case state.draining:
 		*state = handover{until: h.now + 4*h.tuning.Resend, since: state.since}
-		r.retry()
+		r.admission.retry()
 	case !h.reportPassed(state.until):
 		// No controller has answered since the last attempt, so another would pause the partition for nothing.
 	case r.config.Successor != 0 && r.serving() && r.mayStartHandover():
@@ -139,7 +139,7 @@ func (r *replica) finishHandover() {
 	if r.lead.handover.resigned || f == nil || !f.nearlyApplied() {
 		return
 	}
-	drained := f.synced == end && r.applied == end && !r.hasStarted()
+	drained := f.synced == end && r.applied == end && !r.inflight.any()
 	if drained || r.host.limps() && f.sent == end {
 		r.resign(r.config.Successor, control.HandedOver)
 	}

@@ -78,8 +78,9 @@ func (q *heldRequests) all(yield func(*flow) bool) {
 }
 
 // hold puts a request behind its connection's others. The obstacle matters only if there are none.
-func (r *replica) hold(p pending, why obstacle) {
-	h, q := r.host, &r.held
+func (a *admission) hold(p pending, why obstacle) {
+	r := a.replica
+	h, q := r.host, &a.held
 	f := q.flows[p.Conn]
 	if f == nil {
 		if q.flows == nil {
@@ -90,7 +91,7 @@ func (r *replica) hold(p pending, why obstacle) {
 		q.flows[p.Conn] = f
 		q.listFor(why).push(f)
 	} else if f.prepared == f.requests.len() && f.prepared < prepareAhead {
-		r.retry() // so that this one's data is loaded beside that of the others
+		a.retry() // so that this one's data is loaded beside that of the others
 	}
 	f.requests.push(p)
 	q.count++
@@ -99,9 +100,9 @@ func (r *replica) hold(p pending, why obstacle) {
 }
 
 // popHeld removes a flow's first request. The caller must then drop the flow or put it back in a list.
-func (r *replica) popHeld(f *flow) pending {
-	r.held.count--
-	r.host.held--
+func (a *admission) popHeld(f *flow) pending {
+	a.held.count--
+	a.replica.host.held--
 	f.prepared = max(f.prepared-1, 0)
 	return f.requests.pop()
 }
@@ -116,23 +117,23 @@ func (h *Host) newFlow() *flow {
 	return h.spareFlows.pop()
 }
 
-func (r *replica) dropFlow(f *flow) {
-	delete(r.held.flows, f.conn)
-	if len(r.held.flows) == 0 {
-		r.held.flows = nil
+func (a *admission) dropFlow(f *flow) {
+	delete(a.held.flows, f.conn)
+	if len(a.held.flows) == 0 {
+		a.held.flows = nil
 	}
-	if spare := &r.host.spareFlows; spare.len() < maxSpareFlows && cap(f.requests.buf) <= idleCapacity/4 {
+	if spare := &a.replica.host.spareFlows; spare.len() < maxSpareFlows && cap(f.requests.buf) <= idleCapacity/4 {
 		spare.push(f)
 	}
 }
 
 // takeHeld removes all held requests, and returns them in order of arrival.
-func (r *replica) takeHeld() (held []pending) {
-	for f := range r.held.all {
+func (a *admission) takeHeld() (held []pending) {
+	for f := range a.held.all {
 		held = append(held, f.requests.items()...)
 	}
-	r.host.held -= len(held)
-	r.held = heldRequests{}
+	a.replica.host.held -= len(held)
+	a.held = heldRequests{}
 	slices.SortFunc(held, byTicket)
 	return held
 }
@@ -140,15 +141,16 @@ func (r *replica) takeHeld() (held []pending) {
 func byTicket(a, b pending) int { return cmp.Compare(a.ticket, b.ticket) }
 
 // dispatchHeld gives the flows turns, until none can go on.
-func (r *replica) dispatchHeld() {
-	q := &r.held
-	retryBlocked := r.retryHeld
-	r.retryHeld = false
-	defer r.updateFull()
-	if r.moreStale {
-		r.shedSome()
+func (a *admission) dispatchHeld() {
+	r := a.replica
+	q := &a.held
+	retryBlocked := a.retryHeld
+	a.retryHeld = false
+	defer r.shedder.updateFull()
+	if r.shedder.moreStale {
+		r.shedder.shedSome()
 	}
-	if !r.redirects() && !r.serving() {
+	if !a.redirects() && !r.serving() {
 		return
 	}
 	for retryBlocked && q.blocked.len() > 0 {
@@ -156,35 +158,36 @@ func (r *replica) dispatchHeld() {
 	}
 	for previewed := 0; ; previewed-- {
 		list := &q.ready
-		if q.writers.len() > 0 && (!r.serving() || r.hasWindow()) {
+		if q.writers.len() > 0 && (!r.serving() || r.window.isOpen()) {
 			list = &q.writers
 		}
-		if previewed == 0 && r.running == nil && r.hasTime() {
-			previewed = r.previewHeld(list)
+		if previewed == 0 && r.running == nil && r.share.hasTime() {
+			previewed = a.previewHeld(list)
 		}
-		if list.len() == 0 || !r.giveTurn(list) {
+		if list.len() == 0 || !a.giveTurn(list) {
 			return
 		}
 	}
 }
 
 // giveTurn starts about a Slice of work from the first flow of a list. It reports whether another turn may follow.
-func (r *replica) giveTurn(list *queue[*flow]) (more bool) {
+func (a *admission) giveTurn(list *queue[*flow]) (more bool) {
+	r := a.replica
 	h, f, why := r.host, *list.front(), none
-	began, logged, started := r.used(), r.writes.len(), false
-	for f.requests.len() > 0 && why == none && r.used()-began+time.Duration(r.writes.len()-logged)*r.entryCost < h.tuning.Slice {
+	began, logged, started := r.share.used(), r.inflight.writes.len(), false
+	for f.requests.len() > 0 && why == none && r.share.used()-began+time.Duration(r.inflight.writes.len()-logged)*r.window.entryCost < h.tuning.Slice {
 		p := *f.requests.front()
 		waited := h.waited(&p)
 		p.arrived = max(p.arrived, f.movedAt) // its client has been hearing of earlier requests until then
 		if p.IsOutOfTurn() {
 			h.refuseOutOfTurn(p.Request, true)
 		} else {
-			why = r.dispatch(p)
+			why = a.dispatch(p)
 		}
 		if why == none {
-			r.popHeld(f)
+			a.popHeld(f)
 			f.movedAt, started = h.now, true
-			r.noteMove(waited)
+			r.shedder.noteMove(waited)
 		}
 	}
 	if why == noTurn && !started {
@@ -192,22 +195,23 @@ func (r *replica) giveTurn(list *queue[*flow]) (more bool) {
 	}
 	list.pop()
 	if f.requests.len() == 0 {
-		r.dropFlow(f)
+		a.dropFlow(f)
 		return true
 	}
 	switch why {
 	case notLoaded:
-		r.prepareAhead(f)
+		a.prepareAhead(f)
 	case noReplyMemory:
 		f.movedAt = h.now // its own client keeps it waiting
 	default:
 	}
-	r.held.listFor(why).push(f)
+	a.held.listFor(why).push(f)
 	return true
 }
 
 // prepareAhead starts the loads of the requests behind one that waits for the disk.
-func (r *replica) prepareAhead(f *flow) {
+func (a *admission) prepareAhead(f *flow) {
+	r := a.replica
 	requests := f.requests.items()
 	for f.prepared = max(f.prepared, 1); f.prepared < min(len(requests), prepareAhead); f.prepared++ {
 		if !r.host.Machine.LoadAhead(call.Upcoming{Partition: r.id, Payload: requests[f.prepared].Payload}) {
@@ -217,31 +221,56 @@ func (r *replica) prepareAhead(f *flow) {
 }
 
 // endHeld ends the first requests of each flow, for as long as they are due or follow one that was refused.
-func (r *replica) endHeld(due func(*flow) bool, end func(*call.Request)) {
-	for _, list := range r.held.lists() {
+func (a *admission) endHeld(due func(*flow) bool, end func(*call.Request)) {
+	for _, list := range a.held.lists() {
 		for range list.len() {
 			f := list.pop()
-			r.endFirstOf(f, due, end)
+			a.endFirstOf(f, due, end)
 			if f.requests.len() > 0 {
 				list.push(f)
 			} else {
-				r.dropFlow(f)
+				a.dropFlow(f)
 			}
 		}
 	}
 }
 
-func (r *replica) endFirstOf(f *flow, due func(*flow) bool, end func(*call.Request)) {
+func (a *admission) endFirstOf(f *flow, due func(*flow) bool, end func(*call.Request)) {
+	r := a.replica
 	for f.requests.len() > 0 {
 		switch first := f.requests.front(); {
 		case due(f):
-			end(r.popHeld(f).Request)
+			end(a.popHeld(f).Request)
 		case first.Abandoned.Load():
-			r.host.finish(r.popHeld(f).Request, call.Unavailable)
+			r.host.finish(a.popHeld(f).Request, call.Unavailable)
 		case first.IsOutOfTurn():
-			r.host.refuseOutOfTurn(r.popHeld(f).Request, true)
+			r.host.refuseOutOfTurn(a.popHeld(f).Request, true)
 		default:
 			return
 		}
 	}
+}
+
+// holdAgain holds requests that had started, ahead of those that arrived later.
+func (a *admission) holdAgain(started []pending) {
+	all := slices.Concat(started, a.takeHeld())
+	slices.SortFunc(all, byTicket)
+	for _, p := range all {
+		p.DiscardReply()
+		a.hold(p, noTurn)
+	}
+	a.retryHeld = true
+}
+
+func (a *admission) holdFirst(p pending) {
+	later := a.takeHeld()
+	a.hold(p, noTurn)
+	for _, other := range later {
+		a.hold(other, noTurn)
+	}
+}
+
+func (a *admission) wakeHeld() {
+	a.retryHeld = true
+	a.replica.touch()
 }

@@ -26,16 +26,16 @@ func TestReadWaitsForItsLoadForTheWholeHoldAndNoLonger(t *testing.T) {
 		p := newTestPrimary()
 		machine, read := &loadingMachine{testPrimary: p}, &call.Request{Conn: 1, Payload: []byte("call")}
 		r, h := p.r, p.r.host
-		h.Machine, r.retry = machine, r.wakeHeld
+		h.Machine, r.admission.retry = machine, r.admission.wakeHeld
 		h.startPeriod(tuning.FlushTime)
 		h.Submit(read)
 		p.run(load, func() {})
-		machine.loaded, r.dirty, r.retryHeld = true, false, false
+		machine.loaded, r.dirty, r.admission.retryHeld = true, false, false
 		if machine.ready(); !r.dirty {
 			t.Error("the end of the load gave the replica no turn")
 		}
-		r.dispatchHeld() // with no tick, which would wake it too
-		if ran := r.reads.len() == 1; read.Outcome != want || ran != (want == 0) {
+		r.admission.dispatchHeld() // with no tick, which would wake it too
+		if ran := r.inflight.reads.len() == 1; read.Outcome != want || ran != (want == 0) {
 			t.Errorf("after a load of %v it has the outcome %d, and has run: %t", load, read.Outcome, ran)
 		}
 	}

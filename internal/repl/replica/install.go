@@ -19,7 +19,7 @@ func (h *Host) Offer(id clustermap.PartitionID, epoch clustermap.Epoch, from clu
 	// Entries after the snapshot may have been acknowledged, so they must stay.
 	keepLog := at.Seq >= r.applied && r.history.Holds(at)
 	r.writeLog()
-	r.abandonRequests()
+	r.inflight.abandon()
 	r.busy = true
 	if at.Seq < r.applied {
 		// Going back, the log goes first, or a crash could leave one that starts after the data ends.

@@ -174,7 +174,7 @@ func (r *replica) stepLeader() {
 func (r *replica) tickLeader() bool {
 	l := r.lead
 	r.tickReads()
-	r.tickPace()
+	r.window.tickPace()
 	running, unsettled := false, l.change != nil
 	for _, f := range l.followers {
 		running = f.tick() || running

@@ -27,30 +27,30 @@ func (h *Host) refuseOutOfTurn(request *call.Request, wasHeld bool) {
 
 // followsUnapplied reports whether a request follows one that is still in the log. That one may yet meet a limit,
 // which can't take back the entries behind it. So a chained request, which must not pass any refusal, waits.
-func (r *replica) followsUnapplied(p pending) bool {
-	return slices.ContainsFunc(r.writes.items(), func(earlier pending) bool {
+func (in *inflight) followsUnapplied(p pending) bool {
+	return slices.ContainsFunc(in.writes.items(), func(earlier pending) bool {
 		return earlier.Conn == p.Conn && p.Follows(earlier.Number)
 	})
 }
 
 // releaseChain lets what waits behind a chained request go on, or be refused with it, once that has been applied.
-func (r *replica) releaseChain(request *call.Request) {
+func (in *inflight) releaseChain(request *call.Request) {
 	if command.RefusalIn(request.Reply.Body) == command.Withheld {
 		request.NoteRefusal()
 	}
-	r.retryHeld = true
+	in.replica.admission.retryHeld = true
 }
 
-// expireStarted ends the started requests that arrived by the given time.
-func (r *replica) expireStarted(by time.Duration) {
+// expire ends the started requests that arrived by the given time.
+func (in *inflight) expire(by time.Duration) {
 	var ended []pending
-	for _, q := range [...]*queue[pending]{&r.reads, &r.writes} {
+	for _, q := range [...]*queue[pending]{&in.reads, &in.writes} {
 		for q.len() > 0 && q.front().arrived <= by {
 			ended = append(ended, q.pop())
 		}
 	}
 	if len(ended) > 0 {
-		r.giveUpStarted(ended...)
+		in.giveUp(ended...)
 	}
 }
 
@@ -60,9 +60,10 @@ func (r *replica) expireStarted(by time.Duration) {
 // Tallow's own client keeps time by itself, and cancels a write when that is up. While a backup works, such a write
 // has its full time from when it was logged. While none does, a cancelled one ends at once.
 // It still waits for one that takes data and has committed.
-func (r *replica) expireOverdue(by time.Duration) {
-	if r.writes.len() == 0 || !r.serving() || r.writes.front().arrived > by && r.hasWorkingBackup() {
-		r.expireStarted(by)
+func (in *inflight) expireOverdue(by time.Duration) {
+	r := in.replica
+	if in.writes.len() == 0 || !r.serving() || in.writes.front().arrived > by && r.hasWorkingBackup() {
+		in.expire(by)
 		return
 	}
 	mayCommit := r.hasWorkingBackup()
@@ -76,17 +77,17 @@ func (r *replica) expireOverdue(by time.Duration) {
 		return p.arrived <= by || p.Abandoned.Load()
 	}
 	willDeliver := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && (p.InRuns || !p.Abandoned.Load()) }
-	r.giveUpWhere(willDeliver, isLate)
+	in.giveUpWhere(willDeliver, isLate)
 }
 
 // giveUpWhere gives up the started requests that are late. It spares a write that will deliver what it takes, and the rest of that one's pipeline.
-func (r *replica) giveUpWhere(willDeliver, isLate func(pending) bool) {
+func (in *inflight) giveUpWhere(willDeliver, isLate func(pending) bool) {
 	pipelines := map[uint64]bool{}
-	for _, p := range r.writes.items() {
+	for _, p := range in.writes.items() {
 		pipelines[p.Conn] = pipelines[p.Conn] || willDeliver(p) && !p.InRuns
 	}
 	var ended []pending
-	for _, q := range [...]*queue[pending]{&r.reads, &r.writes} {
+	for _, q := range [...]*queue[pending]{&in.reads, &in.writes} {
 		q.truncate(len(slices.DeleteFunc(q.items(), func(p pending) bool {
 			overdue := isLate(p) && !willDeliver(p) && !pipelines[p.Conn]
 			if overdue {
@@ -96,14 +97,15 @@ func (r *replica) giveUpWhere(willDeliver, isLate func(pending) bool) {
 		})))
 	}
 	if len(ended) > 0 {
-		r.giveUpStarted(ended...)
+		in.giveUp(ended...)
 	}
 }
 
-// giveUpStarted ends requests that have left their queue, and those that were sent behind them.
+// giveUp ends requests that have left their queue, and those that were sent behind them.
 // A read with a write in the log behind it is as much in doubt as that write: sent again, it might see the write.
-func (r *replica) giveUpStarted(ended ...pending) {
-	ended = append(ended, r.takeFollowers(ended)...)
+func (in *inflight) giveUp(ended ...pending) {
+	r := in.replica
+	ended = append(ended, in.takeFollowers(ended)...)
 	slices.SortFunc(ended, byTicket)
 	lastWrite := map[uint64]uint64{} // by connection
 	for _, p := range ended {
@@ -125,12 +127,12 @@ func (r *replica) giveUpStarted(ended ...pending) {
 
 // takeFollowers removes the started requests from the connections of the given ones. A connection of
 // Tallow's own client carries many runs, and that client gives up the rest of a run by itself.
-func (r *replica) takeFollowers(leaders []pending) (followers []pending) {
+func (in *inflight) takeFollowers(leaders []pending) (followers []pending) {
 	conns := map[uint64]bool{}
 	for _, p := range leaders {
 		conns[p.Conn] = p.Refusals != nil && !p.InRuns
 	}
-	for _, q := range [...]*queue[pending]{&r.reads, &r.writes} {
+	for _, q := range [...]*queue[pending]{&in.reads, &in.writes} {
 		kept := q.items()[:0]
 		for _, p := range q.items() {
 			if conns[p.Conn] {

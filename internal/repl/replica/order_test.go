@@ -34,7 +34,7 @@ func TestRequestsBehindAnExpiredOneEndWithIt(t *testing.T) {
 	first := p.submit(turn, 1, 1, false)
 	h.now += time.Second
 	write, last, other := p.submit(turn, 2, 1, true), p.submit(turn, 3, 1, false), p.write(2)
-	p.r.expireStarted(h.now - time.Second)
+	p.r.inflight.expire(h.now - time.Second)
 	got := []call.Outcome{first.Outcome, write.Outcome, last.Outcome, other.Outcome}
 	if want := []call.Outcome{call.Unknown, call.Unknown, call.Unavailable, 0}; !slices.Equal(got, want) {
 		t.Errorf("the outcomes are %v, want %v", got, want)
@@ -47,8 +47,8 @@ func TestLoggedReadThatOutlastsTheWriteBehindItIsInDoubtToo(t *testing.T) {
 	read, write := &call.Request{Conn: 1}, &call.Request{Conn: 1, Write: true}
 	read.Number, write.Number = 1, 2
 	r.running = &runningCall{entry: &call.Entry{}, pending: pending{Request: read}}
-	r.writes.push(pending{Request: write})
-	r.expireStarted(r.host.now)
+	r.inflight.writes.push(pending{Request: write})
+	r.inflight.expire(r.host.now)
 	r.giveUpEntry(r.running)
 	if read.Outcome != call.Unknown || write.Outcome != call.Unknown {
 		t.Errorf("the read ended as %v, and the write behind it as %v", read.Outcome, write.Outcome)

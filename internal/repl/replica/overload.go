@@ -10,12 +10,21 @@ import (
 // This file refuses what an overloaded partition cannot serve soon. A partition is overloaded by its own
 // requests, or with its whole node when the load is spread so thinly that no single queue shows a trend.
 
+// A shedder refuses requests for one replica.
+type shedder struct {
+	replica   *replica
+	pressure  overload.Gauge
+	trailing  int  // requests that waited behind the held ones in their connections, at the last tick
+	full      bool // as Clients.SetFull was last told
+	moreStale bool // the last shedding stopped at its bound
+}
+
 // waited returns how long a request has waited, in this node's buffers too.
 func (h *Host) waited(p *pending) time.Duration { return h.now - p.arrived + p.Waited }
 
 // queueLength counts the held requests, and those that wait behind them in their connections.
-func (r *replica) queueLength() (count int) {
-	for f := range r.held.all {
+func (s *shedder) queueLength() (count int) {
+	for f := range s.replica.admission.held.all {
 		requests := f.requests.items()
 		count += len(requests) + requests[len(requests)-1].Trailing
 	}
@@ -23,27 +32,28 @@ func (r *replica) queueLength() (count int) {
 }
 
 // noteStart counts a request that has been served.
-func (r *replica) noteStart() {
-	r.pressure.Served++
-	r.host.pressure.Served++
+func (s *shedder) noteStart() {
+	s.pressure.Served++
+	s.replica.host.pressure.Served++
 }
 
 // noteMove is told that a held request has left the queue by its turn, and how long it had waited.
-func (r *replica) noteMove(waited time.Duration) {
-	r.pressure.NoteMove(waited)
-	r.host.pressure.NoteMove(waited)
+func (s *shedder) noteMove(waited time.Duration) {
+	s.pressure.NoteMove(waited)
+	s.replica.host.pressure.NoteMove(waited)
 }
 
-func (r *replica) isShedding() bool {
-	return r.pressure.Overloaded(r.host.now) || r.host.pressure.Overloaded(r.host.now)
+func (s *shedder) isShedding() bool {
+	r := s.replica
+	return s.pressure.Overloaded(r.host.now) || r.host.pressure.Overloaded(r.host.now)
 }
 
 // tickOverload judges the node as a whole. A few partitions are not enough, since the others would suffer for them.
 func (h *Host) tickOverload() {
 	var queued, partitions int
 	for _, r := range h.watched {
-		if r.held.len() > 0 && r.serving() && !r.pressure.Overloaded(h.now) {
-			queued += r.queueLength()
+		if r.admission.held.len() > 0 && r.serving() && !r.shedder.pressure.Overloaded(h.now) {
+			queued += r.shedder.queueLength()
 			partitions++
 		}
 	}
@@ -70,58 +80,62 @@ func (h *Host) partitionsWaiting(long time.Duration, backlog int) (count int) {
 }
 
 // shed refuses the requests that have waited too long, if the partition is overloaded.
-func (r *replica) shed() {
-	h, queued := r.host, r.queueLength()
-	r.trailing = queued - r.held.len()
+func (s *shedder) shed() {
+	r := s.replica
+	h, queued := r.host, s.queueLength()
+	s.trailing = queued - r.admission.held.len()
 	if !r.serving() {
 		queued = 0
 	}
-	r.pressure.Tick(h.now, queued, func(senders int, long time.Duration) bool {
+	s.pressure.Tick(h.now, queued, func(senders int, long time.Duration) bool {
 		return h.haveWaited([]*replica{r}, senders, long, 1, queued)
 	})
-	r.shedSome()
-	r.updateFull()
+	s.shedSome()
+	s.updateFull()
 }
 
 // shedSome leaves some to later steps if there are many, as when an overload has just been recognised.
 // Refusing 100,000 at once would hold up the node's other partitions for a fifth of a second.
-func (r *replica) shedSome() {
+func (s *shedder) shedSome() {
+	r := s.replica
 	const mostInStep = 512
 	h, refused := r.host, 0
-	if r.held.len() > 0 && r.serving() && r.isShedding() {
+	if r.admission.held.len() > 0 && r.serving() && s.isShedding() {
 		isStale := func(f *flow) bool { return refused < mostInStep && h.waited(f.requests.front()) > h.tuning.ShedWait }
-		r.endHeld(isStale, func(request *call.Request) {
+		r.admission.endHeld(isStale, func(request *call.Request) {
 			refused++
-			r.refuseStale(request)
+			s.refuseStale(request)
 		})
 	}
-	r.moreStale = refused == mostInStep
-	if r.moreStale {
+	s.moreStale = refused == mostInStep
+	if s.moreStale {
 		r.touch()
 	}
 }
 
-func (r *replica) refuseStale(request *call.Request) {
-	if h := r.host; r.pressure.Overloaded(h.now) {
-		r.pressure.Prolong(h.now)
+func (s *shedder) refuseStale(request *call.Request) {
+	r := s.replica
+	if h := r.host; s.pressure.Overloaded(h.now) {
+		s.pressure.Prolong(h.now)
 	}
 	r.host.finish(request, call.Overloaded)
 }
 
 // updateFull has new requests refused at once, while an overloaded partition holds as many as it can start soon.
-func (r *replica) updateFull() {
-	h, own, queued := r.host, &r.pressure, r.held.len()
+func (s *shedder) updateFull() {
+	r := s.replica
+	h, own, queued := r.host, &s.pressure, r.admission.held.len()
 	full := false
 	switch {
 	case queued == 0 || !r.serving():
-	case own.Overloaded(h.now) && own.IsLong(queued+r.trailing):
+	case own.Overloaded(h.now) && own.IsLong(queued+s.trailing):
 		own.Prolong(h.now)
 		full = true
 	case h.pressure.Overloaded(h.now) && h.pressure.IsLong(h.held) && queued > own.Room():
 		full = true
 	}
-	if full != r.full {
-		r.full = full
+	if full != s.full {
+		s.full = full
 		h.Clients.SetFull(r.id, full)
 	}
 }
@@ -144,10 +158,10 @@ func (h *Host) haveWaited(replicas []*replica, senders int, long time.Duration, 
 		}
 	}
 	for _, r := range replicas {
-		if r.held.len() == 0 || !r.serving() {
+		if r.admission.held.len() == 0 || !r.serving() {
 			continue
 		}
-		for f := range r.held.all {
+		for f := range r.admission.held.all {
 			for _, p := range f.oldest() {
 				if h.waited(&p) <= long {
 					break

@@ -32,9 +32,9 @@ type testPrimary struct {
 func newTestPrimary() *testPrimary {
 	p := &testPrimary{backupRate: 2 * perStep}
 	h := New(Config{Tuning: DefaultTuning(), Ports: Ports{Log: instantLog{}, Machine: p, Clients: p}})
-	p.r = &replica{host: h, since: 1, config: &clustermap.Partition{Epoch: 1, Phase: clustermap.Active}}
-	p.r.pressure.Wait = h.tuning.ShedWait
-	p.r.retry = func() { p.r.retryHeld = true }
+	p.r = newReplica(h, 0, &clustermap.Partition{Epoch: 1, Phase: clustermap.Active})
+	p.r.since = 1
+	p.r.admission.retry = func() { p.r.admission.retryHeld = true }
 	p.backup = &follower{replica: p.r, peer: &peer{}, state: streaming, counts: true}
 	p.r.lead = &leader{followers: []*follower{p.backup}}
 	h.clock.timeless = true
@@ -87,10 +87,10 @@ func (p *testPrimary) run(length time.Duration, arrive func()) {
 		p.backup.applied = min(p.backup.applied+p.backupRate, r.commit)
 		h.startPeriod(h.tuning.FlushTime)
 		r.apply()
-		r.dispatchHeld()
+		r.admission.dispatchHeld()
 		if h.now%(12*stepTime) == 0 {
-			r.tickRequests()
-			r.tickPace()
+			r.admission.tick()
+			r.window.tickPace()
 		}
 	}
 }
@@ -123,14 +123,14 @@ func TestOverloadIsShedAtFullSpeedAndEndsWithTheSurge(t *testing.T) {
 		p.tally()
 		p.run(time.Second, p.open(times*perStep))
 		served, refused := p.tally()
-		if most := times * perStep * int(100*time.Millisecond/stepTime); served < 4900 || refused == 0 || p.r.held.len() > most {
-			t.Errorf("at %d times its capacity it served %d, refused %d and holds %d", times, served, refused, p.r.held.len())
+		if most := times * perStep * int(100*time.Millisecond/stepTime); served < 4900 || refused == 0 || p.r.admission.held.len() > most {
+			t.Errorf("at %d times its capacity it served %d, refused %d and holds %d", times, served, refused, p.r.admission.held.len())
 		}
 		p.run(200*time.Millisecond, p.open(perStep/2))
 		p.tally()
 		p.run(time.Second, p.open(perStep/2))
-		if _, refused := p.tally(); refused > 0 || p.r.held.len() > 0 {
-			t.Errorf("after the surge it refused %d and holds %d", refused, p.r.held.len())
+		if _, refused := p.tally(); refused > 0 || p.r.admission.held.len() > 0 {
+			t.Errorf("after the surge it refused %d and holds %d", refused, p.r.admission.held.len())
 		}
 	}
 }
@@ -220,14 +220,14 @@ func TestReadsWaitForRoomForTheirReplies(t *testing.T) {
 		p.r.host.Submit(&call.Request{Behind: true, Allowance: allowance, Turn: call.Turn{Number: number + 1, Since: number + 1}})
 	}
 	p.run(time.Second, func() {})
-	if shared.Used() != allowance.Limit || p.r.reads.len() != 4 {
-		t.Fatalf("%d reads ran, and %d bytes are charged", p.r.reads.len(), shared.Used())
+	if shared.Used() != allowance.Limit || p.r.inflight.reads.len() != 4 {
+		t.Fatalf("%d reads ran, and %d bytes are charged", p.r.inflight.reads.len(), shared.Used())
 	}
-	p.r.reads.pop().RefundReply()
+	p.r.inflight.reads.pop().RefundReply()
 	allowance.Wake()
-	p.r.dispatchHeld()
-	if shared.Used() != allowance.Limit || p.r.held.len() != 95 {
-		t.Errorf("once a reply has left, %d reads are held and %d bytes charged", p.r.held.len(), shared.Used())
+	p.r.admission.dispatchHeld()
+	if shared.Used() != allowance.Limit || p.r.admission.held.len() != 95 {
+		t.Errorf("once a reply has left, %d reads are held and %d bytes charged", p.r.admission.held.len(), shared.Used())
 	}
 }
 
@@ -238,11 +238,11 @@ func TestAWriteIsLoggedOnlyOnceItsReplyHasRoom(t *testing.T) {
 	for conn := range uint64(4000) {
 		p.r.host.Submit(&call.Request{Write: true, Conn: conn, Allowance: &call.Allowance{Budget: shared, Limit: 4 << 20}})
 	}
-	if p.r.writes.len() != 8 || shared.Used() != 8<<20 {
-		t.Fatalf("%d writes were logged, and %d bytes reserved", p.r.writes.len(), shared.Used())
+	if p.r.inflight.writes.len() != 8 || shared.Used() != 8<<20 {
+		t.Fatalf("%d writes were logged, and %d bytes reserved", p.r.inflight.writes.len(), shared.Used())
 	}
 	p.run(time.Second, func() {})
-	if p.r.pressure.Served <= 8 {
+	if p.r.shedder.pressure.Served <= 8 {
 		t.Error("no more were logged once the first had turned out small")
 	}
 }
@@ -253,8 +253,9 @@ func TestAThinlySpreadOverloadIsShedToo(t *testing.T) {
 	p := newTestPrimary()
 	h := p.r.host
 	for id := range clustermap.PartitionID(partitions - 1) {
-		r := &replica{host: h, id: id + 1, since: 1, config: p.r.config, lead: p.r.lead}
-		r.retry, r.pressure.Wait = func() {}, h.tuning.ShedWait
+		r := newReplica(h, id+1, p.r.config)
+		r.since, r.lead = 1, p.r.lead
+		r.admission.retry, r.shedder.pressure.Wait = func() {}, h.tuning.ShedWait
 		h.replicas = append(h.replicas, r)
 	}
 	random, next := rand.New(rand.NewPCG(1, 1)), 0
@@ -265,13 +266,13 @@ func TestAThinlySpreadOverloadIsShedToo(t *testing.T) {
 		}
 		for served, looked := h.pressure.Served, 0; h.pressure.Served < served+perStep && looked < partitions; looked++ {
 			h.startPeriod(callCost)
-			h.replicas[next%partitions].dispatchHeld()
+			h.replicas[next%partitions].admission.dispatchHeld()
 			next++
 		}
 		if h.now%(12*stepTime) == 0 {
 			h.tickOverload()
 			for _, r := range h.watched {
-				r.shed()
+				r.shedder.shed()
 			}
 		}
 	}
@@ -286,7 +287,7 @@ func TestAWaitBehindALongCommandIsNoOverload(t *testing.T) {
 	p.r.running = &runningCall{}
 	request := p.write(1)
 	p.r.host.now += p.r.host.tuning.Hold
-	p.r.tickRequests()
+	p.r.admission.tick()
 	if request.Outcome != call.Busy {
 		t.Errorf("the request ended with outcome %d", request.Outcome)
 	}
@@ -299,15 +300,15 @@ func TestALargeBacklogIsShedOverManySteps(t *testing.T) {
 		p.write(conn)
 	}
 	p.r.host.now += time.Second
-	p.r.pressure.Prolong(p.r.host.now)
-	p.r.shed()
+	p.r.shedder.pressure.Prolong(p.r.host.now)
+	p.r.shedder.shed()
 	if len(p.ended) == 0 || len(p.ended) > 1000 {
 		t.Errorf("%d requests were refused in one step", len(p.ended))
 	}
-	for steps := 0; p.r.held.len() > 0 && steps < backlog/100; steps++ {
-		p.r.dispatchHeld()
+	for steps := 0; p.r.admission.held.len() > 0 && steps < backlog/100; steps++ {
+		p.r.admission.dispatchHeld()
 	}
-	if left := p.r.held.len(); left > 0 {
+	if left := p.r.admission.held.len(); left > 0 {
 		t.Errorf("%d stale requests wait for the next tick", left)
 	}
 }
@@ -328,15 +329,15 @@ func TestALightLoadOnAStarvedHostIsOnlySlowed(t *testing.T) {
 			}
 		}
 		p.run(2*time.Second, func() {
-			p.r.entryCost = logAhead / 2
+			p.r.window.entryCost = logAhead / 2
 			arrive()
 		})
-		if p.r.held.len() < 500 {
-			t.Fatalf("%s: only %d requests wait", name, p.r.held.len())
+		if p.r.admission.held.len() < 500 {
+			t.Fatalf("%s: only %d requests wait", name, p.r.admission.held.len())
 		}
 		p.run(4*time.Second, arrive)
-		if _, refused := p.tally(); refused > 0 || p.r.held.len() > 0 {
-			t.Errorf("%s: %d were refused, and %d still wait", name, refused, p.r.held.len())
+		if _, refused := p.tally(); refused > 0 || p.r.admission.held.len() > 0 {
+			t.Errorf("%s: %d were refused, and %d still wait", name, refused, p.r.admission.held.len())
 		}
 	}
 }
@@ -346,11 +347,11 @@ func TestRequestsThatWaitInTheirConnectionsCountAsOverload(t *testing.T) {
 	p := newTestPrimary()
 	h := p.r.host
 	p.run(2*time.Second, func() {
-		for p.r.held.len() < 200 {
+		for p.r.admission.held.len() < 200 {
 			h.Submit(&call.Request{Write: true, Conn: h.tickets, Payload: []byte("call"), Waited: h.now / 2, Trailing: int(h.now.Milliseconds())})
 		}
 	})
-	if !p.r.isShedding() {
+	if !p.r.shedder.isShedding() {
 		t.Error("the partition is not overloaded")
 	}
 }

@@ -23,29 +23,38 @@ const (
 	leastLag = 64
 )
 
-// noteEntryCost learns from an entry that has run.
-func (r *replica) noteEntryCost(ran time.Duration) { r.entryCost += (ran - r.entryCost) / costMemory }
+// A window bounds the entries that a primary has logged and not applied.
+type window struct {
+	replica *replica
+	// entryCost is how long the latest entries ran, on average.
+	entryCost time.Duration
+}
 
-// hasWindow reports whether a serving primary may log another request. One that
+// noteEntryCost learns from an entry that has run.
+func (w *window) noteEntryCost(ran time.Duration) { w.entryCost += (ran - w.entryCost) / costMemory }
+
+// isOpen reports whether a serving primary may log another request. One that
 // can't commit yet stays out of the log too.
-func (r *replica) hasWindow() bool {
+func (w *window) isOpen() bool {
+	r := w.replica
 	unapplied := r.end().Seq - r.applied
 	switch {
-	case !r.hasWorkingBackup() || r.outrunsBackups():
+	case !r.hasWorkingBackup() || w.outrunsBackups():
 		return false
 	case unapplied == 0:
 		return true
-	case r.fillsTail() || unapplied >= mostWindow || r.outrunsRestart(unapplied):
+	case w.fillsTail() || unapplied >= mostWindow || w.outrunsRestart(unapplied):
 		return false
 	case unapplied < leastWindow:
 		return true
 	}
-	return time.Duration(unapplied)*r.entryCost < logAhead && time.Duration(unapplied)*r.entryInterval() < logAhead
+	return time.Duration(unapplied)*w.entryCost < logAhead && time.Duration(unapplied)*w.entryInterval() < logAhead
 }
 
 // fillsTail reports whether the partition holds more of the node's memory for entries than is left free. So one with
 // large writes leaves room for the others, and each has a little however full that is, or it would commit one write at a time.
-func (r *replica) fillsTail() bool {
+func (w *window) fillsTail() bool {
+	r := w.replica
 	const leastShares = 4096
 	all := r.host.tuning.TailBytes
 	return r.tailBytes > max(all-r.host.tailBytes, all/leastShares)
@@ -53,11 +62,12 @@ func (r *replica) fillsTail() bool {
 
 // entryInterval returns how often entries have been applied while the oldest write waited, once that is long. On a
 // busy core it is much more than their cost. Waiting for a sync is no sign of that, and the window must cover it.
-func (r *replica) entryInterval() time.Duration {
-	if r.writes.len() == 0 {
+func (w *window) entryInterval() time.Duration {
+	r := w.replica
+	if r.inflight.writes.len() == 0 {
 		return 0
 	}
-	oldest := r.writes.front()
+	oldest := r.inflight.writes.front()
 	waited := r.host.now - oldest.started
 	if oldest.at.Seq > r.commit || waited <= logAhead {
 		return 0
@@ -76,8 +86,8 @@ type backupPace struct {
 	movedAt, step time.Duration
 }
 
-func (r *replica) bestApplied() (applied clustermap.Seq) {
-	for _, f := range r.lead.followers {
+func (w *window) bestApplied() (applied clustermap.Seq) {
+	for _, f := range w.replica.lead.followers {
 		if f.working() {
 			applied = max(applied, f.applied)
 		}
@@ -86,18 +96,19 @@ func (r *replica) bestApplied() (applied clustermap.Seq) {
 }
 
 // lagAllowed is leastLag, or as few entries as take a period to run.
-func (r *replica) lagAllowed() clustermap.Seq {
-	return clustermap.Seq(min(max(lagPeriod/max(r.entryCost, 1), leastWindow), leastLag))
+func (w *window) lagAllowed() clustermap.Seq {
+	return clustermap.Seq(min(max(lagPeriod/max(w.entryCost, 1), leastWindow), leastLag))
 }
 
 // tickPace judges the backups once a period. One that stops applying, as while it loads a board, is not waited
 // for: that would turn its pause into the clients' own. It has stopped once it takes twice as long as it last did.
-func (r *replica) tickPace() {
+func (w *window) tickPace() {
+	r := w.replica
 	pace, now := &r.lead.pace, r.host.now
 	if now-pace.began < lagPeriod {
 		return
 	}
-	applied := r.bestApplied()
+	applied := w.bestApplied()
 	moved := applied > pace.applied
 	if !moved && pace.lagging && now-pace.movedAt < 2*pace.step {
 		return // a long entry lengthens the period
@@ -105,16 +116,17 @@ func (r *replica) tickPace() {
 	if moved {
 		pace.movedAt, pace.step = now, now-pace.movedAt
 	}
-	pace.lagging = moved && (applied+r.lagAllowed() < pace.commit || pace.lagging && applied < pace.commit)
+	pace.lagging = moved && (applied+w.lagAllowed() < pace.commit || pace.lagging && applied < pace.commit)
 	pace.began, pace.commit, pace.end, pace.applied = now, r.commit, r.end().Seq, applied
 }
 
 // outrunsBackups lets a primary whose backups lag log three entries for each four that they apply.
-func (r *replica) outrunsBackups() bool {
+func (w *window) outrunsBackups() bool {
+	r := w.replica
 	pace := &r.lead.pace
 	if !pace.lagging {
 		return false
 	}
-	applied := max(r.bestApplied(), pace.applied)
-	return applied+r.lagAllowed() < r.commit && r.end().Seq-pace.end >= (applied-pace.applied)*3/4
+	applied := max(w.bestApplied(), pace.applied)
+	return applied+w.lagAllowed() < r.commit && r.end().Seq-pace.end >= (applied-pace.applied)*3/4
 }

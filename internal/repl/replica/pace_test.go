@@ -13,17 +13,17 @@ import (
 func paceLongEntries(onPrimary, onBackup, length time.Duration) (lag time.Duration, logged clustermap.Seq) {
 	p := newTestPrimary()
 	r, h := p.r, p.r.host
-	r.entryCost = onPrimary
+	r.window.entryCost = onPrimary
 	var primaryFree, backupFree time.Duration
 	for ; h.now < length; h.now += h.tuning.Tick {
-		if h.now >= primaryFree && r.hasWindow() {
+		if h.now >= primaryFree && r.window.isOpen() {
 			r.history.Extend(clustermap.Position{Epoch: 1, Seq: r.end().Seq + 1})
 			r.commit, r.applied, primaryFree = r.end().Seq, r.end().Seq, h.now+onPrimary
 		}
 		if h.now >= backupFree && p.backup.applied < r.commit {
 			p.backup.applied, backupFree = p.backup.applied+1, h.now+onBackup
 		}
-		r.tickPace()
+		r.window.tickPace()
 	}
 	return time.Duration(r.commit-p.backup.applied) * onBackup, r.commit
 }
@@ -53,7 +53,7 @@ func TestBackupThatStopsIsNotWaitedFor(t *testing.T) {
 func TestLargeWritesLeaveOtherPartitionsRoomInTheLog(t *testing.T) {
 	entriesBeside := func(others, size int) (count int) {
 		r := newTestPrimary().r
-		for r.host.tailBytes = others; r.hasWindow(); count++ {
+		for r.host.tailBytes = others; r.window.isOpen(); count++ {
 			r.appendEntry(&call.Entry{Position: clustermap.Position{Epoch: 1, Seq: r.end().Seq + 1}, Payload: make([]byte, size)})
 		}
 		return count

@@ -9,7 +9,7 @@ func (r *replica) stopAt(c *runningCall) {
 	r.host.stats.Quarantines++
 	r.panickedAt, r.follow.reply = c.entry.Position, true
 	r.giveUpEntry(c)
-	r.abandonRequests()
+	r.inflight.abandon()
 	r.announceCommit()
 	r.watch()
 }

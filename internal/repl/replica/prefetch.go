@@ -57,7 +57,7 @@ func prefetchReplicas(replicas []*replica) {
 		prefetch.Slice(r.history.Ends)
 		if r.lead != nil {
 			prefetch.Value(r.lead)
-			r.reads.prefetch()
+			r.inflight.reads.prefetch()
 		}
 	}
 }
@@ -67,7 +67,7 @@ func prefetchForLogging(replicas []*replica) {
 	prefetchReplicas(replicas)
 	for _, r := range replicas {
 		r.tail.prefetch()
-		r.writes.prefetch()
+		r.inflight.writes.prefetch()
 		for _, f := range r.followers() {
 			prefetch.Value(f)
 		}

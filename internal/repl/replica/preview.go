@@ -11,12 +11,12 @@ const previewCalls = 32
 // PreviewRequests speeds up the Submit of some requests. It returns how many it has taken.
 func (h *Host) PreviewRequests(requests []*call.Request) int {
 	requests = requests[:min(len(requests), previewCalls)]
-	h.previewRequests(requests, func(r *replica, request *call.Request) bool { return r.queueAhead(request) == none })
+	h.previewRequests(requests, func(r *replica, request *call.Request) bool { return r.admission.queueAhead(request) == none })
 	return len(requests)
 }
 
 // previewHeld speeds up the turns of the first few flows in a list. It returns how many it has covered.
-func (r *replica) previewHeld(list *queue[*flow]) (covered int) {
+func (a *admission) previewHeld(list *queue[*flow]) (covered int) {
 	flows := list.items()[:min(list.len(), previewCalls)]
 	for _, f := range flows {
 		prefetch.Value(f)
@@ -31,7 +31,7 @@ func (r *replica) previewHeld(list *queue[*flow]) (covered int) {
 			requests = append(requests, held[i].Request)
 		}
 	}
-	r.host.previewRequests(requests, func(*replica, *call.Request) bool { return true })
+	a.replica.host.previewRequests(requests, func(*replica, *call.Request) bool { return true })
 	return covered
 }
 
@@ -75,7 +75,7 @@ func (h *Host) previewSteps(replicas []*replica) (covered int) {
 		if r.lead != nil {
 			r.advanceCommit()
 		}
-		if (r.lead != nil || r.applyPutOff || r.starved) && !r.waiting && r.running == nil && r.canApply() {
+		if (r.lead != nil || r.applyPutOff || r.share.starved) && !r.waiting && r.running == nil && r.canApply() {
 			r.addUpcoming()
 		}
 	}

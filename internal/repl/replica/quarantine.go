@@ -23,7 +23,7 @@ func (r *replica) quarantine() {
 			f.stop() // no snapshot of this data may spread
 		}
 	}
-	r.abandonRequests()
-	r.retry()
+	r.inflight.abandon()
+	r.admission.retry()
 	r.watch()
 }

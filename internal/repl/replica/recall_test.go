@@ -15,9 +15,9 @@ func TestCancelledPopThatHasCommittedIsAnswered(t *testing.T) {
 	pop.InRuns = true
 	h.Submit(pop)
 	pop.Abandoned.Store(true)
-	logged := r.writes.front()
+	logged := r.inflight.writes.front()
 	logged.arrived, logged.started, r.commit = h.now-2*h.tuning.Hold, h.now-2*h.tuning.Hold, logged.at.Seq
-	r.tickRequests()
+	r.admission.tick()
 	if pop.Outcome != 0 {
 		t.Errorf("it ended with %d before it was applied", pop.Outcome)
 	}
@@ -32,16 +32,16 @@ func TestWriteThatItsClientTimesEndsByWhetherItMayCommit(t *testing.T) {
 	h.Submit(write)
 	write.Abandoned.Store(true)
 
-	r.writes.front().arrived -= 2 * h.tuning.Hold
-	r.tickRequests()
+	r.inflight.writes.front().arrived -= 2 * h.tuning.Hold
+	r.admission.tick()
 	if write.Outcome != 0 {
 		t.Fatalf("a write that was held for long and has just been logged ended with %d", write.Outcome)
 	}
-	r.writes.front().arrived = h.now
+	r.inflight.writes.front().arrived = h.now
 	for _, f := range r.lead.followers {
 		f.peer.silent = true
 	}
-	r.tickRequests()
+	r.admission.tick()
 	if write.Outcome != call.Unknown {
 		t.Errorf("with no backup, a cancelled write has the outcome %d", write.Outcome)
 	}

@@ -28,7 +28,6 @@ type replica struct {
 	nextCallAt clustermap.Position
 	// running is the call that the Machine has begun and not finished, if any.
 	running *runningCall
-	usage   usage
 	stall   stall
 	// applyPutOff says that the last step left committed entries for the next.
 	applyPutOff bool
@@ -50,11 +49,16 @@ type replica struct {
 
 	readiness readiness
 
-	clientQueues
+	// These serve clients. None of them decides what commits.
+	admission admission
+	inflight  inflight
+	shedder   shedder
+	window    window
+	share     timeShare
 
-	dirty, watched, yielded, starved bool
-	wake                             func() // resumes apply
-	resume                           func() // is wakeRunning
+	dirty, watched bool
+	wake           func() // resumes apply
+	resume         func() // is wakeRunning
 }
 
 // Intact reports whether a log and a Machine fit together as they would after any
@@ -73,14 +77,19 @@ func (h *Host) hasData(id clustermap.PartitionID) bool {
 	return logged || h.Machine.Applied(id).Seq > 0 || h.Machine.Condemned(id)
 }
 
-// open makes a replica. At the node's start it picks up whatever the log holds.
-func (h *Host) open(id clustermap.PartitionID, starting bool) *replica {
-	r := &replica{host: h, id: id, config: &clustermap.Partition{}}
-	r.pressure.Wait = h.tuning.ShedWait
+func newReplica(h *Host, id clustermap.PartitionID, config *clustermap.Partition) *replica {
+	r := &replica{host: h, id: id, config: config}
+	r.admission.replica, r.inflight.replica, r.shedder.replica, r.window.replica, r.share.replica = r, r, r, r, r
+	r.shedder.pressure.Wait = h.tuning.ShedWait
 	r.wake = func() { r.waiting = false; r.touch() }
 	r.resume = r.wakeRunning
-	r.retry = r.wakeHeld
+	r.admission.retry = r.admission.wakeHeld
+	return r
+}
 
+// open makes a replica. At the node's start it picks up whatever the log holds.
+func (h *Host) open(id clustermap.PartitionID, starting bool) *replica {
+	r := newReplica(h, id, &clustermap.Partition{})
 	applied := h.Machine.Applied(r.id)
 	r.commit, r.applied, r.damaged = applied.Seq, applied.Seq, h.Machine.Condemned(id)
 	r.history = History{Base: applied}
@@ -121,14 +130,14 @@ func (r *replica) reconfigure() {
 	if config.Leader == h.self {
 		r.leadEpoch()
 	}
-	r.retry()
+	r.admission.retry()
 	r.watch()
 }
 
 // drop deletes the copy: the log first, so that a crash leaves no gap before it.
 func (r *replica) drop() {
 	h := r.host
-	r.abandonRequests()
+	r.inflight.abandon()
 	r.resetLog(clustermap.Position{})
 	r.commit, r.applied, r.damaged, r.busy = 0, 0, false, true
 	r.panickedAt = clustermap.Position{}
@@ -138,14 +147,14 @@ func (r *replica) drop() {
 			if _, assigned := h.clusterMap.Partitions[r.id].Replica(h.self.Node); assigned {
 				r.reconfigure()
 			} else {
-				r.retryHeld = true
-				r.dispatchHeld()
+				r.admission.retryHeld = true
+				r.admission.dispatchHeld()
 				r.busy, h.replicas[r.id] = true, nil
 			}
 			h.updatePeers()
 		})
 	})
-	r.retry()
+	r.admission.retry()
 }
 
 func (r *replica) receive(from *peer, m *message) {
@@ -179,11 +188,6 @@ func (r *replica) touch() {
 	}
 }
 
-func (r *replica) wakeHeld() {
-	r.retryHeld = true
-	r.touch()
-}
-
 // watch schedules ticks until tick finds nothing left to time.
 func (r *replica) watch() {
 	if !r.watched {
@@ -207,8 +211,8 @@ func (r *replica) step() {
 	} else {
 		r.apply()
 	}
-	if r.held.len() > 0 {
-		r.dispatchHeld()
+	if r.admission.held.len() > 0 {
+		r.admission.dispatchHeld()
 	}
 	if r.busy {
 		return
@@ -227,7 +231,7 @@ func (r *replica) step() {
 
 // tick runs the replica's timers, and reports whether any is still running.
 func (r *replica) tick() bool {
-	running := r.tickRequests()
+	running := r.admission.tick()
 	running = r.reviewReadiness() || running
 	switch h := r.host; {
 	case r.busy:
@@ -251,8 +255,8 @@ func (r *replica) sweep() {
 	}
 	r.releaseLog()
 	r.tail.shrink()
-	r.writes.shrink()
-	r.reads.shrink()
+	r.inflight.writes.shrink()
+	r.inflight.reads.shrink()
 	if r.lead == nil {
 		if r.damaged { // its hello may have been lost, and an idle leader would not ask again
 			r.follow.greet = true

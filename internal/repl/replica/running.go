@@ -29,11 +29,11 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	var progress call.Progress
 	var err error
 	if c.entry != nil {
-		progress, err = h.Machine.Apply(r.id, c.entry, c.call, c.reply(), r.slice())
+		progress, err = h.Machine.Apply(r.id, c.entry, c.call, c.reply(), r.share.slice())
 	} else {
-		progress = h.Machine.Read(r.id, c.call, c.now, c.reply(), r.slice())
+		progress = h.Machine.Read(r.id, c.call, c.now, c.reply(), r.share.slice())
 	}
-	c.ran += r.spend()
+	c.ran += r.share.spend()
 	if progress.Unfinished() {
 		r.keep(c, progress)
 		return false
@@ -45,11 +45,11 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	case err != nil:
 		r.failEntry(c)
 	case progress == call.OverGrant:
-		r.restartOverGrant(c)
+		r.admission.restartOverGrant(c)
 	case c.entry != nil:
 		r.endEntry(c)
 	default:
-		r.endRead(c.pending, progress)
+		r.admission.endRead(c.pending, progress)
 	}
 	return true
 }
@@ -73,7 +73,7 @@ func (r *replica) keep(c *runningCall, progress call.Progress) {
 	}
 	r.running.waiting = progress == call.Waiting
 	if !r.running.waiting {
-		r.yield()
+		r.share.yield()
 	}
 }
 
@@ -102,8 +102,8 @@ func (r *replica) resumeRunning() {
 	}
 	ran := c.ran
 	long := ran >= r.host.tuning.Slice
-	if !r.hasTime() || long && period.leftForLong <= 0 {
-		r.yield()
+	if !r.share.hasTime() || long && period.leftForLong <= 0 {
+		r.share.yield()
 		return
 	}
 	c.arrived = r.host.now // a read's wait for its confirmation starts when it ends
@@ -111,7 +111,7 @@ func (r *replica) resumeRunning() {
 	if long {
 		period.leftForLong -= c.ran - ran
 	}
-	r.retryHeld = r.retryHeld || ended
+	r.admission.retryHeld = r.admission.retryHeld || ended
 }
 
 // cancelRunning takes back the unfinished call. A read is held again, ahead of its connection's later requests.
@@ -123,24 +123,16 @@ func (r *replica) cancelRunning() {
 	r.host.Machine.Cancel(r.id)
 	r.running = nil
 	if c.entry == nil {
-		r.holdFirst(c.pending)
+		r.admission.holdFirst(c.pending)
 	} else {
 		r.giveUpEntry(c)
 	}
-	r.retry()
+	r.admission.retry()
 }
 
 // cancelRunningRead is for a read that can no longer be confirmed, or that nobody waits for.
 func (r *replica) cancelRunningRead() {
 	if r.running != nil && r.running.entry == nil {
 		r.cancelRunning()
-	}
-}
-
-func (r *replica) holdFirst(p pending) {
-	later := r.takeHeld()
-	r.hold(p, noTurn)
-	for _, other := range later {
-		r.hold(other, noTurn)
 	}
 }

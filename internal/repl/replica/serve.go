@@ -1,37 +1,22 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// clientQueues are a replica's unanswered requests, each queue in order of arrival.
-// They outlive an epoch: a deposed primary learns from the next one's log what
-// became of its writes, so their clients see a pause and not UNKNOWN.
-type clientQueues struct {
-	// held have not started.
-	held      heldRequests
-	trailing  int // requests that waited behind those in their connections, at the last tick
-	pressure  overload.Gauge
-	full      bool // as Clients.SetFull was last told
-	moreStale bool // the last shedding stopped at its bound
-	// entryCost is how long the latest entries ran, on average.
-	entryCost time.Duration
+// admission decides when each of a replica's requests starts, and holds it until then. Held requests outlive an epoch.
+type admission struct {
+	replica *replica
+	held    heldRequests
 	// recalledIn is the last period in which a write was answered from its stored reply.
 	recalledIn uint64
-	// writes are in the log, and wait to be applied.
-	writes  queue[pending]
-	writers writerIndex
-	// reads have their answer, and wait for proof that it was current (R4).
-	reads queue[pending]
 
-	retryHeld bool   // a held request may have got its data, or room for its reply
+	retryHeld bool   // a held request may have got its data, or memory for its reply
 	retry     func() // sets retryHeld
 }
 
@@ -62,19 +47,19 @@ func (h *Host) Submit(request *call.Request) {
 	}
 	h.tickets++
 	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
-	why := r.queueAhead(request)
+	why := r.admission.queueAhead(request)
 	if why == none {
-		why = r.dispatch(p)
+		why = r.admission.dispatch(p)
 	}
 	if why != none {
-		r.hold(p, why)
-		r.updateFull()
+		r.admission.hold(p, why)
+		r.shedder.updateFull()
 	}
 }
 
 // queueAhead returns what the held requests wait for that a new one must not pass.
-func (r *replica) queueAhead(request *call.Request) obstacle {
-	switch q := &r.held; {
+func (a *admission) queueAhead(request *call.Request) obstacle {
+	switch q := &a.held; {
 	case q.len() == 0:
 		return none
 	case q.ready.len() > 0 || request.Behind && q.flows[request.Conn] != nil:
@@ -86,44 +71,44 @@ func (r *replica) queueAhead(request *call.Request) obstacle {
 }
 
 // dispatch starts, redirects or drops a request, or else says why it must be held.
-func (r *replica) dispatch(p pending) obstacle {
-	h := r.host
+func (a *admission) dispatch(p pending) obstacle {
+	r, h := a.replica, a.replica.host
 	// A read behind its connection's write goes through the log, to keep their order.
-	logged := p.Write || p.Behind && r.mayHaveWrite(p.Conn)
+	logged := p.Write || p.Behind && r.inflight.mayHaveWrite(p.Conn)
 	switch {
 	case p.Abandoned.Load():
 		h.finish(p.Request, call.Unavailable) // its client may already have sent it again
 	case !r.serving():
-		if !r.redirects() {
+		if !a.redirects() {
 			return noTurn
 		}
-		if p.Behind && r.hasStarted() {
+		if p.Behind && r.inflight.any() {
 			return awaitsEarlier
 		}
 		h.redirect(p.Request)
 	case r.running != nil:
 		return noTurn
-	case p.IsChained() && r.followsUnapplied(p):
+	case p.IsChained() && r.inflight.followsUnapplied(p):
 		return awaitsEarlier
-	case logged && !r.hasWindow():
+	case logged && !r.window.isOpen():
 		return noWindow
-	case (!logged || r.recalledIn == h.period.number) && !r.hasTime():
-		r.yield()
+	case (!logged || a.recalledIn == h.period.number) && !r.share.hasTime():
+		r.share.yield()
 		return noTurn
-	case !p.HasReplyMemory(r.retry):
+	case !p.HasReplyMemory(a.retry):
 		return noReplyMemory
-	case !h.Machine.Prepare(r.id, h.callOf(p.Request), r.retry) || r.waitsForTime(p):
+	case !h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p):
 		return notLoaded
 	case p.Call.Level > r.lead.settings.Level:
-		r.refuseTooNew(p)
-	case p.Write && r.awaitsDiskSpace(p):
+		a.refuseTooNew(p)
+	case p.Write && a.awaitsDiskSpace(p):
 		return noDiskSpace
 	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
 		return noMemory
 	case logged:
-		r.startWrite(p)
+		a.startWrite(p)
 	default:
-		r.startRead(p)
+		a.startRead(p)
 	}
 	return none
 }
@@ -143,8 +128,8 @@ func (h *Host) callOf(request *call.Request) *call.Call {
 
 // redirects reports whether clients are better off elsewhere. During a failover
 // they are not, and stock clients would give up within a second.
-func (r *replica) redirects() bool {
-	h := r.host
+func (a *admission) redirects() bool {
+	r, h := a.replica, a.replica.host
 	if r.since == 0 {
 		return true
 	}
@@ -152,26 +137,21 @@ func (r *replica) redirects() bool {
 	return r.config.Phase == clustermap.Active && primary != nil && !primary.suspected
 }
 
-// hasStarted reports whether any request has started and is unanswered.
-func (r *replica) hasStarted() bool { return r.writes.len()+r.reads.len() > 0 || r.runsRequest() }
-
-func (r *replica) runsRequest() bool { return r.running != nil && r.running.Request != nil }
-
 // startWrite logs a request, unless the Machine refuses it or has its reply already.
-func (r *replica) startWrite(p pending) {
-	h := r.host
+func (a *admission) startWrite(p pending) {
+	r, h := a.replica, a.replica.host
 	p.Call.Backups, p.Call.Unapplied = r.followersCapacity(), r.end().Seq-r.applied
 	switch {
 	case !p.Write && !p.Call.Crowded:
-		r.logRequest(p)
+		a.logRequest(p)
 	case p.Write && h.Machine.Recall(r.id, p.Call, h.Now(), &p.Reply):
-		r.chargeRecall()
-		r.endRead(p, call.Finished)
+		a.chargeRecall()
+		a.endRead(p, call.Finished)
 	case h.Machine.Admit(r.id, p.Call, h.Now(), &p.Reply):
 		if p.Call.Grant != nil {
 			r.propose(p.Call.Grant)
 		}
-		r.logRequest(p)
+		a.logRequest(p)
 	default:
 		if p.Declared || holdsBack(p.Request) {
 			p.NoteRefusal()
@@ -187,29 +167,33 @@ func holdsBack(request *call.Request) bool {
 }
 
 // chargeRecall makes retries wait for the replica's time, as reads do. The log's window does not bound them.
-func (r *replica) chargeRecall() {
+func (a *admission) chargeRecall() {
+	r := a.replica
 	const usualTime = 10 * time.Microsecond
-	r.slice().Used = usualTime
-	r.spend()
-	r.recalledIn = r.host.period.number
+	r.share.slice().Used = usualTime
+	r.share.spend()
+	a.recalledIn = r.host.period.number
 }
 
-func (r *replica) logRequest(p pending) {
+func (a *admission) logRequest(p pending) {
+	r := a.replica
 	p.at, p.Logged = r.propose(p.Payload), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
-	r.writes.push(p)
-	r.noteStart()
+	r.inflight.writes.push(p)
+	r.shedder.noteStart()
 }
 
 // startRead runs a read at once and then has it confirmed. One that must wait for a key to expire goes through the log instead.
-func (r *replica) startRead(p pending) {
+func (a *admission) startRead(p pending) {
+	r := a.replica
 	r.run(&runningCall{call: p.Call, pending: p, now: r.host.Now()})
 }
 
-func (r *replica) endRead(p pending, progress call.Progress) {
+func (a *admission) endRead(p pending, progress call.Progress) {
+	r := a.replica
 	if progress == call.NeedsLog {
-		r.logRead(p)
+		a.logRead(p)
 		return
 	}
 	chargeReply(p.Request)
@@ -217,18 +201,18 @@ func (r *replica) endRead(p pending, progress call.Progress) {
 		p.NoteRefusal()
 	}
 	r.awaitConfirmation(p)
-	r.noteStart()
+	r.shedder.noteStart()
 }
 
 // logRead sends a read through the log. One that has paused may find that the replica
 // no longer serves, as when the clock has been set meanwhile, and then starts again.
-func (r *replica) logRead(p pending) {
-	if r.serving() && !r.waitsForTime(p) {
-		r.logRequest(p)
+func (a *admission) logRead(p pending) {
+	if a.replica.serving() && !a.waitsForTime(p) {
+		a.logRequest(p)
 		return
 	}
-	r.holdFirst(p)
-	r.retry()
+	a.holdFirst(p)
+	a.retry()
 }
 
 // chargeReply counts a reply that has just been built. That of a read is dropped at once if there is no room for it.
@@ -238,43 +222,4 @@ func chargeReply(request *call.Request) {
 		request.DiscardReply()
 		request.Reply.Body = resp.AppendError(nil, command.ErrNoMemoryForReply.Error())
 	}
-}
-
-func (r *replica) mayHaveWrite(conn uint64) bool { return r.writers.has(r.writes.items(), conn) }
-
-// awaited reports whether the first of the writes waits for e.
-func (r *replica) awaited(e *call.Entry) bool {
-	return r.writes.len() > 0 && r.writes.front().at == e.Position
-}
-
-// settleEarlierRequests answers or restarts the requests whose fate the commit of e settles.
-func (r *replica) settleEarlierRequests(e *call.Entry) {
-	h := r.host
-	// An entry made after a read ran, and committed, shows that the read was current.
-	for r.reads.len() > 0 && r.reads.front().at.Epoch == e.Epoch && r.reads.front().at.Seq < e.Seq {
-		h.finish(r.reads.pop().Request, call.Done)
-	}
-	if r.writes.len() > 0 && r.writes.front().at.Epoch < e.Epoch || r.reads.len() > 0 && r.reads.front().at.Epoch < e.Epoch {
-		r.restartRequests()
-	}
-}
-
-// restartRequests holds again the requests of an epoch that has ended without
-// them. Epochs never fall along a log, so they can no longer commit.
-func (r *replica) restartRequests() {
-	started := slices.Concat(r.reads.items(), r.writes.items())
-	r.reads.truncate(0)
-	r.writes.truncate(0)
-	r.holdAgain(started)
-}
-
-// holdAgain holds requests that had started, ahead of those that arrived later.
-func (r *replica) holdAgain(started []pending) {
-	all := slices.Concat(started, r.takeHeld())
-	slices.SortFunc(all, byTicket)
-	for _, p := range all {
-		p.DiscardReply()
-		r.hold(p, noTurn)
-	}
-	r.retryHeld = true
 }

@@ -41,7 +41,8 @@ func (r *replica) proposeSettings() {
 }
 
 // refuseTooNew keeps a command out of the log until that has the command's level. Even a read might be logged.
-func (r *replica) refuseTooNew(p pending) {
+func (a *admission) refuseTooNew(p pending) {
+	r := a.replica
 	p.Reply.Body = resp.AppendError(p.Reply.Body, p.Call.TooNewFor(r.lead.settings.Level).Error())
 	if p.Declared {
 		p.NoteRefusal()

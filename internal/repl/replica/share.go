@@ -20,6 +20,14 @@ type period struct {
 	slice       call.Slice // is lent to the Machine
 }
 
+// A timeShare is one replica's part of the core's time.
+type timeShare struct {
+	replica *replica
+	usage   usage
+	// These say that the replica is in the Host's queues of the same names.
+	yielded, starved bool
+}
+
 // usage is how long a replica has run calls in one period.
 type usage struct {
 	period uint64
@@ -32,42 +40,43 @@ func (h *Host) startPeriod(length time.Duration) {
 }
 
 // used returns how much of the present period the replica has had.
-func (r *replica) used() time.Duration {
-	if r.usage.period != r.host.period.number {
+func (t *timeShare) used() time.Duration {
+	if t.usage.period != t.replica.host.period.number {
 		return 0
 	}
-	return r.usage.time
+	return t.usage.time
 }
 
 // hasTime reports whether the replica may run a call in the present period.
-func (r *replica) hasTime() bool { return r.used() < r.host.period.left }
+func (t *timeShare) hasTime() bool { return t.used() < t.replica.host.period.left }
 
 // slice returns the one for the replica's next call. Follow its use with spend.
-func (r *replica) slice() *call.Slice {
-	h := r.host
+func (t *timeShare) slice() *call.Slice {
+	r, h := t.replica, t.replica.host
 	h.period.slice = call.Slice{Time: h.tuning.Slice, Wake: r.resume}
 	return &h.period.slice
 }
 
 // spend charges the replica and the period for the last slice, and returns how long that ran.
-func (r *replica) spend() time.Duration {
-	period := &r.host.period
-	r.usage = usage{period.number, r.used() + period.slice.Used}
+func (t *timeShare) spend() time.Duration {
+	period := &t.replica.host.period
+	t.usage = usage{period.number, t.used() + period.slice.Used}
 	period.left -= period.slice.Used
 	return period.slice.Used
 }
 
 // yield leaves the rest to the next Flush, in which replicas that have had no time go first.
-func (r *replica) yield() {
+func (t *timeShare) yield() {
+	r := t.replica
 	switch {
-	case r.starved:
-	case r.used() == 0 && r.host.period.left <= 0:
-		r.starved = true
+	case t.starved:
+	case t.used() == 0 && r.host.period.left <= 0:
+		t.starved = true
 		r.host.starved.push(r)
-	case r.used() == 0:
+	case t.used() == 0:
 		r.touch()
-	case !r.yielded:
-		r.yielded = true
+	case !t.yielded:
+		t.yielded = true
 		r.host.yielded.push(r)
 	}
 }
@@ -79,7 +88,7 @@ func (h *Host) stepStarved() {
 			previewed = h.previewSteps(h.starved.items())
 		}
 		r := h.starved.pop()
-		r.starved, r.applyPutOff = false, true
+		r.share.starved, r.applyPutOff = false, true
 		r.step()
 	}
 }
@@ -87,7 +96,7 @@ func (h *Host) stepStarved() {
 func (h *Host) requeueYielded() {
 	for h.yielded.len() > 0 {
 		r := h.yielded.pop()
-		r.yielded = false
+		r.share.yielded = false
 		r.touch()
 	}
 }

@@ -25,8 +25,8 @@ func (r *replica) watchForStall() {
 	switch {
 	case !due || r.serving() && r.running == nil && r.applied >= r.end().Seq:
 		*s = stall{}
-	case !s.ongoing || r.serving() && (s.applied != r.applied || s.served != r.pressure.Served):
-		*s = stall{since: r.host.now, ongoing: true, applied: r.applied, served: r.pressure.Served}
+	case !s.ongoing || r.serving() && (s.applied != r.applied || s.served != r.shedder.pressure.Served):
+		*s = stall{since: r.host.now, ongoing: true, applied: r.applied, served: r.shedder.pressure.Served}
 	}
 }
 
@@ -34,7 +34,7 @@ func (r *replica) watchForStall() {
 // call may keep a partition for as long as others can wait for it, and a promotion is quick.
 func (r *replica) stalledFor() time.Duration {
 	lasted, tuning := r.host.now-r.stall.since, &r.host.tuning
-	moved := r.stall.applied != r.applied || r.stall.served != r.pressure.Served
+	moved := r.stall.applied != r.applied || r.stall.served != r.shedder.pressure.Served
 	if !r.stall.ongoing || lasted < tuning.Sweep || r.serving() && (moved || lasted < tuning.Hold-tuning.Sweep) {
 		return 0
 	}

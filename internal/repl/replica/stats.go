@@ -66,7 +66,7 @@ func (h *Host) Status(id clustermap.PartitionID) (Status, bool) {
 		return Status{}, false
 	}
 	status := Status{Partition: id, Leading: r.lead != nil, Serving: r.serving(), Damaged: r.unfit(),
-		End: r.end(), Commit: r.commit, Applied: r.applied, Requests: r.pressure.Served, Shedding: r.serving() && r.isShedding()}
+		End: r.end(), Commit: r.commit, Applied: r.applied, Requests: r.shedder.pressure.Served, Shedding: r.serving() && r.shedder.isShedding()}
 	status.Stalled = r.stalledFor()
 	if r.lead != nil {
 		for _, f := range r.lead.followers {

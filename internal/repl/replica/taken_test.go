@@ -21,7 +21,7 @@ func TestCommittedWriteThatTakesDataWaitsToBeApplied(t *testing.T) {
 	uncommitted := submit(3, true)
 
 	h.now += 2 * h.tuning.Hold
-	r.tickRequests()
+	r.admission.tick()
 	r.apply()
 	if before.Outcome != call.Done || pop.Outcome != call.Done {
 		t.Errorf("the pop ended with %d, and the write before it with %d", pop.Outcome, before.Outcome)

@@ -74,7 +74,6 @@ const (
 	insyncFile     = "repl/replica/insync.go"
 	backupsFile    = "repl/replica/backups.go"
 	replicaFile    = "repl/replica/replica.go"
-	serveFile      = "repl/replica/serve.go"
 	floorFile      = "controlplane/failover/floor.go"
 	foundingFile   = "controlplane/controller/founding.go"
 	dispatchFile   = "controlplane/failover/dispatch.go"
@@ -100,7 +99,7 @@ var (
 
 var breakages = []breakage{
 	{"P1 a replica passes over an entry that panics", []patch{
-		before(panicsFile, "r.host.stats.Quarantines++", "r.host.Machine.Apply(r.id, c.entry, r.host.calls.Open(nil), nil, r.slice()); r.endEntry(c); return"),
+		before(panicsFile, "r.host.stats.Quarantines++", "r.host.Machine.Apply(r.id, c.entry, r.host.calls.Open(nil), nil, r.share.slice()); r.endEntry(c); return"),
 	}},
 	{"the machines that are heard decide the time", []patch{
 		either(keeperFile, "walls, agreed := majorityTime(poll.walls, ", "poll.machines", "len(poll.walls)"),

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// inflight has a replica's requests that have started, each queue in order of arrival, and keeps each connection's order
+// when one of them fails. They outlive an epoch: a deposed primary learns from the next one's log what
+// became of its writes, so their clients see a pause and not UNKNOWN.
+type inflight struct {
+	replica *replica
+	// writes are in the log, and wait to be applied.
+	writes  queue[pending]
+	writers writerIndex
+	// reads have their answer, and wait for proof that it was current (R4).
+	reads queue[pending]
+}
+
+// any reports whether any request has started and is unanswered.
+func (in *inflight) any() bool { return in.writes.len()+in.reads.len() > 0 || in.runsRequest() }
+
+func (in *inflight) runsRequest() bool {
+	return in.replica.running != nil && in.replica.running.Request != nil
+}
+
+func (in *inflight) mayHaveWrite(conn uint64) bool { return in.writers.has(in.writes.items(), conn) }
+
+// awaits reports whether the first of the writes waits for e.
+func (in *inflight) awaits(e *call.Entry) bool {
+	return in.writes.len() > 0 && in.writes.front().at == e.Position
+}
+
+// settleEarlier answers or restarts the requests whose fate the commit of e settles.
+func (in *inflight) settleEarlier(e *call.Entry) {
+	h := in.replica.host
+	// An entry made after a read ran, and committed, shows that the read was current.
+	for in.reads.len() > 0 && in.reads.front().at.Epoch == e.Epoch && in.reads.front().at.Seq < e.Seq {
+		h.finish(in.reads.pop().Request, call.Done)
+	}
+	if in.writes.len() > 0 && in.writes.front().at.Epoch < e.Epoch || in.reads.len() > 0 && in.reads.front().at.Epoch < e.Epoch {
+		in.restart()
+	}
+}
+
+// restart holds again the requests of an epoch that has ended without
+// them. Epochs never fall along a log, so they can no longer commit.
+func (in *inflight) restart() {
+	started := slices.Concat(in.reads.items(), in.writes.items())
+	in.reads.truncate(0)
+	in.writes.truncate(0)
+	in.replica.admission.holdAgain(started)
+}
+
+// abandon gives up on started requests, when the log will not tell their fate.
+func (in *inflight) abandon() {
+	r := in.replica
+	r.cancelRunning()
+	in.expire(r.host.now)
+}
