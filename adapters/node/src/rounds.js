@@ -135,8 +135,10 @@ export class Rounds {
     if (round.length > 1) wire.unshift([["TALLOW", "PIPELINE", String(wire.length)], undefined]);
 
     const failures = this.#failures.get(server) ?? 0;
-    // A command may be slow by nature, so each repeat of a round waits longer.
-    const patience = round.some((request) => request.blocking) ? Infinity : silenceLimit * Math.min(1 + failures, 3);
+    // A command may be slow by nature, so each repeat of a round waits longer, while its callers have time.
+    const timeLeft = Math.min(...round.map(({ deadline }) => deadline)) - performance.now();
+    const longestWait = Math.min(silenceLimit * Math.min(1 + failures, 3), Math.max(timeLeft, silenceLimit));
+    const patience = round.some((request) => request.blocking) ? Infinity : longestWait;
     const replies = await this.servers.exchange(server, wire, patience);
     let at = round.length > 1 ? 1 : 0;
     const results = attempts.map(({ length }) => replies.slice(at, (at += length)));
