@@ -66,3 +66,16 @@ One machine of 32 cores, which other work kept at the load averages given, so th
 
 So a backup takes about twice as long, and the nodes' part of it is no longer than before. The rest is the command's own: it compresses twice, and every key passes through a store.
 Staging only the keys that entries name would save most of that. It was not built, since it is wrong, silently, for any command that reaches a key which it does not name.
+
+Holds were timed on the nodes, over 100 cuts at five a second with the limit kept at 20 ms. The machine's load was 150 to 200, so they are mostly waits for a processor, and say little of a quiet cluster.
+
+| | cuts that failed | hold: median | p99 | longest |
+| --- | --- | --- | --- | --- |
+| The finale, four nodes. The board's node was held once, before its rate was known | 0 | 6.7 ms | 23 ms | 47 ms |
+| The game's load, 24 nodes | 18 | 11 ms | 26 ms | 33 ms |
+| The same, with one node stopped for 30 ms of every 40 | 13 | 11 ms | 24 ms | 61 ms |
+| The finale at 3,000 a second, mostly while one node of four was drained | 34 | | | |
+
+The finale's own p99 was 400 ms without cuts and 190 ms with them, so the effect on clients could not be seen. 200 nodes were not tried.
+
+Under random kills, pauses, wipes, moves and restarts of controllers, two commands took 262 backups side by side. Each was restored, and every traveller's purse and journey was whole.
