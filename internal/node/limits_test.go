@@ -211,12 +211,12 @@ func TestFullReadsSeeOneInstantBesideWritersAndStalledReaders(t *testing.T) {
 		sendRaw(t, plain.Options().Addr, "ZRANGE board 0 -1 WITHSCORES\r\n")
 	}
 
-	var writer errgroup.Group
 	writing, stop := context.WithCancel(t.Context())
 	defer stop()
+	writer, writing := errgroup.WithContext(writing)
 	writer.Go(func() error { return transfer(writing, plain, rand.New(rand.NewPCG(1, 2)), members, nameSize) })
 	// A read counts only if the board has changed since the last.
-	for reads, lastMoved := 0, 0; reads < wantedReads; {
+	for reads, lastMoved := 0, 0; reads < wantedReads && writing.Err() == nil; {
 		board, err := plain.ZRangeWithScores(t.Context(), "board", 0, -1).Result()
 		if err != nil {
 			t.Fatal(err)

@@ -59,6 +59,7 @@ type Core struct {
 	leader *leader // nil unless it leads and has applied all that its predecessors committed
 
 	seats        []seatWatch
+	pauses       pauses
 	announced    Presence
 	nextPresence time.Time
 	refoundUntil time.Time
@@ -80,10 +81,12 @@ func NewCore(config CoreConfig, now time.Time) (*Core, error) {
 // that the disk has failed or holds what this version cannot read, the Core is dead.
 func (c *Core) Advance(now time.Time) error {
 	c.now = now
+	c.pauses.noteRun(now)
 	if c.err == nil {
 		c.err = c.state.Map.Level.CheckSupported()
 	}
 	if c.group != nil && c.err == nil {
+		c.announce() // now, since the work may bring another pause
 		c.group.tick()
 		c.runGroup()
 		c.leaveIfStranded()

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -11,7 +10,6 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 var seeds = flag.Uint64("seeds", 60, "how many seeds TestRandomFaults runs")
@@ -259,18 +257,23 @@ func TestLeaderKnowsWhenEachCertificateExpires(t *testing.T) {
 	}
 }
 
-func TestOpenBugLeaderStepsDownWhileItsOnlyFollowerSyncs(t *testing.T) {
-	w := formed(t, 1, 3)
-	leader := w.leader()
-	leader.after(1).core = nil
-	slow := leader.after(2)
-	core := slow.core
-	slow.core = nil // it says nothing during a sync
-	w.pass(1200 * time.Millisecond)
-	slow.core = core
-	var symptom error
-	if w.leader() != leader {
-		symptom = errors.New("two syncs of 600 ms cost the controllers their leader")
+// The first slow sync comes without warning, and may cost an election.
+func TestSlowDisksDoNotKeepUnseatingTheLeader(t *testing.T) {
+	for _, syncTime := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, allSlow := range []bool{false, true} {
+			w := formed(t, 1, 3)
+			leader := w.leader()
+			if leader.after(2).syncTime = syncTime; allSlow {
+				leader.syncTime, leader.after(1).syncTime = syncTime, syncTime
+			} else {
+				leader.after(1).core = nil
+			}
+			w.pass(20 * syncTime)
+			before := leader.stored.last()
+			w.pass(100 * syncTime)
+			if after := leader.stored.last(); after.Term != before.Term || after.Index < before.Index+20 {
+				t.Errorf("with syncs of %v, on all disks: %t, the log went from %+v to %+v", syncTime, allSlow, before, after)
+			}
+		}
 	}
-	knownbug.Expect(t, "D90", symptom)
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,8 +38,10 @@ func (g *group) tick() {
 		if !now.Before(g.nextBeat) {
 			g.nextBeat = now.Add(beatInterval)
 			g.sawLeader()
+			g.excuseSlowFollowers()
 			g.raft.Tick()
 		}
+	case status.RaftState == raft.StateCandidate && slices.ContainsFunc(g.core.seats, g.mayBePaused): // it may be syncing its vote
 	case !now.Before(g.electionAt):
 		g.postponeElection()
 		_ = g.raft.Campaign() // does nothing for a learner
@@ -53,10 +56,11 @@ func (g *group) sawLeader() {
 }
 
 // postponeElection waits longer after each term that has gone by without a leader, as on slow disks.
+// A controller that is slow itself waits longer still, since it would make no better leader.
 func (g *group) postponeElection() {
 	wasted := max(g.raft.BasicStatus().GetTerm()-g.leaderTerm, 1) - 1
 	timeout := electionTimeout << min(wasted, 3)
-	g.electionAt = g.core.now.Add(timeout + time.Duration(g.core.config.Random.Int64N(int64(timeout/2))))
+	g.electionAt = g.core.now.Add(timeout + g.core.pauses.patience() + time.Duration(g.core.config.Random.Int64N(int64(timeout/2))))
 }
 
 // hurryIfLeader campaigns early. If the leader is alive after all, the pre-vote fails and no harm is done.

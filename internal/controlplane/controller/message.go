@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"time"
+
 	"lanternfall.example/tallow/internal/controlplane/clock"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -31,6 +33,8 @@ type Presence struct {
 	Level clustermap.Level
 	// Hears lists the seats whose messages reach the sender directly.
 	Hears seatSet
+	// Patience is how long the sender may be silent and yet well, since it has lately been slow.
+	Patience time.Duration `cbor:",omitempty"`
 	// CertificateExpires is that of the sender's [CoreConfig].
 	CertificateExpires int64 `cbor:",omitempty"`
 	// Term and Folder describe an outsider's disk.

@@ -45,6 +45,9 @@ type machine struct {
 	mute, deaf  bool
 	failingSave bool
 	copiesKept  int
+	// Each save keeps the core for about syncTime, in which it neither hears nor sends.
+	syncTime  time.Duration
+	busyUntil time.Time
 }
 
 func newWorld(t *testing.T, seed uint64, seats int) *world {
@@ -70,7 +73,13 @@ func (m *machine) start() {
 	core.NodeConnected(m.now, 1)
 }
 
+// clock is the time as the machine's core has spent it.
+func (m *machine) clock() time.Time { return m.now.Add(max(m.busyUntil.Sub(m.now), 0)) }
+
 func (m *machine) Save(w Write) error {
+	if m.syncTime > 0 {
+		m.busyUntil = m.clock().Add(m.syncTime/2 + time.Duration(m.random.Int64N(int64(m.syncTime))))
+	}
 	if w.KeepCopy {
 		m.copiesKept++
 	}
@@ -89,7 +98,7 @@ func (m *machine) ToMember(to Seat, message *Message) {
 		if m.unruly && m.random.IntN(20) == 0 {
 			delay = time.Duration(m.random.Int64N(int64(3 * time.Second)))
 		}
-		m.inFlight = append(m.inFlight, delivery{m.now.Add(delay), to, message})
+		m.inFlight = append(m.inFlight, delivery{m.clock().Add(delay), to, message})
 	}
 }
 
@@ -125,14 +134,14 @@ func (w *world) step() {
 	deliveries := w.inFlight
 	w.inFlight = nil
 	for _, d := range deliveries {
-		if to := w.machines[d.to]; d.at.After(w.now) {
+		if to := w.machines[d.to]; d.at.After(w.now) || to.busyUntil.After(w.now) {
 			w.inFlight = append(w.inFlight, d)
 		} else if to.core != nil && !to.deaf {
 			to.core.FromMember(w.now, d.message)
 		}
 	}
 	for _, m := range w.machines {
-		if m.core == nil {
+		if m.core == nil || m.busyUntil.After(w.now) {
 			continue
 		}
 		if link := m.core.links[0]; !link.registering {
