@@ -30,6 +30,8 @@ While it asks, the cluster has no time, a mode that existed for clocks that disa
 | Notes of earlier epochs measure a step too | A step back that they missed would look like another, and its measure would age keys. They only show a long gap. At first they were ignored, and on a busy disk a test then killed the nodes before the new epoch was noted, and a leap went through |
 | The note beside the log's mark, outside the folder | A new container would lose it, and the last time noted matters most after a reboot |
 
+`tallow dev` accepts a long outage by itself. It first asked too, so on a workstation that had been off for a weekend it said `ready` and then refused every key with an expiry.
+
 No message or log entry changes its meaning. A leader of release 0.2 skips the new field, and decides as it did.
 
 From killing three nodes and three controllers and starting them again to the first `SET ... EX`, on a very busy 32-core machine, in two alternating rounds of seven: release 0.2 took 0.34 and 0.41 s in the median, and at worst 0.70 s. With the notes and the [marks](A6.md) it took 0.31 and 0.26 s, and at worst 0.54 s.

@@ -13,6 +13,8 @@ type initCommand struct {
 	Nodes       int           `required:"" placeholder:"N" help:"How many nodes to wait for."`
 	Partitions  int           `default:"4096" help:"How many partitions to create. This cannot be changed later."`
 	IDRetention time.Duration `default:"10m" name:"id-retention" help:"How long request IDs are remembered, at least."`
+	// A workstation is often switched off for days, so `tallow dev` gives this.
+	AcceptOutage bool `hidden:"" typed:"" help:"Take the clocks' word for a stop of any length."`
 }
 
 func (initCommand) Help() string {
@@ -23,7 +25,8 @@ func (initCommand) Help() string {
 
 func (c initCommand) Run(ctx context.Context) error {
 	return c.Admin.withClient(func(client *admin.Client) error {
-		cluster, err := client.Init(ctx, admin.InitOptions{Nodes: c.Nodes, Partitions: c.Partitions, IDRetention: c.IDRetention}, showProgress)
+		options := admin.InitOptions{Nodes: c.Nodes, Partitions: c.Partitions, IDRetention: c.IDRetention, AcceptOutage: c.AcceptOutage}
+		cluster, err := client.Init(ctx, options, showProgress)
 		if err == nil {
 			fmt.Printf("all %d partitions serve\n", len(cluster.Partitions))
 		}

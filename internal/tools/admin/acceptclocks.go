@@ -50,6 +50,18 @@ func (c *Client) AcceptClocks(ctx context.Context, stoppedFor *time.Duration, sa
 	return nil
 }
 
+// acceptOutage accepts the clocks only if the length of the stop is all that puts them in doubt.
+func (c *Client) acceptOutage(ctx context.Context, say Progress) (*Cluster, error) {
+	cluster, err := c.hearClocks(ctx)
+	if err != nil || cluster.View.Clocks.Doubt != clock.LongOutage {
+		return cluster, err
+	}
+	if err := c.AcceptClocks(ctx, nil, say); err != nil {
+		return nil, err
+	}
+	return c.askBriefly(ctx, controller.AdminRequest{})
+}
+
 // hearClocks gives the machines a moment to be heard, so that the first of them does not speak for all.
 func (c *Client) hearClocks(ctx context.Context) (*Cluster, error) {
 	for began := time.Now(); ; {

@@ -17,6 +17,8 @@ type InitOptions struct {
 	Nodes       int
 	Partitions  int
 	IDRetention time.Duration
+	// AcceptOutage takes the clocks' word for a stop of any length.
+	AcceptOutage bool
 }
 
 func (o InitOptions) check() error {
@@ -52,6 +54,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions, progress Progres
 	cluster, err = c.Await(ctx, progress, func(cluster *Cluster) (string, error) {
 		return cmp.Or(cluster.notServing(cluster.Partitions), cluster.stillLoading(cluster.Partitions...)), nil
 	})
+	if err == nil && options.AcceptOutage {
+		cluster, err = c.acceptOutage(ctx, progress)
+	}
 	if err == nil && cluster.awaitedTime() != "" {
 		progress(cluster.awaitedTime())
 	}

@@ -142,7 +142,7 @@ func (c *cluster) launch(m *member) (err error) {
 // initialize runs `tallow init`, which on an old folder only waits until every partition serves.
 func (c *cluster) initialize(ctx context.Context) error {
 	m := &member{name: "init", logPath: filepath.Join(c.config.Dir, "init.log"), arguments: []string{
-		"init", "--controllers", addresses(c.controllers),
+		"init", "--controllers", addresses(c.controllers), "--accept-outage",
 		"--nodes", strconv.Itoa(c.settings.Nodes), "--partitions", strconv.Itoa(c.settings.Partitions),
 	}}
 	if err := c.launch(m); err != nil {

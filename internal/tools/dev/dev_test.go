@@ -1,8 +1,11 @@
 package dev_test
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"os/exec"
@@ -13,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -94,6 +98,43 @@ func TestDataOutlivesAStopAndAKill(t *testing.T) {
 	port = testcluster.Ports(t, portCount)
 	startDev(t, dir, port)
 	increment(3)
+}
+
+// backdateNote makes a stopped node's note of the time that of an earlier boot, so long ago.
+func backdateNote(path string, by time.Duration) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var note struct{ Epoch, Time int64 }
+	if err := json.Unmarshal(data[:len(data)-crc32.Size], &note); err != nil {
+		return err
+	}
+	data = fmt.Appendf(nil, `{"Epoch":%d,"Time":%d}`, note.Epoch, note.Time-by.Milliseconds())
+	return os.WriteFile(path, binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), 0o600)
+}
+
+func TestStartAfterAWeekendNeedsNoOperator(t *testing.T) {
+	dir, port := t.TempDir(), testcluster.Ports(t, portCount)
+	process := startDev(t, dir, port, "--partitions", "4")
+	var notes []string
+	testcluster.Eventually(t, func() error {
+		if notes, _ = filepath.Glob(filepath.Join(dir, "n*", "time")); len(notes) < dev.DefaultNodes {
+			return fmt.Errorf("the notes of the time are %q", notes)
+		}
+		return nil
+	})
+	process.Stop(testcluster.Patience)
+	for _, note := range notes {
+		if err := backdateNote(note, 72*time.Hour); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	startDev(t, dir, port)
+	client := redis.NewClient(&redis.Options{Addr: address(port), MaxRetries: -1, ReadTimeout: testcluster.Patience})
+	defer client.Close()
+	testcluster.Eventually(t, func() error { return client.Set(t.Context(), "session", "x", time.Hour).Err() })
 }
 
 func TestMistakesAreNamed(t *testing.T) {
