@@ -19,10 +19,11 @@ A mark is never ahead of an intact log, so losing one does no harm, and no resta
 | `/dev/shm` | `/run`, `$XDG_RUNTIME_DIR` | One needs root, and the other ends with the login. Containers have neither, and a read-only one still has `/dev/shm` |
 | A copy in `/var/tmp` every 250 ms, and at a stop | Memory alone | A cloud volume is usually swapped with the machine stopped, and `docker restart` empties `/dev/shm` |
 | | Mapping the copy on disk alone | After each write-back the next store faults into the file system, and may wait for its journal with the core stopped |
-| Named by the folder's path and the disk ID | By the ID alone | A second cluster from copies of all folders would find the first one's marks, and refuse. A copy at another path is judged by [A49](A49.md)'s rule |
+| Named by the folder's path and the disk ID | By the ID alone | A second cluster from copies of all folders would find the first one's marks, and refuse. |
+| The mark at the folder's last path counts too, if it is given the same controllers | Leaving a copy at another path to [A49](A49.md)'s rule | That passes it once the original's process has ended. A tester started two old copies beside their originals' places, and the old value was served under `HEALTHY` |
 | The 1,024 last used are kept | Deleting those whose folder is gone | A folder is gone just while it is being swapped |
 
-The price: putting back all the folders on purpose, at their own paths, now takes `tallow recover --accept-data-loss`. It does lose acknowledged writes, and nothing tells it from the accident.
+The price: putting back all the folders on purpose now takes `tallow recover --accept-data-loss`. It does lose acknowledged writes, and nothing tells it from the accident.
 
 ## What remains
 

@@ -1,19 +1,22 @@
 package node
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // openMark compares the log with its mark outside the folder. It must come before anything is logged, and after all else that changes the disk ID.
 func (n *Node) openMark() (err error) {
-	if n.mark, err = n.config.Marks.Open(n.config.Dir, n.folder.Disk, n.logger); err != nil {
+	if n.mark, err = n.config.Marks.Open(n.saved.process.Path, n.folder.Disk, n.logger); err != nil {
 		return err
 	}
-	durable := uint64(n.log.Durable())
-	if n.mark.Found <= durable {
+	durable, reached := uint64(n.log.Durable()), max(n.mark.Found, n.markAtLastPath())
+	if reached <= durable {
 		n.mark.Store(durable)
 		return nil
 	}
 	n.logger.Warn("the folder lacks writes that it once had, as if put back from an older copy; it counts as empty until it has caught up",
-		"log_mark", durable, "reached", n.mark.Found)
+		"log_mark", durable, "reached", reached)
 	if err := n.mark.Close(); err != nil { // it stays, in case the same copy is put back again
 		return err
 	}
@@ -21,6 +24,16 @@ func (n *Node) openMark() (err error) {
 		return err
 	}
 	return n.openMark()
+}
+
+// markAtLastPath catches an old copy that is started at another path in its original's stead.
+// One that is given other controllers is part of another cluster, and owes nothing to the original's later writes.
+func (n *Node) markAtLastPath() uint64 {
+	sameCluster := slices.ContainsFunc(n.saved.dialed, func(address string) bool { return slices.Contains(n.saved.dialedBefore, address) })
+	if !sameCluster {
+		return 0
+	}
+	return n.config.Marks.LeftAt(n.saved.predecessor.Path, n.folder.Disk)
 }
 
 // disown makes the folder count as an empty one (R7). Its log and store stay, so it can be caught up, and a forced recovery can go on from it.

@@ -26,6 +26,8 @@ type savedMap struct {
 	onDisk *clustermap.Map
 	// process is saved with each map, the first of which precedes any service. predecessor is the one that was found at the start.
 	process, predecessor host.Process
+	// dialed and dialedBefore are their lists of controllers.
+	dialed, dialedBefore []string
 }
 
 // loadMap reads the folder's map. Without a sound one the node can still join, and the other nodes have copies.
@@ -34,7 +36,7 @@ func (n *Node) loadMap() error {
 	if err != nil {
 		return err
 	}
-	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, process: process}
+	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, process: process, dialed: n.config.Controllers}
 	data, err := os.ReadFile(n.folder.path(mapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -46,7 +48,7 @@ func (n *Node) loadMap() error {
 		n.logger.Warn("ignoring a saved map that is damaged or from another cluster", "file", n.folder.path(mapFile))
 		return nil
 	}
-	n.saved.onDisk, n.saved.predecessor = &m.Map, m.SavedBy
+	n.saved.onDisk, n.saved.predecessor, n.saved.dialedBefore = &m.Map, m.SavedBy, m.Dialed
 	return nil
 }
 
@@ -75,7 +77,7 @@ func (s *savedMap) write(m *clustermap.Map) error {
 	if err := s.folder.join(m.Cluster); err != nil {
 		return err
 	}
-	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process})); err != nil {
+	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed})); err != nil {
 		return err
 	}
 	s.onDisk = m

@@ -68,6 +68,8 @@ type SavedMap struct {
 	clustermap.Map
 	// SavedBy is zero if release 0.2 wrote the file, so it never describes an earlier process than the last.
 	SavedBy host.Process `cbor:",omitzero"`
+	// Dialed is the list of controllers that SavedBy was given.
+	Dialed []string `cbor:",omitempty"`
 }
 
 // EncodeMap returns the form in which a node keeps its copy.

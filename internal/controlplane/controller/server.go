@@ -83,11 +83,12 @@ func Serve(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	mark, err := config.Marks.Open(config.Dir, 0, config.Logger)
+	mark, err := config.Marks.Open(site.Path, 0, config.Logger)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, mark.Close()) }()
+	reached := max(mark.Found, config.Marks.LeftAt(stored.Seating.Site.Path, 0))
 
 	s := &server{
 		config: config, addresses: addresses, seat: seat, shown: openShowingNote(config.Dir, config.Logger),
@@ -96,7 +97,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 		nodes:   make(map[LinkID]*peer.Queue), admins: make(map[LinkID]chan<- *AdminReply),
 	}
 	s.core, err = NewCore(CoreConfig{
-		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Reached: mark.Found, Disk: &markedDisk{disk, stored, mark}, Network: s,
+		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Reached: reached, Disk: &markedDisk{disk, stored, mark}, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
 		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Expires(),
 	}, time.Now())

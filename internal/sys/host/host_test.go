@@ -14,6 +14,21 @@ func fileWith(t *testing.T, text string) string {
 	return path
 }
 
+func TestSiteHasOnePathHoweverItIsSpelled(t *testing.T) {
+	pathOf := func(lock string) Path {
+		site, err := Identity{}.Locate(lock)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return site.Path
+	}
+	lock := fileWith(t, "")
+	t.Chdir(filepath.Dir(lock))
+	if path := pathOf(lock); path != pathOf("./id") || path == pathOf(fileWith(t, "")) {
+		t.Error("a folder must have one path, and no other folder's")
+	}
+}
+
 func TestIdentityIsReadFromFiles(t *testing.T) {
 	if got := (Files{fileWith(t, "Boot-1\n"), fileWith(t, " m1\n")}).Read(); got != (Identity{"boot-1", "m1"}) {
 		t.Errorf("read %+v", got)

@@ -38,7 +38,7 @@ func TestFateOfTheLastProcess(t *testing.T) {
 		"power cut, with no hardware ID":        {[]change{reboot, noHardwareID}, Unknown},
 		"container whose root is mounted again": {[]change{container, remount}, Unknown},
 	} {
-		last := Process{Site: Site{Identity{"boot1", "m1"}, File{1, 2, 3}}, PIDSpace: 4, PID: 5}
+		last := Process{Site: Site{Identity: Identity{"boot1", "m1"}, Lock: File{1, 2, 3}}, PIDSpace: 4, PID: 5}
 		next := last
 		for _, change := range test.changes {
 			change(&last, &next)

@@ -56,6 +56,22 @@ func openFile(place, name string) (*file, uint64, error) {
 	return &file{handle: handle, written: value}, value, nil
 }
 
+// readFile returns zero for a mark that can't be read, since one that is lost shows nothing.
+func readFile(place, name string) uint64 {
+	if place == "" {
+		return 0
+	}
+	dir, err := ownDirectory(place)
+	if err != nil {
+		return 0
+	}
+	data, _ := os.ReadFile(filepath.Join(dir, name))
+	if len(data) != fileSize {
+		return 0
+	}
+	return binary.NativeEndian.Uint64(data)
+}
+
 // ownDirectory makes this user's directory in a place that all may write to, and refuses one that another could change.
 func ownDirectory(place string) (string, error) {
 	dir := filepath.Join(place, fmt.Sprint("tallow-marks-", os.Geteuid()))

@@ -8,14 +8,14 @@ package marks
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // copyInterval is how far the mark on disk may lag.
@@ -40,21 +40,22 @@ type Mark struct {
 	copying      sync.WaitGroup
 }
 
-// Open returns the mark of the log with this ID in the folder at dir. A copy at another path has its own, since it may
+func fileName(path host.Path, id uint64) string { return fmt.Sprintf("%016x-%016x", path, id) }
+
+// LeftAt returns how far the log with this ID got at a path where it no longer is, or zero.
+func (p Places) LeftAt(path host.Path, id uint64) uint64 {
+	return max(readFile(p.Memory, fileName(path, id)), readFile(p.Disk, fileName(path, id)))
+}
+
+// Open returns the mark of the log with this ID in the folder at path. A copy at another path has its own, since it may
 // be part of another cluster. A place that can't be used is logged and left out: the folder is no worse for that.
-func (p Places) Open(dir string, id uint64, logger *slog.Logger) (*Mark, error) {
-	path, err := filepath.Abs(dir)
-	if err != nil {
-		return nil, err
-	}
-	digest := sha256.Sum256([]byte(path))
-	name := fmt.Sprintf("%x-%016x", digest[:8], id)
+func (p Places) Open(path host.Path, id uint64, logger *slog.Logger) (_ *Mark, err error) {
 	m := &Mark{value: new(atomic.Uint64)}
 	open := func(place string) *file {
 		if place == "" {
 			return nil
 		}
-		f, found, err := openFile(place, name)
+		f, found, err := openFile(place, fileName(path, id))
 		if err != nil {
 			logger.Warn("cannot keep a mark there, so a folder that is put back from an older copy may go unnoticed", "place", place, "error", err)
 		}

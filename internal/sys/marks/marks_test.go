@@ -7,7 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"lanternfall.example/tallow/internal/sys/host"
 )
+
+const here, elsewhere host.Path = 1, 2
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -16,35 +20,38 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T, places Places, dir string, id uint64) *Mark {
+func open(t *testing.T, places Places, path host.Path, id uint64) *Mark {
 	t.Helper()
-	m, err := places.Open(dir, id, slog.New(slog.DiscardHandler))
+	m, err := places.Open(path, id, slog.New(slog.DiscardHandler))
 	check(t, err)
 	return m
 }
 
-func found(t *testing.T, places Places, dir string, id uint64) uint64 {
+func found(t *testing.T, places Places, path host.Path, id uint64) uint64 {
 	t.Helper()
-	m := open(t, places, dir, id)
+	m := open(t, places, path, id)
 	check(t, m.Close())
 	return m.Found
 }
 
 func TestMarkIsKeptForOneLogAtOnePath(t *testing.T) {
 	places := Places{t.TempDir(), t.TempDir()}
-	m := open(t, places, "/data/n1", 1)
+	m := open(t, places, here, 1)
 	m.Store(7)
-	if got := found(t, Places{Memory: places.Memory}, "/data/n1/", 1); got != 7 {
+	if got := found(t, Places{Memory: places.Memory}, here, 1); got != 7 {
 		t.Errorf("before its process has closed it, the mark is %d", got)
 	}
 	m.Store(8)
 	check(t, m.Close())
-	if got := found(t, places, "/copy/n1", 1) + found(t, places, "/data/n1", 2); got != 0 {
+	if got := found(t, places, elsewhere, 1) + found(t, places, here, 2); got != 0 {
 		t.Errorf("another folder or log has the mark %d", got)
 	}
 	rebooted := Places{t.TempDir(), places.Disk}
+	if got := rebooted.LeftAt(here, 1); got != 8 {
+		t.Errorf("a folder that has moved left the mark %d", got)
+	}
 	for range 2 {
-		if got := found(t, rebooted, "/data/n1", 1); got != 8 {
+		if got := found(t, rebooted, here, 1); got != 8 {
 			t.Errorf("after a reboot the mark is %d", got)
 		}
 	}
@@ -60,17 +67,17 @@ func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
 		"missing": func(dir string) error { return os.RemoveAll(filepath.Dir(dir)) },
 	} {
 		places := Places{t.TempDir(), t.TempDir()}
-		planted := open(t, Places{Memory: places.Memory}, "n1", 1)
+		planted := open(t, Places{Memory: places.Memory}, here, 1)
 		planted.Store(100)
 		check(t, planted.Close())
 		dir, err := ownDirectory(places.Memory)
 		check(t, err)
 		check(t, spoil(dir))
 
-		m := open(t, places, "n1", 1)
+		m := open(t, places, here, 1)
 		m.Store(5)
 		check(t, m.Close())
-		if again := found(t, places, "n1", 1); m.Found != 0 || again != 5 {
+		if again := found(t, places, here, 1); m.Found != 0 || again != 5 {
 			t.Errorf("%s: found %d and then %d; want 0 and 5", name, m.Found, again)
 		}
 	}
@@ -79,7 +86,7 @@ func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
 func TestMarkWithNoPlaceSaysSo(t *testing.T) {
 	missing := filepath.Join(t.TempDir(), "missing")
 	for places, want := range map[Places]bool{{missing, missing}: false, {missing, t.TempDir()}: true} {
-		m := open(t, places, "n1", 1)
+		m := open(t, places, here, 1)
 		if m.Store(1); m.Kept() != want {
 			t.Errorf("in %v, Kept is %v", places, !want)
 		}
@@ -91,7 +98,7 @@ func TestMarksLongestOutOfUseMakeRoom(t *testing.T) {
 	places := Places{Memory: t.TempDir()}
 	dir, err := ownDirectory(places.Memory)
 	check(t, err)
-	m := open(t, places, "recent", 1)
+	m := open(t, places, here, 1)
 	m.Store(7)
 	check(t, m.Close())
 	for i := range mostFiles {
@@ -100,12 +107,12 @@ func TestMarksLongestOutOfUseMakeRoom(t *testing.T) {
 		check(t, os.Chtimes(path, longAgo, longAgo))
 	}
 	for id := range uint64(2 * pruneStep) {
-		found(t, places, "other", id)
+		found(t, places, elsewhere, id)
 		if entries, _ := os.ReadDir(dir); len(entries) > mostFiles {
 			t.Fatalf("%d files are left", len(entries))
 		}
 	}
-	if got := found(t, places, "recent", 1); got != 7 {
+	if got := found(t, places, here, 1); got != 7 {
 		t.Errorf("a recent mark is now %d", got)
 	}
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,13 @@ func (r *rig) saveDiskInPlace(p *process) (rollBack func()) {
 	}
 }
 
+// showAtAnotherPath has a process next find its folder under another name, as when a snapshot is mounted elsewhere.
+func (r *rig) showAtAnotherPath(p *process) {
+	other := filepath.Join(r.t.TempDir(), "mounted")
+	r.must(os.Symlink(p.Dir, other))
+	p.Args = append(p.Args, "--dir", other)
+}
+
 func (r *rig) awaitRecoveryAdvice() {
 	r.t.Helper()
 	r.awaitStatus("naming tallow recover", func(s *admin.Status) bool {
@@ -37,6 +45,10 @@ func TestBothHoldersOfAWriteAreRolledBack(t *testing.T) {
 		"after a stop and a reboot": func(r *rig, p *process) {
 			p.Stop()
 			p.Args = append(p.Args, "--marks-in-memory", r.t.TempDir())
+		},
+		"at another path": func(r *rig, p *process) {
+			p.Kill()
+			r.showAtAnotherPath(p)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,6 +81,15 @@ func TestBothHoldersOfAWriteAreRolledBack(t *testing.T) {
 // No process is left that has seen the later writes.
 func TestEveryFolderIsRolledBack(t *testing.T) {
 	t.Parallel()
+	for name, place := range map[string]func(*rig, *process){"in place": func(*rig, *process) {}, "at other paths": (*rig).showAtAnotherPath} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rollEveryFolderBack(t, place)
+		})
+	}
+}
+
+func rollEveryFolderBack(t *testing.T, place func(*rig, *process)) {
 	r := startRig(t, testcluster.Options{Partitions: 1})
 	r.client = r.newClient()
 	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
@@ -84,6 +105,9 @@ func TestEveryFolderIsRolledBack(t *testing.T) {
 	r.KillAll()
 	for _, rollBack := range rollBacks {
 		rollBack()
+	}
+	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
+		place(r, p)
 	}
 	r.StartAll()
 	r.awaitRecoveryAdvice()
