@@ -43,5 +43,7 @@ The same holds for a copy of a machine's memory, and for a block copy on a machi
 One passing copy is harmless while the other two replicas are the originals, since the failover seals those. If a second node that is cut off is replaced too, even by an empty one, it counts as the one bad disk that R6 allows,
 and nothing seals either. That is outside the [fault model](../docs/guarantees.md#fault-model).
 
+**A second reader** found this sound: every input of `Fate` is the same for such a copy as after a power cut. On real processes, power cuts with and without a hardware ID, and moves and copies after a kill on one machine, needed no operator.
+
 **Tests.** `TestCopiesDoNotAnswerForAPairThatIsCutOff` and `TestOnlyACrashAndAnotherMachineTogetherNeedAnOperator` on real processes, `TestFateOfTheLastProcess`, and `TestFoldersOnOtherHostsAnswerOnlyForProcessesThatHaveEnded`.
 The simulator has `cloneScenarios`, a random fault that clones a pair, and three broken forms of R16.

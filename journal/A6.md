@@ -41,4 +41,6 @@ Telling it from a volume that has been to another machine and back needs a list 
 | Refuse after every restart of two replicas | A power cut would need an operator, who knows no more than the cluster does |
 | Clients carry their highest position | The next reader may be another |
 
+**A second reader** found the argument sound, but the condition too kind: one machine that loses the write and the mark is enough if the write's other holder is empty or known to be old, as the fault model says. Copies at other paths had been overlooked, and are now caught.
+
 **Tests.** `faults.TestBothHoldersOfAWriteAreRolledBack`, `TestEveryFolderIsRolledBack`; the simulator's `markScenarios`, and its fault "old folder beside its mark", which hits any number of disks.

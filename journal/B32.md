@@ -17,4 +17,6 @@ Asking whenever a step back is outstanding would have made every later power cut
 
 **What remains.** In the first and third case, and if the operator was wrong, a partial return during a reboot of all machines ages keys: by under five minutes in the third, and under a day in the others. It is then F4's remainder. So does a restart that comes before any node has noted the step back, which takes one sync.
 
+**A second reader** found this sound: each case is a reboot with clocks under a day ahead, which the fault model states.
+
 **Tests.** `faults.TestClocksReturnPartWayWhileAllNodesAreStopped`, `clock.TestOperatorTellsAReturnFromAnOutage`, `engine.TestMeasuredPartialReturnOfTheClocksAcrossARestartAgesNoKey`.

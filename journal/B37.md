@@ -16,4 +16,6 @@ If their clocks differ, or [what the nodes remember](F4.md) puts them in doubt, 
 **What remains.** Versions still leap if the accepted time is not past the partition's last entry, or if the new primary restarts during the recovery and logs before it is told the time. No version repeats then.
 One could repeat only if the accepted time, in microseconds, were below a lost version. Versions rise by one for each entry from the time of the restore, so the clocks would have to be back at about that time, and yet past the survivor's last entry.
 
+**A second reader** found this sound. On real processes, survivors whose clocks were 400 days ahead were not forced, and once those were set right a key kept its time to live.
+
 **Tests.** `faults.TestForcedRecoveryOfTooFewMachinesKeepsVersionsBelowTheTime`, `engine.TestForcedRecoveryWithNoTimeReusesNoVersion`.

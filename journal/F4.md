@@ -44,4 +44,6 @@ Any lower limit only moves the line. The same holds with no note at all, as in t
 A step forward of up to 30 days that lasts for `--id-retention` is followed, across a restart on the same kernels too. A pause of all virtual machines looks the same, and then the step is right.
 The price is in that case: nodes that restart after such a pause now run behind until it has been waited out or accepted, as running nodes always did.
 
+**A second reader** found this sound, except that with no note there is no limit of a day, which the fault model now says. Nine kinds of restart under wrong clocks, two with the controllers' folders lost, aged no key.
+
 **Tests.** `clock.TestStartIsJudgedByWhatTheNodesRemember`, `faults.TestClocksLeapWhileAllNodesAreStopped`. The simulator fails any stamp that is a year ahead while every node has a note.

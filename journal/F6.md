@@ -39,4 +39,8 @@ Most controllers' disks are put back whole, block for block, on their own hardwa
 With the story above, every running process is in a state that the loss of one primary during that power cut also gives, and that must fail over. The same holds for copies on a file system that keeps no times of birth.
 It is outside the [fault model](../docs/guarantees.md#fault-model).
 
+**A second reader** found that sound, and the table of witnesses short of one change: `tallow recover`, which neither the primary nor a backup need see. They must have been stopped for it, so their failover usually waits for the survivor, who knows.
+It does not if the survivor is empty, or was outside the set. On real processes, with the survivor empty and its new backup down, the old value was served and a new write lost. The fault model now says so.
+Making every replica a witness once those two have both restarted would close it. That was not built: after a doubted start, any node that is down or empty would then hold all its partitions, and not only those that it led.
+
 **Tests.** `TestControllersOnMostlyEmptyFoldersWaitForThePrimary` on real processes. The simulator has `doubtScenarios`, six broken forms of R15, and random faults that restore or empty the controllers' folders at any moment.

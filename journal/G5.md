@@ -12,4 +12,6 @@ since that epoch's leader had (R8). If the folder also holds the process that th
 **What remains.** A node that was refilled within the saved set's own epoch looks half filled, until some node has saved the set that names it. The node does so as soon as it hears of that set.
 A second disk and all the controllers' folders would have to be lost before then, and the partition would wait for `tallow recover`.
 
+**A second reader** found this sound, by reading alone: what remains is a refusal, and loses nothing.
+
 **Tests.** The scenario `refilled_folder_counts_after_a_second_rebuild`, and a broken rule for each direction.
