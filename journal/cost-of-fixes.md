@@ -51,3 +51,14 @@ Release 0.1.0 and 35f819b took turns three times, on a quiet host. Every run was
 | 3 | 1.60 / 7.68 / 10.94 | 0.99 / 3.10 / 9.47 |
 
 Four earlier turns gave a p99 of 8.7 to 12.7 for 0.1.0, and 2.6 to 3.4 for bffc760.
+
+## From release 0.2 to disk grants, marks and shared links
+
+0cd3c24 against b50e1af, four alternating runs each on a quiet 32-core EPYC, with the servers on 8 cores and a board of 5 million. Every answer was right.
+
+| | 0cd3c24 | b50e1af |
+| --- | --- | --- |
+| The finale's score p99 at 30,000 a second, ms | 3.62, 2.86, 2.83, 2.69 | 2.86, 2.45, 2.73, 2.86 |
+| Pipelined score updates, thousands a second | 153, 154, 162, 150 | 158, 166, 160, 162 |
+
+Neither differs by more than the runs do. The generator took 52 to 57 µs of CPU for each of the finale's operations. A world event on 10 cores leaves it 25, so it needs work of its own.
