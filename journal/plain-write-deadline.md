@@ -27,13 +27,16 @@ Time to the last reply, with the fault lasting 6 s, on a machine with a load of 
 
 - Expiring only the first request of a gateway's stream was not enough. A pop behind it is awaited for minutes, and kept it waiting. A failure now expires the whole stream.
 - A pop was awaited while any backup counted as working. On that machine a paused one counted for 2.2 s, so the rule is now that one has been heard within a second.
+- `UNKNOWN` after 1.5 s seemed right for a pop too. A tester paused one primary beside 16 workers: 5 to 12 jobs were lost each time, committed ones among them, where the last release lost none. With both backups paused for 2.5 s, 14 were lost through the gateway and 16 at a node.
+  `UNKNOWN` loses the job for every client, and waiting only for one that hangs up. So a pop that may be in the log keeps its 4 s. At a node the exception is an uncommitted one beside a plain update, which a resend would count twice. The gateway needs none: its check keeps out of the log all that comes during the outage.
+- The gateway expired a stream's writes at their node one by one, so those behind the first `UNKNOWN` could still commit and be answered. It now leaves them in doubt with it.
 - One round for a deep pipeline looked safest. But then one stuck partition has nearly everything on a busy shared connection refused ([B36](B36.md)). The second round stays, at 0.25 s.
 
 **Cost.** An outage of 1.5 to 4 s, a cold board that takes that long to load, or a queue of slow commands now gives plain writes errors.
-A plain pop that is in the log when such an outage begins gets `UNKNOWN` and loses its job ([A42](A42.md)). Before, a patient client got the job, and an impatient one lost it with no error.
+A pop that a node has logged beside a plain update gets `UNKNOWN` in such an outage, and loses its job ([A42](A42.md)).
 
 The CPU time of a `ZINCRBY` under `ONCE` in `BenchmarkNetwork` was 18.7 to 19.1 µs, against 18.2 to 19.3 before, in three alternating runs on that machine.
 
-**What still outlasts a client.** A running command, and a pipeline that keeps moving, as on any Redis server. And a logged pop while a backup is heard, for up to 4 s: it will commit, so `UNKNOWN` would lose its job for certain.
+**What still outlasts a client.** A running command, and a pipeline that keeps moving, as on any Redis server. And a pop that may be in the log, for up to 4 s. A client that resends before then loses the job with no error.
 
-**Tests.** `conn/deadline_test.go`, `server/deadline_test.go`, `replica/expiry_test.go`, `gateway/timeout_test.go`, `TestExpiredWriteGetsItsNodesWord`.
+**Tests.** `conn/deadline_test.go`, `server/deadline_test.go`, `replica/expiry_test.go`, `gateway/timeout_test.go`, `driver/check_test.go`.

@@ -61,6 +61,78 @@ func TestCheckGivesAPopNoMoreTime(t *testing.T) {
 	}
 }
 
+// expireUnheard ends the time of a stream's requests to "k", and has the client wait in vain for its node's word.
+func expireUnheard(c *Client, stream Caller, attempt call) {
+	attempt.node.muted.Store(attempt.socket, true)
+	stream.ExpireTurns(clustermap.SlotOf("k"), 1)
+	c.mu.Lock()
+	defer c.unlock()
+	for _, q := range c.queues {
+		q.expire(now())
+		q.expire(now() + cancelGrace)
+	}
+}
+
+func TestExpiredPopThatMayHaveRunIsDelivered(t *testing.T) {
+	for name, nextAttempt := range map[string]func(*fakeCluster, call) call{
+		"lost node": func(f *fakeCluster, pop call) call { pop.hangUp(); return f.nextAtBackup() },
+		"doubt":     func(_ *fakeCluster, pop call) call { pop.reply("-UNKNOWN"); return pop.node.expect("LPOP k") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeCluster(t)
+			c := f.client(Options{QuietAfter: time.Hour})
+			stream := c.Stream().InTurn(firstTurn())
+			popped := send(t, stream, "LPOP", "k")
+			pop := f.nodes[0].expect("LPOP k")
+			expireUnheard(c, stream, pop)
+			f.nodes[0].muted.Delete(pop.socket)
+			again := nextAttempt(f, pop)
+			again.reply("-TRYAGAIN")
+			again.node.expect("LPOP k").reply("+job")
+			popped.wantReply(t, "+job")
+		})
+	}
+}
+
+func TestExpiredPopEndsIfItIsRefusedOrOutOfTime(t *testing.T) {
+	for want, end := range map[string]func(*Client, call){
+		"CLUSTERDOWN": func(_ *Client, pop call) { pop.reply("-TRYAGAIN") },
+		"UNKNOWN":     func(c *Client, _ call) { age(c, 2*patience) },
+	} {
+		f := newFakeCluster(t)
+		c := f.client(Options{QuietAfter: time.Hour})
+		stream := c.Stream().InTurn(firstTurn())
+		popped := send(t, stream, "LPOP", "k")
+		pop := f.nodes[0].expect("LPOP k")
+		expireUnheard(c, stream, pop)
+		end(c, pop)
+		_ = popped.wantError(t, want)
+		if resends := c.Stats().Resends; resends > 0 {
+			t.Errorf("the pop that ended in %s was sent %d more times", want, resends)
+		}
+	}
+}
+
+// A node leaves in doubt only the write that has expired. Those behind it in the log commit when the outage ends.
+func TestNoWriteSucceedsBehindOneThatExpiredInDoubt(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	stream, turn := c.Stream(), firstTurn()
+	first := send(t, stream.InTurn(turn), "RPUSH", "k", "a")
+	turn.Number++
+	second := send(t, stream.InTurn(turn), "RPUSH", "k", "b")
+	doubted, behind := f.nodes[0].expect("RPUSH k a"), f.nodes[0].expect("RPUSH k b")
+	c.mu.Lock()
+	c.starvedUntil = now() + patience // so that the node is not taken for silent
+	c.unlock()
+	stream.ExpireTurns(clustermap.SlotOf("k"), 1)
+	receive(t, f.cancels)
+	doubted.reply("-UNKNOWN")
+	_ = first.wantError(t, "UNKNOWN")
+	behind.reply(":2")
+	_ = second.wantError(t, "UNKNOWN")
+}
+
 func TestExpiredWriteGetsItsNodesWord(t *testing.T) {
 	for word, want := range map[string]string{"-UNKNOWN": "UNKNOWN", "-TRYAGAIN": "CLUSTERDOWN"} {
 		f := newFakeCluster(t)

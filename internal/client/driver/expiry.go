@@ -62,6 +62,9 @@ func (q *partitionQueue) dropOverdue(now instant) {
 			return
 		case !q.isAwaited(r, now):
 			err := q.timeoutError(r)
+			if r.takesTurns && r.doubtful { // its node still has the writes behind it, and would answer them if they commit
+				q.doomFrom(r, err, true)
+			}
 			q.giveUp(r, err, err)
 		}
 	}
@@ -91,6 +94,8 @@ func (q *partitionQueue) isAwaited(r *request, now instant) bool {
 	switch {
 	case r.inFlight && (q.conn.arriving == r || r.gathering != nil):
 		return true
+	case r.mayHoldOnlyCopy() && now-r.submitted <= q.client.options.Timeout:
+		return true // although it has expired: UNKNOWN would lose the data for every client, and waiting only for one that hangs up
 	case !q.mayOutlastTimeout(r, now):
 		return r.mayBeRepeatedBlindly() && r.inFlight && r.lengthy && !r.sentLate && (r.cancelledAt == 0 || q.awaitsWord(r, now))
 	}

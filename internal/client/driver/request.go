@@ -123,8 +123,15 @@ func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len
 // mayBeRepeatedBlindly reports whether it is a gateway's write whose client has no request ID, or holds up such a write's reply,
 // and has no part of its own reply yet. If that client hears nothing for long, it may send the write again, and both would run.
 func (r *request) mayBeRepeatedBlindly() bool {
-	isPlainWrite := r.ownID || r.write && len(r.id) == 0
-	return (r.takesTurns && isPlainWrite || r.expired) && !r.hasRun
+	return (r.takesTurns && r.isPlainWrite() || r.expired) && !r.hasRun
+}
+
+// isPlainWrite reports whether it is a write to which its caller has given no request ID.
+func (r *request) isPlainWrite() bool { return r.ownID || r.write && len(r.id) == 0 }
+
+// mayHoldOnlyCopy reports whether it may have taken data that this client can still fetch, and its caller can't.
+func (r *request) mayHoldOnlyCopy() bool {
+	return r.taking.Takes && r.isPlainWrite() && (r.inFlight || r.doubtful && r.mayResend())
 }
 
 // holdsWrites reports whether its stream's writes must wait for its reply. A write can be refused for its size

@@ -32,8 +32,8 @@ type Expirer interface {
 
 // A deadline is what a plain connection knows of its client's wait.
 type deadline struct {
-	// hasPlainWrite says that there has been one since the client was last owed nothing.
-	hasPlainWrite bool
+	// hasPlainWrite says that there has been one since the client was last owed nothing, and hasPlainUpdate one that does more than take data.
+	hasPlainWrite, hasPlainUpdate bool
 	// behindSince is when the unread input may have arrived, or zero if the connection has caught up.
 	behindSince time.Duration
 	// movedAt is when a part of the next reply last came, or the client last had output left to read.
@@ -57,13 +57,18 @@ func (c *Conn) sentAt() time.Duration {
 	}
 }
 
-// noteWrite is told whether the command or block being dispatched is a plain write.
-func (c *Conn) noteWrite(isPlain bool) {
-	c.deadline.hasPlainWrite = c.deadline.hasPlainWrite || isPlain
+// noteWrite is told whether the command or block being dispatched is a plain write, and whether it does no more than take data.
+func (c *Conn) noteWrite(isPlain, onlyTakes bool) {
+	d := &c.deadline
+	d.hasPlainWrite, d.hasPlainUpdate = d.hasPlainWrite || isPlain, d.hasPlainUpdate || isPlain && !onlyTakes
 }
 
 // beginPipeline is called when input comes from a client that is owed no reply.
-func (d *deadline) beginPipeline() { d.hasPlainWrite = d.hasPlainWrite && d.behindSince != 0 }
+func (d *deadline) beginPipeline() {
+	if d.behindSince == 0 {
+		d.hasPlainWrite, d.hasPlainUpdate = false, false
+	}
+}
 
 // noteReturn is told of each call that returns. A command that has many parts moves with each.
 func (op *Call) noteReturn() {
@@ -118,6 +123,7 @@ func (c *Conn) expireCalls() {
 		return
 	}
 	for op := c.started.first; op != nil; op = op.nextStarted {
+		op.Impatient.Store(c.deadline.hasPlainUpdate) // a pop that is awaited keeps its whole pipeline waiting
 		overdue := now-op.sentAt >= limit && now-op.startedAt >= limit/6
 		switch {
 		case overdue && op.sentAt < timedOutAt:

@@ -43,7 +43,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
-		c.noteWrite(parsed.Writes() && !op.hasID)
+		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes)
 		if parsed.Spec.Is(command.ReturnsRange) {
 			op.noteFragile(parsed.Changes())
 		}
@@ -75,7 +75,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.handler.RunAcrossSlots(op, parsed):
-		c.noteWrite(parsed.Writes() && parsed.RequestID == nil)
+		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, false)
 	default:
 		c.refuseCommand(op, parsed.Spec, err)
 		c.session.NoteRefusal(parsed.Spec, args)

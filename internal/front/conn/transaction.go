@@ -46,7 +46,7 @@ func (c *Conn) exec(op *Call) {
 		return
 	}
 	op.Takes, op.returnsData, op.hasID = block.Takes(), block.MayOutgrow(), block.HasRequestID()
-	c.noteWrite(block.Writes() && !op.hasID)
+	c.noteWrite(block.Writes() && !op.hasID, op.Takes && !block.Updates())
 	if block.MayBreakOff() {
 		op.noteFragile(block.Writes())
 	}

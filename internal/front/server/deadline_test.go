@@ -88,6 +88,36 @@ func TestRequestsThatAreSafeToResendDoNotExpire(t *testing.T) {
 	f.eventually("the tagged write has ended", func() bool { return f.backend.waiting() == 2 })
 }
 
+func TestPopIsImpatientOnlyIfAResendWouldRepeatAnUpdate(t *testing.T) {
+	for name, test := range map[string]struct {
+		commands  []string
+		impatient bool
+	}{
+		"alone":            {[]string{"SET a 1 GET"}, false},
+		"behind a write":   {[]string{"SET a 1", "SET a 2 GET"}, true},
+		"before a write":   {[]string{"SET a 1 GET", "SET b 1"}, true},
+		"write with an ID": {[]string{"SET a 1 GET", once("SET b 1")}, false},
+		"block that takes": {[]string{"MULTI", "GET a", "DEL a", "EXEC"}, false},
+		"block that adds":  {[]string{"MULTI", "GET a", "SET a 1", "EXEC"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+			f.backend.lead("a", true)
+			defer f.backend.hold("a")()
+			f.dial().send(test.commands...)
+			f.eventually("the first has expired, and the pop is as impatient as it should be", func() (ok bool) {
+				f.backend.OnCore(func() {
+					held := f.backend.queue
+					isRight := func(r *call.Request) bool { return r.Takes && r.Impatient.Load() == test.impatient }
+					ok = len(held) > 0 && held[0].Expiry() == call.Expired && slices.ContainsFunc(held, isRight)
+				})
+				return ok
+			})
+		})
+	}
+}
+
 // The first command may be running, and nothing is gained by refusing those whose replies must wait for it.
 func TestOnlyTheNextReplyExpiresUntilOneHasTimedOut(t *testing.T) {
 	t.Parallel()

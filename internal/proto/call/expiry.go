@@ -1,8 +1,8 @@
 package call
 
 // Expiry says that a request's client can wait no longer, and should be told what is known. An expired request is refused
-// if it is held, and ends as Unknown if it is in the log. It goes on if it is running, and so does one that takes
-// data and is certain to commit, since its reply is the only copy.
+// if it is held, and ends as Unknown if it is in the log. It goes on if it is running, and so does a logged one that takes
+// data, since its reply is the only copy. If that is [Request.Impatient], it goes on only if it is certain to commit.
 type Expiry uint32
 
 // Each is stronger than the one before.

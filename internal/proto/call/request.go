@@ -32,7 +32,9 @@ type Request struct {
 	Abandoned atomic.Bool
 	// Urgent may be set likewise, once long replies can't be sent until this one has been.
 	Urgent atomic.Bool
-	expiry atomic.Uint32
+	// Impatient may be set likewise, if its client would repeat other writes by sending it again.
+	Impatient atomic.Bool
+	expiry    atomic.Uint32
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.

@@ -29,6 +29,7 @@ type Block struct {
 	staging   Staging
 	// hasRange says that a command is marked ReturnsRange, and startsKeyless that the first has no key, and so no request ID.
 	hasRange, startsKeyless bool
+	updates                 bool
 }
 
 // Watch makes the block do nothing, and reply nil, if key has changed since
@@ -65,6 +66,7 @@ func (b *Block) Add(c Command) error {
 	b.count++
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
+	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
 	b.taking.Add(&c)
 	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()
@@ -102,6 +104,9 @@ func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
+
+// Updates reports whether a command of the block may add data, and takes none itself.
+func (b *Block) Updates() bool { return b.updates }
 
 // Staging returns that of the block's commands together.
 func (b *Block) Staging() Staging { return b.staging }

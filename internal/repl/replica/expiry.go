@@ -20,8 +20,8 @@ func (in *inflight) endExpired(inOutage bool) {
 		return
 	}
 	willCommit := !inOutage && r.hearsBackup()
-	willDeliver := func(p pending) bool { return p.Takes && (p.at.Seq <= r.commit || willCommit) }
-	in.giveUpWhere(willDeliver, func(p pending) bool {
+	isAwaited := func(p pending) bool { return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.commit || willCommit) }
+	in.giveUpWhere(isAwaited, func(p pending) bool {
 		justLogged := p.Write && !inOutage && r.host.now-p.started < briefWait
 		return isExpired(p) && !justLogged
 	})

@@ -40,6 +40,8 @@ func TestStartedRequestsEndByTheirExpiry(t *testing.T) {
 		p.submitExpired(&call.Request{Conn: 5}, call.ExpiredInOutage),
 		p.submitExpired(&call.Request{Conn: 6, Write: true}, call.Unexpired),
 	}
+	requests[0].Impatient.Store(true)
+	requests[1].Impatient.Store(true)
 	if p.r.admission.tick(); requests[2].Outcome != 0 {
 		t.Fatal("a write that had just been logged got no time to commit")
 	}
@@ -66,10 +68,18 @@ func TestHeldRequestsEndByTheirExpiry(t *testing.T) {
 	}
 }
 
-func TestExpiredPopIsNotAwaitedWhileNoBackupIsHeard(t *testing.T) {
+func TestExpiredPopIsAwaitedInAnOutageUnlessItIsImpatient(t *testing.T) {
 	p := newTestPrimary()
-	pop := []*call.Request{p.submitExpired(&call.Request{Conn: 1, Write: true, Takes: true}, call.Expired)}
-	p.expectAfterBriefWait(t, pop, 0)
+	pops := []*call.Request{
+		p.submitExpired(&call.Request{Conn: 1, Write: true, Takes: true}, call.Expired),
+		p.submitExpired(&call.Request{Conn: 2, Write: true, Takes: true}, call.Expired),
+	}
+	pops[0].Impatient.Store(true)
+	p.expectAfterBriefWait(t, pops, 0, 0)
 	p.r.host.now += time.Second
-	p.expectAfterBriefWait(t, pop, call.Unknown)
+	p.expectAfterBriefWait(t, pops, call.Unknown, 0)
+	p.backup.peer.silent = true
+	p.expectAfterBriefWait(t, pops, call.Unknown, 0)
+	p.r.host.now += p.r.host.tuning.Hold
+	p.expectAfterBriefWait(t, pops, call.Unknown, call.Unknown)
 }
