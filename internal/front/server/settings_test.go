@@ -53,6 +53,7 @@ func TestSelectInABlockLiftsTheBar(t *testing.T) {
 func TestCommandsOfARefusedMultiDoNotRun(t *testing.T) {
 	_, c := startPlain(t)
 	c.converse("MULTI now", "-ERR wrong number", "SET b 1", "+QUEUED", "EXEC", "-EXECABORT", "GET b", "_")
+	c.converse(once("MULTI"), "-ERR", "SET b 1", "+QUEUED", "EXEC", "-EXECABORT", "GET b", "_")
 }
 
 // Stock clients send these as they connect, and go on without them.
