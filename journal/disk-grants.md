@@ -21,6 +21,8 @@ The primary then knows what the write needs. It logs it again behind a grant of 
 | Changes in memory are checked when the call ends | The limit on a call bounds them, and the need is then exact. A sort would otherwise run again for each raise |
 | A job counts what it writes, and past the grant only counts | The charge is the true size, with no bound to guess for a range of long members |
 | A list is measured only in a partition that ran release 0.1 | Only there can its recorded size be wrong ([D60](D60.md)). Measuring keeps the partition, which a large `COPY` otherwise does not |
+| An edit within a list is charged its share of a rewrite | Replicas differ in which edit rewrites, but none can do so more often. The shares count once they add up to a rewrite, so the usual `LREM` draws nothing |
+| A write pays a full disk's quotas only before its first run | Or a large pop uses them up, is stopped, and is then refused by its own spending |
 | After a stop the log's window starts again from one entry | Or a pipeline of large copies would be logged once for each of them |
 | The headers still suggest a raise | A large copy on a roomy disk then runs once. A wrong guess costs a second run, or a little space for a moment |
 
@@ -42,6 +44,8 @@ A raise was first eight times the need. Ten copies of 500 MB would then have res
 A write that found the space reserved first waited as long as any request. With 24 sorts of 30 MB on disks of 700 MiB, 6 ran and 18 ended in `CLUSTERDOWN`. It now waits for half of that time, and then gets `OOM`.
 That wait was not the whole cause: on the overloaded machine 12 still timed out, and 18 with release 0.2.
 
+Rewrites of lists were first left out of the meter, and the primary checked the largest. But the disk keeps each until the call ends: a block of 60 `LREM` on a list of 30 MB filled three disks of 600 MiB, and its partition waited for space that could not come. Release 0.2 does that too.
+
 ## Results
 
 One run each, on three nodes with a tmpfs each and 256 partitions, on a machine with five to eight times more work than cores. The times are rough.
@@ -60,8 +64,8 @@ The end of a small disk fills more slowly, since a draw counts three times until
 ## Not covered
 
 - Primaries learn of each other's draws only as they apply them, or from the next report of free space. Jobs that several start at the same moment can together need more than a disk has, and then wait as in [D54](D54.md). That was so before.
-- Whether `LINSERT` or `LREM` rewrites a long list differs between replicas, so the meter can't count it. The primary checks the list's size before it logs the write, if the header is in memory. A script needs that check for the keys that it declares.
-- Below level 4 only the headers of a call's first keys decide, so D80's and D91's old ways to fill a disk are open during an upgrade.
+- A few `LINSERT` or `LREM` may rewrite a long list, which the meter does not count. The primary checks the list's size before it logs the write, if the header is in memory. A script needs that check for the keys that it declares.
+- Below level 4 only the headers of a call's first keys decide, so D80's and D91's old ways to fill a disk are open during an upgrade. A rename and 60 chained copies of 30 MB, which 0.2 refuses, filled three disks of 600 MiB.
 
 ## Tests
 

@@ -12,11 +12,21 @@ type diskMeter struct {
 	buffered, streamed int64
 	// carried is the part of buffered that is free, since the call's entry is as large.
 	carried int64
+	// rewritten is the most that the call's edits within lists have jobs write, on average. Edits that cannot add up to
+	// a rewrite of the longest of those lists are left to the primary, which admits them only if that fits.
+	rewritten, longestList int64
+
 	limited bool
 	limit   int64
 }
 
-func (d *diskMeter) charge() int64 { return bufferedWeight*max(d.buffered-d.carried, 0) + d.streamed }
+func (d *diskMeter) charge() int64 {
+	charge := bufferedWeight*max(d.buffered-d.carried, 0) + d.streamed
+	if d.rewritten >= d.longestList {
+		charge += d.rewritten
+	}
+	return charge
+}
 
 func (d *diskMeter) allows(streamed int64) bool { return !d.limited || d.charge()+streamed <= d.limit }
 
@@ -49,6 +59,26 @@ func (k *Key) chargeStreamed(result Size) {
 	if !disk.allows(0) {
 		panic(Refusal{DiskLimit, disk.limit})
 	}
+}
+
+// chargeDiskForEdit precedes the insertion or removal of some elements within a range of a list, and may refuse
+// the call. Replicas differ in which edit rewrites a list, so each is charged its share of that. See list_rewrite.go.
+func (k *Key) chargeDiskForEdit(elements, start, stop int) {
+	size := k.Size()
+	if k.mayHaveWrongSize() {
+		size.Bytes = 0
+	}
+	atAnEnd := min(stop, k.count-start) <= max(elements, nearEnd)
+	if atAnEnd || size.DiskBytes() <= packedCost {
+		return
+	}
+	if elements > mostRemovedInPlace {
+		elements = editsPerRewrite
+	}
+	disk := &k.tx.meter.disk
+	disk.rewritten += size.DiskBytes() * int64(elements) / editsPerRewrite
+	disk.longestList = max(disk.longestList, size.DiskBytes())
+	k.chargeStreamed(Size{})
 }
 
 // chargeName counts the name of a key that the call creates.

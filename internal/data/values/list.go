@@ -75,6 +75,7 @@ func (l List) Put(index int, element []byte) {
 // Insert adds an element before an index, or at the tail if the index is Len.
 func (l List) Insert(index int, element []byte) {
 	l.key.chargeWrite(len(element))
+	l.key.chargeDiskForEdit(1, index, index)
 	if start := l.key.standIn(element); start != nil {
 		l.encoding().insert(index, start)
 		l.encoding().put(index, element)
@@ -184,6 +185,7 @@ func (l List) Remove(element []byte, from End, limit int) int {
 		if from == Tail {
 			l.key.tx.Compute(len(matches)/256, func() { slices.Reverse(matches) })
 		}
+		l.key.chargeDiskForEdit(len(matches), matches[0], matches[len(matches)-1]+1)
 		l.encoding().removeAt(matches, len(matches)*len(element))
 	}
 	return len(matches)

@@ -8,8 +8,15 @@ import (
 )
 
 // A change in the middle of a list may move many elements. How many depends on the list's exceptions,
-// in which replicas differ, so the meter cannot refuse it. A Tx therefore moves only a few in memory,
-// and beyond that has a job write the whole list anew.
+// in which replicas differ, so the meter cannot count them. A Tx therefore moves only a few in memory,
+// and beyond that has a job write the whole list anew. The disk keeps each such copy until the call ends.
+
+const (
+	// A removal of more than mostRemovedInPlace elements always moves those beside them.
+	mostRemovedInPlace = mostExceptions / 4
+	// A list that has been written anew takes editsPerRewrite other insertions or removals at least, before any moves it again.
+	editsPerRewrite = 32
+)
 
 // A listEdit inserts one element, or removes some, or changes nothing.
 type listEdit struct {

@@ -256,7 +256,7 @@ func (l spreadList) removeRecords(gaps []int) {
 	if distance <= nearEnd && l.moveInMemory(end, distance, edit) {
 		return
 	}
-	if len(gaps) <= mostExceptions/4 {
+	if len(gaps) <= mostRemovedInPlace {
 		l.makeRoom(len(gaps))
 		l.deletePlaces(l.vacate(gaps))
 		l.count -= len(gaps)

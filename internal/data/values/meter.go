@@ -64,7 +64,8 @@ func (tx *Tx) EnforceLimits() { tx.meter.limits = tx.records.Settings }
 
 // Charged returns the meter's reading, which is the same on every replica.
 func (tx *Tx) Charged() int64 {
-	return tx.meter.used + tx.meter.openedBytes + tx.meter.visits + tx.meter.disk.buffered + tx.meter.disk.streamed
+	m := &tx.meter
+	return m.used + m.openedBytes + m.visits + m.disk.buffered + m.disk.streamed + m.disk.rewritten
 }
 
 // Charge counts memory that the call is about to hold, and may pause or refuse it.

@@ -78,12 +78,14 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
-	rewritten := e.rewriteOf(c, p)
-	if rewritten.tooLarge || rewritten.overQuota {
-		return errRewriteQuota
-	}
-	if !e.takeQuota(c, p) {
-		return errIDQuota
+	var rewritten rewrite
+	if c.Stops == 0 { // or it has paid its quotas already, and may have used them up
+		if rewritten = e.rewriteOf(c, p); rewritten.tooLarge || rewritten.overQuota {
+			return errRewriteQuota
+		}
+		if !e.takeQuota(c, p) {
+			return errIDQuota
+		}
 	}
 	if c.Crowded || e.crowdsBackup(c, p) {
 		return errCrowded

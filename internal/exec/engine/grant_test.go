@@ -365,3 +365,31 @@ func TestRewriteOfALongListNeedsSpaceForAllOfIt(t *testing.T) {
 		t.Error("it is not taken for its size")
 	}
 }
+
+// The disk keeps every rewrite of a list until the call ends.
+func TestRewritesOfListsInOneCallNeedSpaceTogether(t *testing.T) {
+	const elements, size, marks = 4000, 2_000_000, 100
+	for line, rewrites := range map[string]float64{
+		lines("LREM {t}l 0 mark#", 10):                                            10,
+		"RENAME {t}l {t}m; LREM {t}m 0 mark0":                                     1,
+		"RENAME {t}l {t}m0;" + lines("LREM {t}m# 0 mark#; RENAME {t}m# {t}m@", 5): 5,
+		strings.Repeat("LINSERT {t}l AFTER mark99 x;", 320):                       10,
+		strings.Repeat(lines("LREM {t}l 2 mark#", marks), 2):                      12.5,
+		strings.Repeat("LINSERT {t}l AFTER mark0 x; LREM {t}l 1 x;", 320):         1, // next to an end, so only its admission counts
+	} {
+		n := newNode(t, engine.Options{Packing: streamingPacking})
+		n.fill("RPUSH", "{t}l", elements/2, func(i int) []string { return words(fmt.Sprint("mark", i%marks), strings.Repeat("x", 2*size/elements)) })
+		if inLess, inMore := n.runs(line, space(int64(size*rewrites*0.9))), n.runs(line, space(int64(size*rewrites*1.1))); inLess || !inMore {
+			t.Errorf("%.50s runs with too little space: %t, and with enough: %t", line, inLess, inMore)
+		}
+	}
+}
+
+func TestPopThatExceedsTheGrantPaysTheQuotaOfAFullDiskOnce(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.fill("ZADD", "{t}z", 5000, func(i int) []string { return words(fmt.Sprint(i), fmt.Sprintf("%01000d", i)) })
+	reply := n.pipeline(call.Capacity{Growth: -64 << 20, Spare: 14 << 20}, once("id", "ZPOPMIN {t}z 2000"))[0]
+	if stops := n.engine.Stats().GrantsExceeded; strings.HasPrefix(reply, "-") || stops != 1 {
+		t.Errorf("got %.100s, after %d stops", reply, stops)
+	}
+}

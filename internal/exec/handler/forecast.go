@@ -15,7 +15,7 @@ type Forecast struct {
 	// Written is about what it will store, with a job or without.
 	Written values.Size
 	// Rewritten is the list that a job writes anew for a few such commands in a hundred.
-	// Replicas differ in which, so the meter cannot count it.
+	// Replicas differ in which, so the meter counts only calls that must add up to one.
 	Rewritten values.Size
 }
 
