@@ -79,3 +79,8 @@ Holds were timed on the nodes, over 100 cuts at five a second with the limit kep
 The finale's own p99 was 400 ms without cuts and 190 ms with them, so the effect on clients could not be seen. 200 nodes were not tried.
 
 Under random kills, pauses, wipes, moves and restarts of controllers, two commands took 262 backups side by side. Each was restored, and every traveller's purse and journey was whole.
+
+## A replay that reloaded its boards
+
+A replay's store was sized by the sorted sets in the base. An independent test copied a board of 400,000 three times after the base was taken, and then sent 4,000 updates to the four in turn.
+Each update evicted one board and loaded another, and the replay had not ended after 160 s. With the copies made before the backup it took 2.4 s. Now the large sets in use may always take the share that they had on the nodes.

@@ -45,7 +45,7 @@ type disk struct {
 }
 
 func openDisk(options Options) (*disk, error) {
-	d := &disk{options: options, budget: divide(options.Memory), positions: positions{}, pacer: pacer{wrote: make(chan struct{}, 1)}}
+	d := &disk{options: options, budget: options.budget(), positions: positions{}, pacer: pacer{wrote: make(chan struct{}, 1)}}
 	d.space = d.newSpaceBudget()
 	files, dir := options.FS, options.Dir
 	format, err := inspectDirectory(files, dir)

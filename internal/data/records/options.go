@@ -24,6 +24,8 @@ type Options struct {
 	// Memory bounds the caches, the unwritten changes, the request-ID index and
 	// Pebble's memtables together. It defaults to 256 MiB.
 	Memory int64
+	// SortedSetsLike, if above Memory, lets the large sorted sets in use take what they would in a store of that much.
+	SortedSetsLike int64
 	// OpenFiles bounds the files that the store keeps open. It defaults to 8,192.
 	OpenFiles int
 	// DiskReserve is free space that is kept beyond what flushes and compactions will need.
@@ -79,6 +81,13 @@ type budget struct {
 	backlog    int64 // cut layers beyond which the store is congested
 	requestIDs int64
 	cache      int64 // records and large sorted sets
+	setsCache  int64 // the cache by which the sorted sets' share is sized
+}
+
+func (o *Options) budget() budget {
+	b := divide(o.Memory)
+	b.setsCache = divide(max(o.Memory, o.SortedSetsLike)).cache
+	return b
 }
 
 func divide(memory int64) budget {
@@ -95,7 +104,7 @@ func divide(memory int64) budget {
 }
 
 // sortedSets is the most of the cache that large sorted sets keep when records want memory too.
-func (b *budget) sortedSets() int64 { return b.cache - b.cache/4 }
+func (b *budget) sortedSets() int64 { return b.setsCache - b.setsCache/4 }
 
 // leastRecords is the memory that records always have, so that a load is not evicted before its use.
 func (b *budget) leastRecords() int64 { return b.cache / 16 }

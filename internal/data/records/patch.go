@@ -84,7 +84,7 @@ type patch struct {
 
 func openPatch(options Options, source *storefiles.Inspection) (*patch, error) {
 	p := &patch{source: source.DB, disk: &disk{
-		options: options, budget: divide(options.Memory), inventory: storefiles.NewInventory(options.FS, options.Dir),
+		options: options, budget: options.budget(), inventory: storefiles.NewInventory(options.FS, options.Dir),
 	}}
 	p.space = p.newSpaceBudget()
 	err := errors.Join(options.FS.RemoveAll(options.Dir), draftFormat(options.FS, options.Dir))

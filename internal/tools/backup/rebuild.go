@@ -73,7 +73,9 @@ func (r *rebuilder) withStore(memory int64, work func(*replay.Store) error) erro
 	if err != nil {
 		return err
 	}
-	store, err := replay.Open(replay.Options{Dir: dir, Memory: memory, IDRetention: r.cluster.currentMap().IDRetention})
+	store, err := replay.Open(replay.Options{
+		Dir: dir, Memory: memory, NodeMemory: r.manifest.NodeMemory, IDRetention: r.cluster.currentMap().IDRetention,
+	})
 	if err != nil {
 		return err
 	}

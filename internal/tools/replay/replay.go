@@ -33,6 +33,9 @@ type Options struct {
 	Dir string
 	// Memory bounds the caches. A sorted set that entries touch is held whole, whether it fits or not.
 	Memory int64
+	// NodeMemory is that of the partition's nodes. Large sorted sets in use may take as much as they did there,
+	// beyond Memory, or entries that write to several in turn would each load one again.
+	NodeMemory int64
 	// IDRetention must be the cluster's.
 	IDRetention time.Duration
 }
@@ -68,7 +71,8 @@ func Open(options Options) (*Store, error) {
 	s.slice = call.Slice{Time: sliceTime, Wake: s.wake}
 	err := s.unlessDiskFails(func() (err error) {
 		s.engine, err = engine.Open(engine.Options{Store: records.Options{
-			Dir: options.Dir, FS: scratchDisk(), Memory: options.Memory, OpenFiles: openFiles, Post: s.onCore,
+			Dir: options.Dir, FS: scratchDisk(), Memory: options.Memory, SortedSetsLike: options.NodeMemory,
+			OpenFiles: openFiles, Post: s.onCore,
 			OnFatal: func(err error) {
 				fail(fmt.Errorf("the scratch store in %q has failed: %w", options.Dir, err))
 				select {}

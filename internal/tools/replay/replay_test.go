@@ -122,3 +122,36 @@ func TestWrongHistoryIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The base gives no sign of these boards, as when a season rolls over during a backup.
+func TestBoardsThatTheNodesHeldAreLoadedOnce(t *testing.T) {
+	t.Parallel()
+	const boards, members = 3, 40_000
+	var fill strings.Builder
+	for i := range members {
+		fmt.Fprintf(&fill, " %d player%d", i, i)
+	}
+	lines := []string{"ZADD {s}0" + fill.String(), "COPY {s}0 {s}1", "COPY {s}0 {s}2"}
+	for i := range 20 * boards {
+		lines = append(lines, fmt.Sprintf("ZINCRBY {s}%d 1 player0", i%boards))
+	}
+	log := testLog(t, 1)
+	for _, line := range lines {
+		cmd, err := command.Parse(bytes.Fields([]byte(line)))
+		check(t, err)
+		entry := log[len(log)-1]
+		entry.Seq, entry.Payload = entry.Seq+1, cmd.AppendPayload(nil)
+		log = append(log, entry)
+	}
+	store, err := replay.Open(replay.Options{Dir: filepath.Join(t.TempDir(), "store"), Memory: 2 << 20, NodeMemory: 1 << 30})
+	check(t, err)
+	job := replay.Job{
+		Base: bytes.NewReader(emptyBase(t)), Until: log[len(log)-1].Position,
+		Entries: func(yield func([]call.Entry, error) bool) { yield(log, nil) },
+	}
+	check(t, store.Replay(t.Context(), job, func(*snapshot.Snapshot) error { return nil }))
+	if loads := store.SortedSetLoads(); loads == 0 || loads > boards {
+		t.Errorf("%d loads of %d boards", loads, boards)
+	}
+	check(t, store.Close())
+}
