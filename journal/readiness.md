@@ -13,8 +13,26 @@ The two cases are one rule now (`failover/stalls.go`): a partition is stalled if
 | One newcomer, not two | Both copies would come from the one survivor, at half the rate each. The other replica keeps its grace, and may return |
 | A third lane in `dispatch.go` | Sorting the queue was not enough: ordinary repairs that had started filled the node's 256 MiB, and the outage waited for them |
 
-The cost: if a cluster's machines come back from a power cut many seconds apart, a partition whose recorded primary returns first is copied, perhaps for nothing. The lane bounds that waste, and
+The cost: if two machines are away for only a few seconds, the partitions that they shared are copied for nothing. The lane bounds that waste, and
 what has not started is dropped when the others return.
+
+An independent test timed other forms, from the second death until every partition served. The machine was crowded, and `--silence` was 1 s.
+
+| form | served after |
+| --- | --- |
+| Two machines of two nodes each, killed or frozen 14 s apart | 2.3 s, 3.5 s |
+| The survivor is a backup; two primaries die in turn | 1.9 s, 1.9 s |
+| 80 MB under a move or a repair at `--copy-rate 1MiB` | 0.9 s, 1.1 s |
+| The newcomer dies too; the controllers restart | 2.6 s, 3.3 s |
+| The survivor restarts, or the primary dies while a dead backup is still in the set | Not until another returns, or `tallow recover`: R6 has too few answers |
+
+### A test of `tallow recover` that this outdated
+
+One black-box test killed two of three nodes, started a fourth, and required that nothing serve. It then checked that `TALLOW_ACCEPT_DATA_LOSS` in the environment does not confirm a bare `tallow recover`.
+Its set-up now fails, and only because of this repair: 3 of its 8 partitions were led by the survivor, which has every acknowledged write, and they serve again. The other 5 stay stuck, as they must.
+
+Its replacement, by someone who did not write the repair, waits for those 3. It requires that no other partition serves and no epoch changes, of all 8, and that the flag then recovers the rest.
+It fails at 3df9cb8, as the first did, and passes now. In the project, `cmd/tallow/parse_test.go` checks that the variable is refused, and `TestRecoveryNeedsConfirmationAndFindsASecondCopy` that an unconfirmed recovery changes nothing.
 
 ## Status passed while a node loaded its board
 
@@ -35,6 +53,10 @@ Comparing with the end of its own log was a wrong first idea. A standby learns o
 Status must not pass in the moment between a set's recording and the newcomer's next report. So a member counts only once it reports from that map, and it proves itself again on joining.
 
 Not covered: a board that only reads have brought into the primary's memory is not loaded on the backups.
+
+Nor does anything help a backup to become ready. Two clients that stored unions of 300,000 members without a pause kept one that had been away for 10 s unready for all of 150 s: it applied no faster than its primary.
+Status was right, where 0.2 passed after 2 s, but a rolling restart cannot go on. Under saturating score updates it caught up in 14 to 18 s, load included. Pacing the primary by such a backup, as `pace.go` does by the fastest,
+would end the wait, and let one slow machine slow its partitions. It has not been tried.
 
 Requiring readiness at the end of each simulated run found an older fault, in seed 15366 of 40,000. A backup that found its copy damaged said so once. If that hello was lost and nothing was written,
 the copy stayed damaged, under `HEALTHY`. It now repeats the hello each second.

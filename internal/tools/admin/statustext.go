@@ -55,7 +55,7 @@ func (s *Status) Verdict() string {
 	case s.Serving < s.Partitions:
 		return fmt.Sprintf("UNAVAILABLE: %d of %d partitions don't serve", s.Partitions-s.Serving, s.Partitions)
 	case s.InSync < s.Partitions:
-		return fmt.Sprintf("DEGRADED: every partition serves, but %d have a replica that is not in sync", s.Partitions-s.InSync)
+		return fmt.Sprintf("DEGRADED: every partition serves, but %d have a replica that is not in sync, or not ready", s.Partitions-s.InSync)
 	case len(s.Problems) > 0:
 		return "UNHEALTHY: " + s.Problems[0]
 	}
