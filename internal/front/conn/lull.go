@@ -149,7 +149,8 @@ func (c *Conn) endUndeliveredLull() {
 	}
 }
 
-// staleInput is what had arrived, but was still unread, when a lull ended. It is behind that lull's refusals, and what follows it is not.
+// staleInput is what had arrived, but was still unread, when a lull ended. It is behind that lull's refusals, and what follows it is not,
+// unless it ends within a request: that client had only stalled in the middle of its pipeline.
 type staleInput struct {
 	bytes     int
 	nextSince uint64
@@ -160,7 +161,7 @@ func (o *order) noteConsumed(bytes int) {
 	if o.stale.bytes <= 0 {
 		return
 	}
-	if o.stale.bytes -= bytes; o.stale.bytes <= 0 {
+	if o.stale.bytes -= bytes; o.stale.bytes == 0 {
 		o.setSince(o.stale.nextSince)
 	}
 }
