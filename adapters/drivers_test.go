@@ -26,12 +26,15 @@ type order struct {
 	// Kind is one of:
 	//   - calls, pipeline or block, which run the commands
 	//   - watched: watches Key, runs the first command, and then the rest as a block
+	//   - watchedAtNode: the same through the client of Key's node, for node-redis in cluster mode
 	//   - walk: counts the keys by SCAN, KEYS and DBSIZE
 	//   - flush
 	//   - compare: tours the library's own methods under several options. Each bare result is followed by the adapted one
-	Kind     string
-	Key      string
-	ID       string
+	Kind string
+	Key  string
+	ID   string
+	// IDs has those under which the first commands of a pipeline or block are queued. One may be empty.
+	IDs      []string
 	Commands [][]string
 }
 
@@ -152,9 +155,9 @@ func (d goDriver) obey(ctx context.Context, o order) (replies []string) {
 			replies = append(replies, show(c.Do(ctx, toArgs(command)...).Result()))
 		}
 	case "pipeline":
-		return runQueued(ctx, c.Pipeline(), o.Commands)
+		return runQueued(ctx, c.Pipeline(), o.Commands, o.IDs...)
 	case "block":
-		return runQueued(ctx, c.TxPipeline(), o.Commands)
+		return runQueued(ctx, c.TxPipeline(), o.Commands, o.IDs...)
 	case "watched":
 		err := c.Watch(ctx, func(tx *redis.Tx) error {
 			err := c.Do(ctx, toArgs(o.Commands[0])...).Err()
@@ -206,9 +209,13 @@ func tour(ctx context.Context, c redis.UniversalClient, key string) string {
 	return fmt.Sprint(cmds, piped, pipelineErr, block, blockErr, redis.IsExecAbortError(abortedErr), c.Get(ctx, count))
 }
 
-func runQueued(ctx context.Context, pipeline redis.Pipeliner, commands [][]string) (replies []string) {
-	for _, command := range commands {
-		pipeline.Do(ctx, toArgs(command)...)
+func runQueued(ctx context.Context, pipeline redis.Pipeliner, commands [][]string, ids ...string) (replies []string) {
+	for i, command := range commands {
+		scope := ctx
+		if i < len(ids) && ids[i] != "" {
+			scope = goredis.WithRequestID(ctx, ids[i])
+		}
+		pipeline.Do(scope, toArgs(command)...)
 	}
 	cmds, err := pipeline.Exec(ctx)
 	if errors.Is(err, redis.TxFailedErr) {

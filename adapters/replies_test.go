@@ -90,6 +90,11 @@ func TestAdapters(t *testing.T) {
 
 var lostWrite = proxy.Fault{Marker: "INCR"}
 
+// refusalOfDate is the reply of a server whose time is now.
+func refusalOfDate(now time.Time) string {
+	return fmt.Sprintf("-IDEXPIRED this request ID's date is forgotten; this attempt changed nothing, but an earlier one may have run (time %d, era 0)\r\n", now.UnixMilli())
+}
+
 var checks = map[string]func(bench){
 	"replies are the bare library's": func(b bench) {
 		tours := b.obey(b.order("compare"))
@@ -172,6 +177,10 @@ var checks = map[string]func(bench){
 		b.expectDespite(lostWrite, b.order("watched", "EXISTS @", "INCR @"), "1")
 		b.expectDespite(lostWrite, b.order("watched", "SET @ 10", "INCR @"), "conflict")
 		b.expect(b.order("block", "INCR @"), "11")
+		if b.to.String() == "node-redis/cluster" {
+			b.expectDespite(lostWrite, b.order("watchedAtNode", "EXISTS @", "INCR @"), "12")
+			b.expect(b.order("watchedAtNode", "SET @ 20", "INCR @"), "conflict")
+		}
 	},
 	"an event that is delivered twice": func(b bench) {
 		for _, o := range []order{b.order("calls", "INCR @a"), b.order("pipeline", "INCR @b", "INCR @c"), b.order("block", "INCR @d", "INCR @e")} {
@@ -185,9 +194,35 @@ var checks = map[string]func(bench){
 		expired.ID = client.NewRequestID(time.Now().Add(-time.Hour), "old")
 		b.expect(expired, "-IDEXPIRED.*")
 	},
+	"events that are queued under their own IDs": func(b bench) {
+		first, second := client.NewRequestID(time.Now(), "first"), client.NewRequestID(time.Now(), "second")
+		batch, block := b.order("pipeline", "INCR @n", "INCRBY @n 10", "INCRBY @n 100"), b.order("block", "INCR @m", "INCR @m")
+		batch.IDs, block.IDs = []string{first, second}, []string{first}
+		b.expect(batch, "1 11 111")
+		b.expect(batch, "1 11 211")
+		b.expect(block, "1 2")
+		b.expect(block, "1 2")
+		block.IDs = batch.IDs
+		b.expect(block, "-.*a block has one request ID.*")
+		b.expectStored("@m", "2")
+	},
+	"a walk in a pipeline sees no later write": func(b bench) {
+		for i := range 8 {
+			key := fmt.Sprintf("walked:%s:%d", b.to, i)
+			b.expect(b.order("pipeline", "INCR "+key, "KEYS "+key, "DEL "+key), "1 "+key+" 1")
+		}
+	},
 	"an ID that is refused for its date is replaced": func(b bench) {
-		refusal := fmt.Sprintf("-IDEXPIRED this request ID's date is forgotten; this attempt changed nothing, but an earlier one may have run (time %d, era 0)\r\n", time.Now().UnixMilli())
+		refusal := refusalOfDate(time.Now())
 		b.expectDespite(proxy.Fault{Marker: "EXPIRE", Reply: refusal}, b.order("calls", "EXPIRE @absent 10"), "(0|False)")
+	},
+	"a write whose date is refused never runs behind a later one": func(b bench) {
+		misleading := refusalOfDate(time.Now().Add(-time.Hour))
+		misled, pushes := b.order("calls", "EXPIRE @absent 10"), b.order("pipeline", "RPUSH @l a", "RPUSH @l b")
+		misled.ID = client.NewRequestID(time.Now(), "misled")
+		pushes.IDs = []string{"", misled.ID}
+		b.expectDespite(proxy.Fault{Marker: "EXPIRE", Reply: misleading}, misled, "-IDEXPIRED.*")
+		b.expect(pushes, "(1 2|-IDEXPIRED.*)") // the first if it has just asked for the time again
 	},
 	"a write that stays in doubt names its ID": func(b bench) {
 		b.to.timeout = 2 * time.Second
@@ -202,6 +237,7 @@ var checks = map[string]func(bench){
 		b.proxies.Inject(proxy.Fault{Marker: "INCR", Times: 1000})
 		again := b.order("calls", "INCR @n")
 		again.ID = impatient.expect(again, "unknown (.*)")
+		impatient.expect(b.order("pipeline", "STRLEN @m", "INCR @m"), "(.* )?unknown .*") // the read's error must not hide it
 		b.proxies.Inject(proxy.Fault{})
 		b.expect(again, "1")
 		b.expectStored("@n", "1")

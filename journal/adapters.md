@@ -22,6 +22,10 @@ Between the two it sends rounds: a prefix of one server's queue, judged and repe
 - A block with keys on two nodes was redirected from one to the other until its timeout. It is now refused before it is sent.
 - npm 10 ignores `::path:` in a git URL, hence the `package.json` at the root.
 - The ioredis adapter made a system call for each command, which was the largest item in its profile. Corking the socket took pipelines from about 29,000 to 40,000 a second.
+- An ID was read when a batch was sent, so one that was given to a queued command was ignored, and a batch of events that came twice counted twice. go-redis keeps a command's context private, so the adapter reads it by reflection.
+- go-redis's full-duplex `AutoPipeliner` sends a command before its hooks run, so every write ran twice. No hook can stop that sending, so the adapter stands aside.
+- Rounds to a gateway passed the program's hooks a second time, and one that added a key prefix added two.
+- A refusal of an ID's date stops no later command. So a write that was given a new date ran behind one under the caller's ID. It now fails. Ending the round at each such pair would cost a commit for each event.
 
 **Cost.** [The manual](../docs/adapters.md#cost) has cluster mode. Through the gateway, in the same runs and order (bare, adapted):
 
@@ -42,6 +46,8 @@ The load average was above 150, so these show only the rough size. In Node, a ca
 | B35 | A pipeline that outlasts the library's timeout is repeated under the same IDs | Nothing counts twice |
 | F1 | No command passes a refusal in its round, and the next round waits | Servers of release 0.2 lack `TALLOW PIPELINE`. An `OOM` is not stored, so if that reply is lost the write may run on its retry, after those behind it. The Go client's `TALLOW AGAIN` covers that, but the gateway has none |
 | F2 | Walks go by partition | A walk that the program sends to each node itself, since nothing marks those calls as one walk |
+
+A second reader found this table and the four pages' arguments sound, once the order behind a refused date had been mended. The argument for A42 shows that no server can close the gap, not that it can't be narrower.
 
 The adapters do not send `DROPREPLY`. Scripts, blocking pops and streams follow from `COMMAND`, and are untested until the server has them.
 

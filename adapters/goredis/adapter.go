@@ -22,11 +22,15 @@ import (
 )
 
 // Adapt changes a *redis.Client or *redis.ClusterClient in place, and returns it. A second call does nothing.
-// Add your own hooks first: one that is added later may miss commands.
+// Add your own hooks first: one that is added later misses the commands that have keys.
 func Adapt[C redis.UniversalClient](client C) C {
 	switch client := any(client).(type) {
 	case *redis.Client:
-		firstTime(client, func() { (&hook{adapter: newAdapter(client, nil)}).addTo(client) })
+		firstTime(client, func() {
+			h := new(hook)
+			h.adapter = newAdapter(&h.beneath, nil)
+			h.addTo(client)
+		})
 	case *redis.ClusterClient:
 		firstTime(client, func() { adaptCluster(client) })
 	default:
@@ -65,7 +69,7 @@ func firstTime[T any](client *T, adapt func()) {
 // An adapter is what the calls of one client share.
 type adapter struct {
 	// One of these is nil.
-	gateway *redis.Client
+	gateway *link
 	cluster *redis.ClusterClient
 
 	ids      *requestid.Generator
@@ -76,7 +80,7 @@ type adapter struct {
 	partitionTotal atomic.Int64
 }
 
-func newAdapter(gateway *redis.Client, cluster *redis.ClusterClient) *adapter {
+func newAdapter(gateway *link, cluster *redis.ClusterClient) *adapter {
 	return &adapter{gateway: gateway, cluster: cluster, ids: requestid.NewGenerator()}
 }
 
@@ -84,6 +88,7 @@ type requestIDKey struct{}
 
 // WithRequestID has the writes that are made with the returned context carry id, in place of fresh ones.
 // Use it for an event that may be handled twice. An ID serves one write or block for each key.
+// In a pipeline, a command's own context comes before that of Exec.
 func WithRequestID(ctx context.Context, id string) context.Context {
 	return context.WithValue(ctx, requestIDKey{}, id)
 }

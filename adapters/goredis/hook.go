@@ -2,6 +2,7 @@ package goredis
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,9 @@ type hook struct {
 	// held from this hook's DialHook to that of its chainEnd, so all the parts of one chain share a session.
 	building sync.Mutex
 	session  atomic.Pointer[session]
+
+	// beneath is the rest of the first chain, which is the client's own. What is sent there passes no hook a second time.
+	beneath link
 }
 
 func (h *hook) addTo(client redis.UniversalClient) {
@@ -43,6 +47,12 @@ func (h *hook) currentSession() *session {
 }
 
 func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	if h.beneath.sendOne == nil {
+		h.beneath.sendOne = next
+	}
+	if isFullDuplex() {
+		return awaitSent(next)
+	}
 	s := h.currentSession()
 	return func(ctx context.Context, cmd redis.Cmder) error {
 		if isOwn(ctx) || isHandshake(cmd) {
@@ -54,7 +64,23 @@ func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	}
 }
 
+var errFullDuplex = errors.New("goredis: a full-duplex AutoPipeliner sent it without its ID")
+
+// awaitSent leaves a command that is already on the wire to go-redis, since sending it would run it twice.
+func awaitSent(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		err := next(ctx, cmd)
+		if _, hasID := queuedID(cmd); hasID {
+			return &UnknownError{Cause: errFullDuplex}
+		}
+		return err
+	}
+}
+
 func (h *hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	if h.beneath.sendAll == nil {
+		h.beneath.sendAll = next
+	}
 	s := h.currentSession()
 	return func(ctx context.Context, cmds []redis.Cmder) error {
 		switch {

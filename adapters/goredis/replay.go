@@ -41,7 +41,7 @@ func replay(replies []byte, cmds ...redis.Cmder) {
 		cmd.SetErr(nil)
 		attempts[i] = attempt{Cmder: cmd}
 	}
-	sendAll(context.Background(), replayer.client, attempts)
+	_ = linkTo(replayer.client).sendAll(context.Background(), attempts)
 }
 
 // A memoryConn drops what is written to it.

@@ -61,7 +61,7 @@ func newBlock(ctx context.Context, table *table, guards [][]any, queued []redis.
 		r.slots = append(r.slots, slotOf(guard[1]))
 	}
 	if len(queued) > 0 {
-		r.takeID(ctx, queued[0])
+		r.takeID(ctx, queued...)
 	}
 	return r
 }
@@ -83,12 +83,30 @@ func (r *request) include(table *table, cmd redis.Cmder) any {
 	return keys[0]
 }
 
-func (r *request) takeID(ctx context.Context, first redis.Cmder) {
+// takeID takes the caller's own ID, if there is one: that of a command, or else that of the whole call.
+func (r *request) takeID(ctx context.Context, cmds ...redis.Cmder) {
+	first := cmds[0]
 	if args := first.Args(); first.Name() == "once" && len(args) > 2 {
 		r.id, r.callersID, r.carriesID, r.writes = text(args[1]), true, true, true
 	} else if r.writes {
+		for _, cmd := range cmds {
+			if r.id, r.callersID = queuedID(cmd); r.callersID {
+				return
+			}
+		}
 		r.id, r.callersID = ctx.Value(requestIDKey{}).(string)
 	}
+}
+
+// mixesIDs reports whether commands were queued under different IDs.
+func mixesIDs(cmds []redis.Cmder) bool {
+	var ids []string
+	for _, cmd := range cmds {
+		if id, found := queuedID(cmd); found {
+			ids = append(ids, id)
+		}
+	}
+	return len(slices.Compact(ids)) > 1
 }
 
 // An attempt is a command as it is sent. It reads its reply into the caller's own.
@@ -160,6 +178,13 @@ func (r *request) failure() error {
 
 func (r *request) shares(slots map[clustermap.Slot]bool) bool {
 	return len(slots) > 0 && slices.ContainsFunc(r.slots, func(slot clustermap.Slot) bool { return slots[slot] })
+}
+
+// mayBePassedBy reports whether a later write to its slot has an ID with another's date, and so may have run without it.
+func (r *request) mayBePassedBy(later []*request) bool {
+	own := map[clustermap.Slot]bool{}
+	r.mark(own)
+	return slices.ContainsFunc(later, func(other *request) bool { return other.callersID && other.shares(own) })
 }
 
 func (r *request) mark(slots map[clustermap.Slot]bool) {

@@ -27,11 +27,20 @@ const (
 	longestRound = 4000
 )
 
-// sendAll sends commands in one pipeline. Each gets its own error.
-func sendAll(ctx context.Context, server *redis.Client, cmds []redis.Cmder) {
-	pipeline := server.Pipeline()
-	_ = pipeline.BatchProcess(ctx, cmds...) // it only queues them
-	_, _ = pipeline.Exec(ctx)
+// A link sends commands to one server.
+type link struct {
+	sendOne redis.ProcessHook
+	// sendAll sends a pipeline, and gives each command its own error.
+	sendAll redis.ProcessPipelineHook
+}
+
+func linkTo(server *redis.Client) link {
+	return link{server.Process, func(ctx context.Context, cmds []redis.Cmder) error {
+		pipeline := server.Pipeline()
+		_ = pipeline.BatchProcess(ctx, cmds...) // it only queues them
+		_, err := pipeline.Exec(ctx)
+		return err
+	}}
 }
 
 // ownKey marks the context of what the adapter sends, which its hooks let through.
@@ -82,7 +91,7 @@ func (a *adapter) settle(ctx context.Context, requests []*request) {
 // sendRounds sends one round to each server that the requests need. It returns a reason if some must be repeated.
 func (a *adapter) sendRounds(ctx context.Context, requests []*request) error {
 	if a.cluster == nil {
-		return a.sendRound(ctx, a.gateway, requests)
+		return a.sendRound(ctx, *a.gateway, requests)
 	}
 	queues, routes := map[*redis.Client][]*request{}, map[clustermap.Slot]*redis.Client{}
 	for _, r := range requests {
@@ -104,11 +113,11 @@ func (a *adapter) sendRounds(ctx context.Context, requests []*request) error {
 	var running sync.WaitGroup
 	for node, queue := range queues {
 		if len(queues) == 1 {
-			return a.sendRound(ctx, node, queue)
+			return a.sendRound(ctx, linkTo(node), queue)
 		}
 		causes = append(causes, nil)
 		cause := &causes[len(causes)-1]
-		running.Go(func() { *cause = a.sendRound(ctx, node, queue) })
+		running.Go(func() { *cause = a.sendRound(ctx, linkTo(node), queue) })
 	}
 	running.Wait()
 	return cmp.Or(causes...)
@@ -138,7 +147,7 @@ var keysOfSlots = sync.OnceValue(func() *[clustermap.SlotCount]string {
 })
 
 // sendRound sends as much of one server's queue as can safely be repeated, and judges the replies.
-func (a *adapter) sendRound(ctx context.Context, server *redis.Client, queue []*request) error {
+func (a *adapter) sendRound(ctx context.Context, server link, queue []*request) error {
 	round := a.planRound(queue)
 	wire := []redis.Cmder{nil}
 	for _, r := range round {
@@ -146,12 +155,12 @@ func (a *adapter) sendRound(ctx context.Context, server *redis.Client, queue []*
 	}
 	switch {
 	case len(wire) == 2:
-		_ = server.Process(ctx, wire[1]) // the command has the error. Only this way does a blocking one get its own timeout
+		wire[1].SetErr(server.sendOne(ctx, wire[1])) // only this way does a blocking one get its own timeout
 	case len(round) == 1:
-		sendAll(ctx, server, wire[1:])
+		_ = server.sendAll(ctx, wire[1:])
 	default:
 		wire[0] = newStatus(ctx, "TALLOW", "PIPELINE", len(wire)-1)
-		sendAll(ctx, server, wire)
+		_ = server.sendAll(ctx, wire)
 	}
 	return a.judgeRound(round, queue[len(round):])
 }
@@ -189,7 +198,7 @@ func (a *adapter) planRound(queue []*request) []*request {
 func (a *adapter) judgeRound(round, unsent []*request) (cause error) {
 	repeated, withheld := map[clustermap.Slot]bool{}, map[clustermap.Slot]bool{}
 	var outOfTurn error
-	for _, r := range round {
+	for i, r := range round {
 		err := r.failure()
 		if err == nil {
 			r.settled = r.id != "" || !r.shares(repeated) // a read must see the writes that were sent before it
@@ -204,8 +213,9 @@ func (a *adapter) judgeRound(round, unsent []*request) (cause error) {
 		followsFinalRefusal := message == command.ErrOutOfTurn.Error() && outOfTurn != nil
 		// go-redis closes the client of a node that has lost its slots.
 		mayRepeat := isTransient(err) || a.cluster != nil && errors.Is(err, redis.ErrClosed) && !a.isClosed()
+		mayRedate := misdated && !r.callersID && !r.inDoubt && !r.mayBePassedBy(round[i+1:])
 		switch {
-		case mayRepeat && !followsFinalRefusal && !r.shares(withheld), misdated && !r.callersID && !r.inDoubt:
+		case mayRepeat && !followsFinalRefusal && !r.shares(withheld), mayRedate:
 			cause = cmp.Or(cause, err)
 			r.mark(repeated)
 		case isStored(err) && !misdated:

@@ -13,7 +13,10 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-var errOpenBlock = errors.New("goredis: a MULTI needs its EXEC in the same pipeline; use TxPipeline")
+var (
+	errOpenBlock = errors.New("goredis: a MULTI needs its EXEC in the same pipeline; use TxPipeline")
+	errMixedIDs  = errors.New("goredis: a block has one request ID, but its commands have several")
+)
 
 // A session is a client, a Tx or a Conn. Its commands with keys all go through the client's pool.
 type session struct {
@@ -153,6 +156,9 @@ func (s *session) runSpelledBlock(ctx context.Context, table *table, cmds []redi
 // exec runs a block, and returns its commands' replies in wire form. A command that could not be queued gets its error.
 func (s *session) exec(ctx context.Context, table *table, queued []redis.Cmder) ([]byte, error) {
 	r := newBlock(ctx, table, s.takeGuards(), queued)
+	if mixesIDs(queued) {
+		return nil, errMixedIDs
+	}
 	if s.adapter.cluster != nil && len(slices.Compact(slices.Clone(r.slots))) > 1 {
 		return nil, redis.ErrCrossSlot // a node would redirect some of its commands, and so would the next
 	}

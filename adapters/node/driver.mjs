@@ -9,7 +9,7 @@ import * as forNodeRedis from "./src/node-redis.js";
 
 /** @typedef {{host: string, port: number}} Address */
 /** @typedef {[name: string, key: string, ...rest: string[]]} Command */
-/** @typedef {{Kind: string, Key: string, ID: string, Commands: Command[] | null}} Order */
+/** @typedef {{Kind: string, Key: string, ID: string, IDs: string[] | null, Commands: Command[] | null}} Order */
 /** @typedef {Record<string, (key: string, commands: Command[]) => Promise<unknown[]>>} Driver */
 
 /** @type {(text: string) => unknown} */
@@ -29,10 +29,16 @@ const proxies = Object.fromEntries(Object.entries(/** @type {Record<string, stri
 const realNow = Date.now;
 Date.now = () => realNow() - 3_600_000;
 
+/** @type {string[]} The IDs of the current order's commands. */
+let commandIds = [];
+/** @type {(commands: Command[], queue: (command: Command) => unknown) => void} */
+const queueAll = (commands, queue) =>
+  commands.forEach((command, i) => (commandIds[i] ? forIoredis.withRequestId(commandIds[i], () => queue(command)) : queue(command)));
+
 /** @type {(options?: import("ioredis").RedisOptions) => Redis} */
 function connectIoredis(options = {}) {
-  const { keyPrefix, enableAutoPipelining, ...redisOptions } = options;
-  const client = isCluster ? new Cluster([seed], { natMap: proxies, keyPrefix, enableAutoPipelining, redisOptions }) : new Redis({ ...seed, ...options });
+  const { keyPrefix, enableAutoPipelining, lazyConnect, ...redisOptions } = options;
+  const client = isCluster ? new Cluster([seed], { natMap: proxies, keyPrefix, enableAutoPipelining, lazyConnect, redisOptions }) : new Redis({ ...seed, ...options });
   return /** @type {Redis} */ (client).on("error", logError);
 }
 
@@ -65,7 +71,7 @@ function ioredis() {
   const client = forIoredis.adapt(connectIoredis(), { timeout });
   /** @type {(batch: import("ioredis").ChainableCommander, commands: Command[]) => Promise<unknown[]>} */
   const run = async (batch, commands) => {
-    for (const [name, ...args] of commands) batch.call(name, ...args);
+    queueAll(commands, (command) => batch.call(...command));
     return (await batch.exec())?.map(([error, reply]) => error ?? reply) ?? ["conflict"];
   };
   return {
@@ -91,7 +97,12 @@ function ioredis() {
     async compare(key) {
       /** @type {import("ioredis").RedisOptions[]} */
       const variants = [{}, { keyPrefix: "game:", enableAutoPipelining: true }, { protocol: 2, stringNumbers: true }, { replyMapping: "resp3" }];
-      const tours = [];
+      // The first call makes the connection, whose events must not inherit its ID.
+      const lazy = forIoredis.adapt(connectIoredis({ lazyConnect: true }));
+      const counted = new Promise((resolve) => lazy.once("ready", () => resolve(lazy.incr(`${key}ready`).catch(show))));
+      await forIoredis.withRequestId("malformed", () => lazy.get(key));
+      const tours = ["1", String(await counted)];
+      lazy.disconnect();
       for (const options of variants) {
         const counter = `${options.keyPrefix ?? ""}${key}count`;
         tours.push(show(await tourIoredis(connectIoredis(options), key)));
@@ -145,8 +156,14 @@ async function nodeRedis() {
   const cluster = /** @type {import("redis").RedisClusterType} */ (/** @type {unknown} */ (client));
   /** @type {(command: Command) => Promise<unknown>} */
   const call = (command) => (isCluster ? cluster.sendCommand(command[1], false, command) : client.sendCommand(command));
-  /** @type {(commands: Command[]) => {exec(): Promise<unknown[]>, execAsPipeline(): Promise<unknown[]>}} */
-  const batch = (commands) => commands.reduce((multi, command) => multi.sendCommand(command), client.multi());
+  /** @type {(commands: Command[], on?: NodeRedis) => {exec(): Promise<unknown[]>, execAsPipeline(): Promise<unknown[]>}} */
+  const batch = (commands, on = client) => {
+    const multi = on.multi();
+    queueAll(commands, (command) => multi.sendCommand(command));
+    return multi;
+  };
+  /** @type {(error: Error) => unknown[]} */
+  const stopped = (error) => [error instanceof WatchError ? "conflict" : error];
   return {
     calls: (_, commands) => Promise.all(commands.map((command) => call(command).catch((/** @type {Error} */ error) => error))),
     pipeline: (_, commands) => batch(commands).execAsPipeline(),
@@ -154,7 +171,13 @@ async function nodeRedis() {
     async watched(key, [between, ...commands]) {
       await (isCluster ? call(["WATCH", key]) : client.watch(key));
       if (between) await call(between);
-      return batch(commands).exec().catch((/** @type {Error} */ error) => [error instanceof WatchError ? "conflict" : error]);
+      return batch(commands).exec().catch(stopped);
+    },
+    async watchedAtNode(key, [between, ...commands]) {
+      const node = /** @type {NodeRedis} */ (await cluster.getNodeClientForKey(key));
+      await node.watch(key);
+      if (between) await call(between);
+      return batch(commands, node).exec().catch(stopped);
     },
     async walk() {
       const scanned = [];
@@ -178,7 +201,8 @@ async function nodeRedis() {
 
 const driver = library === "ioredis" ? ioredis() : await nodeRedis();
 for await (const line of createInterface({ input: process.stdin })) {
-  const { Kind, Key, ID, Commands } = /** @type {Order} */ (parse(line));
+  const { Kind, Key, ID, IDs, Commands } = /** @type {Order} */ (parse(line));
+  commandIds = IDs ?? [];
   const work = async () => (await driver[Kind]?.(Key, Commands ?? [])) ?? [];
   const replies = await (ID ? forIoredis.withRequestId(ID, work) : work()).catch((/** @type {Error} */ error) => [error]);
   /** @type {(reply: unknown) => string} */

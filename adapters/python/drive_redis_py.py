@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import inspect
 import json
+import pickle
 import sys
 import time
 from typing import Any
@@ -64,30 +65,43 @@ async def tour(client: Any, key: str) -> str:
     ]
     piped = client.pipeline(transaction=False).rpush(items, "a", "b").incr(items)
     replies += await done(piped.lrange(items, 0, -1).lpop(items).execute(False))
-    block = client.pipeline(transaction=True).incr(count).set(text, "last")
+    bad = client.pipeline(transaction=False).incr(count).lrange(items, 0, -1)
+    replies.append(await caught(bad.set(text, None).execute))
+    block = client.pipeline(transaction=True)
+    if MODE == "cluster":
+        await done(block.incr(count).discard())
+    block.incr(count).set(text, "last")
     return repr(replies + await done(block.hlen(fields).execute()))
 
 
-async def queued(pipeline: Any, commands: list[list[str]]) -> Any:
+async def queued(pipeline: Any, commands: list[list[str]], ids: list[str]) -> Any:
     """Run commands in a pipeline."""
-    for command in commands:
+    for command, own in zip(commands, ids, strict=False):
+        with tallow_redis.request_id(own) if own else contextlib.nullcontext():
+            pipeline.execute_command(*command)
+    for command in commands[len(ids) :]:
         pipeline.execute_command(*command)
     return await done(pipeline.execute(raise_on_error=False))
 
 
-async def obey(client: Any, kind: str, key: str, commands: list[list[str]]) -> Any:
+async def obey(client: Any, order: dict[str, Any]) -> Any:
     """Carry out one order."""
+    kind, key, commands = order["Kind"], order["Key"], order["Commands"]
     match kind:
         case "calls":
             return [await caught(client.execute_command, *c) for c in commands]
         case "pipeline" | "block":
-            return await queued(client.pipeline(transaction=kind == "block"), commands)
+            return await queued(
+                client.pipeline(transaction=kind == "block"),
+                commands,
+                order["IDs"] or [],
+            )
         case "watched":
             pipeline = client.pipeline(transaction=True)
             await done(pipeline.watch(key))
             await done(client.execute_command(*commands[0]))
             pipeline.multi()
-            return await queued(pipeline, commands[1:])
+            return await queued(pipeline, commands[1:], [])
         case "walk":
             scan = client.scan_iter(count=7)
             keys = {k async for k in scan} if inspect.isasyncgen(scan) else set(scan)
@@ -112,7 +126,7 @@ async def obey(client: Any, kind: str, key: str, commands: list[list[str]]) -> A
 def show(reply: Any) -> str:
     """Return a reply as the Go tests expect it."""
     if isinstance(reply, tallow_redis.UnknownError):
-        return f"unknown {reply.request_id}"
+        return f"unknown {pickle.loads(pickle.dumps(reply)).request_id}"
     if isinstance(reply, redis.WatchError):
         return "conflict"
     if isinstance(reply, Exception):
@@ -135,9 +149,7 @@ async def main() -> None:
             scope.enter_context(tallow_redis.timeout(int(TIMEOUT) / 1000))
             if order["ID"]:
                 scope.enter_context(tallow_redis.request_id(order["ID"]))
-            replies = await caught(
-                obey, client, order["Kind"], order["Key"], order["Commands"]
-            )
+            replies = await caught(obey, client, order)
         replies = replies if isinstance(replies, list) else [replies]
         print(json.dumps([show(reply) for reply in replies]), flush=True)
 

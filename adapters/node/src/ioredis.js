@@ -1,6 +1,7 @@
 // The adapter for ioredis. It takes each command once the library has applied its options, such as keyPrefix.
 
 import { Command, Redis, ReplyError } from "ioredis";
+import { callersId, noteId, queuedIds } from "./request.js";
 import { Session } from "./session.js";
 
 export { UnknownError, withRequestId } from "./request.js";
@@ -11,6 +12,7 @@ export { UnknownError, withRequestId } from "./request.js";
 
 /** @typedef {(command: Command, stream?: unknown) => unknown} Send */
 /** @typedef {Record<"pipeline" | "multi" | "duplicate", (...args: unknown[]) => object> & {sendCommand: Send}} Methods */
+/** @typedef {{isCluster: boolean, _queue: Command[], sendCommand: Send}} Pipeline */
 /** @typedef {{manuallyClosing: boolean, natMapper(address: Address): Address}} ClusterInternals */
 
 /** @type {new (text: string) => Error} */
@@ -49,7 +51,9 @@ export function adapt(client, options) {
       sendCommand(command);
       return command.promise;
     };
-    session.send([command.name, .../** @type {Args} */ (command.args)], undefined, passOn, stream !== undefined).then(
+    const args = [command.name, .../** @type {Args} */ (command.args)];
+    noteId(args, queuedIds.get(command));
+    session.send(args, undefined, passOn, stream !== undefined).then(
       (reply) => {
         if (passedOn.has(command)) return;
         command.setReplyContext(replyContextOf(client));
@@ -60,12 +64,11 @@ export function adapt(client, options) {
     return command.promise;
   };
 
-  // A cluster's pipeline would resend commands by itself, and refuse keys of several nodes.
   for (const name of /** @type {const} */ (["pipeline", "multi"])) {
     const make = methods[name].bind(client);
     methods[name] = (...args) => {
       const pipeline = make(...args);
-      if ("isCluster" in pipeline) pipeline.isCluster = false;
+      if ("isCluster" in pipeline) adaptPipeline(/** @type {Pipeline} */ (pipeline));
       return pipeline;
     };
   }
@@ -79,6 +82,18 @@ export function adapt(client, options) {
     client.on("end", () => session.close());
   }
   return client;
+}
+
+/** @param {Pipeline} pipeline */
+function adaptPipeline(pipeline) {
+  // A cluster's pipeline would resend commands by itself, and refuse keys of several nodes.
+  pipeline.isCluster = false;
+  const queue = pipeline.sendCommand.bind(pipeline);
+  for (const command of pipeline._queue) noteId(command, callersId.getStore());
+  pipeline.sendCommand = (command) => {
+    noteId(command, callersId.getStore());
+    return queue(command);
+  };
 }
 
 /** @type {(command: Command) => boolean} */

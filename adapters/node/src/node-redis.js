@@ -1,6 +1,7 @@
 // The adapter for node-redis. It takes each command once the library has applied its options, such as keyPrefix.
 
 import { ClientClosedError, ClientOfflineError, createClient, ErrorReply, RESP_TYPES, SimpleError, WatchError } from "redis";
+import { callersId, noteId, UnknownError } from "./request.js";
 import { Session } from "./session.js";
 import { slotOf } from "./table.js";
 
@@ -16,17 +17,19 @@ export { UnknownError, withRequestId } from "./request.js";
  * @typedef {{redisArgs: Args, keys: Args, preserve?: unknown}} Parser
  * @typedef {(reply: unknown, preserve: unknown, typeMapping: unknown) => unknown} Transform
  * @typedef {(client: object, options: CallOptions | undefined) => Promise<unknown>} Run
+ * @typedef {{addCommand(...params: unknown[]): unknown}} Batch
  * @typedef {Record<"close" | "quit" | "QUIT" | "destroy" | "disconnect", (() => unknown) | undefined>} Closers
  * @typedef {Closers & {isOpen: boolean, _commandOptions?: CallOptions, _keyPrefix: unknown, duplicate: (this: object, overrides?: object) => object}} Common
  * @typedef {Common & {
  *   options: {commandsQueueMaxLength?: number}, isReady: boolean, isWatching: boolean, UNWATCH(): Promise<unknown>, sendCommand: Send,
  *   _executeMulti(this: Common, commands: {args: Args}[]): Promise<unknown>,
  *   _executePipeline(this: Common, commands: {args: Args}[]): Promise<unknown>,
- *   _resetDesyncedConnection(error: Error): void,
+ *   _resetDesyncedConnection(error: Error): void, MULTI(this: Common): Batch, multi: Client["MULTI"],
  * }} Client
  * @typedef {Common & {
  *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts">, masters: (Address & {address: string})[],
- *   Multi: new (...args: unknown[]) => object, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
+ *   Multi: new (...args: unknown[]) => Batch, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
+ *   nodeClient(node: unknown): Promise<{_self: Client}>, getNodeClientForKey(...args: unknown[]): Promise<{_self: Client}>,
  *   emit(event: string, ...args: unknown[]): void,
  *   _execute(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, run: Run, ...rest: unknown[]): Promise<unknown>,
  *   _executeWithPolicies(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, makeRun: (parser: Parser) => Run): Promise<unknown>,
@@ -73,21 +76,55 @@ function adaptClient(self, adapterOptions) {
     if (isSilent && self.isReady) self._resetDesyncedConnection(new Error("the server is silent"));
   });
   const session = new Session({ ...replies, gateway, isClosed: () => !self.isOpen }, adapterOptions);
+  takeCalls(self, session);
+  return session;
+}
 
+/** @type {(self: Client, session: Session) => void} */
+function takeCalls(self, session) {
+  const [sendCommand, multi] = [self.sendCommand.bind(self), self.multi];
+  self.multi = self.MULTI = function () {
+    const batch = keepingIds(multi.call(this));
+    return Object.assign(batch, { sendCommand: (/** @type {Args} */ args) => batch.addCommand([...args]) });
+  };
   /** @this {Common} */
   self.sendCommand = function (args, options) {
     const merged = { ...this._commandOptions, ...options };
     return send(session, args, merged, () => sendCommand(args, merged));
   };
   self._executePipeline = function (commands) {
-    return Promise.all(commands.map(({ args }) => self.sendCommand.call(this, args)));
+    return repliesOf(commands.map(({ args }) => self.sendCommand.call(this, args)));
   };
   self._executeMulti = function (commands) {
     const replies = runBlock(session, commands, this._commandOptions);
     if (self.isWatching) void self.UNWATCH().catch(() => undefined); // it is for the library's own record
     return replies;
   };
-  return session;
+}
+
+/** @type {(batch: Batch) => Batch} */
+function keepingIds(batch) {
+  const addCommand = batch.addCommand.bind(batch);
+  batch.addCommand = (...params) => {
+    const id = callersId.getStore();
+    if (id === undefined) return addCommand(...params);
+    // The caller may use its array again under another ID.
+    const at = params.findIndex((param) => Array.isArray(param));
+    noteId((params[at] = Object.assign([], params[at])), id);
+    return addCommand(...params);
+  };
+  return batch;
+}
+
+/**
+ * A pipeline has only one error, which must not hide a write that is in doubt.
+ * @type {(calls: Promise<unknown>[]) => Promise<unknown[]>}
+ */
+function repliesOf(calls) {
+  return Promise.all(calls).catch(async (/** @type {unknown} */ first) => {
+    const outcomes = await Promise.all(calls.map((call) => call.catch((/** @type {unknown} */ error) => error)));
+    throw outcomes.find((outcome) => outcome instanceof UnknownError) ?? first;
+  });
 }
 
 /** Is thrown through the library's code for a command that the library must route itself. */
@@ -140,9 +177,20 @@ function adaptCluster(self, adapterOptions) {
     /** @type {Execute} */
     const asBlock = (_key, _isReadonly, commands) => runBlock(session, commands, options);
     /** @type {Execute} */
-    const asPipeline = (_key, _isReadonly, commands) => Promise.all(commands.map(({ args }) => send(session, args, options)));
-    return new this.Multi(asBlock, asPipeline, routing, options?.typeMapping, self._keyPrefix);
+    const asPipeline = (_key, _isReadonly, commands) => repliesOf(commands.map(({ args }) => send(session, args, options)));
+    return keepingIds(new this.Multi(asBlock, asPipeline, routing, options?.typeMapping, self._keyPrefix));
   };
+
+  // A node's client is the library's way to WATCH in a cluster.
+  for (const name of /** @type {const} */ (["getNodeClientForKey", "nodeClient"])) {
+    const find = self[name].bind(self);
+    self[name] = async (/** @type {[unknown]} */ ...args) => {
+      const client = await find(...args);
+      if (!adapted.has(client._self)) takeCalls(client._self, new Session(session.library, adapterOptions, session));
+      adapted.add(client._self);
+      return client;
+    };
+  }
   return session;
 }
 

@@ -10,11 +10,19 @@ import { lower, slotOf } from "./table.js";
  * @typedef {{typeMapping?: unknown, abortSignal?: AbortSignal, bytes?: true}} CallOptions
  */
 
-/** @type {AsyncLocalStorage<string>} */
+/** @type {AsyncLocalStorage<string | undefined>} */
 export const callersId = new AsyncLocalStorage();
 
 /** @type {<Result>(id: string, work: () => Result) => Result} */
 export const withRequestId = (id, work) => callersId.run(id, work);
+
+/** @type {WeakMap<object, string>} The ID in whose scope a command was queued. Its batch may be sent from another. */
+export const queuedIds = new WeakMap();
+
+/** @type {(command: object, id: string | undefined) => void} */
+export function noteId(command, id) {
+  if (id !== undefined) queuedIds.set(command, id);
+}
 
 export class UnknownError extends Error {
   /**
@@ -105,6 +113,15 @@ export class Request {
   /** @param {Set<number>} slots */
   shares(slots) {
     return slots.size > 0 && this.slots.some((slot) => slots.has(slot));
+  }
+
+  /**
+   * Reports whether a later write to its slot has an ID with another's date, and so may have run without it.
+   * @param {Request[]} later
+   */
+  mayBePassedBy(later) {
+    const own = new Set(this.slots);
+    return later.some((other) => other.hasCallersId && other.shares(own));
   }
 
   /** @param {Set<number>} slots */

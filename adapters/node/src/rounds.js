@@ -183,7 +183,7 @@ export class Rounds {
         this.setTime(Number(time));
         this.#eras.set(request.slots[0], era);
       }
-      const mayRedate = era !== undefined && !request.hasCallersId && !request.inDoubt;
+      const mayRedate = era !== undefined && !request.hasCallersId && !request.inDoubt && !request.mayBePassedBy(round.slice(i + 1));
       const isTransient = isReply ? transient.test(error.message) : !isDeclined;
       const followsFinal = (hasFinalRefusal && error.message === outOfTurn) || request.shares(stopped);
       request.deadline = Math.min(request.deadline, performance.now() + this.timeout);

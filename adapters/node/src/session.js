@@ -1,6 +1,6 @@
 // Takes a client's calls in their order. It keeps what a connection would: the watched keys and an open block.
 
-import { callersId, Request } from "./request.js";
+import { callersId, noteId, queuedIds, Request } from "./request.js";
 import { Rounds } from "./rounds.js";
 import { lower, Table } from "./table.js";
 import { Walker, walkNames } from "./walk.js";
@@ -46,11 +46,13 @@ export class Session {
   /**
    * @param {Library} library
    * @param {import("./index.js").Options} [options]
+   * @param {Session} [cluster] The session of a node's client sends through its cluster's, and leaves walks to that node.
    */
-  constructor(library, { timeout = 30_000 } = {}) {
+  constructor(library, { timeout = 30_000 } = {}, cluster) {
     this.library = library;
-    this.rounds = new Rounds(library, timeout);
-    this.walker = new Walker(this.rounds);
+    /** @type {Rounds} */
+    this.rounds = cluster?.rounds ?? new Rounds(library, timeout);
+    this.walker = library.cluster && !cluster ? new Walker(this.rounds) : undefined;
   }
 
   /**
@@ -73,7 +75,10 @@ export class Session {
       [this.#openBlock, this.#watches] = [undefined, []];
     } else if (block) {
       block.commands.push(args);
-      if (!isPipelined) return Promise.resolve(this.library.status("QUEUED"));
+      if (!isPipelined) {
+        noteId(args, callersId.getStore());
+        return Promise.resolve(this.library.status("QUEUED"));
+      }
       return new Promise((resolve, reject) => {
         block.takers[block.commands.length - 1] = (reply) => (reply instanceof Error ? reject(reply) : resolve(reply));
       });
@@ -84,7 +89,7 @@ export class Session {
     } else if (name === "unwatch") {
       this.#watches = [];
     } else {
-      return this.#enqueue({ request: new Request([args], options), id: callersId.getStore(), passOn });
+      return this.#enqueue({ request: new Request([args], options), id: queuedIds.get(args) ?? callersId.getStore(), passOn });
     }
     return Promise.resolve(this.library.status("OK"));
   }
@@ -96,7 +101,9 @@ export class Session {
    */
   block(commands, options) {
     const request = new Request(commands, options, []);
-    void this.#enqueue({ request, id: callersId.getStore(), watches: this.#watches });
+    const [id = callersId.getStore(), otherId] = new Set(commands.flatMap((args) => queuedIds.get(args) ?? []));
+    if (otherId === undefined) void this.#enqueue({ request, id, watches: this.#watches });
+    else request.settle(new Error("a block has one request ID, but its commands have several"));
     this.#watches = [];
     return request;
   }
@@ -126,7 +133,8 @@ export class Session {
   /** @param {Call} call */
   #enqueue(call) {
     this.#calls.push(call);
-    if (!this.#isAdmitting) void this.#admitAll();
+    // A connection that is made in the scope of a caller's ID would hand it on to the program's event handlers.
+    if (!this.#isAdmitting) void callersId.run(undefined, () => this.#admitAll());
     return call.request.promise;
   }
 
@@ -168,7 +176,8 @@ export class Session {
       });
     }
     request.classify(table, call.id);
-    if (request.slots.length === 0 && call.passOn) return this.#runKeyless(call, args);
+    const isWalk = !request.guards && this.walker && walkNames.has(lower(args[0]));
+    if (request.slots.length === 0 && (call.passOn || isWalk)) return this.#runKeyless(call, args);
     // A node would redirect some of its commands, and so would the next.
     if (request.guards && this.library.cluster && new Set(request.slots).size > 1) throw this.library.error(crossSlot);
     const answer = this.rounds.add(request);
@@ -179,15 +188,15 @@ export class Session {
   }
 
   /**
-   * A command without a key waits for the earlier ones if it could tell that it had not. Later ones wait for a flush.
+   * A command without a key waits for the earlier ones if it could tell that it had not. Later ones wait for a walk.
    * @type {(call: Call, args: Args) => Promise<void>}
    */
   async #runKeyless({ request, passOn }, args) {
     const name = lower(args[0]);
-    const walks = this.library.cluster && walkNames.has(name);
-    if (walks || this.library.gateway || name === "quit") await Promise.allSettled(this.#unanswered);
-    request.settle(walks ? this.walker.walk(args, request.options) : passOn?.());
-    if (name.startsWith("flush")) await request.promise.catch(ignore);
+    const walker = walkNames.has(name) ? this.walker : undefined;
+    if (walker || this.library.gateway || name === "quit") await Promise.allSettled(this.#unanswered);
+    request.settle(walker ? walker.walk(args, request.options) : passOn?.());
+    if (walkNames.has(name)) await request.promise.catch(ignore);
   }
 
   async #learn() {

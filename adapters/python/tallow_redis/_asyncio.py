@@ -9,9 +9,8 @@ import redis.asyncio
 from redis import exceptions
 from redis.asyncio.cluster import ClusterNode
 
-from ._calls import Calls, PipelineCalls
+from ._calls import LOST, Calls, PipelineCalls, with_callers_id
 from ._engine import Address, Exchange, PassOn, Steps
-from ._sync import LOST
 
 T = TypeVar("T")
 
@@ -27,8 +26,8 @@ class Adapter(Calls):
         """Put the adapter in the way of the client's calls."""
         client, close = self.client, self.client.aclose
 
-        async def execute_command(*args: Any, **options: Any) -> Any:
-            return await self.run(self.command((args, options)))
+        def execute_command(*args: Any, **options: Any) -> Any:
+            return self.run(self.command((args, with_callers_id(options))))
 
         async def close_all(*args: Any, **options: Any) -> None:
             # A cluster client also closes itself to start over, while other tasks are using it.

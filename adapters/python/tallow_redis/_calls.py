@@ -8,7 +8,7 @@ from redis.client import EMPTY_RESPONSE, NEVER_DECODE
 from redis.crc import key_slot
 
 from ._engine import Engine, PassOn, Routes, Steps
-from ._request import Request, callers_id
+from ._request import Request, UnknownError, callers_id
 from ._table import Args, Table, text
 from ._walk import WALKS, walk
 
@@ -21,6 +21,26 @@ NODE_NAME = "cluster"
 HANDSHAKE = frozenset({"auth", "hello", "ping", "select"})
 # redis-py waits for a silent node for ever by default. A node holds a request for 4 s at most.
 NODE_TIMEOUTS = {"socket_timeout": 5, "socket_connect_timeout": 2}
+LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
+# The option that holds the ID in whose scope a call was made.
+QUEUED_ID = "tallow_request_id"
+PLAIN_TYPES = frozenset({str, bytes, int, float})
+
+
+def with_callers_id(options: dict[str, Any]) -> dict[str, Any]:
+    """Note the caller's ID in the options of a call that may be sent from another scope."""
+    value = callers_id.get()
+    return options if value is None else options | {QUEUED_ID: value}
+
+
+def id_of(calls: Sequence[Call]) -> str | None:
+    """Return the caller's own ID for a command or block."""
+    ids = {options[QUEUED_ID] for _, options in calls if QUEUED_ID in options}
+    if len(ids) > 1:
+        raise exceptions.RedisError(
+            "a block has one request ID, but its commands have several"
+        )
+    return ids.pop() if ids else callers_id.get()
 
 
 def words(args: Args) -> Args:
@@ -70,6 +90,9 @@ class Calls:
         commands = [words(args) for args, _ in calls]
         if any(text(command[0]).lower() in ("multi", "watch") for command in commands):
             raise exceptions.RedisError("MULTI and WATCH need a pipeline's own methods")
+        # As with bare redis-py, a bad argument fails a pipeline before any of it is sent.
+        for arg in (a for c in commands for a in c if type(a) not in PLAIN_TYPES):
+            self.encoder.encode(arg)
         table = yield from self.engine.table(commands)
         results: list[Any] = []
         waiting: list[Request] = []
@@ -83,7 +106,7 @@ class Calls:
             waiting.clear()
 
         for call, command in zip(calls, commands, strict=True):
-            request = self._request(table, [command])
+            request = self._request(table, [command], id_of([call]))
             if request.slots:
                 request.undecoded = NEVER_DECODE in call[1]
                 waiting.append(request)
@@ -110,7 +133,7 @@ class Calls:
         opener = (
             [("EXISTS", k[0]) for k in keys if k][:1] if keys and not keys[0] else []
         )
-        request = self._request(table, [*opener, *commands])
+        request = self._request(table, [*opener, *commands], id_of(calls))
         request.guards, request.brief, request.blocking = guards, False, False
         request.slots += [self._slot(key) for _, key, _ in guards]
         # A node would redirect some of its commands, and so would the next.
@@ -137,7 +160,9 @@ class Calls:
         spec, args = table.lookup(command)
         return spec.keys(args) if spec else ()
 
-    def _request(self, table: Table, commands: list[Args]) -> Request:
+    def _request(
+        self, table: Table, commands: list[Args], own_id: str | None
+    ) -> Request:
         request = Request(commands)
         for command in commands:
             spec, args = table.lookup(command)
@@ -150,7 +175,7 @@ class Calls:
             request.id, request.writes = commands[0][1], True
             commands[0] = commands[0][2:]
         elif request.writes:
-            request.id = callers_id.get()
+            request.id = own_id
         request.has_callers_id = request.id is not None
         return request
 
@@ -159,7 +184,7 @@ class Calls:
         name, targets = text(args[0]).lower(), options.get("target_nodes")
         names_nodes = targets is not None and not isinstance(targets, str)
         if not self.is_cluster or name not in WALKS or names_nodes:
-            step = PassOn(args, options)
+            step = PassOn(args, {k: v for k, v in options.items() if k != QUEUED_ID})
             yield step
             return step.result
         reply = yield from walk(self.engine, args)
@@ -174,7 +199,7 @@ class Calls:
         if isinstance(reply, Exception):
             return options.get(EMPTY_RESPONSE, reply)
         if callback := callbacks.get(args[0]):
-            hints = ("keys", "target_nodes", NEVER_DECODE, EMPTY_RESPONSE)
+            hints = ("keys", "target_nodes", NEVER_DECODE, EMPTY_RESPONSE, QUEUED_ID)
             return callback(
                 reply, **{k: v for k, v in options.items() if k not in hints}
             )
@@ -192,6 +217,15 @@ class PipelineCalls:
     explicit_transaction: bool
     watching: bool
     raise_first_error: Any
+
+    def pipeline_execute_command(self, *args: Any, **options: Any) -> Any:
+        """Queue a command."""
+        if args[0] == "DISCARD" and self.calls.is_cluster:  # as a ClusterPipeline does
+            self.command_stack, self.guards = [], ()
+            self.watching = self.explicit_transaction = False
+        else:
+            self.command_stack.append((args, with_callers_id(options)))
+        return self
 
     def _immediate(self, args: Args, options: dict[str, Any]) -> Steps[Any]:
         """Run a command at once, as redis-py does between WATCH and MULTI."""
@@ -212,10 +246,13 @@ class PipelineCalls:
             results = yield from self.calls.block(stack, self.guards)
         else:
             results = yield from self.calls.pipeline(stack)
-        # These can't wait for the caller to look: bare redis-py raises them too.
-        for result in results:
-            if isinstance(result, exceptions.ConnectionError | exceptions.TimeoutError):
-                raise result
+        # Bare redis-py always raises these. Here that must not hide the outcome of another command.
+        if results and all(isinstance(result, LOST) for result in results):
+            raise results[0]
         if raise_on_error:
+            for kind in UnknownError, LOST:
+                for result in results:
+                    if isinstance(result, kind):
+                        raise result
             self.raise_first_error(stack, results)
         return results

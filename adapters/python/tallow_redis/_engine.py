@@ -230,7 +230,7 @@ class Engine:
         """Settle the requests that have their answer. Return why others must be repeated."""
         cause, has_final_refusal = None, False
         repeated, withheld = set[int](), set[int]()
-        for request in batch:
+        for i, request in enumerate(batch):
             error = request.result
             if not isinstance(error, Exception):
                 # A read must see the writes that were sent before it.
@@ -242,10 +242,10 @@ class Engine:
             if misdated := MISDATED.match(message):
                 self._offset = int(misdated[1]) / 1000 - time.monotonic()
                 self._eras[request.slots[0]] = int(misdated[2])
-            may_redate = not (request.has_callers_id or request.in_doubt)
+            may_redate = misdated and request.may_redate(batch[i + 1 :])
             follows_final = has_final_refusal and message.endswith(OUT_OF_TURN)
             may_repeat = not follows_final and withheld.isdisjoint(request.slots)
-            if (may_repeat and is_transient(error)) or (misdated and may_redate):
+            if (may_repeat and is_transient(error)) or may_redate:
                 cause = cause or error
                 repeated.update(request.slots)
             elif is_reply and not misdated and not message.startswith(NOT_STORED):

@@ -55,6 +55,10 @@ class UnknownError(exceptions.ResponseError):
         self.request_id = request_id
         self.__cause__ = cause
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Let it pass between processes, as the result of a task does."""
+        return UnknownError, (self.request_id, self.__cause__)
+
 
 def wire_text(error: Exception) -> str:
     """Return an error reply as it was sent. redis-py takes off the codes that it knows."""
@@ -106,6 +110,15 @@ class Request:
         self.result = replies[-1]
         if isinstance(self.result, exceptions.ExecAbortError):
             self.result = next(r for r in replies if isinstance(r, Exception))
+
+    def may_redate(self, later: Sequence["Request"]) -> bool:
+        """Report whether it can take a new ID, and still be in its place.
+
+        A later write under the caller's ID has another date, and so may have run without it.
+        """
+        own = set(self.slots)
+        passed = any(r.has_callers_id and not own.isdisjoint(r.slots) for r in later)
+        return not (self.has_callers_id or self.in_doubt or passed)
 
     def give_up(self, error: Exception) -> None:
         """End with an error that says nothing of earlier attempts."""

@@ -9,11 +9,10 @@ from typing import Any, TypeVar
 import redis
 from redis import exceptions
 
-from ._calls import Calls, PipelineCalls
+from ._calls import LOST, Calls, PipelineCalls
 from ._engine import Address, Exchange, PassOn, Steps
 
 T = TypeVar("T")
-LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
 
 
 class Adapter(Calls):
