@@ -1,10 +1,13 @@
 package faults
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -70,11 +73,19 @@ func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 		r.expectNoService(first, "GET", "key")
 
 		direct, directErr := send(first, "GET", "{key}other")
-		proxied, proxiedErr := send(r.Gateway, "INCR", "key")
-		if directErr != nil || proxiedErr != nil {
-			t.Fatal(directErr, proxiedErr)
+		proxied, proxiedErr := send(r.Gateway, "ONCE", client.NewRequestID(time.Now(), "held"), "INCR", "key")
+		sent := time.Now()
+		plain, plainErr := send(r.Gateway, "INCR", "{key}plain")
+		if err := errors.Join(directErr, proxiedErr, plainErr); err != nil {
+			t.Fatal(err)
 		}
 		second.Resume()
+		// A write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
+		reply, err := plain.answer(testcluster.Patience)
+		timedOut := strings.Contains(reply.Text(), "before its client might resend it") && time.Since(sent) >= 1400*time.Millisecond
+		if err != nil || reply.Int != 1 && !timedOut {
+			t.Errorf("the gateway said %v to a plain write (error: %v)", reply, err)
+		}
 		if reply, err := direct.answer(testcluster.Patience); err != nil || reply.Kind != resp.Null && !strings.HasPrefix(reply.Text(), "MOVED ") {
 			t.Errorf("the backup said %v (error: %v)", reply, err)
 		}
