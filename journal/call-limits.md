@@ -31,3 +31,15 @@ so a packed replica read 410 where a spread one read 34,327. Replies would have 
 It also showed a read being charged for keys that the check for overdue keys had opened, which depends on how far a replica has swept.
 
 Twelve `SORT ... STORE`s at once, each holding most of the limit, took nodes with 160 MiB to 155, 156 and 161 MiB. The charges are estimates, and the collector's limit is soft, so the budget is kept closely but not strictly.
+
+## Boards that don't fit together
+
+**The problem.** With `--memory 1GiB` and two boards of 4.5 million, 100 clients added scores to both in one block each, and all 1,300 blocks timed out. The meter did refuse each, but only at the second board.
+Preparing a block had loaded the missing board, which evicted the other, and running it loaded that one again. So each refusal cost two loads, on all three replicas.
+
+**Options.** Loading nothing ahead is enough while all blocks name the boards in one order: the first stays in memory, and the meter stops each block before it loads the second. In mixed order they would still evict each other.
+Charging a block's sets before it runs would decide logged entries differently from release 0.2. So the primary adds up the headers by the meter's own rule, and refuses before it logs. The meter remains the limit.
+The sum counts only what is sure to be opened. `ZMPOP` or `ZINTER` may skip a key, so those only lose their loading ahead. Now 13,020 blocks got their answer, and none timed out.
+
+**What is left.** The headers don't show a write that is still on its way, so a block right behind the `DEL` of one of its boards can be refused, and succeeds when repeated. A command of the wrong type counts as opening its key.
+Separate updates to each of two such boards still make them take turns (D93): with 256 MiB and boards of 1.1 million, 392 of 537 timed out on a crowded machine. Refusing one board's updates would end that on the primary, but for as long as the other is written.

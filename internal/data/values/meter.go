@@ -52,8 +52,7 @@ type meter struct {
 	// movedBytes is what the changes have grown by as lists' elements were shifted in memory.
 	movedBytes int64
 	visits     int64
-	// openedBytes is the memory of the sorted sets that the call has opened, and largestOpened that of one.
-	openedBytes, largestOpened int64
+	opened     openedSets
 	// longestRecord is the cost of the longest string of release 0.1 that the call has opened.
 	longestRecord int64
 	disk          diskMeter
@@ -65,7 +64,7 @@ func (tx *Tx) EnforceLimits() { tx.meter.limits = tx.records.Settings }
 // Charged returns the meter's reading, which is the same on every replica.
 func (tx *Tx) Charged() int64 {
 	m := &tx.meter
-	return m.used + m.openedBytes + m.visits + m.disk.buffered + m.disk.streamed + m.disk.rewritten
+	return m.used + m.opened.bytes + m.visits + m.disk.buffered + m.disk.streamed + m.disk.rewritten
 }
 
 // Charge counts memory that the call is about to hold, and may pause or refuse it.
@@ -178,13 +177,11 @@ func (k *Key) textRecordCost() int64 {
 }
 
 // chargeOpening precedes the first use of a sorted set's members, which are all in memory from then on.
-// However large one set is, it can be opened, and some small ones beside it.
 func (k *Key) chargeOpening() {
-	const smallSetsShare = 8
-	m, size := &k.tx.meter, k.sortedSetMemory()
+	m := &k.tx.meter
 	k.opened, k.wasFull = true, k.isFull()
-	m.openedBytes, m.largestOpened = m.openedBytes+size, max(m.largestOpened, size)
-	if m.limits.SortedSetBytes != 0 && m.openedBytes > max(m.limits.SortedSetBytes, m.largestOpened+m.limits.CallBytes/smallSetsShare) {
+	m.opened.add(k.sortedSetMemory())
+	if m.opened.exceed(&m.limits) {
 		panic(Refusal{OpenLimit, m.limits.SortedSetBytes})
 	}
 }

@@ -27,7 +27,7 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		return false
 	}
 	if !c.Writes {
-		return !e.refusesCrowded(c, reply)
+		return !e.refusesCrowded(c, e.store.Partition(id), reply)
 	}
 	p := e.store.Partition(id)
 	if refusal := e.misdated(c, p, now); refusal != "" {
@@ -47,11 +47,11 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 	return false
 }
 
-// refusesCrowded refuses a read that would evict a board that is being written.
-func (e *Engine) refusesCrowded(c *call.Call, reply *call.Reply) bool {
+// refusesCrowded refuses a read that would evict a board that is being written, or whose boards would evict each other.
+func (e *Engine) refusesCrowded(c *call.Call, p *values.Partition, reply *call.Reply) bool {
 	if c.Crowded {
 		e.stats.Refusals++
-		refuse(reply, errCrowded)
+		refuse(reply, crowdingError(c, p))
 	}
 	return c.Crowded
 }
@@ -88,7 +88,7 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 		}
 	}
 	if c.Crowded || e.crowdsBackup(c, p) {
-		return errCrowded
+		return crowdingError(c, p)
 	}
 	if !e.fitsOnDisk(c, p) {
 		return errResultTooLarge

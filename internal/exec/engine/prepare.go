@@ -94,6 +94,7 @@ func (e *Engine) loadForCommands(p *values.Partition, c *call.Call, ready func()
 	if len(c.Commands) == 1 && c.Commands[0].KeyCount() == 1 && p.WhollyResident(c.Commands[0].Key) {
 		return // as for nearly every call, which is spared the hint
 	}
+	e.weighOpening(p, c)
 	e.visitPrepared(c, func(cmd *command.Command, keys int, hint values.Hint) {
 		e.loadKeys(p, c, cmd, keys, hint, ready)
 		if hint.Ranks && keys == 0 {
@@ -128,10 +129,11 @@ func (e *Engine) loadKeys(p *values.Partition, c *call.Call, cmd *command.Comman
 }
 
 // loadValue loads one big sorted set for a call at most, since several may not fit in memory together.
+// If they are known not to, it loads none: that could evict the one that the call opens first.
 func (e *Engine) loadValue(p *values.Partition, c *call.Call, name []byte, hint values.Hint, ready func()) {
 	missing := p.NeedsOf(name, hint)
 	big := missing.BigSortedSet()
-	if big && c.Loads != nil && c.Loads.Last {
+	if big && (c.NamesTooMuch || c.Loads != nil && c.Loads.Last) {
 		return
 	}
 	p.Load(name, hint, e.await(c, ready))
@@ -144,6 +146,7 @@ func replaces(cmd *command.Command, key int) bool {
 
 // loadBigSortedSets is a call's second round. Only the headers can say whether such a set is needed, and has room.
 func (e *Engine) loadBigSortedSets(p *values.Partition, c *call.Call, ready func()) {
+	e.weighOpening(p, c)
 	e.visitPrepared(c, func(cmd *command.Command, keys int, hint values.Hint) {
 		if handler.ForecastOf(p, cmd).Streams {
 			return

@@ -23,7 +23,7 @@ func (e *Engine) Read(id clustermap.PartitionID, c *call.Call, now int64, reply 
 			return call.Finished
 		case c.Writes:
 			return call.NeedsLog
-		case e.refusesCrowded(c, reply):
+		case e.refusesCrowded(c, p, reply):
 			return call.Finished
 		}
 	}

@@ -77,6 +77,8 @@ type Call struct {
 	Loads *Loads
 	// Crowded says that, when the call was last prepared, a sorted set that it needs had no room in memory.
 	Crowded bool
+	// NamesTooMuch says that its sorted sets did not fit together then, and OpensTooMuch that it was sure to use them all the same.
+	NamesTooMuch, OpensTooMuch bool
 	// Repeats says that, when its reply was last estimated, that was stored already.
 	Repeats bool
 	// Committed says that the call is an entry to apply, and no longer a request that could be refused.
@@ -122,7 +124,7 @@ func New(payload []byte) *Call {
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
 	c.DiskNeed, c.Stops, c.Grant = 0, 0, nil
-	c.Level = 0
+	c.Level, c.NamesTooMuch, c.OpensTooMuch = 0, false, false
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
 
