@@ -57,8 +57,8 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	}
 	memoryLimit := memory.Limit()
 	buffers := gatewayBuffers(c.Buffers, memoryLimit, logger)
-	// Left alone, the collector lets the heap grow to twice what full buffers hold.
-	heapLimit := buffers + max(buffers/2, 512<<20)
+	connections := min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients)
+	heapLimit := gatewayHeap(buffers, connections, serverTLS != nil)
 	debug.SetMemoryLimit(min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
@@ -68,10 +68,22 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			Password:          string(c.Password),
 			TLS:               serverTLS,
 			Version:           version(),
-			MaxConnections:    min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients),
+			MaxConnections:    connections,
 			BufferBytes:       buffers,
 			PlainWriteTimeout: cmp.Or(c.RequestTimeout, conn.DefaultPlainWriteTimeout),
 			Logger:            logger,
 		},
 	})
+}
+
+// gatewayHeap returns the collector's limit. Left alone, it lets the heap grow to twice what full buffers hold.
+// Connections within their share can overdraw the buffers by half, and each takes some memory outside them.
+func gatewayHeap(buffers int64, connections int, secured bool) int64 {
+	const garbageBytes, ampleBytes = 64 << 20, 512 << 20
+	eachBytes := int64(2 << 10)
+	if secured {
+		eachBytes = 32 << 10
+	}
+	overdraft := buffers / 2
+	return buffers + max(overdraft, min(overdraft+garbageBytes+int64(connections)*eachBytes, ampleBytes))
 }

@@ -22,6 +22,9 @@ type Budget struct {
 // New returns a budget of limit bytes.
 func New(limit int64) *Budget { return &Budget{limit: limit} }
 
+// Limit returns the bytes that the budget was made with.
+func (b *Budget) Limit() int64 { return b.limit }
+
 // Used returns the bytes that are charged to all accounts.
 func (b *Budget) Used() int64 { return b.used.Load() }
 

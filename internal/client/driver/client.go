@@ -18,7 +18,8 @@ type Client struct {
 	Caller
 	options  Options
 	identity *identity
-	loop     Loop // may be nil
+	loop     Loop           // may be nil
+	account  *UnsentAccount // likewise
 	ids      *requestid.Generator
 	clock    clusterClock
 	streams  atomic.Uint64 // the last streamID handed out

@@ -36,6 +36,7 @@ type conn struct {
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
 	window           window
+	unsent           unsent
 	heard            instant  // when bytes last arrived, or replies began to be owed
 	answeredAt       instant  // when bytes last arrived
 	expiringSince    instant  // since when the node has left every TALLOW EXPIRE unanswered, or zero
@@ -159,6 +160,7 @@ func (c *conn) put(wire []byte, now instant) {
 		c.out = newBuffer()
 	}
 	c.out.bytes = append(c.out.bytes, wire...)
+	c.chargeUnsent()
 	if !c.writing {
 		c.writing = true
 		c.startWriting()
@@ -212,7 +214,8 @@ func (c *conn) nextBatch() *buffer {
 	c.client.mu.Lock()
 	defer c.client.unlock()
 	if c.failed || c.out == nil {
-		c.writing = false
+		c.writing, c.unsent.batchBytes = false, 0
+		c.chargeUnsent()
 		return nil
 	}
 	if c.needsBarrier {
@@ -227,7 +230,8 @@ func (c *conn) nextBatch() *buffer {
 		go c.readLoop()
 	}
 	batch := c.out
-	c.out, c.writtenTags = nil, c.owed.next()
+	c.out, c.writtenTags, c.unsent.batchBytes = nil, c.owed.next(), len(batch.bytes)
+	c.chargeUnsent()
 	return batch
 }
 
@@ -385,7 +389,8 @@ func (c *conn) fail(cause error) {
 	if c.failed {
 		return
 	}
-	c.failed = true
+	c.failed, c.out = true, nil
+	c.chargeUnsent()
 	c.stop()
 	client, now := c.client, now()
 	if c.socket != nil {

@@ -387,6 +387,7 @@ func (q *partitionQueue) withdraw(cause error, now instant) {
 // abandon stops waiting for an attempt. Unless it can never leave, a write is in doubt from now on.
 func (q *partitionQueue) abandon(r *request) {
 	mayArrive := q.conn.forget(r)
+	q.conn.noteGivenUp()
 	if mayArrive && r.write {
 		r.doubtful = true
 		q.conn.cancel(r)

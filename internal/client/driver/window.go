@@ -1,5 +1,7 @@
 package driver
 
+import "time"
+
 // Many callers share the connections to a node, and whatever is sent on one stands before all that follows. So a queue
 // keeps what exceeds its share of a connection's window, where that delays nobody else and is not in doubt if its
 // time ends.
@@ -21,9 +23,9 @@ const crowdedDebts, turnLength = 1024, 16
 // A window counts the bytes of a connection's unanswered requests, even those that were given up.
 type window struct {
 	bytes int
-	// The rest is kept for a bulk connection only.
+	// byPartition is kept for a bulk connection only.
 	byPartition map[int]int
-	// waiting has the queues with a bulk request to send and nothing in flight, in order of arrival.
+	// waiting has the queues with a request to send and nothing in flight, in order of arrival.
 	waiting   []queueKey
 	admitting bool // admitWaiting is about to run
 }
@@ -46,6 +48,11 @@ func (w *window) admits(partition int) bool {
 	return w.bytes < mostBulkBytes
 }
 
+// admits reports whether a queue with nothing in flight may send to a partition.
+func (c *conn) admits(partition int) bool {
+	return !c.isBackedUp() && (!c.bulk || c.window.admits(partition))
+}
+
 // size is what a request counts for in a window. A check holds the place of its pop.
 func (r *request) size() int { return max(len(r.wire), r.checkedBytes) }
 
@@ -53,7 +60,7 @@ func (r *request) size() int { return max(len(r.wire), r.checkedBytes) }
 func (q *partitionQueue) hasRoomFor(r *request) bool {
 	c := q.conn
 	switch {
-	case q.inFlight >= q.window:
+	case q.inFlight >= q.window || c.isBackedUp():
 		return false
 	case r.takesTurns && q.inFlight >= turnLength && c.owed.count >= crowdedDebts:
 		return false
@@ -76,7 +83,7 @@ func (q *partitionQueue) beginRun(r *request, now instant) bool {
 	q.conn = c
 	q.noteProgress(now)
 	w := &c.window
-	q.awaitsRoom = r.bulk && !q.admitted && (len(w.waiting) > 0 || !w.admits(q.partition))
+	q.awaitsRoom = !q.admitted && (len(w.waiting) > 0 || !c.admits(q.partition))
 	if q.awaitsRoom {
 		w.waiting = append(w.waiting, q.key)
 		c.scheduleAdmission()
@@ -85,10 +92,12 @@ func (q *partitionQueue) beginRun(r *request, now instant) bool {
 }
 
 // scheduleAdmission has the waiting queues look for room, but not at once: the caller may be in the middle of a change to one.
-func (c *conn) scheduleAdmission() {
+func (c *conn) scheduleAdmission() { c.admitAfter(0) }
+
+func (c *conn) admitAfter(delay time.Duration) {
 	if w := &c.window; len(w.waiting) > 0 && !w.admitting {
 		w.admitting = true
-		c.client.after(0, c.admitWaiting)
+		c.client.after(delay, c.admitWaiting)
 	}
 }
 
@@ -98,14 +107,19 @@ func (c *conn) admitWaiting() {
 	w.admitting = false
 	waiting := w.waiting
 	w.waiting = nil
+	backedUp := false
 	for _, key := range waiting {
 		switch q := c.client.queues[key]; {
 		case q == nil || !q.awaitsRoom || q.conn != c: // it has ended or moved on
-		case c.failed || w.admits(q.partition):
+		case c.failed || c.admits(q.partition):
 			q.awaitsRoom, q.admitted = false, !c.failed
 			q.advance(now)
 		default:
 			w.waiting = append(w.waiting, key)
+			backedUp = backedUp || !c.bulk || w.admits(q.partition)
 		}
+	}
+	if backedUp { // other connections can end that, and do not tell this one
+		c.admitAfter(unsentPause)
 	}
 }

@@ -148,6 +148,9 @@ func (s *Server) complain(message string, attributes ...any) {
 	s.complaints.Do(func() { s.config.Logger.Warn(message, attributes...) })
 }
 
+// Budget returns the account of Config.BufferBytes, for a service that holds more for its clients than their calls.
+func (s *Server) Budget() *budget.Budget { return s.budget }
+
 // Stats returns the server's counters.
 func (s *Server) Stats() Stats {
 	stats := Stats{

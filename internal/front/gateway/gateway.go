@@ -49,6 +49,7 @@ const (
 type gateway struct {
 	server *conn.Server
 	model  *driver.Client // never used, but to make others like it
+	unsent driver.UnsentAccount
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
@@ -90,6 +91,7 @@ func newGateway(config Config) (*gateway, error) {
 		// One client always gets in, or a gateway with too few sockets could not even say so.
 		MostConnections: func() int { return max(sockets-clients.Loops*g.socketsOfShard(), 1) },
 	})
+	g.unsent.Budget = g.server.Budget()
 	return g, nil
 }
 
@@ -103,6 +105,9 @@ func (g *gateway) shardOf(loop conn.Loop) shard {
 		g.shards[loop] = shard{
 			clients:   map[resp.Protocol]*driver.Client{resp.RESP2: g.model.SiblingOn(loop, false), resp.RESP3: g.model.SiblingOn(loop, true)},
 			admission: newAdmission(),
+		}
+		for _, c := range g.shards[loop].clients {
+			c.ChargeUnsentTo(&g.unsent)
 		}
 	}
 	return g.shards[loop]
