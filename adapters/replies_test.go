@@ -182,6 +182,14 @@ var checks = map[string]func(bench){
 			b.expect(b.order("watchedAtNode", "SET @ 20", "INCR @"), "conflict")
 		}
 	},
+	"another caller's block does not end a watch": func(b bench) {
+		if to := b.to.String(); to == "ioredis/cluster" || to == "node-redis/cluster" {
+			b.expect(b.order("calls", "WATCH @", "SET @ 10"), "OK OK")
+			b.expect(b.order("block", "INCR elsewhere"), "-.*CROSSSLOT.*")
+			b.expect(b.order("block", "INCR @"), "conflict|-.*watched keys has been changed")
+			b.expect(b.order("block", "INCR @"), "11")
+		}
+	},
 	"an event that is delivered twice": func(b bench) {
 		for _, o := range []order{b.order("calls", "INCR @a"), b.order("pipeline", "INCR @b", "INCR @c"), b.order("block", "INCR @d", "INCR @e")} {
 			o.ID = client.NewRequestID(time.Now(), "match")

@@ -103,6 +103,13 @@ export class Request {
     for (const [, key = ""] of this.guards ?? []) this.slots.push(slotOf(key));
   }
 
+  /** Reports whether the watched keys are all in one slot, which none of the commands uses. */
+  isBesideItsGuards() {
+    const own = this.slots.length - (this.guards?.length ?? 0);
+    const watched = new Set(this.slots.slice(own));
+    return watched.size === 1 && !this.slots.slice(0, own).some((slot) => watched.has(slot));
+  }
+
   /** @returns {Args[]} The commands that go on the wire. */
   attempt() {
     const commands = this.#opener.concat(this.commands);

@@ -11,7 +11,7 @@ import { Walker, walkNames } from "./walk.js";
 
 /**
  * A call that waits for its turn. passOn has the library run a command without a key in its own way.
- * @typedef {{request: Request, id: string | undefined, passOn?: () => unknown, watches?: Promise<Args[]>[]}} Call
+ * @typedef {{request: Request, id: string | undefined, passOn?: () => unknown, watches?: Promise<Args[]>[], kept?: Args[]}} Call
  */
 
 /** How often a busy client asks again for the commands and the time. */
@@ -40,6 +40,8 @@ export class Session {
 
   /** @type {Promise<Args[]>[]} The guards of each WATCH. They travel in the block, so it can be repeated on any connection. */
   #watches = [];
+  /** @type {Args[]} Guards that a block on another slot has left for the next. UNWATCH replaces the array. */
+  #kept = [];
   /** @type {{commands: Args[], takers: ((reply: unknown) => void)[]} | undefined} */
   #openBlock;
 
@@ -72,7 +74,7 @@ export class Session {
       return request.promise.finally(tell);
     } else if (name === "discard" && block) {
       for (const take of block.takers) take(this.library.status("QUEUED"));
-      [this.#openBlock, this.#watches] = [undefined, []];
+      [this.#openBlock, this.#watches, this.#kept] = [undefined, [], []];
     } else if (block) {
       block.commands.push(args);
       if (!isPipelined) {
@@ -87,7 +89,7 @@ export class Session {
     } else if (name === "multi") {
       this.#openBlock = { commands: [], takers: [] };
     } else if (name === "unwatch") {
-      this.#watches = [];
+      [this.#watches, this.#kept] = [[], []];
     } else {
       return this.#enqueue({ request: new Request([args], options), id: queuedIds.get(args) ?? callersId.getStore(), passOn });
     }
@@ -102,7 +104,7 @@ export class Session {
   block(commands, options) {
     const request = new Request(commands, options, []);
     const [id = callersId.getStore(), otherId] = new Set(commands.flatMap((args) => queuedIds.get(args) ?? []));
-    if (otherId === undefined) void this.#enqueue({ request, id, watches: this.#watches });
+    if (otherId === undefined) void this.#enqueue({ request, id, watches: this.#watches, kept: this.#kept });
     else request.settle(new Error("a block has one request ID, but its commands have several"));
     this.#watches = [];
     return request;
@@ -156,7 +158,7 @@ export class Session {
 
   /** @type {(call: Call) => Promise<unknown> | undefined} Returns what later calls must wait for. */
   #admit(call) {
-    const { request, watches } = call;
+    const { request, watches = [], kept } = call;
     const [args = []] = request.commands;
     if (!request.guards && handshake.has(lower(args[0]))) return this.#runKeyless(call, args);
 
@@ -169,17 +171,21 @@ export class Session {
       );
     }
     if (age > tableLife) this.#learn().catch(ignore);
-    if (watches?.length) {
+    if (kept && watches.length + kept.length > 0) {
       return Promise.all(watches).then((guards) => {
-        request.guards = guards.flat();
-        return this.#admit({ request, id: call.id });
+        request.guards = [...kept.splice(0), ...guards.flat()];
+        return this.#admit({ request, id: call.id, kept });
       });
     }
     request.classify(table, call.id);
     const isWalk = !request.guards && this.walker && walkNames.has(lower(args[0]));
     if (request.slots.length === 0 && (call.passOn || isWalk)) return this.#runKeyless(call, args);
     // A node would redirect some of its commands, and so would the next.
-    if (request.guards && this.library.cluster && new Set(request.slots).size > 1) throw this.library.error(crossSlot);
+    if (request.guards && this.library.cluster && new Set(request.slots).size > 1) {
+      // Such a block may be another caller's, and the watcher's own must not then run unguarded.
+      if (request.isBesideItsGuards()) kept?.push(...request.guards);
+      throw this.library.error(crossSlot);
+    }
     const answer = this.rounds.add(request);
     const forget = () => this.#unanswered.delete(answer);
     this.#unanswered.add(answer);
