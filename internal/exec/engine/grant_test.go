@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 const (
@@ -356,6 +357,18 @@ func TestBelowLevel4NoGrantIsLoggedAndTheKeysSizesDecide(t *testing.T) {
 	if slices.ContainsFunc(n.log, func(e call.Entry) bool { return call.KindOf(e.Payload) == call.Grant }) {
 		t.Error("a grant was logged")
 	}
+}
+
+func TestOpenBugChainOfCopiesExceedsTheDiskBelowLevel4(t *testing.T) {
+	const size = 100_000
+	n := newBlankNode(t, engine.Options{})
+	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level3 })
+	n.call("SET", "{t}s", strings.Repeat("x", size))
+	var symptom error
+	if n.runs("RENAME {t}s {t}c0;"+lines("COPY {t}c# {t}c@", 60), space(10*size)) {
+		symptom = fmt.Errorf("%d bytes were stored with %d free", n.storedBytes(), 10*size)
+	}
+	knownbug.Expect(t, "D94", symptom)
 }
 
 func TestRewriteOfALongListNeedsSpaceForAllOfIt(t *testing.T) {
