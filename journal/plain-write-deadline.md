@@ -35,6 +35,19 @@ Time to the last reply, with the fault lasting 6 s, on a machine with a load of 
 **Cost.** An outage of 1.5 to 4 s, a cold board that takes that long to load, or a queue of slow commands now gives plain writes errors.
 A pop that a node has logged beside a plain update gets `UNKNOWN` in such an outage, and loses its job ([A42](A42.md)).
 
+**Overload can now leave writes in doubt.** One black-box test sends plain `ZINCRBY`s, 200 deep from 50 clients, to 8,000 boards that don't fit in memory, and allows no `UNKNOWN`. Release 0.2 passes it, and this rule does not.
+The machine's load was 70 to 300, and each row but the first is one run.
+
+| build and writes | `UNKNOWN` | of which a first refusal, rewritten |
+| --- | --- | --- |
+| This rule, four runs of about 80,000 replies | 36 to 385 | 7 to 41, in the three that kept the texts |
+| Release 0.2 | 0 | |
+| This rule, under `ONCE` | 0 | |
+| A logged write gets 500 ms to commit while a backup is heard, in place of 100 | 26 | 26 |
+
+The others had been logged shortly before they expired. The longer grace was not kept: a write that is logged late would be answered at 2 s, when Jedis resends, and the test would still fail for the rewritten refusals.
+A second such test, of 3,000 deep pipelines at one gateway, gave 545 `UNKNOWN` in one run of three.
+
 The CPU time of a `ZINCRBY` under `ONCE` in `BenchmarkNetwork` was 18.7 to 19.1 µs, against 18.2 to 19.3 before, in three alternating runs on that machine.
 
 **What still outlasts a client.** A running command, and a pipeline that keeps moving, as on any Redis server. And a pop that may be in the log, for up to 4 s. A client that resends before then loses the job with no error.
