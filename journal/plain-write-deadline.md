@@ -44,8 +44,14 @@ The machine's load was 70 to 300, and each row but the first is one run.
 | Release 0.2 | 0 | |
 | This rule, under `ONCE` | 0 | |
 | A logged write gets 500 ms to commit while a backup is heard, in place of 100 | 26 | 26 |
+| 400 ms | 4 | 4 |
 
-The others had been logged shortly before they expired. The longer grace was not kept: a write that is logged late would be answered at 2 s, when Jedis resends, and the test would still fail for the rewritten refusals.
+The others had been logged shortly before they expired. With 500 ms, a write that is logged late would be answered at 2 s, when Jedis resends. So it gets 350.
+The test still fails for the rewritten refusals, which are the price of treating a client without a name as go-redis. Two other replies were weighed:
+
+- `ERR` is true, and no client resends after it. But callers take it for a fault in their command, where this one only needs sending again.
+- A bare `TRYAGAIN`, with no text, escapes go-redis's test for a prefix that ends in a space. That rests on an accident, and would fail silently.
+
 A second such test, of 3,000 deep pipelines at one gateway, gave 545 `UNKNOWN` in one run of three.
 
 The CPU time of a `ZINCRBY` under `ONCE` in `BenchmarkNetwork` was 18.7 to 19.1 µs, against 18.2 to 19.3 before, in three alternating runs on that machine.

@@ -9,8 +9,12 @@ import (
 
 // This file ends the requests that their submitter has expired. [call.Expiry] has the rules.
 
-// briefWait is longer than a request usually waits for its turn, or for its commit.
-const briefWait = 100 * time.Millisecond
+const (
+	// briefWait is longer than a request usually waits for its turn.
+	briefWait = 100 * time.Millisecond
+	// commitWait is what a write is left from its logging, even if it expires at once. Jedis resends half a second after the expiry.
+	commitWait = 350 * time.Millisecond
+)
 
 // endExpired ends the expired requests that wait for a commit or a confirmation.
 func (in *inflight) endExpired(inOutage bool) {
@@ -22,7 +26,7 @@ func (in *inflight) endExpired(inOutage bool) {
 	willCommit := !inOutage && r.hearsBackup()
 	isAwaited := func(p pending) bool { return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.commit || willCommit) }
 	in.giveUpWhere(isAwaited, func(p pending) bool {
-		justLogged := p.Write && !inOutage && r.host.now-p.started < briefWait
+		justLogged := p.Write && !inOutage && r.host.now-p.started < commitWait
 		return isExpired(p) && !justLogged
 	})
 }

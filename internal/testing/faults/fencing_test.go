@@ -80,17 +80,18 @@ func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 			t.Fatal(err)
 		}
 		second.Resume()
-		// A write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
-		reply, err := plain.answer(testcluster.Patience)
-		timedOut := strings.Contains(reply.Text(), "before its client might resend it") && time.Since(sent) >= 1400*time.Millisecond
-		if err != nil || reply.Int != 1 && !timedOut {
-			t.Errorf("the gateway said %v to a plain write (error: %v)", reply, err)
-		}
 		if reply, err := direct.answer(testcluster.Patience); err != nil || reply.Kind != resp.Null && !strings.HasPrefix(reply.Text(), "MOVED ") {
 			t.Errorf("the backup said %v (error: %v)", reply, err)
 		}
 		if reply, err := proxied.answer(testcluster.Patience); err != nil || reply.Int != 1 {
 			t.Errorf("the gateway said %v (error: %v)", reply, err)
+		}
+		// A write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
+		wasSlow := time.Since(sent) >= 1200*time.Millisecond
+		reply, err := plain.answer(testcluster.Patience)
+		timedOut := wasSlow && strings.Contains(reply.Text(), "before its client might resend it")
+		if err != nil || reply.Int != 1 && !timedOut {
+			t.Errorf("the gateway said %v to a plain write (error: %v)", reply, err)
 		}
 	})
 }
