@@ -140,16 +140,13 @@ func TestMemoryIsBounded(t *testing.T) {
 			`GETDEL {big}2 => "`+value+`"`, "EXISTS {big}2 => :0")
 	})
 	t.Run("one that stalls is closed", func(t *testing.T) {
-		address := start(t, Config{Cluster: options, Clients: conn.Config{StallTimeout: 200 * time.Millisecond}})
+		address, stats := startObserved(t, Config{Cluster: options, Clients: conn.Config{StallTimeout: 200 * time.Millisecond}})
 		stalled := connect(t, address)
 		stalled.script("PING => +PONG")
 		stalled.send(gets...)
 		testcluster.Eventually(t, func() error {
-			other := connect(t, address)
-			defer other.socket.Close()
-			other.send("INFO")
-			if info := other.read().Text(); !strings.Contains(info, "connected_clients:1\r") || !strings.Contains(info, "gateway_buffered_bytes:0\r") {
-				return fmt.Errorf("the connection or its memory remains:\n%s", info)
+			if now := stats(); now.Connections != 0 || now.BufferedBytes != 0 {
+				return fmt.Errorf("the connection or its memory remains: %+v", now)
 			}
 			return nil
 		})

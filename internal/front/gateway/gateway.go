@@ -68,6 +68,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	return g.serve(ctx, listener)
+}
+
+func (g *gateway) serve(ctx context.Context, listener net.Listener) error {
 	defer g.closeClients()
 	return g.server.Serve(ctx, listener)
 }

@@ -10,12 +10,19 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // start runs a gateway in this process, and returns its address.
 func start(t *testing.T, config Config) string {
+	address, _ := startObserved(t, config)
+	return address
+}
+
+// startObserved also returns the gateway's figures. INFO would count its own call in them.
+func startObserved(t *testing.T, config Config) (address string, stats func() conn.Stats) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -24,16 +31,20 @@ func start(t *testing.T, config Config) string {
 	if config.Cluster.Timeout == 0 {
 		config.Cluster.Timeout = testcluster.Patience
 	}
+	g, err := newGateway(config)
+	if err != nil {
+		t.Fatal(err)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan error)
-	go func() { stopped <- Serve(ctx, listener, config) }()
+	go func() { stopped <- g.serve(ctx, listener) }()
 	t.Cleanup(func() {
 		stop()
 		if err := <-stopped; err != nil {
 			t.Error(err)
 		}
 	})
-	return listener.Addr().String()
+	return listener.Addr().String(), g.server.Stats
 }
 
 // A user is a plain Redis connection.
