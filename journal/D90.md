@@ -10,11 +10,13 @@ It came back in a test on a machine at load 400, where three starved controllers
 
 **Rejected too.** Raft's asynchronous storage would cure slow disks, and not a want of CPU. Letting each follower decide when its leader has gone deaf would leave a cut-off leader directing for seconds.
 
-**Fix.** Each controller measures its own pauses, and announces twice the longest of the last 10 s, up to 5 s. For that long its silence counts as an answer in the leader's check, and a candidate waits for its vote.
+**Fix.** Each controller measures its own pauses, and announces twice the longest that has come twice in the last 10 s, up to 5 s. For that long its silence counts as an answer in the leader's check, and a candidate waits for its vote.
 It also waits that much longer before it campaigns itself. A deaf leader with healthy followers steps down as soon as before.
 
 Excusing followers alone was not enough. After the first step-down, a vote that took two slow syncs outlasted the longest election timeout, and no leader was ever elected.
 
-**What remains.** The first slow sync comes without warning, and may cost one election. Pauses of over 5 s still unseat a leader.
+The first version counted a single pause. A tester froze all controllers for 2.5 s, and then their leader: a failover took 5.4 s, against 0.3 to 0.6 s before.
+
+**What remains.** The first two slow syncs come without warning, and may cost an election. While controllers keep pausing, a deaf or silent leader is replaced up to 10 s later. Pauses of over 5 s still unseat a leader.
 
 **Test.** `TestSlowDisksDoNotKeepUnseatingTheLeader`.

@@ -22,3 +22,29 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | A connection's loop parses a long request in one piece | 300,000 keys: 52 to 77 ms | `resp.Parser`, `command.Parse` and `AppendPayload` |
 
 Two rules that a change can break without any compiler error: every path that writes a key must feed the name filter, and the meter's charges must be the same for every encoding and cache state.
+
+## On the way to a world event
+
+Three runs of `tallow bench event` at 0990348, on a quiet 32-core EPYC: three nodes on 22 cores, the generator on 10, a board of 5 million, and 3,000 Go clients. The runs' replies were checked as they came, and the board at the end.
+
+| load | score p99, ms | the generator's CPU for each operation |
+| --- | --- | --- |
+| 100,000 a second | 15.9, 17.8, 20.0 | 50 to 51 µs |
+| 200,000 a second as `ECHO`, which never reaches the core | 17.0, 20.9, 27.7 | 30 to 33 µs |
+
+So the sockets fall behind in the peaks at half the target, before any command runs. And the generator cannot send 400,000 a second from 10 cores, which allows it 25 µs. The board of 40 million has not been run.
+
+## Left at the edges
+
+| problem | where to start |
+| --- | --- |
+| Overload can give a plain write `UNKNOWN`, and slow commands ahead of it a refusal, with no fault | [The deadline](plain-write-deadline.md) |
+| A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
+| Pushed messages and parked calls do not exist yet. Pub/sub and blocking pops need them | `front/conn`, `client/driver` |
+| A command without an opcode, and a script's inner commands, are not checked against the feature level | `admission.dispatch` checks the others |
+| A snapshot's sections are refused by staging, backup and restore until a type needs one | `values.SectionVisitor` |
+| A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
+| Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID. A node-redis script takes the ID of its block's scope | [Adapters](adapters.md) |
+| A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
+| With several nodes on one small disk, a few small writes timed out in 2 of 29 runs on a busy machine, and in none of 20 of release 0.2 | No cause is known. No write exceeded a grant in 16 traced runs |
+| The marks, the machine's identity and the new units have not run under systemd, in a container or across a real reboot | `deploy/systemd` |

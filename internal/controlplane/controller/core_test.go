@@ -257,7 +257,7 @@ func TestLeaderKnowsWhenEachCertificateExpires(t *testing.T) {
 	}
 }
 
-// The first slow sync comes without warning, and may cost an election.
+// The first two slow syncs come without warning, and may cost an election.
 func TestSlowDisksDoNotKeepUnseatingTheLeader(t *testing.T) {
 	for _, syncTime := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
 		for _, allSlow := range []bool{false, true} {
@@ -276,4 +276,13 @@ func TestSlowDisksDoNotKeepUnseatingTheLeader(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnePauseDoesNotSlowTheNextElection(t *testing.T) {
+	w := formed(t, 1, 3)
+	w.now = w.now.Add(2500 * time.Millisecond)
+	w.pass(time.Second)
+	leader := w.leader()
+	leader.deaf = true
+	w.await(2*time.Second, "new leader", func() bool { return w.leader() != nil && w.leader() != leader })
 }

@@ -10,30 +10,46 @@ import (
 // and the election would need more syncs from the same disk. So each controller measures its own pauses, and the others allow for them.
 
 const (
-	// A pause counts from leastPause, and for pauseMemory. It earns twice its length in patience, up to mostPatience.
+	// A pause counts from leastPause, and for pauseMemory. Repeated, it earns twice its length in patience, up to mostPatience.
 	leastPause   = 2 * beatInterval
 	pauseMemory  = 10 * time.Second
 	mostPatience = 5 * time.Second
 )
 
-// pauses has the longest recent gap between two calls of Advance.
+// pauses has the longest gap between calls of Advance that has lately come twice. A single one, as when
+// a machine is frozen, foretells no other, and would only slow the next election.
 type pauses struct {
-	ranAt, longestAt time.Time
-	longest          time.Duration
+	ranAt            time.Time
+	single, repeated pause
+}
+
+type pause struct {
+	length time.Duration
+	at     time.Time
+}
+
+// note keeps the longest pause for as long as others come near it.
+func (p *pause) note(length time.Duration, now time.Time) {
+	if now.Sub(p.at) > pauseMemory {
+		p.length = 0
+	}
+	if length >= max(leastPause, p.length/2) {
+		p.length, p.at = max(p.length, length), now
+	}
 }
 
 func (p *pauses) noteRun(now time.Time) {
-	if now.Sub(p.longestAt) > pauseMemory {
-		p.longest = 0
+	var gap time.Duration
+	if !p.ranAt.IsZero() {
+		gap = min(now.Sub(p.ranAt), mostPatience/2)
 	}
-	if gap := now.Sub(p.ranAt); !p.ranAt.IsZero() && gap >= max(leastPause, p.longest/2) {
-		p.longest, p.longestAt = max(p.longest, min(gap, mostPatience/2)), now
-	}
+	p.repeated.note(min(gap, p.single.length), now)
+	p.single.note(gap, now)
 	p.ranAt = now
 }
 
 // patience is how long this controller's silence may mean nothing.
-func (p *pauses) patience() time.Duration { return 2 * p.longest }
+func (p *pauses) patience() time.Duration { return 2 * p.repeated.length }
 
 // mayBePaused reports whether a fellow member has fallen silent, for no longer than it has earned.
 func (g *group) mayBePaused(w seatWatch) bool {

@@ -42,7 +42,7 @@ func TestStartedRequestsEndByTheirExpiry(t *testing.T) {
 	}
 	requests[0].Impatient.Store(true)
 	requests[1].Impatient.Store(true)
-	p.r.host.now += commitWait - briefWait
+	p.r.host.now += 250 * time.Millisecond // and briefWait more must end it
 	if p.r.admission.tick(); requests[2].Outcome != 0 {
 		t.Fatal("a write that had just been logged got no time to commit")
 	}

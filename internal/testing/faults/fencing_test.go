@@ -79,6 +79,12 @@ func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 		if err := errors.Join(directErr, proxiedErr, plainErr); err != nil {
 			t.Fatal(err)
 		}
+		var plainReply resp.Value
+		held := make(chan time.Duration, 1)
+		go func() {
+			plainReply, plainErr = plain.answer(testcluster.Patience)
+			held <- time.Since(sent)
+		}()
 		second.Resume()
 		if reply, err := direct.answer(testcluster.Patience); err != nil || reply.Kind != resp.Null && !strings.HasPrefix(reply.Text(), "MOVED ") {
 			t.Errorf("the backup said %v (error: %v)", reply, err)
@@ -88,10 +94,9 @@ func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 		}
 		// A write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
 		wasSlow := time.Since(sent) >= 1200*time.Millisecond
-		reply, err := plain.answer(testcluster.Patience)
-		timedOut := wasSlow && strings.Contains(reply.Text(), "before its client might resend it")
-		if err != nil || reply.Int != 1 && !timedOut {
-			t.Errorf("the gateway said %v to a plain write (error: %v)", reply, err)
+		timedOut := <-held >= 1400*time.Millisecond && strings.Contains(plainReply.Text(), "before its client might resend it")
+		if plainErr != nil || plainReply.Int != 1 && (!wasSlow || !timedOut) {
+			t.Errorf("the gateway said %v to a plain write (error: %v)", plainReply, plainErr)
 		}
 	})
 }
