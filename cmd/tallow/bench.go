@@ -23,6 +23,7 @@ const generatorGCPercent = 400
 type benchCommand struct {
 	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run a workload, loading its data if need be, and verify the outcome. This is the default."`
 	Search benchSearchCommand `cmd:"" help:"Find the highest rate with a p99 within a limit."`
+	Match  benchMatchCommand  `cmd:"" help:"Record whole matches atomically, beside trades and readers, and check every player."`
 	Load   benchLoadCommand   `cmd:"" help:"Replace the benchmark's data."`
 	Clear  benchClearCommand  `cmd:"" help:"Delete the benchmark's data."`
 	Verify benchVerifyCommand `cmd:"" help:"Compare the store with the ledgers of all runs since the load."`
@@ -38,6 +39,7 @@ Examples:
 	tallow bench                     # a small finale against tallow dev
 	tallow bench finale --full       # 5M members, 3,000 servers, 30,000 ops/s
 	tallow bench event --full        # 40M members, 3,000 servers, 400,000 ops/s
+	tallow bench match --full        # 40M members, 10,000 matches of 50 commands a second
 	tallow bench game --rate 50000 --duration 1m --json game.json
 	tallow bench search finale --full --target valkey --seeds 127.0.0.1:7000`
 }

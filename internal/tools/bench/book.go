@@ -20,11 +20,13 @@ import (
 //	"share I/N"      1 if that shard of the load has begun
 //	"shares of N"    how many of them have finished
 //	"loaded"         the Dataset, once all have
+//	"played"         the same in its place, once whole matches have changed the data
 //	<ledger's name>  a Ledger, with its version
 const (
 	bookKey      = "bench:book"
 	loadingField = "loading"
 	loadedField  = "loaded"
+	playedField  = "played"
 	sharePrefix  = "share"
 )
 
@@ -35,8 +37,8 @@ var ErrNotLoaded = errors.New("no benchmark data is loaded; run `tallow bench lo
 var ErrNotEmpty = errors.New("the store holds another load's data; run `tallow bench clear`")
 
 type book struct {
-	loading, loaded workload.Dataset
-	ledgers         map[string]ledger.Ledger
+	loading, loaded, played workload.Dataset
+	ledgers                 map[string]ledger.Ledger
 }
 
 func (s *Session) readBook(ctx context.Context) (book, error) {
@@ -53,6 +55,8 @@ func (s *Session) readBook(ctx context.Context) (book, error) {
 			err = json.Unmarshal(value, &b.loading)
 		case field == loadedField:
 			err = errors.Join(json.Unmarshal(value, &b.loaded), b.loaded.Validate())
+		case field == playedField:
+			err = errors.Join(json.Unmarshal(value, &b.played), b.played.Validate())
 		default:
 			var entry ledger.Ledger
 			err = json.Unmarshal(value, &entry)

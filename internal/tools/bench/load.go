@@ -81,7 +81,7 @@ func (s *Session) Clear(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.store.Do(ctx, "HDEL", bookKey, loadedField); err != nil {
+	if _, err := s.store.Do(ctx, "HDEL", bookKey, loadedField, playedField); err != nil {
 		return err
 	}
 	err = s.loadBatches(ctx, parallel.Whole, "old players deleted", old.loading.Players, playersPerBatch, deletePlayers)

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -53,26 +52,12 @@ func (s stockSender) send(key, id string, command []any, done client.Callback) {
 		wire = resp.AppendArgument(resp.AppendArgument(wire, "ONCE"), id)
 	}
 	for _, word := range command {
-		wire = appendWord(wire, word)
+		wire = stock.AppendWord(wire, word)
 	}
 	s.Send(key, wire, done)
 }
 
 func (stockSender) resends() uint64 { return 0 }
-
-// appendWord encodes an argument of one of the types that workloads use.
-func appendWord(wire []byte, word any) []byte {
-	var digits [20]byte
-	switch word := word.(type) {
-	case string:
-		return resp.AppendArgument(wire, word)
-	case int:
-		return resp.AppendArgument(wire, strconv.AppendInt(digits[:0], int64(word), 10))
-	case int64:
-		return resp.AppendArgument(wire, strconv.AppendInt(digits[:0], word, 10))
-	}
-	return resp.AppendArgument(wire, word.([]byte))
-}
 
 // A resender wraps a sender in the retries of an impatient game server.
 type resender struct {

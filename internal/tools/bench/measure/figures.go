@@ -113,14 +113,7 @@ func (f *Figures) All() *Histogram {
 }
 
 // Rate is the number of operations answered for each second of the run.
-func (f *Figures) Rate() float64 { return f.perSecond(f.All()) }
-
-func (f *Figures) perSecond(latency *Histogram) float64 {
-	if f.Seconds <= 0 {
-		return 0
-	}
-	return float64(latency.Count()) / f.Seconds
-}
+func (f *Figures) Rate() float64 { return f.All().PerSecond(f.Seconds) }
 
 // WorstP99 is the higher of the p99 of all operations and that of score
 // updates, which matter most and would hide among a game's reads.

@@ -36,6 +36,14 @@ func (h *Histogram) Add(other *Histogram) { h.counts().Merge(other.counts()) }
 // Count is the number of durations recorded.
 func (h *Histogram) Count() int64 { return h.counts().TotalCount() }
 
+// PerSecond is Count for each second of a run.
+func (h *Histogram) PerSecond(seconds float64) float64 {
+	if seconds <= 0 {
+		return 0
+	}
+	return float64(h.Count()) / seconds
+}
+
 // Percentile returns the duration that p percent of the others don't exceed.
 func (h *Histogram) Percentile(p float64) time.Duration {
 	return time.Duration(h.counts().ValueAtPercentile(p)) * time.Microsecond

@@ -28,15 +28,15 @@ func Printf(w io.Writer, format string, args ...any) { _, _ = fmt.Fprintf(w, for
 
 // Print writes the latency table and what else a reader must know to trust it.
 func (f *Figures) Print(w io.Writer) {
-	Printf(w, "%-20s %11s %9s %9s %9s %9s %9s\n", "operation", "count", "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
+	PrintHeading(w)
 	for kind := range workload.Kind(workload.Kinds) {
 		if latency := f.Operations[kind.String()]; latency != nil {
-			f.printRow(w, kind.String(), latency)
+			PrintRow(w, kind.String(), latency, f.Seconds)
 		}
 	}
-	f.printRow(w, "all", f.All())
+	PrintRow(w, "all", f.All(), f.Seconds)
 	if f.Generator.Lateness.Count() > 0 {
-		f.printRow(w, "generator lateness", &f.Generator.Lateness)
+		PrintRow(w, "generator lateness", &f.Generator.Lateness, f.Seconds)
 	}
 	gap, from := f.LongestGap()
 	Printf(w, "longest gap in acknowledged score updates: %d ms, from %.3f s\n", gap.Milliseconds(), from.Seconds())
@@ -52,8 +52,14 @@ func (f *Figures) Print(w io.Writer) {
 	}
 }
 
-func (f *Figures) printRow(w io.Writer, name string, h *Histogram) {
-	Printf(w, "%-20s %11d %9.0f %9.2f %9.2f %9.2f %9.2f\n", name, h.Count(), f.perSecond(h),
+// PrintHeading begins a table of latencies.
+func PrintHeading(w io.Writer) {
+	Printf(w, "%-20s %11s %9s %9s %9s %9s %9s\n", "operation", "count", "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
+}
+
+// PrintRow writes a line of that table, for a run of so many seconds.
+func PrintRow(w io.Writer, name string, h *Histogram, seconds float64) {
+	Printf(w, "%-20s %11d %9.0f %9.2f %9.2f %9.2f %9.2f\n", name, h.Count(), h.PerSecond(seconds),
 		Milliseconds(h.Percentile(50)), Milliseconds(h.Percentile(99)), Milliseconds(h.Percentile(99.9)), Milliseconds(h.Max()))
 }
 

@@ -89,10 +89,14 @@ func (c *Client) Send(key string, wire []byte, done client.Callback) {
 func (c *Client) sendTo(address string, wire []byte, r request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.connTo(address).send(wire, r)
+}
+
+func (c *Client) connTo(address string) *conn {
 	if c.conns[address] == nil {
 		c.conns[address] = newConn(c, address)
 	}
-	c.conns[address].send(wire, r)
+	return c.conns[address]
 }
 
 // Close ends the connections. No request may be under way.

@@ -1,0 +1,78 @@
+package match
+
+import (
+	"context"
+	"fmt"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/tools/bench/parallel"
+	"lanternfall.example/tallow/internal/tools/bench/stock"
+)
+
+// A server is one game server's client.
+type server interface {
+	Connect(context.Context) error
+	Close() error
+	// send starts a block. The ID is that of a write, or empty.
+	send(id string, commands block, done client.Callback)
+}
+
+// connect returns servers that must be closed, even with an error.
+func connect(ctx context.Context, options client.Options, plan Plan) (servers []server, err error) {
+	const workers = 32
+	gateway := &stock.Cluster{Password: options.Password, TLS: options.TLS, Patience: options.Timeout}
+	for slot := range clustermap.Slot(clustermap.SlotCount) {
+		gateway.Route(slot, plan.Gateway)
+	}
+	for range plan.Servers {
+		if plan.Gateway != "" {
+			servers = append(servers, plainServer{gateway.NewClient()})
+			continue
+		}
+		own, err := client.New(options)
+		if err != nil {
+			return servers, err
+		}
+		servers = append(servers, goServer{own})
+	}
+	err = parallel.Whole.Batches(ctx, workers, len(servers), 1, func(ctx context.Context, i, _ int) error { return servers[i].Connect(ctx) })
+	if err != nil {
+		err = fmt.Errorf("connecting %d game servers (see ulimit -n): %w", len(servers), err)
+	}
+	return servers, err
+}
+
+func closeAll(servers []server) {
+	for _, s := range servers {
+		_ = s.Close()
+	}
+}
+
+type goServer struct{ *client.Client }
+
+func (s goServer) send(id string, commands block, done client.Callback) {
+	caller := s.Caller
+	if id != "" {
+		caller = caller.Once(id)
+	}
+	caller.SendMulti(context.Background(), done, commands...)
+}
+
+type plainServer struct{ *stock.Client }
+
+func (s plainServer) send(id string, commands block, done client.Callback) {
+	const usualCommandBytes = 128
+	wire := resp.AppendCommand(make([]byte, 0, usualCommandBytes*len(commands)), "MULTI")
+	for i, command := range commands {
+		if i == 0 && id != "" {
+			command = append(client.Command{"ONCE", id}, command...)
+		}
+		wire = resp.AppendCommandHeader(wire, len(command))
+		for _, word := range command {
+			wire = stock.AppendWord(wire, word)
+		}
+	}
+	s.SendBlock("", resp.AppendCommand(wire, "EXEC"), len(commands), done)
+}
