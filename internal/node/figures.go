@@ -164,7 +164,7 @@ func clusterFigures(m *clustermap.Map) []figure {
 		if !fullyInSync(m, p) {
 			degraded++
 		}
-		if len(p.Replicas) > clustermap.Copies || p.Successor != 0 {
+		if len(p.Replicas) > clustermap.LeastCopies || p.Successor != 0 {
 			moving++
 		}
 	}

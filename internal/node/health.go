@@ -106,7 +106,7 @@ func readiness(m *clustermap.Map, self clustermap.Member) error {
 }
 
 func fullyInSync(m *clustermap.Map, p *clustermap.Partition) bool {
-	return len(p.InSync) >= clustermap.Copies && !slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool {
+	return len(p.InSync) >= clustermap.LeastCopies && !slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool {
 		return !m.Current(member) || m.Node(member.Node).Down
 	})
 }

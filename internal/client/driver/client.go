@@ -90,7 +90,7 @@ func newClient(options Options, cluster *identity) *Client {
 	}
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
-	c.router = router{client: c, turn: rand.N(clustermap.Copies - 1), nextSource: rand.N(clustermap.SlotCount)}
+	c.router = router{client: c, turn: rand.N(clustermap.RouteLength - 1), nextSource: rand.N(clustermap.SlotCount)}
 	return c
 }
 

@@ -190,7 +190,7 @@ func (r *router) source() string {
 	}
 	partition := rand.N(r.routes.partitionCount())
 	r.turn++
-	return r.after(partition, r.routes.replicas(partition)[r.turn%clustermap.Copies])
+	return r.after(partition, r.routes.replicas(partition)[r.turn%clustermap.RouteLength])
 }
 
 func (r *router) install(reply Reply, source string) error {

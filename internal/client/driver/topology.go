@@ -18,7 +18,7 @@ var (
 )
 
 // replicaSet holds the address of a primary, then those of its backups. An unused place is empty.
-type replicaSet [clustermap.Copies]string
+type replicaSet [clustermap.RouteLength]string
 
 // A topology is one immutable version of a cluster's routes.
 type topology interface {

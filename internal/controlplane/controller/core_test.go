@@ -17,7 +17,7 @@ var seeds = flag.Uint64("seeds", 60, "how many seeds TestRandomFaults runs")
 func formed(t *testing.T, seed uint64, seats int) *world {
 	w := newWorld(t, seed, seats)
 	w.await(time.Second, "group", w.whole)
-	w.await(time.Second, "nodes", func() bool { return len(w.leader().core.state.Map.Nodes) == clustermap.Copies })
+	w.await(time.Second, "nodes", func() bool { return len(w.leader().core.state.Map.Nodes) == clustermap.LeastCopies })
 	create := &failover.Init{Targets: []placement.Target{{1, 2, 3}}, IDRetention: time.Minute}
 	w.leader().core.FromAdmin(w.now, 9, &AdminRequest{Order: &failover.Order{Init: create}})
 	w.awaitProgress(time.Second)

@@ -147,7 +147,7 @@ func (w *world) step() {
 		if link := m.core.links[0]; !link.registering {
 			w.boots++
 			*link = nodeLink{id: link.id}
-			name := fmt.Sprint("n", min(len(m.core.state.Map.Nodes), clustermap.Copies-1))
+			name := fmt.Sprint("n", min(len(m.core.state.Map.Nodes), clustermap.LeastCopies-1))
 			registration := &control.Registration{Level: clustermap.NewestLevel, Name: name, Machine: name, Boot: w.boots, ClientAddr: fmt.Sprint(w.boots)}
 			m.core.FromNode(w.now, 1, &NodeMessage{Registration: registration, Follows: m.core.state.LastIncarnation})
 		}

@@ -146,7 +146,7 @@ func (d *Director) mayStart(move placement.Move) bool {
 		return d.laneOf(move.Partition, move.Cause) == outageLane || askedFor || !d.inMassFailure()
 	case placement.Balance:
 		onlyHandover := len(move.To.Newcomers(move.From)) == 0
-		return (copies >= clustermap.Copies || onlyHandover && copies >= 2) && d.state.Goals[move.Partition].Before == nil
+		return (copies >= clustermap.LeastCopies || onlyHandover && copies >= 2) && d.state.Goals[move.Partition].Before == nil
 	}
 	return true
 }

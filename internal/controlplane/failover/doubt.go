@@ -11,9 +11,11 @@ import (
 
 // Witnesses are the processes of which one has seen a later map, if a partition has changed since the controllers' own.
 type Witnesses struct {
-	// All must each be heard, and one of Any if it has some.
+	// All must each be heard, and a quorum of Any if it has some.
 	All []clustermap.Member `cbor:"1,keyasint,omitempty"`
 	Any []clustermap.Member `cbor:"2,keyasint,omitempty"`
+	// ExtraQuorum is the partition's.
+	ExtraQuorum uint8 `cbor:"3,keyasint,omitempty"`
 }
 
 // Doubt holds every partition, and keeps to the witnesses of one that is held already.
@@ -33,10 +35,10 @@ func (s *State) Doubt() {
 }
 
 // witnessesOf follows R6 and R11. An active partition changes only at its primary's request, or by a failover that the
-// primary or every backup has answered. One that is failing over may have gone on under any of its replicas.
+// primary or a sealing quorum has answered. One that is failing over may have gone on under any of its replicas.
 func witnessesOf(m *clustermap.Map, p *clustermap.Partition) (w Witnesses) {
 	if p.Phase == clustermap.Active {
-		return Witnesses{All: p.InSync[:1], Any: p.Backups()}
+		return Witnesses{All: p.InSync[:1], Any: p.Backups(), ExtraQuorum: p.ExtraQuorum}
 	}
 	for _, replica := range p.Replicas {
 		w.All = append(w.All, m.Node(replica.Node).Member())
@@ -78,8 +80,11 @@ func (d *Director) vouched() (ids []clustermap.PartitionID) {
 }
 
 func (d *Director) awaited(w Witnesses) (nodes []clustermap.NodeID) {
-	needed := w.All
-	if !slices.ContainsFunc(w.Any, d.testifies) {
+	needed, heard := w.All, 0
+	for _, witness := range w.Any {
+		heard += demerit(d.testifies(witness))
+	}
+	if heard <= int(w.ExtraQuorum) {
 		needed = slices.Concat(w.All, w.Any)
 	}
 	for _, witness := range needed {

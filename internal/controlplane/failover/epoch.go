@@ -58,9 +58,10 @@ func (e *edit) changeSet(c SetChange) {
 		return
 	}
 	p = e.changePartition(p.ID)
-	if validSet(p, c.InSync) && e.onSeparateMachines(c.InSync) && !e.addsEmptyCopy(p, c.InSync) {
+	if validSet(p, c.InSync) && e.validQuorum(p, c) && e.onSeparateMachines(c.InSync) && !e.addsEmptyCopy(p, c.InSync) {
 		e.noteLapses(p, c.InSync)
 		p.InSync, p.Former, p.Phase = slices.Clone(c.InSync), nil, clustermap.Active
+		p.ExtraQuorum = c.ExtraQuorum
 		delete(e.Failovers, p.ID)
 	}
 }
@@ -78,6 +79,12 @@ func validSet(p *clustermap.Partition, set []clustermap.Member) bool {
 		}
 	}
 	return true
+}
+
+// validQuorum lets a quorum stay, or become the cluster's (R17). The set must have that many backups.
+func (s *State) validQuorum(p *clustermap.Partition, c SetChange) bool {
+	quorum := 1 + int(c.ExtraQuorum)
+	return (quorum == p.Quorum() || quorum == s.Map.Quorum()) && len(c.InSync) > quorum
 }
 
 // onSeparateMachines reports whether no two members share a machine (R13). Release 0.1 had no such rule.

@@ -56,12 +56,12 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 	}
 	// R6: each of three sets of answers is sure to include a log with every
 	// committed entry. R8: each gives a floor, and reaching any floor is enough.
-	f.lowerFloor(f.recordedAnswers(p.InSync[:1]))
-	f.lowerFloor(f.recordedAnswers(p.Backups()))
+	f.lowerFloor(f.recordedAnswers(p.InSync[:1], 1))
+	f.lowerFloor(f.recordedAnswers(p.Backups(), p.SealingQuorum()))
 	primaryHasAll := m.Level >= clustermap.Level2 && !f.Rebuilt
-	f.lowerFloor(answersOfAll(p.InSync, primaryHasAll, f.Recorded, f.Latest))
+	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Recorded, f.Latest))
 	// A recorded answer may name an uncommitted tail that has since been lost with its disk.
-	f.lowerFloor(answersOfAll(p.InSync, primaryHasAll, f.Latest, f.Recorded))
+	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Latest, f.Recorded))
 	return &f
 }
 
@@ -69,23 +69,21 @@ func answerOf(node clustermap.NodeID) func(Answer) bool {
 	return func(a Answer) bool { return a.From.Node == node }
 }
 
-// recordedAnswers returns the answers of exactly these incarnations, or nil if one is missing.
-func (f *Failover) recordedAnswers(members []clustermap.Member) (answers []Answer) {
-	for _, member := range members {
-		i := slices.IndexFunc(f.Recorded, answerOf(member.Node))
-		if i < 0 {
-			return nil
-		}
-		answers = append(answers, f.Recorded[i])
+// recordedAnswers returns the lowest answers of so many of exactly these incarnations, or nil if too few have answered.
+func (f *Failover) recordedAnswers(members []clustermap.Member, needed int) []Answer {
+	answers := slices.DeleteFunc(slices.Clone(f.Recorded), func(a Answer) bool { return !holdsNode(members, a.From.Node) })
+	if len(answers) < needed {
+		return nil
 	}
-	return answers
+	slices.SortFunc(answers, func(a, b Answer) int { return a.End.Compare(b.End) })
+	return answers[:needed]
 }
 
 // answersOfAll returns an answer from the node of each member, restarted or not.
-// It returns nil if one is missing, or if two that are empty may have been the only holders of a
-// committed entry. Two backups never are (R3), which counts if the first member is known to be the primary.
-func answersOfAll(members []clustermap.Member, primaryHasAll bool, preferred, others []Answer) (answers []Answer) {
-	empty := 0
+// It returns nil if one is missing, or if those that are empty may have been the only holders of a
+// committed entry. Backups alone never are (R3), which counts if the first member is known to be the primary.
+func answersOfAll(p *clustermap.Partition, primaryHasAll bool, preferred, others []Answer) (answers []Answer) {
+	members, empty := p.InSync, 0
 	for _, member := range members {
 		answer, ok := firstAnswer(member.Node, preferred, others)
 		if !ok {
@@ -96,7 +94,7 @@ func answersOfAll(members []clustermap.Member, primaryHasAll bool, preferred, ot
 		}
 		answers = append(answers, answer)
 	}
-	if primaryIntact := primaryHasAll && !answers[0].EmptyFor(members[0]); !primaryIntact && empty > 1 {
+	if primaryIntact := primaryHasAll && !answers[0].EmptyFor(members[0]); !primaryIntact && empty > p.Quorum() {
 		return nil
 	}
 	return answers

@@ -54,9 +54,9 @@ func CheckMembership(m *clustermap.Map, changes []Membership, unreachable []clus
 	// Even an empty node must stay if a drain that is under way has nowhere else to go.
 	needed := slices.ContainsFunc(changes, func(c Membership) bool { return c.Draining }) &&
 		slices.ContainsFunc(m.Nodes, func(n *clustermap.Node) bool { return (n.Draining || draining[n.ID]) && replicasOn(m, n.ID) > 0 })
-	if needed && len(machines) < clustermap.Copies {
+	if needed && len(machines) < clustermap.LeastCopies {
 		return fmt.Errorf("that would leave working nodes on %d machines, and a partition needs %d; start another node first",
-			len(machines), clustermap.Copies)
+			len(machines), clustermap.LeastCopies)
 	}
 	return nil
 }
@@ -136,7 +136,7 @@ func (e *edit) welcomeBack(id clustermap.NodeID) {
 			nodes++
 		}
 	}
-	if !e.Map.Node(id).Draining && (held == 0 || 4*held*nodes < 3*len(e.Goals)*clustermap.Copies) {
+	if !e.Map.Node(id).Draining && (held == 0 || 4*held*nodes < 3*len(e.Goals)*clustermap.LeastCopies) {
 		e.askForBalance()
 	}
 }

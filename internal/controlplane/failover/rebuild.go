@@ -56,6 +56,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 			}
 		}
 		s.rebuildPartition(p, holders[id], max(p.Epoch, epochs[id])+rebuildGap)
+		m.Partitions[id].ExtraQuorum = uint8(base.LeastQuorum(p) - 1) // it may have fallen since base was saved
 		s.Failovers[p.ID].Saved = savedSet(base, p)
 	}
 	return s

@@ -115,7 +115,7 @@ func (c *crew) expectWhole(without ...clustermap.NodeID) {
 				holders = append(holders, member.Node)
 			}
 		}
-		if len(p.Replicas) != clustermap.Copies || holders.Check(c.state.Map) != nil || holders.Spread(c.state.Map) != clustermap.Copies {
+		if len(p.Replicas) != clustermap.LeastCopies || holders.Check(c.state.Map) != nil || holders.Spread(c.state.Map) != clustermap.LeastCopies {
 			c.Fatalf("partition %d is %+v, with the goal %+v", p.ID, *p, c.state.Goals[p.ID])
 		}
 	}

@@ -131,16 +131,18 @@ func (d *Director) reviewPartition(command *Command, p *clustermap.Partition) {
 	w.answers, w.setChange, w.resignation = nil, nil, nil
 }
 
-// primaryFailed needs the word of every in-sync backup, given in knowledge of
-// the present set. They are the ones whose answers would suffice (R6), and while
-// one of them works with the primary the partition serves. That the controllers
+// primaryFailed needs the word of a sealing quorum of in-sync backups, given in knowledge
+// of the present set. Their answers would suffice (R6), and while a quorum works
+// with the primary the partition serves. That the controllers
 // can't hear the primary is no reason: they are not on the data path.
 func (d *Director) primaryFailed(p *clustermap.Partition, w *partitionWatch) bool {
+	accusers := 0
 	for _, backup := range p.Backups() {
-		if !d.suspects(backup, p.Leader) || d.nodes[backup.Node-1].have < p.Changed {
-			w.accusedAt = time.Time{}
-			return false
-		}
+		accusers += demerit(d.suspects(backup, p.Leader) && d.nodes[backup.Node-1].have >= p.Changed)
+	}
+	if accusers < p.SealingQuorum() {
+		w.accusedAt = time.Time{}
+		return false
 	}
 	w.accusedAt = cmp.Or(w.accusedAt, d.now)
 	return !d.isSaturated(p.Leader.Node) || d.now.Sub(w.accusedAt) >= saturatedPatience
@@ -148,7 +150,7 @@ func (d *Director) primaryFailed(p *clustermap.Partition, w *partitionWatch) boo
 
 func (d *Director) candidateFailed(p *clustermap.Partition, w *partitionWatch) bool {
 	waited, earlierCandidates := d.now.Sub(w.since), max(len(d.state.Failovers[p.ID].Tried)-1, 0)
-	if accusers, witnesses := d.accusers(p, p.Leader); accusers > 0 && accusers == witnesses {
+	if accusers, witnesses := d.accusers(p, p.Leader); accusers > 0 && witnesses-accusers < d.state.Map.LeastQuorum(p) {
 		return waited >= min(suspectGrace<<earlierCandidates, levellingTimeout)
 	}
 	return waited >= min(levellingTimeout<<earlierCandidates, copyPatience) && d.now.Sub(w.copiedAt) >= copyPatience
@@ -159,7 +161,7 @@ func (d *Director) candidateFailed(p *clustermap.Partition, w *partitionWatch) b
 // hear each other when it is cut off.
 func (d *Director) accusers(p *clustermap.Partition, member clustermap.Member) (accusers, witnesses int) {
 	m := d.state.Map
-	accuses := make(map[string]bool, clustermap.Copies)
+	accuses := make(map[string]bool, clustermap.MostCopies)
 	for _, replica := range p.Replicas {
 		node := m.Node(replica.Node)
 		if node.Machine == m.Node(member.Node).Machine || d.silent(node.ID) {

@@ -13,7 +13,7 @@ const (
 	// reads can travel in the rounds of one link. Each has another standby, which spreads a dead node's work.
 	ledCopysets = 2
 	// copysetsPerNode bounds a node's peers at twice this number, whatever the cluster's size.
-	copysetsPerNode = ledCopysets * clustermap.Copies
+	copysetsPerNode = ledCopysets * clustermap.LeastCopies
 	// repicks is how often every standby is chosen again, now that the others are known.
 	repicks = 2
 )
@@ -52,11 +52,11 @@ func Initial(nodes []*clustermap.Node, partitions int) ([]Target, error) {
 		sites[i] = &site{Node: node, machine: machines[node.Machine], copysets: ledCopysets, peers: make(map[*site]int)}
 		sites[i].machine.vacancies += copysetsPerNode - ledCopysets
 	}
-	if len(machines) < clustermap.Copies {
+	if len(machines) < clustermap.LeastCopies {
 		return nil, fmt.Errorf("a cluster needs nodes on at least %d machines, and these are on %d (see --machine)",
-			clustermap.Copies, len(machines))
+			clustermap.LeastCopies, len(machines))
 	}
-	if allAlike(nodes, len(machines)) && len(nodes) == clustermap.Copies+1 {
+	if allAlike(nodes, len(machines)) && len(nodes) == clustermap.LeastCopies+1 {
 		return everyCopyset(nodes, partitions), nil
 	}
 	formCopysets(sites)

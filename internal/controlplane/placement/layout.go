@@ -65,7 +65,7 @@ type item struct {
 	cause         Cause
 }
 
-type trio [clustermap.Copies]*holder
+type trio [clustermap.LeastCopies]*holder
 
 // copyset is all the partitions that live on the same three nodes.
 type copyset struct {
@@ -107,7 +107,7 @@ func newLayout(s Survey) *layout {
 		l.attach(it)
 	}
 	nodes := int64(max(len(l.usable), 1))
-	l.meanWeight, l.meanReplicas = max(weight*clustermap.Copies/nodes, 1), count*clustermap.Copies/nodes
+	l.meanWeight, l.meanReplicas = max(weight*clustermap.LeastCopies/nodes, 1), count*clustermap.LeastCopies/nodes
 	l.weighByMemory()
 	slices.SortFunc(l.usable, lighter)
 	return l

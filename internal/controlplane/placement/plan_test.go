@@ -101,7 +101,7 @@ func (w *town) expect(byteSpread float64, mostPeers int) {
 		for _, node := range p.Target {
 			zones[w.Nodes[node-1].Zone] = true
 		}
-		if len(zones) != min(w.zones, clustermap.Copies) {
+		if len(zones) != min(w.zones, clustermap.LeastCopies) {
 			w.Fatalf("partition %d spans %d zones", id, len(zones))
 		}
 	}

@@ -173,7 +173,7 @@ func (l *layout) costOfPlacing(it *item, t trio) (cost float64) {
 		if !slices.Contains(it.Target, h.ID) {
 			cost++
 		}
-		other := t[(i+1)%clustermap.Copies]
+		other := t[(i+1)%clustermap.LeastCopies]
 		if h.shares(other) == 0 && max(len(h.peers), len(other.peers)) >= wantedPeers {
 			cost += crowdedPairCost
 		}

@@ -25,9 +25,9 @@ func FullSpread(nodes []*clustermap.Node) int {
 	}
 	capacity := 0 // in replicas of each partition, times len(nodes)
 	for _, size := range sizes {
-		capacity += min(size*clustermap.Copies*neededZoneShares, len(nodes))
+		capacity += min(size*clustermap.LeastCopies*neededZoneShares, len(nodes))
 	}
-	return min(max(capacity/max(len(nodes), 1), 1), clustermap.Copies)
+	return min(max(capacity/max(len(nodes), 1), 1), clustermap.LeastCopies)
 }
 
 // Spread returns how many zones t spans. A node without a zone may be anywhere, so it counts as one more.

@@ -85,7 +85,7 @@ func TestRepairKeepsTheFullSpreadWithOneCopy(t *testing.T) {
 	w := newTown(t, 6, 1, 3)
 	w.Nodes[0].Lost = true
 	moves, _ := w.carryOut(Necessary)
-	w.expectSpread(clustermap.Copies)
+	w.expectSpread(clustermap.LeastCopies)
 	for _, move := range moves {
 		if len(move.To.Newcomers(move.From)) != 1 {
 			t.Fatalf("%+v is more than a repair", move)
@@ -104,7 +104,7 @@ func TestPinnedAndHotPartitionsSpreadAndKeepTheirPrimaries(t *testing.T) {
 	w.nameZones(2, 2, 2)
 	w.Nodes[1].Machine = w.Nodes[0].Machine
 	moves, _ := w.carryOut(Spread)
-	w.expectSpread(clustermap.Copies)
+	w.expectSpread(clustermap.LeastCopies)
 	for _, move := range moves {
 		if p := w.Partitions[move.Partition]; (p.Pinned || p.OpsPerSecond > 0) && move.To.Preferred() != move.From.Preferred() {
 			t.Fatalf("%+v changes the primary", move)

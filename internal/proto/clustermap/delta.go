@@ -17,6 +17,7 @@ type Delta struct {
 	IDRetention time.Duration
 	Restore     Restore
 	Clock       Clock
+	ExtraCopies uint8 `cbor:",omitempty"`
 	Nodes       []*Node
 	Partitions  []*Partition
 	// Eras and Controllers are set only if an era has begun since From.
@@ -35,7 +36,10 @@ var (
 
 // Since returns what has changed in m after version from.
 func (m *Map) Since(from Version) *Delta {
-	d := &Delta{Cluster: m.Cluster, From: from, To: m.Version, Level: m.Level, IDRetention: m.IDRetention, Restore: m.Restore, Clock: m.Clock}
+	d := &Delta{
+		Cluster: m.Cluster, From: from, To: m.Version, Level: m.Level, IDRetention: m.IDRetention, Restore: m.Restore, Clock: m.Clock,
+		ExtraCopies: m.ExtraCopies,
+	}
 	if len(m.Eras) > 0 && m.Eras[len(m.Eras)-1].From > from {
 		d.Eras, d.Controllers = m.Eras, m.Controllers
 	}
@@ -80,7 +84,7 @@ func (m *Map) Apply(d *Delta) (*Map, error) {
 	}
 	return &Map{
 		Cluster: d.Cluster, Version: d.To, Level: d.Level, IDRetention: d.IDRetention, Restore: d.Restore, Clock: d.Clock,
-		Eras: eras, Controllers: controllers, RollCall: *cmp.Or(d.RollCall, &m.RollCall), Nodes: nodes, Partitions: partitions,
+		ExtraCopies: d.ExtraCopies, Eras: eras, Controllers: controllers, RollCall: *cmp.Or(d.RollCall, &m.RollCall), Nodes: nodes, Partitions: partitions,
 	}, nil
 }
 

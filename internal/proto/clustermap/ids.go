@@ -2,7 +2,10 @@
 // lead each partition. The controllers own the map; nodes and clients keep copies.
 package clustermap
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // ClusterID is drawn at random when a cluster's controllers first meet.
 type ClusterID uint64
@@ -44,6 +47,11 @@ type Position struct {
 // Less orders positions by epoch, then by sequence number.
 func (p Position) Less(q Position) bool {
 	return p.Epoch < q.Epoch || p.Epoch == q.Epoch && p.Seq < q.Seq
+}
+
+// Compare is Less for sorting.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Seq, q.Seq))
 }
 
 // KeyVersion is the version of a key last changed at p, less what a restore has added.

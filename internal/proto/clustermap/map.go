@@ -7,9 +7,6 @@ import (
 	"unicode"
 )
 
-// Copies is the number of replicas that a partition has when nothing is moving.
-const Copies = 3
-
 // Map is one version of the cluster's layout. A Map that has been handed out is
 // never changed: a new version replaces whole Node and Partition values and
 // shares the rest.
@@ -20,6 +17,8 @@ type Map struct {
 	IDRetention time.Duration
 	Restore     Restore
 	Clock       Clock
+	// ExtraCopies is by how much [Map.Copies] exceeds LeastCopies. It is zero below Level4.
+	ExtraCopies uint8 `cbor:",omitempty"`
 	// Eras lists the latest foundings of the controllers' group, oldest first, and Controllers the addresses of the last.
 	Eras        []Era    `cbor:",omitempty"`
 	Controllers []string `cbor:",omitempty"`
@@ -96,9 +95,9 @@ type Partition struct {
 	// Leader is the only member that may append in Epoch; nobody while Sealing.
 	Leader Member `cbor:"5,keyasint,omitempty"`
 	// InSync is the recorded set: the last active primary first, then its backups.
-	// It has two members or more, each on a node in Replicas. They started on separate
+	// It has a quorum of backups or more, each on a node in Replicas. They started on separate
 	// machines, unless release 0.1 recorded them. Every committed entry is on the
-	// first and on one other. A failover leaves it alone until activation.
+	// first and on a quorum of the others. A failover leaves it alone until activation.
 	InSync []Member `cbor:"6,keyasint,omitempty"`
 	// Replicas are the nodes that should keep a copy. Any other node deletes its own.
 	Replicas []Replica `cbor:"7,keyasint,omitempty"`
@@ -106,6 +105,8 @@ type Partition struct {
 	Successor NodeID `cbor:"8,keyasint,omitempty"`
 	// Former is the last set that served, while InSync is one that a rebuild of the map has made up.
 	Former []Member `cbor:"9,keyasint,omitempty"`
+	// ExtraQuorum is by how much [Partition.Quorum] exceeds one. It changes only as InSync does.
+	ExtraQuorum uint8 `cbor:"10,keyasint,omitempty"`
 }
 
 // Replica assigns a copy of a partition to a node.
@@ -140,6 +141,11 @@ func (p *Partition) Replica(node NodeID) (Replica, bool) {
 		return Replica{}, false
 	}
 	return p.Replicas[i], true
+}
+
+// Moving reports whether p has a replica that is to leave, or a primary that is to hand over.
+func (p *Partition) Moving() bool {
+	return p.Successor != 0 || slices.ContainsFunc(p.Replicas, func(r Replica) bool { return r.Leaving })
 }
 
 // Node returns the node with the given ID, or nil.

@@ -18,9 +18,12 @@ import (
 // Neighbouring partitions with the same route share a run.
 const routesFormat = 1
 
+// RouteLength is one more than the machines that any cluster can lose, so some node of a route is left to ask.
+const RouteLength = 3
+
 // Route lists a partition's primary, then the backups to ask when it is quiet.
 // An unused place holds zero.
-type Route [Copies]NodeID
+type Route [RouteLength]NodeID
 
 // Routes is the part of a map that a client needs.
 type Routes struct {
@@ -32,7 +35,7 @@ type Routes struct {
 
 // Route returns where clients should send p's requests.
 func (p *Partition) Route() (route Route) {
-	for i, member := range p.InSync[:min(len(p.InSync), Copies)] {
+	for i, member := range p.InSync[:min(len(p.InSync), RouteLength)] {
 		route[i] = member.Node
 	}
 	for _, replica := range p.Replicas {

@@ -121,6 +121,8 @@ type SetChange struct {
 	Partition clustermap.PartitionID
 	Basis     clustermap.Version
 	InSync    []clustermap.Member
+	// ExtraQuorum is recorded with the set.
+	ExtraQuorum uint8 `cbor:",omitempty"`
 }
 
 // Resignation is a leader's request to end its epoch.

@@ -72,7 +72,7 @@ func MustSaveFirst(saved, next *clustermap.Map, self clustermap.Member) bool {
 		return false
 	}
 	if saved.Stamp().Era != next.Stamp().Era || saved.Level != next.Level || saved.Restore != next.Restore || saved.Clock != next.Clock ||
-		len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) || !saved.Current(self) {
+		saved.ExtraCopies != next.ExtraCopies || len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) || !saved.Current(self) {
 		return true
 	}
 	// For as long as a saved set names a process that ran on another folder, a rebuild counts this one as empty.

@@ -8,16 +8,16 @@ import (
 
 // This file chooses the backups that a leader asks for. No two members of a set share a
 // machine (R13), so every rule that counts members counts machines. Nor does a move bring
-// a backup into the primary's zone (R14).
+// a quorum into the primary's zone (R14).
 
 // wantedBackups keeps the backups that keep up, adds those that have caught up,
 // and leaves out the leaving once all their replacements are in.
 func (r *replica) wantedBackups(backups []clustermap.Member) []clustermap.Member {
-	var fitRoom, chosenRoom [2 * clustermap.Copies]*follower
+	var fitRoom, chosenRoom [2 * clustermap.MostCopies]*follower
 	fit := r.fitFollowers(fitRoom[:0])
-	fit = slices.DeleteFunc(fit, (*follower).keptOutOfZone)
+	fit = r.limitOwnZone(fit)
 	chosen := onePerMachine(chosenRoom[:0], fit)
-	replaceWithinMachine(chosen, fit)
+	r.lead.replaceWithinMachine(chosen, fit)
 	if r.replacementsAreIn(chosen) {
 		chosen = slices.DeleteFunc(chosen, (*follower).leaving)
 	}
@@ -36,7 +36,7 @@ func (r *replica) fitFollowers(fit []*follower) []*follower {
 		caughtUp := f.following() && (r.config.Phase != clustermap.Active || f.caughtUp())
 		// A snapshot can bring a hung disk level, but a failover would then wait for its answer.
 		// Only a candidate with no other choice takes one.
-		if f.peer.health&stalled != 0 && (r.config.Phase == clustermap.Active || r.hasWorkingBackup()) {
+		if f.peer.health&stalled != 0 && (r.config.Phase == clustermap.Active || r.hasWorkingQuorum()) {
 			caughtUp = false
 		}
 		if (keepsUp || caughtUp) && f.peer.machine != ownMachine {
@@ -46,25 +46,47 @@ func (r *replica) fitFollowers(fit []*follower) []*follower {
 	return fit
 }
 
-// keptOutOfZone reports whether the follower is in the primary's zone only because one of the two is replacing the
-// other, and the set can be made of two other zones. It would let that zone commit alone, and hold up its failover.
-func (f *follower) keptOutOfZone() bool {
-	r, h := f.replica, f.replica.host
+// limitOwnZone leaves fewer than a quorum of the fit in the primary's zone, where there are more only because one replica
+// is replacing another. They would let that zone commit alone, and hold up its failover.
+func (r *replica) limitOwnZone(fit []*follower) []*follower {
+	h := r.host
 	zone := h.clusterMap.Node(h.self.Node).Zone
-	if own, _ := r.config.Replica(h.self.Node); zone == "" || f.peer.zone != zone || !own.Leaving && !f.leaving() {
-		return false
+	if zone == "" || !r.config.Moving() || !r.worksWithout(zone) {
+		return fit
 	}
-	var first *follower
-	for _, other := range r.lead.followers {
-		switch {
-		case other.peer.zone == zone || other.peer.suspected || !other.level(h.tuning.DropAfter):
-		case first == nil:
-			first = other
-		case first.peer.zone != other.peer.zone:
-			return true
+	excess := 1 - r.config.Quorum()
+	for _, f := range fit {
+		if f.peer.zone == zone {
+			excess++
 		}
 	}
-	return false
+	keepOut := func(matches func(*follower) bool) {
+		fit = slices.DeleteFunc(fit, func(f *follower) bool {
+			if excess <= 0 || f.peer.zone != zone || !matches(f) {
+				return false
+			}
+			excess--
+			return true
+		})
+	}
+	keepOut((*follower).leaving)
+	if own, _ := r.config.Replica(h.self.Node); own.Leaving {
+		keepOut(func(f *follower) bool { return !f.recorded() })
+		keepOut((*follower).recorded)
+	}
+	return fit
+}
+
+// worksWithout reports whether over a quorum of followers work outside a zone, in two zones at least.
+func (r *replica) worksWithout(zone string) bool {
+	works := func(f *follower) bool {
+		return f.peer.zone != zone && !f.peer.suspected && f.level(r.host.tuning.DropAfter)
+	}
+	if !r.lead.hasFollowers(r.config.Quorum()+1, works) {
+		return false
+	}
+	first := r.lead.followers[slices.IndexFunc(r.lead.followers, works)]
+	return r.lead.hasFollowers(1, func(f *follower) bool { return f.peer.zone != first.peer.zone && works(f) })
 }
 
 // onePerMachine appends one of the fit for each machine. A recorded backup keeps its place while it is heard.
@@ -81,21 +103,23 @@ func onePerMachine(chosen, fit []*follower) []*follower {
 }
 
 // replaceWithinMachine gives one leaving backup's place to a node of its machine that stays. Neither
-// of the two counts until the controllers have answered (R11, R12), so another backup must be working.
-func replaceWithinMachine(chosen, fit []*follower) {
+// of the two counts until the controllers have answered (R11, R12), so a quorum of others must be working.
+func (l *leader) replaceWithinMachine(chosen, fit []*follower) {
 	for _, f := range fit {
 		i := slices.IndexFunc(chosen, f.sharesMachine)
 		if f.leaving() || f.peer.silent || !chosen[i].leaving() {
 			continue
 		}
-		if slices.ContainsFunc(chosen, func(other *follower) bool { return other != chosen[i] && other.working() }) {
+		if l.hasFollowers(l.quorum(), func(other *follower) bool {
+			return other != chosen[i] && other.working() && slices.Contains(chosen, other)
+		}) {
 			chosen[i] = f
 			return
 		}
 	}
 }
 
-// replacementsAreIn reports whether there are followers that stay, and all of them are recorded, ready and chosen again.
+// replacementsAreIn reports whether a quorum of followers stay, and all of them are recorded, ready and chosen again.
 func (r *replica) replacementsAreIn(chosen []*follower) bool {
 	staying := 0
 	for _, f := range r.lead.followers {
@@ -107,7 +131,7 @@ func (r *replica) replacementsAreIn(chosen []*follower) bool {
 		}
 		staying++
 	}
-	return staying > 0
+	return staying >= r.host.clusterMap.LeastQuorum(r.config)
 }
 
 func (f *follower) sharesMachine(other *follower) bool { return f.peer.machine == other.peer.machine }

@@ -8,9 +8,9 @@ import (
 
 // This file confirms reads (R4), for all the partitions of a link at once.
 //
-// A read waits until a counted backup echoes a round that began after it ran. The echo names
+// A read waits until a quorum of counted backups echo a round that began after it ran. An echo names
 // the last map that changed any of that backup's partitions. If the primary has that map too,
-// and still leads, the backup had not been sealed, so no newer primary existed.
+// and still leads, the backup had not been sealed. No newer primary exists until one of every quorum has been.
 
 // confirming is what a peer has echoed, and the reads that wait for more.
 type confirming struct {
@@ -36,13 +36,13 @@ func (r *replica) awaitConfirmation(p pending) {
 	r.inflight.reads.push(p)
 }
 
-// askWitnesses asks one backup of each partition that has new reads.
+// askWitnesses asks a quorum of backups of each partition that has new reads.
 func (h *Host) askWitnesses() {
 	for _, r := range h.rounds.wanted {
 		if r.lead == nil || len(r.lead.witnesses) == 0 {
 			r.watch()
 		} else {
-			r.ask(r.lead.chooseWitness())
+			r.askQuorum(nil)
 		}
 	}
 	clear(h.rounds.wanted)
@@ -52,10 +52,17 @@ func (h *Host) askWitnesses() {
 // askOtherWitnesses finds another backup for the reads that wait for a peer that is late.
 func (h *Host) askOtherWitnesses(late *peer) {
 	for _, wait := range late.waiting.items() {
-		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > 1 && r.inflight.reads.len() > 0 {
-			if p := r.lead.chooseWitness(); p != late {
-				r.ask(p)
-			}
+		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > r.lead.quorum() && r.inflight.reads.len() > 0 {
+			r.askQuorum(late)
+		}
+	}
+}
+
+// askQuorum asks the best witnesses, but for one that has been asked already.
+func (r *replica) askQuorum(asked *peer) {
+	for _, p := range r.lead.chooseWitnesses() {
+		if p != nil && p != asked {
+			r.ask(p)
 		}
 	}
 }
@@ -78,7 +85,7 @@ func (h *Host) noteEcho(p *peer, e echo) {
 	}
 }
 
-// confirmReads answers the reads whose round a counted backup has echoed.
+// confirmReads answers the reads whose round a quorum of counted backups have echoed.
 func (r *replica) confirmReads() {
 	if r.lead == nil || r.busy {
 		return
@@ -87,12 +94,13 @@ func (r *replica) confirmReads() {
 	r.finishReads(echoed)
 }
 
-// echoed returns the last round that a counted backup has echoed.
-func (l *leader) echoed() (round uint64) {
+// echoed returns the last round that a quorum of counted backups have echoed.
+func (l *leader) echoed() uint64 {
+	var rounds topValues[uint64]
 	for _, p := range l.witnesses {
-		round = max(round, p.echoed)
+		rounds.add(p.echoed)
 	}
-	return round
+	return rounds.reachedBy(l.quorum())
 }
 
 func (r *replica) finishReads(echoed uint64) {

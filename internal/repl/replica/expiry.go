@@ -23,7 +23,7 @@ func (in *inflight) endExpired(inOutage bool) {
 	if !slices.ContainsFunc(in.writes.items(), isExpired) && !slices.ContainsFunc(in.reads.items(), isExpired) {
 		return
 	}
-	willCommit := !inOutage && r.hearsBackup()
+	willCommit := !inOutage && r.hearsQuorum()
 	isAwaited := func(p pending) bool { return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.commit || willCommit) }
 	in.giveUpWhere(isAwaited, func(p pending) bool {
 		justLogged := p.Write && !inOutage && r.host.now-p.started < commitWait
@@ -31,9 +31,9 @@ func (in *inflight) endExpired(inOutage bool) {
 	})
 }
 
-// hearsBackup does not wait for a backup to count as silent, which takes seconds on a busy machine.
-func (r *replica) hearsBackup() bool {
-	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool { return f.counts && r.host.now-f.peer.heardAt < time.Second })
+// hearsQuorum does not wait for a backup to count as silent, which takes seconds on a busy machine.
+func (r *replica) hearsQuorum() bool {
+	return r.lead.hasFollowers(r.lead.quorum(), func(f *follower) bool { return f.counts && r.host.now-f.peer.heardAt < time.Second })
 }
 
 // endExpiredInRuns ends a gateway's expired requests that are held behind those of its other clients. The first of a flow is left to endHeld.

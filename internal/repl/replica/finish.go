@@ -11,7 +11,7 @@ import (
 func (a *admission) tick() bool {
 	r, h := a.replica, a.replica.host
 	r.inflight.expireOverdue(h.now - h.tuning.Hold)
-	isOut := !r.serving() || !r.hasWorkingBackup()
+	isOut := !r.serving() || !r.hasWorkingQuorum()
 	r.inflight.endExpired(isOut)
 	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() {
 		r.cancelRunningRead()
@@ -29,7 +29,7 @@ func (a *admission) tick() bool {
 	case !r.serving():
 	case r.shedder.isShedding():
 		end = func(request *call.Request) { h.finish(request, call.Overloaded) }
-	case r.hasWorkingBackup():
+	case r.hasWorkingQuorum():
 		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
 	}
 	a.endExpiredInRuns(end)

@@ -247,7 +247,7 @@ func (f *follower) copy() {
 	r.releaseLog()
 	h.stats.SnapshotsStarted++
 	attempt := f.attempt
-	f.snapshot = h.Copies.Send(r.id, r.config.Epoch, f.peer.member, !r.hasWorkingBackup(), func() {
+	f.snapshot = h.Copies.Send(r.id, r.config.Epoch, f.peer.member, !r.hasWorkingQuorum(), func() {
 		if attempt != f.attempt {
 			return
 		}
@@ -298,7 +298,7 @@ func (f *follower) applyAwaited() bool {
 func (f *follower) sweep() {
 	r, h := f.replica, f.replica.host
 	if f.snapshot != nil {
-		f.snapshot.SetUrgent(!r.hasWorkingBackup())
+		f.snapshot.SetUrgent(!r.hasWorkingQuorum())
 	}
 	if f.state == streaming && f.applied < r.commit && !f.peer.silent && h.now-f.progressAt >= h.tuning.Sweep/2 && f.mayAsk() {
 		f.nudge = true

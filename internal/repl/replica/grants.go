@@ -58,7 +58,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 // as it would have run the first time. A gateway cancels every write at its timeout, and a long one could otherwise never run.
 func (a *admission) mayLogAgain(p pending) bool {
 	r := a.replica
-	canCommit := r.serving() && r.hasWorkingBackup()
+	canCommit := r.serving() && r.hasWorkingQuorum()
 	return canCommit && !p.IsOutOfTurn() && !a.waitsForTime(p) && !a.awaitsDiskSpace(p)
 }
 

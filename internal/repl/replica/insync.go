@@ -8,21 +8,27 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
-// setChange is a leader's wish for another in-sync set (R11).
+// setChange is a leader's wish for another in-sync set (R11), or another quorum (R17).
 type setChange struct {
 	basis   clustermap.Version
 	members []clustermap.Member
+	quorum  int
 	// sent says that the controllers may record it at any time. It then stands,
 	// however long the wait, until the map shows a later basis (R12).
 	sent   bool
 	sentAt time.Duration
 }
 
+func (c *setChange) extraQuorum() uint8 { return uint8(c.quorum - 1) }
+
 // recount decides which followers count: recorded incarnations (R1, R11) of an
-// active epoch (R10) that are not being dropped (R12).
+// active epoch (R10) that are not being dropped (R12). It also decides how many are needed.
 func (r *replica) recount() {
 	l, change := r.lead, r.lead.change
-	l.witnesses = l.witnessRoom[:0]
+	l.witnesses, l.extraQuorum = l.witnessRoom[:0], r.config.ExtraQuorum
+	if change != nil {
+		l.extraQuorum = max(l.extraQuorum, change.extraQuorum())
+	}
 	for _, f := range l.followers {
 		member := f.peer.member
 		f.counts = f.recorded() && (change == nil || slices.Contains(change.members, member))
@@ -41,10 +47,15 @@ func (f *follower) recorded() bool {
 	return config.Phase == clustermap.Active && slices.Contains(config.Backups(), f.peer.member)
 }
 
-func (r *replica) hasWorkingBackup() bool {
-	return slices.ContainsFunc(r.lead.followers, func(f *follower) bool {
-		return f.counts && f.state != copying && !f.peer.silent
-	})
+// quorumFor returns the quorum to ask for with these backups (R17). It rises only once as
+// many again are recorded and working, so that the rise stops nothing.
+func (r *replica) quorumFor(backups []clustermap.Member) int {
+	m := r.host.clusterMap
+	stays := func(f *follower) bool { return f.working() && slices.Contains(backups, f.peer.member) }
+	if m.Quorum() > r.config.Quorum() && r.lead.hasFollowers(2*m.Quorum(), stays) {
+		return m.Quorum()
+	}
+	return m.LeastQuorum(r.config)
 }
 
 // reviewSet starts, changes or withdraws a wish that has not been sent.
@@ -54,36 +65,37 @@ func (r *replica) reviewSet() {
 		r.sendSetChange()
 		return
 	}
-	var buffer [2 * clustermap.Copies]clustermap.Member
+	var buffer [2 * clustermap.MostCopies]clustermap.Member
 	backups := r.wantedBackups(buffer[:0])
-	unchanged := r.config.Phase == clustermap.Active && len(backups) == len(r.config.Backups()) &&
+	quorum := r.quorumFor(backups)
+	unchanged := r.config.Phase == clustermap.Active && quorum == r.config.Quorum() && len(backups) == len(r.config.Backups()) &&
 		!slices.ContainsFunc(backups, func(m clustermap.Member) bool { return !slices.Contains(r.config.Backups(), m) })
-	if unchanged || len(backups) == 0 || r.unfit() { // there is no one-copy mode
+	if unchanged || len(backups) < quorum || r.unfit() {
 		if l.change != nil {
 			l.change = nil
 			r.recount()
 		}
 		return
 	}
-	l.change = &setChange{basis: r.config.Changed, members: append([]clustermap.Member{r.host.self}, backups...)}
+	l.change = &setChange{basis: r.config.Changed, members: append([]clustermap.Member{r.host.self}, backups...), quorum: quorum}
 	r.recount()
 	r.watch()
 }
 
-// sendSetChange sends the wish once the new set holds everything committed, and the
-// marker (R9, R12). It repeats the wish from then on.
+// sendSetChange sends the wish once a quorum of the new set holds everything committed, and the
+// marker (R9, R12, R17). It repeats the wish from then on.
 func (r *replica) sendSetChange() {
 	h, l, change := r.host, r.lead, r.lead.change
 	if change.sent && !h.mayRepeatReport(change.sentAt) {
 		return
 	}
 	inNewSet := func(f *follower) bool { return slices.Contains(change.members, f.peer.member) }
-	covered := r.durable(inNewSet) >= max(r.commit, l.marker)
+	covered := r.durable(change.quorum, inNewSet) >= max(r.commit, l.marker)
 	if !change.sent && !covered {
 		return
 	}
 	change.sent, change.sentAt = true, h.now
 	h.report.SetChanges = append(h.report.SetChanges, control.SetChange{
-		Partition: r.id, Basis: change.basis, InSync: change.members,
+		Partition: r.id, Basis: change.basis, InSync: change.members, ExtraQuorum: change.extraQuorum(),
 	})
 }

@@ -24,16 +24,18 @@ type leader struct {
 	// clockFrom is the entry that gave the partition their clock epoch.
 	clockFrom    clustermap.Seq
 	followers    []*follower
-	followerRoom [clustermap.Copies]*follower // spares followers a cache miss
-	// partner is the follower that was chosen for the latest entries, if any was fit.
-	partner  *follower
+	followerRoom [clustermap.MostCopies]*follower // spares followers a cache miss
+	// extraQuorum is that of the recorded set or of the one that it asks for, whichever is higher (R17).
+	extraQuorum uint8
+	// partners were chosen for the latest entries, if enough followers were fit.
+	partners bestPeers
 	heat     heat
 	change   *setChange
 	handover handover
 	pace     backupPace
 	// witnesses are the peers of the counted followers, kept here so that a read need not visit those.
 	witnesses   []*peer
-	witnessRoom [clustermap.Copies]*peer
+	witnessRoom [clustermap.MostCopies]*peer
 }
 
 // leadEpoch starts to lead, or adjusts to a change within the epoch.
@@ -130,24 +132,24 @@ func (r *replica) propose(payload []byte) clustermap.Position {
 	return e.Position
 }
 
-// advanceCommit commits what the primary and a counted backup hold.
+// advanceCommit commits what the primary and a quorum of counted backups hold.
 func (r *replica) advanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
-	if durable := r.durable(func(f *follower) bool { return f.counts }); durable >= r.lead.marker {
+	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker {
 		r.commit = max(r.commit, r.lead.withinHold(durable))
 	}
 }
 
-// durable returns the last entry that the primary and one of some backups have both synced (R3).
-func (r *replica) durable(counts func(*follower) bool) clustermap.Seq {
-	var best clustermap.Seq
+// durable returns the last entry that the primary and a quorum of some backups have all synced (R3).
+func (r *replica) durable(quorum int, counts func(*follower) bool) clustermap.Seq {
+	var synced topValues[clustermap.Seq]
 	for _, f := range r.lead.followers {
 		if counts(f) {
-			best = max(best, f.synced)
+			synced.add(f.synced)
 		}
 	}
-	return min(best, r.synced)
+	return min(synced.reachedBy(quorum), r.synced)
 }
 
 func (r *replica) stepLeader() {
@@ -155,7 +157,7 @@ func (r *replica) stepLeader() {
 	if l.settings != r.wantedSettings() && !l.handover.draining {
 		r.proposeSettings()
 	}
-	l.partner = r.choosePartner()
+	l.partners = r.choosePartners()
 	for _, f := range l.followers {
 		f.replaceIfPanicked()
 		f.replicate()

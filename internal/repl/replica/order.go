@@ -62,11 +62,11 @@ func (in *inflight) expire(by time.Duration) {
 // It still waits for one that takes data and has committed.
 func (in *inflight) expireOverdue(by time.Duration) {
 	r := in.replica
-	if in.writes.len() == 0 || !r.serving() || in.writes.front().arrived > by && r.hasWorkingBackup() {
+	if in.writes.len() == 0 || !r.serving() || in.writes.front().arrived > by && r.hasWorkingQuorum() {
 		in.expire(by)
 		return
 	}
-	mayCommit := r.hasWorkingBackup()
+	mayCommit := r.hasWorkingQuorum()
 	isLate := func(p pending) bool {
 		switch {
 		case !p.Write || !p.InRuns:

@@ -39,7 +39,7 @@ func (w *window) isOpen() bool {
 	r := w.replica
 	unapplied := r.end().Seq - r.applied
 	switch {
-	case !r.hasWorkingBackup() || w.outrunsBackups():
+	case !r.hasWorkingQuorum() || w.outrunsBackups():
 		return false
 	case unapplied == 0:
 		return true
@@ -75,7 +75,7 @@ func (w *window) entryInterval() time.Duration {
 	return waited / time.Duration(oldest.place)
 }
 
-// backupPace is what a leader knows of how its fastest backup applies. A failover needs only one that is
+// backupPace is what a leader knows of how its fastest quorum of backups apply. A failover finds one of those
 // level, so a single backup that is slow or catching up holds up nobody.
 type backupPace struct {
 	began time.Duration // the present period
@@ -86,13 +86,14 @@ type backupPace struct {
 	movedAt, step time.Duration
 }
 
-func (w *window) bestApplied() (applied clustermap.Seq) {
+func (w *window) bestApplied() clustermap.Seq {
+	var applied topValues[clustermap.Seq]
 	for _, f := range w.replica.lead.followers {
 		if f.working() {
-			applied = max(applied, f.applied)
+			applied.add(f.applied)
 		}
 	}
-	return applied
+	return applied.reachedBy(w.replica.lead.quorum())
 }
 
 // lagAllowed is leastLag, or as few entries as take a period to run.

@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// This file chooses which backup a primary waits for. Commits and reads need only one, the partner. A node
+// This file chooses which backups a primary waits for. Commits and reads need only a quorum, the partners. A node
 // takes as few partners as will cover its partitions, so that each round carries as much as it can.
-// The other backup is a standby. It is fed in large batches, and at once when the partner is late.
-// The entries of a hot partition, and any full batch, wait for no round: they go to both backups, which race.
+// Any other backup is a standby. It is fed in large batches, and at once when a partner is late.
+// The entries of a hot partition, and any full batch, wait for no round: they go to all backups, which race.
 
 const (
 	// A round is late after this many times the usual, and leastLate at least.
@@ -21,11 +21,11 @@ const (
 )
 
 // rankPeers orders the peers as partners. Each in turn is the one that backs up the most
-// partitions that are led here and have no partner yet. Ties go round the ring of nodes, which spreads the duty.
+// partitions that are led here and lack a partner. Ties go round the ring of nodes, which spreads the duty.
 func (h *Host) rankPeers() {
 	var uncovered []*leader
 	for _, r := range h.replicas {
-		if r != nil && r.lead != nil && len(r.lead.witnesses) > 0 {
+		if r != nil && r.lead != nil && len(r.lead.witnesses) >= r.lead.quorum() {
 			uncovered = append(uncovered, r.lead)
 		}
 	}
@@ -38,7 +38,7 @@ func (h *Host) rankPeers() {
 		for _, l := range uncovered {
 			for _, p := range l.witnesses {
 				covers[p.member.Node]++
-				if covers[p.member.Node] == 1 {
+				if covers[p.member.Node] == 1 && p.rank > rank {
 					candidates = append(candidates, p)
 				}
 			}
@@ -48,7 +48,9 @@ func (h *Host) rankPeers() {
 			return cmp.Or(cmp.Compare(covers[bNode], covers[aNode]), cmp.Compare(aNode-h.self.Node, bNode-h.self.Node))
 		})
 		best.rank = rank
-		uncovered = slices.DeleteFunc(uncovered, func(l *leader) bool { return slices.Contains(l.witnesses, best) })
+		uncovered = slices.DeleteFunc(uncovered, func(l *leader) bool {
+			return l.hasFollowers(l.quorum(), func(f *follower) bool { return f.counts && f.peer.rank <= rank })
+		})
 	}
 }
 
@@ -72,25 +74,26 @@ func (p *peer) isMuchSlowerThan(other *peer) bool {
 	return usual > 0 && p.asking.usualWithSync > usual+max(usual, leastGain)
 }
 
-// choosePartner returns the follower that should commit the next entries, or nil if none is fit to.
-func (r *replica) choosePartner() (partner *follower) {
+// choosePartners returns the peers that should commit the next entries, or none if too few are fit to.
+func (r *replica) choosePartners() (partners bestPeers) {
+	quorum := r.lead.quorum()
 	for _, f := range r.lead.followers {
-		if f.working() && f.sent >= r.commit && (partner == nil || f.peer.isBetterThan(partner.peer)) {
-			partner = f
+		if f.working() && f.sent >= r.commit {
+			partners.offer(f.peer, quorum)
 		}
 	}
-	return partner
+	if partners[quorum-1] == nil {
+		return bestPeers{}
+	}
+	return partners
 }
 
-// chooseWitness returns the peer that should confirm the next reads.
-func (l *leader) chooseWitness() *peer {
-	best := l.witnesses[0]
-	for _, p := range l.witnesses[1:] {
-		if p.isBetterThan(best) {
-			best = p
-		}
+// chooseWitnesses returns the peers that should confirm the next reads.
+func (l *leader) chooseWitnesses() (chosen bestPeers) {
+	for _, p := range l.witnesses {
+		chosen.offer(p, l.quorum())
 	}
-	return best
+	return chosen
 }
 
 // requestSync has the follower asked to sync what it is being sent, as soon as anyone waits for that.
@@ -98,7 +101,7 @@ func (f *follower) requestSync(entries int) {
 	r, now, link := f.replica, f.replica.host.now, &f.peer.asking
 	raced := r.lead.heat.hot && entries > 0 || entries >= fullBatch
 	joining := !f.counts || f.needs != 0 || r.config.Successor != 0
-	needed := r.lead.partner == f || r.lead.partner == nil
+	needed := r.lead.partners.has(f.peer) || r.lead.partners[0] == nil
 	switch {
 	case raced || joining || f.nudge && f.applyAwaited():
 		link.needSync(now)

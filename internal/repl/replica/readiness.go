@@ -92,6 +92,5 @@ func (f *follower) noteReadiness(unready bool) {
 
 // readinessAwaited reports whether a handover or the end of a move may be waiting for the follower.
 func (f *follower) readinessAwaited() bool {
-	config := f.replica.config
-	return f.unready && (config.Successor != 0 || slices.ContainsFunc(config.Replicas, func(r clustermap.Replica) bool { return r.Leaving }))
+	return f.unready && f.replica.config.Moving()
 }

@@ -74,7 +74,7 @@ func (r *rig) startHeldMove(target *testcluster.Process) (wait func() error) {
 		})
 		go wait() //nolint:errcheck // its result is kept
 		r.await("the move to start", func(c *admin.Cluster) bool {
-			return ended.Load() || len(partitionOf(c, board).Replicas) > clustermap.Copies
+			return ended.Load() || len(partitionOf(c, board).Replicas) > clustermap.LeastCopies
 		})
 		if !ended.Load() {
 			return wait

@@ -132,7 +132,7 @@ var breakages = []breakage{
 		before("repl/replica/host.go", "if err != nil || to != h.self.Incarnation", "if p != nil { to, from = h.self.Incarnation, p.member }"),
 	}},
 	{"R3 a commit does not wait for the primary's disk", []patch{
-		either(leadFile, "return min(best, ", "r.synced", "best"),
+		either(leadFile, "reachedBy(quorum), ", "r.synced", "r.end().Seq"),
 	}},
 	{"R4 reads are not confirmed", []patch{
 		before(confirmFile, "r.finishReads(echoed)", "echoed = ^uint64(0)"),
@@ -149,10 +149,10 @@ var breakages = []breakage{
 				"r.config = config; r.answer(); r.config = previous; return }"),
 	}},
 	{"R6 one backup's answer is enough", []patch{
-		either(floorFile, "f.recordedAnswers(", "p.Backups()", "p.Backups()[:1]"),
+		either(floorFile, "p.Backups(), ", "p.SealingQuorum()", "1"),
 	}},
 	{"R6 two copies may be empty", []patch{
-		either(floorFile, "!primaryIntact && ", "empty > 1", "empty > 2"),
+		either(floorFile, "!primaryIntact && ", "empty > p.Quorum()", "empty > 2"),
 	}},
 	{"R7 a copy that holds anything is not empty", []patch{
 		before(floorFile, "return a.IntactSince > recorded.Incarnation", "if a.End.Seq > 0 { return false }"),
@@ -328,10 +328,10 @@ var stalls = []breakage{
 		{insyncFile, afterRecount, "if BROKEN && f.peer.machine == r.host.clusterMap.Node(r.host.self.Node).Machine { f.counts = false }\n" + afterRecount},
 	}},
 	{"R14 a backup joins in the zone of a leaving primary", []patch{
-		before(backupsFile, "var first *follower", "return false"),
+		before(backupsFile, "keepOut((*follower).leaving)", "return fit"),
 	}},
 	{"R14 a backup is kept out although no other zone works", []patch{
-		before(backupsFile, "if own, _ := r.config.Replica(h.self.Node); zone ==", `if zone != "" && f.peer.zone == zone { return true }`),
+		either(backupsFile, "|| ", "!r.worksWithout(zone)", "false"),
 	}},
 	{"R13 two backups share a machine", []patch{
 		either(backupsFile, "case ", "i < 0", "true"), controllersAcceptAnySet,

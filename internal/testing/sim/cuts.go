@@ -31,7 +31,7 @@ func (w *world) failOverAcrossCut() {
 	case kind == 1 && w.plan.controllers > 1:
 		w.saw(controllersCutApart)
 		cut(someSeat(), someSeat())
-	case w.usableMachines() > clustermap.Copies: // two survivors that cannot meet need a third
+	case w.usableMachines() > clustermap.LeastCopies: // two survivors that cannot meet need a third
 		w.saw(nodesCutApart)
 		cut(at(replica()), at(replica()))
 	}

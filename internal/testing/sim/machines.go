@@ -132,7 +132,7 @@ func (w *world) callOffHopelessDrains() {
 			staying[node.Machine] = true
 		}
 	}
-	if len(staying) < clustermap.Copies && len(cancellations) > 0 {
+	if len(staying) < clustermap.LeastCopies && len(cancellations) > 0 {
 		w.order(failover.Order{Memberships: cancellations})
 	}
 }

@@ -41,7 +41,7 @@ func (w *world) initialise() {
 	init := &failover.Init{IDRetention: 2 * time.Second}
 	for p := range w.plan.partitions {
 		var target placement.Target
-		for place := range clustermap.Copies {
+		for place := range clustermap.LeastCopies {
 			choices := w.onMachine(w.instances[(p+place)%w.plan.machines])
 			chosen := choices[p/w.plan.machines%len(choices)]
 			target = append(target, clustermap.NodeID(chosen.index+1))
@@ -67,7 +67,7 @@ func (w *world) sometimes(end func()) func() {
 func (w *world) orderMove(*instance) (cancel func()) {
 	p := w.somePartition().ID
 	var target placement.Target
-	for _, index := range w.random.Perm(w.plan.machines)[:clustermap.Copies] {
+	for _, index := range w.random.Perm(w.plan.machines)[:clustermap.LeastCopies] {
 		target = w.appendNodeBeside(target, w.instances[index])
 	}
 	return w.moveForNow(p, target)
@@ -77,7 +77,7 @@ func (w *world) orderMove(*instance) (cancel func()) {
 func (w *world) orderMoveWithinMachine(*instance) (cancel func()) {
 	p := w.somePartition()
 	var target placement.Target
-	for _, replica := range p.Replicas[:clustermap.Copies] {
+	for _, replica := range p.Replicas[:clustermap.LeastCopies] {
 		target = w.appendNodeBeside(target, w.instanceOf(replica.Node))
 	}
 	return w.moveForNow(p.ID, target)

@@ -42,7 +42,7 @@ var readinessScenarios = []scenario{
 		s.pass(5 * time.Second)
 		s.expect(s.inSet(s.c), "c is still in the set")
 		release()
-		s.until("the move ends", func() bool { return len(s.config().Replicas) == clustermap.Copies })
+		s.until("the move ends", func() bool { return len(s.config().Replicas) == clustermap.LeastCopies })
 	}},
 	{"idle_partition_is_not_handed_to_a_loading_node", func(s script) {
 		release := s.keepWarming(s.b)

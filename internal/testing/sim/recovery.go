@@ -154,7 +154,7 @@ func (w *world) unsettled() string {
 		if slices.ContainsFunc(p.Replicas, outOfSync) {
 			return "a replica is not in sync"
 		}
-		if len(p.Replicas) != clustermap.Copies || p.Successor != 0 {
+		if len(p.Replicas) != clustermap.LeastCopies || p.Successor != 0 {
 			return "a move has not finished"
 		}
 		if slices.ContainsFunc(p.Replicas, func(r clustermap.Replica) bool { return m.Node(r.Node).Draining }) {

@@ -66,7 +66,7 @@ func (w *world) age() {
 		w.await(a.fragile)
 	}
 	w.await(a.unrepaired)
-	if a.soundMachines() < clustermap.Copies {
+	if a.soundMachines() < clustermap.LeastCopies {
 		w.saw(repairImpossible)
 	} else {
 		w.saw(spreadRegained)
@@ -135,7 +135,7 @@ func (a *aging) fragile() string {
 }
 
 func (a *aging) failMachine() {
-	if a.estranged != nil || a.hung || a.soundMachines() < clustermap.Copies {
+	if a.estranged != nil || a.hung || a.soundMachines() < clustermap.LeastCopies {
 		return
 	}
 	victims := a.onMachine(a.someSound())
@@ -163,7 +163,7 @@ func (a *aging) failMachine() {
 // breakLink needs a machine to spare, and no later trouble takes that away.
 func (a *aging) breakLink() {
 	one, other := a.someSound(), a.someSound()
-	if a.estranged != nil || one == other || a.soundMachines() <= clustermap.Copies {
+	if a.estranged != nil || one == other || a.soundMachines() <= clustermap.LeastCopies {
 		return
 	}
 	a.saw(linkBroken)
@@ -185,7 +185,7 @@ func (a *aging) loseZoneForAWhile() {
 func (a *aging) renameZones() {
 	a.saw(zonesRenamed)
 	for _, m := range a.machines {
-		m.zone = "zone" + strconv.Itoa(a.random.IntN(clustermap.Copies)+1)
+		m.zone = "zone" + strconv.Itoa(a.random.IntN(clustermap.LeastCopies)+1)
 	}
 	for _, inst := range a.instances {
 		if !slices.Contains(a.failed, inst) {
@@ -244,7 +244,7 @@ func (a *aging) drainNode() {
 		known := a.maps.latest.NodeNamed(inst.name())
 		return !inst.node.dead || known != nil && !known.Down
 	}
-	if machinesLeft < clustermap.Copies && slices.ContainsFunc(a.failed, heard) {
+	if machinesLeft < clustermap.LeastCopies && slices.ContainsFunc(a.failed, heard) {
 		return
 	}
 	a.ask(&failover.Order{Memberships: []failover.Membership{{Node: node.ID, Draining: true}}}, func(*controller.View) { answered = true })
@@ -253,13 +253,13 @@ func (a *aging) drainNode() {
 		_, assigned := p.Replica(node.ID)
 		return assigned
 	}
-	if m := a.maps.latest; machinesLeft < clustermap.Copies && m.Node(node.ID).Draining && slices.ContainsFunc(m.Partitions, holds) {
+	if m := a.maps.latest; machinesLeft < clustermap.LeastCopies && m.Node(node.ID).Draining && slices.ContainsFunc(m.Partitions, holds) {
 		a.fail(noProgress, "the drain of %s is accepted, and leaves %d machines", node.Name, machinesLeft)
 	}
 }
 
 func (a *aging) unrepaired() string {
-	if a.soundMachines() >= clustermap.Copies {
+	if a.soundMachines() >= clustermap.LeastCopies {
 		return a.narrowPartition()
 	}
 	a.ask(nil, func(view *controller.View) { a.outlook = view.Outlook })
@@ -275,7 +275,7 @@ func (a *aging) narrowPartition() string {
 			return ""
 		}
 		return inst.machine.zone
-	}), clustermap.Copies)
+	}), clustermap.LeastCopies)
 	for _, p := range m.Partitions {
 		machines, zones := map[*machine]bool{}, map[string]bool{}
 		estranged := 0
@@ -289,9 +289,9 @@ func (a *aging) narrowPartition() string {
 			}
 		}
 		switch {
-		case p.Phase != clustermap.Active || len(machines) < clustermap.Copies:
+		case p.Phase != clustermap.Active || len(machines) < clustermap.LeastCopies:
 			return fmt.Sprintf("partition %d is in sync on %d sound machines of %d", p.ID, len(machines), a.soundMachines())
-		case len(p.Replicas) > clustermap.Copies:
+		case len(p.Replicas) > clustermap.LeastCopies:
 			return fmt.Sprintf("the move of partition %d never ends", p.ID)
 		case len(zones) < zonesLeft:
 			return fmt.Sprintf("partition %d spans %d zones of %d", p.ID, len(zones), zonesLeft)

@@ -354,7 +354,7 @@ var scenarios = []scenario{
 		before := s.config().Epoch
 		s.move(0, placement.Target{4, 2, 3})
 		s.awaitLeader(s.d, clustermap.Active)
-		s.until("the move ends", func() bool { return len(s.config().Replicas) == clustermap.Copies })
+		s.until("the move ends", func() bool { return len(s.config().Replicas) == clustermap.LeastCopies })
 		s.expect(s.config().Epoch == before+1, "no other epoch has ended")
 	}},
 	{"move_survives_a_death_at_any_moment", func(s script) {

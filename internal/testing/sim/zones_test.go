@@ -73,7 +73,7 @@ func (s script) loseZoneDuring(target placement.Target) {
 	s.until("the move starts", func() bool { return len(s.config().Replicas) == 4 })
 	for range s.random.IntN(6) {
 		step := s.config().Changed
-		s.until("the move goes on", func() bool { return s.config().Changed != step || len(s.config().Replicas) == clustermap.Copies })
+		s.until("the move goes on", func() bool { return s.config().Changed != step || len(s.config().Replicas) == clustermap.LeastCopies })
 	}
 	s.lasting(s.strikeAll(s.inZone(s.a), pick(s.random, (*world).crashNode, (*world).pauseNode)))
 	s.requireService()

@@ -97,7 +97,7 @@ func checkMachines(c *Cluster, found *control.Findings) {
 				staying = append(staying, replica.Node)
 			}
 		}
-		if machines := c.machinesOf(staying); len(machines) < clustermap.Copies {
+		if machines := c.machinesOf(staying); len(machines) < clustermap.LeastCopies {
 			crowded.add(p.ID, "every replica is on "+english.WordSeries(machines, "or")+", and there should be three machines", nil)
 		}
 	}

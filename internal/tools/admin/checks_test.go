@@ -22,7 +22,7 @@ func soundCluster() *Cluster {
 		}
 		c.Nodes = append(c.Nodes, node)
 		c.View.Health = append(c.View.Health, failover.NodeHealth{Heard: true, Usage: &control.Usage{}})
-		if i < clustermap.Copies {
+		if i < clustermap.LeastCopies {
 			p.InSync, p.Replicas = append(p.InSync, node.Member()), append(p.Replicas, clustermap.Replica{Node: node.ID})
 			c.Seats = append(c.Seats, controller.SeatStatus{Address: "c" + number + ":7000", Role: controller.Voter})
 		}

@@ -23,8 +23,8 @@ type InitOptions struct {
 
 func (o InitOptions) check() error {
 	switch {
-	case o.Nodes < clustermap.Copies:
-		return fmt.Errorf("--nodes is %d, and a cluster needs nodes on at least %d machines", o.Nodes, clustermap.Copies)
+	case o.Nodes < clustermap.LeastCopies:
+		return fmt.Errorf("--nodes is %d, and a cluster needs nodes on at least %d machines", o.Nodes, clustermap.LeastCopies)
 	case o.Partitions < 1 || o.Partitions > clustermap.SlotCount:
 		return fmt.Errorf("--partitions must be from 1 to %d", clustermap.SlotCount)
 	case o.IDRetention <= 0:

@@ -148,7 +148,7 @@ func (s *Status) count(c *Cluster, p *clustermap.Partition) []clustermap.NodeID 
 	if p.Phase == clustermap.Active {
 		s.Nodes[p.Leader.Node-1].Primaries++
 	}
-	if p.Successor != 0 || len(p.Replicas) > clustermap.Copies {
+	if p.Successor != 0 || len(p.Replicas) > clustermap.LeastCopies {
 		s.Moving++
 	}
 	for _, replica := range p.Replicas {

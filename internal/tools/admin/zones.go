@@ -70,9 +70,9 @@ func (c *Cluster) zoneRisk(zones []string) string {
 		return "no node has a --zone"
 	case len(unnamed) > 0:
 		return "no --zone is given for " + someNames(unnamed)
-	case len(zones) < clustermap.Copies:
+	case len(zones) < clustermap.LeastCopies:
 		return "that takes working nodes in three zones"
-	case placement.FullSpread(usable) < clustermap.Copies:
+	case placement.FullSpread(usable) < clustermap.LeastCopies:
 		return "a zone has too few nodes for a replica of every partition; it needs a ninth of them"
 	}
 	return partitionCount(exposed) + " " + english.PluralWord(exposed, "lacks", "lack") + " a replica in sync in each of three zones"
@@ -90,7 +90,7 @@ func (c *Cluster) bearsZoneLoss(p *clustermap.Partition) bool {
 		}
 		zones[zone] = true
 	}
-	return c.Serving(p) && home != "" && len(zones) >= clustermap.Copies-1
+	return c.Serving(p) && home != "" && len(zones) >= clustermap.LeastCopies-1
 }
 
 // controllersZoneRisk knows a controller's zone only if a node has the same host.
@@ -114,7 +114,7 @@ func (c *Cluster) controllersZoneRisk() string {
 
 // checkZones finds partitions that have two replicas in one zone, although there are zones enough.
 func checkZones(c *Cluster, found *control.Findings) {
-	if placement.FullSpread(c.usableNodes()) < clustermap.Copies {
+	if placement.FullSpread(c.usableNodes()) < clustermap.LeastCopies {
 		return
 	}
 	var narrow problems
@@ -123,7 +123,7 @@ func checkZones(c *Cluster, found *control.Findings) {
 		for _, member := range p.InSync {
 			holders = append(holders, member.Node)
 		}
-		if len(holders) >= clustermap.Copies && holders.Spread(c.Map) < clustermap.Copies {
+		if len(holders) >= clustermap.LeastCopies && holders.Spread(c.Map) < clustermap.LeastCopies {
 			narrow.add(p.ID, "two replicas share a zone; one moves as soon as a node in another zone has room on its disk", nil)
 		}
 	}

@@ -22,7 +22,7 @@ func zonedCluster(zones ...string) *Cluster {
 			ID: clustermap.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Machine: fmt.Sprint("m", i+1), Zone: zone, PeerAddr: fmt.Sprint("host", i+1, ":1"),
 		}
 		c.Nodes, c.View.Health = append(c.Nodes, node), append(c.View.Health, failover.NodeHealth{Heard: true})
-		if i < clustermap.Copies {
+		if i < clustermap.LeastCopies {
 			p.InSync, p.Replicas = append(p.InSync, node.Member()), append(p.Replicas, clustermap.Replica{Node: node.ID})
 			c.Seats = append(c.Seats, controller.SeatStatus{Address: fmt.Sprint("host", i+1, ":2"), Role: controller.Voter})
 		}
