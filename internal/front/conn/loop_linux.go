@@ -42,14 +42,14 @@ func newNativeTransport(server *Server) (transport, error) {
 			return nil, fmt.Errorf("start an event loop: %w", err)
 		}
 		l := &loop{
-			marker:    marker,
-			worker:    newWorker(server, &server.counters[i], 4*writeSize, poller.Wake),
-			poller:    poller,
-			sockets:   make(map[int32]*loopSocket),
-			upstreams: make(map[int32]*upstream),
-			input:     make([]byte, readSize),
+			marker:  marker,
+			worker:  newWorker(server, &server.counters[i], 4*writeSize, poller.Wake),
+			poller:  poller,
+			sockets: make(map[int32]*loopSocket),
+			input:   make([]byte, readSize),
 		}
 		l.worker.loop = l
+		l.upstreams = wait.NewUpstreams(poller, l.Post)
 		l.subloop = wait.NewSubloop(poller, l.handle, l.worker.turn)
 		t.loops = append(t.loops, l)
 		t.running.Go(func() {
@@ -90,7 +90,7 @@ type loop struct {
 	poller    *wait.Poller
 	marker    *marker
 	sockets   map[int32]*loopSocket
-	upstreams map[int32]*upstream
+	upstreams *wait.Upstreams
 	input     []byte
 	plaintext []byte // made when the first TLS connection needs it
 	subloop   *wait.Subloop
@@ -103,8 +103,8 @@ func (l *loop) handle(events []unix.EpollEvent) {
 	for _, event := range events {
 		if s := l.sockets[event.Fd]; s != nil {
 			s.handle(event.Events)
-		} else if u := l.upstreams[event.Fd]; u != nil {
-			u.handle(event.Events)
+		} else {
+			l.upstreams.Handle(event)
 		}
 	}
 	l.worker.submit()
@@ -126,13 +126,5 @@ func (l *loop) stop() {
 	for _, s := range l.sockets {
 		s.conn.abort()
 	}
-	for _, u := range l.upstreams {
-		u.close()
-	}
-}
-
-func (l *loop) closeDescriptor(fd int32) {
-	// Closing alone would not unregister it while a forked child still holds a copy.
-	_ = l.poller.Control(unix.EPOLL_CTL_DEL, fd, 0)
-	_ = unix.Close(int(fd))
+	l.upstreams.CloseAll()
 }

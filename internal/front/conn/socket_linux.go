@@ -166,5 +166,5 @@ func (s *loopSocket) closeWrite() {
 func (s *loopSocket) close() {
 	s.outlet.Close()
 	delete(s.loop.sockets, s.fd)
-	s.loop.closeDescriptor(s.fd)
+	s.loop.poller.CloseDescriptor(s.fd)
 }

@@ -72,6 +72,13 @@ func (p *Poller) Control(operation int, fd int32, interest uint32) error {
 	return unix.EpollCtl(p.set, operation, int(fd), &unix.EpollEvent{Events: interest, Fd: fd})
 }
 
+// CloseDescriptor closes one that may be in the set.
+func (p *Poller) CloseDescriptor(fd int32) {
+	// Closing alone would not unregister it while a forked child still holds a copy.
+	_ = p.Control(unix.EPOLL_CTL_DEL, fd, 0)
+	_ = unix.Close(int(fd))
+}
+
 // next returns the events that are ready, valid until the next call. Unless busy is set or
 // Wake has been called, it waits for one. That of a Wake has a negative descriptor.
 // If it may spin, it may also give up with none.

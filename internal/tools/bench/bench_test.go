@@ -107,6 +107,7 @@ func TestRuns(t *testing.T) {
 		"veterans":                testVeterans,
 		"echo":                    testEcho,
 		"reconnect":               testReconnect,
+		"on event loops":          testEventLoops,
 		"interrupted":             testInterruptedRun,
 		"killed":                  testKilledRun,
 		"rolled back":             testRolledBackStore,
@@ -133,6 +134,20 @@ func testRepeatedRuns(t *testing.T, session *Session) {
 	all := must(session.Verify(t.Context(), nil, everything))
 	if all.Wrong.Count != 0 || all.Ranks != int64(testData.Members) || all.Keys != int64(4*testData.Players) {
 		t.Errorf("verifying everything gives %+v", all)
+	}
+}
+
+func testEventLoops(t *testing.T, session *Session) {
+	plan := testPlan()
+	plan.Schedule.Mix, plan.Schedule.Rate = workload.Event, 2*loopsAbove
+	plan.Duration, plan.ReconnectAfter = 20*time.Millisecond, 10*time.Millisecond
+	requireRight(t, runAndVerify(t, session, plan))
+	if len(session.loops) == 0 {
+		t.Error("a fast run has no event loops")
+	}
+	requireRight(t, runAndVerify(t, session, testPlan()))
+	if len(session.loops) != 0 {
+		t.Error("a slow run has kept the event loops")
 	}
 }
 

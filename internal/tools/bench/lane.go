@@ -14,6 +14,7 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/sys/wait"
 	"lanternfall.example/tallow/internal/tools/bench/ledger"
 	"lanternfall.example/tallow/internal/tools/bench/measure"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
@@ -21,6 +22,9 @@ import (
 
 // longestSleep bounds how long a lane can miss a cancellation.
 const longestSleep = 50 * time.Millisecond
+
+// serveEvery is how long a lane may leave its event loop unserved, which adds to the latencies.
+const serveEvery = 50 * time.Microsecond
 
 // lane sends one stream of the schedule through its share of the game
 // servers. A few lanes keep time for thousands of servers, which costs far
@@ -38,6 +42,9 @@ type lane struct {
 	// ids is set if the game servers make their own request IDs.
 	ids *requestid.Generator
 	*outcomes
+	// loop is the event loop that the lane runs on, if any.
+	loop   *wait.ClientLoop
+	served time.Time
 
 	unanswered sync.WaitGroup
 	backlog    atomic.Int64
@@ -92,14 +99,27 @@ func (l *lane) closedLoop(ctx context.Context, from, to time.Duration, depth int
 // timers up to a millisecond. It reports false once ctx is done.
 func (l *lane) sleepUntil(ctx context.Context, due time.Duration) bool {
 	for ctx.Err() == nil {
-		wait := due - l.now()
-		if wait <= 0 {
+		longest := longestSleep
+		if l.loop != nil {
+			l.serveLoop(due)
+			longest = serveEvery
+		}
+		left := due - l.now()
+		if left <= 0 {
 			return true
 		}
-		timeout := unix.NsecToTimeval(int64(min(wait, longestSleep)))
+		timeout := unix.NsecToTimeval(int64(min(left, longest)))
 		_, _ = unix.Select(0, nil, nil, nil, &timeout) // if interrupted, the loop sleeps again
 	}
 	return false
+}
+
+// serveLoop writes what has been sent and reads the replies: before every sleep, and now and then while the lane is behind.
+func (l *lane) serveLoop(due time.Duration) {
+	if now := time.Now(); now.Sub(l.origin) < due || now.Sub(l.served) >= serveEvery {
+		l.loop.Serve()
+		l.served = time.Now()
+	}
 }
 
 // send ignores cancellation, so that an interrupted run still learns every outcome.

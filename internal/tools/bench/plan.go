@@ -13,6 +13,10 @@ import (
 // ratePerLane is well below what one goroutine can send without running late.
 const ratePerLane = 15_000
 
+// loopsAbove is the rate beyond which event loops drive the Go clients. Left to itself, a client starts two goroutines
+// for a lone request, which is nothing to a game server and too much for one process that plays thousands.
+const loopsAbove = 50_000
+
 // Plan describes one run, and this process's part in it.
 type Plan struct {
 	// Schedule gets a seed from the start time if it has none.
@@ -42,6 +46,8 @@ type Plan struct {
 	// Patient has the game servers wait out refusals for overload.
 	Patient bool
 	Habits
+
+	onLoops bool // each lane has an event loop, which also drives its servers' clients
 }
 
 // Habits say how game servers reach the store, and what they do when it keeps them waiting.
@@ -94,11 +100,28 @@ func (p Plan) slowAllowed() int64 {
 // ownServers is this shard's share of the game servers.
 func (p Plan) ownServers() int { return (p.Servers + p.Shards - 1 - p.Shard) / p.Shards }
 
-// lanes leaves at least half of the cores to the clients, since a sleeping
+// callsForLoops reports whether the plan is a fast open loop of Go clients.
+func (p Plan) callsForLoops() bool {
+	return p.Pipeline == 0 && !p.resend() && p.Schedule.Rate/p.Shards > loopsAbove && runtime.GOOS == "linux"
+}
+
+// loops leaves a core to the clients' timers and the recorder.
+func (p Plan) loops() int {
+	if !p.onLoops {
+		return 0
+	}
+	const most = 16
+	return min(max(runtime.GOMAXPROCS(0)-1, 1), most, p.ownServers())
+}
+
+// lanes leaves at least half of the cores to clients that drive themselves, since a sleeping
 // lane holds on to its core for a while.
 func (p Plan) lanes() int {
 	if p.Pipeline > 0 {
 		return p.ownServers()
+	}
+	if p.onLoops {
+		return p.loops()
 	}
 	rate := int(float64(p.Schedule.Rate) * max(p.Shape.Surge, 1))
 	return min(rate/p.Shards/ratePerLane+1, max(runtime.GOMAXPROCS(0)/2, 1), p.ownServers())

@@ -34,6 +34,7 @@ func (s *Session) run(ctx context.Context, plan Plan, progress io.Writer) (*Resu
 	if err := cmp.Or(plan.Validate(data), plan.validate(s.target)); err != nil {
 		return nil, err
 	}
+	plan.onLoops = plan.callsForLoops() && s.options.TLS == nil
 	if err := s.connectServers(ctx, plan); err != nil {
 		return nil, err
 	}
@@ -100,19 +101,19 @@ func (s *Session) drive(ctx context.Context, plan Plan, data workload.Dataset, c
 		l := &lane{
 			number: number, data: data, checker: checker, probe: probe, origin: origin, echo: plan.Echo, maxP99: plan.MaxP99, outcomes: ended,
 			stream:  workload.NewStream(data, plan.Schedule, plan.Shard, number),
-			servers: s.servers[number*len(s.servers)/count : (number+1)*len(s.servers)/count],
+			servers: s.serversOf(number, count),
 		}
 		if plan.resend() {
 			l.ids = requestid.NewGenerator()
 		}
 		sending.Add(1)
-		answered.Go(func() {
+		s.start(l, func() {
 			if !l.follow(ctx, plan, count) {
 				gaveUp.Store(true)
 				stop()
 			}
+			answered.Go(l.unanswered.Wait)
 			sending.Done()
-			l.unanswered.Wait()
 		})
 	}
 	sending.Wait()
@@ -123,6 +124,16 @@ func (s *Session) drive(ctx context.Context, plan Plan, data workload.Dataset, c
 	figures := recorder.Finish()
 	figures.Seconds, figures.Generator.CPUSeconds, figures.Generator.Busy = sentFor.Seconds(), cpu.Seconds(), busy
 	return figures, gaveUp.Load()
+}
+
+// start runs a lane's work on its event loop, or else on a goroutine.
+func (s *Session) start(l *lane, work func()) {
+	if s.loops == nil {
+		go work()
+		return
+	}
+	l.loop = s.loops[l.number]
+	l.loop.Post(work)
 }
 
 // follow sends the share of the plan that falls to one of so many lanes.

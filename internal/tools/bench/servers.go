@@ -10,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/sys/wait"
 	"lanternfall.example/tallow/internal/tools/bench/measure"
 	"lanternfall.example/tallow/internal/tools/bench/parallel"
 	"lanternfall.example/tallow/internal/tools/bench/stock"
@@ -21,7 +22,8 @@ const connectWorkers = 32
 type gameServer struct {
 	mutex sync.Mutex // guards the pointer below while a run lasts
 	*connection
-	earlierResends uint64 // by the clients that it has replaced
+	loop           *wait.ClientLoop // drives its clients, unless it is nil
+	earlierResends uint64           // by the clients that it has replaced
 }
 
 // connection is a client, with its own sockets and routes, and a count of the requests that need it.
@@ -35,19 +37,16 @@ type connection struct {
 func (s *Session) connectServers(ctx context.Context, plan Plan) error {
 	count, habits := plan.ownServers(), plan.Habits
 	patient := plan.Patient || plan.Pipeline > 0 // a closed loop bounds its own load, as a bulk job does
-	if len(s.servers) == count && s.habits == habits && s.options.Patient == patient {
+	if len(s.servers) == count && len(s.loops) == plan.loops() && s.habits == habits && s.options.Patient == patient {
 		return nil
 	}
 	s.disconnectServers()
 	s.options.Patient = patient
 	s.adopt(habits)
 	began := time.Now()
-	for range count {
-		fresh, err := s.newSender()
-		if err != nil {
-			return err
-		}
-		s.servers = append(s.servers, &gameServer{connection: &connection{sender: fresh}})
+	if err := s.makeServers(count, plan.loops()); err != nil {
+		s.disconnectServers()
+		return err
 	}
 	err := parallel.Whole.Batches(ctx, connectWorkers, count, 1, func(ctx context.Context, i, _ int) error {
 		return s.servers[i].Connect(ctx)
@@ -58,6 +57,37 @@ func (s *Session) connectServers(ctx context.Context, plan Plan) error {
 	}
 	measure.Printf(s.progress, "connected %d game servers in %.1f s\n", count, time.Since(began).Seconds())
 	return nil
+}
+
+func (s *Session) makeServers(count, loops int) error {
+	for range loops {
+		loop, err := wait.StartClientLoop()
+		if err != nil {
+			return err
+		}
+		s.loops = append(s.loops, loop)
+	}
+	for number := range count {
+		server := new(gameServer)
+		if loops > 0 {
+			server.loop = s.loops[number%loops]
+		}
+		fresh, err := s.newSender(server.loop)
+		if err != nil {
+			return err
+		}
+		server.connection = &connection{sender: fresh}
+		s.servers = append(s.servers, server)
+	}
+	return nil
+}
+
+// serversOf returns the game servers of one of so many lanes, which are also those of its loop.
+func (s *Session) serversOf(lane, lanes int) (own []*gameServer) {
+	for number := lane; number < len(s.servers); number += lanes {
+		own = append(own, s.servers[number])
+	}
+	return own
 }
 
 // adopt sets up what game servers with these habits share.
@@ -79,13 +109,16 @@ func (s *Session) adopt(habits Habits) {
 	}
 }
 
-func (s *Session) newSender() (sender, error) {
+func (s *Session) newSender(loop *wait.ClientLoop) (sender, error) {
 	if s.stock != nil {
 		return &resender{sender: stockSender{s.stock.NewClient()}, afterRefusals: true}, nil
 	}
 	options := s.options
 	options.Timeout = cmp.Or(s.habits.GiveUpAfter, options.Timeout)
 	own, err := client.New(options)
+	if err == nil && loop != nil {
+		own = own.SiblingOn(loop, options.RESP3) // the first has no connections to close
+	}
 	if s.habits.resend() {
 		return &resender{sender: goSender{own}}, err
 	}
@@ -100,7 +133,7 @@ func (s *Session) reconnectAt(when time.Time) (finish func()) {
 	timer := time.AfterFunc(time.Until(when), func() {
 		defer replacing.Done()
 		for _, server := range s.servers {
-			fresh, _ := s.newSender() // connectServers has had these options accepted
+			fresh, _ := s.newSender(server.loop) // connectServers has had these options accepted
 			replacing.Go(func() { server.replace(fresh) })
 		}
 	})
@@ -134,7 +167,10 @@ func (s *Session) disconnectServers() {
 	for _, server := range s.servers {
 		_ = server.Close()
 	}
-	s.servers = nil
+	for _, loop := range s.loops {
+		loop.Close()
+	}
+	s.servers, s.loops = nil, nil
 }
 
 func (s *Session) resends() (total uint64) {

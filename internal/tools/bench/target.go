@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/sys/wait"
 	"lanternfall.example/tallow/internal/tools/bench/stock"
 )
 
@@ -52,8 +53,9 @@ type Session struct {
 	// store loads, keeps the book and verifies. Game servers have their own clients.
 	store       *client.Client
 	servers     []*gameServer
-	habits      Habits         // of the servers
-	stock       *stock.Cluster // nil if they use the Go client
+	loops       []*wait.ClientLoop // nil if the servers' clients drive themselves
+	habits      Habits             // of the servers
+	stock       *stock.Cluster     // nil if they use the Go client
 	stopNudging func()
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
@@ -186,6 +187,9 @@ func (c *Checker) checkAround(ticket Ticket, reply client.Reply) error {
 }
 
 func (c *Checker) checkRows(ticket Ticket, first int64, page []standing) (err error) {
+	for _, entry := range page {
+		prefetch.Value(&c.board.growth[entry.member])
+	}
 	for i, entry := range page {
 		err = errors.Join(err, c.checkStanding(ticket, first+int64(i), entry))
 	}
