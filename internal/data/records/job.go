@@ -23,9 +23,6 @@ const (
 	jobRest, longestJobWork = time.Millisecond, 5 * time.Millisecond
 	// jobStepBytes is how much a job reads between looks at the clock.
 	jobStepBytes = 32 * kibibyte
-	// A copy outlives its Tx only within these limits, since changes pile up behind it.
-	mostHoldingJobs  = 4
-	mostHoldingBytes = 1 << 30
 )
 
 // A Job writes one generation. Its exported methods are for the function that fills it.
@@ -85,27 +82,6 @@ func (tx *Tx) Stream(keys Span, size int64, sources []*RangeSnapshot, fill func(
 	j := tx.newJob(keys, size)
 	p := tx.partition
 	tx.OffCore(func(context.Context) { j.run(p, sources, fill) })
-}
-
-// StreamCopy is Copy for a large collection. The Tx need not wait for it, and may even end first.
-func (tx *Tx) StreamCopy(keys Span, size int64, to Generation) {
-	source, target := tx.CaptureForJob(keys), tx.Area.generation(spaceOf(keys.From), to)
-	sources := []*RangeSnapshot{source}
-	fill := func(j *Job) {
-		copied := slices.Clone(target.From)
-		j.Read(source, func(key, value []byte) bool {
-			copied = append(copied[:generationBytes], key[generationBytes:]...)
-			j.Put(copied, value)
-			return true
-		})
-	}
-	p := tx.partition
-	if size > mostHoldingBytes || len(p.store.jobs) >= mostHoldingJobs {
-		tx.Stream(target, size, sources, fill)
-		return
-	}
-	j := tx.newJob(target, size)
-	p.store.background.Go(func() { j.run(p, sources, fill) })
 }
 
 func (tx *Tx) newJob(keys Span, size int64) *Job {
@@ -248,6 +224,11 @@ func (p *Partition) endJob(j *Job) {
 
 // HasJobs reports whether a job is writing any of the partition's generations.
 func (p *Partition) HasJobs() bool { return len(p.jobs) > 0 }
+
+// IsBeingWritten reports whether a job is writing one of the partition's generations.
+func (p *Partition) IsBeingWritten(g Generation) bool {
+	return p.HasJobs() && jobFor(p.jobs, family{uint64(p.state.Area), g}) != nil
+}
 
 // jobFor returns the one of some jobs that writes a family, or nil.
 func jobFor(jobs []*Job, f family) *Job {

@@ -31,6 +31,8 @@ type layer struct {
 	replyBytes int
 	// freed lists the areas whose last records the layer clears.
 	freed []Area
+	// heldBack says that it was cut behind a job. Such a layer is never reused either.
+	heldBack bool
 	// committed says that Pebble has been given it ahead of its task, with others. It belongs to the committer.
 	committed bool
 }
@@ -231,6 +233,17 @@ func (l *layer) unsorted(keys Span) int {
 		return len(l.changes) - group.seen
 	}
 	return len(l.changes)
+}
+
+// countGroup returns about how many changes lie in a span's group.
+func (l *layer) countGroup(keys Span) (count int) {
+	digest := digestGroup(groupOf(keys.From))
+	for i := range l.changes {
+		if l.changes[i].group == digest {
+			count++
+		}
+	}
+	return count
 }
 
 // inOrder returns all changes, in the order of sortChanges.

@@ -24,6 +24,7 @@ type memory struct {
 	scanCaches scanCacheSet
 	ranks      rankCache
 	filters    filterCache
+	heldBack   int64 // bytes of layers behind jobs
 	// areaRound is the areaAllocator's round when the cache was last emptied.
 	areaRound uint64
 	// patience is how long a big set may lie idle while records want its memory, for each MiB of it and ten more.
@@ -53,10 +54,14 @@ func (m *memory) recordBytes() int64 {
 	return m.cache.bytes() + m.scanCaches.bytes + m.ranks.bytes + m.filters.bytes
 }
 
+func (m *memory) usedBytes() int64 {
+	return m.recordBytes() + m.sortedSets.bytes + m.calls.bytes + m.heldBack
+}
+
 // CacheIsFull reports whether more records would soon evict others.
 func (s *Store) CacheIsFull() bool {
 	m := &s.memory
-	return m.recordBytes()+m.sortedSets.bytes+m.calls.bytes > m.limit-m.limit/16
+	return m.usedBytes() > m.limit-m.limit/16
 }
 
 // overBudget reports whether something should and can be evicted.
@@ -65,7 +70,7 @@ func (m *memory) overBudget() bool {
 		return true
 	}
 	canEvict := m.cache.bytes() > m.budget.leastRecords() && m.cache.count() > 1
-	return canEvict && m.recordBytes()+m.sortedSets.bytes+m.calls.bytes > m.limit || m.cache.nearlyExhausted()
+	return canEvict && m.usedBytes() > m.limit || m.cache.nearlyExhausted()
 }
 
 func (m *memory) needsTrim() bool {

@@ -2,6 +2,8 @@ package records
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -100,21 +102,36 @@ func (p *Partition) unwritten(keys Span) (changes runs) {
 	return changes
 }
 
-// A RangeSnapshot is a span of records at one instant. One goroutine at a time may use it.
+// unwrittenToCapture is unwritten that leaves the sorting of layers behind a job to the snapshot's reader, since there
+// may be hundreds. Their runs are empty.
+func (p *Partition) unwrittenToCapture(keys Span) (changes runs) {
+	const fewChanges = 128
+	for _, l := range p.stripe.layers {
+		if l.heldBack && l.sorted == nil && l.countGroup(keys) > fewChanges {
+			changes = append(changes, run{layer: l})
+		} else {
+			changes = changes.with(l, keys)
+		}
+	}
+	return changes
+}
+
+// A RangeSnapshot is a span of records at one instant. Several goroutines may Scan it together.
 type RangeSnapshot struct {
 	disk    *disk
 	keys    Span             // what is left to read
 	changes []*layer         // oldest first
 	source  *pebble.Snapshot // nil once it is unpinned
 	copied  int64
+	sorting sync.Once
 }
 
 // Capture returns the committed records of a span within one group.
 func (p *Partition) Capture(keys Span) *RangeSnapshot {
-	return p.store.capture(p.unwritten(keys), keys, nil)
+	return p.store.capture(p.unwrittenToCapture(keys), keys, nil)
 }
 
-// capture costs a copy of the changes, but for those of a large layer. A layer that the committer is writing
+// capture costs a copy of the changes, but for those of a layer that is large or held back. A layer that the committer is writing
 // meanwhile is among them, so it does not matter whether the disk has it. With a Tx it may pause.
 func (d *disk) capture(changes runs, keys Span, tx *Tx) *RangeSnapshot {
 	var layers []*layer
@@ -124,25 +141,47 @@ func (d *disk) capture(changes runs, keys Span, tx *Tx) *RangeSnapshot {
 			layers = append(layers, run.layer)
 			continue
 		}
-		copies := newLayer()
-		for _, number := range run.rest {
-			key, r := run.key(number), run.record(number)
-			if tx != nil {
-				tx.StepOver(len(key) + len(r.Value))
-				copies.arena, copies.changes = Grow(tx, copies.arena, len(key)+len(r.Value)), Grow(tx, copies.changes, 1)
-			}
-			copies.sorted = append(copies.sorted, int32(len(copies.changes)))
-			copies.add(key, r)
+		if len(run.rest) == 0 {
+			copied += run.bytes()
+			layers = append(layers, &layer{arena: run.arena, changes: run.changes, groups: map[string]*sortedGroup{}})
+			continue
 		}
+		copies := run.copy(tx)
 		layers, copied = append(layers, copies), copied+copies.bytes()
 	}
-	return &RangeSnapshot{d, keys, layers, d.openSnapshot(), copied}
+	return &RangeSnapshot{disk: d, keys: keys, changes: layers, source: d.openSnapshot(), copied: copied}
 }
 
-// Held returns the memory of the changes that the snapshot has copied.
+// copy returns the run's changes as a sorted layer. With a Tx it may pause.
+func (r run) copy(tx *Tx) *layer {
+	copies := newLayer()
+	for _, number := range r.rest {
+		key, record := r.key(number), r.record(number)
+		if tx != nil {
+			tx.StepOver(len(key) + len(record.Value))
+			copies.arena, copies.changes = Grow(tx, copies.arena, len(key)+len(record.Value)), Grow(tx, copies.changes, 1)
+		}
+		copies.sorted = append(copies.sorted, int32(len(copies.changes)))
+		copies.add(key, record)
+	}
+	return copies
+}
+
+// sortChanges does off the core what capture has left, and lets go of the layers that were held back.
+func (s *RangeSnapshot) sortChanges() {
+	for i, l := range s.changes {
+		if l.sorted == nil {
+			s.changes[i] = run{l, l.within(s.keys)}.copy(nil)
+		}
+	}
+	s.changes = slices.DeleteFunc(s.changes, func(l *layer) bool { return l.sorted == nil })
+}
+
+// Held returns the memory of the changes that the snapshot keeps.
 func (s *RangeSnapshot) Held() int64 { return s.copied }
 
 func (s *RangeSnapshot) changesWithin(keys Span) (changes runs) {
+	s.sorting.Do(s.sortChanges)
 	for _, l := range s.changes {
 		changes = changes.with(l, keys)
 	}
@@ -162,11 +201,14 @@ func (s *RangeSnapshot) Read(visit func(key, value []byte) bool) {
 
 // Scan visits the records of a part of the span, until visit returns false.
 func (s *RangeSnapshot) Scan(keys Span, visit func(key, value []byte) bool) {
-	var source pebble.Reader = s.disk.db
-	if s.source != nil {
-		source = s.source
+	s.disk.scanUnder(s.changesWithin(keys), s.reader(), keys, visit)
+}
+
+func (s *RangeSnapshot) reader() pebble.Reader {
+	if s.source == nil {
+		return s.disk.db
 	}
-	s.disk.scanUnder(s.changesWithin(keys), source, keys, visit)
+	return s.source
 }
 
 // unpin lets the disk free what is deleted from now on. No later change to the span may reach Pebble while the snapshot is in use.

@@ -32,7 +32,7 @@ func (s *Store) Stats() Stats {
 		SortedSets:     s.memory.sortedSets.recent.Len(),
 		SortedSetBytes: s.memory.sortedSets.bytes,
 		RequestIDBytes: int64(s.requestIDs.Bytes()),
-		BacklogBytes:   s.writeback.backlog,
+		BacklogBytes:   s.writeback.backlog + s.memory.heldBack,
 	}
 }
 

@@ -218,10 +218,10 @@ func TestStalledDiskCausesBackPressure(t *testing.T) {
 		storetest.Write(core, 1, "k", func(k *values.Key) { k.SetValue(bytes.Repeat([]byte{byte(i)}, 64<<10)) })
 	}
 	core.Await(func(done func()) {
-		if durable := core.Store.Partition(1).Durable(); !core.Store.Congested() || durable.Seq != 0 {
-			t.Errorf("congested: %v; durable: %v", core.Store.Congested(), durable)
+		if durable := core.Store.Partition(1).Durable(); !core.Store.Partition(1).Congested() || durable.Seq != 0 {
+			t.Errorf("congested: %v; durable: %v", core.Store.Partition(1).Congested(), durable)
 		}
-		core.Store.WhenRelieved(done)
+		core.Store.Partition(1).WhenRelieved(done)
 		close(resume)
 	})
 }

@@ -331,5 +331,5 @@ func (tx *Tx) scanUnder(changes runs, keys Span, visit func(key, value []byte) b
 func (tx *Tx) Capture(keys Span) *RangeSnapshot {
 	tx.coroutine.LeaveTry() // the snapshot must be closed
 	tx.awaitJob(keys.From)
-	return tx.partition.store.capture(tx.ownChanges(tx.partition.unwritten(keys), keys), keys, tx)
+	return tx.partition.store.capture(tx.ownChanges(tx.partition.unwrittenToCapture(keys), keys), keys, tx)
 }

@@ -11,7 +11,7 @@ import (
 type writeback struct {
 	stripes []stripe
 	spare   []*layer
-	backlog int64 // bytes of layers that are cut but not committed
+	backlog int64 // bytes of layers that are cut but not committed, unless they were held back
 	// scheduled says that a flush is coming that will cover any change made now.
 	scheduled      bool
 	awaitingFlush  []func()
@@ -159,7 +159,8 @@ func (s *Store) cut(stripe *stripe) {
 		p.inLayer = false
 	}
 	stripe.inLayer, stripe.open = stripe.inLayer[:0], nil
-	w.backlog += l.backlogBytes()
+	l.heldBack = len(stripe.held) > 0
+	s.countUnwritten(l, +1)
 	s.heldBytes.Store(s.reclaimer.heldBytes)
 	bytes := int64(len(l.arena))
 	s.space.NoteCut(bytes)
@@ -178,20 +179,31 @@ func (s *Store) retire(stripe *stripe, tables []*idtable.Table) {
 	w, l := &s.writeback, stripe.layers[0]
 	stripe.layers = slices.Delete(stripe.layers, 0, 1)
 	stripe.retired++
-	w.backlog -= l.backlogBytes()
+	s.countUnwritten(l, -1)
 	s.releaseLayer(l)
 	s.areas.release(l.freed...)
 	// An open Tx may be in the middle of a scan of the layer.
-	if stripe.openTxs == 0 && l.sorted == nil && l.bytes() <= 2*s.budget.layer && len(w.spare) < len(w.stripes)/4 {
+	unread := stripe.openTxs == 0 && l.sorted == nil && !l.heldBack
+	if unread && l.bytes() <= 2*s.budget.layer && len(w.spare) < len(w.stripes)/4 {
 		l.reset()
 		w.spare = append(w.spare, l)
 	}
 	for _, table := range tables {
 		table.Flushed()
 	}
-	if !s.Congested() {
+	if w.backlog <= s.budget.backlog {
 		callAll(take(&w.awaitingRelief))
 	}
+}
+
+// countUnwritten adds a cut layer to its total, or with a sign of -1 takes it out.
+func (s *Store) countUnwritten(l *layer, sign int64) {
+	if !l.heldBack {
+		s.writeback.backlog += sign * l.backlogBytes()
+		return
+	}
+	s.memory.heldBack += sign * l.backlogBytes()
+	s.memory.trimLater()
 }
 
 func take[T any](list *[]T) (taken []T) {
@@ -205,14 +217,24 @@ func callAll(callbacks []func()) {
 	}
 }
 
-// Congested reports that unwritten changes have piled up, so new writes should wait.
-func (s *Store) Congested() bool { return s.writeback.backlog > s.budget.backlog }
+// Congested reports that unwritten changes have piled up, so the partition's new writes should wait.
+func (p *Partition) Congested() bool {
+	s := p.store
+	return s.writeback.backlog > s.budget.backlog || len(p.stripe.held) > 0 && s.memory.heldBack > s.budget.heldBack()
+}
 
-// WhenRelieved calls ready on the core, later, when the store is not congested.
-func (s *Store) WhenRelieved(ready func()) {
-	if !s.Congested() {
-		s.Later(ready)
+// WhenRelieved calls ready on the core, later, when the partition is not congested.
+func (p *Partition) WhenRelieved(ready func()) {
+	if !p.Congested() {
+		p.store.Later(ready)
 		return
 	}
-	s.writeback.awaitingRelief = append(s.writeback.awaitingRelief, ready)
+	w := &p.store.writeback
+	w.awaitingRelief = append(w.awaitingRelief, func() {
+		if p.Congested() {
+			p.WhenRelieved(ready)
+		} else {
+			ready()
+		}
+	})
 }

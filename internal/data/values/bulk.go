@@ -84,6 +84,13 @@ func (k *Key) StreamsCopy() bool {
 	return p.Streams(size)
 }
 
+// StoreWhole replaces a key, which may be this one, with all of this one's elements and no expiry.
+func (k *Key) StoreWhole(destination *Key) {
+	k.CopyTo(destination)
+	destination.SetExpiresAt(0)
+	destination.touch()
+}
+
 // copyRecords fills a new generation with the records of a spread value.
 func (k *Key) copyRecords(to records.Generation) {
 	keys := k.memberSpan(k.records.Area)

@@ -59,7 +59,7 @@ func (p *Partition) Resident(key []byte, hint Hint) bool {
 // WhollyResident reports whether a key is known to be Resident whatever the hint. It is quicker than that.
 func (p *Partition) WhollyResident(key []byte) bool {
 	l, known := p.peekKey(key)
-	return known && (!l.spread() || l.kind == TypeSortedSet && p.ResidentSortedSet(l.generation) != nil && !p.HasJobs())
+	return known && (!l.spread() || l.kind == TypeSortedSet && p.ResidentSortedSet(l.generation) != nil && !p.IsBeingWritten(l.generation))
 }
 
 // NeedsOf returns what is not in memory of the key and the hinted parts, as far as that can be told yet.

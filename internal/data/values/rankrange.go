@@ -41,9 +41,7 @@ func (s SortedSet) StreamRange(start, stop int, destination *Key) {
 	k := s.key
 	switch {
 	case stop-start == k.count:
-		k.CopyTo(destination)
-		destination.SetExpiresAt(0)
-		destination.touch()
+		k.StoreWhole(destination)
 	case k.spread():
 		s.filter(start, stop, true, destination)
 	default:

@@ -33,8 +33,8 @@ func (e *Engine) Prepare(id clustermap.PartitionID, c *call.Call, ready func()) 
 	default:
 		return true // running it will report the error
 	}
-	if writes && e.store.Congested() {
-		e.store.WhenRelieved(ready)
+	if p := e.store.Partition(id); writes && p.Congested() {
+		p.WhenRelieved(ready)
 		return false
 	}
 	if p := e.store.Partition(id); writes && p.SweepLags() {

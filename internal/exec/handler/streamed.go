@@ -35,6 +35,11 @@ func (j *combination) store(c *run, destination *values.Key) {
 		c.replaceWith(destination, j.kind, j.result(c))
 		return
 	}
+	if c.Level() >= clustermap.Level4 && j.isCopy() {
+		j.operands[0].key.StoreWhole(destination)
+		c.count(destination.Len())
+		return
+	}
 	sources := j.sources(c)
 	// The job may outlast a cancelled call, so it gets nothing that points to a key.
 	rule := scoring{operation: j.operation, aggregate: j.aggregate, sources: len(sources)}
@@ -45,6 +50,11 @@ func (j *combination) store(c *run, destination *values.Key) {
 	}
 	destination.Merge(j.kind, sources, most, rule.combine)
 	c.count(destination.Len())
+}
+
+// isCopy reports whether the result is just the one operand. The partition need not wait for such a job.
+func (j *combination) isCopy() bool {
+	return len(j.operands) == 1 && j.operands[0].weight == 1 && j.operands[0].key.Type() == j.kind
 }
 
 // sources returns the operands' keys. Where a repeat adds nothing, each but the first is there once.

@@ -75,8 +75,8 @@ func Fill(core *Core, id records.PartitionID, name string, kind values.Type, cou
 // AwaitRelief returns when the store is not congested.
 func AwaitRelief(core *Core) {
 	core.Await(func(done func()) {
-		if core.Store.Congested() {
-			core.Store.WhenRelieved(done)
+		if core.Store.Partition(0).Congested() {
+			core.Store.Partition(0).WhenRelieved(done)
 		} else {
 			done()
 		}
