@@ -1,6 +1,7 @@
 package records
 
 import (
+	"runtime"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
@@ -9,17 +10,15 @@ import (
 
 // This file builds the trees of sorted sets from the disk.
 
-// builderOverhead is what each member takes while its set is built, beyond its lasting share.
-const builderOverhead = 16
-
 const mostQuickBuilds = loaderCount / 4
 
 // A treeBuild is the making of one tree, off the core.
 type treeBuild struct {
 	*residentSet
-	scores Span
-	count  int
-	need   int64 // the memory that it takes meanwhile
+	scores  Span
+	count   int
+	workers int
+	need    int64 // the memory that it takes meanwhile
 }
 
 // loadSortedSet builds a tree that is not resident, and then calls done.
@@ -45,7 +44,7 @@ func (p *Partition) loadSortedSet(g Generation, size Extent, priority Priority, 
 	}
 }
 
-func buildBytes(size Extent) int64 { return size.Bytes + int64(size.Count)*builderOverhead }
+func buildBytes(size Extent) int64 { return size.Bytes + int64(zset.BuildOverhead(size.Count)) }
 
 // startQuickBuilds lets sets in no faster than others make room for them, and leaves most loaders to records.
 func (s *Store) startQuickBuilds() {
@@ -94,6 +93,7 @@ func (b *treeBuild) begin() *RangeSnapshot {
 	memory.admitGuest(b.residentSet, b.need)
 	memory.sortedSets.countBuild(+1, b.need)
 	memory.trimLater()
+	b.workers = b.partition.store.buildWorkers()
 	return b.partition.Capture(b.scores)
 }
 
@@ -109,7 +109,7 @@ func (c *sortedSetCache) countBuild(sign int, need int64) {
 func (b *treeBuild) run(members *RangeSnapshot) {
 	p, s := b.partition, b.partition.store
 	buffers.MakeRoom(int(b.need))
-	set := s.buildSortedSet(members, b.count)
+	set := s.buildSortedSet(members, b.count, b.workers)
 	if s.Closing() {
 		return
 	}
@@ -132,19 +132,27 @@ func (b *treeBuild) run(members *RangeSnapshot) {
 	})
 }
 
+// buildWorkers leaves the core and its loops half of the processors, and more if they serve a live board.
+func (s *Store) buildWorkers() int {
+	const fewest, most = 2, 16
+	workers := runtime.GOMAXPROCS(0) / 2
+	if s.memory.sortedSets.liveBytes() > 0 {
+		workers /= 2
+	}
+	return min(max(workers, fewest), most)
+}
+
 // buildSortedSet consumes members. It returns nil if the store closes meanwhile.
-func (d *disk) buildSortedSet(members *RangeSnapshot, count int) *zset.SortedSet {
+func (d *disk) buildSortedSet(members *RangeSnapshot, count, workers int) *zset.SortedSet {
 	defer members.Close()
-	builder := zset.NewBuilder()
-	builder.Expect(count)
-	members.Read(func(key, score []byte) bool {
-		builder.Add(NameOfMemberKey(key), ParseScore(score))
-		return !d.Closing()
+	set, err := zset.Build(count, workers, func(part, parts int, visit func([]byte, float64) bool) {
+		members.Scan(members.keys.parts(HashParts*part/parts, HashParts*(part+1)/parts), func(key, score []byte) bool {
+			return visit(NameOfMemberKey(key), ParseScore(score)) && !d.Closing()
+		})
 	})
 	if d.Closing() {
 		return nil
 	}
-	set, err := builder.Build()
 	d.Check(err)
 	return set
 }

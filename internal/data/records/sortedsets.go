@@ -188,7 +188,8 @@ func (r *residentSet) inUse() bool { return r.partition.Busy() && r.usedBy == r.
 func (tx *Tx) buildOwnSortedSet(g Generation, count int) {
 	s, members := tx.partition.store, tx.Capture(tx.Area.Scores(g))
 	var set *zset.SortedSet
-	tx.OffCore(func(context.Context) { set = s.buildSortedSet(members, count) })
+	workers := s.buildWorkers()
+	tx.OffCore(func(context.Context) { set = s.buildSortedSet(members, count, workers) })
 	tx.HoldSortedSet(g, set)
 }
 

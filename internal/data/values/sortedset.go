@@ -185,12 +185,13 @@ func (s SortedSet) build(elements []Element) {
 }
 
 func buildSortedSet(elements []Element) *zset.SortedSet {
-	builder := zset.NewBuilder()
-	builder.Expect(len(elements))
-	for _, e := range elements {
-		builder.Add(e.Member, e.Score)
-	}
-	set, err := builder.Build()
+	set, err := zset.Build(len(elements), 1, func(_, _ int, visit func([]byte, float64) bool) {
+		for _, e := range elements {
+			if !visit(e.Member, e.Score) {
+				return
+			}
+		}
+	})
 	if err != nil {
 		panic(err) // the caller's bug, which must cost no more than the entry
 	}

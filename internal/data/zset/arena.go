@@ -5,15 +5,13 @@ import (
 	"slices"
 )
 
-// A record holds one member, and is padded to a multiple of recordAlignment:
+// A record holds one member:
 //
-//	| leaf 4 | name length 1 | name |
+//	| leaf 4 | name |
 //
-// A page holds records of one size. A long name has a page to itself, and longName as its length.
+// A page holds names of one length. One of longName bytes or more has a page to itself.
 const (
-	lengthOffset      = 4
-	recordHeaderBytes = 5
-	recordAlignment   = 4
+	recordHeaderBytes = 4
 	longName          = 255
 	pageRecords       = 256
 	maxPages          = 1<<32/pageRecords - 1
@@ -35,30 +33,25 @@ type page struct {
 
 func (p *page) len() int { return len(p.records) / int(p.stride) }
 
+func (p *page) nameBytes() uint32 { return p.stride - recordHeaderBytes }
+
 // nameArena stores the names of a large set. Only the newest page of each size has room, since a
 // removal fills its hole with that page's last record. So churn cannot fragment the arena.
 type nameArena struct {
 	pages       registry[pageID, page]
-	newest      [(recordHeaderBytes+longName)/recordAlignment + 1]pageID // by stride/recordAlignment
+	newest      [longName]pageID // by the length of the names
 	recordBytes int
 }
 
 func (a *nameArena) bytes() int { return a.recordBytes + a.pages.bytes() }
 
-// record returns a page's bytes from the start of a record on.
 func (a *nameArena) record(r ref) []byte {
 	p := a.pages.at(r.page())
-	return p.records[uint32(r%pageRecords)*p.stride:]
+	start := uint32(r%pageRecords) * p.stride
+	return p.records[start : start+p.stride : start+p.stride]
 }
 
-func (a *nameArena) name(r ref) []byte {
-	record := a.record(r)
-	end := len(record)
-	if length := record[lengthOffset]; length != longName {
-		end = recordHeaderBytes + int(length)
-	}
-	return record[recordHeaderBytes:end:end]
-}
+func (a *nameArena) name(r ref) []byte { return a.record(r)[recordHeaderBytes:] }
 
 func (a *nameArena) leaf(r ref) nodeID { return nodeID(binary.LittleEndian.Uint32(a.record(r))) }
 
@@ -73,7 +66,6 @@ func (a *nameArena) add(name []byte) ref {
 	a.recordBytes -= cap(p.records)
 	p.records = slices.Grow(p.records, p.growth())[:start+int(p.stride)]
 	a.recordBytes += cap(p.records)
-	p.records[start+lengthOffset] = byte(min(len(name), longName))
 	copy(p.records[start+recordHeaderBytes:], name)
 	return makeRef(id, index)
 }
@@ -93,11 +85,11 @@ func (a *nameArena) pageFor(name []byte) pageID {
 	if len(name) >= longName {
 		return a.addPage(page{stride: size})
 	}
-	class := (size + recordAlignment - 1) / recordAlignment
-	if id := a.newest[class]; id == 0 || a.pages.at(id).len() == pageRecords {
-		a.newest[class] = a.addPage(page{stride: class * recordAlignment, previous: id})
+	newest := &a.newest[len(name)]
+	if *newest == 0 || a.pages.at(*newest).len() == pageRecords {
+		*newest = a.addPage(page{stride: size, previous: *newest})
 	}
-	return a.newest[class]
+	return *newest
 }
 
 // addPage runs out of numbers only past 4 billion short names or 16 million long ones.
@@ -111,11 +103,12 @@ func (a *nameArena) addPage(p page) pageID {
 // remove frees a record. It returns the former ref of the record that now lies at r, or r itself
 // if none moved.
 func (a *nameArena) remove(r ref) (moved ref) {
-	if a.record(r)[lengthOffset] == longName {
+	length := a.pages.at(r.page()).nameBytes()
+	if length >= longName {
 		a.removePage(r.page())
 		return r
 	}
-	newest := &a.newest[a.pages.at(r.page()).stride/recordAlignment]
+	newest := &a.newest[length]
 	id := *newest
 	p := a.pages.at(id)
 	moved = makeRef(id, p.len()-1)
@@ -130,4 +123,32 @@ func (a *nameArena) remove(r ref) (moved ref) {
 func (a *nameArena) removePage(id pageID) {
 	a.recordBytes -= cap(a.pages.at(id).records)
 	a.pages.remove(id)
+}
+
+// all visits the records of an arena from which none has been removed.
+func (a *nameArena) all(visit func(ref, []byte) bool) {
+	for id := pageID(1); id <= a.pages.last; id++ {
+		for index := range a.pages.at(id).len() {
+			if r := makeRef(id, index); !visit(r, a.name(r)) {
+				return
+			}
+		}
+	}
+}
+
+// adopt shares another arena's pages, and returns what must be added to its refs. Neither may have had a removal.
+// This one's newest pages keep their room, which is used once the pages after them have emptied.
+func (a *nameArena) adopt(other *nameArena) (offset ref) {
+	offset = makeRef(a.pages.last, 0)
+	for id := pageID(1); id <= other.pages.last; id++ {
+		p := *other.pages.at(id)
+		if length := p.nameBytes(); length < longName {
+			p.previous = a.newest[length]
+			a.newest[length] = a.addPage(p)
+		} else {
+			a.addPage(p)
+		}
+	}
+	a.recordBytes += other.recordBytes
+	return offset
 }

@@ -5,11 +5,15 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
+	"sort"
 	"testing"
 	"time"
 )
 
 var boardMembers = flag.Int("members", 5_000_000, "size of the board in benchmarks")
+
+var buildWorkers = flag.Int("workers", 8, "goroutines that build the board")
 
 // boardScores leaves about 500 members on each score of the default board.
 const boardScores = 10_000
@@ -23,21 +27,36 @@ func playerName(buffer []byte, n int) []byte {
 	return buffer
 }
 
-func buildBoard(b *testing.B, order []int, scores int) *SortedSet {
-	builder, random := NewBuilder(), rand.New(rand.NewPCG(1, 1))
-	var name []byte
-	for _, n := range order {
-		name = playerName(name, n)
-		builder.Add(name, float64(random.IntN(scores)))
-	}
-	set, err := builder.Build()
+func buildBoard(b *testing.B, order []uint64, scores int) *SortedSet {
+	set, err := Build(len(order), *buildWorkers, func(part, parts int, visit func([]byte, float64) bool) {
+		start := func(part int) int {
+			return sort.Search(len(order), func(i int) bool { return partOf(uint32(order[i]>>32), parts) >= part })
+		}
+		name := make([]byte, 0, 256) // a cache line of its own
+		for _, player := range order[start(part):start(part+1)] {
+			name = playerName(name, int(uint32(player)))
+			if !visit(name, float64((player*0x9e3779b97f4a7c15>>8)%uint64(scores))) {
+				return
+			}
+		}
+	})
 	if err != nil {
 		b.Fatal(err)
 	}
 	return set
 }
 
-func shuffledPlayers() []int { return rand.New(rand.NewPCG(2, 2)).Perm(*boardMembers) }
+// playersByHash returns each player's number below the hash of its name, in the disk's order.
+func playersByHash() []uint64 {
+	order := make([]uint64, *boardMembers)
+	var name []byte
+	for n := range order {
+		name = playerName(name, n)
+		order[n] = uint64(HashName(name))<<32 | uint64(n)
+	}
+	slices.Sort(order)
+	return order
+}
 
 func liveHeap() int {
 	var stats runtime.MemStats
@@ -47,7 +66,7 @@ func liveHeap() int {
 }
 
 func BenchmarkBuild(b *testing.B) {
-	order := shuffledPlayers()
+	order := playersByHash()
 	for _, ties := range []struct {
 		name   string
 		scores int
@@ -82,7 +101,7 @@ func BenchmarkGrow(b *testing.B) {
 func BenchmarkChurn(b *testing.B) {
 	for b.Loop() {
 		before := liveHeap()
-		set, random := buildBoard(b, shuffledPlayers(), 1), rand.New(rand.NewPCG(4, 4))
+		set, random := buildBoard(b, playersByHash(), 1), rand.New(rand.NewPCG(4, 4))
 		var name []byte
 		most := 0
 		for range 4 * set.Len() {
@@ -96,7 +115,7 @@ func BenchmarkChurn(b *testing.B) {
 }
 
 func BenchmarkBoard(b *testing.B) {
-	set, random := buildBoard(b, shuffledPlayers(), boardScores), rand.New(rand.NewPCG(3, 3))
+	set, random := buildBoard(b, playersByHash(), boardScores), rand.New(rand.NewPCG(3, 3))
 	var name []byte
 	run := func(operation string, do func()) {
 		b.Run(operation, func(b *testing.B) {

@@ -3,102 +3,228 @@ package zset
 import (
 	"errors"
 	"math"
+	"math/bits"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"lanternfall.example/tallow/internal/base/hashindex"
 )
 
-// ErrInvalidMembers reports that a Builder was given a member twice, or a NaN.
+// A build is a sample sort. Each worker reads its part of the members, and deals them into ranges of the final
+// order. Each range is then sorted by itself, within the processor's cache. Meanwhile the members wait in
+// the very leaves that they will end in, so a build takes little more memory than its result.
+
+// ErrInvalidMembers reports that Build was given a member twice or in the wrong part, or a NaN.
 var ErrInvalidMembers = errors.New("sorted set has a repeated member or a score that is not a number")
 
 // builtFill, in percent, leaves room in built nodes, so that the first updates seldom split them.
 const builtFill = 85
 
-// buildWorkers is how many goroutines share the steps of a build that fetch every name.
-const buildWorkers = 4
+// A Source visits the members whose HashName lies in one of some equal parts of all hashes, until
+// visit returns false. The number of parts is a power of two. In order of hash, a build is quickest.
+type Source func(part, parts int, visit func(member []byte, score float64) bool)
 
-// Builder makes a set from members in any order, several times faster than Set would. It needs
-// 16 bytes a member beyond the set's own, and need not run on the set's thread.
-type Builder struct {
-	limits  *Limits
-	set     *indexed
-	items   []sortItem
-	longest int
-	invalid bool
+func partOf(hash uint32, parts int) int { return int(uint64(hash) * uint64(parts) >> 32) }
+
+// Build makes a set of about count members, many times faster than Set would, and need not run on the
+// set's thread. Up to so many workers read the source at once, each in a part of its own.
+func Build(count, workers int, source Source) (*SortedSet, error) {
+	return DefaultLimits.Build(count, workers, source)
 }
 
-// NewBuilder returns an empty builder.
-func NewBuilder() *Builder { return DefaultLimits.NewBuilder() }
-
-// NewBuilder returns an empty builder of a set with these limits.
-func (l *Limits) NewBuilder() *Builder { return &Builder{limits: l, set: newIndexed(l)} }
-
-// Expect reserves room for a number of members. It is optional, and saves copying.
-func (b *Builder) Expect(members int) {
-	if members > cap(b.items) {
-		b.items = append(make([]sortItem, 0, members), b.items...)
-	}
+// BuildOverhead is about the memory that Build takes beyond its result: the ranges being sorted, and a link to each leaf.
+func BuildOverhead(count int) int {
+	const mostBeingSorted = 1 << 20
+	return min(count, mostBeingSorted)*int(unsafe.Sizeof(sortItem{})) + count/builtEntries(leafCapacity)*int(unsafe.Sizeof(link{}))
 }
 
-// Add copies a member.
-func (b *Builder) Add(member []byte, score float64) {
-	if len(b.items) == cap(b.items) {
-		b.Expect(2*len(b.items) + 16)
-	}
-	b.items = append(b.items, sortItem{key: scoreKey(score), ref: b.set.names.add(member), hash: HashName(member)})
-	b.longest = max(b.longest, len(member))
-	b.invalid = b.invalid || math.IsNaN(score)
-}
+// Build makes a set with these limits.
+func (l *Limits) Build(count, workers int, source Source) (*SortedSet, error) {
+	x := &indexed{}
+	x.tree = tree{names: &x.names, limits: l}
+	b := builder{set: x, bounds: sampleBounds(count/l.SortedMembers+1, source)}
+	b.parts = make([]builtPart, 1<<(bits.Len(uint(max(min(workers, count/l.SortedMembers), 1)))-1))
 
-// Build returns the set, and ends the builder's use.
-func (b *Builder) Build() (*SortedSet, error) {
-	x, items := b.set, b.items
-	b.set, b.items = nil, nil
-	if b.invalid {
+	var making sync.WaitGroup
+	making.Go(func() { x.table = hashindex.New(l.SegmentMembers, count*builtFill/100) })
+	b.eachPart(func(part int) { b.read(part, source) })
+	making.Wait()
+	b.joinParts()
+	b.fillTable()
+	switch {
+	case b.invalid.Load():
 		return nil, ErrInvalidMembers
+	case x.len() == 0:
+		return l.NewSortedSet(), nil
 	}
-	if len(items) == 0 {
-		return b.limits.NewSortedSet(), nil
-	}
-	// Members come from the disk in order of hash, which is the table's order too, so it is filled before they are sorted.
-	if !x.buildTable(items, b.limits) {
-		return nil, ErrInvalidMembers
-	}
-	sortEntries(items, &x.names)
-	x.tree.build(items)
-	set := &SortedSet{form: x, limits: b.limits}
-	if len(items) <= b.limits.PackedMembers && b.longest <= b.limits.PackedNameBytes {
-		set.form = &packed{data: set.AppendPacked(nil), count: len(items)}
+	x.tree.buildBranches(b.fillLeaves())
+	set := &SortedSet{form: x, limits: l}
+	if set.Len() <= l.PackedMembers && set.namesAreShort() {
+		set.form = &packed{data: set.AppendPacked(nil), count: set.Len()}
 	}
 	return set, nil
 }
 
-// buildTable fills the table, unless two items have the same name.
-func (x *indexed) buildTable(items []sortItem, limits *Limits) (distinct bool) {
-	x.table = hashindex.New(limits.SegmentMembers, len(items))
-	for i, item := range items {
-		x.table.Prefetch(items[min(i+prefetchBatch, len(items)-1)].hash)
-		// Only a clash of hashes is worth the cache miss of fetching the name.
-		if len(x.table.Matches(item.hash)) > 0 {
-			if _, repeated := x.find(item.hash, x.names.name(item.ref)); repeated {
-				return false
-			}
-		}
-		x.table.Insert(tableEntry(item.hash, item.ref))
-	}
-	return true
+type builder struct {
+	set     *indexed
+	bounds  rangeBounds
+	parts   []builtPart
+	invalid atomic.Bool
 }
 
-// build fills the tree, from the leaves up, with at least one item.
-func (t *tree) build(sorted []sortItem) {
-	*t = tree{names: t.names, limits: t.limits, length: len(sorted)}
-	links := make([]link, nodesFor(len(sorted), t.limits.LeafEntries))
-	for i := range links {
-		links[i].child = t.newLeaf().id
+// A builtPart is what one worker has read.
+type builtPart struct {
+	names nameArena
+	// offset turns a ref in those names into one in the set's.
+	offset ref
+	piles  []pile // by range
+}
+
+// A pile is unsorted members, in leaves that are in no tree yet.
+type pile struct {
+	leaves []*leaf
+	last   *leaf
+	count  int
+	room   int // in the last
+}
+
+func (p *pile) add(r ref, score float64, perLeaf int) {
+	if p.room == 0 {
+		p.last, p.room = new(leaf), perLeaf
+		p.leaves = append(p.leaves, p.last)
 	}
-	t.fillLeaves(links, sorted)
+	p.last.refs[perLeaf-p.room], p.last.scores[perLeaf-p.room] = r, score
+	p.room--
+	p.count++
+}
+
+func (p *pile) appendItems(items []sortItem, offset ref, perLeaf int) []sortItem {
+	for i, l := range p.leaves {
+		for at := range min(perLeaf, p.count-i*perLeaf) {
+			items = append(items, sortItem{scoreKey(l.scores[at]), l.refs[at] + offset})
+		}
+	}
+	return items
+}
+
+func (b *builder) perLeaf() int { return builtEntries(b.set.tree.limits.LeafEntries) }
+
+func builtEntries(capacity int) int { return capacity * builtFill / 100 }
+
+func nodesFor(count, each int) int { return (count + each - 1) / each }
+
+func (b *builder) eachPart(work func(part int)) {
+	var others sync.WaitGroup
+	for part := 1; part < len(b.parts); part++ {
+		others.Go(func() { work(part) })
+	}
+	work(0)
+	others.Wait()
+}
+
+func (b *builder) read(part int, source Source) {
+	p, perLeaf := &b.parts[part], b.perLeaf()
+	p.piles = make([]pile, b.bounds.ranges())
+	source(part, len(b.parts), func(member []byte, score float64) bool {
+		if math.IsNaN(score) {
+			b.invalid.Store(true)
+			return false
+		}
+		p.piles[b.bounds.rangeOf(key{score, member})].add(p.names.add(member), score, perLeaf)
+		return true
+	})
+}
+
+func (b *builder) joinParts() {
+	for i := range b.parts {
+		p := &b.parts[i]
+		p.offset = b.set.names.adopt(&p.names)
+		for _, pile := range p.piles {
+			b.set.tree.length += pile.count
+		}
+	}
+}
+
+func (b *builder) fillTable() {
+	x := b.set
+	tables := x.table.Divide(len(b.parts))
+	b.eachPart(func(part int) {
+		p, own := &b.parts[part], indexed{names: x.names, table: tables[part]}
+		for r, name := range p.names.all {
+			hash := HashName(name)
+			if partOf(hash, len(b.parts)) != part {
+				b.invalid.Store(true)
+				break
+			}
+			if _, repeated := own.find(hash, name); repeated {
+				b.invalid.Store(true)
+				break
+			}
+			own.table.Insert(tableEntry(hash, r+p.offset))
+		}
+		tables[part] = own.table
+	})
+	x.table.Rejoin(tables)
+}
+
+// fillLeaves sorts each range back into its leaves, and returns the links to all of them.
+func (b *builder) fillLeaves() []link {
+	t, perLeaf := &b.set.tree, b.perLeaf()
+	starts := b.registerLeaves()
+	links := make([]link, t.leaves.len())
+	var taken atomic.Int64
+	b.eachPart(func(int) {
+		var items []sortItem
+		for number := int(taken.Add(1)) - 1; number < b.bounds.ranges(); number = int(taken.Add(1)) - 1 {
+			items = items[:0]
+			for i := range b.parts {
+				items = b.parts[i].piles[number].appendItems(items, b.parts[i].offset, perLeaf)
+			}
+			sortEntries(items, t.names)
+			t.fillRange(links[starts[number]:starts[number+1]], nodeID(starts[number]+1), items)
+		}
+	})
+	return links
+}
+
+// registerLeaves numbers as many of each range's leaves as it needs. It returns how many come before each range, and then the total.
+func (b *builder) registerLeaves() (starts []int) {
+	leaves := &b.set.tree.leaves
+	var all []*leaf
+	for number := range b.bounds.ranges() {
+		count := 0
+		starts, all = append(starts, leaves.len()), all[:0]
+		for i := range b.parts {
+			pile := &b.parts[i].piles[number]
+			all, count = append(all, pile.leaves...), count+pile.count
+		}
+		for _, l := range all[:nodesFor(count, b.perLeaf())] {
+			leaves.add(l)
+		}
+	}
+	return append(starts, leaves.len())
+}
+
+// fillRange shares the items among the leaves from a number on, and makes their links.
+func (t *tree) fillRange(links []link, first nodeID, sorted []sortItem) {
+	entries := make([]entry, 0, leafCapacity)
+	for i := range links {
+		entries = entries[:0]
+		for _, item := range share(sorted, i, len(links)) {
+			entries = append(entries, entry{score: keyScore(item.key), ref: item.ref})
+		}
+		l := t.leaf(first + nodeID(i))
+		l.id = first + nodeID(i)
+		l.fill(entries, t.names)
+		links[i] = t.leafSummary(l)
+	}
+}
+
+// buildBranches completes the tree above at least one leaf.
+func (t *tree) buildBranches(links []link) {
 	for height := 1; height == 1 || len(links) > 1; height++ {
-		parents := make([]link, nodesFor(len(links), t.limits.BranchChildren))
+		parents := make([]link, nodesFor(len(links), builtEntries(t.limits.BranchChildren)))
 		for i := range parents {
 			t.root = t.newBranch(height)
 			for at, l := range share(links, i, len(parents)) {
@@ -108,29 +234,4 @@ func (t *tree) build(sorted []sortItem) {
 		}
 		links = parents
 	}
-}
-
-// fillLeaves shares the items among the links' leaves, and completes the links. It mostly waits for names from memory.
-func (t *tree) fillLeaves(links []link, sorted []sortItem) {
-	var filling sync.WaitGroup
-	for worker := range min(buildWorkers, len(links)) {
-		filling.Go(func() {
-			entries := make([]entry, 0, leafCapacity)
-			for i := worker; i < len(links); i += buildWorkers {
-				entries = entries[:0]
-				for _, item := range share(sorted, i, len(links)) {
-					entries = append(entries, entry{score: keyScore(item.key), ref: item.ref})
-				}
-				l := t.leaf(links[i].child)
-				l.fill(entries, t.names)
-				links[i] = t.leafSummary(l)
-			}
-		})
-	}
-	filling.Wait()
-}
-
-func nodesFor(count, capacity int) int {
-	each := capacity * builtFill / 100
-	return (count + each - 1) / each
 }

@@ -13,9 +13,9 @@ import (
 
 // testLimits reach every form: always packed, always a deep tree, back and forth, and as shipped.
 var testLimits = map[string]*Limits{
-	"packed":  {PackedMembers: math.MaxInt, PackedNameBytes: math.MaxInt, LeafEntries: 4, BranchChildren: 4, SegmentMembers: 4},
-	"deep":    {LeafEntries: 4, BranchChildren: 4, SegmentMembers: 4},
-	"mixed":   {PackedMembers: 24, PackedNameBytes: 400, LeafEntries: 9, BranchChildren: 5, SegmentMembers: 16},
+	"packed":  {PackedMembers: math.MaxInt, PackedNameBytes: math.MaxInt, LeafEntries: 4, BranchChildren: 4, SegmentMembers: 4, SortedMembers: 5},
+	"deep":    {LeafEntries: 4, BranchChildren: 4, SegmentMembers: 4, SortedMembers: 5},
+	"mixed":   {PackedMembers: 24, PackedNameBytes: 400, LeafEntries: 9, BranchChildren: 5, SegmentMembers: 16, SortedMembers: 40},
 	"default": &DefaultLimits,
 }
 

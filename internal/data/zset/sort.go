@@ -6,16 +6,14 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 )
 
-// sortItem is a member while a Builder sorts it. Comparing names in the arena would miss the
+// sortItem is a member while Build sorts it. Comparing names in the arena would miss the
 // cache some twenty times for each member. So items are radix-sorted on a 64-bit key: first the
 // score, then, within each run of equal keys, the next eight bytes of the name.
 type sortItem struct {
-	key  uint64
-	ref  ref
-	hash uint32
+	key uint64
+	ref ref
 }
 
 const (
@@ -42,20 +40,9 @@ func keyScore(key uint64) float64 {
 }
 
 // sortEntries puts items, whose keys are their scores, in rank order.
-// Breaking ties is most of the work on a leaderboard, so a few goroutines share it.
 func sortEntries(items []sortItem, names *nameArena) {
 	radixSort(items)
-	var sorting sync.WaitGroup
-	for size := len(items)/buildWorkers + 1; len(items) > 0; {
-		end := min(size, len(items))
-		for end < len(items) && items[end].key == items[end-1].key {
-			end++
-		}
-		part := items[:end]
-		sorting.Go(func() { breakTies(part, names, 0) })
-		items = items[end:]
-	}
-	sorting.Wait()
+	breakTies(items, names, 0)
 }
 
 // breakTies sorts each run of equal keys by name, from depth on. It leaves the keys as they were.

@@ -30,15 +30,17 @@ type Limits struct {
 	LeafEntries     int // from 4 to the default
 	BranchChildren  int // from 4 to the default
 	SegmentMembers  int // a segment of the member table splits at this many
+	SortedMembers   int // a build sorts about this many together
 }
 
-// DefaultLimits are the limits of NewSortedSet, FromPacked and NewBuilder.
+// DefaultLimits are the limits of NewSortedSet, FromPacked and Build.
 var DefaultLimits = Limits{
 	PackedMembers:   128,
 	PackedNameBytes: 64,
 	LeafEntries:     leafCapacity,
 	BranchChildren:  branchCapacity,
 	SegmentMembers:  hashindex.SegmentEntries,
+	SortedMembers:   1 << 15,
 }
 
 // form is one layout of a set.

@@ -133,30 +133,39 @@ func TestNegativeZeroIsZero(t *testing.T) {
 func TestBuilderMatchesModel(t *testing.T) {
 	forEachForm(t, func(t *testing.T, limits *Limits, random *source) {
 		for _, size := range []int{0, 1, 2, 24, 25, 128, 129, 700} {
-			builder, m := limits.NewBuilder(), model{}
+			var m model
 			for _, n := range random.Perm(size) {
-				p := pair{random.style(n), random.score()}
-				builder.Add([]byte(p.name), p.score)
-				m = append(m, p)
+				m = append(m, pair{random.style(n), random.score()})
 			}
+			set, err := limits.Build(size, 1+random.IntN(9), sourceOf(m))
 			slices.SortFunc(m, comparePairs)
-			set, err := builder.Build()
 			equal(t, "Build", err, nil)
 			checkWhole(t, set, m)
 			for range 200 {
 				mutate(t, set, &m, random, 40)
 			}
 			checkWhole(t, set, m)
+			for _, p := range m[len(m)/8:] { // down into the pages of each worker
+				set.Remove([]byte(p.name))
+			}
+			checkWhole(t, set, m[:len(m)/8])
 		}
 	})
 }
 
+func sourceOf(pairs []pair) Source {
+	return func(part, parts int, visit func([]byte, float64) bool) {
+		for _, p := range pairs {
+			if partOf(HashName([]byte(p.name)), parts) == part && !visit([]byte(p.name), p.score) {
+				return
+			}
+		}
+	}
+}
+
 func TestBuilderRefusesRepeatsAndNaN(t *testing.T) {
 	for _, last := range []pair{{"a", 2}, {"b", math.NaN()}} {
-		builder := NewBuilder()
-		builder.Add([]byte("a"), 1)
-		builder.Add([]byte(last.name), last.score)
-		_, err := builder.Build()
+		_, err := Build(2, 1, sourceOf([]pair{{"a", 1}, last}))
 		equal(t, "error", err, ErrInvalidMembers)
 	}
 }

@@ -324,7 +324,7 @@ func TestPrimaryLogsNothingThatWouldEvictABackupsLiveBoard(t *testing.T) {
 }
 
 func TestAnArchiveBorrowsTheRecordsRoomBesideALiveBoard(t *testing.T) {
-	const members, underMemberBytes = 330_000, 54
+	const members, underMemberBytes = 450_000, 50
 	n := newNode(t, engine.Options{Store: records.Options{Memory: 64 << 20}})
 	n.fill("ZADD", "{t}live", members, func(i int) []string { return words(strconv.Itoa(i), playerName(i)) })
 	// The two take a little more than the sorted sets' share.
