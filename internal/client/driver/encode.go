@@ -173,12 +173,18 @@ func (r *request) appendCommand(c *command.Command) {
 	if c.HasVersion {
 		count += 2
 	}
+	if c.Strict {
+		count++
+	}
 	r.wire = resp.AppendCommandHeader(r.wire, count)
 	if c.RequestID != nil {
 		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "ONCE"), c.RequestID)
 	}
 	if c.HasVersion {
 		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "IFVERSION"), strconv.FormatUint(c.Version, 10))
+	}
+	if c.Strict {
+		r.wire = resp.AppendArgument(r.wire, "STRICT")
 	}
 	for _, arg := range c.Args {
 		r.wire = resp.AppendArgument(r.wire, arg)

@@ -3,7 +3,6 @@ package idtable
 import (
 	"github.com/zeebo/xxh3"
 
-	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
@@ -34,21 +33,13 @@ func DigestOf(id requestid.ID, key []byte) Digest {
 	return xxh3.Hash128(append(id.AppendCanonical(scoped), key...)).Bytes()
 }
 
-// keySetTag is no ID's length, so the digest of a set of keys is never that of one key.
-const keySetTag = 0xff
-
 // WithinKeySet returns the same request in the scope of a set of keys, which are given sorted and distinct.
 func (r Request) WithinKeySet(id requestid.ID, keys [][]byte) Request {
-	var buffer [2 * requestid.MaxLength]byte
-	scoped := id.AppendCanonical(append(buffer[:0], keySetTag, byte(len(id.Text))))
-	for _, key := range keys {
-		scoped = wire.AppendBytes(scoped, key)
-	}
-	r.Digest = xxh3.Hash128(scoped).Bytes()
+	r.Digest = id.WithinKeySet(keys)
 	return r
 }
 
-// refusalTag sets the digest of a refusal apart, as keySetTag does.
+// refusalTag sets the digest of a refusal apart, since it is no ID's length.
 const refusalTag = 0xfe
 
 // OfRefusal returns the request under which a refusal of this one is recorded, so that its own ID stays unused.

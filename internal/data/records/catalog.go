@@ -11,6 +11,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // State is what a partition holds beside its records. It changes atomically with them.
@@ -29,6 +30,7 @@ type State struct {
 	VersionBase uint64 // added to every version since a restore
 	Metadata    []byte // replaced, never changed in place, so that copies of the state may share it
 	Settings    clustermap.Settings
+	Blocks      *twophase.Records
 }
 
 func emptyState(a Area) State { return State{Area: a, Home: a} }
@@ -59,7 +61,11 @@ func (e *catalogEntry) appendRecord(dst []byte) []byte {
 	dst = append(wire.AppendBytes(dst, s.Metadata), condemned)
 	var settings [112]byte
 	dst = wire.AppendUint(wire.AppendBytes(dst, s.Settings.Append(settings[:0])), uint64(s.SetBack), uint64(e.origin))
-	return e.warm.appendTo(dst)
+	dst = e.warm.appendTo(dst)
+	if s.Blocks != nil {
+		dst = wire.AppendBytes(dst, s.Blocks.Append(nil))
+	}
+	return dst
 }
 
 // parse also takes format 1, which ends before the settings and leaves out the byte if the copy is not condemned.
@@ -77,6 +83,9 @@ func (e *catalogEntry) parse(record []byte) error {
 		s.SetBack, e.origin = int64(r.Uint()), clustermap.NodeID(r.Uint())
 	}
 	e.warm.parse(&r)
+	if r.Len() > 0 && err == nil {
+		s.Blocks, err = twophase.ParseRecords(r.Bytes())
+	}
 	return errors.Join(err, r.Err())
 }
 

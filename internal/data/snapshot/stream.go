@@ -10,12 +10,14 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // The payload of a snapshot stream is a partition's logical content, whatever its
 // encoding. Numbers are varints, and strings follow their length.
 //
 //	epoch seq time versionBase metadata settings setBack   version 1 has neither of the last two
+//	3 blocks                                               if there are locks or commit records
 //	1 name flags version expiry count [parts part*parts] ([section] element)*count   for each key
 //	2 key value                                            for each request-ID record
 //	0
@@ -28,6 +30,7 @@ const (
 	itemEnd = iota
 	itemKey
 	itemRequestIDs
+	itemBlocks
 )
 
 // Writer is a SectionVisitor that writes a stream.
@@ -58,6 +61,10 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 	w.putString(partition.Metadata)
 	w.putString(partition.Settings.Append(nil))
 	w.putUints(uint64(partition.SetBack))
+	if partition.Blocks != nil {
+		w.putUints(itemBlocks)
+		w.putString(partition.Blocks.Append(nil))
+	}
 	return w.frames.sendFullFrames()
 }
 
@@ -119,10 +126,13 @@ func Read(source io.Reader, visitor values.Visitor) error {
 	r := reader{frameReader: newFrameReader(source), visitor: visitor, fields: map[string]bool{}}
 	r.sections, _ = visitor.(values.SectionVisitor)
 	partition := r.readPartition()
+	item := r.Uint()
+	if item == itemBlocks {
+		partition.Blocks, item = r.readBlocks(), r.Uint()
+	}
 	if r.err == nil {
 		r.stopOn(visitor.Begin(partition))
 	}
-	item := r.Uint()
 	for ; item == itemKey; item = r.Uint() {
 		r.readKey()
 	}
@@ -161,6 +171,14 @@ func (r *reader) readPartition() values.PartitionInfo {
 	}
 	partition.SetBack = r.readInt()
 	return partition
+}
+
+func (r *reader) readBlocks() *twophase.Records {
+	blocks, err := twophase.ParseRecords(r.readString(nil))
+	if err != nil {
+		r.fail("the locks or commit records are malformed")
+	}
+	return blocks
 }
 
 // ascending remembers the last string of a series that must rise.

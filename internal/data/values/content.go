@@ -3,6 +3,7 @@ package values
 import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // This file describes a partition's logical content, which is the same whatever its encoding.
@@ -16,6 +17,7 @@ type PartitionInfo struct {
 	Settings    clustermap.Settings
 	// SetBack is how far Time, and every key's ExpiresAt, is ahead of Unix time.
 	SetBack int64
+	Blocks  *twophase.Records
 }
 
 // KeyInfo describes a key in a snapshot.

@@ -39,7 +39,7 @@ func (s *Snapshot) Walk(visitor Visitor) error {
 func (s *Snapshot) WalkKeys(visitor Visitor) error {
 	return s.Read(func(scanKeys, scanMembers records.ScanFunc) error {
 		state := &s.State
-		err := visitor.Begin(PartitionInfo{state.Applied, state.OwnTime, state.VersionBase, state.Metadata, state.Settings, state.SetBack})
+		err := visitor.Begin(PartitionInfo{state.Applied, state.OwnTime, state.VersionBase, state.Metadata, state.Settings, state.SetBack, state.Blocks})
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func (s *Snapshot) WalkKeys(visitor Visitor) error {
 
 func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor Visitor) error {
 	h, packed := s.store.parseRecord(record)
-	if h.expiredAt(s.State.OwnTime) {
+	if h.expiredAt(timeOf(&s.State, name)) {
 		return nil
 	}
 	err := visitor.Key(h.info(name))

@@ -138,7 +138,8 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64) {
 	if sweep.area == p.State().Area {
 		p.deleteExpired(names, next)
 	}
-	sweep.running, sweep.behind = false, len(names) == sweepKeys && p.hasExpiredKeys()
+	isFree := func(name []byte) bool { return p.Blocks().LockOn(name) == nil } // or the next step would find the same keys
+	sweep.running, sweep.behind = false, len(names) == sweepKeys && p.hasExpiredKeys() && slices.ContainsFunc(names, isFree)
 	sweep.debt = max(sweep.debt-len(names), 0)
 	if !sweep.behind {
 		sweep.debt = 0
@@ -153,11 +154,11 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64) {
 	}
 }
 
-// deleteExpired cannot wait for the disk, so it leaves a key whose header has been evicted again to the next step.
+// deleteExpired cannot wait for the disk, so it leaves a key whose header has been evicted again to a later step, like one that is locked.
 func (p *Partition) deleteExpired(names [][]byte, next int64) {
 	tx := p.write()
 	for _, name := range names {
-		if _, known := p.peekKey(name); !known {
+		if _, known := p.peekKey(name); !known || p.Blocks().LockOn(name) != nil {
 			next = p.State().NextExpiry
 			continue
 		}

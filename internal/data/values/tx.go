@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 const (
@@ -26,6 +27,7 @@ type Tx struct {
 	partition *Partition
 	entryTime int64
 	meter     meter
+	lock      *twophase.Lock  // see UnderLock
 	keys      []*Key          // those beyond its length are kept for reuse
 	byName    map[string]*Key // the keys after the first searchedKeys
 	// keyBuffer and valueBuffer hold one record while it is being put together.
@@ -169,14 +171,18 @@ func (tx *Tx) RollBack() {
 	tx.advanceTo(position)
 }
 
-// DeleteAll deletes every key in constant time, and keeps the request IDs and the metadata. Handles stay valid.
+// DeleteAll deletes every key in constant time, and keeps the request IDs, the commit records and the metadata. Handles stay valid.
 func (tx *Tx) DeleteAll() {
+	if tx.records.Blocks.HasLocks() {
+		panic(Locked{})
+	}
 	tx.records.ReplaceArea()
 	tx.reopenKeys()
 }
 
-// Reset is DeleteAll that also forgets every request ID. It replaces the table that RequestIDs returns.
+// Reset is DeleteAll that also forgets every request ID, lock and commit record. It replaces the table that RequestIDs returns.
 func (tx *Tx) Reset() {
+	tx.records.Blocks = nil
 	tx.records.ReplaceHome()
 	tx.reopenKeys()
 }
@@ -267,6 +273,9 @@ func (tx *Tx) Key(name []byte) *Key {
 	}
 	if k := tx.byName[string(name)]; k != nil {
 		return k
+	}
+	if tx.lock != nil || tx.records.Blocks.HasLocks() {
+		tx.mustBeUnlocked(name)
 	}
 	if count < cap(tx.keys) && tx.keys[:count+1][count] != nil {
 		tx.keys = tx.keys[:count+1]

@@ -30,6 +30,11 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		return !e.refusesCrowded(c, e.store.Partition(id), reply)
 	}
 	p := e.store.Partition(id)
+	if c.Step != nil {
+		if admitted, decided := e.admitStep(c, p, now, reply); decided {
+			return admitted
+		}
+	}
 	if refusal := e.misdated(c, p, now); refusal != "" {
 		refuse(reply, refusal)
 		return false

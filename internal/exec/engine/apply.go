@@ -85,7 +85,9 @@ func (x *execution) applyCommand() error {
 	}
 	x.scope = handler.Scope{Tx: x.tx, Partition: x.partition, Now: x.tx.Time(), Seed: uint64(x.entry.Seed) << 32}
 	x.startReply(c, x.reply)
-	if c.RequestID != nil {
+	if c.Step != nil {
+		err = x.applyStep()
+	} else if c.RequestID != nil {
 		err = x.executeOnce(c, x.partition, x.entry.Time)
 	} else {
 		x.executeInGrant(c)

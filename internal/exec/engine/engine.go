@@ -44,6 +44,7 @@ type Stats struct {
 	PausedCalls uint64
 	// SpilledReplies counts the replies of writes that have waited on the disk.
 	SpilledReplies uint64
+	Blocks         BlockStats
 }
 
 // Engine implements replica.Machine.

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 const errConflict command.Error = "CONFLICT the key is not at the version that IFVERSION names"
@@ -31,8 +32,12 @@ func (x *execution) execute(c *call.Call) (settled bool) {
 	defer x.catchRefusal()
 	x.tx.EnforceLimits()
 	if !c.IsBlock {
-		return x.runIfVersionHolds(&c.Commands[0])
+		if settled = x.runIfVersionHolds(&c.Commands[0]); settled && c.Commands[0].Strict {
+			_, settled = x.failStrictly(0)
+		}
+		return settled
 	}
+	x.failedAt = twophase.AtGuard
 	guardsCoverBlock := x.scope.Level() >= clustermap.Level2
 	if !x.watchesHold(c) {
 		x.out.NullArray()
@@ -44,6 +49,9 @@ func (x *execution) execute(c *call.Call) (settled bool) {
 	}
 	x.out.Array(len(c.Commands))
 	for i := range x.commandsAhead(c.Commands) {
+		start := len(x.out.Body)
+		// This is the result if the command ends with a panic. Below Level4, such a refusal of a later command is remembered.
+		settled = settled && x.scope.Level() < clustermap.Level4
 		if guardsCoverBlock {
 			settled = x.run(&c.Commands[i])
 		} else {
@@ -51,6 +59,12 @@ func (x *execution) execute(c *call.Call) (settled bool) {
 		}
 		if !settled {
 			return false
+		}
+		if c.Commands[i].Strict {
+			if failed, settled := x.failStrictly(start); failed {
+				x.failedAt = i
+				return settled
+			}
 		}
 	}
 	return true
@@ -111,7 +125,7 @@ var refusals = [...]string{
 	values.OpenLimit:   "OOM the sorted sets of one command or block may take %d bytes of memory at most, so nothing was changed; use fewer at a time",
 }
 
-// catchRefusal ends a call that the meter has stopped. Other panics go on.
+// catchRefusal ends a call that the meter or a lock has stopped. Other panics go on.
 func (x *execution) catchRefusal() {
 	switch cause := recover().(type) {
 	case nil:
@@ -119,6 +133,8 @@ func (x *execution) catchRefusal() {
 		if x.overGrant = cause.Limit == values.DiskLimit; !x.overGrant {
 			x.refuse(fmt.Sprintf(refusals[cause.Limit], cause.Value))
 		}
+	case values.Locked:
+		x.meetLock(cause.Key)
 	default:
 		panic(cause)
 	}

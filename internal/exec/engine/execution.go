@@ -31,6 +31,7 @@ type execution struct {
 	runner     handler.Runner
 	lifetimes  []lifetime
 	departures departures
+	share      call.Call // of a lock
 }
 
 // A task is the call that an execution runs, and what has become of it.
@@ -43,7 +44,9 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
-	needsLog, overGrant bool
+	needsLog, overGrant, metLock bool
+	// failedAt is the command at which a block has failed, or twophase.AtGuard.
+	failedAt int
 	// remembered says that it has begun to record its request ID, which no rollback undoes.
 	remembered bool
 	// spilled, if set, has the reply in place of the output.
@@ -116,6 +119,8 @@ func (x *execution) finish(inOneSlice bool) (progress call.Progress, err error) 
 		progress = call.NeedsLog
 	} else if x.overGrant {
 		progress = call.OverGrant
+	} else if x.metLock {
+		progress = call.Locked
 	}
 	err, x.task = x.err, task{}
 	if len(x.idle) < maxIdleExecutions && max(cap(x.keys), cap(x.lifetimes)) <= maxIdleKeys {

@@ -66,7 +66,7 @@ const youngestRetryMilliseconds = 250
 // It leaves a reply that is long, or must be read from the disk, to an entry, which can pause.
 func (e *Engine) Recall(id clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) (recalled bool) {
 	defer survivePanic(id, func() { recalled = false })
-	if c.Kind != call.Command || c.Decode() != nil || c.RequestID == nil || c.ID.Time > now-youngestRetryMilliseconds {
+	if c.Kind != call.Command || c.Decode() != nil || c.RequestID == nil || c.Step != nil || c.ID.Time > now-youngestRetryMilliseconds {
 		return false
 	}
 	p := e.store.Partition(id)

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/records"
@@ -26,6 +25,9 @@ const (
 // The first request is in the scope of the first key, and holds the reply. A block of several keys has a second,
 // in the scope of all of them, which keeps the same commands from running again in another order.
 func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable.Request {
+	if c.Step != nil {
+		return b.requestsOfStep(c)
+	}
 	if derived, ok := c.Derived.([]idtable.Request); ok {
 		if level < clustermap.Level2 {
 			return derived[:1]
@@ -37,16 +39,10 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 	if !c.IsBlock || level < clustermap.Level2 {
 		return b.requests[:1]
 	}
-	b.keys = b.keys[:0]
-	for i := range c.Commands {
-		b.keys = slices.AppendSeq(b.keys, c.Commands[i].Keys())
-	}
-	slices.SortFunc(b.keys, bytes.Compare)
-	keys := slices.CompactFunc(b.keys, bytes.Equal)
-	if len(keys) == 1 {
+	if b.keys = command.KeySet(b.keys, c.Commands); len(b.keys) == 1 {
 		return b.requests[:1]
 	}
-	b.requests[1] = b.requests[0].WithinKeySet(c.ID, keys)
+	b.requests[1] = b.requests[0].WithinKeySet(c.ID, b.keys)
 	return b.requests[:]
 }
 
@@ -80,15 +76,21 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 			outcome = idtable.New
 		}
 	}
-	switch outcome {
-	case idtable.New:
+	if outcome == idtable.New {
 		return x.executeNew(c, p, requests, now)
+	}
+	return x.answerKnown(outcome, stored)
+}
+
+// answerKnown answers a call whose request ID keeps it from running.
+func (x *execution) answerKnown(outcome idtable.Outcome, stored idtable.Reply) error {
+	switch outcome {
 	case idtable.Stored:
 		x.stats.Retries++
 		return x.repeat(stored)
 	case idtable.Reused:
 		x.out.Error(errIDReused)
-	case idtable.Expired:
+	default:
 		x.out.Error(errIDExpired)
 	}
 	return nil

@@ -14,7 +14,7 @@ const spilledPieceBytes = 64 << 10
 
 // spillIfCrowded follows the building of a logged call's reply, and may pause.
 func (x *execution) spillIfCrowded() {
-	if x.reply == nil || !x.reply.Crowds(len(x.out.Body)) {
+	if x.reply == nil || x.call.Step != nil || !x.reply.Crowds(len(x.out.Body)) {
 		return
 	}
 	// If the call is cancelled the writing goes on, so its request must not use the buffer again.

@@ -54,7 +54,8 @@ func (d departures) with(name []byte, version uint64) departures {
 		d = d.forgetAll(0)
 	}
 	if listed := d[departuresHeaderBytes:]; len(listed) == maxDepartures*departureBytes {
-		d = append(d.forgetAll(binary.BigEndian.Uint64(listed)), listed[departureBytes:]...)
+		// A prepared share departs with the version of its Prepare, so the oldest need not be the lowest.
+		d = append(d.forgetAll(max(binary.BigEndian.Uint64(listed), binary.BigEndian.Uint64(d[1:]))), listed[departureBytes:]...)
 	}
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(d, version), hashKey(name))
 }

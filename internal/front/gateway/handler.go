@@ -64,6 +64,8 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runLocal(op, parsed)
 	case parsed.Spec.Is(command.PerPartition):
 		h.runOnCluster(op, parsed)
+	case parsed.Spec.Is(command.CarriesStep):
+		op.Refuse("ERR BLOCKSTEP is for Tallow's own client; send MULTI and EXEC")
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):
 	case op.Pass(parsed.Spec.Is(command.Brief)):
 		h.forward(op, parsed, h.relay(op))

@@ -15,9 +15,9 @@ import (
 )
 
 // splits reports whether a command whose keys span slots is sent in parts. One under
-// IFVERSION is not: its other parts would run whatever the first key's version.
+// IFVERSION or STRICT is not: its other parts would run whatever became of the first.
 func splits(parsed *command.Command) bool {
-	return parsed.Spec.Merge != command.NoMerge && !parsed.HasVersion
+	return parsed.Spec.Merge != command.NoMerge && !parsed.HasVersion && !parsed.Strict
 }
 
 // A part is a split command's share for one slot.

@@ -26,6 +26,8 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runOnOwnPartitions(op, parsed)
 	case parsed.Spec.Is(command.Local):
 		h.runLocal(op, parsed)
+	case parsed.Spec.Is(command.CarriesStep):
+		h.runStep(op, parsed)
 	case h.routeToKey(op, parsed.Key):
 		op.SubmitCommand(parsed)
 	}

@@ -59,7 +59,8 @@ func (s *Session) Share() { s.shared = true }
 // NoteRefusal must be told of each command that gets an error from anything but Handle. Spec is nil if it is unknown.
 func (s *Session) NoteRefusal(spec *command.Spec, args [][]byte) {
 	for spec != nil && spec.Is(command.Wrapper) && len(args) > 2 { // as in "ONCE id MULTI"
-		spec, args = command.Lookup(args[2]), args[2:]
+		args = spec.Wrapped(args)
+		spec = command.Lookup(args[0])
 	}
 	if spec == nil || !spec.Is(command.Local) || s.shared {
 		return

@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // ErrPanicked marks the failure of an entry that panicked, and was taken back whole.
@@ -93,6 +94,11 @@ type Call struct {
 	// Grant, if admitting the write has set it, is a payload that must be logged just before it.
 	Grant []byte
 
+	// LockedKey is the key at which the call last met a lock as it ran, which it need not name.
+	LockedKey []byte
+	// Hot says, while a step is admitted, that its partition is hot.
+	Hot bool
+
 	// Derived is what the Machine has worked out from a long call, so as to do that once.
 	Derived any
 
@@ -100,9 +106,12 @@ type Call struct {
 	command.Call
 	// ID is the parsed RequestID, if there is one.
 	ID requestid.ID
+	// Step is nil unless the call is a step of a block across slots. The commands are then its share.
+	Step *twophase.Step
 
-	decoded bool
-	err     error
+	stepMemory *twophase.Step
+	decoded    bool
+	err        error
 }
 
 // Loads counts the disk reads that a call still waits for. It is apart from the
@@ -124,6 +133,7 @@ func New(payload []byte) *Call {
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
 	c.DiskNeed, c.Stops, c.Grant = 0, 0, nil
+	c.Step, c.LockedKey = nil, nil
 	c.Level, c.NamesTooMuch, c.OpensTooMuch = 0, false, false
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
@@ -157,11 +167,23 @@ func (c *Call) endDecoding(err error) {
 	if err == nil && c.RequestID != nil {
 		c.ID, c.err = requestid.Parse(c.RequestID)
 	}
+	if c.err == nil && c.StepHeader != nil {
+		c.decodeStep()
+	}
+}
+
+func (c *Call) decodeStep() {
+	if c.stepMemory == nil {
+		c.stepMemory = new(twophase.Step)
+	}
+	if c.err = c.stepMemory.Decode(&c.Call); c.err == nil {
+		c.Step = c.stepMemory
+	}
 }
 
 // Adopt takes over the decoding of another call with the same payload.
 func (c *Call) Adopt(other *Call) {
-	c.Call, c.ID, c.decoded, c.err = other.Call, other.ID, other.decoded, other.err
+	c.Call, c.ID, c.Step, c.decoded, c.err = other.Call, other.ID, other.Step, other.decoded, other.err
 }
 
 // Settings returns what a call of the kind Settings carries.

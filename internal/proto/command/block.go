@@ -149,7 +149,10 @@ func (b *Block) Reset() { *b = Block{} }
 
 // AppendPayload appends the block's payload. Its reply is that of EXEC.
 func (b *Block) AppendPayload(payload []byte) []byte {
-	payload = appendHeader(payload, b.flags|flagBlock, b.requestID)
+	return b.appendBody(appendHeader(payload, b.flags|flagBlock, b.requestID))
+}
+
+func (b *Block) appendBody(payload []byte) []byte {
 	payload = wire.AppendBytes(payload, b.watches)
 	payload = binary.AppendUvarint(payload, uint64(b.count))
 	return append(payload, b.body...)

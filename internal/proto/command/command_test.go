@@ -58,8 +58,8 @@ func contradictionIn(spec *Spec) string {
 	switch {
 	case bits.OnesCount64(uint64(spec.Flags&kinds)) != 1:
 		return "must be one of Read, Write, Local and Wrapper"
-	case spec.Is(Read|Write) && spec.Opcode == 0:
-		return "needs an opcode"
+	case spec.Is(Read|Write) && (spec.Opcode == 0) != spec.Is(CarriesStep):
+		return "needs an opcode, unless it carries a payload"
 	case spec.Is(ofReads) && !spec.Is(Read), spec.Is(ofWrites) && !spec.Is(Write), spec.Is(ofLocals) && !spec.Is(Local):
 		return "has a flag for another kind of command"
 	case keys.CountAt != 0 && keys.First == 0 && keys.badCount == countErrors{}:

@@ -43,7 +43,7 @@ const (
 	ErrOverloaded Error = "TRYAGAIN too many requests are waiting; this one was not run"
 
 	errBadVersion    Error = "ERR IFVERSION needs a version: a whole number, 0 for an absent key"
-	errWrapperOrder  Error = "ERR ONCE may wrap IFVERSION, but neither can be nested in any other way"
+	errWrapperOrder  Error = "ERR ONCE may wrap IFVERSION and STRICT, but must come first, and none can be given twice"
 	errLateRequestID Error = "ERR ONCE must wrap the first command of a MULTI block, and then covers the whole block"
 )
 

@@ -16,6 +16,9 @@ func (g *Glimpse) Take(payload []byte) bool {
 		return false
 	}
 	g.RequestID, g.Writes = requestID, flags&flagWrites != 0
+	if flags&flagStep != 0 {
+		in.Bytes()
+	}
 	if flags&flagBlock != 0 {
 		in.Bytes() // the watches
 		in.Uint()

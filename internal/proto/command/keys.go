@@ -1,7 +1,9 @@
 package command
 
 import (
+	"bytes"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -128,4 +130,32 @@ func (c *Command) Keys() iter.Seq[[]byte] {
 			}
 		}
 	}
+}
+
+// Keys yields the keys that the call watches or names, with repeats.
+func (c *Call) Keys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, watch := range c.Watches {
+			if !yield(watch.Key) {
+				return
+			}
+		}
+		for i := range c.Commands {
+			for k := range c.Commands[i].KeyCount() {
+				if !yield(c.Commands[i].KeyAt(k)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// KeySet returns the keys of some commands, sorted and distinct, in the memory of buffer.
+func KeySet(buffer [][]byte, commands []Command) [][]byte {
+	keys := buffer[:0]
+	for i := range commands {
+		keys = slices.AppendSeq(keys, commands[i].Keys())
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
 }

@@ -12,7 +12,12 @@ const level0 clustermap.Level = 0
 
 // TooNewFor returns the refusal of a call whose Level is above that of its partition.
 func (c *Call) TooNewFor(level clustermap.Level) Error {
-	newest := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level })
-	return Error(fmt.Sprintf("ERR '%s' needs feature level %d, and the cluster is at %d until every node and controller is upgraded; nothing was run",
-		c.Commands[newest].Spec.Name, c.Level, level))
+	newest := "'" + strictSpec.Name + "'"
+	if i := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level }); i >= 0 {
+		newest = "'" + c.Commands[i].Spec.Name + "'"
+	} else if c.StepHeader != nil {
+		newest = "a block across slots"
+	}
+	return Error(fmt.Sprintf("ERR %s needs feature level %d, and the cluster is at %d until every node and controller is upgraded; nothing was run",
+		newest, c.Level, level))
 }

@@ -23,7 +23,7 @@ func ScanCount[Text string | []byte](options []Text) int {
 	return count
 }
 
-// Command is one parsed command, with ONCE and IFVERSION taken off. Its slices
+// Command is one parsed command, with ONCE, IFVERSION and STRICT taken off. Its slices
 // point into the arguments or the payload that it came from.
 type Command struct {
 	Spec *Spec
@@ -38,6 +38,8 @@ type Command struct {
 	// Version is the argument of IFVERSION. It counts only if HasVersion is set.
 	Version    uint64
 	HasVersion bool
+	// Strict says that an error of the command undoes its whole call.
+	Strict bool
 
 	keys keyPlaces
 }
@@ -52,14 +54,19 @@ func Parse(args [][]byte) (Command, error) {
 	if err := c.unwrap(args); err != nil {
 		return c, err
 	}
+	err := c.check()
+	return c, err
+}
+
+func (c *Command) check() error {
 	if err := checkSizes(c.Spec, c.Args); err != nil {
-		return c, err
+		return err
 	}
 	c.findKeys()
 	if !c.HasKey {
-		return c, c.checkKeyless()
+		return c.checkKeyless()
 	}
-	return c, c.checkKeys()
+	return c.checkKeys()
 }
 
 // Writes reports whether the command must go through the log. A read under
@@ -101,7 +108,7 @@ func (c *Command) unwrap(args [][]byte) error {
 		case !c.Spec.AcceptsCount(len(args)):
 			return WrongArity(c.Spec.Name)
 		case !c.Spec.Is(Wrapper):
-			if c.isWrapped() && c.Spec.Is(Local|PerPartition) {
+			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep) {
 				return c.cannotWrap()
 			}
 			return nil
@@ -109,16 +116,26 @@ func (c *Command) unwrap(args [][]byte) error {
 		if err := c.takeWrapper(args[1]); err != nil {
 			return err
 		}
-		args = args[2:]
+		args = c.Spec.Wrapped(args)
 	}
 }
 
-func (c *Command) takeWrapper(argument []byte) error {
-	isOnce := c.Spec.Is(CarriesID)
-	if c.HasVersion || (isOnce && c.RequestID != nil) {
-		return errWrapperOrder
+// Wrapped returns what a wrapper's arguments, of which there must be two at least, wrap.
+func (s *Spec) Wrapped(args [][]byte) [][]byte {
+	if s.Is(FailsBlock) {
+		return args[1:]
 	}
-	if isOnce {
+	return args[2:]
+}
+
+func (c *Command) takeWrapper(argument []byte) error {
+	switch isOnce, isStrict := c.Spec.Is(CarriesID), c.Spec.Is(FailsBlock); {
+	case isOnce && c.isWrapped(), isStrict && c.Strict, !isStrict && c.HasVersion:
+		return errWrapperOrder
+	case isStrict:
+		c.Strict = true
+		return nil
+	case isOnce:
 		if _, err := requestid.Parse(argument); err != nil {
 			return Error("ERR " + err.Error())
 		}
@@ -133,9 +150,12 @@ func (c *Command) takeWrapper(argument []byte) error {
 	return nil
 }
 
-func (c *Command) isWrapped() bool { return c.RequestID != nil || c.HasVersion }
+func (c *Command) isWrapped() bool { return c.RequestID != nil || c.HasVersion || c.Strict }
 
 func (c *Command) cannotWrap() Error {
+	if c.Strict {
+		return Error("ERR STRICT needs a command that acts on a key, which '" + c.Spec.Name + "' does not")
+	}
 	return Error("ERR ONCE and IFVERSION need a command that acts on a key, which '" + c.Spec.Name + "' does not")
 }
 

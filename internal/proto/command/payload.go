@@ -13,10 +13,10 @@ import (
 // A payload is one call, a command or a MULTI block, as the log carries it.
 // Numbers are varints, and "bytes" is a length followed by that many bytes.
 //
-//	payload  | version (1) | flags (1) | request ID: bytes, if flagged | command or block |
+//	payload  | version (1) | flags (1) | request ID: bytes, if flagged | step header: bytes, if flagged | command or block |
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
-//	command  | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
+//	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
 //
 // The version also stands for the meaning of the commands. A change that makes
 // a command act differently needs a new one, or replicas on different releases
@@ -37,6 +37,7 @@ const (
 	flagRequestID
 	flagBlock
 	flagResent
+	flagStep
 )
 
 // MarkResent sets [Call.Resent] in a payload.
@@ -73,6 +74,9 @@ func appendHeader(payload []byte, flags payloadFlags, requestID []byte) []byte {
 }
 
 func (c *Command) appendBody(payload []byte) []byte {
+	if c.Strict {
+		payload = wire.AppendUint(payload, strictOpcode)
+	}
 	payload = wire.AppendUint(payload, uint64(c.Spec.Opcode))
 	shape := 2 * uint64(len(c.Args)-1)
 	if c.HasVersion {
@@ -117,12 +121,24 @@ type Call struct {
 	// Identity is equal for two calls exactly when they ask for the same thing.
 	// It leaves out the watches, which a retry on a new connection has lost.
 	Identity []byte
+	// StepHeader is nil unless the call is a step of a block across slots.
+	StepHeader []byte
 
 	args [][]byte
 }
 
 // ArgumentCount counts the arguments of all commands, with their names.
 func (c *Call) ArgumentCount() int { return len(c.args) }
+
+// Changes reports whether one of the commands may change data.
+func (c *Call) Changes() bool {
+	for i := range c.Commands {
+		if c.Commands[i].Changes() {
+			return true
+		}
+	}
+	return false
+}
 
 // Decode replaces the call with the one in payload, and points into it.
 func (c *Call) Decode(payload []byte) error { return c.decode(payload, math.MaxInt) }
@@ -152,7 +168,10 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.IsBlock, c.Writes, c.MayGrow = flags&flagBlock != 0, flags&flagWrites != 0, flags&flagMayGrow != 0
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
-	c.Level = level0
+	c.Level, c.StepHeader = level0, nil
+	if flags&flagStep != 0 {
+		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()
+	}
 	if c.IsBlock {
 		err := c.decodeWatches(in.Bytes(), mostArguments)
 		if err != nil {
@@ -171,7 +190,8 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 			return ErrLongPayload
 		}
 	}
-	if in.Err() != nil || in.Len() > 0 || (c.RequestID != nil && (len(c.Commands) == 0 || !c.Commands[0].HasKey)) {
+	lacksScope := c.RequestID != nil && c.StepHeader == nil && (len(c.Commands) == 0 || !c.Commands[0].HasKey)
+	if in.Err() != nil || in.Len() > 0 || lacksScope {
 		return ErrBadPayload
 	}
 	return nil
@@ -221,6 +241,9 @@ func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, rest wi
 // decodeStart reads what precedes a command's arguments, and returns their number.
 func (c *Command) decodeStart(in *wire.Reader) (count uint64) {
 	opcode := in.Uint()
+	if c.Strict = opcode == strictOpcode; c.Strict {
+		opcode = in.Uint()
+	}
 	if opcode >= uint64(len(byOpcode)) || byOpcode[opcode] == nil {
 		in.Fail()
 		return 0
@@ -252,9 +275,13 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	next.Args = c.args[first:len(c.args):len(c.args)]
 	if !next.Spec.AcceptsCount(len(next.Args)) {
 		in.Fail()
+		return true
 	}
 	next.findKeys()
 	c.Level = max(c.Level, next.Spec.Level)
+	if next.Strict {
+		c.Level = max(c.Level, strictSpec.Level)
+	}
 	if next.MayStream() {
 		c.Streaming = append(c.Streaming, int32(len(c.Commands)-1))
 	}

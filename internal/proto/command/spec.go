@@ -29,7 +29,7 @@ const (
 	// Local marks a command that the connection's server answers by itself.
 	// One that also has an opcode may be queued in a MULTI block.
 	Local
-	// Wrapper marks ONCE and IFVERSION, which Parse strips from what they wrap.
+	// Wrapper marks ONCE, IFVERSION and STRICT, which Parse strips from what they wrap.
 	Wrapper
 	// Extension marks a command that Valkey lacks.
 	Extension
@@ -39,8 +39,11 @@ const (
 	FollowsPatterns
 	// Brief marks a read whose reply is a few bytes, whatever the data.
 	Brief
-	// CarriesID marks the wrapper whose argument is a request ID. The other's is a version.
+	// CarriesID marks the wrapper whose argument is a request ID, and FailsBlock the one without an argument. The third's is a version.
 	CarriesID
+	FailsBlock
+	// CarriesStep marks the command whose last argument is itself a payload: a step of a block across slots.
+	CarriesStep
 	// CarriesWatch marks a command that adds a watch to a MULTI block, and no reply to EXEC.
 	CarriesWatch
 	// BeforeAuth marks a command that a connection may send before it has authenticated.

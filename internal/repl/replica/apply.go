@@ -69,6 +69,9 @@ func (r *replica) endEntry(c *runningCall) {
 	mayBeMarker := c.call.Kind == call.Tick || c.call.Kind == call.Settings
 	r.applied = c.entry.Seq
 	r.host.stats.Applied++
+	if c.call.Step != nil {
+		r.admission.wakeAfter(c.call.Step)
+	}
 	r.dropNextCall()
 	r.window.noteEntryCost(c.ran)
 	if c.Request != nil {

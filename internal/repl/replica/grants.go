@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // A write that exceeds its partition's disk grant changes nothing, and neither do the writes that are in the
@@ -45,7 +46,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	switch {
 	case p.Request == nil:
 		a.holdAgain(skipped)
-	case a.mayLogAgain(p):
+	case a.mayLogAgain(p) && a.judgeLocks(&p, true) == twophase.Pass:
 		a.holdAgain(skipped)
 		p.arrived = r.host.now
 		a.startWrite(p)

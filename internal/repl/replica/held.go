@@ -41,19 +41,21 @@ const (
 	noDiskSpace
 	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
 	awaitsEarlier
+	// lockedKey lasts while a block across slots has one of its keys, or an older one waits for it.
+	lockedKey
 )
 
-// heldRequests has each flow in one of three lists, by what its first request waits for.
+// heldRequests has each flow in one of four lists, by what its first request waits for.
 type heldRequests struct {
-	flows                   map[uint64]*flow
-	ready, writers, blocked queue[*flow]
-	count                   int
+	flows                           map[uint64]*flow
+	ready, writers, blocked, locked queue[*flow]
+	count                           int
 }
 
 func (q *heldRequests) len() int { return q.count }
 
-func (q *heldRequests) lists() [3]*queue[*flow] {
-	return [...]*queue[*flow]{&q.writers, &q.ready, &q.blocked}
+func (q *heldRequests) lists() [4]*queue[*flow] {
+	return [...]*queue[*flow]{&q.writers, &q.ready, &q.blocked, &q.locked}
 }
 
 func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
@@ -62,6 +64,8 @@ func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 		return &q.writers
 	case notLoaded, noMemory, noReplyMemory, noDiskSpace, awaitsEarlier:
 		return &q.blocked
+	case lockedKey:
+		return &q.locked
 	default:
 		return &q.ready
 	}
@@ -73,6 +77,16 @@ func (q *heldRequests) all(yield func(*flow) bool) {
 			if !yield(f) {
 				return
 			}
+		}
+	}
+}
+
+// queued is all without the flows that wait for a lock. That is no sign of overload.
+func (q *heldRequests) queued(yield func(*flow) bool) {
+	left := len(q.flows) - q.locked.len()
+	for f := range q.all {
+		if left--; left < 0 || !yield(f) {
+			return
 		}
 	}
 }
@@ -155,6 +169,9 @@ func (a *admission) dispatchHeld() {
 	}
 	for retryBlocked && q.blocked.len() > 0 {
 		q.ready.push(q.blocked.pop())
+	}
+	if retryBlocked && a.gate != nil || q.locked.len() > 0 && !r.serving() {
+		a.reviewLocked()
 	}
 	for previewed := 0; ; previewed-- {
 		list := &q.ready

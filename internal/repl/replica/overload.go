@@ -24,7 +24,7 @@ func (h *Host) waited(p *pending) time.Duration { return h.now - p.arrived + p.W
 
 // queueLength counts the held requests, and those that wait behind them in their connections.
 func (s *shedder) queueLength() (count int) {
-	for f := range s.replica.admission.held.all {
+	for f := range s.replica.admission.held.queued {
 		requests := f.requests.items()
 		count += len(requests) + requests[len(requests)-1].Trailing
 	}
@@ -83,7 +83,7 @@ func (h *Host) partitionsWaiting(long time.Duration, backlog int) (count int) {
 func (s *shedder) shed() {
 	r := s.replica
 	h, queued := r.host, s.queueLength()
-	s.trailing = queued - r.admission.held.len()
+	s.trailing = max(queued-r.admission.held.len(), 0)
 	if !r.serving() {
 		queued = 0
 	}
@@ -101,7 +101,10 @@ func (s *shedder) shedSome() {
 	const mostInStep = 512
 	h, refused := r.host, 0
 	if r.admission.held.len() > 0 && r.serving() && s.isShedding() {
-		isStale := func(f *flow) bool { return refused < mostInStep && h.waited(f.requests.front()) > h.tuning.ShedWait }
+		isStale := func(f *flow) bool {
+			first := f.requests.front()
+			return refused < mostInStep && h.waited(first) > h.tuning.ShedWait && !settles(first.Request)
+		}
 		r.admission.endHeld(isStale, func(request *call.Request) {
 			refused++
 			s.refuseStale(request)
@@ -161,7 +164,7 @@ func (h *Host) haveWaited(replicas []*replica, senders int, long time.Duration, 
 		if r.admission.held.len() == 0 || !r.serving() {
 			continue
 		}
-		for f := range r.admission.held.all {
+		for f := range r.admission.held.queued {
 			for _, p := range f.oldest() {
 				if h.waited(&p) <= long {
 					break

@@ -4,6 +4,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Ports is everything outside a Host. The Host calls a port only from within one
@@ -96,6 +97,8 @@ type Machine interface {
 	// if a key is overdue at now but not at the partition's time. The call then
 	// goes through the log, so that no later primary can show that key again.
 	Read(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply, slice *call.Slice) call.Progress
+	// Blocks returns p's locks and commit records, as of its last applied entry. It must be cheap.
+	Blocks(p clustermap.PartitionID) *twophase.Records
 	// Cancel ends p's unfinished call as if it had never begun.
 	Cancel(p clustermap.PartitionID)
 	// Due reports whether p wants an entry without a payload, so that keys or

@@ -38,6 +38,7 @@ func (r *replica) run(c *runningCall) (ended bool) {
 		r.keep(c, progress)
 		return false
 	}
+	atOnce := r.running == nil
 	r.running = nil
 	switch {
 	case errors.Is(err, call.ErrPanicked):
@@ -46,6 +47,8 @@ func (r *replica) run(c *runningCall) (ended bool) {
 		r.failEntry(c)
 	case progress == call.OverGrant:
 		r.admission.restartOverGrant(c)
+	case progress == call.Locked:
+		r.admission.holdLockedRead(c, atOnce)
 	case c.entry != nil:
 		r.endEntry(c)
 	default:

@@ -16,6 +16,10 @@ type admission struct {
 	// recalledIn is the last period in which a write was answered from its stored reply.
 	recalledIn uint64
 
+	gate *lockGate // nil until the replica has met a lock
+	// readMetLock says that the read that has just been started must wait after all.
+	readMetLock bool
+
 	retryHeld bool   // a held request may have got its data, or memory for its reply
 	retry     func() // sets retryHeld
 }
@@ -46,6 +50,9 @@ func (h *Host) Submit(request *call.Request) {
 		return
 	}
 	h.tickets++
+	if request.Write && command.StepHeaderOf(request.Payload) != nil {
+		unorderStep(request, h.tickets)
+	}
 	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
 	why := r.admission.queueAhead(request)
 	if why == none {
@@ -60,7 +67,7 @@ func (h *Host) Submit(request *call.Request) {
 // queueAhead returns what the held requests wait for that a new one must not pass.
 func (a *admission) queueAhead(request *call.Request) obstacle {
 	switch q := &a.held; {
-	case q.len() == 0:
+	case q.len() == 0, settles(request):
 		return none
 	case q.ready.len() > 0 || request.Behind && q.flows[request.Conn] != nil:
 		return noTurn
@@ -90,7 +97,7 @@ func (a *admission) dispatch(p pending) obstacle {
 		return noTurn
 	case p.IsChained() && r.inflight.followsUnapplied(p):
 		return awaitsEarlier
-	case logged && !r.window.isOpen():
+	case logged && !r.window.isOpen() && !a.passesWindow(p.Request):
 		return noWindow
 	case (!logged || a.recalledIn == h.period.number) && !r.share.hasTime():
 		r.share.yield()
@@ -103,12 +110,8 @@ func (a *admission) dispatch(p pending) obstacle {
 		a.refuseTooNew(p)
 	case p.Write && a.awaitsDiskSpace(p):
 		return noDiskSpace
-	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
-		return noMemory
-	case logged:
-		a.startWrite(p)
 	default:
-		a.startRead(p)
+		return a.start(p, logged)
 	}
 	return none
 }
@@ -141,6 +144,7 @@ func (a *admission) redirects() bool {
 func (a *admission) startWrite(p pending) {
 	r, h := a.replica, a.replica.host
 	p.Call.Backups, p.Call.Unapplied = r.followersCapacity(), r.end().Seq-r.applied
+	p.Call.Hot = r.lead.heat.tooHotToLock
 	switch {
 	case !p.Write && !p.Call.Crowded:
 		a.logRequest(p)
@@ -179,6 +183,9 @@ func (a *admission) logRequest(p pending) {
 	r := a.replica
 	p.at, p.Logged = r.propose(p.Payload), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
+	if p.Call.Step != nil {
+		a.noteStep(&p)
+	}
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
 	r.inflight.writes.push(p)
 	r.shedder.noteStart()

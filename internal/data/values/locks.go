@@ -1,0 +1,58 @@
+package values
+
+import (
+	"bytes"
+
+	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// Every command reaches a key through Tx.Key, so this is where the locks of blocks across slots are enforced (T2).
+
+// Locked is the panic with which a Tx ends a call that meets a locked key. Follow it with RollBack.
+type Locked struct {
+	// Key is nil if the call would delete all keys. Within UnderLock, it is one that the lock lacks.
+	Key []byte
+}
+
+// Blocks returns the partition's locks and commit records.
+func (p *Partition) Blocks() *twophase.Records { return p.State().Blocks }
+
+// SetBlocks replaces them.
+func (tx *Tx) SetBlocks(blocks *twophase.Records) {
+	tx.mustBeWritable()
+	tx.records.Blocks = blocks
+}
+
+func (tx *Tx) mustBeUnlocked(name []byte) {
+	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil {
+		panic(Locked{bytes.Clone(name)})
+	}
+}
+
+// Terms returns those of the entry being applied, as far as the store knows them.
+func (tx *Tx) Terms() twophase.Terms {
+	state := tx.records.State
+	return twophase.Terms{OwnTime: state.OwnTime, SetBack: state.SetBack, Version: tx.Version(), Settings: state.Settings}
+}
+
+// UnderLock runs work on a lock's terms, with access to its keys and no others. The Tx must have no key open.
+func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
+	state := tx.records.State
+	ownTime, setBack, versionBase, settings := state.OwnTime, state.SetBack, state.VersionBase, state.Settings
+	state.VersionBase -= tx.Version() - lock.Version
+	state.OwnTime, state.SetBack = lock.OwnTime, lock.SetBack
+	tx.lock, state.Settings = lock, lock.Settings
+	defer func() {
+		tx.lock, state.OwnTime, state.SetBack, state.VersionBase, state.Settings = nil, ownTime, setBack, versionBase, settings
+	}()
+	work()
+}
+
+// timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).
+func timeOf(state *records.State, name []byte) int64 {
+	if lock := state.Blocks.LockOn(name); lock != nil {
+		return lock.OwnTime
+	}
+	return state.OwnTime
+}

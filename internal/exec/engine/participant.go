@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"bytes"
+
+	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A Prepare locks its keys whatever the vote. So the lock depends on no data, and only the replica that answers tries the share.
+
+// mostShareDiskBytes bounds what a share may add to the disk beyond its own size, since nothing can refuse its Finish.
+const mostShareDiskBytes = 64 << 20
+
+const (
+	errShareStoresTooMuch command.Error = "OOM the result is too large to store in a slot other than a block's first, so nothing was changed; " + twophase.Cure
+	errUnnamedKey         command.Error = "ERR in a slot other than a block's first, a command may use only keys that the block names, so nothing was changed; " + twophase.Cure
+)
+
+func (x *execution) prepareShare() (twophase.Outcome, error) {
+	s, blocks := x.call.Step, x.partition.Blocks()
+	earlier := blocks.LockOf(s)
+	if earlier == nil {
+		if isNew, err := x.isNewAttempt(); !isNew { // T4
+			return twophase.Ended, err
+		}
+	}
+	if earlier == nil && s.Round > 0 || earlier != nil && s.Round < earlier.Round {
+		return twophase.Ended, nil
+	}
+	lock := earlier
+	if earlier == nil || s.Round > earlier.Round {
+		lock, blocks = x.newLock(earlier), blocks.WithoutLock(earlier)
+		if !blocks.Admits(lock) {
+			return twophase.Locked, nil
+		}
+		blocks = blocks.WithLock(lock)
+	}
+	vote, err := x.vote(lock)
+	x.tx.SetBlocks(blocks)
+	if earlier == nil && err == nil {
+		err = x.noteAttempt()
+	}
+	return vote, err
+}
+
+// newLock returns the lock of the Prepare being applied, which takes the place of an earlier round's if that is not nil.
+func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
+	c, terms := x.call, x.tx.Terms()
+	if terms.Seed = x.scope.Seed; earlier != nil {
+		terms = earlier.Terms
+	}
+	// A standing grant is this small a part of the fullest replica's free space, at most.
+	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions
+	return twophase.NewLock(c.Payload, &c.Call, c.Step, terms)
+}
+
+// vote tries a share, if anyone waits for the answer, and takes it back.
+func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
+	c := x.call
+	if x.reply == nil {
+		return twophase.Agreed, nil
+	}
+	if c.RequestID != nil { // T10
+		requests := x.requestsOfStep(c)
+		outcome, _, err := x.partition.RequestIDs().Lookup(requests[len(requests)-1], x.entry.Time, x.retention)
+		if err != nil || outcome == idtable.Stored || outcome == idtable.Reused {
+			x.out.Error(errIDReused)
+			return twophase.Refused, err
+		}
+	}
+	if !bytes.Equal(c.Payload, lock.Payload) {
+		c = x.shareOf(lock)
+	}
+	vote := x.runShare(lock, c, twophase.MaxVoteBytes)
+	if charge := x.tx.DiskCharge(); charge > 0 && vote == twophase.Agreed {
+		x.ledger.noteDraw(charge) // so that nothing else is granted the space
+	}
+	x.tx.RollBack()
+	return vote, nil
+}
+
+func (x *execution) shareOf(lock *twophase.Lock) *call.Call {
+	x.share.Reset(lock.Payload)
+	_ = x.share.Call.Decode(lock.Payload) // the lock was made from it
+	return &x.share
+}
+
+// runShare runs a share on its lock's terms, so with the same outcome every time. Unless that is Agreed, it must be rolled back.
+func (x *execution) runShare(lock *twophase.Lock, share *call.Call, replyBytes int) twophase.Outcome {
+	var settled bool
+	x.out.Limit = replyBytes
+	x.tx.Carry(values.Size{Elements: share.ArgumentCount(), Bytes: int64(len(share.Payload))})
+	x.tx.LimitDisk(lock.DiskBytes)
+	x.tx.UnderLock(lock, func() {
+		x.scope.Now, x.scope.Seed = lock.Time(), lock.Seed
+		settled = x.execute(share)
+	})
+	x.overGrant = false
+	switch {
+	case x.metLock:
+		x.refuse(string(errUnnamedKey))
+	case x.tx.ExceedsDiskLimit():
+		x.refuse(string(errShareStoresTooMuch))
+	case settled && resp.IsError(x.out.Body):
+		return twophase.Failed
+	case settled:
+		return twophase.Agreed
+	}
+	return twophase.Refused
+}
+
+func (x *execution) finishShare() error {
+	s, blocks := x.call.Step, x.partition.Blocks()
+	lock := blocks.LockOf(s)
+	if lock == nil {
+		if s.Commit || x.grant().Growth == 0 {
+			return nil
+		}
+		return x.noteAttempt() // or a Prepare that it has overtaken would lock the keys until they are swept
+	}
+	if s.Commit && lock.Writes {
+		share := x.shareOf(lock)
+		share.Watches = share.Watches[:0] // they have held, but the list of departures may no longer show it
+		// A reply can have grown by a digit, as that of WATCHTOKEN does.
+		if x.runShare(lock, share, 2*twophase.MaxVoteBytes) != twophase.Agreed {
+			x.tx.RollBack()
+		}
+		x.out.Discard()
+	}
+	x.tx.SetBlocks(blocks.WithoutLock(lock))
+	return nil
+}

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// decide applies a Decide or a GiveUp. Whatever does not commit is barred for good, so the answer is the pivot's last word (T7).
+func (x *execution) decide() (twophase.Outcome, error) {
+	c, s := x.call, x.call.Step
+	var requests []idtable.Request
+	if c.RequestID != nil {
+		requests = x.requestsOfStep(c)
+	}
+	mayRun, err := x.answerIfKnown(requests) // T9
+	if mayRun = mayRun && s.Kind == twophase.Decide; mayRun {
+		mayRun, err = x.isNewAttempt()
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case mayRun && x.runPivot(requests), x.partition.Blocks().HasCommitted(s):
+		return twophase.Committed, nil
+	case x.overGrant:
+		return 0, nil // it is logged again
+	case x.metLock:
+		return twophase.Locked, x.noteAttempt()
+	}
+	return twophase.Aborted, x.noteAttempt()
+}
+
+// answerIfKnown gives the reply that a block's request ID calls for, unless that is new or there is none.
+func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err error) {
+	if requests == nil {
+		return true, nil
+	}
+	outcome, stored, err := x.lookUp(x.partition, requests, x.entry.Time)
+	if err != nil || outcome == idtable.New {
+		return err == nil, err
+	}
+	return false, x.answerKnown(outcome, stored)
+}
+
+// runPivot runs the pivot's share of a new attempt, and reports whether the block has committed.
+func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
+	s := x.call.Step
+	if !x.executeInGrant(x.call) {
+		return false
+	}
+	failed := resp.IsError(x.out.Body)
+	switch {
+	case len(s.Refusal) > 0 && (!failed || x.failedAt >= s.RefusalAfter):
+		x.tx.RollBack()
+		x.out.Discard()
+		x.out.Stored(s.Refusal)
+	case !failed:
+		committed = true
+		x.joinReplies(s.Around)
+		if len(s.Writers) > 0 && !x.recordCommit() {
+			return false
+		}
+	}
+	if requests != nil {
+		x.remember(requests, x.out.Body)
+	}
+	return committed
+}
+
+// recordCommit takes the call back, with no reply, if the partition has no room for another record.
+func (x *execution) recordCommit() (recorded bool) {
+	blocks := x.partition.Blocks()
+	if !blocks.AdmitsCommit() {
+		x.tx.RollBack()
+		x.out.Discard()
+		return false
+	}
+	x.tx.SetBlocks(blocks.WithCommit(x.call.Step))
+	return true
+}
+
+// joinReplies turns the array of the share's replies into the reply of the whole block.
+func (x *execution) joinReplies(around [][]byte) {
+	own, _ := resp.ArrayElements(x.out.Body)
+	own = x.tx.Clone(own)
+	x.out.Discard()
+	x.out.Stored(around[0])
+	for _, piece := range around[1:] {
+		var reply []byte
+		reply, own, _ = resp.CutValue(own)
+		x.out.Stored(reply)
+		x.out.Stored(piece)
+	}
+}

@@ -1,0 +1,168 @@
+package engine
+
+import (
+	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/handler"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// This file admits and applies the steps of blocks across slots. participant.go and pivot.go have their two roles.
+
+// BlockStats counts the attempts at blocks across slots for which a node has answered.
+type BlockStats struct{ Prepared, Committed, Aborted uint64 }
+
+const (
+	errHotBoard command.Error = "ERR a block across slots never locks a large sorted set that is busy, so nothing was changed; " +
+		"put a command on that board first, and give two such boards one {hash tag}"
+	errVotesVoid command.Error = "TRYAGAIN the cluster has been restored since this block was prepared"
+	// hotMembers is the size from which a sorted set in a hot partition counts as a board.
+	hotMembers = 100_000
+)
+
+// Blocks returns a partition's locks and commit records.
+func (e *Engine) Blocks(id clustermap.PartitionID) *twophase.Records {
+	return e.store.Partition(id).Blocks()
+}
+
+// admitStep is the start of Admit for a step. It reports whether it has decided.
+func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *call.Reply) (admitted, decided bool) {
+	s, ids := c.Step, p.RequestIDs()
+	dating := requestid.Dating{Time: now, Era: ids.Era()}
+	switch {
+	case now != 0 && !s.Swept && s.Name().Time > now+e.clockLead+maxIDLeadMilliseconds:
+		refuse(reply, command.Error(dating.RefuseAhead()))
+	case s.Kind == twophase.GiveUp && !e.takeQuota(c, p) && !e.isSettled(c, p, now): // never that of a sweep, which has no request ID
+		refuse(reply, errIDQuota)
+	case s.Kind.Settles():
+		e.grantFor(c, p)
+		return true, true
+	case now != 0 && ids.MayRefuse(s.Name().Time, now, e.retention) && e.isForgotten(s, p, now):
+		refuse(reply, command.Error(dating.RefuseExpired()))
+	case s.Restores != 0 && s.Restores != e.restores():
+		refuse(reply, errVotesVoid)
+	case s.Kind == twophase.Prepare && c.Hot && namesBoard(c, p):
+		answer := twophase.Answer{Outcome: twophase.Hot}
+		reply.Body = resp.AppendBulk(reply.Body, answer.AppendTrailer(resp.AppendError(nil, string(errHotBoard))))
+	default:
+		return false, false
+	}
+	return false, true
+}
+
+// restores changes with every restore, which drops all locks, and is never zero.
+func (e *Engine) restores() uint64 { return e.restore.Step + 1 }
+
+func namesBoard(c *call.Call, p *values.Partition) bool {
+	for name := range c.Keys() {
+		if key, _ := p.Summarize(name); key.Type == values.TypeSortedSet && key.Elements >= hotMembers {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Engine) isForgotten(s *twophase.Step, p *values.Partition, now int64) bool {
+	outcome, _, _ := p.RequestIDs().Lookup(attemptOf(s), now, e.retention) // Apply reports an error
+	return outcome == idtable.Expired
+}
+
+// attemptOf returns the request under which a slot remembers that it has seen an attempt, in the role that a step asks of it.
+func attemptOf(s *twophase.Step) idtable.Request {
+	scope := [...]byte{'p', byte(s.Slot >> 8), byte(s.Slot)}
+	if s.Kind == twophase.Decide || s.Kind == twophase.GiveUp {
+		scope[0] = 'd'
+	}
+	return idtable.Request{Time: s.Name().Time, Era: s.Era, Digest: idtable.DigestOf(s.Name(), scope[:]), Slot: uint16(s.Slot), Private: true}
+}
+
+// requestsOfStep is requestsOf for the block that a step belongs to.
+func (b *callBuffers) requestsOfStep(c *call.Call) []idtable.Request {
+	s := c.Step
+	era, generated := c.ID.Era()
+	b.requests[0] = idtable.Request{
+		Time: c.ID.Time, Era: era, Digest: idtable.DigestOf(c.ID, s.Key), Fingerprint: s.Fingerprint, Slot: uint16(s.Slot),
+	}
+	b.requests[1] = b.requests[0]
+	b.requests[0].Private, b.requests[1].Digest = generated && s.HoldsData, s.KeySet
+	if s.KeySet == [len(s.KeySet)]byte{} {
+		return b.requests[:1]
+	}
+	return b.requests[:]
+}
+
+// isNewAttempt reports whether the slot has neither seen the step's attempt, nor forgotten its date.
+func (x *execution) isNewAttempt() (bool, error) {
+	outcome, _, err := x.partition.RequestIDs().Lookup(attemptOf(x.call.Step), x.entry.Time, x.retention)
+	return outcome == idtable.New && err == nil, err
+}
+
+// noteAttempt ends the call's pauses, and keeps the step's attempt from ever being new again.
+func (x *execution) noteAttempt() error {
+	ids, attempt := x.partition.RequestIDs(), attemptOf(x.call.Step)
+	if !x.remembered {
+		x.tx.PrepareEnd(0)
+	}
+	x.remembered, attempt.Era = true, ids.Era()
+	return ids.Import(idtable.Record{Request: attempt})
+}
+
+// applyStep leaves the step's answer in the output.
+func (x *execution) applyStep() (err error) {
+	x.out.Mode = handler.Whole
+	answer := twophase.Answer{Outcome: twophase.Done, Restores: x.restores()}
+	switch s := x.call.Step; s.Kind {
+	case twophase.Prepare:
+		answer.Outcome, err = x.prepareShare()
+	case twophase.Finish:
+		err = x.finishShare()
+	case twophase.Decide, twophase.GiveUp:
+		answer.Outcome, err = x.decide()
+	case twophase.Forget:
+		x.tx.SetBlocks(x.partition.Blocks().WithoutCommits(s.Attempts))
+	}
+	if !x.remembered {
+		x.tx.PrepareEnd(0)
+	}
+	if x.metLock = false; x.reply != nil && !x.overGrant && err == nil {
+		x.stats.Blocks.count(answer.Outcome)
+		answer.FailedAt = x.failedAt
+		x.out.Body = resp.WrapInBulk(answer.AppendTrailer(x.out.Body))
+	}
+	return err
+}
+
+func (s *BlockStats) count(outcome twophase.Outcome) {
+	switch outcome {
+	case twophase.Agreed:
+		s.Prepared++
+	case twophase.Committed:
+		s.Committed++
+	case twophase.Aborted, twophase.Locked:
+		s.Aborted++
+	default:
+	}
+}
+
+// meetLock takes back a call that has come to a locked key. A write then stops the partition
+// as if it had exceeded the grant, so that the primary holds it again with all that is behind it.
+func (x *execution) meetLock(key []byte) {
+	x.out.Discard()
+	x.metLock = true
+	if x.logged {
+		x.tx.RollBack()
+	}
+	if x.call.Step != nil {
+		return
+	}
+	if x.call.LockedKey = key; x.call.Writes {
+		grant := *x.grant()
+		x.overGrant, grant.StoppedAt = true, x.entry.Seq
+		x.setGrant(grant)
+	}
+}

@@ -1,0 +1,83 @@
+package twophase
+
+import (
+	"iter"
+
+	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// Outcome says what a slot has made of a step.
+type Outcome uint8
+
+const (
+	// Agreed is the vote for a block. The reply is the array of the share's replies.
+	Agreed Outcome = iota + 1
+	// Failed is a vote against it that is to be remembered. The reply is CONFLICT, or the error of a command under STRICT.
+	Failed
+	// Refused is one that is not: the reply is the nil of a failed watch, IDREUSED, or the error of a limit.
+	Refused
+	// Hot says that a Prepare has locked nothing, since it names a hot board. The reply is the error.
+	Hot
+	// Locked says that another attempt has a key, or waits for it. A Prepare has changed nothing, and a Decide has Aborted.
+	Locked
+	// Ended says that a Prepare came too late for its attempt or its round.
+	Ended
+	// Committed is the pivot's word that the attempt has committed. The reply is the block's, if the step had the identity.
+	Committed
+	// Aborted is its word that nothing of the attempt is to run from now on. The reply, unless it is empty, is final.
+	Aborted
+	// Done answers Finish and Forget.
+	Done
+)
+
+var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// Answer is the reply to a step. A step may get an ordinary error instead, which is never the pivot's word.
+type Answer struct {
+	Outcome Outcome
+	// Reply is protocol-neutral.
+	Reply []byte
+	// FailedAt is, with Failed, the number of the command in its share, or AtGuard.
+	FailedAt int
+	// Restores stands, in a vote, for the restores that the cluster has had. Each voids all earlier votes.
+	Restores uint64
+}
+
+// AtGuard is where a block fails for a watch or a version: before any command.
+const AtGuard = -1
+
+// AppendTrailer completes an answer whose Reply is in dst already. It travels as a bulk string:
+//
+//	| reply | outcome | failed at + 1 | restores | length of those three varints (1) |
+func (a *Answer) AppendTrailer(dst []byte) []byte {
+	start := len(dst)
+	dst = wire.AppendUint(dst, uint64(a.Outcome), uint64(a.FailedAt+1), a.Restores)
+	return append(dst, byte(len(dst)-start))
+}
+
+// ParseAnswer reads the bulk string that a step gets, and points into it.
+func ParseAnswer(text []byte) (Answer, error) {
+	end := len(text) - 1
+	if end < 0 || int(text[end]) > end {
+		return Answer{}, wire.ErrMalformed
+	}
+	start := end - int(text[end])
+	in := wire.NewReader(text[start:end])
+	answer := Answer{Outcome(readBelow(&in, uint64(Done)+1)), text[:start:start], int(in.Uint()) - 1, in.Uint()}
+	return answer, in.Err()
+}
+
+// Replies yields the neutral reply of each command of a share that has Agreed.
+func (a *Answer) Replies() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		rest, more := resp.ArrayElements(a.Reply)
+		for more {
+			var reply []byte
+			reply, rest, more = resp.CutValue(rest)
+			more = more && yield(reply)
+		}
+	}
+}

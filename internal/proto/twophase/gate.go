@@ -1,0 +1,203 @@
+package twophase
+
+import (
+	"math"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// A Gate is where one partition's primary has calls wait for locked keys, outside the log, and take turns.
+// It only saves work and keeps things fair: a call that it lets through still meets the locks when it runs.
+// The zero value is ready, and one Gate serves one epoch.
+type Gate struct {
+	// logged has the Prepares and Finishes that may not have been applied yet, oldest first.
+	logged []loggedStep
+	// wanted has the Rank of the first waiter for each key, by its hash.
+	wanted     map[uint64]int64
+	flushWaits bool
+}
+
+type loggedStep struct {
+	seq    clustermap.Seq
+	holder holder
+	keys   []uint64 // sorted hashes, which replace the holder's
+}
+
+// A Visitor is a decoded call at a Gate.
+type Visitor struct {
+	Call *command.Call
+	Step *Step // nil for any other call
+	// Met is a key at which the call has met a lock, and which it need not name.
+	Met []byte
+	// Logged says that the call goes through the log.
+	Logged bool
+	// Arrived and Now are in Unix milliseconds.
+	Arrived, Now int64
+}
+
+// Rank orders waiters. A call that takes no lock delays nobody, so it goes first.
+func (v *Visitor) Rank() int64 {
+	if !v.takesLock() {
+		return math.MinInt64
+	}
+	return v.Step.Age
+}
+
+func (v *Visitor) takesLock() bool { return v.Step != nil && v.Step.Kind == Prepare }
+
+func (v *Visitor) keys(yield func(lockedKey) bool) {
+	for name := range v.Call.Keys() {
+		if !yield(keyNamed(name)) {
+			return
+		}
+	}
+	if v.Met != nil {
+		yield(keyNamed(v.Met))
+	}
+}
+
+// Verdict says what becomes of a Visitor.
+type Verdict uint8
+
+const (
+	// Pass lets it start.
+	Pass Verdict = iota
+	// PassThroughLog has a read follow the Finish of its key's lock through the log. The next Prepare
+	// may be right behind that, so a busy key is never free between two turns of the core.
+	PassThroughLog
+	// Hold has it ask again after the next Review.
+	Hold
+	// Refuse answers a Prepare with Locked.
+	Refuse
+)
+
+// NoteLogged is told of each step as it is logged.
+func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
+	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
+		return
+	}
+	keys := make([]uint64, 0, len(v.Call.Commands))
+	for key := range v.keys {
+		keys = append(keys, key.hash)
+	}
+	slices.Sort(keys)
+	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys})
+}
+
+// IsOpen reports whether any call would pass, given the records as of an entry. Call it before Judge.
+func (g *Gate) IsOpen(records *Records, applied clustermap.Seq) bool {
+	done := 0
+	for done < len(g.logged) && g.logged[done].seq <= applied {
+		done++
+	}
+	if done > 0 {
+		g.logged = slices.Delete(g.logged, 0, done)
+	}
+	return len(g.logged) == 0 && len(g.wanted) == 0 && !g.flushWaits && !records.HasLocks()
+}
+
+// Review forgets the waiters. Each must then be judged again, by Rank, and be given a Reserve if it may go on.
+func (g *Gate) Review() {
+	clear(g.wanted)
+	g.flushWaits = false
+}
+
+// Reserve keeps later Prepares from a visitor's keys, until the next Review.
+func (g *Gate) Reserve(v *Visitor) {
+	if g.wanted == nil {
+		g.wanted = map[uint64]int64{}
+	}
+	g.flushWaits = g.flushWaits || isOnAllKeys(v.Call) && v.Call.Writes
+	for key := range v.keys {
+		if first, waits := g.wanted[key.hash]; !waits || v.Rank() < first {
+			g.wanted[key.hash] = v.Rank()
+		}
+	}
+}
+
+// Judge decides whether a call may start.
+func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
+	verdict := g.judgeKeys(records, v)
+	if isOnAllKeys(v.Call) && g.holdsKeyless(records, v) {
+		verdict = Hold
+	}
+	switch {
+	case v.takesLock() && v.Step.Round == 0 && g.flushWaits: // it must not wait, since the flush may be waiting for its other slots
+		return Refuse
+	case verdict != Hold:
+		return verdict
+	case v.Step == nil || v.Step.Wait:
+		g.Reserve(v)
+		return Hold
+	case v.takesLock():
+		return Refuse
+	}
+	return Pass // only the log can abort a Decide
+}
+
+func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
+	var self holder
+	if v.takesLock() {
+		self = holderOf(v.Step.Attempt, v.Step.Slot)
+	}
+	// A later round has a lock already, for which the waiters may be waiting.
+	queues := v.takesLock() && v.Step.Round == 0
+	for key := range v.keys {
+		lock := records.lockOn(key)
+		if lock == nil && !v.Logged {
+			continue
+		}
+		switch next := g.nextHolder(key.hash, lock); {
+		case next != 0 && next != self, next == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
+			return Hold
+		case !v.Logged:
+			logged := *v
+			logged.Logged = true
+			return max(g.judgeKeys(records, &logged), PassThroughLog)
+		}
+	}
+	return Pass
+}
+
+func (g *Gate) isWantedBefore(hash uint64, rank int64) bool {
+	first, waits := g.wanted[hash]
+	return waits && first < rank
+}
+
+// nextHolder returns who will have a key at the end of the log, or zero. lock has it now, or is nil.
+func (g *Gate) nextHolder(hash uint64, lock *Lock) (next holder) {
+	if lock != nil {
+		next = lock.holder
+	}
+	for i := range g.logged {
+		step := &g.logged[i]
+		if next != 0 && next != step.holder {
+			continue
+		}
+		next = 0
+		if _, takes := slices.BinarySearch(step.keys, hash); takes {
+			next = step.holder
+		}
+	}
+	return next
+}
+
+func isOnAllKeys(c *command.Call) bool {
+	return len(c.Commands) == 1 && c.Commands[0].Spec.Is(command.PerPartition)
+}
+
+// stuckMilliseconds is the age at which a lock is taken to wait for a pivot that is down.
+const stuckMilliseconds = 1000
+
+// holdsKeyless has FLUSHALL wait for all locks. A scan is not isolated, but waits for the
+// locks that it found, so that it shows the keys of a block that has been acknowledged.
+func (g *Gate) holdsKeyless(records *Records, v *Visitor) bool {
+	if v.Call.Writes {
+		return len(g.logged) > 0 || records.HasLocks()
+	}
+	return slices.ContainsFunc(records.Locks(), func(lock *Lock) bool {
+		return lock.Writes && v.Now-stuckMilliseconds < lock.Time() && lock.Time() <= v.Arrived
+	})
+}

@@ -1,0 +1,86 @@
+package twophase
+
+import (
+	"bytes"
+	"fmt"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// Limits on one block. Those on shares and votes are for each prepared slot.
+const (
+	MaxSlots      = 1024
+	MaxShareBytes = 4 << 20
+	MaxShareKeys  = 4096
+	MaxVoteBytes  = 4 << 20
+	MaxRounds     = 4096
+	// MaxForgotten bounds the attempts of one Forget.
+	MaxForgotten = 4096
+)
+
+// Cure ends the error of a share that its slot cannot prepare.
+const Cure = "put a command on that slot first, or give the keys one {hash tag}"
+
+// Errors for a block past a limit. It has changed nothing.
+var (
+	ErrTooManySlots  = command.Error(fmt.Sprintf("ERR a block may span %d slots at most; split it, or give its keys one {hash tag}", MaxSlots))
+	ErrShareTooLarge = command.Error(fmt.Sprintf("ERR a block may have %d keys and %d bytes at most in a slot other than its first key's; %s",
+		MaxShareKeys, MaxShareBytes, Cure))
+)
+
+// A Checker checks the steps that clients send. It reuses its memory, and the zero value is ready.
+type Checker struct {
+	call command.Call
+	step Step
+}
+
+// Check returns the kind of a step that was sent to a slot, or else a command.Error.
+func (k *Checker) Check(payload []byte, slot clustermap.Slot) (Kind, error) {
+	c, s := &k.call, &k.step
+	if err := c.DecodeStep(payload, slot); err != nil {
+		return 0, err
+	}
+	if s.Decode(c) != nil || s.Slot != slot || s.Swept || !s.isSound(c) {
+		return 0, command.ErrBadStep
+	}
+	mayHaveTooManyKeys := len(c.Watches)+c.ArgumentCount() > MaxShareKeys
+	if s.Kind == Prepare && (len(payload) > MaxShareBytes || mayHaveTooManyKeys && len(keysOf(c)) > MaxShareKeys) {
+		return 0, ErrShareTooLarge
+	}
+	return s.Kind, nil
+}
+
+func (s *Step) isSound(share *command.Call) bool {
+	if _, err := requestid.Parse(s.ID); s.ID != nil && err != nil {
+		return false
+	}
+	isBare := len(share.Commands)+len(share.Watches) == 0 && !share.MayGrow
+	switch s.Kind {
+	case Prepare:
+		return true
+	case Decide:
+		needsID := len(s.Writers) > 0 || share.Changes()
+		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(len(share.Commands))
+	case GiveUp:
+		return isBare && s.ownsID()
+	default:
+		return isBare && len(s.Attempts) <= MaxForgotten && len(share.StepHeader) <= MaxShareBytes
+	}
+}
+
+func (s *Step) ownsID() bool { return s.ID == nil || clustermap.SlotOf(s.Key) == s.Slot }
+
+var standIn = resp.AppendOK(nil)
+
+// hasWholeReply keeps a reply that no client could read from being stored.
+func (s *Step) hasWholeReply(commands int) bool {
+	reply := s.Refusal
+	if len(reply) == 0 && (len(s.Around) == 1 || len(s.Around) == commands+1) {
+		reply = bytes.Join(s.Around, standIn)
+	}
+	_, rest, ok := resp.CutValue(reply)
+	return ok && len(rest) == 0
+}

@@ -1,0 +1,293 @@
+package twophase
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// Terms are all that a share's outcome depends on, beside its keys. They are those of its first Prepare, so
+// that the share does at its Finish exactly what it voted.
+type Terms struct {
+	// OwnTime and SetBack are the partition's. The locked keys stay at that time, so they do not expire (T3).
+	OwnTime, SetBack int64
+	// Version is given to the keys that the share changes.
+	Version   uint64
+	Seed      uint64
+	DiskBytes int64
+	Settings  clustermap.Settings
+}
+
+// A Lock is a prepared share. It never changes.
+type Lock struct {
+	Terms
+	// Payload is that of the Prepare. The rest is taken from it.
+	Payload     []byte
+	Attempt     []byte
+	Slot, Pivot clustermap.Slot
+	Round       int
+	Writes      bool
+
+	holder holder
+	keys   []lockedKey
+}
+
+// A holder stands for an attempt in one slot, where a collision costs only time.
+type holder uint64
+
+func holderOf(attempt []byte, slot clustermap.Slot) holder {
+	return holder(xxh3.Hash(attempt) + uint64(slot))
+}
+
+type lockedKey struct {
+	hash uint64
+	name []byte
+	lock *Lock
+}
+
+func keyNamed(name []byte) lockedKey { return lockedKey{hash: xxh3.Hash(name), name: name} }
+
+func compareKeys(a, b lockedKey) int {
+	if a.hash != b.hash {
+		return cmp.Compare(a.hash, b.hash)
+	}
+	return bytes.Compare(a.name, b.name)
+}
+
+// keysOf returns the keys that a call names or watches, sorted and distinct.
+func keysOf(c *command.Call) []lockedKey {
+	keys := make([]lockedKey, 0, len(c.Watches)+len(c.Commands))
+	for name := range c.Keys() {
+		keys = append(keys, keyNamed(name))
+	}
+	slices.SortFunc(keys, compareKeys)
+	return slices.CompactFunc(keys, func(a, b lockedKey) bool { return compareKeys(a, b) == 0 })
+}
+
+// NewLock returns the lock of a decoded Prepare. It keeps a copy of the payload, into which the share and the step must point.
+func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
+	kept := bytes.Clone(payload)
+	moved := func(part []byte) []byte {
+		if len(part) == 0 {
+			return kept[:0]
+		}
+		return kept[uintptr(unsafe.Pointer(&part[0]))-uintptr(unsafe.Pointer(&payload[0])):][:len(part)]
+	}
+	lock := &Lock{terms, kept, moved(s.Attempt), s.Slot, s.Pivot, s.Round, share.Changes(), holderOf(s.Attempt, s.Slot), keysOf(share)}
+	for i := range lock.keys {
+		lock.keys[i].name, lock.keys[i].lock = moved(lock.keys[i].name), lock
+	}
+	return lock
+}
+
+// Covers reports whether the lock has a key.
+func (l *Lock) Covers(name []byte) bool {
+	_, found := slices.BinarySearchFunc(l.keys, keyNamed(name), compareKeys)
+	return found
+}
+
+// Time returns when the lock was taken, in Unix milliseconds.
+func (l *Lock) Time() int64 { return l.OwnTime - l.SetBack }
+
+// A Commit is the pivot's record of an attempt that has committed. It stays until all its writers have finished (T8).
+type Commit struct {
+	Attempt []byte
+	Pivot   clustermap.Slot
+	Writers []clustermap.Slot
+}
+
+// Records are one partition's locks and commit records: replicated state (T1) that is always in memory. A change returns
+// new Records, so a rollback or a snapshot costs nothing, and any goroutine may read them. Nil is empty.
+type Records struct {
+	locks   []*Lock     // oldest first
+	keys    []lockedKey // of all locks, sorted
+	commits []*Commit   // oldest first
+}
+
+// What one partition holds at most. Further attempts abort, and are tried again.
+const (
+	mostLockedKeys  = 4 * MaxShareKeys
+	mostLockedBytes = 4 * MaxShareBytes
+	mostLocks       = 4 * MaxSlots
+	mostCommits     = 1 << 16
+)
+
+func (r *Records) value() Records {
+	if r == nil {
+		return Records{}
+	}
+	return *r
+}
+
+func (r Records) orNil() *Records {
+	if len(r.locks)+len(r.commits) == 0 {
+		return nil
+	}
+	return new(r)
+}
+
+// Locks returns the locks, which the caller must not change.
+func (r *Records) Locks() []*Lock { return r.value().locks }
+
+// Commits returns the commit records, which the caller must not change.
+func (r *Records) Commits() []*Commit { return r.value().commits }
+
+// HasLocks reports whether any key is locked.
+func (r *Records) HasLocks() bool { return r != nil && len(r.keys) > 0 }
+
+// LockOn returns the lock that has a key, or nil.
+func (r *Records) LockOn(name []byte) *Lock {
+	if !r.HasLocks() {
+		return nil
+	}
+	return r.lockOn(keyNamed(name))
+}
+
+func (r *Records) lockOn(key lockedKey) *Lock {
+	keys := r.value().keys
+	if i, found := slices.BinarySearchFunc(keys, key, compareKeys); found {
+		return keys[i].lock
+	}
+	return nil
+}
+
+// LockOf returns the lock of a step's attempt in its slot, or nil. Another attempt under the same request ID has no say over it (T5).
+func (r *Records) LockOf(s *Step) *Lock {
+	for _, lock := range r.Locks() {
+		if lock.Slot == s.Slot && bytes.Equal(lock.Attempt, s.Attempt) {
+			return lock
+		}
+	}
+	return nil
+}
+
+// Admits reports whether none of a lock's keys is taken, and there is room for it.
+func (r *Records) Admits(lock *Lock) bool {
+	size := len(lock.Payload)
+	for _, other := range r.Locks() {
+		size += len(other.Payload)
+	}
+	hasRoom := size <= mostLockedBytes && len(r.Locks()) < mostLocks && len(r.value().keys)+len(lock.keys) <= mostLockedKeys
+	return hasRoom && !slices.ContainsFunc(lock.keys, func(key lockedKey) bool { return r.lockOn(key) != nil })
+}
+
+// WithLock adds a lock that the records admit.
+func (r *Records) WithLock(lock *Lock) *Records {
+	next := r.value()
+	next.locks, next.keys = append(slices.Clip(next.locks), lock), mergeKeys(next.keys, lock.keys)
+	return &next
+}
+
+func mergeKeys(older, added []lockedKey) []lockedKey {
+	if len(older) == 0 {
+		return added
+	}
+	merged := make([]lockedKey, 0, len(older)+len(added))
+	for _, key := range added {
+		before, _ := slices.BinarySearchFunc(older, key, compareKeys)
+		merged, older = append(append(merged, older[:before]...), key), older[before:]
+	}
+	return append(merged, older...)
+}
+
+// WithoutLock removes one of the locks, or nothing for nil.
+func (r *Records) WithoutLock(lock *Lock) *Records {
+	if lock == nil {
+		return r
+	}
+	next := *r
+	next.locks = without(r.locks, 1, func(other *Lock) bool { return other == lock })
+	next.keys = without(r.keys, len(lock.keys), func(key lockedKey) bool { return key.lock == lock })
+	return next.orNil()
+}
+
+// without is slices.DeleteFunc on a copy, for about count elements.
+func without[T any](list []T, count int, leaves func(T) bool) []T {
+	kept := make([]T, 0, max(len(list)-count, 0))
+	for _, element := range list {
+		if !leaves(element) {
+			kept = append(kept, element)
+		}
+	}
+	return kept
+}
+
+// HasCommitted reports whether a step's own attempt has a commit record (T5).
+func (r *Records) HasCommitted(s *Step) bool {
+	return slices.ContainsFunc(r.Commits(), func(c *Commit) bool { return c.Pivot == s.Slot && bytes.Equal(c.Attempt, s.Attempt) })
+}
+
+// AdmitsCommit reports whether there is room for another commit record.
+func (r *Records) AdmitsCommit() bool { return len(r.Commits()) < mostCommits }
+
+// WithCommit adds the commit record of a Decide, in constant time. Of several results from the same Records, only the last may be kept.
+func (r *Records) WithCommit(s *Step) *Records {
+	next := r.value()
+	next.commits = append(next.commits, &Commit{bytes.Clone(s.Attempt), s.Slot, slices.Clone(s.Writers)})
+	return &next
+}
+
+// WithoutCommits removes the commit records of some attempts.
+func (r *Records) WithoutCommits(attempts [][]byte) *Records {
+	sorted, next := slices.SortedFunc(slices.Values(attempts), bytes.Compare), r.value()
+	next.commits = without(next.commits, 0, func(c *Commit) bool {
+		_, found := slices.BinarySearchFunc(sorted, c.Attempt, bytes.Compare)
+		return found
+	})
+	return next.orNil()
+}
+
+// Append appends the records as varints and strings:
+//
+//	| count | ( payload | time | set back | version | seed | disk bytes | settings ) ... |
+//	| count | ( attempt | pivot | count | writer ... ) ... |
+func (r *Records) Append(dst []byte) []byte {
+	dst = wire.AppendUint(dst, uint64(len(r.Locks())))
+	for _, l := range r.Locks() {
+		dst = wire.AppendUint(wire.AppendBytes(dst, l.Payload), uint64(l.OwnTime), uint64(l.SetBack), l.Version, l.Seed, uint64(l.DiskBytes))
+		dst = wire.AppendBytes(dst, l.Settings.Append(nil))
+	}
+	dst = wire.AppendUint(dst, uint64(len(r.Commits())))
+	for _, c := range r.Commits() {
+		dst = appendSlots(wire.AppendUint(wire.AppendBytes(dst, c.Attempt), uint64(c.Pivot)), c.Writers)
+	}
+	return dst
+}
+
+// ParseRecords reads what Append wrote, and keeps none of it.
+func ParseRecords(data []byte) (*Records, error) {
+	var r Records
+	in := wire.NewReader(data)
+	for range in.Count() {
+		lock, err := readLock(&in)
+		if err != nil {
+			return nil, err
+		}
+		r.locks, r.keys = append(r.locks, lock), append(r.keys, lock.keys...)
+	}
+	slices.SortFunc(r.keys, compareKeys)
+	for left := in.Count(); left > 0 && in.Err() == nil; left-- {
+		r.commits = append(r.commits, &Commit{bytes.Clone(in.Bytes()), readSlot(&in), readSlots(&in, nil)})
+	}
+	return r.orNil(), in.Err()
+}
+
+func readLock(in *wire.Reader) (_ *Lock, err error) {
+	payload := bytes.Clone(in.Bytes())
+	terms := Terms{OwnTime: int64(in.Uint()), SetBack: int64(in.Uint()), Version: in.Uint(), Seed: in.Uint(), DiskBytes: int64(in.Uint())}
+	terms.Settings, err = clustermap.ParseSettings(in.Bytes())
+	var share command.Call
+	var step Step
+	if err := errors.Join(err, share.Decode(payload), step.Decode(&share)); err != nil {
+		return nil, err
+	}
+	return NewLock(payload, &share, &step, terms), nil
+}

@@ -1,0 +1,198 @@
+package twophase
+
+import (
+	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+)
+
+// Command carries a step to a node. Its arguments are any key of the step's slot, and the payload.
+const Command = "BLOCKSTEP"
+
+// Kind says what a step asks of its slot.
+type Kind uint8
+
+const (
+	// Prepare locks the keys of a share, whatever its vote, and votes with the replies that its commands will have.
+	Prepare Kind = iota + 1
+	// Decide runs the pivot's share. Its entry is the commit.
+	Decide
+	// GiveUp bars an attempt at its pivot, unless it has committed.
+	GiveUp
+	// Finish runs or drops a prepared share, and unlocks its keys.
+	Finish
+	// Forget deletes commit records whose writers have all finished.
+	Forget
+)
+
+// Settles reports whether the step only ends what others began. It must pass overload and a full disk.
+func (k Kind) Settles() bool { return k >= GiveUp }
+
+// KindOf returns the kind of the step in a payload, or zero if that is no step.
+func KindOf(payload []byte) Kind {
+	if header := command.StepHeaderOf(payload); len(header) > 0 {
+		return Kind(header[0])
+	}
+	return 0
+}
+
+// A Step is one message of an attempt to one slot. Any step may be lost, repeated or overtaken.
+type Step struct {
+	Kind Kind
+	Slot clustermap.Slot
+	// Attempt is a generated request ID, a new one for each attempt. Forget has none.
+	Attempt []byte
+	// Era is that of the slot's partition, as the coordinator knew it when the attempt began. See requestid.Dating.
+	Era int64
+	// Identity is for Prepare, Decide and GiveUp. It may be zero if nothing writes, and in a GiveUp.
+	Identity
+
+	// Wait lets a Prepare or a Decide wait for locked keys. The coordinator must see to it that no cycle can form.
+	Wait bool
+	// Age is when the block was first tried, in Unix microseconds. The oldest waiter gets a key first.
+	Age int64
+
+	// Pivot is, in a Prepare, the slot that decides.
+	Pivot clustermap.Slot
+	// Round counts an attempt's Prepares in one slot, from 0. Each replaces the share of the last, and keeps its time and seed.
+	Round int
+
+	// Writers are, in a Decide, the prepared slots whose shares write.
+	Writers []clustermap.Slot
+	// Around is the block's neutral reply, cut where each of the share's replies goes. A single piece is the whole reply.
+	Around [][]byte
+	// Refusal, if not empty, makes a Decide commit nothing and remember this reply. The pivot's own failure comes first if it is
+	// that of a guard, or of one of its first RefusalAfter commands.
+	Refusal      []byte
+	RefusalAfter int
+	// Restores is the least of the votes', or zero without any.
+	Restores uint64
+
+	// Commit says, in a Finish, that the pivot has committed the attempt.
+	Commit bool
+	// Attempts are those that a Forget is for.
+	Attempts [][]byte
+
+	// Swept marks the steps of a Sweeper, which no client may send.
+	Swept bool
+
+	date int64
+}
+
+// Name returns the attempt of a decoded step.
+func (s *Step) Name() requestid.ID { return requestid.ID{Text: s.Attempt, Time: s.date} }
+
+// A step's header is varints and strings:
+//
+//	any      | kind | flags | slot | attempt | era | age | first key | fingerprint | key set |   the last three with a request ID only
+//	Prepare  | pivot | round |
+//	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... |
+//	Forget   | count | attempt ... |
+const (
+	flagWait = 1 << iota
+	flagCommit
+	flagHoldsData
+	flagSwept
+)
+
+func flagIf(set bool, flag uint64) uint64 {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// AppendPayload appends the step with its slot's share of the block, which may be nil.
+func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
+	var buffer [512]byte
+	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
+	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
+	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
+	if len(s.ID) > 0 {
+		header = wire.AppendBytes(wire.AppendUint(wire.AppendBytes(header, s.Key), s.Fingerprint), s.KeySet[:])
+	}
+	switch s.Kind {
+	case Prepare:
+		header = wire.AppendUint(header, uint64(s.Pivot), uint64(s.Round))
+	case Decide:
+		header = wire.AppendBytes(wire.AppendUint(header, s.Restores, uint64(s.RefusalAfter)), s.Refusal)
+		header = appendStrings(appendSlots(header, s.Writers), s.Around)
+	case Forget:
+		header = appendStrings(header, s.Attempts)
+	default:
+	}
+	return share.AppendStepPayload(dst, s.ID, header)
+}
+
+// Decode replaces the step with that of a call, and points into its payload. It reuses the step's memory.
+func (s *Step) Decode(c *command.Call) error {
+	in := wire.NewReader(c.StepHeader)
+	*s = Step{Kind: Kind(readBelow(&in, uint64(Forget)+1)), Writers: s.Writers[:0], Around: s.Around[:0]}
+	flags := in.Uint()
+	s.Wait, s.Commit, s.HoldsData, s.Swept = flags&flagWait != 0, flags&flagCommit != 0, flags&flagHoldsData != 0, flags&flagSwept != 0
+	s.Slot, s.Attempt, s.Era, s.Age = readSlot(&in), in.Bytes(), int64(in.Uint()), int64(in.Uint())
+	if s.ID = c.RequestID; s.ID != nil {
+		s.Key, s.Fingerprint = in.Bytes(), in.Uint()
+		copy(s.KeySet[:], in.Bytes())
+	}
+	switch s.Kind {
+	case Prepare:
+		s.Pivot, s.Round = readSlot(&in), int(readBelow(&in, MaxRounds))
+	case Decide:
+		s.Restores, s.RefusalAfter, s.Refusal = in.Uint(), int(readBelow(&in, uint64(len(c.Commands))+1)), in.Bytes()
+		s.Writers, s.Around = readSlots(&in, s.Writers), readStrings(&in, s.Around)
+	case Forget:
+		s.Attempts = readStrings(&in, nil)
+	default:
+	}
+	name, err := requestid.Parse(s.Attempt)
+	s.date = name.Time
+	if s.Kind == 0 || in.Err() != nil || in.Len() > 0 || err != nil && s.Kind != Forget {
+		return command.ErrBadPayload
+	}
+	return nil
+}
+
+func readBelow(in *wire.Reader, limit uint64) uint64 {
+	value := in.Uint()
+	if value >= limit {
+		in.Fail()
+		return 0
+	}
+	return value
+}
+
+func readSlot(in *wire.Reader) clustermap.Slot {
+	return clustermap.Slot(readBelow(in, clustermap.SlotCount))
+}
+
+func appendSlots(dst []byte, slots []clustermap.Slot) []byte {
+	dst = wire.AppendUint(dst, uint64(len(slots)))
+	for _, slot := range slots {
+		dst = wire.AppendUint(dst, uint64(slot))
+	}
+	return dst
+}
+
+func readSlots(in *wire.Reader, slots []clustermap.Slot) []clustermap.Slot {
+	for range readBelow(in, MaxSlots+1) {
+		slots = append(slots, readSlot(in))
+	}
+	return slots
+}
+
+func appendStrings(dst []byte, list [][]byte) []byte {
+	dst = wire.AppendUint(dst, uint64(len(list)))
+	for _, text := range list {
+		dst = wire.AppendBytes(dst, text)
+	}
+	return dst
+}
+
+func readStrings(in *wire.Reader, list [][]byte) [][]byte {
+	for range readBelow(in, uint64(min(in.Len(), command.MaxStepArguments+2))) {
+		list = append(list, in.Bytes())
+	}
+	return list
+}

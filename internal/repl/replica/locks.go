@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// This file has requests wait for the locks of blocks across slots. The Machine enforces them.
+
+// A lockGate is the gate of one epoch.
+type lockGate struct {
+	twophase.Gate
+	epoch clustermap.Epoch
+}
+
+// unorderStep takes a step out of its connection's order. One that waits for a lock must not hold up the step that frees it.
+func unorderStep(request *call.Request, ticket uint64) {
+	const noConnection = 1 << 63
+	request.Conn, request.Behind = noConnection|ticket, false
+	request.Refusals, request.Since, request.Declared = nil, request.Number, false
+}
+
+// settles reports whether a request is a step that frees locks. It goes ahead of held requests, and is never shed.
+func settles(request *call.Request) bool {
+	return request.Write && twophase.KindOf(request.Payload).Settles()
+}
+
+// passesWindow reports whether a request may be logged although the window is closed.
+func (a *admission) passesWindow(request *call.Request) bool {
+	r := a.replica
+	return settles(request) && r.hasWorkingQuorum() && r.end().Seq-r.applied < mostWindow && !r.window.fillsTail()
+}
+
+// closedGate returns the gate and the partition's locks, or nil if any call would pass.
+func (a *admission) closedGate() (*twophase.Gate, *twophase.Records) {
+	r := a.replica
+	records := r.host.Machine.Blocks(r.id)
+	if a.gate == nil && !records.HasLocks() {
+		return nil, nil
+	}
+	gate := a.currentGate()
+	if a.held.len() == 0 {
+		gate.Review()
+	}
+	if gate.IsOpen(records, r.applied) {
+		return nil, nil
+	}
+	return gate, records
+}
+
+func (a *admission) currentGate() *twophase.Gate {
+	if epoch := a.replica.config.Epoch; a.gate == nil || a.gate.epoch != epoch {
+		a.gate = &lockGate{epoch: epoch}
+	}
+	return &a.gate.Gate
+}
+
+func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
+	h, c := a.replica.host, p.Call
+	now := h.Now()
+	return twophase.Visitor{Call: &c.Call, Step: c.Step, Met: c.LockedKey, Logged: logged, Arrived: now - (h.now - p.arrived).Milliseconds(), Now: now}
+}
+
+func isCommand(c *call.Call) bool {
+	return c != nil && c.Kind == call.Command && c.Decoded() && c.Decode() == nil
+}
+
+// judgeLocks returns the gate's verdict on a prepared request.
+func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
+	gate, records := a.closedGate()
+	if gate == nil || !isCommand(p.Call) {
+		return twophase.Pass
+	}
+	visitor := a.visitor(p, logged)
+	return gate.Judge(records, &visitor)
+}
+
+// start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.
+func (a *admission) start(p pending, logged bool) obstacle {
+	r, h := a.replica, a.replica.host
+	switch verdict := a.judgeLocks(&p, logged); {
+	case verdict == twophase.Hold:
+		return lockedKey
+	case verdict == twophase.Refuse:
+		p.Reply.Body = resp.AppendBulk(p.Reply.Body, (&twophase.Answer{Outcome: twophase.Locked}).AppendTrailer(nil))
+		h.finish(p.Request, call.Done)
+	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
+		return noMemory
+	case logged || verdict == twophase.PassThroughLog:
+		a.startWrite(p)
+	default:
+		if a.startRead(p); a.readMetLock {
+			a.readMetLock = false
+			a.retry() // its Finish may be in the log already
+			return lockedKey
+		}
+	}
+	return none
+}
+
+// noteStep follows the logging of a step. A Finish lets the next in line be logged right behind it.
+func (a *admission) noteStep(p *pending) {
+	visitor := a.visitor(p, true)
+	a.currentGate().NoteLogged(p.at.Seq, &visitor)
+	if kind := visitor.Step.Kind; kind == twophase.Prepare || kind == twophase.Finish {
+		a.replica.lead.heat.locking++
+	}
+	a.wakeAfter(visitor.Step)
+}
+
+// wakeAfter follows the logging of a step, and its applying.
+func (a *admission) wakeAfter(step *twophase.Step) {
+	if step.Kind == twophase.Finish && a.held.locked.len() > 0 {
+		a.retry()
+	}
+}
+
+// reviewLocked makes those flows ready whose turn at their keys has come.
+func (a *admission) reviewLocked() {
+	r, q := a.replica, &a.held
+	gate, records := a.currentGate(), r.host.Machine.Blocks(r.id)
+	gate.Review()
+	gate.IsOpen(records, r.applied)
+	slices.SortStableFunc(q.locked.items(), func(f, g *flow) int { return cmp.Compare(f.rank(), g.rank()) })
+	for range q.locked.len() {
+		f := q.locked.pop()
+		if p := f.requests.front(); r.serving() && isCommand(p.Call) {
+			visitor := a.visitor(p, p.Write)
+			if gate.Judge(records, &visitor) == twophase.Hold {
+				q.locked.push(f)
+				continue
+			}
+			gate.Reserve(&visitor)
+		}
+		q.ready.push(f)
+	}
+}
+
+func (f *flow) rank() int64 {
+	var visitor twophase.Visitor
+	if c := f.requests.front().Call; c != nil {
+		visitor.Step = c.Step
+	}
+	return visitor.Rank()
+}
+
+// holdLockedRead follows a read that has met a lock on a key that it does not name. atOnce says that start is still under way.
+func (a *admission) holdLockedRead(c *runningCall, atOnce bool) {
+	r, p := a.replica, c.pending
+	if c.entry == nil && atOnce {
+		a.readMetLock = true
+		return
+	}
+	if c.entry != nil {
+		key := c.call.LockedKey
+		c.Request = nil
+		r.endEntry(c)
+		if c.inDoubt || r.inflight.mayHaveWrite(p.Conn) { // it can no longer run before those
+			r.inflight.giveUp(p)
+			return
+		}
+		r.host.callOf(p.Request).LockedKey = key
+	}
+	a.holdFirst(p)
+	a.retry()
+}
