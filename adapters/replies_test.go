@@ -189,6 +189,9 @@ var checks = map[string]func(bench){
 			b.expect(b.order("block", "INCR @"), "conflict|-.*watched keys has been changed")
 			b.expect(b.order("block", "INCR @"), "11")
 		}
+		if b.to.String() == "node-redis/cluster" {
+			b.expect(b.order("blocksAtNode", "SET @ 20", "INCR elsewhere", "INCR @", "INCR @"), "-.*CROSSSLOT.* conflict 21")
+		}
 	},
 	"an event that is delivered twice": func(b bench) {
 		for _, o := range []order{b.order("calls", "INCR @a"), b.order("pipeline", "INCR @b", "INCR @c"), b.order("block", "INCR @d", "INCR @e")} {

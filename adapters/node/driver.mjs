@@ -179,6 +179,14 @@ async function nodeRedis() {
       if (between) await call(between);
       return batch(commands, node).exec().catch(stopped);
     },
+    async blocksAtNode(key, [between, ...commands]) {
+      const node = /** @type {NodeRedis} */ (await cluster.getNodeClientForKey(key));
+      await node.watch(key);
+      if (between) await call(between);
+      const replies = [];
+      for (const command of commands) replies.push(...(await batch([command], node).exec().catch(stopped)));
+      return replies;
+    },
     async walk() {
       const scanned = [];
       for await (const keys of client.scanIterator({ COUNT: 7 })) scanned.push(...keys);

@@ -87,8 +87,11 @@ function takeCalls(self, session) {
     const batch = keepingIds(multi.call(this));
     return Object.assign(batch, { sendCommand: (/** @type {Args} */ args) => batch.addCommand([...args]) });
   };
+  /** Whether an UNWATCH is only for the library's own record. In a cluster, a block may leave the watch for the next. */
+  let keepsWatch = false;
   /** @this {Common} */
   self.sendCommand = function (args, options) {
+    if (keepsWatch) return Promise.resolve("OK");
     const merged = { ...this._commandOptions, ...options };
     return send(session, args, merged, () => sendCommand(args, merged));
   };
@@ -97,7 +100,9 @@ function takeCalls(self, session) {
   };
   self._executeMulti = function (commands) {
     const replies = runBlock(session, commands, this._commandOptions);
-    if (self.isWatching) void self.UNWATCH().catch(() => undefined); // it is for the library's own record
+    keepsWatch = session.library.cluster !== undefined;
+    if (self.isWatching) void self.UNWATCH().catch(() => undefined);
+    keepsWatch = false;
     return replies;
   };
 }
