@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -64,39 +65,80 @@ func TestPrimaryThatReachesOnlyItsBackupsGoesOn(t *testing.T) {
 	})
 }
 
+// stallFailover kills a key's primary and pauses its second backup, without whose answer the failover cannot end.
+func (r *rig) stallFailover(key string) (first, second *process) {
+	r.t.Helper()
+	primary, first, second := r.replicas(key)
+	second.Pause()
+	primary.Kill()
+	r.expectNoService(first, "GET", key)
+	return first, second
+}
+
 // Stock clients give up within a second of refusals, so a failover must look like a pause.
 func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
-		primary, first, second := r.replicas("key")
-		primary.Kill()
-		second.Pause() // without its answer, the failover cannot end
-		r.expectNoService(first, "GET", "key")
+		// By default a write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
+		patient := r.AddGateway("--request-timeout", "4s")
+		r.await("the second gateway serves", func() bool {
+			reply, err := ask(patient, testcluster.Patience, "GET", "key")
+			return err == nil && reply.Kind == resp.Null
+		})
+		first, second := r.stallFailover("key")
 
 		direct, directErr := send(first, "GET", "{key}other")
-		proxied, proxiedErr := send(r.Gateway, "ONCE", client.NewRequestID(time.Now(), "held"), "INCR", "key")
-		sent := time.Now()
-		plain, plainErr := send(r.Gateway, "INCR", "{key}plain")
-		if err := errors.Join(directErr, proxiedErr, plainErr); err != nil {
+		once, onceErr := send(r.Gateway, "ONCE", client.NewRequestID(time.Now(), "held"), "INCR", "key")
+		plain, plainErr := send(patient, "INCR", "{key}plain")
+		if err := errors.Join(directErr, onceErr, plainErr); err != nil {
 			t.Fatal(err)
 		}
-		var plainReply resp.Value
-		held := make(chan time.Duration, 1)
-		go func() {
-			plainReply, plainErr = plain.answer(testcluster.Patience)
-			held <- time.Since(sent)
-		}()
 		second.Resume()
 		if reply, err := direct.answer(testcluster.Patience); err != nil || reply.Kind != resp.Null && !strings.HasPrefix(reply.Text(), "MOVED ") {
 			t.Errorf("the backup said %v (error: %v)", reply, err)
 		}
-		if reply, err := proxied.answer(testcluster.Patience); err != nil || reply.Int != 1 {
-			t.Errorf("the gateway said %v (error: %v)", reply, err)
+		if reply, err := once.answer(testcluster.Patience); err != nil || reply.Int != 1 {
+			t.Errorf("the gateway said %v to a write with an ID (error: %v)", reply, err)
 		}
-		// A write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
-		wasSlow := time.Since(sent) >= 1200*time.Millisecond
-		timedOut := <-held >= 1400*time.Millisecond && strings.Contains(plainReply.Text(), "before its client might resend it")
-		if plainErr != nil || plainReply.Int != 1 && (!wasSlow || !timedOut) {
-			t.Errorf("the gateway said %v to a plain write (error: %v)", plainReply, plainErr)
+		if reply, err := plain.answer(testcluster.Patience); err != nil || reply.Int != 1 {
+			t.Errorf("the gateway said %v to a plain write (error: %v)", reply, err)
+		}
+	})
+}
+
+// A write without an ID is held for 1.5 s, and must then be refused before Jedis resends it.
+// A starved machine can delay a refusal or turn it into a doubt, but not hasten it. So one try of several must be on time.
+func TestPlainWriteIsRefusedInTimeDuringALongFailover(t *testing.T) {
+	const hold, resendAfter, tries = 1500 * time.Millisecond, 2 * time.Second, 8
+	scenario(t, testcluster.Options{}, func(r *rig) {
+		_, second := r.stallFailover("key")
+		second.Kill() // a write that went to a paused node would be in doubt
+
+		var refusedKeys []string
+		for try, wasOnTime := 0, false; !wasOnTime; try++ {
+			if try == tries {
+				t.Fatalf("no write was refused within %v", resendAfter)
+			}
+			key, sent := fmt.Sprint("{key}", try), time.Now()
+			reply, err := ask(r.Gateway, testcluster.Patience, "INCR", key)
+			held := time.Since(sent)
+			t.Logf("after %v the gateway said %v (error: %v)", held, reply, err)
+			code, _, _ := strings.Cut(reply.Text(), " ")
+			switch {
+			case held < hold:
+				t.Fatalf("the write was not held for %v", hold)
+			case code == "CLUSTERDOWN" || code == "TRYAGAIN":
+				refusedKeys, wasOnTime = append(refusedKeys, key), held < resendAfter
+			case code != "UNKNOWN":
+				t.Fatal("the write did not time out")
+			}
+		}
+		r.endFaults()
+		r.await("the gateway writes again", func() bool {
+			reply, err := ask(r.Gateway, testcluster.Patience, "SET", "key", "1")
+			return err == nil && reply.Kind != resp.Error
+		})
+		for _, key := range refusedKeys {
+			r.expect(":0", "EXISTS", key)
 		}
 	})
 }

@@ -118,10 +118,10 @@ func (c *Cluster) AddNode() *Process {
 }
 
 // AddGateway starts a gateway in front of the nodes.
-func (c *Cluster) AddGateway() *Process {
+func (c *Cluster) AddGateway(flags ...string) *Process {
 	c.t.Helper()
 	p := c.NewProcess("gateway")
-	p.Args = []string{"gateway", "--listen", p.Addr, "--seeds", strings.Join(c.Seeds(), ",")}
+	p.Args = append([]string{"gateway", "--listen", p.Addr, "--seeds", strings.Join(c.Seeds(), ",")}, flags...)
 	p.Start()
 	return p
 }
