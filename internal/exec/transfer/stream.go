@@ -24,8 +24,9 @@ const (
 	groupBytes   = 32 << 10
 )
 
-// Export writes a snapshot as a backup holds it.
+// Export writes a snapshot as a backup holds it. It drops the snapshot's locks and commit records.
 func Export(destination io.Writer, source *snapshot.Snapshot) error {
+	source.State.Blocks = nil
 	stream := snapshot.NewWriter(destination)
 	if err := source.WalkKeys(stream); err != nil {
 		return err

@@ -225,6 +225,11 @@ func (r *Records) HasCommitted(s *Step) bool {
 	return slices.ContainsFunc(r.Commits(), func(c *Commit) bool { return c.Pivot == s.Slot && bytes.Equal(c.Attempt, s.Attempt) })
 }
 
+// Confirms reports whether the records, which are those of a lock's pivot, say that its share must run.
+func (r *Records) Confirms(lock *Lock) bool {
+	return r.HasCommitted(&Step{Slot: lock.Pivot, Attempt: lock.Attempt})
+}
+
 // AdmitsCommit reports whether there is room for another commit record.
 func (r *Records) AdmitsCommit() bool { return len(r.Commits()) < mostCommits }
 

@@ -34,6 +34,7 @@ type rebuilder struct {
 	manifest    *Manifest
 	largeStores *semaphore.Weighted
 	meter       *meter
+	verdicts    *verdicts
 }
 
 // codecs are one worker's.
@@ -44,7 +45,7 @@ type codecs struct {
 
 // rebuild replays every partition up to the cut.
 func (c *capture) rebuild(ctx context.Context, scratch string, manifest *Manifest) error {
-	r := rebuilder{c, scratch, manifest, semaphore.NewWeighted(largeStoresBytes), c.cluster.newMeter("replaying", len(c.cut))}
+	r := rebuilder{c, scratch, manifest, semaphore.NewWeighted(largeStoresBytes), c.cluster.newMeter("replaying", len(c.cut)), newVerdicts(len(c.cut))}
 	order := rand.Perm(len(c.cut))
 	// The longest job must not start last.
 	longest := slices.MaxFunc(order, func(a, b int) int {
@@ -52,7 +53,17 @@ func (c *capture) rebuild(ctx context.Context, scratch string, manifest *Manifes
 	})
 	order[slices.Index(order, longest)], order[0] = order[0], longest
 
-	options := c.cluster.Options
+	if err := r.rebuildAll(ctx, order); err != nil {
+		return err
+	}
+	return r.rebuildAll(ctx, r.verdicts.waiting)
+}
+
+func (r *rebuilder) rebuildAll(ctx context.Context, order []int) error {
+	if len(order) == 0 {
+		return nil
+	}
+	options := r.cluster.Options
 	options.Parallel = min(options.Parallel, runtime.GOMAXPROCS(0))
 	return options.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		codecs := codecs{newCompressor(), newDecompressor(), newDecompressor()}
@@ -61,7 +72,6 @@ func (c *capture) rebuild(ctx context.Context, scratch string, manifest *Manifes
 				if err := r.rebuildOne(ctx, clustermap.PartitionID(p), store, codecs); err != nil {
 					return fmt.Errorf("replay partition %d: %w", p, err)
 				}
-				r.meter.add(1, 0)
 			}
 			return nil
 		})
@@ -96,7 +106,7 @@ func (r *rebuilder) rebuildOne(ctx context.Context, p clustermap.PartitionID, us
 	return r.withStore(memory, func(large *replay.Store) error { return r.replay(ctx, p, large, codecs) })
 }
 
-// replay replaces a partition's base and spool with its file of the backup.
+// replay replaces a partition's base and spool with its file of the backup. One that waits for verdicts takes two calls.
 func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store *replay.Store, codecs codecs) error {
 	base, err := os.Open(r.bases[p].path)
 	if err != nil {
@@ -107,16 +117,28 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 		return err
 	}
 	job := replay.Job{Partition: p, Base: codecs.base, Entries: r.spools[p].entries(codecs.entries), Until: r.cut[p]}
+	if r.verdicts.has(p) {
+		job.Committed = r.verdicts.committed
+	}
+	var waits bool
 	err = store.Replay(ctx, job, func(result *snapshot.Snapshot) error {
 		if err := errors.Join(os.Remove(base.Name()), r.spools[p].discard()); err != nil {
 			return err
 		}
 		file := fileWriter{path: r.cluster.workPath(p), compressor: codecs.compressor}
+		if waits = job.Committed == nil && r.verdicts.note(p, result.State.Blocks); waits {
+			_, err = file.compress(io.Discard, func(into io.Writer) error { // as its new base
+				_, err := result.WriteTo(r.meter.writer(ctx, into))
+				return err
+			})
+			return errors.Join(err, file.close())
+		}
 		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return transfer.Export(r.meter.writer(ctx, into), result) })
 		return errors.Join(err, file.close())
 	})
-	if err != nil {
+	if err != nil || waits {
 		return err
 	}
+	r.meter.add(1, 0)
 	return r.cluster.location.keep(ctx, r.cluster.workPath(p))
 }

@@ -19,6 +19,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 const (
@@ -49,6 +50,8 @@ type Job struct {
 	Entries iter.Seq2[[]call.Entry, error]
 	// Until is the last entry to apply.
 	Until clustermap.Position
+	// Committed, if set, is asked about each share of a block across slots that is still locked then. Those that it names are run.
+	Committed func(*twophase.Lock) bool
 }
 
 // A Store replays one partition at a time.
@@ -103,6 +106,9 @@ func (s *Store) Replay(ctx context.Context, job Job, use func(*snapshot.Snapshot
 		if err := s.applyAll(ctx, job, staged.Position()); err != nil {
 			return err
 		}
+		if err := s.finishCommitted(ctx, job); err != nil {
+			return err
+		}
 		var result *snapshot.Snapshot
 		s.onCore(func() { result = s.engine.Snapshot(job.Partition) })
 		err = errors.Join(use(result), result.Close())
@@ -132,6 +138,27 @@ func (s *Store) applyAll(ctx context.Context, job Job, at clustermap.Position) e
 	}
 	if at != job.Until {
 		return fmt.Errorf("its history leads to %s, not to %s", at, job.Until)
+	}
+	return nil
+}
+
+// finishCommitted applies the entries with which the cluster would go on to finish the job's committed blocks.
+func (s *Store) finishCommitted(ctx context.Context, job Job) error {
+	var state records.State
+	s.onCore(func() { state = *s.engine.Store().Partition(job.Partition).State() })
+	at := job.Until
+	for _, lock := range state.Blocks.Locks() {
+		if job.Committed == nil || !job.Committed(lock) {
+			continue
+		}
+		finish := twophase.Step{Kind: twophase.Finish, Slot: lock.Slot, Attempt: lock.Attempt, Commit: true}
+		// The grant ends a stop, behind which the step would be skipped.
+		for _, payload := range [][]byte{call.GrantPayload(state.Settings.DiskGrant), finish.AppendPayload(nil, nil)} {
+			at.Seq++
+			if err := s.apply(ctx, job.Partition, []call.Entry{{Position: at, Time: state.Time(), Payload: payload}}); err != nil {
+				return fmt.Errorf("finish a block across slots: %w", err)
+			}
+		}
 	}
 	return nil
 }

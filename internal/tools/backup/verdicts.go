@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"slices"
+	"sync"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A cut may fall between the commit of a block across slots and the running of its other shares. The backup then runs those whose
+// commit record is in the cut, and drops the rest (C6). A record is forgotten only after all its shares have run, so none is missed.
+
+// verdicts gathers each partition's records at the cut. Several goroutines may use it.
+type verdicts struct {
+	mutex      sync.Mutex
+	partitions int
+	records    map[clustermap.PartitionID]*twophase.Records
+	// waiting are the partitions with a locked share that writes. They are exported once all pivots have been replayed.
+	waiting []int
+}
+
+func newVerdicts(partitions int) *verdicts {
+	return &verdicts{partitions: partitions, records: map[clustermap.PartitionID]*twophase.Records{}}
+}
+
+// note takes a partition's records, and reports whether it must wait for the others'.
+func (v *verdicts) note(p clustermap.PartitionID, records *twophase.Records) (waits bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.records[p] = records
+	if waits = slices.ContainsFunc(records.Locks(), func(lock *twophase.Lock) bool { return lock.Writes }); waits {
+		v.waiting = append(v.waiting, int(p))
+	}
+	return waits
+}
+
+func (v *verdicts) has(p clustermap.PartitionID) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	_, noted := v.records[p]
+	return noted
+}
+
+// committed may be called once every partition has been noted.
+func (v *verdicts) committed(lock *twophase.Lock) bool {
+	return v.records[lock.Pivot.Partition(v.partitions)].Confirms(lock)
+}
