@@ -83,6 +83,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	case purpose == transfer.Purpose:
 		err = n.serveTransfers(conn)
 	case err != nil, purpose == purposeProbe:
+	case purpose == purposeSweep:
+		err = n.serveErrands(conn)
 	case purpose == purposeReplicate:
 		n.runLink(from, conn)
 	case purpose == purposeSnapshot:

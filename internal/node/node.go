@@ -77,6 +77,7 @@ type Node struct {
 	slew              slewMeter
 	absentControllers int // as they then said
 	hotKeys           hotKeys
+	sweeps            sweeps
 }
 
 // Run serves until ctx ends. After an error the node's goroutines may still be

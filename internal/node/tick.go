@@ -66,6 +66,7 @@ func (n *Node) tick() {
 	n.host.TellCapacity(n.engine.Capacity())
 	n.engine.SetClockLead(n.host.ClockLead())
 	n.timeAtTick.Store(n.host.Now())
+	n.sweepBlocks()
 }
 
 // tickHost takes both clocks from one reading. A pause between two would put the Host's time ahead by its length.

@@ -2,6 +2,8 @@ package values
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -22,6 +24,28 @@ func (p *Partition) Blocks() *twophase.Records { return p.State().Blocks }
 func (tx *Tx) SetBlocks(blocks *twophase.Records) {
 	tx.mustBeWritable()
 	tx.records.Blocks = blocks
+	tx.partition.listBlocks()
+}
+
+func (p *Partition) listBlocks() {
+	if !p.mayHaveBlocks {
+		p.mayHaveBlocks, p.store.withBlocks = true, append(p.store.withBlocks, p)
+	}
+}
+
+// AllBlocks yields the records of each partition that has any, and spends no time on the others.
+func (s *Store) AllBlocks() iter.Seq2[records.PartitionID, *twophase.Records] {
+	return func(yield func(records.PartitionID, *twophase.Records) bool) {
+		s.withBlocks = slices.DeleteFunc(s.withBlocks, func(p *Partition) bool {
+			p.mayHaveBlocks = p.Blocks() != nil || p.Busy()
+			return !p.mayHaveBlocks
+		})
+		for _, p := range s.withBlocks {
+			if p.Blocks() != nil && !yield(p.ID(), p.Blocks()) {
+				return
+			}
+		}
+	}
 }
 
 func (tx *Tx) mustBeUnlocked(name []byte) {

@@ -62,6 +62,7 @@ type Store struct {
 	idleTxs    []*Tx        // the last is the likeliest to be in the processor's cache
 	counters   Counters
 	sweeps     sweepQueue
+	withBlocks []*Partition // those that mayHaveBlocks
 	// unlistedHeaders is for any goroutine. It maps record keys to headers: see unlistedHeader.
 	unlistedHeaders sync.Map
 	// windowBytes is for any goroutine. It is the memory in which views sort records: see sortedView.
@@ -98,6 +99,7 @@ func Open(options records.Options, packing Packing) (*Store, error) {
 	s := &Store{Store: opened, packing: packing, preload: options.Preload}
 	var warmings []func()
 	for p := range s.Partitions() {
+		p.listBlocks()
 		if p.State().BigKeys > 0 {
 			warmings = append(warmings, p.warming())
 		}
@@ -139,6 +141,8 @@ type Partition struct {
 	sweep sweep
 	// warmings counts the chores from warming that have not ended.
 	warmings int
+
+	mayHaveBlocks bool
 }
 
 // Partition returns a partition, which is empty if the store has never held it.
@@ -175,6 +179,7 @@ func (s *Store) Partitions() iter.Seq[*Partition] {
 func (s *Store) Install(id records.PartitionID, staged *records.Staged, done func()) {
 	s.Store.Install(id, staged, done)
 	p := s.Partition(id)
+	p.listBlocks()
 	if p.State().BigKeys > 0 {
 		s.AddChore(p.warming())
 	}

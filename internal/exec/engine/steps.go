@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"iter"
+
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
@@ -28,6 +30,11 @@ const (
 // Blocks returns a partition's locks and commit records.
 func (e *Engine) Blocks(id clustermap.PartitionID) *twophase.Records {
 	return e.store.Partition(id).Blocks()
+}
+
+// AllBlocks yields the records of each partition that has any.
+func (e *Engine) AllBlocks() iter.Seq2[clustermap.PartitionID, *twophase.Records] {
+	return e.store.AllBlocks()
 }
 
 // admitStep is the start of Admit for a step. It reports whether it has decided.
