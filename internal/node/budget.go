@@ -65,11 +65,19 @@ func (b budget) heapLimit(offHeap, largestRecord int64) int64 {
 // is cache that holds no pointers and adds nothing to a collection's work.
 func garbageRoom(limit int64) int64 { return min(limit*30/100, 64<<20+limit*15/100) }
 
+// gcPercent lets garbage grow as large as the live heap, as Go does by default, but leaves out the sorted sets.
+// They make none, and cost a collection little. Those being built are counted in sets before they are live.
+func gcPercent(live, sets int64) int {
+	const usual, leastGarbage = 100, 128 << 20
+	garbage := max(live-sets, leastGarbage) + max(sets-live, 0)
+	return int(min(usual*garbage/max(live, 1)+1, usual))
+}
+
 // governMemory resizes the cache after each garbage collection, until ctx ends.
 func (n *Node) governMemory(ctx context.Context) {
 	var seenLive, seenLimit, others int64
 	var recent [lastingChecks]int64
-	check := 0
+	check, seenPercent := 0, gcPercent(0, 0)
 	n.every(ctx, heapCheckInterval, func() {
 		live := readRuntime("/gc/heap/live:bytes") + readRuntime("/gc/scan/stack:bytes")
 		recent[check%lastingChecks] = live
@@ -85,12 +93,18 @@ func (n *Node) governMemory(ctx context.Context) {
 			return
 		}
 		seenLive = live
+		var percent int
 		n.OnCore(func() {
 			cache := n.store.Stats()
+			percent = gcPercent(live, cache.SortedSetBytes)
 			// The cache gives way at once, and takes room back slowly in case the burst returns.
 			others = max(live-cache.RecordBytes-cache.SortedSetBytes, others*7/8)
 			n.store.LimitCache(n.heapLimit() - garbageRoom(n.heapLimit()) - others)
 		})
+		if percent != seenPercent { // this stops the world too
+			seenPercent = percent
+			debug.SetGCPercent(percent)
+		}
 	})
 }
 

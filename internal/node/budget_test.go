@@ -13,3 +13,16 @@ func TestHeapLeavesRoomForTheCopiesOfALargeRecord(t *testing.T) {
 		t.Errorf("the heap is left %d MiB of %d", left>>20, usual>>20)
 	}
 }
+
+func TestABoardEarnsTheHeapNoRoomForGarbage(t *testing.T) {
+	for _, c := range []struct{ live, sets, least, most int64 }{ // in MiB
+		{live: 900, sets: 0, least: 900, most: 900},
+		{live: 2400, sets: 2200, least: 200, most: 230},
+		{live: 2210, sets: 2200, least: 128, most: 160},
+		{live: 1000, sets: 2200, least: 1000, most: 1000}, // it is being built
+	} {
+		if garbage := c.live * int64(gcPercent(c.live<<20, c.sets<<20)) / 100; garbage < c.least || garbage > c.most {
+			t.Errorf("%+v: %d MiB of garbage", c, garbage)
+		}
+	}
+}

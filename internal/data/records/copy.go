@@ -72,6 +72,7 @@ func (s *RangeSnapshot) appendBucket(dst []byte, part int) []byte {
 		return append(dst, changed...)
 	}
 	s.disk.Check(err)
+	s.disk.noteBucket(len(stored))
 	dst, err = joinBuckets(dst, stored, changed)
 	s.disk.Check(errors.Join(err, closer.Close()))
 	return dst

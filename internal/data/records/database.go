@@ -153,6 +153,8 @@ func (d *disk) scanNames(keys Span, visit func(key []byte)) (complete bool) {
 type scanner struct {
 	source  pebble.Reader
 	records *pebble.Iterator
+	// noteBucket, if set, is told the size of each bucket of scores.
+	noteBucket func(size int)
 }
 
 func (s *scanner) scan(keys Span, visit func(key, value []byte) bool) error {
@@ -168,6 +170,9 @@ func (s *scanner) scanStored(keys Span, visit func(key, value []byte) (more bool
 	}
 	for more := s.records.First(); more; more = more && s.records.Next() {
 		value, err := s.records.ValueAndErr()
+		if s.noteBucket != nil && spaceOf(keys.From) == spaceScores {
+			s.noteBucket(len(value))
+		}
 		if err == nil {
 			more, err = visit(s.records.Key(), value)
 		}

@@ -26,6 +26,7 @@ type disk struct {
 	pacer         pacer
 	largest       largestRecord
 	litter        litter
+	bulkReads     bulkReads
 	falseGarbage  falseGarbage
 	space         *diskspace.Budget
 	upkeep        sync.WaitGroup // sets the paces, watches the disk space, and clears litter

@@ -87,7 +87,7 @@ func (o *overlay) finish(visit func(key, value []byte) bool) {
 // scanUnder is scanDisk with changes laid over the disk. Its span may begin at any score.
 func (d *disk) scanUnder(changes runs, source pebble.Reader, keys Span, visit func(key, value []byte) bool) {
 	o := newOverlay(changes)
-	once := scanner{source: source}
+	once := scanner{source: source, noteBucket: d.noteBucket}
 	defer func() { d.Check(once.close()) }()
 	d.Check(once.scan(fromStartOfBucket(keys, func(key, value []byte) bool { return o.offer(key, value, visit) })))
 	d.noteLitter(keys, once.records)

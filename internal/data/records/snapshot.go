@@ -60,7 +60,7 @@ type ScanFunc func(keys Span, visit func(key, value []byte) error) error
 // Read runs work with two scanners, so that it can scan each key's members during a scan of the keys.
 func (s *Snapshot) Read(work func(outer, inner ScanFunc) error) error {
 	return s.use(func() error {
-		outer, inner := &scanner{source: s.source}, &scanner{source: s.source}
+		outer, inner := &scanner{source: s.source}, &scanner{source: s.source, noteBucket: s.store.noteBucket}
 		defer func() {
 			s.store.Check(outer.close())
 			s.store.Check(inner.close())
