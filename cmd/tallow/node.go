@@ -35,7 +35,7 @@ type nodeCommand struct {
 	Zone        placeName      `help:"A partition's replicas are spread over zones."`
 	Memory      byteSize       `placeholder:"SIZE" help:"Budget of the whole process (default: 2GiB, or less on a small machine or in a small container)."`
 
-	CopyRate       byteSize      `group:"Tuning" default:"64MiB" placeholder:"SIZE" help:"Bytes a second for sending copies of partitions."`
+	CopyRate       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Bytes a second for sending copies of partitions (default: from 64MiB to 512MiB, as far as clients are not slowed)."`
 	DiskReserve    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space, beyond what compactions need, below which only reads and deletes work (default: a twentieth of the disk, from 32MiB to 2GiB)."`
 	KeepLog        byteSize      `group:"Tuning" default:"128MiB" placeholder:"SIZE" help:"Log kept for replicas that lag. One further behind is sent a copy instead."`
 	DropAfter      time.Duration `group:"Tuning" default:"4s" help:"How long a backup may be silent or behind and stay in the in-sync set."`
@@ -159,7 +159,7 @@ func (c *nodeCommand) check(config node.Config) error {
 		return errors.New("--audit-interval must be at least 1s")
 	case config.KeepLog < 1<<20 || config.KeepLog > wal.DefaultHardLimit/2:
 		return fmt.Errorf("--keep-log must be from 1MiB to %s", humanize.IBytes(wal.DefaultHardLimit/2))
-	case config.CopyRate < 1<<20:
+	case config.CopyRate != 0 && config.CopyRate < 1<<20:
 		return errors.New("--copy-rate must be at least 1MiB")
 	case tuning.Heartbeat < tuning.Tick || tuning.Heartbeat > node.MaxHeartbeat:
 		return fmt.Errorf("--heartbeat must be from %v to %v", tuning.Tick, node.MaxHeartbeat)

@@ -32,7 +32,7 @@ type Config struct {
 	OpenFiles openfiles.Shares
 	// DiskReserve is the free space below which writes that may grow are refused. 0 chooses by the disk's size.
 	DiskReserve int64
-	// CopyRate bounds the bytes a second of all snapshots that the node sends.
+	// CopyRate bounds the bytes a second of all snapshots that the node sends. If it is zero, the node finds its own pace.
 	CopyRate int64
 	// KeepLog is how many bytes of log stay after they are needed no more, for replicas that lag.
 	KeepLog int64

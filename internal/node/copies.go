@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/diskspace"
@@ -40,18 +39,16 @@ var errUnexpectedSnapshot = errors.New("the snapshot is not wanted")
 
 // copier implements replica.Copies.
 type copier struct {
-	node *Node
-	// A node takes in twice what it may send, so that one spare can replace a node quickly.
-	limiter, intake *rate.Limiter
-	exports         *semaphore.Weighted // bytes; see exportRoom
+	node    *Node
+	pace    *copyPace
+	exports *semaphore.Weighted // bytes; see exportRoom
 	copyQueue
 	misfits misfits
 }
 
 func newCopier(n *Node) *copier {
 	return &copier{
-		node: n, limiter: rate.NewLimiter(rate.Limit(n.config.CopyRate), 4*copyChunk),
-		intake:    rate.NewLimiter(rate.Limit(2*n.config.CopyRate), 4*copyChunk),
+		node: n, pace: newCopyPace(n.config.CopyRate),
 		exports:   semaphore.NewWeighted(n.budget.exportRoom()),
 		copyQueue: copyQueue{failures: make(copyFailures)},
 	}
@@ -126,7 +123,7 @@ func (c *copier) stream(ctx context.Context, job *outgoingCopy, conn *peer.Conn)
 		return ctx.Err()
 	}
 	job.total.Store(snapshot.StreamBytes())
-	out := bufio.NewWriterSize(pacedWriter{ctx, c.limiter, job, conn}, copyChunk)
+	out := bufio.NewWriterSize(pacedWriter{ctx, &c.pace.output, job, conn}, copyChunk)
 	_, err := snapshot.WriteTo(out)
 	return errors.Join(err, out.Flush(), snapshot.Close())
 }
@@ -144,7 +141,7 @@ func awaitConsent(conn *peer.Conn, timeout time.Duration) error {
 // pacedWriter holds a snapshot to the node's copy rate, and counts its progress.
 type pacedWriter struct {
 	ctx     context.Context
-	limiter *rate.Limiter
+	limiter *copyLimiter
 	job     *outgoingCopy
 	conn    *peer.Conn
 }
@@ -164,7 +161,7 @@ func (w pacedWriter) writeChunk(chunk []byte) error {
 	if w.job.urgent.Load() {
 		return errors.Join(w.conn.SetWriteDeadline(time.Now().Add(copyTimeout)), w.conn.WriteFrame(nil), w.conn.WriteFrame(chunk))
 	}
-	if err := w.limiter.WaitN(w.ctx, len(chunk)); err != nil {
+	if err := w.limiter.wait(w.ctx, len(chunk)); err != nil {
 		return err
 	}
 	return errors.Join(w.conn.SetWriteDeadline(time.Now().Add(copyTimeout)), w.conn.WriteFrame(chunk))
@@ -174,7 +171,7 @@ func (w pacedWriter) writeChunk(chunk []byte) error {
 // that a node receives to one rate, however many send to it, unless it is urgent.
 type pacedReader struct {
 	ctx     context.Context
-	limiter *rate.Limiter
+	limiter *copyLimiter
 	conn    *peer.Conn
 	unread  []byte
 }
@@ -185,7 +182,7 @@ func (r *pacedReader) Read(buffer []byte) (read int, err error) {
 			return 0, err
 		}
 		if r.unread, err = r.conn.ReadFrame(); err == nil && !urgent {
-			err = r.limiter.WaitN(r.ctx, len(r.unread))
+			err = r.limiter.wait(r.ctx, len(r.unread))
 		}
 		if err != nil {
 			return 0, err
@@ -216,7 +213,7 @@ func (n *Node) receiveSnapshot(from clustermap.Member, conn *peer.Conn) error {
 	if n.copier.misfits.recent(p, space, time.Now()) {
 		return diskspace.ErrNoSpace
 	}
-	staged, err := n.engine.Stage(p, &pacedReader{ctx: n.life, limiter: n.copier.intake, conn: conn})
+	staged, err := n.engine.Stage(p, &pacedReader{ctx: n.life, limiter: &n.copier.pace.intake, conn: conn})
 	if errors.Is(err, diskspace.ErrNoSpace) {
 		n.copier.misfits.note(p, space, time.Now())
 		n.OnCore(func() {

@@ -82,7 +82,7 @@ func TestACopyThatBecomesUrgentIsNoLongerPacedAtEitherEnd(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	oneChunk := func() *rate.Limiter { return rate.NewLimiter(rate.Every(time.Hour), copyChunk) }
+	oneChunk := func() *copyLimiter { return &copyLimiter{Limiter: rate.NewLimiter(rate.Every(time.Hour), copyChunk)} }
 	received := make(chan []byte, 1)
 	go listener.Serve(ctx, func() peer.Hello { return peer.Hello{} }, func(conn *peer.Conn) {
 		data, _ := io.ReadAll(&pacedReader{ctx: ctx, limiter: oneChunk(), conn: conn})

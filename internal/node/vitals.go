@@ -65,6 +65,7 @@ func (n *Node) examineSelf(ctx context.Context) {
 			n.countPackets()
 			n.host.Examine(n.sample(cpu))
 			n.logLimp(before)
+			n.copier.pace.observe(n.host.Stats().Vitals, cpu.Length)
 		})
 	})
 }
