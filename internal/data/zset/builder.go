@@ -91,7 +91,8 @@ type pile struct {
 
 func (p *pile) add(r ref, score float64, perLeaf int) {
 	if p.room == 0 {
-		p.last, p.room = new(leaf), perLeaf
+		// A fresh page that is read before it is written, if only by a check for nil, faults twice.
+		p.last, p.room = &leaf{count: uint8(perLeaf)}, perLeaf
 		p.leaves = append(p.leaves, p.last)
 	}
 	p.last.refs[perLeaf-p.room], p.last.scores[perLeaf-p.room] = r, score
@@ -181,7 +182,7 @@ func (b *builder) fillLeaves() []link {
 			for i := range b.parts {
 				items = b.parts[i].piles[number].appendItems(items, b.parts[i].offset, perLeaf)
 			}
-			sortEntries(items, t.names)
+			radixSort(items)
 			t.fillRange(links[starts[number]:starts[number+1]], nodeID(starts[number]+1), items)
 		}
 	})
@@ -206,10 +207,22 @@ func (b *builder) registerLeaves() (starts []int) {
 	return append(starts, leaves.len())
 }
 
-// fillRange shares the items among the leaves from a number on, and makes their links.
+// fillRange shares items that are in order of score among the leaves from a number on, and makes their links.
+// It breaks ties just ahead of each leaf, so that a name is fetched from memory only once.
 func (t *tree) fillRange(links []link, first nodeID, sorted []sortItem) {
 	entries := make([]entry, 0, leafCapacity)
+	settled := 0
 	for i := range links {
+		if end := len(sorted) * (i + 1) / len(links); settled < end {
+			for _, item := range sorted[settled:end] {
+				t.names.prefetch(item.ref)
+			}
+			for end < len(sorted) && sorted[end].key == sorted[end-1].key {
+				end++
+			}
+			breakTies(sorted[settled:end], t.names, 0)
+			settled = end
+		}
 		entries = entries[:0]
 		for _, item := range share(sorted, i, len(links)) {
 			entries = append(entries, entry{score: keyScore(item.key), ref: item.ref})

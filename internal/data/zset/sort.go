@@ -39,12 +39,6 @@ func keyScore(key uint64) float64 {
 	return math.Float64frombits(key &^ signBit)
 }
 
-// sortEntries puts items, whose keys are their scores, in rank order.
-func sortEntries(items []sortItem, names *nameArena) {
-	radixSort(items)
-	breakTies(items, names, 0)
-}
-
 // breakTies sorts each run of equal keys by name, from depth on. It leaves the keys as they were.
 func breakTies(items []sortItem, names *nameArena, depth int) {
 	for len(items) > 0 {
