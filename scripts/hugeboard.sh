@@ -1,0 +1,166 @@
+#!/usr/bin/env bash
+# Times what an operator does with one huge board while it takes updates.
+set -euo pipefail
+
+usage() {
+  cat <<'TEXT'
+usage: scripts/hugeboard.sh [options] [STEP...]
+
+Starts 4 nodes and 3 controllers, loads the board, and takes each STEP beside score updates and reads (default: all):
+  steady    nothing else; reports each node's resident bytes for each member
+  copy      COPY and then DEL of the copy
+  restart   kills all nodes as the load ends, and times the first update after their start
+  move      moves the board to the node that lacks it
+  verify    compares the board with all updates so far
+
+options:
+  --members N              (40000000)
+  --updates N              score updates a second, with half as many reads (100000)
+  --seconds N              how long the load lasts in each step (20)
+  --memory SIZE            of each node (8GiB)
+  --server-cores LIST      (0-21)
+  --generator-cores LIST   (22 to the last)
+  --tallow PATH            the binary (default: built from this tree)
+  --port N                 the first of 20 loopback ports to use (7400)
+  --dir DIR                keep the data there, and use what an earlier run left
+TEXT
+}
+
+members=40000000 updates=100000 seconds=20 memory=8GiB port=7400 tallow='' kept=''
+server_cores=0-21 generator_cores="22-$(($(getconf _NPROCESSORS_ONLN) - 1))"
+while [[ ${1:-} == -* ]]; do
+  case $1 in
+    --members) members=$2 ;;
+    --updates) updates=$2 ;;
+    --seconds) seconds=$2 ;;
+    --memory) memory=$2 ;;
+    --server-cores) server_cores=$2 ;;
+    --generator-cores) generator_cores=$2 ;;
+    --tallow) tallow=$2 ;;
+    --port) port=$2 ;;
+    --dir) kept=$2 ;;
+    -h | --help) usage && exit ;;
+    *) usage >&2 && exit 2 ;;
+  esac
+  shift 2
+done
+(($# > 0)) || set -- steady copy restart move verify
+for step; do
+  [[ $step =~ ^(steady|copy|restart|move|verify)$ ]] || { usage >&2 && exit 2; }
+done
+
+unset TALLOW_PASSWORD
+work=${kept:-$(mktemp -d)}
+mkdir -p "$work"
+board=bench:board seeds=127.0.0.1:$port
+controllers="127.0.0.1:$((port + 10)),127.0.0.1:$((port + 11)),127.0.0.1:$((port + 12))"
+nodes=() others=() player=()
+
+end() { for pid; do { kill -KILL "$pid" && wait "$pid"; } 2>/dev/null || true; done; }
+clean_up() {
+  end "${player[@]}" "${nodes[@]}" "${others[@]}"
+  [[ -n $kept ]] || rm -rf "$work"
+}
+trap clean_up EXIT
+trap 'exit 130' INT TERM
+
+ask() { valkey-cli -c -e -p "$port" "$@"; }
+milliseconds() { date +%s%3N; }
+
+await() {
+  local deadline=$((SECONDS + 120))
+  until "$@" >/dev/null 2>&1; do
+    ((SECONDS < deadline)) || { echo "hugeboard.sh: gave up waiting for: $*" >&2 && exit 1; }
+    sleep 0.02
+  done
+}
+
+# The update adds nothing, but it goes through the log and needs the tree.
+await_update() { await ask zadd "$board" xx incr 0 nobody; }
+
+start_nodes() {
+  for i in 0 1 2 3; do
+    taskset -c "$server_cores" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" --memory "$memory" \
+      --listen "127.0.0.1:$((port + i))" --peer-listen "127.0.0.1:$((port + 5 + i))" \
+      --marks-in-memory "$work" --marks-on-disk "$work" >>"$work/n$i.log" 2>&1 &
+    nodes[i]=$!
+  done
+}
+
+start_load() {
+  taskset -c "$generator_cores" "$tallow" bench finale --seeds "$seeds" --rate $((updates * 3 / 2)) --servers 1000 \
+    --duration "${seconds}s" --patient --no-verify >"$work/load.txt" 2>&1 &
+  player=($!)
+  sleep 4
+}
+
+end_load() {
+  wait "${player[@]}" || { cat "$work/load.txt" >&2 && exit 1; }
+  player=()
+  awk '/^score update/ { printf "  updates: p99 %s ms, longest wait %s ms", $6, $8 } /^longest gap/ { print ", longest gap", $7, "ms" }' "$work/load.txt"
+  for pid in "${nodes[@]}"; do
+    awk -v members="$members" '/^VmRSS/ { print int($2 * 1024 / members) }' "/proc/$pid/status"
+  done | xargs echo "  resident bytes a member:"
+}
+
+timed() {
+  local began
+  began=$(milliseconds)
+  "${@:2}" >/dev/null
+  echo "$1: $(($(milliseconds) - began)) ms"
+}
+
+step_steady() {
+  echo steady:
+  start_load
+  end_load
+}
+
+step_copy() {
+  start_load
+  timed copy ask copy "$board" "{$board}:copy"
+  ask del "{$board}:copy" >/dev/null
+  end_load
+}
+
+restart() {
+  start_nodes
+  await_update
+}
+
+step_restart() {
+  start_load
+  end_load >/dev/null
+  { kill -KILL "${nodes[@]}" && wait "${nodes[@]}"; } 2>/dev/null || true
+  timed restart restart
+}
+
+step_move() {
+  local holders
+  holders=$("$tallow" locate --controllers "$controllers" "$board")
+  start_load
+  for node in n0 n1 n2 n3; do
+    grep -qw "$node" <<<"$holders" || timed move "$tallow" move --controllers "$controllers" --key "$board" --to "$node"
+  done
+  end_load
+}
+
+step_verify() { taskset -c "$generator_cores" "$tallow" bench verify --seeds "$seeds" 2>&1 | tail -n 1; }
+
+if [[ -z $tallow ]]; then
+  tallow=$work/tallow
+  go build -C "$(dirname "$0")/.." -o "$(realpath "$tallow")" ./cmd/tallow
+fi
+ulimit -n "$(ulimit -Hn)"
+for i in 0 1 2; do
+  taskset -c "$server_cores" "$tallow" controller --dir "$work/c$i" --listen "127.0.0.1:$((port + 10 + i))" --controllers "$controllers" >>"$work/c$i.log" 2>&1 &
+  others+=($!)
+done
+start_nodes
+if [[ ! -e $work/loaded ]]; then
+  await "$tallow" init --controllers "$controllers" --nodes 4 --partitions 4096
+  taskset -c "$generator_cores" "$tallow" bench load --seeds "$seeds" --members "$members" --players 0 2>&1 | tail -n 1
+  touch "$work/loaded"
+fi
+await_update
+for step; do "step_$step"; done
