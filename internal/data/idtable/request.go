@@ -22,8 +22,13 @@ type Request struct {
 
 // NewRequest describes a write. The command must be encoded the same way on every retry.
 func NewRequest(id requestid.ID, key []byte, slot uint16, command []byte) Request {
+	return RequestWithDigest(id, DigestOf(id, key), slot, command)
+}
+
+// RequestWithDigest is NewRequest for a caller that has the DigestOf the ID and the key.
+func RequestWithDigest(id requestid.ID, digest Digest, slot uint16, command []byte) Request {
 	era, _ := id.Era()
-	return Request{Era: era, Time: id.Time, Digest: DigestOf(id, key), Fingerprint: xxh3.Hash(command), Slot: slot}
+	return Request{Era: era, Time: id.Time, Digest: digest, Fingerprint: xxh3.Hash(command), Slot: slot}
 }
 
 // DigestOf names an ID within the scope of a key.

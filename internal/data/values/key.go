@@ -30,6 +30,8 @@ type Key struct {
 	buffer  []byte
 	owned   bool
 	changed bool
+	// unrecorded says that all of its last change has been saved but its record, which a run may carry on.
+	unrecorded bool
 	// opened says that the call has been charged for a sorted set, and wasFull that this took no more members then.
 	opened, wasFull bool
 	nameCharged     bool
@@ -103,6 +105,11 @@ func (k *Key) save(last bool) {
 }
 
 func (k *Key) saveRecord(last bool) {
+	k.unrecorded = last && k.mayCarry()
+	if k.unrecorded {
+		return
+	}
+	k.tx.writeCarried()
 	switch {
 	case k.exists():
 		record := k.appendRecord(k.tx.valueBuffer[:0], k.packed)

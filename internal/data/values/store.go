@@ -138,7 +138,9 @@ func (s *Store) Stats() Stats { return Stats{s.Store.Stats(), s.counters} }
 type Partition struct {
 	*records.Partition
 	store *Store
-	sweep sweep
+	// carrier is the open Tx, while its run carries a key's record.
+	carrier *Tx
+	sweep   sweep
 	// warmings counts the chores from warming that have not ended.
 	warmings int
 

@@ -32,6 +32,7 @@ type Tx struct {
 	byName    map[string]*Key // the keys after the first searchedKeys
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
+	run                    run
 }
 
 func (p *Partition) takeTx() *Tx {
@@ -139,6 +140,7 @@ func (tx *Tx) End() {
 	p, wrote := tx.partition, tx.records.Writable()
 	tx.records.RunOn(nil)
 	if wrote {
+		tx.endRun()
 		tx.saveKeysForGood()
 	}
 	tx.records.Commit()
@@ -158,6 +160,7 @@ func (tx *Tx) Open() bool { return tx.records.Open() }
 // Abandon ends a Tx as if it had never begun. Changes to the request-ID table stay.
 func (tx *Tx) Abandon() {
 	tx.releaseKeys()
+	tx.abandonRun()
 	tx.records.Abandon()
 	tx.retire()
 }
@@ -201,6 +204,7 @@ func (tx *Tx) mustBeWritable() {
 }
 
 func (tx *Tx) saveKeys() {
+	tx.writeCarried()
 	for _, k := range tx.keys {
 		tx.Step(1)
 		k.save(false)

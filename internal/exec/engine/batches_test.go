@@ -21,8 +21,8 @@ import (
 type driver struct {
 	*node
 	random *rand.Rand
-	calls  []call.Upcoming
-	call   call.Call
+	calls  []call.Previewed
+	pool   call.Pool
 	count  int
 	reply  call.Reply
 	busy   time.Duration
@@ -57,7 +57,9 @@ func (d *driver) add(partition int, args ...string) {
 		d.now++
 	}
 	id := clustermap.PartitionID(partition % drivenPartitions)
-	if d.calls = append(d.calls, call.Upcoming{Partition: id, Payload: cmd.AppendPayload(nil), Committed: cmd.Writes()}); len(d.calls) == drivenBatch {
+	c := d.pool.Open(cmd.AppendPayload(nil))
+	c.Committed = cmd.Writes()
+	if d.calls = append(d.calls, call.Previewed{Partition: id, Call: c}); len(d.calls) == drivenBatch {
 		d.runBatch()
 	}
 }
@@ -72,8 +74,7 @@ func (d *driver) runBatch() {
 	}
 	d.engine.Preview(d.calls)
 	for _, next := range d.calls {
-		c := &d.call
-		c.Reset(next.Payload)
+		c := next.Call
 		for !d.engine.Prepare(next.Partition, c, ready) {
 			d.core.Unlock()
 			<-loaded
@@ -88,6 +89,9 @@ func (d *driver) runBatch() {
 			d.t.Fatal(err)
 		}
 	}
+	for _, next := range d.calls {
+		d.pool.Release(next.Call)
+	}
 	d.calls, d.busy = d.calls[:0], d.busy+time.Since(began)
 }
 
@@ -96,15 +100,15 @@ func (d *driver) admitBatch() {
 		d.calls[i].Committed = false
 	}
 	d.engine.Preview(d.calls)
-	for i, next := range d.calls {
-		c := &d.call
-		c.Reset(next.Payload)
+	for _, next := range d.calls {
+		c := next.Call
 		d.engine.Prepare(next.Partition, c, func() {})
 		d.engine.ReplyBytes(next.Partition, c)
 		if d.engine.Recall(next.Partition, c, d.now, &d.reply) || !d.engine.Admit(next.Partition, c, d.now, &d.reply) {
 			d.t.Fatalf("a write got %q", d.reply.Body)
 		}
-		d.calls[i].Committed = true
+		c.Reset(c.Payload)
+		c.Committed = true
 	}
 }
 

@@ -200,9 +200,10 @@ func (c *comparison) loadSomehow(id clustermap.PartitionID, payload []byte) {
 	case 0:
 		c.cramped.prepareFor(id, payload)
 	case 1:
-		upcoming := call.Upcoming{Partition: id, Payload: payload, Committed: true}
+		upcoming := call.Previewed{Partition: id, Call: call.New(payload)}
+		upcoming.Committed = true
 		c.cramped.onCore(func() {
-			c.cramped.engine.Preview([]call.Upcoming{upcoming, upcoming})
+			c.cramped.engine.Preview([]call.Previewed{upcoming, upcoming})
 			c.cramped.engine.Prepare(id, call.New(payload), func() {})
 		})
 	}

@@ -42,6 +42,8 @@ type Stats struct {
 	Charged uint64
 	// PausedCalls counts the calls that did not end in their first slice.
 	PausedCalls uint64
+	// AppliedInRuns counts the entries that have shared a Tx with others.
+	AppliedInRuns uint64
 	// SpilledReplies counts the replies of writes that have waited on the disk.
 	SpilledReplies uint64
 	Blocks         BlockStats
@@ -61,12 +63,12 @@ type Engine struct {
 	stats     Stats
 
 	executions
+	runs *runExecution
 
 	// The fields below are working memory, reused by each call that is looked at.
 	callBuffers
 	previewed call.Call
 	accesses  []values.Access
-	digests   []datedDigest
 }
 
 // Open opens the store and returns the engine over it. Call it off the core.
@@ -75,11 +77,13 @@ func Open(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
-	return &Engine{
+	e := &Engine{
 		store:      opened,
 		retention:  DefaultIDRetention,
 		executions: executions{unfinished: map[clustermap.PartitionID]*execution{}},
-	}, nil
+	}
+	e.runs = e.newRunExecution()
+	return e, nil
 }
 
 // Close flushes and closes the store. Call it off the core, while Post still works.

@@ -147,6 +147,7 @@ func (e *Engine) stopExecutions() {
 		x.coroutine.Stop()
 	}
 	e.idle = nil
+	e.runs.coroutine.Stop()
 }
 
 // runTask is the coroutine's body. The Tx is open at every pause, so the partition is Busy until the call ends.

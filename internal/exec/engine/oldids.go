@@ -40,9 +40,14 @@ func (w *warmPages) add(page idPage) {
 	w.pages[page] = true
 }
 
+// mayReadOldID reports whether the look-up of a call's request ID could need the disk.
+func mayReadOldID(p *values.Partition, c *call.Call) bool {
+	return c.RequestID != nil && (c.ID.Time <= p.Time()-warmIDMilliseconds || p.RequestIDs().Predates(c.ID.Time))
+}
+
 // loadRequestIDs has a call wait for the records that the look-up of its request ID would read from the disk.
 func (e *Engine) loadRequestIDs(p *values.Partition, c *call.Call, ready func()) {
-	if c.RequestID == nil || c.ID.Time > p.Time()-warmIDMilliseconds && !p.RequestIDs().Predates(c.ID.Time) {
+	if !mayReadOldID(p, c) {
 		return
 	}
 	for _, request := range e.requestsOf(c, p.Settings().Level) {

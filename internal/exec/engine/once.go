@@ -35,7 +35,7 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 		return derived
 	}
 	key := c.Commands[0].Key
-	b.requests[0] = idtable.NewRequest(c.ID, key, uint16(clustermap.SlotOf(key)), c.Identity)
+	b.requests[0] = idtable.RequestWithDigest(c.ID, digestOf(c), uint16(clustermap.SlotOf(key)), c.Identity)
 	if !c.IsBlock || level < clustermap.Level2 {
 		return b.requests[:1]
 	}
@@ -44,6 +44,14 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 	}
 	b.requests[1] = b.requests[0].WithinKeySet(c.ID, b.keys)
 	return b.requests[:]
+}
+
+// digestOf names a call's request ID within the scope of its first key.
+func digestOf(c *call.Call) idtable.Digest {
+	if c.IDDigest == (idtable.Digest{}) {
+		c.IDDigest = idtable.DigestOf(c.ID, c.Commands[0].Key)
+	}
+	return c.IDDigest
 }
 
 // lookUp decides what becomes of a call with these requests, and returns its stored reply if it has one.

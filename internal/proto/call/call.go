@@ -108,6 +108,8 @@ type Call struct {
 	ID requestid.ID
 	// Step is nil unless the call is a step of a block across slots. The commands are then its share.
 	Step *twophase.Step
+	// IDDigest is the Machine's hash of that, or zero until it has made one.
+	IDDigest [16]byte
 
 	stepMemory *twophase.Step
 	decoded    bool
@@ -132,8 +134,8 @@ func New(payload []byte) *Call {
 // Reset makes c the call in another payload, and keeps its memory.
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
-	c.DiskNeed, c.Stops, c.Grant = 0, 0, nil
 	c.Step, c.LockedKey = nil, nil
+	c.DiskNeed, c.Stops, c.Grant, c.IDDigest = 0, 0, nil, [16]byte{}
 	c.Level, c.NamesTooMuch, c.OpensTooMuch = 0, false, false
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }

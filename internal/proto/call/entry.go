@@ -18,7 +18,20 @@ type Entry struct {
 // Size is what an entry counts for in windows and memory bounds.
 func (e *Entry) Size() int { return len(e.Payload) + 48 }
 
-// Upcoming is a call that the engine is about to be asked to prepare, read or apply.
+// Committed is an entry that is about to be applied. Its Reply is nil if nobody waits for it.
+type Committed struct {
+	Entry *Entry
+	Call  *Call
+	Reply *Reply
+}
+
+// Previewed is a call that the engine is about to be asked to prepare, read or apply.
+type Previewed struct {
+	Partition clustermap.PartitionID
+	*Call
+}
+
+// Upcoming is a call that waits behind one whose data is being loaded.
 type Upcoming struct {
 	Partition clustermap.PartitionID
 	Payload   []byte

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -25,22 +27,25 @@ func (r *replica) apply() {
 			r.share.yield()
 			return
 		}
-		e := r.nextToApply()
-		if e == nil {
+		entries := r.nextToApply()
+		if len(entries) == 0 {
+			r.requestBacklog()
 			return
 		}
-		if r.applied >= r.previewed {
-			r.addUpcoming()
+		if !r.hasOpened(&entries[0]) {
+			r.openCalls(entries)
 			h.preview()
 		}
-		c := r.callIn(e)
-		c.Committed = true
-		if !h.Machine.Prepare(r.id, c, r.wake) {
+		if !h.Machine.Prepare(r.id, r.opened.front().Call, r.wake) {
 			r.waiting = true
 			r.loadAhead()
 			return
 		}
-		r.startEntry(e, c)
+		if !r.applyRun(entries) {
+			var next runningCall
+			r.takeEntry(&next, &entries[0])
+			r.run(&next)
+		}
 	}
 }
 
@@ -55,14 +60,13 @@ func (r *replica) hasTimeToApply(from clustermap.Seq) bool {
 	return r.share.hasTime() && !stepped && (!catchingUp || r.share.used() <= whole/catchUpDivisor)
 }
 
-// startEntry answers the requests whose fate e settles, and begins to apply it.
-func (r *replica) startEntry(e *call.Entry, c *call.Call) {
+// takeEntry answers the requests whose fate the next entry settles, and makes c that entry's call.
+func (r *replica) takeEntry(c *runningCall, e *call.Entry) {
 	r.inflight.settleEarlier(e)
-	started := runningCall{entry: e, call: c}
+	c.entry, c.call, c.Request = e, r.opened.front().Call, nil
 	if r.inflight.awaits(e) {
-		started.pending = r.inflight.writes.pop()
+		c.pending = r.inflight.writes.pop()
 	}
-	r.run(&started)
 }
 
 func (r *replica) endEntry(c *runningCall) {
@@ -84,7 +88,11 @@ func (r *replica) endEntry(c *runningCall) {
 	r.admission.retryHeld = r.admission.retryHeld || mayBeMarker
 }
 
-func (r *replica) failEntry(c *runningCall) {
+func (r *replica) failEntry(c *runningCall, err error) {
+	if errors.Is(err, call.ErrPanicked) {
+		r.stopAt(c)
+		return
+	}
 	r.giveUpEntry(c)
 	r.quarantine() // only until a restart, which may bring a fix
 	r.panickedAt = c.entry.Position
@@ -100,32 +108,15 @@ func (r *replica) giveUpEntry(c *runningCall) {
 	}
 }
 
-// callIn returns the call of the next entry to apply. It is the same one for as long as the entry waits for data.
-func (r *replica) callIn(e *call.Entry) *call.Call {
-	if r.nextCall == nil || r.nextCallAt != e.Position {
-		r.dropNextCall()
-		r.nextCall, r.nextCallAt = r.host.calls.Open(e.Payload), e.Position
-	}
-	return r.nextCall
-}
-
-func (r *replica) dropNextCall() {
-	r.host.calls.Release(r.nextCall)
-	r.nextCall = nil
-}
-
-// nextToApply returns the entry after the applied one, or nil while it is read from the log.
-func (r *replica) nextToApply() *call.Entry {
+// nextToApply returns the committed entries after the applied one, or none if they must be read from the log.
+func (r *replica) nextToApply() []call.Entry {
 	next := r.applied + 1
 	for r.backlog.len() > 0 && r.backlog.front().Seq < next {
 		r.backlog.pop()
 	}
-	if r.backlog.len() > 0 {
-		return r.backlog.front()
+	entries := r.backlog.items()
+	if len(entries) == 0 {
+		entries = r.tailFrom(next)
 	}
-	if entries := r.tailFrom(next); entries != nil {
-		return &entries[0]
-	}
-	r.requestBacklog()
-	return nil
+	return entries[:min(len(entries), int(min(r.commit, r.synced)-r.applied))]
 }

@@ -13,7 +13,11 @@ import (
 type idleMachine struct{ Machine }
 
 func (idleMachine) Prepare(clustermap.PartitionID, *call.Call, func()) bool { return true }
-func (idleMachine) Preview([]call.Upcoming)                                 {}
+func (idleMachine) Preview([]call.Previewed)                                {}
+func (idleMachine) ApplyRun(clustermap.PartitionID, []call.Committed, *call.Slice) (int, error) {
+	return 0, nil
+}
+
 func (idleMachine) Apply(_ clustermap.PartitionID, _ *call.Entry, _ *call.Call, _ *call.Reply, slice *call.Slice) (call.Progress, error) {
 	slice.Used = entryTime
 	return call.Finished, nil

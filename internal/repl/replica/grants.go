@@ -30,7 +30,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	p, decoded := c.pending, c.call
 	c.Request = nil
 	if p.Request != nil { // decoding a long call again would keep the core
-		p.Call, r.nextCall = decoded, nil
+		p.Call, r.opened.front().Call = decoded, nil
 		decoded.Committed, decoded.Crowded = false, false
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
 	}

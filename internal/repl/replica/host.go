@@ -43,12 +43,12 @@ type Host struct {
 	// paddingDue is when the next of those may be sent padding.
 	paddingDue time.Duration
 
-	dirty    queue[*replica] // have work for the next Flush
-	upcoming []call.Upcoming // gathers what the Machine is shown next
-	starved  queue[*replica] // came when a Flush had no time left
-	yielded  queue[*replica] // have used up their part of this Flush
-	watched  []*replica      // have a timer running
-	swept    int             // the next partition for the sweep
+	dirty    queue[*replica]  // have work for the next Flush
+	upcoming []call.Previewed // gathers what the Machine is shown next
+	starved  queue[*replica]  // came when a Flush had no time left
+	yielded  queue[*replica]  // have used up their part of this Flush
+	watched  []*replica       // have a timer running
+	swept    int              // the next partition for the sweep
 	syncing  queue[syncWait]
 	synced   control.Mark
 	wantSync bool // something waits for the log, so the next Flush asks it to sync
@@ -73,6 +73,7 @@ type Host struct {
 	spareFlows    queue[*flow]
 	tickets       uint64 // numbers requests in order of arrival
 	calls         call.Pool
+	run           [previewCalls]call.Committed // working memory of applyRun
 	incoming      message
 	leastCapacity call.Capacity // working memory of followersCapacity
 	stats         Stats

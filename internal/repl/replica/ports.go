@@ -82,8 +82,8 @@ type Machine interface {
 	// calls are served even while the node does not know the time, with a now of zero.
 	NeedsTime(p clustermap.PartitionID, c *call.Call) bool
 	// Preview shows calls that are about to run, so that their memory can be fetched
-	// together. It changes nothing.
-	Preview(calls []call.Upcoming)
+	// together. It may decode them, and changes nothing else.
+	Preview(calls []call.Previewed)
 	// Apply runs p's next committed entry, whose call is c, for one slice. It may be a read.
 	// reply is nil if nobody waits for it. An error means that this copy of p can no
 	// longer be trusted. It returns call.OverGrant, and sets the call's DiskNeed, for a write that
@@ -93,6 +93,9 @@ type Machine interface {
 	// same arguments. Until it finishes or is cancelled, p is given no other call, is not asked
 	// Admit or NeedsTime, and is not replaced or dropped.
 	Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error)
+	// ApplyRun applies as many of p's next entries as it can finish at once, perhaps none, and leaves the rest untouched.
+	// The first has been prepared. An error is that of the entry after the applied ones, as from Apply.
+	ApplyRun(p clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error)
 	// Read is Apply for a call that changes nothing. It returns call.NeedsLog, with reply untouched,
 	// if a key is overdue at now but not at the partition's time. The call then
 	// goes through the log, so that no later primary can show that key again.

@@ -67,6 +67,7 @@ func prefetchForLogging(replicas []*replica) {
 	prefetchReplicas(replicas)
 	for _, r := range replicas {
 		r.tail.prefetch()
+		r.opened.prefetch()
 		r.inflight.writes.prefetch()
 		for _, f := range r.followers() {
 			prefetch.Value(f)

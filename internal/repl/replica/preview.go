@@ -41,13 +41,15 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*replica, *
 		prefetch.Value(request) // another processor may have made it
 	}
 	h.prefetchForRequests(requests)
-	for i, request := range requests {
+	for _, request := range requests {
 		prefetchParts(request)
+	}
+	for i, request := range requests {
 		if request.Write && i > 0 && request.Partition == requests[i-1].Partition {
 			continue // probably a hot key, and a write's members are fetched once it commits
 		}
 		if r := h.replica(request.Partition); r != nil && starts(r, request) {
-			h.upcoming = append(h.upcoming, call.Upcoming{Partition: request.Partition, Payload: request.Payload})
+			h.upcoming = append(h.upcoming, call.Previewed{Partition: request.Partition, Call: h.callOf(request)})
 		}
 	}
 	h.preview()
@@ -84,10 +86,8 @@ func (h *Host) previewSteps(replicas []*replica) (covered int) {
 }
 
 func (r *replica) addUpcoming() {
-	h, entries := r.host, r.tailFrom(r.applied+1)
-	r.previewed = min(min(r.commit, r.synced), r.applied+previewCalls)
-	for _, e := range entries[:min(len(entries), int(r.previewed-r.applied))] {
-		h.upcoming = append(h.upcoming, call.Upcoming{Partition: r.id, Payload: e.Payload, Committed: true})
+	if entries := r.nextToApply(); len(entries) > 0 && !r.hasOpened(&entries[0]) {
+		r.openCalls(entries)
 	}
 }
 

@@ -23,16 +23,13 @@ type replica struct {
 	awaitsBacklog, readsBacklog bool
 	// waiting says that the Machine has yet to deliver what apply needs.
 	waiting bool
-	// nextCall is that of the entry at nextCallAt. It is set only while that entry waits or runs.
-	nextCall   *call.Call
-	nextCallAt clustermap.Position
+	// opened has the calls of the next entries to apply.
+	opened queue[openCall]
 	// running is the call that the Machine has begun and not finished, if any.
 	running *runningCall
 	stall   stall
 	// applyPutOff says that the last step left committed entries for the next.
 	applyPutOff bool
-	// previewed is the last entry that the Machine has been shown.
-	previewed clustermap.Seq
 	// loadedAhead is the last entry whose data it has been asked to load.
 	loadedAhead clustermap.Seq
 	// damaged says that the applied data cannot be trusted until a snapshot replaces it.

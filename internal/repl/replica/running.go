@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
@@ -41,10 +40,8 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	atOnce := r.running == nil
 	r.running = nil
 	switch {
-	case errors.Is(err, call.ErrPanicked):
-		r.stopAt(c)
 	case err != nil:
-		r.failEntry(c)
+		r.failEntry(c, err)
 	case progress == call.OverGrant:
 		r.admission.restartOverGrant(c)
 	case progress == call.Locked:

@@ -94,12 +94,16 @@ func (s *store) NeedsTime(p clustermap.PartitionID, c *call.Call) bool {
 
 func (s *store) LoadAhead(call.Upcoming) bool { return true }
 
-func (s *store) Preview([]call.Upcoming) {}
+func (s *store) Preview([]call.Previewed) {}
 
 func (s *store) Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error) {
 	if progress := s.proceed(p, c, slice); progress.Unfinished() {
 		return progress, nil
 	}
+	return s.applyAtOnce(p, entry, c, reply)
+}
+
+func (s *store) applyAtOnce(p clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply) (call.Progress, error) {
 	data := s.use(p)
 	op := s.operationIn(c.Payload)
 	panics := op != nil && op.poison != nil && op.poison(s.node)

@@ -1,0 +1,199 @@
+package engine_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// applyInRuns applies entries as a replica does that learns of their commit together. replies may be nil.
+func (n *node) applyInRuns(entries []call.Entry, replies []call.Reply) {
+	for done := 0; done < len(entries); {
+		var run []call.Committed
+		for i := done; i < len(entries); i++ {
+			run = append(run, call.Committed{Entry: &entries[i], Call: call.New(entries[i].Payload)})
+			if replies != nil {
+				run[i-done].Reply = &replies[i]
+			}
+		}
+		run[0].Call = n.prepare(entries[done].Payload)
+		n.onCore(func() {
+			applied, err := n.engine.ApplyRun(testPartition, run, &n.slice)
+			n.check(err)
+			if applied == 0 {
+				n.check(n.applyWhole(testPartition, run[0].Entry, run[0].Call, run[0].Reply))
+			}
+			done += max(applied, 1)
+		})
+	}
+	n.log = append(n.log, entries...)
+}
+
+// replicatedState describes what replicas must agree on, beside their digests.
+func (n *node) replicatedState() (state string) {
+	n.onCore(func() {
+		p := n.engine.Store().Partition(testPartition)
+		state = fmt.Sprint(p.Applied(), p.Version(), p.Time(), p.Settings(), p.State().Metadata)
+	})
+	return state
+}
+
+// A streakMaker makes writes that keep to one key for a while, in every form that a call can take.
+type streakMaker struct {
+	*generator
+	node    *node
+	streak  string
+	retries [][]byte
+}
+
+func (m *streakMaker) write() []string {
+	for {
+		args := m.command()
+		if cmd, err := parse(args); err == nil && cmd.Writes() && string(cmd.Key) == m.streak {
+			return args
+		}
+	}
+}
+
+func (m *streakMaker) next() []byte {
+	switch {
+	case m.streak == "" || m.chance(4):
+		refill := m.refill()
+		m.streak, m.retries = refill[0][1], nil
+		return m.node.block(refill...).AppendPayload(nil)
+	case m.chance(5) && len(m.retries) > 0:
+		return m.retries[m.IntN(len(m.retries))]
+	}
+	commands := [][]string{m.write()}
+	for m.chance(30) {
+		commands = append(commands, m.write())
+	}
+	switch version := fmt.Sprint(len(m.node.log) - m.IntN(2)); m.IntN(20) {
+	case 0, 1:
+		commands[0] = append([]string{"IFVERSION", version}, commands[0]...)
+	case 2:
+		commands = append(commands, []string{"IFUNCHANGED", m.oneOf([]string{m.streak, m.key()}), version})
+	case 3:
+		commands = append(commands, []string{"PEXPIRE", m.streak, "100"})
+	case 4, 5, 6, 7:
+		commands = append(commands, []string{"VERSION", m.streak})
+	}
+	once := m.chance(50)
+	if once {
+		commands[0] = append([]string{"ONCE", fmt.Sprint(m.node.now, "-", len(m.node.log))}, commands[0]...)
+	}
+	payload := m.node.block(commands...).AppendPayload(nil)
+	if lone, _ := parse(commands[0]); len(commands) == 1 {
+		payload = lone.AppendPayload(nil)
+	}
+	if once {
+		m.retries = append(m.retries, payload)
+	}
+	return payload
+}
+
+// nextOrGrant answers a stop with a small grant, but only after some writes have been skipped.
+func (m *streakMaker) nextOrGrant() []byte {
+	var grant clustermap.DiskGrant
+	m.node.onCore(func() { grant = m.node.engine.Store().Partition(testPartition).Settings().DiskGrant })
+	if !grant.Given || grant.StoppedAt != 0 && m.chance(50) {
+		return call.GrantPayload(clustermap.DiskGrant{Growth: 4000, Spare: 4000, StoppedAt: grant.StoppedAt})
+	}
+	return m.next()
+}
+
+func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
+	alone := newNode(t, engine.Options{})
+	cutters := []*node{
+		newNode(t, engine.Options{}),
+		newNode(t, engine.Options{Packing: values.Packing{Elements: 2}}),
+		newNode(t, engine.Options{Store: records.Options{Memory: 256 << 10}, Packing: values.Packing{Elements: 16}}),
+	}
+	for _, n := range append(cutters, alone) {
+		n.changeSettings(func(s *clustermap.Settings) { s.StoredReplyBytes, s.SortedSetBytes, s.CallBytes = 600, 3000, 24<<10 })
+	}
+	m := streakMaker{generator: newGenerator(*seedFlag, 120, func(spec *command.Spec) bool { return spec.Is(command.Write) }), node: alone}
+	var inRuns uint64
+	for round := 1; len(alone.log) < *stepsFlag; round++ {
+		first, charged := len(alone.log), alone.engine.Stats().Charged
+		var want []string
+		for range 100 {
+			alone.now += int64(m.IntN(40) - 10)
+			var reply call.Reply
+			alone.apply(alone.nextEntry(m.nextOrGrant()), &reply)
+			want = append(want, alone.describe(&reply))
+		}
+		for i, n := range cutters {
+			before, replies := n.engine.Stats(), make([]call.Reply, len(want))
+			n.slice.Time = []time.Duration{time.Second, 20 * time.Microsecond}[m.IntN(2)] // which ends runs in the middle of an entry
+			isBackup := m.chance(30)
+			for from, to := 0, 0; from < len(want); from = to {
+				to = min(from+1+m.IntN(40), len(want))
+				if isBackup {
+					n.applyInRuns(alone.log[first+from:first+to], nil)
+				} else {
+					n.applyInRuns(alone.log[first+from:first+to], replies[from:to])
+				}
+			}
+			for k := range replies {
+				if got := n.describe(&replies[k]); !isBackup && got != want[k] {
+					t.Fatalf("seed %d, replica %d: %.300q\n got %.300s\nwant %.300s", *seedFlag, i, alone.log[first+k].Payload, got, want[k])
+				}
+			}
+			inRuns += n.engine.Stats().AppliedInRuns - before.AppliedInRuns
+			if got, want := n.engine.Stats().Charged-before.Charged, alone.engine.Stats().Charged-charged; got != want {
+				t.Fatalf("seed %d, replica %d, round %d: the meter read %d, want %d", *seedFlag, i, round, got, want)
+			}
+			if m.chance(20) {
+				n.reopen()
+			}
+			if n.digest() != alone.digest() || n.replicatedState() != alone.replicatedState() {
+				t.Fatalf("seed %d: replica %d differs after round %d", *seedFlag, i, round)
+			}
+		}
+	}
+	if stats := alone.engine.Stats(); inRuns < uint64(len(alone.log))/2 || stats.Retries == 0 || stats.Refusals == 0 || stats.GrantsExceeded == 0 {
+		t.Errorf("too little was covered: %d entries in runs, and %+v", inRuns, stats)
+	}
+}
+
+// The entries before one that must pause are applied for good: they are written back though no later commit follows.
+func TestRunThatStopsShortKeepsItsEntries(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.slice.Time = time.Hour
+	n.fill("ZADD", "board", 20_000, func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} })
+	n.await(func(done func()) bool { n.engine.Store().Flush(done); return false })
+	var run []call.Committed
+	for _, line := range []string{"ZADD board 1e9 ann", "ZADD board 2e9 bob", "ZREMRANGEBYRANK board 0 5000", "ZADD board 3e9 cy"} {
+		cmd, err := parse(strings.Fields(line))
+		n.check(err)
+		entry := n.nextEntry(cmd.AppendPayload(nil))
+		n.log, run = append(n.log, entry), append(run, call.Committed{Entry: &entry, Call: call.New(entry.Payload), Reply: new(call.Reply)})
+	}
+	n.onCore(func() {
+		applied, err := n.engine.ApplyRun(testPartition, run, &n.slice)
+		if applied != 2 || err != nil || n.engine.Applied(testPartition) != run[1].Entry.Position || len(run[2].Reply.Body) > 0 {
+			t.Errorf("applied %d entries, up to %v, with error %v", applied, n.engine.Applied(testPartition), err)
+		}
+	})
+	n.log = slices.Delete(n.log, len(n.log)-2, len(n.log))
+	n.reopen()
+	n.expect("ZCARD board; ZREVRANGE board 0 1; VERSION board", fmt.Sprintf(`*[:20002 *["bob" "ann"] :%d]`, run[1].Entry.Seq))
+}
+
+// describe returns a reply as text. An entry that was skipped has none.
+func (n *node) describe(reply *call.Reply) string {
+	if len(reply.Body) == 0 && reply.More == nil {
+		return ""
+	}
+	return n.finish(reply).String()
+}
