@@ -60,7 +60,7 @@ func (tx *Tx) Terms() twophase.Terms {
 	return twophase.Terms{OwnTime: state.OwnTime, SetBack: state.SetBack, Version: tx.Version(), Settings: state.Settings}
 }
 
-// UnderLock runs work on a lock's terms, with access to its keys and no others. The Tx must have no key open.
+// UnderLock runs work on a lock's terms, with access to its keys and no others. The Tx must have no other key open.
 func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 	state := tx.records.State
 	ownTime, setBack, versionBase, settings := state.OwnTime, state.SetBack, state.VersionBase, state.Settings

@@ -162,11 +162,18 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) {
 			next = p.State().NextExpiry
 			continue
 		}
-		if k := tx.Key(name); k.stored.expiredAt(tx.records.OwnTime) {
-			k.changed = true // it is absent already, so saving it deletes its records
+		if tx.DropIfExpired(name) {
 			p.store.counters.ExpiredKeys++
 		}
 	}
 	tx.records.NextExpiry = earlier(next, p.sweep.earliestSet)
 	tx.End()
+}
+
+// DropIfExpired deletes the records of a key that has expired, and reports whether it had any.
+func (tx *Tx) DropIfExpired(name []byte) bool {
+	k := tx.Key(name)
+	expired := k.stored.expiredAt(tx.records.OwnTime)
+	k.changed = k.changed || expired // it is absent already, so saving it does that
+	return expired
 }

@@ -40,7 +40,9 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 		}
 		blocks = blocks.WithLock(lock)
 	}
+	x.dropExpiredSince(earlier)
 	vote, err := x.vote(lock)
+	x.dropExpiredSince(earlier) // again, after the vote's rollback
 	x.tx.SetBlocks(blocks)
 	if earlier == nil && err == nil {
 		err = x.noteAttempt()
@@ -48,11 +50,23 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	return vote, err
 }
 
+// dropExpiredSince deletes those of a later round's new keys that have expired. They would come back at the lock's time.
+func (x *execution) dropExpiredSince(earlier *twophase.Lock) {
+	if earlier == nil || earlier.Round == x.call.Step.Round {
+		return
+	}
+	for name := range x.call.Keys() {
+		if !earlier.Covers(name) {
+			x.tx.DropIfExpired(name)
+		}
+	}
+}
+
 // newLock returns the lock of the Prepare being applied, which takes the place of an earlier round's if that is not nil.
 func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 	c, terms := x.call, x.tx.Terms()
 	if terms.Seed = x.scope.Seed; earlier != nil {
-		terms = earlier.Terms
+		terms.OwnTime, terms.SetBack, terms.Seed = earlier.OwnTime, earlier.SetBack, earlier.Seed
 	}
 	// A standing grant is this small a part of the fullest replica's free space, at most.
 	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions

@@ -14,7 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// Terms are all that a share's outcome depends on, beside its keys. They are those of its first Prepare, so
+// Terms are all that a share's outcome depends on, beside its keys. They are those of its Prepare, so
 // that the share does at its Finish exactly what it voted.
 type Terms struct {
 	// OwnTime and SetBack are the partition's. The locked keys stay at that time, so they do not expire (T3).
