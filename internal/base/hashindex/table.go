@@ -125,7 +125,7 @@ func (t *Table) Prefetch(hash uint32) {
 	const usualProbes = 8
 	g := t.segmentOf(hash)
 	slots := g.slots[g.home(hash):]
-	prefetch.Slice(slots[:min(usualProbes, len(slots))])
+	prefetch.SharedSlice(slots[:min(usualProbes, len(slots))])
 }
 
 // Matches returns the entries with a hash. They are valid until the next change, and their

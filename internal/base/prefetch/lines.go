@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func lines(start unsafe.Pointer, bytes uintptr)
+
+// sharedLines is lines that leaves other processors their copies.
+//
+//go:noescape
+func sharedLines(start unsafe.Pointer, bytes uintptr)

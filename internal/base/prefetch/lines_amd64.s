@@ -14,3 +14,17 @@ next:
 	CMPQ AX, BX
 	JCS  next
 	RET
+
+// func sharedLines(start unsafe.Pointer, bytes uintptr)
+TEXT ·sharedLines(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ bytes+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JCS        next
+	RET

@@ -13,3 +13,7 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func sharedLines(start unsafe.Pointer, bytes uintptr)
+TEXT ·sharedLines(SB), NOSPLIT, $0-16
+	JMP ·lines(SB)

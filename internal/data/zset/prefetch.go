@@ -36,13 +36,13 @@ func (x *indexed) prefetchMembers(batch []Increment, destinations []key) []key {
 	var leaves [prefetchBatch]*leaf
 	for _, r := range refs[:len(batch)] {
 		if r != 0 {
-			prefetch.Value(x.tree.leaves.at(x.names.leaf(r)))
+			prefetch.SharedValue(x.tree.leaves.at(x.names.leaf(r)))
 		}
 	}
 	for i, r := range refs[:len(batch)] {
 		if r != 0 {
 			leaves[i] = x.tree.leaf(x.names.leaf(r))
-			prefetch.Value(leaves[i])
+			prefetch.SharedValue(leaves[i])
 		}
 	}
 	for _, l := range leaves[:len(batch)] {
@@ -72,7 +72,7 @@ func (x *indexed) prefetchRecords(batch []Increment, refs *[prefetchBatch]ref) {
 	for i, hash := range hashes[:len(batch)] {
 		if matches := x.table.Matches(hash); len(matches) > 0 {
 			refs[i] = ref(matches[0].Value())
-			prefetch.Value(x.names.pages.at(refs[i].page()))
+			prefetch.SharedValue(x.names.pages.at(refs[i].page()))
 		}
 	}
 	for _, r := range refs[:len(batch)] {
@@ -91,20 +91,20 @@ func (t *tree) prefetchPaths(keys []key) {
 	for range t.root.height - 1 {
 		for i, k := range keys {
 			branches[i] = t.branch(branches[i].children[branches[i].search(k, t.names)])
-			prefetch.Start(branches[i], unsafe.Offsetof(branches[i].firsts))
+			prefetch.SharedStart(branches[i], unsafe.Offsetof(branches[i].firsts))
 		}
 	}
 	for i, k := range keys {
 		from, to := branches[i].tied(k.score)
-		prefetch.Slice(branches[i].firsts[from:to])
+		prefetch.SharedSlice(branches[i].firsts[from:to])
 	}
 	var leaves [prefetchBatch]**leaf
 	for i, k := range keys {
 		leaves[i] = t.leaves.at(branches[i].children[branches[i].search(k, t.names)])
-		prefetch.Value(leaves[i])
+		prefetch.SharedValue(leaves[i])
 	}
 	for _, l := range leaves[:len(keys)] {
-		prefetch.Value(*l)
+		prefetch.SharedValue(*l)
 	}
 }
 
@@ -136,7 +136,7 @@ func (x *indexed) prefetchWalks(batch []Walk) {
 				branches[i].prefetchCounts()
 			} else {
 				places[i].leaf = x.tree.leaf(child)
-				prefetch.Value(places[i].leaf)
+				prefetch.SharedValue(places[i].leaf)
 			}
 		}
 	}
@@ -146,10 +146,10 @@ func (x *indexed) prefetchWalks(batch []Walk) {
 }
 
 // prefetchCounts fetches what a climb through the branch needs.
-func (b *branch) prefetchCounts() { prefetch.Start(b, unsafe.Offsetof(b.scores)) }
+func (b *branch) prefetchCounts() { prefetch.SharedStart(b, unsafe.Offsetof(b.scores)) }
 
 func (a *nameArena) prefetch(r ref) {
-	prefetch.Slice(a.record(r)[:min(a.pages.at(r.page()).stride, longName)])
+	prefetch.SharedSlice(a.record(r)[:min(a.pages.at(r.page()).stride, longName)])
 }
 
 // prefetchedNames is enough for a page of a leaderboard.

@@ -55,7 +55,7 @@ func (t *tree) newBranch(height int) *branch {
 // locate finds a member that is in the tree.
 func (t *tree) locate(r ref) place {
 	l := t.leaf(t.names.leaf(r))
-	prefetch.Value(l)
+	prefetch.SharedValue(l)
 	return place{l, l.indexOf(r)}
 }
 
@@ -65,7 +65,7 @@ func (t *tree) seek(k key) place {
 		child := b.children[b.search(k, t.names)]
 		if b.height == 1 {
 			l := t.leaf(child)
-			prefetch.Value(l)
+			prefetch.SharedValue(l)
 			return place{l, l.search(k, t.names)}
 		}
 		b = t.branch(child)
@@ -80,7 +80,7 @@ func (t *tree) seekRank(rank int) place {
 		var child nodeID
 		if child, rank = b.childWithRank(rank); b.height == 1 {
 			l := t.leaf(child)
-			prefetch.Value(l)
+			prefetch.SharedValue(l)
 			return place{l, rank}
 		}
 		b = t.branch(child)
