@@ -65,11 +65,11 @@ func (b budget) heapLimit(offHeap, largestRecord int64) int64 {
 // is cache that holds no pointers and adds nothing to a collection's work.
 func garbageRoom(limit int64) int64 { return min(limit*30/100, 64<<20+limit*15/100) }
 
-// gcPercent lets garbage grow as large as the live heap, as Go does by default, but leaves out the sorted sets.
-// They make none, and cost a collection little. Those being built are counted in sets before they are live.
+// gcPercent lets garbage grow as large as the live heap, as Go does by default, but counts little for the sorted sets.
+// They make none, and are quick to mark. Those being built are counted in sets before they are live.
 func gcPercent(live, sets int64) int {
-	const usual, leastGarbage = 100, 128 << 20
-	garbage := max(live-sets, leastGarbage) + max(sets-live, 0)
+	const usual, leastGarbage, setsShare = 100, 128 << 20, 10
+	garbage := max(live-sets, sets/setsShare, leastGarbage) + max(sets-live, 0)
 	return int(min(usual*garbage/max(live, 1)+1, usual))
 }
 

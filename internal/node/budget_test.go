@@ -14,11 +14,12 @@ func TestHeapLeavesRoomForTheCopiesOfALargeRecord(t *testing.T) {
 	}
 }
 
-func TestABoardEarnsTheHeapNoRoomForGarbage(t *testing.T) {
+func TestABoardEarnsTheHeapLittleRoomForGarbage(t *testing.T) {
 	for _, c := range []struct{ live, sets, least, most int64 }{ // in MiB
 		{live: 900, sets: 0, least: 900, most: 900},
-		{live: 2400, sets: 2200, least: 200, most: 230},
-		{live: 2210, sets: 2200, least: 128, most: 160},
+		{live: 2600, sets: 2200, least: 400, most: 430},
+		{live: 2210, sets: 2200, least: 220, most: 250},
+		{live: 310, sets: 300, least: 128, most: 135},
 		{live: 1000, sets: 2200, least: 1000, most: 1000}, // it is being built
 	} {
 		if garbage := c.live * int64(gcPercent(c.live<<20, c.sets<<20)) / 100; garbage < c.least || garbage > c.most {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -193,6 +194,7 @@ func (m *bucketMerge) Close() error {
 }
 
 func joinBuckets(joined, older, newer []byte) ([]byte, error) {
+	joined = slices.Grow(joined, len(older)+len(newer))
 	for len(older) > 0 && len(newer) > 0 {
 		if before := lengthBefore(older, newer); before > 0 {
 			joined, older = append(joined, older[:before]...), older[before:]

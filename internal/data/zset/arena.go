@@ -3,6 +3,7 @@ package zset
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 )
 
 // A record holds one member:
@@ -64,19 +65,42 @@ func (a *nameArena) add(name []byte) ref {
 	p := a.pages.at(id)
 	index, start := p.len(), len(p.records)
 	a.recordBytes -= cap(p.records)
-	p.records = slices.Grow(p.records, p.growth())[:start+int(p.stride)]
+	p.records = slices.Grow(p.records, int(p.stride))[:start+int(p.stride)]
 	a.recordBytes += cap(p.records)
 	copy(p.records[start+recordHeaderBytes:], name)
 	return makeRef(id, index)
 }
 
-// growth is the room to reserve for one more record. The first page of a size grows gradually,
-// because a modest set may have names of many sizes. Later ones are made whole.
-func (p *page) growth() int {
-	if p.records == nil && p.previous != 0 {
-		return pageRecords * int(p.stride)
+// rest returns the memory for the page after a full one, if its slab has that.
+func (p *page) rest() []byte {
+	if size := pageRecords * int(p.stride); cap(p.records) >= 2*size {
+		return p.records[size:size]
 	}
-	return int(p.stride)
+	return nil
+}
+
+// roomAfter returns the memory of a new page. The first of a size gets none, and grows gradually,
+// because a modest set may have names of many sizes. So may a large one, and each size has a slab in use.
+func (a *nameArena) roomAfter(previous pageID) []byte {
+	if previous == 0 {
+		return nil
+	}
+	p := a.pages.at(previous)
+	room := p.rest()
+	if room == nil {
+		size := pageRecords * int(p.stride)
+		room = slices.Grow(room, max(min(a.recordBytes/longName, mostSlabBytes)/size, 1)*size)
+		a.recordBytes += cap(room)
+	}
+	return room
+}
+
+// ownBytes returns the size of a page's slab if the page is its first, and otherwise 0.
+func (a *nameArena) ownBytes(p *page) int {
+	if p.previous != 0 && unsafe.SliceData(a.pages.at(p.previous).rest()) == unsafe.SliceData(p.records) {
+		return 0
+	}
+	return cap(p.records)
 }
 
 // pageFor returns a page with room for the name.
@@ -87,7 +111,7 @@ func (a *nameArena) pageFor(name []byte) pageID {
 	}
 	newest := &a.newest[len(name)]
 	if *newest == 0 || a.pages.at(*newest).len() == pageRecords {
-		*newest = a.addPage(page{stride: size, previous: *newest})
+		*newest = a.addPage(page{records: a.roomAfter(*newest), stride: size, previous: *newest})
 	}
 	return *newest
 }
@@ -121,7 +145,7 @@ func (a *nameArena) remove(r ref) (moved ref) {
 }
 
 func (a *nameArena) removePage(id pageID) {
-	a.recordBytes -= cap(a.pages.at(id).records)
+	a.recordBytes -= a.ownBytes(a.pages.at(id))
 	a.pages.remove(id)
 }
 

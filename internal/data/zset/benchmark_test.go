@@ -126,6 +126,11 @@ func BenchmarkBoard(b *testing.B) {
 			b.ReportMetric(float64(set.Bytes())/float64(set.Len()), "B/member")
 		})
 	}
+	b.Run("collection", func(b *testing.B) {
+		for b.Loop() {
+			runtime.GC()
+		}
+	})
 	run("score", func() { set.Score(name) })
 	run("rank", func() { set.Rank(name) })
 	run("increment", func() { set.Increment(name, float64(1+random.IntN(100))) })

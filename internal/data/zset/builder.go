@@ -3,7 +3,6 @@ package zset
 import (
 	"errors"
 	"math"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -44,7 +43,7 @@ func (l *Limits) Build(count, workers int, source Source) (*SortedSet, error) {
 	x := &indexed{}
 	x.tree = tree{names: &x.names, limits: l}
 	b := builder{set: x, bounds: sampleBounds(count/l.SortedMembers+1, source)}
-	b.parts = make([]builtPart, 1<<(bits.Len(uint(max(min(workers, count/l.SortedMembers), 1)))-1))
+	b.parts = make([]builtPart, powerOfTwoUpTo(min(workers, count/l.SortedMembers)))
 
 	var making sync.WaitGroup
 	making.Go(func() { x.table = hashindex.New(l.SegmentMembers, count*builtFill/100) })
@@ -76,6 +75,7 @@ type builder struct {
 // A builtPart is what one worker has read.
 type builtPart struct {
 	names nameArena
+	slabs leafSlabs
 	// offset turns a ref in those names into one in the set's.
 	offset ref
 	piles  []pile // by range
@@ -89,10 +89,9 @@ type pile struct {
 	room   int // in the last
 }
 
-func (p *pile) add(r ref, score float64, perLeaf int) {
+func (p *pile) add(r ref, score float64, slabs *leafSlabs, perLeaf int) {
 	if p.room == 0 {
-		// A fresh page that is read before it is written, if only by a check for nil, faults twice.
-		p.last, p.room = &leaf{count: uint8(perLeaf)}, perLeaf
+		p.last, p.room = slabs.push(), perLeaf
 		p.leaves = append(p.leaves, p.last)
 	}
 	p.last.refs[perLeaf-p.room], p.last.scores[perLeaf-p.room] = r, score
@@ -132,7 +131,7 @@ func (b *builder) read(part int, source Source) {
 			b.invalid.Store(true)
 			return false
 		}
-		p.piles[b.bounds.rangeOf(key{score, member})].add(p.names.add(member), score, perLeaf)
+		p.piles[b.bounds.rangeOf(key{score, member})].add(p.names.add(member), score, &p.slabs, perLeaf)
 		return true
 	})
 }
@@ -141,6 +140,7 @@ func (b *builder) joinParts() {
 	for i := range b.parts {
 		p := &b.parts[i]
 		p.offset = b.set.names.adopt(&p.names)
+		b.set.tree.slabs.adopt(&p.slabs)
 		for _, pile := range p.piles {
 			b.set.tree.length += pile.count
 		}
@@ -173,7 +173,7 @@ func (b *builder) fillTable() {
 func (b *builder) fillLeaves() []link {
 	t, perLeaf := &b.set.tree, b.perLeaf()
 	starts := b.registerLeaves()
-	links := make([]link, t.leaves.len())
+	links := make([]link, starts[len(starts)-1])
 	var taken atomic.Int64
 	b.eachPart(func(int) {
 		var items []sortItem
@@ -186,13 +186,17 @@ func (b *builder) fillLeaves() []link {
 			t.fillRange(links[starts[number]:starts[number+1]], nodeID(starts[number]+1), items)
 		}
 	})
+	for id := t.leaves.last; int(id) > len(links); id-- {
+		t.freeLeaf(id)
+	}
 	return links
 }
 
-// registerLeaves numbers as many of each range's leaves as it needs. It returns how many come before each range, and then the total.
+// registerLeaves numbers as many of each range's leaves as it needs, and then those that are left over.
+// It returns how many come before each range, and after the last.
 func (b *builder) registerLeaves() (starts []int) {
 	leaves := &b.set.tree.leaves
-	var all []*leaf
+	var all, leftOver []*leaf
 	for number := range b.bounds.ranges() {
 		count := 0
 		starts, all = append(starts, leaves.len()), all[:0]
@@ -200,11 +204,17 @@ func (b *builder) registerLeaves() (starts []int) {
 			pile := &b.parts[i].piles[number]
 			all, count = append(all, pile.leaves...), count+pile.count
 		}
-		for _, l := range all[:nodesFor(count, b.perLeaf())] {
+		needed := nodesFor(count, b.perLeaf())
+		for _, l := range all[:needed] {
 			leaves.add(l)
 		}
+		leftOver = append(leftOver, all[needed:]...)
 	}
-	return append(starts, leaves.len())
+	starts = append(starts, leaves.len())
+	for _, l := range leftOver {
+		l.id = leaves.add(l)
+	}
+	return starts
 }
 
 // fillRange shares items that are in order of score among the leaves from a number on, and makes their links.

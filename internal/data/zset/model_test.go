@@ -172,10 +172,15 @@ func checkWhole(t *testing.T, set *SortedSet, m model) {
 	nodes := checkBranch(t, &x.tree, x.tree.root)
 	equal(t, "nodes in use", x.tree.leaves.len()+x.tree.branches.len(), nodes)
 	equal(t, "root count", int(x.tree.root.summary().count), len(m))
+	leaves := 0
+	for _, slab := range x.tree.slabs.used {
+		leaves += len(slab)
+	}
+	equal(t, "leaves in slabs", leaves, x.tree.leaves.len())
 	records, recordBytes := 0, 0
 	for id := pageID(1); id <= x.names.pages.last; id++ {
 		if p := x.names.pages.at(id); p.stride > 0 {
-			records, recordBytes = records+p.len(), recordBytes+cap(p.records)
+			records, recordBytes = records+p.len(), recordBytes+x.names.ownBytes(p)
 		}
 	}
 	equal(t, "records", records, len(m))

@@ -58,7 +58,7 @@ func (t *tree) spread(parent *branch, from, count, newCount int) {
 	if newCount > count {
 		t.adopt(parent, from+count, link{child: t.newLeaf().id})
 	} else if newCount < count {
-		t.leaves.remove(parent.children[from+newCount])
+		t.freeLeaf(parent.children[from+newCount])
 		parent.removeLink(from + newCount)
 	}
 	for i := range newCount {
@@ -75,9 +75,11 @@ func share[T any](all []T, i, n int) []T { return all[len(all)*i/n : len(all)*(i
 func (t *tree) adopt(parent *branch, at int, l link) {
 	parent.insertLink(at, l)
 	if parent.height == 1 {
-		t.leaf(l.child).parent = parent.id
+		child := t.leaf(l.child)
+		child.parent, child.slot = parent.id, slotGuess(at)
 	} else {
-		t.branch(l.child).parent = parent.id
+		child := t.branch(l.child)
+		child.parent, child.slot = parent.id, slotGuess(at)
 	}
 }
 

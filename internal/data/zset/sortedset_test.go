@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 )
@@ -207,4 +208,29 @@ func TestMemoryFollowsTheMembers(t *testing.T) {
 		set.Remove(playerName(nil, n))
 	}
 	check("after removing three quarters")
+}
+
+func TestALargeSetIsFewObjectsAndCountsTheirBytes(t *testing.T) {
+	const members, membersPerObject = 600_000, 150
+	measure := func() (stats runtime.MemStats) {
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats
+	}
+	before, set := measure(), NewSortedSet()
+	check := func() {
+		now := measure()
+		objects, size := int(now.HeapObjects-before.HeapObjects), int(now.HeapAlloc-before.HeapAlloc)
+		if objects > members/membersPerObject || size < set.Bytes()*95/100 || size > set.Bytes()*105/100 {
+			t.Errorf("%d members take %d objects and %d bytes, and count %d", set.Len(), objects, size, set.Bytes())
+		}
+	}
+	for n := range members {
+		set.Set(playerName(nil, n), float64(n))
+	}
+	check()
+	for n := range members * 3 / 4 {
+		set.Remove(playerName(nil, n))
+	}
+	check()
 }

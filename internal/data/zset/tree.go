@@ -13,6 +13,7 @@ type tree struct {
 	names    *nameArena
 	limits   *Limits
 	leaves   registry[nodeID, *leaf]
+	slabs    leafSlabs
 	branches registry[nodeID, *branch]
 	root     *branch
 	length   int
@@ -33,7 +34,7 @@ func (t *tree) init(names *nameArena, limits *Limits) {
 }
 
 func (t *tree) bytes() int {
-	return t.leaves.bytes() + t.leaves.len()*int(unsafe.Sizeof(leaf{})) +
+	return t.leaves.bytes() + t.slabs.bytes() +
 		t.branches.bytes() + t.branches.len()*int(unsafe.Sizeof(branch{}))
 }
 
@@ -41,9 +42,18 @@ func (t *tree) leaf(id nodeID) *leaf     { return *t.leaves.at(id) }
 func (t *tree) branch(id nodeID) *branch { return *t.branches.at(id) }
 
 func (t *tree) newLeaf() *leaf {
-	l := &leaf{}
+	l := t.slabs.push()
 	l.id = t.leaves.add(l)
 	return l
+}
+
+// freeLeaf moves another leaf into the memory of one, so only the numbers of leaves stay valid.
+func (t *tree) freeLeaf(id nodeID) {
+	l := t.leaf(id)
+	*l = *t.slabs.top()
+	*t.leaves.at(l.id) = l
+	t.leaves.remove(id)
+	t.slabs.pop()
 }
 
 func (t *tree) newBranch(height int) *branch {
