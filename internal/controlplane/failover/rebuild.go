@@ -16,6 +16,13 @@ import (
 // rebuildGap is added to versions, incarnations and epochs, to pass any that were used and not saved.
 const rebuildGap = 1_000_000
 
+// incarnationGap differs from one rebuild to the next. An earlier one may have started from the same
+// offers, and be known only to a process that it admitted, whose incarnation no other may get (R2).
+func incarnationGap(era clustermap.EraID, version clustermap.Version) clustermap.Incarnation {
+	const choices = 1 << 40
+	return rebuildGap + clustermap.Incarnation((uint64(era)+uint64(version))%choices)
+}
+
 // rebuild returns a state for base's cluster. offers has one for each name at most.
 func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Version, founding Founding) *State {
 	m := *base
@@ -32,7 +39,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 
 	s := NewState()
 	s.Map = &m
-	s.rebuildNodes(base, offers)
+	s.rebuildNodes(base, offers, incarnationGap(founding.Era, m.Version))
 	callRoll(s.Map, s.LastIncarnation)
 	holders, epochs := make([][]clustermap.NodeID, len(base.Partitions)), make([]clustermap.Epoch, len(base.Partitions))
 	onOwnFolder := make(map[clustermap.NodeID]bool)
@@ -63,7 +70,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 }
 
 // rebuildNodes leaves LastIncarnation as the one that the sets are to name.
-func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer) {
+func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap clustermap.Incarnation) {
 	m := s.Map
 	for _, old := range base.Nodes {
 		node := *old
@@ -78,7 +85,7 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer) {
 			})
 		}
 	}
-	s.LastIncarnation += rebuildGap
+	s.LastIncarnation += gap
 	holds := []clustermap.Incarnation{s.LastIncarnation}
 	for _, node := range m.Nodes {
 		node.Changed = m.Version

@@ -34,6 +34,17 @@ func TestRebuildEndsAProcessThatSharesItsIncarnationWithAnother(t *testing.T) {
 	}
 }
 
+func TestTwoRebuildsFromOneMapIssueDifferentIncarnations(t *testing.T) {
+	base := &clustermap.Map{Cluster: 7, Version: 60, Nodes: []*clustermap.Node{{ID: 1, Name: "n1", Incarnation: 4}}}
+	admit := func(era clustermap.EraID, after clustermap.Version) clustermap.Member {
+		r := control.Registration{Level: clustermap.NewestLevel, Name: "n1", Boot: 1, Disk: 1}
+		return rebuild(base, nil, after, Founding{Era: era}).Apply(&Command{Registrations: []control.Registration{r}}).Admissions[0].Member
+	}
+	if first := admit(3, 0); first == admit(4, 0) || first == admit(3, 61+rebuildGap) {
+		t.Errorf("%v is issued twice", first)
+	}
+}
+
 func TestRemovedNodeStaysOutAfterARebuild(t *testing.T) {
 	base := &clustermap.Map{Cluster: 7, Version: 60, Nodes: []*clustermap.Node{{ID: 1, Name: "n1", Incarnation: 4, Removed: true}}}
 	state := rebuild(base, nil, 0, Founding{Era: 3})
