@@ -13,18 +13,19 @@ type devCommand struct {
 	Dir        localPath `default:"./tallow-data" help:"Folder for every member's data and logs."`
 	Nodes      int       `placeholder:"3" help:"Number of storage nodes. An existing folder keeps its own."`
 	Partitions int       `placeholder:"4096" help:"Number of partitions. An existing folder keeps its own."`
+	Copies     int       `placeholder:"3" help:"Replicas of each partition, 3 or 5, with as many controllers and, by default, nodes. An existing folder keeps its own."`
 	Port       int       `default:"6379" help:"The gateway's port. The other members take the ports above it."`
 	Memory     byteSize  `placeholder:"SIZE" help:"Memory budget of each node (default: 2GiB, or its share of a small machine or container)."`
 	passwordFlag
 }
 
 func (*devCommand) Help() string {
-	return `Starts 3 controllers, the nodes and a gateway, each its own process on loopback. Ctrl-C stops them all, and the same --dir brings the data back. The members inherit every TALLOW_ variable.
+	return `Starts the controllers, the nodes and a gateway, each its own process on loopback. Ctrl-C stops them all, and the same --dir brings the data back. The members inherit every TALLOW_ variable.
 
 Examples:
 
   tallow dev
-  tallow dev --dir /tmp/five --nodes 5 --port 7000`
+  tallow dev --dir /tmp/five --copies 5 --port 7000`
 }
 
 func (c *devCommand) Run(ctx context.Context, log *logFlags) error {
@@ -40,7 +41,7 @@ func (c *devCommand) Run(ctx context.Context, log *logFlags) error {
 		env = append(env, "TALLOW_MEMORY="+strconv.FormatInt(int64(c.Memory), 10))
 	}
 	return dev.Run(ctx, dev.Config{
-		Binary: binary, Dir: string(c.Dir), Port: c.Port, Nodes: c.Nodes, Partitions: c.Partitions, Env: env, Output: os.Stdout,
+		Binary: binary, Dir: string(c.Dir), Port: c.Port, Nodes: c.Nodes, Partitions: c.Partitions, Copies: c.Copies, Env: env, Output: os.Stdout,
 		Memory: usableMemory(memory.Limit()),
 	})
 }

@@ -12,6 +12,7 @@ type initCommand struct {
 	Admin       adminFlags    `embed:""`
 	Nodes       int           `required:"" placeholder:"N" help:"How many nodes to wait for."`
 	Partitions  int           `default:"4096" help:"How many partitions to create. This cannot be changed later."`
+	Copies      int           `default:"3" help:"Replicas of each partition: 3, to bear the loss of any one machine, or 5, for any two."`
 	IDRetention time.Duration `default:"10m" name:"id-retention" help:"How long request IDs are remembered, at least."`
 	// A workstation is often switched off for days, so `tallow dev` gives this.
 	AcceptOutage bool `hidden:"" typed:"" help:"Take the clocks' word for a stop of any length."`
@@ -25,7 +26,7 @@ func (initCommand) Help() string {
 
 func (c initCommand) Run(ctx context.Context) error {
 	return c.Admin.withClient(func(client *admin.Client) error {
-		options := admin.InitOptions{Nodes: c.Nodes, Partitions: c.Partitions, IDRetention: c.IDRetention, AcceptOutage: c.AcceptOutage}
+		options := admin.InitOptions{Nodes: c.Nodes, Partitions: c.Partitions, Copies: c.Copies, IDRetention: c.IDRetention, AcceptOutage: c.AcceptOutage}
 		cluster, err := client.Init(ctx, options, showProgress)
 		if err == nil {
 			fmt.Printf("all %d partitions serve\n", len(cluster.Partitions))

@@ -25,6 +25,7 @@ type commandLine struct {
 	Move       moveCommand       `cmd:"" help:"Make a node the primary of a partition."`
 	Drain      drainCommand      `cmd:"" help:"Move every replica off a node."`
 	Remove     removeCommand     `cmd:"" help:"Drain a node, or replace a dead one's replicas, and forget it."`
+	Copies     copiesCommand     `cmd:"" help:"Change how many replicas each partition has."`
 	Rebalance  rebalanceCommand  `cmd:"" help:"Even out the nodes' bytes and load."`
 	Recover    recoverCommand    `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`
 	Clock      clockCommand      `cmd:"" help:"Settle what time it is."`

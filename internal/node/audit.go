@@ -186,7 +186,7 @@ func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, 
 	if len(support) == 1 {
 		a.agreed++
 		// No copy is left that could show the origin wrong, so from here on each errs by itself.
-		if machines >= clustermap.LeastCopies && n.originOf(p) == b.origins[n.self.Node] {
+		if machines >= m.Copies() && n.originOf(p) == b.origins[n.self.Node] {
 			n.store.Partition(p).Confirm()
 		}
 		return

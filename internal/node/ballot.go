@@ -65,10 +65,10 @@ func (b ballot) count(m *clustermap.Map) (voters int, support map[uint64]int) {
 	return len(voted), support
 }
 
-// complete reports whether a ballot has all the votes that it can expect: those of three machines, or of every replica that is up.
+// complete reports whether a ballot has all the votes that it can expect: those of a machine for each copy, or of every replica that is up.
 func (b ballot) complete(m *clustermap.Map, p *clustermap.Partition) bool {
 	machines, _ := b.count(m)
-	return machines >= clustermap.LeastCopies || machines > 1 && !slices.ContainsFunc(p.Replicas, func(r clustermap.Replica) bool {
+	return machines >= m.Copies() || machines > 1 && !slices.ContainsFunc(p.Replicas, func(r clustermap.Replica) bool {
 		_, voted := b.digests[r.Node]
 		return !voted && !m.Node(r.Node).Down
 	})

@@ -78,6 +78,7 @@ func (n *Node) replicationFigures() []figure {
 	return []figure{
 		{"incarnation", int64(n.self.Incarnation), "The number that the controllers gave this process."},
 		{"controller_silence_seconds", int64(time.Since(*n.updatedAt.Load()).Seconds()), "Time since the controllers' leader was last heard."},
+		{"cluster_can_lose_machines", int64(min(n.Map().LossesBorne(n.Map().Live), n.controllersCanLose)), "Machines that may be lost at once now, with every write kept and every partition serving."},
 		{"cluster_controllers_absent", int64(n.absentControllers), "Controllers that do not vote, as their leader last said."},
 		{"problems", int64(len(n.findings().Problems)), "Problems that this node reports to tallow status."},
 		{"clock_skew_seconds", n.clockSkew(), "This machine's clock, less the cluster's time; 0 while that is unknown."},
@@ -143,10 +144,9 @@ func oneIf(condition bool) int64 {
 	return 0
 }
 
-// serves reports whether p has a primary, and a backup to commit with.
+// serves reports whether p has a primary, and a quorum to commit with.
 func serves(m *clustermap.Map, p *clustermap.Partition) bool {
-	live := func(member clustermap.Member) bool { return m.Current(member) && !m.Node(member.Node).Down }
-	return p.Phase == clustermap.Active && live(p.Leader) && slices.ContainsFunc(p.Backups(), live) && !m.Restore.UnderWay()
+	return p.Phase == clustermap.Active && m.Live(p.Leader) && p.HasQuorum(m.Live) && !m.Restore.UnderWay()
 }
 
 // clusterFigures describe the whole cluster, so every node gives about the same.
@@ -164,16 +164,17 @@ func clusterFigures(m *clustermap.Map) []figure {
 		if !fullyInSync(m, p) {
 			degraded++
 		}
-		if len(p.Replicas) > clustermap.LeastCopies || p.Successor != 0 {
+		if p.Moving() {
 			moving++
 		}
 	}
 	return []figure{
 		{"map_version", int64(m.Version), "Version of this node's map."},
 		{"cluster_id_retention_milliseconds", m.IDRetention.Milliseconds(), "How long request IDs are remembered at least."},
+		{"cluster_copies", int64(m.Copies()), "Replicas that each partition should have."},
 		{"cluster_nodes_down", down, "Nodes that the controllers do not hear."},
 		{"cluster_partitions_unavailable", unavailable, "Partitions that lack a live primary or backup, or are being restored."},
-		{"cluster_partitions_degraded", degraded, "Partitions with fewer than three live replicas in sync."},
+		{"cluster_partitions_degraded", degraded, "Partitions with fewer live replicas in sync than the cluster keeps."},
 		{"cluster_partitions_moving", moving, "Partitions being copied or handed over."},
 	}
 }

@@ -89,7 +89,7 @@ func readiness(m *clustermap.Map, self clustermap.Member) error {
 	for _, p := range m.Partitions {
 		switch _, assigned := p.Replica(self.Node); {
 		case !assigned:
-		// Where three others are in sync, or another node of this machine is, this copy is an extra one.
+		// Where enough others are in sync, or another node of this machine is, this copy is an extra one.
 		case !slices.Contains(p.InSync, self) && !fullyInSync(m, p) && !m.MachineTaken(p.InSync, self.Node):
 			behind++
 		case !serves(m, p):
@@ -106,7 +106,7 @@ func readiness(m *clustermap.Map, self clustermap.Member) error {
 }
 
 func fullyInSync(m *clustermap.Map, p *clustermap.Partition) bool {
-	return len(p.InSync) >= clustermap.LeastCopies && !slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool {
-		return !m.Current(member) || m.Node(member.Node).Down
+	return len(p.InSync) >= m.Copies() && !slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool {
+		return !m.Live(member)
 	})
 }

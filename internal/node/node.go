@@ -71,13 +71,14 @@ type Node struct {
 
 	core
 	// The rest belongs to the core.
-	links             map[clustermap.NodeID]*link
-	dialers           map[clustermap.Member]context.CancelFunc
-	tickedAt          time.Time
-	slew              slewMeter
-	absentControllers int // as they then said
-	hotKeys           hotKeys
-	sweeps            sweeps
+	links    map[clustermap.NodeID]*link
+	dialers  map[clustermap.Member]context.CancelFunc
+	tickedAt time.Time
+	slew     slewMeter
+	// As they then said:
+	absentControllers, controllersCanLose int
+	hotKeys                               hotKeys
+	sweeps                                sweeps
 }
 
 // Run serves until ctx ends. After an error the node's goroutines may still be
@@ -246,7 +247,7 @@ func (n *Node) update(update control.Update) {
 	}
 	n.OnCore(func() {
 		n.updatedAt.Store(new(time.Now()))
-		n.absentControllers = update.AbsentControllers
+		n.absentControllers, n.controllersCanLose = update.AbsentControllers, update.ControllersCanLose
 		if update.Map != nil {
 			n.adoptMap(next)
 		}

@@ -208,10 +208,7 @@ func (c *Core) FromAdmin(now time.Time, id LinkID, request *AdminRequest) {
 }
 
 func (c *Core) answerAdmin(id LinkID, request *AdminRequest, refusal error) {
-	reply := &AdminReply{}
-	for seat := range Seat(len(c.seats)) {
-		reply.Seats = append(reply.Seats, c.statusOf(seat))
-	}
+	reply := &AdminReply{Seats: c.seatStatuses()}
 	if c.leader != nil {
 		reply.View = c.leader.view(request)
 	}

@@ -171,7 +171,7 @@ func (p *publisher) send(links []*nodeLink, notice *Notice) {
 	if rebuilder := p.core.leader.rebuilder; rebuilder.Lost(p.core.now) {
 		notice.Lost = &Lost{Best: rebuilder.Best()}
 	}
-	notice.AbsentControllers = p.core.absentControllers()
+	notice.AbsentControllers, notice.ControllersCanLose = p.core.absentControllers(), LossesBorne(p.core.seatStatuses())
 	p.core.toNodes(links, notice)
 }
 

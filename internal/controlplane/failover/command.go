@@ -99,6 +99,8 @@ type Order struct {
 	Cancellations []clustermap.PartitionID `cbor:",omitempty"`
 	Memberships   []Membership             `cbor:",omitempty"`
 	Rebalance     *Rebalance               `cbor:",omitempty"`
+	// Copies, if set, is how many replicas each partition is to have.
+	Copies int `cbor:",omitempty"`
 	// Deposals start failovers that no backup is left to ask for.
 	Deposals   []Deposal  `cbor:",omitempty"`
 	Recoveries []Recovery `cbor:",omitempty"`

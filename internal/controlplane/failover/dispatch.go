@@ -30,7 +30,7 @@ func (d *Director) laneOf(id clustermap.PartitionID, cause placement.Cause) lane
 	switch {
 	case cause != placement.Repair:
 		return ordinaryLane
-	case d.copies(id) < 2 || d.isStalled(id):
+	case d.copies(id) <= d.state.Map.Partitions[id].Quorum() || d.isStalled(id):
 		return outageLane
 	}
 	return repairLane
@@ -146,7 +146,7 @@ func (d *Director) mayStart(move placement.Move) bool {
 		return d.laneOf(move.Partition, move.Cause) == outageLane || askedFor || !d.inMassFailure()
 	case placement.Balance:
 		onlyHandover := len(move.To.Newcomers(move.From)) == 0
-		return (copies >= clustermap.LeastCopies || onlyHandover && copies >= 2) && d.state.Goals[move.Partition].Before == nil
+		return (copies >= d.state.Map.Copies() || onlyHandover && copies > d.state.Map.Quorum()) && d.state.Goals[move.Partition].Before == nil
 	}
 	return true
 }

@@ -2,14 +2,25 @@ package failover
 
 import "lanternfall.example/tallow/internal/proto/clustermap"
 
-// nextLevel returns the feature level to raise the cluster to, or zero. A node that is down
-// counts, since it must be able to return with the build that it has.
+// nextLevel returns the feature level to raise the cluster to, or zero.
 func (d *Director) nextLevel() clustermap.Level {
-	m := d.state.Map
-	supported := d.ControllersLevel
-	if len(m.Partitions) == 0 {
-		supported = 0 // the nodes have yet to come
+	if len(d.state.Map.Partitions) == 0 {
+		return d.levelUpTo(0) // the nodes have yet to come
 	}
+	return d.levelUpTo(d.ControllersLevel)
+}
+
+// LevelFor returns the feature level to raise the cluster to with an order, or zero. Extra copies need it from the start.
+func (d *Director) LevelFor(order *Order) clustermap.Level {
+	if order.Init == nil || order.Copies <= clustermap.LeastCopies {
+		return 0
+	}
+	return d.levelUpTo(d.ControllersLevel)
+}
+
+// levelUpTo counts a node that is down too, since it must be able to return with the build that it has.
+func (d *Director) levelUpTo(supported clustermap.Level) clustermap.Level {
+	m := d.state.Map
 	for _, node := range m.Nodes {
 		if supported <= m.Level {
 			break

@@ -51,12 +51,13 @@ func CheckMembership(m *clustermap.Map, changes []Membership, unreachable []clus
 			machines[node.Machine] = true
 		}
 	}
-	// Even an empty node must stay if a drain that is under way has nowhere else to go.
-	needed := slices.ContainsFunc(changes, func(c Membership) bool { return c.Draining }) &&
-		slices.ContainsFunc(m.Nodes, func(n *clustermap.Node) bool { return (n.Draining || draining[n.ID]) && replicasOn(m, n.ID) > 0 })
-	if needed && len(machines) < clustermap.LeastCopies {
+	// Even an empty node must stay if a drain, or a rise in the number of copies, has nowhere else to go.
+	growing := slices.ContainsFunc(m.Partitions, func(p *clustermap.Partition) bool { return len(p.Replicas) < m.Copies() })
+	emptying := slices.ContainsFunc(m.Nodes, func(n *clustermap.Node) bool { return (n.Draining || draining[n.ID]) && replicasOn(m, n.ID) > 0 })
+	needed := (growing || emptying) && slices.ContainsFunc(changes, func(c Membership) bool { return c.Draining })
+	if needed && len(machines) < m.Copies() {
 		return fmt.Errorf("that would leave working nodes on %d machines, and a partition needs %d; start another node first",
-			len(machines), clustermap.LeastCopies)
+			len(machines), m.Copies())
 	}
 	return nil
 }
@@ -136,7 +137,7 @@ func (e *edit) welcomeBack(id clustermap.NodeID) {
 			nodes++
 		}
 	}
-	if !e.Map.Node(id).Draining && (held == 0 || 4*held*nodes < 3*len(e.Goals)*clustermap.LeastCopies) {
+	if !e.Map.Node(id).Draining && (held == 0 || 4*held*nodes < 3*len(e.Goals)*e.Map.Copies()) {
 		e.askForBalance()
 	}
 }
@@ -161,6 +162,9 @@ func (e *edit) startMove(r Retarget) {
 
 // checkTarget lets a repair or a drain leave two replicas on the machine that they already share.
 func (s *State) checkTarget(r Retarget) error {
+	if needed := min(len(s.Goals[r.Partition].Target), s.Map.Copies()); len(r.Goal.Target) < needed {
+		return fmt.Errorf("a partition needs %d nodes, not %d", needed, len(r.Goal.Target))
+	}
 	if s.Map.Level < clustermap.Level2 || r.Goal.Cause == placement.Operator {
 		return r.Goal.Target.Check(s.Map)
 	}
@@ -176,12 +180,17 @@ func (s *State) checkCancellation(id clustermap.PartitionID) error {
 	case s.Goals[id].Cause != placement.Operator:
 		return errors.New("only a move that was asked for by name can be cancelled by name; cancel the drain or the rebalance")
 	}
-	return s.Goals[id].Before.Target.Check(s.Map)
+	return s.checkUndo(id)
+}
+
+// checkUndo refuses to send a moving partition back to a target that will no longer do.
+func (s *State) checkUndo(id clustermap.PartitionID) error {
+	return s.checkTarget(Retarget{Partition: id, Goal: Goal{Target: s.Goals[id].Before.Target, Cause: placement.Operator}})
 }
 
 // undoMove sends a partition back. The old copies are still there, since they go last.
 func (e *edit) undoMove(id clustermap.PartitionID) {
-	if before := e.Goals[id].Before; before != nil && before.Target.Check(e.Map) == nil {
+	if before := e.Goals[id].Before; before != nil && e.checkUndo(id) == nil {
 		e.Goals[id] = Goal{Target: before.Target, Pinned: before.Pinned, Prompt: true}
 		e.reconcile(id)
 	}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,7 +14,7 @@ var ErrInitialised = errors.New("the cluster has already been created")
 
 func (e *edit) obey(order *Order) error {
 	if order.Init != nil {
-		return e.initialise(order.Init)
+		return e.initialise(order.Init, cmp.Or(order.Copies, clustermap.LeastCopies))
 	}
 	if order.Restore != nil {
 		return e.stepRestore(order.Restore)
@@ -28,6 +29,9 @@ func (e *edit) obey(order *Order) error {
 	each(order.Memberships, e.changeMembership)
 	if order.Rebalance != nil {
 		e.rebalance(order.Rebalance)
+	}
+	if order.Copies != 0 {
+		e.setCopies(order.Copies)
 	}
 	each(order.Deposals, e.depose)
 	each(order.Recoveries, e.force)
@@ -53,26 +57,30 @@ func (e *edit) check(order *Order) error {
 			return err
 		}
 	}
-	return CheckMembership(e.Map, order.Memberships, nil)
+	return cmp.Or(e.checkCopies(cmp.Or(order.Copies, e.Map.Copies())), CheckMembership(e.Map, order.Memberships, nil))
 }
 
-// initialise starts every partition Active: all logs are empty, so all three replicas are in sync.
-func (e *edit) initialise(init *Init) error {
+// initialise starts every partition Active: all logs are empty, so all replicas are in sync.
+func (e *edit) initialise(init *Init, copies int) error {
 	if len(e.Map.Partitions) > 0 {
 		return ErrInitialised
 	}
 	if len(init.Targets) == 0 || len(init.Targets) > clustermap.SlotCount || init.IDRetention <= 0 {
 		return fmt.Errorf("a cluster needs 1 to %d partitions, and a time to remember request IDs", clustermap.SlotCount)
 	}
+	if err := e.checkCopies(copies); err != nil {
+		return err
+	}
 	for i, target := range init.Targets {
 		if err := target.Check(e.Map); err != nil {
 			return fmt.Errorf("partition %d: %w", i, err)
 		}
 	}
+	e.setCopies(copies)
 	m := e.changeMap()
 	m.IDRetention = init.IDRetention
 	for i, target := range init.Targets {
-		p := &clustermap.Partition{ID: clustermap.PartitionID(i), Changed: m.Version, Epoch: 1}
+		p := &clustermap.Partition{ID: clustermap.PartitionID(i), Changed: m.Version, Epoch: 1, ExtraQuorum: uint8(m.Quorum() - 1)}
 		for _, node := range target {
 			p.InSync = append(p.InSync, m.Node(node).Member())
 			p.Replicas = append(p.Replicas, clustermap.Replica{Node: node, Since: m.Version})

@@ -6,8 +6,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// A partition needs two replicas that work together, on separate machines. One that has lost a replica and has no
-// such pair left is stalled. Any newcomer makes a set possible, so it gets one without the grace period.
+// A partition needs a replica that works with a quorum of others, all on separate machines. One that has lost a replica
+// and has no such set left is stalled. Newcomers make a set possible, so it gets them without the grace period.
 
 // missing is true a little before a node is marked down, so that a copy in its place has begun by then.
 func (d *Director) missing(node *clustermap.Node) bool {
@@ -18,7 +18,7 @@ func (d *Director) reviewStalls() {
 	var stalled []clustermap.PartitionID
 	if slices.ContainsFunc(d.state.Map.Nodes, func(node *clustermap.Node) bool { return !node.Removed && d.missing(node) }) {
 		for _, p := range d.state.Map.Partitions {
-			if d.lacksPair(p) {
+			if d.shortfall(p) > 0 {
 				stalled = append(stalled, p.ID)
 			}
 		}
@@ -33,8 +33,9 @@ func (d *Director) isStalled(id clustermap.PartitionID) bool {
 	return stalled
 }
 
-// lacksPair goes by the survivors' word, since nodes that only the controllers cannot hear may be serving well.
-func (d *Director) lacksPair(p *clustermap.Partition) bool {
+// shortfall returns how many newcomers p needs. It goes by the survivors' word,
+// since nodes that only the controllers cannot hear may be serving well.
+func (d *Director) shortfall(p *clustermap.Partition) int {
 	var present, gone []*clustermap.Node
 	for _, replica := range p.Replicas {
 		if node := d.state.Map.Node(replica.Node); d.missing(node) {
@@ -47,23 +48,27 @@ func (d *Director) lacksPair(p *clustermap.Partition) bool {
 		return !slices.ContainsFunc(present, func(survivor *clustermap.Node) bool { return d.suspects(survivor.Member(), node.Member()) })
 	}
 	if len(gone) == 0 || slices.ContainsFunc(gone, unsuspected) {
-		return false
+		return 0
 	}
-	for i, node := range present {
-		if slices.ContainsFunc(present[:i], func(other *clustermap.Node) bool { return d.mayPair(p, node, other) }) {
-			return false
+	led := p.Phase == clustermap.Active && !d.missing(d.state.Map.Node(p.Leader.Node)) && d.state.Map.Current(p.Leader)
+	mostBackups := 0
+	for _, leader := range present {
+		if !led || leader.Member() == p.Leader {
+			mostBackups = max(mostBackups, d.machinesWorkingWith(leader, present))
 		}
 	}
-	return true
+	return max(d.state.Map.LeastQuorum(p)-mostBackups, 0)
 }
 
-// mayPair reports whether two running replicas could form p's set. While a primary runs, it must be one of them.
-func (d *Director) mayPair(p *clustermap.Partition, a, b *clustermap.Node) bool {
-	l := linkOf(a.Member(), b.Member())
-	led := p.Phase == clustermap.Active && !d.missing(d.state.Map.Node(p.Leader.Node)) && d.state.Map.Current(p.Leader)
-	if a.Machine == b.Machine || led && !slices.Contains(l[:], p.Leader) {
-		return false
+// machinesWorkingWith counts the other machines on which one of nodes could be leader's backup.
+func (d *Director) machinesWorkingWith(leader *clustermap.Node, nodes []*clustermap.Node) int {
+	var machines []string
+	for _, node := range nodes {
+		l := linkOf(leader.Member(), node.Member())
+		isCut := d.complains(l[0], l[1]) && d.outages[l].last.Sub(d.outages[l].since) >= d.Policy.DownAfter/2
+		if !isCut && node.Machine != leader.Machine && !slices.Contains(machines, node.Machine) {
+			machines = append(machines, node.Machine)
+		}
 	}
-	o := d.outages[l]
-	return !d.complains(l[0], l[1]) || o.last.Sub(o.since) < d.Policy.DownAfter/2
+	return len(machines)
 }

@@ -63,6 +63,7 @@ type steward struct {
 
 type planBasis struct {
 	Balancing
+	copies                int
 	maySpread, mayBalance bool
 	// informed says that the leader has led for long enough to know which partitions are hot.
 	informed bool
@@ -80,7 +81,7 @@ func (d *Director) steer(command *Command) {
 	d.reviewStalls()
 	d.waiting = d.obstacleToBalance()
 	basis := planBasis{
-		Balancing: d.state.Balancing,
+		Balancing: d.state.Balancing, copies: d.state.Map.Copies(),
 		maySpread: d.joinsSettled() && !d.inMassFailure(), mayBalance: d.waiting == "" && !d.state.Balancing.Paused,
 		informed: d.now.Sub(d.since) >= surveyInterval,
 	}
@@ -158,7 +159,7 @@ func (d *Director) findStranded() (stranded []clustermap.PartitionID) {
 		if !moves {
 			target = d.state.Goals[p.ID].Target
 		}
-		if slices.ContainsFunc(target, mustGo) || target.Check(d.state.Map) != nil {
+		if slices.ContainsFunc(target, mustGo) || target.Check(d.state.Map) != nil || len(target) < d.state.Map.Copies() {
 			stranded = append(stranded, p.ID)
 		}
 	}
@@ -185,6 +186,7 @@ func (b planBasis) scope(survey placement.Survey) placement.Scope {
 func (d *Director) survey() placement.Survey {
 	m := d.state.Map
 	survey := placement.Survey{Nodes: make([]placement.Node, len(m.Nodes)), Partitions: make([]placement.Partition, len(m.Partitions))}
+	survey.Copies = m.Copies()
 	for i, node := range m.Nodes {
 		survey.Nodes[i] = placement.Node{Node: node, Lost: d.standings[i].givenUp(), Unreachable: d.standings[i].standing == unreachable, CPU: d.nodes[i].cpu}
 		survey.Nodes[i].Missing = len(d.stalled) > 0 && d.missing(node)
@@ -210,7 +212,7 @@ func (d *Director) survey() placement.Survey {
 		survey.Partitions[i] = partition
 	}
 	for _, id := range d.stalled {
-		survey.Partitions[id].Stalled = true
+		survey.Partitions[id].Shortfall = d.shortfall(m.Partitions[id])
 	}
 	return survey
 }

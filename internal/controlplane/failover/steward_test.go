@@ -23,7 +23,7 @@ func newFleet(t *testing.T, nodes, partitions int) fleet {
 	for node := range clustermap.NodeID(nodes) {
 		f.restart(node + 1)
 	}
-	targets, err := placement.Initial(f.state.Map.Nodes, partitions)
+	targets, err := placement.Initial(f.state.Map.Nodes, partitions, clustermap.LeastCopies)
 	if err != nil {
 		t.Fatal(err)
 	}

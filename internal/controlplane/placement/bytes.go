@@ -41,7 +41,7 @@ func (l *layout) shiftWhereGain(wanted float64, movable func(*item, *holder) boo
 // wanted.
 func (l *layout) bestShift(from *holder, wanted float64, movable func(*item, *holder) bool) (best shift) {
 	// Only a crowded node can gain by a shift that leaves the bytes no more even.
-	relief := -from.crowding(-2)
+	relief := -from.crowding(1 - l.copies)
 	if gap := from.weight - l.usable[0].weight; l.gain(gap, gap/2)+relief <= wanted {
 		return best
 	}

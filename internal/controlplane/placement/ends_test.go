@@ -16,7 +16,7 @@ func randomTown(t *testing.T, random *rand.Rand) *town {
 	pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
 	w := &town{TB: t, perMachine: pick(1, 1, 2, 3), zones: pick(1, 1, 2, 3, 4)}
 	w.grow(w.perMachine * (3 + random.IntN(4)))
-	targets, err := Initial(w.asMap().Nodes, 1+random.IntN(pick(12, 40, 200)))
+	targets, err := Initial(w.asMap().Nodes, 1+random.IntN(pick(12, 40, 200)), 3)
 	if err != nil {
 		t.Fatal(err)
 	}

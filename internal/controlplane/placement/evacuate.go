@@ -5,37 +5,38 @@ import (
 	"slices"
 )
 
-// eviction takes replicas of one copyset off one of its members.
+// eviction takes replicas of one copyset off one of its members or, if from is nil, adds one.
 type eviction struct {
 	source *copyset
 	from   *holder
 	cause  Cause
 	// movable says which partitions are to go, and suits which nodes would do for them.
 	movable func(*item) bool
-	suits   func(stay [2]*holder, to *holder) bool
+	suits   func(stay group, to *holder) bool
 }
 
-func anyItem(*item) bool                 { return true }
-func anyHolder([2]*holder, *holder) bool { return true }
+func anyItem(*item) bool            { return true }
+func anyHolder(group, *holder) bool { return true }
 
 // evacuate rehouses the replicas that cannot stay where they are. Lost nodes go
 // first, so that they get whatever room there is.
 func (l *layout) evacuate() {
 	l.empty(Repair, func(h *holder) bool { return h.Lost }, anyItem)
-	// One newcomer ends a stall, and does so sooner than two that share the source.
-	l.empty(Repair, func(h *holder) bool { return h.Missing }, func(it *item) bool { return it.Stalled && it.cause != Repair })
+	// The fewest newcomers that end a stall do so soonest, since they share the source.
+	stalled := func(it *item) bool { return len(it.holders.target().Newcomers(it.Target)) < it.Shortfall }
+	l.empty(Repair, func(h *holder) bool { return h.Missing }, stalled)
 	l.tryUnreachable()
 	l.empty(Drain, func(h *holder) bool { return h.Draining && !h.Lost }, anyItem)
 	// Members come to share a machine when a node is started again with another --machine.
-	// Three on one machine take two passes.
-	for range 2 {
+	// Each pass takes one of them away.
+	for range l.copies - 1 {
 		l.separate(func(c *copyset, h *holder) bool { return onMachineOf(c.members.without(h), h) }, anyHolder)
 	}
 }
 
 // tryUnreachable gives the place of a dead or futile node to an unreachable one, if the partition would
-// otherwise lack a second copy. The wrong end of a broken link may have been blamed, and only trying shows that.
-// For a third copy it takes only a fallback, and only in the place of a dead node.
+// otherwise lack a primary and its quorum. The wrong end of a broken link may have been blamed, and only trying shows that.
+// For a further copy it takes only a fallback, and only in the place of a dead node.
 func (l *layout) tryUnreachable() {
 	for _, h := range l.holders {
 		if !h.Unreachable || h.Draining {
@@ -45,22 +46,18 @@ func (l *layout) tryUnreachable() {
 			if slices.Contains(it.Futile, h.ID) {
 				continue
 			}
-			standing := slices.DeleteFunc(slices.Clone(it.holders[:]), func(holder *holder) bool { return holder.Lost })
-			dead := slices.IndexFunc(it.holders[:], func(holder *holder) bool {
+			standing := slices.DeleteFunc(slices.Clone(it.holders), func(holder *holder) bool { return holder.Lost })
+			dead := slices.IndexFunc(it.holders, func(holder *holder) bool {
 				return holder.Lost && (!holder.Unreachable || slices.Contains(it.Futile, holder.ID)) && !onMachineOf(it.holders.without(holder), h)
 			})
 			if dead < 0 || !h.hasRoom(it.weight) {
 				continue
 			}
-			if len(standing) < 2 || slices.Contains(it.Fallbacks, h.ID) && !it.holders[dead].Unreachable {
+			if len(standing) <= l.copies/2 || slices.Contains(it.Fallbacks, h.ID) && !it.holders[dead].Unreachable {
 				l.carryOut(shift{from: it.holders[dead], to: h, piece: []*item{it}}, Repair)
 			}
 		}
 	}
-}
-
-func onMachineOf(stay [2]*holder, h *holder) bool {
-	return h.Machine == stay[0].Machine || h.Machine == stay[1].Machine
 }
 
 func (l *layout) empty(cause Cause, mustGo func(*holder) bool, movable func(*item) bool) {
@@ -76,9 +73,9 @@ func (l *layout) empty(cause Cause, mustGo func(*holder) bool, movable func(*ite
 
 // separate replaces one member of each copyset that has members too close together. The
 // heavier goes, unless it is the primary of a partition that is pinned or hot.
-func (l *layout) separate(tooClose func(*copyset, *holder) bool, suits func([2]*holder, *holder) bool) {
+func (l *layout) separate(tooClose func(*copyset, *holder) bool, suits func(group, *holder) bool) {
 	for _, c := range l.copysetsInOrder() {
-		members := slices.DeleteFunc(slices.Clone(c.members[:]), func(h *holder) bool { return !tooClose(c, h) })
+		members := slices.DeleteFunc(slices.Clone(c.members), func(h *holder) bool { return !tooClose(c, h) })
 		slices.SortFunc(members, lighter)
 		for _, h := range slices.Backward(members) {
 			movable := func(it *item) bool { return it.mayBalance() || it.holders[0] != h }
@@ -149,10 +146,10 @@ func (l *layout) bestRefuge(e eviction) (best shift) {
 
 // zoneRank orders the nodes that could join those who stay; lower is better. The full
 // spread is worth any load, and a wider one is worth some.
-func (l *layout) zoneRank(stay [2]*holder, to *holder) []int {
+func (l *layout) zoneRank(stay group, to *holder) []int {
 	clashes := zoneClashes(stay, to)
 	if l.share(to.weight) > spareZoneShares {
 		clashes = len(stay) + 1
 	}
-	return []int{max(l.fullSpread-trio{stay[0], stay[1], to}.spread(), 0), clashes}
+	return []int{max(l.fullSpread-stay.with(to).spread(), 0), clashes}
 }

@@ -40,7 +40,7 @@ type run struct {
 
 // Initial places the partitions of a new cluster. Nodes are grouped into copysets of three. Each node
 // leads an equal share of neighbouring partitions, which it divides among the copysets that it leads.
-func Initial(nodes []*clustermap.Node, partitions int) ([]Target, error) {
+func Initial(nodes []*clustermap.Node, partitions, copies int) ([]Target, error) {
 	if partitions < 1 || partitions > clustermap.SlotCount {
 		return nil, fmt.Errorf("the number of partitions must be from 1 to %d, not %d", clustermap.SlotCount, partitions)
 	}
@@ -52,9 +52,9 @@ func Initial(nodes []*clustermap.Node, partitions int) ([]Target, error) {
 		sites[i] = &site{Node: node, machine: machines[node.Machine], copysets: ledCopysets, peers: make(map[*site]int)}
 		sites[i].machine.vacancies += copysetsPerNode - ledCopysets
 	}
-	if len(machines) < clustermap.LeastCopies {
+	if len(machines) < copies {
 		return nil, fmt.Errorf("a cluster needs nodes on at least %d machines, and these are on %d (see --machine)",
-			clustermap.LeastCopies, len(machines))
+			copies, len(machines))
 	}
 	if allAlike(nodes, len(machines)) && len(nodes) == clustermap.LeastCopies+1 {
 		return everyCopyset(nodes, partitions), nil
@@ -67,7 +67,7 @@ func Initial(nodes []*clustermap.Node, partitions int) ([]Target, error) {
 	for _, s := range sites {
 		targets = append(targets, s.targets()...)
 	}
-	spreadOverZones(nodes, targets)
+	complete(nodes, targets, copies)
 	return targets, nil
 }
 
@@ -94,9 +94,12 @@ func everyCopyset(nodes []*clustermap.Node, partitions int) (targets []Target) {
 	return targets
 }
 
-// spreadOverZones changes the targets that pickMember left narrow because a zone is small.
-func spreadOverZones(nodes []*clustermap.Node, targets []Target) {
-	var survey Survey
+// complete adds the copies beyond three, and changes the targets that pickMember left narrow because a zone is small.
+func complete(nodes []*clustermap.Node, targets []Target, copies int) {
+	survey, scope := Survey{Copies: copies}, Spread
+	if copies > clustermap.LeastCopies {
+		scope = Even
+	}
 	for _, node := range nodes {
 		for len(survey.Nodes) < int(node.ID) {
 			survey.Nodes = append(survey.Nodes, Node{Node: &clustermap.Node{Removed: true}})
@@ -106,7 +109,7 @@ func spreadOverZones(nodes []*clustermap.Node, targets []Target) {
 	for _, target := range targets {
 		survey.Partitions = append(survey.Partitions, Partition{Target: target})
 	}
-	for _, move := range survey.Plan(Spread) {
+	for _, move := range survey.Plan(scope) {
 		targets[move.Partition] = move.To
 	}
 }

@@ -25,8 +25,9 @@ type layout struct {
 	holders  []*holder // by node ID, from 1
 	usable   []*holder // lightest first
 	items    []*item
-	copysets map[trio]*copyset
-	// zones counts those of all nodes, and fullSpread those that every partition should span.
+	copysets map[groupKey]*copyset
+	copies   int
+	// zones counts those of all nodes, and fullSpread is the spread that every partition should have.
 	zones, fullSpread int
 	// The weight and the number of replicas that each usable node would have if all were even.
 	meanWeight, meanReplicas int64
@@ -45,6 +46,8 @@ type holder struct {
 	hotPrimaries     int
 	copysets         []*copyset
 	peers            []peering
+	// wantedPeers is how many it may have free of charge.
+	wantedPeers int
 }
 
 // peering counts the copysets that a holder shares with another.
@@ -57,7 +60,7 @@ type peering struct {
 type item struct {
 	Partition
 	id      clustermap.PartitionID
-	holders trio // in the order in which they should lead
+	holders group // in the order in which they should lead
 	weight  int64
 	// lead is the load on its primary, and reserve the room that a hot item keeps at each replica besides.
 	lead, reserve int64
@@ -65,17 +68,15 @@ type item struct {
 	cause         Cause
 }
 
-type trio [clustermap.LeastCopies]*holder
-
-// copyset is all the partitions that live on the same three nodes.
+// copyset is all the partitions that live on the same nodes.
 type copyset struct {
-	members trio    // by ID
+	members group   // by ID
 	items   []*item // by ID
 	weight  int64
 }
 
 func newLayout(s Survey) *layout {
-	l := &layout{copysets: make(map[trio]*copyset)}
+	l := &layout{copies: cmp.Or(s.Copies, clustermap.LeastCopies), copysets: make(map[groupKey]*copyset)}
 	zones := make(map[string]int)
 	var usable []*clustermap.Node
 	for _, node := range s.Nodes {
@@ -83,13 +84,13 @@ func newLayout(s Survey) *layout {
 			l.zones++
 			zones[node.Zone] = l.zones
 		}
-		h := &holder{Node: node, zone: zones[node.Zone]}
+		h := &holder{Node: node, zone: zones[node.Zone], wantedPeers: copysetsPerNode * (l.copies - 1)}
 		l.holders = append(l.holders, h)
 		if h.usable() {
 			l.usable, usable = append(l.usable, h), append(usable, node.Node)
 		}
 	}
-	l.fullSpread = FullSpread(usable)
+	l.fullSpread = FullSpread(usable, l.copies)
 	l.groupMachines()
 	var bytes, weight int64
 	for _, p := range s.Partitions {
@@ -97,7 +98,7 @@ func newLayout(s Survey) *layout {
 	}
 	count := int64(len(s.Partitions))
 	for id, p := range s.Partitions {
-		it := &item{Partition: p, id: clustermap.PartitionID(id), holders: l.trioOf(p.Target), weight: p.Bytes + max(leastWeight, bytes/count/16)}
+		it := &item{Partition: p, id: clustermap.PartitionID(id), holders: l.groupOf(p.Target), weight: p.Bytes + max(leastWeight, bytes/count/16)}
 		l.items, weight = append(l.items, it), weight+it.weight
 	}
 	l.weighLoads()
@@ -107,17 +108,10 @@ func newLayout(s Survey) *layout {
 		l.attach(it)
 	}
 	nodes := int64(max(len(l.usable), 1))
-	l.meanWeight, l.meanReplicas = max(weight*clustermap.LeastCopies/nodes, 1), count*clustermap.LeastCopies/nodes
+	l.meanWeight, l.meanReplicas = max(weight*int64(l.copies)/nodes, 1), count*int64(l.copies)/nodes
 	l.weighByMemory()
 	slices.SortFunc(l.usable, lighter)
 	return l
-}
-
-func (l *layout) trioOf(target Target) (t trio) {
-	for place, node := range target {
-		t[place] = l.holders[node-1]
-	}
-	return t
 }
 
 func lighter(a, b *holder) int {
@@ -143,19 +137,6 @@ func (h *holder) largest() (weight int64) {
 	return weight
 }
 
-func (it *item) target() Target { return Target{it.holders[0].ID, it.holders[1].ID, it.holders[2].ID} }
-
-func (t trio) sorted() trio {
-	slices.SortFunc(t[:], func(a, b *holder) int { return cmp.Compare(a.ID, b.ID) })
-	return t
-}
-
-// without returns the two members other than h.
-func (t trio) without(h *holder) [2]*holder {
-	i := slices.Index(t[:], h)
-	return [2]*holder{t[(i+1)%len(t)], t[(i+2)%len(t)]}
-}
-
 func (c *copyset) search(it *item) int {
 	i, _ := slices.BinarySearchFunc(c.items, it, func(a, b *item) int { return cmp.Compare(a.id, b.id) })
 	return i
@@ -163,14 +144,14 @@ func (c *copyset) search(it *item) int {
 
 // attach counts an item where its holders say that it is.
 func (l *layout) attach(it *item) {
-	members := it.holders.sorted()
-	c := l.copysets[members]
+	key := it.holders.key()
+	c := l.copysets[key]
 	if c == nil {
-		c = &copyset{members: members}
-		l.copysets[members] = c
-		for _, h := range members {
+		c = &copyset{members: slices.Clone(key[:len(it.holders)])}
+		l.copysets[key] = c
+		for _, h := range c.members {
 			h.copysets = append(h.copysets, c)
-			h.countPeers(members, +1)
+			h.countPeers(c.members, +1)
 		}
 	}
 	c.items = slices.Insert(c.items, c.search(it), it)
@@ -178,13 +159,13 @@ func (l *layout) attach(it *item) {
 }
 
 func (l *layout) detach(it *item) {
-	c := l.copysets[it.holders.sorted()]
+	c := l.copysets[it.holders.key()]
 	i := c.search(it)
 	c.items = slices.Delete(c.items, i, i+1)
 	if c.count(it, -1); len(c.items) > 0 {
 		return
 	}
-	delete(l.copysets, c.members)
+	delete(l.copysets, c.members.key())
 	for _, h := range c.members {
 		h.copysets = slices.DeleteFunc(h.copysets, func(other *copyset) bool { return other == c })
 		h.countPeers(c.members, -1)
@@ -199,7 +180,7 @@ func (c *copyset) count(it *item, sign int64) {
 	}
 }
 
-func (h *holder) countPeers(members trio, change int) {
+func (h *holder) countPeers(members group, change int) {
 	for _, other := range members.without(h) {
 		i := slices.IndexFunc(h.peers, func(p peering) bool { return p.with == other })
 		if i < 0 {
@@ -226,28 +207,26 @@ func (h *holder) shares(other *holder) int {
 // failed over, is left to a replica that has it in memory.
 func (l *layout) carryOut(s shift, cause Cause) {
 	for _, it := range s.piece {
-		next := it.holders
-		place := slices.Index(next[:], s.from)
-		if it.hot || s.from.Lost || s.from.Down {
-			copy(next[place:], next[place+1:])
-			place = len(next) - 1
+		stay := it.holders.inOrderWithout(s.from)
+		place := slices.Index(it.holders, s.from)
+		if s.from == nil || it.hot || s.from.Lost || s.from.Down {
+			place = len(stay)
 		}
-		next[place] = s.to
-		l.place(it, next, cause)
+		l.place(it, slices.Insert(stay, place, s.to), cause)
 	}
 }
 
 // place gives an item other holders.
-func (l *layout) place(it *item, next trio, cause Cause) {
+func (l *layout) place(it *item, next group, cause Cause) {
 	var changed []*holder
 	for _, h := range it.holders {
-		if !slices.Contains(next[:], h) {
+		if !slices.Contains(next, h) {
 			changed = append(changed, h)
 			h.expect(-it.weight)
 		}
 	}
 	for _, h := range next {
-		if !slices.Contains(it.holders[:], h) {
+		if !slices.Contains(it.holders, h) {
 			changed = append(changed, h)
 			h.expect(it.weight)
 		}

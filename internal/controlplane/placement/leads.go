@@ -67,12 +67,8 @@ func (it *item) bear(sign int64) {
 
 // passLead puts one of an item's holders first. The old primary is warm, so it comes second.
 func (it *item) passLead(to *holder) {
-	rest := it.holders.without(to)
-	if rest[0] != it.holders[0] {
-		rest[0], rest[1] = rest[1], rest[0]
-	}
 	it.bear(-1)
-	it.holders = trio{to, rest[0], rest[1]}
+	it.holders = it.holders.inOrderWithout(to).ledBy(to)
 	it.bear(+1)
 }
 
@@ -115,9 +111,9 @@ func (h *holder) passLeads(tolerance float64) (passed bool) {
 	movable := h.movableLeads()
 	for _, to := range peers {
 		// Those that it led before go first, which joins their slot ranges again.
-		for place := 1; place < len(trio{}); place++ {
+		for place := 1; place < len(groupKey{}); place++ {
 			for _, it := range movable {
-				if it.holders[0] == h && it.holders[place] == to && it.worthPassing(to) {
+				if it.holders[0] == h && slices.Index(it.holders, to) == place && it.worthPassing(to) {
 					it.passLead(to)
 					passed = true
 				}
@@ -192,7 +188,7 @@ func (l *layout) leadsUneven() bool {
 	gap := unevenLeads * l.meanPressure()
 	return slices.ContainsFunc(l.ordinary(), func(h *holder) bool {
 		return slices.ContainsFunc(h.peersBelow(gap), func(to *holder) bool {
-			return slices.ContainsFunc(h.movableLeads(), func(it *item) bool { return slices.Contains(it.holders[:], to) && h.easedBy(2*it.lead, to) })
+			return slices.ContainsFunc(h.movableLeads(), func(it *item) bool { return slices.Contains(it.holders, to) && h.easedBy(2*it.lead, to) })
 		})
 	})
 }

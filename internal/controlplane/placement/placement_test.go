@@ -34,7 +34,7 @@ func TestInitialPlacement(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			m := fleet(shape.nodes, shape.perMachine, shape.zones)
-			targets, err := Initial(m.Nodes, partitions)
+			targets, err := Initial(m.Nodes, partitions, clustermap.LeastCopies)
 			if err != nil || len(targets) != partitions {
 				t.Fatalf("got %d targets, error %v", len(targets), err)
 			}
@@ -97,12 +97,12 @@ func hasOnePartner(targets []Target, node clustermap.NodeID) bool {
 }
 
 func TestInitialNeedsThreeMachines(t *testing.T) {
-	if _, err := Initial(fleet(8, 4, 1).Nodes, 16); err == nil {
+	if _, err := Initial(fleet(8, 4, 1).Nodes, 16, clustermap.LeastCopies); err == nil {
 		t.Error("placed partitions on two machines")
 	}
 	m := fleet(6, 4, 1) // four nodes on one machine, and one each on two more
 	m.Nodes[5].Machine = "m2"
-	targets, err := Initial(m.Nodes, 16)
+	targets, err := Initial(m.Nodes, 16, clustermap.LeastCopies)
 	for _, target := range targets {
 		err = errors.Join(err, target.Check(m))
 	}

@@ -12,6 +12,8 @@ type Survey struct {
 	// Nodes holds node n at index n-1, and Partitions is indexed by ID.
 	Nodes      []Node
 	Partitions []Partition
+	// Copies is how many replicas each partition should have. Zero stands for the least.
+	Copies int
 }
 
 // Node is a node as the planner sees it.
@@ -41,8 +43,8 @@ type Partition struct {
 	Steady, Rested bool
 	// Pinned says that an operator chose its primary. Balancing leaves it alone.
 	Pinned bool
-	// Stalled says that it serves nothing until a replica that is missing is replaced.
-	Stalled bool
+	// Shortfall is how many replicas that are missing must be replaced before it serves anything.
+	Shortfall int
 	// Futile lists the unreachable nodes that have failed to work with every running holder of its data.
 	Futile []clustermap.NodeID
 	// Fallbacks lists the unreachable nodes that its primary may well work with.
@@ -51,7 +53,7 @@ type Partition struct {
 	Spares []clustermap.NodeID
 }
 
-// Scope says how much a plan does beyond emptying lost and draining nodes.
+// Scope says how much a plan does beyond emptying lost and draining nodes, and keeping the number of copies.
 type Scope uint8
 
 const (
@@ -70,7 +72,8 @@ const (
 // Cause is why a partition moves. A higher one is more pressing.
 type Cause uint8
 
-// A plan has the first three causes. Drain also covers a replica that leaves to spread its partition over machines or zones.
+// A plan has the first three causes. Drain also covers a replica that leaves to spread its partition over machines or zones,
+// and a change in the number of copies.
 const (
 	Balance Cause = iota + 1
 	Drain
@@ -100,7 +103,9 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 	}
 	l.markBulky()
 	l.fillDisksTo(neededFill)
+	l.dropCopies()
 	l.evacuate()
+	l.addCopies()
 	if scope >= Spread {
 		l.spreadZones()
 	}
@@ -119,7 +124,7 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 		l.even()
 	}
 	for _, it := range l.items {
-		if to := it.target(); !slices.Equal(to, it.Target) {
+		if to := it.holders.target(); !slices.Equal(to, it.Target) {
 			moves = append(moves, Move{Partition: it.id, From: it.Target, To: to, Cause: max(it.cause, Balance), Pinned: it.Pinned, Hot: it.hot})
 		}
 	}

@@ -22,7 +22,7 @@ type town struct {
 func newTown(t testing.TB, nodes, perMachine, zones int) *town {
 	w := &town{TB: t, perMachine: perMachine, zones: zones}
 	w.grow(nodes)
-	targets, err := Initial(w.asMap().Nodes, 4096)
+	targets, err := Initial(w.asMap().Nodes, 4096, clustermap.LeastCopies)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -29,32 +29,32 @@ func (l *layout) findRoom() {
 		it.bear(-1) // so that each machine's room is judged without it
 		next := l.roomiestPlace(it)
 		it.bear(+1)
-		if next != it.holders {
+		if !slices.Equal(next, it.holders) {
 			l.place(it, next, Balance)
 		}
 	}
 }
 
 // roomiestPlace chooses the primary first, whatever the backups are, so that a second plan agrees.
-func (l *layout) roomiestPlace(it *item) trio {
-	t := it.holders
-	if slices.ContainsFunc(t[:], func(h *holder) bool { return h.usable() && !h.host.measured }) {
+func (l *layout) roomiestPlace(it *item) group {
+	t := slices.Clone(it.holders)
+	if slices.ContainsFunc(t, func(h *holder) bool { return h.usable() && !h.host.measured }) {
 		return t
 	}
 	copies := 0
-	if it.Rested && !slices.ContainsFunc(t[:], func(h *holder) bool { return !h.usable() }) {
+	if it.Rested && !slices.ContainsFunc(t, func(h *holder) bool { return !h.usable() }) {
 		copies = hotCopiesAtOnce
 	}
 	asPrimary := func(h *holder) float64 { return h.host.room(0) }
 	t.promote(0, asPrimary)
-	if copies > 0 && l.replaceMostCrowded(it, &t, 0, asPrimary, asPrimary(t[0])) {
+	if copies > 0 && l.replaceMostCrowded(it, t, 0, asPrimary, asPrimary(t[0])) {
 		t.promote(0, asPrimary)
 		copies--
 	}
 	// A machine that shares most partitions with the primary's must take its other primaries, and cannot pass on its own.
 	overlap := t[0].host.overlaps()
 	asBackup := func(h *holder) float64 { return h.host.room(overlap[h.host]) }
-	for copies > 0 && l.replaceMostCrowded(it, &t, 1, asBackup, math.Inf(-1)) {
+	for copies > 0 && l.replaceMostCrowded(it, t, 1, asBackup, math.Inf(-1)) {
 		copies--
 	}
 	t.promote(1, asBackup)
@@ -64,7 +64,7 @@ func (l *layout) roomiestPlace(it *item) trio {
 func (h *holder) suitsHot() bool { return h.mayLead() && h.hotPrimaries == 0 }
 
 // promote gives a place to a later holder that has clearly more room.
-func (t *trio) promote(place int, room func(*holder) float64) {
+func (t group) promote(place int, room func(*holder) float64) {
 	for other := place + 1; other < len(t); other++ {
 		if h := t[other]; h.suitsHot() && room(h) >= room(t[place])+roomMargin {
 			t[place], t[other] = h, t[place]
@@ -74,12 +74,15 @@ func (t *trio) promote(place int, room func(*holder) float64) {
 
 // replaceMostCrowded replaces one holder, from the given place on, by a node with clearly more room than
 // it has and than floor. Among equals the last goes, since the primary makes the copy.
-func (l *layout) replaceMostCrowded(it *item, t *trio, from int, room func(*holder) float64, floor float64) bool {
-	places := []int{2, 1, 0}[:len(t)-from]
+func (l *layout) replaceMostCrowded(it *item, t group, from int, room func(*holder) float64, floor float64) bool {
+	var places []int
+	for place := len(t) - 1; place >= from; place-- {
+		places = append(places, place)
+	}
 	slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(room(t[a]), room(t[b])) })
 	for _, place := range places {
 		wanted := max(room(t[place]), floor) + roomMargin
-		best := l.bestInPlaceOf(it, *t, place, func(h *holder) (float64, bool) {
+		best := l.bestInPlaceOf(it, t, place, func(h *holder) (float64, bool) {
 			return room(h), room(h) >= wanted && h.host.measured && h.suitsHot() && !it.cramps(h)
 		})
 		if best != nil {
@@ -91,14 +94,14 @@ func (l *layout) replaceMostCrowded(it *item, t *trio, from int, room func(*hold
 }
 
 // bestInPlaceOf returns the node with the highest merit that suits and could take a place in t, the lightest among equals, or nil.
-func (l *layout) bestInPlaceOf(it *item, t trio, place int, judge func(*holder) (merit float64, suits bool)) (best *holder) {
+func (l *layout) bestInPlaceOf(it *item, t group, place int, judge func(*holder) (merit float64, suits bool)) (best *holder) {
 	var bestMerit float64
 	for _, h := range l.usable {
 		merit, suits := judge(h)
-		if !suits || best != nil && merit <= bestMerit || slices.Contains(t[:], h) {
+		if !suits || best != nil && merit <= bestMerit || slices.Contains(t, h) {
 			continue
 		}
-		next := t
+		next := slices.Clone(t)
 		next[place] = h
 		if !onMachineOf(next.without(h), h) && h.hasRoom(it.weight) && next.spread() >= min(t.spread(), l.fullSpread) {
 			best, bestMerit = h, merit
@@ -139,8 +142,8 @@ func (l *layout) findMemory(all bool) {
 		if !it.bulky {
 			continue
 		}
-		next := it.holders
-		for place, h := range next {
+		next := slices.Clone(it.holders)
+		for place, h := range it.holders {
 			placed := !slices.Contains(it.Target, h.ID)
 			if !it.cramps(h) || !h.usable() || !placed && (!all || it.Pinned && place == 0) {
 				continue
@@ -150,12 +153,12 @@ func (l *layout) findMemory(all bool) {
 			})
 			next[place] = cmp.Or(refuge, h)
 		}
-		old := l.trioOf(it.Target)
-		least := slices.MinFunc(old[:], byMemory).Memory
-		if slices.ContainsFunc(next[:], func(h *holder) bool { return TooSmall(h.Node.Node, it.NeedsMemory, least) }) {
+		old := l.groupOf(it.Target)
+		least := slices.MinFunc(old, byMemory).Memory
+		if slices.ContainsFunc(next, func(h *holder) bool { return TooSmall(h.Node.Node, it.NeedsMemory, least) }) {
 			next = old
 		}
-		if next != it.holders {
+		if !slices.Equal(next, it.holders) {
 			l.place(it, next, Balance)
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // CLUSTER SLOTS has a range for each run of neighbouring partitions with one primary, and stock
@@ -27,7 +25,7 @@ func (r leadRun) leader() *holder { return r[0].holders[0] }
 func (l *layout) leadRuns() (runs []leadRun) {
 	for _, it := range l.items {
 		switch last := len(runs) - 1; {
-		case !it.mayBalance() || slices.ContainsFunc(it.holders[:], func(h *holder) bool { return !h.usable() }):
+		case !it.mayBalance() || slices.ContainsFunc(it.holders, func(h *holder) bool { return !h.usable() }):
 		case last >= 0 && runs[last].leader() == it.holders[0]:
 			runs[last] = append(runs[last], it)
 		default:
@@ -61,7 +59,7 @@ func (l *layout) costOfMerger(r leadRun, heir *holder) float64 {
 	var copied, lead int64
 	for _, it := range r {
 		lead += it.lead
-		if !slices.Contains(it.holders[:], heir) && len(it.target().Newcomers(it.Target)) == 0 {
+		if !slices.Contains(it.holders, heir) && len(it.holders.target().Newcomers(it.Target)) == 0 {
 			copied += it.lead
 		}
 	}
@@ -128,54 +126,54 @@ func (l *layout) easeLead(it *item, to *holder) bool {
 // giveLead makes a node the primary of a partition, in place of another replica if it has none.
 // It reports whether the machines, the zones and the disks allow that.
 func (l *layout) giveLead(it *item, to *holder) bool {
-	var best trio
+	var best group
 	var bestCost float64
-	for _, next := range it.triosWith(to) {
-		if next.spread() < it.holders.spread() || !it.fitsOn(next) {
+	for _, next := range it.groupsWith(to) {
+		if len(next) != len(it.holders) || next.spread() < it.holders.spread() || !it.fitsOn(next) {
 			continue
 		}
-		if cost := l.costOfPlacing(it, next); best[0] == nil || cost < bestCost {
+		if cost := l.costOfPlacing(it, next); best == nil || cost < bestCost {
 			best, bestCost = next, cost
 		}
 	}
-	if best[0] != nil {
+	if best != nil {
 		l.place(it, best, Balance)
 	}
-	return best[0] != nil
+	return best != nil
 }
 
-// triosWith returns the places for an item that are led by h: its own with h in it, and h's copysets.
-func (it *item) triosWith(h *holder) (trios []trio) {
-	ledBy := func(stay [2]*holder) trio { return trio{h, stay[0], stay[1]} }
-	if slices.Contains(it.holders[:], h) {
-		return []trio{ledBy(it.holders.without(h))}
+// groupsWith returns the places for an item that are led by h: its own with h in it, and h's copysets.
+func (it *item) groupsWith(h *holder) (groups []group) {
+	if slices.Contains(it.holders, h) {
+		return []group{it.holders.without(h).ledBy(h)}
 	}
 	for _, leaver := range it.holders {
-		trios = append(trios, ledBy(it.holders.without(leaver)))
+		groups = append(groups, it.holders.without(leaver).ledBy(h))
 	}
 	for _, c := range h.copysets {
-		trios = append(trios, ledBy(c.members.without(h)))
+		groups = append(groups, c.members.without(h).ledBy(h))
 	}
-	return trios
+	return groups
 }
 
-func (it *item) fitsOn(t trio) bool {
-	return !slices.ContainsFunc(t[:], func(h *holder) bool {
-		return !h.usable() || onMachineOf(t.without(h), h) || !slices.Contains(it.holders[:], h) && !h.hasRoom(it.weight)
+func (it *item) fitsOn(t group) bool {
+	return !slices.ContainsFunc(t, func(h *holder) bool {
+		return !h.usable() || onMachineOf(t.without(h), h) || !slices.Contains(it.holders, h) && !h.hasRoom(it.weight)
 	})
 }
 
 // costOfPlacing counts the copies that must be made, and the pairs that would add to a crowded
 // node's peers. Between equals it prefers the lighter nodes.
-func (l *layout) costOfPlacing(it *item, t trio) (cost float64) {
+func (l *layout) costOfPlacing(it *item, t group) (cost float64) {
 	const crowdedPairCost = 1.5
 	for i, h := range t {
 		if !slices.Contains(it.Target, h.ID) {
 			cost++
 		}
-		other := t[(i+1)%clustermap.LeastCopies]
-		if h.shares(other) == 0 && max(len(h.peers), len(other.peers)) >= wantedPeers {
-			cost += crowdedPairCost
+		for _, other := range t[:i] {
+			if h.shares(other) == 0 && max(len(h.peers), len(other.peers)) >= h.wantedPeers {
+				cost += crowdedPairCost
+			}
 		}
 		cost += l.share(h.weight)
 	}

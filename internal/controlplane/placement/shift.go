@@ -3,19 +3,20 @@ package placement
 import (
 	"iter"
 	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // The planner lowers one cost: the squares of the nodes' distances from a fair
 // share, plus a charge for each node with too many peers.
 const (
-	wantedPeers = 2 * copysetsPerNode
-	// crowdingCost is charged for the square of the peers beyond wantedPeers.
+	// crowdingCost is charged for the square of the peers beyond holder.wantedPeers.
 	crowdingCost = 0.001
 	// lightestTried is how many nodes are considered for their lightness alone.
 	lightestTried = 4
 )
 
-// shift passes some of one copyset's replicas from one of its members to another node.
+// shift passes some of one copyset's replicas from one of its members to another node. With no from, it adds replicas.
 type shift struct {
 	source   *copyset
 	from, to *holder
@@ -25,20 +26,15 @@ type shift struct {
 
 // receivers yields nodes that could take from's place in c: the lightest, the
 // lightest of those that would spread c over the most zones, and any that would
-// bring the two who stay fewer new peers. All have room for weight. It may repeat itself.
+// bring those who stay fewer new peers. All have room for weight. It may repeat itself.
 func (l *layout) receivers(c *copyset, from *holder, weight int64) iter.Seq[*holder] {
 	stay := c.members.without(from)
 	fits := func(h *holder) bool {
 		return h != from && !onMachineOf(stay, h) && h.hasRoom(weight)
 	}
-	fewestClashes := 0
-	if l.zones == 1 {
-		fewestClashes = len(stay)
-	} else if l.zones == 2 && stay[0].zone != stay[1].zone {
-		fewestClashes = 1
-	}
+	fewestClashes := l.fewestClashes(stay)
 	return func(yield func(*holder) bool) {
-		var tried [3]int // by how many of those who stay share its zone
+		var tried [clustermap.MostCopies]int // by zoneClashes
 		for _, h := range l.usable {
 			if clashes := zoneClashes(stay, h); tried[clashes] < lightestTried && fits(h) {
 				if tried[clashes]++; !yield(h) {
@@ -104,9 +100,9 @@ func (s *shift) crowding() (cost float64) {
 }
 
 func (h *holder) crowding(change int) float64 {
-	if !h.usable() {
+	if h == nil || !h.usable() {
 		return 0
 	}
-	before, after := max(len(h.peers)-wantedPeers, 0), max(len(h.peers)+change-wantedPeers, 0)
+	before, after := max(len(h.peers)-h.wantedPeers, 0), max(len(h.peers)+change-h.wantedPeers, 0)
 	return crowdingCost * float64(after*after-before*before)
 }

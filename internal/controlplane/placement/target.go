@@ -23,8 +23,8 @@ func (t Target) Check(m *clustermap.Map) error { return t.CheckAfter(m, nil) }
 // CheckAfter is Check for a target that follows old. It lets two of old's nodes go on
 // sharing a machine, so that a partition can be mended one replica at a time.
 func (t Target) CheckAfter(m *clustermap.Map, old Target) error {
-	if len(t) != clustermap.LeastCopies {
-		return fmt.Errorf("a partition needs %d nodes, not %d", clustermap.LeastCopies, len(t))
+	if len(t) < clustermap.LeastCopies || len(t) > clustermap.MostCopies || len(t) > m.Copies() && m.Level < clustermap.Level4 {
+		return fmt.Errorf("a partition needs %d nodes, not %d", m.Copies(), len(t))
 	}
 	for i, id := range t {
 		node := m.Node(id)

@@ -54,7 +54,7 @@ func TestZonesThatAreNamedLaterGetTheirFullSpread(t *testing.T) {
 			if need := w.Need(); need > Relief || len(w.Plan(need)) > 0 {
 				t.Errorf("zones of these sizes keep asking for scope %d", need)
 			}
-			targets, err := Initial(w.asMap().Nodes, len(w.Partitions))
+			targets, err := Initial(w.asMap().Nodes, len(w.Partitions), 3)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -32,18 +32,27 @@ func (p *Partition) SealingQuorum() int { return len(p.InSync) - p.Quorum() }
 // LeastQuorum returns the lowest that p's next set may have. It falls only on an operator's word, never for a fault.
 func (m *Map) LeastQuorum(p *Partition) int { return min(p.Quorum(), m.Quorum()) }
 
-// LossesBorne returns how many more machines p can lose and serve on, given the members that work.
-// It is negative if they are too few already.
-func (p *Partition) LossesBorne(works func(Member) bool) int {
-	failed := 0
-	for _, member := range p.InSync {
-		if !works(member) {
-			failed++
-		}
+// LossesBorne returns how many more machines every partition can lose and serve on, given the members that work.
+func (m *Map) LossesBorne(works func(Member) bool) int {
+	if !m.Created() {
+		return 0
 	}
-	// Those that are left must be enough to seal the epoch, and to be a primary and its quorum.
-	return min(p.Quorum(), len(p.InSync)-1-p.Quorum()) - failed
+	least := MostQuorum
+	for _, p := range m.Partitions {
+		// Those that are left must be enough to seal the epoch, and to be a primary and its quorum.
+		borne := min(p.Quorum(), len(p.Backups())-p.Quorum())
+		for _, member := range p.InSync {
+			if !works(member) {
+				borne--
+			}
+		}
+		least = min(least, borne)
+	}
+	return max(least, 0)
 }
+
+// Live reports whether member is its node's newest incarnation, and is not down.
+func (m *Map) Live(member Member) bool { return m.Current(member) && !m.Node(member.Node).Down }
 
 // HasQuorum reports whether enough of p's backups work for its primary to commit.
 func (p *Partition) HasQuorum(works func(Member) bool) bool {

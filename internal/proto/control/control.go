@@ -203,6 +203,8 @@ type Update struct {
 	Time ClusterTime
 	// AbsentControllers counts those that do not vote at present.
 	AbsentControllers int `cbor:",omitempty"`
+	// ControllersCanLose is how many machines may be lost before the controllers lack a majority.
+	ControllersCanLose int `cbor:",omitempty"`
 	// Monitor, in the answer to a report, names nodes to keep as peers for a while, even if no partition
 	// is shared with them. The node's suspicions then show whether a broken link is still broken.
 	Monitor []clustermap.Member `cbor:",omitempty"`

@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // This file checks that no one cut link blocks a failover, though it never heals.
@@ -31,7 +29,7 @@ func (w *world) failOverAcrossCut() {
 	case kind == 1 && w.plan.controllers > 1:
 		w.saw(controllersCutApart)
 		cut(someSeat(), someSeat())
-	case w.usableMachines() > clustermap.LeastCopies: // two survivors that cannot meet need a third
+	case w.usableMachines() > w.copies(): // two survivors that cannot meet need a third
 		w.saw(nodesCutApart)
 		cut(at(replica()), at(replica()))
 	}

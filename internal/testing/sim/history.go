@@ -33,7 +33,7 @@ func (h *history) rewrite(generation uint32) {
 	h.generation, h.commits, h.shown, h.stamps = generation, nil, answer{}, stamps{}
 }
 
-// checkDurable requires what every failover relies on: that recorded members on two machines have synced
+// checkDurable requires what every failover relies on: that recorded members on over a quorum of machines have synced
 // the last committed entry, and that the primary is one of them.
 // It finds a flaw at once that would otherwise need several more faults to cost a write.
 func (h *history) checkDurable() {
@@ -49,8 +49,8 @@ func (h *history) checkDurable() {
 			holders[n.machine] = true
 		}
 	}
-	if len(holders) < 2 {
-		h.fail(undurableCommit, "%v is committed, and not on the disks of two machines of %v", last, p.InSync)
+	if len(holders) <= p.Quorum() {
+		h.fail(undurableCommit, "%v is committed, and not on the disks of %d machines of %v", last, p.Quorum()+1, p.InSync)
 	}
 	if !holds(h.members[p.Primary()]) {
 		h.fail(undurableCommit, "%v is committed, and not on the disk of the primary of %v", last, p.InSync)

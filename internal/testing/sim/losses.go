@@ -8,11 +8,13 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// losses keeps the faults that destroy data within what Tallow tolerates: one
-// machine's disks until its nodes are back in all their in-sync sets, and one controller's until it votes again.
+// losses keeps the faults that destroy data within what Tallow tolerates: the disks of a
+// quorum of machines until their nodes are back in all their in-sync sets, and one controller's until it votes again.
 type losses struct {
 	weakened     []*instance
 	weakenedSeat *seat
+	// promised is the lowest quorum that the operator may have asked for, and copiesOrders counts those orders.
+	promised, copiesOrders int
 	// ghosts are the processes that ran on when their twins started.
 	ghosts []*node
 	// historyLost says that all the controllers have forgotten at once, so that versions of the map may fall and fork.
@@ -21,17 +23,37 @@ type losses struct {
 
 // weaken reports whether inst may lose data now, and if so notes that it has.
 func (w *world) weaken(inst *instance) bool {
-	elsewhere := func(other *instance) bool {
-		// A rebuilt set may have two nodes of one machine, which count as two empty copies.
-		return other != inst && (other.machine != inst.machine || other.relocated || inst.relocated || w.plan.amnesia)
+	elsewhere := slices.DeleteFunc(slices.Clone(w.weakened), w.lostWith(inst))
+	if w.unrestored(elsewhere) >= w.tolerance() && !w.plan.disaster {
+		return false
 	}
-	for _, other := range w.weakened {
-		if elsewhere(other) && !w.restored(other) && !w.plan.disaster {
-			return false
+	isOver := func(other *instance) bool {
+		return slices.Contains(elsewhere, other) && (w.plan.disaster || w.restored(other))
+	}
+	w.weakened = append(slices.DeleteFunc(w.weakened, isOver), inst)
+	if !w.plan.disaster && w.unrestored(elsewhere) > 0 {
+		w.saw(twoDisksAtOnce)
+	}
+	return true
+}
+
+// lostWith returns a test of whether an instance's data and inst's count as one loss.
+func (w *world) lostWith(inst *instance) func(*instance) bool {
+	return func(other *instance) bool {
+		// A rebuilt set may have two nodes of one machine, which count as two empty copies.
+		return other == inst || other.machine == inst.machine && !other.relocated && !inst.relocated && !w.plan.amnesia
+	}
+}
+
+// unrestored counts the separate losses from which some of the instances have yet to recover.
+func (w *world) unrestored(instances []*instance) int {
+	var separate []*instance
+	for _, inst := range instances {
+		if !w.restored(inst) && !slices.ContainsFunc(separate, w.lostWith(inst)) {
+			separate = append(separate, inst)
 		}
 	}
-	w.weakened = append(slices.DeleteFunc(w.weakened, elsewhere), inst)
-	return true
+	return len(separate)
 }
 
 func (w *world) restored(inst *instance) bool {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // machine runs one node or several. They share its clock, its power and its network cable.
@@ -132,7 +131,7 @@ func (w *world) callOffHopelessDrains() {
 			staying[node.Machine] = true
 		}
 	}
-	if len(staying) < clustermap.LeastCopies && len(cancellations) > 0 {
+	if len(staying) < w.copies() && len(cancellations) > 0 {
 		w.order(failover.Order{Memberships: cancellations})
 	}
 }

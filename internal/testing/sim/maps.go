@@ -55,12 +55,12 @@ func (h *mapHistory) followLeader(m *clustermap.Map) {
 }
 
 func digestMap(m *clustermap.Map) uint64 {
-	digest := mix(uint64(m.Cluster), uint64(m.Clock.Epoch), uint64(m.RollCall.Changed))
+	digest := mix(uint64(m.Cluster), uint64(m.Clock.Epoch), uint64(m.RollCall.Changed), uint64(m.Copies()))
 	for _, n := range m.Nodes {
 		digest = mix(digest, uint64(n.Changed), uint64(n.Incarnation))
 	}
 	for _, p := range m.Partitions {
-		digest = mix(digest, uint64(p.Changed), uint64(p.Epoch), uint64(p.Phase), uint64(p.Leader.Incarnation), uint64(p.Successor))
+		digest = mix(digest, uint64(p.Changed), uint64(p.Epoch), uint64(p.Phase), uint64(p.Leader.Incarnation), uint64(p.Successor), uint64(p.Quorum()))
 		for _, member := range p.InSync {
 			digest = mix(digest, uint64(member.Incarnation))
 		}
@@ -84,6 +84,10 @@ func (h *mapHistory) partitionChanged(old, p *clustermap.Partition) {
 		h.saw(candidateFailed)
 	case p.Epoch > old.Epoch && old.Successor != 0:
 		h.saw(handedOver)
+	case p.Quorum() > old.Quorum():
+		h.saw(quorumRose)
+	case p.Quorum() < old.Quorum():
+		h.saw(quorumFell)
 	case active && old.Phase != clustermap.Active:
 		h.saw(failedOver)
 	case active && len(p.InSync) < len(old.InSync):

@@ -36,19 +36,20 @@ func (w *world) order(order failover.Order) {
 	w.ask(&order, func(*controller.View) {})
 }
 
-// initialise places partition p on three machines in a row, led from machine p+1.
+// initialise places partition p on machines in a row, led from machine p+1.
 func (w *world) initialise() {
 	init := &failover.Init{IDRetention: 2 * time.Second}
 	for p := range w.plan.partitions {
 		var target placement.Target
-		for place := range clustermap.LeastCopies {
+		for place := range w.plan.copies {
 			choices := w.onMachine(w.instances[(p+place)%w.plan.machines])
 			chosen := choices[p/w.plan.machines%len(choices)]
 			target = append(target, clustermap.NodeID(chosen.index+1))
 		}
 		init.Targets = append(init.Targets, target)
 	}
-	w.ask(&failover.Order{Init: init}, func(*controller.View) {})
+	w.promised = w.plan.copies / 2
+	w.ask(&failover.Order{Init: init, Copies: w.plan.copies}, func(*controller.View) {})
 }
 
 func (w *world) move(p clustermap.PartitionID, target placement.Target) {
@@ -67,7 +68,7 @@ func (w *world) sometimes(end func()) func() {
 func (w *world) orderMove(*instance) (cancel func()) {
 	p := w.somePartition().ID
 	var target placement.Target
-	for _, index := range w.random.Perm(w.plan.machines)[:clustermap.LeastCopies] {
+	for _, index := range w.random.Perm(w.plan.machines)[:w.copies()] {
 		target = w.appendNodeBeside(target, w.instances[index])
 	}
 	return w.moveForNow(p, target)
@@ -77,7 +78,7 @@ func (w *world) orderMove(*instance) (cancel func()) {
 func (w *world) orderMoveWithinMachine(*instance) (cancel func()) {
 	p := w.somePartition()
 	var target placement.Target
-	for _, replica := range p.Replicas[:clustermap.LeastCopies] {
+	for _, replica := range p.Replicas[:min(w.copies(), len(p.Replicas))] {
 		target = w.appendNodeBeside(target, w.instanceOf(replica.Node))
 	}
 	return w.moveForNow(p.ID, target)

@@ -36,7 +36,7 @@ func (s script) begin(write bool) *operation {
 }
 
 func TestLongCalls(t *testing.T) {
-	playScenarios(t, 4, []scenario{
+	playScenarios(t, fourMachines, []scenario{
 		{"deadlines_spare_a_long_write_and_new_ones_stay_out_of_the_log", func(s script) {
 			release := s.stallCalls(s.a, s.b, s.c)
 			long := s.begin(true)

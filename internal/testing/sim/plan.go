@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
@@ -12,6 +13,7 @@ import (
 // fault: in a run that has them all, the cluster is seldom well enough to go wrong.
 type plan struct {
 	nodes, controllers, partitions int
+	copies                         int // at the start
 	// Machines are fewer than nodes in about half the runs. There may be no zones.
 	machines, zones int
 	tuning          replica.Tuning
@@ -40,7 +42,7 @@ type plan struct {
 func drawPlan(random *rand.Rand) plan {
 	const ms = time.Millisecond
 	p := plan{
-		machines: pick(random, 3, 3, 3, 4, 4, 5), zones: pick(random, 0, 0, 2, 3),
+		copies: clustermap.LeastCopies, machines: pick(random, 3, 3, 3, 4, 4, 5), zones: pick(random, 0, 0, 2, 3),
 		controllers: pick(random, 1, 1, 1, 1, 1, 3, 3, 3, 3, 3, 3, 5), partitions: pick(random, 1, 1, 1, 2, 2, 3, 5),
 		tuning: drawTuning(random), compactAfter: pick(random, 3, 10, 1000),
 		latency: pick(random, ms/5, ms, 5*ms), syncTime: pick(random, ms/5, 2*ms, 10*ms), flushTime: pick(random, 10*ms, 200*ms, 2000*ms),

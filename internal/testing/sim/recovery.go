@@ -60,7 +60,7 @@ func (w *world) requireRecovery() {
 		w.failOverAcrossCut()
 	case w.chance(0.3):
 		w.saw(lostForGood)
-		w.loseOneForGood()
+		w.loseQuorumForGood()
 		w.requireService()
 	}
 	w.checkOrder()
@@ -73,10 +73,22 @@ func (w *world) requireService() {
 	}
 }
 
-// loseOneForGood takes a machine away, and a controller if there are several. A
-// cluster that has really recovered does without them.
-func (w *world) loseOneForGood() {
-	inst := w.someVictim()
+// loseQuorumForGood takes as many machines away as the copies are for, and as many controllers
+// if there are enough. A cluster that has really recovered does without them.
+func (w *world) loseQuorumForGood() {
+	quorum := w.maps.latest.Quorum()
+	for range quorum {
+		w.loseForGood(w.someVictim())
+	}
+	for range min(quorum, w.plan.controllers/2) {
+		w.someSeat().member.crash()
+	}
+	if quorum > 1 {
+		w.saw(twoLostForGood)
+	}
+}
+
+func (w *world) loseForGood(inst *instance) {
 	w.tracef("lose %s for good", inst.machine.name())
 	switch w.random.IntN(4) {
 	case 0:
@@ -88,9 +100,6 @@ func (w *world) loseOneForGood() {
 	case 3:
 		inside, outside := w.border(w.onMachine(inst))
 		w.cut(w.eitherWay(inside, pick(w.random, w.nodeEndpoints(), outside)))
-	}
-	if w.plan.controllers > 1 {
-		w.someSeat().member.crash()
 	}
 }
 
@@ -154,7 +163,7 @@ func (w *world) unsettled() string {
 		if slices.ContainsFunc(p.Replicas, outOfSync) {
 			return "a replica is not in sync"
 		}
-		if len(p.Replicas) != clustermap.LeastCopies || p.Successor != 0 {
+		if len(p.Replicas) != m.Copies() || p.Moving() || p.Quorum() != m.Quorum() {
 			return "a move has not finished"
 		}
 		if slices.ContainsFunc(p.Replicas, func(r clustermap.Replica) bool { return m.Node(r.Node).Draining }) {

@@ -66,7 +66,7 @@ func (w *world) age() {
 		w.await(a.fragile)
 	}
 	w.await(a.unrepaired)
-	if a.soundMachines() < clustermap.LeastCopies {
+	if a.soundMachines() < a.copies() {
 		w.saw(repairImpossible)
 	} else {
 		w.saw(spreadRegained)
@@ -135,7 +135,7 @@ func (a *aging) fragile() string {
 }
 
 func (a *aging) failMachine() {
-	if a.estranged != nil || a.hung || a.soundMachines() < clustermap.LeastCopies {
+	if a.estranged != nil || a.hung || a.soundMachines() <= a.maps.latest.Quorum()+1 {
 		return
 	}
 	victims := a.onMachine(a.someSound())
@@ -163,7 +163,7 @@ func (a *aging) failMachine() {
 // breakLink needs a machine to spare, and no later trouble takes that away.
 func (a *aging) breakLink() {
 	one, other := a.someSound(), a.someSound()
-	if a.estranged != nil || one == other || a.soundMachines() <= clustermap.LeastCopies {
+	if a.estranged != nil || one == other || a.soundMachines() <= a.copies() {
 		return
 	}
 	a.saw(linkBroken)
@@ -185,7 +185,7 @@ func (a *aging) loseZoneForAWhile() {
 func (a *aging) renameZones() {
 	a.saw(zonesRenamed)
 	for _, m := range a.machines {
-		m.zone = "zone" + strconv.Itoa(a.random.IntN(clustermap.LeastCopies)+1)
+		m.zone = "zone" + strconv.Itoa(a.random.IntN(3)+1)
 	}
 	for _, inst := range a.instances {
 		if !slices.Contains(a.failed, inst) {
@@ -201,7 +201,7 @@ func (a *aging) rehouseNode() {
 	}
 	home := inst.machine
 	inst.machine = neighbour.machine
-	if a.soundMachines() < 2 {
+	if a.soundMachines() <= a.maps.latest.Quorum() {
 		inst.machine = home
 		return
 	}
@@ -244,7 +244,7 @@ func (a *aging) drainNode() {
 		known := a.maps.latest.NodeNamed(inst.name())
 		return !inst.node.dead || known != nil && !known.Down
 	}
-	if machinesLeft < clustermap.LeastCopies && slices.ContainsFunc(a.failed, heard) {
+	if machinesLeft < a.copies() && slices.ContainsFunc(a.failed, heard) {
 		return
 	}
 	a.ask(&failover.Order{Memberships: []failover.Membership{{Node: node.ID, Draining: true}}}, func(*controller.View) { answered = true })
@@ -253,13 +253,13 @@ func (a *aging) drainNode() {
 		_, assigned := p.Replica(node.ID)
 		return assigned
 	}
-	if m := a.maps.latest; machinesLeft < clustermap.LeastCopies && m.Node(node.ID).Draining && slices.ContainsFunc(m.Partitions, holds) {
+	if m := a.maps.latest; machinesLeft < a.copies() && m.Node(node.ID).Draining && slices.ContainsFunc(m.Partitions, holds) {
 		a.fail(noProgress, "the drain of %s is accepted, and leaves %d machines", node.Name, machinesLeft)
 	}
 }
 
 func (a *aging) unrepaired() string {
-	if a.soundMachines() >= clustermap.LeastCopies {
+	if a.soundMachines() >= a.copies() {
 		return a.narrowPartition()
 	}
 	a.ask(nil, func(view *controller.View) { a.outlook = view.Outlook })
@@ -270,36 +270,48 @@ func (a *aging) unrepaired() string {
 func (a *aging) narrowPartition() string {
 	m := a.maps.latest
 	// One end of a broken link is done without, and its zone may go with it.
-	zonesLeft := min(a.countSound(func(inst *instance) string {
-		if slices.Contains(a.estranged, inst) {
-			return ""
+	left := map[*machine]bool{}
+	for _, inst := range a.instances {
+		if a.sound(inst) && !slices.Contains(a.estranged, inst) {
+			left[inst.machine] = true
 		}
-		return inst.machine.zone
-	}), clustermap.LeastCopies)
+	}
+	fullSpread := min(a.spreadOf(left), m.Copies())
 	for _, p := range m.Partitions {
-		machines, zones := map[*machine]bool{}, map[string]bool{}
+		machines := map[*machine]bool{}
 		estranged := 0
 		for _, replica := range p.Replicas {
 			inst := a.instanceOf(replica.Node)
 			if a.sound(inst) && failover.InSync(m, p, replica.Node) {
-				machines[inst.machine], zones[inst.machine.zone] = true, true
+				machines[inst.machine] = true
 			}
 			if slices.Contains(a.estranged, inst) {
 				estranged++
 			}
 		}
 		switch {
-		case p.Phase != clustermap.Active || len(machines) < clustermap.LeastCopies:
+		case p.Phase != clustermap.Active || len(machines) < a.copies():
 			return fmt.Sprintf("partition %d is in sync on %d sound machines of %d", p.ID, len(machines), a.soundMachines())
-		case len(p.Replicas) > clustermap.LeastCopies:
+		case len(p.Replicas) > a.copies():
 			return fmt.Sprintf("the move of partition %d never ends", p.ID)
-		case len(zones) < zonesLeft:
-			return fmt.Sprintf("partition %d spans %d zones of %d", p.ID, len(zones), zonesLeft)
+		case a.spreadOf(machines) < fullSpread:
+			return fmt.Sprintf("partition %d has a spread of %d over zones, and could have %d", p.ID, a.spreadOf(machines), fullSpread)
 		case estranged > 1:
 			return fmt.Sprintf("partition %d stays on two nodes that can't reach each other", p.ID)
 		}
 	}
 	return ""
+}
+
+// spreadOf counts the machines that have a zone, and no more than a quorum in each.
+func (a *aging) spreadOf(machines map[*machine]bool) (spread int) {
+	inZone := map[string]int{}
+	for m := range machines {
+		if inZone[m.zone]++; m.zone != "" && inZone[m.zone] <= a.maps.latest.Quorum() {
+			spread++
+		}
+	}
+	return spread
 }
 
 // repairsSoon reports whether the run's grace period leaves time for repairs, and for the wait after a mass failure.

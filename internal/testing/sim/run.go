@@ -89,7 +89,10 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	w.errors = map[string]errorRange{}
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
-	w.plan.smallGrants = seed >= FirstGrantSeed
+	w.plan.smallGrants = seed >= FirstGrantSeed && seed < FirstFiveCopiesSeed
+	if seed >= FirstFiveCopiesSeed {
+		w.plan.allowFiveCopies(w.random)
+	}
 	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
 	return w
 }

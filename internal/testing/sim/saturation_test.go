@@ -7,7 +7,7 @@ import (
 
 // A full link delivers in bursts, seconds apart. No node has failed, and no other primary would do better.
 func TestSaturatedLinksCauseNoFailoversInCircles(t *testing.T) {
-	report(t, playScript(newWorld(1, Coverage{}, nil), 4, func(s script) {
+	report(t, playScript(newWorld(1, Coverage{}, nil), fourMachines, func(s script) {
 		s.writeSteadily()
 		before, end := s.config().Epoch, s.now+2*time.Minute
 		for _, inst := range s.instances {

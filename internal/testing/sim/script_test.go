@@ -20,44 +20,53 @@ const unmetExpectation Check = "unmet expectation"
 
 // TestScenarios plays each script under many seeds, which vary its timing and tuning.
 func TestScenarios(t *testing.T) {
-	playScenarios(t, 4, scenarios)
-	playScenarios(t, 4, folderScenarios)
-	playScenarios(t, 4, doubtScenarios)
-	playScenarios(t, 4, cloneScenarios)
-	playScenarios(t, 4, markScenarios)
-	playScenarios(t, 4, panicScenarios)
-	playScenarios(t, 3, sharedMachineScenarios)
-	playScenarios(t, 4, zoneScenarios)
-	playScenarios(t, 4, slowLinkScenarios)
-	playScenarios(t, 3, clockScenarios)
-	playScenarios(t, 4, limpScenarios)
-	playScenarios(t, 4, readinessScenarios)
+	playScenarios(t, fourMachines, scenarios)
+	playScenarios(t, fourMachines, folderScenarios)
+	playScenarios(t, fourMachines, doubtScenarios)
+	playScenarios(t, fourMachines, cloneScenarios)
+	playScenarios(t, fourMachines, markScenarios)
+	playScenarios(t, fourMachines, panicScenarios)
+	playScenarios(t, threeMachines, sharedMachineScenarios)
+	playScenarios(t, fourMachines, zoneScenarios)
+	playScenarios(t, fourMachines, slowLinkScenarios)
+	playScenarios(t, threeMachines, clockScenarios)
+	playScenarios(t, fourMachines, limpScenarios)
+	playScenarios(t, fourMachines, readinessScenarios)
+	playScenarios(t, fiveCopies, fiveCopiesScenarios)
 }
+
+// stage is the cluster that a script starts with. It has as many controllers as copies.
+type stage struct{ nodes, machines, copies int }
+
+var (
+	fourMachines  = stage{nodes: 4, machines: 4, copies: 3}
+	threeMachines = stage{nodes: 4, machines: 3, copies: 3}
+)
 
 type scenario struct {
 	name string
 	play func(script)
 }
 
-func playScenarios(t *testing.T, machines int, scenarios []scenario) {
+func playScenarios(t *testing.T, on stage, scenarios []scenario) {
 	for _, scenario := range scenarios {
 		t.Run(scenario.name, func(t *testing.T) {
 			t.Parallel()
 			if *oneSeed != 0 {
 				w := newWorld(*oneSeed, Coverage{}, os.Stdout)
-				report(t, playScript(w, machines, scenario.play))
+				report(t, playScript(w, on, scenario.play))
 				return
 			}
 			for seed := uint64(1); seed <= *scenarioSeeds && !t.Failed(); seed++ {
-				report(t, playScript(newWorld(seed, Coverage{}, nil), machines, scenario.play))
+				report(t, playScript(newWorld(seed, Coverage{}, nil), on, scenario.play))
 			}
 		})
 	}
 }
 
-func playScript(w *world, machines int, play func(script)) *Violation {
-	w.plan.nodes, w.plan.controllers, w.plan.partitions, w.plan.disaster = 4, 3, 1, false
-	w.plan.machines, w.plan.zones = machines, 0
+func playScript(w *world, on stage, play func(script)) *Violation {
+	w.plan.nodes, w.plan.controllers, w.plan.partitions, w.plan.disaster = on.nodes, on.copies, 1, false
+	w.plan.machines, w.plan.zones, w.plan.copies = on.machines, 0, on.copies
 	w.plan.tuning.ShedWait, w.plan.tuning.Hold, w.plan.tuning.DropAfter = 50*time.Millisecond, 2*time.Second, 4*time.Second
 	w.plan.policy = failover.DefaultPolicy()
 	w.plan.coldData = min(w.plan.coldData, 0.02)

@@ -85,3 +85,19 @@ func TestSeedsWithSmallGrants(t *testing.T) {
 		t.Errorf("%d grants were exceeded, and %d writes skipped", coverage[grantExceeded], coverage[writeSkipped])
 	}
 }
+
+func TestSeedsWithFiveCopies(t *testing.T) {
+	if *oneSeed != 0 {
+		report(t, Run(*oneSeed, Coverage{}, os.Stdout))
+		return
+	}
+	violations, coverage := Search(FirstFiveCopiesSeed+*firstSeed, *seedCount/4, *enough, counts)
+	for _, violation := range violations {
+		report(t, violation)
+	}
+	for _, event := range []Event{quorumRose, quorumFell, twoDisksAtOnce, twoLostForGood, mapRebuilt, recoveryForced} {
+		if t.Logf("%12d %s", coverage[event], event); coverage[event] == 0 && len(violations) == 0 {
+			t.Errorf("this never happened: %s", event)
+		}
+	}
+}

@@ -51,9 +51,9 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	if output := run("", "-test.run=^TestScenarios$", "-sim.scenarios=1"); output != "PASS\n" {
 		t.Fatalf("the patched binary fails with nothing broken:\n%s", output)
 	}
-	requireCaught := func(b breakage, violation *regexp.Regexp, flags ...string) {
+	requireCaught := func(b breakage, search string, violation *regexp.Regexp, flags ...string) {
 		t.Run(b.name, func(t *testing.T) {
-			args := []string{"-test.run=^TestSeeds$", "-sim.failures=1", fmt.Sprint("-sim.seeds=", teethSeeds)}
+			args := []string{"-test.run=^" + search + "$", "-sim.failures=1", fmt.Sprint("-sim.seeds=", teethSeeds)}
 			if scenario, ok := scripted[b.name]; ok {
 				args = []string{"-test.run=^TestScenarios$/" + scenario, "-sim.scenarios=100"}
 			}
@@ -66,10 +66,16 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 		})
 	}
 	for _, b := range breakages {
-		requireCaught(b, violationLine, "-sim.safety")
+		requireCaught(b, "TestSeeds", violationLine, "-sim.safety")
 	}
 	for _, b := range stalls {
-		requireCaught(b, stallLine)
+		requireCaught(b, "TestSeeds", stallLine)
+	}
+	for _, b := range fiveCopiesBreakages {
+		requireCaught(b, "TestSeedsWithFiveCopies", violationLine, "-sim.safety")
+	}
+	for _, b := range fiveCopiesStalls {
+		requireCaught(b, "TestSeedsWithFiveCopies", stallLine)
 	}
 }
 
@@ -98,7 +104,7 @@ func buildPatched(t *testing.T) (binary string) {
 // patchedSources returns new contents by path within internal.
 func patchedSources(t *testing.T) map[string]string {
 	sources := map[string]string{}
-	for _, b := range slices.Concat(breakages, stalls) {
+	for _, b := range slices.Concat(breakages, stalls, fiveCopiesBreakages, fiveCopiesStalls) {
 		for _, p := range b.patches {
 			if sources[p.file] == "" {
 				source, err := os.ReadFile(filepath.Join("..", "..", p.file))

@@ -53,15 +53,17 @@ var zoneScenarios = []scenario{
 	}},
 }
 
-// nameZones leaves a as the primary, and the controllers with nothing to balance.
-func (s script) nameZones() {
+func (s script) nameZones() { s.nameZonesAs(placement.Target{1, 2, 3}, "a", "b", "c", "a") }
+
+// nameZonesAs leaves a as the primary, and the controllers with nothing to balance.
+func (s script) nameZonesAs(target placement.Target, zones ...string) {
 	s.order(failover.Order{Rebalance: &failover.Rebalance{Cancel: true}})
-	for i, zone := range []string{"a", "b", "c", "a"} {
+	for i, zone := range zones {
 		s.instances[i].machine.zone = zone
 	}
 	s.restart(s.instances...)
 	s.awaitWhole()
-	s.move(0, placement.Target{1, 2, 3})
+	s.move(0, target)
 	s.awaitLeader(s.a, clustermap.Active)
 	s.awaitWhole()
 }
@@ -70,10 +72,10 @@ func (s script) nameZones() {
 func (s script) loseZoneDuring(target placement.Target) {
 	s.keepLoad()
 	s.move(0, target)
-	s.until("the move starts", func() bool { return len(s.config().Replicas) == 4 })
+	s.until("the move starts", func() bool { return len(s.config().Replicas) > len(target) })
 	for range s.random.IntN(6) {
 		step := s.config().Changed
-		s.until("the move goes on", func() bool { return s.config().Changed != step || len(s.config().Replicas) == clustermap.LeastCopies })
+		s.until("the move goes on", func() bool { return s.config().Changed != step || len(s.config().Replicas) == len(target) })
 	}
 	s.lasting(s.strikeAll(s.inZone(s.a), pick(s.random, (*world).crashNode, (*world).pauseNode)))
 	s.requireService()

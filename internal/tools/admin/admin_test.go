@@ -20,7 +20,7 @@ func TestInitMoveAndFailover(t *testing.T) {
 	if changed := f.init(5, 64).Since(created.Version); len(changed.Nodes)+len(changed.Partitions) > 0 || changed.IDRetention != created.IDRetention {
 		t.Errorf("a second init changed the map: %+v", changed)
 	}
-	if _, err := f.client.Init(f.ctx, InitOptions{Nodes: 5, Partitions: 32, IDRetention: time.Minute}, f.log); err == nil {
+	if _, err := f.client.Init(f.ctx, InitOptions{Nodes: 5, Partitions: 32, Copies: 3, IDRetention: time.Minute}, f.log); err == nil {
 		t.Error("init with another number of partitions succeeded")
 	}
 	for _, to := range []string{"n4", "n5", "n1"} {

@@ -21,6 +21,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkControllers,
 	checkControllerCertificates,
 	checkControllerHosts,
+	checkControllerCount,
 	checkMachines,
 	checkHardwareIDs,
 	checkZones,
@@ -77,14 +78,12 @@ func checkControllerHosts(c *Cluster, found *control.Findings) {
 	for _, seat := range c.Seats {
 		host, _, _ := net.SplitHostPort(seat.Address)
 		seats[host]++
-		if 2*seats[host] >= len(c.Seats) && !isLoopback(host) {
+		if 2*seats[host] >= len(c.Seats) && !controller.IsLoopback(host) {
 			found.Notice("failovers stop if %s is lost; run three controllers or more, each on its own machine", host)
 			return
 		}
 	}
 }
-
-func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // checkMachines finds partitions that are to stay on too few machines, as after a node has
 // come back with another --machine. Only one replica of each machine can be in sync.
@@ -97,8 +96,8 @@ func checkMachines(c *Cluster, found *control.Findings) {
 				staying = append(staying, replica.Node)
 			}
 		}
-		if machines := c.machinesOf(staying); len(machines) < clustermap.LeastCopies {
-			crowded.add(p.ID, "every replica is on "+english.WordSeries(machines, "or")+", and there should be three machines", nil)
+		if machines := c.machinesOf(staying); len(machines) < c.Copies() {
+			crowded.add(p.ID, "every replica is on "+english.WordSeries(machines, "or")+", and there should be "+inWords[c.Copies()]+" machines", nil)
 		}
 	}
 	for _, problem := range crowded.sorted() {
@@ -111,7 +110,7 @@ func checkHardwareIDs(c *Cluster, found *control.Findings) {
 	anonymous := c.nodesWhere(func(node *clustermap.Node) bool {
 		host, _, _ := net.SplitHostPort(node.PeerAddr)
 		usage := c.View.Health[node.ID-1].Usage
-		return usage != nil && usage.NoHardwareID && !isLoopback(host)
+		return usage != nil && usage.NoHardwareID && !controller.IsLoopback(host)
 	})
 	if len(anonymous) > 0 {
 		found.Notice("no hardware ID: %s; a copy of such a machine at its address would pass for it, so stop it first, or give it a --hardware-id-file", someNames(anonymous))

@@ -34,10 +34,10 @@ func (c *Cluster) Targets() []placement.Target {
 // Heard reports whether a node's current process is reporting to the controllers.
 func (c *Cluster) Heard(node clustermap.NodeID) bool { return c.View.Health[node-1].Heard }
 
-// Serving reports whether p has a primary that knows it, with a backup to commit with.
+// Serving reports whether p has a primary that knows it, with a quorum to commit with.
 func (c *Cluster) Serving(p *clustermap.Partition) bool {
 	return p.Phase == clustermap.Active && c.Heard(p.Leader.Node) && c.View.Health[p.Leader.Node-1].Have >= p.Changed &&
-		slices.ContainsFunc(p.Backups(), c.present)
+		p.HasQuorum(c.present)
 }
 
 // doubted reports whether the controllers hold p for want of a node that would know if their map were old.
@@ -107,6 +107,8 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 		return "the primary is not heard, and not every in-sync backup has reported it lost, so it may be serving", unheard
 	case !slices.ContainsFunc(p.Backups(), c.present):
 		return "the primary has no in-sync backup", c.Lagging(p)
+	case !p.HasQuorum(c.present):
+		return "the primary has too few in-sync backups", c.Lagging(p)
 	}
 	return "the primary has yet to get the newest map", []clustermap.NodeID{p.Leader.Node}
 }
@@ -126,7 +128,7 @@ func (c *Cluster) sealingObstacle(p *clustermap.Partition, f *failover.Failover)
 	switch at, stopped := failover.StoppedEntry(c.Map, p, f); {
 	case stopped:
 		return panicObstacle(at), unheard
-	case f.Floor == nil && len(empty) > 1:
+	case f.Floor == nil && len(empty) > p.Quorum():
 		return "too many replicas came back with an old or empty disk, or on another machine with no clean stop; only `tallow recover` can go on", unanswered
 	case f.Floor == nil:
 		return "too few replicas have said where their logs end", unanswered

@@ -166,7 +166,7 @@ func (f *fixture) log(line string) { f.Log(line) }
 
 func (f *fixture) init(nodes, partitions int) *Cluster {
 	f.Helper()
-	return must(f.client.Init(f.ctx, InitOptions{Nodes: nodes, Partitions: partitions, IDRetention: time.Minute}, f.log))(f)
+	return must(f.client.Init(f.ctx, InitOptions{Nodes: nodes, Partitions: partitions, Copies: 3, IDRetention: time.Minute}, f.log))(f)
 }
 
 func (f *fixture) await(what string, done func(*Status) bool) *Status {

@@ -13,7 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
-// force seals the plan's partitions, gives each working replicas on two machines at least, and raises
+// force seals the plan's partitions, gives each working replicas for a primary and its quorum, and raises
 // the generation of those that the rules then still won't let go on. It forces each once at most,
 // and only at the cost that the plan shows. It returns how many serve, and adds the others to plan.left.
 func (c *Client) force(ctx context.Context, plan *recoveryPlan, say Progress) (recovered int, err error) {
@@ -68,15 +68,18 @@ func (c *Cluster) preparation(losses []*loss) (*failover.Order, error) {
 		if p.Phase != clustermap.Sealing && (!c.Heard(p.Leader.Node) || c.doubted(p)) {
 			order.Deposals = append(order.Deposals, failover.Deposal{Partition: id, Epoch: p.Epoch, Reason: control.Recovering})
 		}
-		if len(c.machinesOf(c.survivors(p))) > 1 {
+		// A survivor may be one that was leaving, which the target does not keep off its machine.
+		machines := c.machinesOf(c.survivors(p))
+		if len(machines) > c.LeastQuorum(p) {
 			continue
 		}
-		// The survivor may be one that was leaving, which the target does not keep off its machine.
-		machine := c.Node(c.survivors(p)[0]).Machine
-		candidates := slices.DeleteFunc(c.usableNodes(), func(node *clustermap.Node) bool { return node.Machine == machine })
-		target, err := target.Replace(c.Map, c.useless(target), candidates, load)
-		if err != nil {
-			return nil, fmt.Errorf("partition %d needs a second copy, so start a node on another machine: %w", id, err)
+		for len(machines) <= c.LeastQuorum(p) {
+			candidates := slices.DeleteFunc(c.usableNodes(), func(node *clustermap.Node) bool { return slices.Contains(machines, node.Machine) })
+			next, err := target.Replace(c.Map, c.useless(target), candidates, load)
+			if err != nil {
+				return nil, fmt.Errorf("partition %d needs a %s copy, so start a node on another machine: %w", id, []string{1: "second", 2: "third"}[len(machines)], err)
+			}
+			target, machines = next, append(machines, c.Node(next[len(next)-1]).Machine)
 		}
 		order.Retargets = append(order.Retargets, failover.Retarget{Partition: id, Goal: failover.Goal{Target: target, Cause: placement.Repair}})
 	}

@@ -16,15 +16,19 @@ import (
 type InitOptions struct {
 	Nodes       int
 	Partitions  int
+	Copies      int
 	IDRetention time.Duration
 	// AcceptOutage takes the clocks' word for a stop of any length.
 	AcceptOutage bool
 }
 
 func (o InitOptions) check() error {
+	if err := clustermap.CheckCopies(o.Copies); err != nil {
+		return fmt.Errorf("--copies: %w", err)
+	}
 	switch {
-	case o.Nodes < clustermap.LeastCopies:
-		return fmt.Errorf("--nodes is %d, and a cluster needs nodes on at least %d machines", o.Nodes, clustermap.LeastCopies)
+	case o.Nodes < o.Copies:
+		return fmt.Errorf("--nodes is %d, and a cluster needs nodes on at least %d machines", o.Nodes, o.Copies)
 	case o.Partitions < 1 || o.Partitions > clustermap.SlotCount:
 		return fmt.Errorf("--partitions must be from 1 to %d", clustermap.SlotCount)
 	case o.IDRetention <= 0:
@@ -51,6 +55,9 @@ func (c *Client) Init(ctx context.Context, options InitOptions, progress Progres
 	if cluster.IDRetention != options.IDRetention {
 		progress(fmt.Sprintf("the cluster exists already, and keeps its --id-retention of %s", cluster.IDRetention))
 	}
+	if cluster.Copies() != options.Copies {
+		progress(fmt.Sprintf("the cluster exists already, and keeps its %d copies; the copies command changes that", cluster.Copies()))
+	}
 	cluster, err = c.Await(ctx, progress, func(cluster *Cluster) (string, error) {
 		return cmp.Or(cluster.notServing(cluster.Partitions), cluster.stillLoading(cluster.Partitions...)), nil
 	})
@@ -76,12 +83,12 @@ func (c *Client) awaitAndCreate(ctx context.Context, options InitOptions, progre
 	if err != nil || len(cluster.Partitions) > 0 {
 		return cluster, err
 	}
-	targets, err := placement.Initial(cluster.running(), options.Partitions)
+	targets, err := placement.Initial(cluster.running(), options.Partitions, options.Copies)
 	if err != nil {
 		return nil, err
 	}
 	cluster, err = c.Submit(ctx, &failover.Order{
-		Init: &failover.Init{Targets: targets, IDRetention: options.IDRetention},
+		Init: &failover.Init{Targets: targets, IDRetention: options.IDRetention}, Copies: options.Copies,
 	})
 	if cluster != nil && len(cluster.Partitions) > 0 { // by this order, an earlier try of it, or someone else
 		return cluster, nil

@@ -50,7 +50,7 @@ func (c *Cluster) machinesOf(nodes []clustermap.NodeID) (machines []string) {
 func (c *Cluster) stuck(p *clustermap.Partition) bool {
 	f := c.View.Failovers[p.ID]
 	_, stopped := failover.StoppedEntry(c.Map, p, f)
-	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(c.survivors(p))) < 2 ||
+	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(c.survivors(p))) <= c.LeastQuorum(p) ||
 		p.Phase == clustermap.Active && c.Node(p.Leader.Node).Down
 }
 
@@ -97,9 +97,9 @@ func (c *Cluster) assess(p *clustermap.Partition) *loss {
 			l.emptied = append(l.emptied, member.Node)
 		}
 	}
-	if p.Former != nil && len(l.lacking) == 1 {
+	if p.Former != nil && len(l.lacking) > 0 && l.hasHolder() {
 		for _, node := range c.Nodes {
-			if !node.Removed && !c.Heard(node.ID) && node.Machine != c.Node(l.lacking[0]).Machine {
+			if !node.Removed && !c.Heard(node.ID) && !slices.Contains(c.machinesOf(l.lacking), node.Machine) {
 				l.strangers = append(l.strangers, node.ID)
 			}
 		}
@@ -120,8 +120,10 @@ func (c *Cluster) isBare(p *clustermap.Partition, node clustermap.NodeID) bool {
 	return !slices.Contains(c.View.Laggards[p.ID], node) || answered && answer.End == clustermap.Position{}
 }
 
-// harmless holds because every acknowledged write is with two members of the set (R3).
-func (l *loss) harmless() bool { return len(l.lacking) < 2 && len(l.strangers)+len(l.unwitnessed) == 0 }
+// hasHolder reports whether too few members are lacking to have been a primary and its quorum (R3).
+func (l *loss) hasHolder() bool { return len(l.lacking) <= l.partition.Quorum() }
+
+func (l *loss) harmless() bool { return l.hasHolder() && len(l.strangers)+len(l.unwitnessed) == 0 }
 
 // possibleHolders returns the nodes with which writes may be lost.
 func (l *loss) possibleHolders() []clustermap.NodeID {
@@ -181,7 +183,7 @@ func (c *Cluster) describe(l *loss) string {
 	if l.harmless() {
 		return text + ", and lose no acknowledged write, unless a disk was rolled back unnoticed"
 	}
-	if len(l.lacking) < 2 && len(l.unwitnessed) > 0 {
+	if l.hasHolder() && len(l.unwitnessed) > 0 {
 		return text + fmt.Sprintf(", and lose any acknowledged write that %s took with other replicas than these; the controllers' map may be too old to show one", list(l.unwitnessed, "or"))
 	}
 	if len(l.strangers) > 0 {

@@ -29,6 +29,7 @@ type Status struct {
 	Serving     int                     `json:"serving"`
 	InSync      int                     `json:"in_sync"`
 	Moving      int                     `json:"moving"`
+	Margin
 	ZoneStatus
 	// Backlog is what repair, draining and balancing have yet to do, and Waiting what they hold back.
 	Backlog Backlog `json:"backlog"`
@@ -85,7 +86,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 func (c *Cluster) Status() *Status {
 	s := &Status{
 		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.Level,
-		Controllers: c.Seats, Partitions: len(c.Partitions), ZoneStatus: c.zoneStatus(),
+		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(),
 	}
 	if len(c.Partitions) == 0 {
 		s.Trouble = cmp.Or(s.Trouble, ErrNotCreated.Error())
@@ -148,7 +149,7 @@ func (s *Status) count(c *Cluster, p *clustermap.Partition) []clustermap.NodeID 
 	if p.Phase == clustermap.Active {
 		s.Nodes[p.Leader.Node-1].Primaries++
 	}
-	if p.Successor != 0 || len(p.Replicas) > clustermap.LeastCopies {
+	if p.Moving() {
 		s.Moving++
 	}
 	for _, replica := range p.Replicas {

@@ -29,6 +29,7 @@ func (s *Status) WriteText(out io.Writer, everything bool) error {
 	if s.Partitions > 0 {
 		fmt.Fprintf(w, "partitions:  %d, of which %d serve, %d are fully in sync and %d are moving (map version %d, feature level %d)\n",
 			s.Partitions, s.Serving, s.InSync, s.Moving, s.MapVersion, s.Level)
+		fmt.Fprintf(w, "copies:      %s\n", s.MarginSummary())
 		fmt.Fprintf(w, "zones:       %s\n", s.zoneSummary())
 	}
 	if s.Backlog.Partitions > 0 {

@@ -8,10 +8,14 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
+
+// leastZones is how many zones it takes for none to have half of the replicas.
+const leastZones = 3
 
 // ZoneStatus says whether every partition would go on serving if any one zone were lost now.
 type ZoneStatus struct {
@@ -70,27 +74,30 @@ func (c *Cluster) zoneRisk(zones []string) string {
 		return "no node has a --zone"
 	case len(unnamed) > 0:
 		return "no --zone is given for " + someNames(unnamed)
-	case len(zones) < clustermap.LeastCopies:
+	case len(zones) < leastZones:
 		return "that takes working nodes in three zones"
-	case placement.FullSpread(usable) < clustermap.LeastCopies:
+	case c.Copies() > leastZones && placement.FullSpread(usable, c.Copies()) < c.Copies():
+		return "the zones have too few machines or nodes to hold every partition with two replicas in each at most"
+	case c.Copies() > leastZones:
+		return partitionCount(exposed) + " would be left with too few replicas in sync"
+	case placement.FullSpread(usable, c.Copies()) < c.Copies():
 		return "a zone has too few nodes for a replica of every partition; it needs a ninth of them"
 	}
 	return partitionCount(exposed) + " " + english.PluralWord(exposed, "lacks", "lack") + " a replica in sync in each of three zones"
 }
 
-// bearsZoneLoss wants working members of the set in three zones, and none beside the
-// primary, since a failover needs the word of every backup.
+// bearsZoneLoss wants a primary and its quorum in the set outside each zone, and a sealing quorum outside the primary's.
 func (c *Cluster) bearsZoneLoss(p *clustermap.Partition) bool {
-	home := c.Node(p.Primary().Node).Zone
-	zones := make(map[string]bool)
-	for _, backup := range p.Backups() {
-		zone := c.Node(backup.Node).Zone
-		if zone == "" || zone == home || !c.present(backup) {
+	inZone, most := make(map[string]int), 0
+	for _, member := range p.InSync {
+		zone := c.Node(member.Node).Zone
+		if zone == "" || !c.present(member) {
 			return false
 		}
-		zones[zone] = true
+		inZone[zone]++
+		most = max(most, inZone[zone])
 	}
-	return c.Serving(p) && home != "" && len(zones) >= clustermap.LeastCopies-1
+	return c.Serving(p) && inZone[c.Node(p.Primary().Node).Zone] <= p.Quorum() && len(p.InSync)-most > p.Quorum()
 }
 
 // controllersZoneRisk knows a controller's zone only if a node has the same host.
@@ -105,16 +112,16 @@ func (c *Cluster) controllersZoneRisk() string {
 		host, _, _ := net.SplitHostPort(seat.Address)
 		zone := zoneOf[host]
 		seats[zone] = append(seats[zone], seat.Address)
-		if zone != "" && !isLoopback(host) && 2*len(seats[zone]) >= len(c.Seats) {
+		if zone != "" && !controller.IsLoopback(host) && 2*len(seats[zone]) >= len(c.Seats) {
 			return fmt.Sprintf("zone %s has half the controllers or more (%s)", zone, strings.Join(seats[zone], ", "))
 		}
 	}
 	return ""
 }
 
-// checkZones finds partitions that have two replicas in one zone, although there are zones enough.
+// checkZones finds partitions that have over a quorum of replicas in one zone, although there are zones enough.
 func checkZones(c *Cluster, found *control.Findings) {
-	if placement.FullSpread(c.usableNodes()) < clustermap.LeastCopies {
+	if placement.FullSpread(c.usableNodes(), c.Copies()) < c.Copies() {
 		return
 	}
 	var narrow problems
@@ -123,8 +130,8 @@ func checkZones(c *Cluster, found *control.Findings) {
 		for _, member := range p.InSync {
 			holders = append(holders, member.Node)
 		}
-		if len(holders) >= clustermap.LeastCopies && holders.Spread(c.Map) < clustermap.LeastCopies {
-			narrow.add(p.ID, "two replicas share a zone; one moves as soon as a node in another zone has room on its disk", nil)
+		if len(holders) >= c.Copies() && holders.Spread(c.Map) < c.Copies() {
+			narrow.add(p.ID, inWords[c.Quorum()+1]+" replicas share a zone; one moves as soon as a node in another zone has room on its disk", nil)
 		}
 	}
 	for _, problem := range narrow.sorted() {

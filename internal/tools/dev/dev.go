@@ -41,8 +41,8 @@ type Config struct {
 	Binary string
 	Dir    string
 	Port   int
-	// Nodes and Partitions may be zero, for what the folder was made with or else the defaults.
-	Nodes, Partitions int
+	// Nodes, Partitions and Copies may be zero, for what the folder was made with or else the defaults.
+	Nodes, Partitions, Copies int
 	// Memory is what all members may use together, in bytes, unless Env sets their budgets.
 	Memory int64
 	// Env is the members' environment, through which they get every other flag.
@@ -61,7 +61,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := settings.validate(config.Port); err != nil {
 		return err
 	}
-	if err := checkPorts(config.Port, PortCount(settings.Nodes)); err != nil {
+	if err := checkPorts(config.Port, settings.portCount()); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 
-	c := &cluster{config: config, settings: settings, layout: newLayout(config, settings.Nodes)}
+	c := &cluster{config: config, settings: settings, layout: newLayout(config, settings.Copies, settings.Nodes)}
 	c.deaths = make(chan *member, len(c.members()))
 	defer c.stop()
 	if err := c.start(ctx); err != nil && ctx.Err() == nil {
@@ -143,7 +143,7 @@ func (c *cluster) launch(m *member) (err error) {
 func (c *cluster) initialize(ctx context.Context) error {
 	m := &member{name: "init", logPath: filepath.Join(c.config.Dir, "init.log"), arguments: []string{
 		"init", "--controllers", addresses(c.controllers), "--accept-outage",
-		"--nodes", strconv.Itoa(c.settings.Nodes), "--partitions", strconv.Itoa(c.settings.Partitions),
+		"--nodes", strconv.Itoa(c.settings.Nodes), "--partitions", strconv.Itoa(c.settings.Partitions), "--copies", strconv.Itoa(c.settings.Copies),
 	}}
 	if err := c.launch(m); err != nil {
 		return err

@@ -25,7 +25,7 @@ import (
 	"lanternfall.example/tallow/internal/tools/dev"
 )
 
-var portCount = dev.PortCount(dev.DefaultNodes)
+var portCount = dev.PortCount(3, 3)
 
 func address(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
@@ -119,7 +119,7 @@ func TestStartAfterAWeekendNeedsNoOperator(t *testing.T) {
 	process := startDev(t, dir, port, "--partitions", "4")
 	var notes []string
 	testcluster.Eventually(t, func() error {
-		if notes, _ = filepath.Glob(filepath.Join(dir, "n*", "time")); len(notes) < dev.DefaultNodes {
+		if notes, _ = filepath.Glob(filepath.Join(dir, "n*", "time")); len(notes) < 3 {
 			return fmt.Errorf("the notes of the time are %q", notes)
 		}
 		return nil
@@ -227,7 +227,7 @@ func TestAdviceBringsANodeBackWithItsPassword(t *testing.T) {
 
 func TestStartsAgainWithoutARemovedNode(t *testing.T) {
 	t.Parallel()
-	dir, port := t.TempDir(), testcluster.Ports(t, dev.PortCount(4))
+	dir, port := t.TempDir(), testcluster.Ports(t, dev.PortCount(3, 4))
 	client := redis.NewClient(&redis.Options{Addr: address(port)})
 	defer client.Close()
 	cluster := startDev(t, dir, port, "--nodes", "4", "--partitions", "8")

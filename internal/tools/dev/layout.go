@@ -10,11 +10,9 @@ import (
 	"lanternfall.example/tallow/internal/sys/child"
 )
 
-const controllerCount = 3
-
 // PortCount is how many ports a cluster takes, from the gateway's up: then come
 // the controllers', and the nodes' for clients, for peers and for HTTP.
-func PortCount(nodes int) int { return 1 + controllerCount + 3*nodes }
+func PortCount(controllerCount, nodes int) int { return 1 + controllerCount + 3*nodes }
 
 // member is one process of the cluster.
 type member struct {
@@ -37,7 +35,7 @@ type layout struct {
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-func newLayout(config Config, nodes int) *layout {
+func newLayout(config Config, controllerCount, nodes int) *layout {
 	newMember := func(name string, port int) *member {
 		return &member{name: name, address: loopback(port), logPath: filepath.Join(config.Dir, name+".log")}
 	}

@@ -13,16 +13,12 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// Defaults for a new folder.
-const (
-	DefaultNodes      = 3
-	DefaultPartitions = 4096
-)
+// DefaultPartitions is for a new folder.
+const DefaultPartitions = 4096
 
 const (
 	settingsFile    = "dev.json"
 	settingsVersion = 1
-	minNodes        = 3
 )
 
 // settings are fixed when a folder is made.
@@ -30,14 +26,19 @@ type settings struct {
 	Version    int `json:"version"`
 	Nodes      int `json:"nodes"`
 	Partitions int `json:"partitions"`
+	// Copies is what the cluster began with, and its number of controllers.
+	Copies int `json:"copies"`
 }
+
+func (s settings) portCount() int { return PortCount(s.Copies, s.Nodes) }
 
 // loadSettings returns the folder's settings, or those asked for if it has none.
 func loadSettings(config Config) (s settings, isNew bool, err error) {
 	path := filepath.Join(config.Dir, settingsFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return settings{settingsVersion, cmp.Or(config.Nodes, DefaultNodes), cmp.Or(config.Partitions, DefaultPartitions)}, true, nil
+		copies := cmp.Or(config.Copies, clustermap.LeastCopies)
+		return settings{settingsVersion, cmp.Or(config.Nodes, copies), cmp.Or(config.Partitions, DefaultPartitions), copies}, true, nil
 	}
 	if err != nil {
 		return s, false, err
@@ -48,17 +49,24 @@ func loadSettings(config Config) (s settings, isNew bool, err error) {
 	if cmp.Or(config.Nodes, s.Nodes) != s.Nodes || cmp.Or(config.Partitions, s.Partitions) != s.Partitions {
 		return s, false, fmt.Errorf("%q was made with --nodes %d --partitions %d; keep those, or use another --dir", config.Dir, s.Nodes, s.Partitions)
 	}
+	s.Copies = cmp.Or(s.Copies, clustermap.LeastCopies) // release 0.2 did not write it
+	if cmp.Or(config.Copies, s.Copies) != s.Copies {
+		return s, false, fmt.Errorf("%q was made with --copies %d; start it that way and run `tallow copies`, or use another --dir", config.Dir, s.Copies)
+	}
 	return s, false, nil
 }
 
 func (s settings) validate(port int) error {
+	if err := clustermap.CheckCopies(s.Copies); err != nil {
+		return fmt.Errorf("--copies: %w", err)
+	}
 	switch {
-	case s.Nodes < minNodes || s.Nodes > math.MaxUint16:
-		return fmt.Errorf("--nodes is %d, but a partition needs %d, and each node takes ports", s.Nodes, minNodes)
+	case s.Nodes < s.Copies || s.Nodes > math.MaxUint16:
+		return fmt.Errorf("--nodes is %d, but a partition needs %d, and each node takes ports", s.Nodes, s.Copies)
 	case s.Partitions < 1 || s.Partitions > clustermap.SlotCount:
 		return fmt.Errorf("--partitions is %d, but must be from 1 to %d", s.Partitions, clustermap.SlotCount)
-	case port < 1 || port > math.MaxUint16+1-PortCount(s.Nodes):
-		return fmt.Errorf("--port is %d, but must be from 1 to %d, to leave room for the ports above it", port, math.MaxUint16+1-PortCount(s.Nodes))
+	case port < 1 || port > math.MaxUint16+1-s.portCount():
+		return fmt.Errorf("--port is %d, but must be from 1 to %d, to leave room for the ports above it", port, math.MaxUint16+1-s.portCount())
 	}
 	return nil
 }

@@ -1,0 +1,41 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+
+	"lanternfall.example/tallow/internal/controlplane/placement"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A change of the number of copies is one number in the map. The steward then moves each partition to a
+// target of that size, and its primary changes the quorum (R17).
+
+// ErrCopiesNeedLevel refuses a quorum that some process could not read.
+var ErrCopiesNeedLevel = errors.New("five copies need feature level 4; upgrade every controller and node first")
+
+func (s *State) checkCopies(copies int) error {
+	if err := clustermap.CheckCopies(copies); err != nil || copies <= s.Map.Copies() {
+		return err
+	}
+	if s.Map.Level < clustermap.Level4 {
+		return ErrCopiesNeedLevel
+	}
+	machines := make(map[string]bool)
+	for _, node := range s.Map.Nodes {
+		if placement.Usable(node) {
+			machines[node.Machine] = true
+		}
+	}
+	if len(machines) < copies {
+		return fmt.Errorf("%d copies need working nodes on %[1]d machines, and there are %d; start more nodes first", copies, len(machines))
+	}
+	return nil
+}
+
+func (e *edit) setCopies(copies int) {
+	if copies != e.Map.Copies() {
+		e.changeMap().ExtraCopies = uint8(copies - clustermap.LeastCopies)
+		e.askForBalance()
+	}
+}
