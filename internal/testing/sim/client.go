@@ -93,12 +93,12 @@ func (w *world) operationIn(payload []byte) *operation {
 	if call.KindOf(payload) != call.Command {
 		return nil
 	}
-	in := wire.NewReader(payload[1:])
+	in := wire.NewReader(payload[2:])
 	return w.operations[in.Uint()-1]
 }
 
-// commandTag starts a payload of the kind call.Command.
-const commandTag = 1
+// These two bytes start a payload of the kind call.Command.
+const commandTag, noFlags = 1, 0
 
 const connectionsPerNode = 3
 
@@ -111,7 +111,7 @@ func (n *node) submit(p clustermap.PartitionID, write bool, onConnection int) *o
 	op := &operation{id: uint64(len(n.operations) + 1), node: n, connection: c, known: n.histories[p].shown}
 	n.operations = append(n.operations, op)
 	n.drawPoison(op)
-	payload := wire.AppendUint([]byte{commandTag}, op.id)
+	payload := wire.AppendUint([]byte{commandTag, noFlags}, op.id)
 	if n.chance(0.1) {
 		payload = append(payload, make([]byte, n.random.IntN(400))...)
 	}
