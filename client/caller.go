@@ -10,6 +10,15 @@ import (
 // A []string or a [][]byte stands for its elements.
 type Command []any
 
+// Strict returns the command under STRICT, for a block. If it fails, the whole block changes nothing and fails with its error.
+func (c Command) Strict() Command { return append(Command{"STRICT"}, c...) }
+
+// IfVersion returns the command under IFVERSION, for a block. Unless its first key is at
+// the given version when the block begins, that changes nothing and fails with ErrConflict.
+func (c Command) IfVersion(version uint64) Command {
+	return append(Command{"IFVERSION", version}, c...)
+}
+
 // A Callback receives a request's outcome, exactly once. It runs on one of the client's
 // goroutines, or inside Send, and must not block. The reply is valid only until it returns.
 type Callback func(Reply, error)
@@ -23,14 +32,14 @@ type Caller struct{ caller driver.Caller }
 func (c Caller) Once(id string) Caller { return Caller{c.caller.Once(id)} }
 
 // IfVersion returns a Caller whose command runs only if its first key is at the
-// given version, and otherwise fails with ErrConflict. For a block, use Watch.
+// given version, and otherwise fails with ErrConflict. For a block, use Watch or Command.IfVersion.
 func (c Caller) IfVersion(version uint64) Caller { return Caller{c.caller.IfVersion(version)} }
 
 // At returns a Caller whose commands without a key, such as INFO, go to the primary of the given key.
 func (c Caller) At(key string) Caller { return Caller{c.caller.At(key)} }
 
 // Watch returns a Caller whose Multi runs only if none of the keys has changed since this call, and
-// otherwise fails with ErrConflict. The keys must be in the block's slot. Watches add up.
+// otherwise fails with ErrConflict. The keys may be in any slots. Watches add up.
 func (c Caller) Watch(ctx context.Context, keys ...string) (Caller, error) {
 	watching, err := c.caller.Watch(ctx, keys...)
 	return Caller{watching}, err
@@ -48,8 +57,10 @@ func (c Caller) Send(ctx context.Context, done Callback, args ...any) {
 	c.caller.Send(ctx, receiver(done), args...)
 }
 
-// Multi runs commands whose keys share a slot as one atomic block, under one request ID.
-// The reply has an element for each. As in Redis, one may be an error while the others commit.
+// Multi runs commands as one atomic block, under one request ID. The reply has an element for each.
+// As in Redis, one may be an error while the others commit, unless it is Strict.
+//
+// The keys may be in up to 1,024 slots. Those outside the first key's slot are locked for about three commits, so put a busy key first.
 func (c Caller) Multi(ctx context.Context, commands ...Command) (Reply, error) {
 	return outcome(c.caller.Multi(ctx, blockOf(commands)...))
 }

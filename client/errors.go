@@ -26,7 +26,7 @@ const (
 	ErrFrozen Error = "FROZEN"
 	// ErrWrongType means that the key holds another type.
 	ErrWrongType Error = "WRONGTYPE"
-	// ErrCrossSlot means that the keys of a command or a block do not share a slot.
+	// ErrCrossSlot means that the keys of a command do not share a slot.
 	ErrCrossSlot Error = "CROSSSLOT"
 	// ErrOutOfMemory means that the node has no room for the write.
 	ErrOutOfMemory Error = "OOM"

@@ -3,7 +3,10 @@ package driver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -59,17 +62,29 @@ func (c Caller) At(key string) Caller {
 
 // Watch reads a token for each key, and returns a Caller whose blocks carry those too.
 func (c Caller) Watch(ctx context.Context, keys ...string) (Caller, error) {
-	tokens, err := Caller{client: c.client, stream: c.stream}.Do(ctx, "WATCHTOKEN", keys)
-	if err != nil {
+	all, err := new(encoder).parse(Command{"WATCHTOKEN", keys})
+	if err != nil && !errors.Is(err, errCrossSlot) {
 		return c, err
 	}
-	if tokens.Len() != len(keys) {
-		return c, tokens.Mismatch("a token for each key")
+	parts, _ := all.PartsBySlot() // it has nothing but keys
+	watches, reader := make([]Command, len(keys)), Caller{client: c.client, stream: c.stream}
+	var reads errgroup.Group
+	for _, part := range parts {
+		reads.Go(func() error {
+			tokens, err := reader.Do(ctx, all.ArgsFor(part.Keys...))
+			if err != nil || tokens.Len() != len(part.Keys) {
+				return cmp.Or(err, tokens.Mismatch("a token for each key"))
+			}
+			for i, token := range tokens.All() {
+				watches[part.Keys[i]] = Command{"IFUNCHANGED", keys[part.Keys[i]], token.item().Int}
+			}
+			return nil
+		})
 	}
-	c.watches = slices.Clip(c.watches)
-	for i, token := range tokens.All() {
-		c.watches = append(c.watches, Command{"IFUNCHANGED", keys[i], token.item().Int})
+	if err := reads.Wait(); err != nil {
+		return c, err
 	}
+	c.watches = slices.Concat(c.watches, watches)
 	return c, nil
 }
 
@@ -102,11 +117,15 @@ func (c Caller) Forward(ctx context.Context, done Receiver, parsed *command.Comm
 	c.client.submit(ctx, r, done)
 }
 
-// Multi runs commands whose keys share a slot as one atomic block, under one request ID.
+// Multi runs commands as one atomic block, under one request ID.
 func (c Caller) Multi(ctx context.Context, commands ...Command) (Reply, error) {
 	r := newRequest()
-	if err := c.encodeBlock(r, commands); err != nil {
+	switch acrossSlots, err := c.encodeBlock(r, commands); {
+	case err != nil:
 		return nil, err
+	case acrossSlots != nil:
+		defer r.release()
+		return c.awaitAcross(ctx, acrossSlots)
 	}
 	return c.client.await(ctx, r)
 }
@@ -114,11 +133,15 @@ func (c Caller) Multi(ctx context.Context, commands ...Command) (Reply, error) {
 // SendMulti is Multi without the wait.
 func (c Caller) SendMulti(ctx context.Context, done Receiver, commands ...Command) {
 	r := newRequest()
-	if err := c.encodeBlock(r, commands); err != nil {
+	switch acrossSlots, err := c.encodeBlock(r, commands); {
+	case err != nil:
 		done.Receive(nil, err)
-		return
+	case acrossSlots != nil:
+		c.sendAcross(ctx, done, acrossSlots)
+		r.release()
+	default:
+		c.client.submit(ctx, r, done)
 	}
-	c.client.submit(ctx, r, done)
 }
 
 // await submits a request and waits for its outcome or the end of ctx.

@@ -24,6 +24,7 @@ type Client struct {
 	clock    clusterClock
 	streams  atomic.Uint64 // the last streamID handed out
 
+	finishing atomic.Int64 // steps under way that unlock keys
 	pipelines pipelineLoad
 	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
 
@@ -36,6 +37,7 @@ type Client struct {
 	unfinished    map[streamID]int             // the bytes of each stream's requests, but for tiny ones
 	conns         map[string]*conn             // by address
 	bulkConns     map[string]*conn             // likewise
+	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
 	lost          lostConns
 	failed        failedDials
 	denied        denials
@@ -77,16 +79,17 @@ func (c *Client) SiblingOn(loop Loop, resp3 bool) *Client {
 
 func newClient(options Options, cluster *identity) *Client {
 	c := &Client{
-		options:    options,
-		identity:   cluster,
-		denied:     make(denials),
-		ids:        requestid.NewGenerator(),
-		queues:     make(map[queueKey]*partitionQueue),
-		unread:     make(map[queueKey]int),
-		unfinished: make(map[streamID]int),
-		conns:      make(map[string]*conn),
-		bulkConns:  make(map[string]*conn),
-		failed:     make(failedDials),
+		options:     options,
+		identity:    cluster,
+		denied:      make(denials),
+		ids:         requestid.NewGenerator(),
+		queues:      make(map[queueKey]*partitionQueue),
+		unread:      make(map[queueKey]int),
+		unfinished:  make(map[streamID]int),
+		conns:       make(map[string]*conn),
+		bulkConns:   make(map[string]*conn),
+		failed:      make(failedDials),
+		forgettable: make(map[clustermap.Slot][][]byte),
 	}
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
@@ -186,6 +189,7 @@ func (s *Stats) add(other Stats) {
 
 // Close fails the requests in flight and closes the connections.
 func (c *Client) Close() error {
+	c.awaitFinishes()
 	c.close()
 	for sibling := range c.spreadSiblings {
 		sibling.close()

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -18,6 +19,8 @@ var (
 	errVersionOnBlock    = errors.New("tallow: IfVersion guards one command; use Watch for a block")
 	errWrappedTwice      = errors.New("tallow: the command already starts with ONCE or IFVERSION")
 )
+
+const errCrossSlot = Error(command.ErrCrossSlot)
 
 // An encoder holds a request in wire form, and the memory that it took to get there.
 type encoder struct {
@@ -74,22 +77,27 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	return nil
 }
 
-// encodeBlock makes r a MULTI block. Whether it needs a request ID depends on all
-// its commands, and the ID goes on the first, so they are parsed before any is written.
-func (c *Caller) encodeBlock(r *request, commands []Command) error {
+// encodeBlock makes r a MULTI block, or else returns the commands of one that spans slots. Whether it needs
+// a request ID depends on all its commands, and the ID goes on the first, so they are parsed before any is written.
+func (c *Caller) encodeBlock(r *request, commands []Command) (acrossSlots []command.Command, err error) {
 	if c.ifVersion {
-		return errVersionOnBlock
+		return nil, errVersionOnBlock
 	}
 	r.slot, r.stream, r.turn, r.inPieces, r.guarded = c.home, c.stream, c.turn, c.inPieces, len(c.watches) > 0
 	r.takesTurns = c.takesTurns
-	block, err := r.parseBlock(slices.Concat(c.watches, commands))
-	if err != nil {
-		return err
+	block, spansSlots, err := r.parseBlock(slices.Concat(c.watches, commands))
+	switch {
+	case err != nil:
+		return nil, err
+	case spansSlots && c.client.options.RedisCluster:
+		return nil, errCrossSlot
+	case spansSlots:
+		return block, nil
 	}
 	if r.write {
 		first := &block[slices.IndexFunc(block, func(c command.Command) bool { return !isWatch(c.Spec) })]
 		if c.hasID && first.RequestID != nil {
-			return errWrappedTwice
+			return nil, errWrappedTwice
 		}
 		c.identify(r, first)
 	}
@@ -98,25 +106,25 @@ func (c *Caller) encodeBlock(r *request, commands []Command) error {
 		r.appendCommand(&block[i])
 	}
 	r.appendWords("EXEC")
-	return nil
+	return nil, nil
 }
 
-func (r *request) parseBlock(commands []Command) ([]command.Command, error) {
-	block := make([]command.Command, len(commands))
+func (r *request) parseBlock(commands []Command) (block []command.Command, spansSlots bool, err error) {
+	block = make([]command.Command, len(commands))
 	for i, args := range commands {
-		var err error
-		if block[i], err = r.parse(args); err != nil {
-			return nil, err
+		block[i], err = r.parse(args)
+		if errors.Is(err, errCrossSlot) && coordinator.Supports(block[i].Spec) {
+			spansSlots = true
+		} else if err != nil {
+			return nil, false, err
 		}
 		if spec := block[i].Spec; spec.Opcode == 0 && !isWatch(spec) {
-			return nil, Error("ERR '" + spec.Name + "' is not allowed inside a MULTI block")
+			return nil, false, Error("ERR '" + spec.Name + "' is not allowed inside a MULTI block")
 		}
 		r.note(&block[i])
-		if !r.joinSlot(&block[i]) {
-			return nil, Error(command.ErrCrossSlot)
-		}
+		spansSlots = spansSlots || !r.joinSlot(&block[i])
 	}
-	return block, nil
+	return block, spansSlots, nil
 }
 
 func isWatch(spec *command.Spec) bool { return spec.Is(command.CarriesWatch) }

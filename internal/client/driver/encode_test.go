@@ -37,7 +37,7 @@ func TestBadCommandsAreRefusedUnsent(t *testing.T) {
 		_ = send(t, c.Caller, command...).wantError(t, want)
 	}
 	for want, block := range map[string][]Command{
-		"CROSSSLOT":                 {{"INCR", "a"}, {"INCR", "b"}},
+		"CROSSSLOT":                 {{"SORT", "a", "STORE", "b"}},
 		"ERR 'exec' is not allowed": {{"INCR", "a"}, {"EXEC"}},
 	} {
 		if _, err := c.Multi(t.Context(), block...); err == nil || !strings.HasPrefix(err.Error(), want) {

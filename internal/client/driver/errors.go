@@ -26,6 +26,11 @@ const (
 	ErrWrongPassword Error = "WRONGPASS"
 )
 
+const (
+	errWatchFailed = ErrConflict + " a watched key has changed"
+	errExpired     = ErrUnavailable + " no node served the request before its client might resend it"
+)
+
 var (
 	// ErrNull is what typed helpers and Reply's conversions return for an absent key, field or member.
 	ErrNull = errors.New("tallow: no such value")

@@ -190,7 +190,7 @@ func (q *partitionQueue) dropCancelled(now instant) {
 func (q *partitionQueue) timeoutError(r *request) error {
 	err := ErrUnavailable + Error(" no node served the request within "+q.client.options.Timeout.String())
 	if r.expired {
-		err = ErrUnavailable + " no node served the request before its client might resend it"
+		err = errExpired
 	}
 	last := q.lastError
 	if q.partition == unrouted {

@@ -25,7 +25,7 @@ func keyOfQueue(stream streamID, partition int) queueKey {
 func (k queueKey) backsOff() bool { return streamID(k>>16) == backoffStream }
 
 func (k queueKey) isOfStream() bool {
-	return streamID(k>>16) != noStream && streamID(k>>16) < bulkStream
+	return streamID(k>>16) != noStream && streamID(k>>16) < stepStream
 }
 
 // unrouted is the partition of every request until the client has routes.
@@ -97,6 +97,8 @@ func (c *Client) enqueue(r *request, now instant) {
 		}
 		if c.mayStepAside(r, partition) {
 			stream = bulkStream
+		} else if r.isStep {
+			stream = stepStream
 		}
 		c.noteUse(partition, now)
 	}
@@ -163,6 +165,10 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 		if r.stopSettling != nil {
 			q.unsent = r.next
 			continue
+		}
+		if r.holdsPlaceOf != nil {
+			q.reachPlaceholder(r)
+			return
 		}
 		if r.takesTurns && r.turn.FollowsFailedWriteIn(clustermap.PartitionID(q.partition), r.staging.Awaits()) {
 			q.doomFrom(r, errOutOfTurn, false)
@@ -334,7 +340,7 @@ func (q *partitionQueue) reject(r *request, cause error) {
 
 func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 	if r.guarded && reply.IsNull() {
-		reply, err = nil, ErrConflict+" a watched key has changed"
+		reply, err = nil, errWatchFailed
 	}
 	q.window, q.rejected = min(q.window+1, maxInFlight), q.rejected && q.inFlight > 0
 	q.justServed = true

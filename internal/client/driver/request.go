@@ -45,6 +45,9 @@ type request struct {
 	staging    command.Staging
 	brief      bool // it is a stream's read, whose reply is a few bytes
 	isCheck    bool // the client has put it before a pop
+	isStep     bool // of a block across slots
+	// holdsPlaceOf is set for a placeholder.
+	holdsPlaceOf *Transaction
 
 	// checkedBytes is the size of that pop.
 	checkedBytes int

@@ -74,6 +74,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 	}
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
+	case errors.Is(err, command.ErrCrossSlot) && c.addAcrossSlots(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.handler.RunAcrossSlots(op, parsed):
 		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, false)
 	default:

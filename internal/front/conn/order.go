@@ -109,6 +109,10 @@ func (o *order) setSince(number uint64) {
 
 // waitsForEarlier reports whether a command can't start yet, and if so pauses the connection.
 func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
+	if parsed.Spec.Is(command.RunsBlock) && c.session.Transaction.SpansSlots() {
+		c.awaitsCalls, c.awaitsStreams = c.started.first != nil, c.order.streams > 0
+		return c.awaitsCalls || c.awaitsStreams
+	}
 	crossesSlots := invalid != nil && errors.Is(invalid, command.ErrCrossSlot)
 	c.awaitsCalls = c.started.first != nil && c.mustWait(parsed, crossesSlots)
 	c.awaitsStreams = c.order.streams > 0 && parsed.Writes() && (crossesSlots || parsed.Spec.Is(command.PerPartition) || c.order.spanningReads > 0)
@@ -119,7 +123,7 @@ func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
 // One that spans partitions passes no gate, and no partition hears of its refusal.
 func (c *Conn) mustWait(parsed *command.Command, crossesSlots bool) bool {
 	switch {
-	case parsed.Spec.Is(command.PerPartition), crossesSlots && c.writes.count > 0:
+	case parsed.Spec.Is(command.PerPartition), crossesSlots && (c.writes.count > 0 || parsed.Spec.Merge == command.NoMerge):
 		return true
 	case parsed.Writes() && (crossesSlots || c.order.spanningReads > 0):
 		return true

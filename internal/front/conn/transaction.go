@@ -2,6 +2,7 @@ package conn
 
 import (
 	"bytes"
+	"errors"
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/session"
@@ -29,6 +30,21 @@ func (c *Conn) queue(op *Call, parsed *command.Command) {
 		return
 	}
 	c.refuseCommand(op, parsed.Spec, command.ErrNoMemoryForRequest)
+}
+
+// addAcrossSlots reports whether the transaction has taken a command whose keys span slots.
+func (c *Conn) addAcrossSlots(op *Call, parsed *command.Command) bool {
+	switch transaction := &c.session.Transaction; {
+	case !transaction.MaySpanSlots():
+		return false
+	case isWatch(parsed.Spec):
+		c.watch(op, parsed.Args[1:])
+	case transaction.Queues(parsed.Spec):
+		c.queue(op, parsed)
+	default:
+		return false
+	}
+	return true
 }
 
 func (c *Conn) exec(op *Call) {
@@ -109,7 +125,8 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		args = append(args, bytes.Clone(key))
 	}
 	parsed, err := command.Parse(args)
-	if err != nil {
+	spansSlots := errors.Is(err, command.ErrCrossSlot)
+	if err != nil && !spansSlots {
 		c.refuseCommand(op, watchSpec, err)
 		return
 	}
@@ -122,6 +139,10 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 			return
 		}
 		op.Answer(resp.AppendOK(op.Reply.Body[:0]))
+	}
+	if spansSlots {
+		c.handler.RunAcrossSlots(op, &parsed)
+		return
 	}
 	c.handler.Run(op, &parsed)
 }

@@ -27,8 +27,8 @@ func TestAsOnePlainServer(t *testing.T) {
 		},
 		"splits": {
 			"MSET a 1 b 2 c 3 a 4 => +OK", `MGET c none a b a => *["3" _ "4" "2" "4"]`, "EXISTS a b none a => :3",
-			"DEL a b none a => :2", "UNLINK b c => :1", "MSET a 1 b => -ERR wrong number...", "SUNION a b => -CROSSSLOT...",
-			"MSETNX a 1 b 2 => -CROSSSLOT...", "IFVERSION 0 MSET a 1 b 2 => -CROSSSLOT...", "DBSIZE => :0",
+			"DEL a b none a => :2", "UNLINK b c => :1", "MSET a 1 b => -ERR wrong number...", "SORT a STORE b => -CROSSSLOT...",
+			"IFVERSION 9 MSET a 1 b 2 => -CONFLICT...", "DBSIZE => :0",
 		},
 		"request IDs": {
 			once + "INCR n => :1", once + "INCR n => :1", once + "DECR n => -IDREUSED...", "ONCE soon INCR n => -ERR...",
@@ -43,16 +43,16 @@ func TestAsOnePlainServer(t *testing.T) {
 			"MULTI => +OK", once + "INCR {t}a => +QUEUED", "PING => +QUEUED", "HLEN {t}a => +QUEUED", "EXEC => *[:1 +PONG -WRONGTYPE...",
 			"MULTI => +OK", once + "INCR {t}a => +QUEUED", "PING => +QUEUED", "HLEN {t}a => +QUEUED", "EXEC => *[:1 +PONG -WRONGTYPE...",
 			"MULTI => +OK", "INCR {t}c => +QUEUED", "IFVERSION 9 INCR {t}b => +QUEUED", "EXEC => -CONFLICT...",
-			"MULTI => +OK", "INCR a => +QUEUED", "INCR b => -CROSSSLOT...", "EXEC => -EXECABORT...",
-			"MULTI => +OK", "MGET a b => -CROSSSLOT...", "DISCARD => +OK", "EXEC => -ERR...",
+			"MULTI => +OK", "INCR a => +QUEUED", "SORT a STORE b => -CROSSSLOT...", "EXEC => -EXECABORT...",
+			"MULTI => +OK", "MGET a b => +QUEUED", "DISCARD => +OK", "EXEC => -ERR...",
 			"MULTI => +OK", "EXEC => *[]", "DBSIZE => :1",
 		},
 		"watches": {
 			"WATCH w => +OK", "SET w 1 => +OK", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => _",
 			"WATCH w => +OK", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => *[:2]",
 			"WATCH w => +OK", "SET w 5 => +OK", "UNWATCH => +OK", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => *[:6]",
-			"WATCH w => +OK", "WATCH v => -CROSSSLOT...", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => -EXECABORT...",
-			"WATCH w v => -CROSSSLOT...", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => -EXECABORT...",
+			"WATCH w => +OK", "WATCH v => +OK", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => *[:7]",
+			"WATCH w v => +OK", "SET v 1 => +OK", "MULTI => +OK", "INCR w => +QUEUED", "EXEC => _",
 		},
 		"keyspace": {
 			"RANDOMKEY => _", `SCAN 0 => *["0" *[]]`, "SET k1 v => +OK", `RANDOMKEY => "k1"`, "MSET k2 v k3 v other v => +OK", "DBSIZE => :4",

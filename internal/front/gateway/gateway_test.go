@@ -106,7 +106,7 @@ func TestRepliesSurviveInputThatIsNotRun(t *testing.T) {
 
 func TestFailedWatchSparesTheConnectionsNextUser(t *testing.T) {
 	u := connect(t, start(t, Config{Cluster: noCluster(t)}))
-	for _, watch := range []string{"WATCH k => -CLUSTERDOWN...", "WATCH a b => -CROSSSLOT...", "WATCH => -ERR..."} {
+	for _, watch := range []string{"WATCH k => -CLUSTERDOWN...", "WATCH a b => -CLUSTERDOWN...", "WATCH => -ERR..."} {
 		u.script(watch, "MULTI => +OK", "INCR k => +QUEUED", "EXEC => -EXECABORT...")
 		u.script(watch)
 		u.script("MULTI => +OK", "INCR k => +QUEUED", "EXEC => -CLUSTERDOWN...")

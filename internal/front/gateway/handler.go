@@ -21,10 +21,12 @@ type handler struct {
 	client   *driver.Client
 	stream   driver.Caller
 	walk     walk
+	across   across
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 	c.OrderAcrossPartitions()
+	c.Session().Transaction.AllowAcrossSlots()
 	return &handler{conn: c, shard: g.shardOf(c.Loop())}
 }
 
@@ -32,8 +34,6 @@ func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 func (h *handler) MustWait(*command.Command) bool {
 	return h.protocol != h.conn.Session().Protocol() || h.client.PartitionCount() == 0
 }
-
-func (h *handler) CheckQueued(*command.Command) error { return nil }
 
 // useProtocol picks the client that speaks the connection's protocol.
 func (h *handler) useProtocol() {
@@ -81,11 +81,6 @@ func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write boo
 	if h.shed(op, slot) {
 		return false
 	}
-	if op.Takes && h.conn.IsOverrun() {
-		op.NoteShed()
-		op.ShedWithFollowers()
-		return false
-	}
 	op.Slot = slot
 	if count := h.client.PartitionCount(); count > 0 {
 		op.Partition = slot.Partition(count)
@@ -120,6 +115,8 @@ func (h *handler) Expire(op *conn.Call, expiry call.Expiry) bool {
 		return false
 	case isWalk:
 		h.walk.stop()
+	case op == h.across.op:
+		h.across.transaction.Expire()
 	default:
 		h.stream.ExpireTurns(op.Slot, op.Number)
 	}
@@ -140,8 +137,12 @@ func (h *handler) Urge(op *conn.Call) { h.stream.Urge(op.Slot) }
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	h.useProtocol()
 	key, _ := block.Key()
-	var call command.Call
 	payload := block.AppendPayload(nil)
+	if block.SpansSlots() {
+		h.runAtomically(op, payload, key)
+		return
+	}
+	var call command.Call
 	if err := call.Decode(payload); err != nil {
 		op.Refuse("ERR " + err.Error())
 		return
@@ -161,6 +162,9 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		if queued.HasVersion {
 			wrappers = append(wrappers, "IFVERSION", queued.Version)
 		}
+		if queued.Strict {
+			wrappers = append(wrappers, "STRICT")
+		}
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done driver.Receiver) {
@@ -177,7 +181,8 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 func (h *handler) shed(op *conn.Call, slot clustermap.Slot) bool {
 	c := h.conn
 	if !c.FollowsShed() {
-		if !c.IsTooBusyFor(slot) && !h.shard.admission.isFull(c.Now(), slot, c.CrowdRests()) {
+		mayLoseData := op.Takes && c.IsOverrun()
+		if !c.IsTooBusyFor(slot) && !h.shard.admission.isFull(c.Now(), slot, c.CrowdRests()) && !mayLoseData {
 			return false
 		}
 		op.NoteShed()

@@ -20,13 +20,6 @@ func splits(parsed *command.Command) bool {
 	return parsed.Spec.Merge != command.NoMerge && !parsed.HasVersion && !parsed.Strict
 }
 
-// A part is a split command's share for one slot.
-type part struct {
-	slot      clustermap.Slot
-	args      [][]byte
-	positions []int // of its keys among the whole command's
-}
-
 // A split is a command that is sent as one part for each slot. It gathers their replies.
 type split struct {
 	whole *conn.Call
@@ -34,7 +27,9 @@ type split struct {
 	ctx     context.Context
 	release context.CancelFunc
 	spec    *command.Spec
-	args    [][]byte // without the name
+	// These two are kept until the parts are sent.
+	command command.Command
+	parts   []command.Part
 
 	due      int
 	values   []driver.Reply // of MGET, by position
@@ -44,23 +39,19 @@ type split struct {
 	err      error
 }
 
-func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) bool {
-	if !splits(parsed) {
-		return false
-	}
-	h.useProtocol()
-	s := &split{whole: op, ctx: h.conn.Waiting(), release: func() {}, spec: parsed.Spec, args: parsed.Args[1:]}
+func (h *handler) runSplit(op *conn.Call, parsed *command.Command) {
+	parts, err := parsed.PartsBySlot()
+	s := &split{whole: op, ctx: h.conn.Waiting(), release: func() {}, spec: parsed.Spec, command: *parsed, parts: parts}
 	switch {
-	case len(s.args)%s.spec.Keys.Step != 0:
-		op.Refuse(command.WrongArity(s.spec.Name).Error())
-	case h.shed(op, clustermap.SlotOf(s.args[0])):
+	case err != nil:
+		op.Refuse(err.Error())
+	case h.shed(op, parts[0].Slot):
 	case !op.Span(parsed.Writes()):
 	case parsed.RequestID != nil:
 		h.claimAndSend(s, parsed.RequestID)
 	default:
 		h.sendParts(s, nil)
 	}
-	return true
 }
 
 // claimAndSend binds a split command's request ID to its first key and all its arguments, as a node
@@ -72,9 +63,10 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 		s.whole.Refuse("ERR " + err.Error())
 		return
 	}
-	whole := idtable.NewRequest(id, s.args[0], 0, resp.AppendCommand([]byte(s.spec.Name), s.args...))
+	s.command.Args = cloneArgs(s.command.Args)
+	args := s.command.Args[1:]
+	whole := idtable.NewRequest(id, args[0], 0, resp.AppendCommand([]byte(s.spec.Name), args...))
 	partsID := fmt.Appendf(nil, "%d-%x", id.Time, whole.Digest)
-	s.args = cloneArgs(s.args)
 	s.ctx, s.release = context.WithTimeout(s.ctx, h.client.Timeout())
 	claim := h.conn.NewPart(func(claim *conn.Call) {
 		defer claim.Release()
@@ -85,8 +77,8 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 		}
 		h.sendParts(s, [][]byte{[]byte("ONCE"), partsID})
 	})
-	h.stream.SendMulti(s.ctx, h.startPart(claim, clustermap.SlotOf(s.args[0]), sizeOf(s.args), true),
-		driver.Command{"ONCE", id.Text, "EXISTS", s.args[0]}, driver.Command{"ECHO", whole.Fingerprint})
+	h.stream.SendMulti(s.ctx, h.startPart(claim, s.parts[0].Slot, sizeOf(args), true),
+		driver.Command{"ONCE", id.Text, "EXISTS", args[0]}, driver.Command{"ECHO", whole.Fingerprint})
 }
 
 // startPart starts one of a split command's calls, and returns what finishes it.
@@ -105,32 +97,15 @@ func cloneArgs(args [][]byte) [][]byte {
 }
 
 func (h *handler) sendParts(s *split, wrapper [][]byte) {
-	parts := partsBySlot(s.args, s.spec.Keys.Step)
+	whole, parts := s.command, s.parts
 	if s.spec.Merge == command.MergeValues {
-		s.values = make([]driver.Reply, len(s.args))
+		s.values = make([]driver.Reply, whole.KeyCount())
 	}
-	s.due, s.args = len(parts), nil
+	s.due, s.command, s.parts = len(parts), command.Command{}, nil
 	for _, part := range parts {
-		op := h.conn.NewPart(func(op *conn.Call) { s.take(part.positions, op) })
-		h.stream.Send(s.ctx, h.startPart(op, part.slot, sizeOf(part.args), s.whole.Write), wrapper, s.spec.Name, part.args)
+		op, args := h.conn.NewPart(func(op *conn.Call) { s.take(part.Keys, op) }), whole.ArgsFor(part.Keys...)
+		h.stream.Send(s.ctx, h.startPart(op, part.Slot, sizeOf(args), s.whole.Write), wrapper, args)
 	}
-}
-
-// partsBySlot groups arguments, which come step at a time with a key first, in the order that slots first appear.
-func partsBySlot(args [][]byte, step int) []part {
-	var parts []part
-	indexes := make(map[clustermap.Slot]int)
-	for position := range len(args) / step {
-		group := args[position*step:][:step]
-		slot := clustermap.SlotOf(group[0])
-		index, seen := indexes[slot]
-		if !seen {
-			index, indexes[slot], parts = len(parts), len(parts), append(parts, part{slot: slot})
-		}
-		p := &parts[index]
-		p.args, p.positions = append(p.args, group...), append(p.positions, position)
-	}
-	return parts
 }
 
 // take adds the answer to one part.

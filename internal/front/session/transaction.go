@@ -33,7 +33,18 @@ type Transaction struct {
 	// labels are those that the block's CLIENT commands give to session at EXEC.
 	labels  map[*string]string
 	session *Session
+	// maySpanSlots holds for all the connection's blocks.
+	maySpanSlots bool
 }
+
+// AllowAcrossSlots lets watches and queued commands have keys of any slot.
+func (t *Transaction) AllowAcrossSlots() { t.maySpanSlots = true }
+
+// MaySpanSlots reports whether AllowAcrossSlots has been called.
+func (t *Transaction) MaySpanSlots() bool { return t.maySpanSlots }
+
+// SpansSlots reports whether the keys so far lie in more than one slot.
+func (t *Transaction) SpansSlots() bool { return t.block != nil && t.block.SpansSlots() }
 
 // Open reports whether MULTI has been given, and neither EXEC nor DISCARD since.
 func (t *Transaction) Open() bool { return t.open }
@@ -174,11 +185,11 @@ func (t *Transaction) Exec() (*command.Block, error) {
 func (t *Transaction) KeepGuard(guard *command.Guard) { t.refused = guard }
 
 // Reset forgets the block and the watched keys. Outside a block, this is UNWATCH.
-func (t *Transaction) Reset() { *t = Transaction{session: t.session} }
+func (t *Transaction) Reset() { *t = Transaction{session: t.session, maySpanSlots: t.maySpanSlots} }
 
 func (t *Transaction) ensureBlock() *command.Block {
 	if t.block == nil {
-		t.block = new(command.Block)
+		t.block = &command.Block{MaySpanSlots: t.maySpanSlots}
 	}
 	return t.block
 }

@@ -17,6 +17,10 @@ type WatchToken int64
 // Block gathers a connection's watched keys and queued commands into one
 // payload. It copies what it is given. The zero value is empty.
 type Block struct {
+	// MaySpanSlots admits keys of any slot. No node takes the payload of a block that SpansSlots.
+	MaySpanSlots bool
+
+	spans     bool
 	key       []byte
 	hasKey    bool
 	requestID []byte
@@ -64,6 +68,7 @@ func (b *Block) Add(c Command) error {
 	}
 	b.body = body
 	b.count++
+	b.spans = b.spans || b.MaySpanSlots && c.SpansSlots()
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
@@ -80,8 +85,11 @@ func (b *Block) admit(key []byte, hasKey bool, size int) error {
 	switch {
 	case len(b.watches)+len(b.body)+size > MaxCallBytes:
 		return errCallTooLarge
-	case hasKey && b.hasKey && !SameSlot(b.key, key):
-		return ErrCrossSlot
+	case hasKey && b.hasKey && !b.spans && !SameSlot(b.key, key):
+		if !b.MaySpanSlots {
+			return ErrCrossSlot
+		}
+		b.spans = true
 	case hasKey && !b.hasKey:
 		b.key, b.hasKey = append(b.key[:0], key...), true
 	}
@@ -91,6 +99,9 @@ func (b *Block) admit(key []byte, hasKey bool, size int) error {
 // Key returns a key that routes the block. A block without one touches no data,
 // and any partition can answer it.
 func (b *Block) Key() (key []byte, ok bool) { return b.key, b.hasKey }
+
+// SpansSlots reports whether the block's keys, watched ones too, lie in more than one slot.
+func (b *Block) SpansSlots() bool { return b.spans }
 
 // Len counts the queued commands.
 func (b *Block) Len() int { return b.count }
@@ -124,6 +135,7 @@ func (b *Block) MayOutgrow() bool { return b.taking.MayOutgrow }
 type Guard struct {
 	key, watches []byte
 	digest       xxh3.Uint128
+	spans        bool
 }
 
 // Guard returns nil if the block has no watches.
@@ -131,7 +143,7 @@ func (b *Block) Guard() *Guard {
 	if len(b.watches) == 0 {
 		return nil
 	}
-	return &Guard{b.key, b.watches, xxh3.Hash128(b.body)}
+	return &Guard{b.key, b.watches, xxh3.Hash128(b.body), b.spans}
 }
 
 // Bytes is about the memory that the guard takes.
@@ -140,7 +152,7 @@ func (g *Guard) Bytes() int { return len(g.key) + len(g.watches) }
 // Inherit gives a block without watches those of an earlier one, if that had the same commands.
 func (b *Block) Inherit(g *Guard) {
 	if len(b.watches) == 0 && xxh3.Hash128(b.body) == g.digest {
-		b.key, b.hasKey, b.watches = g.key, true, g.watches
+		b.key, b.hasKey, b.watches, b.spans = g.key, true, g.watches, g.spans
 	}
 }
 

@@ -114,11 +114,13 @@ func (c *Command) badNumKeys() Error {
 func (c *Command) KeyCount() int { return int(c.keys.leading + c.keys.count) }
 
 // KeyAt returns one of the command's keys, counting from 0.
-func (c *Command) KeyAt(i int) []byte {
-	if i < int(c.keys.leading) {
-		return c.Args[1]
+func (c *Command) KeyAt(i int) []byte { return c.Args[c.keys.position(i)] }
+
+func (p *keyPlaces) position(i int) int {
+	if i < int(p.leading) {
+		return 1
 	}
-	return c.Args[int(c.keys.first)+(i-int(c.keys.leading))*int(c.keys.step)]
+	return int(p.first) + (i-int(p.leading))*int(p.step)
 }
 
 // Keys yields the command's keys in order.

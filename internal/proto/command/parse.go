@@ -199,10 +199,8 @@ func (c *Command) checkKeys() error {
 			return errKeyTooLong
 		}
 	}
-	for i := 1; i < c.KeyCount(); i++ {
-		if !SameSlot(c.Key, c.KeyAt(i)) {
-			return ErrCrossSlot
-		}
+	if c.SpansSlots() {
+		return ErrCrossSlot
 	}
 	return nil
 }

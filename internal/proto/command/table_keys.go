@@ -12,7 +12,7 @@ var keyFamily = family{
 			"key [key ...]", "O(1) per key", "Same as DEL."},
 		{4, "exists", level0, -2, Read | Brief, allKeys, NoElements, LoadHeader, MergeSum,
 			"key [key ...]", "O(1) per key", "Counts the keys that exist."},
-		{5, "touch", level0, -2, Read, allKeys, NoElements, LoadHeader, NoMerge,
+		{5, "touch", level0, -2, Read, allKeys, NoElements, LoadHeader, MergeSum,
 			"key [key ...]", "O(1) per key", "Same as EXISTS."},
 		{6, "type", level0, 2, Read | Brief, oneKey, NoElements, LoadHeader, NoMerge,
 			"key", "O(1)", "Returns the type of a key's value."},

@@ -21,7 +21,7 @@ var mayImport = map[string][]string{
 	"repl/replica":  {"repl/vitals", "base", "proto"},
 	"controlplane":  {"base", "sys", "proto", "repl/peer"},
 	"front":         {"base", "sys", "proto"},
-	"front/gateway": {"base", "sys", "proto", "front", "client/driver", "data/idtable"},
+	"front/gateway": {"base", "sys", "proto", "front", "client", "data/idtable"},
 	"client":        {"base", "proto"},
 	"node":          {"base", "sys", "proto", "data", "exec", "repl", "controlplane", "front"},
 	"tools":         {"base", "sys", "proto", "data", "exec", "repl", "controlplane", "front", "client", "node"},

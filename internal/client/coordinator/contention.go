@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// A first attempt asks all its slots at once, and waits for no lock. The slots in which it meets one are contended. The next attempt
+// takes those first, one at a time and in rising order, and waits its turn at each. Since it holds only lower slots meanwhile, no
+// cycle can form. Since a key goes to its oldest waiter, and a transaction's contended slots only grow in number, none starves.
+
+// contention is what a transaction has learned from its attempts.
+type contention struct {
+	// contended has the keys that it wanted in each of those slots.
+	contended map[clustermap.Slot][][]byte
+	// waitsAtPivot lets a decision wait for a short time even out of that order.
+	waitsAtPivot bool
+	// hasHotPivot says that the pivot can't be locked.
+	hasHotPivot bool
+	pauses      int
+}
+
+const (
+	// Between attempts that teach nothing, the longest pause doubles from firstPause, up to mostDoublings times.
+	firstPause    = 2 * time.Millisecond
+	mostDoublings = 6
+	// A decision waits out of order for leastPatience, and for patienceInVotes times as long as its votes have taken.
+	leastPatience   = 20 * time.Millisecond
+	patienceInVotes = 4
+	mostPatience    = 200 * time.Millisecond
+)
+
+// noteContended reports whether the share's slot is a new one among the contended.
+func (a *attempt) noteContended(s *share) bool {
+	if a.hasHotPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
+		return false
+	}
+	if a.contended == nil {
+		a.contended = map[clustermap.Slot][][]byte{}
+	}
+	keys, known := a.contended[s.slot]
+	for _, i := range s.calls {
+		keys = slices.AppendSeq(keys, a.calls[i].Keys())
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	a.contended[s.slot] = slices.CompactFunc(keys, bytes.Equal)
+	return !known
+}
+
+// nextToAwait returns the lowest contended share that needs a vote, if it may wait for that.
+func (a *attempt) nextToAwait() (lowest *share) {
+	for slot := range a.contended {
+		if s := a.bySlot[slot]; s != nil && s.needsVote() && (lowest == nil || slot < lowest.slot) {
+			lowest = s
+		}
+	}
+	if lowest == nil || !a.holdsOnlyBelow(lowest.slot) {
+		return nil
+	}
+	return lowest
+}
+
+func (a *attempt) holdsOnlyBelow(slot clustermap.Slot) bool {
+	return !slices.ContainsFunc(a.shares, func(s *share) bool { return s.mayHoldLock && s.slot >= slot })
+}
+
+// meetLockedPivot takes the next measure against a lock on the pivot's keys, and reports whether there was one left.
+//
+// To lock them in turn always works, but makes other blocks meet a locked pivot, and on a busy board that would never
+// end. So it is the first resort only for a block that updates no score, and has had to wait elsewhere too.
+func (a *attempt) meetLockedPivot() bool {
+	updatesScores := slices.ContainsFunc(a.pivot().calls, func(i int) bool { return a.calls[i].Spec.Is(command.AddsScores) })
+	if len(a.contended) > 0 && !updatesScores && a.lockPivotInTurn() {
+		return true
+	}
+	hasWaited := a.waitsAtPivot
+	a.waitsAtPivot = true
+	return !hasWaited
+}
+
+func (a *attempt) lockPivotInTurn() bool { return a.noteContended(a.pivot()) }
+
+// letsDecisionWait also bounds a wait that is out of order, which may be part of a cycle.
+func (a *attempt) letsDecisionWait() bool {
+	switch pivot := a.pivot(); {
+	case !pivot.isDeferred:
+		return false
+	case a.holdsOnlyBelow(pivot.slot):
+		return true
+	case a.waitsAtPivot:
+		a.host.After(min(leastPatience+patienceInVotes*a.host.Now().Sub(a.began), mostPatience), a.giveUp)
+	}
+	return a.waitsAtPivot
+}
+
+// meetHotBoard makes the board's slot an unlocked pivot, if it may.
+func (a *attempt) meetHotBoard(s *share, refusal []byte) {
+	mayChangePivot := a.givenID == nil && (a.HidesOwnID || !a.writes)
+	if a.hasHotPivot || s != a.pivot() && !mayChangePivot {
+		a.noteRefusal(refusal)
+		return
+	}
+	a.abortAlone()
+	a.pivotKey, a.hasHotPivot = s.key, true
+	delete(a.contended, s.slot)
+	a.retry(0)
+}
+
+// pauseUnless returns no pause if the next attempt will go about it differently.
+func (t *Transaction) pauseUnless(hasLearned bool) time.Duration {
+	if hasLearned {
+		return 0
+	}
+	return t.nextPause()
+}
+
+// nextPause takes its chance from a request ID, so that the host decides it.
+func (t *Transaction) nextPause() time.Duration {
+	longest := firstPause << min(t.pauses, mostDoublings)
+	t.pauses++
+	return longest - time.Duration(xxh3.Hash(t.host.NewID(0))%uint64(longest/2))
+}

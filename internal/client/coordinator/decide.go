@@ -1,0 +1,178 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+var errDecisionTooLarge = command.Error(fmt.Sprintf(
+	"ERR a block across slots may have %d bytes at most in its first key's slot, with the other slots' replies; split the block", command.MaxValueBytes))
+
+// A decision is an attempt's dealings with its pivot, and what follows from them.
+type decision struct {
+	// hasAsked says that a Decide has been sent, and mayCommit that this has not been refused for certain.
+	hasAsked, mayCommit bool
+	hasGivenUp          bool
+	wordsDue            int
+	// setback is the first error that came in place of the pivot's word.
+	setback error
+	// finishesDue counts the writers of a committed attempt that may still be locked.
+	finishesDue int
+}
+
+func (a *attempt) decide() {
+	pivot := a.pivot()
+	step := twophase.Step{Kind: twophase.Decide, Identity: a.identity, Restores: a.restores, Refusal: a.failure}
+	var block command.Block
+	var err error
+	if pivot.isDeferred {
+		err = pivot.encode(&block)
+		step.RefusalAfter, _ = slices.BinarySearch(pivot.calls, a.failedAt)
+	}
+	if a.failure == nil {
+		step.Around = a.around()
+	}
+	for _, s := range a.shares {
+		if a.failure == nil && s.isWriter() {
+			step.Writers = append(step.Writers, s.slot)
+		}
+	}
+	step.Wait = a.letsDecisionWait()
+	m := pivot.message(step, &block)
+	if err != nil || len(m.Payload) > command.MaxValueBytes {
+		a.refuse(errorReply(errDecisionTooLarge))
+		return
+	}
+	a.stopProgram()
+	a.phase, a.hasAsked, a.mayCommit = asking, true, true
+	a.wordsDue++
+	a.host.Send(m)
+}
+
+// around returns the block's reply, cut where the pivot is to put its own.
+func (a *attempt) around() (pieces [][]byte) {
+	piece := make([]byte, 0, a.voteBytes)
+	if !a.Bare {
+		piece = resp.AppendArray(piece, len(a.replies))
+	}
+	for _, r := range a.replies {
+		switch {
+		case r.given != nil:
+			piece = append(piece, r.given...)
+		case a.calls[r.call].share.isDeferred:
+			pieces, piece = append(pieces, piece), piece[len(piece):]
+		default:
+			piece = append(piece, a.calls[r.call].reply...)
+		}
+	}
+	return append(pieces, piece)
+}
+
+// giveUp asks the pivot to bar the attempt, unless it has committed.
+func (a *attempt) giveUp() {
+	if a.phase != asking || a.hasGivenUp {
+		return
+	}
+	step := twophase.Step{Kind: twophase.GiveUp, Identity: a.identity}
+	if a.setback != nil && !a.mayCommit {
+		if _, isMisdated := requestid.ParseRefusal(a.setback.Error()); isMisdated {
+			step.Identity = twophase.Identity{} // or this would be refused too
+		}
+	}
+	a.hasGivenUp = true
+	a.wordsDue++
+	a.host.Send(a.pivot().message(step, nil))
+}
+
+// takeWord takes the answer to a Decide or a GiveUp.
+func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
+	if a.phase != asking {
+		return
+	}
+	a.wordsDue--
+	if m.Kind == twophase.Decide {
+		a.mayCommit = d.Repeated
+	}
+	if d.Err != nil {
+		a.lackWord(d.Err)
+		return
+	}
+	a.phase = ended
+	a.unlock(word.Outcome == twophase.Committed)
+	switch message := resp.ErrorMessage(word.Reply); {
+	case a.mayCommit && strings.HasPrefix(message, "IDEXPIRED"): // it may have committed and been forgotten
+		a.answer(Result{Err: command.Error(message), InDoubt: true})
+	case len(word.Reply) > 0:
+		a.answer(Result{Reply: word.Reply})
+	case word.Outcome == twophase.Locked:
+		a.retry(a.pauseUnless(a.meetLockedPivot()))
+	default:
+		a.endUncommitted()
+	}
+}
+
+// lackWord takes an error from the pivot. Without its word, the locks are left to the sweeps (T6).
+func (a *attempt) lackWord(err error) {
+	a.setback = cmp.Or(a.setback, err)
+	a.giveUp()
+	if a.wordsDue > 0 {
+		return
+	}
+	a.phase = ended
+	if a.mayCommit && a.writes {
+		a.answer(Result{Err: a.setback, InDoubt: true})
+		return
+	}
+	a.endUncommitted()
+}
+
+func (a *attempt) endUncommitted() {
+	switch {
+	case a.refusal != nil:
+		a.answer(Result{Reply: a.refusal})
+	case a.setback != nil:
+		a.fail(a.setback)
+	default: // a sweep has given it up, or its own patience has
+		a.retry(a.pauseUnless(a.hasGivenUp && a.lockPivotInTurn()))
+	}
+}
+
+// abortAlone ends an attempt that has not asked the pivot to decide (T6).
+func (a *attempt) abortAlone() {
+	if a.hasAsked {
+		return
+	}
+	a.stopProgram()
+	a.phase = ended
+	a.unlock(false)
+}
+
+func (a *attempt) unlock(commit bool) {
+	for _, s := range a.shares {
+		if !s.mayHoldLock {
+			continue
+		}
+		s.mayHoldLock = false
+		if commit && s.isWriter() {
+			a.finishesDue++
+		}
+		a.host.Send(s.message(twophase.Step{Kind: twophase.Finish, Commit: commit}, nil))
+	}
+}
+
+// takeFinish lets the commit record go once every writer has finished (T8). If one fails, that is left to the sweeps.
+func (a *attempt) takeFinish(s *share, answer twophase.Answer) {
+	if a.finishesDue == 0 || answer.Outcome != twophase.Done || !s.isWriter() {
+		return
+	}
+	if a.finishesDue--; a.finishesDue == 0 {
+		a.host.Forget(a.pivot().key, a.name)
+	}
+}

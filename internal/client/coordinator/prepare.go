@@ -1,0 +1,166 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// maxReplyBytes bounds all of an attempt's votes together, which the coordinator holds and the pivot logs.
+const maxReplyBytes = 16 << 20
+
+var (
+	errVotesTooLarge = command.Error(fmt.Sprintf("%s %d bytes, the most for a block across slots; split the block", command.ErrReplyTooLarge, maxReplyBytes))
+	errTooManyRounds = command.Error(fmt.Sprintf("ERR commands across slots may take %d steps in one slot at most; give their keys one {hash tag}", twophase.MaxRounds))
+)
+
+// A ballot gathers an attempt's votes.
+type ballot struct {
+	votesDue, voteBytes int
+	// restores is the least that a vote has named.
+	restores uint64
+	hasVote  bool
+	// refusal is a reply that ends the block, and is not remembered.
+	refusal []byte
+	// failure is one that is remembered. Of several it is the earliest: that of a guard, or else of the call failedAt.
+	failure  []byte
+	failedAt int
+}
+
+// advance takes the attempt as far as the votes at hand allow.
+func (a *attempt) advance() {
+	for a.phase == preparing && a.votesDue == 0 {
+		switch {
+		case len(a.shares) > twophase.MaxSlots:
+			a.refuse(errorReply(twophase.ErrTooManySlots))
+		case a.refusal != nil:
+			a.refuse(a.refusal)
+		case a.prepareStale():
+		case a.isDealt || a.failure != nil:
+			a.decide()
+		default:
+			a.resume()
+		}
+	}
+}
+
+func (s *share) needsVote() bool { return s.isStale && !s.isDeferred }
+
+// prepareStale asks for the next votes, and reports whether any were needed.
+func (a *attempt) prepareStale() (needed bool) {
+	if s := a.nextToAwait(); s != nil {
+		a.prepare(s, true)
+		return true
+	}
+	for _, s := range a.shares {
+		if s.needsVote() && a.refusal == nil {
+			needed = true
+			a.prepare(s, false)
+		}
+	}
+	return needed
+}
+
+func (a *attempt) prepare(s *share, wait bool) {
+	var block command.Block
+	err := s.encode(&block)
+	m := s.message(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait}, &block)
+	switch {
+	case err != nil || len(m.Payload) > twophase.MaxShareBytes:
+		a.refusal = errorReply(twophase.ErrShareTooLarge)
+	case s.rounds == twophase.MaxRounds:
+		a.refusal = errorReply(errTooManyRounds)
+	default:
+		s.isStale, s.mayHoldLock = false, true
+		s.rounds++
+		a.votesDue++
+		a.host.Send(m)
+	}
+}
+
+func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
+	newlyContended := vote.Outcome == twophase.Locked && a.noteContended(s)
+	if a.phase != preparing {
+		return
+	}
+	a.votesDue--
+	if tookNoLock := d.Err != nil || vote.Outcome == twophase.Locked || vote.Outcome == twophase.Hot; tookNoLock {
+		s.mayHoldLock = d.Repeated || s.rounds > 1
+	}
+	switch vote.Outcome {
+	case twophase.Agreed, twophase.Failed:
+		a.count(s, vote)
+	case twophase.Refused:
+		a.noteRefusal(vote.Reply)
+	case twophase.Hot:
+		a.meetHotBoard(s, vote.Reply)
+	case twophase.Locked, twophase.Ended:
+		a.abortAlone()
+		a.retry(a.pauseUnless(newlyContended))
+	default:
+		a.takeError(d.Err)
+	}
+	a.advance()
+}
+
+func (a *attempt) takeError(err error) {
+	if err == nil {
+		err = errUnanswered
+	}
+	if refusalOf(err) == command.Withheld {
+		a.noteRefusal(errorReply(err))
+		return
+	}
+	a.abortAlone()
+	a.fail(err)
+}
+
+func (a *attempt) count(s *share, vote twophase.Answer) {
+	if !a.hasVote || vote.Restores < a.restores {
+		a.restores, a.hasVote = vote.Restores, true
+	}
+	a.voteBytes += len(vote.Reply) - s.voteBytes
+	s.voteBytes = len(vote.Reply)
+	switch {
+	case a.voteBytes > maxReplyBytes:
+		a.refuse(errorReply(errVotesTooLarge))
+	case vote.Outcome == twophase.Agreed:
+		calls := s.calls
+		for reply := range vote.Replies() {
+			a.calls[calls[0]].reply, calls = reply, calls[1:]
+		}
+	case vote.FailedAt == twophase.AtGuard:
+		a.noteFailure(vote.Reply, twophase.AtGuard)
+	default:
+		a.noteFailure(vote.Reply, s.calls[vote.FailedAt])
+	}
+}
+
+// noteRefusal prefers the nil of a failed watch, which comes first within one slot too.
+func (b *ballot) noteRefusal(reply []byte) {
+	if b.refusal == nil || !resp.IsError(reply) {
+		b.refusal = reply
+	}
+}
+
+func (b *ballot) noteFailure(reply []byte, at int) {
+	if b.failure == nil || at < b.failedAt {
+		b.failure, b.failedAt = reply, at
+	}
+}
+
+// refuse ends the block with a reply that is not remembered. An earlier request under the caller's ID may have a better one (T9).
+func (a *attempt) refuse(reply []byte) {
+	a.refusal = reply
+	a.abortAlone()
+	if a.givenID == nil {
+		a.answer(Result{Reply: reply})
+		return
+	}
+	a.phase = asking
+	a.giveUp()
+}
+
+func errorReply(err error) []byte { return resp.AppendError(nil, err.Error()) }

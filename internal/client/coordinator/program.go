@@ -1,0 +1,169 @@
+package coordinator
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A recipe runs a command that spans slots as commands that don't, and returns its reply. The nodes' own handlers
+// do the work, so a recipe knows only where a command's data flows. Like any command, it changes nothing if it fails.
+type recipe func(*attempt, *command.Command) []byte
+
+// recipes has those of the commands that have no Merge.
+var recipes = map[string]recipe{
+	"msetnx": setAllOrNone, "msetex": setAllOrNone,
+	"lmpop": popFromFirst, "zmpop": popFromFirst,
+	"rename": relayValue, "renamenx": relayValue, "copy": relayValue,
+	"lmove": relayListElement, "rpoplpush": relayListElement, "smove": relaySetMember,
+	"sunion": gather, "sinter": gather, "sdiff": gather, "sintercard": gather,
+	"zunion": gather, "zinter": gather, "zdiff": gather, "zintercard": gather,
+	"sunionstore": gather, "sinterstore": gather, "sdiffstore": gather,
+	"zunionstore": gather, "zinterstore": gather, "zdiffstore": gather, "zrangestore": gather,
+	"lcs": gather,
+}
+
+func recipeOf(spec *command.Spec) recipe {
+	if spec.Merge != command.NoMerge {
+		return splitAndMerge
+	}
+	return recipes[spec.Name]
+}
+
+// Supports reports whether a command's keys may span slots.
+func Supports(spec *command.Spec) bool { return recipeOf(spec) != nil }
+
+// A program is the coroutine in which an attempt deals out its commands, if recipes have to wait for votes.
+type program struct {
+	next  func() (struct{}, bool)
+	stop  func()
+	yield func(struct{}) bool
+}
+
+// stopped is the panic that unwinds the program of an attempt that has ended.
+type stopped struct{}
+
+func (a *attempt) startProgram() {
+	if a.scratchName == nil {
+		a.scratchName = a.name
+	}
+	a.next, a.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			if cause := recover(); cause != nil && cause != (stopped{}) {
+				panic(cause)
+			}
+		}()
+		a.yield = yield
+		a.reserve()
+		a.deal()
+	})
+	a.resume()
+}
+
+func (p *program) resume() { p.next() }
+
+func (p *program) stopProgram() {
+	if p.stop != nil {
+		p.stop()
+	}
+}
+
+// reserve has the first votes cover the contended keys, which can't be waited for later, and the versions, which are checked before anything runs.
+func (a *attempt) reserve() {
+	for _, slot := range slices.Sorted(maps.Keys(a.contended)) {
+		if keys := a.contended[slot]; len(keys) > 0 {
+			a.queue(holding(keys...))
+		}
+	}
+	for i := range a.Commands {
+		if cmd := &a.Commands[i]; cmd.HasVersion {
+			guard := holding(cmd.Key)
+			guard.Version, guard.HasVersion = cmd.Version, true
+			a.queueLocking(guard)
+		}
+	}
+}
+
+// deal turns the request's commands into calls.
+func (a *attempt) deal() {
+	for i := range a.Commands {
+		cmd := &a.Commands[i]
+		if !a.isProgram || !cmd.SpansSlots() {
+			a.replies = append(a.replies, reply{call: a.queue(cmd)})
+			continue
+		}
+		given := a.runAcrossSlots(cmd)
+		a.replies = append(a.replies, reply{given: given})
+		if cmd.Strict && resp.IsError(given) {
+			a.noteFailure(given, len(a.calls))
+			break
+		}
+	}
+	a.isDealt = true
+}
+
+func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
+	mark := len(a.calls)
+	reply := recipeOf(cmd.Spec)(a, cmd)
+	if resp.IsError(reply) {
+		a.undo(mark)
+	}
+	return reply
+}
+
+// queueLocking is queue for a call whose reply is not the caller's, and so can't wait for the decision.
+func (a *attempt) queueLocking(cmd *command.Command) { a.calls[a.queue(cmd)].share.isDeferred = false }
+
+// try adds commands, each within one slot, and waits for the replies that they will have.
+func (a *attempt) try(commands ...*command.Command) (replies [][]byte) {
+	first := len(a.calls)
+	for _, cmd := range commands {
+		a.queueLocking(cmd)
+	}
+	if !a.yield(struct{}{}) {
+		panic(stopped{})
+	}
+	for _, c := range a.calls[first:] {
+		replies = append(replies, c.reply)
+	}
+	return replies
+}
+
+// undo takes back the calls from a mark on. Their keys stay locked, since the outcome has depended on them.
+func (a *attempt) undo(mark int) {
+	for i := mark; i < len(a.calls); i++ {
+		if c := &a.calls[i]; c.Changes() {
+			c.Command, c.share.isStale = holding(slices.Collect(c.Keys())...), true
+		}
+	}
+}
+
+// holding returns a command that does nothing but lock some keys.
+func holding(keys ...[]byte) *command.Command { return newCommand("EXISTS", keys...) }
+
+func newCommand(name string, args ...[]byte) *command.Command {
+	return parse(slices.Insert(slices.Clip(args), 0, []byte(name)))
+}
+
+// parse takes arguments that are sound, though perhaps too large. Their share is then refused.
+func parse(args [][]byte) *command.Command {
+	cmd, _ := command.Parse(args)
+	return &cmd
+}
+
+// valueOf decodes a reply as RESP2 has it.
+func valueOf(reply []byte) resp.Value {
+	value, _ := resp.Decode(reply, resp.RESP2) // its vote has been cut into whole values
+	return value
+}
+
+// firstError returns the first reply that is an error, or nil.
+func firstError(replies [][]byte) []byte {
+	if i := slices.IndexFunc(replies, resp.IsError); i >= 0 {
+		return replies[i]
+	}
+	return nil
+}

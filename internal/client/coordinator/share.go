@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A phase is how far an attempt has come.
+type phase uint8
+
+const (
+	preparing phase = iota
+	// asking waits for the pivot's word.
+	asking
+	ended
+)
+
+// An attempt runs the whole block once, under a name of its own.
+type attempt struct {
+	*Transaction
+	name     []byte
+	identity twophase.Identity
+	began    time.Time
+	phase    phase
+
+	shares []*share // the pivot's is the first
+	bySlot map[clustermap.Slot]*share
+	calls  []call
+	// replies has an entry for each of the request's commands that has been dealt out.
+	replies []reply
+	// isDealt says that no more calls will come.
+	isDealt bool
+	program
+
+	ballot
+	decision
+}
+
+// A call is a command within one slot.
+type call struct {
+	*command.Command
+	share *share
+	// reply is that of the slot's latest vote.
+	reply []byte
+}
+
+// A reply is given, or else that of a call.
+type reply struct {
+	given []byte
+	call  int
+}
+
+// A share is an attempt's part in one slot.
+type share struct {
+	attempt *attempt
+	slot    clustermap.Slot
+	key     []byte
+	era     int64
+	watches []command.Watch
+	calls   []int
+	// isDeferred marks the pivot's share while that is to run with the decision, and take no lock.
+	isDeferred bool
+	// isStale says that the share has changed since its slot was last asked to vote.
+	isStale     bool
+	rounds      int
+	mayHoldLock bool
+	voteBytes   int
+}
+
+func (t *Transaction) newAttempt() *attempt {
+	pivot := clustermap.SlotOf(t.pivotKey)
+	a := &attempt{
+		Transaction: t, name: t.host.NewID(pivot), began: t.host.Now(), bySlot: map[clustermap.Slot]*share{},
+		calls: make([]call, 0, len(t.Commands)), replies: make([]reply, 0, len(t.Commands)),
+	}
+	if text := t.givenID; t.writes {
+		if text == nil {
+			text = t.host.NewID(pivot)
+		}
+		id, _ := requestid.Parse(text) // the command's parser has checked it
+		a.identity = twophase.Identify(id, t.Commands)
+		a.identity.Key = t.pivotKey
+	}
+	_, mustLockPivot := t.contended[pivot]
+	a.shareOf(t.pivotKey).isDeferred = !mustLockPivot
+	return a
+}
+
+func (a *attempt) begin() {
+	for _, watch := range a.Watches {
+		s := a.shareOf(watch.Key)
+		s.watches, s.isStale = append(s.watches, watch), true
+	}
+	if a.isProgram {
+		a.startProgram()
+	} else {
+		a.deal()
+	}
+	a.advance()
+}
+
+func (a *attempt) pivot() *share { return a.shares[0] }
+
+func (a *attempt) shareOf(key []byte) *share {
+	slot := clustermap.SlotOf(key)
+	s := a.bySlot[slot]
+	if s == nil {
+		s = &share{attempt: a, slot: slot, key: key, era: a.host.Era(slot), calls: make([]int, 0, 4)}
+		a.bySlot[slot], a.shares = s, append(a.shares, s)
+	}
+	return s
+}
+
+// queue adds a command within one slot to its share, and returns the number of the call.
+func (a *attempt) queue(cmd *command.Command) int {
+	s := a.pivot()
+	if cmd.HasKey {
+		s = a.shareOf(cmd.Key)
+	}
+	s.calls, s.isStale = append(s.calls, len(a.calls)), true
+	a.calls = append(a.calls, call{Command: cmd, share: s})
+	return len(a.calls) - 1
+}
+
+func (s *share) isWriter() bool {
+	return !s.isDeferred && slices.ContainsFunc(s.calls, func(i int) bool { return s.attempt.calls[i].Changes() })
+}
+
+func (s *share) encode(block *command.Block) error {
+	for _, watch := range s.watches {
+		if err := block.Watch(watch.Key, watch.Token); err != nil {
+			return err
+		}
+	}
+	for _, i := range s.calls {
+		cmd := *s.attempt.calls[i].Command
+		cmd.RequestID = nil
+		if err := block.Add(cmd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// message completes a step for the share's slot.
+func (s *share) message(step twophase.Step, block *command.Block) *Message {
+	step.Slot, step.Era, step.Attempt, step.Age = s.slot, s.era, s.attempt.name, s.attempt.age
+	var room [1024]byte
+	payload := slices.Clone(step.AppendPayload(room[:0], block))
+	return &Message{Kind: step.Kind, Slot: s.slot, Key: s.key, Payload: payload, Waits: step.Wait, share: s}
+}

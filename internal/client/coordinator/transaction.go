@@ -1,0 +1,224 @@
+// Package coordinator runs a block whose keys span slots, by the protocol of package twophase. It does no I/O and stores
+// nothing: a Host carries its messages and keeps its time, so the Go client, the gateway and the simulator all run this code.
+//
+// A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
+// asks the pivot to decide (decide.go). contention.go says what waits for a lock. A command that itself spans slots
+// becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go).
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A Request is a block with at least one key. Its memory must not change until the transaction has ended.
+type Request struct {
+	Watches []command.Watch
+	// Commands are as command.Parse returns them. The first may have a request ID. One that spans slots must be Supported.
+	Commands []command.Command
+	// Bare says that the one command came without MULTI, so that its reply is in no array.
+	Bare bool
+	// HidesOwnID says that nobody will retry under Result.ID. A block without a request ID may then take any slot as its pivot.
+	HidesOwnID bool
+}
+
+// A Host does a transaction's I/O. Its methods must not block. It may run only one of the transaction's functions
+// at a time, and none from inside these methods, unless they say so.
+type Host interface {
+	// Now returns the cluster's time, as far as it is known.
+	Now() time.Time
+	// NewID returns a fresh generated request ID that a slot's partition would accept, and Era the era that this would name.
+	NewID(clustermap.Slot) []byte
+	Era(clustermap.Slot) int64
+	// WhenServing runs ready, perhaps at once, when the slot of a key is likely to have a primary, or else with the error.
+	// While the pivot has none, whatever an attempt locks stays locked.
+	WhenServing(key []byte, ready func(error))
+	// Send takes a message to its slot's primary, as often as need be, and calls its Receive once.
+	Send(*Message)
+	// After runs a function once the delay has passed.
+	After(time.Duration, func())
+	// Answer is called once. Messages that unlock keys may follow it.
+	Answer(Result)
+	// Forget asks for a twophase.Forget of an attempt, in the slot of a key. That can wait for others, or be lost.
+	Forget(key, attempt []byte)
+}
+
+// A Message is a step on its way: twophase.Command with Key and Payload.
+type Message struct {
+	Kind         twophase.Kind
+	Slot         clustermap.Slot
+	Key, Payload []byte
+	// Waits says that its node may hold it for a lock. It must hold up no other message meanwhile.
+	Waits bool
+
+	share *share
+}
+
+// A Delivery is what became of a message: the bulk string of its reply, or an error.
+type Delivery struct {
+	Answer []byte
+	Err    error
+	// Repeated says that a copy whose reply was not seen may have arrived, or may yet.
+	Repeated bool
+}
+
+// A Result has either a protocol-neutral Reply, which may be an error, or the Err for which the transaction has failed.
+type Result struct {
+	Reply []byte
+	Err   error
+	// InDoubt says that the block may take effect despite Err.
+	InDoubt bool
+	// ID is the request ID of the last attempt, if it had one, and Key its scope.
+	ID, Key []byte
+}
+
+// A Transaction is one request, over all its attempts.
+type Transaction struct {
+	Request
+	host Host
+	// givenID is the caller's request ID. Without one, each attempt that writes makes its own.
+	givenID  []byte
+	pivotKey []byte
+	age      int64
+	writes   bool
+	// isProgram says that a command spans slots.
+	isProgram bool
+	// scratchName sets the transaction's temporary keys apart.
+	scratchName []byte
+
+	contention
+	current   *attempt // nil before the first, and between two
+	misdated  int      // attempts that were refused for their date
+	stoppedBy error
+	answered  bool
+}
+
+// New returns a transaction that has yet to Start.
+func New(host Host, request Request) *Transaction {
+	t := &Transaction{Request: request, host: host}
+	if len(t.Watches) > 0 {
+		t.pivotKey = t.Watches[0].Key
+	}
+	for i := range slices.Backward(t.Commands) {
+		cmd := &t.Commands[i]
+		t.givenID, t.writes, t.isProgram = cmd.RequestID, t.writes || cmd.Writes(), t.isProgram || cmd.SpansSlots()
+		if cmd.HasKey {
+			t.pivotKey = cmd.Key
+		}
+	}
+	return t
+}
+
+// IsProgram reports whether the transaction's functions switch to a coroutine. They may then take long, and must not run on a locked thread.
+func (t *Transaction) IsProgram() bool { return t.isProgram }
+
+// Start makes attempts until one has an outcome, or Stop is called.
+func (t *Transaction) Start() {
+	t.age = t.host.Now().UnixMicro()
+	t.tryAgain()
+}
+
+func (t *Transaction) tryAgain() {
+	if t.answered {
+		return
+	}
+	t.host.WhenServing(t.pivotKey, func(err error) {
+		switch {
+		case t.answered:
+		case err != nil:
+			t.answer(Result{Err: err})
+		default:
+			t.current = t.newAttempt()
+			t.current.begin()
+		}
+	})
+}
+
+// Stop ends the transaction with the cause. If the pivot has been asked to decide, that takes its word, which may be that it has committed.
+func (t *Transaction) Stop(cause error) {
+	if t.answered || t.stoppedBy != nil {
+		return
+	}
+	t.stoppedBy = cause
+	switch a := t.current; {
+	case a == nil:
+		t.answer(Result{Err: cause})
+	case a.mayCommit:
+		a.giveUp()
+	default:
+		a.abortAlone()
+		t.answer(Result{Err: cause})
+	}
+}
+
+// Abandon follows Stop, and answers without waiting any longer for the pivot's word.
+func (t *Transaction) Abandon() {
+	if !t.answered {
+		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes && t.current.mayCommit})
+	}
+}
+
+// mostMisdated lets the host learn the time, and the eras of the block's partitions. A caller's own ID may stay wrong.
+const mostMisdated = 3
+
+// fail ends the transaction, after an attempt that has changed nothing.
+func (t *Transaction) fail(err error) {
+	if _, isMisdated := requestid.ParseRefusal(err.Error()); isMisdated && t.misdated < mostMisdated {
+		t.misdated++
+		t.retry(t.nextPause())
+		return
+	}
+	t.answer(Result{Err: err})
+}
+
+// retry follows an attempt that has changed nothing.
+func (t *Transaction) retry(pause time.Duration) {
+	t.current = nil
+	switch {
+	case t.stoppedBy != nil:
+		t.answer(Result{Err: t.stoppedBy})
+	case pause == 0:
+		t.tryAgain()
+	default:
+		t.host.After(pause, t.tryAgain)
+	}
+}
+
+func (t *Transaction) answer(result Result) {
+	if t.answered {
+		return
+	}
+	if t.current != nil {
+		result.ID, result.Key = t.current.identity.ID, t.pivotKey
+	}
+	t.answered = true
+	t.host.Answer(result)
+}
+
+// Receive takes what became of the message. It may keep the delivery's memory.
+func (m *Message) Receive(d Delivery) {
+	var answer twophase.Answer
+	if d.Err == nil {
+		answer, d.Err = twophase.ParseAnswer(d.Answer)
+		d.Repeated = d.Repeated || d.Err != nil
+	} else if refusalOf(d.Err) == command.InDoubt {
+		d.Err, d.Repeated = errUnanswered, true
+	}
+	switch a := m.share.attempt; m.Kind {
+	case twophase.Prepare:
+		a.takeVote(m.share, answer, d)
+	case twophase.Finish:
+		a.takeFinish(m.share, answer)
+	default:
+		a.takeWord(m, answer, d)
+	}
+}
+
+const errUnanswered command.Error = "CLUSTERDOWN a partition did not answer a step of the block"
+
+func refusalOf(err error) command.Refusal { return command.Error(err.Error()).Refusal() }

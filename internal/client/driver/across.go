@@ -1,0 +1,205 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"lanternfall.example/tallow/internal/client/coordinator"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// wordGrace is how long a block whose time is over still waits for its pivot's word, which ends all doubt.
+const wordGrace = 350 * time.Millisecond
+
+// A Transaction is a block across slots while that is under way. Package coordinator decides what it sends.
+type Transaction struct {
+	caller Caller
+	done   Receiver
+	// takes says that its reply may be the only copy of what it removes.
+	takes bool
+	// isPlain says that it is a gateway's, and that its client has given it no request ID.
+	isPlain bool
+	place   streamPlace
+
+	// mu guards the rest, and comes before Client.mu.
+	mu       sync.Mutex
+	machine  *coordinator.Transaction
+	outbox   []*request
+	result   *coordinator.Result // until it is delivered
+	timer    *time.Timer
+	unwatch  func() bool
+	eras     map[int]int64 // as of the last ID
+	hasEnded bool
+}
+
+// ForwardAcross starts a call whose keys span slots, and keeps its memory. A gateway must itself keep it in order with the stream's other requests.
+func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.Call) *Transaction {
+	t := &Transaction{caller: c, done: done, isPlain: c.takesTurns && call.RequestID == nil}
+	var taking command.Taking
+	for i := range call.Commands {
+		taking.Add(&call.Commands[i])
+	}
+	if call.RequestID != nil {
+		call.Commands[0].RequestID = call.RequestID
+	}
+	t.takes = taking.Takes
+	t.machine = coordinator.New((*host)(t), coordinator.Request{Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns})
+
+	t.mu.Lock()
+	t.timer = time.AfterFunc(c.client.options.Timeout, t.timeOut)
+	t.unwatch = context.AfterFunc(ctx, func() { t.stop(ctx.Err(), 0) })
+	t.mu.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case !t.needsPlace():
+		t.start()
+	default:
+		t.takePlace(ctx, call)
+	}
+	return t
+}
+
+func (t *Transaction) start() { t.handle(t.machine.Start) }
+
+func (t *Transaction) timeOut() {
+	grace := wordGrace
+	if t.takes && !t.isPlain { // only this client can fetch the reply, and nobody is about to repeat the block blindly
+		grace = longestRun
+	}
+	t.stop(ErrUnavailable+Error(" the block's partitions did not serve it, or other blocks kept its keys locked, for "+t.caller.client.options.Timeout.String()), grace)
+}
+
+// Expire is for a gateway, whose client can wait no longer.
+func (t *Transaction) Expire() { t.stop(errExpired, wordGrace) }
+
+func (t *Transaction) stop(cause error, grace time.Duration) {
+	t.handle(func() {
+		t.machine.Stop(cause)
+		if !t.hasEnded {
+			(*host)(t).After(grace, t.machine.Abandon)
+		}
+	})
+}
+
+// handle has the coordinator take an event.
+func (t *Transaction) handle(event func()) {
+	if t.machine.IsProgram() {
+		go t.handleNow(event)
+		return
+	}
+	t.handleNow(event)
+}
+
+// handleNow sends the steps that unlock keys before it delivers the outcome, so that the caller's next request follows them.
+func (t *Transaction) handleNow(event func()) {
+	t.mu.Lock()
+	event()
+	outbox, result := t.outbox, t.result
+	t.outbox, t.result = nil, nil
+	t.mu.Unlock()
+	if len(outbox) > 0 {
+		t.caller.client.submitAll(context.Background(), outbox...)
+	}
+	if result != nil {
+		t.deliver(result)
+	}
+}
+
+func (t *Transaction) deliver(result *coordinator.Result) {
+	t.timer.Stop()
+	t.unwatch()
+	reply, err := t.outcomeOf(result)
+	t.leavePlace(result.Err != nil || command.RefusalIn(result.Reply) != command.NotRefused)
+	t.done.Receive(reply, err)
+	if isOwnID := result.ID != nil && t.machine.Commands[0].RequestID == nil; isOwnID && len(reply) > keptReplyBytes {
+		drop := newRawRequest(clustermap.SlotOf(result.Key), "DROPREPLY", string(result.Key), string(result.ID))
+		t.caller.client.submit(context.Background(), drop, Callback(ignoreReply))
+	}
+}
+
+func (t *Transaction) outcomeOf(result *coordinator.Result) (Reply, error) {
+	err := result.Err
+	if refusal, isRefusal := err.(command.Error); isRefusal { //nolint:errorlint // The coordinator wraps nothing.
+		err = Error(refusal)
+	}
+	if result.InDoubt {
+		err = &UnknownError{RequestID: string(result.ID), Cause: err}
+	}
+	protocol := resp.RESP2
+	if t.caller.client.options.RESP3 {
+		protocol = resp.RESP3
+	}
+	reply := Reply(resp.Render(make([]byte, 0, 2*len(result.Reply)), result.Reply, protocol))
+	if len(t.caller.watches) > 0 && reply.IsNull() {
+		err = errWatchFailed
+	}
+	if err := cmp.Or(err, reply.Err()); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (c *Caller) awaitAcross(ctx context.Context, commands []command.Command) (reply Reply, err error) {
+	answered := make(chan struct{})
+	c.sendAcross(ctx, Callback(func(whole Reply, failure error) {
+		reply, err = whole, failure // outcomeOf gives it memory of its own
+		close(answered)
+	}), commands)
+	<-answered
+	return reply, err
+}
+
+// sendAcross starts a parsed block whose keys span slots, and copies it.
+func (c *Caller) sendAcross(ctx context.Context, done Receiver, commands []command.Command) {
+	block := command.Block{MaySpanSlots: true}
+	needsID := c.hasID && hasWrite(commands)
+	for _, cmd := range commands {
+		var err error
+		if needsID && !isWatch(cmd.Spec) {
+			needsID, err = false, wrapInOnce(&cmd, c.id)
+		}
+		if cmd.SpansSlots() && !coordinator.Supports(cmd.Spec) {
+			err = command.ErrCrossSlot
+		}
+		if err := cmp.Or(err, block.Add(cmd)); errors.Is(err, errWrappedTwice) {
+			done.Receive(nil, err)
+			return
+		} else if err != nil {
+			done.Receive(nil, Error(err.Error()))
+			return
+		}
+	}
+	call := new(command.Call)
+	if err := call.Decode(block.AppendPayload(nil)); err != nil {
+		done.Receive(nil, err)
+		return
+	}
+	c.ForwardAcross(ctx, done, call)
+}
+
+func hasWrite(commands []command.Command) bool {
+	for i := range commands {
+		if commands[i].Writes() {
+			return true
+		}
+	}
+	return false
+}
+
+// wrapInOnce checks the ID as a node would.
+func wrapInOnce(cmd *command.Command, id string) error {
+	if cmd.RequestID != nil {
+		return errWrappedTwice
+	}
+	cmd.RequestID = []byte(id)
+	_, err := command.Parse(append([][]byte{[]byte("ONCE"), cmd.RequestID}, cmd.Args...))
+	if errors.Is(err, command.ErrCrossSlot) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"lanternfall.example/tallow/internal/client/coordinator"
+	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// An across is a connection's block or command that runs atomically across slots, while it does.
+// It starts when the earlier commands have returned, and the later ones wait for it.
+type across struct {
+	op          *conn.Call
+	transaction *driver.Transaction
+}
+
+func (h *handler) CheckQueued(parsed *command.Command) error {
+	if parsed.SpansSlots() && !coordinator.Supports(parsed.Spec) {
+		return command.ErrCrossSlot
+	}
+	return nil
+}
+
+func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) bool {
+	if !coordinator.Supports(parsed.Spec) {
+		return false
+	}
+	h.useProtocol()
+	if splits(parsed) {
+		h.runSplit(op, parsed)
+		return true
+	}
+	op.Takes = parsed.Takes()
+	h.runAtomically(op, parsed.AppendPayload(nil), parsed.Key)
+	return true
+}
+
+// runAtomically starts the command or block in a payload, which it keeps.
+func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
+	call := new(command.Call)
+	if err := call.Decode(payload); err != nil {
+		op.Refuse("ERR " + err.Error())
+		return
+	}
+	op.Slot = clustermap.SlotOf(firstKey)
+	if h.shed(op, op.Slot) || !op.Span(call.Writes) {
+		return
+	}
+	op.HoldBackLaterCommands()
+	op.Start(2*len(payload), call.Writes) // its steps hold a copy
+	op.Then = func(*conn.Call) {
+		h.across = across{}
+		if op.Err() == nil {
+			op.AnswerRendered(op.Reply.Body)
+		} else {
+			op.Answer(op.Reply.Body)
+		}
+	}
+	h.across = across{op, h.stream.InTurn(op.Turn).ForwardAcross(h.conn.Waiting(), h.relay(op), call)}
+}
