@@ -133,7 +133,10 @@ func (s *Session) start(l *lane, work func()) {
 		return
 	}
 	l.loop = s.loops[l.number]
-	l.loop.Post(work)
+	l.loop.Post(func() {
+		defer pin(l.number, len(s.loops))()
+		work()
+	})
 }
 
 // follow sends the share of the plan that falls to one of so many lanes.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package bench
+
+func pin(_, _ int) (unpin func()) { return func() {} }
