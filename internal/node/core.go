@@ -87,7 +87,7 @@ func (n *Node) admit(requests []*call.Request) {
 		if i == previewed {
 			previewed += n.host.PreviewRequests(requests[i:])
 		}
-		n.hotKeys.observe(request.Payload)
+		n.noteKey(request)
 		n.host.Submit(request)
 	}
 }

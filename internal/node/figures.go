@@ -90,6 +90,8 @@ func (n *Node) replicationFigures() []figure {
 		{"barred", oneIf(n.Map().Node(n.self.Node).Bar != clustermap.NoBar), "1 while this node is to lead nothing; tallow status says why."},
 		{"copies_running", int64(len(n.copier.active)), "Snapshots being sent, or waiting their turn."},
 		{"entries_applied_total", int64(stats.Applied), "Log entries applied, as primary or backup."},
+		{"drafts_accepted_total", int64(stats.DraftsAccepted), "Reads of hot keys that were answered on a socket thread."},
+		{"drafts_dropped_total", int64(stats.DraftsDropped), "Reads that a socket thread ran in vain, as behind their connection's write."},
 		{"peer_sent_bytes_total", int64(stats.BytesSent), "Bytes of replication frames sent."},
 		{"promotions_total", int64(stats.Promotions), "Partitions taken over, in failovers and handovers."},
 		{"snapshots_started_total", int64(stats.SnapshotsStarted), "Snapshots begun as the sender."},

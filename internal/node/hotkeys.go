@@ -13,6 +13,8 @@ const (
 	// sampleEvery is prime, so that it does not fall in step with clients' batches.
 	sampleEvery    = 61
 	maxSampledKeys = 1024
+	// hotSamples in one usageInterval are about 250 requests a second.
+	hotSamples = 8
 	// reportedKeys and reportedKeyBytes bound what status shows of each node.
 	reportedKeys     = 5
 	reportedKeyBytes = 200
@@ -25,20 +27,26 @@ type hotKeys struct {
 	samples map[string]int64
 }
 
-func (h *hotKeys) observe(payload []byte) {
+// observe now and then returns the call, if its key is hot. That is valid until the next.
+func (h *hotKeys) observe(payload []byte) (hot *command.Call) {
 	if h.skipped++; h.skipped < sampleEvery {
-		return
+		return nil
 	}
 	h.skipped = 0
 	if h.call.Decode(payload) != nil || len(h.call.Commands) == 0 || h.call.Commands[0].Key == nil {
-		return
+		return nil
 	}
 	if h.samples == nil {
 		h.samples = map[string]int64{}
 	}
-	if key := shortKey(h.call.Commands[0].Key); len(h.samples) < maxSampledKeys || h.samples[string(key)] > 0 {
-		h.samples[string(key)]++
+	key := shortKey(h.call.Commands[0].Key)
+	if len(h.samples) == maxSampledKeys && h.samples[string(key)] == 0 {
+		return nil
 	}
+	if h.samples[string(key)]++; h.samples[string(key)]%hotSamples != 0 {
+		return nil
+	}
+	return &h.call
 }
 
 // take returns the busiest keys' rates over the period since the last call.

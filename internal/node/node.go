@@ -63,6 +63,8 @@ type Node struct {
 	allLinks   atomic.Pointer[[]*link] // for use off the core
 	timeSet    chan struct{}           // says that the Host has taken up a new epoch of the time
 	timeAtTick atomic.Int64            // the Host's, for use off the core
+	// timeAtStart is what the Host's time was when core.started, by its present reckoning.
+	timeAtStart atomic.Int64
 
 	// life ends when the node stops, and tasks are what it then waits for.
 	life   context.Context

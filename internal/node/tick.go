@@ -74,6 +74,7 @@ func (n *Node) tickHost(diskStalled bool) {
 	now := time.Now()
 	n.host.SetTime(now.Sub(n.started))
 	n.host.Tick(now.UnixMilli(), diskStalled)
+	n.timeAtStart.Store(n.host.Now() - now.Sub(n.started).Milliseconds())
 }
 
 // noteTime passes on the controllers' word, which may have come since the turn began and would then look ahead.

@@ -53,6 +53,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 		n.OnCore(func() {
 			n.measure(usage, served, largest)
 			usage.Hottest = n.hotKeys.take(usageInterval)
+			n.store.UnshareIdle()
 			n.host.ReportUsage(usage)
 		})
 		n.noteBusiest(usage.Partitions)

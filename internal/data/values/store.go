@@ -63,6 +63,7 @@ type Store struct {
 	counters   Counters
 	sweeps     sweepQueue
 	withBlocks []*Partition // those that mayHaveBlocks
+	sharing    *sharing
 	// unlistedHeaders is for any goroutine. It maps record keys to headers: see unlistedHeader.
 	unlistedHeaders sync.Map
 	// windowBytes is for any goroutine. It is the memory in which views sort records: see sortedView.
@@ -96,7 +97,7 @@ func Open(options records.Options, packing Packing) (*Store, error) {
 	}
 	packing.Elements, packing.Bytes = cmp.Or(packing.Elements, 256), cmp.Or(packing.Bytes, 8*kibibyte)
 	packing.StreamedElements = cmp.Or(packing.StreamedElements, usualStreamedElements)
-	s := &Store{Store: opened, packing: packing, preload: options.Preload}
+	s := &Store{Store: opened, packing: packing, preload: options.Preload, sharing: new(sharing)}
 	var warmings []func()
 	for p := range s.Partitions() {
 		p.listBlocks()
@@ -145,6 +146,9 @@ type Partition struct {
 	warmings int
 
 	mayHaveBlocks bool
+	// shared is nil unless it has shared keys.
+	shared         *sharedPartition
+	sharedIsLocked bool
 }
 
 // Partition returns a partition, which is empty if the store has never held it.

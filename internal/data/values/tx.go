@@ -57,6 +57,7 @@ func (p *Partition) Read() *Tx {
 func (p *Partition) write() *Tx {
 	tx := p.takeTx()
 	tx.records.Begin(p.Partition)
+	p.lockShared()
 	return tx
 }
 
@@ -249,6 +250,7 @@ func (tx *Tx) releaseKeys() {
 
 func (tx *Tx) retire() {
 	s := tx.partition.store
+	tx.partition.publishShared()
 	tx.meter = meter{}
 	tx.partition, s.idleTxs = nil, append(s.idleTxs, tx)
 }

@@ -109,12 +109,14 @@ func (t *tree) climb(child, parent nodeID, slot *slotGuess, visit func(b *branch
 	}
 }
 
+// rankAt corrects no slotGuess, as climb would, since several goroutines may read a tree at once.
 func (t *tree) rankAt(at place) int {
 	rank := at.index
-	t.climb(at.leaf.id, at.leaf.parent, &at.leaf.slot, func(b *branch, i int) bool {
-		rank += int(b.countBefore(i))
-		return true
-	})
+	for child, parent, slot := at.leaf.id, at.leaf.parent, at.leaf.slot; parent != 0; {
+		b := t.branch(parent)
+		rank += int(b.countBefore(b.find(child, &slot)))
+		child, parent, slot = b.id, b.parent, b.slot
+	}
 	return rank
 }
 

@@ -22,6 +22,8 @@ type execution struct {
 	*Engine
 	coroutine *coroutine.Coroutine
 	task
+	// expiryMargin is how many milliseconds early a read takes a key for overdue.
+	expiryMargin int64
 
 	// The fields below are working memory, reused by each call.
 	callBuffers

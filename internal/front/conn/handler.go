@@ -30,6 +30,9 @@ type Service struct {
 	Explain func(*Call) string
 	// Post runs a function soon, where a [call.Stream] may be used. It must not block.
 	Post func(func())
+	// NewDrafter, if set, returns a function that gives some of a batch's reads a [call.Draft]. Each event
+	// loop gets one, and calls it before Submit while it has a thread of its own. It must not keep the slice.
+	NewDrafter func() func([]*call.Request)
 }
 
 // A Loop is the event loop of some connections. A handler that passes

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -51,6 +52,7 @@ func newNativeTransport(server *Server) (transport, error) {
 		l.worker.loop = l
 		l.upstreams = wait.NewUpstreams(poller, l.Post)
 		l.subloop = wait.NewSubloop(poller, l.handle, l.worker.turn)
+		l.startDrafting()
 		t.loops = append(t.loops, l)
 		t.running.Go(func() {
 			defer poller.Close()
@@ -94,6 +96,20 @@ type loop struct {
 	input     []byte
 	plaintext []byte // made when the first TLS connection needs it
 	subloop   *wait.Subloop
+}
+
+// startDrafting has the loop draft replies, except on the host's goroutine, where that would spare the host nothing.
+func (l *loop) startDrafting() {
+	newDrafter := l.worker.server.service.NewDrafter
+	if newDrafter == nil {
+		return
+	}
+	draft := newDrafter()
+	l.worker.draft = func(batch []*call.Request) {
+		if !l.subloop.IsInline() {
+			draft(batch)
+		}
+	}
 }
 
 func (l *loop) handle(events []unix.EpollEvent) {

@@ -19,6 +19,8 @@ type worker struct {
 	counters *counters
 	mailbox  mailbox
 	loop     Loop // nil under the portable transport
+	// draft, if set, is shown each batch before it is submitted.
+	draft func([]*call.Request)
 
 	now     time.Duration // since the server started; read once for many requests
 	sockets socketQueue   // as of late, if its transport knows
@@ -95,6 +97,9 @@ func (w *worker) add(request *call.Request) {
 
 func (w *worker) submit() {
 	if len(w.batch) > 0 {
+		if w.draft != nil {
+			w.draft(w.batch)
+		}
 		w.server.service.Submit(w.batch)
 		clear(w.batch)
 		w.batch = w.batch[:0]

@@ -17,6 +17,8 @@ type Backend interface {
 	// Submit takes requests in order, and must not keep the slice. Each comes back
 	// exactly once through [conn.Finish], perhaps before Submit returns. It never waits.
 	Submit(requests []*call.Request)
+	// NewDrafter is [conn.Service.NewDrafter].
+	NewDrafter() func([]*call.Request)
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
 	// Map returns the newest map, or nil before the first. It is called for every
@@ -60,6 +62,8 @@ func New(config conn.Config, backend Backend) *Server {
 		Submit:  backend.Submit,
 		Explain: s.explain,
 		Post:    backend.Post,
+
+		NewDrafter: backend.NewDrafter,
 	})
 	return s
 }

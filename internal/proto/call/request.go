@@ -51,6 +51,7 @@ type Request struct {
 	// Reply is set when Outcome is Done. Its Body is appended to, so a reused
 	// Request can bring an empty buffer.
 	Reply Reply
+	Draft Draft
 	// MovedTo is set when Outcome is Moved.
 	MovedTo clustermap.NodeID
 }

@@ -16,6 +16,7 @@ type inflight struct {
 	writers writerIndex
 	// reads have their answer, and wait for proof that it was current (R4).
 	reads queue[pending]
+	seen  *seenTable
 }
 
 // any reports whether any request has started and is unanswered.

@@ -42,13 +42,15 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*replica, *
 	}
 	h.prefetchForRequests(requests)
 	for _, request := range requests {
-		prefetchParts(request)
+		if !request.HasDraft() { // or else its payload and reply stay in the cache of its event loop
+			prefetchParts(request)
+		}
 	}
 	for i, request := range requests {
 		if request.Write && i > 0 && request.Partition == requests[i-1].Partition {
 			continue // probably a hot key, and a write's members are fetched once it commits
 		}
-		if r := h.replica(request.Partition); r != nil && starts(r, request) {
+		if r := h.replica(request.Partition); r != nil && !request.HasDraft() && starts(r, request) {
 			h.upcoming = append(h.upcoming, call.Previewed{Partition: request.Partition, Call: h.callOf(request)})
 		}
 	}

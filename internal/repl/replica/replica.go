@@ -254,6 +254,7 @@ func (r *replica) sweep() {
 	r.tail.shrink()
 	r.inflight.writes.shrink()
 	r.inflight.reads.shrink()
+	r.inflight.seen = nil
 	if r.lead == nil {
 		if r.damaged { // its hello may have been lost, and an idle leader would not ask again
 			r.follow.greet = true

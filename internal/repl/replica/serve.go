@@ -54,6 +54,9 @@ func (h *Host) Submit(request *call.Request) {
 		unorderStep(request, h.tickets)
 	}
 	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
+	if r.acceptsDraft(p) {
+		return
+	}
 	why := r.admission.queueAhead(request)
 	if why == none {
 		why = r.admission.dispatch(p)
@@ -188,6 +191,7 @@ func (a *admission) logRequest(p pending) {
 	}
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
 	r.inflight.writes.push(p)
+	r.inflight.seen.note(p.Conn, p.at.Seq)
 	r.shedder.noteStart()
 }
 
@@ -208,6 +212,7 @@ func (a *admission) endRead(p pending, progress call.Progress) {
 		p.NoteRefusal()
 	}
 	r.awaitConfirmation(p)
+	r.inflight.seen.note(p.Conn, r.applied)
 	r.shedder.noteStart()
 }
 

@@ -16,6 +16,8 @@ type Stats struct {
 	SnapshotsInstalled uint64
 	Promotions         uint64
 	Quarantines        uint64
+	DraftsAccepted     uint64
+	DraftsDropped      uint64
 
 	HeldRequests   int
 	TailBytes      int

@@ -142,3 +142,6 @@ func (l *Loop) splitOff(s *Subloop) {
 	s.recalled.Store(false)
 	s.splitOff <- struct{}{}
 }
+
+// IsSplit reports whether the subloops have threads of their own.
+func (l *Loop) IsSplit() bool { return l.Mode() == cores.Split }

@@ -31,3 +31,6 @@ func (l *Loop) Run(turn func() (more bool)) {
 		}
 	}
 }
+
+// IsSplit is always false here.
+func (*Loop) IsSplit() bool { return false }

@@ -67,3 +67,6 @@ func (s *Subloop) runAlone(thread *cores.Thread, input *Gate) {
 		thread.Worked(time.Since(began))
 	}
 }
+
+// IsInline reports whether the subloop runs on a Loop's goroutine now. Only input and output may call it.
+func (s *Subloop) IsInline() bool { return s.poller.parent.Load() != nil }

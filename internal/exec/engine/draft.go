@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/base/coroutine"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+const (
+	// A partition's writes wait while a drafter takes a step. That is so many reads, or fewer once they have taken so long.
+	stepReads, stepTime = 16, 30 * time.Microsecond
+	// longestDraft is how long a read may run before it is left to the core.
+	longestDraft = 64 * time.Microsecond
+	// writePatience is how long a drafter waits for a write, or a run of writes. A longer one has probably paused.
+	writePatience = 500 * time.Microsecond
+	// draftLife is the milliseconds for which the core may accept a draft. It reads a key that expires within them itself.
+	draftLife = 250
+)
+
+// Share lets drafters read the key of a call, if it is a call that they take. See values.Partition.Share.
+func (e *Engine) Share(id clustermap.PartitionID, c *command.Call) {
+	if isSimpleRead(c) {
+		e.store.Partition(id).Share(c.Commands[0].Key)
+	}
+}
+
+func isSimpleRead(c *command.Call) bool {
+	if c.IsBlock || c.Writes || c.RequestID != nil || c.StepHeader != nil {
+		return false
+	}
+	cmd := &c.Commands[0]
+	hasOneKey := cmd.Spec.Keys.First == 1 && cmd.KeyCount() == 1
+	return cmd.Spec.Is(command.Read) && hasOneKey && !seesAnyKey(cmd)
+}
+
+// A Drafter runs simple reads of shared keys outside the core, for one goroutine. It is an engine of
+// its own over a mirror of the store, so a read meets the same handler, limits and locks as on the core.
+type Drafter struct {
+	mirror    *values.Mirror
+	execution *execution
+	now       int64
+	// stopped is the connection of the latest request left to the core. Drafts behind that would seldom be accepted.
+	stopped uint64
+
+	// step has the reads that are to run together, all of one partition, and calls their decodings.
+	step     []*call.Request
+	calls    [stepReads]call.Call
+	accesses []values.Access
+}
+
+// NewDrafter returns a drafter for the engine's store. Any goroutine may call it.
+func (e *Engine) NewDrafter() *Drafter {
+	x := &execution{Engine: new(Engine), expiryMargin: draftLife}
+	x.coroutine = coroutine.New(x.runTask)
+	return &Drafter{mirror: e.store.NewMirror(), execution: x}
+}
+
+// Draft gives a [call.Draft] to as many of some requests as it can. It takes the cluster's time.
+func (d *Drafter) Draft(requests []*call.Request, now int64) {
+	d.now, d.stopped = now, 0
+	for _, request := range requests {
+		if !d.mirror.MayEnter(request.Partition) || d.followsCore(request) {
+			continue
+		}
+		if len(d.step) == stepReads || len(d.step) > 0 && d.step[0].Partition != request.Partition {
+			d.takeStep()
+		}
+		if !d.addToStep(request) {
+			d.takeStep() // or else it would stop the reads that are ahead of this request
+			d.stopped = request.Conn
+		}
+	}
+	d.takeStep()
+}
+
+func (d *Drafter) followsCore(request *call.Request) bool {
+	return request.Behind && request.Conn == d.stopped
+}
+
+func (d *Drafter) addToStep(request *call.Request) (added bool) {
+	if request.Write || len(request.Payload) > maxTriedPayload {
+		return false
+	}
+	c := &d.calls[len(d.step)]
+	c.Reset(request.Payload)
+	if c.Kind != call.Command || c.Decode() != nil || !isSimpleRead(&c.Call) {
+		return false
+	}
+	d.step = append(d.step, request)
+	return true
+}
+
+func (d *Drafter) takeStep() {
+	for next := 0; next < len(d.step) && d.mirror.Enter(d.step[0].Partition, writePatience); {
+		next = d.runFrom(next)
+	}
+	clear(d.step)
+	d.step = d.step[:0]
+}
+
+// runFrom runs reads in the mirror for stepTime, leaves it, and returns the index of the next.
+func (d *Drafter) runFrom(first int) (next int) {
+	defer d.mirror.Leave()
+	defer survivePanic(d.mirror.ID(), func() { next = len(d.step) })
+	if first == 0 && len(d.step) > 1 {
+		d.preview()
+	}
+	var used time.Duration
+	for next = first; next < len(d.step) && used < stepTime; next++ {
+		if request := d.step[next]; !d.followsCore(request) {
+			used += d.run(request, &d.calls[next])
+			if !request.HasDraft() {
+				d.stopped = request.Conn
+			}
+		}
+	}
+	return next
+}
+
+func (d *Drafter) preview() {
+	d.accesses = d.accesses[:0]
+	for i := range d.step {
+		cmd := &d.calls[i].Commands[0]
+		d.accesses = append(d.accesses, values.Access{Key: cmd.Key})
+		describeMembers(cmd, &d.accesses[i])
+	}
+	if d.mirror.Show(d.accesses[0].Key) {
+		d.mirror.Preview(d.accesses)
+	}
+}
+
+// run drafts one read, unless anything about it is unusual. Even an error is left to the core, where it may hold back other requests.
+func (d *Drafter) run(request *call.Request, c *call.Call) time.Duration {
+	x, p := d.execution, d.mirror.Partition
+	if c.Level > p.Settings().Level || !d.mirror.Show(c.Commands[0].Key) {
+		return 0
+	}
+	reply, buffer := &request.Reply, request.Reply.Body
+	x.task = task{partition: p, call: c, reply: reply, entry: call.Entry{Time: d.now}}
+	finished, used := x.coroutine.Try(longestDraft)
+	progress, err := x.finish(true)
+	x.idle = x.idle[:0] // the drafter keeps its one execution
+	succeeded := finished && err == nil && progress == call.Finished && !resp.IsError(reply.Body)
+	if succeeded && reply.More == nil && len(reply.Body) <= call.MaxDraftBytes {
+		request.Draft = call.Draft{At: p.Applied(), Until: d.now + draftLife}
+	} else {
+		reply.Discard()
+		reply.Body = buffer
+	}
+	return used
+}
