@@ -72,15 +72,22 @@ func (s *sliceIndex) bytes() int {
 	return sliceIndexBytes + s.pages.Bytes() + len(s.misses)*missCountBytes
 }
 
-// locate returns the page that may hold a digest's record.
-func (s *sliceIndex) locate(digest Digest) (page locator, tagged bool) {
-	wanted := tagOf(digest)
+// locate returns the page that may hold a tag's record.
+func (s *sliceIndex) locate(wanted tag) (page locator, tagged bool) {
 	for _, match := range s.pages.Matches(wanted.hash()) {
 		if tag(match&^locatorMask) == wanted {
 			return locator(match & locatorMask), true
 		}
 	}
 	return anyPage, false
+}
+
+func (s *sliceIndex) add(t tag, page locator) {
+	if earlier, seen := s.locate(t); !seen {
+		s.pages.Insert(t.entry(page))
+	} else if earlier != page {
+		s.pages.Replace(t.entry(earlier), t.entry(anyPage).Value())
+	}
 }
 
 // Index is a node's cache of where request IDs lie. It only ever saves reads: no outcome
@@ -117,11 +124,19 @@ func (x *Index) search(s slice) (at int, found bool) {
 const crowdedIDs = 1 << 20
 
 func (x *Index) crowded(s slice) bool {
+	held := x.find(s)
+	return held != nil && held.pages.Len() >= crowdedIDs
+}
+
+// find returns a slice's index, or nil.
+func (x *Index) find(s slice) *sliceIndex {
 	if x.latest != nil && x.latest.slice == s {
-		return x.latest.pages.Len() >= crowdedIDs
+		return x.latest
 	}
-	at, found := x.search(s)
-	return found && x.slices[at].pages.Len() >= crowdedIDs
+	if at, found := x.search(s); found {
+		return x.slices[at]
+	}
+	return nil
 }
 
 // use returns a slice's index, creating it if need be.
@@ -154,22 +169,23 @@ func (x *Index) expected(s slice, at int) int {
 }
 
 func (x *Index) add(held *sliceIndex, digest Digest, page locator) {
-	if earlier, seen := held.locate(digest); !seen {
-		x.bytes -= held.pages.Bytes()
-		held.pages.Insert(tagOf(digest).entry(page))
-		x.bytes += held.pages.Bytes()
-	} else if earlier != page {
-		held.pages.Replace(tagOf(digest).entry(earlier), tagOf(digest).entry(anyPage).Value())
+	x.bytes -= held.pages.Bytes()
+	held.add(tagOf(digest), page)
+	x.bytes += held.pages.Bytes()
+}
+
+// adderTo returns a visitor of entries that adds each to a slice.
+func (x *Index) adderTo(held *sliceIndex) func(slice, Digest, entry) bool {
+	return func(_ slice, page Digest, e entry) bool {
+		x.add(held, e.digest, locatorOf(page))
+		return true
 	}
 }
 
-// Prefetch readies the processor for the look-up of a request with a recent ID.
+// Prefetch readies the processor for the look-up of a request.
 func (x *Index) Prefetch(unixMilliseconds int64, digest Digest) {
-	const recentSlices = 3
-	for _, held := range x.slices[max(len(x.slices)-recentSlices, 0):] {
-		if held.slice == sliceOf(unixMilliseconds) {
-			held.pages.Prefetch(tagOf(digest).hash())
-		}
+	if held := x.find(sliceOf(unixMilliseconds)); held != nil {
+		held.pages.Prefetch(tagOf(digest).hash())
 	}
 }
 

@@ -128,7 +128,7 @@ func (t *Table) WouldRead(r Request) (from, to []byte, reads bool) {
 	}
 	held, page := t.index.use(s), anyPage
 	if !t.mayLack(held) {
-		if page, reads = held.locate(r.Digest); !reads {
+		if page, reads = held.locate(tagOf(r.Digest)); !reads {
 			return nil, nil, false
 		}
 	}
@@ -162,7 +162,7 @@ func (t *Table) recall(r Request) (Outcome, Reply, error) {
 			return t.read(r, anyPage)
 		}
 	}
-	if page, tagged := held.locate(r.Digest); tagged {
+	if page, tagged := held.locate(tagOf(r.Digest)); tagged {
 		return t.read(r, page)
 	}
 	return New, Reply{}, nil
@@ -176,11 +176,7 @@ const missesBeforeLoad = 8
 func (t *Table) missed(held *sliceIndex) error {
 	defer t.index.trim()
 	if held.misses[t.number] == missesBeforeLoad-1 {
-		err := t.scanEntries(held.slice, nil, func(_ slice, page Digest, e entry) bool {
-			t.index.add(held, e.digest, locatorOf(page))
-			return true
-		})
-		if err != nil {
+		if err := t.scanEntries(held.slice, nil, t.index.adderTo(held)); err != nil {
 			return err
 		}
 	}

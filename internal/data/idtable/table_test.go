@@ -115,6 +115,8 @@ type replica struct {
 	applied   int
 	cutAt     []int
 	committed int
+	// reindexing has the steps that are left of one.
+	reindexing []func()
 }
 
 func (r *replica) disturb(t *testing.T, random *rand.Rand) {
@@ -128,6 +130,18 @@ func (r *replica) disturb(t *testing.T, random *rand.Rand) {
 	case roll == 20:
 		r.side, r.applied, r.cutAt = r.side.afterCrash(), r.committed, nil
 		r.table = mustOpen(t, r.table.index, r.side)
+	}
+}
+
+// reindex spreads the steps of a Reindexing out, so that records, flushes, evictions and crashes come between them.
+func (r *replica) reindex(random *rand.Rand, request Request) {
+	if len(r.reindexing) == 0 {
+		if x := r.table.Reindex(request); x != nil {
+			r.reindexing = []func(){x.Read, x.Finish}
+		}
+	} else if random.IntN(10) == 0 {
+		r.reindexing[0]()
+		r.reindexing = r.reindexing[1:]
 	}
 }
 
@@ -171,6 +185,7 @@ func TestOutcomesDependOnlyOnTheLog(t *testing.T) {
 						t.Fatalf("entry %d: horizon %d, want %d", r.applied, r.table.Horizon(), horizons[r.applied])
 					}
 					r.applied++
+					r.reindex(random, log[r.applied-1].Request)
 					r.disturb(t, random)
 				}
 			})

@@ -60,7 +60,9 @@ type Engine struct {
 	rewrites  rewrites
 	trims     rewrites
 	warmPages warmPages
-	stats     Stats
+	// reindexing has the calls that wait for old request IDs to be indexed again.
+	reindexing map[idPage][]func()
+	stats      Stats
 
 	executions
 	runs *runExecution
@@ -80,6 +82,7 @@ func Open(options Options) (*Engine, error) {
 	e := &Engine{
 		store:      opened,
 		retention:  DefaultIDRetention,
+		reindexing: map[idPage][]func(){},
 		executions: executions{unfinished: map[clustermap.PartitionID]*execution{}},
 	}
 	e.runs = e.newRunExecution()

@@ -45,6 +45,14 @@ func mayReadOldID(p *values.Partition, c *call.Call) bool {
 	return c.RequestID != nil && (c.ID.Time <= p.Time()-warmIDMilliseconds || p.RequestIDs().Predates(c.ID.Time))
 }
 
+// readsOldID is mayReadOldID that asks the index, for a call with one key.
+func (e *Engine) readsOldID(p *values.Partition, c *call.Call) (reads bool) {
+	if mayReadOldID(p, c) {
+		_, _, reads = p.RequestIDs().WouldRead(e.requestsOf(c, p.Settings().Level)[0])
+	}
+	return reads
+}
+
 // loadRequestIDs has a call wait for the records that the look-up of its request ID would read from the disk.
 func (e *Engine) loadRequestIDs(p *values.Partition, c *call.Call, ready func()) {
 	if !mayReadOldID(p, c) {
@@ -57,11 +65,34 @@ func (e *Engine) loadRequestIDs(p *values.Partition, c *call.Call, ready func())
 			continue
 		}
 		done := e.await(c, ready)
+		if e.reindex(p, request, page, done) {
+			continue
+		}
 		p.LoadRequestIDs(from, to, func() {
 			e.warmPages.add(page)
 			done()
 		})
 	}
+}
+
+// reindex calls done once the index covers a request's date again. It returns false if that does already.
+func (e *Engine) reindex(p *values.Partition, request idtable.Request, pages idPage, done func()) (started bool) {
+	if e.reindexing[pages] == nil {
+		reindexing := p.RequestIDs().Reindex(request)
+		if reindexing == nil {
+			return false
+		}
+		e.store.LoadThen(reindexing.Read, func() {
+			reindexing.Finish()
+			waiting := e.reindexing[pages]
+			delete(e.reindexing, pages)
+			for _, done := range waiting {
+				done()
+			}
+		})
+	}
+	e.reindexing[pages] = append(e.reindexing[pages], done)
+	return true
 }
 
 // youngestRetryMilliseconds spares fresh IDs a second look-up. Clients wait longer than this before they retry.

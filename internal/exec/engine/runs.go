@@ -31,7 +31,7 @@ func (e *Engine) newRunExecution() *runExecution {
 // Only the very first need have been prepared. An error is that of the entry after the applied ones.
 func (e *Engine) ApplyRun(id clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error) {
 	p := e.store.Partition(id)
-	length := runLength(p, entries)
+	length := e.runLength(p, entries)
 	if length < 2 {
 		return 0, nil
 	}
@@ -46,11 +46,11 @@ func (e *Engine) ApplyRun(id clustermap.PartitionID, entries []call.Committed, s
 	return x.applied, err
 }
 
-func runLength(p *values.Partition, entries []call.Committed) int {
+func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 	commands := 0
 	for length, next := range entries {
 		c := next.Call
-		if !isShortWrite(c) || mayReadOldID(p, c) || commands >= mostRunCommands {
+		if !isShortWrite(c) || e.readsOldID(p, c) || commands >= mostRunCommands {
 			return length
 		}
 		key := entries[0].Call.Commands[0].Key
