@@ -39,12 +39,19 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		refuse(reply, refusal)
 		return false
 	}
+	idIsCrowded := c.RequestID != nil && p.RequestIDs().Crowded(c.ID.Time)
+	if !idIsCrowded && e.precedent.covers(c, p) {
+		return true
+	}
 	refusal := e.shortage(c, p)
-	if c.RequestID != nil && p.RequestIDs().Crowded(c.ID.Time) {
+	if idIsCrowded {
 		refusal = cmp.Or(refusal, errIDCrowded)
 	}
 	if refusal == "" || e.isSettled(c, p, now) {
 		e.grantFor(c, p)
+		if refusal == "" {
+			e.notePrecedent(c, p)
+		}
 		return true
 	}
 	e.stats.Refusals++

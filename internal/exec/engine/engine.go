@@ -56,6 +56,7 @@ type Engine struct {
 	clockLead int64
 	restore   clustermap.Restore
 	ledger    ledger
+	precedent precedent
 	idQuotas  idQuotas
 	rewrites  rewrites
 	trims     rewrites

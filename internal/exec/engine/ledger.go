@@ -129,6 +129,7 @@ func (e *Engine) fitsOnDisk(c *call.Call, p *values.Partition) bool {
 
 // grantFor sets the grant that must precede a write that has been admitted, if it needs one.
 func (e *Engine) grantFor(c *call.Call, p *values.Partition) {
+	e.precedent.partition = nil
 	settings, outstanding := &p.State().Settings, e.ledger.outstanding()
 	seq := p.Applied().Seq + c.Unapplied + 1
 	if settings.Level < clustermap.Level4 {

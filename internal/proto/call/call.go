@@ -88,6 +88,8 @@ type Call struct {
 	Backups *Capacity
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
+	// Turn numbers the batch in which it is admitted, during which no news of the backups comes. Zero is no batch.
+	Turn uint64
 	// DiskNeed is the grant that the write has needed at least, if it has exceeded one, and Stops how often it has.
 	DiskNeed int64
 	Stops    int

@@ -21,9 +21,13 @@ type Dating struct {
 
 // Era returns the era that the ID names. Only a Generator's IDs name one.
 func (id ID) Era() (era int64, named bool) {
-	_, text, _ := bytes.Cut(id.Text, []byte{'-'})
-	if len(text) == 0 || text[0] != eraMark {
+	dash := bytes.IndexByte(id.Text, '-')
+	text := id.Text[dash+1:]
+	if dash < 0 || len(text) == 0 || text[0] != eraMark {
 		return 0, false
+	}
+	if len(text) > 2 && text[1] == '0' && text[2] == eraMark { // as nearly always
+		return 0, true
 	}
 	digits, _, closed := bytes.Cut(text[1:], []byte{eraMark})
 	era, err := strconv.ParseInt(string(digits), 10, 64)

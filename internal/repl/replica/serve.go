@@ -147,7 +147,7 @@ func (a *admission) redirects() bool {
 func (a *admission) startWrite(p pending) {
 	r, h := a.replica, a.replica.host
 	p.Call.Backups, p.Call.Unapplied = r.followersCapacity(), r.end().Seq-r.applied
-	p.Call.Hot = r.lead.heat.tooHotToLock
+	p.Call.Hot, p.Call.Turn = r.lead.heat.tooHotToLock, h.period.number
 	switch {
 	case !p.Write && !p.Call.Crowded:
 		a.logRequest(p)
