@@ -125,7 +125,7 @@ func (a *attempt) lackWord(err error) {
 	if a.wordsDue > 0 {
 		return
 	}
-	a.phase = ended
+	a.phase, a.refusal = ended, nil // only the pivot can tell that the block has not run before (T9)
 	if a.mayCommit && a.writes {
 		a.answer(Result{Err: a.setback, InDoubt: true})
 		return
