@@ -188,6 +188,11 @@ var checks = map[string]func(bench){
 			b.expect(b.order("block", "INCR elsewhere"), "-.*CROSSSLOT.*")
 			b.expect(b.order("block", "INCR @"), "conflict|-.*watched keys has been changed")
 			b.expect(b.order("block", "INCR @"), "11")
+
+			b.expect(b.order("calls", "WATCH @", "WATCH elsewhere", "SET @ 15"), "OK OK OK")
+			b.expect(b.order("block", "INCR elsewhere"), "-.*CROSSSLOT.*")
+			b.expect(b.order("block", "EXISTS nowhere"), "0")
+			b.expect(b.order("block", "INCR @"), "conflict|-.*watched keys has been changed")
 		}
 		if b.to.String() == "node-redis/cluster" {
 			b.expect(b.order("blocksAtNode", "SET @ 20", "INCR elsewhere", "INCR @", "INCR @"), "-.*CROSSSLOT.* conflict 21")

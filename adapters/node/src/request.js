@@ -103,11 +103,10 @@ export class Request {
     for (const [, key = ""] of this.guards ?? []) this.slots.push(slotOf(key));
   }
 
-  /** Reports whether the watched keys are all in one slot, which none of the commands uses. */
-  isBesideItsGuards() {
-    const own = this.slots.length - (this.guards?.length ?? 0);
-    const watched = new Set(this.slots.slice(own));
-    return watched.size === 1 && !this.slots.slice(0, own).some((slot) => watched.has(slot));
+  /** @param {Args[]} kept A block takes those that are on its slot. */
+  takeGuards(kept) {
+    if (!this.guards) return;
+    for (const guard of kept.splice(0)) (slotOf(guard[1] ?? "") === this.slots[0] ? this.guards : kept).push(guard);
   }
 
   /** @returns {Args[]} The commands that go on the wire. */

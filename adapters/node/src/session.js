@@ -40,7 +40,7 @@ export class Session {
 
   /** @type {Promise<Args[]>[]} The guards of each WATCH. They travel in the block, so it can be repeated on any connection. */
   #watches = [];
-  /** @type {Args[]} Guards that a block on another slot has left for the next. UNWATCH replaces the array. */
+  /** @type {Args[]} The guards of refused blocks. Each awaits the next block on its own slot. UNWATCH replaces the array. */
   #kept = [];
   /** @type {{commands: Args[], takers: ((reply: unknown) => void)[]} | undefined} */
   #openBlock;
@@ -158,7 +158,7 @@ export class Session {
 
   /** @type {(call: Call) => Promise<unknown> | undefined} Returns what later calls must wait for. */
   #admit(call) {
-    const { request, watches = [], kept } = call;
+    const { request, watches = [], kept = [] } = call;
     const [args = []] = request.commands;
     if (!request.guards && handshake.has(lower(args[0]))) return this.#runKeyless(call, args);
 
@@ -171,9 +171,9 @@ export class Session {
       );
     }
     if (age > tableLife) this.#learn().catch(ignore);
-    if (kept && watches.length + kept.length > 0) {
+    if (watches.length > 0) {
       return Promise.all(watches).then((guards) => {
-        request.guards = [...kept.splice(0), ...guards.flat()];
+        request.guards = guards.flat();
         return this.#admit({ request, id: call.id, kept });
       });
     }
@@ -183,9 +183,10 @@ export class Session {
     // A node would redirect some of its commands, and so would the next.
     if (request.guards && this.library.cluster && new Set(request.slots).size > 1) {
       // Such a block may be another caller's, and the watcher's own must not then run unguarded.
-      if (request.isBesideItsGuards()) kept?.push(...request.guards);
+      kept.push(...request.guards);
       throw this.library.error(crossSlot);
     }
+    request.takeGuards(kept);
     const answer = this.rounds.add(request);
     const forget = () => this.#unanswered.delete(answer);
     this.#unanswered.add(answer);
