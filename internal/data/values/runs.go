@@ -6,7 +6,7 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 )
 
-// A run is consecutive entries that change one key, and share a Tx. Each has its own version, meter and rollback,
+// A run is consecutive entries on one key, which share a Tx. Each has its own version, meter and rollback,
 // as if it had been applied alone. Only the key's record is carried from one to the next, and written once.
 type run struct {
 	// expectsNext says that another entry may follow this one, and committed that one has preceded it.

@@ -42,5 +42,5 @@ func (last *precedent) covers(c *call.Call, p *values.Partition) bool {
 
 // onlyAdds reports whether a write is a short one that any full disk refuses, and that is not known to need much.
 func onlyAdds(c *call.Call) bool {
-	return isShortWrite(c) && c.MayGrow && c.DiskNeed == 0 && !c.Crowded
+	return isShort(c) && c.MayGrow && c.DiskNeed == 0 && !c.Crowded
 }

@@ -13,7 +13,7 @@ import (
 // mostRunCommands keeps a run to some tens of microseconds, since the key's readers wait for it.
 const mostRunCommands = 32
 
-// A runExecution applies consecutive writes to one key in one Tx, and never pauses.
+// A runExecution applies consecutive entries on one key in one Tx, and never pauses.
 // Each goes through the same code as a lone entry, so no outcome depends on where a run is cut.
 type runExecution struct {
 	execution
@@ -27,7 +27,7 @@ func (e *Engine) newRunExecution() *runExecution {
 	return x
 }
 
-// ApplyRun applies the first of some entries, for as long as they write to one key and end at once.
+// ApplyRun applies the first of some entries, for as long as they keep to one key and end at once.
 // Only the very first need have been prepared. An error is that of the entry after the applied ones.
 func (e *Engine) ApplyRun(id clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error) {
 	p := e.store.Partition(id)
@@ -50,7 +50,7 @@ func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 	commands := 0
 	for length, next := range entries {
 		c := next.Call
-		if !isShortWrite(c) || e.readsOldID(p, c) || commands >= mostRunCommands {
+		if !isShort(c) || e.readsOldID(p, c) || commands >= mostRunCommands {
 			return length
 		}
 		key := entries[0].Call.Commands[0].Key
@@ -64,8 +64,9 @@ func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 	return len(entries)
 }
 
-func isShortWrite(c *call.Call) bool {
-	return decodesQuickly(c) && c.Writes && c.Step == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
+// isShort reports whether a call is an ordinary one that is likely to end at once.
+func isShort(c *call.Call) bool {
+	return decodesQuickly(c) && c.Step == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
 }
 
 // applyEntries is the coroutine's body. It takes back an entry that does not simply end, and leaves that to Apply.

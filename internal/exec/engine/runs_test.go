@@ -47,7 +47,7 @@ func (n *node) replicatedState() (state string) {
 	return state
 }
 
-// A streakMaker makes writes that keep to one key for a while, in every form that a call can take.
+// A streakMaker makes calls, mostly writes, that keep to one key for a while, in every form that a call can take.
 type streakMaker struct {
 	*generator
 	node    *node
@@ -55,10 +55,10 @@ type streakMaker struct {
 	retries [][]byte
 }
 
-func (m *streakMaker) write() []string {
+func (m *streakMaker) onStreak() []string {
 	for {
 		args := m.command()
-		if cmd, err := parse(args); err == nil && cmd.Writes() && string(cmd.Key) == m.streak {
+		if cmd, err := parse(args); err == nil && string(cmd.Key) == m.streak && (cmd.Writes() || m.chance(20)) {
 			return args
 		}
 	}
@@ -73,9 +73,9 @@ func (m *streakMaker) next() []byte {
 	case m.chance(5) && len(m.retries) > 0:
 		return m.retries[m.IntN(len(m.retries))]
 	}
-	commands := [][]string{m.write()}
+	commands := [][]string{m.onStreak()}
 	for m.chance(30) {
-		commands = append(commands, m.write())
+		commands = append(commands, m.onStreak())
 	}
 	switch version := fmt.Sprint(len(m.node.log) - m.IntN(2)); m.IntN(20) {
 	case 0, 1:
@@ -87,7 +87,8 @@ func (m *streakMaker) next() []byte {
 	case 4, 5, 6, 7:
 		commands = append(commands, []string{"VERSION", m.streak})
 	}
-	once := m.chance(50)
+	first, _ := parse(commands[0])
+	once := first.Writes() && m.chance(50) // a primary runs a refused read under an ID twice, which its meter shows
 	if once {
 		commands[0] = append([]string{"ONCE", fmt.Sprint(m.node.now, "-", len(m.node.log))}, commands[0]...)
 	}
@@ -121,15 +122,21 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 	for _, n := range append(cutters, alone) {
 		n.changeSettings(func(s *clustermap.Settings) { s.StoredReplyBytes, s.SortedSetBytes, s.CallBytes = 600, 3000, 24<<10 })
 	}
-	m := streakMaker{generator: newGenerator(*seedFlag, 120, func(spec *command.Spec) bool { return spec.Is(command.Write) }), node: alone}
+	m := streakMaker{generator: newGenerator(*seedFlag, 120, func(spec *command.Spec) bool { return spec.Is(command.Write | command.Read) }), node: alone}
 	var inRuns uint64
 	for round := 1; len(alone.log) < *stepsFlag; round++ {
-		first, charged := len(alone.log), alone.engine.Stats().Charged
+		first := len(alone.log)
 		var want []string
+		charged := map[bool]uint64{} // by whether the replica is a backup, which skips reads
 		for range 100 {
 			alone.now += int64(m.IntN(40) - 10)
 			var reply call.Reply
-			alone.apply(alone.nextEntry(m.nextOrGrant()), &reply)
+			c, before := call.New(m.nextOrGrant()), alone.engine.Stats().Charged
+			alone.apply(alone.nextEntry(c.Payload), &reply)
+			charged[false] += alone.engine.Stats().Charged - before
+			if c.Kind == call.Command && c.Decode() == nil && c.Writes {
+				charged[true] += alone.engine.Stats().Charged - before
+			}
 			want = append(want, alone.describe(&reply))
 		}
 		for i, n := range cutters {
@@ -150,7 +157,7 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 				}
 			}
 			inRuns += n.engine.Stats().AppliedInRuns - before.AppliedInRuns
-			if got, want := n.engine.Stats().Charged-before.Charged, alone.engine.Stats().Charged-charged; got != want {
+			if got, want := n.engine.Stats().Charged-before.Charged, charged[isBackup]; got != want {
 				t.Fatalf("seed %d, replica %d, round %d: the meter read %d, want %d", *seedFlag, i, round, got, want)
 			}
 			if m.chance(20) {
