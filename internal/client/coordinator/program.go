@@ -17,6 +17,8 @@ type recipe func(*attempt, *command.Command) []byte
 var recipes = map[string]recipe{
 	"msetnx": setAllOrNone, "msetex": setAllOrNone,
 	"lmpop": popFromFirst, "zmpop": popFromFirst,
+	"blpop": popFromFirst, "brpop": popFromFirst, "blmpop": popFromFirst, "blmove": relayListElement, "brpoplpush": relayListElement,
+	"bzpopmin": popFromFirst, "bzpopmax": popFromFirst, "bzmpop": popFromFirst,
 	"rename": relayValue, "renamenx": relayValue, "copy": relayValue,
 	"lmove": relayListElement, "rpoplpush": relayListElement, "smove": relaySetMember,
 	"sunion": gather, "sinter": gather, "sdiff": gather, "sintercard": gather,

@@ -130,10 +130,7 @@ func (t *Transaction) outcomeOf(result *coordinator.Result) (Reply, error) {
 	if result.InDoubt {
 		err = &UnknownError{RequestID: string(result.ID), Cause: err}
 	}
-	protocol := resp.RESP2
-	if t.caller.client.options.RESP3 {
-		protocol = resp.RESP3
-	}
+	protocol := t.caller.client.options.protocol()
 	reply := Reply(resp.Render(make([]byte, 0, 2*len(result.Reply)), result.Reply, protocol))
 	if len(t.caller.watches) > 0 && reply.IsNull() {
 		err = errWatchFailed

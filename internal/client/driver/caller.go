@@ -39,6 +39,7 @@ type Caller struct {
 	inPieces   bool
 	turn       turns.Turn
 	takesTurns bool
+	neverWaits bool      // its blocking commands run as they would in a block
 	watches    []Command // an IFUNCHANGED for each watched key
 }
 
@@ -94,6 +95,9 @@ func (c Caller) Do(ctx context.Context, args ...any) (Reply, error) {
 	if err := c.encodeCommand(r, args); err != nil {
 		return nil, err
 	}
+	if r.blocking != nil {
+		return c.blockInStream(ctx, r.blocking)
+	}
 	return c.client.await(ctx, r)
 }
 
@@ -102,6 +106,10 @@ func (c Caller) Send(ctx context.Context, done Receiver, args ...any) {
 	r := newRequest()
 	if err := c.encodeCommand(r, args); err != nil {
 		done.Receive(nil, err)
+		return
+	}
+	if r.blocking != nil {
+		go c.sendBlocking(ctx, done, r.blocking)
 		return
 	}
 	c.client.submit(ctx, r, done)

@@ -25,6 +25,9 @@ type Client struct {
 	streams  atomic.Uint64 // the last streamID handed out
 
 	finishing atomic.Int64 // steps under way that unlock keys
+	// life ends at Close.
+	life      context.Context
+	end       context.CancelCauseFunc
 	pipelines pipelineLoad
 	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
 
@@ -38,6 +41,7 @@ type Client struct {
 	conns         map[string]*conn             // by address
 	bulkConns     map[string]*conn             // likewise
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
+	sideLinks     map[string]*sideLink         // by address
 	lost          lostConns
 	failed        failedDials
 	denied        denials
@@ -91,6 +95,8 @@ func newClient(options Options, cluster *identity) *Client {
 		failed:      make(failedDials),
 		forgettable: make(map[clustermap.Slot][][]byte),
 	}
+	c.life, c.end = context.WithCancelCause(context.Background())
+	c.sideLinks = make(map[string]*sideLink)
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
 	c.router = router{client: c, turn: rand.N(clustermap.RouteLength - 1), nextSource: rand.N(clustermap.SlotCount)}
@@ -201,6 +207,7 @@ func (c *Client) close() {
 	c.mu.Lock()
 	defer c.unlock()
 	c.closed = true
+	c.end(ErrClosed)
 	if stop := c.watcher.stop; stop != nil {
 		stop()
 	}

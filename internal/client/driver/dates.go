@@ -49,6 +49,15 @@ func (c *clusterClock) set(unixMilli int64, now instant) {
 	c.readAt.Store(int64(now))
 }
 
+// correct takes in how a partition wants request IDs dated.
+func (c *clusterClock) correct(partition int, told requestid.Dating, now instant) {
+	c.set(told.Time, now)
+	if c.eras == nil {
+		c.eras = map[int]int64{}
+	}
+	c.eras[partition] = told.Era
+}
+
 // hear takes the reply to timeCommand, which is 0 from a node that is starting.
 func (c *clusterClock) hear(reply Reply) {
 	if unixMilli, err := reply.Int(); err == nil && unixMilli > 0 {
@@ -99,11 +108,7 @@ func (q *partitionQueue) correctDate(r *request, now instant) {
 func (q *partitionQueue) answerMisdated(r *request, refusal Error, now instant) {
 	told, _ := requestid.ParseRefusal(string(refusal))
 	clock := &q.client.clock
-	clock.set(told.Time, now)
-	if clock.eras == nil {
-		clock.eras = map[int]int64{}
-	}
-	clock.eras[q.partition] = told.Era
+	clock.correct(q.partition, told, now)
 	if !r.mayRedate() {
 		q.reject(r, refusal)
 		return

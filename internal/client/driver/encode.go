@@ -37,9 +37,13 @@ func (e *encoder) emptied() encoder {
 	return encoder{wire: e.wire[:0], id: e.id[:0], key: e.key[:0], args: e.args[:0], scratch: e.scratch[:0]}
 }
 
-// encodeCommand makes r one command.
+// encodeCommand makes r one command, or else sets r.blocking.
 func (c *Caller) encodeCommand(r *request, args []any) error {
 	parsed, err := r.parse(args)
+	if (err == nil || errors.Is(err, errCrossSlot)) && c.waitsFor(parsed.Spec) {
+		r.blocking, err = c.blockingCommand(parsed)
+		return err
+	}
 	if err != nil {
 		return err
 	}
@@ -71,6 +75,9 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	r.note(&parsed)
 	if r.write {
 		c.identify(r, &parsed)
+	}
+	if r.taking.Takes && parsed.SourceCount() == 1 {
+		r.ifAbsent = parsed.ReplyIfAbsent()
 	}
 	r.brief = c.stream != noStream && !c.client.options.NoRequestIDs && parsed.Spec.Is(command.Brief)
 	r.appendCommand(&parsed)

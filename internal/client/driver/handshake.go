@@ -145,5 +145,9 @@ func greeting(options *Options) (commands [][]string) {
 	if options.RedisCluster {
 		return append(commands, []string{"PING"})
 	}
-	return append(commands, clusterCommand, timeCommand, []string{"TALLOW", "PIECES"}, []string{"TALLOW", "RUNS"}, []string{"TALLOW", "TAGGED"})
+	commands = append(commands, clusterCommand, timeCommand)
+	if !options.wholeReplies {
+		commands = append(commands, []string{"TALLOW", "PIECES"})
+	}
+	return append(commands, []string{"TALLOW", "RUNS"}, []string{"TALLOW", "TAGGED"})
 }

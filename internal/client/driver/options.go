@@ -25,7 +25,8 @@ type Options struct {
 	RedisCluster, NoRequestIDs bool
 	AfterWrites                Command
 
-	barrier []byte // AfterWrites in wire form
+	barrier      []byte // AfterWrites in wire form
+	wholeReplies bool   // a connection takes none in pieces
 }
 
 const (
@@ -70,6 +71,13 @@ func (o Options) resolve() (Options, error) {
 		o.Dial = new(net.Dialer).DialContext
 	}
 	return o, nil
+}
+
+func (o *Options) protocol() resp.Protocol {
+	if o.RESP3 {
+		return resp.RESP3
+	}
+	return resp.RESP2
 }
 
 // patience is how long a connection may take to open, or stay wholly silent while it owes

@@ -37,6 +37,12 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 			done.Receive(nil, err)
 			continue
 		}
+		if r.blocking != nil {
+			c.submitAll(ctx, requests...)
+			requests = requests[:0]
+			stream.sendBlocking(ctx, done, r.blocking)
+			continue
+		}
 		r.done, r.pending, r.turn = done, &pending, turn
 		turn.Number++
 		pending.Add(1)

@@ -345,6 +345,7 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 	q.window, q.rejected = min(q.window+1, maxInFlight), q.rejected && q.inFlight > 0
 	q.justServed = true
 	if r.isCheck { // it is no sign that the pop will be taken
+		q.answerIfAbsent(r, reply)
 		q.admitted = r.next != nil && q.inFlight == 0
 		q.remove(r)
 		q.client.finish(r, nil, nil)

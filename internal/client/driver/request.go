@@ -54,6 +54,11 @@ type request struct {
 	bulk         bool // it goes on the bulk connection
 	weight       int  // what it counts for in Client.unfinished
 
+	// blocking, if set, is a command that waits. The request itself is then never submitted.
+	blocking *command.Command
+	// ifAbsent is the neutral reply of a pop from one key, should its check find none.
+	ifAbsent []byte
+
 	ctx  context.Context
 	done Receiver // nil if its caller waits on wake
 	wake chan struct{}

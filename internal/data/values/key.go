@@ -102,6 +102,9 @@ func (k *Key) save(last bool) {
 	k.stored.account(k.records.State, k.name(), -1)
 	k.account(k.records.State, k.name(), +1)
 	k.stored, k.lapsed, k.changed = k.header, false, false
+	if report := k.tx.partition.KeyChanged; report != nil {
+		report(k.name())
+	}
 }
 
 func (k *Key) saveRecord(last bool) {

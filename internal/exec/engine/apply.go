@@ -95,9 +95,10 @@ func (x *execution) applyCommand() error {
 		x.tx.PrepareEnd(0)
 	}
 	x.stats.Charged += uint64(x.tx.Charged())
+	waitsAgain := x.waitsAgain()
 	x.deliver(x.reply)
 	if x.reply != nil {
-		x.reply.After = x.tx.WhenWritten()
+		x.reply.After, x.reply.WaitsAgain = x.tx.WhenWritten(), waitsAgain
 	}
 	return err
 }

@@ -133,6 +133,9 @@ func (p *pair) step(args []string) {
 	p.tallow.now = time.Now().UnixMilli()
 	cmd, err := parse(args)
 	switch {
+	case err == nil && cmd.Spec.Is(command.Blocks): // by itself, it would keep Valkey waiting
+		p.block([][]string{args})
+		return
 	case isIncomparable(args) || (usesNameOrder(args) && !p.hasEqualScores(args)):
 		return
 	case errors.Is(err, command.ErrCrossSlot): // this Valkey is not a cluster

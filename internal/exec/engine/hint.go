@@ -27,6 +27,9 @@ func (b *callBuffers) hint(cmd *command.Command) values.Hint {
 		return values.Hint{Members: b.members}
 	case command.LoadEnds:
 		count := max(numberAt(rest, 0, 1), 1)
+		if cmd.EndsWithTimeout() {
+			count = 1
+		}
 		b.runs = append(b.runs[:0], values.Run{First: 0, Last: count - 1}, values.Run{First: -count, Last: -1})
 		return values.Hint{Runs: b.runs}
 	case command.LoadHead:

@@ -106,7 +106,7 @@ func (x *execution) answerKnown(outcome idtable.Outcome, stored idtable.Reply) e
 
 func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idtable.Request, now int64) error {
 	x.out.Mode = handler.Whole
-	settled := x.executeInGrant(c)
+	settled := x.executeInGrant(c) && !x.waitsAgain()
 	if x.overGrant {
 		x.tx.PrepareEnd(0)
 		return nil

@@ -78,6 +78,8 @@ func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 		return key.Bytes
 	case key.Type == values.TypeNone || cmd.Spec.Is(command.Read) && !stored:
 		return 0
+	case cmd.EndsWithTimeout():
+		return key.Part(1).Bytes
 	case cmd.Spec.Is(command.Read):
 		return key.Part(elementsRead(cmd, key.Elements)).Bytes
 	}

@@ -124,7 +124,7 @@ func tombstoneBytes(whole values.Size, removed int) int64 {
 }
 
 func poppedCount(cmd *command.Command, length int) int {
-	if len(cmd.Args) == 2 {
+	if len(cmd.Args) == 2 || cmd.EndsWithTimeout() {
 		return 1
 	}
 	count, _ := parseInteger(cmd.Args[len(cmd.Args)-1])

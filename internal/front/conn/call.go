@@ -104,6 +104,9 @@ func (c *Conn) Cancel(tag int64) {
 	c.dropLong(tag)
 	if op := c.started.find(tag); op != nil && tag != untagged {
 		op.Abandoned.Store(true)
+		if op.Wait != nil {
+			c.endWait(op.Wait)
+		}
 	}
 }
 
@@ -247,9 +250,11 @@ func (op *Call) returned() {
 	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 	c.noteReply(op)
 	op.LeaveBudget()
-	if op.Write {
+	switch {
+	case op.Wait != nil: // it has waited by its client's choice
+	case op.Write:
 		w.counters.writes.record(w.now - op.startedAt)
-	} else {
+	default:
 		w.counters.reads.record(w.now - op.startedAt)
 	}
 	if op.Outcome != call.Done {

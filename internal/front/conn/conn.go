@@ -71,6 +71,9 @@ type Conn struct {
 	// Later commands wait for blocker's answer, with awaitsCalls for every call under way, and with awaitsStreams for every streamed read.
 	blocker                    *Call
 	awaitsCalls, awaitsStreams bool
+	// parked has the blocking commands that wait, each with what gives it up.
+	parked       map[*Call]func()
+	gaveUpParked bool
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order
@@ -150,6 +153,9 @@ func (c *Conn) touch() {
 
 // advance does whatever the latest events have made possible.
 func (c *Conn) advance() {
+	if len(c.parked) > 0 {
+		c.reviewParked()
+	}
 	c.noteCatchingUp()
 	holds, inLull := c.awaitLull()
 	holds = holds || c.holdsReplies() || c.awaitsGap()

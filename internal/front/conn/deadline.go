@@ -90,7 +90,8 @@ func (c *Conn) noteCatchingUp() {
 // hasDeadline counts unread input as a plain write, since it may have one. Tallow's own client keeps time by itself.
 func (c *Conn) hasDeadline() bool {
 	mayRepeatWrite := c.deadline.hasPlainWrite || c.heldBack
-	return mayRepeatWrite && !c.order.tagged && c.started.first != nil && c.replies.head != nil
+	isPatient := c.order.tagged || len(c.parked) > 0
+	return mayRepeatWrite && !isPatient && c.started.first != nil && c.replies.head != nil
 }
 
 // watchDeadline keeps one timer running while there is a deadline. It is not stopped, so most requests set none.

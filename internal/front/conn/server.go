@@ -44,6 +44,7 @@ type Server struct {
 	budget     *budget.Budget
 
 	connections        atomic.Int64 // accepted and not closed, with those in their TLS handshake
+	parked             atomic.Int64
 	draining           atomic.Bool
 	roster             roster
 	rejecting          chan struct{} // has an element for each client that is being turned away
@@ -169,7 +170,7 @@ func (s *Server) Stats() Stats {
 func (s *Server) info() []session.Section {
 	stats := s.Stats()
 	return append([]session.Section{
-		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: s.mostConnections()}}},
+		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: s.mostConnections()}, {Name: "blocked_clients", Value: s.parked.Load()}}},
 		{Name: "Memory", Fields: []session.Field{{Name: "mem_clients_normal", Value: stats.BufferedBytes}}},
 		{Name: "Stats", Fields: []session.Field{
 			{Name: "total_connections_received", Value: stats.Accepted},

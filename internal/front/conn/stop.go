@@ -64,6 +64,9 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	if c.order.tagged {
 		return c.owesPieces()
 	}
+	if len(c.parked) > 0 {
+		c.reviewParked()
+	}
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
 	late := waited >= c.grace()

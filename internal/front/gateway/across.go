@@ -27,6 +27,10 @@ func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) bool {
 		return false
 	}
 	h.useProtocol()
+	if parsed.Spec.Is(command.Blocks) {
+		h.runBlocking(op, parsed)
+		return true
+	}
 	if splits(parsed) {
 		h.runSplit(op, parsed)
 		return true

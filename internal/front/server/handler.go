@@ -28,6 +28,8 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runLocal(op, parsed)
 	case parsed.Spec.Is(command.CarriesStep):
 		h.runStep(op, parsed)
+	case h.conn.MayPark(parsed):
+		h.runBlocking(op, parsed)
 	case h.routeToKey(op, parsed.Key):
 		op.SubmitCommand(parsed)
 	}

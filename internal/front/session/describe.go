@@ -93,6 +93,9 @@ func flagNames(spec *command.Spec) (names []string) {
 	if spec.Is(command.MayGrow) {
 		names = append(names, "denyoom")
 	}
+	if spec.Is(command.Blocks) {
+		names = append(names, "blocking")
+	}
 	if spec.Is(command.Brief) {
 		names = append(names, "fast")
 	}

@@ -25,6 +25,8 @@ type Request struct {
 	Payload []byte
 	// Call is the core's decoding of Payload. It is nil outside the core.
 	Call *Call
+	// Wait is nil unless the request may be parked.
+	Wait *Wait
 	// Owner is for the submitter's use.
 	Owner any
 	// Abandoned may be set by the submitter at any time, once the client has stopped waiting.
@@ -92,6 +94,8 @@ type Reply struct {
 	// budget is set for a write whose reply has been given memory, and reserved is that memory.
 	budget   *budget.Budget
 	reserved int64
+	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
+	WaitsAgain bool
 	// passed says that it has gone on without memory, as one at a time may.
 	passed bool
 }

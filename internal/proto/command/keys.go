@@ -70,7 +70,7 @@ func (c *Command) findKeys() {
 	case positions.Last == positions.First:
 		c.keys.first, c.keys.count = int32(positions.First), 1
 	default:
-		last := len(args) - 1
+		last := len(args) + positions.Last
 		if positions.Last > 0 {
 			last = min(positions.Last, last)
 		}

@@ -38,6 +38,7 @@ const (
 	flagBlock
 	flagResent
 	flagStep
+	flagMayWait
 )
 
 // MarkResent sets [Call.Resent] in a payload.
@@ -116,6 +117,8 @@ type Call struct {
 	Commands []Command
 	// Streaming has the indexes of the commands that may stream their results.
 	Streaming []int32
+	// MayWait says that a blocking pop has time left. If it finds nothing, no reply is stored.
+	MayWait bool
 	// Level is the highest that its commands need.
 	Level clustermap.Level
 	// Identity is equal for two calls exactly when they ask for the same thing.
@@ -168,7 +171,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.IsBlock, c.Writes, c.MayGrow = flags&flagBlock != 0, flags&flagWrites != 0, flags&flagMayGrow != 0
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
-	c.Level, c.StepHeader = level0, nil
+	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
 	if flags&flagStep != 0 {
 		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()
 	}

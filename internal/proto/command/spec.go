@@ -74,6 +74,8 @@ const (
 	Renames
 	// MovesElement marks a write that moves one from its first key to its second.
 	MovesElement
+	// Blocks marks a pop that waits for one of its keys to be filled, unless it is in a block or a script.
+	Blocks
 	// AddsMembers marks a write that may store any argument after its key as a member,
 	// and AddsFields one that may store every other one as a field. MaxMemberBytes bounds those.
 	AddsMembers

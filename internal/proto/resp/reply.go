@@ -149,6 +149,11 @@ func SetCount(reply []byte, at, count int) []byte {
 // IsError reports whether a neutral reply is an error.
 func IsError(reply []byte) bool { return len(reply) > 0 && reply[0] == tagError }
 
+// IsNull reports whether a neutral reply is either kind of null.
+func IsNull(reply []byte) bool {
+	return len(reply) == 1 && (reply[0] == tagNull || reply[0] == tagNullArray)
+}
+
 // ErrorMessage returns the message of a neutral error, or "" for any other reply.
 func ErrorMessage(reply []byte) string {
 	if !IsError(reply) {

@@ -73,6 +73,9 @@ func (r *replica) endEntry(c *runningCall) {
 	mayBeMarker := c.call.Kind == call.Tick || c.call.Kind == call.Settings
 	r.applied = c.entry.Seq
 	r.host.stats.Applied++
+	if r.admission.waiters != nil {
+		r.admission.wakeTwins(c.call)
+	}
 	if c.call.Step != nil {
 		r.admission.wakeAfter(c.call.Step)
 	}

@@ -68,6 +68,9 @@ func (h *Host) answer(request *call.Request) {
 }
 
 func (h *Host) finish(request *call.Request, outcome call.Outcome) {
+	if request.Wait != nil && h.parksAgain(request, outcome) {
+		return
+	}
 	if outcome != call.Done {
 		request.DiscardReply()
 		request.NoteRefusal()

@@ -18,8 +18,8 @@ type lockGate struct {
 	epoch clustermap.Epoch
 }
 
-// unorderStep takes a step out of its connection's order. One that waits for a lock must not hold up the step that frees it.
-func unorderStep(request *call.Request, ticket uint64) {
+// unorder takes a step or a waiter out of its connection's order, so that it does not hold up the request that it waits for.
+func unorder(request *call.Request, ticket uint64) {
 	const noConnection = 1 << 63
 	request.Conn, request.Behind = noConnection|ticket, false
 	request.Refusals, request.Since, request.Declared = nil, request.Number, false

@@ -355,3 +355,5 @@ func TestRequestsThatWaitInTheirConnectionsCountAsOverload(t *testing.T) {
 		t.Error("the partition is not overloaded")
 	}
 }
+
+func (*testPrimary) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }

@@ -100,6 +100,13 @@ type Machine interface {
 	// if a key is overdue at now but not at the partition's time. The call then
 	// goes through the log, so that no later primary can show that key again.
 	Read(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply, slice *call.Slice) call.Progress
+	// EmptyReply returns the reply of a prepared call if that is a pop which would find nothing, and else nil.
+	EmptyReply(p clustermap.PartitionID, c *call.Call, now int64) []byte
+	// Stock returns what a key holds. It is not asked during an unfinished call.
+	Stock(p clustermap.PartitionID, key []byte) call.Stock
+	// ReportChanges has changed called with each key that p's entries write, as they do. Nil ends that.
+	ReportChanges(p clustermap.PartitionID, changed func(key []byte))
+
 	// Blocks returns p's locks and commit records, as of its last applied entry. It must be cheap.
 	Blocks(p clustermap.PartitionID) *twophase.Records
 	// Cancel ends p's unfinished call as if it had never begun.

@@ -208,6 +208,9 @@ func (r *replica) step() {
 	} else {
 		r.apply()
 	}
+	if r.admission.waiters != nil {
+		r.admission.serveWaiters()
+	}
 	if r.admission.held.len() > 0 {
 		r.admission.dispatchHeld()
 	}
@@ -229,6 +232,7 @@ func (r *replica) step() {
 // tick runs the replica's timers, and reports whether any is still running.
 func (r *replica) tick() bool {
 	running := r.admission.tick()
+	running = r.admission.tickWaiters() || running
 	running = r.reviewReadiness() || running
 	switch h := r.host; {
 	case r.busy:
@@ -246,6 +250,7 @@ func (r *replica) tick() bool {
 // sweep does the chores that even an idle partition needs.
 func (r *replica) sweep() {
 	r.watchForStall()
+	r.admission.sweepWaiters()
 	r.reviewReadiness()
 	if r.busy {
 		return

@@ -255,3 +255,7 @@ func TestHeatComesAtOnceAndGoesSlowly(t *testing.T) {
 		}
 	}
 }
+
+func (*testNode) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }
+func (*testNode) Stock(clustermap.PartitionID, []byte) call.Stock             { return call.Stock{} }
+func (*testNode) ReportChanges(clustermap.PartitionID, func([]byte))          {}

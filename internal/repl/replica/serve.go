@@ -16,7 +16,10 @@ type admission struct {
 	// recalledIn is the last period in which a write was answered from its stored reply.
 	recalledIn uint64
 
-	gate *lockGate // nil until the replica has met a lock
+	gate    *lockGate // nil until the replica has met a lock
+	waiters *waiters  // nil unless a request has been parked lately
+	// lastPush is the latest entry of a request that may do more than pop.
+	lastPush clustermap.Seq
 	// readMetLock says that the read that has just been started must wait after all.
 	readMetLock bool
 
@@ -36,6 +39,8 @@ type pending struct {
 	// diskNeed and stops are those of a write's Call, which it gives up when it is logged.
 	diskNeed int64
 	stops    int
+	// followsPush says that a waiter has been woken for an entry that is not applied yet.
+	followsPush bool
 }
 
 // Submit starts a client's request.
@@ -51,7 +56,7 @@ func (h *Host) Submit(request *call.Request) {
 	}
 	h.tickets++
 	if request.Write && command.StepHeaderOf(request.Payload) != nil {
-		unorderStep(request, h.tickets)
+		unorder(request, h.tickets)
 	}
 	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
 	if r.acceptsDraft(p) {
@@ -154,6 +159,7 @@ func (a *admission) startWrite(p pending) {
 	case p.Write && h.Machine.Recall(r.id, p.Call, h.Now(), &p.Reply):
 		a.chargeRecall()
 		a.endRead(p, call.Finished)
+	case p.Takes && a.startPoll(p):
 	case h.Machine.Admit(r.id, p.Call, h.Now(), &p.Reply):
 		if p.Call.Grant != nil {
 			r.propose(p.Call.Grant)
@@ -184,15 +190,19 @@ func (a *admission) chargeRecall() {
 
 func (a *admission) logRequest(p pending) {
 	r := a.replica
-	p.at, p.Logged = r.propose(p.Payload), true
+	p.at, p.Logged = r.propose(payloadToLog(p.Request)), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
 	if p.Call.Step != nil {
 		a.noteStep(&p)
 	}
+	fed := a.noteLogged(&p)
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
 	r.inflight.writes.push(p)
 	r.inflight.seen.note(p.Conn, p.at.Seq)
 	r.shedder.noteStart()
+	for _, w := range fed {
+		a.wake(w, true)
+	}
 }
 
 // startRead runs a read at once and then has it confirmed. One that must wait for a key to expire goes through the log instead.

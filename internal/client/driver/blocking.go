@@ -1,0 +1,264 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	turns "lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A blocking pop waits at its primary in rounds, each under a request ID. A round that finds nothing leaves its ID unused.
+// If a round's outcome is lost, its ID is kept until a reply is stored under it: by a later round that pops, or else
+// by the same command as an ordinary write, which never waits. So no copy that is still on its way can take anything.
+
+const (
+	// longestRound bounds a round, which its node may end sooner.
+	longestRound = 2 * time.Minute
+	// roundPause is the least time between two rounds that fail.
+	roundPause = 20 * time.Millisecond
+)
+
+// A blockingPop is one blocking command, on its caller's goroutine.
+type blockingPop struct {
+	client *Client
+	*command.Command
+	began, deadline instant
+	// grace is how long it may go on finding out what it has taken, once its context has ended.
+	grace time.Duration
+
+	id       []byte
+	doubtful bool // a round under id may have popped
+}
+
+// Block runs a blocking command, whose keys may span slots, and keeps it. If ctx ends while the
+// command is taking an element, Block returns that. A gateway must itself keep it in order with the stream's other requests.
+func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
+	timeout, _ := cmd.Timeout() // a node reports a bad one
+	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
+	b.deadline = b.began + timeout
+	if c.takesTurns { // nobody waits for the outcome
+		b.grace = longestRun
+	}
+	if _, err := c.client.topology(ctx); err != nil {
+		return nil, err
+	}
+	if cmd.SpansSlots() {
+		return b.runAcrossSlots(ctx)
+	}
+	return b.run(ctx)
+}
+
+func (c *Caller) waitsFor(spec *command.Spec) bool {
+	return spec.Is(command.Blocks) && !c.neverWaits && !c.client.options.RedisCluster
+}
+
+// blockingCommand returns a copy of a command, with the Caller's wrappers.
+func (c *Caller) blockingCommand(parsed command.Command) (*command.Command, error) {
+	switch {
+	case len(c.watches) > 0:
+		return nil, errWatchWithoutBlock
+	case c.ifVersion && parsed.HasVersion:
+		return nil, errWrappedTwice
+	}
+	cmd := parsed.Clone()
+	if c.ifVersion {
+		cmd.Version, cmd.HasVersion = c.version, true
+	}
+	if c.hasID {
+		return cmd, wrapInOnce(cmd, c.id)
+	}
+	return cmd, nil
+}
+
+// blockInStream is Block behind what the Caller's stream has sent to the command's keys. Later requests do not wait for it.
+func (c Caller) blockInStream(ctx context.Context, cmd *command.Command) (Reply, error) {
+	began := time.Now()
+	if c.stream != noStream {
+		var earlier group
+		for key := range cmd.Keys() {
+			Caller{client: c.client, stream: c.stream}.Send(ctx, earlier.add(nil), "EXISTS", key)
+		}
+		if err := earlier.wait(); err != nil {
+			return nil, err
+		}
+	}
+	return c.Block(ctx, cmd, began)
+}
+
+func (c Caller) sendBlocking(ctx context.Context, done Receiver, cmd *command.Command) {
+	done.Receive(c.blockInStream(ctx, cmd))
+}
+
+func (b *blockingPop) hasCallersID() bool { return b.RequestID != nil }
+
+func (b *blockingPop) isOver() bool { return now() >= b.deadline }
+
+func (b *blockingPop) run(ctx context.Context) (Reply, error) {
+	for ctx.Err() == nil {
+		if !b.doubtful && !b.hasCallersID() {
+			b.id = b.client.newID(b.Key)
+		}
+		reply, err := b.round(ctx, turns.WaitOneRound, b.Key, b.wrapped(b.id, b.Args))
+		b.doubtful = b.doubtful || leavesDoubt(err)
+		isStored := err == nil && reply.item().Kind != resp.Status
+		switch {
+		case isStored:
+			b.doubtful = false
+		case b.client.learnDate(b.Key, err) && !b.doubtful && !b.hasCallersID():
+			continue
+		case err != nil && !mayPass(err):
+			return nil, b.failure(err)
+		case ctx.Err() != nil:
+			continue
+		case err != nil && !b.isOver():
+			b.client.findPrimary(ctx, b.Key, err)
+			continue
+		case err != nil, b.mustUseID():
+			isStored = true
+			reply, err = b.settle(ctx)
+		default:
+			reply = b.nullReply()
+		}
+		isFinal := b.isOver()
+		if b.hasCallersID() {
+			isFinal = isStored
+		}
+		if err != nil || !reply.IsNull() || isFinal {
+			return reply, err
+		}
+	}
+	if b.doubtful && !b.hasCallersID() {
+		if reply, err := b.settle(ctx); err != nil || !reply.IsNull() {
+			return reply, err
+		}
+	}
+	return nil, b.failure(ctx.Err())
+}
+
+// mustUseID reports whether a reply must be stored after a round that has found nothing.
+func (b *blockingPop) mustUseID() bool {
+	if b.hasCallersID() {
+		return b.isOver()
+	}
+	return b.doubtful
+}
+
+// wrapped returns some arguments under a request ID, which may be nil, and the command's IFVERSION.
+func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
+	if id != nil {
+		whole = append(whole, []byte("ONCE"), id)
+	}
+	if b.HasVersion {
+		whole = append(whole, []byte("IFVERSION"), strconv.AppendUint(nil, b.Version, 10))
+	}
+	return append(whole, args...)
+}
+
+// round has a command wait at the primary of its key.
+func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
+	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
+	limit := min(b.deadline-now()+time.Microsecond, longestRound)
+	header := []string{"TALLOW", "PARK", string(mode), microseconds(now() - b.began), microseconds(limit)}
+	wire := resp.AppendCommandHeader(nil, len(header)+len(args))
+	for _, word := range header {
+		wire = resp.AppendArgument(wire, word)
+	}
+	for _, arg := range args {
+		wire = resp.AppendArgument(wire, arg)
+	}
+	return b.client.sideLinkTo(b.client.Primary(string(key))).do(ctx, wire)
+}
+
+// settle has a reply stored under the request ID, and returns that.
+func (b *blockingPop) settle(ctx context.Context) (Reply, error) {
+	ctx, stop := b.withGrace(ctx)
+	defer stop()
+	for began := now(); ; time.Sleep(jitter(roundPause)) {
+		reply, err := b.client.atOnce().Do(ctx, b.wrapped(b.id, b.Args))
+		if err == nil {
+			b.doubtful = false
+			return reply, nil
+		}
+		b.doubtful = b.doubtful || leavesDoubt(err)
+		if mayGoOn := ctx.Err() == nil && now()-began < longestRun; !mayGoOn || !b.doubtful || !mayPass(err) {
+			return nil, b.failure(err)
+		}
+	}
+}
+
+// withGrace returns a context for a pop, whose reply may be the only copy of what it takes.
+func (b *blockingPop) withGrace(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	unwatch := context.AfterFunc(ctx, func() {
+		select {
+		case <-longer.Done():
+		case <-time.After(b.grace):
+			cancel()
+		}
+	})
+	return longer, func() {
+		unwatch()
+		cancel()
+	}
+}
+
+// failure returns the error for giving up. Doubt outranks any cause but a stored reply.
+func (b *blockingPop) failure(cause error) error {
+	reply, isReply := cause.(Error) //nolint:errorlint // Replies are never wrapped.
+	if !b.doubtful || isReply && reply.verdict() == stored || errors.As(cause, new(*UnknownError)) {
+		return cause
+	}
+	return &UnknownError{RequestID: string(b.id), Cause: cause}
+}
+
+func leavesDoubt(err error) bool {
+	var lost lostError
+	return errors.Is(err, ErrUnknown) || errors.As(err, &lost) && lost.mayHaveArrived
+}
+
+// mayPass reports whether the cause of an error may pass, as a failover does.
+func mayPass(err error) bool {
+	if errors.Is(err, ErrClosed) || isDenial(err) {
+		return false
+	}
+	reply, _ := err.(Error) //nolint:errorlint // Replies are never wrapped.
+	refusal := reply.refusal()
+	return refusal.InvitesRetry() || refusal == command.Redirected || errors.Is(err, ErrUnknown) || errors.As(err, new(lostError))
+}
+
+// atOnce returns a Caller whose blocking commands do not wait.
+func (c *Client) atOnce() Caller { return Caller{client: c, neverWaits: true} }
+
+// findPrimary follows a round that has failed. An ordinary read waits out a failover, and corrects the routes.
+func (c *Client) findPrimary(ctx context.Context, key []byte, cause error) {
+	if _, err := c.Do(ctx, "EXISTS", key); err != nil || !errors.Is(cause, Error("MOVED")) {
+		time.Sleep(jitter(roundPause))
+	}
+}
+
+// newID returns a request ID for a key's partition. The client must have routes.
+func (c *Client) newID(key []byte) []byte {
+	c.mu.Lock()
+	defer c.unlock()
+	date := c.clock.estimate(now()).Dating
+	date.Era = c.clock.eras[c.router.routes.partition(clustermap.SlotOf(key))]
+	return c.ids.Append(nil, date)
+}
+
+// learnDate reports whether an error refuses the date of a request ID, and if so takes in the right one.
+func (c *Client) learnDate(key []byte, err error) bool {
+	reply, _ := err.(Error) //nolint:errorlint // Replies are never wrapped.
+	told, isMisdated := requestid.ParseRefusal(string(reply))
+	if isMisdated {
+		c.mu.Lock()
+		defer c.unlock()
+		c.clock.correct(c.router.routes.partition(clustermap.SlotOf(key)), told, now())
+	}
+	return isMisdated
+}

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// EmptyReply returns the reply of a prepared call if that is one poll, whose keys are absent and whose request ID is unused.
+// Otherwise, or if it can't tell at once, it returns nil.
+func (e *Engine) EmptyReply(id clustermap.PartitionID, c *call.Call, now int64) (reply []byte) {
+	defer survivePanic(id, func() { reply = nil })
+	isLone := c.Kind == call.Command && c.Decode() == nil && !c.IsBlock && c.Step == nil
+	if !isLone || !c.Commands[0].IsPoll() || e.restore.UnderWay() {
+		return nil
+	}
+	p, cmd := e.store.Partition(id), &c.Commands[0]
+	for i := range cmd.SourceCount() {
+		if key, known := p.Summarize(cmd.KeyAt(i)); !known || key.Type != values.TypeNone || i == preparedKeys {
+			return nil
+		}
+	}
+	if c.RequestID != nil && (e.misdated(c, p, now) != "" || e.isSettled(c, p, now)) {
+		return nil
+	}
+	return cmd.ReplyIfAbsent()
+}
+
+// Stock returns what a key holds.
+func (e *Engine) Stock(id clustermap.PartitionID, name []byte) call.Stock {
+	key, known := e.store.Partition(id).Summarize(name)
+	if !known {
+		return call.Stock{}
+	}
+	return call.Stock{Type: key.Type.String(), Elements: key.Elements}
+}
+
+// ReportChanges has changed called with each key that an entry of the partition writes, until it is called with nil.
+func (e *Engine) ReportChanges(id clustermap.PartitionID, changed func(key []byte)) {
+	e.store.Partition(id).KeyChanged = changed
+}
+
+// waitsAgain reports whether the call is a blocking pop that has found nothing, and has time left.
+func (x *execution) waitsAgain() bool { return x.call.MayWait && resp.IsNull(x.out.Body) }

@@ -1,0 +1,157 @@
+package conn
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A parked call is a blocking command, which waits for as long as its client has asked. No deadline ends it.
+// On a plain connection it starts when the earlier commands have returned, and the later ones wait for it.
+
+const (
+	// mostAwaitedKeys bounds the lines in which one call stands, and awaitedKeyBytes is the memory that each takes.
+	mostAwaitedKeys, awaitedKeyBytes = 1024, 192
+
+	errTooManyAwaitedKeys command.Error = "ERR a blocking command may wait for 1024 keys at most"
+	errTooManyParked      command.Error = "OOM there is no memory for another blocking command; this one was not run"
+)
+
+// A Parker does for a parked call what depends on the service.
+type Parker struct {
+	// GiveUp ends the wait soon, without taking anything if that can still be helped.
+	GiveUp func()
+	// PutBack runs a command that returns what was popped for a client that has hung up.
+	PutBack func(*command.Command)
+}
+
+// MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
+func (c *Conn) MayPark(parsed *command.Command) bool {
+	return parsed.Spec.Is(command.Blocks) && !c.order.tagged && !c.session.Transaction.Open()
+}
+
+// Park notes that the call waits until it is answered, and keeps the command. If it returns false, it has refused the call.
+func (op *Call) Park(kept *command.Command, parker Parker) bool {
+	c := op.conn
+	bytes := kept.DecodedBytes() + kept.KeyCount()*awaitedKeyBytes
+	for _, arg := range kept.Args {
+		bytes += 2 * len(arg)
+	}
+	switch {
+	case kept.KeyCount() > mostAwaitedKeys:
+		op.Refuse(errTooManyAwaitedKeys.Error())
+		return false
+	case !c.hasRoomToPark(bytes):
+		op.Refuse(errTooManyParked.Error())
+		return false
+	}
+	op.hold(bytes + c.worker.server.config.StartedCallBytes)
+	if !c.order.tagged {
+		op.HoldBackLaterCommands()
+	}
+	if c.parked == nil {
+		c.parked = map[*Call]func(){}
+	}
+	c.parked[op], c.hasWritten = parker.GiveUp, true
+	c.worker.server.parked.Add(1)
+	op.Then = func(*Call) { op.unpark(kept, parker.PutBack) }
+	return true
+}
+
+// hasRoomToPark keeps a link from being paused, which only its client could end.
+func (c *Conn) hasRoomToPark(bytes int) bool {
+	if !c.order.tagged {
+		return bytes <= maxPooledBytes || c.hasMemory(bytes)
+	}
+	const spareCalls = 1024
+	return !c.isFullWithout(load{calls: -spareCalls, bytes: -2 * bytes}) && c.hasMemory(bytes)
+}
+
+// ParkAtCore is Park for a call that will be submitted.
+func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout time.Duration) bool {
+	c := op.conn
+	giveUp := func() {
+		op.Abandoned.Store(true)
+		c.endWait(wait)
+	}
+	putBack := func(undo *command.Command) { c.handler.Run(c.NewPart((*Call).Release), undo) }
+	if !op.Park(parsed.Clone(), Parker{giveUp, putBack}) {
+		return false
+	}
+	timer, unpark := time.AfterFunc(timeout, func() { c.endWait(wait) }), op.Then
+	op.Wait, op.Takes = wait, true
+	op.Then = func(*Call) {
+		timer.Stop()
+		unpark(op)
+	}
+	return true
+}
+
+func (c *Conn) endWait(wait *call.Wait) {
+	if !wait.Ended.Swap(true) {
+		c.worker.server.service.Post(wait.Review)
+	}
+}
+
+func (c *Conn) isDeserted() bool { return c.hungUp || c.state >= orphaned }
+
+// reviewParked ends the waits of a client that has gone, or of a server that is stopping.
+func (c *Conn) reviewParked() {
+	switch {
+	case c.isDeserted():
+		if !c.stopped {
+			c.abandon()
+		}
+	case c.order.tagged || !c.worker.server.draining.Load():
+		return
+	}
+	if !c.gaveUpParked {
+		c.gaveUpParked = true
+		for _, giveUp := range c.parked {
+			giveUp()
+		}
+	}
+}
+
+// unpark takes the answer of a parked call. Under a request ID, what a client has missed can be fetched again, and so stays popped.
+func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
+	c := op.conn
+	delete(c.parked, op)
+	c.worker.server.parked.Add(-1)
+	if c.order.tagged {
+		op.conclude()
+		return
+	}
+	c.restartPipelineClock()
+	foundNothing := c.gaveUpParked && op.refusal() == command.Unavailable
+	if c.gaveUpParked = false; c.isDeserted() && kept.RequestID == nil && !op.hasMore() {
+		popped, _ := op.Decode() // an error has taken nothing
+		if undo, err := command.Parse(kept.PutBack(popped)); err == nil {
+			putBack(&undo)
+			foundNothing = true
+		}
+	}
+	if foundNothing || op.isNull() {
+		op.Answer(resp.AppendNullArray(op.Reply.Body[:0]))
+		return
+	}
+	op.conclude()
+}
+
+// isNull also spots the reply of a move, which has another form of null within a block than when its time is over.
+func (op *Call) isNull() bool {
+	if op.rendered {
+		return string(op.Reply.Body) == "$-1\r\n"
+	}
+	return resp.IsNull(op.Reply.Body)
+}
+
+// restartPipelineClock keeps the commands behind a parked call from counting as late.
+func (c *Conn) restartPipelineClock() {
+	c.receivedAt = c.worker.now
+	if c.deadline.behindSince != 0 {
+		c.deadline.behindSince = c.worker.now
+	}
+}

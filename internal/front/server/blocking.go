@@ -1,0 +1,44 @@
+package server
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// roundsPerRetention keeps the ID of a request that waits young enough to be looked up after another round and an outage.
+const roundsPerRetention = 4
+
+// runBlocking runs a plain client's blocking command. One with a bad timeout gets its error from the partition.
+func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
+	timeout, _ := parsed.Timeout()
+	h.park(op, parsed, new(call.Wait), timeout)
+}
+
+func (h *handler) park(op *conn.Call, parsed *command.Command, wait *call.Wait, timeout time.Duration) {
+	if h.routeToKey(op, parsed.Key) && op.ParkAtCore(parsed, wait, timeout) {
+		op.SubmitCommand(parsed)
+	}
+}
+
+// parkForRound answers "TALLOW PARK POP|PEEK age limit command...", whose times are in microseconds.
+func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
+	mode := call.WaitMode(args[0])
+	age, ageErr := strconv.ParseUint(string(args[1]), 10, 52)
+	limit, limitErr := strconv.ParseUint(string(args[2]), 10, 52)
+	switch parsed, err := command.Parse(args[3:]); {
+	case err != nil:
+		op.Refuse(err.Error())
+	case errors.Join(ageErr, limitErr) != nil:
+		op.Refuse(command.ErrNotInteger.Error())
+	case !parsed.Spec.Is(command.Blocks), mode != call.WaitOneRound && mode != call.WaitToPeek:
+		op.Refuse("ERR TALLOW PARK needs POP or PEEK, two times and a blocking command")
+	default:
+		round := min(time.Duration(limit)*time.Microsecond, h.server.currentMap().IDRetention/roundsPerRetention)
+		h.park(op, &parsed, &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond}, round)
+	}
+}

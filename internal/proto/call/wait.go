@@ -1,0 +1,44 @@
+package call
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A Wait lets a request with one blocking command stay at its primary until a key has something for it.
+// The submitter keeps the time, so that a request which waits costs the core nothing.
+type Wait struct {
+	Mode WaitMode
+	// Age is how long its caller has waited already, which gives it its place in line.
+	Age time.Duration
+	// Ended may be set by the submitter at any time. It must then have Review called on the core.
+	Ended atomic.Bool
+	// Waiter belongs to the core. It is set from when the request first waits until it is finished.
+	Waiter interface{ Review() }
+}
+
+// Review has the core look at a request whose wait has ended.
+func (w *Wait) Review() {
+	if w.Waiter != nil {
+		w.Waiter.Review()
+	}
+}
+
+// A WaitMode says what becomes of a request that waits.
+type WaitMode string
+
+// The modes, as TALLOW PARK spells them.
+const (
+	// WaitToEnd pops what comes. If nothing does, that reply is stored under the request ID.
+	WaitToEnd WaitMode = ""
+	// WaitOneRound pops what comes. If nothing does, it replies OK and leaves the request ID unused.
+	WaitOneRound WaitMode = "POP"
+	// WaitToPeek pops nothing, and replies OK when a pop is likely to succeed.
+	WaitToPeek WaitMode = "PEEK"
+)
+
+// A Stock is what a key holds. Its Type is as TYPE names it, or empty if only the disk could tell.
+type Stock struct {
+	Type     string
+	Elements int
+}

@@ -1,0 +1,216 @@
+package command
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A poll is a pop or a move that may find its keys absent. It then changes nothing, and its reply is known without running it.
+type poll struct {
+	// takesFrom is the type of its sources, as TYPE names it.
+	takesFrom string
+	// ifAbsent returns that reply, given the arguments after the keys but for a timeout. It returns nil if those are wrong.
+	ifAbsent func(options [][]byte) []byte
+	// putBack, for a blocking pop, returns the command that undoes it.
+	putBack func(options [][]byte, popped []resp.Value) [][]byte
+}
+
+var (
+	nullReply      = resp.AppendNull(nil)
+	nullArrayReply = resp.AppendNullArray(nil)
+
+	listPoll   = poll{"list", withCount(nullReply, nullArrayReply), nil}
+	scoredPoll = poll{"zset", withCount(resp.AppendArray(nil, 0), resp.AppendPairs(nil, 0)), nil}
+	movePoll   = poll{"list", withEnds, nil}
+)
+
+var polls = indexPolls(map[string]poll{
+	"lpop": listPoll, "rpop": listPoll, "zpopmin": scoredPoll, "zpopmax": scoredPoll,
+	"lmove": movePoll, "rpoplpush": movePoll, "blmove": movePoll, "brpoplpush": movePoll,
+	"spop":     {"set", withCount(nullReply, resp.AppendSet(nil, 0)), nil},
+	"lmpop":    {"list", withSide("left", "right"), nil},
+	"zmpop":    {"zset", withSide("min", "max"), nil},
+	"blmpop":   {"list", withSide("left", "right"), pushSeveralBack},
+	"bzmpop":   {"zset", withSide("min", "max"), addSeveralBack},
+	"blpop":    {"list", withoutOptions, pushBack("LPUSH")},
+	"brpop":    {"list", withoutOptions, pushBack("RPUSH")},
+	"bzpopmin": {"zset", withoutOptions, addBack},
+	"bzpopmax": {"zset", withoutOptions, addBack},
+})
+
+func indexPolls(named map[string]poll) *[OpcodeLimit]*poll {
+	var index [OpcodeLimit]*poll
+	for name, p := range named {
+		index[byName[name].Opcode] = &p
+	}
+	return &index
+}
+
+// IsPoll reports whether the command pops or moves elements.
+func (c *Command) IsPoll() bool { return polls[c.Spec.Opcode] != nil }
+
+// SourceType returns the type that a poll takes from, as TYPE names it.
+func (c *Command) SourceType() string { return polls[c.Spec.Opcode].takesFrom }
+
+// SourceCount says how many of a poll's first keys it takes from.
+func (c *Command) SourceCount() int {
+	if c.Spec.Is(MovesElement) {
+		return 1
+	}
+	return c.KeyCount()
+}
+
+// ReplyIfAbsent returns the neutral reply of a poll whose sources are all absent. It must not be changed.
+// It is nil for any other command, and for one that might fail even so.
+func (c *Command) ReplyIfAbsent() []byte {
+	if !c.IsPoll() || c.HasVersion {
+		return nil
+	}
+	if c.Spec.Is(Blocks) {
+		if _, err := c.Timeout(); err != nil {
+			return nil
+		}
+	}
+	return polls[c.Spec.Opcode].ifAbsent(c.pollOptions())
+}
+
+func (c *Command) pollOptions() [][]byte {
+	options := c.Args[int(c.keys.first)+c.KeyCount():]
+	if c.EndsWithTimeout() {
+		return options[:len(options)-1]
+	}
+	return options
+}
+
+// EndsWithTimeout reports whether the command blocks, and takes one element at most.
+func (c *Command) EndsWithTimeout() bool { return c.Spec.Is(Blocks) && c.Spec.Keys.CountAt == 0 }
+
+func withoutOptions([][]byte) []byte { return nullArrayReply }
+
+func isCount(arg []byte) bool {
+	_, err := strconv.ParseUint(string(arg), 10, 63)
+	return err == nil && arg[0] != '0'
+}
+
+func withCount(bare, counted []byte) func([][]byte) []byte {
+	return func(options [][]byte) []byte {
+		switch {
+		case len(options) == 0:
+			return bare
+		case len(options) == 1 && isCount(options[0]):
+			return counted
+		}
+		return nil
+	}
+}
+
+func withEnds(options [][]byte) []byte {
+	if slices.ContainsFunc(options, func(end []byte) bool { return !IsWord(end, "left") && !IsWord(end, "right") }) {
+		return nil
+	}
+	return nullReply
+}
+
+func withSide(one, other string) func([][]byte) []byte {
+	return func(options [][]byte) []byte {
+		hasSide := len(options) > 0 && (IsWord(options[0], one) || IsWord(options[0], other))
+		hasCount := len(options) == 3 && IsWord(options[1], "count") && isCount(options[2])
+		if hasSide && (len(options) == 1 || hasCount) {
+			return nullArrayReply
+		}
+		return nil
+	}
+}
+
+// PutBack returns the command that gives back what a blocking pop has replied with, or nil if its keys have lost nothing.
+func (c *Command) PutBack(reply resp.Value) [][]byte {
+	if putBack := polls[c.Spec.Opcode].putBack; putBack != nil && len(reply.Elements) >= 2 {
+		return putBack(c.pollOptions(), reply.Elements)
+	}
+	return nil
+}
+
+func pushBack(push string) func([][]byte, []resp.Value) [][]byte {
+	return func(_ [][]byte, popped []resp.Value) [][]byte {
+		return [][]byte{[]byte(push), popped[0].Bytes, popped[1].Bytes}
+	}
+}
+
+func pushSeveralBack(options [][]byte, popped []resp.Value) [][]byte {
+	args := [][]byte{[]byte("RPUSH"), popped[0].Bytes}
+	if IsWord(options[0], "left") {
+		args[0] = []byte("LPUSH")
+	}
+	for _, element := range slices.Backward(popped[1].Elements) {
+		args = append(args, element.Bytes)
+	}
+	return args
+}
+
+// addBack leaves a member that has been added again with its newer score.
+func addBack(_ [][]byte, popped []resp.Value) [][]byte {
+	return [][]byte{[]byte("ZADD"), popped[0].Bytes, []byte("NX"), popped[2].Bytes, popped[1].Bytes}
+}
+
+func addSeveralBack(_ [][]byte, popped []resp.Value) [][]byte {
+	args := [][]byte{[]byte("ZADD"), popped[0].Bytes, []byte("NX")}
+	for _, pair := range popped[1].Elements {
+		args = append(args, pair.Elements[1].Bytes, pair.Elements[0].Bytes)
+	}
+	return args
+}
+
+// Forever is the timeout of a command that waits without end. It can be added to any time.
+const Forever = 100 * 365 * 24 * time.Hour
+
+// Timeout returns how long a blocking command may wait.
+func (c *Command) Timeout() (time.Duration, error) {
+	if c.EndsWithTimeout() {
+		return ParseTimeout(c.Args[len(c.Args)-1])
+	}
+	return ParseTimeout(c.Args[1])
+}
+
+// ParseTimeout reads a number of seconds, of which zero means Forever.
+func ParseTimeout(text []byte) (time.Duration, error) {
+	const longestText = 5 << 10
+	seconds, err := strconv.ParseFloat(string(text[:min(len(text), longestText)]), 64)
+	if err != nil && len(text) <= longestText && bytes.HasPrefix(text, []byte("0x")) {
+		seconds, err = strconv.ParseFloat(string(text)+"p0", 64) // C needs no exponent there
+	}
+	isNumber := err == nil && len(text) <= longestText && bytes.IndexByte(text, '_') < 0
+	switch milliseconds := math.Ceil(seconds * 1000); {
+	case !isNumber || math.IsNaN(seconds):
+		return 0, Error("ERR timeout is not a float or out of range")
+	case milliseconds >= math.MaxInt64:
+		return 0, Error("ERR timeout is out of range")
+	case milliseconds < 0:
+		return 0, Error("ERR timeout is negative")
+	case milliseconds == 0 || seconds >= Forever.Seconds():
+		return Forever, nil
+	default:
+		return time.Duration(milliseconds) * time.Millisecond, nil
+	}
+}
+
+// Clone returns a copy of the command with memory of its own.
+func (c *Command) Clone() *Command {
+	clone := *c
+	clone.Args, clone.Key, clone.RequestID = slices.Clone(c.Args), bytes.Clone(c.Key), bytes.Clone(c.RequestID)
+	for i, arg := range c.Args {
+		clone.Args[i] = bytes.Clone(arg)
+	}
+	return &clone
+}
+
+// AllowWait returns a copy of a payload in which [Call.MayWait] is set.
+func AllowWait(payload []byte) []byte {
+	payload = bytes.Clone(payload)
+	payload[1] |= byte(flagMayWait)
+	return payload
+}

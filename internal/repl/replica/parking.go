@@ -1,0 +1,308 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A pop that would find nothing stays out of the log. It is answered like a read, or parked if it may wait.
+// A parked request is in no queue, so no deadline or overload ends it. When woken it starts as any write does,
+// and if its entry finds nothing after all, it is parked again. So waking too many costs only time.
+
+// peekerPatience is how long a peeking waiter has to come for its element, before the next one is told of it.
+const peekerPatience = 25 * time.Millisecond
+
+// roundOver is the reply to a round that has found nothing, and has left its request ID unused.
+var roundOver = resp.AppendOK(nil)
+
+// startPoll parks or answers a prepared request that would find nothing, and reports whether it did.
+func (a *admission) startPoll(p pending) (handled bool) {
+	r, h := a.replica, a.replica.host
+	var empty []byte
+	if !p.followsPush {
+		empty = h.Machine.EmptyReply(r.id, p.Call, h.Now())
+	}
+	mode := call.WaitToEnd
+	if p.Wait != nil {
+		mode = p.Wait.Mode
+	}
+	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd; {
+	case empty != nil && mayWait(p.Request):
+		a.park(p.Request)
+	case mode == call.WaitToPeek:
+		if p.Reply.Body = append(p.Reply.Body, empty...); empty == nil {
+			p.Reply.Body = resp.AppendOK(p.Reply.Body)
+		}
+		h.finish(p.Request, call.Done) // a hint needs no confirmation
+	case empty == nil || mustStoreReply || a.mayFollowPush(p):
+		return false
+	default:
+		if mode == call.WaitOneRound {
+			empty = roundOver
+		}
+		p.Reply.Body = append(p.Reply.Body, empty...)
+		a.chargeRecall()
+		a.endRead(p, call.Finished)
+	}
+	return true
+}
+
+func mayWait(request *call.Request) bool { return request.Wait != nil && !request.Wait.Ended.Load() }
+
+// payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing.
+func payloadToLog(request *call.Request) []byte {
+	if mayWait(request) || request.Wait != nil && request.Wait.Mode == call.WaitOneRound {
+		return command.AllowWait(request.Payload)
+	}
+	return request.Payload
+}
+
+// mayFollowPush reports whether an unapplied entry may fill a poll's key, and must come before it:
+// a write of its own connection, or the end of a block that has been acknowledged.
+func (a *admission) mayFollowPush(p pending) bool {
+	r := a.replica
+	if a.lastPush <= r.applied {
+		return false
+	}
+	gate, _ := a.closedGate()
+	return gate != nil || p.Behind && r.inflight.mayHaveWrite(p.Conn)
+}
+
+// park puts a request to sleep, in the places that it had if this is not the first time.
+func (a *admission) park(request *call.Request) *waiter {
+	h := a.replica.host
+	w, isListed := request.Wait.Waiter.(*waiter)
+	if !isListed {
+		w = a.addWaiter(request)
+	}
+	w.setAwake(false)
+	h.closeCall(request)
+	request.DiscardReply()
+	return w
+}
+
+func (a *admission) addWaiter(request *call.Request) *waiter {
+	r, h := a.replica, a.replica.host
+	if a.waiters == nil {
+		a.waiters = &waiters{lines: map[string]*line{}, byID: map[string][]*waiter{}}
+		h.Machine.ReportChanges(r.id, a.waiters.noteChange)
+	}
+	c := h.callOf(request)
+	_ = c.Decode() // it has been decoded before
+	cmd := &c.Commands[0]
+	h.tickets++
+	w := &waiter{
+		Request: request, admission: a, since: h.now - request.Wait.Age, ticket: h.tickets,
+		sourceType: cmd.SourceType(), requestID: string(c.RequestID),
+	}
+	a.waiters.add(w, cmd)
+	unorder(request, w.ticket)
+	request.Wait.Waiter, request.Waited = w, 0
+	return w
+}
+
+// Review has a waiter whose time is over make its last attempt.
+func (w *waiter) Review() {
+	a := w.admission
+	a.waiters.ready = append(a.waiters.ready, w)
+	a.replica.touch()
+}
+
+// wake starts a waiter, unless it has been started or finished since it was chosen.
+func (a *admission) wake(w *waiter, followsPush bool) {
+	if w.Request == nil || w.awake {
+		return
+	}
+	h := a.replica.host
+	w.setAwake(true)
+	h.tickets++
+	p := pending{Request: w.Request, ticket: h.tickets, arrived: h.now, followsPush: followsPush}
+	if why := a.dispatch(p); why != none {
+		a.hold(p, why)
+	}
+}
+
+// noteLogged is told of each request that is logged. It returns the waiters for whatever that is likely to push.
+// If they are logged right behind it, they share its sync, and no later pop takes their elements.
+func (a *admission) noteLogged(p *pending) (fed []*waiter) {
+	c := p.Call
+	if isPoll := p.Takes && len(c.Commands) == 1 && c.Commands[0].IsPoll(); isPoll && !c.MayGrow {
+		return nil
+	}
+	a.lastPush = p.at.Seq
+	if a.waiters == nil || c.Step != nil || !isCommand(c) {
+		return nil
+	}
+	const mostCommands = 16
+	var named []*line // the last command to name a key decides
+	for i := len(c.Commands) - 1; i >= max(len(c.Commands)-mostCommands, 0); i-- {
+		fed, named = a.fedBy(&c.Commands[i], fed, named)
+	}
+	return fed
+}
+
+func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([]*waiter, []*line) {
+	const mostKeys = 32
+	r := a.replica
+	for k := min(cmd.KeyCount(), mostKeys) - 1; k >= 0 && cmd.Changes(); k-- {
+		l := a.waiters.lines[string(cmd.KeyAt(k))]
+		if l == nil || slices.Contains(named, l) {
+			continue
+		}
+		named = append(named, l)
+		push := likelyPush(cmd, k)
+		if push.Type != l.waiters[0].sourceType {
+			l.unsureUntil = a.lastPush
+		}
+		if l.unsureUntil > r.applied {
+			continue
+		}
+		stock := r.host.Machine.Stock(r.id, cmd.KeyAt(k))
+		for _, w := range l.next(nil, push.Elements, push.Type) {
+			wouldFail := stock.Elements > 0 && stock.Type != w.sourceType
+			mustSeeElement := w.peeks() && w.requestID != "" // its one attempt is remembered
+			if wouldFail || mustSeeElement {
+				break
+			}
+			if fed = append(fed, w); w.peeks() {
+				l.promised++
+			}
+		}
+	}
+	return fed, named
+}
+
+// likelyPush returns what a command will probably add to one of its keys.
+func likelyPush(cmd *command.Command, key int) call.Stock {
+	switch spec := cmd.Spec; {
+	case key != cmd.KeyCount()-1:
+	case spec.Is(command.Enqueues) && spec.Arity < 0:
+		return call.Stock{Type: "list", Elements: len(cmd.Args) - 2}
+	case spec.Is(command.Enqueues):
+		return call.Stock{Type: "list", Elements: 1}
+	case spec.Is(command.AddsScores):
+		return call.Stock{Type: "zset", Elements: len(cmd.Args)/2 - 1}
+	}
+	return call.Stock{}
+}
+
+// wakeTwins follows an entry, and wakes the waiters whose reply it may have stored.
+func (a *admission) wakeTwins(c *call.Call) {
+	if ws := a.waiters; isCommand(c) && len(c.Commands) == 1 && c.Commands[0].Spec.Is(command.Blocks) {
+		for _, w := range ws.byID[string(c.RequestID)] {
+			if !w.awake {
+				w.Review()
+			}
+		}
+	}
+}
+
+// serveWaiters wakes the waiters that have something to do.
+func (a *admission) serveWaiters() {
+	r, ws := a.replica, a.waiters
+	if r.lead == nil { // each is redirected, or held until there is a primary
+		ws.ready = ws.asleep()
+	}
+	if r.serving() && r.running == nil {
+		due := ws.due
+		ws.due = nil
+		for _, l := range due {
+			a.serveLine(l)
+		}
+	}
+	ready := ws.ready
+	ws.ready = nil
+	for _, w := range ready {
+		a.wake(w, false)
+	}
+}
+
+func (a *admission) serveLine(l *line) {
+	r := a.replica
+	if l.isDue = false; len(l.waiters) == l.awake {
+		return
+	}
+	stock := r.host.Machine.Stock(r.id, []byte(l.key))
+	if stock.Type == "" {
+		stock.Elements = 1 // the first waiter has the key loaded
+	}
+	unclaimed := stock.Elements - l.awake - l.promised
+	l.promised = 0
+	for _, w := range l.next(nil, unclaimed, stock.Type) {
+		a.wake(w, false)
+	}
+}
+
+// parksAgain is told of a request that may wait, and is about to be finished. It reports whether that has been parked instead.
+func (h *Host) parksAgain(request *call.Request, outcome call.Outcome) bool {
+	w, isListed := request.Wait.Waiter.(*waiter)
+	wasShed := isListed && mayWait(request) && (outcome == call.Overloaded || outcome == call.Busy)
+	if request.Reply.WaitsAgain && request.Wait.Mode == call.WaitOneRound && !mayWait(request) {
+		request.DiscardReply()
+		request.Reply.Body = append(request.Reply.Body, roundOver...)
+	}
+	r := h.replica(request.Partition)
+	if r != nil && (wasShed || outcome == call.Done && request.Reply.WaitsAgain) {
+		w = r.admission.park(request)
+		r.admission.waiters.markDue(w.lines...)
+		if r.touch(); !mayWait(request) {
+			w.Review()
+		}
+		return true
+	}
+	if isListed {
+		w.admission.removeWaiter(w)
+	}
+	return false
+}
+
+// removeWaiter offers the next in line whatever a waiter has left.
+func (a *admission) removeWaiter(w *waiter) {
+	r, ws := a.replica, a.waiters
+	for _, l := range w.lines {
+		switch {
+		case len(l.waiters) == 1:
+		case w.peeks():
+			ws.rechecks.push(recheck{l.key, r.host.now + peekerPatience})
+			r.watch()
+		default:
+			ws.markDue(l)
+			r.touch()
+		}
+	}
+	ws.remove(w)
+}
+
+// tickWaiters reports whether anything is left to time.
+func (a *admission) tickWaiters() bool {
+	r, ws := a.replica, a.waiters
+	if ws == nil {
+		return false
+	}
+	for ws.rechecks.len() > 0 && ws.rechecks.front().at <= r.host.now {
+		if l := ws.lines[ws.rechecks.pop().key]; l != nil {
+			l.promised = 0
+			ws.markDue(l)
+			r.touch()
+		}
+	}
+	return ws.rechecks.len() > 0
+}
+
+// sweepWaiters sends the waiters away from a primary that may have been replaced without knowing it.
+func (a *admission) sweepWaiters() {
+	switch r, ws := a.replica, a.waiters; {
+	case ws == nil:
+	case len(ws.lines) == 0:
+		a.waiters = nil
+		r.host.Machine.ReportChanges(r.id, nil)
+	case r.lead != nil && !r.hasWorkingQuorum():
+		for _, w := range ws.asleep() {
+			r.host.finish(w.Request, call.Unavailable)
+		}
+	}
+}

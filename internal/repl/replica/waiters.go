@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// This file lists the blocking pops that wait at a primary. parking.go decides when they run.
+
+// A waiter is a request that has found its keys empty. It keeps its place in their lines until it is finished.
+type waiter struct {
+	*call.Request
+	admission *admission
+	// since and ticket order a line.
+	since  time.Duration
+	ticket uint64
+
+	lines      []*line
+	sourceType string
+	requestID  string
+	// awake says that it is held or under way, like any other request.
+	awake bool
+}
+
+func bySeniority(a, b *waiter) int {
+	return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.ticket, b.ticket))
+}
+
+func (w *waiter) peeks() bool { return w.Wait.Mode == call.WaitToPeek }
+
+func (w *waiter) setAwake(awake bool) {
+	if awake == w.awake {
+		return
+	}
+	change := -1
+	if w.awake = awake; awake {
+		change = 1
+	}
+	for _, l := range w.lines {
+		l.awake += change
+	}
+}
+
+// A line is the waiters for one key, the longest waiting first.
+type line struct {
+	key     string
+	waiters []*waiter
+	awake   int
+	// promised counts the peeking waiters that have been told of a push which is still in the log.
+	promised int
+	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error.
+	unsureUntil clustermap.Seq
+	isDue       bool
+}
+
+// waiters are those of one replica.
+type waiters struct {
+	lines map[string]*line
+	// byID has those with a request ID. Another attempt of the same request may store their reply.
+	byID map[string][]*waiter
+	// The next step looks at the lines that are due, and wakes the waiters that are ready.
+	due   []*line
+	ready []*waiter
+	// rechecks has the keys of which a peeking waiter has been told. It may never come to pop.
+	rechecks queue[recheck]
+}
+
+type recheck struct {
+	key string
+	at  time.Duration
+}
+
+func (ws *waiters) add(w *waiter, cmd *command.Command) {
+	for i := range cmd.SourceCount() {
+		l := ws.lines[string(cmd.KeyAt(i))]
+		if l == nil {
+			l = &line{key: string(cmd.KeyAt(i))}
+			ws.lines[l.key] = l
+		}
+		if at, isRepeat := slices.BinarySearchFunc(l.waiters, w, bySeniority); !isRepeat {
+			l.waiters, w.lines = slices.Insert(l.waiters, at, w), append(w.lines, l)
+		}
+	}
+	if w.requestID != "" {
+		ws.byID[w.requestID] = append(ws.byID[w.requestID], w)
+	}
+}
+
+func (ws *waiters) remove(w *waiter) {
+	w.setAwake(false)
+	for _, l := range w.lines {
+		if at, _ := slices.BinarySearchFunc(l.waiters, w, bySeniority); at == 0 {
+			l.waiters[0], l.waiters = nil, l.waiters[1:]
+		} else {
+			l.waiters = slices.Delete(l.waiters, at, at+1)
+		}
+		if len(l.waiters) == 0 {
+			delete(ws.lines, l.key)
+		}
+	}
+	if twins := slices.DeleteFunc(ws.byID[w.requestID], func(twin *waiter) bool { return twin == w }); len(twins) > 0 {
+		ws.byID[w.requestID] = twins
+	} else {
+		delete(ws.byID, w.requestID)
+	}
+	w.Wait.Waiter, w.Request, w.lines = nil, nil, nil
+}
+
+// noteChange is called in the middle of an entry, which may yet be taken back.
+func (ws *waiters) noteChange(key []byte) { ws.markDue(ws.lines[string(key)]) }
+
+// markDue takes lines that may be nil.
+func (ws *waiters) markDue(lines ...*line) {
+	for _, l := range lines {
+		if l != nil && !l.isDue {
+			l.isDue, ws.due = true, append(ws.due, l)
+		}
+	}
+}
+
+// asleep returns the waiters that are not awake, the longest waiting first.
+func (ws *waiters) asleep() (all []*waiter) {
+	for _, l := range ws.lines {
+		for _, w := range l.waiters {
+			if !w.awake && w.lines[0] == l {
+				all = append(all, w)
+			}
+		}
+	}
+	slices.SortFunc(all, bySeniority)
+	return all
+}
+
+// next appends the first waiters of the line that are asleep and would take from a type, or from any if that is empty.
+func (l *line) next(chosen []*waiter, count int, kind string) []*waiter {
+	for _, w := range l.waiters {
+		if count <= 0 {
+			break
+		}
+		if !w.awake && (kind == "" || kind == w.sourceType) {
+			chosen, count = append(chosen, w), count-1
+		}
+	}
+	return chosen
+}

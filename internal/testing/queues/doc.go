@@ -1,0 +1,2 @@
+// Package queues tests blocking pops and pub/sub on real processes, through a node, the gateway and the Go client.
+package queues
