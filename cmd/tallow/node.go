@@ -20,6 +20,7 @@ import (
 	"lanternfall.example/tallow/internal/repl/wal"
 	"lanternfall.example/tallow/internal/sys/memory"
 	"lanternfall.example/tallow/internal/sys/openfiles"
+	"lanternfall.example/tallow/internal/sys/wait"
 	"lanternfall.example/tallow/internal/tools/dev"
 )
 
@@ -43,6 +44,7 @@ type nodeCommand struct {
 	Silence        time.Duration `group:"Tuning" default:"125ms" help:"How long a peer may go unheard before it is suspected. One that has been slow lately gets longer."`
 	AuditInterval  time.Duration `group:"Tuning" default:"6h" help:"How often the replicas of each partition compare their data."`
 	MaxConnections int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
+	SocketThreads  uint8         `group:"Tuning" placeholder:"N" help:"Threads that serve clients' sockets (default: as many as the load needs and the machine has cores for)."`
 
 	Host      hostFlags     `embed:""`
 	Cluster   clusterFlags  `embed:""`
@@ -93,6 +95,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	}
 	config.Tuning.DropAfter, config.Tuning.Silence, config.Tuning.Heartbeat = c.DropAfter, c.Silence, c.Heartbeat
 	config.Server.Password, config.Server.Version, config.Server.MaxConnections = string(c.Cluster.Password), version(), c.MaxConnections
+	config.SocketThreads = int(c.SocketThreads)
 	if err = errors.Join(err, c.check(config)); err != nil {
 		return config, err
 	}
@@ -153,6 +156,8 @@ func (c *nodeCommand) check(config node.Config) error {
 	switch tuning := config.Tuning; {
 	case config.Memory < node.MinMemory:
 		return fmt.Errorf("--memory is %s, and a node needs at least %s", humanize.IBytes(uint64(config.Memory)), humanize.IBytes(node.MinMemory))
+	case c.SocketThreads > wait.MaxSubloops:
+		return fmt.Errorf("--socket-threads must be %d at most", wait.MaxSubloops)
 	case c.MaxConnections < 1:
 		return errors.New("--max-connections must be at least 1")
 	case config.AuditInterval < time.Second:

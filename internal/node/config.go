@@ -50,6 +50,8 @@ type Config struct {
 	Certificates []peer.Presented
 
 	Server conn.Config
-	Tuning replica.Tuning
-	Logger *slog.Logger
+	// SocketThreads, if set, fixes their number, which otherwise follows the load.
+	SocketThreads int
+	Tuning        replica.Tuning
+	Logger        *slog.Logger
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/sys/cores"
+	"lanternfall.example/tallow/internal/sys/cpu"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -23,6 +26,9 @@ type core struct {
 	inbox inbox
 	taken events // what the inbox last held
 	loop  *wait.Loop
+	cores int // that the process can keep busy
+	// spunAtMeasure belongs to the caller of measureCPU.
+	spunAtMeasure time.Duration
 }
 
 // output is what a turn leaves for its end, so that many events share each system call.
@@ -31,6 +37,37 @@ type output struct {
 	links    []*link
 	reports  []*control.Report
 	last     []func() // run once the rest has left
+}
+
+// startLoop starts the core's goroutine. There is an event loop for each socket thread that it may come to need.
+func (n *Node) startLoop() (err error) {
+	const clientsForThread, threadsInReserve = 256, 2
+	c := &n.config
+	n.cores = cpu.Cores()
+	c.Server.Loops = cmp.Or(c.SocketThreads, cores.MostThreads(min(n.cores, 2*max(c.OpenFiles.Clients/clientsForThread, threadsInReserve))))
+	if files := wait.FilesForThread * (c.Server.Loops - threadsInReserve); files > 0 {
+		c.Server.MaxConnections = min(c.Server.MaxConnections, max(c.OpenFiles.Clients-files, 1))
+	}
+	if n.loop, err = wait.NewLoop(c.Server.Loops); err != nil {
+		return err
+	}
+	if threads := c.SocketThreads; threads > 0 {
+		n.loop.Fixed = func() cores.Plan { return cores.Plan{Threads: threads} }
+	}
+	if err := cores.ShortenSlices(); err != nil {
+		n.logger.Info("running with the kernel's usual time slices", "error", err)
+	}
+	n.inbox.clients = &n.loop.Input
+	go n.loop.Run(n.takeTurn)
+	return nil
+}
+
+// measureCPU returns the use of processors since the last call.
+func (n *Node) measureCPU() control.CPU {
+	use, spun := n.cpu.Measure(), n.loop.Spun()
+	spinning := min(float64(spun-n.spunAtMeasure)/float64(usageInterval), use.Own)
+	n.spunAtMeasure = spun
+	return control.CPU{Used: use.Own - spinning, Spun: spinning, Idle: use.Idle}
 }
 
 // Post runs event on the core soon, after all that were posted before. It never waits.

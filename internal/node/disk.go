@@ -57,7 +57,7 @@ func (n *Node) openLog() (err error) {
 	n.log, err = wal.Open(wal.Options{
 		Dir: n.folder.path(logDir), FS: n.files(), Post: n.Post, Fatal: n.fail, OpenFiles: n.config.OpenFiles.Log,
 		Retain: n.config.KeepLog, SegmentSize: min(n.config.KeepLog/4, wal.DefaultSegmentSize),
-		BeforeSync: n.loop.Accompany, ObserveSync: n.observeSync,
+		ObserveSync: n.observeSync,
 		Synced: func(mark control.Mark) {
 			if n.host != nil {
 				n.mark.Store(uint64(mark)) // before anything is acknowledged

@@ -19,7 +19,7 @@ func (n *Node) NewDrafter() func([]*call.Request) {
 // noteKey counts a request towards the hot keys, and shares a hot key with the event loops that have threads of their own.
 func (n *Node) noteKey(request *call.Request) {
 	hot := n.hotKeys.observe(request.Payload)
-	if hot != nil && n.loop.IsSplit() && n.host.Serves(request.Partition) {
+	if hot != nil && n.loop.SocketThreads() > 0 && n.host.Serves(request.Partition) {
 		n.engine.Share(request.Partition, hot)
 	}
 }

@@ -82,6 +82,7 @@ func (n *Node) replicationFigures() []figure {
 		{"cluster_controllers_absent", int64(n.absentControllers), "Controllers that do not vote, as their leader last said."},
 		{"problems", int64(len(n.findings().Problems)), "Problems that this node reports to tallow status."},
 		{"clock_skew_seconds", n.clockSkew(), "This machine's clock, less the cluster's time; 0 while that is unknown."},
+		{"socket_threads", int64(n.loop.SocketThreads()), "Threads that serve clients' sockets; 0 while the main thread has time for them."},
 		{"peer_links", int64(len(n.links)), "Open links to other nodes."},
 		{"suspected_peers", int64(stats.SuspectedPeers), "Peers that are silent, deaf or stalled."},
 		{"held_requests", int64(stats.HeldRequests), "Requests that wait for a primary, the disk or their turn."},

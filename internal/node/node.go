@@ -21,11 +21,9 @@ import (
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/wal"
-	"lanternfall.example/tallow/internal/sys/cores"
 	"lanternfall.example/tallow/internal/sys/cpu"
 	"lanternfall.example/tallow/internal/sys/hugepages"
 	"lanternfall.example/tallow/internal/sys/marks"
-	"lanternfall.example/tallow/internal/sys/wait"
 )
 
 // ErrRemoved ends a node that an operator has removed.
@@ -96,14 +94,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.config.Name = n.folder.Name // as release 0.1 spelt it
-	if n.loop, err = wait.NewLoop(); err != nil {
+	if err = n.startLoop(); err != nil {
 		return err
 	}
-	if err := cores.ShortenSlices(); err != nil {
-		n.logger.Info("running with the kernel's usual time slices", "error", err)
-	}
-	n.inbox.clients = &n.loop.Input
-	go n.loop.Run(n.takeTurn)
 	if config.HTTP != nil {
 		go n.serveHTTP(ctx)
 	}
@@ -163,7 +156,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
-		Access: c.access(), Cores: n.cpu.Cores(), Ended: ended,
+		Access: c.access(), Cores: n.cores, Ended: ended,
 	}
 	registration.Recall(saved)
 	session, welcome, err := controller.Register(ctx, controller.SessionConfig{

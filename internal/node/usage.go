@@ -40,7 +40,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 		for _, key := range largest {
 			usage.Largest = append(usage.Largest, control.KeyUsage{Key: shortKey(key.Name), Amount: key.Bytes})
 		}
-		usage.CPU.Used, usage.CPU.Spun, usage.CPU.Idle = n.cpu.Measure(n.loop.Spun())
+		usage.CPU = n.measureCPU()
 		if disk, err := vfs.Default.GetDiskUsage(n.config.Dir); err == nil {
 			usage.Disk.Free = int64(disk.AvailBytes)
 		}

@@ -74,7 +74,7 @@ func (n *Node) sample(cpu cpuwait.Reading) vitals.Sample {
 	m, log := &n.meters, n.log.Stats()
 	sample := vitals.Sample{
 		Length: cpu.Length, Frozen: cpu.Frozen, Ran: cpu.Ran, Queued: cpu.Queued,
-		Used: cpu.Used, Unused: time.Duration(n.cpu.Cores())*cpu.Length - cpu.Used,
+		Used: cpu.Used, Unused: time.Duration(n.cores)*cpu.Length - cpu.Used,
 		SyncWait: max(m.syncs.take(), log.SyncingFor), Logged: log.AppendedBytes - m.written,
 	}
 	if n.diskIsHung() {

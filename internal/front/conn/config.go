@@ -42,10 +42,9 @@ type Config struct {
 	PlainWriteTimeout time.Duration
 	// ShutdownGrace is how long clients get to finish their pipelines in [Server.Drain]. If it is set, Serve drains before it ends.
 	ShutdownGrace time.Duration
-	// Loops is the number of event loops. The default is half the usable cores, up to two,
-	// which is enough to keep a node's core busy.
+	// Loops is the number of event loops. The default is half the usable cores, up to two.
 	Loops int
-	// Host, if set, runs the event loops on its own goroutine while it has time for them.
+	// Host, if set, runs the event loops: on its own goroutine while it has time for them, and else on its socket threads.
 	Host *wait.Loop
 	// Portable gives each connection a goroutine, as on systems other than Linux. The event
 	// loops are faster (journal/network.md), so set it only to test that transport.

@@ -15,9 +15,9 @@ func init() {
 
 // assistedHost returns a loop that defers every short write, as a busy node's does.
 func assistedHost(t testing.TB) *wait.Loop {
-	host, err := wait.NewLoop()
+	host, err := wait.NewLoop(0)
 	must(t, err)
-	host.Mode = func() cores.Mode { return cores.Assisted }
+	host.Fixed = func() cores.Plan { return cores.Plan{Assisted: true} }
 	go host.Run(func() bool { return false })
 	return host
 }

@@ -13,7 +13,7 @@ import (
 func TestFollowJoinsFramesAndReportsTheEnd(t *testing.T) { plainAndTLS(t, followLink) }
 
 func followLink(t *testing.T, near, far *Conn) {
-	loop := must(wait.NewLoop())
+	loop := must(wait.NewLoop(0))
 	go loop.Run(func() bool { return false })
 	sent := pattern(1, 16<<20)
 

@@ -70,8 +70,6 @@ type Options struct {
 	// failed. The log then never syncs again: after a failed fsync, the next one
 	// can succeed without the data being on disk. Fatal must not wait for Close.
 	Fatal func(error)
-	// BeforeSync, if set, is called on the goroutine that is about to write and sync a batch.
-	BeforeSync func()
 	// ObserveSync, if set, is told off the core how long each write and sync took.
 	ObserveSync func(time.Duration)
 }

@@ -92,9 +92,6 @@ func (s *syncer) take() *batch {
 
 // commit makes one batch durable.
 func (s *syncer) commit(b *batch) error {
-	if before := s.log.options.BeforeSync; before != nil {
-		before()
-	}
 	end := b.offset + len(b.data)
 	file, err := s.fileFor(b.segment, end)
 	if err != nil {

@@ -2,6 +2,8 @@ package cores
 
 import (
 	"errors"
+	"os"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,4 +27,13 @@ func ShortenSlices() error {
 		err = errors.Join(err, unix.SchedSetAttr(id, attributes, 0))
 	}
 	return err
+}
+
+func threadIDs() (ids []int, err error) {
+	entries, err := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		id, _ := strconv.Atoi(entry.Name())
+		ids = append(ids, id)
+	}
+	return ids, err
 }

@@ -2,29 +2,44 @@
 package cpu
 
 import (
+	"math"
 	"runtime"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"lanternfall.example/tallow/internal/sys/cgroup"
 )
+
+// Cores returns how many processors the process can keep busy. Go's runtime heeds only the quota of its own control group.
+func Cores() int {
+	return int(math.Ceil(min(float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), cgroup.Own().CPUQuota())))
+}
 
 // Meter reads the use of the processors that the process was allowed when the Meter was made.
 type Meter struct {
 	allowed []uint64
-	cores   int
 	last    reading
+}
+
+// Use counts processors.
+type Use struct {
+	// Own is what this process has used, and Idle what nobody has.
+	Own, Idle float64
+	// All is how many the process is allowed on.
+	All int
 }
 
 // reading holds totals, in seconds of one processor.
 type reading struct {
-	at               time.Time
-	used, spun, idle float64
+	at        time.Time
+	own, idle float64
 }
 
-// NewMeter must be called before any thread is confined to fewer processors.
+// NewMeter returns a Meter that has taken its first reading.
 func NewMeter() *Meter {
-	m := &Meter{cores: min(runtime.NumCPU(), runtime.GOMAXPROCS(0))}
+	m := new(Meter)
 	if self, err := procfs.Self(); err == nil {
 		status, _ := self.NewStatus() // without it no processor counts as idle, on any node of this kind
 		m.allowed = status.CpusAllowedList
@@ -33,26 +48,19 @@ func NewMeter() *Meter {
 	return m
 }
 
-// Cores returns how many processors the process can keep busy. A container's quota counts.
-func (m *Meter) Cores() int { return m.cores }
-
-// Measure returns how many processors the process has used for work since the last call, how many for
-// spinning, and how many were idle. It takes the time that the process has spun since it started.
-func (m *Meter) Measure(spunSoFar time.Duration) (used, spun, idle float64) {
+// Measure returns the use since the last call.
+func (m *Meter) Measure() Use {
 	before := m.last
 	m.last = m.read()
-	m.last.spun = spunSoFar.Seconds()
 	seconds := m.last.at.Sub(before.at).Seconds()
-	used = (m.last.used - before.used) / seconds
-	spun = min((m.last.spun-before.spun)/seconds, used)
-	return used - spun, spun, max(m.last.idle-before.idle, 0) / seconds
+	return Use{Own: (m.last.own - before.own) / seconds, Idle: max(m.last.idle-before.idle, 0) / seconds, All: len(m.allowed)}
 }
 
 func (m *Meter) read() reading {
 	r := reading{at: time.Now()}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		r.used = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+		r.own = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 	}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {

@@ -1,8 +1,8 @@
 package wait
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,25 +15,27 @@ import (
 type Loop struct {
 	// Input keeps the subloops from reading while it is closed. Only a turn may open it.
 	Input Gate
-	// Mode says how the subloops should run. It asks package cores, unless it is replaced before Run.
-	Mode func() cores.Mode
+	// Fixed, if it is set before Run, is asked for the plan in place of package cores.
+	Fixed func() cores.Plan
 
-	poller    *Poller
+	*runner
+	socketThreads []*runner
+	// inUse is how many of those should have subloops.
+	inUse, subloopCount atomic.Int32
+
 	watched   sync.Map // of func(), by descriptor
 	scheduler *cores.Scheduler
 	sender    *sender
-	joining   chan *Subloop
-	subloops  []*Subloop
 }
 
-// NewLoop returns a Loop that does nothing until Run is called. It lasts as long as the process.
-func NewLoop() (*Loop, error) {
-	poller, err := NewPoller()
-	scheduler := cores.NewScheduler()
-	return &Loop{
-		Mode: scheduler.Mode, poller: poller, scheduler: scheduler, sender: newSender(),
-		joining: make(chan *Subloop, maxSubloops),
-	}, err
+// NewLoop returns a Loop with up to so many socket threads, which does nothing until Run is called. It lasts as long as the process.
+func NewLoop(socketThreads int) (l *Loop, err error) {
+	l = &Loop{scheduler: cores.NewScheduler(), sender: newSender(), socketThreads: make([]*runner, socketThreads)}
+	l.runner, err = newRunner(l)
+	for i := 0; i < socketThreads && err == nil; i++ {
+		l.socketThreads[i], err = newRunner(l)
+	}
+	return l, err
 }
 
 // Watch has readable called on the loop whenever fd has input.
@@ -51,97 +53,82 @@ func (l *Loop) Unwatch(fd int32) {
 // Wake brings on a turn. Any goroutine may call it.
 func (l *Loop) Wake() { l.poller.Wake() }
 
-// Spun returns the CPU time that the loop and its subloops have spent spinning. Any goroutine may call it.
-func (l *Loop) Spun() time.Duration { return l.scheduler.Spun() }
+// SocketThreads returns how many are in use. Any goroutine may call it.
+func (l *Loop) SocketThreads() int { return int(l.inUse.Load()) }
 
-// Accompany lets one other goroutine share the loop's cores. See [cores.Scheduler.Accompany].
-func (l *Loop) Accompany() { l.scheduler.Accompany() }
+// Spun returns the CPU time that the loop and its socket threads have spent spinning. Any goroutine may call it.
+func (l *Loop) Spun() time.Duration {
+	spun := l.poller.spun.Load()
+	for _, r := range l.socketThreads {
+		spun += r.poller.spun.Load()
+	}
+	return time.Duration(spun)
+}
+
+func (l *Loop) runnerOf(s *Subloop) *runner {
+	if count := l.SocketThreads(); count > 0 {
+		return l.socketThreads[s.number%count]
+	}
+	return l.runner
+}
 
 // Run never returns. Turn reports whether it has work left over.
 func (l *Loop) Run(turn func() (more bool)) {
-	thread := l.scheduler.Main
+	for _, r := range l.socketThreads {
+		go r.runSocketThread()
+	}
+	var plan cores.Plan
 	for busy := false; ; {
-		events := l.poller.next(busy, thread.Enter())
+		events := l.poller.next(busy, plan.Threads > 0)
 		began := time.Now()
-		for _, event := range events {
-			if readable, ok := l.watched.Load(event.Fd); ok {
-				readable.(func())()
-			}
+		var onSockets time.Duration
+		if l.readSubloops(events) {
+			onSockets = time.Since(began)
 		}
+		l.readWatched(events)
 		l.poller.forgetWake()
-		l.regainCore()
+		l.poller.yielder.Yield(began.Add(onSockets))
 		busy = turn()
-		l.regainCore()
-		busy = l.serveSubloops() || busy
-		thread.Worked(time.Since(began))
-		l.scheduler.Poll(began)
+		turned := time.Now()
+		l.poller.yielder.Yield(turned)
+		busy = l.serveInline(plan.Assisted) || busy
+		ended := time.Now()
+		l.scheduler.WorkedOnSockets(onSockets + ended.Sub(turned))
+		plan = l.replan(ended, turned.Sub(began)-onSockets)
 	}
 }
 
-// regainCore is for between the parts of a long pass. The runtime would otherwise preempt the
-// loop, and after that or a wait for a lock it may be on a thread that has no core of its own.
-func (l *Loop) regainCore() {
-	l.poller.yielder.Yield(time.Now())
-	l.scheduler.Main.Enter()
+func (l *Loop) readWatched(events []unix.EpollEvent) {
+	for _, event := range events {
+		if readable, ok := l.watched.Load(event.Fd); ok {
+			readable.(func())()
+		}
+	}
 }
 
-// serveSubloops has the inline ones send their output, and moves any that should run elsewhere.
-func (l *Loop) serveSubloops() (busy bool) {
-	for len(l.joining) > 0 {
-		l.join(<-l.joining)
-	}
+func (l *Loop) serveInline(assisted bool) (busy bool) {
 	l.sender.sendAll()
-	mode := l.Mode()
-	split := mode == cores.Split
-	for _, s := range l.subloops {
-		if !s.inline {
-			if !split && !s.recalled.Swap(true) {
-				s.poller.Wake()
-			}
-			continue
-		}
-		if s.poller.forgetWake() || s.pending {
-			s.pending = l.runOutput(s, mode)
-		}
-		busy = busy || s.pending
-		if s.stopped || split {
-			l.Unwatch(int32(s.poller.set))
-			l.splitOff(s)
-		}
+	var through *sender
+	if assisted {
+		through = l.sender
 	}
+	busy = l.serveSubloops(through)
 	return l.sender.endPass() || busy
 }
 
-func (l *Loop) runOutput(s *Subloop, mode cores.Mode) (more bool) {
-	if mode == cores.Assisted {
-		s.sender = l.sender
+// replan has the subloops move, if the number of socket threads has changed.
+func (l *Loop) replan(now time.Time, worked time.Duration) (plan cores.Plan) {
+	if l.Fixed != nil {
+		plan = l.Fixed()
+	} else {
+		plan = l.scheduler.Plan(now, worked)
 	}
-	more = s.output()
-	s.sender = nil
-	return more
-}
-
-func (l *Loop) join(s *Subloop) {
-	if !slices.Contains(l.subloops, s) {
-		l.subloops = append(l.subloops, s)
-	}
-	s.inline, s.pending = true, true
-	err := l.Watch(int32(s.poller.set), func() {
-		if l.Input.IsOpen() {
-			s.input(s.poller.poll())
-			s.pending = true
+	if threads := min(plan.Threads, len(l.socketThreads)); threads != l.SocketThreads() {
+		l.inUse.Store(int32(threads))
+		l.Wake()
+		for _, r := range l.socketThreads {
+			r.poller.Wake()
 		}
-	})
-	if err != nil {
-		l.splitOff(s)
 	}
+	return plan
 }
-
-func (l *Loop) splitOff(s *Subloop) {
-	s.inline = false
-	s.recalled.Store(false)
-	s.splitOff <- struct{}{}
-}
-
-// IsSplit reports whether the subloops have threads of their own.
-func (l *Loop) IsSplit() bool { return l.Mode() == cores.Split }

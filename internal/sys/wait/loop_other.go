@@ -2,17 +2,22 @@
 
 package wait
 
-import "time"
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/sys/cores"
+)
 
 // A Loop is the goroutine that does a node's work. Here it only takes turns.
 type Loop struct {
-	// Input has no effect here.
+	// Input and Fixed have no effect here.
 	Input Gate
+	Fixed func() cores.Plan
 	bell  *Bell
 }
 
 // NewLoop returns a Loop that does nothing until Run is called.
-func NewLoop() (*Loop, error) { return &Loop{bell: NewBell()}, nil }
+func NewLoop(int) (*Loop, error) { return &Loop{bell: NewBell()}, nil }
 
 // Wake brings on a turn. Any goroutine may call it.
 func (l *Loop) Wake() { l.bell.Ring() }
@@ -20,8 +25,8 @@ func (l *Loop) Wake() { l.bell.Ring() }
 // Spun is always zero here.
 func (*Loop) Spun() time.Duration { return 0 }
 
-// Accompany does nothing here.
-func (*Loop) Accompany() {}
+// SocketThreads is always zero here.
+func (*Loop) SocketThreads() int { return 0 }
 
 // Run never returns. Turn reports whether it has work left over.
 func (l *Loop) Run(turn func() (more bool)) {
@@ -31,6 +36,3 @@ func (l *Loop) Run(turn func() (more bool)) {
 		}
 	}
 }
-
-// IsSplit is always false here.
-func (*Loop) IsSplit() bool { return false }

@@ -17,6 +17,9 @@ import (
 // maxEvents bounds what one wait returns.
 const maxEvents = 128
 
+// spinTime is about what it costs to sleep and be woken.
+const spinTime = 50 * time.Microsecond
+
 // wakeEvent takes the place of a descriptor in the event that Wake causes.
 const wakeEvent = -1
 
@@ -34,6 +37,7 @@ type Poller struct {
 	ready    []unix.EpollEvent
 	strategy strategy
 	yielder  Yielder
+	spun     atomic.Int64 // nanoseconds
 	state    atomic.Uint32
 	parent   atomic.Pointer[Poller] // waits in its stead, and so is woken in its stead
 
@@ -81,15 +85,15 @@ func (p *Poller) CloseDescriptor(fd int32) {
 
 // next returns the events that are ready, valid until the next call. Unless busy is set or
 // Wake has been called, it waits for one. That of a Wake has a negative descriptor.
-// If it may spin, it may also give up with none.
+// If it may spin, it polls for spinTime before it sleeps.
 func (p *Poller) next(busy, maySpin bool) []unix.EpollEvent {
 	now := time.Now()
 	p.yielder.Yield(now)
 	switch {
 	case busy:
 		return p.poll()
-	case maySpin:
-		return p.spin(now)
+	case maySpin && p.spin(now):
+		return p.ready
 	case !p.state.CompareAndSwap(awake, asleep):
 		return p.poll()
 	}
@@ -98,18 +102,22 @@ func (p *Poller) next(busy, maySpin bool) []unix.EpollEvent {
 	return p.ready
 }
 
-func (p *Poller) spin(began time.Time) []unix.EpollEvent {
+func (p *Poller) spin(began time.Time) (found bool) {
+	var spun time.Duration
 	for {
-		events := p.poll()
-		if len(events) > 0 || p.state.Load() == woken || time.Since(began) >= yieldEvery {
-			return events
+		p.ready = p.poll()
+		found = len(p.ready) > 0 || p.state.Load() == woken
+		if found || spun >= spinTime {
+			p.spun.Add(int64(spun))
+			return found
 		}
 		raw.YieldCore()
+		spun = time.Since(began)
 	}
 }
 
 // forgetWake reports whether there has been a Wake. The caller must then look for its cause.
-func (p *Poller) forgetWake() bool { return p.state.Swap(awake) == woken }
+func (p *Poller) forgetWake() bool { return p.state.Load() == woken && p.state.Swap(awake) == woken }
 
 func (p *Poller) poll() []unix.EpollEvent { return raw.Poll(uintptr(p.set), p.events[:]) }
 

@@ -14,17 +14,18 @@ import (
 type echoSubloop struct {
 	*Subloop
 	client   int
-	mode     atomic.Int32
+	host     *Loop
+	threads  atomic.Int32
 	stopping atomic.Bool
 	ended    chan struct{}
 }
 
 func startEchoSubloop(t *testing.T) *echoSubloop {
 	t.Helper()
-	host, err := NewLoop()
+	host, err := NewLoop(2)
 	must(t, err)
-	e := &echoSubloop{ended: make(chan struct{})}
-	host.Mode = func() cores.Mode { return cores.Mode(e.mode.Load()) }
+	e := &echoSubloop{host: host, ended: make(chan struct{})}
+	host.Fixed = func() cores.Plan { return cores.Plan{Threads: int(e.threads.Load())} }
 	go host.Run(func() bool { return false })
 	go func() { _ = host.Every(t.Context(), time.Millisecond, func() {}) }()
 	poller, err := NewPoller()
@@ -66,13 +67,11 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// askUntil checks one answer after another until the subloop runs inline, or until it runs alone.
-func (e *echoSubloop) askUntil(t *testing.T, inline bool) {
+// askUntil checks one answer after another until the subloop runs where it should with so many socket threads.
+func (e *echoSubloop) askUntil(t *testing.T, threads int) {
 	t.Helper()
-	e.mode.Store(int32(cores.Split))
-	if inline {
-		e.mode.Store(int32(cores.Inline))
-	}
+	e.threads.Store(int32(threads))
+	want := append([]*runner{e.host.runner}, e.host.socketThreads...)[threads]
 	for question := byte(0); ; question++ {
 		_, err := unix.Write(e.client, []byte{question})
 		must(t, err)
@@ -80,7 +79,7 @@ func (e *echoSubloop) askUntil(t *testing.T, inline bool) {
 		if n, err := unix.Read(e.client, answer); n != 1 || answer[0] != question {
 			t.Fatalf("asked %d, and got %v and %v", question, answer, err)
 		}
-		if inline == (e.poller.parent.Load() != nil) {
+		if e.poller.parent.Load() == want.poller {
 			return
 		}
 	}
@@ -88,11 +87,12 @@ func (e *echoSubloop) askUntil(t *testing.T, inline bool) {
 
 // A lost wake-up, or a subloop that never moves, hangs the test.
 func TestSubloopLosesNothingAsItComesAndGoes(t *testing.T) {
-	for _, endsInline := range []bool{true, false} {
+	for _, moves := range [][]int{{0, 1, 2}, {2, 1, 0}} {
 		e := startEchoSubloop(t)
 		for range 100 {
-			e.askUntil(t, !endsInline)
-			e.askUntil(t, endsInline)
+			for _, threads := range moves {
+				e.askUntil(t, threads)
+			}
 		}
 		e.stopping.Store(true)
 		e.poller.Wake()

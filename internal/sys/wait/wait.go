@@ -12,6 +12,13 @@ import (
 	"time"
 )
 
+const (
+	// MaxSubloops is the most that a Loop may have.
+	MaxSubloops = 64
+	// FilesForThread is how many descriptors a socket thread takes, together with one event loop.
+	FilesForThread = 7
+)
+
 // brief is the longest that a waiter blocks before it parks.
 const brief = 3 * time.Millisecond
 

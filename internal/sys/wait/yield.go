@@ -1,6 +1,7 @@
 package wait
 
 import (
+	"runtime"
 	"time"
 	_ "unsafe" // for go:linkname
 )
@@ -15,11 +16,21 @@ type Yielder struct{ last time.Time }
 
 // Yield lets the scheduler run now and then. Call it between pieces of work.
 func (y *Yielder) Yield(now time.Time) {
-	if now.Sub(y.last) >= yieldEvery {
-		y.last = now
+	if now.Sub(y.last) < yieldEvery {
+		return
+	}
+	y.last = now
+	if writeBarrier.enabled {
+		runtime.Gosched() // a mark worker may take this processor for the whole collection, so another must be woken
+	} else {
 		goyield()
 	}
 }
+
+// writeBarrier is enabled while the collector marks. It changes only while the world is stopped, and the runtime promises to keep it.
+//
+//go:linkname writeBarrier runtime.writeBarrier
+var writeBarrier struct{ enabled bool }
 
 // goyield is runtime.Gosched without the wake-up of another thread. The runtime promises to keep it for outside callers.
 //

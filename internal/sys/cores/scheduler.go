@@ -1,0 +1,78 @@
+package cores
+
+import (
+	"sync/atomic"
+	"time"
+
+	"lanternfall.example/tallow/internal/sys/cpu"
+)
+
+const (
+	// machinePeriod is twenty of the steps in which the kernel reports idle time.
+	machinePeriod = 200 * time.Millisecond
+	// workToMeasure is how busy a node must be to look at its machine.
+	workToMeasure = 0.05
+)
+
+// A Scheduler makes the Plan for one main goroutine, to which it belongs.
+type Scheduler struct {
+	policy policy
+	// main and sockets are the work since windowAt, and unmeasured all of it since measuredAt.
+	main, unmeasured     time.Duration
+	sockets              atomic.Int64
+	windowAt, measuredAt time.Time
+
+	share   atomic.Pointer[share]
+	measure chan struct{}
+}
+
+// NewScheduler returns a Scheduler that lasts as long as the process.
+func NewScheduler() *Scheduler {
+	s := &Scheduler{measure: make(chan struct{}, 1)}
+	s.share.Store(new(share))
+	go s.measureMachine()
+	return s
+}
+
+// WorkedOnSockets counts time spent on clients' sockets. Any goroutine may call it.
+func (s *Scheduler) WorkedOnSockets(duration time.Duration) { s.sockets.Add(int64(duration)) }
+
+// Plan takes the main goroutine's other work since the last call. It must be called several times a second.
+func (s *Scheduler) Plan(now time.Time, worked time.Duration) Plan {
+	s.main += worked
+	if elapsed := now.Sub(s.windowAt); elapsed >= window {
+		sockets := time.Duration(s.sockets.Swap(0))
+		s.policy.decide(now, work{float64(s.main) / float64(elapsed), float64(sockets) / float64(elapsed)}, *s.share.Load())
+		s.unmeasured += s.main + sockets
+		s.main, s.windowAt = 0, now
+		s.measureIfBusy(now)
+	}
+	return s.policy.Plan
+}
+
+func (s *Scheduler) measureIfBusy(now time.Time) {
+	elapsed := now.Sub(s.measuredAt)
+	if elapsed < machinePeriod {
+		return
+	}
+	if float64(s.unmeasured)/float64(elapsed) >= workToMeasure && len(s.measure) == 0 {
+		s.measure <- struct{}{}
+	}
+	s.unmeasured, s.measuredAt = 0, now
+}
+
+// measureMachine keeps a mean over about a second, since one period can be far off.
+func (s *Scheduler) measureMachine() {
+	const weight = 0.25
+	meter, limit := cpu.NewMeter(), cpu.Cores()
+	var mean cpu.Use
+	for range s.measure {
+		use := meter.Measure()
+		if mean.All == 0 {
+			mean = use
+		}
+		mean.Own += weight * (use.Own - mean.Own)
+		mean.Idle += weight * (use.Idle - mean.Idle)
+		s.share.Store(new(shareOf(mean, limit)))
+	}
+}
