@@ -89,6 +89,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		n.runLink(from, conn)
 	case purpose == purposeSnapshot:
 		err = n.receiveSnapshot(from, conn)
+	case purpose == purposeScripts:
+		err = n.librarian.serve(conn)
 	case purpose == purposeDigest:
 		err = n.auditor.receive(from, conn)
 	default:

@@ -49,6 +49,8 @@ type Node struct {
 	copier  *copier
 	auditor *auditor
 
+	librarian *librarian
+
 	syncTimes     prometheus.Histogram
 	damagedStores atomic.Int64 // as of the last usage report
 	busiest       atomic.Pointer[[]control.PartitionUsage]
@@ -185,6 +187,8 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	serverConfig, tuning := n.config.Server, n.config.Tuning
 	serverConfig.BufferBytes, serverConfig.Host = n.budget.clients, n.loop
 	tuning.TailBytes, tuning.WindowBytes = int(n.budget.tail), int(n.budget.window)
+	n.librarian = newLibrarian(n)
+	serverConfig.Scripts = &n.librarian.Library
 	n.server = server.New(serverConfig, n)
 	note := n.loadTimeNote()
 

@@ -31,6 +31,7 @@ type State struct {
 	Metadata    []byte // replaced, never changed in place, so that copies of the state may share it
 	Settings    clustermap.Settings
 	Blocks      *twophase.Records
+	Scripts     []byte // the shelf of loaded ones, which is replaced as Metadata is
 }
 
 func emptyState(a Area) State { return State{Area: a, Home: a} }
@@ -62,8 +63,12 @@ func (e *catalogEntry) appendRecord(dst []byte) []byte {
 	var settings [112]byte
 	dst = wire.AppendUint(wire.AppendBytes(dst, s.Settings.Append(settings[:0])), uint64(s.SetBack), uint64(e.origin))
 	dst = e.warm.appendTo(dst)
+	var blocks []byte
 	if s.Blocks != nil {
-		dst = wire.AppendBytes(dst, s.Blocks.Append(nil))
+		blocks = s.Blocks.Append(nil)
+	}
+	if len(blocks)+len(s.Scripts) > 0 {
+		dst = wire.AppendBytes(wire.AppendBytes(dst, blocks), s.Scripts)
 	}
 	return dst
 }
@@ -84,7 +89,10 @@ func (e *catalogEntry) parse(record []byte) error {
 	}
 	e.warm.parse(&r)
 	if r.Len() > 0 && err == nil {
-		s.Blocks, err = twophase.ParseRecords(r.Bytes())
+		if blocks := r.Bytes(); len(blocks) > 0 {
+			s.Blocks, err = twophase.ParseRecords(blocks)
+		}
+		s.Scripts = bytes.Clone(r.Bytes())
 	}
 	return errors.Join(err, r.Err())
 }

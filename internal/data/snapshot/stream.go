@@ -18,6 +18,7 @@ import (
 //
 //	epoch seq time versionBase metadata settings setBack   version 1 has neither of the last two
 //	3 blocks                                               if there are locks or commit records
+//	4 scripts                                              if any are loaded
 //	1 name flags version expiry count [parts part*parts] ([section] element)*count   for each key
 //	2 key value                                            for each request-ID record
 //	0
@@ -31,6 +32,7 @@ const (
 	itemKey
 	itemRequestIDs
 	itemBlocks
+	itemScripts
 )
 
 // Writer is a SectionVisitor that writes a stream.
@@ -64,6 +66,10 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 	if partition.Blocks != nil {
 		w.putUints(itemBlocks)
 		w.putString(partition.Blocks.Append(nil))
+	}
+	if len(partition.Scripts) > 0 {
+		w.putUints(itemScripts)
+		w.putString(partition.Scripts)
 	}
 	return w.frames.sendFullFrames()
 }
@@ -129,6 +135,9 @@ func Read(source io.Reader, visitor values.Visitor) error {
 	item := r.Uint()
 	if item == itemBlocks {
 		partition.Blocks, item = r.readBlocks(), r.Uint()
+	}
+	if item == itemScripts {
+		partition.Scripts, item = r.readString(nil), r.Uint()
 	}
 	if r.err == nil {
 		r.stopOn(visitor.Begin(partition))

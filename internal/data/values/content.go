@@ -18,6 +18,7 @@ type PartitionInfo struct {
 	// SetBack is how far Time, and every key's ExpiresAt, is ahead of Unix time.
 	SetBack int64
 	Blocks  *twophase.Records
+	Scripts []byte
 }
 
 // KeyInfo describes a key in a snapshot.

@@ -39,7 +39,7 @@ func (s *Snapshot) Walk(visitor Visitor) error {
 func (s *Snapshot) WalkKeys(visitor Visitor) error {
 	return s.Read(func(scanKeys, scanMembers records.ScanFunc) error {
 		state := &s.State
-		err := visitor.Begin(PartitionInfo{state.Applied, state.OwnTime, state.VersionBase, state.Metadata, state.Settings, state.SetBack, state.Blocks})
+		err := visitor.Begin(PartitionInfo{state.Applied, state.OwnTime, state.VersionBase, state.Metadata, state.Settings, state.SetBack, state.Blocks, state.Scripts})
 		if err != nil {
 			return err
 		}

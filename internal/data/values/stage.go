@@ -40,6 +40,7 @@ func (s *stager) Begin(partition PartitionInfo) error {
 	s.state.Applied, s.state.OwnTime = partition.Applied, partition.Time
 	s.state.VersionBase, s.state.Metadata = partition.VersionBase, bytes.Clone(partition.Metadata)
 	s.state.Settings, s.state.SetBack, s.state.Blocks = partition.Settings, partition.SetBack, partition.Blocks
+	s.state.Scripts = bytes.Clone(partition.Scripts)
 	return nil
 }
 

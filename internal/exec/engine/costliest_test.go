@@ -84,6 +84,9 @@ func (s *subject) payloadOf(t *testing.T, line string) []byte {
 		return s.blockOf(t, repeated)
 	}
 	cmd := parseWithID(t, s.expand(line), true)
+	if cmd.Spec.Is(command.NamesScript) {
+		pack(&cmd, "return KEYS")
+	}
 	return cmd.AppendPayload(nil)
 }
 

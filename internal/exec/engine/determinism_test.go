@@ -18,12 +18,15 @@ import (
 
 // TestReplicasAgreeWhateverTheyCache applies one log to engines that differ in all
 // that may differ: memory, encodings, restarts, snapshots, and building replies or not.
-func TestReplicasAgreeWhateverTheyCache(t *testing.T) {
+func TestReplicasAgreeWhateverTheyCache(t *testing.T) { checkReplicasAgree(t, nil) }
+
+// checkReplicasAgree has wrap, if set, change each random command.
+func checkReplicasAgree(t *testing.T, wrap func([]string) []string) {
 	roomy := newNode(t, engine.Options{})
 	cramped := newNode(t, engine.Options{Store: records.Options{Memory: 256 << 10}, Packing: values.Packing{Elements: 2}})
 	backup := newNode(t, engine.Options{Packing: values.Packing{Elements: 16}})
 	g := newGenerator(*seedFlag, 120, func(*command.Spec) bool { return true })
-	calls := callMaker{g: g, node: roomy}
+	calls := callMaker{g: g, node: roomy, wrap: wrap}
 	var coldCalls uint64
 	for step := range *stepsFlag {
 		roomy.now += int64(g.IntN(400) - 100)
@@ -69,6 +72,7 @@ type callMaker struct {
 	node    *node
 	last    [][]string
 	retries [][]byte
+	wrap    func([]string) []string
 }
 
 func (m *callMaker) next() []byte {
@@ -85,6 +89,9 @@ func (m *callMaker) next() []byte {
 	}
 	if len(m.last) == 0 {
 		return m.next()
+	}
+	for i := 0; i < len(m.last) && m.wrap != nil; i++ {
+		m.last[i] = m.wrap(m.last[i])
 	}
 	if m.g.chance(5) {
 		m.last[0] = append([]string{"IFVERSION", "0"}, m.last[0]...)

@@ -17,6 +17,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/script"
 )
 
 // DefaultIDRetention holds until SetIDRetention is called.
@@ -61,6 +62,7 @@ type Engine struct {
 	rewrites  rewrites
 	trims     rewrites
 	warmPages warmPages
+	scripts   script.Cache
 	// reindexing has the calls that wait for old request IDs to be indexed again.
 	reindexing map[idPage][]func()
 	stats      Stats

@@ -78,10 +78,14 @@ func (x *execution) runIfVersionHolds(cmd *command.Command) (settled bool) {
 	return x.run(cmd)
 }
 
-// run returns false if the reply has grown too long, and the whole call has been refused.
-func (x *execution) run(cmd *command.Command) (settled bool) {
+// dispatch runs one command of the call, or of one of its scripts.
+func (x *execution) dispatch(cmd *command.Command) {
 	x.scope.Seed++
 	x.tx.Step(1)
+	if cmd.Spec.Is(command.RunsScript) {
+		x.runScript(cmd)
+		return
+	}
 	writes := cmd.Spec.Is(command.Write)
 	if cmd.KeyCount() > 1 && (writes || x.out.Mode != handler.Muted) {
 		x.openKeys(cmd)
@@ -91,6 +95,11 @@ func (x *execution) run(cmd *command.Command) (settled bool) {
 	} else {
 		x.runner.Run(&x.scope, cmd, &x.out)
 	}
+}
+
+// run returns false if the reply has grown too long, and the whole call has been refused.
+func (x *execution) run(cmd *command.Command) (settled bool) {
+	x.dispatch(cmd)
 	if x.out.OverLimit() {
 		x.refuse(fmt.Sprintf("OOM the reply of a write would exceed %d bytes, so nothing was changed; ask for less at a time", x.out.Limit))
 		return false
@@ -133,6 +142,8 @@ func (x *execution) catchRefusal() {
 		if x.overGrant = cause.Limit == values.DiskLimit; !x.overGrant {
 			x.refuse(fmt.Sprintf(refusals[cause.Limit], cause.Value))
 		}
+	case scriptStopped:
+		x.refuse(string(cause))
 	case values.Locked:
 		x.meetLock(cause.Key)
 	default:

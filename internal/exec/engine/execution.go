@@ -33,6 +33,7 @@ type execution struct {
 	runner     handler.Runner
 	lifetimes  []lifetime
 	departures departures
+	scriptHost scriptHost
 	share      call.Call // of a lock
 }
 

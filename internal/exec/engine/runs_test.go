@@ -58,6 +58,9 @@ type streakMaker struct {
 func (m *streakMaker) onStreak() []string {
 	for {
 		args := m.command()
+		if m.chance(1) { // a script joins a run by the key that it declares, and may use any other
+			return append([]string{"EVAL", "return redis.call(unpack(ARGV))", "1", m.streak}, args...)
+		}
 		if cmd, err := parse(args); err == nil && string(cmd.Key) == m.streak && (cmd.Writes() || m.chance(20)) {
 			return args
 		}

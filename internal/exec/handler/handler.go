@@ -41,6 +41,8 @@ type Scope struct {
 	Now int64
 	// Seed settles random choices.
 	Seed uint64
+	// InScript says that a script has called the command.
+	InScript bool
 	// builtByWrites is what the call's writes have used of MaxBuiltBytes.
 	builtByWrites int
 }

@@ -73,7 +73,10 @@ func argumentBytes(cmd *command.Command) (total int64) {
 // replyBytes goes by a command's first key. It takes elements to be of the average size,
 // and the number that a write takes from its last argument.
 func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
+	const usualScriptReplyBytes = 256
 	switch {
+	case cmd.Spec.Is(command.RunsScript):
+		return usualScriptReplyBytes
 	case key.Type == values.TypeString, cmd.OnlyReads() && !slices.ContainsFunc(cmd.Args[2:min(len(cmd.Args), mostEstimated)], isLimit):
 		return key.Bytes
 	case key.Type == values.TypeNone || cmd.Spec.Is(command.Read) && !stored:

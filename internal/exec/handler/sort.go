@@ -156,7 +156,7 @@ func (c *run) selectSorted() (options sorting, elements []values.Element, ok boo
 	if !c.require(key.Type() != values.TypeString && key.Type() != values.TypeHash, errWrongType) {
 		return options, nil, false
 	}
-	if options.unsorted && c.writes && key.Type() == values.TypeSet {
+	if options.unsorted && (c.writes || c.InScript) && key.Type() == values.TypeSet {
 		options.unsorted, options.alphabetic, options.by = false, true, nil
 	}
 	if len(options.gets) == 0 {

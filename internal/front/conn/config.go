@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	// Portable gives each connection a goroutine, as on systems other than Linux. The event
 	// loops are faster (journal/network.md), so set it only to test that transport.
 	Portable bool
+	// Scripts, if set, answers SCRIPT and finds the scripts that EVALSHA names.
+	Scripts *library.Library
 	// Logger hears about clients that are refused or closed. The default is slog's.
 	Logger *slog.Logger
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/budget"
+	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -80,6 +81,8 @@ type Conn struct {
 	deadline deadline
 	// blockStart is that of the latest MULTI.
 	blockStart blockStart
+	// finding is for the script that has paused the connection.
+	finding *library.Finding
 
 	replies   callQueue     // in the order of sending
 	headSince time.Duration // when the first of them became first

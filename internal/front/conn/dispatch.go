@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -30,6 +31,12 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	}
 	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
 		return false
+	}
+	if err == nil && parsed.Spec.Is(command.RunsScript) {
+		var ready bool
+		if ready, err = c.readyScript(parsed); !ready {
+			return false
+		}
 	}
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
@@ -71,6 +78,9 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
 	if command.IsTooLong(err) {
 		op.noteOversizedWrite(parsed.Spec)
+	} else if errors.Is(err, library.ErrShelfUnavailable) { // it will be sent again, so nothing may pass it
+		op.spans = true
+		c.noteDropped()
 	}
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
@@ -125,6 +135,8 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 		c.exec(op)
 	case "info":
 		c.info(op, args)
+	case "script":
+		c.script(op, parsed)
 	case "watch":
 		c.watch(op, parsed.Args[1:])
 	default:

@@ -48,7 +48,7 @@ const (
 // A gateway is what its connections share.
 type gateway struct {
 	server *conn.Server
-	model  *driver.Client // never used, but to make others like it
+	model  *driver.Client // serves the library of scripts, and the others are made like it
 	unsent driver.UnsentAccount
 
 	mu sync.Mutex
@@ -89,6 +89,7 @@ func newGateway(config Config) (*gateway, error) {
 	wait.MakeRoom(clients.Loops)
 	clients.MaxPipeline, clients.MaxPipelineBytes, clients.ShutdownGrace = maxPipeline, maxPipelineBytes, shutdownGrace
 	clients.StartedCallBytes, clients.PlainWriteTimeout = callBytes, cmp.Or(clients.PlainWriteTimeout, model.Timeout())
+	clients.Scripts = newLibrary(model)
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,

@@ -30,7 +30,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runStep(op, parsed)
 	case h.conn.MayPark(parsed):
 		h.runBlocking(op, parsed)
-	case h.routeToKey(op, parsed.Key):
+	case parsed.HasKey && h.routeToKey(op, parsed.Key), !parsed.HasKey && h.routeAnywhere(op):
 		op.SubmitCommand(parsed)
 	}
 }

@@ -63,6 +63,9 @@ func (c *Command) check() error {
 		return err
 	}
 	c.findKeys()
+	if c.Spec.Is(RunsScript) {
+		return c.checkScript()
+	}
 	if !c.HasKey {
 		return c.checkKeyless()
 	}
@@ -92,7 +95,7 @@ func (c *Command) MayStream() bool {
 // CopiesOtherKeys reports whether the command's result may hold the values of keys that it does not name.
 func (c *Command) CopiesOtherKeys() bool {
 	isGet := func(option []byte) bool { return IsWord(option, "get") }
-	return c.Spec.Is(FollowsPatterns) && slices.ContainsFunc(c.Args[2:], isGet)
+	return c.Spec.Is(RunsScript) || c.Spec.Is(FollowsPatterns) && slices.ContainsFunc(c.Args[2:], isGet)
 }
 
 // unwrap strips the wrappers from args and finds the command inside.

@@ -128,6 +128,9 @@ type Call struct {
 	StepHeader []byte
 
 	args [][]byte
+	// identity is the memory of an Identity that is no part of the payload, as that of a call which runsScripts is not.
+	identity    []byte
+	runsScripts bool
 }
 
 // ArgumentCount counts the arguments of all commands, with their names.
@@ -172,6 +175,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
+	c.runsScripts = false
 	if flags&flagStep != 0 {
 		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()
 	}
@@ -197,6 +201,9 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	if in.Err() != nil || in.Len() > 0 || lacksScope {
 		return ErrBadPayload
 	}
+	if c.runsScripts && c.RequestID != nil {
+		c.identifyByDigests()
+	}
 	return nil
 }
 
@@ -207,7 +214,7 @@ func (c *Call) Forget() {
 		*c = Call{}
 		return
 	}
-	*c = Call{Commands: emptied(c.Commands), args: emptied(c.args)}
+	*c = Call{Commands: emptied(c.Commands), args: emptied(c.args), identity: c.identity}
 }
 
 func emptied[T any](list []T) []T {
@@ -282,6 +289,7 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	}
 	next.findKeys()
 	c.Level = max(c.Level, next.Spec.Level)
+	c.runsScripts = c.runsScripts || next.Spec.Is(RunsScript)
 	if next.Strict {
 		c.Level = max(c.Level, strictSpec.Level)
 	}

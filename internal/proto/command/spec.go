@@ -57,7 +57,7 @@ const (
 	// SetsExpiry marks a write that gives a key an expiry, and OptionsSetExpiry one that may if it has options.
 	SetsExpiry
 	OptionsSetExpiry
-	// ReadsClock marks a command whose reply is the time.
+	// ReadsClock marks a command whose reply may be the time.
 	ReadsClock
 	// ReturnsData marks a write whose reply may hold values or elements, and OptionReturnsData one whose reply may with the option GET.
 	ReturnsData
@@ -92,6 +92,11 @@ const (
 	// use for that, and other programs for plain data. A gateway keeps both behind the writes sent ahead of them.
 	Enqueues
 	MayEnqueue
+	// RunsScript marks a command whose first argument is a script, and NamesScript one of those that takes its digest.
+	RunsScript
+	NamesScript
+	// NotInScripts marks a command that a block may hold, and a script may not call.
+	NotInScripts
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

@@ -30,6 +30,8 @@ func (s *Staging) Add(c *Command) {
 		s.pushes = true
 	case c.Spec.Is(MayEnqueue):
 		s.adds = true
+	case c.Spec.Is(RunsScript) && c.Changes():
+		s.data, s.adds = true, true
 	case c.Spec.Is(AddsScores):
 		s.scores = true
 	case c.Changes():

@@ -75,7 +75,7 @@ func FingerprintOfBlock(commands []Command) uint64 {
 	var buffer [4096]byte
 	identity := wire.AppendUint(buffer[:0], uint64(len(commands)))
 	for i := range commands {
-		identity = commands[i].appendBody(identity)
+		identity = commands[i].appendIdentity(identity)
 	}
 	return xxh3.Hash(identity)
 }

@@ -61,10 +61,10 @@ func Pieces(reply []byte, size int) iter.Seq[[]byte] {
 // itemBytes returns the length of the first item of a reply, or any number if that is damaged.
 func itemBytes(reply []byte) int {
 	switch reply[0] {
-	case tagBulk, tagStatus, tagError, tagVerbatim, tagWire:
+	case tagBulk, tagStatus, tagError, tagVerbatim, tagBigNumber, tagWire:
 		_, rest, _ := cutText(reply[1:])
 		return len(reply) - len(rest)
-	case tagInt, tagArray, tagSet, tagMap, tagPairs:
+	case tagInt, tagBoolean, tagArray, tagSet, tagMap, tagPairs:
 		_, size := binary.Uvarint(reply[1:])
 		return 1 + size
 	case tagDouble:

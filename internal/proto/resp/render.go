@@ -33,16 +33,19 @@ func Render(dst, reply []byte, protocol Protocol) []byte {
 
 func renderItem(dst []byte, tag byte, body []byte, protocol Protocol) (out, rest []byte, ok bool) {
 	switch tag {
-	case tagBulk, tagStatus, tagError, tagVerbatim, tagWire:
+	case tagBulk, tagStatus, tagError, tagVerbatim, tagBigNumber, tagWire:
 		text, rest, ok := cutText(body)
 		if !ok {
 			return dst, nil, false
 		}
 		return renderText(dst, tag, text, protocol), rest, true
-	case tagInt:
+	case tagInt, tagBoolean:
 		n, size := binary.Varint(body)
 		if size <= 0 {
 			return dst, nil, false
+		}
+		if tag == tagBoolean && protocol == RESP3 {
+			return append(dst, tagBoolean, "ft"[n&1], '\r', '\n'), body[size:], true
 		}
 		return AppendWireInt(dst, n), body[size:], true
 	case tagDouble:
@@ -88,7 +91,7 @@ func renderText(dst []byte, tag byte, text []byte, protocol Protocol) []byte {
 	switch {
 	case tag == tagWire:
 		return append(dst, text...)
-	case tag == tagStatus || tag == tagError:
+	case tag == tagStatus || tag == tagError || tag == tagBigNumber && protocol == RESP3:
 		dst = append(dst, tag)
 		for _, b := range text {
 			if b == '\r' || b == '\n' {

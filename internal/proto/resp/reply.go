@@ -11,7 +11,8 @@
 // protocol, so handlers write neither. They write a sequence of items:
 //
 //	'+' '-' '$' '=' | uvarint length | bytes    status, error, bulk, verbatim text
-//	':'             | zigzag varint             integer
+//	'('             | uvarint length | bytes    big number, from level 4
+//	':' '#'         | zigzag varint             integer, and from level 4 boolean
 //	','             | 8 bytes, little-endian    IEEE 754 double
 //	'*' '~' '%' 'P' | uvarint count             header: array, set, map, pairs
 //	'p'                                         start of one pair
@@ -27,6 +28,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 const (
@@ -36,6 +38,8 @@ const (
 	tagVerbatim  = '='
 	tagInt       = ':'
 	tagDouble    = ','
+	tagBoolean   = '#'
+	tagBigNumber = '('
 	tagArray     = '*'
 	tagSet       = '~'
 	tagMap       = '%'
@@ -97,6 +101,22 @@ func AppendVerbatim[T Text](dst []byte, text T) []byte { return appendText(dst, 
 
 // AppendInt appends an integer.
 func AppendInt(dst []byte, n int64) []byte { return binary.AppendVarint(append(dst, tagInt), n) }
+
+// AppendBoolean appends a boolean, which RESP2 shows as 1 or 0.
+func AppendBoolean(dst []byte, truth bool) []byte {
+	var n int64
+	if truth {
+		n = 1
+	}
+	return binary.AppendVarint(append(dst, tagBoolean), n)
+}
+
+// AppendBigNumber appends the digits of a number, which RESP2 shows as a bulk string.
+func AppendBigNumber(dst []byte, digits string) []byte {
+	return appendText(dst, tagBigNumber, lineBreaks.Replace(digits))
+}
+
+var lineBreaks = strings.NewReplacer("\r", " ", "\n", " ")
 
 // AppendDouble appends a double, which RESP2 shows as a bulk string.
 func AppendDouble(dst []byte, f float64) []byte {

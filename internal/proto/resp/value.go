@@ -10,7 +10,7 @@ import (
 // Kind is the type of a reply, named by its first byte in RESP3.
 type Kind byte
 
-// The kinds of reply. Both RESP2 nulls read as Null, a verbatim string as Bulk,
+// The kinds of reply. Both RESP2 nulls read as Null, a verbatim string or a big number as Bulk,
 // and a boolean as Int.
 const (
 	Null   Kind = '_'
@@ -122,7 +122,7 @@ func ParseItem(input []byte) (Item, error) {
 	switch input[0] {
 	case '$', '=', '!', '*', '~', '%', '>':
 		return parseCountedItem(input)
-	case '+', '-', ':', ',', '_', '#':
+	case '+', '-', ':', ',', '_', '#', '(':
 		return parseLineItem(input)
 	}
 	return Item{}, errMalformedReply
@@ -181,6 +181,8 @@ func parseLineItem(input []byte) (Item, error) {
 		if string(text) == "t" {
 			item.Int = 1
 		}
+	case '(':
+		item.Kind, item.Bytes = Bulk, text
 	case '+', '-', ',':
 		item.Bytes = text
 	}

@@ -1,0 +1,165 @@
+// Package library makes a loaded script known everywhere. Nodes and gateways share it.
+//
+// The cluster keeps its scripts on shelves, which are part of some partitions' state. Each process
+// has a cache in front of those. A node puts the script into every entry that runs it.
+package library
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/script"
+)
+
+const (
+	// patience outlasts a failover of a shelf's partition.
+	patience = 3 * time.Second
+	// longestPackedAtOnce takes an event loop about 100 µs.
+	longestPackedAtOnce = 8 << 10
+
+	// ErrShelfUnavailable says that it is not known whether a script has been loaded.
+	ErrShelfUnavailable command.Error = "TRYAGAIN the partition that keeps this script is unavailable; nothing was run"
+)
+
+// A Library is one process's way to the cluster's scripts. It is safe for concurrent use.
+type Library struct {
+	Cache *script.Cache
+	// Do runs a command on the primary of its key. An error reply is an error.
+	Do func(ctx context.Context, args ...[]byte) (resp.Value, error)
+	// Announce has every node that it can reach call Hear. It is nil at a gateway.
+	Announce func(ctx context.Context, news []byte)
+}
+
+func (l *Library) atGateway() bool { return l.Announce == nil }
+
+// Hear takes a packed script that has been loaded, or nothing after a flush.
+func (l *Library) Hear(news []byte) {
+	if len(news) == 0 {
+		l.Cache.Clear()
+	} else if source := script.Unpack(news); source != nil && l.Cache.ByDigest(source.Digest) == nil {
+		l.Cache.Add(source)
+	}
+}
+
+// A Finding is what a command that runs a script had to wait for.
+type Finding struct {
+	digest command.Digest
+	source *script.Source // nil if the cluster does not know the script
+	// key is the first that a script uses, if it declares none.
+	key []byte
+	err error
+}
+
+// A Use says how a command has come.
+type Use struct {
+	InBlock bool
+	// Shared is for a connection of Tallow's own client, whose other callers must not wait while a script is shelved.
+	Shared bool
+}
+
+// Ready makes a command that runs a script fit to be routed, unless that takes a wait. It then returns
+// what waits, and must be given the same command again with the finding. Until then found is nil.
+func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait func(context.Context) *Finding, err error) {
+	if found == nil || found.digest != cmd.ScriptDigest() { // the command that waited may have been refused meanwhile
+		source := l.atHand(cmd, use)
+		if source == nil || needsKey(cmd, source) {
+			return l.finder(cmd, use, source), nil
+		}
+		found = &Finding{source: source}
+	}
+	if found.key != nil && !cmd.HasKey {
+		cmd.RunScriptAt(found.key)
+	}
+	switch {
+	case found.source == nil: // the partition may still have the reply to an earlier attempt
+	case !l.atGateway():
+		cmd.SetScript(found.source.Packed, true)
+	case use.InBlock: // which may reach its nodes as a payload
+		cmd.SetScript([]byte(found.source.Text), false)
+	}
+	return nil, found.err
+}
+
+func (l *Library) atHand(cmd *command.Command, use Use) *script.Source {
+	if cmd.Spec.Is(command.NamesScript) {
+		return l.Cache.ByDigest(cmd.ScriptDigest())
+	}
+	source := l.Cache.ByText(cmd.Args[1])
+	if source == nil && use.Shared && len(cmd.Args[1]) <= longestPackedAtOnce {
+		source = script.NewSource(cmd.Args[1])
+		l.Cache.Add(source)
+	}
+	return source
+}
+
+// finder copies the command, whose arguments are in its connection's buffer.
+func (l *Library) finder(original *command.Command, use Use, known *script.Source) func(context.Context) *Finding {
+	cmd := *original
+	if original.HasKey {
+		cmd.Args = [][]byte{nil, bytes.Clone(original.Args[1])}
+	} else {
+		cmd.Args = cloneAll(original.Args)
+	}
+	return func(ctx context.Context) *Finding {
+		found := &Finding{digest: cmd.ScriptDigest(), source: known}
+		if known == nil {
+			found.source, found.err = l.find(ctx, &cmd, use)
+		}
+		if found.source != nil && needsKey(&cmd, found.source) {
+			found.key = l.firstKey(found.source, cmd.Args[3:])
+		}
+		return found
+	}
+}
+
+func cloneAll(args [][]byte) (clones [][]byte) {
+	for _, arg := range args {
+		clones = append(clones, bytes.Clone(arg))
+	}
+	return clones
+}
+
+func (l *Library) find(ctx context.Context, cmd *command.Command, use Use) (source *script.Source, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if cmd.Spec.Is(command.NamesScript) {
+		source, err = l.fetch(ctx, cmd.ScriptDigest())
+	} else if source = script.NewSource(cmd.Args[1]); !use.Shared {
+		l.share(ctx, source)
+	}
+	if source != nil {
+		l.Cache.Add(source)
+	}
+	return source, err
+}
+
+// share shelves a script that is about to run, since its client may take it to be known for all keys.
+// If that fails, the client gets NOSCRIPT once from each other node, and sends the text again.
+func (l *Library) share(ctx context.Context, source *script.Source) {
+	if _, failure := l.Cache.Compile(source); failure == "" {
+		ctx, cancel := context.WithTimeout(ctx, patience/3)
+		defer cancel()
+		_, _ = l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("CACHE"), source.Packed)
+	}
+}
+
+// fetch returns nil for a script that is not on its shelf.
+func (l *Library) fetch(ctx context.Context, digest command.Digest) (*script.Source, error) {
+	packed, err := l.Do(ctx, []byte("SHELVED"), digest.ShelfKey(), digest[:])
+	return script.Unpack(packed.Bytes), asReply(err)
+}
+
+// asReply invites a retry unless the cluster has refused for good. Every use of a shelf may be repeated.
+func asReply(err error) error {
+	if err == nil {
+		return nil
+	}
+	if code, _, _ := strings.Cut(err.Error(), " "); code == "ERR" || code == "OOM" {
+		return command.Error(err.Error())
+	}
+	return ErrShelfUnavailable
+}

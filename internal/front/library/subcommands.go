@@ -1,0 +1,153 @@
+package library
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/script"
+)
+
+// A subcommand takes between least and most arguments, and returns its neutral reply.
+type subcommand struct {
+	least, most int
+	run         func(l *Library, ctx context.Context, args [][]byte) ([]byte, error)
+}
+
+var subcommands = map[string]subcommand{
+	"load":   {1, 1, (*Library).load},
+	"exists": {1, resp.MaxArguments, (*Library).exists},
+	"show":   {1, 1, (*Library).show},
+	"flush":  {0, 1, (*Library).flush},
+	"kill":   {0, 0, refusal("NOTBUSY No scripts in execution right now.")},
+	"debug":  {1, 2, refusal("ERR Tallow has no debugger for scripts")},
+	"help":   {0, 0, (*Library).help},
+}
+
+func refusal(reply command.Error) func(*Library, context.Context, [][]byte) ([]byte, error) {
+	return func(*Library, context.Context, [][]byte) ([]byte, error) { return nil, reply }
+}
+
+// Answerer returns what answers SCRIPT, which may block. It has copied the arguments.
+func (l *Library) Answerer(args [][]byte) func(context.Context) ([]byte, error) {
+	args = cloneAll(args)
+	return func(ctx context.Context) ([]byte, error) {
+		name := strings.ToLower(string(args[1]))
+		sub, known := subcommands[name]
+		if !known {
+			return nil, command.Error("ERR unknown subcommand " + command.Quote(args[1]) + ". Try SCRIPT HELP.")
+		}
+		if count := len(args) - 2; count < sub.least || count > sub.most {
+			return nil, command.WrongArity("script|" + name)
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return sub.run(l, ctx, args[2:])
+	}
+}
+
+func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
+	text := args[0]
+	if len(text) > command.MaxScriptBytes {
+		return nil, command.ErrScriptTooLong
+	}
+	source := l.Cache.ByText(text)
+	if source == nil {
+		source = script.NewSource(text)
+	}
+	if err := l.keep(ctx, source); err != nil {
+		return nil, asReply(err)
+	}
+	l.Cache.Add(source)
+	return resp.AppendBulk(nil, source.Digest[:]), nil
+}
+
+// keep also fills the nodes' caches, so that they need not ask the shelf while its partition fails over.
+func (l *Library) keep(ctx context.Context, source *script.Source) error {
+	if l.atGateway() {
+		_, err := l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), []byte(source.Text))
+		return err
+	}
+	if _, failure := l.Cache.Compile(source); failure != "" {
+		return failure
+	}
+	isNew, err := l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("KEEP"), source.Packed)
+	if isNew.Int == 1 {
+		l.Announce(ctx, source.Packed)
+	}
+	return err
+}
+
+// known trusts no gateway's cache, which hears of no flush but its own.
+func (l *Library) known(ctx context.Context, name []byte) (*script.Source, error) {
+	digest, ok := command.ParseDigest(name)
+	if source := l.Cache.ByDigest(digest); !ok || source != nil && !l.atGateway() {
+		return source, nil
+	}
+	return l.fetch(ctx, digest)
+}
+
+func (l *Library) exists(ctx context.Context, names [][]byte) ([]byte, error) {
+	reply := resp.AppendArray(nil, len(names))
+	for _, name := range names {
+		switch source, err := l.known(ctx, name); {
+		case err != nil:
+			return nil, err
+		case source == nil:
+			reply = resp.AppendInt(reply, 0)
+		default:
+			reply = resp.AppendInt(reply, 1)
+		}
+	}
+	return reply, nil
+}
+
+func (l *Library) show(ctx context.Context, args [][]byte) ([]byte, error) {
+	source, err := l.known(ctx, args[0])
+	if source == nil {
+		return nil, cmp.Or[error](err, command.ErrNoScript)
+	}
+	return resp.AppendBulk(nil, source.Text), nil
+}
+
+func (l *Library) flush(ctx context.Context, args [][]byte) ([]byte, error) {
+	if len(args) > 0 && !command.IsWord(args[0], "sync") && !command.IsWord(args[0], "async") {
+		return nil, command.Error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+	}
+	defer l.Cache.Clear()
+	if l.atGateway() {
+		_, err := l.Do(ctx, []byte("SCRIPT"), []byte("FLUSH"))
+		return resp.AppendOK(nil), asReply(err)
+	}
+	var shelves errgroup.Group
+	shelves.SetLimit(4)
+	for shelf := range command.ShelfCount {
+		shelves.Go(func() error {
+			_, err := l.Do(ctx, []byte("SHELVE"), command.ShelfKey(shelf), []byte("CLEAR"))
+			return err
+		})
+	}
+	err := shelves.Wait()
+	l.Announce(ctx, nil)
+	return resp.AppendOK(nil), asReply(err)
+}
+
+func (l *Library) help(context.Context, [][]byte) ([]byte, error) {
+	lines := []string{
+		"SCRIPT <subcommand> [<arg> ...]. Each acts on the whole cluster. Subcommands are:",
+		"LOAD <script>", "    Keep a script until FLUSH, and return its SHA1.",
+		"EXISTS <sha1> [<sha1> ...]", "    Tell which scripts are known.",
+		"SHOW <sha1>", "    Return a script's text.",
+		"FLUSH [ASYNC|SYNC]", "    Forget all scripts.",
+		"KILL", "    Reply NOTBUSY: a script that runs too long stops by itself.",
+	}
+	reply := resp.AppendArray(nil, len(lines))
+	for _, line := range lines {
+		reply = resp.AppendStatus(reply, line)
+	}
+	return reply, nil
+}

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/repl/peer"
+)
+
+// A node reaches the shelves of scripts over the peer ports, since it may have no authority by which to trust a client port.
+// Each frame that it sends starts with its kind, and is answered by one that holds a neutral reply.
+const (
+	purposeScripts peer.Purpose = "scripts"
+
+	scriptsCommand = 'c' // and the payload of a command
+	scriptsNews    = 'n' // and what library.Library.Hear takes
+)
+
+const (
+	// announceTimeout gives up on a node that has hung.
+	announceTimeout = 500 * time.Millisecond
+	shelfRetryDelay = 20 * time.Millisecond
+	maxIdleAskers   = 8
+
+	errNotPrimary = "TRYAGAIN this node is not a working primary of the shelf"
+)
+
+// A librarian is a node's end of the cluster's library of scripts.
+type librarian struct {
+	library.Library
+	node *Node
+
+	mu   sync.Mutex
+	idle map[clustermap.Member]*peer.Conn
+}
+
+func newLibrarian(n *Node) *librarian {
+	l := &librarian{node: n, idle: map[clustermap.Member]*peer.Conn{}}
+	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce}
+	context.AfterFunc(n.life, func() { l.swapIdle(clustermap.Member{}, nil) })
+	return l
+}
+
+// do tries until ctx ends, which is safe since every use of a shelf may be repeated.
+func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) {
+	parsed, err := command.Parse(args)
+	if err != nil {
+		return resp.Value{}, err
+	}
+	frame := parsed.AppendPayload([]byte{scriptsCommand})
+	for {
+		if m := l.node.Map(); m != nil && m.Created() {
+			reply, err := l.ask(ctx, m.Partitions[clustermap.SlotOf(parsed.Key).Partition(len(m.Partitions))].Leader, frame)
+			switch message := resp.ErrorMessage(reply); {
+			case err != nil || message == errNotPrimary:
+			case message != "":
+				return resp.Value{}, command.Error(message)
+			default:
+				return resp.Decode(reply, resp.RESP2)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return resp.Value{}, ctx.Err()
+		case <-time.After(shelfRetryDelay):
+		}
+	}
+}
+
+func (l *librarian) announce(ctx context.Context, news []byte) {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	frame := append([]byte{scriptsNews}, news...)
+	var told sync.WaitGroup
+	for _, node := range l.node.Map().Nodes {
+		if !node.Down {
+			// One that misses a load asks the shelf, and one that misses a flush runs a script that it could have refused.
+			told.Go(func() { _, _ = l.ask(ctx, clustermap.Member{Node: node.ID, Incarnation: node.Incarnation}, frame) })
+		}
+	}
+	told.Wait()
+}
+
+func (l *librarian) ask(ctx context.Context, member clustermap.Member, frame []byte) (reply []byte, err error) {
+	if member == l.node.self {
+		return l.answer(frame), nil
+	}
+	if !l.node.Map().Current(member) {
+		return nil, errors.New("the partition has no primary")
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // by then a silent primary has been replaced
+	defer cancel()
+	conn := l.swapIdle(member, nil)
+	if conn == nil {
+		if conn, err = l.node.dial(ctx, member, purposeScripts); err != nil {
+			return nil, err
+		}
+	}
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err = conn.WriteFrame(frame); err == nil {
+		reply, err = conn.ReadFrame()
+	}
+	if reply = bytes.Clone(reply); err == nil && keep() {
+		if spare := l.swapIdle(member, conn); spare != nil {
+			_ = spare.Close()
+		}
+	}
+	return reply, err
+}
+
+// swapIdle exchanges the idle connection to a node, if any, for another or for none.
+func (l *librarian) swapIdle(member clustermap.Member, conn *peer.Conn) *peer.Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.idle[member]
+	if delete(l.idle, member); conn != nil {
+		l.idle[member] = conn
+	}
+	for other, spare := range l.idle {
+		if len(l.idle) > maxIdleAskers || l.node.life.Err() != nil {
+			_ = spare.Close()
+			delete(l.idle, other)
+		}
+	}
+	return old
+}
+
+// serve answers another node until it hangs up.
+func (l *librarian) serve(conn *peer.Conn) error {
+	for {
+		frame, err := conn.ReadFrame()
+		if err != nil || len(frame) == 0 {
+			return nil // an idle connection may end in any way
+		}
+		if err := conn.WriteFrame(l.answer(frame)); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *librarian) answer(frame []byte) (reply []byte) {
+	if frame[0] == scriptsNews {
+		l.Hear(frame[1:])
+		return resp.AppendOK(nil)
+	}
+	own, m := &call.Request{Payload: bytes.Clone(frame[1:])}, l.node.Map()
+	var decoded command.Call
+	if decoded.Decode(own.Payload) == nil && len(decoded.Commands) == 1 && m != nil && m.Created() {
+		own.Partition, own.Write = clustermap.SlotOf(decoded.Commands[0].Key).Partition(len(m.Partitions)), decoded.Writes
+		if l.node.runOwn([]*call.Request{own}, func() {}) && own.Outcome == call.Done {
+			return own.Reply.Body
+		}
+	}
+	return resp.AppendError(nil, errNotPrimary)
+}

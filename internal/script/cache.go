@@ -1,0 +1,196 @@
+package script
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+
+	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// Each log entry carries its script, so no replica, copy or replay depends on having seen it before:
+//
+//	packed | digest (40) | permissions: bytes | encoding (1) | text |
+//
+// The permissions are empty, which allows every command. Only the digest is there if the script was not known.
+const plainEncoding, zstdEncoding = 0, 1
+
+// longestPlain is about where compression begins to pay.
+const longestPlain = 128
+
+// A Source is the text of a script, and what is derived from it. Nobody may change its fields.
+type Source struct {
+	Digest command.Digest
+	Text   string
+	Packed []byte
+
+	compiled atomic.Pointer[compiled]
+}
+
+type compiled struct {
+	program *Program
+	failure command.Error
+}
+
+// Neither can fail with these options.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(128<<10), zstd.WithEncoderCRC(false))
+		return encoder
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*command.MaxScriptBytes))
+		return decoder
+	})
+)
+
+// NewSource packs a script.
+func NewSource(text []byte) *Source {
+	s := &Source{Digest: command.DigestOf(text), Text: string(text)}
+	s.Packed = wire.AppendBytes(bytes.Clone(s.Digest[:]), []byte(nil))
+	if len(text) <= longestPlain {
+		s.Packed = append(append(s.Packed, plainEncoding), text...)
+	} else {
+		s.Packed = compressor().EncodeAll(text, append(s.Packed, zstdEncoding))
+	}
+	return s
+}
+
+// UnpackSteps is about the most microseconds that Unpack takes. A few compressed bytes may stand for the longest text.
+func UnpackSteps(packed []byte) int {
+	const encodingAt = len(command.Digest{}) + 1
+	if len(packed) > encodingAt && packed[encodingAt] == plainEncoding {
+		return len(packed) >> 9
+	}
+	return command.MaxScriptBytes >> 9
+}
+
+// Unpack returns nil unless packed holds the script that its digest names.
+func Unpack(packed []byte) *Source {
+	var digest command.Digest
+	in := wire.NewReader(packed[copy(digest[:], packed):])
+	permissions, encoding := in.Bytes(), in.Uint()
+	text, err := packed[len(packed)-in.Len():], in.Err()
+	if err == nil && encoding == zstdEncoding {
+		text, err = decompressor().DecodeAll(text, nil)
+	}
+	if err != nil || len(permissions) > 0 || len(text) > command.MaxScriptBytes || command.DigestOf(text) != digest {
+		return nil
+	}
+	return &Source{Digest: digest, Text: string(text), Packed: bytes.Clone(packed)}
+}
+
+// Compiled returns what Cache.Compile will, or neither a program nor a failure if that has yet to be done.
+func (s *Source) Compiled() (*Program, command.Error) {
+	if c := s.compiled.Load(); c != nil {
+		return c.program, c.failure
+	}
+	return nil, ""
+}
+
+func (s *Source) size() int {
+	const overhead = 512
+	size := overhead + len(s.Text) + len(s.Packed)
+	if program, _ := s.Compiled(); program != nil {
+		size += program.size
+	}
+	return size
+}
+
+const maxCacheBytes = 16 << 20
+
+// A Cache has the scripts that a process has met lately. It is safe for concurrent use, and the zero value is empty.
+type Cache struct {
+	mu       sync.RWMutex
+	byDigest map[command.Digest]*Source
+	byText   map[string]*Source
+	bytes    int
+}
+
+// ByDigest returns nil for a script that the cache lacks.
+func (c *Cache) ByDigest(digest command.Digest) *Source {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.byDigest[digest]
+}
+
+// ByText returns nil for a script that the cache lacks.
+func (c *Cache) ByText(text []byte) *Source {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.byText[string(text)]
+}
+
+// Add keeps a script, in the place of any with its digest.
+func (c *Cache) Add(s *Source) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byDigest == nil {
+		c.byDigest, c.byText = map[command.Digest]*Source{}, map[string]*Source{}
+	}
+	if old := c.byDigest[s.Digest]; old != nil {
+		c.remove(old)
+	}
+	c.byDigest[s.Digest], c.byText[s.Text] = s, s
+	c.grow(s.size(), s)
+}
+
+func (c *Cache) remove(s *Source) {
+	delete(c.byDigest, s.Digest)
+	delete(c.byText, s.Text)
+	c.bytes -= s.size()
+}
+
+// grow evicts at random, so that a hit need not write.
+func (c *Cache) grow(bytes int, kept *Source) {
+	c.bytes += bytes
+	for _, s := range c.byDigest {
+		if c.bytes <= maxCacheBytes {
+			return
+		}
+		if s != kept {
+			c.remove(s)
+		}
+	}
+}
+
+// compilations bounds the memory of those under way.
+var compilations = make(chan struct{}, 2)
+
+// Compile returns a script's program, or else the error reply for it. The first call may take a second.
+func (c *Cache) Compile(s *Source) (*Program, command.Error) {
+	if s.compiled.Load() != nil {
+		return s.Compiled()
+	}
+	compilations <- struct{}{}
+	defer func() { <-compilations }()
+	if s.compiled.Load() != nil {
+		return s.Compiled()
+	}
+	program, failure := Compile(s.Text)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := s.size()
+	s.compiled.Store(&compiled{program, failure})
+	if c.byDigest[s.Digest] == s {
+		c.grow(s.size()-before, s)
+	}
+	return program, failure
+}
+
+// Clear forgets every script.
+func (c *Cache) Clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byDigest, c.byText, c.bytes = nil, nil, 0
+}
+
+// Size returns the number of scripts, and about the memory that they take.
+func (c *Cache) Size() (scripts, bytes int) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.byDigest), c.bytes
+}

@@ -1,0 +1,135 @@
+package script
+
+import (
+	"context"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+type (
+	value  = lua.LValue
+	number = lua.LNumber
+	text   = lua.LString
+)
+
+// A machine runs one script at a time. Scripts can change nothing in it that outlives them.
+type machine struct {
+	// Context lets the machine be its threads' context, whose Done they call before each instruction.
+	context.Context
+	session
+
+	// root holds what the threads share, and runs nothing.
+	root           *lua.LState
+	main           *lua.LState
+	idleThreads    []*lua.LState
+	entry          *lua.LFunction
+	operators      *lua.LTable
+	keys, args     *table
+	strings        *table
+	stringsMeta    *table
+	null           *lua.LUserData
+	command        command.Command
+	words          [][]byte
+	wordBytes, out []byte
+}
+
+// A session is the state of one run.
+type session struct {
+	meter
+	// L is the thread that runs now, and threads are all that are under way, which excludes suspended coroutines.
+	L       *lua.LState
+	threads []*lua.LState
+	host    Host
+	// inHost says that a panic is the host's.
+	inHost         bool
+	program        *Program
+	input          [2][][]byte // KEYS and ARGV
+	readOnly, logs bool
+	protocol       resp.Protocol
+	random         rand48
+	json           jsonSettings
+	// builtin names the library function that was entered last.
+	builtin string
+	// nesting counts the calls of Lua from Go that are under way.
+	nesting    int
+	identities map[value]int
+	coroutines map[*coroutine]struct{}
+	running    *coroutine
+}
+
+func newMachine() *machine {
+	m := &machine{Context: context.Background()}
+	m.root = lua.NewState(lua.Options{SkipOpenLibs: true, RegistrySize: 128, CallStackSize: 1})
+	m.root.G.MainThread = m.root
+	m.entry = &lua.LFunction{Env: m.root.Env}
+	m.openOperators()
+	m.keys, m.args = m.bareTable(), m.bareTable()
+	m.null = &lua.LUserData{Metatable: m.operators}
+	m.openGlobals()
+	return m
+}
+
+func (m *machine) begin(host Host, p *Program, request *Request) {
+	if m.main == nil {
+		m.main = m.newThread(mainThread)
+	}
+	m.L, m.threads = m.main, append(m.threads, m.main)
+	m.host, m.program, m.protocol = host, p, resp.RESP2
+	m.readOnly, m.logs = request.ReadOnly || p.readOnly, request.Logs
+	m.meter, m.json = freshMeter, defaultJSON
+	m.random.seed(int32(request.Seed>>32 ^ request.Seed*0x9e3779b1))
+	m.input = [...][][]byte{request.Keys, request.Args}
+}
+
+// run returns the script's reply.
+func (m *machine) run() []byte {
+	m.fill(m.keys, m.input[0])
+	m.fill(m.args, m.input[1])
+	m.entry.Proto = m.program.proto
+	thread := m.main
+	m.main = nil // unless it ends well
+	failure := m.attempt(func() {
+		thread.Push(m.entry)
+		thread.Call(0, 1)
+	})
+	if failure != nil {
+		return m.replyToFailure(failure)
+	}
+	result := m.pop()
+	m.main = thread
+	return m.replyTo(result)
+}
+
+func (m *machine) fill(t *table, words [][]byte) {
+	m.allocate(len(words) * slotBytes)
+	t.array = grown(m, t.array, len(words))
+	for _, word := range words {
+		t.array = append(t.array, m.textOf(word))
+	}
+}
+
+// keptBytes is the largest buffer that outlives a run.
+const keptBytes = 16 << 10
+
+func (m *machine) end() {
+	m.stopCoroutines()
+	for _, t := range [...]*table{m.keys, m.args} {
+		*t = table{handle: t.handle, array: emptied(t.array, keptBytes/slotBytes)}
+	}
+	m.session, m.entry.Proto, m.command = session{threads: emptied(m.threads, maxNesting)}, nil, command.Command{}
+	m.words = emptied(m.words, 16)
+	if cap(m.wordBytes)+cap(m.out) > keptBytes {
+		m.wordBytes, m.out, m.words = nil, nil, nil
+	}
+}
+
+func emptied[T any](list []T, most int) []T {
+	if cap(list) > most {
+		return nil
+	}
+	clear(list)
+	return list[:0]
+}

@@ -1,0 +1,244 @@
+package script
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// MaxSteps bounds a script's own work. A step is one instruction, or about as much time in a builtin.
+const MaxSteps = 100_000_000
+
+var errTooLong = stop(fmt.Sprintf("OOM a script may run for %d steps at most, so it was stopped and nothing was changed; do less at a time", MaxSteps))
+
+const (
+	// The host hears of the steps in batches.
+	stepsPerBatch, stepsPerHostStep = 512, 32
+	builtinCost                     = 4
+	// Copying, hashing or comparing so many bytes is a step.
+	bytesPerStep = 32
+)
+
+// These are about the memory that each thing takes, beside its own bytes.
+const (
+	slotBytes    = 32
+	textBytes    = 24
+	entryBytes   = 112
+	tableBytes   = 144
+	closureBytes = 64
+	upvalueBytes = 64
+	// leastGarbage is what a script may allocate between two censuses, and hostGranule the least that the host is told of.
+	leastGarbage, hostGranule = 2 << 20, 32 << 10
+)
+
+type meter struct {
+	// fuel is what is left of the batch, and spent counts earlier ones.
+	fuel, spent int
+	// drag is the extra cost of each instruction. A return walks all variables that closures share with running functions.
+	drag     int
+	captured []*lua.Upvalue
+	distinct int
+
+	// held is what the last census found, and all that has been allocated since.
+	held, charged, nextCensus int
+	// pinned is what builtins hold, out of a census's sight, while they call the script.
+	pinned int
+	// loaded is the size of the chunks that the script has compiled, which all count until it ends.
+	loaded int
+	// deepest is the most threads that have been under way.
+	deepest int
+}
+
+var freshMeter = meter{fuel: stepsPerBatch, charged: hostGranule, nextCensus: leastGarbage}
+
+// Done counts an instruction. One that passes many values on leaves them at the top of the stack.
+func (m *machine) Done() <-chan struct{} {
+	top := m.L.GetTop()
+	m.spend(1 + m.drag + top/32 + top/256*64)
+	return nil
+}
+
+func (m *machine) spend(steps int) {
+	if m.fuel -= steps; m.fuel < 0 {
+		m.refuel()
+	}
+}
+
+func (m *machine) spendOn(bytes int) { m.spend(bytes / bytesPerStep) }
+
+func (m *machine) refuel() {
+	batch := stepsPerBatch - m.fuel
+	m.fuel, m.spent = stepsPerBatch, m.spent+batch
+	if m.spent > MaxSteps {
+		panic(errTooLong)
+	}
+	m.inHost = true
+	m.host.Step(batch / stepsPerHostStep)
+	m.inHost = false
+}
+
+// allocate precedes an allocation.
+func (m *machine) allocate(bytes int) {
+	if m.held += bytes; m.held > m.charged {
+		more := m.held - m.charged + hostGranule
+		m.charged, m.inHost = m.charged+more, true
+		m.host.Charge(int64(more))
+		m.inHost = false
+	}
+	m.spendOn(bytes)
+}
+
+// compute runs work that can't pause, and that may outlast the script.
+func (m *machine) compute(microseconds int, work func()) {
+	m.inHost = true
+	m.host.Compute(microseconds, work)
+	m.inHost = false
+}
+
+// grown is slices.Grow that leaves a long copy to the host.
+func grown[T any](m *machine, list []T, more int) []T {
+	if len(list)+more <= cap(list) {
+		return list
+	}
+	if size := (len(list) + more) * int(unsafe.Sizeof(list[0])); size > 4*pieceBytes {
+		var larger []T
+		m.compute(size>>10, func() { larger = slices.Grow(list, more) })
+		return larger
+	}
+	return slices.Grow(list, more)
+}
+
+// noteClosure follows the making of a closure.
+func (m *machine) noteClosure(f *lua.LFunction) {
+	const leastCounted, variablesPerStep = 256, 32
+	m.allocate(closureBytes + upvalueBytes*len(f.Upvalues))
+	if m.captured = append(m.captured, f.Upvalues...); len(m.captured) < leastCounted+2*m.distinct {
+		return
+	}
+	m.spend(4 * len(m.captured))
+	seen := map[*lua.Upvalue]bool{}
+	m.captured = slices.DeleteFunc(m.captured, func(variable *lua.Upvalue) bool {
+		if variable.IsClosed() || seen[variable] {
+			return true
+		}
+		seen[variable] = true
+		return false
+	})
+	m.distinct = len(m.captured)
+	m.drag = max(m.distinct-leastCounted, 0) / variablesPerStep
+}
+
+// A census adds up what a script can still reach. Go's collector does the freeing, but when it does so differs by replica.
+type census struct {
+	*machine
+	total   int
+	seen    map[unsafe.Pointer]struct{}
+	pending []value
+}
+
+// takeCensus must be called from a builtin that holds nothing but its arguments.
+func (m *machine) takeCensus() {
+	m.captured = slices.DeleteFunc(m.captured, (*lua.Upvalue).IsClosed)
+	c := census{machine: m, total: m.pinned + m.loaded + m.deepest*threadBytes, seen: map[unsafe.Pointer]struct{}{}}
+	c.add(m.keys.value())
+	c.add(m.args.value())
+	for _, thread := range m.threads {
+		c.addStack(thread)
+	}
+	// The order of these walks changes neither the total nor the steps.
+	for co := range m.coroutines {
+		c.add(&co.handle)
+	}
+	for named := range m.identities {
+		c.total += entryBytes
+		c.add(named)
+	}
+	for last := len(c.pending) - 1; last >= 0; last = len(c.pending) - 1 {
+		next := c.pending[last]
+		c.pending = c.pending[:last]
+		c.open(next)
+	}
+	m.held, m.nextCensus = c.total, c.total+max(c.total/2, leastGarbage)
+}
+
+func (c *census) isNew(address unsafe.Pointer) bool {
+	count := len(c.seen)
+	c.seen[address] = struct{}{}
+	return len(c.seen) > count
+}
+
+func (c *census) add(v value) {
+	const sharedBytes = 64 // a shorter string counts wherever it is found
+	switch object := v.(type) {
+	case text:
+		if len(object) < sharedBytes || c.isNew(unsafe.Pointer(unsafe.StringData(string(object)))) {
+			c.total += textBytes + len(object)
+		}
+	case *lua.LFunction:
+		if c.isNew(unsafe.Pointer(object)) {
+			c.pending = append(c.pending, v)
+		}
+	case *lua.LUserData:
+		if c.isNew(unsafe.Pointer(object)) {
+			c.pending = append(c.pending, v)
+		}
+	}
+}
+
+func (c *census) visit(v value) {
+	c.spend(2)
+	c.add(v)
+}
+
+// addStack reads down from the frame of the builtin in which a thread stands.
+func (c *census) addStack(thread *lua.LState) {
+	frame, _ := thread.GetStack(0)
+	for slot := thread.GetTop(); ; slot-- {
+		_, v := thread.GetLocal(frame, slot)
+		if v == stackBottom {
+			return
+		}
+		c.visit(v)
+	}
+}
+
+func (c *census) open(v value) {
+	c.spend(8)
+	if f, ok := v.(*lua.LFunction); ok {
+		c.total += closureBytes + upvalueBytes*len(f.Upvalues)
+		for _, variable := range f.Upvalues {
+			c.visit(variable.Value())
+		}
+		return
+	}
+	switch object := v.(*lua.LUserData).Value.(type) {
+	case *table:
+		c.openTable(object)
+	case *coroutine:
+		c.total += tableBytes
+		c.visit(object.body)
+		if object.thread != nil {
+			c.total += threadBytes
+			c.addStack(object.thread)
+		}
+	}
+}
+
+func (c *census) openTable(t *table) {
+	if t.readOnly {
+		return
+	}
+	c.total += tableBytes + slotBytes*len(t.array) + entryBytes*len(t.entries)
+	if t.meta != nil {
+		c.visit(t.meta.value())
+	}
+	for _, element := range t.array {
+		c.visit(element)
+	}
+	for _, e := range t.entries {
+		c.visit(e.key)
+		c.visit(e.value)
+	}
+}

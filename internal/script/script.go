@@ -1,0 +1,55 @@
+// Package script runs Lua 5.1 scripts as Valkey does, on the compiler and virtual machine of gopher-lua.
+//
+// Every replica runs each script, so its result, and whether a limit stops it, may depend only on its text, its
+// Request and the replies to its commands. gopher-lua promises neither that nor any bound on one instruction's time
+// and memory. So it is given a rewritten syntax tree (rewrite.go), tables of this package's own (table.go), and none
+// of its libraries. A change to what anything here costs decides entries differently, and needs a new feature level.
+package script
+
+import (
+	"sync"
+
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// A Host is where a script runs. Each method may pause the script, or end it with a panic, which pcall does not catch.
+type Host interface {
+	// Call runs a command that Parse has accepted. The protocol-neutral reply is valid until the next Call.
+	Call(cmd *command.Command) (reply []byte)
+	// Step is told of the script's work, in units of up to a microsecond.
+	Step(count int)
+	// Charge is told whenever the most memory that the script has held grows, and before that is allocated.
+	Charge(bytes int64)
+	// Compute runs work that takes about so many steps, and cannot pause.
+	Compute(steps int, work func())
+}
+
+// A Request is one use of a Program.
+type Request struct {
+	Keys, Args [][]byte
+	// Seed settles math.random.
+	Seed     uint64
+	ReadOnly bool
+	// Logs lets redis.log write to the process's log.
+	Logs bool
+}
+
+var idleMachines = sync.Pool{New: func() any { return newMachine() }}
+
+// Run runs the program and passes its protocol-neutral reply, which may be the script's own error, to deliver.
+// If a limit stops the script, Run returns a refusal instead, and the caller must undo the script's commands.
+func (p *Program) Run(host Host, request *Request, deliver func(reply []byte)) (refusal command.Error) {
+	m := idleMachines.Get().(*machine)
+	m.begin(host, p, request)
+	defer func() {
+		if !m.inHost {
+			refusal = refusalFor(recover())
+		}
+		m.end()
+		idleMachines.Put(m)
+	}()
+	reply := m.run()
+	m.inHost = true
+	deliver(reply)
+	return ""
+}
