@@ -69,6 +69,9 @@ func (c *Conn) exec(op *Call) {
 	if !c.order.tagged {
 		op.guard = block.Guard()
 	}
+	if c.order.inRuns && c.order.since == 0 {
+		c.order.since = c.blockStart.number // by which the rest of its run names it
+	}
 	key, _ := block.Key()
 	op.enterStage(block.Staging(), key)
 	if op.takeTurn() {

@@ -39,13 +39,14 @@ type Visitor struct {
 
 // Rank orders waiters. A call that takes no lock delays nobody, so it goes first.
 func (v *Visitor) Rank() int64 {
-	if !v.takesLock() {
+	if !v.TakesLock() {
 		return math.MinInt64
 	}
 	return v.Step.Age
 }
 
-func (v *Visitor) takesLock() bool { return v.Step != nil && v.Step.Kind == Prepare }
+// TakesLock reports whether the call is a Prepare.
+func (v *Visitor) TakesLock() bool { return v.Step != nil && v.Step.Kind == Prepare }
 
 func (v *Visitor) keys(yield func(lockedKey) bool) {
 	for name := range v.Call.Keys() {
@@ -98,7 +99,7 @@ func (g *Gate) IsOpen(records *Records, applied clustermap.Seq) bool {
 	return len(g.logged) == 0 && len(g.wanted) == 0 && !g.flushWaits && !records.HasLocks()
 }
 
-// Review forgets the waiters. Each must then be judged again, by Rank, and be given a Reserve if it may go on.
+// Review forgets the waiters. Each must then be judged again, by Rank, and a Prepare that may go on be given a Reserve.
 func (g *Gate) Review() {
 	clear(g.wanted)
 	g.flushWaits = false
@@ -124,14 +125,14 @@ func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 		verdict = Hold
 	}
 	switch {
-	case v.takesLock() && v.Step.Round == 0 && g.flushWaits: // it must not wait, since the flush may be waiting for its other slots
+	case v.TakesLock() && v.Step.Round == 0 && g.flushWaits: // it must not wait, since the flush may be waiting for its other slots
 		return Refuse
 	case verdict != Hold:
 		return verdict
 	case v.Step == nil || v.Step.Wait:
 		g.Reserve(v)
 		return Hold
-	case v.takesLock():
+	case v.TakesLock():
 		return Refuse
 	}
 	return Pass // only the log can abort a Decide
@@ -139,11 +140,11 @@ func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 
 func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 	var self holder
-	if v.takesLock() {
+	if v.TakesLock() {
 		self = holderOf(v.Step.Attempt, v.Step.Slot)
 	}
 	// A later round has a lock already, for which the waiters may be waiting.
-	queues := v.takesLock() && v.Step.Round == 0
+	queues := v.TakesLock() && v.Step.Round == 0
 	for key := range v.keys {
 		lock := records.lockOn(key)
 		if lock == nil && !v.Logged {

@@ -16,7 +16,7 @@ const prepareAhead = 64
 
 // A flow is one connection's held requests to one partition. It is never empty.
 type flow struct {
-	conn     uint64
+	key      uint64 // see flowKey
 	requests queue[pending]
 	// prepared counts the first requests, whose loads have been started.
 	prepared int
@@ -94,15 +94,15 @@ func (q *heldRequests) queued(yield func(*flow) bool) {
 // hold puts a request behind its connection's others. The obstacle matters only if there are none.
 func (a *admission) hold(p pending, why obstacle) {
 	r := a.replica
-	h, q := r.host, &a.held
-	f := q.flows[p.Conn]
+	h, q, key := r.host, &a.held, flowKey(p.Request, why)
+	f := q.flows[key]
 	if f == nil {
 		if q.flows == nil {
 			q.flows = map[uint64]*flow{}
 		}
 		f = h.newFlow()
-		f.conn, f.movedAt = p.Conn, p.arrived
-		q.flows[p.Conn] = f
+		f.key, f.movedAt = key, p.arrived
+		q.flows[key] = f
 		q.listFor(why).push(f)
 	} else if f.prepared == f.requests.len() && f.prepared < prepareAhead {
 		a.retry() // so that this one's data is loaded beside that of the others
@@ -132,7 +132,7 @@ func (h *Host) newFlow() *flow {
 }
 
 func (a *admission) dropFlow(f *flow) {
-	delete(a.held.flows, f.conn)
+	delete(a.held.flows, f.key)
 	if len(a.held.flows) == 0 {
 		a.held.flows = nil
 	}
@@ -205,6 +205,9 @@ func (a *admission) giveTurn(list *queue[*flow]) (more bool) {
 			a.popHeld(f)
 			f.movedAt, started = h.now, true
 			r.shedder.noteMove(waited)
+		} else if why == lockedKey && flowKey(p.Request, why) != f.key {
+			a.hold(a.popHeld(f), why)
+			why = none
 		}
 	}
 	if why == noTurn && !started {

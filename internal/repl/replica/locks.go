@@ -22,7 +22,26 @@ type lockGate struct {
 func unorder(request *call.Request, ticket uint64) {
 	const noConnection = 1 << 63
 	request.Conn, request.Behind = noConnection|ticket, false
-	request.Refusals, request.Since, request.Declared = nil, request.Number, false
+	request.Refusals, request.Since, request.Declared, request.InRuns = nil, request.Number, false, false
+}
+
+// flowKey names the flow in which a request is held: that of its connection. But a run of Tallow's own client waits
+// for a lock by itself, since the connection has the requests of many other callers, perhaps for the hot board.
+func flowKey(request *call.Request, why obstacle) uint64 {
+	const ofRun = 1 << 62
+	if why != lockedKey || !request.InRuns {
+		return request.Conn
+	}
+	return ofRun | (request.Conn<<32 + request.Since)
+}
+
+// followsLockedRun reports whether an earlier request of the same run waits for a lock.
+func (a *admission) followsLockedRun(p *pending) bool {
+	if a.gate == nil || !p.InRuns {
+		return false
+	}
+	run := a.held.flows[flowKey(p.Request, lockedKey)]
+	return run != nil && run.requests.front().ticket < p.ticket
 }
 
 // settles reports whether a request is a step that frees locks. It goes ahead of held requests, and is never shed.
@@ -83,6 +102,9 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 // start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.
 func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
+	if a.followsLockedRun(&p) {
+		return lockedKey
+	}
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
 		return lockedKey
@@ -135,7 +157,9 @@ func (a *admission) reviewLocked() {
 				q.locked.push(f)
 				continue
 			}
-			gate.Reserve(&visitor)
+			if visitor.TakesLock() {
+				gate.Reserve(&visitor)
+			}
 		}
 		q.ready.push(f)
 	}

@@ -1,9 +1,115 @@
 package replica
 
 import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-func (*testNode) Blocks(clustermap.PartitionID) *twophase.Records    { return nil }
 func (*testPrimary) Blocks(clustermap.PartitionID) *twophase.Records { return nil }
+
+// A lockingPrimary's Machine only takes and frees locks. All its requests share one connection of Tallow's own client.
+type lockingPrimary struct {
+	*testPrimary
+	records  *twophase.Records
+	refusals call.Refusals
+	number   uint64
+}
+
+func newLockingPrimary() *lockingPrimary {
+	p := &lockingPrimary{testPrimary: newTestPrimary()}
+	p.r.host.Machine, p.r.lead.settings.Level = p, clustermap.NewestLevel
+	return p
+}
+
+func (p *lockingPrimary) Blocks(clustermap.PartitionID) *twophase.Records { return p.records }
+
+func (*lockingPrimary) Prepare(_ clustermap.PartitionID, c *call.Call, _ func()) bool {
+	return c.Decode() == nil
+}
+
+func (p *lockingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
+	switch {
+	case c.Step == nil:
+	case c.Step.Kind == twophase.Prepare:
+		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, c.Step, twophase.Terms{}))
+	default:
+		p.records = p.records.WithoutLock(p.records.LockOf(c.Step))
+	}
+	return call.Finished, nil
+}
+
+// send starts a request in the run of another, or in one of its own.
+func (p *lockingPrimary) send(payload []byte, write bool, after *call.Request) *call.Request {
+	p.number++
+	turn := call.Turn{Refusals: &p.refusals, Number: p.number, Since: p.number, Declared: true, InRuns: true}
+	if after != nil {
+		turn.Since = after.Since
+	}
+	request := &call.Request{Write: write, Behind: true, Conn: 1, Turn: turn, Payload: payload}
+	p.r.host.Submit(request)
+	return request
+}
+
+func blockOf(line string) *command.Block {
+	var block command.Block
+	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
+	_ = block.Add(cmd)
+	return &block
+}
+
+func (p *lockingPrimary) do(line string, after *call.Request) *call.Request {
+	block := blockOf(line)
+	return p.send(block.AppendPayload(nil), block.Writes(), after)
+}
+
+func (p *lockingPrimary) lockWallet(attempt string, age int64) *call.Request {
+	step := twophase.Step{Kind: twophase.Prepare, Attempt: []byte("1-" + attempt), Wait: true, Age: age}
+	return p.send(step.AppendPayload(nil, blockOf("INCR wallet")), true, nil)
+}
+
+func (p *lockingPrimary) unlock(attempt string) *call.Request {
+	step := twophase.Step{Kind: twophase.Finish, Attempt: []byte("1-" + attempt)}
+	return p.send(step.AppendPayload(nil, nil), true, nil)
+}
+
+func (p *lockingPrimary) expectEnded(t *testing.T, want ...*call.Request) {
+	t.Helper()
+	numbers := func(requests []*call.Request) (numbers []uint64) {
+		for _, request := range requests {
+			numbers = append(numbers, request.Number)
+		}
+		return numbers
+	}
+	if p.run(4*stepTime, func() {}); !slices.Equal(p.ended, want) {
+		t.Fatalf("requests %v have ended, want %v", numbers(p.ended), numbers(want))
+	}
+	p.ended = nil
+}
+
+func TestOnlyItsOwnRunWaitsBehindALockedKey(t *testing.T) {
+	p := newLockingPrimary()
+	prepare, write := p.lockWallet("a", 1), p.do("INCR wallet", nil)
+	behind, other := p.do("INCR board", write), p.do("INCR board", nil)
+	p.expectEnded(t, prepare, other)
+	read := p.do("GET wallet", nil)
+	p.r.admission.holdAgain(nil) // which puts the runs together again
+	p.expectEnded(t, p.do("INCR board", other))
+	p.expectEnded(t, p.unlock("a"), write, behind, read)
+}
+
+func TestLockedKeyGoesToPlainCallsAndThenToTheOldestBlock(t *testing.T) {
+	p := newLockingPrimary()
+	p.expectEnded(t, p.lockWallet("first", 5))
+	young, old, read := p.lockWallet("young", 9), p.lockWallet("old", 7), p.do("GET wallet", nil)
+	p.expectEnded(t)
+	finish, newcomer := p.unlock("first"), p.lockWallet("newcomer", 8)
+	p.expectEnded(t, finish, read, old)
+	p.expectEnded(t, p.unlock("old"), newcomer)
+	p.expectEnded(t, p.unlock("newcomer"), young)
+}
