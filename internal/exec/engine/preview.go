@@ -26,7 +26,9 @@ func (e *Engine) Preview(calls []call.Previewed) {
 		for i := range c.Commands {
 			e.addAccess(next, &c.Commands[i])
 		}
-		if c.Committed && c.RequestID != nil && c.Step == nil {
+		if c.Committed && c.Step != nil {
+			e.prefetchForStep(c)
+		} else if c.Committed && c.RequestID != nil {
 			e.store.RequestIndex().Prefetch(c.ID.Time, digestOf(c))
 		}
 	}

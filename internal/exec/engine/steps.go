@@ -103,6 +103,19 @@ func (b *callBuffers) requestsOfStep(c *call.Call) []idtable.Request {
 	return b.requests[:]
 }
 
+// prefetchForStep readies the processor for a step's look-ups of request IDs.
+func (e *Engine) prefetchForStep(c *call.Call) {
+	if c.Step.Kind.Settles() {
+		return
+	}
+	index, attempt := e.store.RequestIndex(), attemptOf(c.Step)
+	if index.Prefetch(attempt.Time, attempt.Digest); c.RequestID != nil {
+		for _, request := range e.requestsOfStep(c) {
+			index.Prefetch(request.Time, request.Digest)
+		}
+	}
+}
+
 // isNewAttempt reports whether the slot has neither seen the step's attempt, nor forgotten its date.
 func (x *execution) isNewAttempt() (bool, error) {
 	outcome, _, err := x.partition.RequestIDs().Lookup(attemptOf(x.call.Step), x.entry.Time, x.retention)

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,6 +19,8 @@ import (
 type attempt struct {
 	*node
 	step twophase.Step
+	// logged has its steps go into the log without admission, which would renew the disk grant.
+	logged bool
 }
 
 var attemptNames = requestid.NewGenerator()
@@ -38,7 +41,7 @@ func (n *node) attempt(id, whole string) *attempt {
 	}
 	parsed, err := requestid.Parse(fmt.Appendf(nil, "%d-%s", startTime, id))
 	n.check(err)
-	return &attempt{n, twophase.Step{
+	return &attempt{node: n, step: twophase.Step{
 		Attempt: attemptNames.Append(nil, requestid.Dating{Time: n.now}), Identity: twophase.Identify(parsed, commands),
 		Pivot: clustermap.SlotOf(commands[0].Key),
 	}}
@@ -49,7 +52,13 @@ func (a *attempt) send(step twophase.Step, share *command.Block, want string) tw
 	payload := step.AppendPayload(nil, share)
 	_, err := new(twophase.Checker).Check(payload, step.Slot)
 	a.check(err)
-	reply := a.node.finish(a.submit(payload, true))
+	raw := &call.Reply{}
+	if a.logged {
+		a.apply(a.nextEntry(payload), raw)
+	} else {
+		raw = a.submit(payload, true)
+	}
+	reply := a.node.finish(raw)
 	answer, _ := twophase.ParseAnswer(reply.Bytes)
 	got := answer.Outcome.String()
 	if inner, err := resp.Decode(answer.Reply, resp.RESP3); reply.Kind == resp.Error {
@@ -199,7 +208,7 @@ func TestShareDoesWhatItVotedAfterItsKeysWouldHaveExpired(t *testing.T) {
 	vote := a.prepare("SPOP {p}cards 3; PERSIST {p}cards; SMEMBERS {p}cards; VERSION {p}cards", "agreed...")
 	voted, err := resp.Decode(vote.Reply, resp.RESP3)
 	n.check(err)
-	n.installCopyOf(n)
+	n.installFrom(n)
 	a.finish(true)
 	n.expect("SMEMBERS {p}cards", voted.Elements[2].String())
 	n.expect("VERSION {p}cards", voted.Elements[3].String())
@@ -260,14 +269,112 @@ func TestLimitInALaterCommandOfABlockIsNotRemembered(t *testing.T) {
 	n.expect(block, "*[:1 :100001]")
 }
 
-// installCopyOf replaces the partition with one that has been through a snapshot's stream.
-func (n *node) installCopyOf(source *node) {
-	var stream strings.Builder
-	snapshot := source.snapshotOf(testPartition)
-	_, err := snapshot.WriteTo(&stream)
-	n.check(err)
-	n.check(snapshot.Close())
-	staged, err := n.engine.Stage(testPartition, strings.NewReader(stream.String()))
-	n.check(err)
-	n.await(func(done func()) bool { staged.Install(done); return false })
+func TestShareWithinLimitsFinishesOnAFullDisk(t *testing.T) {
+	n := newSteppingNode(t)
+	n.do("SETRANGE {p}text 5000000 x; RPUSH {p}list text")
+	refused := func(share, want string) {
+		t.Helper()
+		a := n.attempt(share[:3], "INCR board; "+share)
+		a.prepare(share, want)
+		a.finish(false)
+	}
+	refused("GETDEL {p}text", "refused -OOM the reply...")
+	refused("SORT {p}list BY {p}* STORE {p}copy", "refused -ERR in a slot other than...")
+	n.apply(n.nextEntry(call.GrantPayload(clustermap.DiskGrant{Growth: 1000})), nil)
+	small := n.attempt("small", "INCR board; COPY {p}text {p}copy")
+	small.logged = true
+	small.prepare("COPY {p}text {p}copy", "refused -OOM the result is too large...")
+	small.finish(true)
+	n.expect("EXISTS {p}text {p}copy", ":1")
+
+	a := n.attempt("match", "INCR board; COPY {p}text {p}copy")
+	a.prepare("COPY {p}text {p}copy", "agreed *[:1]")
+	n.apply(n.nextEntry(call.GrantPayload(clustermap.DiskGrant{})), nil)
+	n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = 1000 })
+	finish := n.prepare((&twophase.Step{Kind: twophase.Finish, Attempt: a.step.Attempt}).AppendPayload(nil, nil))
+	finish.Backups = &call.Capacity{Growth: -1 << 30}
+	n.onCore(func() { a.logged = n.engine.Admit(testPartition, finish, n.now, &call.Reply{}) })
+	if !a.logged {
+		t.Fatal("a full disk keeps a Finish out of the log")
+	}
+	a.finish(true)
+	n.changeSettings(func(*clustermap.Settings) {})
+	n.expect("STRLEN {p}copy", ":5000001")
+	n.expectSameOnBackup()
+}
+
+func TestOnlyALargeSortedSetInAHotPartitionIsNeverLocked(t *testing.T) {
+	n := newSteppingNode(t)
+	n.fill("ZADD", "board", 100_000, func(i int) []string { return []string{"1", playerName(i)} })
+	n.do("ZADD registry 1 job")
+	for _, c := range []struct {
+		key           string
+		hot, admitted bool
+	}{{"board", true, false}, {"board", false, true}, {"registry", true, true}} {
+		step := n.attempt("match", "INCR wallet; ZCARD "+c.key).step
+		step.Kind = twophase.Prepare
+		prepare := n.prepare(step.AppendPayload(nil, n.block([]string{"ZCARD", c.key})))
+		prepare.Hot = c.hot
+		n.onCore(func() {
+			if admitted := n.engine.Admit(testPartition, prepare, n.now, &call.Reply{}); admitted != c.admitted {
+				t.Errorf("%+v: admitted is %t", c, admitted)
+			}
+		})
+	}
+}
+
+// Both logs have the same times, versions and seeds, so even random picks must agree.
+func TestAnyShareDoesWhatItWouldAsABlock(t *testing.T) {
+	plain, stepped := newSteppingNode(t), newSteppingNode(t)
+	g := newGenerator(*seedFlag, 120, func(spec *command.Spec) bool { return !spec.Is(command.FollowsPatterns) && spec.Name != "dropreply" })
+	for round := range *stepsFlag / 4 {
+		var share command.Block
+		for share.Len() < 3 {
+			if cmd, err := parse(g.command()); err == nil {
+				cmd.Strict = g.chance(10)
+				_ = share.Add(cmd) // it may have a key of another slot
+			}
+		}
+		key, _ := share.Key()
+		step := twophase.Step{Kind: twophase.Prepare, Slot: clustermap.SlotOf(key), Attempt: attemptNames.Append(nil, requestid.Dating{Time: plain.now})}
+		var want, vote call.Reply
+		plain.apply(plain.nextEntry(share.AppendPayload(nil)), &want)
+		stepped.apply(stepped.nextEntry(step.AppendPayload(nil, &share)), &vote)
+		answer, err := twophase.ParseAnswer(stepped.finish(&vote).Bytes)
+		stepped.check(err)
+		if want, got := plain.finish(&want).String(), stepped.finish(&call.Reply{Body: answer.Reply}).String(); got != want {
+			t.Fatalf("seed %d, round %d\n vote: %.300s\nplain: %.300s", *seedFlag, round, got, want)
+		}
+		plain.now += int64(g.IntN(400))
+		stepped.now, step.Kind, step.Commit = plain.now, twophase.Finish, true
+		plain.apply(plain.nextEntry(nil), nil)
+		stepped.apply(stepped.nextEntry(step.AppendPayload(nil, nil)), nil)
+	}
+	stepped.expectSameOnBackup()
+}
+
+// FuzzStep sends a node what passes its check, on top of a lock and a commit record. Replicas must apply it alike, and without an error.
+func FuzzStep(f *testing.F) {
+	seeds := newSteppingNode(f)
+	a := seeds.attempt("match", "INCR {p}board; INCR {p}wallet")
+	a.prepare("STRICT INCR {p}wallet; DROPREPLY {p}wallet 1800000000000-a", "agreed...")
+	a.decide("INCR {p}board", "committed...")
+	before := slices.Clone(seeds.log)
+	a.giveUp("committed")
+	a.finish(true)
+	a.forget()
+	for _, entry := range seeds.log {
+		f.Add(entry.Payload)
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if _, err := new(twophase.Checker).Check(payload, a.step.Pivot); err != nil {
+			return
+		}
+		n := newNode(t, engine.Options{})
+		for _, entry := range before {
+			n.apply(entry, nil)
+		}
+		n.finish(n.submit(payload, true))
+		n.expectSameOnBackup()
+	})
 }

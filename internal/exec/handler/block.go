@@ -55,6 +55,8 @@ func dropReply(c *run) {
 		c.Error(command.Error("ERR " + err.Error()))
 		return
 	}
-	c.Tx.RequestIDs().ReplaceLongReply(idtable.NewRequest(id, c.args[1], 0, nil), idtable.DroppedReply)
-	c.okay()
+	if c.require(!c.Tx.IsUnderLock(), "ERR DROPREPLY must be in the first slot of its block") {
+		c.Tx.RequestIDs().ReplaceLongReply(idtable.NewRequest(id, c.args[1], 0, nil), idtable.DroppedReply)
+		c.okay()
+	}
 }
