@@ -1,0 +1,120 @@
+package blocksim
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/testing/mutate"
+)
+
+const (
+	participantFile = "exec/engine/participant.go"
+	pivotFile       = "exec/engine/pivot.go"
+	locksFile       = "data/values/locks.go"
+	recordsFile     = "proto/twophase/records.go"
+	sweeperFile     = "proto/twophase/sweeper.go"
+	decideFile      = "client/coordinator/decide.go"
+)
+
+// breakages has ways to violate the rules in docs/blocks.md. Each must give a wrong result.
+var breakages = map[string][]mutate.Patch{
+	"T1 a snapshot has no records": {
+		mutate.Either("data/snapshot/stream.go", "if ", "partition.Blocks != nil", "false"),
+	},
+	"T2 a read passes a lock": {
+		mutate.Before(locksFile, "if tx.lock != nil && !tx.lock.Covers", "if !tx.Logged() { return }"),
+	},
+	"T2 a write passes a lock": {
+		mutate.Before(locksFile, "panic(Locked{", "if tx.Logged() { return }"),
+	},
+	"T2 a Prepare passes a lock": {
+		mutate.Before(recordsFile, "return hasRoom &&", "return true"),
+	},
+	"T3 a locked key expires": {
+		mutate.Either(locksFile, "state.SetBack = ", "lock.OwnTime", "ownTime"),
+	},
+	"T3 a snapshot leaves out a locked key whose time has come": {
+		mutate.Before(locksFile, "return lock.OwnTime", "return state.OwnTime"),
+	},
+	"T3 a later round brings an expired key back": {
+		mutate.Before(participantFile, "for name := range x.call.Keys()", "return"),
+	},
+	"T4 a late Prepare locks again": {
+		mutate.Either(participantFile, "x.isNewAttempt(); ", "!isNew", "false"),
+	},
+	"T5 one attempt finishes another's lock": {
+		mutate.Either(recordsFile, "", "bytes.Equal(lock.Attempt, s.Attempt)", "s.Kind == Finish || string(lock.Attempt) == string(s.Attempt)"),
+	},
+	"T5 a retry counts as committed with its request ID": {
+		mutate.Either(pivotFile, "", "x.partition.Blocks().HasCommitted(s)", "!mayRun && len(x.out.Body) > 0 && !resp.IsError(x.out.Body) || x.Blocks(x.partition.ID()).HasCommitted(s)"),
+	},
+	"T6 a sweep frees a lock without asking": {
+		mutate.Either(sweeperFile, "", "Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}", "Step{Kind: Finish, Slot: lock.Slot, Attempt: lock.Attempt}"),
+	},
+	"T6 a coordinator aborts alone after it has asked": {
+		mutate.Before(decideFile, "a.setback = cmp.Or(a.setback, err)", "a.unlock(false)"),
+	},
+	"T7 giving up bars nothing": {
+		mutate.Before(pivotFile, "return twophase.Aborted, x.noteAttempt()", "return twophase.Aborted, nil"),
+	},
+	"T7 a decision that meets a lock bars nothing": {
+		mutate.Before(pivotFile, "return twophase.Locked, x.noteAttempt()", "return twophase.Locked, nil"),
+	},
+	"T8 a sweep forgets an old commit record": {
+		mutate.Before(sweeperFile, "errands = c.settleCommit(errands)", "c.unfinished = nil"),
+	},
+	"T8 a coordinator forgets after the first Finish": {
+		mutate.Before(decideFile, "if a.finishesDue--;", "a.finishesDue = 1"),
+	},
+	"T9 the pivot ignores the request ID": {
+		mutate.Before(pivotFile, "return false, x.answerKnown", "return true, nil"),
+	},
+	"T9 a refusal does not pass through the pivot": {
+		mutate.Before("client/coordinator/prepare.go", "a.phase = asking", "a.answer(Result{Reply: reply}); return"),
+	},
+	"T10 a retry in another order runs": {
+		mutate.Either(participantFile, "if ", "c.RequestID != nil", "false"),
+	},
+}
+
+// stalls are breakages that must only stop progress.
+var stalls = map[string][]mutate.Patch{
+	"T11 locks are not swept": {
+		mutate.Either(sweeperFile, "now+LockPatience); ", "leads", "false"),
+	},
+	"T11 commit records are not swept": {
+		mutate.Either(sweeperFile, "now+CommitPatience); ", "leads", "false"),
+	},
+	"the youngest waiter goes first": {
+		mutate.Either("proto/twophase/gate.go", "return ", "v.Step.Age", "-v.Step.Age"),
+	},
+}
+
+var violationLine = regexp.MustCompile(`seed \d+ at \S+ \[(.*?)\].*`)
+
+func TestBrokenRulesAreCaught(t *testing.T) {
+	rules := maps.Clone(breakages)
+	maps.Copy(rules, stalls)
+	run := mutate.Build(t, maps.All(rules))
+	if output := run("", "-test.run=^TestSeeds$", "-sim.seeds=100"); output != "PASS\n" {
+		t.Fatalf("the patched binary fails with nothing broken:\n%s", output)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(rules)) {
+		t.Run(rule, func(t *testing.T) {
+			test := "^TestSeeds$"
+			if rule[0] != 'T' {
+				test = "^TestWorkers"
+			}
+			output := run(rule, "-test.run="+test, "-sim.seeds=50000")
+			isExpected := func(caught []string) bool { return (caught[1] == "no progress") == (stalls[rule] != nil) }
+			caught := violationLine.FindAllStringSubmatch(output, -1)
+			if i := slices.IndexFunc(caught, isExpected); i >= 0 {
+				t.Log(caught[i][0])
+			} else {
+				t.Errorf("not caught:\n%s", output)
+			}
+		})
+	}
+}

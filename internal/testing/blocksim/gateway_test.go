@@ -1,0 +1,96 @@
+package blocksim
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/client/coordinator"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A gateway is the coordinator.Host of one transaction. It may die at any event.
+type gateway struct {
+	*world
+	op   *operation
+	done func(coordinator.Result)
+	dead bool
+	// committed says that one of its attempts has, and denied that its client has been told that none ever will.
+	committed, denied bool
+}
+
+const errTimedOut command.Error = "CLUSTERDOWN timed out"
+
+func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
+	g := &gateway{world: w, op: op, done: done}
+	transaction := coordinator.New(g, coordinator.Request{Watches: op.watches, Commands: op.commands, HidesOwnID: true})
+	transaction.Start()
+	if w.strikes("timeouts", 0.1) {
+		g.After(w.lasting(w.anyDuration()), func() {
+			transaction.Stop(errTimedOut)
+			g.After(w.upTo(10*time.Millisecond), transaction.Abandon)
+		})
+	}
+	w.history.transactions = append(w.history.transactions, transaction)
+}
+
+func (g *gateway) handle(event func()) {
+	if !g.dead && g.strikes("dead gateways", 0.02) {
+		g.dead = true
+		g.Answer(coordinator.Result{Err: errTimedOut, InDoubt: true})
+	}
+	if !g.dead {
+		event()
+	}
+}
+
+func (g *gateway) Now() time.Time                          { return time.UnixMilli(origin).Add(g.now) }
+func (g *gateway) Era(clustermap.Slot) int64               { return 0 }
+func (g *gateway) WhenServing(_ []byte, ready func(error)) { ready(nil) }
+
+func (g *gateway) NewID(clustermap.Slot) []byte {
+	id := g.newID()
+	g.history.gateways[string(id)] = g
+	return id
+}
+
+func (g *gateway) After(delay time.Duration, event func()) {
+	g.after(delay, func() { g.handle(event) })
+}
+
+func (g *gateway) Answer(result coordinator.Result) {
+	if done := g.done; done != nil {
+		g.done = nil
+		g.history.checkResult(g, result)
+		g.send(func() { done(result) })
+	}
+}
+
+func (g *gateway) Forget(key, attempt []byte) {
+	step := twophase.Step{Kind: twophase.Forget, Slot: clustermap.SlotOf(key), Attempts: [][]byte{attempt}}
+	g.partitionOf(step.Slot).ask(step.AppendPayload(nil, nil), nil, func([]byte) {})
+}
+
+func (g *gateway) Send(m *coordinator.Message) {
+	if _, err := g.machine.checker.Check(m.Payload, clustermap.SlotOf(m.Key)); err != nil {
+		g.fail("wrong step", "a node would answer %v", err)
+	}
+	g.carry(m, false)
+}
+
+func (g *gateway) carry(m *coordinator.Message, repeated bool) {
+	g.partitionOf(m.Slot).ask(m.Payload, nil, func(reply []byte) {
+		g.handle(func() {
+			err := command.Error(resp.ErrorMessage(reply))
+			switch repeated := repeated || err.Refusal() == command.InDoubt; {
+			case err == "":
+				m.Receive(coordinator.Delivery{Answer: valueOf(reply).Bytes, Repeated: repeated})
+			case err.Refusal() != command.NotRefused && g.IntN(3) > 0:
+				g.carry(m, repeated)
+			default:
+				m.Receive(coordinator.Delivery{Err: err, Repeated: repeated})
+			}
+		})
+	})
+}

@@ -1,0 +1,163 @@
+package blocksim
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lanternfall.example/tallow/internal/client/coordinator"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// serialPartition holds every key, as the serial history has it. Its time stands still.
+const serialPartition clustermap.PartitionID = partitionCount
+
+// A history runs each operation whole, at the instant at which its deciding entry or its read runs. That lies between
+// the operation's start and its reply. So if every reply is the history's, the world is strictly serializable.
+type history struct {
+	*world
+	gateways     map[string]*gateway // by the name of each attempt
+	transactions []*coordinator.Transaction
+	// deadlines has the partition time at which each ticket expires, unless it has been made to last.
+	deadlines map[string]int64
+	lockedAt  map[*twophase.Lock]time.Duration
+}
+
+func newHistory(w *world) history {
+	return history{world: w, gateways: map[string]*gateway{}, deadlines: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{}}
+}
+
+func (h *history) runSerially(payload []byte) []byte {
+	var reply call.Reply
+	h.machine.apply(serialPartition, call.Entry{Time: origin}, call.New(payload), &reply)
+	return reply.Body
+}
+
+func (h *history) ask(line string) resp.Value {
+	cmd := parse(line)
+	return valueOf(h.runSerially(cmd.AppendPayload(nil)))
+}
+
+// isAboutID reports whether a reply only refuses a request ID.
+func isAboutID(reply []byte) bool { return strings.HasPrefix(resp.ErrorMessage(reply), "ID") }
+
+// observe is shown each call as it ends.
+func (h *history) observe(r *request, reply []byte) {
+	op := r.op
+	if r.Step != nil && r.Step.Kind == twophase.Decide {
+		answer, g := answerIn(reply), h.gateways[string(r.Step.Attempt)]
+		op, reply, g.committed = g.op, answer.Reply, g.committed || answer.Outcome == twophase.Committed
+		if h.checkDenial(g); g.done == nil && !op.writes() {
+			return // a late copy of a read, whose answer nobody takes
+		}
+		h.counts["decisions "+answer.Outcome.String()]++
+	}
+	if op == nil || r.Repeats || len(reply) == 0 || isAboutID(reply) || op.isStoppedByWatch(reply) {
+		return
+	}
+	if op.writes() && len(op.replies) > 0 || op.twin != nil && op.twin.hasSucceeded() && !resp.IsError(reply) {
+		h.fail("repeated", "%v has run twice", op)
+	}
+	if want := h.outcomeOf(op); !bytes.Equal(reply, want) && !h.mayFailEitherWay(op, reply) {
+		h.fail("not serializable", "%v has the reply %v, and in the serial history %v", op, valueOf(reply), valueOf(want))
+	}
+	op.replies = append(op.replies, reply)
+	if args := op.commands[0].Args; len(args) == 5 && string(args[3]) == "PX" {
+		p := h.partitionOf(clustermap.SlotOf(args[1]))
+		h.deadlines[string(args[1])] = h.machine.Store().Partition(p.id).Time() + must(strconv.ParseInt(string(args[4]), 10, 64))
+	}
+}
+
+func (h *history) hasChanged(g guard) bool { return h.ask("VERSION "+g.key).Int != g.serialVersion }
+
+// mayFailEitherWay allows any failure of a block that has met two, one of them a guard's.
+func (h *history) mayFailEitherWay(op *operation, reply []byte) bool {
+	return resp.IsError(reply) && slices.ContainsFunc(op.guards, h.hasChanged)
+}
+
+// outcomeOf runs an operation in the serial history, where keys have other versions.
+func (h *history) outcomeOf(op *operation) []byte {
+	if slices.ContainsFunc(op.guards, h.hasChanged) {
+		return resp.AppendError(nil, "a guard fails")
+	}
+	var block command.Block
+	for _, cmd := range op.commands {
+		cmd.RequestID, cmd.HasVersion, cmd.HasKey = nil, false, false // so that the block takes any slots
+		must(0, block.Add(cmd))
+	}
+	return h.runSerially(block.AppendPayload(nil))
+}
+
+func (h *history) checkResult(g *gateway, result coordinator.Result) {
+	g.denied = result.Err != nil && !result.InDoubt || g.op.isStoppedByWatch(result.Reply)
+	h.checkDenial(g)
+}
+
+func (h *history) checkDenial(g *gateway) {
+	if g.denied && g.committed && g.op.writes() {
+		h.fail("false refusal", "%v has committed, and its client is told that it has not", g.op)
+	}
+}
+
+// checkReply is for a reply that a client gets. wasSettled says that the operation had an outcome when it was sent.
+func (h *history) checkReply(op *operation, reply []byte, wasSettled bool) {
+	mayHaveChanged := func(g guard) bool { return g.serialVersion == 0 || h.hasChanged(g) }
+	switch message := resp.ErrorMessage(reply); {
+	case slices.ContainsFunc(op.replies, func(allowed []byte) bool { return bytes.Equal(allowed, reply) }):
+	case op.isStoppedByWatch(reply) && !(wasSettled && op.writes()) && slices.ContainsFunc(op.guards, mayHaveChanged):
+	case strings.HasPrefix(message, "IDREUSED") && op.twin != nil:
+	case strings.HasPrefix(message, "IDEXPIRED") && h.now-op.began > idRetention-time.Second:
+	default:
+		h.fail("wrong reply", "%v is answered %v", op, valueOf(reply))
+	}
+}
+
+// expire precedes and follows each entry. A ticket expires when its partition's time passes its deadline, or else when it is unlocked.
+func (h *history) expire(id clustermap.PartitionID, entryTime int64) {
+	now := max(entryTime, h.machine.Store().Partition(id).Time())
+	for _, key := range tickets {
+		deadline := h.deadlines[key]
+		if deadline == 0 || deadline > now || h.partitionOf(clustermap.SlotOf(key)).id != id {
+			continue
+		}
+		if h.machine.Blocks(id).LockOn([]byte(key)) != nil {
+			if h.strikes("moves with a key that only its lock keeps", 0.2) {
+				h.machine.move(id)
+			}
+			continue
+		}
+		if delete(h.deadlines, key); h.ask("PTTL "+key).Int > 0 {
+			h.counts["expired keys"]++
+			h.ask("DEL " + key)
+		}
+	}
+}
+
+// checkAges allows no lock to last for a second without a fault.
+func (h *history) checkAges(records *twophase.Records) {
+	for _, lock := range records.Locks() {
+		if since, seen := h.lockedAt[lock]; !seen {
+			h.lockedAt[lock] = h.now - twophase.SweepInterval
+		} else if h.now > max(since, h.calmAt, h.faultsEnd)+time.Second {
+			h.fail("no progress", "attempt %s has kept a lock for a second", lock.Attempt)
+		}
+	}
+}
+
+// compareKeys is for a world at rest.
+func (h *history) compareKeys() {
+	for _, line := range readsOfAllKeys() {
+		cmd, reply := parse(line), &call.Reply{}
+		p := h.partitionOf(clustermap.SlotOf(cmd.Key))
+		h.machine.read(p.id, 0, call.New(cmd.AppendPayload(nil)), reply)
+		if want := h.runSerially(cmd.AppendPayload(nil)); !bytes.Equal(reply.Body, want) {
+			h.fail("torn", "at the end, %s gives %v, and in the serial history %v", line, valueOf(reply.Body), valueOf(want))
+		}
+	}
+}
