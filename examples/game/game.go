@@ -12,8 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lanternfall.example/tallow/client"
 )
 
@@ -24,8 +22,10 @@ import (
 //	profile:{<player>}   hash: matches and lifetime points
 //	recent:{<player>}    list: the latest matches
 //	friends:{<player>}   set
+//	wallet:{<player>}    gold; absent means none
+//	receipt:<trade>      exists for a day after the trade
 //
-// A player's keys share a hash tag, so one block can change them together.
+// A player's keys share a hash tag, since a block costs more for each slot that it spans.
 const currentSeasonKey = "season"
 
 const recentMatches = 20
@@ -45,20 +45,18 @@ type Match struct {
 	Points map[string]int64 `json:"points"` // by player
 }
 
-// maxMatchPoints is far below what a score with a tie-break can hold. The board
-// would refuse more for one player, and still credit the others.
-const maxMatchPoints = 100_000
+// These are far below what a score with a tie-break, a key and a block can hold.
+const maxMatchPoints, maxNameBytes, maxPlayers = 100_000, 256, 100
 
-// maxNameBytes is far below the limit on a key. The board would take a name that no profile can have.
-const maxNameBytes = 256
+func isName(text string) bool { return text != nobody && len(text) <= maxNameBytes }
 
 func (m Match) valid() bool {
 	for player, points := range m.Points {
-		if player == nobody || len(player) > maxNameBytes || points < -maxMatchPoints || points > maxMatchPoints {
+		if !isName(player) || points < -maxMatchPoints || points > maxMatchPoints {
 			return false
 		}
 	}
-	return m.ID != "" && m.Season >= 1 && !m.Ended.IsZero() && len(m.Points) > 0
+	return m.ID != "" && m.Season >= 1 && !m.Ended.IsZero() && len(m.Points) > 0 && len(m.Points) <= maxPlayers
 }
 
 // A Row is one line of a leaderboard, as players see it: the leader's rank is 1.
@@ -71,51 +69,24 @@ type Row struct {
 // A Game holds no state of its own, so any number of servers can run one.
 type Game struct{ store *client.Client }
 
-// EndMatch credits the players. The request ID comes from the match, so it counts once however often and
-// wherever it is reported: after a failure, report it again. It fails with client.ErrFrozen if the season is over.
+// EndMatch credits the board and all the players in one block, so nobody sees half a match. The request ID comes from the match, so it
+// counts once however often and wherever it is reported: after a failure, report it again. It fails with client.ErrFrozen if the season is over.
 func (g Game) EndMatch(ctx context.Context, match Match) error {
-	// An ID is scoped to a key, so the board and every profile can share this one.
-	once := g.store.Once(client.NewRequestID(match.Ended, match.ID))
-	if err := creditBoard(ctx, once, match); err != nil {
-		return err
-	}
-	var players errgroup.Group
-	for player, points := range match.Points {
-		players.Go(func() error { return creditProfile(ctx, once, match, player, points) })
-	}
-	return players.Wait()
-}
-
-// creditBoard is one block, so the season's freeze falls before all the players or after them all.
-func creditBoard(ctx context.Context, once client.Caller, match Match) error {
-	var scores []client.Command
+	var block []client.Command
 	// A retry must send the same commands in the same order, and a map has none.
 	for _, player := range slices.Sorted(maps.Keys(match.Points)) {
-		scores = append(scores, client.Command{"ZINCRTIE", boardKey(match.Season), match.Points[player], player, tiebreak(match.Ended)})
+		points, profile, recent := match.Points[player], playerKey("profile", player), playerKey("recent", player)
+		block = append(block,
+			// The board comes first, since the first key is not locked. Strict lets it refuse the whole match.
+			client.Command{"ZINCRTIE", boardKey(match.Season), points, player, tiebreak(match.Ended)}.Strict(),
+			client.Command{"HINCRBY", profile, "matches", 1},
+			client.Command{"HINCRBY", profile, "points", points},
+			client.Command{"INCRBY", playerKey("wallet", player), max(points, 0)},
+			client.Command{"LPUSH", recent, match.ID},
+			client.Command{"LTRIM", recent, 0, recentMatches - 1})
 	}
-	return firstError(once.Multi(ctx, scores...))
-}
-
-func creditProfile(ctx context.Context, once client.Caller, match Match, player string, points int64) error {
-	profile, recent := playerKey("profile", player), playerKey("recent", player)
-	return firstError(once.Multi(ctx,
-		client.Command{"HINCRBY", profile, "matches", 1},
-		client.Command{"HINCRBY", profile, "points", points},
-		client.Command{"LPUSH", recent, match.ID},
-		client.Command{"LTRIM", recent, 0, recentMatches - 1}))
-}
-
-// firstError returns the error of a block, or of the first of its commands that failed.
-func firstError(block client.Reply, err error) error {
-	if err != nil {
-		return err
-	}
-	for _, reply := range block.All() {
-		if err := reply.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := g.store.Once(client.NewRequestID(match.Ended, match.ID)).Multi(ctx, block...)
+	return err
 }
 
 // tiebreak falls with time, so that whoever reached a score first ranks higher. Its 32 bits

@@ -62,6 +62,31 @@ func TestAMatchCountsForAllOrNoneAsTheSeasonCloses(t *testing.T) {
 	}
 }
 
+func TestTradesCannotOverdrawAWallet(t *testing.T) {
+	_, store := start(t)
+	game := Game{store}
+	if err := game.EndMatch(t.Context(), Match{ID: "m", Season: 1, Ended: time.Now(), Points: map[string]int64{"alice": 100}}); err != nil {
+		t.Fatal(err)
+	}
+	var paid atomic.Int64
+	var reporters sync.WaitGroup
+	for report := range 40 { // each trade is reported twice
+		reporters.Go(func() {
+			err := game.Pay(t.Context(), Trade{ID: fmt.Sprint(report / 2), Buyer: "alice", Seller: "bob", Price: 30})
+			if err == nil {
+				paid.Add(1)
+			} else if !errors.Is(err, errTooLittleGold) {
+				t.Error(err)
+			}
+		})
+	}
+	reporters.Wait()
+	wallets, err := store.Multi(t.Context(), client.Command{"MGET", playerKey("wallet", "alice"), playerKey("wallet", "bob")})
+	if wallets.String() != `*[*["10" "90"]]` || paid.Load() != 6 {
+		t.Errorf("%d reports succeeded, and the wallets hold %v, %v", paid.Load(), wallets, err)
+	}
+}
+
 func TestASeason(t *testing.T) {
 	cluster, store := start(t)
 	handler, opened := routes(Game{store}), time.Now().Add(-time.Minute)
@@ -111,6 +136,11 @@ func TestASeason(t *testing.T) {
 	expect("POST /seasons/1/end", "", http.StatusOK, board(carol, alice, zoe))
 	expect("GET /season", "", http.StatusOK, "2\n")
 	expect("POST /matches", match(3, 1, `"bob":100`), http.StatusConflict, "FROZEN")
+	expect("GET /players/bob/gold", "", http.StatusOK, "5\n")
+	expect("POST /trades", `{"id":"t1","buyer":"bob","seller":"zoe","price":6}`, http.StatusConflict, "the buyer")
+	expect("POST /trades", `{"id":"t2","buyer":"bob","seller":"zoe","price":-1}`, http.StatusBadRequest, "")
+	expect("POST /trades", `{"id":"t3","buyer":"bob","seller":"zoe","price":5}`, http.StatusOK, "")
+	expect("GET /players/zoe/gold", "", http.StatusOK, "30\n")
 	expect("POST /matches", first, http.StatusOK, "") // it counted before the freeze
 	expect("POST /matches", match(4, 2, `"bob":100`), http.StatusOK, "")
 	expect("GET /seasons/2/top", "", http.StatusOK, board(`{"rank":1,"player":"bob","points":100}`))

@@ -1,8 +1,9 @@
-// Command game is a small game backend on Tallow's Go client. game.go has all
+// Command game is a small game backend on Tallow's Go client. game.go and trade.go have all
 // that concerns Tallow; this file puts it behind HTTP, without authentication.
 //
 //	go run ./examples/game -seeds 127.0.0.1:6383
 //	curl localhost:8080/matches -d '{"id":"m1","season":1,"ended":"'$(date -u +%FT%TZ)'","points":{"alice":25,"bob":10}}'
+//	curl localhost:8080/trades -d '{"id":"t1","buyer":"alice","seller":"bob","price":20}'
 //	curl -X PUT localhost:8080/players/bob/friends/alice
 //	curl localhost:8080/seasons/1/players/bob/friends
 //	curl -X POST localhost:8080/seasons/1/end
@@ -45,6 +46,14 @@ func routes(game Game) http.Handler {
 		}
 		return "counted", game.EndMatch(r.Context(), match)
 	}))
+	mux.Handle("POST /trades", endpoint(func(r *http.Request) (any, error) {
+		var trade Trade
+		if json.NewDecoder(r.Body).Decode(&trade) != nil || !trade.valid() {
+			return nil, errBadRequest
+		}
+		return "paid", game.Pay(r.Context(), trade)
+	}))
+	mux.Handle("GET /players/{player}/gold", endpoint(func(r *http.Request) (any, error) { return game.Gold(r.Context(), r.PathValue("player")) }))
 	mux.Handle("PUT /players/{player}/friends/{friend}", endpoint(func(r *http.Request) (any, error) {
 		return "followed", game.Follow(r.Context(), r.PathValue("player"), r.PathValue("friend"))
 	}))
@@ -92,7 +101,7 @@ func status(err error) int {
 	switch {
 	case errors.Is(err, client.ErrNull), errors.Is(err, errFutureSeason):
 		return http.StatusNotFound
-	case errors.Is(err, client.ErrFrozen), errors.Is(err, client.ErrIDReused), errors.Is(err, client.ErrIDExpired):
+	case errors.Is(err, client.ErrFrozen), errors.Is(err, client.ErrIDReused), errors.Is(err, client.ErrIDExpired), errors.Is(err, errTooLittleGold):
 		return http.StatusConflict
 	case errors.Is(err, errBadRequest), errors.Is(err, client.Error("ERR")):
 		return http.StatusBadRequest
