@@ -166,7 +166,18 @@ var checks = map[string]func(bench){
 		b.expectDespite(lostWrite, b.order("block", "ECHO first", "INCR @n"), "first 3")
 		b.expectStored("@n", "3")
 	},
-	"a block across nodes fails at once": func(b bench) {
+	"a block across slots runs once at a gateway, and fails at once at nodes": func(b bench) {
+		if b.to.mode == "gateway" {
+			a, c := b.Name()+"a", b.Name()+"c"
+			b.expectDespite(lostWrite, b.order("block", "INCR "+a, "STRICT INCR "+c, "INCR @"), "1 1 1")
+			b.expectDespite(lostWrite, b.order("watched", "EXISTS @", "INCR "+a, "INCR "+c), "2 2")
+			b.expectDespite(lostWrite, b.order("watched", "SET @ 10", "INCR "+a, "INCR "+c), "conflict")
+			b.expect(b.order("block", "INCR "+a, "STRICT RPUSH "+c+" x"), "-.*WRONGTYPE.*")
+			b.expectStored(a, "2")
+			b.expect(b.order("calls", "RPUSH @jobs x y"), "2")
+			b.expectDespite(proxy.Fault{Marker: "RPOPLPUSH"}, b.order("calls", "RPOPLPUSH @jobs taken"+a, "LRANGE @jobs 0 -1"), "y x")
+			return
+		}
 		b.proxies.TakeRequests()
 		b.expect(b.order("block", "INCR a", "INCR b", "INCR c"), "-.*(CROSSSLOT|EXECABORT|one slot).*")
 		if attempts := strings.Count(b.proxies.TakeRequests(), "MULTI"); attempts > 1 {

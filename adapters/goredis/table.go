@@ -70,13 +70,12 @@ func (t *table) lookup(args []any) (*spec, []any) {
 
 var wrapperWidths = map[string]int{"once": 2, "ifversion": 2, "strict": 1}
 
-// keys returns a command's keys. Where some are fixed and others movable it returns the fixed ones, which share their slot.
+// keys returns a command's keys. Where some are fixed and others movable the fixed ones stand for them.
 func (s *spec) keys(args []any) (keys []any) {
 	first, last, step := s.first, s.last, max(s.step, 1)
 	switch {
 	case first == 0 && s.movable:
-		first = movableKeyPosition(args)
-		last = first
+		first, last, step = movableKeyPositions(args)
 	case last < 0:
 		last += len(args)
 	}
@@ -89,22 +88,23 @@ func (s *spec) keys(args []any) (keys []any) {
 	return keys
 }
 
-// movableKeyPosition finds the first key, which follows STREAMS or a count of keys. It returns 0 if there is none.
-func movableKeyPosition(args []any) int {
-	name, countAt := strings.ToLower(text(args[0])), 1
+// movableKeyPositions finds the keys that follow their count, or the first that follows STREAMS. First is 0 if there is none.
+func movableKeyPositions(args []any) (first, last, step int) {
+	name, countAt, step := strings.ToLower(text(args[0])), 1, 1
 	switch {
 	case strings.HasPrefix(name, "xread"):
-		return slices.IndexFunc(args, func(arg any) bool { return strings.EqualFold(text(arg), "streams") }) + 1
+		first = slices.IndexFunc(args, func(arg any) bool { return strings.EqualFold(text(arg), "streams") }) + 1
+		return first, first, step
 	case strings.HasPrefix(name, "eval"), strings.HasPrefix(name, "fcall"), strings.HasPrefix(name, "b"):
 		countAt = 2 // behind a script or a timeout
+	case name == "msetex":
+		step = 2
 	}
 	if countAt >= len(args) {
-		return 0
+		return 0, 0, step
 	}
-	if count, _ := strconv.Atoi(text(args[countAt])); count <= 0 {
-		return 0
-	}
-	return countAt + 1
+	count, _ := strconv.Atoi(text(args[countAt]))
+	return countAt + 1, countAt + count*step, step
 }
 
 // text returns an argument as go-redis sends it.

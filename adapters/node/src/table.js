@@ -54,9 +54,14 @@ function keysOf({ flags, first, last, step }, name, args) {
   if (flags.has("pubsub")) return []; // a channel is no key
   if (first > 0) return args.slice(first, (last < 0 ? args.length + last : last) + 1).filter((_, i) => i % step === 0);
   if (!flags.has("movablekeys")) return [];
-  // The first key follows STREAMS, or a count of keys. A script or a timeout may come before the count.
-  const before = name.startsWith("xread") ? args.findIndex((arg) => lower(arg) === "streams") : /^(eval|fcall|b)/.test(name) ? 2 : 1;
-  return before < 0 || String(args[before]) === "0" ? [] : args.slice(before + 1, before + 2);
+  if (name.startsWith("xread")) {
+    const streams = args.findIndex((arg) => lower(arg) === "streams");
+    return streams < 0 ? [] : args.slice(streams + 1, streams + 2);
+  }
+  // The keys follow their count. A script or a timeout may come before that.
+  const [countAt, stride] = [/^(eval|fcall|b)/.test(name) ? 2 : 1, name === "msetex" ? 2 : 1];
+  const count = Math.max(Number(String(args[countAt])) || 0, 0);
+  return args.slice(countAt + 1, countAt + 1 + count * stride).filter((_, i) => i % stride === 0);
 }
 
 const crcTable = Uint16Array.from({ length: 256 }, (_, byte) => {

@@ -31,11 +31,11 @@ class Spec:
         if self.first:
             end = self.last + 1 if self.last >= 0 else len(args) + self.last + 1
             return args[self.first : end : self.step]
-        return movable_key(args) if "movablekeys" in self.flags else ()
+        return movable_keys(args) if "movablekeys" in self.flags else ()
 
 
-def movable_key(args: Args) -> Args:
-    """Return the first key, which follows STREAMS or a count of keys."""
+def movable_keys(args: Args) -> Args:
+    """Return the keys that follow their count, or the first that follows STREAMS."""
     name = text(args[0]).lower()
     if name.startswith("xread"):
         ends = (i for i, arg in enumerate(args) if text(arg).lower() == "streams")
@@ -43,8 +43,10 @@ def movable_key(args: Args) -> Args:
         return args[at + 1 : at + 2]
     # A script or a timeout may come before the count.
     at = 2 if name.startswith(("eval", "fcall", "b")) else 1
-    has_keys = at < len(args) and text(args[at]) != "0"
-    return args[at + 1 : at + 2] if has_keys else ()
+    if at >= len(args) or not text(args[at]).isdecimal():
+        return ()
+    step = 2 if name == "msetex" else 1
+    return args[at + 1 : at + 1 + int(text(args[at])) * step : step]
 
 
 class Table:
