@@ -31,6 +31,12 @@ func TestMatches(t *testing.T) {
 				return result
 			}
 
+			testcluster.Eventually(t, func() error {
+				if result := play(); min(result.Matches.Count(), result.Trades.Count(), result.Reads.Count()) == 0 {
+					return errors.New("an operation of the mix has not run")
+				}
+				return nil
+			})
 			plan.Separate = true
 			testcluster.Eventually(t, func() error {
 				if play().Halves == 0 {
