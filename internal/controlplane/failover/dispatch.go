@@ -7,12 +7,14 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// A node takes part in this many moves at a time, or this many bytes of them, in
-// each lane. That keeps its copier busy, lets small partitions
+// A node sends this many moves at a time, or this many bytes of them, in
+// each lane, and receives as many. That keeps its copier busy, lets small partitions
 // share a flush, and bounds what a cancellation or a new plan must undo.
 const (
 	movesPerNode = 256
 	bytesPerNode = 256 << 20
+	// leastRepairs are started however large they are: as many as a node sends at once, and one to follow.
+	leastRepairs = 3
 )
 
 // A lane is the moves that wait for each other.
@@ -36,19 +38,35 @@ func (d *Director) laneOf(id clustermap.PartitionID, cause placement.Cause) lane
 	return repairLane
 }
 
-// traffic is the moves under way at each node, by index.
-type traffic [][lanes]struct{ moves, bytes int64 }
+// traffic is the moves under way at each node, by index. What a node sends and what it receives
+// don't wait for each other: a dead machine's neighbours must do both.
+type traffic [][lanes]struct{ sent, received flow }
+
+type flow struct{ moves, bytes int64 }
+
+// at returns the flow that a move is part of at one of its nodes, of which the first sends.
+func (t traffic) at(nodes []clustermap.NodeID, place int, lane lane) *flow {
+	flows := &t[nodes[place]-1][lane]
+	if place == 0 {
+		return &flows.sent
+	}
+	return &flows.received
+}
 
 func (t traffic) admits(nodes []clustermap.NodeID, lane lane, limit int64) bool {
-	return !slices.ContainsFunc(nodes, func(node clustermap.NodeID) bool {
-		busy := t[node-1][lane]
-		return busy.moves >= limit || busy.bytes >= bytesPerNode
-	})
+	for place := range nodes {
+		busy := t.at(nodes, place, lane)
+		mayExceedBytes := lane != ordinaryLane && busy.moves < leastRepairs
+		if busy.moves >= limit || busy.bytes >= bytesPerNode && !mayExceedBytes {
+			return false
+		}
+	}
+	return true
 }
 
 func (t traffic) add(nodes []clustermap.NodeID, lane lane, bytes int64) {
-	for _, node := range nodes {
-		busy := &t[node-1][lane]
+	for place := range nodes {
+		busy := t.at(nodes, place, lane)
 		busy.moves++
 		if len(nodes) > 1 { // a handover copies nothing
 			busy.bytes += bytes

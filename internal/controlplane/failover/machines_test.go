@@ -124,11 +124,11 @@ func TestReplicaThatIsKeptOutOfTheSetTakesNoRoomAmongMoves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
 			s.mustOrder(Order{Retargets: []Retarget{{Goal: Goal{Target: placement.Target{a, spare, c}, Cause: placement.Operator}}}})
-			if moves := s.director.traffic()[a-1][ordinaryLane].moves; moves != 1 {
+			if moves := s.director.traffic()[a-1][ordinaryLane].sent.moves; moves != 1 {
 				t.Fatalf("the leader has %d moves under way, want 1", moves)
 			}
 			block(s)
-			if moves := s.director.traffic()[a-1][ordinaryLane].moves; moves != 0 {
+			if moves := s.director.traffic()[a-1][ordinaryLane].sent.moves; moves != 0 {
 				t.Errorf("%d moves that cannot go on take room at the leader", moves)
 			}
 		})

@@ -410,7 +410,7 @@ func TestAReplicaThatIsKeptOutOfItsPrimarysZoneTakesNoRoomAmongMoves(t *testing.
 	s.state.Map.Node(a).Zone, s.state.Map.Node(spare).Zone = "one", "one"
 	s.apply(&Command{Moves: []Retarget{{Goal: Goal{Target: placement.Target{b, spare, c}, Cause: placement.Repair}}}})
 	s.director.HungUp(s.member(b)) // so the move waits for a repair that needs the same room
-	if busy := s.director.traffic()[a-1][repairLane]; busy.moves != 0 {
+	if busy := s.director.traffic()[a-1][repairLane].sent; busy.moves != 0 {
 		t.Errorf("the primary takes part in %d repairs", busy.moves)
 	}
 }

@@ -70,7 +70,7 @@ func TestLastCopiesPassOtherRepairs(t *testing.T) {
 	}
 	f.quiet[others[0]] = true
 	f.wait(f.director.Policy.RepairAfter + 2*time.Second)
-	busy := f.director.traffic()[target[0]-1][repairLane].moves
+	busy := f.director.traffic()[target[0]-1][repairLane].sent.moves
 	if busy != 2 {
 		t.Fatalf("the primary has %d repairs under way", busy)
 	}

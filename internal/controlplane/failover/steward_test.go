@@ -113,13 +113,25 @@ func TestRepairTakesTheFewestCopiesFirstAndBoundsEachNode(t *testing.T) {
 	busy := f.director.traffic()
 	var most int64
 	for _, node := range busy {
-		most = max(most, node[repairLane].moves)
+		most = max(most, node[repairLane].sent.moves, node[repairLane].received.moves)
 	}
 	queue := f.director.queue
 	byCopies := func(a, b placement.Move) int { return f.director.copies(a.Partition) - f.director.copies(b.Partition) }
 	single := slices.ContainsFunc(f.moving(placement.Repair), func(id clustermap.PartitionID) bool { return f.director.copies(id) == 1 })
 	if most != movesPerNode || !single || len(queue) == 0 || !slices.IsSortedFunc(queue, byCopies) {
 		t.Errorf("a node has %d moves, %d are queued, and single copies started: %v", most, len(queue), single)
+	}
+}
+
+func TestLargeRepairsKeepANodeSendingAndReceiving(t *testing.T) {
+	f := newFleet(t, 5, 100)
+	for i := range f.director.sizes {
+		f.director.sizes[i].bytes = 2 * bytesPerNode
+	}
+	f.quiet[1] = true
+	f.wait(f.director.Policy.RepairAfter + 2*time.Second)
+	if started := len(f.moving(placement.Repair)); started < 2*4 || started > leastRepairs*4 {
+		t.Errorf("four nodes have %d repairs under way", started)
 	}
 }
 

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// copyingCost is charged for each share that is copied. It makes two nodes
@@ -50,7 +53,7 @@ func (l *layout) bestShift(from *holder, wanted float64, movable func(*item, *ho
 		stay := s.source.members.without(from)
 		for s.to = range l.receivers(s.source, from, 0) {
 			gap := from.weight - s.to.weight
-			if !suitsZones(stay, from, s.to) {
+			if !suitsZones(stay, from, s.to) || !l.mayPair(stay, s.to) {
 				continue
 			}
 			for _, amount := range []int64{min(s.source.weight, l.band()*3/2), min(gap/2, l.band(), s.source.weight)} {
@@ -82,3 +85,34 @@ func (it *item) mayBalance() bool { return !it.Pinned && !it.hot && !it.bulky }
 // anyReplica and onlyBackups say which of a holder's replicas the balancer may shift.
 func anyReplica(it *item, _ *holder) bool  { return it.mayBalance() }
 func onlyBackups(it *item, h *holder) bool { return it.mayBalance() && it.holders[0] != h }
+
+// spreadWholePartitions evens out machines that are too far apart for any shift, by passing partitions from heavy copysets to light ones.
+func (l *layout) spreadWholePartitions() (moved bool) {
+	for {
+		all := slices.DeleteFunc(l.copysetsInOrder(), func(c *copyset) bool {
+			return !c.members.usable()
+		})
+		slices.SortStableFunc(all, func(a, b *copyset) int { return cmp.Compare(a.members.weight(), b.members.weight()) })
+		passed := false
+		for i := 0; i < len(all)/2 && !passed; i++ {
+			passed = l.passWhole(all[len(all)-1-i], all[i].members)
+		}
+		if !passed {
+			return moved
+		}
+		moved = true
+	}
+}
+
+func (l *layout) passWhole(from *copyset, to group) bool {
+	gap := (from.members.weight() - to.weight()) / int64(len(to))
+	s := shift{source: from}
+	s.cut(min(gap/2, l.band()), func(it *item) bool { return it.mayGoTo(to, anyReplica) })
+	if l.gain(gap, s.weight) <= leastGain {
+		return false
+	}
+	for _, it := range s.piece {
+		l.place(it, it.holders.succeededBy(to), Balance)
+	}
+	return true
+}

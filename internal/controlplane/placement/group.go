@@ -55,3 +55,34 @@ func (g group) with(h *holder) group { return slices.Concat(g, group{h}) }
 func onMachineOf(stay group, h *holder) bool {
 	return slices.ContainsFunc(stay, func(other *holder) bool { return other.host == h.host })
 }
+
+// on returns the member on a machine, or nil.
+func (g group) on(m *host) *holder {
+	if i := slices.IndexFunc(g, func(h *holder) bool { return h.host == m }); i >= 0 {
+		return g[i]
+	}
+	return nil
+}
+
+// succeededBy returns next in the order of g, each newcomer in the place of a leaver.
+func (g group) succeededBy(next group) group {
+	newcomers := slices.DeleteFunc(slices.Clone(next), func(h *holder) bool { return slices.Contains(g, h) })
+	ordered := slices.Clone(g)
+	for place, h := range g {
+		if !slices.Contains(next, h) {
+			ordered[place], newcomers = newcomers[0], newcomers[1:]
+		}
+	}
+	return ordered
+}
+
+func (g group) weight() (weight int64) {
+	for _, h := range g {
+		weight += h.weight
+	}
+	return weight
+}
+
+func (g group) usable() bool {
+	return !slices.ContainsFunc(g, func(h *holder) bool { return !h.usable() })
+}

@@ -14,6 +14,8 @@ const (
 	ledCopysets = 2
 	// copysetsPerNode bounds a node's peers at twice this number, whatever the cluster's size.
 	copysetsPerNode = ledCopysets * clustermap.LeastCopies
+	// pairsPerNode is how many pairs of nodes there are in the copysets that one leads.
+	pairsPerNode = 1 + 2*ledCopysets
 	// repicks is how often every standby is chosen again, now that the others are known.
 	repicks = 2
 )
@@ -30,7 +32,12 @@ type site struct {
 }
 
 // machine counts the places in copysets that its nodes have yet to take.
-type machine struct{ vacancies int }
+type machine struct {
+	vacancies  int
+	neighbours peerings[*machine]
+	// bounded says that its nodes must share their neighbours, or there would be too many pairs.
+	bounded bool
+}
 
 // run is a stretch of neighbouring partitions with one primary and one copyset.
 type run struct {
@@ -58,6 +65,9 @@ func Initial(nodes []*clustermap.Node, partitions, copies int) ([]Target, error)
 	}
 	if allAlike(nodes, len(machines)) && len(nodes) == clustermap.LeastCopies+1 {
 		return everyCopyset(nodes, partitions), nil
+	}
+	for _, m := range machines {
+		m.bounded = min(pairsPerNode*len(nodes), pairsOf(len(machines))) > mostPairs(len(machines), clustermap.LeastCopies)
 	}
 	formCopysets(sites)
 	for p := range partitions {
@@ -146,25 +156,30 @@ func (s *site) join(copysets int, members ...*site) {
 	for _, member := range members {
 		s.peers[member] += copysets
 		member.peers[s] += copysets
+		s.machine.neighbours.count(member.machine, copysets)
+		member.machine.neighbours.count(s.machine, copysets)
 	}
 }
 
 // pickMember never reuses a machine. It spreads over zones, unless that would load a small zone's nodes with half
-// as much again as the rest. Next it evens out the nodes' copysets, and passes over the sites to avoid. Then it
-// evens out the machines', so that the last vacancies are not all on one, and then it prefers new peers.
+// as much again as the rest. Next it evens out the nodes' copysets, and passes over the sites to avoid. Then it makes
+// the fewest new pairs of machines, evens out the machines' copysets, so that the last vacancies are not all on one, and prefers new peers.
 func pickMember(sites []*site, avoid func(*site) bool, members ...*site) *site {
 	var best *site
-	var bestCost [6]int
+	var bestCost [7]int
 	for _, s := range sites {
 		if slices.ContainsFunc(members, func(m *site) bool { return m.machine == s.machine }) {
 			continue
 		}
-		cost := [6]int{s.copysets / (copysetsPerNode * 3 / 2), 0, s.copysets, 0, -s.machine.vacancies, 0}
+		cost := [7]int{s.copysets / (copysetsPerNode * 3 / 2), 0, s.copysets, 0, 0, -s.machine.vacancies, 0}
 		if avoid(s) {
 			cost[3] = 1
 		}
 		for _, member := range members {
-			cost[5] += member.peers[s]
+			cost[6] += member.peers[s]
+			if s.machine.bounded && member.machine.neighbours.shares(s.machine) == 0 {
+				cost[4]++
+			}
 			if member.Zone == s.Zone {
 				cost[1]++
 			}

@@ -24,9 +24,12 @@ func Hot(ops, mean int64) bool { return ops >= max(hotOps, hotFactor*mean) }
 type layout struct {
 	holders  []*holder // by node ID, from 1
 	usable   []*holder // lightest first
+	hosts    []*host
 	items    []*item
 	copysets map[groupKey]*copyset
 	copies   int
+	// machines counts those with a usable node, and pairs the pairs of them that share a partition.
+	machines, pairs, mostPairs int
 	// zones counts those of all nodes, and fullSpread is the spread that every partition should have.
 	zones, fullSpread int
 	// The weight and the number of replicas that each usable node would have if all were even.
@@ -45,15 +48,37 @@ type holder struct {
 	reserved         int64 // by the hot items that it holds
 	hotPrimaries     int
 	copysets         []*copyset
-	peers            []peering
+	peers            peerings[*holder]
 	// wantedPeers is how many it may have free of charge.
 	wantedPeers int
 }
 
-// peering counts the copysets that a holder shares with another.
-type peering struct {
-	with     *holder
+// peerings lists the others with which a node, or a machine, shares copysets.
+type peerings[T comparable] []peering[T]
+
+type peering[T comparable] struct {
+	with     T
 	copysets int
+}
+
+func (ps *peerings[T]) count(other T, change int) {
+	i := slices.IndexFunc(*ps, func(p peering[T]) bool { return p.with == other })
+	if i < 0 {
+		i, *ps = len(*ps), append(*ps, peering[T]{with: other})
+	}
+	if (*ps)[i].copysets += change; (*ps)[i].copysets == 0 {
+		*ps = slices.Delete(*ps, i, i+1)
+	}
+}
+
+// shares returns how many copysets are shared with other.
+func (ps peerings[T]) shares(other T) int {
+	for _, p := range ps {
+		if p.with == other {
+			return p.copysets
+		}
+	}
+	return 0
 }
 
 // item is a partition with its place so far.
@@ -111,6 +136,7 @@ func newLayout(s Survey) *layout {
 	l.meanWeight, l.meanReplicas = max(weight*int64(l.copies)/nodes, 1), count*int64(l.copies)/nodes
 	l.weighByMemory()
 	slices.SortFunc(l.usable, lighter)
+	l.boundPairs()
 	return l
 }
 
@@ -149,6 +175,7 @@ func (l *layout) attach(it *item) {
 	if c == nil {
 		c = &copyset{members: slices.Clone(key[:len(it.holders)])}
 		l.copysets[key] = c
+		l.countPairs(c.members, +1)
 		for _, h := range c.members {
 			h.copysets = append(h.copysets, c)
 			h.countPeers(c.members, +1)
@@ -166,6 +193,7 @@ func (l *layout) detach(it *item) {
 		return
 	}
 	delete(l.copysets, c.members.key())
+	l.countPairs(c.members, -1)
 	for _, h := range c.members {
 		h.copysets = slices.DeleteFunc(h.copysets, func(other *copyset) bool { return other == c })
 		h.countPeers(c.members, -1)
@@ -182,25 +210,11 @@ func (c *copyset) count(it *item, sign int64) {
 
 func (h *holder) countPeers(members group, change int) {
 	for _, other := range members.without(h) {
-		i := slices.IndexFunc(h.peers, func(p peering) bool { return p.with == other })
-		if i < 0 {
-			i, h.peers = len(h.peers), append(h.peers, peering{with: other})
-		}
-		if h.peers[i].copysets += change; h.peers[i].copysets == 0 {
-			h.peers = slices.Delete(h.peers, i, i+1)
-		}
+		h.peers.count(other, change)
 	}
 }
 
-// shares returns how many copysets have both h and other.
-func (h *holder) shares(other *holder) int {
-	for _, p := range h.peers {
-		if p.with == other {
-			return p.copysets
-		}
-	}
-	return 0
-}
+func (h *holder) shares(other *holder) int { return h.peers.shares(other) }
 
 // carryOut makes a shift. The newcomer takes over the leaver's place in line, which
 // keeps primaries as even as bytes. But a partition that is hot, or has already

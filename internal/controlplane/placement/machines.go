@@ -21,7 +21,11 @@ const (
 
 // host is a machine: the nodes that share some cores.
 type host struct {
-	nodes []*holder
+	index      int // in layout.hosts
+	nodes      []*holder
+	neighbours peerings[*host]
+	// owedNeighbours is how many it may be given whatever the bound on pairs.
+	owedNeighbours int
 	// cores is zero if it is not known.
 	cores int
 	// load is in the unit of item.lead: what its nodes lead, and what hot partitions reserve.
@@ -39,7 +43,8 @@ func (l *layout) groupMachines() {
 	var used []float64
 	for _, h := range l.holders {
 		if byName[h.Machine] == nil {
-			byName[h.Machine] = &host{}
+			byName[h.Machine] = &host{index: len(l.hosts)}
+			l.hosts = append(l.hosts, byName[h.Machine])
 		}
 		h.host = byName[h.Machine]
 		h.host.cores = max(h.host.cores, h.Cores)

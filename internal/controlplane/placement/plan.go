@@ -65,7 +65,7 @@ const (
 	Relief
 	// Leads also evens out the primaries, which copies no data.
 	Leads
-	// Even also evens out the bytes, and then the load, of all nodes.
+	// Even also bounds the pairs of machines that share a partition, and evens out the bytes, and then the load, of all nodes.
 	Even
 )
 
@@ -104,12 +104,17 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 	l.markBulky()
 	l.fillDisksTo(neededFill)
 	l.dropCopies()
+	pairs := l.pairs
 	l.evacuate()
 	l.addCopies()
 	if scope >= Spread {
 		l.spreadZones()
 	}
+	if scope < Even {
+		l.gatherRefugees(pairs)
+	}
 	l.findMemory(scope >= Relief)
+	l.spreadSenders()
 	l.fillDisksTo(balancedFill)
 	if scope >= Relief {
 		l.findRoom()
@@ -134,8 +139,12 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 // even shifts only backups straight after it has joined runs, since any other shift would cut
 // them again. It then looks once more, so that the next plan finds nothing left to do.
 func (l *layout) even() {
+	l.fillNewMachines()
 	for range 2 {
 		l.spreadBytes(anyReplica)
+		for l.isBounded() && l.spreadWholePartitions() {
+			l.spreadBytes(anyReplica)
+		}
 		l.spreadLeads(l.usable)
 		if !l.fragmented() {
 			return

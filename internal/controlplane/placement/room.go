@@ -42,7 +42,7 @@ func (l *layout) roomiestPlace(it *item) group {
 		return t
 	}
 	copies := 0
-	if it.Rested && !slices.ContainsFunc(t, func(h *holder) bool { return !h.usable() }) {
+	if it.Rested && t.usable() {
 		copies = hotCopiesAtOnce
 	}
 	asPrimary := func(h *holder) float64 { return h.host.room(0) }

@@ -25,7 +25,7 @@ func (r leadRun) leader() *holder { return r[0].holders[0] }
 func (l *layout) leadRuns() (runs []leadRun) {
 	for _, it := range l.items {
 		switch last := len(runs) - 1; {
-		case !it.mayBalance() || slices.ContainsFunc(it.holders, func(h *holder) bool { return !h.usable() }):
+		case !it.mayBalance() || !it.holders.usable():
 		case last >= 0 && runs[last].leader() == it.holders[0]:
 			runs[last] = append(runs[last], it)
 		default:
@@ -129,7 +129,7 @@ func (l *layout) giveLead(it *item, to *holder) bool {
 	var best group
 	var bestCost float64
 	for _, next := range it.groupsWith(to) {
-		if len(next) != len(it.holders) || next.spread() < it.holders.spread() || !it.fitsOn(next) {
+		if !it.mayGoTo(next, anyReplica) || !l.mayPair(next[1:], to) {
 			continue
 		}
 		if cost := l.costOfPlacing(it, next); best == nil || cost < bestCost {

@@ -45,6 +45,13 @@ func (l *layout) receivers(c *copyset, from *holder, weight int64) iter.Seq[*hol
 				break
 			}
 		}
+		if l.isBounded() {
+			for _, h := range stay.commonNeighbours() {
+				if fits(h) && !yield(h) {
+					return
+				}
+			}
+		}
 		for _, stayer := range stay {
 			for _, peer := range stayer.peers {
 				if peer.with.usable() && fits(peer.with) && !yield(peer.with) {
