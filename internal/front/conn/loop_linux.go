@@ -53,6 +53,9 @@ func newNativeTransport(server *Server) (transport, error) {
 		l.upstreams = wait.NewUpstreams(poller, l.Post)
 		l.subloop = wait.NewSubloop(poller, l.handle, l.worker.turn)
 		l.startDrafting()
+		if server.config.Host != nil { // which may run all the loops on one thread
+			l.worker.strain.splitBy = server.config.Loops / 2
+		}
 		t.loops = append(t.loops, l)
 		t.running.Go(func() {
 			defer poller.Close()

@@ -44,18 +44,25 @@ type strain struct {
 	// refused is the share of arrivals to refuse.
 	refused float64
 
+	// splitBy, if above one, is how many times smaller its crowds are than if its server had two workers.
+	splitBy int
+
 	hotSlot clustermap.Slot
 	lead    int
 }
 
 func (s *strain) isLate() bool { return s.refused > 0 }
 
+// crowdOf returns the crowd that some of the worker's connections stand for.
+func (s *strain) crowdOf(connections int) int { return connections * max(s.splitBy, 1) }
+
 // judge sets the share to refuse. Resting connections show that there is an overload already. Otherwise the sockets must.
 func (s *strain) judge(now time.Duration, queue socketQueue, resting *runQueue) {
+	queue.sockets = s.crowdOf(queue.sockets)
 	s.gauge.NoteMove(queue.wait)
 	s.gauge.Tick(now, int(queue.wait.Milliseconds()), queue.haveWaited)
 	var wait time.Duration
-	if resting.count >= leastRota {
+	if s.crowdOf(resting.count) >= leastRota {
 		wait = resting.wait(now)
 	}
 	if wait > 0 || s.gauge.Overloaded(now) {
@@ -93,7 +100,7 @@ func (s *strain) follow(slot clustermap.Slot) {
 }
 
 // CrowdRests reports whether many of the worker's connections are being refused for overload.
-func (c *Conn) CrowdRests() bool { return c.worker.resting.count >= leastRota }
+func (c *Conn) CrowdRests() bool { return c.worker.strain.crowdOf(c.worker.resting.count) >= leastRota }
 
 // IsTooBusyFor reports whether the worker has no time for the command being dispatched.
 // If one slot causes most of its load, only that slot's commands are refused, and their connections yield to the others.

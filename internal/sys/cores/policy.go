@@ -2,7 +2,7 @@
 //
 // A quiet node does everything on its main thread, which spares each request two wake-ups. A busy one starts
 // socket threads within milliseconds, and keeps them for seconds, so that they are there for the next peak.
-// It counts on no more than its share of the machine's idle time. Nodes thus need not know of each other.
+// Where idle cores are few, it counts only on its share of them. Nodes thus need not know of each other.
 package cores
 
 import (
@@ -27,6 +27,10 @@ const (
 	busyWork = 0.5
 	// leastSocketWork is what the main thread must gain by starting a socket thread.
 	leastSocketWork = 0.15
+	// A main thread that is saturated can't tell how much more is waiting, as when it has just taken over a hot board.
+	saturated, threadsIfSaturated = 0.95, 4
+	// scarceIdle is the idle time up to which nodes divide it. Any one of them may count on all that is beyond.
+	scarceIdle = 3
 	// idleToAssist is the idle time that the machine needs for the main thread to pass writes on.
 	idleToAssist = 0.4
 )
@@ -50,9 +54,12 @@ type work struct {
 	sockets float64 // on whichever threads
 }
 
-func (w work) threadsNeeded() int {
-	if w.main+w.sockets < busyWork || w.sockets < leastSocketWork {
+func (w work) threadsNeeded(running int) int {
+	switch all := w.main + w.sockets; {
+	case all < busyWork || w.sockets < leastSocketWork:
 		return 0
+	case all >= saturated && running == 0:
+		return threadsIfSaturated
 	}
 	return floorPowerOfTwo(2*int(math.Ceil(w.sockets/busyWork)) - 1)
 }
@@ -74,7 +81,7 @@ type share struct{ cores, idle float64 }
 func shareOf(use cpu.Use, limit int) share {
 	const leastBusy = 0.01
 	busy := max(float64(use.All)-use.Idle, use.Own, leastBusy)
-	s := share{cores: min(use.Own+use.Idle*use.Own/busy, float64(limit))}
+	s := share{cores: min(use.Own+max(use.Idle*use.Own/busy, use.Idle-scarceIdle), float64(limit))}
 	if limit >= 3 { // the main thread, the log's, and one more
 		s.idle = use.Idle
 	}
@@ -92,7 +99,7 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	if now.Sub(p.rememberedAt) >= memory {
 		p.needs, p.rememberedAt = [2]int{0, p.needs[0]}, now
 	}
-	need := w.threadsNeeded()
+	need := w.threadsNeeded(p.Threads)
 	p.needs[0], p.lastNeed = max(p.needs[0], min(need, p.lastNeed)), need
 	p.Threads = min(max(p.needs[0], p.needs[1]), s.allows(p.Threads))
 	p.Assisted = s.idle >= idleToAssist

@@ -37,7 +37,7 @@ func TestThreadsComeWithinOnePeakAndStayForTheNext(t *testing.T) {
 		{"a quiet minute", time.Minute, quiet, 0},
 		{"one slow window", window, work{0.1, 0.9}, 0},
 		{"a backup's work", time.Minute, work{0.9, 0.05}, 0},
-		{"a sudden load", 60 * time.Millisecond, usual, 4},
+		{"a sudden load", 20 * time.Millisecond, usual, 4},
 		{"the start of a peak", 20 * time.Millisecond, peak, 8},
 		{"the gap between peaks", 4 * time.Second, usual, 8},
 		{"an even load", 2 * memory, usual, 4},
@@ -57,6 +57,7 @@ func TestThreadsKeepToTheNodesShareOfItsMachine(t *testing.T) {
 	}{
 		"alone on 32 cores":            {cpu.Use{Own: 1, Idle: 31, All: 32}, 32, Plan{16, true}},
 		"beside its backups on 22":     {cpu.Use{Own: 5, Idle: 14, All: 22}, 22, Plan{8, true}},
+		"a backup until now, on 22":    {cpu.Use{Own: 0.5, Idle: 12, All: 22}, 22, Plan{8, true}},
 		"one of five busy nodes on 8":  {cpu.Use{Own: 1, Idle: 3, All: 8}, 8, Plan{0, true}},
 		"beside programs that fill 32": {cpu.Use{Own: 1, Idle: 0.1, All: 32}, 32, Plan{}},
 		"under a quota of two cores":   {cpu.Use{Own: 1, Idle: 31, All: 32}, 2, Plan{1, false}},

@@ -7,12 +7,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// longestRound keeps many overloaded subloops from holding up their Loop's turns, and so its heartbeats.
+const longestRound = 2 * time.Millisecond
+
 // A runner is a goroutine's part in serving a Loop's subloops. Their epoll sets are nested in its own.
 type runner struct {
 	loop     *Loop
 	poller   *Poller
 	joining  chan *Subloop
 	subloops []*Subloop
+	// These are indexes of subloops.
+	lastRead, lastServed int
 }
 
 func newRunner(loop *Loop) (*runner, error) {
@@ -33,15 +38,32 @@ func (r *runner) runSocketThread() {
 	}
 }
 
-// readSubloops reports whether any had an event.
-func (r *runner) readSubloops(events []unix.EpollEvent) (read bool) {
-	for _, s := range r.subloops {
-		isReady := slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == int32(s.poller.set) })
-		if isReady && r.loop.Input.IsOpen() {
-			s.input(s.poller.poll())
-			s.pending, read = true, true
+// takeTurns visits the subloops from a cursor on, until those that have had work have taken longestRound.
+func (r *runner) takeTurns(cursor *int, visit func(*Subloop) (worked bool)) (worked, unfinished bool) {
+	began := time.Now()
+	for left := len(r.subloops); left > 0; left-- {
+		*cursor = (*cursor + 1) % len(r.subloops)
+		if !visit(r.subloops[*cursor]) {
+			continue
+		}
+		if worked = true; time.Since(began) >= longestRound {
+			return true, left > 1
 		}
 	}
+	return worked, false
+}
+
+// readSubloops reports whether any had an event.
+func (r *runner) readSubloops(events []unix.EpollEvent) (read bool) {
+	read, _ = r.takeTurns(&r.lastRead, func(s *Subloop) bool {
+		isReady := slices.ContainsFunc(events, func(event unix.EpollEvent) bool { return event.Fd == int32(s.poller.set) })
+		if !isReady || !r.loop.Input.IsOpen() {
+			return false
+		}
+		s.input(s.poller.poll())
+		s.pending = true
+		return true
+	})
 	return read
 }
 
@@ -52,16 +74,17 @@ func (r *runner) serveSubloops(through *sender) (busy bool) {
 		s.poller.parent.Store(r.poller)
 		s.runner, s.pending, r.subloops = r, true, append(r.subloops, s)
 	}
-	r.subloops = slices.DeleteFunc(r.subloops, func(s *Subloop) (gone bool) {
-		if s.poller.forgetWake() || s.pending {
-			s.sender = through
-			s.pending = s.output()
-			s.sender = nil
+	_, unfinished := r.takeTurns(&r.lastServed, func(s *Subloop) bool {
+		if !s.poller.forgetWake() && !s.pending {
+			return false
 		}
-		busy = busy || s.pending
-		return r.passOn(s)
+		s.sender = through
+		s.pending = s.output()
+		s.sender, busy = nil, busy || s.pending
+		return true
 	})
-	return busy
+	r.subloops = slices.DeleteFunc(r.subloops, r.passOn)
+	return busy || unfinished
 }
 
 // passOn lets go of a subloop that has stopped, or that belongs to another runner now. If that one cannot take it, it stays.
