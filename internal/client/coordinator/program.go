@@ -108,6 +108,9 @@ func (a *attempt) deal() {
 }
 
 func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
+	if cmd.Spec.Is(command.RunsScript) {
+		return a.runScript(cmd)
+	}
 	mark := len(a.calls)
 	reply := recipeOf(cmd.Spec)(a, cmd)
 	if resp.IsError(reply) {
@@ -128,8 +131,12 @@ func (a *attempt) try(commands ...*command.Command) (replies [][]byte) {
 	if !a.yield(struct{}{}) {
 		panic(stopped{})
 	}
-	for _, c := range a.calls[first:] {
+	for i := first; i < len(a.calls); i++ {
+		c := &a.calls[i]
 		replies = append(replies, c.reply)
+		if c.ReadsData() { // later votes need not repeat its reply
+			c.hold()
+		}
 	}
 	return replies
 }
@@ -138,10 +145,14 @@ func (a *attempt) try(commands ...*command.Command) (replies [][]byte) {
 func (a *attempt) undo(mark int) {
 	for i := mark; i < len(a.calls); i++ {
 		if c := &a.calls[i]; c.Changes() {
-			c.Command, c.share.isStale = holding(slices.Collect(c.Keys())...), true
+			c.hold()
+			c.share.isStale = true
 		}
 	}
 }
+
+// hold makes the call do nothing but lock its keys.
+func (c *call) hold() { c.Command = holding(slices.Collect(c.Keys())...) }
 
 // holding returns a command that does nothing but lock some keys.
 func holding(keys ...[]byte) *command.Command { return newCommand("EXISTS", keys...) }

@@ -3,7 +3,7 @@
 //
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
 // asks the pivot to decide (decide.go). contention.go says what waits for a lock. A command that itself spans slots
-// becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go).
+// becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
 package coordinator
 
 import (
@@ -25,6 +25,8 @@ type Request struct {
 	Bare bool
 	// HidesOwnID says that nobody will retry under Result.ID. A block without a request ID may then take any slot as its pivot.
 	HidesOwnID bool
+	// Interpreter, if set, lets the keys of a script span slots too.
+	Interpreter Interpreter
 }
 
 // A Host does a transaction's I/O. Its methods must not block. It may run only one of the transaction's functions

@@ -38,7 +38,7 @@ type Transaction struct {
 }
 
 // ForwardAcross starts a call whose keys span slots, and keeps its memory. A gateway must itself keep it in order with the stream's other requests.
-func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.Call) *Transaction {
+func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.Call, scripts coordinator.Interpreter) *Transaction {
 	t := &Transaction{caller: c, done: done, isPlain: c.takesTurns && call.RequestID == nil}
 	var taking command.Taking
 	for i := range call.Commands {
@@ -48,7 +48,9 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 		call.Commands[0].RequestID = call.RequestID
 	}
 	t.takes = taking.Takes
-	t.machine = coordinator.New((*host)(t), coordinator.Request{Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns})
+	t.machine = coordinator.New((*host)(t), coordinator.Request{
+		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns, Interpreter: scripts,
+	})
 
 	t.mu.Lock()
 	t.timer = time.AfterFunc(c.client.options.Timeout, t.timeOut)
@@ -151,6 +153,8 @@ func (c *Caller) awaitAcross(ctx context.Context, commands []command.Command) (r
 	return reply, err
 }
 
+const errDigestAcrossSlots Error = "ERR a block across slots needs the text of its scripts; use EVAL, or a gateway"
+
 // sendAcross starts a parsed block whose keys span slots, and copies it.
 func (c *Caller) sendAcross(ctx context.Context, done Receiver, commands []command.Command) {
 	block := command.Block{MaySpanSlots: true}
@@ -160,8 +164,8 @@ func (c *Caller) sendAcross(ctx context.Context, done Receiver, commands []comma
 		if needsID && !isWatch(cmd.Spec) {
 			needsID, err = false, wrapInOnce(&cmd, c.id)
 		}
-		if cmd.SpansSlots() && !coordinator.Supports(cmd.Spec) {
-			err = command.ErrCrossSlot
+		if cmd.Spec.Is(command.NamesScript) {
+			err = errDigestAcrossSlots
 		}
 		if err := cmp.Or(err, block.Add(cmd)); errors.Is(err, errWrappedTwice) {
 			done.Receive(nil, err)
@@ -176,7 +180,7 @@ func (c *Caller) sendAcross(ctx context.Context, done Receiver, commands []comma
 		done.Receive(nil, err)
 		return
 	}
-	c.ForwardAcross(ctx, done, call)
+	c.ForwardAcross(ctx, done, call, nil)
 }
 
 func hasWrite(commands []command.Command) bool {

@@ -32,9 +32,9 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
 		return false
 	}
-	if err == nil && parsed.Spec.Is(command.RunsScript) {
+	if parsed.Spec != nil && parsed.Spec.Is(command.RunsScript) {
 		var ready bool
-		if ready, err = c.readyScript(parsed); !ready {
+		if ready, err = c.readyScript(parsed, err); !ready {
 			return false
 		}
 	}

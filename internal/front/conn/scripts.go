@@ -1,24 +1,27 @@
 package conn
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // readyScript readies a command that runs a script, or pauses the connection while the library looks for something.
-func (c *Conn) readyScript(parsed *command.Command) (ready bool, err error) {
+func (c *Conn) readyScript(parsed *command.Command, invalid error) (ready bool, err error) {
 	scripts, found := c.worker.server.config.Scripts, c.finding
-	if scripts == nil || !c.session.Authenticated() {
-		return true, nil
+	runsHere := errors.Is(invalid, command.ErrCrossSlot) && c.session.Transaction.MaySpanSlots()
+	if invalid != nil && !runsHere || scripts == nil || !c.session.Authenticated() {
+		return true, invalid
 	}
 	c.finding = nil
-	wait, err := scripts.Ready(parsed, library.Use{InBlock: c.session.Transaction.Open(), Shared: c.order.tagged}, found)
+	wait, err := scripts.Ready(parsed, library.Use{InBlock: c.session.Transaction.Open() || runsHere, Shared: c.order.tagged}, found)
 	if wait != nil {
 		c.awaitFinding(wait)
 	}
-	return wait == nil, err
+	return wait == nil, cmp.Or(err, invalid)
 }
 
 func (c *Conn) awaitFinding(wait func(context.Context) *library.Finding) {

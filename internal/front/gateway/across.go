@@ -15,15 +15,19 @@ type across struct {
 	transaction *driver.Transaction
 }
 
+func maySpanSlots(spec *command.Spec) bool {
+	return coordinator.Supports(spec) || spec.Is(command.RunsScript)
+}
+
 func (h *handler) CheckQueued(parsed *command.Command) error {
-	if parsed.SpansSlots() && !coordinator.Supports(parsed.Spec) {
+	if parsed.SpansSlots() && !maySpanSlots(parsed.Spec) {
 		return command.ErrCrossSlot
 	}
 	return nil
 }
 
 func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) bool {
-	if !coordinator.Supports(parsed.Spec) {
+	if !maySpanSlots(parsed.Spec) {
 		return false
 	}
 	h.useProtocol()
@@ -61,5 +65,5 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 			op.Answer(op.Reply.Body)
 		}
 	}
-	h.across = across{op, h.stream.InTurn(op.Turn).ForwardAcross(h.conn.Waiting(), h.relay(op), call)}
+	h.across = across{op, h.stream.InTurn(op.Turn).ForwardAcross(h.conn.Waiting(), h.relay(op), call, h.shard.interpret)}
 }

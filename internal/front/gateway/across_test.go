@@ -29,6 +29,7 @@ var (
 		"SUNION @ @ @", "SINTER @ @", "SDIFF @ @", "SINTERCARD 2 @ @", "SUNIONSTORE @ @ @", "SINTERSTORE @ @ @", "SDIFFSTORE @ @ @",
 		"ZUNION 2 @ @ WITHSCORES", "ZINTER 2 @ @", "ZDIFF 2 @ @", "ZINTERCARD 2 @ @", "ZUNIONSTORE @ 2 @ @ WEIGHTS # #",
 		"ZINTERSTORE @ 2 @ @ AGGREGATE MAX", "ZDIFFSTORE @ 2 @ @", "ZRANGESTORE @ @ 0 #", "LCS @ @",
+		"EVAL return{redis.call('incr',KEYS[1]),redis.pcall('rpoplpush',KEYS[2],KEYS[3]),redis.call('set',KEYS[3],redis.call('get',KEYS[1]))} 3 @ @ @",
 	}
 	placeholder = regexp.MustCompile(`[@#?]`)
 )
@@ -97,6 +98,7 @@ func TestAcrossSlots(t *testing.T) {
 		"hashing changes no outcome": testHashingChangesNoOutcome,
 		"request IDs":                testRequestIDsAcrossSlots,
 		"order":                      testOrderAroundBlocks,
+		"scripts":                    testScriptsAcrossSlots,
 		"limits":                     testLimitsAcrossSlots,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -157,6 +159,22 @@ func testRequestIDsAcrossSlots(t *testing.T, u *user) {
 
 	u.script(`MGET a b => *["1" "1"]`, "RPUSH from x y => :2", move+`RPOPLPUSH from to => "y"`, move+`RPOPLPUSH from to => "y"`,
 		move+"RPOPLPUSH from other => -IDREUSED...", "LLEN from => :1", "LLEN to => :1", "LLEN other => :0")
+}
+
+// An empty comment stands for a space in these scripts.
+func testScriptsAcrossSlots(_ *testing.T, u *user) {
+	const text = "if(redis.call('get',KEYS[1])-ARGV[1]<0)then--[[]]return(0);end;redis.call('decrby',KEYS[1],ARGV[1]);return(redis.call('incrby',KEYS[2],ARGV[1]))"
+	digest, once := u.last("SCRIPT LOAD "+text).Bytes, "ONCE "+client.NewRequestID(time.Now(), "pay")+" "
+	byDigest := fmt.Sprintf("EVALSHA %s 2 alice bob ", digest)
+	u.script("SET alice 10 => +OK", byDigest+"4 => :4", once+"EVAL "+text+" 2 alice bob 4 => :8", once+byDigest+"4 => :8", byDigest+"4 => :0",
+		"SCRIPT FLUSH => +OK", once+byDigest+"4 => :8", byDigest+"1 => -NOSCRIPT...",
+		"EVAL redis.call('incr','undeclared');error('no') 2 alice bob => -ERR...", `GET undeclared => "1"`,
+		"STRICT EVAL redis.call('incr',KEYS[2]);error('no') 2 alice bob => -ERR...",
+		"EVAL_RO return(redis.call('incr',KEYS[2])) 2 alice bob => -ERR Write commands...",
+		"EVAL redis.setresp(3);return{true} 2 alice bob => *[:1]",
+		"EVAL redis.call('incr',KEYS[2]);repeat--[[]]until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may take...",
+		"EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may run 256...",
+		`MGET alice bob => *["2" "8"]`)
 }
 
 func testOrderAroundBlocks(_ *testing.T, u *user) {

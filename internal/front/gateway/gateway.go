@@ -15,10 +15,12 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -47,9 +49,10 @@ const (
 
 // A gateway is what its connections share.
 type gateway struct {
-	server *conn.Server
-	model  *driver.Client // serves the library of scripts, and the others are made like it
-	unsent driver.UnsentAccount
+	server  *conn.Server
+	model   *driver.Client // serves the library of scripts, and the others are made like it
+	unsent  driver.UnsentAccount
+	scripts *script.Cache
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
@@ -60,6 +63,7 @@ type gateway struct {
 type shard struct {
 	clients   map[resp.Protocol]*driver.Client
 	admission *admission
+	interpret coordinator.Interpreter
 }
 
 // Serve answers the listener's connections until ctx ends, and closes it.
@@ -90,6 +94,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.MaxPipeline, clients.MaxPipelineBytes, clients.ShutdownGrace = maxPipeline, maxPipelineBytes, shutdownGrace
 	clients.StartedCallBytes, clients.PlainWriteTimeout = callBytes, cmp.Or(clients.PlainWriteTimeout, model.Timeout())
 	clients.Scripts = newLibrary(model)
+	g.scripts = clients.Scripts.Cache
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,
@@ -110,6 +115,7 @@ func (g *gateway) shardOf(loop conn.Loop) shard {
 		g.shards[loop] = shard{
 			clients:   map[resp.Protocol]*driver.Client{resp.RESP2: g.model.SiblingOn(loop, false), resp.RESP3: g.model.SiblingOn(loop, true)},
 			admission: newAdmission(),
+			interpret: g.interpret,
 		}
 		for _, c := range g.shards[loop].clients {
 			c.ChargeUnsentTo(&g.unsent)

@@ -24,10 +24,10 @@ func skipItem(items []byte) (elements int, rest []byte, ok bool) {
 		return 0, nil, false
 	}
 	switch tag, body := items[0], items[1:]; tag {
-	case tagBulk, tagStatus, tagError, tagVerbatim:
+	case tagBulk, tagStatus, tagError, tagVerbatim, tagBigNumber:
 		_, rest, ok = cutText(body)
 		return 0, rest, ok
-	case tagInt:
+	case tagInt, tagBoolean:
 		_, size := binary.Varint(body)
 		return 0, body[max(size, 0):], size > 0
 	case tagDouble:
