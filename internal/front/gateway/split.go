@@ -104,7 +104,7 @@ func (h *handler) sendParts(s *split, wrapper [][]byte) {
 	s.due, s.command, s.parts = len(parts), command.Command{}, nil
 	for _, part := range parts {
 		op, args := h.conn.NewPart(func(op *conn.Call) { s.take(part.Keys, op) }), whole.ArgsFor(part.Keys...)
-		h.stream.Send(s.ctx, h.startPart(op, part.Slot, sizeOf(args), s.whole.Write), wrapper, args)
+		h.stream.Send(s.ctx, h.startPart(op, part.Slot, sizeOf(args), s.whole.Write), wrapper, s.spec.Name, args[1:])
 	}
 }
 
