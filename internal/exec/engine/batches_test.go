@@ -28,6 +28,12 @@ type driver struct {
 	busy   time.Duration
 	// admits has each batch of writes admitted first, as a primary does before it logs them.
 	admits bool
+	// inRuns has the entries of each batch, which must be one partition's, offered as a run.
+	inRuns bool
+	run    struct {
+		entries   [drivenBatch]call.Entry
+		committed [drivenBatch]call.Committed
+	}
 }
 
 const (
@@ -53,12 +59,23 @@ func (d *driver) add(partition int, args ...string) {
 	if d.count++; cmd.Writes() {
 		cmd.RequestID = fmt.Appendf(nil, "%d-GENERATORSOWNNAME%d", d.now, d.count)
 	}
+	d.addPayload(partition, cmd.AppendPayload(nil), cmd.Writes())
+}
+
+// addBlock puts writes under one request ID.
+func (d *driver) addBlock(partition int, commands [][]string) {
+	d.count++
+	commands[0] = append([]string{"ONCE", fmt.Sprint(d.now, "-GENERATORSOWNNAME", d.count)}, commands[0]...)
+	d.addPayload(partition, d.block(commands...).AppendPayload(nil), true)
+}
+
+func (d *driver) addPayload(partition int, payload []byte, writes bool) {
 	if d.count%drivenPerMilli == 0 {
 		d.now++
 	}
 	id := clustermap.PartitionID(partition % drivenPartitions)
-	c := d.pool.Open(cmd.AppendPayload(nil))
-	c.Committed = cmd.Writes()
+	c := d.pool.Open(payload)
+	c.Committed = writes
 	if d.calls = append(d.calls, call.Previewed{Partition: id, Call: c}); len(d.calls) == drivenBatch {
 		d.runBatch()
 	}
@@ -73,12 +90,16 @@ func (d *driver) runBatch() {
 		d.admitBatch()
 	}
 	d.engine.Preview(d.calls)
-	for _, next := range d.calls {
-		c := next.Call
+	for i := 0; i < len(d.calls); i++ {
+		next, c := d.calls[i], d.calls[i].Call
 		for !d.engine.Prepare(next.Partition, c, ready) {
 			d.core.Unlock()
 			<-loaded
 			d.core.Lock()
+		}
+		if applied := d.applyRun(d.calls[i:]); applied > 0 {
+			i += applied - 1
+			continue
 		}
 		if d.reply.Body = d.reply.Body[:0]; !next.Committed {
 			d.readWhole(next.Partition, c, d.now, &d.reply)
@@ -93,6 +114,24 @@ func (d *driver) runBatch() {
 		d.pool.Release(next.Call)
 	}
 	d.calls, d.busy = d.calls[:0], d.busy+time.Since(began)
+}
+
+func (d *driver) applyRun(calls []call.Previewed) int {
+	if !d.inRuns {
+		return 0
+	}
+	id, run := calls[0].Partition, &d.run
+	last := d.engine.Applied(id).Seq
+	for i, next := range calls {
+		last++
+		run.entries[i] = call.Entry{Position: clustermap.Position{Epoch: 1, Seq: last}, Time: d.now, Payload: next.Payload}
+		run.committed[i] = call.Committed{Entry: &run.entries[i], Call: next.Call, Reply: &d.reply}
+	}
+	applied, err := d.engine.ApplyRun(id, run.committed[:len(calls)], &d.slice)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	return applied
 }
 
 func (d *driver) admitBatch() {
@@ -148,10 +187,23 @@ func BenchmarkFinaleBatches(b *testing.B) {
 	member := func() string {
 		return playerName([]int{d.zipf(members), d.random.IntN(members)}[d.random.IntN(2)])
 	}
-	b.Run("update", func(b *testing.B) {
-		d.measure(b, func() { d.add(0, "ZINCRBY", "board", fmt.Sprint(1+d.random.IntN(50)), member()) })
-		b.ReportMetric(loading.Seconds(), "load-s")
-	})
+	update := func() []string { return []string{"ZINCRBY", "board", fmt.Sprint(1 + d.random.IntN(50)), member()} }
+	for _, how := range []string{"in runs", "alone"} {
+		d.inRuns = how == "in runs"
+		b.Run("update "+how, func(b *testing.B) {
+			d.measure(b, func() { d.add(0, update()...) })
+			b.ReportMetric(loading.Seconds(), "load-s")
+		})
+		b.Run("match "+how, func(b *testing.B) {
+			match := make([][]string, 10)
+			d.measure(b, func() {
+				for i := range match {
+					match[i] = update()
+				}
+				d.addBlock(0, match)
+			})
+		})
+	}
 	b.Run("rank", func(b *testing.B) {
 		d.measure(b, func() { d.add(0, "ZREVRANK", "board", member(), "WITHSCORE") })
 	})
