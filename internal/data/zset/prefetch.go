@@ -23,14 +23,20 @@ type Increment struct {
 func (s *SortedSet) Prefetch(increments []Increment) {
 	if x, large := s.form.(*indexed); large {
 		for batch := range slices.Chunk(increments, prefetchBatch) {
-			var destinations [prefetchBatch]key
+			var destinations [prefetchBatch]destination
 			x.tree.prefetchPaths(x.prefetchMembers(batch, destinations[:0]))
 		}
 	}
 }
 
+// A destination is where a member will be. Its ref is 0 if the member is absent.
+type destination struct {
+	key
+	ref ref
+}
+
 // prefetchMembers fetches where members are, and appends the places that they will move to.
-func (x *indexed) prefetchMembers(batch []Increment, destinations []key) []key {
+func (x *indexed) prefetchMembers(batch []Increment, destinations []destination) []destination {
 	var refs [prefetchBatch]ref
 	x.prefetchRecords(batch, &refs)
 	var leaves [prefetchBatch]*leaf
@@ -52,9 +58,9 @@ func (x *indexed) prefetchMembers(batch []Increment, destinations []key) []key {
 	}
 	for i, increment := range batch {
 		if l := leaves[i]; l == nil {
-			destinations = append(destinations, key{increment.Amount, increment.Member})
+			destinations = append(destinations, destination{key: key{increment.Amount, increment.Member}})
 		} else if increment.Amount != 0 {
-			destinations = append(destinations, key{l.scores[l.indexOf(refs[i])] + increment.Amount, increment.Member})
+			destinations = append(destinations, destination{key{l.scores[l.indexOf(refs[i])] + increment.Amount, increment.Member}, refs[i]})
 		}
 	}
 	return destinations
@@ -83,14 +89,14 @@ func (x *indexed) prefetchRecords(batch []Increment, refs *[prefetchBatch]ref) {
 }
 
 // prefetchPaths descends to some keys together, a level at a time.
-func (t *tree) prefetchPaths(keys []key) {
+func (t *tree) prefetchPaths(keys []destination) {
 	var branches [prefetchBatch]*branch
 	for i := range keys {
 		branches[i] = t.root
 	}
 	for range t.root.height - 1 {
 		for i, k := range keys {
-			branches[i] = t.branch(branches[i].children[branches[i].search(k, t.names)])
+			branches[i] = t.branch(branches[i].children[branches[i].search(k.key, t.names)])
 			prefetch.SharedStart(branches[i], unsafe.Offsetof(branches[i].firsts))
 		}
 	}
@@ -100,8 +106,12 @@ func (t *tree) prefetchPaths(keys []key) {
 	}
 	var leaves [prefetchBatch]**leaf
 	for i, k := range keys {
-		leaves[i] = t.leaves.at(branches[i].children[branches[i].search(k, t.names)])
+		id := branches[i].children[branches[i].search(k.key, t.names)]
+		leaves[i] = t.leaves.at(id)
 		prefetch.SharedValue(leaves[i])
+		if k.ref != 0 {
+			t.expect(k.ref, id)
+		}
 	}
 	for _, l := range leaves[:len(keys)] {
 		prefetch.SharedValue(*l)

@@ -17,6 +17,7 @@ type tree struct {
 	branches registry[nodeID, *branch]
 	root     *branch
 	length   int
+	expected *expectedLeaves
 }
 
 // place is an index in a leaf, valid until the tree changes.
@@ -121,7 +122,7 @@ func (t *tree) rankAt(at place) int {
 }
 
 func (t *tree) insert(k key, r ref) {
-	at := t.seek(k)
+	at := t.seekExpected(k, r)
 	for at.leaf.len() == t.limits.LeafEntries {
 		t.relieve(at.leaf)
 		at = t.seek(k)

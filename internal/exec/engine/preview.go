@@ -60,5 +60,8 @@ func describeMembers(cmd *command.Command, access *values.Access) {
 	case command.LoadTopRanks:
 		access.Rank, access.Step = int(handler.GuessDouble(cmd.Args[2])), -1
 	default:
+		if cmd.Spec.Is(command.AddsScores) { // one that names many fetches them itself
+			access.Member = cmd.Args[len(cmd.Args)-1]
+		}
 	}
 }

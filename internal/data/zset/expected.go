@@ -1,0 +1,34 @@
+package zset
+
+// expectedLeaves has the leaves that the latest prefetched increments will move to, by their members' refs. It spares
+// each a second descent. Only increments touch it, so the set's readers may prefetch at the same time.
+type expectedLeaves [256]nodeID
+
+// leastExpecting is the size from which a set has them. A smaller one is shallow.
+const leastExpecting = 1 << 12
+
+func (t *tree) expect(r ref, destination nodeID) {
+	if t.expected == nil {
+		if t.length < leastExpecting {
+			return
+		}
+		t.expected = new(expectedLeaves)
+	}
+	t.expected[uint8(r)] = destination
+}
+
+// seekExpected is seek for a member that may have been prefetched. However old the guess,
+// a leaf with entries on both sides of the key is the right one.
+func (t *tree) seekExpected(k key, r ref) place {
+	if t.expected == nil || t.expected[uint8(r)] == 0 {
+		return t.seek(k)
+	}
+	l := t.leaf(t.expected[uint8(r)]) // nil if it has been freed
+	t.expected[uint8(r)] = 0
+	if l != nil {
+		if index := l.search(k, t.names); 0 < index && index < l.len() {
+			return place{l, index}
+		}
+	}
+	return t.seek(k)
+}
