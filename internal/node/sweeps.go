@@ -37,7 +37,7 @@ func (n *Node) sweepBlocks() {
 	}
 	var errands []twophase.Errand
 	for id, records := range n.engine.AllBlocks() {
-		errands = s.Visit(errands, records, m.Partitions[id].Leader == n.self, now)
+		errands = s.Visit(errands, records, func() bool { return m.Partitions[id].Leader == n.self }, now)
 	}
 	s.last = now
 	s.EndRound()

@@ -1,6 +1,7 @@
 package requestid
 
 import (
+	"bytes"
 	"crypto/rand"
 	"strconv"
 	"sync/atomic"
@@ -34,4 +35,10 @@ func (g *Generator) Append(dst []byte, dating Dating) []byte {
 	dst = strconv.AppendInt(append(dst, '-', eraMark), dating.Era, 10)
 	dst = append(append(dst, eraMark), g.name...)
 	return strconv.AppendUint(dst, g.counter.Add(1), 32)
+}
+
+// GeneratorOf returns the name of the Generator that made an ID. That of any other ID means nothing.
+func GeneratorOf(text []byte) []byte {
+	name := text[bytes.LastIndexByte(text, eraMark)+1:]
+	return name[:min(len(name), generatorNameLength)]
 }

@@ -1,26 +1,36 @@
 package twophase
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 const (
 	// SweepInterval is how often a node looks at its records.
 	SweepInterval = 50 * time.Millisecond
-	// A coordinator has LockPatience to free a lock, and CommitPatience to have a commit record forgotten.
-	LockPatience, CommitPatience = 500 * time.Millisecond, time.Second
+	// A record is swept once its coordinator has made no new one here for some patience, or else at mostPatience.
+	// Under overload every attempt is slow, and to give them all up would leave none to commit.
+	lockPatience, commitPatience, mostPatience = 500 * time.Millisecond, time.Second, 3 * time.Second
 	// sweepAgain is how long an errand is given before it is repeated.
-	sweepAgain = 150 * time.Millisecond
+	sweepAgain = 200 * time.Millisecond
 )
 
 // A Sweeper stands in for coordinators that have died (T11). It never decides by itself: it asks a lock's pivot
 // to give up, and passes on the answer (T6). Time says only when to ask. The zero value is ready.
 type Sweeper struct {
-	chores map[any]*chore // by *Lock or *Commit
-	round  int
+	chores       map[any]*chore          // by *Lock or *Commit
+	coordinators map[string]*coordinator // by the generator of their attempts' names
+	round        int
+}
+
+type coordinator struct {
+	// activeAt is when its latest record was first seen.
+	activeAt time.Duration
+	round    int
 }
 
 // A chore is what a Sweeper knows of one record.
@@ -28,9 +38,10 @@ type chore struct {
 	lock   *Lock
 	commit *Commit
 	// unfinished are the commit's writers that have yet to answer.
-	unfinished []clustermap.Slot
-	due        time.Duration
-	round      int // in which the record was last seen
+	unfinished       []clustermap.Slot
+	coordinator      *coordinator
+	since, notBefore time.Duration
+	round            int // in which the record was last seen
 }
 
 // An Errand is a step for the primary of its slot. It may be lost.
@@ -46,15 +57,15 @@ func (c *chore) errand(step Step) Errand {
 
 // Visit appends the errands that one partition's records call for. A backup has none, but notes
 // the records' ages, so that it need not wait again if it takes over.
-func (s *Sweeper) Visit(errands []Errand, records *Records, leads bool, now time.Duration) []Errand {
+func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, now time.Duration) []Errand {
 	for _, lock := range records.Locks() {
-		if c := s.choreFor(lock, now+LockPatience); leads && c.comesDue(now) {
+		if c := s.choreFor(lock, lock.Attempt, now); c.comesDue(now, lockPatience) && leads() {
 			c.lock = lock
 			errands = append(errands, c.errand(Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}))
 		}
 	}
 	for _, commit := range records.Commits() {
-		if c := s.choreFor(commit, now+CommitPatience); leads && c.comesDue(now) {
+		if c := s.choreFor(commit, commit.Attempt, now); c.comesDue(now, commitPatience) && leads() {
 			if c.commit == nil {
 				c.commit, c.unfinished = commit, slices.Clone(commit.Writers)
 			}
@@ -64,24 +75,29 @@ func (s *Sweeper) Visit(errands []Errand, records *Records, leads bool, now time
 	return errands
 }
 
-func (s *Sweeper) choreFor(record any, due time.Duration) *chore {
+func (s *Sweeper) choreFor(record any, attempt []byte, now time.Duration) *chore {
 	if s.chores == nil {
-		s.chores = map[any]*chore{}
+		s.chores, s.coordinators = map[any]*chore{}, map[string]*coordinator{}
 	}
 	c := s.chores[record]
 	if c == nil {
-		c = &chore{due: due}
-		s.chores[record] = c
+		name := requestid.GeneratorOf(attempt)
+		c = &chore{since: now, coordinator: s.coordinators[string(name)]}
+		if c.coordinator == nil {
+			c.coordinator = new(coordinator)
+			s.coordinators[string(name)] = c.coordinator
+		}
+		s.chores[record], c.coordinator.activeAt = c, now
 	}
-	c.round = s.round
+	c.round, c.coordinator.round = s.round, s.round
 	return c
 }
 
-func (c *chore) comesDue(now time.Duration) bool {
-	if now < c.due {
+func (c *chore) comesDue(now, patience time.Duration) bool {
+	if now < c.notBefore || now < min(c.coordinator.activeAt+patience, c.since+mostPatience) {
 		return false
 	}
-	c.due = now + sweepAgain
+	c.notBefore = now + sweepAgain
 	return true
 }
 
@@ -97,11 +113,8 @@ func (c *chore) settleCommit(errands []Errand) []Errand {
 
 // EndRound follows a Visit to each partition that has records, and forgets those that are gone.
 func (s *Sweeper) EndRound() {
-	for record, c := range s.chores {
-		if c.round != s.round {
-			delete(s.chores, record)
-		}
-	}
+	maps.DeleteFunc(s.chores, func(_ any, c *chore) bool { return c.round != s.round })
+	maps.DeleteFunc(s.coordinators, func(_ string, c *coordinator) bool { return c.round != s.round })
 	s.round++
 }
 

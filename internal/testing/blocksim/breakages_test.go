@@ -82,10 +82,10 @@ var breakages = map[string][]mutate.Patch{
 // stalls are breakages that must only stop progress.
 var stalls = map[string][]mutate.Patch{
 	"T11 locks are not swept": {
-		mutate.Either(sweeperFile, "now+LockPatience); ", "leads", "false"),
+		mutate.Either(sweeperFile, "lockPatience) && ", "leads()", "false"),
 	},
 	"T11 commit records are not swept": {
-		mutate.Either(sweeperFile, "now+CommitPatience); ", "leads", "false"),
+		mutate.Either(sweeperFile, "commitPatience) && ", "leads()", "false"),
 	},
 	"the youngest waiter goes first": {
 		mutate.Either("proto/twophase/gate.go", "return ", "v.Step.Age", "-v.Step.Age"),

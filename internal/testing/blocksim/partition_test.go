@@ -176,7 +176,7 @@ func (p *partition) failOver() {
 // sweep is a node's tick. It reports whether the partition has anything left to settle.
 func (p *partition) sweep() (busy bool) {
 	records := p.machine.Blocks(p.id)
-	p.runErrands(p.sweeper.Visit(nil, records, p.now >= p.upAt, p.now))
+	p.runErrands(p.sweeper.Visit(nil, records, func() bool { return p.now >= p.upAt }, p.now))
 	p.sweeper.EndRound()
 	p.history.checkAges(records)
 	p.review()

@@ -100,7 +100,7 @@ func (r *rig) newAttempt(keys ...string) *attempt {
 		a.commands = append(a.commands, cmd)
 	}
 	id, _ := requestid.Parse([]byte(names.Next()))
-	a.step = twophase.Step{Attempt: []byte(names.Next()), Identity: twophase.Identify(id, a.commands), Pivot: clustermap.SlotOf(keys[0])}
+	a.step = twophase.Step{Attempt: []byte(requestid.NewGenerator().Next()), Identity: twophase.Identify(id, a.commands), Pivot: clustermap.SlotOf(keys[0])}
 	return a
 }
 

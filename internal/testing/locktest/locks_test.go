@@ -71,6 +71,12 @@ func TestPipelineKeepsItsOrderAroundAKeyThatItDoesNotName(t *testing.T) {
 		t.Errorf("SORT_RO = %v, %v", got, err)
 	}
 
+	r.abandon(true, "board", "{p}gold")
+	const script = "redis.call('INCR', KEYS[1]); return {redis.pcall('INCR', '{p}gold'), redis.call('GET', KEYS[1])}"
+	if got, err := pool.Eval(ctx, script, []string{"{p}runs"}).Result(); err != nil || fmt.Sprint(got) != "[4 1]" {
+		t.Errorf("EVAL = %v, %v", got, err)
+	}
+
 	r.abandon(true, "board", "{p}new")
 	if got, err := pool.Keys(ctx, "{p}ne*").Result(); err != nil || len(got) != 1 {
 		t.Errorf("KEYS = %v, %v", got, err)

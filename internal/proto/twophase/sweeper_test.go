@@ -1,0 +1,40 @@
+package twophase
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+)
+
+func TestSweepWaitsLongerForACoordinatorThatGoesOn(t *testing.T) {
+	for _, c := range []struct{ diesAt, want time.Duration }{
+		{0, lockPatience}, {time.Second, time.Second + lockPatience}, {time.Minute, mostPatience},
+	} {
+		var sweeper Sweeper
+		own, other := requestid.NewGenerator(), requestid.NewGenerator()
+		lockOf := func(names *requestid.Generator) *Lock {
+			attempt := []byte(names.Next())
+			return NewLock(attempt, &command.Call{}, &Step{Attempt: attempt}, Terms{})
+		}
+		old, now := lockOf(own), time.Duration(0)
+		for ; ; now += SweepInterval {
+			records := new(Records).WithLock(old).WithLock(lockOf(other))
+			if now <= c.diesAt {
+				records = records.WithLock(lockOf(own))
+			}
+			errands := sweeper.Visit(nil, records, func() bool { return true }, now)
+			if sweeper.EndRound(); len(errands) > 0 {
+				if len(errands) > 1 || errands[0].Kind != GiveUp || !slices.Equal(errands[0].Attempt, old.Attempt) {
+					t.Errorf("the errands are %+v", errands)
+				}
+				break
+			}
+		}
+		if now != c.want {
+			t.Errorf("a coordinator that dies at %v has its first lock swept at %v, want %v", c.diesAt, now, c.want)
+		}
+	}
+}
