@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -43,5 +44,18 @@ func TestR17OnlyTheClustersQuorumIsRecorded(t *testing.T) {
 	}
 	if ask(0, a, b) != 2 {
 		t.Error("it fell unasked")
+	}
+}
+
+func TestNewCopiesAreMadeAFewAtATime(t *testing.T) {
+	f := newFleet(t, 5, 4096)
+	f.apply(&Command{Level: clustermap.Level4, Order: &Order{Copies: 5}})
+	f.wait(10 * time.Second)
+	started := 0
+	for _, p := range f.state.Map.Partitions {
+		started += demerit(len(p.Replicas) == 5)
+	}
+	if started == 0 || started > 5*movesPerNode {
+		t.Errorf("%d partitions are being copied", started)
 	}
 }

@@ -30,9 +30,16 @@ func (e *edit) reconcile(id clustermap.PartitionID) {
 	}
 	preferred := e.Map.Node(goal.Target.Preferred())
 	led := p.Phase == clustermap.Active && (p.Leader.Node == preferred.ID || preferred.Bar != clustermap.NoBar)
-	if (led || !goal.Prompt) && len(e.Map.Partitions[id].Replicas) == len(goal.Target) {
+	if (led || !goal.Prompt) && len(e.Map.Partitions[id].Replicas) == len(goal.Target) && !e.isGrowing(p) {
 		*goal = Goal{Target: goal.Target, Pinned: goal.Pinned}
 	}
+}
+
+// isGrowing reports whether p is on its way to a larger target. No leaving replica shows that.
+func (s *State) isGrowing(p *clustermap.Partition) bool {
+	goal := s.Goals[p.ID]
+	isAwaited := func(node clustermap.NodeID) bool { return !InSync(s.Map, p, node) && !s.keptOut(p, node) }
+	return goal.Before != nil && len(goal.Before.Target) < len(goal.Target) && slices.ContainsFunc(goal.Target, isAwaited)
 }
 
 // replicasFor assigns the target's nodes, and marks any other as leaving. A
@@ -91,10 +98,11 @@ func (s *State) mayTakeOver(p *clustermap.Partition, node clustermap.NodeID) boo
 }
 
 // keptOut reports whether a node may be unable to join the set however level it is: another
-// node of its machine is there (R13), or a leaving primary of its zone (R14).
+// node of its machine is there (R13), or a primary of its zone that is leaving or has extra copies (R14).
 func (s *State) keptOut(p *clustermap.Partition, node clustermap.NodeID) bool {
-	primary, _ := p.Replica(p.Leader.Node)
-	return s.Map.MachineTaken(p.InSync, node) || primary.Leaving && s.Map.Node(primary.Node).SharesZone(s.Map.Node(node))
+	primary, isLed := p.Replica(p.Leader.Node)
+	copiesChange := isLed && len(s.Goals[p.ID].Target) > 2*p.Quorum()+1
+	return s.Map.MachineTaken(p.InSync, node) || (primary.Leaving || copiesChange) && s.Map.Node(primary.Node).SharesZone(s.Map.Node(node))
 }
 
 func (e *edit) handOver(id clustermap.PartitionID) {

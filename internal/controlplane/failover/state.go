@@ -1,5 +1,5 @@
 // Package failover decides who holds and leads each partition. It has no I/O,
-// clock or goroutines. docs/failover.md states the rules, R1 to R16, that its
+// clock or goroutines. docs/failover.md states the rules, R1 to R17, that its
 // comments cite.
 //
 // [State] is what the controllers replicate: [State.Apply] takes a [Command] and

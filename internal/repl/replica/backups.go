@@ -12,13 +12,13 @@ import (
 
 // wantedBackups keeps the backups that keep up, adds those that have caught up,
 // and leaves out the leaving once all their replacements are in.
-func (r *replica) wantedBackups(backups []clustermap.Member) []clustermap.Member {
+func (r *replica) wantedBackups(backups []clustermap.Member, quorum int) []clustermap.Member {
 	var fitRoom, chosenRoom [2 * clustermap.MostCopies]*follower
 	fit := r.fitFollowers(fitRoom[:0])
-	fit = r.limitOwnZone(fit)
+	fit = r.limitOwnZone(fit, quorum)
 	chosen := onePerMachine(chosenRoom[:0], fit)
 	r.lead.replaceWithinMachine(chosen, fit)
-	if r.replacementsAreIn(chosen) {
+	if r.replacementsAreIn(chosen, quorum) {
 		chosen = slices.DeleteFunc(chosen, (*follower).leaving)
 	}
 	for _, f := range chosen {
@@ -47,14 +47,15 @@ func (r *replica) fitFollowers(fit []*follower) []*follower {
 }
 
 // limitOwnZone leaves fewer than a quorum of the fit in the primary's zone, where there are more only because one replica
-// is replacing another. They would let that zone commit alone, and hold up its failover.
-func (r *replica) limitOwnZone(fit []*follower) []*follower {
+// is replacing another, or the number of copies is changing. They would let that zone commit alone, and hold up its failover.
+func (r *replica) limitOwnZone(fit []*follower, quorum int) []*follower {
 	h := r.host
 	zone := h.clusterMap.Node(h.self.Node).Zone
-	if zone == "" || !r.config.Moving() || !r.worksWithout(zone) {
+	hasExtras := len(r.config.Replicas) > 2*quorum+1
+	if zone == "" || !hasExtras || !r.worksWithout(zone, quorum) {
 		return fit
 	}
-	excess := 1 - r.config.Quorum()
+	excess := 1 - quorum
 	for _, f := range fit {
 		if f.peer.zone == zone {
 			excess++
@@ -70,7 +71,8 @@ func (r *replica) limitOwnZone(fit []*follower) []*follower {
 		})
 	}
 	keepOut((*follower).leaving)
-	if own, _ := r.config.Replica(h.self.Node); own.Leaving {
+	copiesChange := r.lead.hasFollowers(2*quorum+1, func(f *follower) bool { return !f.leaving() })
+	if own, _ := r.config.Replica(h.self.Node); own.Leaving || copiesChange {
 		keepOut(func(f *follower) bool { return !f.recorded() })
 		keepOut((*follower).recorded)
 	}
@@ -78,11 +80,11 @@ func (r *replica) limitOwnZone(fit []*follower) []*follower {
 }
 
 // worksWithout reports whether over a quorum of followers work outside a zone, in two zones at least.
-func (r *replica) worksWithout(zone string) bool {
+func (r *replica) worksWithout(zone string, quorum int) bool {
 	works := func(f *follower) bool {
 		return f.peer.zone != zone && !f.peer.suspected && f.level(r.host.tuning.DropAfter)
 	}
-	if !r.lead.hasFollowers(r.config.Quorum()+1, works) {
+	if !r.lead.hasFollowers(quorum+1, works) {
 		return false
 	}
 	first := r.lead.followers[slices.IndexFunc(r.lead.followers, works)]
@@ -120,7 +122,7 @@ func (l *leader) replaceWithinMachine(chosen, fit []*follower) {
 }
 
 // replacementsAreIn reports whether a quorum of followers stay, and all of them are recorded, ready and chosen again.
-func (r *replica) replacementsAreIn(chosen []*follower) bool {
+func (r *replica) replacementsAreIn(chosen []*follower, quorum int) bool {
 	staying := 0
 	for _, f := range r.lead.followers {
 		if f.leaving() {
@@ -131,7 +133,7 @@ func (r *replica) replacementsAreIn(chosen []*follower) bool {
 		}
 		staying++
 	}
-	return staying >= r.host.clusterMap.LeastQuorum(r.config)
+	return staying >= quorum
 }
 
 func (f *follower) sharesMachine(other *follower) bool { return f.peer.machine == other.peer.machine }

@@ -47,15 +47,19 @@ func (f *follower) recorded() bool {
 	return config.Phase == clustermap.Active && slices.Contains(config.Backups(), f.peer.member)
 }
 
-// quorumFor returns the quorum to ask for with these backups (R17). It rises only once as
-// many again are recorded and working, so that the rise stops nothing.
-func (r *replica) quorumFor(backups []clustermap.Member) int {
-	m := r.host.clusterMap
-	stays := func(f *follower) bool { return f.working() && slices.Contains(backups, f.peer.member) }
-	if m.Quorum() > r.config.Quorum() && r.lead.hasFollowers(2*m.Quorum(), stays) {
-		return m.Quorum()
+// wantedSet returns the backups and the quorum to ask for. The quorum rises
+// only with as many backups again, and once that stops nothing (R17).
+func (r *replica) wantedSet(room []clustermap.Member) (backups []clustermap.Member, quorum int) {
+	l, m := r.lead, r.host.clusterMap
+	if quorum = m.Quorum(); quorum > r.config.Quorum() {
+		backups = r.wantedBackups(room, quorum)
+		isWanted := func(f *follower) bool { return f.following() && slices.Contains(backups, f.peer.member) }
+		if l.hasFollowers(2*quorum, isWanted) && l.hasFollowers(quorum, func(f *follower) bool { return f.recorded() && isWanted(f) }) {
+			return backups, quorum
+		}
 	}
-	return m.LeastQuorum(r.config)
+	quorum = m.LeastQuorum(r.config)
+	return r.wantedBackups(room, quorum), quorum
 }
 
 // reviewSet starts, changes or withdraws a wish that has not been sent.
@@ -66,8 +70,7 @@ func (r *replica) reviewSet() {
 		return
 	}
 	var buffer [2 * clustermap.MostCopies]clustermap.Member
-	backups := r.wantedBackups(buffer[:0])
-	quorum := r.quorumFor(backups)
+	backups, quorum := r.wantedSet(buffer[:0])
 	unchanged := r.config.Phase == clustermap.Active && quorum == r.config.Quorum() && len(backups) == len(r.config.Backups()) &&
 		!slices.ContainsFunc(backups, func(m clustermap.Member) bool { return !slices.Contains(r.config.Backups(), m) })
 	if unchanged || len(backups) < quorum || r.unfit() {

@@ -37,15 +37,16 @@ var scripted = map[string]string{
 	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
 	"R15 a node on an empty disk is a witness":                  "primary_on_an_empty_disk",
 
-	"R4 one backup of four confirms a read":                "deposed_primary_keeps_one_of_four",
-	"R15 one backup of four is a witness":                  "one_of_four_backups_are_no_witnesses",
-	"R6 two answers of four backups are enough":            "two_of_the_three_holders",
-	"R6 one copy of five may be empty":                     "power_fails_and_two_of_five",
-	"R6 three copies of five may be empty":                 "power_fails_and_three_of_five",
-	"R14 two backups of four join the primary's zone":      "zone_with_two_copies_dies",
-	"R17 a quorum rises before the new copies have joined": "backup_dies_before_the_new_copies",
-	"a rebuild forgets the quorum":                         "map_is_rebuilt_with_two_of_five",
-	"a rebuild trusts the saved quorum":                    "predate_a_lower_quorum",
+	"R4 one backup of four confirms a read":                           "deposed_primary_keeps_one_of_four",
+	"R15 one backup of four is a witness":                             "one_of_four_backups_are_no_witnesses",
+	"R6 two answers of four backups are enough":                       "two_of_the_three_holders",
+	"R6 one copy of five may be empty":                                "power_fails_and_two_of_five",
+	"R6 three copies of five may be empty":                            "power_fails_and_three_of_five",
+	"R14 two backups of four join the primary's zone":                 "zone_with_two_copies_dies",
+	"R17 a quorum rises before the new copies have joined":            "backup_dies_before_the_new_copies",
+	"R14 a new copy joins the primary's zone before the quorum rises": "zone_is_lost_while",
+	"a rebuild forgets the quorum":                                    "map_is_rebuilt_with_two_of_five",
+	"a rebuild trusts the saved quorum":                               "predate_a_lower_quorum",
 
 	"R4 an earlier round confirms a read": "idle_primary_is_deposed",
 
@@ -341,7 +342,7 @@ var stalls = []breakage{
 		before(backupsFile, "keepOut((*follower).leaving)", "return fit"),
 	}},
 	{"R14 a backup is kept out although no other zone works", []patch{
-		either(backupsFile, "|| ", "!r.worksWithout(zone)", "false"),
+		either(backupsFile, "|| ", "!r.worksWithout(zone, quorum)", "false"),
 	}},
 	{"R13 two backups share a machine", []patch{
 		either(backupsFile, "case ", "i < 0", "true"), controllersAcceptAnySet,

@@ -118,6 +118,19 @@ var fiveCopiesScenarios = []scenario{
 		s.nameZonesOfFive()
 		s.loseZoneDuring(placement.Target{7, 2, 3, 4, 5})
 	}},
+	{"zone_is_lost_while_the_copies_become_three", func(s script) {
+		s.nameZonesOfFive()
+		s.keepLoad()
+		s.setCopies(3)
+		s.loseZoneAfterSomeStep(func() bool { return len(s.config().Replicas) == 3 })
+	}},
+	{"zone_is_lost_while_the_copies_become_five", func(s script) {
+		s.nameZonesOfFive()
+		s.awaitCopies(3)
+		s.keepLoad()
+		s.setCopies(5)
+		s.loseZoneAfterSomeStep(func() bool { return s.config().Quorum() == 2 })
+	}},
 }
 
 func endpointsOf(instances []*instance) (endpoints []endpoint) {
@@ -191,7 +204,8 @@ var (
 			either("controlplane/failover/watch.go", "accusers < ", "p.SealingQuorum()", "len(p.Backups())"),
 		}},
 		{"R14 two backups of four join the primary's zone", []patch{before(backupsFile, "keepOut := func", "excess -= int(r.config.ExtraQuorum)")}},
-		{"R17 a quorum rises before the new copies have joined", []patch{either(insyncFile, "hasFollowers(", "2*m.Quorum()", "m.Quorum()")}},
+		{"R17 a quorum rises before the new copies have joined", []patch{either(insyncFile, "hasFollowers(", "2*quorum", "quorum")}},
+		{"R14 a new copy joins the primary's zone before the quorum rises", []patch{either(backupsFile, "|| ", "copiesChange", "false")}},
 		{"a rebuild forgets the quorum", []patch{before(rebuildFile, "s.Failovers[p.ID].Saved = ", "m.Partitions[id].ExtraQuorum = 0")}},
 	}
 )

@@ -73,9 +73,13 @@ func (s script) loseZoneDuring(target placement.Target) {
 	s.keepLoad()
 	s.move(0, target)
 	s.until("the move starts", func() bool { return len(s.config().Replicas) > len(target) })
+	s.loseZoneAfterSomeStep(func() bool { return len(s.config().Replicas) == len(target) })
+}
+
+func (s script) loseZoneAfterSomeStep(isOver func() bool) {
 	for range s.random.IntN(6) {
 		step := s.config().Changed
-		s.until("the move goes on", func() bool { return s.config().Changed != step || len(s.config().Replicas) == len(target) })
+		s.until("the move goes on", func() bool { return s.config().Changed != step || isOver() })
 	}
 	s.lasting(s.strikeAll(s.inZone(s.a), pick(s.random, (*world).crashNode, (*world).pauseNode)))
 	s.requireService()
