@@ -150,6 +150,9 @@ func (n *Node) deliver() {
 type corePorts struct{ *Node }
 
 func (p corePorts) Finish(request *call.Request) {
+	if messages := request.Reply.Messages; messages != nil {
+		p.messenger.publish(messages)
+	}
 	if ended, own := request.Owner.(ownRequest); own {
 		ended()
 		return

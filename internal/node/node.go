@@ -49,6 +49,7 @@ type Node struct {
 	copier  *copier
 	auditor *auditor
 
+	messenger *messenger
 	librarian *librarian
 
 	syncTimes     prometheus.Histogram
@@ -189,6 +190,8 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	tuning.TailBytes, tuning.WindowBytes = int(n.budget.tail), int(n.budget.window)
 	n.librarian = newLibrarian(n)
 	serverConfig.Scripts = &n.librarian.Library
+	n.messenger = newMessenger(n)
+	serverConfig.Hub, serverConfig.Relay = n.messenger.hub, n.messenger.relay
 	n.server = server.New(serverConfig, n)
 	note := n.loadTimeNote()
 
@@ -274,6 +277,7 @@ func (n *Node) follow(delta *clustermap.Delta) (*clustermap.Map, error) {
 func (n *Node) adoptMap(next *clustermap.Map) {
 	previous := n.clusterMap.Swap(next)
 	n.server.NoteMap(previous, next)
+	n.messenger.noteMap()
 	n.engine.SetIDRetention(next.IDRetention)
 	n.engine.SetRestore(next.Restore)
 	n.host.SetMap(next)

@@ -9,6 +9,7 @@ import (
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -172,7 +173,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	return b.client.sideLinkTo(b.client.Primary(string(key))).do(ctx, wire)
+	return b.client.park(ctx, b.client.Primary(string(key)), wire)
 }
 
 // settle has a reply stored under the request ID, and returns that.
@@ -218,8 +219,8 @@ func (b *blockingPop) failure(cause error) error {
 }
 
 func leavesDoubt(err error) bool {
-	var lost lostError
-	return errors.Is(err, ErrUnknown) || errors.As(err, &lost) && lost.mayHaveArrived
+	var lost duplex.LostError
+	return errors.Is(err, ErrUnknown) || errors.As(err, &lost) && lost.MayHaveArrived
 }
 
 // mayPass reports whether the cause of an error may pass, as a failover does.
@@ -229,7 +230,7 @@ func mayPass(err error) bool {
 	}
 	reply, _ := err.(Error) //nolint:errorlint // Replies are never wrapped.
 	refusal := reply.refusal()
-	return refusal.InvitesRetry() || refusal == command.Redirected || errors.Is(err, ErrUnknown) || errors.As(err, new(lostError))
+	return refusal.InvitesRetry() || refusal == command.Redirected || errors.Is(err, ErrUnknown) || errors.As(err, new(duplex.LostError))
 }
 
 // atOnce returns a Caller whose blocking commands do not wait.

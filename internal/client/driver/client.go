@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/pubsub"
 )
 
 // A Client is safe for concurrent use. Its commands are those of the embedded Caller.
@@ -41,7 +43,8 @@ type Client struct {
 	conns         map[string]*conn             // by address
 	bulkConns     map[string]*conn             // likewise
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
-	sideLinks     map[string]*sideLink         // by address
+	parkLinks     map[string]*duplex.Link      // by address
+	relay         *pubsub.Relay                // nil until it is needed
 	lost          lostConns
 	failed        failedDials
 	denied        denials
@@ -96,7 +99,7 @@ func newClient(options Options, cluster *identity) *Client {
 		forgettable: make(map[clustermap.Slot][][]byte),
 	}
 	c.life, c.end = context.WithCancelCause(context.Background())
-	c.sideLinks = make(map[string]*sideLink)
+	c.parkLinks = make(map[string]*duplex.Link)
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
 	c.router = router{client: c, turn: rand.N(clustermap.RouteLength - 1), nextSource: rand.N(clustermap.SlotCount)}

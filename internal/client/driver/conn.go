@@ -94,7 +94,7 @@ func (c *Client) connFor(address string, bulk bool) *conn {
 }
 
 func (c *conn) open(ctx context.Context) {
-	socket, node, err := connect(ctx, &c.client.options, c.address)
+	socket, node, err := connect(ctx, &c.client.options, c.address, mainModes)
 	c.stop()
 	c.client.mu.Lock()
 	c.client.denied.note(c.address, err)

@@ -55,6 +55,9 @@ func (c *Caller) slotOf(parsed *command.Command) clustermap.Slot {
 	if parsed.HasKey {
 		return clustermap.SlotOf(parsed.Key)
 	}
+	if parsed.Spec.Is(command.Publishes) {
+		return clustermap.SlotOf(parsed.Args[1])
+	}
 	return c.home
 }
 

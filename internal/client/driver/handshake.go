@@ -51,7 +51,7 @@ func (d denials) most(addresses []string) bool {
 var clusterCommand = []string{"TALLOW", "ROUTES", strconv.Itoa(math.MaxInt64)}
 
 // connect opens a connection that is ready for requests.
-func connect(ctx context.Context, options *Options, address string) (net.Conn, introduction, error) {
+func connect(ctx context.Context, options *Options, address string, modes []string) (net.Conn, introduction, error) {
 	raw, err := options.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, introduction{}, err
@@ -66,7 +66,7 @@ func connect(ctx context.Context, options *Options, address string) (net.Conn, i
 		socket = tls.Client(raw, tlsConfigFor(options.TLS, address))
 	}
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	node, err := greet(socket, options)
+	node, err := greet(socket, options, modes)
 	if !keep() {
 		return nil, introduction{}, errors.New("no answer to the handshake")
 	}
@@ -86,8 +86,8 @@ func tlsConfigFor(config *tls.Config, address string) *tls.Config {
 }
 
 // greet sends the commands that set a connection up, and checks their replies.
-func greet(socket net.Conn, options *Options) (node introduction, err error) {
-	commands := greeting(options)
+func greet(socket net.Conn, options *Options, modes []string) (node introduction, err error) {
+	commands := greeting(options, modes)
 	var wire []byte
 	for _, command := range commands {
 		wire = resp.AppendCommand(wire, command...)
@@ -135,7 +135,7 @@ func (i *introduction) take(command []string, reply Reply) error {
 	return err
 }
 
-func greeting(options *Options) (commands [][]string) {
+func greeting(options *Options, modes []string) (commands [][]string) {
 	if options.Password != "" {
 		commands = append(commands, []string{"AUTH", options.Password})
 	}
@@ -146,8 +146,8 @@ func greeting(options *Options) (commands [][]string) {
 		return append(commands, []string{"PING"})
 	}
 	commands = append(commands, clusterCommand, timeCommand)
-	if !options.wholeReplies {
-		commands = append(commands, []string{"TALLOW", "PIECES"})
+	for _, mode := range modes {
+		commands = append(commands, []string{"TALLOW", mode})
 	}
-	return append(commands, []string{"TALLOW", "RUNS"}, []string{"TALLOW", "TAGGED"})
+	return commands
 }

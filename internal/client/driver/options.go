@@ -25,8 +25,7 @@ type Options struct {
 	RedisCluster, NoRequestIDs bool
 	AfterWrites                Command
 
-	barrier      []byte // AfterWrites in wire form
-	wholeReplies bool   // a connection takes none in pieces
+	barrier []byte // AfterWrites in wire form
 }
 
 const (

@@ -68,7 +68,7 @@ func (c *Client) watch(ctx context.Context, address string) {
 func (c *Client) watchNode(ctx context.Context, address string) error {
 	dialing, stopDialing := context.WithTimeout(ctx, c.options.patience())
 	defer stopDialing()
-	socket, _, err := connect(dialing, &c.options, address)
+	socket, _, err := connect(dialing, &c.options, address, mainModes)
 	if err != nil {
 		return err
 	}

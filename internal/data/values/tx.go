@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -30,6 +31,9 @@ type Tx struct {
 	lock      *twophase.Lock  // see UnderLock
 	keys      []*Key          // those beyond its length are kept for reuse
 	byName    map[string]*Key // the keys after the first searchedKeys
+	// Messages are those that the call has published. A rollback drops them.
+	Messages []command.Message
+
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
 	run                    run
@@ -169,6 +173,7 @@ func (tx *Tx) Abandon() {
 // RollBack takes back the entry's changes, and invalidates every Key. The Tx stays open.
 // It costs what the changes did, and evicts nothing.
 func (tx *Tx) RollBack() {
+	tx.Messages = nil
 	position := tx.records.Applied
 	tx.releaseKeys()
 	tx.records.RollBack()
@@ -249,6 +254,7 @@ func (tx *Tx) releaseKeys() {
 }
 
 func (tx *Tx) retire() {
+	tx.Messages = nil
 	s := tx.partition.store
 	tx.partition.publishShared()
 	tx.meter = meter{}

@@ -123,13 +123,15 @@ func (x *execution) startReply(c *call.Call, reply *call.Reply) {
 // deliver hands the output to reply, or keeps its buffer if there is no reply.
 func (x *execution) deliver(reply *call.Reply) {
 	body, rest := x.out.Finish()
-	x.out.Body = nil
+	messages := x.tx.Messages
+	x.out.Body, x.tx.Messages = nil, nil
 	if reply == nil {
 		if cap(body) <= maxIdleReplyBytes {
 			x.unsent = body
 		}
 		return
 	}
+	reply.Messages = messages
 	if x.spilled != nil {
 		reply.Body, reply.More, reply.Held, x.spilled = nil, x.spilled, x.spilled.held(), nil
 		return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/pubsub"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -52,6 +53,10 @@ type Config struct {
 	Portable bool
 	// Scripts, if set, answers SCRIPT and finds the scripts that EVALSHA names.
 	Scripts *library.Library
+	// Relay serves the clients' pub/sub, and Hub, at a node, the relays of other processes.
+	Relay *pubsub.Relay
+	Hub   *pubsub.Hub
+
 	// Logger hears about clients that are refused or closed. The default is slog's.
 	Logger *slog.Logger
 }

@@ -75,6 +75,9 @@ type Conn struct {
 	// parked has the blocking commands that wait, each with what gives it up.
 	parked       map[*Call]func()
 	gaveUpParked bool
+	// pushes is nil unless the client has used subscriptions.
+	pushes      *pushes
+	unpublished []publication
 
 	commands uint64 // so far, which is the Number of the latest
 	order    order
@@ -159,6 +162,9 @@ func (c *Conn) advance() {
 	if len(c.parked) > 0 {
 		c.reviewParked()
 	}
+	if len(c.unpublished) > 0 {
+		c.sendPublications()
+	}
 	c.noteCatchingUp()
 	holds, inLull := c.awaitLull()
 	holds = holds || c.holdsReplies() || c.awaitsGap()
@@ -167,6 +173,9 @@ func (c *Conn) advance() {
 		if inLull {
 			c.endLull()
 		}
+	}
+	if c.pushes != nil && c.state == serving {
+		c.sendPushes()
 	}
 	c.place.visiting = false
 	if c.heldBack && !c.paused() {

@@ -13,6 +13,10 @@ import (
 // dispatch starts one command, or reports that it must wait for the calls under way.
 // Args are valid only until it returns.
 func (c *Conn) dispatch(args [][]byte) (started bool) {
+	if c.pushes != nil && c.pushes.hubLink != nil {
+		c.pushes.hubLink.Handle(args)
+		return true
+	}
 	if c.order.tagged && c.declareOrder(args) {
 		return true
 	}
@@ -46,6 +50,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.answerStranger(op, parsed, args)
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
+	case c.isSubscriber() && c.answerSubscriber(op, parsed):
 	case transaction.Queues(parsed.Spec):
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
@@ -58,6 +63,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)
 		}
+	case parsed.Spec.Is(command.PubSub):
+		c.runPubSub(op, parsed)
 	case isPipelineDeclaration(args):
 		c.declarePipeline(op, args[2])
 	case !c.askSession(op, args):
@@ -84,6 +91,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 	}
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
+	case errors.Is(err, command.ErrCrossSlot) && c.isSubscriber() && c.answerSubscriber(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && c.addAcrossSlots(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.handler.RunAcrossSlots(op, parsed):
 		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, false)

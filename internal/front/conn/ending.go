@@ -138,6 +138,9 @@ func (c *Conn) close() {
 func (c *Conn) closeSocket() {
 	c.socket.close()
 	c.session.Close()
+	if c.pushes != nil {
+		c.closePushes()
+	}
 	c.backlog = backlog{}
 	c.dropLongReplies()
 	for op := c.replies.pop(); op != nil; op = c.replies.pop() {

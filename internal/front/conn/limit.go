@@ -113,7 +113,7 @@ func (c *Conn) graceEnd() time.Duration {
 	switch {
 	case c.commands == 0 || !c.session.Authenticated():
 		return c.opened + min(briefStall, config.IdleGrace)
-	case c.dirty || c.calls > 0 || c.congested() || c.socket.hasInput():
+	case c.dirty || c.calls > 0 || c.isSubscriber() || c.congested() || c.socket.hasInput():
 		return c.worker.now + config.IdleGrace
 	case c.midRequest() || !c.session.Transaction.Empty():
 		return c.lastActive + config.StallTimeout

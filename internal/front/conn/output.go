@@ -203,12 +203,15 @@ type backlog struct {
 	segments []segment
 	sent     int // of the first segment
 	bytes    int // in the segments that are not shared
+
+	sharedSegments int
 }
 
 func (b *backlog) empty() bool { return len(b.segments) == 0 }
 
 func (b *backlog) push(s segment) {
 	if s.shared {
+		b.sharedSegments++
 		b.segments = append(b.segments, s)
 		return
 	}
@@ -231,7 +234,9 @@ func (b *backlog) consume(sent int) bool {
 	if b.sent += sent; b.sent < len(first.data) {
 		return false
 	}
-	if !first.shared {
+	if first.shared {
+		b.sharedSegments--
+	} else {
 		b.bytes -= len(first.data)
 	}
 	b.segments[0] = segment{}

@@ -125,7 +125,9 @@ func (c *Conn) replyBytes() int {
 	return c.backlog.bytes + c.callBytes + c.calls*callBytes + c.started.count*c.worker.server.config.StartedCallBytes
 }
 
-func (c *Conn) heldBytes() int { return c.unfinishedBytes() + c.ahead.input.bytes + c.replyBytes() }
+func (c *Conn) heldBytes() int {
+	return c.unfinishedBytes() + c.ahead.input.bytes + c.replyBytes() + c.pushes.heldBytes()
+}
 
 // IsOverrun reports whether the replies that could not be refused have taken the server far past its budget.
 func (c *Conn) IsOverrun() bool { return c.worker.server.budget.Overrun() }

@@ -59,7 +59,7 @@ func TestAsOnePlainServer(t *testing.T) {
 			`KEYS k* => *["k1" "k2" "k3"]`, "SCAN x => -ERR invalid cursor", "SCAN 18446744073709551615 => -ERR invalid cursor",
 			"SCAN 0 COUNT => -ERR...", "FLUSHALL NOW => -ERR syntax error", "FLUSHDB ASYNC => +OK", "DBSIZE => :0",
 		},
-		"not a cluster": {"CLUSTER SLOTS => -ERR...", "TALLOW TAGGED => -ERR...", "CLIENT TRACKING ON => -ERR...", "SUBSCRIBE c => -ERR..."},
+		"not a cluster": {"CLUSTER SLOTS => -ERR...", "TALLOW TAGGED => -ERR...", "CLIENT TRACKING ON => -ERR..."},
 	} {
 		t.Run(name, func(t *testing.T) { connect(t, address).script(append([]string{"FLUSHALL => +OK"}, script...)...) })
 	}

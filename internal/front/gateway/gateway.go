@@ -50,7 +50,7 @@ const (
 // A gateway is what its connections share.
 type gateway struct {
 	server  *conn.Server
-	model   *driver.Client // serves the library of scripts, and the others are made like it
+	model   *driver.Client // serves scripts and pub/sub, and the others are made like it
 	unsent  driver.UnsentAccount
 	scripts *script.Cache
 
@@ -95,6 +95,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.StartedCallBytes, clients.PlainWriteTimeout = callBytes, cmp.Or(clients.PlainWriteTimeout, model.Timeout())
 	clients.Scripts = newLibrary(model)
 	g.scripts = clients.Scripts.Cache
+	clients.Relay = model.Relay()
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,

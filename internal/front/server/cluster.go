@@ -90,12 +90,14 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.withVersion(op, args[2], h.sendRoutes)
 	case subcommand == "watch" && len(args) == 3:
 		h.withVersion(op, args[2], h.watch)
+	case subcommand == "relay" && len(args) == 2:
+		h.conn.ServeRelay(op)
 	case subcommand == "park" && len(args) >= 6:
 		h.parkForRound(op, args[2:])
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:])
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, PARK and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, PARK, RELAY and PARTITION"))
 	}
 }
 

@@ -96,6 +96,9 @@ func flagNames(spec *command.Spec) (names []string) {
 	if spec.Is(command.Blocks) {
 		names = append(names, "blocking")
 	}
+	if spec.Is(command.PubSub) {
+		names = append(names, "pubsub")
+	}
 	if spec.Is(command.Brief) {
 		names = append(names, "fast")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // Request is one client call to one partition. It belongs to the node's core from when it
@@ -94,6 +95,8 @@ type Reply struct {
 	// budget is set for a write whose reply has been given memory, and reserved is that memory.
 	budget   *budget.Budget
 	reserved int64
+	// Messages are those that a block or a script has published. They are sent if this reply is.
+	Messages []command.Message
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
 	// passed says that it has gone on without memory, as one at a time may.

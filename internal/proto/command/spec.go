@@ -76,6 +76,9 @@ const (
 	MovesElement
 	// Blocks marks a pop that waits for one of its keys to be filled, unless it is in a block or a script.
 	Blocks
+	// PubSub marks a Local command about channels, and Publishes one of those that sends a message.
+	PubSub
+	Publishes
 	// AddsMembers marks a write that may store any argument after its key as a member,
 	// and AddsFields one that may store every other one as a field. MaxMemberBytes bounds those.
 	AddsMembers

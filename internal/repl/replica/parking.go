@@ -155,11 +155,18 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 		}
 		named = append(named, l)
 		push := likelyPush(cmd, k)
+		isGuess := cmd.Spec.Is(command.RunsScript) && !l.waiters[0].peeks()
+		if isGuess { // the scripts of job queues add one element
+			push = call.Stock{Type: l.waiters[0].sourceType, Elements: 1}
+		}
 		if push.Type != l.waiters[0].sourceType {
 			l.unsureUntil = a.lastPush
 		}
 		if l.unsureUntil > r.applied {
 			continue
+		}
+		if isGuess {
+			l.unsureUntil = a.lastPush + 1
 		}
 		stock := r.host.Machine.Stock(r.id, cmd.KeyAt(k))
 		for _, w := range l.next(nil, push.Elements, push.Type) {

@@ -53,7 +53,8 @@ type line struct {
 	awake   int
 	// promised counts the peeking waiters that have been told of a push which is still in the log.
 	promised int
-	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error.
+	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error,
+	// or a pop that may well find nothing, whose waiter the next must not pass. Until it is applied, none is woken ahead.
 	unsureUntil clustermap.Seq
 	isDue       bool
 }

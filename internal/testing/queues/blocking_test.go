@@ -37,7 +37,7 @@ func TestBlockingPops(t *testing.T) {
 			{"BLMPOP 0 1 q LEFT COUNT 5", `*["q" *["1" "2"]]`, "RPUSH {q}x 2 1", "SORT {q}x STORE q"},
 			{"BZPOPMIN q 0", `*["q" "m" "2"]`, "ZADD {q}z 2 m", "ZUNIONSTORE q 1 {q}z"},
 			{"BLPOP q 0", `*["q" "b"]`, "SET q text", "RPUSH q a", "DEL q", "MULTI", "RPUSH q a", "DEL q", "EXEC", "RPUSH q b"},
-			{"BZMPOP 0 1 q MAX", `*["q" *[*["m" "1"]]]`, "ZINCRBY q 1 m"},
+			{"BZMPOP 0 1 q MAX", `*["q" *[*["m" "1"]]]`, "EVAL redis.call('zadd','q',1,'m') 1 {q}"},
 		} {
 			waiter := open().send(c[0])
 			awaitWaiters(t, cluster, 1)
@@ -56,8 +56,8 @@ func TestBlockingPops(t *testing.T) {
 		open().send("INCR {q}n", "BLPOP q 2", "RPUSH q a", "BLPOP q 2").expect(":1", "_", ":1", `*["q" "a"]`)
 	})
 	check("mistakes, blocks and scripts do not wait", func(_ *testing.T, open func() *plain) {
-		open().send("BLPOP q -1", "BLMOVE q q UP DOWN 0", "MULTI", "BLPOP q 0", "EXEC", "SET q 1", "BLPOP q 0").
-			expect("-ERR timeout is negative", "-ERR syntax", "+OK", "+QUEUED", "*[_]", "+OK", "-WRONGTYPE")
+		open().send("BLPOP q -1", "BLMOVE q q UP DOWN 0", "MULTI", "BLPOP q 0", "EXEC", "EVAL return(redis.call('blpop','q',0)) 1 q", "SET q 1", "BLPOP q 0").
+			expect("-ERR timeout is negative", "-ERR syntax", "+OK", "+QUEUED", "*[_]", "_", "+OK", "-WRONGTYPE")
 		open().send("BLPOP " + strings.Repeat("q ", 1025) + "0").expect("-ERR a blocking command may wait for 1024")
 	})
 	check("an empty poll is not logged", func(t *testing.T, open func() *plain) {

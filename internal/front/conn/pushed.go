@@ -1,0 +1,131 @@
+package conn
+
+import (
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/pubsub"
+)
+
+// A pushed frame answers no command. It is sent between two replies, and counts against the connection's buffers.
+
+const fellBehind = "it fell too far behind in reading its messages"
+
+// pushes is what a connection has once it may be pushed frames.
+type pushes struct {
+	inbox *pubsub.Inbox
+	// heldBehind is the latest command whose reply must leave before any frame does.
+	heldBehind uint64
+	// shared has the long frames in the backlog, which does not count them. sharedBytes is their size, and sharedCost this connection's part of that.
+	shared                  []pubsub.Frame
+	sharedBytes, sharedCost int
+
+	subscriptions
+	// hubLink is set if the client is a relay. All its requests then go there.
+	hubLink *pubsub.Link
+}
+
+func (c *Conn) openPushes() *pushes {
+	if c.pushes == nil {
+		touch := c.touch
+		c.pushes = &pushes{inbox: pubsub.NewInbox(func() { c.Post(touch) }, func() { c.Post(c.evictSlowReader) })}
+	}
+	return c.pushes
+}
+
+func (c *Conn) evictSlowReader() {
+	if c.state < orphaned {
+		c.evict(fellBehind)
+	}
+}
+
+// ServeRelay answers TALLOW RELAY, after which the connection belongs to a hub.
+func (c *Conn) ServeRelay(op *Call) {
+	hub := c.worker.server.config.Hub
+	if err := hub.Check(); err != nil {
+		op.Refuse(err.Error())
+		return
+	}
+	p := c.openPushes()
+	p.hubLink, p.heldBehind = hub.Open(p.inbox), op.Number
+	op.Answer(resp.AppendOK(op.Reply.Body))
+}
+
+// heldBytes is what the connection holds for its subscriptions. The pushes may be nil.
+func (p *pushes) heldBytes() int {
+	if p == nil {
+		return 0
+	}
+	return p.sharedCost + p.topicBytes
+}
+
+// sendPushes follows a flush, and closes a connection that has fallen too far behind.
+func (c *Conn) sendPushes() {
+	p := c.pushes
+	p.forgetSent(&c.backlog)
+	if head := c.replies.head; c.stopped || head != nil && (head.answered || head.Number <= p.heldBehind) {
+		return
+	}
+	frames := p.inbox.TakeAll()
+	unread := c.backlog.bytes + p.sharedBytes
+	if len(frames) > 0 && (unread > pubsub.MostUnreadBytes || unread > 0 && c.account.Strained(c.backlog.bytes+p.sharedCost)) {
+		c.evictSlowReader()
+		return
+	}
+	var err error
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = c.push(frames[i])
+	}
+	if err != nil || c.sendOutput() != nil {
+		c.disconnect()
+	}
+}
+
+func (c *Conn) push(frame pubsub.Frame) error {
+	w, p := c.worker, c.pushes
+	if len(frame.Wire) < minSharedBytes {
+		if w.output = c.appendFrame(w.output, frame.Wire); len(w.output) < writeSize {
+			return nil
+		}
+		return c.sendOutput()
+	}
+	w.output = c.appendFrame(w.output, frame.Wire[:1])
+	if err := c.sendOutput(); err != nil {
+		return err
+	}
+	err := c.send(segment{data: frame.Wire[1:], shared: true})
+	if !c.backlog.empty() {
+		p.shared = append(p.shared, frame)
+		p.count(frame, 1)
+	}
+	return err
+}
+
+// appendFrame appends a frame, or its start, in the connection's protocol. In RESP2 a push is an array.
+func (c *Conn) appendFrame(dst, wire []byte) []byte {
+	if c.pushes.hubLink == nil && c.session.Protocol() == resp.RESP2 {
+		return append(append(dst, byte(resp.Array)), wire[1:]...)
+	}
+	return append(dst, wire...)
+}
+
+func (p *pushes) count(frame pubsub.Frame, change int) {
+	p.sharedBytes += change * len(frame.Wire)
+	p.sharedCost += change * (len(frame.Wire) / frame.Sharers)
+}
+
+func (p *pushes) forgetSent(b *backlog) {
+	for len(p.shared) > b.sharedSegments {
+		p.count(p.shared[0], -1)
+		p.shared[0], p.shared = pubsub.Frame{}, p.shared[1:]
+	}
+}
+
+func (c *Conn) closePushes() {
+	p := c.pushes
+	if p.hubLink != nil {
+		p.hubLink.Close()
+		c.stopReading()
+	}
+	c.unsubscribeAll()
+	p.inbox.TakeAll()
+	p.forgetSent(new(backlog))
+}

@@ -1,0 +1,234 @@
+package conn
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/pubsub"
+)
+
+// unsubscribePatience is how long the reply to UNSUBSCRIBE waits for the hubs to have lowered their counts.
+const unsubscribePatience = 500 * time.Millisecond
+
+// subscriptions are the topics of one connection.
+type subscriptions struct {
+	names      map[pubsub.Kind]map[string]bool
+	topicBytes int
+}
+
+func bytesOfTopic(name string) int { return 2*pubsub.SubscriptionBytes + len(name) }
+
+// set reports whether it has changed anything.
+func (s *subscriptions) set(topic pubsub.Topic, subscribed bool) bool {
+	if s.names == nil {
+		s.names = map[pubsub.Kind]map[string]bool{pubsub.Channel: {}, pubsub.Pattern: {}, pubsub.Shard: {}}
+	}
+	switch names := s.names[topic.Kind]; {
+	case names[topic.Name] == subscribed:
+		return false
+	case subscribed:
+		names[topic.Name] = true
+		s.topicBytes += bytesOfTopic(topic.Name)
+	default:
+		delete(names, topic.Name)
+		s.topicBytes -= bytesOfTopic(topic.Name)
+	}
+	return true
+}
+
+// total is the count in a confirmation. Shard channels have their own.
+func (s *subscriptions) total(kind pubsub.Kind) int {
+	if kind == pubsub.Shard {
+		return len(s.names[kind])
+	}
+	return len(s.names[pubsub.Channel]) + len(s.names[pubsub.Pattern])
+}
+
+// isSubscriber reports whether the client waits for messages, and so is not idle.
+func (c *Conn) isSubscriber() bool { return c.pushes != nil && c.pushes.topicBytes > 0 }
+
+func (c *Conn) relay() *pubsub.Relay { return c.worker.server.config.Relay }
+
+// runPubSub runs a command that is marked PubSub, outside a block.
+func (c *Conn) runPubSub(op *Call, parsed *command.Command) {
+	name := parsed.Spec.Name
+	if parsed.Spec.Is(command.Publishes) {
+		c.publish(op, parsed)
+	} else if parsed.Spec.Is(command.Stateless) {
+		c.describeSubscriptions(op, parsed.Args)
+	} else if c.order.tagged {
+		op.Refuse("ERR '" + name + "' is not available on a tagged connection")
+	} else if kind, leaves := strings.CutSuffix(name, "unsubscribe"); leaves {
+		c.unsubscribe(op, name, pubsub.Kind(kind), topicsOf(pubsub.Kind(kind), parsed.Args[1:]))
+	} else {
+		c.subscribe(op, name, topicsOf(pubsub.Kind(strings.TrimSuffix(name, "subscribe")), parsed.Args[1:]))
+	}
+}
+
+func topicsOf[Text resp.Text](kind pubsub.Kind, names []Text) (topics []pubsub.Topic) {
+	for _, name := range names {
+		topics = append(topics, pubsub.Topic{Kind: kind, Name: string(name)})
+	}
+	return topics
+}
+
+// answerSubscriber answers the commands that differ for a subscriber, and reports whether it did. In RESP2 most replies could be taken for messages.
+func (c *Conn) answerSubscriber(op *Call, parsed *command.Command) bool {
+	name := parsed.Spec.Name
+	switch name {
+	case "reset":
+		c.unsubscribeAll()
+		c.pushes.inbox.TakeAll()
+		return false
+	case "quit":
+		return false
+	}
+	mayHearItself := parsed.Spec.Is(command.Publishes | command.RunsBlock | command.RunsScript)
+	if p := c.pushes; mayHearItself && p.heldBehind < c.oldestUnsent() { // or a pipeline that never ends would hold all messages
+		p.heldBehind = op.Number
+	}
+	switch changesTopics := parsed.Spec.Is(command.PubSub) && !parsed.Spec.Is(command.Stateless); {
+	case changesTopics || c.session.Protocol() == resp.RESP3:
+		return false
+	case parsed.Spec == pingSpec && len(parsed.Args) <= 2:
+		op.Answer(resp.AppendBulks(resp.AppendArray(op.Reply.Body, 2), []byte("pong"), slices.Concat(parsed.Args[1:]...)))
+	default:
+		op.Refuse("ERR Can't execute '" + name + "': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context")
+	}
+	return true
+}
+
+var pingSpec = command.Lookup([]byte("ping"))
+
+// appendConfirmation takes the topic's name as a neutral reply.
+func (c *Conn) appendConfirmation(dst []byte, commandName string, kind pubsub.Kind, name []byte) []byte {
+	dst = resp.AppendArgument(c.appendFrame(dst, []byte(">3\r\n")), commandName)
+	return resp.AppendWireInt(resp.Render(dst, name, c.session.Protocol()), int64(c.pushes.total(kind)))
+}
+
+func (c *Conn) subscribe(op *Call, commandName string, topics []pubsub.Topic) {
+	bytes := 0
+	for _, topic := range topics {
+		bytes += bytesOfTopic(topic.Name)
+	}
+	if !c.hasMemory(bytes) {
+		op.Refuse(pubsub.ErrTooManySubscriptions.Error())
+		return
+	}
+	p, ctx, relay := c.openPushes(), c.Waiting(), c.relay()
+	var added []pubsub.Topic
+	var reply []byte
+	for _, topic := range topics {
+		if p.set(topic, true) {
+			added = append(added, topic)
+		}
+		reply = c.appendConfirmation(reply, commandName, topic.Kind, resp.AppendBulk(nil, topic.Name))
+	}
+	p.heldBehind = op.Number
+	op.HoldBackLaterCommands()
+	go func() {
+		err := relay.Subscribe(ctx, p.inbox, added)
+		c.Post(func() {
+			if err != nil || c.state >= orphaned {
+				c.leave(added...)
+			}
+			if err != nil {
+				op.Refuse(asErrorReply(err))
+				return
+			}
+			op.AnswerRendered(reply)
+		})
+	}()
+}
+
+func (c *Conn) leave(topics ...pubsub.Topic) {
+	for _, topic := range topics {
+		c.pushes.set(topic, false)
+		c.relay().Unsubscribe(c.pushes.inbox, topic)
+	}
+}
+
+func (s *subscriptions) all(kind pubsub.Kind) []pubsub.Topic {
+	return topicsOf(kind, slices.Sorted(maps.Keys(s.names[kind])))
+}
+
+func (c *Conn) unsubscribeAll() {
+	for kind := range c.pushes.names {
+		c.leave(c.pushes.all(kind)...)
+	}
+}
+
+// unsubscribe puts the messages that have arrived before its reply, since none of these topics may follow that.
+func (c *Conn) unsubscribe(op *Call, commandName string, kind pubsub.Kind, topics []pubsub.Topic) {
+	p, relay := c.openPushes(), c.relay()
+	if len(topics) == 0 {
+		topics = p.all(kind)
+	}
+	var confirmations, reply []byte
+	for _, topic := range topics {
+		c.leave(topic)
+		confirmations = c.appendConfirmation(confirmations, commandName, kind, resp.AppendBulk(nil, topic.Name))
+	}
+	if len(topics) == 0 {
+		confirmations = c.appendConfirmation(nil, commandName, kind, resp.AppendNull(nil))
+	}
+	for _, frame := range p.inbox.TakeAll() {
+		reply = c.appendFrame(reply, frame.Wire)
+	}
+	p.heldBehind = op.Number
+	op.HoldBackLaterCommands()
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), unsubscribePatience)
+		defer cancel()
+		_ = relay.Sync(ctx, topics) // the subscriptions have ended all the same
+		c.Post(func() { op.AnswerRendered(append(reply, confirmations...)) })
+	}()
+}
+
+// describeSubscriptions answers PUBSUB.
+func (c *Conn) describeSubscriptions(op *Call, args [][]byte) {
+	kind, relay := pubsub.Channel, c.relay()
+	subcommand, isSharded := strings.CutPrefix(session.Subcommand(args), "shard")
+	if isSharded {
+		kind = pubsub.Shard
+	}
+	topics := topicsOf(kind, args[2:])
+	var describe func(context.Context) ([]byte, error)
+	switch {
+	case slices.ContainsFunc(args, func(arg []byte) bool { return len(arg) > command.MaxChannelBytes }):
+		op.Refuse(command.ErrChannelTooLong.Error())
+		return
+	case subcommand == "numsub":
+		describe = func(ctx context.Context) ([]byte, error) {
+			counts, err := relay.Counts(ctx, topics)
+			reply := resp.AppendArray(nil, 2*len(counts))
+			for i, count := range counts {
+				reply = resp.AppendInt(resp.AppendBulk(reply, topics[i].Name), count)
+			}
+			return reply, err
+		}
+	case subcommand == "channels" && len(topics) <= 1:
+		topics = append(topics, pubsub.Topic{Name: "*"})
+		describe = func(ctx context.Context) ([]byte, error) {
+			names, err := relay.Names(ctx, kind, topics[0].Name)
+			return resp.AppendBulks(resp.AppendArray(nil, len(names)), names...), err
+		}
+	case subcommand == "numpat" && len(topics) == 0 && !isSharded:
+		describe = func(ctx context.Context) ([]byte, error) {
+			names, err := relay.Names(ctx, pubsub.Pattern, "*")
+			return resp.AppendInt(nil, int64(len(names))), err
+		}
+	default:
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "CHANNELS, NUMSUB, NUMPAT, SHARDCHANNELS and SHARDNUMSUB"))
+		return
+	}
+	if op.Go(false, describe); c.order.tagged {
+		c.blocker = nil // other callers share the connection
+	}
+}

@@ -1,0 +1,122 @@
+package pubsub
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/duplex"
+)
+
+// mostUnsentBytes bounds the messages that a relay has not had answered.
+const mostUnsentBytes = 64 << 20
+
+const (
+	errTooMuchUnsent command.Error = "TRYAGAIN too many messages are on their way; this one was not sent"
+	errMayBeSent     command.Error = "UNKNOWN the message may or may not have been sent"
+)
+
+// An outbox keeps the order of the messages to one slot. Those under way are all on one link, where a refusal
+// also refuses what follows. It then sends nothing until all have been answered, and starts again from the oldest.
+type outbox struct {
+	slot     clustermap.Slot
+	link     *uplink
+	underWay int
+	// isStalled lasts from a refusal until then. Meanwhile new messages wait behind the refused ones.
+	isStalled        bool
+	refused, waiting []*letter
+}
+
+type letter struct {
+	command.Message
+	postedAt time.Time
+	done     func(subscribers int64, err error)
+}
+
+func (m *letter) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
+
+// Publish sends a message, which it keeps, at most once. Done must neither block nor use the relay, and may be called at once.
+func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) {
+	m, slot := &letter{message, time.Now(), done}, clustermap.SlotOf(message.Channel)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unsentBytes > mostUnsentBytes {
+		done(0, errTooMuchUnsent)
+		return
+	}
+	r.unsentBytes += m.bytes()
+	box := r.outboxes[slot]
+	if box == nil {
+		box = &outbox{slot: slot}
+		r.outboxes[slot] = box
+	}
+	if box.isStalled {
+		box.waiting = append(box.waiting, m)
+		return
+	}
+	r.send(box, m)
+}
+
+func (r *Relay) send(box *outbox, m *letter) {
+	name, topic := askPublishNext, Topic{Channel, m.Channel}
+	if box.underWay++; box.underWay == 1 {
+		name, box.link = askPublish, r.uplinkTo(r.cluster.Owner(box.slot))
+	}
+	if m.Sharded {
+		topic.Kind = Shard
+	}
+	box.link.Send(request(name, topic, m.Payload), func(reply []byte, err error) {
+		subscribers, err := valueOf(reply, err)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.settle(box, m, subscribers.Int, err)
+	})
+}
+
+func (r *Relay) settle(box *outbox, m *letter, subscribers int64, err error) {
+	switch lost, _ := errors.AsType[duplex.LostError](err); {
+	case lost.MayHaveArrived:
+		r.finish(m, 0, errMayBeSent)
+	case err == nil || lastingRefusal(err) != nil:
+		r.finish(m, subscribers, lastingRefusal(err))
+	default:
+		box.isStalled, box.refused = true, append(box.refused, m)
+	}
+	switch box.underWay--; {
+	case box.underWay > 0:
+	case box.isStalled:
+		go r.resend(box, box.refused[0])
+	default:
+		delete(r.outboxes, box.slot)
+	}
+}
+
+func (r *Relay) finish(m *letter, subscribers int64, err error) {
+	r.unsentBytes -= m.bytes()
+	m.done(subscribers, err)
+}
+
+func (r *Relay) resend(box *outbox, oldest *letter) {
+	ctx, cancel := context.WithDeadline(r.life, oldest.postedAt.Add(patience))
+	defer cancel()
+	if r.cluster.Locate(ctx, oldest.Channel); r.cluster.Owner(box.slot) == box.link.address {
+		time.Sleep(retryPause)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	letters := slices.Concat(box.refused, box.waiting)
+	box.isStalled, box.refused, box.waiting = false, nil, nil
+	if ctx.Err() == nil {
+		for _, m := range letters {
+			r.send(box, m)
+		}
+		return
+	}
+	delete(r.outboxes, box.slot)
+	for _, m := range letters {
+		r.finish(m, 0, errNoHub)
+	}
+}
