@@ -108,9 +108,10 @@ func (h *history) checkDenial(g *gateway) {
 // checkReply is for a reply that a client gets. wasSettled says that the operation had an outcome when it was sent.
 func (h *history) checkReply(op *operation, reply []byte, wasSettled bool) {
 	mayHaveChanged := func(g guard) bool { return g.serialVersion == 0 || h.hasChanged(g) }
+	mayRunAgain := !wasSettled || !op.writes()
 	switch message := resp.ErrorMessage(reply); {
 	case slices.ContainsFunc(op.replies, func(allowed []byte) bool { return bytes.Equal(allowed, reply) }):
-	case op.isStoppedByWatch(reply) && !(wasSettled && op.writes()) && slices.ContainsFunc(op.guards, mayHaveChanged):
+	case op.isStoppedByWatch(reply) && mayRunAgain && slices.ContainsFunc(op.guards, mayHaveChanged):
 	case strings.HasPrefix(message, "IDREUSED") && op.twin != nil:
 	case strings.HasPrefix(message, "IDEXPIRED") && h.now-op.began > idRetention-time.Second:
 	default:

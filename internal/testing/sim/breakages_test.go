@@ -1,5 +1,7 @@
 package sim
 
+import "lanternfall.example/tallow/internal/testing/mutate"
+
 // A breakage is one way to violate one of the rules in docs/failover.md. Its
 // patches exist only in the overlay that TestBrokenRulesAreCaught compiles.
 type breakage struct {
@@ -63,19 +65,9 @@ var scripted = map[string]string{
 	"the only working backup yields to a node of its machine":   "only_backup_counts_until_another_can_cover_for_it",
 }
 
-// patch replaces old, which must occur once in file. In new, BROKEN is true
-// only in a process that has been told to run this breakage.
-type patch struct{ file, old, new string }
+type patch = mutate.Patch
 
-// either keeps an expression, except when broken.
-func either(file, context, expression, broken string) patch {
-	return patch{file, context + expression, context + "either(BROKEN, " + broken + ", " + expression + ")"}
-}
-
-// before puts a statement, run only when broken, ahead of a line.
-func before(file, line, statement string) patch {
-	return patch{file, line, "if BROKEN { " + statement + " }\n" + line}
-}
+var either, before = mutate.Either, mutate.Before
 
 const (
 	panicsFile     = "repl/replica/panics.go"
@@ -188,7 +180,7 @@ var breakages = []breakage{
 	}},
 	{"R10 the candidate serves before it is recorded", []patch{
 		either(leadFile, "return l != nil && ", "r.config.Phase == clustermap.Active", "true"),
-		{insyncFile, afterRecount, "if BROKEN && r.config.Phase == clustermap.Levelling { f.counts = true }\n" + afterRecount},
+		mutate.Replace(insyncFile, afterRecount, "if BROKEN && r.config.Phase == clustermap.Levelling { f.counts = true }\n"+afterRecount),
 	}},
 	{"R10 a failed candidate is left out of the set", []patch{
 		before(epochFile, "var next Failover", "if p.Phase == clustermap.Levelling && len(p.InSync) > 2 && p.Primary() != p.Leader {"+
@@ -200,7 +192,7 @@ var breakages = []breakage{
 		either("controlplane/failover/watch.go", "&& ", "p.Changed == c.Basis", "true"),
 	}},
 	{"R11 a newcomer counts before it is recorded", []patch{
-		{insyncFile, afterRecount, "if BROKEN && r.config.Phase == clustermap.Active && change != nil { f.counts = slices.Contains(change.members, member) }\n" + afterRecount},
+		mutate.Replace(insyncFile, afterRecount, "if BROKEN && r.config.Phase == clustermap.Active && change != nil { f.counts = slices.Contains(change.members, member) }\n"+afterRecount),
 	}},
 	{"R12 a backup counts while it is being dropped", []patch{
 		before(insyncFile, "for _, f := range l.followers {\n\t\tmember := f.peer.member\n\t\tf.counts", "change = nil"),
@@ -336,7 +328,7 @@ var stalls = []breakage{
 	}},
 	{"R13 the primary's machine must accuse it", []patch{
 		backupBesidePrimary, controllersAcceptAnySet,
-		{insyncFile, afterRecount, "if BROKEN && f.peer.machine == r.host.clusterMap.Node(r.host.self.Node).Machine { f.counts = false }\n" + afterRecount},
+		mutate.Replace(insyncFile, afterRecount, "if BROKEN && f.peer.machine == r.host.clusterMap.Node(r.host.self.Node).Machine { f.counts = false }\n"+afterRecount),
 	}},
 	{"R14 a backup joins in the zone of a leaving primary", []patch{
 		before(backupsFile, "keepOut((*follower).leaving)", "return fit"),
@@ -363,13 +355,13 @@ var stalls = []breakage{
 		either(dispatchFile, "if ", "canEnd || slices.ContainsFunc(nodes, joining)", "true"),
 	}},
 	{"repair a node that its peers cannot reach counts as working", []patch{
-		{"controlplane/failover/standing.go", "case outOfReach:", "case outOfReach && !BROKEN:"},
+		mutate.Replace("controlplane/failover/standing.go", "case outOfReach:", "case outOfReach && !BROKEN:"),
 	}},
 	{"repair an unreachable primary is waited for", []patch{
 		either(linksFile, "if ", "blocked && hasHeir", "false"),
 	}},
 	{"repair the wrong end of a broken link is blamed", []patch{
-		{linksFile, "slices.Compare(guilt(a), guilt(b))", "either(BROKEN, 0, slices.Compare(guilt(a), guilt(b)))"},
+		mutate.Replace(linksFile, "slices.Compare(guilt(a), guilt(b))", "either(BROKEN, 0, slices.Compare(guilt(a), guilt(b)))"),
 	}},
 	{"repair zones are used only when a replica moves anyway", []patch{
 		either("controlplane/placement/plan.go", "if ", "scope >= Spread", "false"),
