@@ -48,6 +48,25 @@ func (s *Store) AllBlocks() iter.Seq2[records.PartitionID, *twophase.Records] {
 	}
 }
 
+// lockBytes is the memory of all partitions' locks when they were last counted, and that of those admitted since.
+type lockBytes struct{ counted, admitted int }
+
+// AdmitsLock reports whether the store's locks stay within a limit, with one more whose payload has some size.
+func (s *Store) AdmitsLock(size, limit int) bool {
+	const besidesPayload, countsPerLimit = 512, 32
+	b := &s.lockBytes
+	if size += besidesPayload; b.admitted+size > limit/countsPerLimit || b.counted+b.admitted+size > limit {
+		*b = lockBytes{}
+		for _, blocks := range s.AllBlocks() {
+			for _, lock := range blocks.Locks() {
+				b.counted += len(lock.Payload) + besidesPayload
+			}
+		}
+	}
+	b.admitted += size
+	return b.counted+b.admitted <= limit
+}
+
 func (tx *Tx) mustBeUnlocked(name []byte) {
 	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil {
 		panic(Locked{bytes.Clone(name)})

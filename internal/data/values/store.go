@@ -63,6 +63,7 @@ type Store struct {
 	counters   Counters
 	sweeps     sweepQueue
 	withBlocks []*Partition // those that mayHaveBlocks
+	lockBytes  lockBytes
 	sharing    *sharing
 	// unlistedHeaders is for any goroutine. It maps record keys to headers: see unlistedHeader.
 	unlistedHeaders sync.Map

@@ -144,7 +144,9 @@ func (x *execution) finishShare() error {
 		if x.runShare(lock, share, 2*twophase.MaxVoteBytes) != twophase.Agreed {
 			x.tx.RollBack()
 		}
-		x.out.Discard()
+		if x.out.Discard(); len(lock.Payload) > maxTriedPayload {
+			x.share = call.Call{} // or an idle execution would keep it
+		}
 	}
 	x.tx.SetBlocks(blocks.WithoutLock(lock))
 	return nil

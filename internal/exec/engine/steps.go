@@ -23,6 +23,7 @@ const (
 	errHotBoard command.Error = "ERR a block across slots never locks a large sorted set that is busy, so nothing was changed; " +
 		"put a command on that board first, and give two such boards one {hash tag}"
 	errVotesVoid command.Error = "TRYAGAIN the cluster has been restored since this block was prepared"
+	errLocksFull command.Error = "TRYAGAIN blocks across slots fill the node's memory for locks; this one was not run"
 	// hotMembers is the size from which a sorted set in a hot partition counts as a board.
 	hotMembers = 100_000
 )
@@ -53,6 +54,8 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		refuse(reply, command.Error(dating.RefuseExpired()))
 	case s.Restores != 0 && s.Restores != e.restores():
 		refuse(reply, errVotesVoid)
+	case s.Kind == twophase.Prepare && !e.store.AdmitsLock(len(c.Payload), lockMemory(p)):
+		refuse(reply, errLocksFull)
 	case s.Kind == twophase.Prepare && c.Hot && namesBoard(c, p):
 		answer := twophase.Answer{Outcome: twophase.Hot}
 		reply.Body = resp.AppendBulk(reply.Body, answer.AppendTrailer(resp.AppendError(nil, string(errHotBoard))))
@@ -60,6 +63,11 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		return false, false
 	}
 	return false, true
+}
+
+// lockMemory is about a sixteenth of the smallest node's memory, and enough for the largest block.
+func lockMemory(p *values.Partition) int {
+	return max(int(p.Settings().CallBytes/2), command.MaxCallBytes+twophase.MaxShareBytes)
 }
 
 // restores changes with every restore, which drops all locks, and is never zero.

@@ -303,6 +303,21 @@ func TestShareWithinLimitsFinishesOnAFullDisk(t *testing.T) {
 	n.expectSameOnBackup()
 }
 
+func TestLocksOfAllPartitionsShareOneLimit(t *testing.T) {
+	n := newSteppingNode(t)
+	n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = 34 << 20 })
+	a, share := n.attempt("match", "INCR board; SET blob x"), "SET blob "+strings.Repeat("x", twophase.MaxShareBytes-1000)
+	step := a.step
+	step.Kind = twophase.Prepare
+	entry := n.nextEntry(step.AppendPayload(nil, n.block(strings.Fields(share))))
+	for id := range clustermap.PartitionID(17) {
+		n.applyTo(100+id, entry, n.prepareFor(100+id, entry.Payload), nil)
+	}
+	a.prepare(share, "-TRYAGAIN blocks across slots fill...")
+	n.await(func(done func()) bool { n.engine.Drop(100, done); return false })
+	a.prepare(share, "agreed...")
+}
+
 func TestOnlyALargeSortedSetInAHotPartitionIsNeverLocked(t *testing.T) {
 	n := newSteppingNode(t)
 	n.fill("ZADD", "board", 100_000, func(i int) []string { return []string{"1", playerName(i)} })
