@@ -30,8 +30,10 @@ type Checker struct {
 
 // NewChecker starts from an open ledger with its lanes still empty.
 func NewChecker(data workload.Dataset, open Ledger) *Checker {
-	seen := newTally(data)
-	return &Checker{data: data, seen: seen, written: newTally(data), board: newSeenBoard(data, seen[workload.ScoreUpdate]), ledger: open}
+	seen, written := newTally(data), newTally(data)
+	seen.mapPages()
+	written.mapPages()
+	return &Checker{data: data, seen: seen, written: written, board: newSeenBoard(data, seen[workload.ScoreUpdate]), ledger: open}
 }
 
 // Ticket follows an operation from Begin to End.

@@ -24,6 +24,13 @@ func newTally(data workload.Dataset) *tally {
 	return &t
 }
 
+// mapPages writes to a new tally's memory. The page faults of 40 million members would otherwise stall a run's first seconds.
+func (t *tally) mapPages() {
+	for _, cells := range t {
+		clear(cells)
+	}
+}
+
 // apply counts one write.
 func (t *tally) apply(op workload.Operation) {
 	if op.Kind == workload.FriendAdd {
