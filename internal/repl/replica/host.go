@@ -206,7 +206,10 @@ func (h *Host) Tick(wall int64, diskStalled bool) {
 
 	h.tickOverload()
 	watched := h.watched[:0]
-	for _, r := range h.watched {
+	for i, r := range h.watched {
+		if i%previewCalls == 0 {
+			prefetchForLogging(h.watched[i:min(i+previewCalls, len(h.watched))])
+		}
 		if r.watched = r.tick(); r.watched {
 			watched = append(watched, r)
 		}

@@ -221,6 +221,7 @@ func (a *admission) endRead(p pending, progress call.Progress) {
 	if !p.InRuns && holdsBack(p.Request) {
 		p.NoteRefusal()
 	}
+	r.host.closeCall(p.Request) // so that the next request reuses it while it is in the cache
 	r.awaitConfirmation(p)
 	r.inflight.seen.note(p.Conn, r.applied)
 	r.shedder.noteStart()
