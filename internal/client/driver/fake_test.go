@@ -182,6 +182,8 @@ func (n *fakeNode) dispatch(c call) {
 	case text == "TALLOW TAGGED" || text == "TALLOW PIECES" || text == "TALLOW RUNS" || text == "TALLOW AGAIN" ||
 		text == "AUTH right" && !n.denies.Load() || text == "PING":
 		c.reply("+OK")
+	case text == "TALLOW CONCURRENT":
+		c.reply("-ERR unknown subcommand") // as in release 0.2
 	case c.args[0] == "EXISTS" && !n.cluster.showsChecks.Load():
 		c.reply(":1")
 	case c.args[0] == "AUTH":

@@ -13,10 +13,13 @@ import (
 
 // The subcommands of TALLOW that end the greeting of each kind of connection.
 var (
-	mainModes  = []string{"PIECES", "RUNS", "TAGGED"}
+	mainModes  = []string{"PIECES", "RUNS", concurrentMode, "TAGGED"}
 	parkModes  = []string{"RUNS", "TAGGED"}
 	relayModes = []string{"RELAY"}
 )
+
+// concurrentMode lets a read pass other callers' writes. A node of release 0.2 refuses it, and only makes such reads wait.
+const concurrentMode = "CONCURRENT"
 
 func (c *Client) dialSide(ctx context.Context, address string, modes []string) (net.Conn, error) {
 	socket, node, err := connect(ctx, &c.options, address, modes)

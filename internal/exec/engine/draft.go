@@ -79,7 +79,7 @@ func (d *Drafter) Draft(requests []*call.Request, now int64) {
 }
 
 func (d *Drafter) followsCore(request *call.Request) bool {
-	return request.Behind && request.Conn == d.stopped
+	return request.SeesEarlier() && request.Conn == d.stopped
 }
 
 func (d *Drafter) addToStep(request *call.Request) (added bool) {

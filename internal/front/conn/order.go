@@ -12,9 +12,10 @@ import (
 // order gives each request its tag and its [call.Turn], by which a refusal in a partition refuses the requests
 // behind it there. It does the same for the refusals that no partition hears of.
 type order struct {
-	tagged  bool
-	inRuns  bool
-	nextTag int64
+	tagged     bool
+	inRuns     bool
+	concurrent bool
+	nextTag    int64
 	// since is the oldest command that the next may not overtake, or zero for none.
 	since    uint64
 	declared declaredPipeline
@@ -51,6 +52,9 @@ func (c *Conn) TakeRuns() {
 	c.becomeLink()
 }
 
+// TakeConcurrent says that the commands of different runs are [call.Turn.Concurrent].
+func (c *Conn) TakeConcurrent() { c.order.concurrent = true }
+
 // NoteResend says that the next command or block is [command.Call.Resent].
 func (c *Conn) NoteResend() { c.order.resent = c.commands + 1 }
 
@@ -61,6 +65,7 @@ func (c *Conn) Tagged() bool { return c.order.tagged }
 func (c *Conn) Turn() call.Turn {
 	o := &c.order
 	turn := call.Turn{Refusals: &o.refusals, Number: c.commands, Since: o.since, Declared: o.tagged, InRuns: o.tagged && o.inRuns}
+	turn.Concurrent = turn.InRuns && o.concurrent
 	if turn.Since == 0 {
 		turn.Since = turn.Number
 	}

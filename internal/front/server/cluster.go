@@ -70,6 +70,9 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "runs" && len(args) == 2:
 		h.conn.TakeRuns()
 		op.Answer(resp.AppendOK(op.Reply.Body))
+	case subcommand == "concurrent" && len(args) == 2:
+		h.conn.TakeConcurrent()
+		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "again" && len(args) == 2:
 		h.conn.NoteResend()
 		op.Answer(resp.AppendOK(op.Reply.Body))

@@ -26,6 +26,8 @@ type Turn struct {
 	// InRuns says that a declared Since is the first of a run of requests, which all name it,
 	// and that the client sends no write of a run while one of its reads may yet be refused.
 	InRuns bool
+	// Concurrent says that the client needs no order beyond what it declares.
+	Concurrent bool
 }
 
 // Refusals holds a connection's latest refusal in each partition. Only the
@@ -86,6 +88,12 @@ func (t *Turn) FollowsFailedWriteIn(partition clustermap.PartitionID, awaits com
 	}
 	latest := t.Refusals.writes[partition]
 	return t.Follows(slices.Max(latest[command.DataStage : awaits+1]))
+}
+
+// SeesEarlier reports whether a read must see what its connection's unanswered requests do and see.
+func (request *Request) SeesEarlier() bool {
+	followsNothing := request.Concurrent && request.Since == request.Number
+	return request.Behind && !followsNothing
 }
 
 // NoteRefusal is NoteRefusalIn for the request's own partition.

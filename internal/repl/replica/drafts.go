@@ -18,7 +18,7 @@ func (r *replica) acceptsDraft(p pending) bool {
 	}
 	draft := p.Draft
 	p.Draft = call.Draft{}
-	if p.Abandoned.Load() || !r.isCurrent(draft) || p.Behind && (r.overtakes(p.Conn, draft) || r.admission.followsLockedRun(&p)) {
+	if p.Abandoned.Load() || !r.isCurrent(draft) || p.SeesEarlier() && (r.overtakes(p.Conn, draft) || r.admission.followsLockedRun(&p)) {
 		p.Reply.Discard()
 		r.host.stats.DraftsDropped++
 		return false

@@ -89,7 +89,7 @@ func (a *admission) queueAhead(request *call.Request) obstacle {
 func (a *admission) dispatch(p pending) obstacle {
 	r, h := a.replica, a.replica.host
 	// A read behind its connection's write goes through the log, to keep their order.
-	logged := p.Write || p.Behind && r.inflight.mayHaveWrite(p.Conn)
+	logged := p.Write || p.SeesEarlier() && r.inflight.mayHaveWrite(p.Conn)
 	switch {
 	case p.Abandoned.Load():
 		h.finish(p.Request, call.Unavailable) // its client may already have sent it again
