@@ -122,6 +122,7 @@ func (c *copier) stream(ctx context.Context, job *outgoingCopy, conn *peer.Conn)
 	if snapshot == nil {
 		return ctx.Err()
 	}
+	snapshot.ReadSideBySide()
 	job.total.Store(snapshot.StreamBytes())
 	out := bufio.NewWriterSize(pacedWriter{ctx, &c.pace.output, job, conn}, copyChunk)
 	_, err := snapshot.WriteTo(out)

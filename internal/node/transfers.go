@@ -82,6 +82,7 @@ func (n *Node) sendPartition(request transfer.Request, conn *peer.Conn) error {
 	if err := writeTransferReply(conn, reply); snapshot == nil || err != nil {
 		return err
 	}
+	snapshot.ReadSideBySide()
 	out := bufio.NewWriterSize(pacedWriter{n.life, &n.copier.pace.output, new(outgoingCopy), conn}, copyChunk)
 	if request.Verb == transfer.VerbBase {
 		_, err := snapshot.WriteTo(out)

@@ -59,14 +59,17 @@ type ScanFunc func(keys Span, visit func(key, value []byte) error) error
 
 // Read runs work with two scanners, so that it can scan each key's members during a scan of the keys.
 func (s *Snapshot) Read(work func(outer, inner ScanFunc) error) error {
-	return s.use(func() error {
-		outer, inner := &scanner{source: s.source}, &scanner{source: s.source, noteBucket: s.store.noteBucket}
-		defer func() {
-			s.store.Check(outer.close())
-			s.store.Check(inner.close())
-		}()
-		return work(s.scanFunc(outer), s.scanFunc(inner))
-	})
+	return s.use(func() error { return s.ReadBeside(work) })
+}
+
+// ReadBeside is Read for a goroutine that the work of a Read waits for.
+func (s *Snapshot) ReadBeside(work func(outer, inner ScanFunc) error) error {
+	outer, inner := &scanner{source: s.source}, &scanner{source: s.source, noteBucket: s.store.noteBucket}
+	defer func() {
+		s.store.Check(outer.close())
+		s.store.Check(inner.close())
+	}()
+	return work(s.scanFunc(outer), s.scanFunc(inner))
 }
 
 func (s *Snapshot) scanFunc(records *scanner) ScanFunc {

@@ -10,11 +10,14 @@ import (
 // keeps overwritten data on disk until it is closed.
 type Snapshot struct {
 	*records.Snapshot
-	store *Store
+	store  *Store
+	ranges int // that are read side by side
 }
 
 // Snapshot opens a snapshot at the applied position. It shows nothing of an open Tx.
-func (p *Partition) Snapshot() *Snapshot { return &Snapshot{p.Partition.Snapshot(), p.store} }
+func (p *Partition) Snapshot() *Snapshot {
+	return &Snapshot{Snapshot: p.Partition.Snapshot(), store: p.store}
+}
 
 // Position is the log position that the snapshot reflects. Any goroutine may call it.
 func (s *Snapshot) Position() records.Position { return s.State.Applied }
@@ -43,9 +46,16 @@ func (s *Snapshot) WalkKeys(visitor Visitor) error {
 		if err != nil {
 			return err
 		}
-		return scanKeys(state.Area.Headers(), func(key, record []byte) error {
-			return s.walkKey(scanMembers, records.NameOfHeaderKey(key), record, visitor)
-		})
+		if s.ranges > 1 {
+			return s.walkSideBySide(visitor)
+		}
+		return s.walkSpan(scanKeys, scanMembers, state.Area.Headers(), visitor)
+	})
+}
+
+func (s *Snapshot) walkSpan(scanKeys, scanMembers records.ScanFunc, headers records.Span, visitor Visitor) error {
+	return scanKeys(headers, func(key, record []byte) error {
+		return s.walkKey(scanMembers, records.NameOfHeaderKey(key), record, visitor)
 	})
 }
 
@@ -53,6 +63,11 @@ func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor V
 	h, packed := s.store.parseRecord(record)
 	if h.expiredAt(timeOf(&s.State, name)) {
 		return nil
+	}
+	if ahead, waits := visitor.(*readerAhead); waits {
+		if err := ahead.expect(&h, name); err != nil {
+			return err
+		}
 	}
 	err := visitor.Key(h.info(name))
 	switch {
