@@ -16,7 +16,7 @@ Starts 4 nodes and 3 controllers, loads the board, and takes each STEP beside sc
 options:
   --members N              (40000000)
   --updates N              score updates a second, with half as many reads (100000)
-  --seconds N              how long the load lasts in each step (20)
+  --seconds N              how long the load lasts in each step, and a third of it in a move (15)
   --memory SIZE            of each node (8GiB)
   --server-cores LIST      (0-21)
   --generator-cores LIST   (22 to the last)
@@ -26,7 +26,7 @@ options:
 TEXT
 }
 
-members=40000000 updates=100000 seconds=20 memory=8GiB port=7400 tallow='' kept=''
+members=40000000 updates=100000 seconds=15 memory=8GiB port=7400 tallow='' kept=''
 server_cores=0-21 generator_cores="22-$(($(getconf _NPROCESSORS_ONLN) - 1))"
 while [[ ${1:-} == -* ]]; do
   case $1 in
@@ -88,8 +88,9 @@ start_nodes() {
 }
 
 start_load() {
+  sleep 2 # for backups that are still loading
   taskset -c "$generator_cores" "$tallow" bench finale --seeds "$seeds" --rate $((updates * 3 / 2)) --servers 1000 \
-    --duration "${seconds}s" --patient --no-verify >"$work/load.txt" 2>&1 &
+    --duration "${1}s" --patient --no-verify >"$work/load.txt" 2>&1 &
   player=($!)
   sleep 4
 }
@@ -112,12 +113,12 @@ timed() {
 
 step_steady() {
   echo steady:
-  start_load
+  start_load "$seconds"
   end_load
 }
 
 step_copy() {
-  start_load
+  start_load "$seconds"
   timed copy ask copy "$board" "{$board}:copy"
   ask del "{$board}:copy" >/dev/null
   end_load
@@ -129,7 +130,7 @@ restart() {
 }
 
 step_restart() {
-  start_load
+  start_load "$seconds"
   end_load >/dev/null
   { kill -KILL "${nodes[@]}" && wait "${nodes[@]}"; } 2>/dev/null || true
   timed restart restart
@@ -138,7 +139,7 @@ step_restart() {
 step_move() {
   local holders
   holders=$("$tallow" locate --controllers "$controllers" "$board")
-  start_load
+  start_load $((3 * seconds))
   for node in n0 n1 n2 n3; do
     grep -qw "$node" <<<"$holders" || timed move "$tallow" move --controllers "$controllers" --key "$board" --to "$node"
   done

@@ -48,6 +48,7 @@ type disk struct {
 func openDisk(options Options) (*disk, error) {
 	d := &disk{options: options, budget: options.budget(), positions: positions{}, pacer: pacer{wrote: make(chan struct{}, 1)}}
 	d.space = d.newSpaceBudget()
+	fitAllocator(options.Memory)
 	files, dir := options.FS, options.Dir
 	format, err := inspectDirectory(files, dir)
 	if err != nil {

@@ -4,3 +4,5 @@ package records
 
 // pebbleOffHeap says whether Pebble takes its block cache and memtables from C's allocator.
 const pebbleOffHeap = false
+
+func fitAllocator(int64) {}
