@@ -28,6 +28,7 @@ var (
 	largeLists   = dataset{"20,000 elements", 12, 20_000, "RPUSH $key", "$member"}
 	smallBoards  = dataset{"100 scores", 3000, 100, "ZADD $key", "$n $member"}
 	largeBoards  = dataset{"20,000 scores", 12, 20_000, "ZADD $key", "$n $member"}
+	hotBoard     = dataset{"one board of 1,000,000", 1, 1_000_000, "ZADD $key", "$n $member"}
 )
 
 // A timedCase is a command, or several that take turns and leave the data as it was.
@@ -87,6 +88,9 @@ func allCases() (cases []timedCase) {
 	add("leaderboard", smallBoards, largeBoards, []string{
 		"ZREVAROUND $key $member 5", "ZMREVRANK $key" + strings.Repeat(" $any", 20), "ZINCRTIE $key 1 $member 0.5", "FREEZE $key;THAW $key",
 	}, nil)
+	add("script", smallBoards, largeBoards,
+		[]string{"EVALSHA $update 1 $key 1 $member", "EVALSHA $long 1 $key 1 $member", "EVALSHA_RO $rank 1 $key $member"}, []string{"EVALSHA_RO $json 1 $key"})
+	add("script", hotBoard, hotBoard, []string{"ZINCRBY $key $n $member", "EVALSHA $update 1 $key $n $member"}, nil)
 	return cases
 }
 
@@ -101,6 +105,10 @@ func (c timedCase) String() string {
 	var names []string
 	for _, template := range c.templates() {
 		names = append(names, template[0])
+	}
+	if _, rest, runsScript := strings.Cut(c.commands, "EVALSHA"); runsScript {
+		_, name, _ := strings.Cut(rest, "$")
+		names[0] += " " + strings.Fields(name)[0]
 	}
 	if strings.Contains(c.commands, " 0 -1") {
 		names[0] += " of all"
@@ -126,6 +134,9 @@ func (d dataset) expandWord(word string, key, n int) string {
 		return "{" + d.name + strconv.Itoa(key) + "}" + suffix
 	}
 	prefix, variable, _ := strings.Cut(word, "$")
+	if script := timedScripts[variable]; script != nil {
+		return script.Hash()
+	}
 	switch variable {
 	case "n":
 		return prefix + strconv.Itoa(n)

@@ -37,7 +37,7 @@ func (c familiesCommand) Run(ctx context.Context, s setting) error {
 
 func (c familiesCommand) compare(ctx context.Context, tallow, valkey *system) error {
 	baseline, err := withScripts(ctx, viaCluster(valkey))
-	if err != nil {
+	if err := errors.Join(err, loadTimedScripts(ctx, tallow), loadTimedScripts(ctx, valkey)); err != nil {
 		return err
 	}
 	direct, err := client.Dial(ctx, client.Options{Seeds: tallow.nodes(), Timeout: patience})
