@@ -29,6 +29,7 @@ type order struct {
 	//   - watchedAtNode: the same through the client of Key's node, for node-redis in cluster mode
 	//   - walk: counts the keys by SCAN, KEYS and DBSIZE
 	//   - flush
+	//   - scripts: runs the first command's second word as a script on Key, by the library's own helper: by itself, and twice in a pipeline
 	//   - compare: tours the library's own methods under several options. Each bare result is followed by the adapted one
 	Kind string
 	Key  string
@@ -174,6 +175,10 @@ func (d goDriver) obey(ctx context.Context, o order) (replies []string) {
 		}
 		keys, err := c.Keys(ctx, "*").Result()
 		return []string{show(len(scanned), scan.Err()), show(len(keys), err), show(c.DBSize(ctx).Result())}
+	case "scripts":
+		script, keys := redis.NewScript(o.Commands[0][1]), []string{o.Key}
+		queued := []string{"evalsha", script.Hash(), "1", o.Key}
+		return append([]string{show(script.Run(ctx, c, keys).Result())}, runQueued(ctx, c.Pipeline(), [][]string{queued, queued}, o.IDs...)...)
 	case "flush":
 		return []string{show(c.FlushAll(ctx).Result())}
 	case "compare":

@@ -233,6 +233,13 @@ var checks = map[string]func(bench){
 		b.expect(block, "-.*a block has one request ID.*")
 		b.expectStored("@m", "2")
 	},
+	"a library's own scripts run once under their IDs": func(b bench) {
+		scripts := b.order("scripts", "DEFINE return(redis.call('INCR',KEYS[1]))--@")
+		scripts.IDs = []string{client.NewRequestID(time.Now(), "queued"), ""}
+		b.expectDespite(lostWrite, scripts, "1 2 3")
+		b.expect(scripts, "4 2 5")
+		b.expectStored("@", "5")
+	},
 	"a walk in a pipeline sees no later write": func(b bench) {
 		for i := range 8 {
 			key := fmt.Sprintf("walked:%s:%d", b.to, i)

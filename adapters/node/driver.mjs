@@ -3,7 +3,7 @@
 import { createInterface } from "node:readline";
 import { inspect } from "node:util";
 import { Cluster, Redis } from "ioredis";
-import { createClient, createCluster, RESP_TYPES, WatchError } from "redis";
+import { createClient, createCluster, defineScript, RESP_TYPES, WatchError } from "redis";
 import * as forIoredis from "./src/ioredis.js";
 import * as forNodeRedis from "./src/node-redis.js";
 
@@ -34,6 +34,9 @@ let commandIds = [];
 /** @type {(commands: Command[], queue: (command: Command) => unknown) => void} */
 const queueAll = (commands, queue) =>
   commands.forEach((command, i) => (commandIds[i] ? forIoredis.withRequestId(commandIds[i], () => queue(command)) : queue(command)));
+
+/** @type {(on: object, key: string) => unknown} */
+const runOwnScript = (on, key) => /** @type {{own(key: string): unknown}} */ (on).own(key);
 
 /** @type {(options?: import("ioredis").RedisOptions) => Redis} */
 function connectIoredis(options = {}) {
@@ -94,6 +97,12 @@ function ioredis() {
       return [new Set(scanned).size, (await client.keys("*")).length, await client.dbsize()];
     },
     flush: async () => [await client.flushall()],
+    async scripts(key, commands) {
+      client.defineCommand("own", { numberOfKeys: 1, lua: commands[0]?.[1] ?? "" });
+      const [alone, pipeline] = [await runOwnScript(client, key), client.pipeline()];
+      queueAll([...commands, ...commands], () => runOwnScript(pipeline, key));
+      return [alone, ...(await run(pipeline, []))];
+    },
     async compare(key) {
       /** @type {import("ioredis").RedisOptions[]} */
       const variants = [{}, { keyPrefix: "game:", enableAutoPipelining: true }, { protocol: 2, stringNumbers: true }, { replyMapping: "resp3" }];
@@ -193,6 +202,18 @@ async function nodeRedis() {
       return [new Set(scanned).size, (await client.keys("*")).length, await client.dbSize()];
     },
     flush: async () => [await client.flushAll()],
+    async scripts(key, commands) {
+      const own = defineScript({
+        SCRIPT: commands[0]?.[1] ?? "",
+        NUMBER_OF_KEYS: 1,
+        parseCommand: (/** @type {import("redis").CommandParser} */ parser, /** @type {string} */ name) => parser.pushKey(name),
+        transformReply: String,
+      });
+      const scripted = forNodeRedis.adapt(await connectNodeRedis({ scripts: { own } }), { timeout });
+      const [alone, multi] = [await runOwnScript(scripted, key), scripted.multi()];
+      queueAll([...commands, ...commands], () => runOwnScript(multi, key));
+      return [alone, ...(await multi.execAsPipeline())];
+    },
     async compare(key) {
       const typeMapping = { [RESP_TYPES.NUMBER]: String, [RESP_TYPES.MAP]: Map };
       const tours = [];

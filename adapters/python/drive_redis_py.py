@@ -107,6 +107,11 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
             keys = {k async for k in scan} if inspect.isasyncgen(scan) else set(scan)
             listed = await done(client.keys())
             return [len(keys), len(listed), await done(client.dbsize())]
+        case "scripts":
+            script = client.register_script(commands[0][1])
+            alone, pipeline = await done(script([key])), client.pipeline(False)
+            twice = [["EVALSHA", script.sha, "1", key]] * 2
+            return [alone, *await queued(pipeline, twice, order["IDs"])]
         case "flush":
             flushed = await done(client.flushall())
             return list(flushed.values()) if MODE == "cluster" else [flushed]

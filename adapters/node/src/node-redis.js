@@ -17,17 +17,19 @@ export { UnknownError, withRequestId } from "./request.js";
  * @typedef {{redisArgs: Args, keys: Args, preserve?: unknown}} Parser
  * @typedef {(reply: unknown, preserve: unknown, typeMapping: unknown) => unknown} Transform
  * @typedef {(client: object, options: CallOptions | undefined) => Promise<unknown>} Run
- * @typedef {{addCommand(...params: unknown[]): unknown}} Batch
+ * @typedef {(...params: unknown[]) => unknown} Method
+ * @typedef {{addCommand: Method} & Record<string, Method>} Batch
+ * @typedef {{args: Args}[]} Queue
  * @typedef {Record<"close" | "quit" | "QUIT" | "destroy" | "disconnect", (() => unknown) | undefined>} Closers
  * @typedef {Closers & {isOpen: boolean, _commandOptions?: CallOptions, _keyPrefix: unknown, duplicate: (this: object, overrides?: object) => object}} Common
  * @typedef {Common & {
- *   options: {commandsQueueMaxLength?: number}, isReady: boolean, isWatching: boolean, UNWATCH(): Promise<unknown>, sendCommand: Send,
+ *   options: {commandsQueueMaxLength?: number, scripts?: object}, isReady: boolean, isWatching: boolean, UNWATCH(): Promise<unknown>, sendCommand: Send,
  *   _executeMulti(this: Common, commands: {args: Args}[]): Promise<unknown>,
  *   _executePipeline(this: Common, commands: {args: Args}[]): Promise<unknown>,
  *   _resetDesyncedConnection(error: Error): void, MULTI(this: Common): Batch, multi: Client["MULTI"],
  * }} Client
  * @typedef {Common & {
- *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts">, masters: (Address & {address: string})[],
+ *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts"> & {scripts?: object}, masters: (Address & {address: string})[],
  *   Multi: new (...args: unknown[]) => Batch, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
  *   nodeClient(node: unknown): Promise<{_self: Client}>, getNodeClientForKey(...args: unknown[]): Promise<{_self: Client}>,
  *   emit(event: string, ...args: unknown[]): void,
@@ -84,7 +86,14 @@ function adaptClient(self, adapterOptions) {
 function takeCalls(self, session) {
   const [sendCommand, multi] = [self.sendCommand.bind(self), self.multi];
   self.multi = self.MULTI = function () {
-    const batch = keepingIds(multi.call(this));
+    const batch = keepingIds(self.options.scripts, (withIds) => {
+      const runners = {
+        _executeMulti: (/** @type {Queue} */ queue) => self._executeMulti.call(this, withIds(queue)),
+        _executePipeline: (/** @type {Queue} */ queue) => self._executePipeline.call(this, withIds(queue)),
+      };
+      Object.setPrototypeOf(runners, this);
+      return multi.call(/** @type {Common & typeof runners} */ (runners));
+    });
     return Object.assign(batch, { sendCommand: (/** @type {Args} */ args) => batch.addCommand([...args]) });
   };
   /** Whether an UNWATCH is only for the library's own record. In a cluster, a block may leave the watch for the next. */
@@ -107,17 +116,29 @@ function takeCalls(self, session) {
   };
 }
 
-/** @type {(batch: Batch) => Batch} */
-function keepingIds(batch) {
-  const addCommand = batch.addCommand.bind(batch);
-  batch.addCommand = (...params) => {
-    const id = callersId.getStore();
-    if (id === undefined) return addCommand(...params);
-    // The caller may use its array again under another ID.
-    const at = params.findIndex((param) => Array.isArray(param));
-    noteId((params[at] = Object.assign([], params[at])), id);
-    return addCommand(...params);
-  };
+/**
+ * Makes a batch that notes the ID in whose scope each command is queued. `make` gets what gives the queue those IDs.
+ * @type {(scripts: object | undefined, make: (withIds: (queue: Queue) => Queue) => Batch) => Batch}
+ */
+function keepingIds(scripts, make) {
+  /** @type {(string | undefined)[]} */
+  const ids = [];
+  const batch = make((queue) =>
+    queue.map(({ args }, i) => {
+      const own = [...args]; // the caller may use its array again under another ID
+      noteId(own, ids[i]);
+      return { args: own };
+    }),
+  );
+  // A defined script reaches the queue without addCommand.
+  for (const name of ["addCommand", ...Object.keys(scripts ?? {})]) {
+    const add = batch[name]?.bind(batch);
+    batch[name] = (...params) => {
+      const result = add?.(...params);
+      ids.push(callersId.getStore());
+      return result;
+    };
+  }
   return batch;
 }
 
@@ -178,12 +199,14 @@ function adaptCluster(self, adapterOptions) {
 
   self.multi = self.MULTI = function (routing) {
     const options = this._commandOptions;
-    /** @typedef {(firstKey: unknown, isReadonly: unknown, commands: {args: Args}[]) => Promise<unknown>} Execute */
-    /** @type {Execute} */
-    const asBlock = (_key, _isReadonly, commands) => runBlock(session, commands, options);
-    /** @type {Execute} */
-    const asPipeline = (_key, _isReadonly, commands) => repliesOf(commands.map(({ args }) => send(session, args, options)));
-    return keepingIds(new this.Multi(asBlock, asPipeline, routing, options?.typeMapping, self._keyPrefix));
+    return keepingIds(self._options.scripts, (withIds) => {
+      /** @typedef {(firstKey: unknown, isReadonly: unknown, queue: Queue) => Promise<unknown>} Execute */
+      /** @type {Execute} */
+      const asBlock = (_key, _isReadonly, queue) => runBlock(session, withIds(queue), options);
+      /** @type {Execute} */
+      const asPipeline = (_key, _isReadonly, queue) => repliesOf(withIds(queue).map(({ args }) => send(session, args, options)));
+      return new this.Multi(asBlock, asPipeline, routing, options?.typeMapping, self._keyPrefix);
+    });
   };
 
   // A node's client is the library's way to WATCH in a cluster.
