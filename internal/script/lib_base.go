@@ -313,6 +313,6 @@ func (m *machine) compileChunk(source, name string) int {
 		return m.give(lua.LNil, m.join(err.Error()))
 	}
 	m.allocate(p.size)
-	m.loaded += p.size
+	m.lasting += p.size
 	return m.give(m.root.NewFunctionFromProto(p.proto))
 }

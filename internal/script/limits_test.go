@@ -59,6 +59,16 @@ func TestChargedMemoryCoversWhatIsHeld(t *testing.T) {
 	}
 }
 
+func TestDeepRecursionIsCharged(t *testing.T) {
+	var held int64
+	before := liveBytes()
+	h := host{onCall: func() { held = liveBytes() - before }}
+	wire, _ := h.run("local function f(n) if n==0 then return redis.call('echo',0) end return 1+f(n-1) end return f(15000)")
+	if wire != ":15000\r\n" || held > h.charged*3/2 {
+		t.Errorf("it holds %d bytes, is charged %d, and ends with %q", held, h.charged, wire)
+	}
+}
+
 func TestNoScriptCatchesItsHostsPanic(t *testing.T) {
 	before := runtime.NumGoroutine()
 	for _, guarded := range []string{

@@ -86,8 +86,7 @@ func (m *machine) begin(host Host, p *Program, request *Request) {
 
 // run returns the script's reply.
 func (m *machine) run() []byte {
-	m.fill(m.keys, m.input[0])
-	m.fill(m.args, m.input[1])
+	m.fill(m.args, m.input[1], m.fill(m.keys, m.input[0], make([]byte, 0, usualInputBytes)))
 	m.entry.Proto = m.program.proto
 	thread := m.main
 	m.main = nil // unless it ends well
@@ -99,16 +98,27 @@ func (m *machine) run() []byte {
 		return m.replyToFailure(failure)
 	}
 	result := m.pop()
-	m.main = thread
+	if !m.hasLargeStack {
+		m.main = thread
+	}
 	return m.replyTo(result)
 }
 
-func (m *machine) fill(t *table, words [][]byte) {
+const usualInputBytes = 64
+
+// fill puts the words that fit there into spare, which saves each an allocation.
+func (m *machine) fill(t *table, words [][]byte, spare []byte) (rest []byte) {
 	m.allocate(len(words) * slotBytes)
 	t.array = grown(m, t.array, len(words))
 	for _, word := range words {
-		t.array = append(t.array, m.textOf(word))
+		if len(word) > cap(spare) {
+			t.array = append(t.array, m.textOf(word))
+		} else {
+			spare = append(spare, word...)
+			t.array, spare = append(t.array, m.finish(spare)), spare[len(spare):]
+		}
 	}
+	return spare
 }
 
 // keptBytes is the largest buffer that outlives a run.

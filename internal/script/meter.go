@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"lanternfall.example/tallow/internal/base/buffers"
 )
 
 // MaxSteps bounds a script's own work. A step is one instruction, or about as much time in a builtin.
@@ -45,8 +47,9 @@ type meter struct {
 	held, charged, nextCensus int
 	// pinned is what builtins hold, out of a census's sight, while they call the script.
 	pinned int
-	// loaded is the size of the chunks that the script has compiled, which all count until it ends.
-	loaded int
+	// lasting counts until the script ends: the chunks that it has compiled, and a large stack.
+	lasting       int
+	hasLargeStack bool
 	// deepest is the most threads that have been under way.
 	deepest int
 }
@@ -77,17 +80,35 @@ func (m *machine) refuel() {
 	m.inHost = true
 	m.host.Step(batch / stepsPerHostStep)
 	m.inHost = false
+	m.noteLargeStack()
+}
+
+// noteLargeStack charges for all that the main thread may take, once that may be more than a little.
+func (m *machine) noteLargeStack() {
+	const usualFrames, usualSlots = 64, 256
+	if m.hasLargeStack || len(m.threads) > 1 {
+		return
+	}
+	if _, isDeep := m.L.GetStack(usualFrames); isDeep || m.L.GetTop() > usualSlots {
+		m.hasLargeStack = true
+		m.lasting += mainThreadBytes
+		m.charge(mainThreadBytes)
+	}
 }
 
 // allocate precedes an allocation.
 func (m *machine) allocate(bytes int) {
+	m.charge(bytes)
+	m.spendOn(bytes)
+}
+
+func (m *machine) charge(bytes int) {
 	if m.held += bytes; m.held > m.charged {
 		more := m.held - m.charged + hostGranule
 		m.charged, m.inHost = m.charged+more, true
 		m.host.Charge(int64(more))
 		m.inHost = false
 	}
-	m.spendOn(bytes)
 }
 
 // compute runs work that can't pause, and that may outlast the script.
@@ -104,7 +125,10 @@ func grown[T any](m *machine, list []T, more int) []T {
 	}
 	if size := (len(list) + more) * int(unsafe.Sizeof(list[0])); size > 4*pieceBytes {
 		var larger []T
-		m.compute(size>>10, func() { larger = slices.Grow(list, more) })
+		m.compute(size>>10, func() {
+			buffers.MakeRoom(size)
+			larger = slices.Grow(list, more)
+		})
 		return larger
 	}
 	return slices.Grow(list, more)
@@ -141,7 +165,7 @@ type census struct {
 // takeCensus must be called from a builtin that holds nothing but its arguments.
 func (m *machine) takeCensus() {
 	m.captured = slices.DeleteFunc(m.captured, (*lua.Upvalue).IsClosed)
-	c := census{machine: m, total: m.pinned + m.loaded + m.deepest*threadBytes, seen: map[unsafe.Pointer]struct{}{}}
+	c := census{machine: m, total: m.pinned + m.lasting + m.deepest*threadBytes, seen: map[unsafe.Pointer]struct{}{}}
 	c.add(m.keys.value())
 	c.add(m.args.value())
 	for _, thread := range m.threads {

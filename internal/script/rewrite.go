@@ -131,7 +131,9 @@ func (r *rewriter) loop(statement ast.Stmt) ast.Stmt {
 		s.Condition = r.expression(s.Condition)
 	case *ast.NumberForStmt:
 		s.Init, s.Limit, s.Step = r.bound("initial value", s.Init), r.bound("limit", s.Limit), r.bound("step", s.Step)
-		s.Stmts = r.loopBody(before, r.block(s.Stmts, s.Name))
+		if s.Stmts = r.block(s.Stmts, s.Name); r.functions > before { // this loop has an instruction of its own, and no jump back
+			s.Stmts = r.loopBody(before, s.Stmts)
+		}
 	case *ast.GenericForStmt:
 		// The compiler leaves the state and the control variable unset if the loop names neither.
 		declaration, parts := r.temporaries("loop", 3, r.expressions(s.Exprs))

@@ -17,13 +17,14 @@ import (
 type threadSize struct{ frames, slots int }
 
 var (
-	mainThread  = threadSize{frames: 16384, slots: 1 << 17}
+	mainThread  = threadSize{frames: 16384, slots: 1 << 16}
 	innerThread = threadSize{frames: 512, slots: 1 << 14}
 )
 
 const (
 	// threadBytes is about the most that an inner thread takes, and threadCost the steps of making one.
 	threadBytes, threadCost = 256 << 10, 1000
+	mainThreadBytes         = 2 << 20
 	maxNesting              = 200
 	maxIdleThreads          = 2
 )

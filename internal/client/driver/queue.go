@@ -61,6 +61,7 @@ type partitionQueue struct {
 	bulky    int     // of those in flight, the bulk ones
 	runStart int     // the tag of the last request sent with none in flight
 	reads    int     // of those in flight, the ones that hold writes
+	scripts  int     // those of them that are scripts
 	pinned   int     // and the pinned ones
 	heard    instant // when the requests in flight last made progress
 	probeAt  instant // when to ask a backup, if they make no more
@@ -178,7 +179,7 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 		if q.shouldPin(r) {
 			r.pin(q.client.ids, q.client.clock.estimate(now))
 		}
-		if r.stream != noStream && r.write && q.reads > 0 || q.awaitsUnread(r) {
+		if r.stream != noStream && r.write && q.holdsUp(r) || q.awaitsUnread(r) {
 			return // a write must not pass a read that may yet fail, or be sent again
 		}
 		if !justServed && r.needsCheck() {
@@ -212,6 +213,11 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 			q.conn.urge(r)
 		}
 	}
+}
+
+// holdsUp reports whether a write must wait for a request in flight.
+func (q *partitionQueue) holdsUp(write *request) bool {
+	return q.reads > q.scripts || q.reads > 0 && !write.taking.IsScript
 }
 
 func (q *partitionQueue) noteProgress(now instant) {
@@ -416,6 +422,9 @@ func (q *partitionQueue) count(r *request, change int) {
 	}
 	if r.holdsWrites() {
 		q.reads += change
+	}
+	if r.taking.IsScript {
+		q.scripts += change
 	}
 	if r.pinned {
 		q.pinned += change

@@ -63,6 +63,7 @@ type Engine struct {
 	trims     rewrites
 	warmPages warmPages
 	scripts   script.Cache
+	habits    habits
 	// reindexing has the calls that wait for old request IDs to be indexed again.
 	reindexing map[idPage][]func()
 	stats      Stats

@@ -45,8 +45,12 @@ func (e *Engine) addAccess(next call.Previewed, cmd *command.Command) {
 		return
 	}
 	e.accesses = append(e.accesses, values.Access{Partition: next.Partition, Key: cmd.Key, Writes: next.Committed})
-	if next.Committed || !next.Writes {
-		describeMembers(cmd, &e.accesses[len(e.accesses)-1])
+	switch access := &e.accesses[len(e.accesses)-1]; {
+	case next.Writes && !next.Committed:
+	case cmd.Spec.Is(command.RunsScript):
+		e.habits.describe(cmd, access)
+	default:
+		describeMembers(cmd, access)
 	}
 }
 

@@ -101,6 +101,7 @@ func (h *scriptHost) Call(cmd *command.Command) []byte {
 	if refusal := h.check(cmd); refusal != "" {
 		x.out.Error(refusal)
 	} else {
+		x.habits.note(h.outer, cmd)
 		x.dispatch(cmd)
 	}
 	if x.out.Withheld != "" {
@@ -113,8 +114,7 @@ func (h *scriptHost) Call(cmd *command.Command) []byte {
 // check does for a script's command what routing and admission do for a client's.
 func (h *scriptHost) check(cmd *command.Command) command.Error {
 	if level := h.x.scope.Level(); cmd.Spec.Level > level {
-		alone := command.Call{Commands: []command.Command{*cmd}, Level: cmd.Spec.Level}
-		return alone.TooNewFor(level)
+		return cmd.Spec.TooNewFor(level)
 	}
 	if cmd.HasKey && !h.outer.HasKey {
 		return errNoSlot

@@ -55,6 +55,7 @@ type Call struct {
 	execNumber                      uint64         // of the EXEC for which a MULTI's reply is withheld
 	spans                           bool           // several partitions
 	returnsData                     bool           // it is a read, and not a brief one, or a write that may outgrow a limit
+	isScript                        bool           // see command.Taking
 	guard                           *command.Guard // of a block under WATCH
 	fragile                         bool           // its reply may yet break off
 	stuck                           bool           // it counts in its link's stuck load

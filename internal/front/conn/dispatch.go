@@ -54,8 +54,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	case transaction.Queues(parsed.Spec):
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
-		op.Takes, op.returnsData = parsed.Takes(), parsed.MayOutgrow()
-		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes)
+		op.Takes, op.returnsData, op.isScript = parsed.Takes(), parsed.MayOutgrow(), parsed.IsWritingScript()
+		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && !op.isScript)
 		if parsed.Spec.Is(command.ReturnsRange) {
 			op.noteFragile(parsed.Changes())
 		}

@@ -15,6 +15,7 @@ import (
 // A gate is where one connection's calls to one partition wait for its reads.
 type gate struct {
 	reads   int
+	scripts int // those of them that are scripts, which other scripts need not wait for
 	waiting []*Call
 }
 
@@ -22,11 +23,15 @@ type gate struct {
 const maxIdleGates = 8
 
 func (g *gate) stops(op *Call) bool {
-	return op.Write && g.reads > 0 && op.Since != op.Number || op.awaitsFragile() || op.awaitsWrite()
+	followsRead := g.reads > g.scripts || g.reads > 0 && !op.isScript
+	return op.Write && followsRead && op.Since != op.Number || op.awaitsFragile() || op.awaitsWrite()
 }
 
 func (g *gate) holdFor(op *Call) {
 	g.reads, op.holdsGate = g.reads+1, true
+	if op.isScript {
+		g.scripts++
+	}
 }
 
 // Pass reports whether a started call may go on to its Partition now. If not, its Resume is called later.
@@ -67,6 +72,9 @@ func (op *Call) leaveGate() {
 	o := &op.conn.order
 	g := o.gates[op.Partition]
 	g.reads--
+	if op.isScript {
+		g.scripts--
+	}
 	o.gates[op.Partition] = g
 	refused := o.barrier
 	if op.Outcome != 0 && op.Outcome != call.Done && op.Outcome != call.Moved { // the core would refuse them too, but only a few in each round trip

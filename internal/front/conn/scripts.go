@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -34,6 +35,14 @@ func (c *Conn) awaitFinding(wait func(context.Context) *library.Finding) {
 		found = wait(ctx)
 		return nil, nil
 	})
+}
+
+func (s *Server) scriptsSection() session.Section {
+	var count, bytes int
+	if scripts := s.config.Scripts; scripts != nil {
+		count, bytes = scripts.Cache.Size()
+	}
+	return session.Section{Name: "Memory", Fields: []session.Field{{Name: "number_of_cached_scripts", Value: count}, {Name: "used_memory_scripts", Value: bytes}}}
 }
 
 // script answers SCRIPT. On a shared connection it holds up no other caller.

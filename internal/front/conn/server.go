@@ -172,6 +172,7 @@ func (s *Server) info() []session.Section {
 	return append([]session.Section{
 		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: s.mostConnections()}, {Name: "blocked_clients", Value: s.parked.Load()}}},
 		{Name: "Memory", Fields: []session.Field{{Name: "mem_clients_normal", Value: stats.BufferedBytes}}},
+		s.scriptsSection(),
 		{Name: "Stats", Fields: []session.Field{
 			{Name: "total_connections_received", Value: stats.Accepted},
 			{Name: "rejected_connections", Value: stats.Rejected},

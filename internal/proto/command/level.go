@@ -18,6 +18,13 @@ func (c *Call) TooNewFor(level clustermap.Level) Error {
 	} else if c.StepHeader != nil {
 		newest = "a block across slots"
 	}
+	return tooNew(newest, c.Level, level)
+}
+
+// TooNewFor is [Call.TooNewFor] for a command that is in no call.
+func (s *Spec) TooNewFor(level clustermap.Level) Error { return tooNew("'"+s.Name+"'", s.Level, level) }
+
+func tooNew(what string, needed, level clustermap.Level) Error {
 	return Error(fmt.Sprintf("ERR %s needs feature level %d, and the cluster is at %d until every node and controller is upgraded; nothing was run",
-		newest, c.Level, level))
+		what, needed, level))
 }

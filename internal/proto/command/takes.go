@@ -28,6 +28,9 @@ type Taking struct {
 	hasRead, begun, Takes bool
 	// MayOutgrow says that the call returns data, and may be refused for its size as late as when it runs.
 	MayOutgrow bool
+	// IsScript says that the call is one script that may write. Such calls do not wait for each other's replies, though
+	// each MayOutgrow: a pipeline of them would take a commit for each, and as in Valkey it goes on behind one that fails.
+	IsScript bool
 }
 
 // Add notes the call's next command.
@@ -35,8 +38,12 @@ func (t *Taking) Add(c *Command) {
 	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Changes()
 	t.hasRead = t.hasRead || c.ReadsData() || c.OnlyReads()
 	t.MayOutgrow = t.MayOutgrow || t.hasRead || t.Takes && (t.begun || !c.popsOne()) || c.Spec.Is(Brief) && c.KeyCount() > mostBriefKeys
+	t.IsScript = !t.begun && c.IsWritingScript()
 	t.begun = true
 }
+
+// IsWritingScript is [Taking.IsScript] for the command by itself.
+func (c *Command) IsWritingScript() bool { return c.Spec.Is(RunsScript) && c.Spec.Is(Write) }
 
 // MayOutgrow is [Taking.MayOutgrow] for the command by itself.
 func (c *Command) MayOutgrow() bool {
