@@ -127,6 +127,23 @@ var checks = map[string]func(bench){
 		b.expect(b.order("calls", "RPUSH @jobs a b c"), "3")
 		b.expectDespite(proxy.Fault{Marker: "LPOP"}, b.order("calls", "LPOP @jobs", "LRANGE @jobs 0 -1"), "a b,c")
 	},
+	"a blocking pop whose reply is lost": func(b bench) {
+		keys := "@none @jobs"
+		if b.to.mode == "gateway" {
+			keys = "none @jobs"
+		}
+		b.expect(b.order("calls", "BLPOP "+keys+" 0.01"), "(-redis: nil|null|None)")
+		pushed := make(chan error)
+		time.AfterFunc(50*time.Millisecond, func() { // it may come before the pop or after
+			_, err := b.witness.RPush(b.Context(), b.expand("@jobs"), "a", "b", "c")
+			pushed <- err
+		})
+		b.expectDespite(proxy.Fault{Marker: "BLPOP"}, b.order("calls", "BLPOP "+keys+" 0", "LRANGE @jobs 0 -1"), ".*jobs.*a.* b,c")
+		if err := <-pushed; err != nil {
+			b.Fatal(err)
+		}
+		b.expect(b.order("calls", "BLMPOP 0 2 "+keys+" LEFT", "BLMOVE @jobs @taken LEFT LEFT 0"), ".*jobs.*b.* c")
+	},
 	"a pipeline whose replies are lost": func(b bench) {
 		b.expectDespite(lostWrite, b.order("pipeline", "INCR @n", "INCR @n", "INCR "+b.Name(), "INCR @n"), "1 2 1 3")
 		b.expectStored("@n", "3")

@@ -139,7 +139,7 @@ def show(reply: Any) -> str:
             "- ", "-"
         )
     if isinstance(reply, list):
-        return ",".join(reply)
+        return ",".join(map(show, reply))
     return "OK" if reply is True else str(reply)
 
 

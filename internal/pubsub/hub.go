@@ -200,6 +200,26 @@ func (h *Hub) count(topic Topic) (subscribers int64) {
 	return subscribers
 }
 
+// Shares returns the node's part of each topic's subscribers, given its own relay. Cluster clients add those of all nodes up.
+// So a node counts its own clients, and a slot's owner also those of gateways and Go clients.
+func (h *Hub) Shares(own *Relay, topics []Topic) (counts []int64) {
+	for _, topic := range topics {
+		counts = append(counts, own.audienceSize(topic)+h.countGuests(topic))
+	}
+	return counts
+}
+
+func (h *Hub) countGuests(topic Topic) (subscribers int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for l, count := range h.audiences[topic.Kind][topic.Name] {
+		if m := h.currentMap(); !l.isNodes && topology.Owner(m, partitionOf(m, topic.slot())) == h.self {
+			subscribers += count
+		}
+	}
+	return subscribers
+}
+
 func (h *Hub) names(kind Kind, pattern []byte) (names []string) {
 	for name := range h.audiences[kind] {
 		if glob.Match(pattern, []byte(name), nil) {

@@ -21,11 +21,14 @@ const (
 type Link struct {
 	hub *Hub
 	out *Inbox
+	// isNodes says that the relay is a node's, and not a gateway's or a Go client's.
+	isNodes bool
 
 	// The hub's mutex guards the rest.
 	topics   map[Topic]bool
 	refused  map[clustermap.Slot]bool // the slots whose last message was
 	requests int64
+	closed   bool
 }
 
 // Open returns a link whose replies and pushes go to out. Check must have succeeded.
@@ -37,6 +40,7 @@ func (h *Hub) Open(out *Inbox) *Link {
 func (l *Link) Close() {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
+	l.closed = true
 	for topic := range l.topics {
 		l.hub.unsubscribe(l, topic)
 	}
@@ -46,6 +50,9 @@ func (l *Link) Close() {
 func (l *Link) Handle(args [][]byte) {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
+	if l.closed {
+		return
+	}
 	tag := resp.AppendWireInt(make([]byte, 0, 24), l.requests)
 	l.requests++
 	wire, err := l.answer(tag, args)
@@ -107,6 +114,7 @@ func (h *Hub) Serve(ctx context.Context, socket net.Conn) {
 		writeFrames(ctx, socket, out, arrived)
 	}()
 	l, requests := h.Open(out), resp.NewReader(socket)
+	l.isNodes = true
 	defer l.Close()
 	for args := make([][]byte, 0, 4); ; args = args[:0] {
 		raw, err := requests.ReadRaw()

@@ -92,6 +92,15 @@ func (r *Relay) Unsubscribe(inbox *Inbox, topic Topic) {
 	}
 }
 
+func (r *Relay) audienceSize(topic Topic) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if g := r.groups[topic.group()]; g != nil && g.audiences[topic] != nil {
+		return int64(len(g.audiences[topic].inboxes))
+	}
+	return 0
+}
+
 // announce tells a hub the size of an audience.
 func (r *Relay) announce(l *uplink, topic Topic, a *audience) {
 	l.Send(request(askSubscribe, topic, strconv.AppendInt(nil, int64(len(a.inboxes)), 10)), func(reply []byte, lost error) {

@@ -14,7 +14,7 @@ import (
 // Args are valid only until it returns.
 func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if c.pushes != nil && c.pushes.hubLink != nil {
-		c.pushes.hubLink.Handle(args)
+		c.queueForHub(args)
 		return true
 	}
 	if c.order.tagged && c.declareOrder(args) {

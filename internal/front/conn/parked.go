@@ -14,6 +14,8 @@ import (
 const (
 	// mostAwaitedKeys bounds the lines in which one call stands, and awaitedKeyBytes is the memory that each takes.
 	mostAwaitedKeys, awaitedKeyBytes = 1024, 192
+	// goroutineBytes is what a gateway needs for each slot in which a call waits.
+	goroutineBytes = 4 << 10
 
 	errTooManyAwaitedKeys command.Error = "ERR a blocking command may wait for 1024 keys at most"
 	errTooManyParked      command.Error = "OOM there is no memory for another blocking command; this one was not run"
@@ -38,6 +40,9 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 	bytes := kept.DecodedBytes() + kept.KeyCount()*awaitedKeyBytes
 	for _, arg := range kept.Args {
 		bytes += 2 * len(arg)
+	}
+	if kept.SpansSlots() {
+		bytes += kept.KeyCount() * goroutineBytes
 	}
 	switch {
 	case kept.KeyCount() > mostAwaitedKeys:

@@ -20,7 +20,7 @@ type pushes struct {
 
 	subscriptions
 	// hubLink is set if the client is a relay. All its requests then go there.
-	hubLink *pubsub.Link
+	hubLink *hubLink
 }
 
 func (c *Conn) openPushes() *pushes {
@@ -37,18 +37,6 @@ func (c *Conn) evictSlowReader() {
 	}
 }
 
-// ServeRelay answers TALLOW RELAY, after which the connection belongs to a hub.
-func (c *Conn) ServeRelay(op *Call) {
-	hub := c.worker.server.config.Hub
-	if err := hub.Check(); err != nil {
-		op.Refuse(err.Error())
-		return
-	}
-	p := c.openPushes()
-	p.hubLink, p.heldBehind = hub.Open(p.inbox), op.Number
-	op.Answer(resp.AppendOK(op.Reply.Body))
-}
-
 // heldBytes is what the connection holds for its subscriptions. The pushes may be nil.
 func (p *pushes) heldBytes() int {
 	if p == nil {
@@ -57,15 +45,21 @@ func (p *pushes) heldBytes() int {
 	return p.sharedCost + p.topicBytes
 }
 
+func (c *Conn) unreadBytes() int { return c.backlog.bytes + c.pushes.sharedBytes }
+
 // sendPushes follows a flush, and closes a connection that has fallen too far behind.
 func (c *Conn) sendPushes() {
 	p := c.pushes
 	p.forgetSent(&c.backlog)
-	if head := c.replies.head; c.stopped || head != nil && (head.answered || head.Number <= p.heldBehind) {
+	if c.stopped {
+		p.hubLink.close()
+		return
+	}
+	if head := c.replies.head; head != nil && (head.answered || head.Number <= p.heldBehind) {
 		return
 	}
 	frames := p.inbox.TakeAll()
-	unread := c.backlog.bytes + p.sharedBytes
+	unread := c.unreadBytes()
 	if len(frames) > 0 && (unread > pubsub.MostUnreadBytes || unread > 0 && c.account.Strained(c.backlog.bytes+p.sharedCost)) {
 		c.evictSlowReader()
 		return
@@ -76,6 +70,8 @@ func (c *Conn) sendPushes() {
 	}
 	if err != nil || c.sendOutput() != nil {
 		c.disconnect()
+	} else if p.hubLink != nil {
+		c.feedHub()
 	}
 }
 
@@ -121,8 +117,7 @@ func (p *pushes) forgetSent(b *backlog) {
 
 func (c *Conn) closePushes() {
 	p := c.pushes
-	if p.hubLink != nil {
-		p.hubLink.Close()
+	if p.hubLink.close(); p.hubLink != nil {
 		c.stopReading()
 	}
 	c.unsubscribeAll()

@@ -191,6 +191,15 @@ func (c *Conn) unsubscribe(op *Call, commandName string, kind pubsub.Kind, topic
 	}()
 }
 
+// subscriberCounter counts for the whole cluster, but for a cluster client only the node's share.
+func (c *Conn) subscriberCounter() func(context.Context, []pubsub.Topic) ([]int64, error) {
+	hub, relay := c.worker.server.config.Hub, c.relay()
+	if hub == nil || c.order.tagged {
+		return relay.Counts
+	}
+	return func(_ context.Context, topics []pubsub.Topic) ([]int64, error) { return hub.Shares(relay, topics), nil }
+}
+
 // describeSubscriptions answers PUBSUB.
 func (c *Conn) describeSubscriptions(op *Call, args [][]byte) {
 	kind, relay := pubsub.Channel, c.relay()
@@ -205,8 +214,9 @@ func (c *Conn) describeSubscriptions(op *Call, args [][]byte) {
 		op.Refuse(command.ErrChannelTooLong.Error())
 		return
 	case subcommand == "numsub":
+		count := c.subscriberCounter()
 		describe = func(ctx context.Context) ([]byte, error) {
-			counts, err := relay.Counts(ctx, topics)
+			counts, err := count(ctx, topics)
 			reply := resp.AppendArray(nil, 2*len(counts))
 			for i, count := range counts {
 				reply = resp.AppendInt(resp.AppendBulk(reply, topics[i].Name), count)

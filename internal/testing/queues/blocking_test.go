@@ -215,3 +215,23 @@ func TestEachJobIsTakenOnceWhileContextsEndAndThePrimaryDies(t *testing.T) {
 		seen[job] = true
 	}
 }
+
+func TestAWaitOutlastsTheRetentionOfRequestIDs(t *testing.T) {
+	cluster := startCluster(t, "TALLOW_ID_RETENTION=3s")
+	waiter := connect(t, cluster.Gateway).send("BLPOP q 0")
+	connect(t, cluster.Gateway).send("BLPOP {q}other 5", "RPUSH q a").expect("_", ":1")
+	waiter.expect(`*["q" "a"]`)
+}
+
+func TestAWaiterLeavesAPrimaryThatHasHung(t *testing.T) {
+	cluster := startCluster(t)
+	waiter := connect(t, cluster.Gateway).send("BLPOP q 0")
+	awaitWaiters(t, cluster, 1)
+	hung := cluster.Primary("q")
+	hung.Pause()
+	connect(t, cluster.Gateway).eventually(once("RPUSH q a b"), ":2")
+	waiter.expect(`*["q" "a"]`)
+	hung.Resume()
+	awaitWaiters(t, cluster, 0)
+	waiter.eventually("LRANGE q 0 -1", `*["b"]`)
+}

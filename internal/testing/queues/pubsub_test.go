@@ -40,11 +40,19 @@ func TestPubSub(t *testing.T) {
 		old := open().send("SUBSCRIBE news news", "PSUBSCRIBE n*").expect(`*["subscribe" "news" :1]`, `*["subscribe" "news" :1]`, `*["psubscribe" "n*" :2]`)
 		sharded := open().send("HELLO 3", "SSUBSCRIBE news", "BLPOP q 0").expect("%", `>["ssubscribe" "news" :1]`)
 		for _, from := range append(slices.Clone(cluster.Nodes), cluster.Gateway) {
-			connect(t, from).send("PUBLISH news "+from.Name, "SPUBLISH news x", "PUBLISH other y", "PUBSUB NUMSUB news other", "PUBSUB CHANNELS n?ws", "PUBSUB NUMPAT").
-				expect(":2", ":1", ":0", `*["news" :1 "other" :0]`, `*["news"]`, ":1")
+			connect(t, from).send("PUBLISH news "+from.Name, "SPUBLISH news x", "PUBLISH other y", "PUBSUB CHANNELS n?ws", "PUBSUB NUMPAT").
+				expect(":2", ":1", ":0", `*["news"]`, ":1")
 			old.expect(message("news", from.Name), `*["pmessage" "n*" "news" "`+from.Name)
 			sharded.expect(`>["smessage" "news" "x"]`)
 		}
+		var shares []string
+		for _, node := range cluster.Nodes {
+			shares = append(shares, connect(t, node).send("PUBSUB NUMSUB news").read())
+		}
+		if slices.Sort(shares); !slices.Equal(shares, []string{`*["news" :0]`, `*["news" :0]`, `*["news" :1]`}) {
+			t.Errorf("the nodes count %q", shares)
+		}
+		connect(t, cluster.Gateway).send("PUBSUB NUMSUB news other").expect(`*["news" :1 "other" :0]`)
 		old.send("GET q", "PING", "UNSUBSCRIBE", "SUNSUBSCRIBE", "RESET", "GET q").
 			expect("-ERR Can't execute 'get'", `*["pong" ""]`, `*["unsubscribe" "news" :1]`, `*["sunsubscribe" _ :0]`, "+RESET", "_")
 	})
