@@ -57,12 +57,12 @@ func (p *Partition) Share(name []byte) {
 		p.shared, all.partitions = new(sharedPartition), append(all.partitions, p)
 		all.byID[p.ID()].Store(p.shared)
 	}
-	p.lockShared()
-	defer p.publishShared()
 	if k := p.shared.find(name); k != nil {
-		k.renewed = true
+		k.renewed = p.WhollyResident(name)
 	} else if len(p.shared.keys) < mostSharedInPartition {
+		p.lockShared()
 		p.shared.keys = append(p.shared.keys, &sharedKey{name: bytes.Clone(name), renewed: true})
+		p.publishShared()
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 // spans partitions. Only its connection's worker may use it, except between Start and Finish.
 type Call struct {
 	call.Request // Reply holds the answer, even if no backend sees the call
+	// worker is its conn's. Here it spares the core a cache miss.
+	worker *worker
 
 	staged
 
@@ -75,6 +77,7 @@ func callOf(request *call.Request) *Call { return request.Owner.(*Call) }
 func (c *Conn) NewPart(then func(*Call)) *Call {
 	part := c.worker.calls.get()
 	part.Owner, part.conn, part.tag, part.Then = part, c, untagged, then
+	part.worker = c.worker
 	part.command, part.sentAt, part.dispatchedAt = c.commands, c.sentAt(), c.worker.now
 	c.calls++
 	return part
@@ -216,8 +219,8 @@ func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
 // Each call may wake a goroutine, so pass a whole batch at once.
 func Finish(requests []*call.Request) {
 	for len(requests) > 0 {
-		owner, run := callOf(requests[0]).conn.worker, 1
-		for run < len(requests) && callOf(requests[run]).conn.worker == owner {
+		owner, run := callOf(requests[0]).worker, 1
+		for run < len(requests) && callOf(requests[run]).worker == owner {
 			run++
 		}
 		owner.mailbox.deliver(requests[:run]...)

@@ -1,10 +1,12 @@
 package conn
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/overload"
+	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -59,9 +61,7 @@ func (w *worker) turn() (busy bool) {
 
 	finished, tasks := w.mailbox.take(w.spareFinished)
 	w.readClock()
-	for _, request := range finished {
-		callOf(request).returned()
-	}
+	takeBack(finished)
 	clear(finished)
 	w.spareFinished = finished[:0]
 	for _, task := range tasks {
@@ -81,6 +81,19 @@ func (w *worker) turn() (busy bool) {
 
 	w.submit()
 	return w.awaitVisits() || len(w.dirty) > 0
+}
+
+// takeBack fetches several requests at a time, since they are in the cache of the processor that finished them.
+func takeBack(finished []*call.Request) {
+	const fetchedTogether = 8
+	for some := range slices.Chunk(finished, fetchedTogether) {
+		for _, request := range some {
+			prefetch.Value(request)
+		}
+		for _, request := range some {
+			callOf(request).returned()
+		}
+	}
 }
 
 // after has the worker run task once the delay has passed.

@@ -49,7 +49,7 @@ func (l *ClientLoop) serve(busy bool) {
 	for task := l.takeTask(); task != nil; task = l.takeTask() {
 		task()
 	}
-	for _, event := range l.poller.next(busy || l.closed, false) {
+	for _, event := range l.poller.next(busy || l.closed, 0) {
 		l.Handle(event)
 	}
 }

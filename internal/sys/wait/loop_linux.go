@@ -65,6 +65,15 @@ func (l *Loop) Spun() time.Duration {
 	return time.Duration(spun)
 }
 
+// spinTime is how long the threads poll before they sleep. A node that has socket threads has cores to spare.
+func (l *Loop) spinTime() time.Duration {
+	const costOfWaking = 50 * time.Microsecond
+	if l.SocketThreads() == 0 {
+		return 0
+	}
+	return costOfWaking
+}
+
 func (l *Loop) runnerOf(s *Subloop) *runner {
 	if count := l.SocketThreads(); count > 0 {
 		return l.socketThreads[s.number%count]
@@ -79,7 +88,7 @@ func (l *Loop) Run(turn func() (more bool)) {
 	}
 	var plan cores.Plan
 	for busy := false; ; {
-		events := l.poller.next(busy, plan.Threads > 0)
+		events := l.poller.next(busy, l.spinTime())
 		began := time.Now()
 		var onSockets time.Duration
 		if l.readSubloops(events) {

@@ -17,9 +17,6 @@ import (
 // maxEvents bounds what one wait returns.
 const maxEvents = 128
 
-// spinTime is about what it costs to sleep and be woken.
-const spinTime = 50 * time.Microsecond
-
 // wakeEvent takes the place of a descriptor in the event that Wake causes.
 const wakeEvent = -1
 
@@ -85,14 +82,14 @@ func (p *Poller) CloseDescriptor(fd int32) {
 
 // next returns the events that are ready, valid until the next call. Unless busy is set or
 // Wake has been called, it waits for one. That of a Wake has a negative descriptor.
-// If it may spin, it polls for spinTime before it sleeps.
-func (p *Poller) next(busy, maySpin bool) []unix.EpollEvent {
+// It polls for spinTime before it sleeps.
+func (p *Poller) next(busy bool, spinTime time.Duration) []unix.EpollEvent {
 	now := time.Now()
 	p.yielder.Yield(now)
 	switch {
 	case busy:
 		return p.poll()
-	case maySpin && p.spin(now):
+	case spinTime > 0 && p.spin(now, spinTime):
 		return p.ready
 	case !p.state.CompareAndSwap(awake, asleep):
 		return p.poll()
@@ -102,7 +99,7 @@ func (p *Poller) next(busy, maySpin bool) []unix.EpollEvent {
 	return p.ready
 }
 
-func (p *Poller) spin(began time.Time) (found bool) {
+func (p *Poller) spin(began time.Time, spinTime time.Duration) (found bool) {
 	var spun time.Duration
 	for {
 		p.ready = p.poll()

@@ -38,7 +38,7 @@ func (s *Subloop) Run(parent *Loop) {
 		return
 	}
 	for busy := true; !s.stopped; {
-		s.input(s.poller.next(busy, false))
+		s.input(s.poller.next(busy, 0))
 		s.poller.forgetWake()
 		busy = s.output()
 	}
