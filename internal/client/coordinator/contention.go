@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A first attempt asks all its slots at once, and waits for no lock. The slots in which it meets one are contended. The next attempt
@@ -72,16 +71,21 @@ func (a *attempt) holdsOnlyBelow(slot clustermap.Slot) bool {
 
 // meetLockedPivot takes the next measure against a lock on the pivot's keys, and reports whether there was one left.
 //
-// To lock them in turn always works, but makes other blocks meet a locked pivot, and on a busy board that would never
-// end. So it is the first resort only for a block that updates no score, and has had to wait elsewhere too.
+// To lock them in turn always works, but makes other blocks meet a locked pivot, and on a busy board that would never end. So it is the last resort.
 func (a *attempt) meetLockedPivot() bool {
-	updatesScores := slices.ContainsFunc(a.pivot().calls, func(i int) bool { return a.calls[i].Spec.Is(command.AddsScores) })
-	if len(a.contended) > 0 && !updatesScores && a.lockPivotInTurn() {
+	if a.Crossings.has(a) && a.lockPivotInTurn() {
 		return true
 	}
 	hasWaited := a.waitsAtPivot
 	a.waitsAtPivot = true
 	return !hasWaited
+}
+
+// avoidCrossing precedes the first votes.
+func (a *attempt) avoidCrossing() {
+	if a.Crossings.has(a) && a.lockPivotInTurn() {
+		a.pivot().isDeferred = false
+	}
 }
 
 func (a *attempt) lockPivotInTurn() bool { return a.noteContended(a.pivot()) }
@@ -93,10 +97,16 @@ func (a *attempt) letsDecisionWait() bool {
 		return false
 	case a.holdsOnlyBelow(pivot.slot):
 		return true
-	case a.waitsAtPivot:
-		a.host.After(min(leastPatience+patienceInVotes*a.host.Now().Sub(a.began), mostPatience), a.giveUp)
+	case !a.waitsAtPivot, a.Crossings.has(a) && !a.hasHotPivot:
+		return false
 	}
-	return a.waitsAtPivot
+	a.host.After(min(leastPatience+patienceInVotes*a.host.Now().Sub(a.began), mostPatience), func() {
+		if a.phase == asking {
+			a.Crossings.add(a)
+			a.giveUp()
+		}
+	})
+	return true
 }
 
 // meetHotBoard makes the board's slot an unlocked pivot, if it may.

@@ -100,6 +100,7 @@ func (a *attempt) begin() {
 		a.startProgram()
 	} else {
 		a.deal()
+		a.avoidCrossing()
 	}
 	a.advance()
 }

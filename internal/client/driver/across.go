@@ -49,7 +49,8 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	}
 	t.takes = taking.Takes
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
-		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns, Interpreter: scripts,
+		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns,
+		Crossings: &c.client.identity.crossings, Interpreter: scripts,
 	})
 
 	t.mu.Lock()

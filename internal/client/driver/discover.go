@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -19,6 +20,8 @@ var errSeedsDisagree = errors.New("the seeds belong to different clusters")
 
 // An identity is the cluster of a client and its siblings, which is set once, and the newest routes that any of them has.
 type identity struct {
+	crossings coordinator.Crossings
+
 	cluster atomic.Uint64
 	routes  atomic.Pointer[clustermap.Routes]
 }
