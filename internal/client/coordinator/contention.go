@@ -71,8 +71,12 @@ func (a *attempt) holdsOnlyBelow(slot clustermap.Slot) bool {
 
 // meetLockedPivot takes the next measure against a lock on the pivot's keys, and reports whether there was one left.
 //
-// To lock them in turn always works, but makes other blocks meet a locked pivot, and on a busy board that would never end. So it is the last resort.
+// To lock them in turn always works, but makes other blocks meet a locked pivot, and on a busy board that would never end. So it
+// is for a crossing: a wait at the pivot has been in vain, or the block has met a lock elsewhere too.
 func (a *attempt) meetLockedPivot() bool {
+	if len(a.contended) > 0 {
+		a.Crossings.add(a)
+	}
 	if a.Crossings.has(a) && a.lockPivotInTurn() {
 		return true
 	}

@@ -10,9 +10,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// Crossings remembers some pairs of a pivot's key and another, for which a decision has lately waited in vain. Other blocks most
-// likely name the two the other way round. So the next block with such a pair locks its pivot in turn, and spares all of them that wait.
-// It is safe for concurrent use. The zero value is empty, and nil remembers nothing.
+// Crossings remembers some pairs of a pivot's key and another, which other blocks have lately seemed to name the other way
+// round. The next block with such a pair locks its pivot in turn from the start, or each would hold up all the others while it found that out.
+// It is safe for concurrent use. The zero value is empty.
 type Crossings struct {
 	pairs [64]struct {
 		hash  atomic.Uint64
@@ -40,7 +40,7 @@ func (a *attempt) pairs(yield func(uint64) bool) {
 
 func (c *Crossings) add(a *attempt) {
 	updatesScores := slices.ContainsFunc(a.pivot().calls, func(i int) bool { return a.calls[i].Spec.Is(command.AddsScores) })
-	if c == nil || updatesScores && len(a.shares) > widestCrossing {
+	if updatesScores && len(a.shares) > widestCrossing {
 		return
 	}
 	until := a.began.Add(crossingLife).UnixMicro()
@@ -54,7 +54,7 @@ func (c *Crossings) add(a *attempt) {
 
 func (c *Crossings) has(a *attempt) bool {
 	now := a.began.UnixMicro()
-	if c == nil || c.until.Load() < now {
+	if c.until.Load() < now {
 		return false
 	}
 	for hash := range a.pairs {

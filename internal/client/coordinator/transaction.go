@@ -105,6 +105,9 @@ type Transaction struct {
 // New returns a transaction that has yet to Start.
 func New(host Host, request Request) *Transaction {
 	t := &Transaction{Request: request, host: host}
+	if t.Crossings == nil {
+		t.Crossings = new(Crossings)
+	}
 	if len(t.Watches) > 0 {
 		t.pivotKey = t.Watches[0].Key
 	}

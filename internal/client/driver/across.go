@@ -25,6 +25,7 @@ type Transaction struct {
 	// isPlain says that it is a gateway's, and that its client has given it no request ID.
 	isPlain bool
 	place   streamPlace
+	seat    seat
 
 	// mu guards the rest, and comes before Client.mu.
 	mu       sync.Mutex
@@ -66,8 +67,6 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	}
 	return t
 }
-
-func (t *Transaction) start() { t.handle(t.machine.Start) }
 
 func (t *Transaction) timeOut() {
 	grace := wordGrace
@@ -116,6 +115,7 @@ func (t *Transaction) handleNow(event func()) {
 func (t *Transaction) deliver(result *coordinator.Result) {
 	t.timer.Stop()
 	t.unwatch()
+	t.caller.client.throttle.leave(&t.seat, result.Err == nil)
 	reply, err := t.outcomeOf(result)
 	t.leavePlace(result.Err != nil || command.RefusalIn(result.Reply) != command.NotRefused)
 	t.done.Receive(reply, err)

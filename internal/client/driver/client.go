@@ -30,6 +30,7 @@ type Client struct {
 	// life ends at Close.
 	life      context.Context
 	end       context.CancelCauseFunc
+	throttle  throttle
 	pipelines pipelineLoad
 	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
 
@@ -100,6 +101,7 @@ func newClient(options Options, cluster *identity) *Client {
 	}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.parkLinks = make(map[string]*duplex.Link)
+	c.throttle.limit = firstSeats
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
 	c.router = router{client: c, turn: rand.N(clustermap.RouteLength - 1), nextSource: rand.N(clustermap.SlotCount)}

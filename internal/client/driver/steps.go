@@ -100,8 +100,12 @@ type sentStep struct {
 const errOldNode Error = "ERR a block across slots needs feature level 4, which takes every node and controller to be upgraded; nothing was run"
 
 func (s *sentStep) Receive(reply Reply, err error) {
-	if s.message.Kind == twophase.Finish {
-		s.transaction.caller.client.finishing.Add(-1)
+	c, m := s.transaction.caller.client, s.message
+	if m.Kind == twophase.Finish {
+		c.finishing.Add(-1)
+	}
+	if mayHaveQueued := m.Waits && m.Kind == twophase.Prepare; err == nil && !mayHaveQueued && !s.request.doubtful {
+		c.throttle.noteStep(&s.transaction.seat, s.request.submitted, now())
 	}
 	delivery := coordinator.Delivery{Err: err, Repeated: s.request.doubtful}
 	switch unknown, isUnknown := errors.AsType[*UnknownError](err); {

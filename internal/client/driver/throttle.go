@@ -1,0 +1,141 @@
+package driver
+
+import (
+	"sync"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// In an overload, blocks across slots hold their locks for longer, collide, and are tried again, which feeds the overload.
+// So a client bounds those that it has under way, by how fast nodes answer their steps. The rest wait here, holding nothing.
+
+const (
+	leastSeats, firstSeats, mostSeats = 1, 4, 1024
+	// A step is slow if it takes slowStep longer than twice the fastest ever.
+	slowStep = 40 * time.Millisecond
+	// Steps count as slow for four times as long as one has been, up to longestSlowSpell.
+	longestSlowSpell = 2 * time.Second
+	// Unless steps are slow, a block that takes longestSeat is waiting for a lock or a primary. It then makes way for others.
+	longestSeat = 100 * time.Millisecond
+)
+
+// A throttle cuts its limit for a slow step. While the limit is in use, it adds one for each block whose steps were all fast.
+type throttle struct {
+	mu            sync.Mutex
+	limit, seated int
+	waiting       []*seat
+	fastest       time.Duration
+	// The limit was last cut at cutAt, from cutFrom blocks under way.
+	cutAt, slowUntil instant
+	cutFrom          int
+}
+
+// A seat is a transaction's dealings with the throttle, whose mutex guards it.
+type seat struct {
+	// start is told whether the transaction's turn has come before its deadline.
+	start    func(inTime bool)
+	deadline instant
+
+	taken, left bool
+	wasDelayed  bool // one of its steps has taken half as long as a slow one
+	timer       *time.Timer
+}
+
+// enter calls the seat's start once, unless it leaves first.
+func (t *throttle) enter(s *seat) {
+	t.mu.Lock()
+	t.waiting = append(t.waiting, s)
+	t.mu.Unlock()
+	t.admit()
+}
+
+func (t *throttle) leave(s *seat, served bool) {
+	t.mu.Lock()
+	if s.taken {
+		s.timer.Stop()
+		if served && !s.wasDelayed && t.limit < 4*t.seated {
+			t.limit = min(t.limit+1, mostSeats)
+		}
+		t.seated--
+	}
+	freed := s.taken
+	s.taken, s.left = false, true
+	t.mu.Unlock()
+	if freed {
+		t.admit()
+	}
+}
+
+func (t *throttle) review(s *seat) {
+	t.mu.Lock()
+	staysSeated := s.taken && now() < t.slowUntil
+	if staysSeated {
+		s.timer.Reset(longestSeat)
+	}
+	t.mu.Unlock()
+	if !staysSeated {
+		t.leave(s, true)
+	}
+}
+
+func (t *throttle) admit() {
+	for s, inTime := t.next(); s != nil; s, inTime = t.next() {
+		s.start(inTime)
+	}
+}
+
+func (t *throttle) next() (_ *seat, inTime bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(t.waiting) > 0 && t.seated < t.limit {
+		s := t.waiting[0]
+		t.waiting[0], t.waiting = nil, t.waiting[1:]
+		if s.left {
+			continue
+		}
+		if s.taken = now() < s.deadline; s.taken {
+			t.seated++
+			s.timer = time.AfterFunc(longestSeat, func() { t.review(s) })
+		}
+		return s, s.taken
+	}
+	return nil, false
+}
+
+// noteStep takes the time of a step that was served as first sent. One that began before the last cut can only deepen that.
+func (t *throttle) noteStep(s *seat, began, ended instant) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	took := ended - began
+	if t.fastest == 0 || took < t.fastest {
+		t.fastest = took
+	}
+	delay := took - 2*t.fastest
+	s.wasDelayed = s.wasDelayed || delay > slowStep/2
+	if delay <= slowStep {
+		return
+	}
+	if began >= t.cutAt {
+		t.cutAt, t.cutFrom = ended, t.seated
+	}
+	t.limit = max(min(t.limit, int(time.Duration(t.cutFrom)*slowStep/2/delay)), leastSeats)
+	t.slowUntil = max(t.slowUntil, ended+min(4*delay, longestSlowSpell))
+}
+
+// start leaves some of the transaction's time for its attempts.
+func (t *Transaction) start() {
+	options := &t.caller.client.options
+	t.seat.deadline = now() + options.Timeout/4
+	if options.Patient {
+		t.seat.deadline += options.Timeout / 2
+	}
+	t.seat.start = func(inTime bool) {
+		if inTime {
+			t.handle(t.machine.Start)
+		} else {
+			t.stop(Error(command.ErrOverloaded), 0)
+		}
+	}
+	t.caller.client.throttle.enter(&t.seat)
+}

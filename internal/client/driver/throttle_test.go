@@ -1,0 +1,51 @@
+package driver
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &throttle{limit: firstSeats, cutAt: now(), slowUntil: now()} // the fake clock is behind the process's start
+		started, refused := make(chan *seat, 5000), make(chan *seat, 5000)
+		for range cap(started) {
+			s := &seat{deadline: now() + 10*longestSeat}
+			s.start = func(inTime bool) { map[bool]chan *seat{true: started, false: refused}[inTime] <- s }
+			gate.enter(s)
+		}
+		serveAll := func(took time.Duration) {
+			began := now()
+			time.Sleep(took)
+			for range len(started) {
+				s := <-started
+				gate.noteStep(s, began, now())
+				gate.leave(s, true)
+			}
+		}
+		expect := func(when string, want int) {
+			t.Helper()
+			if synctest.Wait(); len(started) != want {
+				t.Fatalf("%s, %d blocks are under way; want %d", when, len(started), want)
+			}
+		}
+		expect("at first", firstSeats)
+		for range 3 {
+			serveAll(time.Millisecond)
+		}
+		expect("after fast steps", 8*firstSeats)
+		serveAll(2*slowStep + 2*time.Millisecond)
+		expect("after slow ones", 2*firstSeats)
+		time.Sleep(3 * longestSeat)
+		expect("while steps count as slow", 2*firstSeats)
+		time.Sleep(longestSeat)
+		if synctest.Wait(); len(started) < 4*firstSeats || len(refused) > 0 {
+			t.Fatalf("behind blocks that are stuck, %d have started and %d were refused", len(started), len(refused))
+		}
+		time.Sleep(10 * longestSeat)
+		if synctest.Wait(); len(refused) == 0 || len(started)+len(refused) != cap(started)-15*firstSeats {
+			t.Errorf("after the deadline, %d have started and %d were refused", len(started), len(refused))
+		}
+	})
+}
