@@ -43,3 +43,12 @@ The range is over five machines, in seconds from the first move. Copies of small
 **Guessed wrong:** that the number of neighbours would matter most. It costs a fifth. A node took part in one move at a time once partitions passed 256 MiB, and a primary whose partner had died sent all that it led.
 
 So two minutes take about 47 MB/s a stream. The model leaves out the cores and disks that a machine's nodes share, and says nothing of clients' latency meanwhile.
+
+Six real nodes on 12 cores repaired 387 MiB in 64 partitions, under `tallow bench finale --rate 20000`. Both limits in bytes were cut to a 25th, to match partitions of 12 MB. The two dispatches took turns:
+
+| dispatch | seconds | worst second's p99 in ms: the three before | during |
+| --- | --- | --- | --- |
+| Old | 6.5, 6.4, 6.4 | 14, 9, 9 | 32, 8, 15 |
+| New | 1.8, 1.9, 1.8 | 16, 9, 14 | 20, 14, 21 |
+
+The machine's disk was busy with other work, and two seconds are too few to judge latency by.
