@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -125,13 +126,22 @@ func grown[T any](m *machine, list []T, more int) []T {
 	}
 	if size := (len(list) + more) * int(unsafe.Sizeof(list[0])); size > 4*pieceBytes {
 		var larger []T
-		m.compute(size>>10, func() {
-			buffers.MakeRoom(size)
-			larger = slices.Grow(list, more)
-		})
+		m.compute(size>>10, func() { larger = copied(list, len(list)+max(more, len(list)/4)) })
 		return larger
 	}
 	return slices.Grow(list, more)
+}
+
+// copied works in pieces. slices.Grow can't be preempted, so a collection would stop the whole process until it had ended.
+func copied[T any](list []T, capacity int) []T {
+	itemBytes := int(unsafe.Sizeof(list[0]))
+	buffers.MakeRoom(capacity * itemBytes)
+	larger := make([]T, 0, capacity)
+	for piece := range slices.Chunk(list, pieceBytes/itemBytes) {
+		larger = append(larger, piece...)
+		runtime.Gosched()
+	}
+	return larger
 }
 
 // noteClosure follows the making of a closure.
@@ -202,11 +212,11 @@ func (c *census) add(v value) {
 		}
 	case *lua.LFunction:
 		if c.isNew(unsafe.Pointer(object)) {
-			c.pending = append(c.pending, v)
+			c.pending = append(grown(c.machine, c.pending, 1), v)
 		}
 	case *lua.LUserData:
 		if c.isNew(unsafe.Pointer(object)) {
-			c.pending = append(c.pending, v)
+			c.pending = append(grown(c.machine, c.pending, 1), v)
 		}
 	}
 }

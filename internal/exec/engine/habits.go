@@ -46,7 +46,7 @@ func (all *habits) note(outer, called *command.Command) {
 		}
 		return 0
 	}
-	if h, script := all.of(outer); called.Spec.Load == command.LoadIncrement {
+	if h, script := all.of(outer); called.Spec.Is(command.AddsScores) {
 		*h = habit{script, placeOf(access.Member), placeOf(called.Args[2]), access.Amount}
 	} else if h.script != script {
 		*h = habit{script: script, member: placeOf(access.Member)}

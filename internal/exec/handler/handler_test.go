@@ -9,8 +9,8 @@ import (
 
 func TestEveryRowHasItsCode(t *testing.T) {
 	for _, spec := range command.All() {
-		if spec.Opcode != 0 && byOpcode[spec.Opcode] == nil {
-			t.Errorf("%s has no handler", spec.Name)
+		if spec.Opcode != 0 && (byOpcode[spec.Opcode] == nil) != spec.Is(command.RunsScript) {
+			t.Errorf("%s must either have a handler or run a script, which the engine does", spec.Name)
 		}
 		isPop := spec.Selects == command.CountedElements && spec.Arity == -2
 		if isPop && poppedTypes[spec.Opcode] == values.TypeNone {

@@ -58,7 +58,7 @@ func counter(name string) (source, digest string) {
 
 func TestLoadedScriptIsKnownEverywhere(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, patientGateway)
 	source, digest := counter("loaded")
 	expect(t, plain(t, cluster.Nodes[0]), digest, "SCRIPT", "LOAD", source)
 	round := 0
@@ -79,6 +79,12 @@ func TestLoadedScriptIsKnownEverywhere(t *testing.T) {
 	runEverywhere(nodes)
 
 	added := cluster.AddNode()
+	testcluster.Eventually(t, func() error {
+		if report, _ := cluster.Run("status", "--json"); !strings.Contains(string(report), `"`+added.Name+`"`) {
+			return errors.New("the new node has not joined")
+		}
+		return nil
+	})
 	for _, key := range []string{string(command.DigestOf([]byte(source)).ShelfKey()), "0"} {
 		cluster.MustRun("move", "--key", key, "--to", added.Name)
 	}
@@ -86,6 +92,10 @@ func TestLoadedScriptIsKnownEverywhere(t *testing.T) {
 	runEverywhere(gateway)
 	expect(t, gateway, "[1 0]", "SCRIPT", "EXISTS", digest, "other")
 	expect(t, gateway, source, "SCRIPT", "SHOW", digest)
+
+	uninformed := plain(t, cluster.AddGateway())
+	added.Kill()
+	runEverywhere(uninformed)
 }
 
 func TestScriptsThroughEveryWayIn(t *testing.T) {
