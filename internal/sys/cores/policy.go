@@ -19,11 +19,17 @@ type Plan struct {
 	Threads int
 	// Assisted lets it then pass writes to another thread.
 	Assisted bool
+	// Spins has the main thread poll for a while before it sleeps. A write wakes it three times.
+	Spins bool
 }
 
 // Work and idle time are in cores.
 const (
-	// busyWork is the most that a thread should have. It leaves room for the load to double.
+	// A main thread spins from workToSpin on, if the node's share has coresToSpin.
+	workToSpin, coresToSpin = 0.25, 2.5
+	// workToStaySplit is more than one thread could do, though sharing work adds to it.
+	workToStaySplit = 1.2
+	// busyWork is the most that a socket thread should have. It leaves room for the load to double.
 	busyWork = 0.5
 	// leastSocketWork is what the main thread must gain by starting a socket thread.
 	leastSocketWork = 0.15
@@ -38,6 +44,9 @@ const (
 const (
 	// window is how often the work is looked at.
 	window = 10 * time.Millisecond
+	// slowPass is the mean pass of a main thread that needs socket threads. How busy it is says
+	// little: it fills any spare time with smaller batches.
+	slowPass = 300 * time.Microsecond
 	// A thread is kept for between one and two of these after the last window that needed it.
 	memory = 5 * time.Second
 )
@@ -50,13 +59,27 @@ func floorPowerOfTwo(count int) int { return 1 << bits.Len(uint(max(count, 0))) 
 
 // work describes one window.
 type work struct {
-	main    float64 // without the sockets' part
-	sockets float64 // on whichever threads
+	main    float64       // without the sockets' part
+	sockets float64       // on whichever threads
+	pass    time.Duration // the main thread's mean
+}
+
+// forClients leaves out the work of a node that is only a backup. A spinning core for each would cost more than it gains.
+func (w work) forClients() float64 {
+	if w.sockets < w.main/4 {
+		return 0
+	}
+	return w.main + w.sockets
 }
 
 func (w work) threadsNeeded(running int) int {
-	switch all := w.main + w.sockets; {
-	case all < busyWork || w.sockets < leastSocketWork:
+	all := w.main + w.sockets
+	fitsMain := all < workToStaySplit
+	if running == 0 {
+		fitsMain = all < busyWork || w.pass < slowPass
+	}
+	switch {
+	case fitsMain || w.sockets < leastSocketWork:
 		return 0
 	case all >= saturated && running == 0:
 		return threadsIfSaturated
@@ -72,6 +95,8 @@ type policy struct {
 	// needs are the highest since rememberedAt, and in the memory before that.
 	needs        [2]int
 	rememberedAt time.Time
+	// meanWork covers the last ten windows or so. Those without clients count as idle.
+	meanWork float64
 }
 
 // A share is the part of its machine that a node can count on.
@@ -103,4 +128,6 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.needs[0], p.lastNeed = max(p.needs[0], min(need, p.lastNeed)), need
 	p.Threads = min(max(p.needs[0], p.needs[1]), s.allows(p.Threads))
 	p.Assisted = s.idle >= idleToAssist
+	p.meanWork += (w.forClients() - p.meanWork) / 10
+	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
 }

@@ -16,7 +16,10 @@ type model struct {
 
 func (m *model) run(duration time.Duration, offered work) {
 	for range duration / window {
-		done := work{offered.main, min(offered.sockets, float64(m.Threads))}
+		done := work{offered.main, min(offered.sockets, float64(m.Threads)), slowPass / 4}
+		if offered.main+offered.sockets >= 1 {
+			done.pass = 4 * slowPass
+		}
 		if m.Threads == 0 {
 			done.sockets = min(offered.sockets, 1-offered.main)
 		}
@@ -27,7 +30,7 @@ func (m *model) run(duration time.Duration, offered work) {
 
 func TestThreadsComeWithinOnePeakAndStayForTheNext(t *testing.T) {
 	m := model{share: share{cores: 16}}
-	quiet, usual, peak := work{0.1, 0.2}, work{0.3, 1.8}, work{0.6, 3.6}
+	quiet, usual, peak := work{main: 0.1, sockets: 0.2}, work{main: 0.3, sockets: 1.8}, work{main: 0.6, sockets: 3.6}
 	for _, step := range []struct {
 		what     string
 		duration time.Duration
@@ -35,8 +38,9 @@ func TestThreadsComeWithinOnePeakAndStayForTheNext(t *testing.T) {
 		want     int
 	}{
 		{"a quiet minute", time.Minute, quiet, 0},
-		{"one slow window", window, work{0.1, 0.9}, 0},
-		{"a backup's work", time.Minute, work{0.9, 0.05}, 0},
+		{"one slow window", window, work{main: 0.1, sockets: 0.9}, 0},
+		{"a backup's work", time.Minute, work{main: 0.9, sockets: 0.05}, 0},
+		{"a busy minute of short passes", time.Minute, work{main: 0.4, sockets: 0.5}, 0},
 		{"a sudden load", 20 * time.Millisecond, usual, 4},
 		{"the start of a peak", 20 * time.Millisecond, peak, 8},
 		{"the gap between peaks", 4 * time.Second, usual, 8},
@@ -55,16 +59,16 @@ func TestThreadsKeepToTheNodesShareOfItsMachine(t *testing.T) {
 		limit int
 		want  Plan
 	}{
-		"alone on 32 cores":            {cpu.Use{Own: 1, Idle: 31, All: 32}, 32, Plan{16, true}},
-		"beside its backups on 22":     {cpu.Use{Own: 5, Idle: 14, All: 22}, 22, Plan{8, true}},
-		"a backup until now, on 22":    {cpu.Use{Own: 0.5, Idle: 12, All: 22}, 22, Plan{8, true}},
-		"one of five busy nodes on 8":  {cpu.Use{Own: 1, Idle: 3, All: 8}, 8, Plan{0, true}},
+		"alone on 32 cores":            {cpu.Use{Own: 1, Idle: 31, All: 32}, 32, Plan{16, true, true}},
+		"beside its backups on 22":     {cpu.Use{Own: 5, Idle: 14, All: 22}, 22, Plan{8, true, true}},
+		"a backup until now, on 22":    {cpu.Use{Own: 0.5, Idle: 12, All: 22}, 22, Plan{8, true, true}},
+		"one of five busy nodes on 8":  {cpu.Use{Own: 1, Idle: 3, All: 8}, 8, Plan{Assisted: true}},
 		"beside programs that fill 32": {cpu.Use{Own: 1, Idle: 0.1, All: 32}, 32, Plan{}},
-		"under a quota of two cores":   {cpu.Use{Own: 1, Idle: 31, All: 32}, 2, Plan{1, false}},
+		"under a quota of two cores":   {cpu.Use{Own: 1, Idle: 31, All: 32}, 2, Plan{Threads: 1}},
 		"without /proc":                {cpu.Use{Own: 1}, 32, Plan{}},
 	} {
 		m := model{share: shareOf(test.use, test.limit)}
-		if m.run(time.Second, work{0.5, 8}); m.Plan != test.want {
+		if m.run(time.Second, work{main: 0.5, sockets: 8}); m.Plan != test.want {
 			t.Errorf("%s: the plan is %+v, not %+v", name, m.Plan, test.want)
 		}
 	}
@@ -77,8 +81,17 @@ func TestThreadsEndWhenOthersNeedTheCores(t *testing.T) {
 		want  int
 	}{{9, 8}, {8, 8}, {6, 4}, {8, 4}, {1.2, 0}} {
 		m.share.cores = step.cores
-		if m.run(time.Second, work{0.5, 4}); m.Threads != step.want {
+		if m.run(time.Second, work{main: 0.5, sockets: 4}); m.Threads != step.want {
 			t.Fatalf("with %v cores it has %d threads, not %d", step.cores, m.Threads, step.want)
+		}
+	}
+}
+
+func TestOnlyABusyNodeWithClientsSpins(t *testing.T) {
+	m := model{share: share{cores: 8}}
+	for offered, want := range map[work]bool{{main: 0.2, sockets: 0.2}: true, {main: 0.05, sockets: 0.1}: false, {main: 0.6, sockets: 0.01}: false} {
+		if m.run(time.Second, offered); m.Spins != want {
+			t.Errorf("with %+v, Spins is %t", offered, m.Spins)
 		}
 	}
 }

@@ -20,6 +20,7 @@ type Scheduler struct {
 	// main and sockets are the work since windowAt, and unmeasured all of it since measuredAt.
 	main, unmeasured     time.Duration
 	sockets              atomic.Int64
+	passes               int
 	windowAt, measuredAt time.Time
 
 	share   atomic.Pointer[share]
@@ -37,14 +38,16 @@ func NewScheduler() *Scheduler {
 // WorkedOnSockets counts time spent on clients' sockets. Any goroutine may call it.
 func (s *Scheduler) WorkedOnSockets(duration time.Duration) { s.sockets.Add(int64(duration)) }
 
-// Plan takes the main goroutine's other work since the last call. It must be called several times a second.
+// Plan ends a pass of the main goroutine, and takes its other work in that. There must be several a second.
 func (s *Scheduler) Plan(now time.Time, worked time.Duration) Plan {
 	s.main += worked
+	s.passes++
 	if elapsed := now.Sub(s.windowAt); elapsed >= window {
 		sockets := time.Duration(s.sockets.Swap(0))
-		s.policy.decide(now, work{float64(s.main) / float64(elapsed), float64(sockets) / float64(elapsed)}, *s.share.Load())
+		w := work{float64(s.main) / float64(elapsed), float64(sockets) / float64(elapsed), (s.main + sockets) / time.Duration(s.passes)}
+		s.policy.decide(now, w, *s.share.Load())
 		s.unmeasured += s.main + sockets
-		s.main, s.windowAt = 0, now
+		s.main, s.passes, s.windowAt = 0, 0, now
 		s.measureIfBusy(now)
 	}
 	return s.policy.Plan

@@ -65,13 +65,20 @@ func (l *Loop) Spun() time.Duration {
 	return time.Duration(spun)
 }
 
-// spinTime is how long the threads poll before they sleep. A node that has socket threads has cores to spare.
-func (l *Loop) spinTime() time.Duration {
-	const costOfWaking = 50 * time.Microsecond
-	if l.SocketThreads() == 0 {
+// mainSpinTime outlasts a sync or a round, which is what the main thread usually waits for.
+func mainSpinTime(plan cores.Plan) time.Duration {
+	if !plan.Spins {
 		return 0
 	}
-	return costOfWaking
+	return time.Millisecond
+}
+
+// socketSpinTime is zero unless there are so many socket threads that waking them would burden the main one.
+func (l *Loop) socketSpinTime() time.Duration {
+	if l.SocketThreads() < 4 {
+		return 0
+	}
+	return 50 * time.Microsecond
 }
 
 func (l *Loop) runnerOf(s *Subloop) *runner {
@@ -88,7 +95,7 @@ func (l *Loop) Run(turn func() (more bool)) {
 	}
 	var plan cores.Plan
 	for busy := false; ; {
-		events := l.poller.next(busy, l.spinTime())
+		events := l.poller.next(busy, mainSpinTime(plan))
 		began := time.Now()
 		var onSockets time.Duration
 		if l.readSubloops(events) {

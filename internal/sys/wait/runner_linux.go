@@ -29,7 +29,7 @@ func newRunner(loop *Loop) (*runner, error) {
 func (r *runner) runSocketThread() {
 	for busy := false; ; {
 		r.loop.Input.Wait()
-		events := r.poller.next(busy, r.loop.spinTime())
+		events := r.poller.next(busy, r.loop.socketSpinTime())
 		began := time.Now()
 		r.readSubloops(events)
 		r.poller.forgetWake()
