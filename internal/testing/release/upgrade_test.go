@@ -40,7 +40,7 @@ func lastRelease(t *testing.T) string {
 	if exec.Command("git", "-C", root, "archive", "--output", archive, lastReleaseCommit).Run() != nil {
 		testcluster.Missing(t, "the history with commit "+lastReleaseCommit)
 	}
-	unfinished := fmt.Sprint(path, ".", os.Getpid())
+	unfinished := fmt.Sprint(path, ".", os.Getpid(), ".", filepath.Base(t.Name())) // parallel tests may each build it
 	for _, step := range []*exec.Cmd{
 		exec.Command("tar", "-xf", archive, "-C", source),
 		exec.Command("go", "build", "-C", source, "-buildvcs=false", "-o", unfinished, "./cmd/tallow"),
