@@ -3,6 +3,7 @@ package zset
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -57,7 +58,14 @@ func (l *Limits) Build(count, workers int, source Source) (*SortedSet, error) {
 	case x.len() == 0:
 		return l.NewSortedSet(), nil
 	}
-	x.tree.buildBranches(b.fillLeaves())
+	links, starts, leftOver := b.dealLeaves()
+	b.fillLeaves(links, starts)
+	x.tree.buildBranches(links)
+	slices.Sort(leftOver)
+	for _, id := range slices.Backward(leftOver) { // so that none is moved into another's place
+		x.tree.leaf(id).id = id
+		x.tree.freeLeaf(id)
+	}
 	set := &SortedSet{form: x, limits: l}
 	if set.Len() <= l.PackedMembers && set.namesAreShort() {
 		set.form = &packed{data: set.AppendPacked(nil), count: set.Len()}
@@ -78,12 +86,14 @@ type builtPart struct {
 	slabs leafSlabs
 	// offset turns a ref in those names into one in the set's.
 	offset ref
-	piles  []pile // by range
+	// leafOffset does the same for the numbers of its leaves.
+	leafOffset nodeID
+	piles      []pile // by range
 }
 
 // A pile is unsorted members, in leaves that are in no tree yet.
 type pile struct {
-	leaves []*leaf
+	leaves []nodeID // within its part
 	last   *leaf
 	count  int
 	room   int // in the last
@@ -92,17 +102,18 @@ type pile struct {
 func (p *pile) add(r ref, score float64, slabs *leafSlabs, perLeaf int) {
 	if p.room == 0 {
 		p.last, p.room = slabs.push(), perLeaf
-		p.leaves = append(p.leaves, p.last)
+		p.leaves = append(p.leaves, p.last.id)
 	}
 	p.last.refs[perLeaf-p.room], p.last.scores[perLeaf-p.room] = r, score
 	p.room--
 	p.count++
 }
 
-func (p *pile) appendItems(items []sortItem, offset ref, perLeaf int) []sortItem {
-	for i, l := range p.leaves {
+func (p *pile) appendItems(items []sortItem, part *builtPart, perLeaf int) []sortItem {
+	for i, id := range p.leaves {
+		l := part.slabs.at(id)
 		for at := range min(perLeaf, p.count-i*perLeaf) {
-			items = append(items, sortItem{scoreKey(l.scores[at]), l.refs[at] + offset})
+			items = append(items, sortItem{scoreKey(l.scores[at]), l.refs[at] + part.offset})
 		}
 	}
 	return items
@@ -140,7 +151,7 @@ func (b *builder) joinParts() {
 	for i := range b.parts {
 		p := &b.parts[i]
 		p.offset = b.set.names.adopt(&p.names)
-		b.set.tree.slabs.adopt(&p.slabs)
+		p.leafOffset = b.set.tree.slabs.adopt(&p.slabs)
 		for _, pile := range p.piles {
 			b.set.tree.length += pile.count
 		}
@@ -169,57 +180,49 @@ func (b *builder) fillTable() {
 	x.table.Rejoin(tables)
 }
 
-// fillLeaves sorts each range back into its leaves, and returns the links to all of them.
-func (b *builder) fillLeaves() []link {
+// fillLeaves sorts each range back into its leaves, and completes the links to them.
+func (b *builder) fillLeaves(links []link, starts []int) {
 	t, perLeaf := &b.set.tree, b.perLeaf()
-	starts := b.registerLeaves()
-	links := make([]link, starts[len(starts)-1])
 	var taken atomic.Int64
 	b.eachPart(func(int) {
 		var items []sortItem
 		for number := int(taken.Add(1)) - 1; number < b.bounds.ranges(); number = int(taken.Add(1)) - 1 {
 			items = items[:0]
 			for i := range b.parts {
-				items = b.parts[i].piles[number].appendItems(items, b.parts[i].offset, perLeaf)
+				items = b.parts[i].piles[number].appendItems(items, &b.parts[i], perLeaf)
 			}
 			radixSort(items)
-			t.fillRange(links[starts[number]:starts[number+1]], nodeID(starts[number]+1), items)
+			t.fillRange(links[starts[number]:starts[number+1]], items)
 		}
 	})
-	for id := t.leaves.last; int(id) > len(links); id-- {
-		t.freeLeaf(id)
-	}
-	return links
 }
 
-// registerLeaves numbers as many of each range's leaves as it needs, and then those that are left over.
-// It returns how many come before each range, and after the last.
-func (b *builder) registerLeaves() (starts []int) {
-	leaves := &b.set.tree.leaves
-	var all, leftOver []*leaf
+// dealLeaves starts a link to as many of each range's leaves as it needs. starts has how many come before each range, and after the last.
+func (b *builder) dealLeaves() (links []link, starts []int, leftOver []nodeID) {
+	links = make([]link, 0, b.set.len()/b.perLeaf()+b.bounds.ranges())
+	var all []nodeID
 	for number := range b.bounds.ranges() {
 		count := 0
-		starts, all = append(starts, leaves.len()), all[:0]
+		starts, all = append(starts, len(links)), all[:0]
 		for i := range b.parts {
-			pile := &b.parts[i].piles[number]
-			all, count = append(all, pile.leaves...), count+pile.count
+			part := &b.parts[i]
+			count += part.piles[number].count
+			for _, id := range part.piles[number].leaves {
+				all = append(all, id+part.leafOffset)
+			}
 		}
 		needed := nodesFor(count, b.perLeaf())
-		for _, l := range all[:needed] {
-			leaves.add(l)
+		for _, id := range all[:needed] {
+			links = append(links, link{child: id})
 		}
 		leftOver = append(leftOver, all[needed:]...)
 	}
-	starts = append(starts, leaves.len())
-	for _, l := range leftOver {
-		l.id = leaves.add(l)
-	}
-	return starts
+	return links, append(starts, len(links)), leftOver
 }
 
-// fillRange shares items that are in order of score among the leaves from a number on, and makes their links.
+// fillRange shares items that are in order of score among the leaves of some links, and completes those.
 // It breaks ties just ahead of each leaf, so that a name is fetched from memory only once.
-func (t *tree) fillRange(links []link, first nodeID, sorted []sortItem) {
+func (t *tree) fillRange(links []link, sorted []sortItem) {
 	entries := make([]entry, 0, leafCapacity)
 	settled := 0
 	for i := range links {
@@ -237,8 +240,8 @@ func (t *tree) fillRange(links []link, first nodeID, sorted []sortItem) {
 		for _, item := range share(sorted, i, len(links)) {
 			entries = append(entries, entry{score: keyScore(item.key), ref: item.ref})
 		}
-		l := t.leaf(first + nodeID(i))
-		l.id = first + nodeID(i)
+		l := t.leaf(links[i].child)
+		l.id = links[i].child
 		l.fill(entries, t.names)
 		links[i] = t.leafSummary(l)
 	}

@@ -20,12 +20,13 @@ func (t *tree) expect(r ref, destination nodeID) {
 // seekExpected is seek for a member that may have been prefetched. However old the guess,
 // a leaf with entries on both sides of the key is the right one.
 func (t *tree) seekExpected(k key, r ref) place {
-	if t.expected == nil || t.expected[uint8(r)] == 0 {
+	if t.expected == nil {
 		return t.seek(k)
 	}
-	l := t.leaf(t.expected[uint8(r)]) // nil if it has been freed
+	id := t.expected[uint8(r)]
 	t.expected[uint8(r)] = 0
-	if l != nil {
+	if t.slabs.has(id) {
+		l := t.leaf(id)
 		if index := l.search(k, t.names); 0 < index && index < l.len() {
 			return place{l, index}
 		}

@@ -170,13 +170,12 @@ func checkWhole(t *testing.T, set *SortedSet, m model) {
 		equal(t, "rank", got, rank)
 	}
 	nodes := checkBranch(t, &x.tree, x.tree.root)
-	equal(t, "nodes in use", x.tree.leaves.len()+x.tree.branches.len(), nodes)
 	equal(t, "root count", int(x.tree.root.summary().count), len(m))
 	leaves := 0
 	for _, slab := range x.tree.slabs.used {
 		leaves += len(slab)
 	}
-	equal(t, "leaves in slabs", leaves, x.tree.leaves.len())
+	equal(t, "nodes in use", leaves+x.tree.branches.len(), nodes)
 	records, recordBytes := 0, 0
 	for id := pageID(1); id <= x.names.pages.last; id++ {
 		if p := x.names.pages.at(id); p.stride > 0 {

@@ -40,11 +40,6 @@ func (x *indexed) prefetchMembers(batch []Increment, destinations []destination)
 	var refs [prefetchBatch]ref
 	x.prefetchRecords(batch, &refs)
 	var leaves [prefetchBatch]*leaf
-	for _, r := range refs[:len(batch)] {
-		if r != 0 {
-			prefetch.SharedValue(x.tree.leaves.at(x.names.leaf(r)))
-		}
-	}
 	for i, r := range refs[:len(batch)] {
 		if r != 0 {
 			leaves[i] = x.tree.leaf(x.names.leaf(r))
@@ -104,17 +99,16 @@ func (t *tree) prefetchPaths(keys []destination) {
 		from, to := branches[i].tied(k.score)
 		prefetch.SharedSlice(branches[i].firsts[from:to])
 	}
-	var leaves [prefetchBatch]**leaf
+	var leaves [prefetchBatch]*leaf
 	for i, k := range keys {
 		id := branches[i].children[branches[i].search(k.key, t.names)]
-		leaves[i] = t.leaves.at(id)
-		prefetch.SharedValue(leaves[i])
+		leaves[i] = t.leaf(id)
 		if k.ref != 0 {
 			t.expect(k.ref, id)
 		}
 	}
 	for _, l := range leaves[:len(keys)] {
-		prefetch.SharedValue(*l)
+		prefetch.SharedValue(l)
 	}
 }
 

@@ -56,9 +56,9 @@ func (t *tree) spread(parent *branch, from, count, newCount int) {
 		entries = t.leaf(id).appendEntries(entries)
 	}
 	if newCount > count {
-		t.adopt(parent, from+count, link{child: t.newLeaf().id})
+		t.adopt(parent, from+count, link{child: t.slabs.push().id})
 	} else if newCount < count {
-		t.freeLeaf(parent.children[from+newCount])
+		defer t.freeLeaf(parent.children[from+newCount]) // which may renumber one of the others
 		parent.removeLink(from + newCount)
 	}
 	for i := range newCount {

@@ -12,7 +12,6 @@ import (
 type tree struct {
 	names    *nameArena
 	limits   *Limits
-	leaves   registry[nodeID, *leaf]
 	slabs    leafSlabs
 	branches registry[nodeID, *branch]
 	root     *branch
@@ -31,29 +30,27 @@ func (p place) score() float64 { return p.leaf.scores[p.index] }
 func (t *tree) init(names *nameArena, limits *Limits) {
 	*t = tree{names: names, limits: limits}
 	t.root = t.newBranch(1)
-	t.adopt(t.root, 0, link{child: t.newLeaf().id})
+	t.adopt(t.root, 0, link{child: t.slabs.push().id})
 }
 
 func (t *tree) bytes() int {
-	return t.leaves.bytes() + t.slabs.bytes() +
-		t.branches.bytes() + t.branches.len()*int(unsafe.Sizeof(branch{}))
+	return t.slabs.bytes() + t.branches.bytes() + t.branches.len()*int(unsafe.Sizeof(branch{}))
 }
 
-func (t *tree) leaf(id nodeID) *leaf     { return *t.leaves.at(id) }
+func (t *tree) leaf(id nodeID) *leaf     { return t.slabs.at(id) }
 func (t *tree) branch(id nodeID) *branch { return *t.branches.at(id) }
 
-func (t *tree) newLeaf() *leaf {
-	l := t.slabs.push()
-	l.id = t.leaves.add(l)
-	return l
-}
-
-// freeLeaf moves another leaf into the memory of one, so only the numbers of leaves stay valid.
+// freeLeaf gives the place and the number of a leaf that has left the tree to another.
 func (t *tree) freeLeaf(id nodeID) {
-	l := t.leaf(id)
-	*l = *t.slabs.top()
-	*t.leaves.at(l.id) = l
-	t.leaves.remove(id)
+	if moved := t.slabs.top(); moved.id != id {
+		parent := t.branch(moved.parent)
+		parent.children[parent.indexOf(moved.id)] = id
+		for _, r := range moved.refs[:moved.count] {
+			t.names.setLeaf(r, id)
+		}
+		moved.id = id
+		*t.leaf(id) = *moved
+	}
 	t.slabs.pop()
 }
 
