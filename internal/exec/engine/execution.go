@@ -34,7 +34,6 @@ type execution struct {
 	lifetimes  []lifetime
 	departures departures
 	scriptHost scriptHost
-	share      call.Call // of a lock
 }
 
 // A task is the call that an execution runs, and what has become of it.

@@ -5,7 +5,6 @@ import (
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -29,7 +28,11 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 			return twophase.Ended, err
 		}
 	}
-	if earlier == nil && s.Round > 0 || earlier != nil && s.Round < earlier.Round {
+	isCurrent := s.Round == 0
+	if earlier != nil {
+		isCurrent = s.Round > earlier.Round || bytes.Equal(x.call.Payload, earlier.Payload)
+	}
+	if !isCurrent {
 		return twophase.Ended, nil
 	}
 	lock := earlier
@@ -87,10 +90,7 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 			return twophase.Refused, err
 		}
 	}
-	if !bytes.Equal(c.Payload, lock.Payload) {
-		c = x.shareOf(lock)
-	}
-	vote := x.runShare(lock, c, twophase.MaxVoteBytes)
+	vote := x.runShare(lock, twophase.MaxVoteBytes)
 	if charge := x.tx.DiskCharge(); charge > 0 && vote == twophase.Agreed {
 		x.ledger.noteDraw(charge) // so that nothing else is granted the space
 	}
@@ -98,21 +98,15 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 	return vote, nil
 }
 
-func (x *execution) shareOf(lock *twophase.Lock) *call.Call {
-	x.share.Reset(lock.Payload)
-	_ = x.share.Call.Decode(lock.Payload) // the lock was made from it
-	return &x.share
-}
-
-// runShare runs a share on its lock's terms, so with the same outcome every time. Unless that is Agreed, it must be rolled back.
-func (x *execution) runShare(lock *twophase.Lock, share *call.Call, replyBytes int) twophase.Outcome {
+// runShare runs the call's share on its lock's terms, so with the same outcome every time. Unless that is Agreed, it must be rolled back.
+func (x *execution) runShare(lock *twophase.Lock, replyBytes int) twophase.Outcome {
 	var settled bool
 	x.out.Limit = replyBytes
-	x.tx.Carry(values.Size{Elements: share.ArgumentCount(), Bytes: int64(len(share.Payload))})
+	x.tx.Carry(values.Size{Elements: x.call.ArgumentCount(), Bytes: int64(len(lock.Payload))})
 	x.tx.LimitDisk(lock.DiskBytes)
 	x.tx.UnderLock(lock, func() {
 		x.scope.Now, x.scope.Seed = lock.Time(), lock.Seed
-		settled = x.execute(share)
+		settled = x.execute(x.call)
 	})
 	x.overGrant = false
 	switch {
@@ -138,15 +132,12 @@ func (x *execution) finishShare() error {
 		return x.noteAttempt() // or a Prepare that it has overtaken would lock the keys until they are swept
 	}
 	if s.Commit && lock.Writes {
-		share := x.shareOf(lock)
-		share.Watches = share.Watches[:0] // they have held, but the list of departures may no longer show it
+		adoptShare(x.call, lock)
 		// A reply can have grown by a digit, as that of WATCHTOKEN does.
-		if x.runShare(lock, share, 2*twophase.MaxVoteBytes) != twophase.Agreed {
+		if x.runShare(lock, 2*twophase.MaxVoteBytes) != twophase.Agreed {
 			x.tx.RollBack()
 		}
-		if x.out.Discard(); len(lock.Payload) > maxTriedPayload {
-			x.share = call.Call{} // or an idle execution would keep it
-		}
+		x.out.Discard()
 	}
 	x.tx.SetBlocks(blocks.WithoutLock(lock))
 	return nil

@@ -87,6 +87,9 @@ func (e *Engine) loadForCommands(p *values.Partition, c *call.Call, ready func()
 	if c.Committed && !c.Writes {
 		return // the primary loaded its keys before logging it
 	}
+	if c.Committed && c.Step != nil && !runsCommands(p, c) {
+		return
+	}
 	e.loadRequestIDs(p, c, ready)
 	for _, watch := range c.Watches[:min(len(c.Watches), preparedKeys)] {
 		e.load(p, c, watch.Key, headerOnly, ready)

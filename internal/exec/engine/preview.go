@@ -23,12 +23,13 @@ func (e *Engine) Preview(calls []call.Previewed) {
 		if !decodesQuickly(c) {
 			continue
 		}
+		if c.Committed && c.Step != nil && !e.previewStep(next) {
+			continue
+		}
 		for i := range c.Commands {
 			e.addAccess(next, &c.Commands[i])
 		}
-		if c.Committed && c.Step != nil {
-			e.prefetchForStep(c)
-		} else if c.Committed && c.RequestID != nil {
+		if c.Committed && c.RequestID != nil && c.Step == nil {
 			e.store.RequestIndex().Prefetch(c.ID.Time, digestOf(c))
 		}
 	}

@@ -111,16 +111,37 @@ func (b *callBuffers) requestsOfStep(c *call.Call) []idtable.Request {
 	return b.requests[:]
 }
 
-// prefetchForStep readies the processor for a step's look-ups of request IDs.
-func (e *Engine) prefetchForStep(c *call.Call) {
-	if c.Step.Kind.Settles() {
-		return
+// previewStep readies the processor for a committed step's look-ups of request IDs, and returns runsCommands.
+func (e *Engine) previewStep(next call.Previewed) bool {
+	c, index := next.Call, e.store.RequestIndex()
+	if !c.Step.Kind.Settles() {
+		attempt := attemptOf(c.Step)
+		index.Prefetch(attempt.Time, attempt.Digest)
 	}
-	index, attempt := e.store.RequestIndex(), attemptOf(c.Step)
-	if index.Prefetch(attempt.Time, attempt.Digest); c.RequestID != nil {
+	if c.Step.Kind == twophase.Decide && c.RequestID != nil {
 		for _, request := range e.requestsOfStep(c) {
 			index.Prefetch(request.Time, request.Digest)
 		}
+	}
+	return runsCommands(e.store.Partition(next.Partition), c)
+}
+
+// runsCommands reports whether a committed step will run commands whose keys may not be at hand. It first gives a Finish
+// those of its lock. A Prepare's are tried only by the primary, which has just loaded them.
+func runsCommands(p *values.Partition, c *call.Call) bool {
+	if c.Step.Kind == twophase.Finish && c.Step.Commit {
+		if lock := p.Blocks().LockOf(c.Step); lock != nil && lock.Writes && len(lock.Payload) <= maxTriedPayload {
+			adoptShare(c, lock)
+		}
+	}
+	return c.Step.Kind != twophase.Prepare
+}
+
+// adoptShare makes a lock's commands those of its Finish. The watches have held, and the list of departures may no longer show it.
+func adoptShare(c *call.Call, lock *twophase.Lock) {
+	if adopted, _ := c.Derived.(*twophase.Lock); adopted != lock {
+		_ = c.Call.Decode(lock.Payload) // the lock was made from it
+		c.Derived, c.RequestID, c.Watches = lock, nil, c.Watches[:0]
 	}
 }
 

@@ -27,7 +27,7 @@ func (p *Pool) Release(c *Call) {
 	if c == nil || len(p.free) == maxPooledCalls {
 		return
 	}
-	if len(c.Payload) > maxPooledPayload {
+	if max(len(c.Payload), len(c.Identity)) > maxPooledPayload {
 		c.Forget()
 		*c = Call{Call: c.Call}
 	}

@@ -79,11 +79,14 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
 		return
 	}
-	keys := make([]uint64, 0, len(v.Call.Commands))
-	for key := range v.keys {
-		keys = append(keys, key.hash)
+	var keys []uint64
+	if v.TakesLock() {
+		keys = make([]uint64, 0, len(v.Call.Commands))
+		for key := range v.keys {
+			keys = append(keys, key.hash)
+		}
+		slices.Sort(keys)
 	}
-	slices.Sort(keys)
 	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys})
 }
 

@@ -11,10 +11,10 @@ import (
 
 const (
 	// SweepInterval is how often a node looks at its records.
-	SweepInterval = 50 * time.Millisecond
+	SweepInterval = 100 * time.Millisecond
 	// A record is swept once its coordinator has made no new one here for some patience, or else at mostPatience.
 	// Under overload every attempt is slow, and to give them all up would leave none to commit.
-	lockPatience, commitPatience, mostPatience = 500 * time.Millisecond, time.Second, 3 * time.Second
+	lockPatience, commitPatience, mostPatience = 400 * time.Millisecond, time.Second, 3 * time.Second
 	// sweepAgain is how long an errand is given before it is repeated.
 	sweepAgain = 200 * time.Millisecond
 )
