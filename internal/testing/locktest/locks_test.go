@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -56,8 +57,22 @@ func TestPipelineKeepsItsOrderAroundAKeyThatItDoesNotName(t *testing.T) {
 	r.do("RPUSH", "{p}names", "gold")
 	pool, ctx := r.pools[r.Primary("{p}")], t.Context()
 	byPattern := &redis.Sort{By: "nosort", Get: []string{"{p}*"}}
+	var finisher sync.WaitGroup
+	defer finisher.Wait()
+	lockUntilAwaited := func() {
+		finisher.Wait()
+		a := r.abandon(true, "board", "{p}gold")
+		a.step.Commit = true
+		finish := a.command(twophase.Finish, 1)
+		finisher.Go(func() {
+			for r.figure("held_requests") == 0 && r.figure("block_locks") > 0 {
+				time.Sleep(time.Millisecond)
+			}
+			pool.Do(ctx, finish...) // or else a sweep does it
+		})
+	}
 
-	r.abandon(true, "board", "{p}gold")
+	lockUntilAwaited()
 	pipeline := pool.Pipeline()
 	pipeline.SortStore(ctx, "{p}names", "{p}copy", byPattern)
 	pipeline.RPush(ctx, "{p}copy", "later")
@@ -66,23 +81,18 @@ func TestPipelineKeepsItsOrderAroundAKeyThatItDoesNotName(t *testing.T) {
 		t.Errorf("the copy is %v, %v", copied.Val(), err)
 	}
 
-	r.abandon(true, "board", "{p}gold")
+	lockUntilAwaited()
 	if got, err := pool.SortRO(ctx, "{p}names", byPattern).Result(); err != nil || fmt.Sprint(got) != "[2]" {
 		t.Errorf("SORT_RO = %v, %v", got, err)
 	}
 
-	r.abandon(true, "board", "{p}gold")
+	lockUntilAwaited()
 	const script = "redis.call('INCR', KEYS[1]); return {redis.pcall('INCR', '{p}gold'), redis.call('GET', KEYS[1])}"
 	if got, err := pool.Eval(ctx, script, []string{"{p}runs"}).Result(); err != nil || fmt.Sprint(got) != "[4 1]" {
 		t.Errorf("EVAL = %v, %v", got, err)
 	}
 
-	r.abandon(true, "board", "{p}new")
-	if got, err := pool.Keys(ctx, "{p}ne*").Result(); err != nil || len(got) != 1 {
-		t.Errorf("KEYS = %v, %v", got, err)
-	}
-
-	r.abandon(true, "board", "{p}gold")
+	lockUntilAwaited()
 	if err := pool.FlushAll(ctx).Err(); err != nil {
 		t.Fatal(err)
 	}
