@@ -44,7 +44,7 @@ func (n *Node) serveErrands(conn *peer.Conn) error {
 		if err == nil {
 			err = errors.Join(conn.SetDeadline(time.Now().Add(2*errandIdle)), conn.WriteFrame(frame))
 		}
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) || n.life.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err

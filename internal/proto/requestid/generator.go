@@ -3,13 +3,22 @@ package requestid
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base32"
+	"encoding/binary"
+	mathrand "math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"time"
 )
 
-// generatorNameLength base-32 digits hold 80 random bits.
+// generatorNameLength base-32 digits hold 80 random bits. They are drawn once for a process, whose generators count on in the second half.
 const generatorNameLength = 16
+
+var (
+	processName    = rand.Text()[:generatorNameLength/2]
+	firstGenerator = mathrand.Uint64()
+	generators     atomic.Uint64
+)
 
 // Generator makes IDs of the form <unix-milliseconds>-~<era>~<random name><counter>. The counter keeps
 // them distinct whatever the clock does. It is safe for concurrent use.
@@ -20,7 +29,8 @@ type Generator struct {
 
 // NewGenerator returns a generator whose IDs differ from every other generator's.
 func NewGenerator() *Generator {
-	return &Generator{name: rand.Text()[:generatorNameLength]}
+	number := binary.BigEndian.AppendUint64(nil, firstGenerator+generators.Add(1))
+	return &Generator{name: processName + base32.StdEncoding.EncodeToString(number[3:])}
 }
 
 // Next returns a new ID for an event that happens now.
@@ -37,8 +47,8 @@ func (g *Generator) Append(dst []byte, dating Dating) []byte {
 	return strconv.AppendUint(dst, g.counter.Add(1), 32)
 }
 
-// GeneratorOf returns the name of the Generator that made an ID. That of any other ID means nothing.
-func GeneratorOf(text []byte) []byte {
+// ProcessOf returns what the generated IDs of one process have in common. That of any other ID means nothing.
+func ProcessOf(text []byte) []byte {
 	name := text[bytes.LastIndexByte(text, eraMark)+1:]
-	return name[:min(len(name), generatorNameLength)]
+	return name[:min(len(name), generatorNameLength/2)]
 }

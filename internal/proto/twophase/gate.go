@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // A Gate is where one partition's primary has calls wait for locked keys, outside the log, and take turns.
@@ -17,6 +18,9 @@ type Gate struct {
 	// wanted has the Rank of the first waiter for each key, by its hash.
 	wanted     map[uint64]int64
 	flushWaits bool
+	// swept names the coordinator whose lock a sweep last freed, at sweptAt. Its waiting Prepares would each have to be swept in turn.
+	swept   string
+	sweptAt int64
 }
 
 type loggedStep struct {
@@ -79,6 +83,9 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
 		return
 	}
+	if v.Step.Swept {
+		g.swept, g.sweptAt = string(requestid.ProcessOf(v.Step.Attempt)), v.Now
+	}
 	var keys []uint64
 	if v.TakesLock() {
 		keys = make([]uint64, 0, len(v.Call.Commands))
@@ -129,6 +136,8 @@ func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 	}
 	switch {
 	case v.TakesLock() && v.Step.Round == 0 && g.flushWaits: // it must not wait, since the flush may be waiting for its other slots
+		return Refuse
+	case v.TakesLock() && v.Arrived < g.sweptAt && string(requestid.ProcessOf(v.Step.Attempt)) == g.swept:
 		return Refuse
 	case verdict != Hold:
 		return verdict

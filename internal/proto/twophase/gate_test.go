@@ -38,3 +38,17 @@ func TestCallsOnAllKeysWaitForTheLocksThatTheyFind(t *testing.T) {
 		}
 	}
 }
+
+func TestSweepTurnsAwayTheWaitersOfItsCoordinator(t *testing.T) {
+	var gate Gate
+	paused, other := nameFromThisProcess, nameFromAnother
+	visitor := func(kind Kind, name func() string, at int64) *Visitor {
+		return &Visitor{Call: &command.Call{}, Step: &Step{Kind: kind, Attempt: []byte(name()), Wait: true, Swept: kind == Finish}, Arrived: at, Now: at}
+	}
+	gate.NoteLogged(1, visitor(Finish, paused, 500))
+	for v, want := range map[*Visitor]Verdict{visitor(Prepare, paused, 1): Refuse, visitor(Prepare, other, 1): Pass, visitor(Prepare, paused, 501): Pass} {
+		if got := gate.Judge(nil, v); got != want {
+			t.Errorf("%s, which arrived at %d, has the verdict %d", v.Step.Attempt, v.Arrived, got)
+		}
+	}
+}

@@ -23,12 +23,12 @@ const (
 // to give up, and passes on the answer (T6). Time says only when to ask. The zero value is ready.
 type Sweeper struct {
 	chores       map[any]*chore          // by *Lock or *Commit
-	coordinators map[string]*coordinator // by the generator of their attempts' names
+	coordinators map[string]*coordinator // by the process in their attempts' names
 	round        int
 }
 
 type coordinator struct {
-	// activeAt is when its latest record was first seen.
+	// activeAt is when its latest record was first seen, in a partition led here.
 	activeAt time.Duration
 	round    int
 }
@@ -59,13 +59,13 @@ func (c *chore) errand(step Step) Errand {
 // the records' ages, so that it need not wait again if it takes over.
 func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, now time.Duration) []Errand {
 	for _, lock := range records.Locks() {
-		if c := s.choreFor(lock, lock.Attempt, now); c.comesDue(now, lockPatience) && leads() {
+		if c := s.choreFor(lock, lock.Attempt, leads, now); c.comesDue(now, lockPatience) && leads() {
 			c.lock = lock
 			errands = append(errands, c.errand(Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}))
 		}
 	}
 	for _, commit := range records.Commits() {
-		if c := s.choreFor(commit, commit.Attempt, now); c.comesDue(now, commitPatience) && leads() {
+		if c := s.choreFor(commit, commit.Attempt, leads, now); c.comesDue(now, commitPatience) && leads() {
 			if c.commit == nil {
 				c.commit, c.unfinished = commit, slices.Clone(commit.Writers)
 			}
@@ -75,26 +75,28 @@ func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, n
 	return errands
 }
 
-func (s *Sweeper) choreFor(record any, attempt []byte, now time.Duration) *chore {
+func (s *Sweeper) choreFor(record any, attempt []byte, leads func() bool, now time.Duration) *chore {
 	if s.chores == nil {
 		s.chores, s.coordinators = map[any]*chore{}, map[string]*coordinator{}
 	}
 	c := s.chores[record]
 	if c == nil {
-		name := requestid.GeneratorOf(attempt)
+		name := requestid.ProcessOf(attempt)
 		c = &chore{since: now, coordinator: s.coordinators[string(name)]}
 		if c.coordinator == nil {
 			c.coordinator = new(coordinator)
 			s.coordinators[string(name)] = c.coordinator
 		}
-		s.chores[record], c.coordinator.activeAt = c, now
+		if s.chores[record] = c; leads() { // a backup may apply an entry long after it was sent
+			c.coordinator.activeAt = now
+		}
 	}
 	c.round, c.coordinator.round = s.round, s.round
 	return c
 }
 
 func (c *chore) comesDue(now, patience time.Duration) bool {
-	if now < c.notBefore || now < min(c.coordinator.activeAt+patience, c.since+mostPatience) {
+	if now < c.notBefore || now < min(max(c.since, c.coordinator.activeAt)+patience, c.since+mostPatience) {
 		return false
 	}
 	c.notBefore = now + sweepAgain

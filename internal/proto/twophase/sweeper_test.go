@@ -9,14 +9,18 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
+// A gateway has several generators.
+func nameFromThisProcess() string { return requestid.NewGenerator().Next() }
+func nameFromAnother() string     { return "1-~0~elsewhere" }
+
 func TestSweepWaitsLongerForACoordinatorThatGoesOn(t *testing.T) {
 	for _, c := range []struct{ diesAt, want time.Duration }{
 		{0, lockPatience}, {time.Second, time.Second + lockPatience}, {time.Minute, mostPatience},
 	} {
 		var sweeper Sweeper
-		own, other := requestid.NewGenerator(), requestid.NewGenerator()
-		lockOf := func(names *requestid.Generator) *Lock {
-			attempt := []byte(names.Next())
+		own, other := nameFromThisProcess, nameFromAnother
+		lockOf := func(name func() string) *Lock {
+			attempt := []byte(name())
 			return NewLock(attempt, &command.Call{}, &Step{Attempt: attempt}, Terms{})
 		}
 		old, now := lockOf(own), time.Duration(0)
@@ -25,6 +29,7 @@ func TestSweepWaitsLongerForACoordinatorThatGoesOn(t *testing.T) {
 			if now <= c.diesAt {
 				records = records.WithLock(lockOf(own))
 			}
+			sweeper.Visit(nil, new(Records).WithLock(lockOf(own)), func() bool { return false }, now) // on a backup that lags
 			errands := sweeper.Visit(nil, records, func() bool { return true }, now)
 			if sweeper.EndRound(); len(errands) > 0 {
 				if len(errands) > 1 || errands[0].Kind != GiveUp || !slices.Equal(errands[0].Attempt, old.Attempt) {

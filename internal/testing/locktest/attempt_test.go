@@ -2,6 +2,7 @@ package locktest
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"strconv"
 	"testing"
@@ -100,7 +101,8 @@ func (r *rig) newAttempt(keys ...string) *attempt {
 		a.commands = append(a.commands, cmd)
 	}
 	id, _ := requestid.Parse([]byte(names.Next()))
-	a.step = twophase.Step{Attempt: []byte(requestid.NewGenerator().Next()), Identity: twophase.Identify(id, a.commands), Pivot: clustermap.SlotOf(keys[0])}
+	name := fmt.Appendf(nil, "%d-~0~%s", id.Time, rand.Text()) // as of a process that is never heard of again
+	a.step = twophase.Step{Attempt: name, Identity: twophase.Identify(id, a.commands), Pivot: clustermap.SlotOf(keys[0])}
 	return a
 }
 
