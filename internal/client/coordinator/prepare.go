@@ -11,10 +11,7 @@ import (
 // maxReplyBytes bounds all of an attempt's votes together, which the coordinator holds and the pivot logs.
 const maxReplyBytes = 16 << 20
 
-var (
-	errVotesTooLarge = command.Error(fmt.Sprintf("%s %d bytes, the most for a block across slots; split the block", command.ErrReplyTooLarge, maxReplyBytes))
-	errTooManyRounds = command.Error(fmt.Sprintf("ERR commands across slots may take %d steps in one slot at most; give their keys one {hash tag}", twophase.MaxRounds))
-)
+var errVotesTooLarge = command.Error(fmt.Sprintf("%s %d bytes, the most for a block across slots; split the block", command.ErrReplyTooLarge, maxReplyBytes))
 
 // A ballot gathers an attempt's votes.
 type ballot struct {
@@ -67,17 +64,14 @@ func (a *attempt) prepare(s *share, wait bool) {
 	var block command.Block
 	err := s.encode(&block)
 	m := s.message(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait}, &block)
-	switch {
-	case err != nil || len(m.Payload) > twophase.MaxShareBytes:
+	if err != nil || len(m.Payload) > twophase.MaxShareBytes {
 		a.refusal = errorReply(twophase.ErrShareTooLarge)
-	case s.rounds == twophase.MaxRounds:
-		a.refusal = errorReply(errTooManyRounds)
-	default:
-		s.isStale, s.mayHoldLock = false, true
-		s.rounds++
-		a.votesDue++
-		a.host.Send(m)
+		return
 	}
+	s.isStale, s.mayHoldLock = false, true
+	s.rounds++
+	a.votesDue++
+	a.host.Send(m)
 }
 
 func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -43,6 +44,9 @@ type program struct {
 	next  func() (struct{}, bool)
 	stop  func()
 	yield func(struct{}) bool
+
+	unmerged []unmerged
+	waits    int
 }
 
 // stopped is the panic that unwinds the program of an attempt that has ended.
@@ -91,20 +95,30 @@ func (a *attempt) reserve() {
 
 // deal turns the request's commands into calls.
 func (a *attempt) deal() {
-	for i := range a.Commands {
-		cmd := &a.Commands[i]
-		if !a.isProgram || !cmd.SpansSlots() {
-			a.replies = append(a.replies, reply{call: a.queue(cmd)})
-			continue
-		}
-		given := a.runAcrossSlots(cmd)
-		a.replies = append(a.replies, reply{given: given})
-		if cmd.Strict && resp.IsError(given) {
-			a.noteFailure(given, len(a.calls))
-			break
-		}
+	for i := 0; i < len(a.Commands) && a.failure == nil; i++ {
+		a.replies = append(a.replies, a.dealOne(&a.Commands[i]))
 	}
+	a.mergeAll()
 	a.isDealt = true
+}
+
+func (a *attempt) dealOne(cmd *command.Command) reply {
+	if cmd.Strict { // its vote may end the block, so all before it must be final
+		a.mergeAll()
+	}
+	switch {
+	case !a.isProgram || !cmd.SpansSlots():
+		return reply{call: a.queue(cmd)}
+	case cmd.Spec.Merge != command.NoMerge && !cmd.Strict:
+		a.unmerged = append(a.unmerged, unmerged{a.queueParts(cmd), len(a.replies)})
+		return reply{}
+	}
+	a.mergeAll()
+	given := a.runAcrossSlots(cmd)
+	if cmd.Strict && resp.IsError(given) {
+		a.noteFailure(given, len(a.calls))
+	}
+	return reply{given: given}
 }
 
 func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
@@ -123,15 +137,38 @@ func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
 func (a *attempt) queueLocking(cmd *command.Command) { a.calls[a.queue(cmd)].share.isDeferred = false }
 
 // try adds commands, each within one slot, and waits for the replies that they will have.
-func (a *attempt) try(commands ...*command.Command) (replies [][]byte) {
+func (a *attempt) try(commands ...*command.Command) [][]byte {
 	first := len(a.calls)
 	for _, cmd := range commands {
 		a.queueLocking(cmd)
 	}
+	a.awaitVotes()
+	return a.takeReplies(first, len(a.calls))
+}
+
+// maxWaits is as many as fit within a gateway's timeout. Each takes a commit.
+const maxWaits = 256
+
+var errTooManyWaits = command.Error(fmt.Sprintf("CROSSSLOT a script or block may take %d rounds at most for commands across slots, "+
+	"so nothing was changed; split it, or give its keys one {hash tag}", maxWaits))
+
+func (a *attempt) awaitVotes() {
+	if a.waits++; a.waits > maxWaits {
+		a.quit(errorReply(errTooManyWaits))
+	}
 	if !a.yield(struct{}{}) {
 		panic(stopped{})
 	}
-	for i := first; i < len(a.calls); i++ {
+}
+
+// quit refuses the whole block, and does not return.
+func (a *attempt) quit(refusal []byte) {
+	a.noteRefusal(refusal)
+	panic(stopped{})
+}
+
+func (a *attempt) takeReplies(from, to int) (replies [][]byte) {
+	for i := from; i < to; i++ {
 		c := &a.calls[i]
 		replies = append(replies, c.reply)
 		if c.ReadsData() { // later votes need not repeat its reply
@@ -142,8 +179,10 @@ func (a *attempt) try(commands ...*command.Command) (replies [][]byte) {
 }
 
 // undo takes back the calls from a mark on. Their keys stay locked, since the outcome has depended on them.
-func (a *attempt) undo(mark int) {
-	for i := mark; i < len(a.calls); i++ {
+func (a *attempt) undo(mark int) { a.undoBetween(mark, len(a.calls)) }
+
+func (a *attempt) undoBetween(from, to int) {
+	for i := from; i < to; i++ {
 		if c := &a.calls[i]; c.Changes() {
 			c.hold()
 			c.share.isStale = true

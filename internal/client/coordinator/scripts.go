@@ -3,7 +3,6 @@ package coordinator
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,22 +13,12 @@ import (
 // commands to call, whose panics it must let through. With an error, the whole block changes nothing.
 type Interpreter func(script *command.Command, seed uint64, call func(*command.Command) []byte) ([]byte, error)
 
-// maxScriptCalls is as many as fit well within a gateway's timeout. Each takes a commit.
-const maxScriptCalls = 256
-
-var errTooManyCalls = command.Error(fmt.Sprintf(
-	"CROSSSLOT a script whose keys span slots may run %d commands at most, so nothing was changed; give its keys one {hash tag}", maxScriptCalls))
-
 // runScript leaves a script's writes in place after its own error, as a node does.
 func (a *attempt) runScript(script *command.Command) []byte {
 	for key := range script.Keys() {
 		a.queueLocking(holding(key))
 	}
-	calls := 0
 	reply, err := a.Interpreter(script, xxh3.Hash(a.name)+uint64(len(a.calls)), func(cmd *command.Command) []byte {
-		if calls++; calls > maxScriptCalls {
-			a.quit(errorReply(errTooManyCalls))
-		}
 		reply := a.runForScript(cmd)
 		if command.RefusalIn(reply) == command.Withheld {
 			a.quit(reply)
@@ -57,10 +46,4 @@ func (a *attempt) runForScript(borrowed *command.Command) []byte {
 		return a.runAcrossSlots(cmd)
 	}
 	return errorReply(command.ErrCrossSlot)
-}
-
-// quit refuses the whole block, and does not return.
-func (a *attempt) quit(refusal []byte) {
-	a.noteRefusal(refusal)
-	panic(stopped{})
 }

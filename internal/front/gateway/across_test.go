@@ -173,7 +173,7 @@ func testScriptsAcrossSlots(_ *testing.T, u *user) {
 		"EVAL_RO return(redis.call('incr',KEYS[2])) 2 alice bob => -ERR Write commands...",
 		"EVAL redis.setresp(3);return{true} 2 alice bob => *[:1]",
 		"EVAL redis.call('incr',KEYS[2]);repeat--[[]]until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may take...",
-		"EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may run 256...",
+		"EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob => -CROSSSLOT a script or block may take 256...",
 		`MGET alice bob => *["2" "8"]`)
 }
 
@@ -200,6 +200,9 @@ func testLimitsAcrossSlots(t *testing.T, u *user) {
 	u.script("DBSIZE => :0")
 	if got := u.last(inBlock(sets[:1000]...)...); len(got.Elements) != 1000 {
 		t.Errorf("a wide block: got %.200s", got)
+	}
+	if got := u.last(inBlock(slices.Repeat([]string{"MGET key1 key2"}, 2000)...)...); len(got.Elements) != 2000 {
+		t.Errorf("many split commands: got %.200s", got)
 	}
 	u.script("DBSIZE => :1000", "SADD large "+strings.Join(members, " ")+" => :50001", "SADD small 7 x => :2",
 		"RENAME large other => -CROSSSLOT a command may take 50000 elements...", "SINTER small large => -CROSSSLOT a command may take...",
