@@ -63,6 +63,7 @@ leaves them alone. Prefetching needs a caller that sees several commands at once
 
 The bulk build radix-sorts on the score, then on eight bytes of the name at a time within each tie. On one goroutine (b409c7f) the
 board took 2.3 s, much of it fetching names. Breaking ties on four goroutines made that 1.45 s in alternating runs.
+[A huge board](huge-board.md) replaced that build, and moved leaves and names into slabs.
 
 ## Limits
 

@@ -25,6 +25,8 @@ its first 65,536 members are a fair sample, and selection after Floyd and Rivest
 | Copy ahead of logging, and add the changes made meanwhile when the entry is applied | No header ever lacks its records | Backups start only when the entry comes, and lag by the whole copy. A generation must be reserved in the saved state |
 | Commit at once, and hold back the stripe's layers until the job ends | All replicas go on, and a crash just replays the entry | Changes pile up meanwhile, so at most four copies of up to 1 GiB may do it |
 
+[A huge board](huge-board.md#copy) later removed the limit of 1 GiB.
+
 The same hold settled rollbacks. An earlier draft published tables on the committer, so that the clearing of a cancelled result would follow them. That could
 deadlock, because the committer waits for the core. Now a Tx that ends before its job, in either way, holds the stripe, and a rollback uses up the generation.
 
