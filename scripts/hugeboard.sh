@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times what an operator does with one huge board while it takes updates.
+# Times what an operator does with one huge board while it takes updates. It needs valkey-cli.
 set -euo pipefail
 
 usage() {
@@ -16,7 +16,7 @@ Starts 4 nodes and 3 controllers, loads the board, and takes each STEP beside sc
 options:
   --members N              (40000000)
   --updates N              score updates a second, with half as many reads (100000)
-  --seconds N              how long the load lasts in each step, and a third of it in a move (15)
+  --seconds N              how long the load lasts in each step (15); in a move, three times that
   --memory SIZE            of each node (8GiB)
   --server-cores LIST      (0-21)
   --generator-cores LIST   (22 to the last)
