@@ -129,7 +129,10 @@ func TestSubscriptionsOutlastAMoveAndAFailover(t *testing.T) {
 
 	publisher, newcomer := connect(t, cluster.Gateway), cluster.AddNode()
 	exchange(publisher)
-	cluster.MustRun("move", "--key", "q", "--to", newcomer.Name)
+	testcluster.Eventually(t, func() error { // it may not have joined yet
+		_, err := cluster.Run("move", "--key", "q", "--to", newcomer.Name)
+		return err
+	})
 	connect(t, newcomer).eventually("PUBSUB NUMSUB q", `*["q" :1]`)
 	exchange(publisher)
 	exchange(connect(t, newcomer))
