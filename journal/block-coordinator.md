@@ -1,0 +1,65 @@
+# The coordinator of blocks across slots
+
+[Blocks](../docs/blocks.md) has the protocol. This page has the choices on the client's side. Unless stated, figures are single runs
+with the nodes and the gateway on 9 cores, and a disk that syncs in 0.2 ms.
+
+## Commands whose keys span slots
+
+`RENAME`, `LMOVE`, unions and scripts need one slot's data to make another slot's commands. A second copy of their logic would drift from the handlers.
+
+| option | verdict |
+| --- | --- |
+| Read the keys, run the handlers at the gateway, and write back under versions | Not built. It ships a whole queue to move one job, and workers on one queue would starve each other |
+| Lock first, and let a later round of votes replace a slot's share | Chosen. The real command runs at a node, with a scratch key in place of the distant one. A script is a longer run of rounds |
+
+A test runs random blocks on spread keys and on keys with one hash tag, and compares replies and contents. It found four mistakes:
+the gateway dropped `STRICT` from a block in one slot; `MSETEX` gave `FROZEN` where an earlier key should have made it 0;
+`COPY` of an absent key ignored a frozen destination; and a `STRICT` error came before a later `IFVERSION`.
+
+At first each `MGET` in a block took a round. 2,000 of them timed out, and 300 `DEL`s took 430 ms. Sharing one round made that 40 and 21 ms.
+
+## Contention
+
+Contended slots are awaited in rising order, which needs no wait-die. The pivot is the exception, since it is asked last and is not locked.
+If two kinds of block name the same two keys in opposite orders, one kind must lock its pivot. Doing so whenever a pivot is found locked was rejected on paper: one lock on the board would make every match lock it, for good.
+
+Blocks a second for 200 connections, with the number that timed out in 4 s:
+
+| blocks | each finds out for itself | the client remembers the pair for 10 s |
+| --- | --- | --- |
+| Two counters, one order | 619 | 616 |
+| Two counters, both orders | 221, and 33 timeouts | 545 |
+| Two sorted sets, both orders | 126, and 123 timeouts | 704 |
+| `RPOPLPUSH` between two lists | 354 | 473 |
+| A script on two keys | 363 | 439 |
+
+The last two rows don't use that memory, so they show the noise. With it, no worker got more than two blocks ahead of another.
+
+## Overload
+
+Closed loops hid a collapse. With arrivals at a fixed rate above capacity, locks last longer, blocks collide, and their retries add to the load.
+Matches a second on four nodes, with 200,000 players:
+
+| limit on blocks under way | 20 clients offer 3,000 | 200 clients offer 5,000 or 6,000 |
+| --- | --- | --- |
+| None | 42 | |
+| First attempts only, from 32, halved for a slow step | 1,469 | 198 |
+| Whole blocks, from 4, cut in proportion to the delay | 2,975 | 2,703 |
+| Separate blocks, for comparison | 2,974 | 4,086 |
+
+The wrong guess was that a retry only waits, and so need not count. A first attempt that meets a lock ends at once, which let the whole backlog in as retries.
+
+## Speed
+
+`scripts/compare.sh --server-cores 0-8 --generator-cores 9-11 --load '--members 1000000 --players 200000' tallow-gateway match --servers 200 ...`, three alternating runs on five nodes:
+
+| | atomic | separate blocks, sent at once |
+| --- | --- | --- |
+| Matches a second, `--unpaced` | 2,674, 2,844, 3,038 | 3,720, 3,573, 3,676 |
+| p99 in ms, `--rate 1500` | 74, 48, 58 | 25, 98, 21 |
+| Reads that saw half a match, in each run | 0 | 348 to 1,601 |
+
+So an atomic match is about a fifth slower, which misses the aim. It takes 21 entries against 11. The profile is flat: the nodes' cores have half of the CPU, compactions a tenth, and the coordinator with its share of the driver 6%.
+
+Two gains were left unbuilt. A block that only reads could read the other slots, then the pivot, and then check the others' versions, with no lock or entry.
+And a connection's next block could prepare while its last one is decided.
