@@ -1,5 +1,7 @@
 # A core for each busy thread, with nothing to agree on
 
+[socket-threads.md](socket-threads.md) has replaced this design.
+
 **Decision:** one goroutine owns a node's core. When it is busy it takes an idle processor and spins there, and when it is hot its two client loops leave for processors
 of their own. Nodes find each other's processors only by their having no idle time. One policy, `sys/cores/policy.go`, decides all of it.
 It replaces the rules in [one-thread.md](one-thread.md), which last ran in `9921dc4`. The new ones came in `538df0c`.
