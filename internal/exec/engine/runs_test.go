@@ -42,7 +42,7 @@ func (n *node) applyInRuns(entries []call.Entry, replies []call.Reply) {
 func (n *node) replicatedState() (state string) {
 	n.onCore(func() {
 		p := n.engine.Store().Partition(testPartition)
-		state = fmt.Sprint(p.Applied(), p.Version(), p.Time(), p.Settings(), p.State().Metadata)
+		state = fmt.Sprint(p.Applied(), p.Version(), p.Time(), p.Settings(), string(p.State().Metadata))
 	})
 	return state
 }
@@ -146,7 +146,8 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 			before, replies := n.engine.Stats(), make([]call.Reply, len(want))
 			n.slice.Time = []time.Duration{time.Second, 20 * time.Microsecond}[m.IntN(2)] // which ends runs in the middle of an entry
 			isBackup := m.chance(30)
-			for from, to := 0, 0; from < len(want); from = to {
+			for to := 0; to < len(want); {
+				from := to
 				to = min(from+1+m.IntN(40), len(want))
 				if isBackup {
 					n.applyInRuns(alone.log[first+from:first+to], nil)
@@ -193,6 +194,12 @@ func TestRunThatStopsShortKeepsItsEntries(t *testing.T) {
 		applied, err := n.engine.ApplyRun(testPartition, run, &n.slice)
 		if applied != 2 || err != nil || n.engine.Applied(testPartition) != run[1].Entry.Position || len(run[2].Reply.Body) > 0 {
 			t.Errorf("applied %d entries, up to %v, with error %v", applied, n.engine.Applied(testPartition), err)
+		}
+	})
+	n.await(func(done func()) bool { n.engine.Store().Flush(done); return false })
+	n.onCore(func() {
+		if flushed := n.engine.Flushed(testPartition); flushed != run[1].Entry.Seq {
+			t.Errorf("a flush covers entry %d, want %d", flushed, run[1].Entry.Seq)
 		}
 	})
 	n.log = slices.Delete(n.log, len(n.log)-2, len(n.log))
