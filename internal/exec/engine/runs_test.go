@@ -184,7 +184,7 @@ func TestRunThatStopsShortKeepsItsEntries(t *testing.T) {
 	n.fill("ZADD", "board", 20_000, func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} })
 	n.await(func(done func()) bool { n.engine.Store().Flush(done); return false })
 	var run []call.Committed
-	for _, line := range []string{"ZADD board 1e9 ann", "ZADD board 2e9 bob", "ZREMRANGEBYRANK board 0 5000", "ZADD board 3e9 cy"} {
+	for _, line := range []string{"ZADD board 1e9 ann", "ZADD board 2e9 bob", "ZSCAN board 0 COUNT 20000", "ZADD board 3e9 cy"} {
 		cmd, err := parse(strings.Fields(line))
 		n.check(err)
 		entry := n.nextEntry(cmd.AppendPayload(nil))
