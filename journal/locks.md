@@ -57,3 +57,8 @@ Giving a `Finish` its lock's commands to prefetch halved its share of the nodes'
 - **A paused gateway kept one key for 4 s.** Its waiting `Prepare`s took the lock in turn, and each was swept. A sweep now turns them away. That did nothing until a gateway's several generators of IDs shared a name.
   With 30 clients, keys were then free 480 to 590 ms after `SIGKILL` or `SIGSTOP`, in eight runs. The simulator showed neither fault: it has no lagging backups, and each of its gateways runs one block.
 - **Release 0.2 remembers some refusals.** A limit that stopped a block's second or later command was stored under its request ID as if it were the result. From level 4 it is not.
+
+## The search
+
+At 42f6fc0, seeds 1 to 1,000,000 passed in eight minutes on six cores, with 12 million commits and 1.7 million failovers. Each of 22 breakages is caught.
+Leaving a locked key whose time has come out of a snapshot first took 25,000 seeds, so the simulator now aims moves at that moment.
