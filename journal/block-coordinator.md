@@ -59,7 +59,15 @@ The wrong guess was that a retry only waits, and so need not count. A first atte
 | p99 in ms, `--rate 1500` | 74, 48, 58 | 25, 98, 21 |
 | Reads that saw half a match, in each run | 0 | 348 to 1,601 |
 
-So an atomic match is about a fifth slower, which misses the aim. It takes 21 entries against 11. The profile is flat: the nodes' cores have half of the CPU, compactions a tenth, and the coordinator with its share of the driver 6%.
+Ten nodes and one gateway on 22 cores of a quiet AMD EPYC, with 5M members, 500,000 players and 400 connections, in runs of 6 s right after the load:
+
+| | atomic | separate blocks |
+| --- | --- | --- |
+| Matches a second, `--unpaced` | 4,620, 5,421, 5,112 | 6,708, 7,757, 8,072 |
+| p99 in ms, `--rate 4000` | 45, 46, 37 | 29, 21, 17 |
+| Matches a second, with 10,000 offered | 4,623, 5,443, 4,863 | 7,079, 8,307, 7,719 |
+
+So an atomic match is a fifth to a third slower, and the aim of 10,000 a second at a p99 of 20 ms is missed. It takes 21 entries against 11. The profile on 9 cores is flat: the nodes' cores have half of the CPU, compactions a tenth, and the coordinator with its share of the driver 6%.
 
 Two gains were left unbuilt. A block that only reads could read the other slots, then the pivot, and then check the others' versions, with no lock or entry.
 And a connection's next block could prepare while its last one is decided.
