@@ -93,6 +93,8 @@ func (n *Node) replicationFigures() []figure {
 		{"entries_applied_total", int64(stats.Applied), "Log entries applied, as primary or backup."},
 		{"drafts_accepted_total", int64(stats.DraftsAccepted), "Reads of hot keys that were answered on a socket thread."},
 		{"drafts_dropped_total", int64(stats.DraftsDropped), "Reads that a socket thread ran in vain, as behind their connection's write."},
+		{"backup_reads_total", int64(stats.BackupReads), "Reads answered as a backup, after READONLY."},
+		{"read_indexes_total", int64(stats.ReadIndexes), "Questions to primaries on behalf of those reads."},
 		{"peer_sent_bytes_total", int64(stats.BytesSent), "Bytes of replication frames sent."},
 		{"promotions_total", int64(stats.Promotions), "Partitions taken over, in failovers and handovers."},
 		{"snapshots_started_total", int64(stats.SnapshotsStarted), "Snapshots begun as the sender."},

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -58,7 +60,7 @@ func (h *handler) CheckQueued(parsed *command.Command) error {
 	slot, turn := clustermap.SlotOf(parsed.Key), h.conn.Turn()
 	partition := slot.Partition(len(layout.Partitions))
 	target := h.refusals.redirectBefore(turn, partition)
-	if target == 0 {
+	if target == 0 && (parsed.Writes() || !h.readsAtBackup(partition)) {
 		target = redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self())
 		h.refusals.noteRedirect(turn, partition, target)
 	}
@@ -95,7 +97,17 @@ func (h *handler) routeToKey(op *conn.Call, key []byte) bool {
 		op.Refuse(h.server.movedError(op.Slot, target))
 		return false
 	}
+	op.AtBackup = h.readsAtBackup(op.Partition)
 	return !h.shed(op, turn)
+}
+
+// readsAtBackup reports whether the client has sent READONLY, and this node backs up a partition.
+func (h *handler) readsAtBackup(partition clustermap.PartitionID) bool {
+	if !h.conn.Session().ReadOnly() {
+		return false
+	}
+	self := h.server.backend.Self()
+	return slices.ContainsFunc(h.server.currentMap().Partitions[partition].Backups(), func(m clustermap.Member) bool { return m.Node == self })
 }
 
 // shed refuses a call if its worker or its partition has enough to do, at no cost to the core. It reports whether it did.

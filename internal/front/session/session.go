@@ -60,7 +60,7 @@ type Session struct {
 	remoteAddr, localAddr string
 	opened                time.Time
 	authenticated, quit   bool
-	shared                bool
+	shared, readOnly      bool
 	refused               refusedSettings
 
 	// CLIENT LIST reads these from other sessions, so changes take the host's lock.
@@ -133,8 +133,8 @@ var handlers = map[string]handler{
 	"role":      (*Session).role,
 	"wait":      (*Session).wait,
 	"waitaof":   (*Session).wait,
-	"readonly":  (*Session).acceptInCluster,
-	"readwrite": (*Session).acceptInCluster,
+	"readonly":  (*Session).chooseReplicas,
+	"readwrite": (*Session).chooseReplicas,
 	"asking":    (*Session).acceptInCluster,
 }
 
@@ -181,6 +181,14 @@ func (s *Session) cluster(dst []byte, _ [][]byte) []byte {
 	return resp.AppendError(dst, errNoCluster)
 }
 
+// ReadOnly reports whether the client lets backups answer its reads.
+func (s *Session) ReadOnly() bool { return s.readOnly }
+
+func (s *Session) chooseReplicas(dst []byte, args [][]byte) []byte {
+	s.readOnly = command.IsWord(args[0], "readonly")
+	return s.acceptInCluster(dst, args)
+}
+
 // looksLikeHTTP spots a web page that has made a browser post to this port.
 // The lines of its body would otherwise run as inline commands.
 func looksLikeHTTP(name []byte) bool {
@@ -193,6 +201,7 @@ func allowedToStrangers(spec *command.Spec) bool {
 
 func (s *Session) reset(dst []byte, _ [][]byte) []byte {
 	s.Transaction.Reset()
+	s.readOnly = false
 	s.authenticated, s.refused = s.host.config.Password == "", refusedSettings{}
 	s.locked(func() { s.protocol, s.name = resp.RESP2, "" })
 	return resp.AppendStatus(dst, "RESET")

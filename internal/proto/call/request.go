@@ -20,6 +20,8 @@ type Request struct {
 	// Behind says that earlier requests of the same connection are unanswered, so
 	// this one must not overtake them.
 	Behind bool
+	// AtBackup lets this node answer a read although it is only a backup.
+	AtBackup bool
 	// Conn identifies the connection.
 	Conn uint64
 	Turn

@@ -92,6 +92,7 @@ func (r *replica) confirmReads() {
 	}
 	echoed := r.lead.echoed()
 	r.finishReads(echoed)
+	r.answerQuestions()
 }
 
 // echoed returns the last round that a quorum of counted backups have echoed.

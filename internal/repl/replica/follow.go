@@ -20,17 +20,25 @@ type following struct {
 	attempt uint32
 	// quietUntil spaces out the hellos that a run of unusable appends would cause.
 	quietUntil time.Duration
+
+	reads backupReads
 }
 
 func (r *replica) receiveFromLeader(m *message) {
 	switch m.kind {
 	case kindProbe:
 		r.follow.greet, r.follow.attempt = true, max(r.follow.attempt, m.attempt)
+	case kindReadIndex:
+		r.follow.reads.noteAnswer(heardIndex{m.index, r.host.now})
+	case kindShownAppend:
+		r.follow.reads.shown = max(r.follow.reads.shown, m.commit)
+		fallthrough
 	case kindAppend:
 		if !r.accept(m) && r.host.now >= r.follow.quietUntil {
 			r.follow.greet, r.follow.missed = true, true
 		}
 	}
+	r.hastenToReadIndex()
 	r.touch()
 }
 
@@ -76,6 +84,7 @@ func (r *replica) stepFollower() {
 	if leader == nil || leader.member != r.config.Leader || !h.onDisk {
 		return
 	}
+	r.askForReadIndex(leader)
 	// A hello opens the leader's window afresh, so it waits for the disk to catch up.
 	h.wantSync = h.wantSync || f.greet
 	if f.greet && r.synced == r.end().Seq {

@@ -54,6 +54,8 @@ type follower struct {
 	goalAt, levelAt time.Duration
 	// wasLevel says that it has reached a goal. Until then levelAt is only when this record was made.
 	wasLevel bool
+	// readsUntil is when it will no longer be taken to answer reads.
+	readsUntil time.Duration
 }
 
 // batch is a run of entries on its way.
@@ -82,6 +84,10 @@ func (f *follower) probe() {
 }
 
 func (f *follower) receive(m *message) {
+	if m.kind == kindQuestion {
+		f.takeQuestion(m.index.ticket)
+		return
+	}
 	f.questions = questions{}
 	switch m.kind {
 	case kindHello:
@@ -191,6 +197,7 @@ func (f *follower) sendEntries(entries []call.Entry) {
 		bytes += entries[count].Size()
 	}
 	m := message{kind: kindAppend, partition: r.id, epoch: r.config.Epoch, commit: r.commit, prev: prev, entries: entries[:count]}
+	f.limitToShown(&m)
 	h.sendWithRound(f.peer, &m)
 	f.requestSync(count)
 	f.nudge = false

@@ -43,6 +43,8 @@ const (
 	awaitsEarlier
 	// lockedKey lasts while a block across slots has one of its keys, or an older one waits for it.
 	lockedKey
+	// noReadIndex lasts until a backup has a state that it may show.
+	noReadIndex
 )
 
 // heldRequests has each flow in one of four lists, by what its first request waits for.
@@ -62,7 +64,7 @@ func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 	switch why {
 	case noWindow:
 		return &q.writers
-	case notLoaded, noMemory, noReplyMemory, noDiskSpace, awaitsEarlier:
+	case notLoaded, noMemory, noReplyMemory, noDiskSpace, awaitsEarlier, noReadIndex:
 		return &q.blocked
 	case lockedKey:
 		return &q.locked

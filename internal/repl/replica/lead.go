@@ -36,6 +36,8 @@ type leader struct {
 	// witnesses are the peers of the counted followers, kept here so that a read need not visit those.
 	witnesses   []*peer
 	witnessRoom [clustermap.MostCopies]*peer
+
+	indexQuestions queue[indexQuestion]
 }
 
 // leadEpoch starts to lead, or adjusts to a change within the epoch.

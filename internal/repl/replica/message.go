@@ -14,12 +14,14 @@ import (
 //	frame   format | receiver's incarnation | health | message...
 //	probe   2 | partition | epoch | attempt
 //	hello   3 | partition | epoch | attempt | since | applied | panicked at | damaged | missed | base | count | end...
-//	append  4 | partition | epoch | commit | previous | count | entry...
+//	append  4 or 11 | partition | epoch | commit | previous | count | entry...
 //	ack     5 or 10 | partition | epoch | since | synced | applied | panicked at
 //	ask     6 | round | sync
 //	echo    7 | round heard | round settled | map version
 //	pulse   8 | see [vitals.Pulse.AppendTo]
 //	room    9 | growth | spare (both in two's complement)
+//	query   12 | partition | epoch | since | ticket
+//	index   13 | partition | epoch | ticket | applied | time
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -46,6 +48,11 @@ const (
 	kindPulse                      // this is how fast I am
 	kindCapacity                   // this is the room on my disk
 	kindUnreadyAck                 // follower: an ack, and I could not take over at once
+
+	// These need clustermap.Level4.
+	kindShownAppend // leader: an append, and I have applied up to its commit point
+	kindQuestion    // follower: what must my reads show?
+	kindReadIndex   // leader: this much
 )
 
 // message is the union of all kinds.
@@ -65,6 +72,7 @@ type message struct {
 	history    History
 	prev       clustermap.Position
 	entries    []call.Entry
+	index      readIndex
 
 	capacity call.Capacity
 
@@ -113,7 +121,11 @@ func (m *message) appendTo(dst []byte) []byte {
 		for _, end := range m.history.Ends {
 			dst = appendPosition(dst, end)
 		}
-	case kindAppend:
+	case kindQuestion:
+		dst = wire.AppendUint(dst, uint64(m.since), m.index.ticket)
+	case kindReadIndex:
+		dst = wire.AppendUint(dst, m.index.ticket, uint64(m.index.seq), uint64(m.index.now))
+	case kindAppend, kindShownAppend:
 		dst = wire.AppendUint(dst, uint64(m.commit))
 		dst = wire.AppendUint(appendPosition(dst, m.prev), uint64(len(m.entries)))
 		for i := range m.entries {
@@ -158,7 +170,11 @@ func (m *message) read(in *wire.Reader) error {
 		for range in.Count() {
 			m.history.Ends = append(m.history.Ends, readPosition(in))
 		}
-	case kindAppend:
+	case kindQuestion:
+		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
+	case kindReadIndex:
+		m.index = readIndex{in.Uint(), clustermap.Seq(in.Uint()), int64(in.Uint())}
+	case kindAppend, kindShownAppend:
 		m.commit, m.prev = clustermap.Seq(in.Uint()), readPosition(in)
 		m.readEntries(in)
 	case kindAck, kindUnreadyAck:

@@ -21,6 +21,9 @@ var sampleMessages = []message{
 		history: History{Base: position(2, 5), Ends: []clustermap.Position{position(2, 8), position(6, 11)}}},
 	{kind: kindAppend, partition: 2, epoch: 7, commit: 10, prev: position(6, 11),
 		entries: []call.Entry{{Position: position(7, 12)}, {Position: position(7, 13), Time: 5, Seed: 6, Payload: []byte("call")}}},
+	{kind: kindShownAppend, partition: 2, epoch: 7, commit: 10, prev: position(6, 11)},
+	{kind: kindQuestion, partition: 2, epoch: 7, since: 3, index: readIndex{ticket: 1 << 40}},
+	{kind: kindReadIndex, partition: 2, epoch: 7, index: readIndex{ticket: 1 << 40, seq: 9, now: 1 << 41}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindCapacity, capacity: call.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
 	{kind: kindEcho, echo: echo{heard: 4, settled: 3, version: 9}},
@@ -35,7 +38,7 @@ func checkRoundTrip(t *testing.T, want *message) {
 	if err := got.read(&in); err != nil || in.Len() > 0 {
 		t.Fatalf("reading %+v: error %v, %d bytes left", want, err, in.Len())
 	}
-	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}), cmpopts.EquateEmpty()); diff != "" {
+	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatal(diff)
 	}
 }

@@ -16,7 +16,7 @@ func (h *Host) prefetchForMessages(ahead *wire.Reader) (covered int) {
 		if m.read(ahead) != nil {
 			return previewCalls
 		}
-		if r := h.replica(m.partition); r != nil && (m.kind == kindAppend || m.kind == kindAck || m.kind == kindUnreadyAck) {
+		if r := h.replica(m.partition); r != nil && (m.kind == kindAppend || m.kind == kindShownAppend || m.kind == kindAck || m.kind == kindUnreadyAck) {
 			replicas = append(replicas, r)
 		}
 	}

@@ -208,6 +208,7 @@ func (r *replica) step() {
 	} else {
 		r.apply()
 	}
+	r.noteReadIndexReached()
 	if r.admission.waiters != nil {
 		r.admission.serveWaiters()
 	}

@@ -44,6 +44,8 @@ func (r *replica) run(c *runningCall) (ended bool) {
 		r.failEntry(c, err)
 	case progress == call.OverGrant:
 		r.admission.restartOverGrant(c)
+	case c.entry == nil && r.lead == nil:
+		r.endBackupRead(c.pending, progress)
 	case progress == call.Locked:
 		r.admission.holdLockedRead(c, atOnce)
 	case c.entry != nil:

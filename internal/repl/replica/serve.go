@@ -100,6 +100,9 @@ func (a *admission) dispatch(p pending) obstacle {
 		if p.Behind && r.inflight.any() {
 			return awaitsEarlier
 		}
+		if r.answersAsBackup(&p) {
+			return a.dispatchAtBackup(p)
+		}
 		h.redirect(p.Request)
 	case r.running != nil:
 		return noTurn

@@ -39,6 +39,8 @@ var scripted = map[string]string{
 	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
 	"R15 a node on an empty disk is a witness":                  "primary_on_an_empty_disk",
 
+	"B2 the asker alone confirms an index of five copies": "backup_of_a_deposed_primary",
+
 	"R4 one backup of four confirms a read":                           "deposed_primary_keeps_one_of_four",
 	"R15 one backup of four is a witness":                             "one_of_four_backups_are_no_witnesses",
 	"R6 two answers of four backups are enough":                       "two_of_the_three_holders",

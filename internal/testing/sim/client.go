@@ -115,7 +115,7 @@ func (n *node) submit(p clustermap.PartitionID, write bool, onConnection int) *o
 	if n.chance(0.1) {
 		payload = append(payload, make([]byte, n.random.IntN(400))...)
 	}
-	op.Request = call.Request{Partition: p, Write: write, Conn: c.id, Payload: payload, Owner: op}
+	op.Request = call.Request{Partition: p, Write: write, AtBackup: n.plan.backupReads > 0, Conn: c.id, Payload: payload, Owner: op}
 	n.post(&n.process, 0, func() {
 		n.tracef("submit %v on connection %d", op, c.id)
 		op.Behind, op.Turn = c.unanswered > 0, c.nextTurn()
@@ -171,6 +171,7 @@ func (n *node) readAnswer(op *operation) {
 	if op.Logged && !op.Write {
 		n.saw(readLogged)
 	}
+	n.noteBackupRead(op)
 	if epoch != n.clusterMap.Partitions[op.Partition].Epoch {
 		n.saw(answeredAfterDeposal)
 	}
@@ -191,7 +192,7 @@ func (w *world) burst(p clustermap.PartitionID) {
 		if n.dead || n.host == nil || len(n.clusterMap.Partitions) == 0 {
 			continue
 		}
-		if n.clusterMap.Partitions[p].Leader != n.self && !w.chance(0.05) {
+		if n.clusterMap.Partitions[p].Leader != n.self && !w.sendsToBackup() {
 			continue
 		}
 		onConnection, writes := w.random.IntN(connectionsPerNode), pick(w.random, 0, 0.5, 0.7, 1)

@@ -37,6 +37,8 @@ type plan struct {
 	amnesia bool
 	// smallGrants has some writes exceed their partition's disk grant.
 	smallGrants bool
+	// backupReads is the chance that a burst goes to a backup too, after READONLY.
+	backupReads float64
 }
 
 func drawPlan(random *rand.Rand) plan {

@@ -90,8 +90,11 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
 	w.plan.smallGrants = seed >= FirstGrantSeed && seed < FirstFiveCopiesSeed
-	if seed >= FirstFiveCopiesSeed {
+	if seed >= FirstFiveCopiesSeed && (seed < FirstBackupReadSeed || seed%2 == 0) {
 		w.plan.allowFiveCopies(w.random)
+	}
+	if seed >= FirstBackupReadSeed {
+		w.plan.allowBackupReads(w.random)
 	}
 	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
 	return w

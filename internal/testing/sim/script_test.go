@@ -33,6 +33,8 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, fourMachines, limpScenarios)
 	playScenarios(t, fourMachines, readinessScenarios)
 	playScenarios(t, fiveCopies, fiveCopiesScenarios)
+	playScenarios(t, fourMachines, backupReadScenarios)
+	playScenarios(t, fiveCopies, fiveCopiesBackupReadScenarios)
 }
 
 // stage is the cluster that a script starts with. It has as many controllers as copies.

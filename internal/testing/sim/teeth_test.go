@@ -20,7 +20,7 @@ var (
 // TestBrokenRulesAreCaught shows that the simulator has teeth.
 func TestBrokenRulesAreCaught(t *testing.T) {
 	run := mutate.Build(t, func(yield func(string, []patch) bool) {
-		for _, b := range slices.Concat(breakages, stalls, fiveCopiesBreakages, fiveCopiesStalls) {
+		for _, b := range slices.Concat(breakages, stalls, fiveCopiesBreakages, fiveCopiesStalls, backupReadBreakages) {
 			if !yield(b.name, b.patches) {
 				return
 			}
@@ -51,6 +51,9 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	}
 	for _, b := range fiveCopiesBreakages {
 		requireCaught(b, "TestSeedsWithFiveCopies", violationLine, "-sim.safety")
+	}
+	for _, b := range backupReadBreakages {
+		requireCaught(b, "TestSeedsWithBackupReads", violationLine, "-sim.safety")
 	}
 	for _, b := range fiveCopiesStalls {
 		requireCaught(b, "TestSeedsWithFiveCopies", stallLine)

@@ -1,0 +1,67 @@
+package replica
+
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
+// This file has a primary tell its backups which state their reads may show. backupreads.go has their part.
+
+// mostQuestions bounds those that a primary has yet to confirm, and the answers that a backup has yet to reach.
+const mostQuestions = 32
+
+// A readIndex is the last entry that a primary had applied when a question came, and its time then.
+type readIndex struct {
+	ticket uint64
+	seq    clustermap.Seq
+	now    int64
+}
+
+// An indexQuestion waits for a round, as a read does (R4).
+type indexQuestion struct {
+	asker *peer
+	round uint64
+	index readIndex
+}
+
+// takeQuestion ignores one that comes while the primary could not read either. The backup asks again, or gives up.
+func (f *follower) takeQuestion(ticket uint64) {
+	r, h := f.replica, f.replica.host
+	if !r.serving() || !h.knowsTime() {
+		return
+	}
+	f.readsUntil = h.now + h.tuning.Sweep
+	questions := &r.lead.indexQuestions
+	if questions.len() == mostQuestions {
+		questions.pop()
+	}
+	questions.push(indexQuestion{f.peer, h.rounds.last + 1, readIndex{ticket, r.applied, h.Now()}})
+	if r.answerQuestions(); questions.len() > 0 {
+		r.askQuorum(f.peer)
+	}
+}
+
+func (r *replica) answerQuestions() {
+	for l := r.lead; l.indexQuestions.len() > 0 && l.hasConfirmed(l.indexQuestions.front()); {
+		q := l.indexQuestions.pop()
+		r.host.send(q.asker, &message{kind: kindReadIndex, partition: r.id, epoch: r.config.Epoch, index: q.index})
+	}
+}
+
+// hasConfirmed takes a question for its asker's echo, since that was not sealed when it
+// asked, after its reads had arrived (B2). So three copies need no round, and five one more backup's.
+func (l *leader) hasConfirmed(q *indexQuestion) bool {
+	echoes := 0
+	for _, p := range l.witnesses {
+		if p == q.asker || p.echoed >= q.round {
+			echoes++
+		}
+	}
+	return echoes >= l.quorum()
+}
+
+// limitToShown keeps a backup that answers reads from applying ahead of the primary, which would
+// make them wait (B3). A long entry is the exception, since all replicas should run it at once.
+func (f *follower) limitToShown(m *message) {
+	r := f.replica
+	if r.host.now < f.readsUntil && r.serving() && (r.running == nil || r.running.entry == nil) {
+		m.kind, m.commit = kindShownAppend, r.applied
+	}
+}
