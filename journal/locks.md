@@ -56,6 +56,8 @@ Giving a `Finish` its lock's commands to prefetch halved its share of the nodes'
 - **That cure kept a dead gateway's keys locked for up to 2 s.** Each sweep let backups apply an old `Prepare`, which looked like a sign of life. Only partitions that the node leads count now.
 - **A paused gateway kept one key for 4 s.** Its waiting `Prepare`s took the lock in turn, and each was swept. A sweep now turns them away. That did nothing until a gateway's several generators of IDs shared a name.
   With 30 clients, keys were then free 480 to 590 ms after `SIGKILL` or `SIGSTOP`, in eight runs. The simulator showed neither fault: it has no lagging backups, and each of its gateways runs one block.
+- **A script could stop a partition for good.** It met a lock on an undeclared key while the `Finish` was in the log behind it, so the stop skipped that `Finish`. The gate still counted on it, and let the script be logged again at once, ahead of it.
+  One partition logged 750,000 entries in 20 s, and ran none. A checker that mixed such scripts with blocks met this within 10 s in each of four runs, with no fault. A stop now clears the gate, and the steps that free locks are logged again first.
 - **Release 0.2 remembers some refusals.** A limit that stopped a block's second or later command was stored under its request ID as if it were the result. From level 4 it is not.
 
 ## The search

@@ -97,6 +97,9 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys})
 }
 
+// NoteStop is told that the log has stopped, so that none of the steps in it will run.
+func (g *Gate) NoteStop() { g.logged = nil }
+
 // IsOpen reports whether any call would pass, given the records as of an entry. Call it before Judge.
 func (g *Gate) IsOpen(records *Records, applied clustermap.Seq) bool {
 	done := 0

@@ -40,6 +40,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	for i := range skipped {
 		skipped[i].arrived = r.host.now
 	}
+	a.noteSkippedSteps(skipped)
 	if r.lead != nil {
 		r.lead.restartedAt = r.end().Seq
 	}

@@ -135,6 +135,19 @@ func (a *admission) noteStep(p *pending) {
 	a.wakeAfter(visitor.Step)
 }
 
+// noteSkippedSteps follows a stop of the log. The steps that free locks go back into it first. Behind
+// a write that meets one of those locks they would be skipped again, and so on for ever.
+func (a *admission) noteSkippedSteps(skipped []pending) {
+	if a.gate != nil {
+		a.gate.NoteStop()
+	}
+	for i := range skipped {
+		if settles(skipped[i].Request) {
+			skipped[i].ticket = 0
+		}
+	}
+}
+
 // wakeAfter follows the logging of a step, and its applying.
 func (a *admission) wakeAfter(step *twophase.Step) {
 	if step.Kind == twophase.Finish && a.held.locked.len() > 0 {

@@ -30,7 +30,7 @@ func newLockingPrimary() *lockingPrimary {
 func (p *lockingPrimary) Blocks(clustermap.PartitionID) *twophase.Records { return p.records }
 
 func (*lockingPrimary) Prepare(_ clustermap.PartitionID, c *call.Call, _ func()) bool {
-	return c.Decode() == nil
+	return c.Kind == call.Grant || c.Decode() == nil
 }
 
 func (p *lockingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
@@ -112,4 +112,53 @@ func TestLockedKeyGoesToPlainCallsAndThenToTheOldestBlock(t *testing.T) {
 	p.expectEnded(t, finish, read, old)
 	p.expectEnded(t, p.unlock("old"), newcomer)
 	p.expectEnded(t, p.unlock("newcomer"), young)
+}
+
+// In a stoppingPrimary's Machine every command uses the wallet without naming it, and stops the log if that is locked.
+type stoppingPrimary struct {
+	*lockingPrimary
+	stopped bool
+	stops   int
+}
+
+func (*stoppingPrimary) LoadAhead(call.Upcoming) bool { return true }
+
+func (p *stoppingPrimary) Admit(_ clustermap.PartitionID, c *call.Call, _ int64, _ *call.Reply) bool {
+	if p.stopped && c.Unapplied == p.r.lead.restartedAt-p.r.applied {
+		c.Grant = call.GrantPayload(clustermap.DiskGrant{})
+	}
+	return true
+}
+
+func (p *stoppingPrimary) Apply(id clustermap.PartitionID, e *call.Entry, c *call.Call, reply *call.Reply, s *call.Slice) (call.Progress, error) {
+	switch {
+	case c.Kind == call.Grant:
+		p.stopped = false
+	case p.stopped:
+	case c.Step == nil && p.records.HasLocks():
+		p.stopped, c.LockedKey = true, []byte("wallet")
+		p.stops++
+		return call.OverGrant, nil
+	default:
+		return p.lockingPrimary.Apply(id, e, c, reply, s)
+	}
+	return call.Finished, nil
+}
+
+func TestFinishPassesTheWritesThatHaveStoppedTheLogAtItsLock(t *testing.T) {
+	for writes := 1; writes <= 3; writes++ {
+		p := &stoppingPrimary{lockingPrimary: newLockingPrimary()}
+		p.r.host.Machine = p
+		p.expectEnded(t, p.lockWallet("a", 1))
+		var stopped []*call.Request
+		for range writes {
+			stopped = append(stopped, p.do("INCR other", nil))
+		}
+		finish := p.unlock("a")
+		p.run(20*stepTime, func() {})
+		p.expectEnded(t, append([]*call.Request{finish}, stopped...)...)
+		if p.stops != 1 {
+			t.Errorf("%d writes stopped the log %d times for one lock", writes, p.stops)
+		}
+	}
 }
