@@ -33,3 +33,24 @@ At 120,000 all three shed load in some runs, in most of which the generator stal
 
 We compared polling for 0, 50 and 2,000 µs, and socket threads on disjoint cores, in the event at 300,000 a second on 22 cores. That decided nothing.
 All twelve runs shed load, with a p99 of 240 to 690 ms: the generator was 78% busy on its 10 cores before any peak, and ran 50 to 160 ms late. Two more attempts met a starved host.
+
+A busy share says little, since a thread fills spare time with smaller batches. So `22cc15d` starts socket threads only once the main thread's passes take 300 µs, and lets that thread poll for 1 ms.
+These are three alternating runs of 4 s against `c71300e`, so they include the runs of updates and the drafts. The host withheld time in all of them, and much in those with a star.
+
+| load | design | cores | update p99, ms |
+| --- | --- | --- | --- |
+| Finale at 30,000, 1M members, 8 cores | Claims | 4.8 to 5.4 | 3.5, 7.5*, 5.2* |
+| | **By the length of a pass** | 2.8 to 3.0 | 4.4, 33*, 6.4* |
+| | By the busy share, with the same polling | 2.9 | 3.3, timed out*, 16* |
+| The same at 80,000 | Claims, which shed load each time | 5.2 to 5.6 | 610, 29*, 135* |
+| | **By the length of a pass** | 4.1 | 6.9, 11,700*, 29* |
+| | By the busy share | 4.1 | 14, timed out*, 9,700* |
+| Event at 150,000, 3M members, 22 cores | Claims | 5.5 to 6.4 | 61*, 56, 319 |
+| | **By the length of a pass** | 8.2 | 30*, 10.5, 7.8 |
+
+In the two stalls of seconds the generator was just as late. The choice between the two rules rests on one calm run, in which each won at one rate.
+
+## What is left
+
+The finale's peak takes 3 cores, but its median is 0.2 to 0.3 ms higher than with claims, and its p99 0.4 to 0.9. Threads that sleep also seem to suffer more on a starved host.
+The event at 400,000 could not be measured: even without peaks, the generator fell seconds behind. No request was refused, and the primary used 7.7 and 8.7 cores in the two calmer runs.
