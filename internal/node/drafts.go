@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // NewDrafter implements server.Backend.
@@ -16,10 +17,19 @@ func (n *Node) NewDrafter() func([]*call.Request) {
 	}
 }
 
+// IsShared implements server.Backend.
+func (n *Node) IsShared(partition clustermap.PartitionID) bool { return n.engine.IsShared(partition) }
+
 // noteKey counts a request towards the hot keys, and shares a hot key with the event loops that have threads of their own.
 func (n *Node) noteKey(request *call.Request) {
+	if request.AsksIndex {
+		return
+	}
 	hot := n.hotKeys.observe(request.Payload)
-	if hot != nil && n.loop.SocketThreads() > 0 && n.host.Serves(request.Partition) {
+	if hot == nil || n.loop.SocketThreads() == 0 {
+		return
+	}
+	if n.host.Serves(request.Partition) || request.AtBackup && n.host.ServesAsBackup(request.Partition) {
 		n.engine.Share(request.Partition, hot)
 	}
 }

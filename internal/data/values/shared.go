@@ -66,6 +66,9 @@ func (p *Partition) Share(name []byte) {
 	}
 }
 
+// IsShared reports whether a partition has shared keys. Any goroutine may call it.
+func (s *Store) IsShared(id records.PartitionID) bool { return s.sharing.byID[id].Load() != nil }
+
 // UnshareIdle takes back the keys for which Share has not been called since the last time.
 func (s *Store) UnshareIdle() {
 	s.sharing.partitions = slices.DeleteFunc(s.sharing.partitions, func(p *Partition) bool {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/coroutine"
@@ -28,6 +29,9 @@ func (e *Engine) Share(id clustermap.PartitionID, c *command.Call) {
 		e.store.Partition(id).Share(c.Commands[0].Key)
 	}
 }
+
+// IsShared reports whether drafters can read some of a partition's keys. Any goroutine may call it.
+func (e *Engine) IsShared(id clustermap.PartitionID) bool { return e.store.IsShared(id) }
 
 func isSimpleRead(c *command.Call) bool {
 	if c.IsBlock || c.Writes || c.RequestID != nil || c.StepHeader != nil {
@@ -83,7 +87,8 @@ func (d *Drafter) followsCore(request *call.Request) bool {
 }
 
 func (d *Drafter) addToStep(request *call.Request) (added bool) {
-	if request.Write || len(request.Payload) > maxTriedPayload {
+	lacksIndex := request.AtBackup && request.Index.Ticket == 0
+	if request.Write || lacksIndex || len(request.Payload) > maxTriedPayload {
 		return false
 	}
 	c := &d.calls[len(d.step)]
@@ -141,7 +146,7 @@ func (d *Drafter) run(request *call.Request, c *call.Call) time.Duration {
 		return 0
 	}
 	reply, buffer := &request.Reply, request.Reply.Body
-	x.task = task{partition: p, call: c, reply: reply, entry: call.Entry{Time: d.now}}
+	x.task = task{partition: p, call: c, reply: reply, entry: call.Entry{Time: cmp.Or(request.Index.Now, d.now)}}
 	finished, used := x.coroutine.Try(longestDraft)
 	progress, err := x.finish(true)
 	x.idle = x.idle[:0] // the drafter keeps its one execution

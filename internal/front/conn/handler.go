@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -33,6 +34,8 @@ type Service struct {
 	// NewDrafter, if set, returns a function that gives some of a batch's reads a [call.Draft]. Each event
 	// loop gets one, and calls it before Submit while it has a thread of its own. It must not keep the slice.
 	NewDrafter func() func([]*call.Request)
+	// IsShared goes with NewDrafter. It reports whether some of a partition's reads can be drafted, and takes no lock.
+	IsShared func(clustermap.PartitionID) bool
 }
 
 // A Loop is the event loop of some connections. A handler that passes

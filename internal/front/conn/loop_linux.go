@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -106,6 +107,9 @@ func (l *loop) startDrafting() {
 	newDrafter := l.worker.server.service.NewDrafter
 	if newDrafter == nil {
 		return
+	}
+	l.worker.mayDraft = func(partition clustermap.PartitionID) bool {
+		return !l.subloop.IsInline() && l.worker.server.service.IsShared(partition)
 	}
 	draft := newDrafter()
 	l.worker.draft = func(batch []*call.Request) {

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -22,7 +23,11 @@ type worker struct {
 	mailbox  mailbox
 	loop     Loop // nil under the portable transport
 	// draft, if set, is shown each batch before it is submitted.
-	draft func([]*call.Request)
+	draft    func([]*call.Request)
+	mayDraft func(clustermap.PartitionID) bool
+
+	indexQueues     map[clustermap.PartitionID]*indexQueue
+	spareIndexQueue *indexQueue
 
 	now     time.Duration // since the server started; read once for many requests
 	sockets socketQueue   // as of late, if its transport knows
@@ -91,7 +96,11 @@ func takeBack(finished []*call.Request) {
 			prefetch.Value(request)
 		}
 		for _, request := range some {
-			callOf(request).returned()
+			if op := callOf(request); request.AsksIndex {
+				op.worker.indexReached(request)
+			} else {
+				op.returned()
+			}
 		}
 	}
 }
@@ -109,6 +118,9 @@ func (w *worker) add(request *call.Request) {
 }
 
 func (w *worker) submit() {
+	if w.draft != nil {
+		w.batch = w.divertToIndexQueues(w.batch)
+	}
 	if len(w.batch) > 0 {
 		if w.draft != nil {
 			w.draft(w.batch)

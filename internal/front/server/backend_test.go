@@ -79,6 +79,8 @@ func (b *fakeBackend) Time() int64          { return 1_799_145_600_000 }
 
 func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].Load() }
 
+func (*fakeBackend) IsShared(clustermap.PartitionID) bool { return false }
+
 func (*fakeBackend) NewDrafter() func([]*call.Request) { return func([]*call.Request) {} }
 
 func (b *fakeBackend) Self() clustermap.NodeID { return 1 }

@@ -19,6 +19,8 @@ type Backend interface {
 	Submit(requests []*call.Request)
 	// NewDrafter is [conn.Service.NewDrafter].
 	NewDrafter() func([]*call.Request)
+	// IsShared is [conn.Service.IsShared].
+	IsShared(partition clustermap.PartitionID) bool
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
 	// Map returns the newest map, or nil before the first. It is called for every
@@ -64,6 +66,7 @@ func New(config conn.Config, backend Backend) *Server {
 		Post:    backend.Post,
 
 		NewDrafter: backend.NewDrafter,
+		IsShared:   backend.IsShared,
 	})
 	return s
 }

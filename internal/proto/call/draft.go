@@ -16,3 +16,13 @@ type Draft struct {
 
 // HasDraft reports whether the request's Reply is a draft.
 func (request *Request) HasDraft() bool { return request.Draft.At.Seq != 0 }
+
+// A ReadIndex is a backup's word that it has applied all that some reads must see. The zero value says nothing.
+type ReadIndex struct {
+	// Ticket is the core's number for a moment by which those reads had arrived.
+	Ticket uint64
+	Epoch  clustermap.Epoch
+	Seq    clustermap.Seq
+	// Now is the primary's time, at which they run.
+	Now int64
+}

@@ -22,6 +22,8 @@ type Request struct {
 	Behind bool
 	// AtBackup lets this node answer a read although it is only a backup.
 	AtBackup bool
+	// AsksIndex says that the request has no call. It ends when the backup has reached a read index, and then has that in Index.
+	AsksIndex bool
 	// Conn identifies the connection.
 	Conn uint64
 	Turn
@@ -57,6 +59,7 @@ type Request struct {
 	// Request can bring an empty buffer.
 	Reply Reply
 	Draft Draft
+	Index ReadIndex
 	// MovedTo is set when Outcome is Moved.
 	MovedTo clustermap.NodeID
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,19 +47,39 @@ func (r *replica) isReadableBackup() bool {
 	return inSync && clusterAllows && !r.busy && !r.unfit() && !h.Machine.Warming(r.id)
 }
 
+// An indexStanding says whether a backup may show its present state to a read.
+type indexStanding uint8
+
+const (
+	indexReached indexStanding = iota
+	indexAhead
+	outOfReach
+)
+
+// seekIndex has the primary asked if need be, for the reads that had arrived by a ticket.
+func (r *replica) seekIndex(ticket uint64) indexStanding {
+	h, b := r.host, &r.follow.reads
+	mayBeStale, mayBeEarly := ticket > b.reached.ticket, r.applied > b.shown // B1, B3
+	if !mayBeStale && !mayBeEarly {
+		return indexReached
+	}
+	if !b.wanted && (mayBeEarly || ticket > b.asked || r.questionIsOverdue()) {
+		b.wanted = true
+		r.touch()
+	}
+	if r.awaitsReadIndex() && h.now-b.waitingSince >= h.tuning.Resend {
+		return outOfReach
+	}
+	return indexAhead
+}
+
 // dispatchAtBackup is dispatch for a read that this backup may answer.
 func (a *admission) dispatchAtBackup(p pending) obstacle {
 	r, h, b := a.replica, a.replica.host, &a.replica.follow.reads
-	mayBeStale, mayBeEarly := p.ticket > b.reached.ticket, r.applied > b.shown // B1, B3
-	switch {
-	case mayBeStale || mayBeEarly:
-		if mayBeEarly || p.ticket > b.asked || r.questionIsOverdue() {
-			b.wanted = true
-			r.touch()
-		}
-		if lags := r.awaitsReadIndex() && h.now-b.waitingSince >= h.tuning.Resend; !lags {
-			return noReadIndex
-		}
+	switch standing := r.seekIndex(cmp.Or(p.Index.Ticket, p.ticket)); {
+	case standing == indexAhead:
+		return noReadIndex
+	case standing == outOfReach:
 		h.redirect(p.Request)
 	case r.running != nil:
 		return noTurn

@@ -18,14 +18,20 @@ func (r *replica) acceptsDraft(p pending) bool {
 	}
 	draft := p.Draft
 	p.Draft = call.Draft{}
-	if p.Abandoned.Load() || !r.isCurrent(draft) || p.SeesEarlier() && (r.overtakes(p.Conn, draft) || r.admission.followsLockedRun(&p)) {
+	current := !p.AtBackup && r.isCurrent(draft) || p.AtBackup && r.isCurrentAtBackup(&p, draft)
+	if p.Abandoned.Load() || !current || p.SeesEarlier() && (r.overtakes(p.Conn, draft) || r.admission.followsLockedRun(&p)) {
 		p.Reply.Discard()
 		r.host.stats.DraftsDropped++
 		return false
 	}
+	r.host.stats.DraftsAccepted++
+	if p.AtBackup {
+		r.host.stats.BackupReads++
+		r.host.finish(p.Request, call.Done)
+		return true
+	}
 	r.awaitConfirmation(p)
 	r.shedder.noteStart()
-	r.host.stats.DraftsAccepted++
 	return true
 }
 
@@ -75,4 +81,10 @@ func (t *seenTable) note(conn uint64, seq clustermap.Seq) {
 func (h *Host) Serves(id clustermap.PartitionID) bool {
 	r := h.replica(id)
 	return r != nil && r.serving()
+}
+
+// ServesAsBackup reports whether this node takes a partition's reads after READONLY, as a backup.
+func (h *Host) ServesAsBackup(id clustermap.PartitionID) bool {
+	r := h.replica(id)
+	return r != nil && r.isReadableBackup()
 }

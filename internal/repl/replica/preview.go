@@ -50,7 +50,7 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*replica, *
 		if request.Write && i > 0 && request.Partition == requests[i-1].Partition {
 			continue // probably a hot key, and a write's members are fetched once it commits
 		}
-		if r := h.replica(request.Partition); r != nil && !request.HasDraft() && starts(r, request) {
+		if r := h.replica(request.Partition); r != nil && !request.HasDraft() && !request.AsksIndex && starts(r, request) {
 			h.upcoming = append(h.upcoming, call.Previewed{Partition: request.Partition, Call: h.callOf(request)})
 		}
 	}

@@ -53,6 +53,8 @@ type replica struct {
 	window    window
 	share     timeShare
 
+	indexWaits queue[pending]
+
 	dirty, watched bool
 	wake           func() // resumes apply
 	resume         func() // is wakeRunning
@@ -209,6 +211,7 @@ func (r *replica) step() {
 		r.apply()
 	}
 	r.noteReadIndexReached()
+	r.endIndexWaits()
 	if r.admission.waiters != nil {
 		r.admission.serveWaiters()
 	}
@@ -234,6 +237,7 @@ func (r *replica) step() {
 func (r *replica) tick() bool {
 	running := r.admission.tick()
 	running = r.admission.tickWaiters() || running
+	running = r.tickIndexWaits() || running
 	running = r.reviewReadiness() || running
 	switch h := r.host; {
 	case r.busy:

@@ -59,6 +59,10 @@ func (h *Host) Submit(request *call.Request) {
 		unorder(request, h.tickets)
 	}
 	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
+	if request.AsksIndex {
+		r.awaitIndex(p)
+		return
+	}
 	if r.acceptsDraft(p) {
 		return
 	}

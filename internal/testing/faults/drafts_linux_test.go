@@ -20,7 +20,12 @@ import (
 
 // Clients of every node read one member's score, which rises by one at a time, while the board's primaries fail.
 // They stay with their node whatever it answers, so a deposed primary is asked all the while.
-func TestReadsOnSocketThreadsAreLinearizable(t *testing.T) {
+func TestReadsOnSocketThreadsAreLinearizable(t *testing.T) { readThroughFailovers(t, false) }
+
+// The same after READONLY, so that all three replicas answer at once.
+func TestReadsOnBackupsSocketThreadsAreLinearizable(t *testing.T) { readThroughFailovers(t, true) }
+
+func readThroughFailovers(t *testing.T, readOnly bool) {
 	r := startRig(t, testcluster.Options{Partitions: 8, Env: []string{"TALLOW_MEMORY=512MiB", "TALLOW_SOCKET_THREADS=2"}})
 	r.client = r.newClient()
 	members := []any{"ZADD", board, 0, leader}
@@ -30,7 +35,7 @@ func TestReadsOnSocketThreadsAreLinearizable(t *testing.T) {
 	r.expect(":1001", members...)
 
 	ctx, stop := context.WithCancel(t.Context())
-	var h scoreHistory
+	h := scoreHistory{readOnly: readOnly}
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stop()
@@ -76,14 +81,22 @@ func (r *rig) awaitDrafts(h *scoreHistory, deposed ...*process) (primary *proces
 	before := map[*process]int{}
 	r.await("drafts are accepted", func() bool {
 		primary = r.Primary(board)
-		info, _ := ask(primary, time.Second, "INFO", "everything")
+		drafter := primary
+		if h.readOnly { // a deposed primary may still be listed
+			for _, name := range r.Locate(board).Backups {
+				if !slices.Contains(deposed, r.Node(name)) {
+					drafter = r.Node(name)
+				}
+			}
+		}
+		info, _ := ask(drafter, time.Second, "INFO", "everything")
 		match := draftsAccepted.FindSubmatch(info.Bytes)
 		if match == nil {
 			return false
 		}
 		count, _ := strconv.Atoi(string(match[1]))
-		before[primary] = cmp.Or(before[primary], count)
-		return count >= before[primary]+2000
+		before[drafter] = cmp.Or(before[drafter], count)
+		return count >= before[drafter]+2000
 	})
 	return primary
 }
@@ -99,6 +112,7 @@ type sighting struct {
 }
 
 type scoreHistory struct {
+	readOnly           bool
 	sent, acknowledged atomic.Int64
 
 	mutex     sync.Mutex
@@ -113,7 +127,11 @@ func (h *scoreHistory) record(ctx context.Context, node string, pipeline [][]str
 			continue
 		}
 		keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-		for reader := resp.NewReader(conn); err == nil; time.Sleep(time.Millisecond) {
+		reader := resp.NewReader(conn)
+		if h.readOnly {
+			_, err = exchange(conn, reader, testcluster.Patience, [][]string{{"READONLY"}})
+		}
+		for ; err == nil; time.Sleep(time.Millisecond) {
 			if slices.ContainsFunc(pipeline, isScoreWrite) {
 				h.sent.Add(1)
 			}

@@ -48,7 +48,7 @@ var backupReadScenarios = []scenario{
 		s.expectBackupReads(s.b)
 	}},
 	{"one_question_serves_many_reads", func(s script) {
-		s.heal()            // so that no disk stalls
+		s.heal() // so that no disk stalls
 		s.expectBackupReads(s.b)
 		before := s.b.node.host.Stats()
 		for conn := range 200 {
@@ -105,7 +105,7 @@ const (
 
 var backupReadBreakages = []breakage{
 	{"B1 an earlier question covers a read", []patch{
-		either(backupReadsFile, ":= ", "p.ticket > b.reached.ticket", "b.reached.ticket == 0"),
+		either(backupReadsFile, ":= ", "ticket > b.reached.ticket", "b.reached.ticket == 0"),
 	}},
 	{"B1 a backup reads before it has applied the index", []patch{
 		either(backupReadsFile, "&& ", "b.ahead.front().seq <= r.applied", "true"),
