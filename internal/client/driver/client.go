@@ -50,6 +50,7 @@ type Client struct {
 	failed        failedDials
 	denied        denials
 	probes        pacer
+	reads         readSplit
 	retries       retryBudget
 	patientUntil  instant     // retries are rationed from then on
 	troubledUntil instant     // an outage counts as recent until then

@@ -31,6 +31,7 @@ type conn struct {
 	driver           *loopDriver          // nil unless a Loop has the socket
 	cluster          clustermap.ClusterID // of the node, as it said in the handshake
 	failed           bool
+	readOnly         bool // it has sent READONLY
 	writing, reading bool
 	out              *buffer // commands not yet handed to the socket
 	writtenTags      int     // commands below this tag have been

@@ -162,6 +162,7 @@ func (r *request) note(c *command.Command) {
 	r.changes = r.changes || c.Changes()
 	r.taking.Add(c)
 	r.staging.Add(c)
+	r.readsKey = c.HasKey && c.Spec.Is(command.Read)
 	r.lengthy = r.lengthy || c.MayStream() || r.taking.Takes
 }
 

@@ -25,7 +25,7 @@ func keyOfQueue(stream streamID, partition int) queueKey {
 func (k queueKey) backsOff() bool { return streamID(k>>16) == backoffStream }
 
 func (k queueKey) isOfStream() bool {
-	return streamID(k>>16) != noStream && streamID(k>>16) < stepStream
+	return streamID(k>>16) != noStream && streamID(k>>16) < backupStream
 }
 
 // unrouted is the partition of every request until the client has routes.
@@ -55,6 +55,7 @@ type partitionQueue struct {
 
 	conn     *conn // meaningful while the queue awaitsNode
 	routedIn int   // the router's edition in which conn was last known to be right
+	atBackup bool  // conn is to a backup, and only reads are in flight
 	inFlight int
 	bytes    int     // the sizes of those
 	window   int     // bounds inFlight
@@ -96,10 +97,13 @@ func (c *Client) enqueue(r *request, now instant) {
 			c.finish(r, nil, errOutOfTurn)
 			return
 		}
-		if c.mayStepAside(r, partition) {
+		switch {
+		case c.mayStepAside(r, partition):
 			stream = bulkStream
-		} else if r.isStep {
+		case r.isStep:
 			stream = stepStream
+		case stream == noStream && c.reads.draw(r, partition):
+			stream = backupStream
 		}
 		c.noteUse(partition, now)
 	}
@@ -203,6 +207,7 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 		}
 		q.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
 		r.cancelledAt, r.sentLate = 0, r.expired || now-r.submitted > q.client.options.Timeout
+		r.sentAt = now
 		q.count(r, 1)
 		q.admitted = false
 		if r.changesData() && q.pinned > 0 {
@@ -283,12 +288,18 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 	if r.isCheck && verdict == rejected {
 		verdict = stored // the pop gets an answer of its own
 	}
+	if q.atBackup && verdict != stored { // the primary may do better
+		q.setBack(r, err, now)
+		q.advance(now)
+		return
+	}
 	switch verdict {
 	case stored:
 		if q.mustRunAgain(r) {
 			q.setBack(r, q.lastError, now)
 			break
 		}
+		q.noteRead(r, now)
 		q.succeed(r, reply, err)
 	case misdated:
 		q.answerMisdated(r, code, now)
@@ -374,6 +385,9 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 
 // setBack stalls the queue after a failed attempt, and keeps the request for the next round if that is safe.
 func (q *partitionQueue) setBack(r *request, cause error, now instant) {
+	if q.atBackup {
+		q.client.reads.giveUp(now)
+	}
 	if !q.stalled {
 		if q.setbacks++; q.setbacks == 1 {
 			q.firstSetback = now
@@ -387,7 +401,9 @@ func (q *partitionQueue) setBack(r *request, cause error, now instant) {
 
 // withdraw stops waiting for the requests in flight, and keeps them for the next round.
 func (q *partitionQueue) withdraw(cause error, now instant) {
-	q.client.noteOutage(now)
+	if !q.atBackup {
+		q.client.noteOutage(now)
+	}
 	for r := range q.requests.all {
 		if r.inFlight {
 			q.abandon(r)

@@ -28,6 +28,7 @@ type request struct {
 	stream    streamID
 	commands  int  // in wire; the reply to the last one is the outcome
 	keyed     bool // slot is that of a key
+	readsKey  bool // its last command does
 	write     bool
 	changes   bool // it is a write, and not only for its request ID
 	guarded   bool // a block under watches: a null reply means a conflict
@@ -70,6 +71,7 @@ type request struct {
 	queue       *partitionQueue
 	inFlight    bool // sent on queue.conn, from firstTag on, and not answered yet
 	firstTag    int
+	sentAt      instant
 	sentBefore  bool
 	sentLate    bool       // this attempt began after the timeout
 	urgent      bool       // see Urge

@@ -112,9 +112,12 @@ func (q *partitionQueue) awaitsOnlyCopy() bool {
 	return false
 }
 
-// isMisrouted reports whether the queue has requests in flight at a node that is no longer its primary.
+// isMisrouted reports whether the queue has requests in flight at a node that is no longer its primary, or at a backup that has been given up.
 func (q *partitionQueue) isMisrouted() bool {
 	router := &q.client.router
+	if q.atBackup {
+		return q.awaitsNode() && q.client.reads.share == 0
+	}
 	if !q.awaitsNode() || q.routedIn == router.edition {
 		return false
 	}
@@ -128,6 +131,11 @@ func (q *partitionQueue) isMisrouted() bool {
 // investigate looks for the reason why a queue's requests are not answered.
 func (q *partitionQueue) investigate(now instant) {
 	c, silence := q.client, now-q.heard
+	if q.atBackup {
+		c.reads.giveUp(now)
+		c.followRoutes(now)
+		return
+	}
 	q.probeAt = now + max(c.options.QuietAfter/2, silence/4)
 	if (q.requests.head.lengthy || silence > c.options.patience()/2) && !q.conn.isSilent(now) {
 		// A node that runs a long request has nothing to say for long, and must not be taken for silent.

@@ -62,6 +62,8 @@ func (q *partitionQueue) hasRoomFor(r *request) bool {
 	switch {
 	case q.inFlight >= q.window || c.isBackedUp():
 		return false
+	case q.atBackup && (!r.suitsBackup() || q.client.reads.share == 0):
+		return false
 	case r.takesTurns && q.inFlight >= turnLength && c.owed.count >= crowdedDebts:
 		return false
 	case r.bulk:
@@ -75,7 +77,7 @@ func (q *partitionQueue) hasRoomFor(r *request) bool {
 // beginRun chooses the connection of a queue with nothing in flight. If it returns false, the queue waits for room there.
 func (q *partitionQueue) beginRun(r *request, now instant) bool {
 	client := q.client
-	c := client.connFor(client.router.primary(q.partition), r.bulk)
+	c := q.chooseConn(r)
 	q.routedIn = client.router.edition
 	if q.awaitsRoom && q.conn == c && !q.admitted {
 		return false
