@@ -51,6 +51,9 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 		if subcommand != "info" {
 			h.noteShown(view)
 		}
+		if h.wantsBackups(subcommand) {
+			view = view.WithBackups()
+		}
 		op.AnswerShared(topologyReplies[subcommand](view, h.conn.Session().Protocol()))
 	case subcommand == "myid" && len(args) == 2:
 		op.Answer(resp.AppendBulk(reply, server.currentView().MyID()))
@@ -59,6 +62,13 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 	default:
 		op.Answer(session.AppendBadSubcommand(reply, args, "SLOTS, SHARDS, NODES, INFO, MYID and KEYSLOT"))
 	}
+}
+
+// wantsBackups reports whether a reply lists backups. CLUSTER SHARDS must then name a node in several shards, which
+// only a client that reads from them has to bear. CLUSTER NODES can't, with one role to a line.
+func (h *handler) wantsBackups(subcommand string) bool {
+	client := h.conn.Session()
+	return client.BearsMixedRoles() && (subcommand == "slots" || subcommand == "shards" && client.ReadOnly())
 }
 
 // extension answers TALLOW, whose subcommands serve Tallow's own client.

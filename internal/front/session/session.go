@@ -61,6 +61,7 @@ type Session struct {
 	opened                time.Time
 	authenticated, quit   bool
 	shared, readOnly      bool
+	askedInfo             bool
 	refused               refusedSettings
 
 	// CLIENT LIST reads these from other sessions, so changes take the host's lock.
@@ -135,6 +136,7 @@ var handlers = map[string]handler{
 	"waitaof":   (*Session).wait,
 	"readonly":  (*Session).chooseReplicas,
 	"readwrite": (*Session).chooseReplicas,
+	"info":      (*Session).noteInfo,
 	"asking":    (*Session).acceptInCluster,
 }
 
@@ -179,14 +181,6 @@ func (s *Session) cluster(dst []byte, _ [][]byte) []byte {
 		return nil
 	}
 	return resp.AppendError(dst, errNoCluster)
-}
-
-// ReadOnly reports whether the client lets backups answer its reads.
-func (s *Session) ReadOnly() bool { return s.readOnly }
-
-func (s *Session) chooseReplicas(dst []byte, args [][]byte) []byte {
-	s.readOnly = command.IsWord(args[0], "readonly")
-	return s.acceptInCluster(dst, args)
 }
 
 // looksLikeHTTP spots a web page that has made a browser post to this port.

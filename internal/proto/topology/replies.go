@@ -20,10 +20,13 @@ func (v *View) Slots(protocol resp.Protocol) []byte {
 	return v.encoded(encodingKey{reply: "slots", protocol: protocol}, func() []byte {
 		reply := resp.AppendArray(nil, len(v.ranges))
 		for _, r := range v.ranges {
-			owner := &v.shards[r.owner-1]
-			reply = r.appendBounds(resp.AppendArray(reply, 3))
-			reply = resp.AppendBulk(resp.AppendArray(reply, 3), owner.host)
-			reply = resp.AppendBulk(resp.AppendInt(reply, owner.port), owner.name)
+			nodes := r.nodes()
+			reply = r.appendBounds(resp.AppendArray(reply, 2+len(nodes)))
+			for _, id := range nodes {
+				s := &v.shards[id-1]
+				reply = resp.AppendBulk(resp.AppendArray(reply, 3), s.host)
+				reply = resp.AppendBulk(resp.AppendInt(reply, s.port), s.name)
+			}
 		}
 		return reply
 	})
@@ -36,21 +39,28 @@ func (r slotRange) appendBounds(reply []byte) []byte {
 // Shards returns the reply to CLUSTER SHARDS.
 func (v *View) Shards(protocol resp.Protocol) []byte {
 	return v.encoded(encodingKey{reply: "shards", protocol: protocol}, func() []byte {
-		shards := v.listed()
-		reply := resp.AppendArray(nil, len(shards))
-		for _, s := range shards {
-			reply = resp.AppendArray(resp.AppendBulk(resp.AppendMap(reply, 2), "slots"), 2*len(s.ranges))
-			for _, r := range s.ranges {
+		groups := v.groups()
+		reply := resp.AppendArray(nil, len(groups))
+		for _, g := range groups {
+			reply = resp.AppendArray(resp.AppendBulk(resp.AppendMap(reply, 2), "slots"), 2*len(g.ranges))
+			for _, r := range g.ranges {
 				reply = r.appendBounds(reply)
 			}
-			reply = resp.AppendMap(resp.AppendArray(resp.AppendBulk(reply, "nodes"), 1), 7)
-			reply = resp.AppendInt(resp.AppendBulks(reply, "id", s.name, "port"), s.port)
-			reply = resp.AppendBulks(reply, "ip", s.host, "endpoint", s.host, "role", "master")
-			reply = resp.AppendInt(resp.AppendBulk(reply, "replication-offset"), 0)
-			reply = resp.AppendBulks(reply, "health", "online")
+			reply = resp.AppendArray(resp.AppendBulk(reply, "nodes"), len(g.nodes))
+			reply = v.shards[g.nodes[0]-1].appendAs(reply, "master")
+			for _, id := range g.nodes[1:] {
+				reply = v.shards[id-1].appendAs(reply, "replica")
+			}
 		}
 		return reply
 	})
+}
+
+func (s *shard) appendAs(reply []byte, role string) []byte {
+	reply = resp.AppendInt(resp.AppendBulks(resp.AppendMap(reply, 7), "id", s.name, "port"), s.port)
+	reply = resp.AppendBulks(reply, "ip", s.host, "endpoint", s.host, "role", role)
+	reply = resp.AppendInt(resp.AppendBulk(reply, "replication-offset"), 0)
+	return resp.AppendBulks(reply, "health", "online")
 }
 
 // Nodes returns the reply to CLUSTER NODES.

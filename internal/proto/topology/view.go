@@ -2,8 +2,7 @@
 //
 // Redis Cluster has whole nodes that are primaries or replicas, while a Tallow
 // node leads some partitions and backs up others. So every node appears as a
-// primary without replicas. Stock clients then send nothing to a backup, which
-// would only redirect them.
+// primary without replicas, except to the clients that are given [View.WithBackups].
 package topology
 
 import (
@@ -28,14 +27,17 @@ type View struct {
 	ranges []slotRange
 	shards []shard
 
+	withBackups func() *View
+
 	mu        sync.Mutex
 	encodings map[encodingKey][]byte
 }
 
-// slotRange is a run of neighbouring slots that have one owner.
+// slotRange is a run of neighbouring slots that have one owner, and the same backups if those are listed.
 type slotRange struct {
 	first, last clustermap.Slot
 	owner       clustermap.NodeID
+	backups     backupList
 }
 
 // shard is a node and its slots. Shards are indexed like the map's nodes.
@@ -56,7 +58,12 @@ type encodingKey struct {
 
 // NewView returns the view of a map from the node self.
 func NewView(layout *clustermap.Map, self clustermap.NodeID) *View {
+	return newView(layout, self, false)
+}
+
+func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) *View {
 	v := &View{layout: layout, self: self, encodings: make(map[encodingKey][]byte)}
+	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, true) })
 	for _, node := range layout.Nodes {
 		// A node checks its address before it registers.
 		host, portText, _ := net.SplitHostPort(node.ClientAddr)
@@ -69,10 +76,14 @@ func NewView(layout *clustermap.Map, self clustermap.NodeID) *View {
 		if v.shards[owner-1].hidden { // some clients refuse a map with a gap, so they are refused here instead
 			owner = self
 		}
-		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner {
+		var backups backupList
+		if listsBackups {
+			backups = v.readableBackups(partition, owner)
+		}
+		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner && v.ranges[n-1].backups == backups {
 			v.ranges[n-1].last = last
 		} else {
-			v.ranges = append(v.ranges, slotRange{first, last, owner})
+			v.ranges = append(v.ranges, slotRange{first, last, owner, backups})
 		}
 	}
 	for _, r := range v.ranges {

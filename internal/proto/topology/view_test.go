@@ -77,10 +77,33 @@ func TestEverySlotHasALiveOwnerDuringAFailover(t *testing.T) {
 	sealing.Phase, sealing.Leader = clustermap.Sealing, clustermap.Member{}
 	levelling.Phase, levelling.Leader = clustermap.Levelling, clustermap.Member{Node: 3}
 
-	want := []slotRange{{0, 8191, 2}, {8192, 12287, 3}, {12288, 16383, 2}}
+	want := []slotRange{{last: 8191, owner: 2}, {first: 8192, last: 12287, owner: 3}, {first: 12288, last: 16383, owner: 2}}
 	if v := NewView(layout, 2); !slices.Equal(v.ranges, want) {
 		t.Errorf("got %v, want %v", v.ranges, want)
 	} else if info := shown(t, v.Info(resp.RESP2)); !strings.Contains(info, "cluster_state:ok") {
 		t.Errorf("CLUSTER INFO is %s", info)
 	}
+}
+
+func TestBackupsFollowTheirPrimary(t *testing.T) {
+	layout := threeNodes(1, 1, 1, 2)
+	layout.Level = clustermap.Level4
+	slices.Reverse(layout.Partitions[1].Backups())
+	layout.Partitions[2].InSync = layout.Partitions[2].InSync[:2]
+	const n1, n2, n3 = ` *["host" :1 "#1"]`, ` *["host" :2 "#2"]`, ` *["host" :3 "#3"]`
+	expect := func(want string) {
+		t.Helper()
+		if got := shown(t, NewView(layout, 1).WithBackups().Slots(resp.RESP2)); got != want {
+			t.Errorf("\n got %s\nwant %s", got, want)
+		}
+	}
+	expect(`*[*[:0 :8191` + n1 + n2 + n3 + `] *[:8192 :12287` + n1 + n2 + `] *[:12288 :16383` + n2 + n1 + n3 + `]]`)
+	shards := shown(t, NewView(layout, 1).WithBackups().Shards(resp.RESP3))
+	if strings.Count(shards, `"master"`) != 4 || strings.Count(shards, `"replica"`) != 5 {
+		t.Errorf("CLUSTER SHARDS is %s", shards)
+	}
+	layout.Nodes[2].Down = true
+	expect(`*[*[:0 :12287` + n1 + n2 + `] *[:12288 :16383` + n2 + n1 + `]]`)
+	layout.Level = clustermap.Level3
+	expect(`*[*[:0 :12287` + n1 + `] *[:12288 :16383` + n2 + `]]`)
 }

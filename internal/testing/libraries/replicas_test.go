@@ -1,0 +1,64 @@
+package libraries
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+const walkWithRedisPy = `
+import sys, redis
+for replicas in (False, True):
+    c = redis.RedisCluster(sys.argv[1], int(sys.argv[2]), read_from_replicas=replicas, **dict.fromkeys(sys.argv[3:], ""))
+    print(sum(c.exists(key) for key in c.scan_iter()))
+`
+
+func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
+	t.Parallel()
+	const keys = 100
+	cluster := testcluster.Start(t, testcluster.Options{})
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds(), ReadOnly: true, MaxRedirects: 100, ReadTimeout: testcluster.Patience})
+	defer c.Close()
+	testcluster.Eventually(t, func() error {
+		for i := range keys {
+			expect(t, c, "OK", "SET", fmt.Sprint("key", i), i)
+			expect(t, c, fmt.Sprint(i), "GET", fmt.Sprint("key", i))
+		}
+		if info := plain(t, cluster.Nodes[0]).Info(t.Context(), "everything").Val(); strings.Contains(info, "backup_reads_total:0") {
+			return errors.New("go-redis sends no read to a backup")
+		}
+		return nil
+	})
+	if count, err := c.DBSize(t.Context()).Result(); count != keys {
+		t.Errorf("go-redis counts %d keys (error: %v)", count, err)
+	}
+
+	python := testcluster.Program(t, "python3")
+	if exec.CommandContext(t.Context(), python, "-c", "import redis").Run() != nil {
+		testcluster.Missing(t, "redis-py")
+	}
+	host, port, _ := net.SplitHostPort(cluster.Nodes[0].Addr)
+	walk := func(emptyOptions ...string) error {
+		var counts []byte
+		testcluster.Eventually(t, func() (err error) { // a walk fails if a partition changes hands
+			counts, err = exec.CommandContext(t.Context(), python, append([]string{"-c", walkWithRedisPy, host, port}, emptyOptions...)...).Output()
+			return err
+		})
+		if string(counts) != fmt.Sprintf("%d\n%[1]d\n", keys) {
+			return fmt.Errorf("redis-py finds %q keys", counts)
+		}
+		return nil
+	}
+	if err := walk(); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "a library that hides its name is shown backups", walk("lib_name", "lib_version"))
+}
