@@ -1,9 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"lanternfall.example/tallow/internal/proto/command"
@@ -101,8 +101,8 @@ func (s *Subscription) Receive(ctx context.Context) (Message, error) {
 	for s.life.Err() == nil {
 		if frame, found := s.inbox.Next(); found {
 			s.wake() // another goroutine may be waiting for the next
-			topic, channel, payload, err := pubsub.ParseMessage(frame.Wire)
-			message := Message{Channel: string(channel), Payload: bytes.Clone(payload)}
+			topic, channel, payload, err := pubsub.ParseMessage(slices.Concat(frame.Head, frame.Body))
+			message := Message{Channel: string(channel), Payload: payload}
 			if topic.Kind == pubsub.Pattern {
 				message.Pattern = topic.Name
 			}

@@ -33,3 +33,7 @@ Thousands of deliveries a second from 32 publishers without pipelines, on 12 qui
 - A gateway's messages were first matched on the node's socket thread. That may be the core, which thousands of patterns would stall, so a goroutine does it now.
   Before, the gateway's row began with 66 and ended with 207 µs, in a run where Valkey had 126 and 86 µs.
 - `PUBSUB NUMSUB` first counted the whole cluster everywhere. socket.io adds it up over the nodes, and so waited for three times as many answers as it had servers. A node now gives its share.
+- A hub treated a relay's link like one subscriber, and closed it at 32 MiB. All the relay's subscribers then missed messages, on a healthy cluster, and were not told.
+  One message of 1 MiB that 100 patterns matched reached 20 of them. Beside a burst of large messages, a quiet channel got 1,964 of 2,400.
+  Now a link carries a message once, with the patterns that match, and publishers wait for a link that is behind: 100 and 2,400 came.
+  The price is that a slow relay slows those who publish to it, and whatever shares their links. One that has hung does so for 2 s.

@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"sync"
@@ -119,7 +120,7 @@ func (f *followers) news(m *clustermap.Map, group groupID) Frame {
 	words := []string{newsWord, strconv.Itoa(int(group)), strconv.FormatUint(uint64(m.Version), 10)}
 	wire := resp.AppendCommand(nil, append(words, f.hubs...)...)
 	wire[0] = byte(resp.Push)
-	return Frame{wire, 1}
+	return ownFrame(wire)
 }
 
 func (h *Hub) subscribe(l *Link, topic Topic, count int64) error {
@@ -171,26 +172,33 @@ func (h *Hub) unsubscribe(l *Link, topic Topic) {
 	}
 }
 
-func (h *Hub) publish(topic Topic, channel, payload []byte) (subscribers int64) {
-	send := func(to Topic, audience map[*Link]int64) {
-		frame := Frame{messageFrame(to, channel, payload), len(audience)}
-		for l, count := range audience {
-			l.out.put(frame)
-			subscribers += count
-		}
-	}
-	if audience := h.audiences[topic.Kind][topic.Name]; audience != nil {
-		send(topic, audience)
-	}
-	if topic.Kind != Channel {
-		return subscribers
+// publish sends a message once to each link that wants it, or else to none, and then returns what to wait for.
+func (h *Hub) publish(topic Topic, channel, payload []byte) (subscribers int64, obstacle *crowding) {
+	patterns := map[*Link][]string{}
+	for l, count := range h.audiences[topic.Kind][topic.Name] {
+		patterns[l], subscribers = nil, subscribers+count
 	}
 	for pattern, audience := range h.audiences[Pattern] {
+		if topic.Kind != Channel {
+			break
+		}
 		if glob.Match([]byte(pattern), channel, nil) {
-			send(Topic{Pattern, pattern}, audience)
+			for l, count := range audience {
+				patterns[l], subscribers = append(patterns[l], pattern), subscribers+count
+			}
 		}
 	}
-	return subscribers
+	for l := range patterns {
+		obstacle = cmp.Or(l.out.obstacle(), obstacle)
+	}
+	if obstacle != nil || subscribers == 0 {
+		return 0, obstacle
+	}
+	body := messageBody(channel, payload)
+	for l, matched := range patterns {
+		l.out.put(Frame{deliveryHead(topic.Kind, matched), body, len(patterns)})
+	}
+	return subscribers, nil
 }
 
 func (h *Hub) count(topic Topic) (subscribers int64) {

@@ -33,6 +33,7 @@ type Link struct {
 
 // Open returns a link whose replies and pushes go to out. Check must have succeeded.
 func (h *Hub) Open(out *Inbox) *Link {
+	out.widen()
 	return &Link{hub: h, out: out, topics: map[Topic]bool{}, refused: map[clustermap.Slot]bool{}}
 }
 
@@ -46,7 +47,7 @@ func (l *Link) Close() {
 	}
 }
 
-// Handle answers a request, and keeps none of its memory.
+// Handle answers a request, and keeps none of its memory. A message may have to wait for other links.
 func (l *Link) Handle(args [][]byte) {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
@@ -59,7 +60,7 @@ func (l *Link) Handle(args [][]byte) {
 	if err != nil {
 		wire = resp.Render(tag, resp.AppendError(nil, err.Error()), resp.RESP3)
 	}
-	l.out.put(Frame{wire, 1})
+	l.out.put(ownFrame(wire))
 }
 
 func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
@@ -79,13 +80,8 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 		}
 		return resp.AppendWireInt(dst, count), h.subscribe(l, topic, count)
 	case askPublish, askPublishNext:
-		slot := topic.slot()
-		if followsRefusal := request == askPublishNext && l.refused[slot]; followsRefusal || !h.takesMessages(slot) {
-			l.refused[slot] = true
-			return nil, errNotHere
-		}
-		delete(l.refused, slot)
-		return resp.AppendWireInt(dst, h.publish(topic, args[2], args[3])), nil
+		subscribers, err := l.publish(topic, args[2], args[3], request == askPublishNext)
+		return resp.AppendWireInt(dst, subscribers), err
 	case askCount:
 		if !h.takesMessages(topic.slot()) {
 			return nil, errNotHere
@@ -97,6 +93,23 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 		return resp.AppendCommand(dst, hubsIn(h.currentMap(), topic.group())...), nil
 	}
 	return nil, errBadRequest
+}
+
+// publish gives the hub's mutex up while it waits.
+func (l *Link) publish(topic Topic, channel, payload []byte, followsAnother bool) (int64, error) {
+	h, slot := l.hub, topic.slot()
+	for followsRefusal := followsAnother && l.refused[slot]; !followsRefusal && !l.closed && h.takesMessages(slot); {
+		subscribers, obstacle := h.publish(topic, channel, payload)
+		if obstacle == nil {
+			delete(l.refused, slot)
+			return subscribers, nil
+		}
+		h.mu.Unlock()
+		obstacle.wait()
+		h.mu.Lock()
+	}
+	l.refused[slot] = true
+	return 0, errNotHere
 }
 
 // Serve answers a node's relay until the connection fails or ctx ends, and closes it.
@@ -132,6 +145,7 @@ func (h *Hub) Serve(ctx context.Context, socket net.Conn) {
 func writeFrames(ctx context.Context, socket net.Conn, out *Inbox, arrived <-chan struct{}) {
 	const longestStall = time.Minute
 	for buffered := bufio.NewWriterSize(socket, 16<<10); buffered.Flush() == nil; {
+		out.NoteUnsent(0)
 		select {
 		case <-ctx.Done():
 			return
@@ -139,7 +153,8 @@ func writeFrames(ctx context.Context, socket net.Conn, out *Inbox, arrived <-cha
 		}
 		_ = socket.SetWriteDeadline(time.Now().Add(longestStall))
 		for _, frame := range out.TakeAll() {
-			_, _ = buffered.Write(frame.Wire) // Flush returns the error
+			_, _ = buffered.Write(frame.Head) // Flush returns the error
+			_, _ = buffered.Write(frame.Body)
 		}
 	}
 }

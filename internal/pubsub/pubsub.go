@@ -60,20 +60,42 @@ const (
 	askHubs  = "hubs"
 )
 
-// A hub pushes messages just as a RESP3 subscriber gets them, and news: a group, a version of the map, and the group's hubs.
-const newsWord = "hubs"
+// A hub pushes these.
+const (
+	// deliveryWord is followed by a kind, the relay's patterns that match, a channel and a payload.
+	deliveryWord = "deliver"
+	// newsWord is followed by a group, a version of the map, and the group's hubs.
+	newsWord = "hubs"
+)
 
 var errBadFrame = errors.New("a pub/sub frame is damaged")
 
-func messageFrame(topic Topic, channel, payload []byte) []byte {
-	const framingBytes = 64
-	frame := make([]byte, 0, framingBytes+len(topic.Name)+len(channel)+len(payload))
-	if topic.Kind == Pattern {
-		frame = resp.AppendArgument(append(frame, ">4\r\n$8\r\npmessage\r\n"...), topic.Name)
-	} else {
-		frame = resp.AppendArgument(append(frame, ">3\r\n"...), string(topic.Kind)+"message")
+// pushHead begins a push that a messageBody ends.
+func pushHead(words ...string) []byte {
+	head := resp.AppendCommandHeader(make([]byte, 0, 32), len(words)+2)
+	head[0] = byte(resp.Push)
+	for _, word := range words {
+		head = resp.AppendArgument(head, word)
 	}
-	return resp.AppendArgument(resp.AppendArgument(frame, channel), payload)
+	return head
+}
+
+func deliveryHead(kind Kind, patterns []string) []byte {
+	return pushHead(append([]string{deliveryWord, string(kind)}, patterns...)...)
+}
+
+// messageHead begins a message as a subscriber gets it.
+func messageHead(topic Topic) []byte {
+	if topic.Kind == Pattern {
+		return pushHead("pmessage", topic.Name)
+	}
+	return pushHead(string(topic.Kind) + "message")
+}
+
+func messageBody(channel, payload []byte) []byte {
+	const framingBytes = 24
+	body := make([]byte, 0, framingBytes+len(channel)+len(payload))
+	return resp.AppendArgument(resp.AppendArgument(body, channel), payload)
 }
 
 // ParseMessage takes a message's frame apart, and points into it.

@@ -1,7 +1,6 @@
 package pubsub
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -95,10 +94,14 @@ func (r *Relay) Unsubscribe(inbox *Inbox, topic Topic) {
 func (r *Relay) audienceSize(topic Topic) int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return int64(len(r.inboxesOf(topic)))
+}
+
+func (r *Relay) inboxesOf(topic Topic) map[*Inbox]struct{} {
 	if g := r.groups[topic.group()]; g != nil && g.audiences[topic] != nil {
-		return int64(len(g.audiences[topic].inboxes))
+		return g.audiences[topic].inboxes
 	}
-	return 0
+	return nil
 }
 
 // announce tells a hub the size of an audience.
@@ -291,28 +294,39 @@ func (r *Relay) reconnect() (stray *Topic, isDone bool) {
 
 // receive takes what a hub has pushed.
 func (r *Relay) receive(from *uplink, frame []byte) {
-	topic, _, _, err := ParseMessage(frame)
+	value, _ := resp.ParseValue(frame) // a damaged one has no elements
+	switch parts := value.Elements; {
+	case len(parts) < 4:
+	case string(parts[0].Bytes) == deliveryWord:
+		last := len(parts) - 1
+		r.deliver(Kind(parts[1].Bytes), parts[2:last-1], parts[last-1].Bytes, parts[last].Bytes)
+	case string(parts[0].Bytes) == newsWord:
+		r.takeNews(from, texts(parts))
+	}
+}
+
+// deliver gives all subscribers the same copy of a message.
+func (r *Relay) deliver(kind Kind, patterns []resp.Value, channel, payload []byte) {
+	frame, topics := Frame{Body: messageBody(channel, payload)}, []Topic{{kind, string(channel)}}
+	for _, pattern := range patterns {
+		topics = append(topics, Topic{Pattern, pattern.Text()})
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err != nil {
-		r.takeNews(from, frame)
-		return
+	for _, topic := range topics {
+		frame.Sharers += len(r.inboxesOf(topic))
 	}
-	if g := r.groups[topic.group()]; g != nil && g.audiences[topic] != nil {
-		inboxes := g.audiences[topic].inboxes
-		shared := Frame{bytes.Clone(frame), len(inboxes)}
-		for inbox := range inboxes {
-			inbox.put(shared)
+	for _, topic := range topics {
+		frame.Head = messageHead(topic)
+		for inbox := range r.inboxesOf(topic) {
+			inbox.put(frame)
 		}
 	}
 }
 
-func (r *Relay) takeNews(from *uplink, frame []byte) {
-	value, _ := resp.ParseValue(frame)
-	words := texts(value.Elements)
-	if len(words) < 4 || words[0] != newsWord {
-		return
-	}
+func (r *Relay) takeNews(from *uplink, words []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	id, _ := strconv.Atoi(words[1])
 	version, _ := strconv.ParseUint(words[2], 10, 64)
 	if g := r.groups[groupID(id)]; from.groups[g] && (version >= g.version || from == g.informant) {

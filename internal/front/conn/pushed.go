@@ -60,7 +60,7 @@ func (c *Conn) sendPushes() {
 	}
 	frames := p.inbox.TakeAll()
 	unread := c.unreadBytes()
-	if len(frames) > 0 && (unread > pubsub.MostUnreadBytes || unread > 0 && c.account.Strained(c.backlog.bytes+p.sharedCost)) {
+	if len(frames) > 0 && (unread > p.inbox.Limit() || unread > 0 && c.account.Strained(c.backlog.bytes+p.sharedCost)) {
 		c.evictSlowReader()
 		return
 	}
@@ -71,23 +71,25 @@ func (c *Conn) sendPushes() {
 	if err != nil || c.sendOutput() != nil {
 		c.disconnect()
 	} else if p.hubLink != nil {
+		p.forgetSent(&c.backlog)
+		p.inbox.NoteUnsent(c.unreadBytes())
 		c.feedHub()
 	}
 }
 
 func (c *Conn) push(frame pubsub.Frame) error {
 	w, p := c.worker, c.pushes
-	if len(frame.Wire) < minSharedBytes {
-		if w.output = c.appendFrame(w.output, frame.Wire); len(w.output) < writeSize {
+	w.output = c.appendFrame(w.output, frame.Head)
+	if len(frame.Body) < minSharedBytes {
+		if w.output = append(w.output, frame.Body...); len(w.output) < writeSize {
 			return nil
 		}
 		return c.sendOutput()
 	}
-	w.output = c.appendFrame(w.output, frame.Wire[:1])
 	if err := c.sendOutput(); err != nil {
 		return err
 	}
-	err := c.send(segment{data: frame.Wire[1:], shared: true})
+	err := c.send(segment{data: frame.Body, shared: true})
 	if !c.backlog.empty() {
 		p.shared = append(p.shared, frame)
 		p.count(frame, 1)
@@ -95,7 +97,7 @@ func (c *Conn) push(frame pubsub.Frame) error {
 	return err
 }
 
-// appendFrame appends a frame, or its start, in the connection's protocol. In RESP2 a push is an array.
+// appendFrame appends the start of a frame in the connection's protocol. In RESP2 a push is an array.
 func (c *Conn) appendFrame(dst, wire []byte) []byte {
 	if c.pushes.hubLink == nil && c.session.Protocol() == resp.RESP2 {
 		return append(append(dst, byte(resp.Array)), wire[1:]...)
@@ -104,8 +106,8 @@ func (c *Conn) appendFrame(dst, wire []byte) []byte {
 }
 
 func (p *pushes) count(frame pubsub.Frame, change int) {
-	p.sharedBytes += change * len(frame.Wire)
-	p.sharedCost += change * (len(frame.Wire) / frame.Sharers)
+	p.sharedBytes += change * len(frame.Body)
+	p.sharedCost += change * (len(frame.Body) / frame.Sharers)
 }
 
 func (p *pushes) forgetSent(b *backlog) {

@@ -179,7 +179,7 @@ func (c *Conn) unsubscribe(op *Call, commandName string, kind pubsub.Kind, topic
 		confirmations = c.appendConfirmation(nil, commandName, kind, resp.AppendNull(nil))
 	}
 	for _, frame := range p.inbox.TakeAll() {
-		reply = c.appendFrame(reply, frame.Wire)
+		reply = append(c.appendFrame(reply, frame.Head), frame.Body...)
 	}
 	p.heldBehind = op.Number
 	op.HoldBackLaterCommands()
