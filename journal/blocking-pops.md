@@ -33,6 +33,13 @@ The first column's p99 was below 0.2 ms at a node and in the Go client. At the g
 **A wrong guess.** It seemed safe to log a waiter behind any push that names its key. Behind `SET q x` and a failing `RPUSH q`, it got `WRONGTYPE`.
 Now nobody is woken ahead while an unapplied entry may change the key's type. A script that does so to a key it does not declare can still cause that error, which takes nothing.
 
+**Three more, about keys in several slots.** A later test with contending workers found them.
+
+- A pop that lost its element to another client replied null if its time was over, though a later key was full: 130 of 1,500 with a timeout of 1 ms. It now tries every key that it saw stocked.
+- A pop under the caller's ID watched its source, so as not to store an empty reply. Every other push or pop failed the watch, and after eight failures it ran regardless, and could store a null with time left.
+  Now the block itself ends without a stored reply if it finds nothing. Eight workers took 329 jobs in 8 s before and 927 after, in one run each on a busy machine.
+- Two attempts of a `BLMOVE` under one ID waited, and only one was woken, since the reply was stored by a block. Now all attempts are told together.
+
 ## Empty polls
 
 A node answers a pop of absent keys like a read. It can't do so under the gateway's ID: if the reply were lost, the retry could take what was pushed behind it.

@@ -115,6 +115,9 @@ func (a *attempt) dealOne(cmd *command.Command) reply {
 	}
 	a.mergeAll()
 	given := a.runAcrossSlots(cmd)
+	if a.PopsAgain && resp.IsNull(given) {
+		a.quit(resp.AppendNullArray(nil))
+	}
 	if cmd.Strict && resp.IsError(given) {
 		a.noteFailure(given, len(a.calls))
 	}

@@ -25,6 +25,8 @@ type Request struct {
 	Bare bool
 	// HidesOwnID says that nobody will retry under Result.ID. A block without a request ID may then take any slot as its pivot.
 	HidesOwnID bool
+	// PopsAgain says that the one command is a blocking pop with time left. If it finds nothing, the block ends as if a watch had failed.
+	PopsAgain bool
 	// Crossings is shared by a client's transactions, and may be nil.
 	Crossings *Crossings
 	// Interpreter, if set, lets the keys of a script span slots too.

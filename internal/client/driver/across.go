@@ -51,7 +51,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	t.takes = taking.Takes
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns,
-		Crossings: &c.client.identity.crossings, Interpreter: scripts,
+		Crossings: &c.client.identity.crossings, Interpreter: scripts, PopsAgain: c.popsAgain,
 	})
 
 	t.mu.Lock()
@@ -135,7 +135,7 @@ func (t *Transaction) outcomeOf(result *coordinator.Result) (Reply, error) {
 	}
 	protocol := t.caller.client.options.protocol()
 	reply := Reply(resp.Render(make([]byte, 0, 2*len(result.Reply)), result.Reply, protocol))
-	if len(t.caller.watches) > 0 && reply.IsNull() {
+	if isConditional := len(t.caller.watches) > 0 || t.caller.popsAgain; isConditional && reply.IsNull() {
 		err = errWatchFailed
 	}
 	if err := cmp.Or(err, reply.Err()); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -14,8 +13,8 @@ import (
 // A pop can wait in one slot only, or two could each take an element. So a command whose keys span slots
 // only peeks while it waits in each, and then pops from the one that has something.
 
-// mostWatchedPops is how often a pop under its caller's ID is stopped by a change to its source, before it runs regardless.
-const mostWatchedPops = 8
+// errNothingYet says that a pop has taken nothing, and has left its caller's request ID unused.
+var errNothingYet = errors.New("there is nothing to pop")
 
 // A source is some keys that follow each other in a command and share a slot, with the command for them alone.
 type source struct {
@@ -43,65 +42,72 @@ func (b *blockingPop) sources() (sources []source) {
 
 func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 	sources := b.sources()
-	if reply, isKnown, err := b.knownOutcome(ctx); isKnown {
-		return reply, err
+	unguarded := *b.Command
+	unguarded.HasVersion = false
+	if isMistaken := unguarded.ReplyIfAbsent() == nil; isMistaken {
+		return b.popAtomically(ctx, b.client.atOnce())
 	}
-	for conflicts := 0; ctx.Err() == nil; {
-		from, err := b.firstStocked(ctx, sources)
-		if err == nil && from == nil {
-			conflicts = 0
-			from, err = b.awaitStock(ctx, sources)
+	for ctx.Err() == nil {
+		reply, err := b.popFirst(ctx, sources)
+		if errors.Is(err, errNothingYet) && !b.isOver() {
+			reply, err = b.popNext(ctx, sources)
 		}
-		reply := b.nullReply()
+		foundNothing := errors.Is(err, errNothingYet)
 		switch {
-		case ctx.Err() != nil:
-			continue
-		case err != nil:
-		case b.hasCallersID():
-			if conflicts++; conflicts > mostWatchedPops {
-				from = nil
-			}
-			if reply, err = b.popIfStocked(ctx, from); err == nil {
-				return reply, nil
-			}
-		case from != nil:
-			reply, err = b.popFrom(ctx, from)
-		}
-		switch {
-		case errors.Is(err, errWatchFailed):
-		case err != nil && (!mayPass(err) || errors.As(err, new(*UnknownError))):
-			return nil, err
-		case err == nil && !reply.IsNull(), b.isOver():
+		case !foundNothing && (err == nil || !mayPass(err) || errors.As(err, new(*UnknownError))):
 			return reply, err
-		case err != nil:
+		case ctx.Err() != nil, foundNothing && !b.isOver():
+		case foundNothing && b.hasCallersID():
+			return b.popAtomically(ctx, b.client.atOnce())
+		case foundNothing:
+			return b.nullReply(), nil
+		case b.isOver():
+			return nil, err
+		default:
 			b.client.findPrimary(ctx, b.Key, err)
 		}
 	}
 	return nil, ctx.Err()
 }
 
+// popFirst pops from the first source that has something. It returns errNothingYet only if it has seen each of them empty.
+func (b *blockingPop) popFirst(ctx context.Context, sources []source) (Reply, error) {
+	stocked, err := b.stocked(ctx, sources)
+	if err != nil {
+		return nil, err
+	}
+	for i := range sources {
+		if !stocked[i] {
+			continue
+		}
+		if reply, err := b.popFrom(ctx, &sources[i]); !errors.Is(err, errNothingYet) {
+			return reply, err
+		}
+	}
+	if !b.hasCallersID() {
+		return nil, errNothingYet
+	}
+	// It may be another attempt under this ID that has emptied them. A watch that never holds only looks the ID up.
+	caller := b.client.atOnce()
+	caller.watches = []Command{{"IFUNCHANGED", b.Key, int64(math.MaxInt64)}}
+	return b.popAtomically(ctx, caller)
+}
+
+// popNext waits for one round, and pops what that is told of.
+func (b *blockingPop) popNext(ctx context.Context, sources []source) (Reply, error) {
+	from, err := b.awaitStock(ctx, sources)
+	if err != nil {
+		return nil, err
+	}
+	return b.popFrom(ctx, from)
+}
+
 func (b *blockingPop) nullReply() Reply {
 	return resp.Render(nil, resp.AppendNullArray(nil), b.client.options.protocol())
 }
 
-// knownOutcome returns an outcome for which the command need not wait: a stored reply, or the error for a mistake.
-func (b *blockingPop) knownOutcome(ctx context.Context) (reply Reply, isKnown bool, err error) {
-	unguarded := *b.Command
-	unguarded.HasVersion = false
-	caller := b.client.atOnce()
-	switch {
-	case unguarded.ReplyIfAbsent() == nil:
-	case b.hasCallersID():
-		caller.watches = []Command{{"IFUNCHANGED", b.Key, int64(math.MaxInt64)}} // it never holds, so the ID is only looked up
-	default:
-		return nil, false, nil
-	}
-	reply, err = b.popAtomically(ctx, caller)
-	return reply, !errors.Is(err, errWatchFailed), err
-}
-
-// firstStocked returns the first source that has a key, or nil.
-func (b *blockingPop) firstStocked(ctx context.Context, sources []source) (*source, error) {
+// stocked reports which sources have a key.
+func (b *blockingPop) stocked(ctx context.Context, sources []source) ([]bool, error) {
 	var reads group
 	stocked := make([]bool, len(sources))
 	for i := range sources {
@@ -111,14 +117,10 @@ func (b *blockingPop) firstStocked(ctx context.Context, sources []source) (*sour
 			return err
 		}), "EXISTS", sources[i].keys)
 	}
-	err := reads.wait()
-	if i := slices.Index(stocked, true); i >= 0 && err == nil {
-		return &sources[i], nil
-	}
-	return nil, err
+	return stocked, reads.wait()
 }
 
-// awaitStock returns a source that is likely to have something, or nil once the time is over.
+// awaitStock returns a source that is likely to have something, or errNothingYet at the end of a round.
 func (b *blockingPop) awaitStock(ctx context.Context, sources []source) (*source, error) {
 	type outcome struct {
 		from *source
@@ -130,52 +132,35 @@ func (b *blockingPop) awaitStock(ctx context.Context, sources []source) (*source
 	for i := range sources {
 		from := &sources[i]
 		args := from.args
-		if b.hasCallersID() { // with an ID, it is told only of an element that is there already
+		if b.hasCallersID() { // with an ID, it is told along with the other attempts under that
 			args = append([][]byte{[]byte("ONCE"), b.id}, args...)
 		}
 		go func() {
-			for {
-				switch reply, err := b.round(ctx, turns.WaitToPeek, from.key(), args); {
-				case err != nil || !reply.IsNull():
-					outcomes <- outcome{from, err}
-				case b.isOver() || ctx.Err() != nil:
-					outcomes <- outcome{}
-				default:
-					continue
-				}
-				return
+			reply, err := b.round(ctx, turns.WaitToPeek, from.key(), args)
+			if err == nil && reply.IsNull() {
+				err = errNothingYet
 			}
+			outcomes <- outcome{from, err}
 		}()
 	}
 	first := <-outcomes
 	return first.from, first.err
 }
 
-func (b *blockingPop) popFrom(ctx context.Context, from *source) (Reply, error) {
-	if b.Spec.Is(command.MovesElement) || b.HasVersion {
-		return b.popAtomically(ctx, b.client.atOnce())
+func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, err error) {
+	caller := b.client.atOnce()
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case b.Spec.Is(command.MovesElement) || b.HasVersion || b.hasCallersID():
+		caller.popsAgain = true
+		return b.popAtomically(ctx, caller)
 	}
 	ctx, stop := b.withGrace(ctx)
 	defer stop()
-	return b.client.atOnce().Do(ctx, from.args)
-}
-
-// popIfStocked keeps the caller's ID unused, and returns errWatchFailed, if the source may be empty. Without a source it just pops.
-func (b *blockingPop) popIfStocked(ctx context.Context, from *source) (Reply, error) {
-	if from == nil {
-		return b.popAtomically(ctx, b.client.atOnce())
+	if reply, err = caller.Do(ctx, from.args); err == nil && reply.IsNull() {
+		return nil, errNothingYet
 	}
-	watching, err := b.client.atOnce().Watch(ctx, from.keys...)
-	if err == nil {
-		from, err = b.firstStocked(ctx, []source{*from})
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case from != nil:
-		return b.popAtomically(ctx, watching)
-	}
-	reply, _, err := b.knownOutcome(ctx) // the ID may have been used meanwhile, or have expired
 	return reply, err
 }
 
@@ -184,6 +169,9 @@ func (b *blockingPop) popAtomically(ctx context.Context, caller Caller) (Reply, 
 	ctx, stop := b.withGrace(ctx)
 	defer stop()
 	replies, err := caller.Multi(ctx, Command{b.wrapped(b.RequestID, b.Args)})
+	if errors.Is(err, errWatchFailed) {
+		return nil, errNothingYet
+	}
 	for _, reply := range replies.All() {
 		if err = reply.Err(); err == nil {
 			return reply, nil

@@ -11,7 +11,7 @@ type Wait struct {
 	Mode WaitMode
 	// Age is how long its caller has waited already, which gives it its place in line.
 	Age time.Duration
-	// Ended may be set by the submitter at any time. It must then have Review called on the core.
+	// Ended may be set at any time. Whoever sets it must then have Review called on the core.
 	Ended atomic.Bool
 	// Waiter belongs to the core. It is set from when the request first waits until it is finished.
 	Waiter interface{ Review() }

@@ -171,7 +171,7 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 		stock := r.host.Machine.Stock(r.id, cmd.KeyAt(k))
 		for _, w := range l.next(nil, push.Elements, push.Type) {
 			wouldFail := stock.Elements > 0 && stock.Type != w.sourceType
-			mustSeeElement := w.peeks() && w.requestID != "" // its one attempt is remembered
+			mustSeeElement := w.peeks() && w.requestID != "" // it pops by a block across slots, which is dear to try in vain
 			if wouldFail || mustSeeElement {
 				break
 			}
@@ -281,7 +281,14 @@ func (a *admission) removeWaiter(w *waiter) {
 			r.touch()
 		}
 	}
-	ws.remove(w)
+	wasTold := w.peeks() && mayWait(w.Request)
+	if ws.remove(w); wasTold { // its reply may be stored in another slot, where the other attempts must look for it
+		for _, twin := range ws.byID[w.requestID] {
+			if twin.peeks() && !twin.Wait.Ended.Swap(true) {
+				twin.Review()
+			}
+		}
+	}
 }
 
 // tickWaiters reports whether anything is left to time.
