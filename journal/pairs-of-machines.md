@@ -21,11 +21,20 @@
 | Ten drained | 57%, 51% | 11.4%, 11.4% | 47, 47 | 58, 62 |
 | A round on layouts with 64% and 39% | 68%, 42% | 11.4%, 11.5% | 2, 3 | 112, 71 |
 
-Bytes end less even: nodes differed by up to 0.30 of a share after a doubling, against 0.11. Planning a doubling to 2,000 nodes takes 4 s, against 0.2. Five repairs in a row with no round between stay under 15%, and a sixth reaches it.
+Bytes end less even: nodes differed by up to 0.21 of a share after a doubling, against 0.11. Planning a doubling to 2,000 nodes took 4 s before the trades below, against 0.2. Five repairs in a row with no round between stay under 15%, and a sixth reaches it.
 On 200 real processes with little data, `tallow rebalance` took an old layout from 33.7% to 11.4% in 19 s, and a machine's repair then made 13.4%.
 
 **Tried.** One bound of 14% for everything left a repair no new pairs: one node took 11 to 18% of it, against 3% before. With room kept for repairs it takes 4 to 7%, and 8 to 13% of a second repair before the next round.
 A charge for each new pair gained nothing. Parting pairs by bytes alone left nodes 0.26 apart after a conversion, and sparing those with common neighbours 0.07.
+
+**Growth copied too much.** Doubling 500 nodes on 20 machines copied 1.15 shares for each new node, where the test allows 1.10. Filling the new machines made 208 pairs. Parting 88 at once left nodes 1.7 shares apart, and evening that out copied between old machines.
+
+| change, each on top of the last | shares for each new node |
+| --- | --- |
+| Even out first with replicas that have yet to be copied, which move for nothing | 1.14 |
+| Let two partitions trade places where that copies less | 1.105 |
+| Pass whole partitions, and trade, before shifting old replicas | 1.096 |
+| Part half of the surplus at a time | 1.08 |
 
 ## Repair
 

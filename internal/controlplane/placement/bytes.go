@@ -49,7 +49,11 @@ func (l *layout) bestShift(from *holder, wanted float64, movable func(*item, *ho
 		return best
 	}
 	s := shift{from: from}
+	mayMove := func(it *item) bool { return movable(it, from) }
 	for _, s.source = range from.copysets {
+		if !slices.ContainsFunc(s.source.items, mayMove) {
+			continue
+		}
 		stay := s.source.members.without(from)
 		for s.to = range l.receivers(s.source, from, 0) {
 			gap := from.weight - s.to.weight
@@ -61,7 +65,7 @@ func (l *layout) bestShift(from *holder, wanted float64, movable func(*item, *ho
 				if amount <= 0 || l.gain(gap, amount)+relief <= wanted {
 					continue
 				}
-				s.cut(amount, func(it *item) bool { return movable(it, from) })
+				s.cut(amount, mayMove)
 				if gain := l.gain(gap, s.weight) - s.crowding(); gain > wanted && l.allows(&s) {
 					best, wanted = s.kept(), gain
 				}
@@ -82,12 +86,21 @@ func (l *layout) allows(s *shift) bool {
 
 func (it *item) mayBalance() bool { return !it.Pinned && !it.hot && !it.bulky }
 
-// anyReplica and onlyBackups say which of a holder's replicas the balancer may shift.
-func anyReplica(it *item, _ *holder) bool  { return it.mayBalance() }
-func onlyBackups(it *item, h *holder) bool { return it.mayBalance() && it.holders[0] != h }
+// anyReplica, onlyBackups and onlyUncopied say which of a holder's replicas the balancer may shift.
+func anyReplica(it *item, _ *holder) bool   { return it.mayBalance() }
+func onlyBackups(it *item, h *holder) bool  { return it.mayBalance() && it.holders[0] != h }
+func onlyUncopied(it *item, h *holder) bool { return it.mayBalance() && it.needsCopy(h) }
+
+// spreadWithinPairs is spreadBytes for a layout in which the bound on pairs may stand in the way.
+func (l *layout) spreadWithinPairs(movable func(*item, *holder) bool) {
+	l.spreadBytes(movable)
+	for l.isBounded() && l.spreadWholePartitions(movable) {
+		l.spreadBytes(movable)
+	}
+}
 
 // spreadWholePartitions evens out machines that are too far apart for any shift, by passing partitions from heavy copysets to light ones.
-func (l *layout) spreadWholePartitions() (moved bool) {
+func (l *layout) spreadWholePartitions(movable func(*item, *holder) bool) (moved bool) {
 	for {
 		all := slices.DeleteFunc(l.copysetsInOrder(), func(c *copyset) bool {
 			return !c.members.usable()
@@ -95,7 +108,7 @@ func (l *layout) spreadWholePartitions() (moved bool) {
 		slices.SortStableFunc(all, func(a, b *copyset) int { return cmp.Compare(a.members.weight(), b.members.weight()) })
 		passed := false
 		for i := 0; i < len(all)/2 && !passed; i++ {
-			passed = l.passWhole(all[len(all)-1-i], all[i].members)
+			passed = l.passWhole(all[len(all)-1-i], all[i].members, movable)
 		}
 		if !passed {
 			return moved
@@ -104,10 +117,10 @@ func (l *layout) spreadWholePartitions() (moved bool) {
 	}
 }
 
-func (l *layout) passWhole(from *copyset, to group) bool {
+func (l *layout) passWhole(from *copyset, to group, movable func(*item, *holder) bool) bool {
 	gap := (from.members.weight() - to.weight()) / int64(len(to))
 	s := shift{source: from}
-	s.cut(min(gap/2, l.band()), func(it *item) bool { return it.mayGoTo(to, anyReplica) })
+	s.cut(min(gap/2, l.band()), func(it *item) bool { return it.mayGoTo(to, movable) })
 	if l.gain(gap, s.weight) <= leastGain {
 		return false
 	}

@@ -80,16 +80,36 @@ func (l *layout) fillNewMachines() {
 	for _, m := range l.hosts {
 		m.owedNeighbours = 0
 	}
-	l.limitPairs(l.mostPairs, anyReplica)
+	if l.pairs > l.mostPairs {
+		l.partSurplusPairs()
+	}
+}
+
+// partSurplusPairs parts half of them at a time, and evens out what that upsets by the means that copy least.
+func (l *layout) partSurplusPairs() {
+	for surplus := l.pairs - l.mostPairs; surplus > 0; {
+		surplus /= 2
+		l.limitPairs(l.mostPairs+surplus, anyReplica)
+		l.spreadWithinPairs(onlyUncopied)
+		l.tradePlaces()
+	}
+	l.spreadWholePartitions(anyReplica)
+	l.tradePlaces()
+	l.spreadWithinPairs(onlyUncopied)
+	l.spreadWithinPairs(anyReplica)
+	l.tradePlaces()
 }
 
 // gatherRefugees puts the replicas that the plan has placed on fewer new pairs. There were so many before
 // it. It leaves a fifth of the pairs that are left for repairs, since another may follow before a round of balancing.
 func (l *layout) gatherRefugees(before int) {
 	most := l.mostPairs + int(repairPairs*float64(l.mostPairs))
-	l.limitPairs(max(most-max(most-before, 0)/5, l.mostPairs), func(it *item, h *holder) bool {
-		return !slices.Contains(it.Target, h.ID) && !slices.Contains(it.Spares, h.ID)
-	})
+	l.limitPairs(max(most-max(most-before, 0)/5, l.mostPairs), (*item).needsCopy)
+}
+
+// needsCopy reports whether h has yet to get its copy, which therefore costs no more anywhere else.
+func (it *item) needsCopy(h *holder) bool {
+	return !slices.Contains(it.Target, h.ID) && !slices.Contains(it.Spares, h.ID)
 }
 
 type pair struct{ a, b *host }

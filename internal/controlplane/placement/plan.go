@@ -141,10 +141,7 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 func (l *layout) even() {
 	l.fillNewMachines()
 	for range 2 {
-		l.spreadBytes(anyReplica)
-		for l.isBounded() && l.spreadWholePartitions() {
-			l.spreadBytes(anyReplica)
-		}
+		l.spreadWithinPairs(anyReplica)
 		l.spreadLeads(l.usable)
 		if !l.fragmented() {
 			return

@@ -121,11 +121,7 @@ func TestGrowth(t *testing.T) {
 			w.grow(c.added)
 			_, shares := w.carryOut(Even)
 			t.Logf("copied %.2f shares for each new node", shares/float64(c.added))
-			waste := 0.05
-			if newLayout(w.Survey).isBounded() {
-				waste = 0.15 // old neighbours part, to leave pairs for the new machines
-			}
-			if w.expect(c.spread, 18); shares > float64(c.added+min(c.added, c.nodes/20))+waste*float64(c.added) {
+			if w.expect(c.spread, 18); shares > float64(c.added+min(c.added, c.nodes/20))+0.05*float64(c.added) {
 				t.Errorf("copied %.1f shares for %d new nodes", shares, c.added)
 			}
 			if moves, _ := w.carryOut(Even); len(moves) > 0 {
