@@ -14,6 +14,9 @@ func (s SeatStatus) Machine() string {
 	return s.Address
 }
 
+// Votes reports whether the controller counts towards a majority.
+func (s SeatStatus) Votes() bool { return s.Role == Voter || s.Role == Leader }
+
 // IsLoopback reports whether host is this machine, wherever it is looked up.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
@@ -21,7 +24,7 @@ func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(ho
 func LossesBorne(seats []SeatStatus) (machines int) {
 	spareVotes, votes := -(len(seats)/2 + 1), make(map[string]int)
 	for _, seat := range seats {
-		if seat.Role == Voter || seat.Role == Leader {
+		if seat.Votes() {
 			spareVotes++
 			votes[seat.Machine()]++
 		}

@@ -63,6 +63,11 @@ type Margin struct {
 
 func (c *Cluster) margin() Margin {
 	m := Margin{Copies: c.Copies(), PartitionsCanLose: c.LossesBorne(c.present), ControllersCanLose: controller.LossesBorne(c.Seats)}
+	for _, p := range c.Partitions {
+		for m.PartitionsCanLose > 0 && !c.meshOf(p).bears(m.PartitionsCanLose) {
+			m.PartitionsCanLose--
+		}
+	}
 	m.CanLose = min(m.PartitionsCanLose, m.ControllersCanLose)
 	return m
 }

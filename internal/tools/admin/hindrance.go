@@ -80,17 +80,19 @@ func checkRepairs(c *Cluster, found *control.Findings) {
 	}
 }
 
-// checkBackupLinks finds the backups that are both in sync, and yet could not form a set if their primary died.
+// checkBackupLinks finds the backups that are both in sync, and yet could not work together if their primary died.
 func checkBackupLinks(c *Cluster, found *control.Findings) {
-	if c.View.Outlook == nil {
-		return
-	}
-	for _, link := range c.View.Outlook.BrokenLinks {
+	for _, link := range c.brokenLinks() {
 		a, b := c.Node(link[0]), c.Node(link[1])
-		if slices.ContainsFunc(c.Partitions, func(p *clustermap.Partition) bool {
-			return slices.Contains(p.Backups(), a.Member()) && slices.Contains(p.Backups(), b.Member())
-		}) {
+		shared := slices.DeleteFunc(slices.Clone(c.Partitions), func(p *clustermap.Partition) bool {
+			return !slices.Contains(p.Backups(), a.Member()) || !slices.Contains(p.Backups(), b.Member())
+		})
+		needsPrimary := func(p *clustermap.Partition) bool { return !c.meshOf(p).without(p.Primary().Node).formsSet() }
+		switch {
+		case slices.ContainsFunc(shared, needsPrimary):
 			found.Problem("%s and %s cannot reach each other, so the partitions that both back up would stop with their primary", a.Name, b.Name)
+		case len(shared) > 0:
+			found.Problem("%s and %s cannot reach each other, and back up the same partitions", a.Name, b.Name)
 		}
 	}
 }

@@ -57,10 +57,11 @@ func (c *Cluster) usableNodes() []*clustermap.Node {
 }
 
 func (c *Cluster) zoneRisk(zones []string) string {
-	exposed := 0
+	exposed, cut := 0, false
 	for _, p := range c.Partitions {
 		if !c.bearsZoneLoss(p) {
 			exposed++
+			cut = cut || len(c.meshOf(p).broken) > 0
 		}
 	}
 	usable := c.usableNodes()
@@ -69,13 +70,15 @@ func (c *Cluster) zoneRisk(zones []string) string {
 	case len(c.Partitions) == 0:
 		return "it has not been created"
 	case exposed == 0:
-		return c.controllersZoneRisk()
+		return c.controllersZoneRisk(max(len(zones), leastZones))
 	case len(zones) == 0:
 		return "no node has a --zone"
 	case len(unnamed) > 0:
 		return "no --zone is given for " + someNames(unnamed)
 	case len(zones) < leastZones:
 		return "that takes working nodes in three zones"
+	case cut:
+		return "some replicas cannot reach each other"
 	case c.Copies() > leastZones && placement.FullSpread(usable, c.Copies()) < c.Copies():
 		return "the zones have too few machines or nodes to hold every partition with two replicas in each at most"
 	case c.Copies() > leastZones:
@@ -88,33 +91,48 @@ func (c *Cluster) zoneRisk(zones []string) string {
 
 // bearsZoneLoss wants a primary and its quorum in the set outside each zone, and a sealing quorum outside the primary's.
 func (c *Cluster) bearsZoneLoss(p *clustermap.Partition) bool {
-	inZone, most := make(map[string]int), 0
+	inZone := make(map[string][]clustermap.NodeID)
 	for _, member := range p.InSync {
 		zone := c.Node(member.Node).Zone
 		if zone == "" || !c.present(member) {
 			return false
 		}
-		inZone[zone]++
-		most = max(most, inZone[zone])
+		inZone[zone] = append(inZone[zone], member.Node)
 	}
-	return c.Serving(p) && inZone[c.Node(p.Primary().Node).Zone] <= p.Quorum() && len(p.InSync)-most > p.Quorum()
+	mesh := c.meshOf(p)
+	for _, lost := range inZone {
+		if !mesh.without(lost...).formsSet() {
+			return false
+		}
+	}
+	return c.Serving(p) && len(inZone[c.Node(p.Primary().Node).Zone]) <= p.Quorum()
 }
 
 // controllersZoneRisk knows a controller's zone only if a node has the same host.
-func (c *Cluster) controllersZoneRisk() string {
+func (c *Cluster) controllersZoneRisk(zones int) string {
 	zoneOf := make(map[string]string)
 	for _, node := range c.usableNodes() {
 		host, _, _ := net.SplitHostPort(node.PeerAddr)
 		zoneOf[host] = node.Zone
 	}
 	seats := make(map[string][]string)
-	for _, seat := range c.Seats {
+	voters := slices.DeleteFunc(slices.Clone(c.Seats), func(seat controller.SeatStatus) bool { return !seat.Votes() })
+	for _, seat := range voters {
 		host, _, _ := net.SplitHostPort(seat.Address)
 		zone := zoneOf[host]
 		seats[zone] = append(seats[zone], seat.Address)
-		if zone != "" && !controller.IsLoopback(host) && 2*len(seats[zone]) >= len(c.Seats) {
+		switch lost := len(seats[zone]); {
+		case zone == "" || controller.IsLoopback(host):
+		case 2*lost >= len(c.Seats):
 			return fmt.Sprintf("zone %s has half the controllers or more (%s)", zone, strings.Join(seats[zone], ", "))
+		case 2*(len(voters)-lost) <= len(c.Seats):
+			return fmt.Sprintf("too few controllers vote outside zone %s", zone)
 		}
+	}
+	// Wherever the voters are, some zone has this many.
+	lost := (len(voters) + zones - 1) / zones
+	if len(voters) < len(c.Seats) && 2*(len(voters)-lost) <= len(c.Seats) {
+		return "too few controllers vote"
 	}
 	return ""
 }
