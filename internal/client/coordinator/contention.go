@@ -20,9 +20,9 @@ type contention struct {
 	contended map[clustermap.Slot][][]byte
 	// waitsAtPivot lets a decision wait for a short time even out of that order.
 	waitsAtPivot bool
-	// hasHotPivot says that the pivot can't be locked.
-	hasHotPivot bool
-	pauses      int
+	// sparesPivot says that the pivot can't be locked in turn, and hasHotPivot that this is because of a board.
+	sparesPivot, hasHotPivot bool
+	pauses                   int
 }
 
 const (
@@ -37,7 +37,7 @@ const (
 
 // noteContended reports whether the share's slot is a new one among the contended.
 func (a *attempt) noteContended(s *share) bool {
-	if a.hasHotPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
+	if a.sparesPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
 		return false
 	}
 	if a.contended == nil {
@@ -101,7 +101,7 @@ func (a *attempt) letsDecisionWait() bool {
 		return false
 	case a.holdsOnlyBelow(pivot.slot):
 		return true
-	case !a.waitsAtPivot, a.Crossings.has(a) && !a.hasHotPivot:
+	case !a.waitsAtPivot, a.Crossings.has(a) && !a.sparesPivot:
 		return false
 	}
 	a.host.After(min(leastPatience+patienceInVotes*a.host.Now().Sub(a.began), mostPatience), func() {
@@ -120,9 +120,20 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 		a.noteRefusal(refusal)
 		return
 	}
-	a.abortAlone()
 	a.pivotKey, a.hasHotPivot = s.key, true
-	delete(a.contended, s.slot)
+	a.retrySparingPivot()
+}
+
+// locksPivotInTurn reports whether contention has given the pivot a lock, and with it the limits of the other slots.
+func (a *attempt) locksPivotInTurn() bool {
+	_, isContended := a.contended[a.pivot().slot]
+	return isContended
+}
+
+func (a *attempt) retrySparingPivot() {
+	a.abortAlone()
+	a.sparesPivot = true
+	delete(a.contended, clustermap.SlotOf(a.pivotKey))
 	a.retry(0)
 }
 

@@ -147,6 +147,10 @@ func (b *ballot) noteFailure(reply []byte, at int) {
 
 // refuse ends the block with a reply that is not remembered. An earlier request under the caller's ID may have a better one (T9).
 func (a *attempt) refuse(reply []byte) {
+	if resp.IsError(reply) && a.locksPivotInTurn() {
+		a.retrySparingPivot()
+		return
+	}
 	a.refusal = reply
 	a.abortAlone()
 	if a.givenID == nil {

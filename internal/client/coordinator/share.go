@@ -129,7 +129,7 @@ func (a *attempt) queue(cmd *command.Command) int {
 }
 
 func (s *share) isWriter() bool {
-	return !s.isDeferred && slices.ContainsFunc(s.calls, func(i int) bool { return s.attempt.calls[i].Changes() })
+	return !s.isDeferred && slices.ContainsFunc(s.calls, func(i int) bool { return s.attempt.calls[i].HasEffect() })
 }
 
 func (s *share) encode(block *command.Block) error {

@@ -95,6 +95,14 @@ func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 // IsUnderLock reports whether UnderLock is running. One replica alone may then be trying the work, which must change nothing outside the Tx.
 func (tx *Tx) IsUnderLock() bool { return tx.lock != nil }
 
+// SeedVersion returns the version that random picks mix into their seed. A share keeps it from round to round.
+func (tx *Tx) SeedVersion() uint64 {
+	if tx.lock != nil {
+		return tx.lock.SeedVersion
+	}
+	return tx.Version()
+}
+
 // timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).
 func timeOf(state *records.State, name []byte) int64 {
 	if lock := state.Blocks.LockOn(name); lock != nil {

@@ -68,8 +68,9 @@ func (x *execution) dropExpiredSince(earlier *twophase.Lock) {
 // newLock returns the lock of the Prepare being applied, which takes the place of an earlier round's if that is not nil.
 func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 	c, terms := x.call, x.tx.Terms()
-	if terms.Seed = x.scope.Seed; earlier != nil {
-		terms.OwnTime, terms.SetBack, terms.Seed = earlier.OwnTime, earlier.SetBack, earlier.Seed
+	if terms.Seed, terms.SeedVersion = x.scope.Seed, terms.Version; earlier != nil { // the coordinator has acted on that round's replies, so they must hold
+		terms = earlier.Terms
+		terms.Version = x.tx.Version()
 	}
 	// A standing grant is this small a part of the fullest replica's free space, at most.
 	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions

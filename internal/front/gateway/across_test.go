@@ -100,6 +100,9 @@ func TestAcrossSlots(t *testing.T) {
 		"order":                      testOrderAroundBlocks,
 		"scripts":                    testScriptsAcrossSlots,
 		"limits":                     testLimitsAcrossSlots,
+		"random picks":               testRandomPicksHoldInLaterRounds,
+		"publish":                    testShareThatOnlyPublishes,
+		"contended pivot":            testContendedPivotKeepsItsRights,
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := connect(t, address)

@@ -74,7 +74,10 @@ func (c *Command) check() error {
 
 // Writes reports whether the command must go through the log. A read under
 // ONCE does, because its reply is stored, and so does a message, which must not be sent twice.
-func (c *Command) Writes() bool { return c.Changes() || c.RequestID != nil || c.Spec.Is(Publishes) }
+func (c *Command) Writes() bool { return c.HasEffect() || c.RequestID != nil }
+
+// HasEffect reports whether the command may change data or publish.
+func (c *Command) HasEffect() bool { return c.Changes() || c.Spec.Is(Publishes) }
 
 // Changes reports whether the command may change data.
 func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.OnlyReads() }

@@ -136,10 +136,10 @@ type Call struct {
 // ArgumentCount counts the arguments of all commands, with their names.
 func (c *Call) ArgumentCount() int { return len(c.args) }
 
-// Changes reports whether one of the commands may change data.
-func (c *Call) Changes() bool {
+// HasEffect reports whether one of the commands may have one.
+func (c *Call) HasEffect() bool {
 	for i := range c.Commands {
-		if c.Commands[i].Changes() {
+		if c.Commands[i].HasEffect() {
 			return true
 		}
 	}

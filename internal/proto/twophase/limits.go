@@ -62,7 +62,7 @@ func (s *Step) isSound(share *command.Call) bool {
 	case Prepare:
 		return true
 	case Decide:
-		needsID := len(s.Writers) > 0 || share.Changes()
+		needsID := len(s.Writers) > 0 || share.HasEffect()
 		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(len(share.Commands))
 	case GiveUp:
 		return isBare && s.ownsID()

@@ -20,10 +20,11 @@ type Terms struct {
 	// OwnTime and SetBack are the partition's. The locked keys stay at that time, so they do not expire (T3).
 	OwnTime, SetBack int64
 	// Version is given to the keys that the share changes.
-	Version   uint64
-	Seed      uint64
-	DiskBytes int64
-	Settings  clustermap.Settings
+	Version uint64
+	// Seed and SeedVersion settle random picks. They are those of the first round.
+	Seed, SeedVersion uint64
+	DiskBytes         int64
+	Settings          clustermap.Settings
 }
 
 // A Lock is a prepared share. It never changes.
@@ -81,7 +82,7 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 		}
 		return kept[uintptr(unsafe.Pointer(&part[0]))-uintptr(unsafe.Pointer(&payload[0])):][:len(part)]
 	}
-	lock := &Lock{terms, kept, moved(s.Attempt), s.Slot, s.Pivot, s.Round, share.Changes(), holderOf(s.Attempt, s.Slot), keysOf(share)}
+	lock := &Lock{terms, kept, moved(s.Attempt), s.Slot, s.Pivot, s.Round, share.HasEffect(), holderOf(s.Attempt, s.Slot), keysOf(share)}
 	for i := range lock.keys {
 		lock.keys[i].name, lock.keys[i].lock = moved(lock.keys[i].name), lock
 	}
@@ -252,12 +253,12 @@ func (r *Records) WithoutCommits(attempts [][]byte) *Records {
 
 // Append appends the records as varints and strings:
 //
-//	| count | ( payload | time | set back | version | seed | disk bytes | settings ) ... |
+//	| count | ( payload | time | set back | version | seed | seed's version | disk bytes | settings ) ... |
 //	| count | ( attempt | pivot | count | writer ... ) ... |
 func (r *Records) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(len(r.Locks())))
 	for _, l := range r.Locks() {
-		dst = wire.AppendUint(wire.AppendBytes(dst, l.Payload), uint64(l.OwnTime), uint64(l.SetBack), l.Version, l.Seed, uint64(l.DiskBytes))
+		dst = wire.AppendUint(wire.AppendBytes(dst, l.Payload), uint64(l.OwnTime), uint64(l.SetBack), l.Version, l.Seed, l.SeedVersion, uint64(l.DiskBytes))
 		dst = wire.AppendBytes(dst, l.Settings.Append(nil))
 	}
 	dst = wire.AppendUint(dst, uint64(len(r.Commits())))
@@ -287,7 +288,10 @@ func ParseRecords(data []byte) (*Records, error) {
 
 func readLock(in *wire.Reader) (_ *Lock, err error) {
 	payload := bytes.Clone(in.Bytes())
-	terms := Terms{OwnTime: int64(in.Uint()), SetBack: int64(in.Uint()), Version: in.Uint(), Seed: in.Uint(), DiskBytes: int64(in.Uint())}
+	terms := Terms{
+		OwnTime: int64(in.Uint()), SetBack: int64(in.Uint()), Version: in.Uint(),
+		Seed: in.Uint(), SeedVersion: in.Uint(), DiskBytes: int64(in.Uint()),
+	}
 	terms.Settings, err = clustermap.ParseSettings(in.Bytes())
 	var share command.Call
 	var step Step

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// These are parts of TestAcrossSlots, for what must not change when a share runs under a lock.
+
+func testRandomPicksHoldInLaterRounds(_ *testing.T, u *user) {
+	for card := range 100 {
+		u.script(fmt.Sprintf("SADD deck %d => :1", card))
+	}
+	deal := strings.Repeat("redis.call('sadd',KEYS[2],redis.call('spop',KEYS[1]))", 10)
+	u.last("EVAL " + deal + " 2 deck hand")
+	u.script("SCARD deck => :90", "SCARD hand => :10", "SINTERCARD 2 deck hand => :0")
+}
+
+func testShareThatOnlyPublishes(t *testing.T, u *user) {
+	listener := connect(t, u.socket.RemoteAddr().String())
+	listener.last("SUBSCRIBE news")
+	for i, call := range [][]string{
+		inBlock("MGET alice bob", "PUBLISH news 0"),
+		{"EVAL redis.call('incr',KEYS[2])redis.call('publish','news',1)redis.call('get',KEYS[1]) 2 alice bob"},
+		{"PUBLISH news 2"},
+	} {
+		u.last(call...)
+		if got, want := listener.read().String(), fmt.Sprintf(`*["message" "news" "%d"]`, i); got != want {
+			t.Fatalf("%q: got %s, want %s", call, got, want)
+		}
+	}
+}
+
+// Blocks that name two keys in both orders lock their pivots in turn.
+func testContendedPivotKeepsItsRights(t *testing.T, u *user) {
+	const rounds, pairs = 20, 4
+	const script = "EVAL return(redis.call('incr','{'..KEYS[1]..'}undeclared')) 1 "
+	blocks := [][]string{inBlock("INCR alice", script+"alice", "INCR bob"), inBlock("INCR bob", script+"bob", "INCR alice")}
+	users := make([]*user, pairs*len(blocks))
+	for i := range users {
+		users[i] = connect(t, u.socket.RemoteAddr().String())
+	}
+	for range rounds {
+		for i, other := range users {
+			other.send(blocks[i%len(blocks)]...)
+		}
+		for i, other := range users {
+			for range blocks[i%len(blocks)] {
+				if reply := other.read(); reply.Kind == resp.Error {
+					t.Fatal(reply)
+				}
+			}
+		}
+	}
+	u.script(fmt.Sprintf(`GET {alice}undeclared => "%d"`, rounds*pairs))
+}
