@@ -1,0 +1,66 @@
+# Reads at backups
+
+**The problem.** Three quarters of the event's operations are reads of one board, and all went through one node's sockets. With two cores to a node, the primary
+shed an offered 120,000 operations a second, while two backups had the same board in memory and no clients.
+
+## The protocol
+
+| option | verdict |
+| --- | --- |
+| Leases | Not built. They trust a clock, or make each write wait for every backup that reads |
+| Raft's read index, the commit point | Wrong here. A primary reads what it has applied, and a backup can apply first, so a later read at the primary goes back in time. With rule B3 broken, the simulator finds that on its third seed |
+| The primary's reads wait for the commit point | Not built. They would queue behind the writes, even with no reader at any backup |
+| **A backup shows only a state that the primary had while the read waited** | Chosen. The index is the primary's last applied entry, and so is the commit point that it sends to a backup that reads |
+
+- **No round for three copies.** The question shows that its sender was unsealed after the read came, which is all that an echo shows. Five copies need one more backup's echo.
+- **No lingering.** The answer counts as news of commits, and has the backup sync at once.
+- **Little new state.** Reads wait among the held requests, which keeps each connection's order. A question is named by the core's latest ticket, so no read has to remember its own.
+  One covered 1.2 reads when few came, and 16 under load.
+- **Drafts come second.** A draft made on arrival is older than its index whenever the board is being written. So a socket thread keeps its reads, awaits one index, and then drafts.
+  Handing single reads back from the core was dropped on paper: a later read of the connection could have run meanwhile.
+- **A fault that the simulator found.** A question lost in an outage left the backup counted as lagging, so the first read long afterwards was redirected.
+
+## What it gains
+
+`tallow bench event`, 1M members, 500 game servers, 8 s, over loopback on a 32-core EPYC. Three nodes had cores of their own, and the generator had ten.
+Three alternating runs of b5b3ddf, whose client reads only at the primary, and e59ee25. No answer was wrong. Times are for all operations, in ms.
+
+| cores a node, offered rate | reads at | served a second | refused | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 2, 120,000 | the primary | 87,000, 107,000, 102,000 | 357,000, 138,000, 145,000 | 77, 47, 107 | 261, 253, 692 |
+| | backups too | 120,000 | 0 | 5.7, 5.4, 5.1 | 84, 86, 63 |
+| 7, 200,000 | the primary's socket threads | 200,000 | 0 | 7.8, 6.5, 8.8 | 60, 55, 73 |
+| | backups' too | 200,000 | 0 | 2.0, 2.4, 2.1 | 36, 63, 42 |
+
+The whole run took a fifth more CPU, with the generator's. With seven cores the median fell clearly, but the tails overlap, and the generator's own p99 lateness was 13 to 38 ms.
+Neither row is near a p99 of 5 ms. A full network, a board of 40M, five copies and the gateway were not timed.
+
+## When the client uses a backup
+
+One run each, with two cores to a node, on a busy Xeon. Its tails were mostly the generator's lateness, so these are medians.
+
+| policy | 30,000 a second | 120,000 |
+| --- | --- | --- |
+| Never | 4.7 ms | 96 ms, and 263,000 refused |
+| Two reads in three | 1.8 ms; 45,000 questions | 9.5 ms |
+| **While a backup is quicker** | 1.9 ms; 4,000 questions | 8.8 ms |
+
+Two more pairs at 120,000 gave 99 against 8.3 ms, with 483,000 against 27,000 refused, and 54 against 10 ms with none. The client goes by its own timings,
+since those also show a full network, which a node can't see. It takes only its hottest partition there, so that backups don't load cold data.
+
+## Listing the backups
+
+Redis Cluster's nodes have one role each, and libraries build on that.
+
+| library | when shown a node in both roles |
+| --- | --- |
+| redis-py 7.4 | Keeps an address's first role: `scan_iter` found 49 of 300 keys on six nodes. A cleverer order of ranges would not do, since by its source a `MOVED` to a listed replica demotes the whole old primary |
+| node-redis 6 | With `useReplicas`, `connect` failed |
+| ioredis 6 | Not run. By its source, it refuses a pipeline whose slots have different replicas |
+| go-redis 9.24 | Works. By its source, `ForEachShard` then visits a node once for each role |
+
+So only go-redis and nameless clients are shown backups. That leaves a hole: a library whose name has been switched off looks like a plain connection.
+Taking an earlier `INFO` for a sign of redis-py 4 is a guess that has not been tried on it. Six fresh nodes have 22 ranges with backups, and 6 without.
+`CLUSTER NODES` has one role to a line, and lists none.
+
+A second port for each node's part as a backup should suit every library. It was not built, since every firewall and address map would have to learn of it at the upgrade.
