@@ -252,7 +252,8 @@ func (m *machine) identify(object value) value {
 	}
 	if m.identities[object] == 0 {
 		m.allocate(entryBytes)
-		m.identities[object] = len(m.identities) + 1
+		m.identified = append(grown(m, m.identified, 1), object)
+		m.identities[object] = len(m.identified)
 	}
 	m.spend(formatCost)
 	return m.join(fmt.Sprintf("%s: 0x%08x", typeName(object), m.identities[object]))

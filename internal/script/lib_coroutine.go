@@ -17,6 +17,7 @@ type coroutine struct {
 	stop    func()
 	yield   func(struct{}) bool
 	nesting int
+	place   int // in machine.coroutines
 	failed  *failure
 	// passed moves the arguments of resume to its stack.
 	passed func()
@@ -98,7 +99,7 @@ func (m *machine) switchTo(co *coroutine, count int) (problem value) {
 	thread, results := co.thread, co.thread.GetTop()
 	if !suspended {
 		failed := co.failed
-		delete(m.coroutines, co)
+		m.forget(co)
 		*co = coroutine{handle: co.handle, status: "dead"}
 		if failed != nil {
 			return failed.object
@@ -119,10 +120,8 @@ func (m *machine) start(co *coroutine) {
 	m.nest() // so that it can't fail between here and its first frame
 	m.nesting--
 	m.allocate(threadBytes)
-	if m.coroutines == nil {
-		m.coroutines = map[*coroutine]struct{}{}
-	}
-	co.thread, m.coroutines[co] = m.newThread(innerThread), struct{}{}
+	co.thread, co.place = m.newThread(innerThread), len(m.coroutines)
+	m.coroutines = append(m.coroutines, co)
 	co.resume, co.stop = iter.Pull(func(yield func(struct{}) bool) {
 		co.yield = yield
 		co.thread.Push(co.body)
@@ -130,6 +129,14 @@ func (m *machine) start(co *coroutine) {
 			co.failed = m.callOn(co.thread, co.thread.GetTop()-2)
 		}
 	})
+}
+
+func (m *machine) forget(co *coroutine) {
+	last := len(m.coroutines) - 1
+	moved := m.coroutines[last]
+	m.coroutines[co.place], moved.place = moved, co.place
+	m.coroutines[last] = nil
+	m.coroutines = m.coroutines[:last]
 }
 
 func (m *machine) yield() int {
@@ -146,7 +153,7 @@ func (m *machine) yield() int {
 }
 
 func (m *machine) stopCoroutines() {
-	for co := range m.coroutines {
+	for _, co := range m.coroutines {
 		func() {
 			defer func() { _ = recover() }() // abandoned
 			co.stop()

@@ -2,6 +2,7 @@ package script_test
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,29 @@ func TestRunawayScriptsAreStopped(t *testing.T) {
 		}
 		if a, b := counts[0], counts[1]; a.steps != b.steps || a.charged != b.charged {
 			t.Errorf("%s\nwas stopped at %d steps and %d bytes, and then at %d and %d", source, a.steps, a.charged, b.steps, b.charged)
+		}
+	}
+}
+
+// Limits are checked between batches of steps, so replicas whose batches differ would not stop the same scripts.
+func TestCensusEndsBatchesAtTheSameSteps(t *testing.T) {
+	for _, keep := range []string{"tostring(t)", "coroutine.wrap(function(kept) coroutine.yield() end)(t)"} {
+		source := "for i=1,60 do local t={} for j=1,i do t[j]=j%3==0 and {} end " + keep + " end " +
+			"for i=1,40 do local s=('x'):rep(1e6) end for i=1,100 do redis.call('echo',1) end return 1"
+		var first []int
+		for turn := range 20 {
+			var h host
+			var heard []int
+			h.onCall = func() { heard = append(heard, h.steps) }
+			if wire, cause := h.run(source); wire != ":1\r\n" {
+				t.Fatalf("with %s it ended with %q, %v", keep, wire, cause)
+			}
+			if turn == 0 {
+				first = heard
+			} else if !slices.Equal(heard, first) {
+				t.Errorf("with %s, the host heard of the steps at other points in run %d", keep, turn)
+				break
+			}
 		}
 	}
 }

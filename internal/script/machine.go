@@ -56,7 +56,9 @@ type session struct {
 	// nesting counts the calls of Lua from Go that are under way.
 	nesting    int
 	identities map[value]int
-	coroutines map[*coroutine]struct{}
+	identified []value // the keys of identities, in order
+	// coroutines are those that have started and not ended.
+	coroutines []*coroutine
 	running    *coroutine
 }
 

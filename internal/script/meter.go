@@ -165,6 +165,7 @@ func (m *machine) noteClosure(f *lua.LFunction) {
 }
 
 // A census adds up what a script can still reach. Go's collector does the freeing, but when it does so differs by replica.
+// It walks no map: its order decides where batches of steps end, and so where the limits are checked.
 type census struct {
 	*machine
 	total   int
@@ -181,11 +182,10 @@ func (m *machine) takeCensus() {
 	for _, thread := range m.threads {
 		c.addStack(thread)
 	}
-	// The order of these walks changes neither the total nor the steps.
-	for co := range m.coroutines {
+	for _, co := range m.coroutines {
 		c.add(&co.handle)
 	}
-	for named := range m.identities {
+	for _, named := range m.identified {
 		c.total += entryBytes
 		c.add(named)
 	}
