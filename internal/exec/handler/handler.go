@@ -60,7 +60,7 @@ type Runner struct{ run run }
 // different seeds, since a replica that wants no reply skips the reads.
 func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 	writes := cmd.Spec.Is(command.Write)
-	if out.Mode == Muted && !writes {
+	if out.Mode == Muted && !writes && !cmd.Spec.Is(command.Publishes) { // every replica must charge for a message
 		return
 	}
 	c := &r.run

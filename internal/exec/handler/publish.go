@@ -7,11 +7,11 @@ func init() { bind(handlers{"publish": publish, "spublish": publish}) }
 // publish serves blocks and scripts. It replies 0, since replicas must agree and don't know the subscribers.
 func publish(c *run) {
 	const messageBytes = 256
-	if c.InScript { // a block's messages are bounded by its own size, and a replica that has no reply to give skips them
-		c.Tx.Charge(int64(messageBytes + len(c.args[1]) + len(c.args[2])))
+	c.Tx.Charge(int64(messageBytes + len(c.args[1]) + len(c.args[2])))
+	if c.Mode == Muted {
+		return
 	}
-	c.Tx.StepOver(len(c.args[2]))
-	message, err := command.MessageOf(c.spec, c.args)
+	message, err := command.MessageOf(c.spec, c.args, c.Tx.Clone)
 	if c.require(err == nil, command.ErrChannelTooLong) {
 		c.Tx.Messages = append(c.Tx.Messages, message)
 		c.count(0)

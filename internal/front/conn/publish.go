@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ type publication struct {
 }
 
 func (c *Conn) publish(op *Call, parsed *command.Command) {
-	message, err := command.MessageOf(parsed.Spec, parsed.Args)
+	message, err := command.MessageOf(parsed.Spec, parsed.Args, bytes.Clone)
 	if err != nil {
 		op.Refuse(err.Error())
 		return

@@ -1,7 +1,5 @@
 package command
 
-import "bytes"
-
 // MaxChannelBytes bounds the name of a channel or a pattern, and so the time that it takes to match the two.
 const MaxChannelBytes = 4096
 
@@ -17,10 +15,10 @@ type Message struct {
 
 var shardedPublishSpec = byName["spublish"]
 
-// MessageOf returns a copy of what a command that is marked Publishes sends.
-func MessageOf(spec *Spec, args [][]byte) (Message, error) {
+// MessageOf returns a copy of what a command that is marked Publishes sends. clone copies the payload, which may be long.
+func MessageOf(spec *Spec, args [][]byte, clone func([]byte) []byte) (Message, error) {
 	if len(args[1]) > MaxChannelBytes {
 		return Message{}, ErrChannelTooLong
 	}
-	return Message{Channel: string(args[1]), Payload: bytes.Clone(args[2]), Sharded: spec == shardedPublishSpec}, nil
+	return Message{Channel: string(args[1]), Payload: clone(args[2]), Sharded: spec == shardedPublishSpec}, nil
 }
