@@ -59,7 +59,8 @@ Redis Cluster's nodes have one role each, and libraries build on that.
 | ioredis 6 | Not run. By its source, it refuses a pipeline whose slots have different replicas |
 | go-redis 9.24 | Works. By its source, `ForEachShard` then visits a node once for each role |
 
-So only go-redis and nameless clients are shown backups. That leaves a hole: a library whose name has been switched off looks like a plain connection.
+We first showed backups to go-redis and to all nameless clients, guessing that libraries give their names. node-redis 4.6 does not, and walked each node three times.
+So a nameless client must now send `READONLY` first. That leaves a hole: redis-py with its name switched off may do just that.
 Taking an earlier `INFO` for a sign of redis-py 4 is a guess that has not been tried on it. Six fresh nodes have 22 ranges with backups, and 6 without.
 `CLUSTER NODES` has one role to a line, and lists none.
 

@@ -7,7 +7,8 @@ import (
 
 func TestOnlyKnownClientsAreShownMixedRoles(t *testing.T) {
 	for greeting, want := range map[string]bool{
-		"PING": true,
+		"PING":      true,
+		"READWRITE": false,
 		"CLIENT SETINFO LIB-NAME go-redis(,go1.26)": true,
 		"CLIENT SETINFO LIB-NAME redis-py":          false,
 		"CLIENT SETINFO LIB-VER 7.4.0":              false,
@@ -15,6 +16,7 @@ func TestOnlyKnownClientsAreShownMixedRoles(t *testing.T) {
 		"INFO": false,
 	} {
 		s := open(Config{Cluster: true})
+		converse(t, s, "READONLY", "+OK")
 		if s.Handle(nil, bytes.Fields([]byte(greeting))); s.BearsMixedRoles() != want {
 			t.Errorf("after %s, want %t", greeting, want)
 		}

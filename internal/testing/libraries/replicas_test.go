@@ -60,5 +60,5 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 	if err := walk(); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "a library that hides its name is shown backups", walk("lib_name", "lib_version"))
+	knownbug.Expect(t, "a library that hides its name and sends READONLY is shown backups", walk("lib_name", "lib_version"))
 }
