@@ -115,6 +115,10 @@ func (a *attempt) letsDecisionWait() bool {
 
 // meetHotBoard makes the board's slot an unlocked pivot, if it may.
 func (a *attempt) meetHotBoard(s *share, refusal []byte) {
+	if s.mustLock {
+		a.noteRefusal(errorReply(errLocksHotBoard))
+		return
+	}
 	mayChangePivot := a.givenID == nil && (a.HidesOwnID || !a.writes)
 	if a.hasHotPivot || s != a.pivot() && !mayChangePivot {
 		a.noteRefusal(refusal)

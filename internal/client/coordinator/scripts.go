@@ -3,9 +3,11 @@ package coordinator
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -40,10 +42,32 @@ func (a *attempt) runForScript(borrowed *command.Command) []byte {
 		args[i] = bytes.Clone(arg)
 	}
 	switch cmd := parse(args); {
+	case cmd.Spec.Name == "version" && a.mayHaveChanged(cmd.Key):
+		a.quit(errorReply(errVersionUnsettled))
 	case !cmd.SpansSlots():
 		return a.try(cmd)[0]
 	case Supports(cmd.Spec):
 		return a.runAcrossSlots(cmd)
 	}
 	return errorReply(command.ErrCrossSlot)
+}
+
+// A changed key takes the version of its share's last round, which may be yet to come.
+const errVersionUnsettled command.Error = "CROSSSLOT a script whose keys span slots can't read the VERSION of a key after a write to it, " +
+	"so nothing was changed; send VERSION after the script in one MULTI block, or give its keys one {hash tag}"
+
+// mayHaveChanged reports whether a call so far writes to a key. A script within one slot need not name it.
+func (a *attempt) mayHaveChanged(key []byte) bool {
+	slot := clustermap.SlotOf(key)
+	return slices.ContainsFunc(a.calls, func(c call) bool {
+		if c.share.slot != slot || !c.Changes() {
+			return false
+		}
+		for named := range c.Keys() {
+			if bytes.Equal(named, key) {
+				return true
+			}
+		}
+		return c.Spec.Is(command.RunsScript)
+	})
 }

@@ -65,6 +65,8 @@ type share struct {
 	calls   []int
 	// isDeferred marks the pivot's share while that is to run with the decision, and take no lock.
 	isDeferred bool
+	// mustLock says that a command across slots needs the share's vote, even if it is the pivot's.
+	mustLock bool
 	// isStale says that the share has changed since its slot was last asked to vote.
 	isStale     bool
 	rounds      int

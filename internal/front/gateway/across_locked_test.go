@@ -57,3 +57,18 @@ func testContendedPivotKeepsItsRights(t *testing.T, u *user) {
 	}
 	u.script(fmt.Sprintf(`GET {alice}undeclared => "%d"`, rounds*pairs))
 }
+
+func testScriptSeesOnlyFinalVersions(t *testing.T, u *user) {
+	const write = "EVAL redis.call('incr',KEYS[2])"
+	u.script("MSET alice 1 bob 1 => +OK",
+		write+"redis.pcall('version',KEYS[2])redis.call('get','{bob}2') 2 alice bob => -CROSSSLOT a script whose keys span slots can't read...",
+		`GET bob => "1"`)
+	got := fmt.Sprint(u.last(write + "return(redis.call('version',KEYS[1])) 2 alice bob"))
+	if want := fmt.Sprint(u.last("VERSION alice")); got != want {
+		t.Errorf("an unchanged key's version: got %s, want %s", got, want)
+	}
+	got = fmt.Sprint(u.last(inBlock(write+"return(1) 2 alice bob", "VERSION bob")...))
+	if want := fmt.Sprintf("*[:1 %v]", u.last("VERSION bob")); got != want {
+		t.Errorf("the version after the script: got %s, want %s", got, want)
+	}
+}

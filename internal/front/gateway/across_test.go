@@ -101,6 +101,7 @@ func TestAcrossSlots(t *testing.T) {
 		"scripts":                    testScriptsAcrossSlots,
 		"limits":                     testLimitsAcrossSlots,
 		"random picks":               testRandomPicksHoldInLaterRounds,
+		"final versions":             testScriptSeesOnlyFinalVersions,
 		"publish":                    testShareThatOnlyPublishes,
 		"contended pivot":            testContendedPivotKeepsItsRights,
 	} {
