@@ -91,3 +91,44 @@ func TestCopiesThatOverlapEachShowTheirOwnInstant(t *testing.T) {
 		}
 	}
 }
+
+func TestReadersShareTheChangesBehindACopyUpToALimit(t *testing.T) {
+	core := openWithMemory(t, 128<<20)
+	storetest.Fill(core, 0, "board", values.TypeSortedSet, copiedMembers)
+	var open []*values.View
+	closeAll := func() {
+		for _, view := range open {
+			core.Do(view.Close)
+		}
+		open = nil
+	}
+	defer closeAll()
+	// chargedShare opens readers behind a new copy, and returns what the last pays for, as a share of the changes.
+	chargedShare := func() (share float64) {
+		core.Await(core.Store.Flush)
+		defer core.Store.HoldJobs()()
+		copyBoard(core, "copy")
+		for round := 0; !isCongested(core, 0) && round < 1000; round++ {
+			churnBoard(core, round)
+		}
+		changes := storetest.StatsOf(core).BacklogBytes
+		for range 8 {
+			share = storetest.Read(core, 0, "board", func(k *values.Key) float64 {
+				view := k.SortedSet().View(0, k.Len(), false)
+				open = append(open, view)
+				return float64(view.Held()) / float64(changes)
+			})
+		}
+		return share
+	}
+	if share := chargedShare(); share > 0.25 {
+		t.Errorf("each reader pays for %.2f of the changes", share)
+	}
+	if share := chargedShare(); share < 0.75 {
+		t.Errorf("while stalled readers keep an earlier copy's changes, a reader pays for only %.2f of the next one's", share)
+	}
+	closeAll()
+	if share := chargedShare(); share > 0.25 {
+		t.Errorf("after the others have closed, a reader pays for %.2f of the changes", share)
+	}
+}

@@ -27,6 +27,7 @@ type disk struct {
 	largest       largestRecord
 	litter        litter
 	bulkReads     bulkReads
+	lending       lending
 	falseGarbage  falseGarbage
 	space         *diskspace.Budget
 	upkeep        sync.WaitGroup // sets the paces, watches the disk space, and clears litter

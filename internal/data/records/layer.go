@@ -33,6 +33,7 @@ type layer struct {
 	freed []Area
 	// heldBack says that it was cut behind a job. Such a layer is never reused either.
 	heldBack bool
+	loan     *loan // set once a snapshot has kept it
 	// committed says that Pebble has been given it ahead of its task, with others. It belongs to the committer.
 	committed bool
 }

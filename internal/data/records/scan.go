@@ -123,6 +123,7 @@ type RangeSnapshot struct {
 	changes []*layer         // oldest first
 	source  *pebble.Snapshot // nil once it is unpinned
 	copied  int64
+	loans   []*loan
 	sorting sync.Once
 }
 
@@ -136,20 +137,25 @@ func (p *Partition) Capture(keys Span) *RangeSnapshot {
 func (d *disk) capture(changes runs, keys Span, tx *Tx) *RangeSnapshot {
 	var layers []*layer
 	var copied int64
+	var behindJob []*layer
 	for _, run := range changes {
 		if run.sorted != nil {
 			layers = append(layers, run.layer)
 			continue
 		}
 		if len(run.rest) == 0 {
-			copied += run.bytes()
+			behindJob = append(behindJob, run.layer)
 			layers = append(layers, &layer{arena: run.arena, changes: run.changes, groups: map[string]*sortedGroup{}})
 			continue
 		}
 		copies := run.copy(tx)
 		layers, copied = append(layers, copies), copied+copies.bytes()
 	}
-	return &RangeSnapshot{disk: d, keys: keys, changes: layers, source: d.openSnapshot(), copied: copied}
+	s := &RangeSnapshot{disk: d, keys: keys, changes: layers, source: d.openSnapshot(), copied: copied}
+	for _, l := range behindJob { // not before the last pause, at which the Tx may be cancelled
+		s.borrow(l)
+	}
+	return s
 }
 
 // copy returns the run's changes as a sorted layer. With a Tx it may pause.
@@ -167,17 +173,17 @@ func (r run) copy(tx *Tx) *layer {
 	return copies
 }
 
-// sortChanges does off the core what capture has left, and lets go of the layers that were held back.
+// sortChanges does off the core what capture has left.
 func (s *RangeSnapshot) sortChanges() {
-	for i, l := range s.changes {
+	for _, l := range s.changes {
 		if l.sorted == nil {
-			s.changes[i] = run{l, l.within(s.keys)}.copy(nil)
+			l.sorted = l.within(s.keys)
 		}
 	}
-	s.changes = slices.DeleteFunc(s.changes, func(l *layer) bool { return l.sorted == nil })
+	s.changes = slices.DeleteFunc(s.changes, func(l *layer) bool { return len(l.sorted) == 0 })
 }
 
-// Held returns the memory of the changes that the snapshot keeps.
+// Held returns the memory of the changes that the snapshot keeps, apart from its loans.
 func (s *RangeSnapshot) Held() int64 { return s.copied }
 
 func (s *RangeSnapshot) changesWithin(keys Span) (changes runs) {
@@ -213,9 +219,12 @@ func (s *RangeSnapshot) reader() pebble.Reader {
 
 // unpin lets the disk free what is deleted from now on. No later change to the span may reach Pebble while the snapshot is in use.
 func (s *RangeSnapshot) unpin() {
-	s.Close()
+	s.disk.closeSnapshot(s.source)
 	s.source = nil
 }
 
 // Close releases the snapshot.
-func (s *RangeSnapshot) Close() { s.disk.closeSnapshot(s.source) }
+func (s *RangeSnapshot) Close() {
+	s.disk.closeSnapshot(s.source)
+	s.returnLoans()
+}
