@@ -46,7 +46,7 @@ func (q *partitionQueue) dropOverdue(now instant) {
 		q.spreadExpiry(now)
 		for r := q.requests.tail; r != nil; r = r.prev {
 			if q.isAwaited(r, now) {
-				first = r.next
+				first = r.nextWithoutReply()
 				break
 			}
 		}

@@ -251,6 +251,9 @@ func (q *partitionQueue) restart(now instant) {
 	if q.requests.head == nil {
 		return // it was retired while it rested
 	}
+	for r := q.requests.head; r != q.unsent; r = r.next {
+		q.dropEarlyReply(r)
+	}
 	q.stalled, q.resting, q.unsent = false, false, q.requests.head
 	q.rejected, q.shed = false, false
 	q.dropOverdue(now)
@@ -300,7 +303,7 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 			break
 		}
 		q.noteRead(r, now)
-		q.succeed(r, reply, err)
+		q.succeedInOrder(r, reply, err)
 	case misdated:
 		q.answerMisdated(r, code, now)
 	case rejected, unread:
@@ -352,7 +355,9 @@ func (q *partitionQueue) reject(r *request, cause error) {
 		q.giveUp(r, cause, errOutOfTurn)
 		return
 	}
+	next := r.next
 	q.fail(r, cause)
+	q.releaseEarlyFrom(next)
 }
 
 func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
@@ -477,6 +482,7 @@ func (q *partitionQueue) remove(r *request) {
 	if r.stopSettling != nil {
 		r.stopSettling()
 	}
+	q.dropEarlyReply(r)
 	q.requests.remove(r)
 	r.queue = nil
 }

@@ -82,6 +82,7 @@ type request struct {
 	queueError  error      // the first error among a block's replies before EXEC
 	doom        error      // set once an earlier request of its stream has been given up
 	gathering   *LongReply // its reply, while the pieces are fetched
+	early       *earlyReply
 	reply       Reply
 	err         error
 
