@@ -25,14 +25,14 @@ Two rules that a change can break without any compiler error: every path that wr
 
 ## On the way to a world event
 
-Three runs of `tallow bench event` at 0990348, on a quiet 32-core EPYC: three nodes on 22 cores, the generator on 10, a board of 5 million, and 3,000 Go clients. The runs' replies were checked as they came, and the board at the end.
-
-| load | score p99, ms | the generator's CPU for each operation |
-| --- | --- | --- |
-| 100,000 a second | 15.9, 17.8, 20.0 | 50 to 51 µs |
-| 200,000 a second as `ECHO`, which never reaches the core | 17.0, 20.9, 27.7 | 30 to 33 µs |
-
-So the sockets fall behind in the peaks at half the target, before any command runs. And the generator cannot send 400,000 a second from 10 cores, which allows it 25 µs. The board of 40 million has not been run.
+| problem | where to start |
+| --- | --- |
+| The primary's core is full in peaks of 180,000 updates a second | The tree has no thread of its own: [runs](runs.md) |
+| The generator takes 25 µs an operation, so ten cores fall behind in the peaks from about 200,000 a second | Its profile is flat, with a fifth in waking and sleeping: [generator loops](generator-loops.md) |
+| The finale's p99 is 0.4 to 0.9 ms higher than with claimed cores | [Socket threads](socket-threads.md) |
+| A move of 40M members delays updates by seconds while the target builds its tree | [A huge board](huge-board.md) |
+| An atomic match is a third slower than separate blocks, and blocks on the same two keys make only some hundreds a second | A match logs 21 entries against 11: [locks](locks.md) |
+| With five copies, two of eight double losses took 1.0 and 1.2 s, and a cut 1.9 s, each soon after another fault | Perhaps the adaptive `--silence`. Not traced |
 
 ## Left at the edges
 
@@ -40,8 +40,11 @@ So the sockets fall behind in the peaks at half the target, before any command r
 | --- | --- |
 | Overload can give a plain write `UNKNOWN`, and slow commands ahead of it a refusal, with no fault | [The deadline](plain-write-deadline.md) |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
-| Pushed messages and parked calls do not exist yet. Pub/sub and blocking pops need them | `front/conn`, `client/driver` |
-| A command without an opcode, and a script's inner commands, are not checked against the feature level | `admission.dispatch` checks the others |
+| Only go-redis, and a nameless client that has sent `READONLY`, see backups in `CLUSTER SLOTS` | Most libraries give an address one role, so a node needs a second one: [backup reads](backup-reads.md) |
+| Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. A restore does not bring back loaded scripts, and their cache is outside the memory budget | [Scripts](scripts.md) |
+| A command across slots locks a block's first slot too. The errors for size and unnamed keys then still advise putting that slot first | `client/coordinator` |
+| `RENAME` and `COPY` across slots would drop the expiry of hash fields, once that exists | `client/coordinator/carry.go` |
+| During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
 | A snapshot's sections are refused by staging, backup and restore until a type needs one | `values.SectionVisitor` |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
 | Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID. A node-redis script takes the ID of its block's scope | [Adapters](adapters.md) |

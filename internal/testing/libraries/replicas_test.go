@@ -14,6 +14,8 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
+const walkedKeys = 100
+
 const walkWithRedisPy = `
 import sys, redis
 for replicas in (False, True):
@@ -23,12 +25,11 @@ for replicas in (False, True):
 
 func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 	t.Parallel()
-	const keys = 100
 	cluster := testcluster.Start(t, testcluster.Options{})
 	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds(), ReadOnly: true, MaxRedirects: 100, ReadTimeout: testcluster.Patience})
 	defer c.Close()
 	testcluster.Eventually(t, func() error {
-		for i := range keys {
+		for i := range walkedKeys {
 			expect(t, c, "OK", "SET", fmt.Sprint("key", i), i)
 			expect(t, c, fmt.Sprint(i), "GET", fmt.Sprint("key", i))
 		}
@@ -37,28 +38,38 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 		}
 		return nil
 	})
-	if count, err := c.DBSize(t.Context()).Result(); count != keys {
+	if count, err := c.DBSize(t.Context()).Result(); count != walkedKeys {
 		t.Errorf("go-redis counts %d keys (error: %v)", count, err)
 	}
+	if err := walkInRedisPy(t, cluster); err != nil {
+		t.Error(err)
+	}
+}
 
+func TestOpenBugNamelessRedisPyMissesKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	gateway := plain(t, cluster.Gateway)
+	for i := range walkedKeys {
+		testcluster.Eventually(t, func() error { return gateway.Set(t.Context(), fmt.Sprint("key", i), i, 0).Err() })
+	}
+	knownbug.Expect(t, "Q4", walkInRedisPy(t, cluster, "lib_name", "lib_version"))
+}
+
+// walkInRedisPy returns an error unless a scan finds every key, with and without the option to read from replicas.
+func walkInRedisPy(t *testing.T, cluster *testcluster.Cluster, emptyOptions ...string) error {
 	python := testcluster.Program(t, "python3")
 	if exec.CommandContext(t.Context(), python, "-c", "import redis").Run() != nil {
 		testcluster.Missing(t, "redis-py")
 	}
 	host, port, _ := net.SplitHostPort(cluster.Nodes[0].Addr)
-	walk := func(emptyOptions ...string) error {
-		var counts []byte
-		testcluster.Eventually(t, func() (err error) { // a walk fails if a partition changes hands
-			counts, err = exec.CommandContext(t.Context(), python, append([]string{"-c", walkWithRedisPy, host, port}, emptyOptions...)...).Output()
-			return err
-		})
-		if string(counts) != fmt.Sprintf("%d\n%[1]d\n", keys) {
-			return fmt.Errorf("redis-py finds %q keys", counts)
-		}
-		return nil
+	var counts []byte
+	testcluster.Eventually(t, func() (err error) { // a walk fails if a partition changes hands
+		counts, err = exec.CommandContext(t.Context(), python, append([]string{"-c", walkWithRedisPy, host, port}, emptyOptions...)...).Output()
+		return err
+	})
+	if string(counts) != fmt.Sprintf("%d\n%[1]d\n", walkedKeys) {
+		return fmt.Errorf("redis-py finds %q keys", counts)
 	}
-	if err := walk(); err != nil {
-		t.Error(err)
-	}
-	knownbug.Expect(t, "a library that hides its name and sends READONLY is shown backups", walk("lib_name", "lib_version"))
+	return nil
 }
