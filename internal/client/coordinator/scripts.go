@@ -42,7 +42,7 @@ func (a *attempt) runForScript(borrowed *command.Command) []byte {
 		args[i] = bytes.Clone(arg)
 	}
 	switch cmd := parse(args); {
-	case cmd.Spec.Name == "version" && a.mayHaveChanged(cmd.Key):
+	case cmd.Spec.Is(command.ReadsVersion) && slices.ContainsFunc(slices.Collect(cmd.Keys()), a.mayHaveChanged):
 		a.quit(errorReply(errVersionUnsettled))
 	case !cmd.SpansSlots():
 		return a.try(cmd)[0]

@@ -59,6 +59,8 @@ const (
 	OptionsSetExpiry
 	// ReadsClock marks a command whose reply may be the time.
 	ReadsClock
+	// ReadsVersion marks a command whose reply comes from its keys' versions.
+	ReadsVersion
 	// ReturnsData marks a write whose reply may hold values or elements, and OptionReturnsData one whose reply may with the option GET.
 	ReturnsData
 	OptionReturnsData

@@ -56,7 +56,7 @@ var keyFamily = family{
 			"[ASYNC|SYNC]", "O(partitions)", "Deletes every key, one partition at a time."},
 		{26, "flushdb", level0, -1, Write | PerPartition, noKeys, AllElements, LoadHeader, MergeOK,
 			"[ASYNC|SYNC]", "O(partitions)", "Same as FLUSHALL."},
-		{27, "version", level0, 2, Read | Brief | Extension, oneKey, NoElements, LoadHeader, NoMerge,
+		{27, "version", level0, 2, Read | Brief | ReadsVersion | Extension, oneKey, NoElements, LoadHeader, NoMerge,
 			"key", "O(1)", "Returns a key's version, or 0 if it is absent."},
 		{28, "freeze", level0, 2, Write | IgnoresFreeze | Extension, oneKey, NoElements, LoadHeader, NoMerge,
 			"key", "O(1)", "Makes a key refuse changes until it is thawed."},

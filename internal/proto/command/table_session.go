@@ -13,7 +13,7 @@ var transactionFamily = family{
 			"key [key ...]", "O(1) per key", "Makes the next EXEC fail if a key changes first."},
 		{220, "unwatch", level0, 1, Local | NotInScripts, noKeys, NoElements, LoadHeader, NoMerge,
 			"", "O(1)", "Forgets the watched keys."},
-		{221, "watchtoken", level0, -2, Read | Extension, allKeys, NoElements, LoadHeader, MergeValues,
+		{221, "watchtoken", level0, -2, Read | ReadsVersion | Extension, allKeys, NoElements, LoadHeader, MergeValues,
 			"key [key ...]", "O(1) per key", "Returns a token per key for IFUNCHANGED: WATCH for a caller that shares its connections."},
 		{230, "dropreply", level0, 3, Write | IgnoresFreeze | Extension | OnlyDeletes | NotInScripts, oneKey, NoElements, LoadHeader, NoMerge,
 			"key request-id", "O(1)", "Frees the long reply that is stored under a request ID. A retry then gets an error, and still changes nothing."},
