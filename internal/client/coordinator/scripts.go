@@ -21,7 +21,7 @@ func (a *attempt) runScript(script *command.Command) []byte {
 		a.queueLocking(holding(key))
 	}
 	reply, err := a.Interpreter(script, xxh3.Hash(a.name)+uint64(len(a.calls)), func(cmd *command.Command) []byte {
-		reply := a.runForScript(cmd)
+		reply := a.runForScript(script, cmd)
 		if command.RefusalIn(reply) == command.Withheld {
 			a.quit(reply)
 		}
@@ -36,7 +36,7 @@ func (a *attempt) runScript(script *command.Command) []byte {
 	return errorReply(err)
 }
 
-func (a *attempt) runForScript(borrowed *command.Command) []byte {
+func (a *attempt) runForScript(script, borrowed *command.Command) []byte {
 	args := make([][]byte, len(borrowed.Args))
 	for i, arg := range borrowed.Args {
 		args[i] = bytes.Clone(arg)
@@ -44,6 +44,10 @@ func (a *attempt) runForScript(borrowed *command.Command) []byte {
 	switch cmd := parse(args); {
 	case cmd.Spec.Is(command.ReadsVersion) && slices.ContainsFunc(slices.Collect(cmd.Keys()), a.mayHaveChanged):
 		a.quit(errorReply(errVersionUnsettled))
+	case !cmd.HasKey: // the script's own slot is locked already, which the pivot's need not be
+		i := a.queueIn(a.shareOf(script.Key), cmd)
+		a.awaitVotes()
+		return a.calls[i].reply
 	case !cmd.SpansSlots():
 		return a.try(cmd)[0]
 	case Supports(cmd.Spec):

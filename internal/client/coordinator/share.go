@@ -121,10 +121,13 @@ func (a *attempt) shareOf(key []byte) *share {
 
 // queue adds a command within one slot to its share, and returns the number of the call.
 func (a *attempt) queue(cmd *command.Command) int {
-	s := a.pivot()
-	if cmd.HasKey {
-		s = a.shareOf(cmd.Key)
+	if !cmd.HasKey {
+		return a.queueIn(a.pivot(), cmd)
 	}
+	return a.queueIn(a.shareOf(cmd.Key), cmd)
+}
+
+func (a *attempt) queueIn(s *share, cmd *command.Command) int {
 	s.calls, s.isStale = append(s.calls, len(a.calls)), true
 	a.calls = append(a.calls, call{Command: cmd, share: s})
 	return len(a.calls) - 1

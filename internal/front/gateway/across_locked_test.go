@@ -72,3 +72,11 @@ func testScriptSeesOnlyFinalVersions(t *testing.T, u *user) {
 		t.Errorf("the version after the script: got %s, want %s", got, want)
 	}
 }
+
+// Only a pivot that is not locked may use a key that the block does not name.
+func testScriptLeavesThePivotUnlocked(t *testing.T, u *user) {
+	got := u.last(inBlock("EVAL return(redis.call('incr','{carol}undeclared')) 1 carol", "EVAL return(#redis.call('time')) 2 alice bob")...)
+	if want := "*[:1 :2]"; got.String() != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

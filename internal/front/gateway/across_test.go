@@ -102,6 +102,7 @@ func TestAcrossSlots(t *testing.T) {
 		"limits":                     testLimitsAcrossSlots,
 		"random picks":               testRandomPicksHoldInLaterRounds,
 		"final versions":             testScriptSeesOnlyFinalVersions,
+		"commands without a key":     testScriptLeavesThePivotUnlocked,
 		"publish":                    testShareThatOnlyPublishes,
 		"contended pivot":            testContendedPivotKeepsItsRights,
 	} {
