@@ -60,8 +60,15 @@ Redis Cluster's nodes have one role each, and libraries build on that.
 | go-redis 9.24 | Works. By its source, `ForEachShard` then visits a node once for each role |
 
 We first showed backups to go-redis and to all nameless clients, guessing that libraries give their names. node-redis 4.6 does not, and walked each node three times.
-So a nameless client must now send `READONLY` first. That leaves a hole: redis-py with its name switched off may do just that.
-Taking an earlier `INFO` for a sign of redis-py 4 is a guess that has not been tried on it. Six fresh nodes have 22 ranges with backups, and 6 without.
-`CLUSTER NODES` has one role to a line, and lists none.
+Next, a nameless client had to send `READONLY` first. That left a hole, since redis-py with its name switched off does just that, and it kept the backups from most clients.
+No greeting tells that redis-py from an operator's script, so guessing could not work.
 
-A second port for each node's part as a backup should suit every library. It was not built, since every firewall and address map would have to learn of it at the upgrade.
+| way to give a node a second address | verdict |
+| --- | --- |
+| A second port | Suits every library, but every firewall would have to learn of it at the upgrade. Not built |
+| A short or octal IPv4 address, such as `10.7` | Go refuses them, and Java reads octal as decimal. Not built |
+| **Another spelling of the host** | Chosen: the IPv4-mapped address, or the name in capitals. It needs no setting, and redis-py now finds every key and reads from backups, with or without its name |
+
+A library that can't reach the spelling fails aloud, and only if it dials replicas or looks them up in a map. Our own tests' map broke that way when every library was shown the backups,
+so one that gives its name must first send `READONLY`. Six fresh nodes have 22 ranges with backups, and 6 without.
+`CLUSTER NODES` has one role to a line, and lists none.

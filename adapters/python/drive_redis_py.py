@@ -20,7 +20,7 @@ def connect(**options: Any) -> Any:
     """Connect, reaching each node through its proxy if it has one."""
 
     def remap(address: tuple[str, int]) -> tuple[str, int]:
-        direct = f"{address[0]}:{address[1]}"
+        direct = f"{address[0]}:{address[1]}".removeprefix("::ffff:")
         host, port = json.loads(PROXIES).get(direct, direct).split(":")
         return host, int(port)
 

@@ -12,7 +12,7 @@ def connect(mode: str, seed: str, proxies: dict[str, str]) -> Redis | RedisClust
     """Connect with the recipe's options, reaching each node through its proxy if it has one."""
 
     def remap(address: tuple[str, int]) -> tuple[str, int]:
-        direct = f"{address[0]}:{address[1]}"
+        direct = f"{address[0]}:{address[1]}".removeprefix("::ffff:")
         host, port = proxies.get(direct, direct).split(":")
         return host, int(port)
 

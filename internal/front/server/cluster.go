@@ -51,10 +51,7 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 		if subcommand != "info" {
 			h.noteShown(view)
 		}
-		if h.wantsBackups(subcommand) {
-			view = view.WithBackups()
-		}
-		op.AnswerShared(topologyReplies[subcommand](view, h.conn.Session().Protocol()))
+		op.AnswerShared(topologyReplies[subcommand](h.listBackups(view, subcommand), h.conn.Session().Protocol()))
 	case subcommand == "myid" && len(args) == 2:
 		op.Answer(resp.AppendBulk(reply, server.currentView().MyID()))
 	case subcommand == "keyslot" && len(args) == 3:
@@ -64,11 +61,18 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 	}
 }
 
-// wantsBackups reports whether a reply lists backups. CLUSTER SHARDS must then name a node in several shards, which
-// only a client that reads from them has to bear. CLUSTER NODES can't, with one role to a line.
-func (h *handler) wantsBackups(subcommand string) bool {
+// listBackups returns a view with the backups in a form that the client can bear. CLUSTER SHARDS must name a node in
+// several shards for that, which only a client that reads from them has to bear. CLUSTER NODES can't, with one role to a line.
+func (h *handler) listBackups(view *topology.View, subcommand string) *topology.View {
 	client := h.conn.Session()
-	return client.BearsMixedRoles() && (subcommand == "slots" || subcommand == "shards" && client.ReadOnly())
+	reachesAliases := !h.server.usesTLS || view.AliasesMatchCertificates()
+	switch {
+	case client.BearsMixedRoles() && (subcommand == "slots" || subcommand == "shards" && client.ReadOnly()):
+		return view.WithBackups()
+	case subcommand == "slots" && reachesAliases && !client.IgnoresReplicas():
+		return view.WithAliasedBackups()
+	}
+	return view
 }
 
 // extension answers TALLOW, whose subcommands serve Tallow's own client.

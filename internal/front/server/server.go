@@ -43,6 +43,7 @@ type Server struct {
 	view    atomic.Pointer[topology.View]
 	news    news
 	walks   walks
+	usesTLS bool
 
 	moved, unavailable, overloaded, unknown atomic.Uint64
 }
@@ -56,7 +57,7 @@ type Stats struct {
 
 // New returns a server that does nothing until Serve is called.
 func New(config conn.Config, backend Backend) *Server {
-	s := &Server{backend: backend, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
+	s := &Server{backend: backend, usesTLS: config.TLS != nil, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
 	s.Server = conn.NewServer(config, conn.Service{
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },
 		Info:    s.infoSections,

@@ -14,17 +14,13 @@ func (s *Session) chooseReplicas(dst []byte, args [][]byte) []byte {
 	return s.acceptInCluster(dst, args)
 }
 
-// BearsMixedRoles reports whether the client may be shown a node as the primary of some slots and a replica of others.
-//
-// Most libraries give an address one role, and would then skip nodes in a scan. So one is taken to do that unless
-// it is known not to. Some give no name, so a nameless client must have sent READONLY,
-// and not INFO, as old redis-py does before it asks for the slots. journal/backup-reads.md has the trials.
-func (s *Session) BearsMixedRoles() bool {
-	isLibrary := s.library != "" || s.libraryVersion != "" || strings.HasPrefix(s.name, "ioredis") || s.askedInfo
-	return s.readOnly && !isLibrary || strings.HasPrefix(s.library, "go-redis")
-}
+// BearsMixedRoles reports whether the client may be shown one address as the primary of some slots and a replica of others.
+// Most libraries would then skip nodes in a scan. journal/backup-reads.md has the trials.
+func (s *Session) BearsMixedRoles() bool { return strings.HasPrefix(s.library, "go-redis") }
 
-func (s *Session) noteInfo([]byte, [][]byte) []byte {
-	s.askedInfo = true
-	return nil
+// IgnoresReplicas reports whether the client is a library that has not asked to read from replicas. Listing them can only harm it:
+// ioredis refuses a pipeline whose slots have different ones, and redis-py looks each up in the program's map of addresses.
+func (s *Session) IgnoresReplicas() bool {
+	isLibrary := s.library != "" || strings.HasPrefix(s.name, "ioredis")
+	return isLibrary && !s.readOnly
 }

@@ -6,19 +6,18 @@ import (
 )
 
 func TestOnlyKnownClientsAreShownMixedRoles(t *testing.T) {
-	for greeting, want := range map[string]bool{
-		"PING":      true,
-		"READWRITE": false,
-		"CLIENT SETINFO LIB-NAME go-redis(,go1.26)": true,
-		"CLIENT SETINFO LIB-NAME redis-py":          false,
-		"CLIENT SETINFO LIB-VER 7.4.0":              false,
-		"CLIENT SETNAME ioredis-cluster(refresher)": false,
-		"INFO": false,
+	for greeting, want := range map[string]struct{ bears, ignores bool }{
+		"PING": {},
+		"CLIENT SETINFO LIB-NAME go-redis(,go1.26)": {bears: true, ignores: true},
+		"CLIENT SETINFO LIB-NAME redis-py":          {ignores: true},
+		"CLIENT SETNAME ioredis-cluster(refresher)": {ignores: true},
 	} {
 		s := open(Config{Cluster: true})
-		converse(t, s, "READONLY", "+OK")
-		if s.Handle(nil, bytes.Fields([]byte(greeting))); s.BearsMixedRoles() != want {
-			t.Errorf("after %s, want %t", greeting, want)
+		if s.Handle(nil, bytes.Fields([]byte(greeting))); s.IgnoresReplicas() != want.ignores {
+			t.Errorf("after %s, want %+v", greeting, want)
+		}
+		if converse(t, s, "READONLY", "+OK"); s.IgnoresReplicas() || s.BearsMixedRoles() != want.bears {
+			t.Errorf("after %s and READONLY, want replicas, and mixed roles: %t", greeting, want.bears)
 		}
 	}
 }

@@ -61,7 +61,6 @@ type Session struct {
 	opened                time.Time
 	authenticated, quit   bool
 	shared, readOnly      bool
-	askedInfo             bool
 	refused               refusedSettings
 
 	// CLIENT LIST reads these from other sessions, so changes take the host's lock.
@@ -136,7 +135,6 @@ var handlers = map[string]handler{
 	"waitaof":   (*Session).wait,
 	"readonly":  (*Session).chooseReplicas,
 	"readwrite": (*Session).chooseReplicas,
-	"info":      (*Session).noteInfo,
 	"asking":    (*Session).acceptInCluster,
 }
 

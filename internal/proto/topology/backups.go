@@ -1,7 +1,9 @@
 package topology
 
 import (
+	"net/netip"
 	"slices"
+	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -12,6 +14,36 @@ type backupList [clustermap.MostCopies - 1]clustermap.NodeID
 // WithBackups returns the same view, except that Slots and Shards list each range's backups as its replicas.
 func (v *View) WithBackups() *View { return v.withBackups() }
 
+// WithAliasedBackups is like WithBackups, but Slots names a backup by its alias.
+func (v *View) WithAliasedBackups() *View { return v.withAliasedBackups() }
+
+// alias spells a host in another way. Most libraries keep one role for each address, and leave out of a scan
+// a node that they have seen as a replica. They compare addresses as text, so they take an alias for a second node.
+func alias(host string) string {
+	var spellings []string
+	switch ip, err := netip.ParseAddr(host); {
+	case err != nil:
+		spellings = []string{strings.ToUpper(host), strings.ToLower(host)}
+	case ip.Is4():
+		spellings = []string{"::ffff:" + host}
+	default:
+		spellings = []string{ip.StringExpanded(), ip.String(), strings.ToUpper(host)}
+	}
+	if i := slices.IndexFunc(spellings, func(s string) bool { return s != host }); i >= 0 {
+		return spellings[i]
+	}
+	return ""
+}
+
+// AliasesMatchCertificates reports whether a certificate for a node's host is also good for its alias.
+// Few libraries take an IPv4-mapped address for the IPv4 address in a certificate.
+func (v *View) AliasesMatchCertificates() bool {
+	return !slices.ContainsFunc(v.shards, func(s shard) bool {
+		ip, _ := netip.ParseAddr(s.host)
+		return ip.Is4() && !s.Removed
+	})
+}
+
 // readableBackups returns those of a partition's backups that may answer reads.
 func (v *View) readableBackups(partition *clustermap.Partition, owner clustermap.NodeID) (list backupList) {
 	if v.layout.Settings().Level < clustermap.Level4 {
@@ -20,7 +52,7 @@ func (v *View) readableBackups(partition *clustermap.Partition, owner clustermap
 	var ids []clustermap.NodeID
 	for _, member := range partition.Backups() {
 		s := &v.shards[member.Node-1]
-		if isGone := s.hidden || s.Down || s.Removed || s.Stopping; !isGone && member.Node != owner {
+		if isGone := s.hidden || s.Down || s.Removed || s.Stopping; !isGone && member.Node != owner && s.backupHost != "" {
 			ids = append(ids, member.Node)
 		}
 	}

@@ -24,7 +24,11 @@ func (v *View) Slots(protocol resp.Protocol) []byte {
 			reply = r.appendBounds(resp.AppendArray(reply, 2+len(nodes)))
 			for _, id := range nodes {
 				s := &v.shards[id-1]
-				reply = resp.AppendBulk(resp.AppendArray(reply, 3), s.host)
+				host := s.backupHost
+				if id == r.owner {
+					host = s.host
+				}
+				reply = resp.AppendBulk(resp.AppendArray(reply, 3), host)
 				reply = resp.AppendBulk(resp.AppendInt(reply, s.port), s.name)
 			}
 		}

@@ -2,7 +2,7 @@
 //
 // Redis Cluster has whole nodes that are primaries or replicas, while a Tallow
 // node leads some partitions and backs up others. So every node appears as a
-// primary without replicas, except to the clients that are given [View.WithBackups].
+// primary without replicas, except in [View.WithBackups] and [View.WithAliasedBackups].
 package topology
 
 import (
@@ -27,7 +27,7 @@ type View struct {
 	ranges []slotRange
 	shards []shard
 
-	withBackups func() *View
+	withBackups, withAliasedBackups func() *View
 
 	mu        sync.Mutex
 	encodings map[encodingKey][]byte
@@ -48,6 +48,8 @@ type shard struct {
 	port   int64
 	ranges []slotRange
 	hidden bool
+	// backupHost is the node's host where it is listed as a backup. If that is empty, it is not listed.
+	backupHost string
 }
 
 type encodingKey struct {
@@ -58,17 +60,18 @@ type encodingKey struct {
 
 // NewView returns the view of a map from the node self.
 func NewView(layout *clustermap.Map, self clustermap.NodeID) *View {
-	return newView(layout, self, false)
+	return newView(layout, self, func(string) string { return "" })
 }
 
-func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) *View {
+func newView(layout *clustermap.Map, self clustermap.NodeID, backupHost func(host string) string) *View {
 	v := &View{layout: layout, self: self, encodings: make(map[encodingKey][]byte)}
-	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, true) })
+	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, func(host string) string { return host }) })
+	v.withAliasedBackups = sync.OnceValue(func() *View { return newView(layout, self, alias) })
 	for _, node := range layout.Nodes {
 		// A node checks its address before it registers.
 		host, portText, _ := net.SplitHostPort(node.ClientAddr)
 		port, _ := strconv.ParseInt(portText, 10, 32)
-		v.shards = append(v.shards, shard{Node: node, name: v.nodeName(node.ID), host: host, port: port, hidden: layout.Hides(self, node.ID)})
+		v.shards = append(v.shards, shard{Node: node, name: v.nodeName(node.ID), host: host, port: port, hidden: layout.Hides(self, node.ID), backupHost: backupHost(host)})
 	}
 	for _, partition := range layout.Partitions {
 		first, last := partition.ID.Slots(len(layout.Partitions))
@@ -76,10 +79,7 @@ func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) 
 		if v.shards[owner-1].hidden { // some clients refuse a map with a gap, so they are refused here instead
 			owner = self
 		}
-		var backups backupList
-		if listsBackups {
-			backups = v.readableBackups(partition, owner)
-		}
+		backups := v.readableBackups(partition, owner)
 		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner && v.ranges[n-1].backups == backups {
 			v.ranges[n-1].last = last
 		} else {

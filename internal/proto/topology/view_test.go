@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,28 @@ func TestEverySlotHasALiveOwnerDuringAFailover(t *testing.T) {
 		t.Errorf("got %v, want %v", v.ranges, want)
 	} else if info := shown(t, v.Info(resp.RESP2)); !strings.Contains(info, "cluster_state:ok") {
 		t.Errorf("CLUSTER INFO is %s", info)
+	}
+}
+
+func TestABackupsAliasIsAnotherSpellingOfItsHost(t *testing.T) {
+	for host, want := range map[string]string{
+		"10.0.0.7": "::ffff:10.0.0.7",
+		"n1.game":  "N1.GAME",
+		"N1":       "n1",
+		"fd00::7":  "fd00:0000:0000:0000:0000:0000:0000:0007",
+		"fd00:1111:1111:1111:1111:1111:1111:1111": "FD00:1111:1111:1111:1111:1111:1111:1111",
+		"2001:1111:1111:1111:1111:1111:1111:1111": "",
+	} {
+		layout := threeNodes(1)
+		layout.Level = clustermap.Level4
+		layout.Nodes[2].ClientAddr = net.JoinHostPort(host, "3")
+		if want != "" {
+			want = ` *["` + want + `" :3 "#3"]`
+		}
+		want = `*[*[:0 :16383 *["host" :1 "#1"] *["HOST" :2 "#2"]` + want + `]]`
+		if got := shown(t, NewView(layout, 1).WithAliasedBackups().Slots(resp.RESP2)); got != want {
+			t.Errorf("\n got %s\nwant %s", got, want)
+		}
 	}
 }
 

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -33,10 +33,7 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 			expect(t, c, "OK", "SET", fmt.Sprint("key", i), i)
 			expect(t, c, fmt.Sprint(i), "GET", fmt.Sprint("key", i))
 		}
-		if info := plain(t, cluster.Nodes[0]).Info(t.Context(), "everything").Val(); strings.Contains(info, "backup_reads_total:0") {
-			return errors.New("go-redis sends no read to a backup")
-		}
-		return nil
+		return hasReadAsBackup(t, cluster.Nodes[0])
 	})
 	if count, err := c.DBSize(t.Context()).Result(); count != walkedKeys {
 		t.Errorf("go-redis counts %d keys (error: %v)", count, err)
@@ -46,14 +43,36 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 	}
 }
 
-func TestOpenBugNamelessRedisPyMissesKeys(t *testing.T) {
+func TestEveryClientSeesTheBackupsAndMissesNoKey(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	gateway := plain(t, cluster.Gateway)
 	for i := range walkedKeys {
 		testcluster.Eventually(t, func() error { return gateway.Set(t.Context(), fmt.Sprint("key", i), i, 0).Err() })
 	}
-	knownbug.Expect(t, "Q4", walkInRedisPy(t, cluster, "lib_name", "lib_version"))
+	nameless := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].Addr, DisableIdentity: true})
+	defer nameless.Close()
+	testcluster.Eventually(t, func() error {
+		ranges, err := nameless.ClusterSlots(t.Context()).Result()
+		if slices.ContainsFunc(ranges, func(r redis.ClusterSlot) bool { return len(r.Nodes) != 3 }) {
+			return fmt.Errorf("CLUSTER SLOTS lacks backups: %v", ranges)
+		}
+		return err
+	})
+	testcluster.Eventually(t, func() error {
+		if err := walkInRedisPy(t, cluster, "lib_name", "lib_version"); err != nil {
+			t.Fatal(err)
+		}
+		return hasReadAsBackup(t, cluster.Nodes[0])
+	})
+}
+
+func hasReadAsBackup(t *testing.T, node *testcluster.Process) error {
+	info, err := plain(t, node).Info(t.Context(), "everything").Result()
+	if strings.Contains(info, "backup_reads_total:0") {
+		return errors.New("the client sends no read to a backup")
+	}
+	return err
 }
 
 // walkInRedisPy returns an error unless a scan finds every key, with and without the option to read from replicas.
