@@ -29,6 +29,9 @@ func (r Reply) Err() error {
 
 // Bytes returns the text of a string or a number, without copying it.
 func (r Reply) Bytes() ([]byte, error) {
+	if text, size := resp.ShortBulk(r); size > 0 {
+		return text, nil
+	}
 	switch item := r.item(); item.Kind {
 	case resp.Bulk, resp.Status, resp.Double:
 		return item.Bytes, nil

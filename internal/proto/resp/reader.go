@@ -17,12 +17,13 @@ type Framer struct {
 // the reply is unfinished: call again with the same bytes and more.
 func (f *Framer) Frame(input []byte) (int, error) {
 	for {
-		item, err := ParseItem(input[f.checked:])
-		if item.Size == 0 {
+		if _, size := ShortBulk(input[f.checked:]); size > 0 {
+			f.checked, f.owed = f.checked+size, f.owed-1
+		} else if item, err := ParseItem(input[f.checked:]); item.Size > 0 {
+			f.checked, f.owed = f.checked+item.Size, f.owed+item.Children-1
+		} else {
 			return 0, err
 		}
-		f.checked += item.Size
-		f.owed += item.Children - 1
 		if f.owed < 0 {
 			size := f.checked
 			*f = Framer{}

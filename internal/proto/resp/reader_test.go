@@ -53,3 +53,15 @@ func FuzzFrame(f *testing.F) {
 		}
 	})
 }
+
+func FuzzShortBulkAgreesWithParseItem(f *testing.F) {
+	for _, seed := range []string{"$0\r\n\r\n", "$10\r\n0123456789\r\n:1", "$2\r\nab\r", "$2\r\nabc\r\n", "$-1\r\n\r\n", "$001\r\na\r\n", "$1\n\ra\r\n"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		text, size := ShortBulk(input)
+		if item, err := ParseItem(input); size > 0 && (item.Kind != Bulk || item.Size != size || string(item.Bytes) != string(text)) {
+			t.Errorf("got %q in %d bytes, want %+v (error: %v)", text, size, item, err)
+		}
+	})
+}

@@ -128,6 +128,23 @@ func ParseItem(input []byte) (Item, error) {
 	return Item{}, errMalformedReply
 }
 
+// ShortBulk returns the text and the wire size of a whole bulk string of under 100 bytes at the start of input.
+// For anything else the size is zero. Most items are such strings, and this costs a fraction of ParseItem.
+func ShortBulk(input []byte) (text []byte, size int) {
+	if len(input) < len("$0\r\n\r\n") || input[0] != '$' || input[1]-'0' > 9 {
+		return nil, 0
+	}
+	length, start := int(input[1]-'0'), len("$0\r\n")
+	if digit := input[2] - '0'; digit <= 9 {
+		length, start = length*10+int(digit), start+1
+	}
+	end := start + length
+	if end+2 > len(input) || string(input[start-2:start]) != "\r\n" || string(input[end:end+2]) != "\r\n" {
+		return nil, 0
+	}
+	return input[start:end:end], end + 2
+}
+
 func parseCountedItem(input []byte) (Item, error) {
 	count, next, ok := parseLength(input, 1)
 	kind := Kind(input[0])
