@@ -59,6 +59,7 @@ Giving a `Finish` its lock's commands to prefetch halved its share of the nodes'
 - **A script could stop a partition for good.** It met a lock on an undeclared key while the `Finish` was in the log behind it, so the stop skipped that `Finish`. The gate still counted on it, and let the script be logged again at once, ahead of it.
   One partition logged 750,000 entries in 20 s, and ran none. A checker that mixed such scripts with blocks met this within 10 s in each of four runs, with no fault. A stop now clears the gate, and the steps that free locks are logged again first.
 - **A later round popped other members.** It kept the first round's seed, but random picks also mixed in the version, which each round renews. So a script at the gateway was told of one member by `SPOP`, and removed another. A lock now keeps the first round's version for its picks.
+- **A script within one slot stored other numbers than it had voted with.** An absent key's `WATCHTOKEN` came from the entry that ran it, and a changed key's `VERSION` from the round. The token is now that of the first round. The version can't be, since a key that a later round locks may be newer, so the block is refused.
 - **A locked pivot lost some of its rights.** A share that only read and published was never run, so its messages were dropped. And a pivot that was locked only because of contention got the errors for other slots' limits: with eight workers on two keys, every script with an undeclared key failed. Such a block is now tried again without that lock.
 - **Release 0.2 remembers some refusals.** A limit that stopped a block's second or later command was stored under its request ID as if it were the result. From level 4 it is not.
 

@@ -103,6 +103,19 @@ func (tx *Tx) SeedVersion() uint64 {
 	return tx.Version()
 }
 
+// AbsenceVersion returns the version from which an absent key is watched. A share keeps that of the entry before its first round.
+func (tx *Tx) AbsenceVersion() uint64 {
+	if tx.lock != nil {
+		return tx.lock.SeedVersion - 1
+	}
+	return tx.partition.Version()
+}
+
+// MayRenumber reports whether a share of several rounds has changed the key. Each round gives it another version.
+func (tx *Tx) MayRenumber(key *Key) bool {
+	return tx.lock != nil && tx.lock.Round > 0 && key.Version() == tx.Version()
+}
+
 // timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).
 func timeOf(state *records.State, name []byte) int64 {
 	if lock := state.Blocks.LockOn(name); lock != nil {

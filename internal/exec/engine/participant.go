@@ -134,7 +134,7 @@ func (x *execution) finishShare() error {
 	}
 	if s.Commit && lock.Writes {
 		adoptShare(x.call, lock)
-		// A reply can have grown by a digit, as that of WATCHTOKEN does.
+		// The block has committed, so the limit leaves room to spare.
 		if x.runShare(lock, 2*twophase.MaxVoteBytes) != twophase.Agreed {
 			x.tx.RollBack()
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
@@ -36,11 +37,22 @@ func watchToken(c *run) {
 	c.Array(len(c.args) - 1)
 	for _, name := range c.args[1:] {
 		if key := c.Tx.Key(name); exists(key) {
-			c.number(int64(key.Version()))
+			c.version(key)
 		} else {
-			c.number(-int64(c.Partition.Version()))
+			c.number(-int64(c.Tx.AbsenceVersion()))
 		}
 	}
+}
+
+const errVersionUnsettled command.Error = "CROSSSLOT beside a command across slots, a script can't read the version of a key that its block has changed, " +
+	"so nothing was changed; send VERSION outside the script, or give the keys one {hash tag}"
+
+// version refuses the whole call if a script could act on a version that the key will not keep.
+func (c *run) version(key *values.Key) {
+	if c.InScript && c.Tx.MayRenumber(key) {
+		c.Withheld = errVersionUnsettled
+	}
+	c.number(int64(key.Version()))
 }
 
 // OpenToken returns the version in a token: the key's if it existed, or else the partition's.

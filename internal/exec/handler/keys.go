@@ -13,7 +13,7 @@ func init() {
 		"exists":   countExisting,
 		"touch":    countExisting,
 		"type":     func(c *run) { c.status(c.Tx.Key(c.args[1]).Type().String()) },
-		"version":  func(c *run) { c.number(int64(c.Tx.Key(c.args[1]).Version())) },
+		"version":  func(c *run) { c.version(c.Tx.Key(c.args[1])) },
 		"object":   object,
 		"rename":   func(c *run) { rename(c, true) },
 		"renamenx": func(c *run) { rename(c, false) },

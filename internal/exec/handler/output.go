@@ -36,7 +36,7 @@ type Output struct {
 	// since what the call removed could never be shown. Without one, each command answers for itself.
 	Limit int
 
-	// Withheld is the error of a command that was refused for its size.
+	// Withheld is the error of a command that was refused for its size, or that must stop its script.
 	Withheld command.Error
 
 	// prepaid says that the running command has been charged for the bytes that it now copies to Body.

@@ -80,3 +80,28 @@ func testScriptLeavesThePivotUnlocked(t *testing.T, u *user) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+// A script within one slot runs again for each vote and for the commit, and must do the same every time.
+func testScriptInAShareSeesOnlyFinalVersions(t *testing.T, u *user) {
+	const storeToken = "EVAL redis.call('set',KEYS[1],redis.call('watchtoken',KEYS[1])[1]) 1 "
+	const storeVersion = "EVAL redis.call('set',KEYS[1],redis.call('version',KEYS[1])) 1 "
+	for _, block := range [][]string{
+		{"DEL bob", storeToken + "bob", "GET bob"},
+		{"DEL bob", storeToken + "bob", "COPY bob carol", "GET carol"},
+		{"SET bob 1", storeVersion + "bob", "GET bob"},
+		{storeVersion + "bob", "COPY bob carol REPLACE", "GET carol"},
+	} {
+		replies := u.last(inBlock(append([]string{"INCR alice"}, block...)...)...)
+		stored := u.last("GET bob").String()
+		if !strings.HasSuffix(replies.String(), " "+stored+"]") {
+			t.Errorf("%q replied %s, but stored %s", block, replies, stored)
+		}
+	}
+	for _, script := range []string{storeToken, storeVersion} {
+		reply := u.last(inBlock("INCR alice", "SET dave 1", script+"dave", "COPY dave erin")...)
+		if !strings.HasPrefix(reply.String(), "-CROSSSLOT") {
+			t.Errorf("%s: got %s for a version that a later round changes", script, reply)
+		}
+	}
+	u.script(`GET alice => "4"`, "EXISTS dave erin => :0")
+}

@@ -103,6 +103,7 @@ func TestAcrossSlots(t *testing.T) {
 		"random picks":               testRandomPicksHoldInLaterRounds,
 		"final versions":             testScriptSeesOnlyFinalVersions,
 		"commands without a key":     testScriptLeavesThePivotUnlocked,
+		"versions in a share":        testScriptInAShareSeesOnlyFinalVersions,
 		"publish":                    testShareThatOnlyPublishes,
 		"contended pivot":            testContendedPivotKeepsItsRights,
 	} {
