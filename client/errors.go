@@ -32,6 +32,8 @@ const (
 	ErrOutOfMemory Error = "OOM"
 	// ErrNoAuth means that the cluster wants a password.
 	ErrNoAuth Error = "NOAUTH"
+	// ErrNoPermission means that the user may not run the command, or use one of its keys or channels.
+	ErrNoPermission Error = "NOPERM"
 	// ErrWrongPassword means that the cluster refused Options.Password.
 	ErrWrongPassword Error = "WRONGPASS"
 )

@@ -14,8 +14,11 @@ type Options struct {
 	// Seeds are the host:port addresses of some nodes. The client learns the rest from them,
 	// and keeps for life to the cluster that most of those it asks belong to.
 	Seeds []string
-	// Password is sent with AUTH on every connection.
-	Password string
+	// User and Password are sent with AUTH on every connection. Without a User it is the default one.
+	User, Password string
+	// Login, if set, gives those two for each new connection, so that a password can change while the client runs.
+	// It is called from many goroutines.
+	Login func() (user, password string)
 	// TLS, if set, encrypts every connection.
 	TLS *tls.Config
 	// Timeout bounds a request, with all its retries, even if its context has
@@ -47,8 +50,12 @@ type Options struct {
 }
 
 func (o *Options) forDriver() driver.Options {
-	return driver.Options{
-		Seeds: o.Seeds, Password: o.Password, TLS: o.TLS, Timeout: o.Timeout, QuietAfter: o.QuietAfter, Patient: o.Patient,
+	options := driver.Options{
+		Seeds: o.Seeds, User: o.User, Password: o.Password, TLS: o.TLS, Timeout: o.Timeout, QuietAfter: o.QuietAfter, Patient: o.Patient,
 		RESP3: o.RESP3, Dial: o.Dial, RedisCluster: o.RedisCluster, NoRequestIDs: o.NoRequestIDs, AfterWrites: o.AfterWrites,
 	}
+	if login := o.Login; login != nil {
+		options.Renew = func(next *driver.Options) { next.User, next.Password = login() }
+	}
+	return options
 }

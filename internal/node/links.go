@@ -91,6 +91,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = n.receiveSnapshot(from, conn)
 	case purpose == purposeScripts:
 		err = n.librarian.serve(conn)
+	case purpose == purposeUsers:
+		err = n.receiveUsers(conn)
 	case purpose == purposeRelay:
 		n.messenger.hub.Serve(n.life, conn)
 	case purpose == purposeDigest:

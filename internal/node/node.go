@@ -16,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/front/server"
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/peer"
@@ -51,6 +52,7 @@ type Node struct {
 
 	messenger *messenger
 	librarian *librarian
+	users     *users.Directory
 
 	syncTimes     prometheus.Histogram
 	damagedStores atomic.Int64 // as of the last usage report
@@ -190,6 +192,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	tuning.TailBytes, tuning.WindowBytes = int(n.budget.tail), int(n.budget.window)
 	n.librarian = newLibrarian(n)
 	serverConfig.Scripts = &n.librarian.Library
+	serverConfig.Users = n.openUsers(first)
 	n.messenger = newMessenger(n)
 	serverConfig.Hub, serverConfig.Relay = n.messenger.hub, n.messenger.relay
 	n.server = server.New(serverConfig, n)
@@ -246,6 +249,7 @@ func (n *Node) update(update control.Update) {
 			n.fail(err)
 			return
 		}
+		n.adoptUsers(update.Map.Users)
 	}
 	n.OnCore(func() {
 		n.updatedAt.Store(new(time.Now()))

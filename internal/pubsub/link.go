@@ -19,6 +19,9 @@ const (
 
 // A Link is a hub's end of its connection to a relay.
 type Link struct {
+	// Guard, if set, may refuse a request. It is given the command that does the same, and its first argument.
+	Guard func(name, argument string) error
+
 	hub *Hub
 	out *Inbox
 	// isNodes says that the relay is a node's, and not a gateway's or a Go client's.
@@ -71,13 +74,19 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	if len(args) != 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > command.MaxChannelBytes {
 		return nil, errBadRequest
 	}
-	switch request, topic := string(args[0]), (Topic{Kind(args[1]), string(args[2])}); request {
-	case askSubscribe:
-		count, _ := strconv.ParseInt(string(args[3]), 10, 32)
-		if count <= 0 {
+	request, topic := string(args[0]), Topic{Kind(args[1]), string(args[2])}
+	var count int64
+	if request == askSubscribe {
+		if count, _ = strconv.ParseInt(string(args[3]), 10, 32); count <= 0 {
 			h.unsubscribe(l, topic)
 			return resp.AppendWireInt(dst, 0), nil
 		}
+	}
+	if err := l.checkGuard(request, topic); err != nil {
+		return nil, err
+	}
+	switch request {
+	case askSubscribe:
 		return resp.AppendWireInt(dst, count), h.subscribe(l, topic, count)
 	case askPublish, askPublishNext:
 		subscribers, err := l.publish(topic, args[2], args[3], request == askPublishNext)

@@ -13,9 +13,9 @@ import (
 
 // Each log entry carries its script, so no replica, copy or replay depends on having seen it before:
 //
-//	packed | digest (40) | permissions: bytes | encoding (1) | text |
+//	packed | digest (40) | encoding (1) | text |
 //
-// The permissions are empty, which allows every command. Only the digest is there if the script was not known.
+// Only the digest is there if the script was not known.
 const plainEncoding, zstdEncoding = 0, 1
 
 // longestPlain is about where compression begins to pay.
@@ -50,7 +50,7 @@ var (
 // NewSource packs a script.
 func NewSource(text []byte) *Source {
 	s := &Source{Digest: command.DigestOf(text), Text: string(text)}
-	s.Packed = wire.AppendBytes(bytes.Clone(s.Digest[:]), []byte(nil))
+	s.Packed = bytes.Clone(s.Digest[:])
 	if len(text) <= longestPlain {
 		s.Packed = append(append(s.Packed, plainEncoding), text...)
 	} else {
@@ -61,7 +61,7 @@ func NewSource(text []byte) *Source {
 
 // UnpackSteps is about the most microseconds that Unpack takes. A few compressed bytes may stand for the longest text.
 func UnpackSteps(packed []byte) int {
-	const encodingAt = len(command.Digest{}) + 1
+	const encodingAt = len(command.Digest{})
 	if len(packed) > encodingAt && packed[encodingAt] == plainEncoding {
 		return len(packed) >> 9
 	}
@@ -72,12 +72,12 @@ func UnpackSteps(packed []byte) int {
 func Unpack(packed []byte) *Source {
 	var digest command.Digest
 	in := wire.NewReader(packed[copy(digest[:], packed):])
-	permissions, encoding := in.Bytes(), in.Uint()
+	encoding := in.Uint()
 	text, err := packed[len(packed)-in.Len():], in.Err()
 	if err == nil && encoding == zstdEncoding {
 		text, err = decompressor().DecodeAll(text, nil)
 	}
-	if err != nil || len(permissions) > 0 || len(text) > command.MaxScriptBytes || command.DigestOf(text) != digest {
+	if err != nil || len(text) > command.MaxScriptBytes || command.DigestOf(text) != digest {
 		return nil
 	}
 	return &Source{Digest: digest, Text: string(text), Packed: bytes.Clone(packed)}

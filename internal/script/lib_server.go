@@ -84,7 +84,7 @@ func (m *machine) parseCommand() (refusal string) {
 	case err != nil && !errors.Is(err, command.ErrCrossSlot): // slots are the host's concern
 		return err.Error()
 	}
-	return ""
+	return m.authorize()
 }
 
 func (m *machine) gatherWords() (refusal string) {
@@ -187,12 +187,4 @@ func (m *machine) setReplication() int {
 	flags, _ := m.toNumber(m.arg(1))
 	m.refuseUnless(flags >= 0 && flags <= 3, "ERR Invalid replication flags. Use REPL_AOF, REPL_REPLICA, REPL_ALL or REPL_NONE.")
 	return 0
-}
-
-// checkPermission allows every command, as the only user may run all.
-func (m *machine) checkPermission() int {
-	refusal := m.gatherWords()
-	m.refuseUnless(refusal == "", refusal)
-	m.refuseUnless(command.Lookup(m.words[0]) != nil, "ERR Invalid command passed to server.acl_check_cmd()")
-	return m.give(lua.LTrue)
 }

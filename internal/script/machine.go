@@ -48,6 +48,7 @@ type session struct {
 	program        *Program
 	input          [2][][]byte // KEYS and ARGV
 	readOnly, logs bool
+	guard          guard
 	protocol       resp.Protocol
 	random         rand48
 	json           jsonSettings
@@ -81,6 +82,7 @@ func (m *machine) begin(host Host, p *Program, request *Request) {
 	m.L, m.threads = m.main, append(m.threads, m.main)
 	m.host, m.program, m.protocol = host, p, resp.RESP2
 	m.readOnly, m.logs = request.ReadOnly || p.readOnly, request.Logs
+	m.guard = guard{encoded: request.Restrictions, onDenial: request.OnDenial}
 	m.meter, m.json = freshMeter, defaultJSON
 	m.random.seed(int32(request.Seed>>32 ^ request.Seed*0x9e3779b1))
 	m.input = [...][][]byte{request.Keys, request.Args}

@@ -9,6 +9,7 @@ package script
 import (
 	"sync"
 
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -32,6 +33,9 @@ type Request struct {
 	ReadOnly bool
 	// Logs lets redis.log write to the process's log.
 	Logs bool
+	// Restrictions are those of the command. OnDenial, unless nil, is told of what they refuse, if Logs is set.
+	Restrictions []byte
+	OnDenial     func(*acl.Denial)
 }
 
 var idleMachines = sync.Pool{New: func() any { return newMachine() }}

@@ -23,6 +23,7 @@ const (
 	ErrCrossSlot     Error = "CROSSSLOT"
 	ErrOutOfMemory   Error = "OOM"
 	ErrNoAuth        Error = "NOAUTH"
+	ErrNoPermission  Error = "NOPERM"
 	ErrWrongPassword Error = "WRONGPASS"
 )
 
@@ -110,7 +111,7 @@ func (e Error) verdict() verdict {
 	switch Error(e.Code()) {
 	case "ASK":
 		return busy
-	case ErrOutOfMemory, ErrIDExpired, ErrIDReused, ErrCrossSlot, ErrNoAuth, "EXECABORT", "NOSCRIPT":
+	case ErrOutOfMemory, ErrIDExpired, ErrIDReused, ErrCrossSlot, ErrNoAuth, ErrNoPermission, "EXECABORT", "NOSCRIPT":
 		return rejected
 	}
 	// Any other ERR depends on the command or the data, so every attempt meets it.

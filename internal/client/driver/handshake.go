@@ -52,6 +52,7 @@ var clusterCommand = []string{"TALLOW", "ROUTES", strconv.Itoa(math.MaxInt64)}
 
 // connect opens a connection that is ready for requests.
 func connect(ctx context.Context, options *Options, address string, modes []string) (net.Conn, introduction, error) {
+	options = options.renewed()
 	raw, err := options.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, introduction{}, err
@@ -138,7 +139,9 @@ func (i *introduction) take(command []string, reply Reply) error {
 }
 
 func greeting(options *Options, modes []string) (commands [][]string) {
-	if options.Password != "" {
+	if options.User != "" {
+		commands = append(commands, []string{"AUTH", options.User, options.Password})
+	} else if options.Password != "" {
 		commands = append(commands, []string{"AUTH", options.Password})
 	}
 	if options.RESP3 {

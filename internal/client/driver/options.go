@@ -16,11 +16,14 @@ import (
 // Options are those of package client, which describes them.
 type Options struct {
 	Seeds               []string
-	Password            string
+	User, Password      string
 	TLS                 *tls.Config
 	Timeout, QuietAfter time.Duration
 	Patient, RESP3      bool
 	Dial                func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// Renew, if set, may change User, Password and TLS in a copy of the options, for each new connection.
+	Renew func(*Options)
 
 	RedisCluster, NoRequestIDs bool
 	AfterWrites                Command

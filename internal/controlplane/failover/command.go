@@ -94,6 +94,8 @@ type Tally struct {
 type Order struct {
 	Init    *Init        `cbor:",omitempty"`
 	Restore *RestoreStep `cbor:",omitempty"`
+	// Users replace the map's, if those were last changed at the same version.
+	Users *clustermap.Users `cbor:",omitempty"`
 	// Retargets send partitions elsewhere, and Cancellations send them back while they are on their way.
 	Retargets     []Retarget               `cbor:",omitempty"`
 	Cancellations []clustermap.PartitionID `cbor:",omitempty"`

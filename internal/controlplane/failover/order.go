@@ -19,6 +19,9 @@ func (e *edit) obey(order *Order) error {
 	if order.Restore != nil {
 		return e.stepRestore(order.Restore)
 	}
+	if order.Users != nil {
+		return e.setUsers(*order.Users)
+	}
 	if err := e.check(order); err != nil {
 		return err
 	}

@@ -36,6 +36,9 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	m.Version += rebuildGap
 	m.Eras, m.Controllers = []clustermap.Era{skipped, {ID: founding.Era, From: m.Version}}, founding.Controllers
 	m.Nodes, m.Partitions = nil, nil
+	if m.Level >= clustermap.Level4 { // they replace any that a node has from another history
+		m.Users.Changed = m.Version
+	}
 
 	s := NewState()
 	s.Map = &m

@@ -14,6 +14,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -52,6 +53,9 @@ type Stats struct {
 
 // Engine implements replica.Machine.
 type Engine struct {
+	// OnDenial, if set, is told at a primary of each command that a script's user may not run.
+	OnDenial func(*acl.Denial)
+
 	store     *values.Store
 	retention time.Duration
 	clockLead int64

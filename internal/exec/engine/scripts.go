@@ -47,6 +47,7 @@ func (x *execution) runScript(cmd *command.Command) {
 	h.x, h.outer = x, cmd
 	h.request = script.Request{Seed: x.scope.Seed, ReadOnly: !cmd.Spec.Is(command.Write), Logs: x.reply != nil}
 	h.request.Keys, h.request.Args = cmd.ScriptInput()
+	h.request.Restrictions, h.request.OnDenial = cmd.Restrictions(), x.OnDenial
 	defer func() { *h = scriptHost{replies: buffers.Reuse(h.replies, maxIdleReplyBytes)} }()
 	if refusal := program.Run(h, &h.request, x.out.Stored); refusal != "" {
 		panic(scriptStopped(refusal))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/pubsub"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
@@ -19,6 +20,8 @@ const DefaultPlainWriteTimeout = 1500 * time.Millisecond
 type Config struct {
 	// Password, if set, must be given with AUTH or HELLO before any other command.
 	Password string
+	// Users has those who may log in. The default has only the default user, with Password.
+	Users *users.Directory
 	// TLS, if set, is required of every connection.
 	TLS *tls.Config
 	// Version is Tallow's own version, for INFO.
@@ -71,5 +74,8 @@ func (c Config) withDefaults() Config {
 	c.PlainWriteTimeout = cmp.Or(c.PlainWriteTimeout, DefaultPlainWriteTimeout)
 	c.Loops = cmp.Or(c.Loops, min(max(runtime.GOMAXPROCS(0)/2, 1), 2))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.Users == nil {
+		c.Users = users.NewDirectory(c.Password)
+	}
 	return c
 }

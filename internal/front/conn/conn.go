@@ -72,8 +72,8 @@ type Conn struct {
 	// Later commands wait for blocker's answer, with awaitsCalls for every call under way, and with awaitsStreams for every streamed read.
 	blocker                    *Call
 	awaitsCalls, awaitsStreams bool
-	// parked has the blocking commands that wait, each with what gives it up.
-	parked       map[*Call]func()
+	// parked has the blocking commands that wait.
+	parked       map[*Call]*parkedCall
 	gaveUpParked bool
 	// pushes is nil unless the client has used subscriptions.
 	pushes      *pushes

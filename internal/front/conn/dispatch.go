@@ -33,6 +33,13 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
+	if c.session.NeedsCheck() {
+		if c.session.LagsUsers() {
+			c.reviewUserSoon()
+			return false
+		}
+		err = c.authorize(parsed, err)
+	}
 	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
 		return false
 	}
@@ -41,6 +48,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		if ready, err = c.readyScript(parsed, err); !ready {
 			return false
 		}
+		c.restrictScript(parsed, err)
 	}
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
@@ -143,6 +151,8 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 		c.exec(op)
 	case "info":
 		c.info(op, args)
+	case "acl":
+		c.acl(op, args)
 	case "script":
 		c.script(op, parsed)
 	case "watch":

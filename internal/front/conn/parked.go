@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
@@ -27,6 +28,13 @@ type Parker struct {
 	GiveUp func()
 	// PutBack runs a command that returns what was popped for a client that has hung up.
 	PutBack func(*command.Command)
+}
+
+type parkedCall struct {
+	command *command.Command
+	giveUp  func()
+	// denied is the reply, if the wait has been given up because its user may no longer run the command.
+	denied error
 }
 
 // MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
@@ -57,9 +65,9 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 		op.HoldBackLaterCommands()
 	}
 	if c.parked == nil {
-		c.parked = map[*Call]func(){}
+		c.parked = map[*Call]*parkedCall{}
 	}
-	c.parked[op], c.hasWritten = parker.GiveUp, true
+	c.parked[op], c.hasWritten = &parkedCall{command: kept, giveUp: parker.GiveUp}, true
 	c.worker.server.parked.Add(1)
 	op.Then = func(*Call) { op.unpark(kept, parker.PutBack) }
 	return true
@@ -114,8 +122,8 @@ func (c *Conn) reviewParked() {
 	}
 	if !c.gaveUpParked {
 		c.gaveUpParked = true
-		for _, giveUp := range c.parked {
-			giveUp()
+		for _, wait := range c.parked {
+			wait.giveUp()
 		}
 	}
 }
@@ -123,8 +131,13 @@ func (c *Conn) reviewParked() {
 // unpark takes the answer of a parked call. Under a request ID, what a client has missed can be fetched again, and so stays popped.
 func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
 	c := op.conn
+	denied := c.parked[op].denied
 	delete(c.parked, op)
 	c.worker.server.parked.Add(-1)
+	if denied != nil && (op.refusal() == command.Unavailable || op.isNull()) {
+		op.Refuse(denied.Error())
+		return
+	}
 	if c.order.tagged {
 		op.conclude()
 		return
@@ -148,7 +161,7 @@ func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
 // isNull also spots the reply of a move, which has another form of null within a block than when its time is over.
 func (op *Call) isNull() bool {
 	if op.rendered {
-		return string(op.Reply.Body) == "$-1\r\n"
+		return slices.Contains([]string{"$-1\r\n", "*-1\r\n", "_\r\n"}, string(op.Reply.Body[:min(len(op.Reply.Body), 8)]))
 	}
 	return resp.IsNull(op.Reply.Body)
 }

@@ -45,15 +45,12 @@ func (s *Server) scriptsSection() session.Section {
 	return session.Section{Name: "Memory", Fields: []session.Field{{Name: "number_of_cached_scripts", Value: count}, {Name: "used_memory_scripts", Value: bytes}}}
 }
 
-// script answers SCRIPT. On a shared connection it holds up no other caller.
+// script answers SCRIPT.
 func (c *Conn) script(op *Call, parsed *command.Command) {
 	scripts := c.worker.server.config.Scripts
 	if scripts == nil {
 		c.handler.Run(op, parsed)
 		return
 	}
-	op.Go(false, scripts.Answerer(parsed.Args))
-	if c.order.tagged {
-		c.blocker = nil
-	}
+	c.answerAside(op, scripts.Answerer(parsed.Args))
 }

@@ -85,7 +85,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.New("clients can be served only over TCP")
 	}
 	s.sessions = session.NewHost(session.Config{
-		Password: s.config.Password, Cluster: s.service.Cluster, Version: s.config.Version, Port: address.Port, Info: s.info,
+		Users: s.config.Users, Cluster: s.service.Cluster, Version: s.config.Version, Port: address.Port, Info: s.info,
 	})
 	transport, err := s.newTransport()
 	if err != nil {
@@ -96,6 +96,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer adoptions.Wait()
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
+	adoptions.Go(func() { s.followUsers(life) })
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 
 	for {

@@ -53,6 +53,7 @@ type gateway struct {
 	model   *driver.Client // serves scripts and pub/sub, and the others are made like it
 	unsent  driver.UnsentAccount
 	scripts *script.Cache
+	users   *userFollower
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
@@ -77,6 +78,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 
 func (g *gateway) serve(ctx context.Context, listener net.Listener) error {
 	defer g.closeClients()
+	following, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	go g.users.run(following)
+	g.users.awaitFirstTry()
 	return g.server.Serve(ctx, listener)
 }
 
@@ -86,7 +91,11 @@ func newGateway(config Config) (*gateway, error) {
 		return nil, err
 	}
 	g := &gateway{model: model, shards: make(map[conn.Loop]shard)}
+	if g.users, err = newUserFollower(g, config); err != nil {
+		return nil, err
+	}
 	clients := config.Clients
+	clients.Users = g.users.directory
 	clients.BufferBytes = cmp.Or(clients.BufferBytes, 1<<30)
 	sockets := cmp.Or(config.Sockets, math.MaxInt32)
 	clients.Loops = cmp.Or(clients.Loops, min(defaultLoops(runtime.GOMAXPROCS(0)), max(sockets/socketsForLoop, 1)))

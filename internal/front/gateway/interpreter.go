@@ -52,6 +52,7 @@ func (g *gateway) interpret(cmd *command.Command, seed uint64, call func(*comman
 	}()
 	request := script.Request{Seed: seed, ReadOnly: !cmd.Spec.Is(command.Write), Logs: true}
 	request.Keys, request.Args = cmd.ScriptInput()
+	request.Restrictions, request.OnDenial = cmd.Restrictions(), g.users.directory.Log.AddFromScript
 	run.refusal = program.Run(run, &request, func(whole []byte) { reply = bytes.Clone(whole) })
 	return reply, nil
 }

@@ -107,6 +107,8 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.withVersion(op, args[2], h.sendRoutes)
 	case subcommand == "watch" && len(args) == 3:
 		h.withVersion(op, args[2], h.watch)
+	case subcommand == "users" && len(args) <= 3:
+		h.conn.SendUsers(op, args[2:])
 	case subcommand == "relay" && len(args) == 2:
 		h.conn.ServeRelay(op)
 	case subcommand == "park" && len(args) >= 6:

@@ -16,6 +16,10 @@ func (h *handler) runStep(op *conn.Call, parsed *command.Command) {
 	payload, slot := parsed.Args[2], clustermap.SlotOf(parsed.Key)
 	checker := stepCheckers.Get().(*twophase.Checker)
 	kind, err := checker.Check(payload, slot)
+	if err == nil {
+		share, step := checker.Checked()
+		payload, err = h.conn.AuthorizeStep(payload, share, step.Key)
+	}
 	stepCheckers.Put(checker)
 	switch count := h.server.partitionCount(); {
 	case err != nil:

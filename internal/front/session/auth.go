@@ -1,55 +1,45 @@
 package session
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"strconv"
 
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 const (
-	defaultUser = "default"
-
 	// Clients choose commands by the version that a server claims. HELLO names
 	// the Valkey release whose replies Tallow gives, and INFO the Redis release
 	// that Valkey itself claims there.
 	valkeyVersion = "9.0.0"
 	redisVersion  = "7.2.4"
 
-	errWrongPassword = "WRONGPASS invalid username-password pair or user is disabled."
-	errBadName       = "ERR Client names cannot contain spaces, newlines or special characters."
+	errWrongPassword command.Error = "WRONGPASS invalid username-password pair or user is disabled."
+	errBadName                     = "ERR Client names cannot contain spaces, newlines or special characters."
 )
 
-// admits compares hashes, so that the time taken reveals neither the password nor its length.
-func (h *Host) admits(user string, password []byte) bool {
-	hash := sha256.Sum256(password)
-	matches := subtle.ConstantTimeCompare(hash[:], h.passwordHash[:]) == 1
-	return user == defaultUser && (matches || h.config.Password == "")
-}
-
 func (s *Session) auth(dst []byte, args [][]byte) []byte {
-	user := defaultUser
+	user := acl.Default
 	switch {
 	case len(args) > 3:
 		return resp.AppendError(dst, errSyntax)
 	case len(args) == 3:
 		user = string(args[1])
-	case s.host.config.Password == "":
+	case s.host.config.Users.Current().Table[acl.Default].IsOpen():
 		return resp.AppendError(dst, "ERR AUTH <password> called without any password configured for the default user. "+
 			"Are you sure your configuration is correct?")
 	}
-	if !s.host.admits(user, args[len(args)-1]) {
-		return resp.AppendError(dst, errWrongPassword)
+	if err := s.logIn(user, args[len(args)-1]); err != nil {
+		return resp.AppendError(dst, err.Error())
 	}
-	s.authenticated, s.refused.user = true, false
 	return resp.AppendOK(dst)
 }
 
 // hello changes nothing unless all of the command is accepted.
 func (s *Session) hello(dst []byte, args [][]byte) []byte {
-	protocol, name, loggedIn := s.protocol, s.name, false
+	protocol, name := s.protocol, s.name
+	var login [][]byte
 	if len(args) > 1 {
 		version, err := strconv.Atoi(string(args[1]))
 		if err != nil {
@@ -63,10 +53,7 @@ func (s *Session) hello(dst []byte, args [][]byte) []byte {
 	for options := args[min(2, len(args)):]; len(options) > 0; {
 		switch {
 		case command.IsWord(options[0], "auth") && len(options) >= 3:
-			if !s.host.admits(string(options[1]), options[2]) {
-				return resp.AppendError(dst, errWrongPassword)
-			}
-			loggedIn, options = true, options[3:]
+			login, options = options[1:3], options[3:]
 		case command.IsWord(options[0], "setname") && len(options) >= 2:
 			if !isLabel(options[1]) {
 				return resp.AppendError(dst, errBadName)
@@ -76,11 +63,15 @@ func (s *Session) hello(dst []byte, args [][]byte) []byte {
 			return resp.AppendError(dst, "ERR Syntax error in HELLO option "+command.Quote(options[0]))
 		}
 	}
-	if !s.authenticated && !loggedIn {
+	if login != nil {
+		if err := s.logIn(string(login[0]), login[1]); err != nil {
+			return resp.AppendError(dst, err.Error())
+		}
+	}
+	if !s.Authenticated() {
 		return resp.AppendError(dst, "NOAUTH HELLO must be called with the client already authenticated, "+
 			"or as HELLO <proto> AUTH <user> <pass>")
 	}
-	s.authenticated, s.refused.user = true, s.refused.user && !loggedIn
 	s.locked(func() { s.protocol, s.name = protocol, name })
 	return s.appendGreeting(dst)
 }

@@ -80,7 +80,7 @@ func isLabel(text []byte) bool {
 
 func (s *Session) describe(dst []byte) []byte {
 	return fmt.Appendf(dst, "id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		s.id, s.remoteAddr, s.localAddr, s.name, time.Since(s.opened)/time.Second, defaultUser,
+		s.id, s.remoteAddr, s.localAddr, s.name, time.Since(s.opened)/time.Second, s.userName,
 		s.protocol, s.library, s.libraryVersion)
 }
 

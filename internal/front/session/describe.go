@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -76,8 +77,13 @@ func appendCommandInfo(dst []byte, spec *command.Spec) []byte {
 	for _, position := range []int{keys.First, keys.Last, keys.Step} {
 		dst = resp.AppendInt(dst, int64(position))
 	}
-	// Access categories, tips, key specifications and subcommands are left empty.
-	for range 4 {
+	categories := acl.CategoriesOf(spec)
+	dst = resp.AppendSet(dst, len(categories))
+	for _, category := range categories {
+		dst = resp.AppendStatus(dst, "@"+category)
+	}
+	// Tips, key specifications and subcommands are left empty.
+	for range 3 {
 		dst = resp.AppendSet(dst, 0)
 	}
 	return dst

@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	errNoDatabase command.Error = "ERR this connection's SELECT was refused, so it reaches no data; Tallow has only database 0: use SELECT 0"
-	errNoUser     command.Error = "NOAUTH this connection's login as another user was refused, so it reaches no data; log in as 'default'"
+	errNoUser     command.Error = "NOAUTH this connection's login as another user was refused, so it reaches no data; log in again"
 	errOutOfStep  command.Error = "ERR this connection's CLIENT REPLY was refused, so its replies may be out of step; use RESET or connect again"
 )
 
@@ -28,6 +29,8 @@ var refusalRules = map[string]refusalRule{
 	"auth": func(s *Session, args [][]byte) {
 		if len(args) > 2 {
 			s.noteRefusedLogin(args[1])
+		} else {
+			s.noteRefusedLogin([]byte(acl.Default))
 		}
 	},
 	"hello": func(s *Session, args [][]byte) {
@@ -42,15 +45,15 @@ var refusalRules = map[string]refusalRule{
 	},
 	// The block's commands would run one by one. Those of a stranger are refused anyway.
 	"multi": func(s *Session, _ [][]byte) {
-		if s.authenticated {
+		if s.Authenticated() {
 			s.Transaction.beginDoomed()
 		}
 	},
 }
 
-// noteRefusedLogin ignores the default user, whom the connection is already if it is anyone.
+// noteRefusedLogin ignores the user whom the connection is already, if it is anyone.
 func (s *Session) noteRefusedLogin(user []byte) {
-	s.refused.user = s.refused.user || string(user) != defaultUser
+	s.refused.user = s.refused.user || string(user) != s.userName
 }
 
 // Share says that the connection serves many callers of Tallow's own client, so that one's mistake must not bar the others.

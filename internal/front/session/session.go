@@ -5,10 +5,11 @@
 package session
 
 import (
-	"crypto/sha256"
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -17,6 +18,8 @@ import (
 type Config struct {
 	// Password, if set, must be given before any other command.
 	Password string
+	// Users has those who may log in. Without it there is only the default user, with Password.
+	Users *users.Directory
 	// Cluster says that the process is a node, which answers CLUSTER by itself.
 	// Otherwise it poses as one plain server.
 	Cluster bool
@@ -31,9 +34,8 @@ type Config struct {
 
 // A Host is what a process's sessions have in common. It is safe for concurrent use.
 type Host struct {
-	config       Config
-	passwordHash [sha256.Size]byte
-	started      time.Time
+	config  Config
+	started time.Time
 
 	mu       sync.Mutex
 	lastID   uint64
@@ -42,11 +44,13 @@ type Host struct {
 
 // NewHost returns a host without sessions.
 func NewHost(config Config) *Host {
+	if config.Users == nil {
+		config.Users = users.NewDirectory(config.Password)
+	}
 	return &Host{
-		config:       config,
-		passwordHash: sha256.Sum256([]byte(config.Password)),
-		started:      time.Now(),
-		sessions:     make(map[uint64]*Session),
+		config:   config,
+		started:  time.Now(),
+		sessions: make(map[uint64]*Session),
 	}
 }
 
@@ -59,22 +63,28 @@ type Session struct {
 	id                    uint64
 	remoteAddr, localAddr string
 	opened                time.Time
-	authenticated, quit   bool
+	quit                  bool
 	shared, readOnly      bool
 	refused               refusedSettings
+
+	// user is from users, and nil for a stranger. If it may do anything, trustedIn is that snapshot too.
+	user             *acl.User
+	users, trustedIn *users.Snapshot
 
 	// CLIENT LIST reads these from other sessions, so changes take the host's lock.
 	protocol                      resp.Protocol
 	name, library, libraryVersion string
+	userName                      string
 }
 
 // Open starts the session of a new connection. The caller must close it.
 func (h *Host) Open(remoteAddr, localAddr string) *Session {
 	s := &Session{
 		host: h, remoteAddr: remoteAddr, localAddr: localAddr, opened: time.Now(),
-		authenticated: h.config.Password == "", protocol: resp.RESP2,
+		userName: acl.Default, protocol: resp.RESP2,
 	}
 	s.Transaction.session = s
+	s.logOut()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastID++
@@ -86,6 +96,7 @@ func (h *Host) Open(remoteAddr, localAddr string) *Session {
 // Close forgets the session.
 func (s *Session) Close() {
 	s.locked(func() { delete(s.host.sessions, s.id) })
+	s.host.config.Users.Forget(s.id)
 }
 
 func (s *Session) locked(f func()) {
@@ -101,14 +112,14 @@ func (s *Session) ID() uint64 { return s.id }
 func (s *Session) Protocol() resp.Protocol { return s.protocol }
 
 // Authenticated reports whether the client has given the password, or needs none.
-func (s *Session) Authenticated() bool { return s.authenticated }
+func (s *Session) Authenticated() bool { return s.user != nil }
 
 // Quit reports whether the connection must read no more, and close after its replies.
 func (s *Session) Quit() bool { return s.quit }
 
 // Limits returns the limits on the connection's next request.
 func (s *Session) Limits() *resp.Limits {
-	if s.authenticated {
+	if s.Authenticated() {
 		return &resp.DefaultLimits
 	}
 	return &resp.StrangerLimits
@@ -156,7 +167,7 @@ func (s *Session) answer(dst []byte, spec *command.Spec, args [][]byte) (reply [
 	case spec == nil && looksLikeHTTP(args[0]):
 		s.quit = true
 		return resp.AppendError(dst, "ERR this port speaks the Redis protocol, not HTTP"), true
-	case !s.authenticated && !allowedToStrangers(spec):
+	case !s.Authenticated() && !allowedToStrangers(spec):
 		return resp.AppendError(dst, "NOAUTH Authentication required."), true
 	case spec == nil || !spec.Is(command.Local):
 		return dst, false
@@ -194,7 +205,8 @@ func allowedToStrangers(spec *command.Spec) bool {
 func (s *Session) reset(dst []byte, _ [][]byte) []byte {
 	s.Transaction.Reset()
 	s.readOnly = false
-	s.authenticated, s.refused = s.host.config.Password == "", refusedSettings{}
+	s.refused = refusedSettings{}
+	s.logOut()
 	s.locked(func() { s.protocol, s.name = resp.RESP2, "" })
 	return resp.AppendStatus(dst, "RESET")
 }

@@ -89,7 +89,7 @@ func TestClient(t *testing.T) {
 func TestCommandDescriptions(t *testing.T) {
 	converse(t, open(Config{}),
 		"COMMAND", `*[*["`, "COMMAND DOCS", `*["`,
-		"COMMAND INFO get nonsense", `*[*["get" :2 *[+readonly] :1 :1 :1 *[] *[] *[] *[]] _]`,
+		"COMMAND INFO get nonsense", `*[*["get" :2 *[+readonly] :1 :1 :1 *[+@read +@string +@fast] *[] *[] *[]] _]`,
 		"COMMAND INFO once", `*[*["once" :-4 *[+write] :3 :3 :1`,
 		"COMMAND DOCS nonsense ping", `*["ping" *["summary"`,
 		"COMMAND GETKEYS ONCE 1-a IFVERSION 3 ZUNIONSTORE d 2 a b", `*["d" "a" "b"]`,

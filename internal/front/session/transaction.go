@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/command"
@@ -24,6 +25,8 @@ type Transaction struct {
 	bytes  int
 	open   bool
 	doomed bool
+	// revoked is the reply to EXEC, if the block is doomed because its user has changed.
+	revoked command.Error
 	// unguarded says that a WATCH has failed, and that its client may not know yet.
 	unguarded bool
 	// refused is the guard of the last block, if its client has been told to send that again.
@@ -168,7 +171,7 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	}
 	defer t.Reset()
 	if t.doomed {
-		return nil, ErrAborted
+		return nil, cmp.Or(t.revoked, ErrAborted)
 	}
 	t.session.refused.database = t.session.refused.database && !t.selects
 	for label, text := range t.labels {

@@ -25,6 +25,8 @@ type Delta struct {
 	Controllers []string `cbor:",omitempty"`
 	// RollCall is set only if it has changed since From.
 	RollCall *RollCall `cbor:",omitempty"`
+	// So is Users.
+	Users *Users `cbor:",omitempty"`
 }
 
 // Errors of Map.Apply.
@@ -45,6 +47,9 @@ func (m *Map) Since(from Version) *Delta {
 	}
 	if m.RollCall.Changed > from {
 		d.RollCall = &m.RollCall
+	}
+	if m.Users.Changed > from {
+		d.Users = &m.Users
 	}
 	for _, n := range m.Nodes {
 		if n.Changed > from {
@@ -85,6 +90,7 @@ func (m *Map) Apply(d *Delta) (*Map, error) {
 	return &Map{
 		Cluster: d.Cluster, Version: d.To, Level: d.Level, IDRetention: d.IDRetention, Restore: d.Restore, Clock: d.Clock,
 		ExtraCopies: d.ExtraCopies, Eras: eras, Controllers: controllers, RollCall: *cmp.Or(d.RollCall, &m.RollCall), Nodes: nodes, Partitions: partitions,
+		Users: *cmp.Or(d.Users, &m.Users),
 	}, nil
 }
 

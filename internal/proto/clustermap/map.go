@@ -23,6 +23,7 @@ type Map struct {
 	Eras        []Era    `cbor:",omitempty"`
 	Controllers []string `cbor:",omitempty"`
 	RollCall    RollCall `cbor:",omitzero"`
+	Users       Users    `cbor:",omitzero"`
 	// Nodes holds node n at index n-1. Removed nodes keep their place.
 	Nodes []*Node
 	// Partitions is empty until the cluster is initialised.

@@ -60,7 +60,7 @@ func (c *Command) ScriptDigest() Digest {
 // ScriptInput returns the KEYS and ARGV of a command that runs a script.
 func (c *Command) ScriptInput() (keys, args [][]byte) {
 	keys, args = c.Args[3:3+c.KeyCount()], c.Args[3+c.KeyCount():]
-	if IsWord(c.Args[2], "at") {
+	if isOnlyRouted(c.Args) {
 		return nil, args
 	}
 	return keys, args
@@ -82,7 +82,8 @@ func (c *Command) SetScript(script []byte, packed bool) {
 
 // RunScriptAt routes a script that declares no key by one that it will use.
 func (c *Command) RunScriptAt(key []byte) {
-	c.Args = slices.Concat(c.Args[:2], [][]byte{[]byte("AT"), key}, c.Args[3:])
+	at := append([]byte("AT"), c.Args[2][len(scriptNumKeys(c.Args)):]...)
+	c.Args = slices.Concat(c.Args[:2], [][]byte{at, key}, c.Args[3:])
 	c.findKeys()
 }
 
@@ -93,9 +94,11 @@ func (c *Command) checkScript() error {
 		return ErrNoScript
 	case len(c.Args[1]) > MaxScriptBytes:
 		return ErrScriptTooLong
+	case len(c.Args[2]) > maxRestrictionBytes:
+		return ErrNotInteger
 	case c.HasKey:
 		return c.checkKeys()
-	case string(c.Args[2]) != "0":
+	case string(scriptNumKeys(c.Args)) != "0":
 		return c.badNumKeys()
 	case c.RequestID != nil || c.HasVersion:
 		return Error("ERR ONCE and IFVERSION need a script that declares a key")
@@ -127,7 +130,8 @@ func (c *Command) appendIdentity(dst []byte) []byte {
 	digest, start := c.ScriptDigest(), *c
 	start.Spec, start.Args = c.Spec.sibling(true), c.Args[:1]
 	dst = wire.AppendUint(append(start.appendBody(dst), digest[:]...), uint64(len(c.Args)))
-	for _, arg := range c.Args[2:] {
+	dst = wire.AppendBytes(dst, scriptNumKeys(c.Args)) // a retry may have other permissions
+	for _, arg := range c.Args[3:] {
 		dst = wire.AppendBytes(dst, arg)
 	}
 	return dst
@@ -143,7 +147,7 @@ func ShelfKey(shelf int) []byte { return strconv.AppendInt([]byte("scripts:"), i
 func (d Digest) ShelfKey() []byte { return ShelfKey(int(clustermap.SlotOf(d[:])) % ShelfCount) }
 
 // reservedCodes promise that nothing was changed, or have clients send the command again, though they are no Refusal.
-var reservedCodes = []string{"ASK", "CROSSSLOT", "DROPPED", "EXECABORT", "IDEXPIRED", "IDREUSED", "MASTERDOWN", "NOAUTH", "NOSCRIPT", "READONLY", "WRONGPASS"}
+var reservedCodes = []string{"ASK", "CROSSSLOT", "DROPPED", "EXECABORT", "IDEXPIRED", "IDREUSED", "MASTERDOWN", "NOAUTH", "NOPERM", "NOSCRIPT", "READONLY", "WRONGPASS"}
 
 // ScriptError returns the reply for a script's own error, which may follow writes. One that would pass for a refusal gets another code.
 func ScriptError(message string) Error {

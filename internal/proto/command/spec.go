@@ -202,6 +202,7 @@ type Spec struct {
 	// Group is Valkey's name for the command's family, such as "sorted-set".
 	Group     string
 	nameBytes []byte
+	access    keyAccess
 }
 
 // A row is written without field names, so one that lacks a column does not compile.

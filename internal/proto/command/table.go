@@ -76,6 +76,14 @@ func Lookup(name []byte) *Spec {
 	return byName[string(folded[:len(name)])]
 }
 
+// ByOpcode returns the command that has an opcode, or nil.
+func ByOpcode(opcode uint64) *Spec {
+	if opcode >= OpcodeLimit {
+		return nil
+	}
+	return byOpcode[opcode]
+}
+
 // unknownCommand explains why name is not in the table. Client libraries look
 // for the words "unknown command" to fall back on older commands.
 func unknownCommand(name []byte) Error {
@@ -92,7 +100,7 @@ func buildTable() []*Spec {
 	var specs []*Spec
 	for _, f := range families {
 		for _, r := range f.rows {
-			specs = append(specs, &Spec{r, f.group, []byte(r.Name)})
+			specs = append(specs, &Spec{r, f.group, []byte(r.Name), accessOf(&r)})
 		}
 	}
 	return specs

@@ -44,10 +44,10 @@ func findScriptKeys(args [][]byte) (first, count int) {
 	if len(args) < 4 {
 		return 0, 0
 	}
-	if IsWord(args[2], "at") {
+	if isOnlyRouted(args) {
 		return 3, 1
 	}
-	count, err := strconv.Atoi(string(args[2]))
+	count, err := strconv.Atoi(string(scriptNumKeys(args)))
 	if err != nil || count < 0 || count > len(args)-3 {
 		return 0, 0
 	}

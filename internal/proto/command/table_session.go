@@ -58,9 +58,11 @@ var connectionFamily = family{
 
 var serverFamily = family{
 	title: "Server", group: "server",
-	leftOut: Omission{"Valkey's administration commands", "acl bgrewriteaof bgsave clusterscan commandlog debug failover lastsave latency lolwut memory module monitor " +
+	leftOut: Omission{"Valkey's administration commands", "bgrewriteaof bgsave clusterscan commandlog debug failover lastsave latency lolwut memory module monitor " +
 		"psync replconf replicaof save shutdown slaveof slowlog sync"},
 	rows: []row{
+		{0, "acl", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
+			"SETUSER|GETUSER|DELUSER|LIST|USERS|WHOAMI|CAT|GENPASS|DRYRUN|LOG [arg ...]", "O(users + nodes)", "Changes or describes the users of the whole cluster."},
 		{0, "cluster", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"subcommand [arg ...]", "O(partitions)", "Describes the cluster and its slots."},
 		{0, "command", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,

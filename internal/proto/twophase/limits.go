@@ -53,6 +53,9 @@ func (k *Checker) Check(payload []byte, slot clustermap.Slot) (Kind, error) {
 	return s.Kind, nil
 }
 
+// Checked returns what the last Check has decoded.
+func (k *Checker) Checked() (*command.Call, *Step) { return &k.call, &k.step }
+
 func (s *Step) isSound(share *command.Call) bool {
 	if _, err := requestid.Parse(s.ID); s.ID != nil && err != nil {
 		return false

@@ -1,0 +1,123 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/repl/peer"
+)
+
+// Errors of a UserEditor.
+var (
+	ErrNoLeader      = errors.New("no leader of the controllers answers, so the users were not changed")
+	ErrChangeInDoubt = errors.New("the controllers' leader stopped answering, so the users may or may not have changed")
+)
+
+const leaderSearchPause = 50 * time.Millisecond
+
+// A UserEditor changes the users that the controllers keep.
+type UserEditor struct {
+	Controllers []string
+	Credentials peer.Credentials
+	// Known, if set, saves reading the rules of its users again.
+	Known acl.Table
+}
+
+// Change has edit change the newest table, again if another editor comes first, and returns what has been committed.
+func (e UserEditor) Change(ctx context.Context, edit func(acl.Table) error) (clustermap.Users, error) {
+	link, whole, err := e.findLeader(ctx)
+	if err != nil {
+		return clustermap.Users{}, err
+	}
+	defer link.Close()
+	users := *cmp.Or(whole.Users, new(clustermap.Users))
+	if err := failover.CheckUsersAllowed(whole.Level, len(whole.Partitions) > 0); err != nil { // an older controller would pass over the order
+		return users, err
+	}
+	for have := whole.To; ; {
+		next, err := e.edited(users, edit)
+		if err != nil {
+			return users, err
+		}
+		reply, err := link.Ask(ctx, &AdminRequest{Have: have, Order: &failover.Order{Users: &next}})
+		if err != nil || reply.View == nil {
+			return users, ErrChangeInDoubt
+		}
+		have, users = reply.View.Map.To, *cmp.Or(reply.View.Map.Users, &users)
+		switch reply.Refused {
+		case "":
+			return users, nil
+		case failover.ErrUsersChanged.Error():
+		default:
+			return users, errors.New(reply.Refused)
+		}
+	}
+}
+
+func (e UserEditor) edited(users clustermap.Users, edit func(acl.Table) error) (clustermap.Users, error) {
+	table, err := e.Known.Decode(users.Table)
+	if err != nil {
+		return users, err
+	}
+	if err := edit(table); err != nil {
+		return users, err
+	}
+	next, err := table.ForMap()
+	next.Changed = users.Changed
+	return next, err
+}
+
+// findLeader asks every controller at once, so that a silent one costs no time. It returns the leader's whole map.
+func (e UserEditor) findLeader(ctx context.Context) (*AdminLink, *clustermap.Delta, error) {
+	search, stop := context.WithCancel(ctx)
+	defer stop()
+	leaders, failures := make(chan *AdminLink), make(chan error, len(e.Controllers))
+	for _, address := range e.Controllers {
+		go func() { failures <- e.offerIfLeader(search, address, leaders) }()
+	}
+	var cause error
+	for range e.Controllers {
+		select {
+		case cause = <-failures:
+		case link := <-leaders:
+			reply, err := link.Ask(ctx, new(AdminRequest))
+			if err != nil || reply.View == nil {
+				link.Close()
+				return nil, nil, ErrNoLeader
+			}
+			return link, reply.View.Map, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("%w: %w", ErrNoLeader, cause)
+}
+
+// offerIfLeader watches one controller until it leads, or ctx ends.
+func (e UserEditor) offerIfLeader(ctx context.Context, address string, leaders chan<- *AdminLink) error {
+	link, err := DialAdmin(ctx, address, e.Credentials)
+	if err != nil {
+		return err
+	}
+	for err == nil {
+		var reply *AdminReply
+		var offer chan<- *AdminLink
+		if reply, err = link.Ask(ctx, &AdminRequest{Have: math.MaxInt64}); err == nil && reply.View != nil {
+			offer = leaders
+		}
+		select {
+		case offer <- link:
+			return nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-time.After(leaderSearchPause):
+		}
+	}
+	link.Close()
+	return err
+}

@@ -1,0 +1,117 @@
+package conn
+
+import (
+	"errors"
+
+	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// Each command is checked here, before it is queued, drafted or routed. Only a script's own commands are checked later.
+
+var (
+	tallowSpec, existsSpec, discardSpec, dbSizeSpec = specOf("tallow"), specOf("exists"), specOf("discard"), specOf("dbsize")
+
+	// ownClientNeeds has what Tallow's own client sends by itself: to find a primary, keep a stream's order or settle a write.
+	ownClientNeeds = map[*command.Spec]bool{
+		existsSpec: true, pingSpec: true, specOf("readonly"): true, specOf("multi"): true, specOf("exec"): true, specOf("ifunchanged"): true,
+	}
+)
+
+func specOf(name string) *command.Spec { return command.Lookup([]byte(name)) }
+
+// authorize returns the refusal of a command that the user may not run, or else the error that it was given.
+func (c *Conn) authorize(parsed *command.Command, invalid error) error {
+	user := c.restrictedUser()
+	if user == nil || invalid != nil && !errors.Is(invalid, command.ErrCrossSlot) {
+		return invalid
+	}
+	var denial *acl.Denial
+	switch {
+	case parsed.Spec == tallowSpec:
+		denial = checkExtension(user, parsed.Args)
+	case c.order.tagged && ownClientNeeds[parsed.Spec], parsed.Spec == discardSpec && c.session.Transaction.Open():
+		denial = user.CheckOperands(parsed)
+	default:
+		denial = user.Check(parsed)
+	}
+	if denial != nil {
+		return c.deny(denial)
+	}
+	return invalid
+}
+
+// restrictedUser returns nil for a user who may do anything, and for a stranger.
+func (c *Conn) restrictedUser() *acl.User {
+	if user := c.session.User(); user != nil && !user.IsUnrestricted() {
+		return user
+	}
+	return nil
+}
+
+func (c *Conn) deny(denial *acl.Denial) error {
+	c.session.LogDenial(denial)
+	return denial.Reply()
+}
+
+// checkExtension judges a subcommand of TALLOW by the command that it runs or stands for. The others only concern the connection and its routes.
+func checkExtension(user *acl.User, args [][]byte) *acl.Denial {
+	var inner [][]byte
+	switch session.Subcommand(args) {
+	case "users":
+		return user.Check(acl.Named("acl", "list"))
+	case "partition":
+		inner = args[min(3, len(args)):]
+	case "park":
+		inner = args[min(5, len(args)):]
+	default:
+		return nil
+	}
+	cmd, err := command.Parse(inner)
+	if isProbe := cmd.Spec == dbSizeSpec; err != nil || isProbe { // its handler refuses what is invalid
+		return nil
+	}
+	return user.Check(&cmd)
+}
+
+// restrictScript has a script carry its user's permissions.
+func (c *Conn) restrictScript(parsed *command.Command, invalid error) {
+	if user := c.restrictedUser(); user != nil && (invalid == nil || errors.Is(invalid, command.ErrCrossSlot)) {
+		parsed.Restrict(user.ForScripts())
+	}
+}
+
+// AuthorizeStep checks a step of a block across slots, and returns the payload to submit. IDKey scopes its request ID, if it has one.
+func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, idKey []byte) ([]byte, error) {
+	user := c.restrictedUser()
+	if user == nil {
+		return payload, nil
+	}
+	var named [][]byte
+	if share.RequestID != nil {
+		named = append(named, idKey)
+	}
+	for _, watch := range share.Watches {
+		named = append(named, watch.Key)
+	}
+	for _, key := range named {
+		lock, err := command.Parse([][]byte{[]byte(existsSpec.Name), key})
+		if err != nil {
+			return nil, err
+		}
+		if denial := user.CheckOperands(&lock); denial != nil {
+			return nil, c.deny(denial)
+		}
+	}
+	for i := range share.Commands {
+		check := user.Check
+		if onlyLocks := share.Commands[i].Spec == existsSpec; onlyLocks {
+			check = user.CheckOperands
+		}
+		if denial := check(&share.Commands[i]); denial != nil {
+			return nil, c.deny(denial)
+		}
+	}
+	return share.RestrictStep(payload, user.ForScripts()), nil
+}

@@ -1,0 +1,133 @@
+package conn
+
+import (
+	"context"
+	"strconv"
+
+	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/pubsub"
+)
+
+// This file answers the commands about users, and brings their changes to connections that send nothing.
+
+// answerAside has a goroutine answer a call. On a shared connection that holds up no other caller.
+func (c *Conn) answerAside(op *Call, answer func(context.Context) ([]byte, error)) {
+	if op.Go(false, answer); c.order.tagged {
+		c.blocker = nil
+	}
+}
+
+func (c *Conn) acl(op *Call, args [][]byte) {
+	c.answerAside(op, c.worker.server.config.Users.Answerer(c.session.UserName(), args))
+}
+
+// SendUsers answers "TALLOW USERS [version]".
+func (c *Conn) SendUsers(op *Call, args [][]byte) {
+	var have *clustermap.Version
+	if len(args) > 0 {
+		version, err := strconv.ParseUint(string(args[0]), 10, 63)
+		if err != nil {
+			op.Refuse(command.ErrNotInteger.Error())
+			return
+		}
+		have = new(clustermap.Version(version))
+	}
+	op.Go(false, c.worker.server.config.Users.Follow(c.session.ID(), have))
+}
+
+// followUsers has every connection reviewed after each change, until ctx ends.
+func (s *Server) followUsers(ctx context.Context) {
+	for ctx.Err() == nil {
+		replaced := s.config.Users.Current().Replaced()
+		for _, c := range s.roster.all() {
+			c.Post(c.reviewUser)
+		}
+		select {
+		case <-ctx.Done():
+		case <-replaced:
+		}
+	}
+}
+
+// reviewUser ends the waits and subscriptions that the user may no longer have, and the connection of one that is gone.
+func (c *Conn) reviewUser() {
+	before := c.session.User()
+	exists := c.session.FollowUsers()
+	switch user := c.restrictedUser(); {
+	case c.state == closed:
+	case !exists && (len(c.parked) > 0 || c.pushes != nil):
+		c.abort()
+	case !exists:
+		c.stopReading()
+	case user != nil && user != before:
+		c.reviewWaits(user)
+		c.reviewSubscriptions(user)
+	}
+}
+
+// reviewUserSoon is for a command that finds a change before reviewUser has run. It must wait for that.
+func (c *Conn) reviewUserSoon() {
+	part := c.NewPart(func(part *Call) {
+		part.Release()
+		c.reviewUser()
+	})
+	part.Go(false, func(context.Context) ([]byte, error) { return nil, nil })
+}
+
+func (c *Conn) reviewWaits(user *acl.User) {
+	for _, wait := range c.parked {
+		if denial := user.Check(wait.command); denial != nil && wait.denied == nil {
+			wait.denied = c.deny(denial)
+			wait.giveUp()
+		}
+	}
+}
+
+func (c *Conn) reviewSubscriptions(user *acl.User) {
+	if c.pushes == nil {
+		return
+	}
+	if link := c.pushes.hubLink; link != nil {
+		go func() { // the hub may be busy, and this worker may be the core
+			if !allowsTopics(user, link.Topics()) {
+				c.Post(c.abort)
+			}
+		}()
+	}
+	for kind := range c.pushes.names {
+		if !allowsTopics(user, c.pushes.all(kind)) {
+			c.abort()
+			return
+		}
+	}
+}
+
+func allowsTopics(user *acl.User, topics []pubsub.Topic) bool {
+	for _, topic := range topics {
+		if user.CheckOperands(acl.Named(string(topic.Kind)+"subscribe", topic.Name)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// relayGuard returns a [pubsub.Link.Guard] for the connection's user, which any goroutine may call.
+func (c *Conn) relayGuard() func(name, argument string) error {
+	directory, userName := c.worker.server.config.Users, c.session.UserName()
+	return func(name, argument string) error {
+		user := directory.Current().Table[userName]
+		if user == nil {
+			return command.Error("NOAUTH Authentication required.")
+		} else if user.IsUnrestricted() {
+			return nil
+		}
+		denial := user.Check(acl.Named(name, argument))
+		if denial == nil {
+			return nil
+		}
+		directory.Log.Add(*denial, acl.AtTopLevel, "user="+userName)
+		return denial.Reply()
+	}
+}

@@ -1,0 +1,104 @@
+package session
+
+import (
+	"bytes"
+	"strings"
+
+	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// User returns who the client is, or nil for a stranger.
+func (s *Session) User() *acl.User { return s.user }
+
+// UserName returns the name of the client's user. A stranger has that of the default one.
+func (s *Session) UserName() string { return s.userName }
+
+// NeedsCheck reports whether the next command needs FollowUsers and a check of its user. For most connections it is all that users cost.
+func (s *Session) NeedsCheck() bool { return s.trustedIn != s.host.config.Users.Current() }
+
+// become takes a user of the session's snapshot, or nil.
+func (s *Session) become(user *acl.User) {
+	name := acl.Default
+	if s.user, s.trustedIn = user, nil; user != nil {
+		if name = user.Name; user.IsUnrestricted() {
+			s.trustedIn = s.users
+		}
+	}
+	if name != s.userName {
+		s.locked(func() { s.userName = name })
+	}
+}
+
+// logOut makes the client the default user, if that needs no password, or else a stranger.
+func (s *Session) logOut() {
+	s.users = s.host.config.Users.Current()
+	if user := s.users.Table[acl.Default]; user.IsOpen() {
+		s.become(user)
+	} else {
+		s.become(nil)
+	}
+}
+
+// logIn returns the error to reply, or else has changed the user.
+func (s *Session) logIn(name string, password []byte) error {
+	current := s.host.config.Users.Current()
+	switch user := current.Table[name]; {
+	case user.Admits(password):
+		s.users, s.refused.user = current, false
+		s.become(user)
+		return nil
+	case user == nil && current.Incomplete != nil:
+		return current.Incomplete
+	}
+	s.LogDenial(&acl.Denial{Reason: acl.ForLogin, User: name, Object: "AUTH"})
+	return errWrongPassword
+}
+
+// LagsUsers reports whether FollowUsers has something to take up.
+func (s *Session) LagsUsers() bool { return s.user != nil && s.users != s.host.config.Users.Current() }
+
+// FollowUsers takes up the latest rules of the client's user. It reports false if that has been deleted, which leaves a stranger.
+func (s *Session) FollowUsers() (exists bool) {
+	if !s.LagsUsers() {
+		return true
+	}
+	before := s.user
+	s.users = s.host.config.Users.Current()
+	s.become(s.users.Table[before.Name])
+	if s.user != nil && s.user != before {
+		s.reviewBlock(before)
+	}
+	return s.user != nil
+}
+
+// reviewBlock dooms the open block if its user may no longer run all of it. Its scripts carry the permissions that were.
+func (s *Session) reviewBlock(before *acl.User) {
+	t := &s.Transaction
+	var queued command.Call
+	if !t.open || t.block == nil || s.user.IsUnrestricted() || queued.Decode(t.block.AppendPayload(nil)) != nil {
+		return
+	}
+	for i := range queued.Commands {
+		cmd := &queued.Commands[i]
+		denial := s.user.Check(cmd)
+		if denial == nil && cmd.Spec.Is(command.RunsScript) && !bytes.Equal(before.ForScripts(), s.user.ForScripts()) {
+			denial = &acl.Denial{Reason: acl.ForCommand, User: s.userName, Object: cmd.Spec.Name}
+		}
+		if denial != nil && cmd.Spec != replyOK.Spec {
+			s.LogDenial(denial)
+			t.beginDoomed()
+			t.revoked = "EXECABORT Transaction discarded because its user's rules have changed: " + denial.Reply()
+			return
+		}
+	}
+}
+
+// LogDenial adds a refusal of this client to ACL LOG.
+func (s *Session) LogDenial(denial *acl.Denial) {
+	context := acl.AtTopLevel
+	if s.Transaction.open {
+		context = acl.InBlock
+	}
+	s.host.config.Users.Log.Add(*denial, context, strings.TrimSpace(string(s.describe(nil))))
+}

@@ -1,0 +1,37 @@
+package pubsub
+
+import (
+	"maps"
+	"slices"
+)
+
+// checkGuard asks the link's guard about the command that a request stands for.
+func (l *Link) checkGuard(request string, topic Topic) error {
+	if l.Guard == nil {
+		return nil
+	}
+	publish, prefix := "publish", ""
+	if topic.Kind == Shard {
+		publish, prefix = "spublish", "shard"
+	}
+	switch {
+	case request == askSubscribe:
+		return l.Guard(string(topic.Kind)+"subscribe", topic.Name)
+	case request == askPublish, request == askPublishNext:
+		return l.Guard(publish, topic.Name)
+	case request == askCount:
+		return l.Guard("pubsub", prefix+"numsub")
+	case request == askNames && topic.Kind == Pattern:
+		return l.Guard("pubsub", "numpat")
+	case request == askNames:
+		return l.Guard("pubsub", prefix+"channels")
+	}
+	return nil
+}
+
+// Topics returns those to which the link's relay has subscribed.
+func (l *Link) Topics() []Topic {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	return slices.Collect(maps.Keys(l.topics))
+}
