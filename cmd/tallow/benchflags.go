@@ -36,7 +36,7 @@ type benchTargetFlags struct {
 	Target     bench.Target  `group:"Store" default:"tallow" enum:"tallow,tallow-plain,tallow-gateway,valkey,valkey-durable" help:"One of ${enum}."`
 	Timeout    time.Duration `group:"Store" default:"2m" help:"How long a request is retried."`
 	QuietAfter time.Duration `group:"Store" help:"How long a node may be silent before a game server turns to a backup (default: the client's)."`
-	passwordFlag
+	loginFlags
 	dialTLSFlags
 }
 
@@ -45,7 +45,7 @@ func (f *benchTargetFlags) open(ctx context.Context) (*bench.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{Seeds: f.Seeds, Password: string(f.Password), TLS: config, Timeout: f.Timeout, QuietAfter: f.QuietAfter}
+	options := client.Options{Seeds: f.Seeds, User: string(f.User), Password: string(f.Password), TLS: config, Timeout: f.Timeout, QuietAfter: f.QuietAfter}
 	return bench.Open(ctx, f.Target, options, os.Stderr)
 }
 

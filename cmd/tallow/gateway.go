@@ -24,13 +24,15 @@ type gatewayCommand struct {
 	MaxConnections uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
 	Buffers        byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
 
-	passwordFlag
+	loginFlags
+	PasswordFile localPath `group:"Security" placeholder:"FILE" help:"File with the password, which takes the place of --password. Changes to it need no restart."`
 	serveTLSFlags
 	dialTLSFlags
 }
 
 func (gatewayCommand) Help() string {
-	return `The gateway keeps no data, so run as many as you like. It asks clients for TALLOW_PASSWORD and gives the nodes the same.
+	return `The gateway keeps no data, so run as many as you like. It admits the cluster's users, and logs in at the nodes
+as --user, who should have all permissions.
 
 Examples:
 
@@ -39,14 +41,15 @@ Examples:
 }
 
 func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	serverTLS, err := c.serverConfig()
+	serverTLS, _, err := c.serverConfig("", "")
 	if err != nil {
 		return err
 	}
-	clientTLS, err := c.clientConfig()
+	cluster, err := c.clusterOptions()
 	if err != nil {
 		return err
 	}
+	c.Password = verbatim(cluster.Password)
 	files, err := openfiles.Divide(openfiles.ForGateway)
 	if err != nil {
 		return err
@@ -62,7 +65,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	debug.SetMemoryLimit(min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
-		Cluster: driver.Options{Seeds: c.Seeds, Password: string(c.Password), TLS: clientTLS, Timeout: cmp.Or(c.RequestTimeout, defaultRequestTimeout)},
+		Cluster: cluster,
 		Sockets: files.Clients + files.Links,
 		Clients: conn.Config{
 			Password:          string(c.Password),
@@ -74,6 +77,28 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			Logger:            logger,
 		},
 	})
+}
+
+// clusterOptions returns the way to the nodes, which follows the files of the password and the authority.
+func (c *gatewayCommand) clusterOptions() (driver.Options, error) {
+	given := driver.Options{Seeds: c.Seeds, User: string(c.User), Password: string(c.Password), Timeout: cmp.Or(c.RequestTimeout, defaultRequestTimeout)}
+	latest, err := keepLoaded(func() (options driver.Options, err error) {
+		if options = given; c.PasswordFile != "" {
+			lines, err := readSecrets(c.PasswordFile, 1)
+			if err != nil {
+				return options, err
+			}
+			options.Password = lines[0]
+		}
+		options.TLS, err = c.clientConfig()
+		return options, err
+	}, c.PasswordFile, c.TLSCA)
+	if err != nil {
+		return given, err
+	}
+	options := latest()
+	options.Renew = func(next *driver.Options) { next.Password, next.TLS = latest().Password, latest().TLS }
+	return options, nil
 }
 
 // gatewayHeap returns the collector's limit. Left alone, it lets the heap grow to twice what full buffers hold.

@@ -13,7 +13,7 @@ func outliveHangUps(logger *slog.Logger) {
 	signal.Notify(hangUps, syscall.SIGHUP)
 	go func() {
 		for range hangUps {
-			logger.Warn("ignoring SIGHUP: settings and certificates are read only at a start")
+			logger.Warn("ignoring SIGHUP: settings are read only at a start, and files of credentials whenever they change")
 		}
 	}()
 }

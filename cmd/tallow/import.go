@@ -21,7 +21,7 @@ type importCommand struct {
 
 	AllowPartial bool `typed:"" help:"Succeed although keys were skipped, hash fields lost their expiry, or other databases have keys."`
 	AllowExtra   bool `typed:"" help:"Succeed although Tallow has keys that the source lacks."`
-	passwordFlag
+	loginFlags
 	dialTLSFlags
 }
 
@@ -63,5 +63,5 @@ func (c importCommand) dial(ctx context.Context) (*client.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	return client.Dial(ctx, client.Options{Seeds: c.Seeds, Password: string(c.Password), TLS: config, Timeout: time.Minute, Patient: true})
+	return client.Dial(ctx, client.Options{Seeds: c.Seeds, User: string(c.User), Password: string(c.Password), TLS: config, Timeout: time.Minute, Patient: true})
 }

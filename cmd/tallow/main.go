@@ -17,25 +17,26 @@ import (
 type commandLine struct {
 	Log logFlags `embed:"" group:"Logging"`
 
-	Dev        devCommand        `cmd:"" help:"Run a whole cluster on this machine."`
-	Controller controllerCommand `cmd:"" help:"Run one member of the group that keeps the partition map."`
-	Init       initCommand       `cmd:"" help:"Create a cluster from the running nodes."`
-	Status     statusCommand     `cmd:"" help:"Say whether every partition serves, and what is wrong if not."`
-	Locate     locateCommand     `cmd:"" help:"Name the partition and the nodes that hold a key."`
-	Move       moveCommand       `cmd:"" help:"Make a node the primary of a partition."`
-	Drain      drainCommand      `cmd:"" help:"Move every replica off a node."`
-	Remove     removeCommand     `cmd:"" help:"Drain a node, or replace a dead one's replicas, and forget it."`
-	Copies     copiesCommand     `cmd:"" help:"Change how many replicas each partition has."`
-	Rebalance  rebalanceCommand  `cmd:"" help:"Even out the nodes' bytes and load."`
-	Recover    recoverCommand    `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`
-	Clock      clockCommand      `cmd:"" help:"Settle what time it is."`
-	Backup     backupCommand     `cmd:"" help:"Copy a running cluster into a folder or S3."`
-	Restore    restoreCommand    `cmd:"" help:"Fill an empty cluster from a backup."`
-	Import     importCommand     `cmd:"" help:"Copy the keys of a running Redis or Valkey, and verify them."`
-	Node       nodeCommand       `cmd:"" help:"Run a storage node."`
-	Bench      benchCommand      `cmd:"" help:"Run the Lanternfall workload and check every answer."`
-	Gateway    gatewayCommand    `cmd:"" help:"Serve a cluster as one plain Redis server."`
-	Version    versionCommand    `cmd:"" help:"Print the version of this binary."`
+	Dev              devCommand              `cmd:"" help:"Run a whole cluster on this machine."`
+	Controller       controllerCommand       `cmd:"" help:"Run one member of the group that keeps the partition map."`
+	Init             initCommand             `cmd:"" help:"Create a cluster from the running nodes."`
+	Status           statusCommand           `cmd:"" help:"Say whether every partition serves, and what is wrong if not."`
+	Locate           locateCommand           `cmd:"" help:"Name the partition and the nodes that hold a key."`
+	Move             moveCommand             `cmd:"" help:"Make a node the primary of a partition."`
+	Drain            drainCommand            `cmd:"" help:"Move every replica off a node."`
+	Remove           removeCommand           `cmd:"" help:"Drain a node, or replace a dead one's replicas, and forget it."`
+	Copies           copiesCommand           `cmd:"" help:"Change how many replicas each partition has."`
+	Rebalance        rebalanceCommand        `cmd:"" help:"Even out the nodes' bytes and load."`
+	Recover          recoverCommand          `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`
+	ResetDefaultUser resetDefaultUserCommand `cmd:"" help:"Let TALLOW_PASSWORD do everything again, if no user is left who may change users."`
+	Clock            clockCommand            `cmd:"" help:"Settle what time it is."`
+	Backup           backupCommand           `cmd:"" help:"Copy a running cluster into a folder or S3."`
+	Restore          restoreCommand          `cmd:"" help:"Fill an empty cluster from a backup."`
+	Import           importCommand           `cmd:"" help:"Copy the keys of a running Redis or Valkey, and verify them."`
+	Node             nodeCommand             `cmd:"" help:"Run a storage node."`
+	Bench            benchCommand            `cmd:"" help:"Run the Lanternfall workload and check every answer."`
+	Gateway          gatewayCommand          `cmd:"" help:"Serve a cluster as one plain Redis server."`
+	Version          versionCommand          `cmd:"" help:"Print the version of this binary."`
 }
 
 func main() {

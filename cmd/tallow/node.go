@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -103,10 +104,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 		return config, err
 	}
 	config.Server.MaxConnections = min(config.Server.MaxConnections, config.OpenFiles.Clients)
-	if config.Credentials, err = c.Cluster.credentials(); err != nil {
-		return config, err
-	}
-	if config.Server.TLS, err = c.TLS.serverConfig(); err != nil {
+	if err = c.secure(&config, hostname); err != nil {
 		return config, err
 	}
 	if config.Clients, err = c.Cluster.listen(c.Listen); err != nil {
@@ -122,34 +120,28 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	}
 	config.ClientAddr = c.advertised(c.Listen, config.Clients.Addr(), hostname)
 	config.PeerAddr = c.advertised(c.PeerListen, config.Peers.Addr(), hostname)
-	config.Certificates, err = c.certificates(config)
-	return config, err
+	return config, nil
 }
 
-// certificates returns those that the node shows, or an error if clients or peers would refuse one.
-func (c *nodeCommand) certificates(config node.Config) (all []peer.Presented, err error) {
-	clientsTrust, err := c.Authority.clientConfig()
-	if err != nil {
-		return nil, err
+// secure gives the node its credentials, unless clients or peers would refuse one of its certificates.
+func (c *nodeCommand) secure(config *node.Config, hostname string) (err error) {
+	if c.Authority.TLSCA != "" && c.TLS.TLSCert == "" {
+		return errors.New("--tls-ca is given, so the node needs --tls-cert and --tls-key")
 	}
-	if config.Server.TLS != nil {
-		public := presented("--tls-cert", config.Server.TLS, config.ClientAddr)
-		if clientsTrust != nil {
-			public.Authority = clientsTrust.RootCAs
-		}
-		all = append(all, public)
-	} else if clientsTrust != nil {
-		return nil, errors.New("--tls-ca is given, so the node needs --tls-cert and --tls-key")
+	var public func() peer.Presented
+	if config.Server.TLS, public, err = c.TLS.serverConfig(c.advertisedHost(c.Listen, hostname), c.Authority.TLSCA); err != nil {
+		return err
+	} else if public != nil {
+		config.Certificates = append(config.Certificates, public)
 	}
-	if config.Credentials.TLS != nil {
-		member := presented("--cluster-tls-cert", config.Credentials.TLS, config.PeerAddr)
-		member.Mutual = true
-		all = append(all, member)
+	member := func(mutual *tls.Config) peer.Presented {
+		return peer.Presented{Setting: "--cluster-tls-cert", Certificate: mutual.Certificates[0], Host: c.advertisedHost(c.PeerListen, hostname), Mutual: true}
 	}
-	for _, certificate := range all {
-		err = errors.Join(err, certificate.Check(time.Now()))
+	credentials, err := c.Cluster.checkedCredentials(func(mutual *tls.Config) error { return member(mutual).Check(time.Now()) })
+	if config.Credentials = credentials; credentials.TLS != nil {
+		config.Certificates = append(config.Certificates, func() peer.Presented { return member(credentials.Current().TLS) })
 	}
-	return all, err
+	return err
 }
 
 func (c *nodeCommand) check(config node.Config) error {
@@ -174,15 +166,19 @@ func (c *nodeCommand) check(config node.Config) error {
 	return nil
 }
 
-// advertised returns the address by which others reach a listener. It keeps the host as
-// the operator wrote it, since that is the one that a certificate names.
+// advertised returns the address by which others reach a listener.
 func (c *nodeCommand) advertised(asked listenAddress, bound net.Addr, hostname string) string {
+	_, port, _ := net.SplitHostPort(bound.String())
+	return net.JoinHostPort(c.advertisedHost(asked, hostname), port)
+}
+
+// advertisedHost keeps the host as the operator wrote it, since that is the one that a certificate names.
+func (c *nodeCommand) advertisedHost(asked listenAddress, hostname string) string {
 	host, _, _ := net.SplitHostPort(string(asked))
 	if isEveryInterface(host) {
 		host = hostname
 	}
-	_, port, _ := net.SplitHostPort(bound.String())
-	return net.JoinHostPort(cmp.Or(string(c.Advertise), host), port)
+	return cmp.Or(string(c.Advertise), host)
 }
 
 // restartProcess replaces this process with a new one under the same ID, so that it needs no supervisor.

@@ -2,7 +2,11 @@ package main
 
 import (
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"os"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/repl/peer"
@@ -18,23 +22,74 @@ func (f passwordFlag) listen(address listenAddress) (net.Listener, error) {
 	return peer.ListenGuarded(string(address), f.Password != "", "TALLOW_PASSWORD")
 }
 
+// loginFlags say as whom a gateway or a tool uses the nodes' client ports.
+type loginFlags struct {
+	User verbatim `group:"Security" placeholder:"NAME" help:"The user to log in as at the nodes (default: default)."`
+	passwordFlag
+}
+
+// readSecrets returns the lines of a file, which must have from one to most.
+func readSecrets(file localPath, most int) (secrets []string, err error) {
+	text, err := os.ReadFile(string(file))
+	if err != nil {
+		return nil, err
+	}
+	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+		if secret := strings.TrimSpace(line); secret != "" {
+			secrets = append(secrets, secret)
+		}
+	}
+	if len(secrets) == 0 || len(secrets) > most {
+		return nil, fmt.Errorf("%q has %d lines of text, and needs at least 1 and at most %d", file, len(secrets), most)
+	}
+	return secrets, nil
+}
+
 // clusterFlags admit a node, controller or admin command to the cluster.
 type clusterFlags struct {
 	passwordFlag
-	ClusterSecret  string    `group:"Security" placeholder:"TEXT" help:"Secret shared by nodes, controllers and admin commands (default, on loopback only: the password). Prefer the variable, since other users can see flags."`
-	ClusterTLSCert localPath `group:"Security" name:"cluster-tls-cert" placeholder:"FILE" and:"cluster-tls" help:"PEM certificate for mutual TLS inside the cluster."`
-	ClusterTLSKey  localPath `group:"Security" name:"cluster-tls-key" placeholder:"FILE" and:"cluster-tls" help:"PEM key of that certificate."`
-	ClusterTLSCA   localPath `group:"Security" name:"cluster-tls-ca" placeholder:"FILE" and:"cluster-tls" help:"PEM authority that signed every member's certificate."`
+	ClusterSecret     string    `group:"Security" placeholder:"TEXT" help:"Secret shared by nodes, controllers and admin commands (default, on loopback only: the password). Prefer the variable, since other users can see flags."`
+	ClusterSecretFile localPath `group:"Security" placeholder:"FILE" help:"File with that secret, and on a second line another that is as good. Changes to it need no restart."`
+	ClusterTLSCert    localPath `group:"Security" name:"cluster-tls-cert" placeholder:"FILE" and:"cluster-tls" help:"PEM certificate for mutual TLS inside the cluster."`
+	ClusterTLSKey     localPath `group:"Security" name:"cluster-tls-key" placeholder:"FILE" and:"cluster-tls" help:"PEM key of that certificate."`
+	ClusterTLSCA      localPath `group:"Security" name:"cluster-tls-ca" placeholder:"FILE" and:"cluster-tls" help:"PEM authority that signed every member's certificate."`
 }
 
 func (f clusterFlags) credentials() (peer.Credentials, error) {
-	credentials := peer.Credentials{Secret: f.ClusterSecret, Password: string(f.Password)}
+	return f.checkedCredentials(func(*tls.Config) error { return nil })
+}
+
+// checkedCredentials follows the files, and takes only a certificate that passes the check.
+func (f clusterFlags) checkedCredentials(check func(*tls.Config) error) (peer.Credentials, error) {
+	if f.ClusterSecret != "" && f.ClusterSecretFile != "" {
+		return peer.Credentials{}, errors.New("give either --cluster-secret or --cluster-secret-file, not both")
+	}
+	load := func() (peer.Credentials, error) { return f.load(check) }
+	latest, err := keepLoaded(load, f.ClusterSecretFile, f.ClusterTLSCert, f.ClusterTLSKey, f.ClusterTLSCA)
+	if err != nil {
+		return peer.Credentials{}, err
+	}
+	credentials := latest()
+	credentials.Renew = latest
+	return credentials, nil
+}
+
+func (f clusterFlags) load(check func(*tls.Config) error) (credentials peer.Credentials, err error) {
+	credentials = peer.Credentials{Secret: f.ClusterSecret, Password: string(f.Password)}
+	if f.ClusterSecretFile != "" {
+		secrets, err := readSecrets(f.ClusterSecretFile, 2)
+		if err != nil {
+			return credentials, err
+		}
+		credentials.Secret, credentials.SecondSecret = secrets[0], strings.Join(secrets[1:], "")
+	}
 	if f.ClusterTLSCert == "" {
 		return credentials, nil
 	}
-	var err error
-	credentials.TLS, err = peer.LoadMutualTLS(string(f.ClusterTLSCert), string(f.ClusterTLSKey), string(f.ClusterTLSCA))
-	return credentials, err
+	if credentials.TLS, err = peer.LoadMutualTLS(string(f.ClusterTLSCert), string(f.ClusterTLSKey), string(f.ClusterTLSCA)); err != nil {
+		return credentials, err
+	}
+	return credentials, check(credentials.TLS)
 }
 
 // serveTLSFlags turn on TLS on a port that clients use.
@@ -43,23 +98,25 @@ type serveTLSFlags struct {
 	TLSKey  localPath `group:"Security" name:"tls-key" placeholder:"FILE" and:"tls" help:"PEM key of that certificate."`
 }
 
-// serverConfig returns nil when TLS is off.
-func (f serveTLSFlags) serverConfig() (*tls.Config, error) {
+// serverConfig returns nil when TLS is off. It follows the files, and takes only a certificate that suits
+// the host and the authority, as far as those are given.
+func (f serveTLSFlags) serverConfig(host string, authority localPath) (config *tls.Config, latest func() peer.Presented, err error) {
 	if f.TLSCert == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
-	certificate, err := peer.LoadCertificate(string(f.TLSCert), string(f.TLSKey))
-	if err != nil {
-		return nil, err
-	}
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}}
-	return config, presented("--tls-cert", config, "").Check(time.Now())
-}
-
-// presented describes the certificate of config, for a port that others dial at address, if that is known.
-func presented(setting string, config *tls.Config, address string) peer.Presented {
-	host, _, _ := net.SplitHostPort(address)
-	return peer.Presented{Setting: setting, Certificate: config.Certificates[0], Host: host}
+	latest, err = keepLoaded(func() (shown peer.Presented, err error) {
+		shown = peer.Presented{Setting: "--tls-cert", Host: host}
+		if shown.Certificate, err = peer.LoadCertificate(string(f.TLSCert), string(f.TLSKey)); err != nil {
+			return shown, err
+		}
+		if authority != "" {
+			if shown.Authority, err = peer.LoadAuthority(string(authority)); err != nil {
+				return shown, err
+			}
+		}
+		return shown, shown.Check(time.Now())
+	}, f.TLSCert, f.TLSKey, authority)
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return new(latest().Certificate), nil }}, latest, err
 }
 
 // dialTLSFlags turn on TLS towards the nodes' client ports.

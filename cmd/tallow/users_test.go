@@ -261,7 +261,8 @@ func (c usersCluster) checkGatewayThatMayNotReadUsers(t *testing.T) {
 	c.setUser(t, "default -acl|list")
 	wantText(t, "a user whom the gateway can no longer follow", eve.read(), "closed")
 	visit(t, c.Gateway, "").want("AUTH eve pw", "cannot read the cluster's users: NOPERM", "AUTH "+testPassword, "+OK", "SET k v", "+OK")
-	c.setUser(t, "default +@all")
+	c.setUser(t, "default off -@all")
+	c.MustRun("reset-default-user")
 	visit(t, c.Gateway, "").await("AUTH eve pw", "+OK")
 }
 

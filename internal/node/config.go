@@ -46,8 +46,8 @@ type Config struct {
 	PeerAddr    string
 	Controllers []string
 	Credentials peer.Credentials
-	// Certificates are those that the node shows to clients and peers.
-	Certificates []peer.Presented
+	// Certificates return those that the node now shows to clients and peers.
+	Certificates []func() peer.Presented
 
 	Server conn.Config
 	// SocketThreads, if set, fixes their number, which otherwise follows the load.

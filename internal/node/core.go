@@ -136,6 +136,7 @@ func (n *Node) deliver() {
 	}
 	conn.Finish(out.finished)
 	for _, report := range out.reports {
+		report.Passwords = n.config.otherPasswordDigests()
 		n.session.Report(*report)
 	}
 	for _, then := range out.last {

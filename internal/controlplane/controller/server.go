@@ -127,6 +127,7 @@ func (s *server) run(ctx context.Context, listener *peer.Listener) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			s.core.config.CertificateExpires = s.config.Credentials.Expires()
 		case event := <-s.events:
 			event(time.Now())
 		}

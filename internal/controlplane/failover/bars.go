@@ -40,12 +40,32 @@ func (d *Director) barOf(node *clustermap.Node, usual clustermap.Access) cluster
 	switch {
 	case badCertificate:
 		return clustermap.BadCertificate
-	case node.Access == usual || node.Access.Password == 0:
-		return d.limpBar(node)
-	case node.Access.Password != usual.Password:
+	case node.Access.Password == 0:
+	case node.Access.Password != usual.Password && d.hasOtherPassword(node, usual.Password):
 		return clustermap.OtherPassword
+	case node.Access.TLS != usual.TLS:
+		return clustermap.OtherTLS
 	}
-	return clustermap.OtherTLS
+	return d.limpBar(node)
+}
+
+// hasOtherPassword tells whether a node's digest differs from the usual one for its password, and not for a secret that has since been replaced.
+func (d *Director) hasOtherPassword(node *clustermap.Node, usual uint64) bool {
+	if d.state.Map.Users.OwnPassword {
+		return false
+	}
+	agreeing, areHeard := []uint64{usual}, false
+	for i, other := range d.state.Map.Nodes {
+		if other.Access.Password == usual {
+			agreeing, areHeard = append(agreeing, d.nodes[i].passwords...), areHeard || d.nodes[i].reported
+		}
+	}
+	w := &d.nodes[node.ID-1]
+	if !areHeard || !w.reported {
+		return node.Bar == clustermap.OtherPassword
+	}
+	agrees := func(digest uint64) bool { return slices.Contains(agreeing, digest) }
+	return !agrees(node.Access.Password) && !slices.ContainsFunc(w.passwords, agrees)
 }
 
 // A camp is the nodes that demand the same of clients.

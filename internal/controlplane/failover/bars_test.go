@@ -13,7 +13,7 @@ func (s *script) restartWith(node clustermap.NodeID, access clustermap.Access) {
 	r := s.registration(node)
 	r.Access = access
 	s.register(r)
-	s.settle()
+	s.report(node, control.Report{})
 }
 
 func (s *script) expectBars(want ...clustermap.Bar) {
@@ -39,6 +39,28 @@ func TestBarsFollowTheMajorityThroughAChangeOfPassword(t *testing.T) {
 	s.restartWith(c, clustermap.Access{Password: 2})
 	s.expectBars(none, none, none, other)
 	s.restartWith(spare, clustermap.Access{Password: 2})
+	s.expectBars(none, none, none, none)
+}
+
+func TestNodeStartedAfterAChangeOfSecretIsNotBarred(t *testing.T) {
+	const none, underOld, underNew = clustermap.NoBar, 1, 2
+	s := newScript(t)
+	for node := a; node <= spare; node++ {
+		s.restartWith(node, clustermap.Access{Password: underOld})
+		s.report(node, control.Report{Passwords: []uint64{underNew}})
+	}
+	for node := a; node < spare; node++ {
+		s.restartWith(node, clustermap.Access{Password: underNew})
+		s.expectBars(none, none, none, none)
+	}
+	s.director = NewDirector(s.state, s.now)
+	s.report(a, control.Report{})
+	s.expectBars(none, none, none, none)
+	s.restartWith(spare, clustermap.Access{Password: 3})
+	s.expectBars(none, none, none, clustermap.OtherPassword)
+
+	s.apply(&Command{Level: clustermap.Level4})
+	s.mustOrder(Order{Users: &clustermap.Users{Table: []byte("users"), OwnPassword: true}})
 	s.expectBars(none, none, none, none)
 }
 

@@ -64,6 +64,7 @@ type nodeWatch struct {
 	durable      control.Mark
 	suspects     []clustermap.Member
 	unready      []clustermap.PartitionID
+	passwords    []uint64
 	usage        *control.Usage
 	hot          *control.PartitionUsage
 	cpu          control.CPU
@@ -142,7 +143,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
 	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
-	w.diskHung, w.monitoring, w.unready = report.DiskHung, report.Monitoring, report.Unready
+	w.diskHung, w.monitoring, w.unready, w.passwords = report.DiskHung, report.Monitoring, report.Unready, report.Passwords
 	d.hearLimp(report.From.Node, report.Limp)
 	w.have, w.durable, w.suspects = report.Have, max(w.durable, report.Durable), report.Suspects
 	if report.Usage != nil {

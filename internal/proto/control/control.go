@@ -90,6 +90,8 @@ type Report struct {
 	// Limp says in what way the node is much slower than its peers, if it is.
 	Limp  clustermap.Bar `cbor:",omitempty"`
 	Clock ClockReading
+	// Passwords has what Access.Password would be under each secret that the node has besides the one that it registered with.
+	Passwords []uint64 `cbor:",omitempty"`
 
 	Answers      []Answer
 	SetChanges   []SetChange

@@ -16,11 +16,23 @@ import (
 type Credentials struct {
 	// Secret is shared by all members. It never crosses the wire.
 	Secret string
+	// SecondSecret, if set, is as good as Secret, so that members can change from one to the other in turn.
+	SecondSecret string
 	// Password is the clients' password. It guards the links of a cluster on loopback that has
 	// neither Secret nor TLS, where a backup could otherwise read what the password guards.
 	Password string
 	// TLS, if set, wraps every link. [LoadMutualTLS] makes one that serves both ends.
 	TLS *tls.Config
+	// Renew, if set, returns the credentials that have replaced these. It must not wait.
+	Renew func() Credentials
+}
+
+// Current returns the credentials for a new link.
+func (c Credentials) Current() Credentials {
+	if c.Renew == nil {
+		return c
+	}
+	return c.Renew()
 }
 
 // ExpiryNotice is how long before a certificate expires `tallow status` begins to say so.
@@ -28,18 +40,26 @@ const ExpiryNotice = 7 * 24 * time.Hour
 
 // Expires returns when the certificate does, in Unix seconds, or 0 without TLS.
 func (c Credentials) Expires() int64 {
-	if c.TLS == nil {
+	if c = c.Current(); c.TLS == nil {
 		return 0
 	}
 	return c.TLS.Certificates[0].Leaf.NotAfter.Unix()
 }
 
-// proofKey returns what both ends of a link must prove that they know.
-func (c Credentials) proofKey() string {
-	if c.Secret == "" && c.TLS == nil {
-		return c.Password
+// Secrets returns those that are valid. Without any it returns the empty one.
+func (c Credentials) Secrets() []string {
+	if c.SecondSecret == "" {
+		return []string{c.Secret}
 	}
-	return c.Secret
+	return []string{c.Secret, c.SecondSecret}
+}
+
+// proofKeys returns the keys of which both ends of a link must prove that they know one.
+func (c Credentials) proofKeys() []string {
+	if c.Secret == "" && c.TLS == nil {
+		return []string{c.Password}
+	}
+	return c.Secrets()
 }
 
 // LoadMutualTLS reads PEM files into a configuration under which each end of a

@@ -120,14 +120,14 @@ func (c *Conn) call(secret string, hello Hello) error {
 	if err := c.sendHello(session, roleCaller, hello); err != nil {
 		return err
 	}
-	if err := c.readHello(session, roleListener); err != nil {
+	if err := c.readHello(&session, roleListener, secret); err != nil {
 		return err
 	}
 	return errors.Join(c.signFrames(session, roleCaller, roleListener), sameCluster(hello, c.remote), meantFor(hello, c.remote))
 }
 
 // answer is the listener's side. It replies even to a caller that it is about to refuse, so that the caller can say why.
-func (c *Conn) answer(secret string, hello Hello) error {
+func (c *Conn) answer(secrets []string, hello Hello) error {
 	theirs, challengeErr := c.readChallenge()
 	ours, err := c.sendChallenge()
 	if challengeErr != nil {
@@ -136,8 +136,8 @@ func (c *Conn) answer(secret string, hello Hello) error {
 	if err != nil {
 		return err
 	}
-	session := session{secret: secret, nonces: slices.Concat(theirs, ours)}
-	if err := c.readHello(session, roleCaller); err != nil {
+	session := session{nonces: slices.Concat(theirs, ours)}
+	if err := c.readHello(&session, roleCaller, secrets...); err != nil {
 		_ = c.WriteFrame(nil)
 		return err
 	}
@@ -195,15 +195,19 @@ func (c *Conn) sendHello(session session, role byte, hello Hello) error {
 	return c.WriteFrame(append(session.proof(role, text), text...))
 }
 
-func (c *Conn) readHello(session session, role byte) error {
+// readHello gives the session the one of the secrets that the other end knows.
+func (c *Conn) readHello(session *session, role byte, secrets ...string) error {
 	frame, err := c.ReadFrame()
 	if err != nil {
 		return err
 	}
-	if len(frame) < sha256.Size || !hmac.Equal(frame[:sha256.Size], session.proof(role, frame[sha256.Size:])) {
-		return ErrWrongSecret
+	for _, secret := range secrets {
+		session.secret = secret
+		if len(frame) >= sha256.Size && hmac.Equal(frame[:sha256.Size], session.proof(role, frame[sha256.Size:])) {
+			return json.Unmarshal(frame[sha256.Size:], &c.remote)
+		}
 	}
-	return json.Unmarshal(frame[sha256.Size:], &c.remote)
+	return ErrWrongSecret
 }
 
 // session is what both ends know once the challenges have crossed.

@@ -83,7 +83,7 @@ func (l *Listener) Serve(ctx context.Context, hello func() Hello, handle func(*C
 			time.Sleep(acceptPause)
 			continue
 		}
-		conn := newConn(socket, l.credentials.TLS, tls.Server)
+		conn := newConn(socket, l.credentials.Current().TLS, tls.Server)
 		l.handshakes.Enter(conn, func() bool { return conn.BytesRead() > 0 })
 		handlers.Go(func() { l.serveConn(ctx, conn, hello, handle) })
 	}
@@ -92,7 +92,7 @@ func (l *Listener) Serve(ctx context.Context, hello func() Hello, handle func(*C
 func (l *Listener) serveConn(ctx context.Context, conn *Conn, hello func() Hello, handle func(*Conn)) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	err := conn.handshake(ctx, func(c *Conn) error { return c.answer(l.credentials.proofKey(), hello()) })
+	err := conn.handshake(ctx, func(c *Conn) error { return c.answer(l.credentials.Current().proofKeys(), hello()) })
 	l.handshakes.Leave(conn)
 	if err != nil {
 		if ctx.Err() == nil && !errors.Is(err, errSilent) && !errors.Is(err, errWrongReceiver) {
@@ -114,19 +114,28 @@ func (l *Listener) complain(message string, attributes ...any) {
 }
 
 // Dial connects to a member and shakes hands. ctx bounds only that, not the link's life.
-func Dial(ctx context.Context, address string, credentials Credentials, hello Hello) (*Conn, error) {
+func Dial(ctx context.Context, address string, credentials Credentials, hello Hello) (conn *Conn, err error) {
+	credentials = credentials.Current()
+	for _, key := range credentials.proofKeys() {
+		if conn, err = dialWith(ctx, address, credentials.TLS, key, hello); !errors.Is(err, ErrWrongSecret) {
+			break
+		}
+	}
+	return conn, err
+}
+
+func dialWith(ctx context.Context, address string, config *tls.Config, key string, hello Hello) (*Conn, error) {
 	dialer := net.Dialer{Timeout: handshakeTimeout}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	config := credentials.TLS
 	if config != nil && config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	conn := newConn(socket, config, tls.Client)
-	if err := conn.handshake(ctx, func(c *Conn) error { return c.call(credentials.proofKey(), hello) }); err != nil {
+	if err := conn.handshake(ctx, func(c *Conn) error { return c.call(key, hello) }); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}

@@ -68,6 +68,19 @@ func TestHellosCross(t *testing.T) {
 	})
 }
 
+func TestEitherSecretMakesASignedLink(t *testing.T) {
+	both := Credentials{Secret: "old", SecondSecret: "new"}
+	for _, one := range []Credentials{{Secret: "old"}, {Secret: "new"}} {
+		for _, ends := range [][2]Credentials{{one, both}, {both, one}} {
+			address, admitted := serve(t, ends[0])
+			caller := must(Dial(t.Context(), address, ends[1], Hello{}))
+			if err := errors.Join(caller.WriteFrame([]byte("x")), caller.Close()); err != nil || string(must((<-admitted).ReadFrame())) != "x" {
+				t.Errorf("%+v: the frame was lost: %v", ends, err)
+			}
+		}
+	}
+}
+
 func TestStrangersAreRefused(t *testing.T) {
 	ours := mutualTLS(t)
 	foreign, anonymous := mutualTLS(t), ours.Clone()

@@ -24,7 +24,7 @@ const (
 func nudgeReplicas(options client.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cluster := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: options.Seeds, Password: options.Password, TLSConfig: options.TLS,
+		Addrs: options.Seeds, Username: options.User, Password: options.Password, TLSConfig: options.TLS,
 	})
 	var nudgers sync.WaitGroup
 	for _, command := range [][]any{{"WAIT", tooManyReplicas, nudgeEvery.Milliseconds()}, {"PING"}} {

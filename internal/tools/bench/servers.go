@@ -96,7 +96,7 @@ func (s *Session) adopt(habits Habits) {
 	if !habits.resend() || s.target == Tallow {
 		return
 	}
-	s.stock = &stock.Cluster{Password: s.options.Password, TLS: s.options.TLS, Patience: cmp.Or(habits.GiveUpAfter, s.options.Timeout, time.Minute)}
+	s.stock = &stock.Cluster{User: s.options.User, Password: s.options.Password, TLS: s.options.TLS, Patience: cmp.Or(habits.GiveUpAfter, s.options.Timeout, time.Minute)}
 	// Numbers soon reach every slot.
 	var routed [clustermap.SlotCount]bool
 	for number, left := 0, len(routed); left > 0; number++ {

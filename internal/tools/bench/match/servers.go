@@ -22,7 +22,7 @@ type server interface {
 // connect returns servers that must be closed, even with an error.
 func connect(ctx context.Context, options client.Options, plan Plan) (servers []server, err error) {
 	const workers = 32
-	gateway := &stock.Cluster{Password: options.Password, TLS: options.TLS, Patience: options.Timeout}
+	gateway := &stock.Cluster{User: options.User, Password: options.Password, TLS: options.TLS, Patience: options.Timeout}
 	for slot := range clustermap.Slot(clustermap.SlotCount) {
 		gateway.Route(slot, plan.Gateway)
 	}

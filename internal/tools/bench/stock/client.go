@@ -24,8 +24,8 @@ var ErrNoReply = errors.New("the connection went silent or was lost")
 
 // A Cluster is what the clients of one store share.
 type Cluster struct {
-	Password string
-	TLS      *tls.Config
+	User, Password string
+	TLS            *tls.Config
 	// Patience is how long a connection may owe replies in silence before the client hangs up.
 	Patience time.Duration
 

@@ -1,6 +1,7 @@
 package stock
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -38,8 +39,8 @@ type conn struct {
 func newConn(owner *Client, address string) *conn {
 	life, hangUp := context.WithCancel(context.Background())
 	c := &conn{client: owner, address: address, hangUp: hangUp, writing: true}
-	if password := owner.cluster.Password; password != "" {
-		c.send(resp.AppendCommand(nil, "AUTH", password), request{done: func(client.Reply, error) {}})
+	if user, password := owner.cluster.User, owner.cluster.Password; user != "" || password != "" {
+		c.send(resp.AppendCommand(nil, "AUTH", cmp.Or(user, "default"), password), request{done: func(client.Reply, error) {}})
 	}
 	go c.run(life)
 	return c
