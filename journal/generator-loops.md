@@ -33,3 +33,11 @@ With loops the generator's own lateness got worse: a p99 of 7 to 17 ms at 400,00
 
 - Two lanes took turns of 4 ms, each with one involuntary switch, for 30 ms and more. The kernel had put them on one core. Each lane now has cores of its own.
 - A few lanes stopped together for 15 to 38 ms and came back on other threads, at the same point of every run. That fits a collection, whose mark workers take the processors of goroutines that never park. It is left, since a large board's ledger makes collections rare.
+
+## What is left
+
+A saturated lane takes 19 to 20 µs an operation, with 3,000 clients on three lanes. The kernel has 46% of that, and a fifth of its part wakes the node's socket thread.
+Framing and walking replies had 12%, mostly in returning a `resp.Item` by value. `resp.ShortBulk` took a page of ten from 1.9-2.3 µs to 0.41-0.45, in three alternating pairs on a busy machine,
+and the reply's share of the profile from 24% to 18%. One run each showed no change in the total. The rest is flat: a cache miss on each part of a client that has been idle for 10 ms.
+
+The peaks reach 800,000 a second, so the kernel alone needs 7 of the 10 cores. The event is therefore measured with more cores for the generator, and fewer for the servers.
