@@ -75,3 +75,5 @@ require (
 )
 
 ignore node_modules
+
+tool lanternfall.example/tallow/cmd/tallow

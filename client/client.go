@@ -16,19 +16,19 @@ type Client struct {
 	driver *driver.Client
 }
 
-func wrap(d *driver.Client, err error) (*Client, error) {
+func (o *Options) wrap(d *driver.Client, err error) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Caller{d.Caller}, d}, nil
+	return &Client{Caller{d.Caller, o.Hook}, d}, nil
 }
 
 // New returns a client that connects when it is first used.
-func New(options Options) (*Client, error) { return wrap(driver.New(options.forDriver())) }
+func New(options Options) (*Client, error) { return options.wrap(driver.New(options.forDriver())) }
 
 // Dial is New, but returns once the client has the cluster's routes.
 func Dial(ctx context.Context, options Options) (*Client, error) {
-	return wrap(driver.Dial(ctx, options.forDriver()))
+	return options.wrap(driver.Dial(ctx, options.forDriver()))
 }
 
 // Sibling returns a client with the same options, except for RESP3, and with connections of its own.
@@ -39,7 +39,7 @@ func (c *Client) Sibling(resp3 bool) *Client { return c.SiblingOn(nil, resp3) }
 // Its callbacks mostly run on that loop, and nothing on the loop may wait for a reply.
 func (c *Client) SiblingOn(loop Loop, resp3 bool) *Client {
 	sibling := c.driver.SiblingOn(loop, resp3)
-	return &Client{Caller{sibling.Caller}, sibling}
+	return &Client{Caller{sibling.Caller, c.hook}, sibling}
 }
 
 // A Loop is an event loop that reads and writes a client's sockets in place of the client's own goroutines.
@@ -63,7 +63,7 @@ func (c *Client) Close() error { return c.driver.Close() }
 // Stream returns a Caller whose requests to one partition take effect strictly in order,
 // as on a connection of their own: a write is held back until the reads before it have
 // been answered, so that no retry of theirs can see it. A stream costs nothing to drop.
-func (c *Client) Stream() Caller { return Caller{c.driver.Stream()} }
+func (c *Client) Stream() Caller { return Caller{c.driver.Stream(), c.hook} }
 
 // Primary returns the address to which the key's requests go at present, or "" before the client has routes.
 func (c *Client) Primary(key string) string { return c.driver.Primary(key) }

@@ -4,7 +4,7 @@ import "lanternfall.example/tallow/internal/client/driver"
 
 // InPieces returns a Caller whose long replies end in a *LongReply, rather than being gathered in memory.
 // That holds for those over 4 MiB, and for shorter ones while the client holds 16 MiB of such replies.
-func (c Caller) InPieces() Caller { return Caller{c.caller.InPieces()} }
+func (c Caller) InPieces() Caller { return Caller{c.caller.InPieces(), c.hook} }
 
 // A LongReply is a reply that is still at its node, as of the moment that its command ran. A Caller
 // made by InPieces gets one as its error, and must read it to its end or close it.

@@ -35,6 +35,8 @@ type Options struct {
 	RESP3 bool
 	// Dial opens a connection. The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Hook, if set, is told of every call, for tracing and metrics.
+	Hook Hook
 
 	// RedisCluster makes this a plain Redis Cluster client, which routes by CLUSTER SLOTS
 	// and expects replies in order. With NoRequestIDs it works with Redis and Valkey.

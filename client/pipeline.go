@@ -15,7 +15,9 @@ type Result struct {
 // Pipeline starts all the commands on a new Stream, and then waits for them. It is not atomic.
 func (c *Client) Pipeline(ctx context.Context, commands ...Command) []Result {
 	b := &batch{commands, make([]Result, len(commands))}
+	span := c.hook.begin(ctx, "PIPELINE", len(commands))
 	c.driver.Pipeline(ctx, b)
+	_ = span.end(b.firstError())
 	return b.results
 }
 
@@ -23,6 +25,15 @@ func (c *Client) Pipeline(ctx context.Context, commands ...Command) []Result {
 type batch struct {
 	commands []Command
 	results  []Result
+}
+
+func (b *batch) firstError() error {
+	for _, result := range b.results {
+		if result.Err != nil {
+			return result.Err
+		}
+	}
+	return nil
 }
 
 func (b *batch) Len() int { return len(b.commands) }

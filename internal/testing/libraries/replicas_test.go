@@ -53,7 +53,7 @@ func TestEveryClientSeesTheBackupsAndMissesNoKey(t *testing.T) {
 	nameless := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].Addr, DisableIdentity: true})
 	defer nameless.Close()
 	testcluster.Eventually(t, func() error {
-		ranges, err := nameless.ClusterSlots(t.Context()).Result()
+		ranges, err := nameless.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Most clients still ask this way.
 		if slices.ContainsFunc(ranges, func(r redis.ClusterSlot) bool { return len(r.Nodes) != 3 }) {
 			return fmt.Errorf("CLUSTER SLOTS lacks backups: %v", ranges)
 		}
