@@ -1,0 +1,44 @@
+{{- $part := list . "gateway" }}
+apiVersion: v1
+kind: Service
+metadata: {{- include "tallow.metadata" $part | nindent 2 }}
+spec:
+  type: {{ .Values.gateway.serviceType }}
+  selector: {{- include "tallow.labels" $part | nindent 4 }}
+  ports:
+    - {name: clients, port: 6379}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: {{- include "tallow.metadata" $part | nindent 2 }}
+spec:
+  replicas: {{ .Values.gateway.replicas }}
+  selector:
+    matchLabels: {{- include "tallow.labels" $part | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "tallow.labels" $part | nindent 8 }}
+    spec:
+      {{- include "tallow.pod" $part | nindent 6 }}
+      {{- include "tallow.placement" $part | nindent 6 }}
+      # A gateway first finishes its clients' writes, which usually takes a moment.
+      terminationGracePeriodSeconds: 420
+      containers:
+        - {{- include "tallow.container" $part | nindent 10 }}
+          resources: {{ toJson .Values.gateway.resources }}
+          args:
+            - gateway
+            - --listen=0.0.0.0:6379
+            - --seeds={{ include "tallow.addresses" (list . "node") }}
+          env:
+            {{- include "tallow.clientsEnv" . | nindent 12 }}
+            {{- include "tallow.ownEnv" $part | indent 12 }}
+          ports:
+            - {name: clients, containerPort: 6379}
+          readinessProbe: {tcpSocket: {port: 6379}, periodSeconds: 2}
+          lifecycle:
+            # New connections go on coming until every machine has heard that the pod is leaving.
+            preStop: {sleep: {seconds: 5}}
+          volumeMounts:
+            - {name: clients, mountPath: /etc/tallow/clients, readOnly: true}
+      volumes: {{- include "tallow.clientsVolume" . | nindent 8 }}

@@ -1,0 +1,57 @@
+# The image that you built from the Dockerfile, with its tag. Required.
+image: ""
+imagePullSecrets: []
+
+# A Secret with the keys "password" and "cluster-secret".
+secret: tallow
+
+# Secrets with tls.crt, tls.key and ca.crt, as cert-manager writes them. Without one, those ports use no TLS.
+tls:
+  clients: ""
+  cluster: ""
+
+# Both are read only when the cluster is created.
+partitions: 4096
+copies: 3
+
+clusterDomain: cluster.local
+
+# Lets a pod tell its disk from an old copy, by marks on its machine and the machine's hardware ID.
+# That takes two hostPath volumes, and a set-up container that runs as root.
+hostAccess: true
+
+controller:
+  # 3, or 5 to bear the loss of two machines. It can't be changed later.
+  replicas: 3
+  storage: 2Gi
+  storageClass: ""
+  resources:
+    requests: {cpu: 500m, memory: 512Mi}
+  nodeSelector: {}
+  tolerations: []
+  # More settings, such as TALLOW_REPAIR_AFTER: 5m.
+  env: {}
+
+node:
+  # Drain the last nodes before you lower this.
+  replicas: 3
+  storage: 50Gi
+  storageClass: ""
+  # Keep the limit a quarter above TALLOW_MEMORY. A CPU limit would pause the node for long enough to cause failovers.
+  resources:
+    requests: {cpu: "2", memory: 5Gi}
+    limits: {memory: 5Gi}
+  nodeSelector: {}
+  tolerations: []
+  env:
+    TALLOW_MEMORY: 4GiB
+
+gateway:
+  replicas: 2
+  serviceType: ClusterIP
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+    limits: {memory: 2Gi}
+  nodeSelector: {}
+  tolerations: []
+  env: {}
