@@ -149,7 +149,7 @@ func (c usersCluster) checkCommandsOfUsers(t *testing.T, server *testcluster.Pro
 		"MULTI", "+OK", "INCR {k}w", "+QUEUED", "SET {k}w 5", noSet, "EXEC", "-EXECABORT",
 		"HELLO 2 AUTH ann wrong", "-WRONGPASS", "GET {k}w", `"2"`, "RESET", "+RESET", "GET {k}w", "-NOAUTH")
 	admin.want("ACL LOG 2", `"reason" "command" "context" "multi" "object" "set" "username" "ann"`, "ACL LOG 1", `"reason" "auth"`,
-		"ACL DRYRUN ann GET {k}x", "access the '{k}x' key", "ACL DRYRUN ann GET {k}r", "+OK")
+		"ACL DRYRUN ann GET {k}x", "access the '{k}x' key", "ACL DRYRUN ann GET {k}r", "+OK", "INFO stats", "acl_access_denied_channel:")
 }
 
 func (c usersCluster) checkScriptsOfUsers(t *testing.T, server *testcluster.Process) {

@@ -182,5 +182,6 @@ func (s *Server) info() []session.Section {
 			{Name: "total_net_input_bytes", Value: stats.BytesIn},
 			{Name: "total_net_output_bytes", Value: stats.BytesOut},
 		}},
+		s.denialsSection(),
 	}, s.service.Info()...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 
+	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -35,6 +36,16 @@ func (c *Conn) SendUsers(op *Call, args [][]byte) {
 		have = new(clustermap.Version(version))
 	}
 	op.Go(false, c.worker.server.config.Users.Follow(c.session.ID(), have))
+}
+
+func (s *Server) denialsSection() session.Section {
+	total := s.config.Users.Log.Total
+	return session.Section{Name: "Stats", Fields: []session.Field{
+		{Name: "acl_access_denied_auth", Value: total(acl.ForLogin)},
+		{Name: "acl_access_denied_cmd", Value: total(acl.ForCommand)},
+		{Name: "acl_access_denied_key", Value: total(acl.ForKey) + total(acl.ForOption)},
+		{Name: "acl_access_denied_channel", Value: total(acl.ForChannel)},
+	}}
 }
 
 // followUsers has every connection reviewed after each change, until ctx ends.

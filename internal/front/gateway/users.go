@@ -112,8 +112,11 @@ func (f *userFollower) tryEachNode(ctx context.Context) {
 			continue
 		}
 		admitted, f.hasLoggedIn = true, true
-		if err := f.follow(ctx, socket); errors.Is(err, driver.ErrNoPermission) {
+		switch err := f.follow(ctx, socket); {
+		case errors.Is(err, driver.ErrNoPermission):
 			f.noteRefusal(err, "on")
+			return
+		case errors.Is(err, driver.Error("ERR")): // a cluster with a node of release 0.2 has no users
 			return
 		}
 	}
@@ -153,7 +156,8 @@ func (f *userFollower) follow(ctx context.Context, socket net.Conn) error {
 		if err == nil {
 			err = f.take(reply)
 		}
-		if err != nil {
+		// Leaving only after a wait keeps the gateway from racing around the nodes while the controllers are down.
+		if isFirst := len(question) == 2; err != nil && (!isFirst || !errors.Is(err, errOutOfTouch)) {
 			return err
 		}
 		question = append(question[:2], strconv.FormatUint(uint64(f.directory.Current().Version), 10))

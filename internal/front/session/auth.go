@@ -15,9 +15,10 @@ const (
 	valkeyVersion = "9.0.0"
 	redisVersion  = "7.2.4"
 
-	errWrongPassword command.Error = "WRONGPASS invalid username-password pair or user is disabled."
-	errBadName                     = "ERR Client names cannot contain spaces, newlines or special characters."
+	errBadName = "ERR Client names cannot contain spaces, newlines or special characters."
 )
+
+const errWrongPassword command.Error = "WRONGPASS invalid username-password pair or user is disabled."
 
 func (s *Session) auth(dst []byte, args [][]byte) []byte {
 	user := acl.Default

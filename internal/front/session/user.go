@@ -51,7 +51,7 @@ func (s *Session) logIn(name string, password []byte) error {
 	case user == nil && current.Incomplete != nil:
 		return current.Incomplete
 	}
-	s.LogDenial(&acl.Denial{Reason: acl.ForLogin, User: name, Object: "AUTH"})
+	s.LogDenial(&acl.Denial{Reason: acl.ForLogin, User: name, Object: "AUTH", Command: "auth"})
 	return errWrongPassword
 }
 

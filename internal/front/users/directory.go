@@ -4,6 +4,7 @@
 package users
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ type Directory struct {
 	current  atomic.Pointer[Snapshot]
 	// mu is held while current is replaced.
 	mu        sync.Mutex
+	adopted   []byte
 	followers followers
 }
 
@@ -62,14 +64,17 @@ func (d *Directory) Current() *Snapshot { return d.current.Load() }
 func (d *Directory) Adopt(users clustermap.Users) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if users.Changed < d.Current().Version {
+	current := d.Current()
+	isKnown := users.Changed == current.Version && current.Incomplete == nil && current.Table != nil && bytes.Equal(users.Table, d.adopted)
+	if isKnown || users.Changed < current.Version {
 		return nil
 	}
-	table, err := d.Current().Table.Decode(users.Table)
+	table, err := current.Table.Decode(users.Table)
 	if err != nil {
 		return err
 	}
 	table[acl.Default] = table[acl.Default].GuardedBy(d.password)
+	d.adopted = bytes.Clone(users.Table)
 	d.publish(&Snapshot{Table: table, Version: users.Changed})
 	return nil
 }

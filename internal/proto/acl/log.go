@@ -31,6 +31,7 @@ type Log struct {
 	mu      sync.Mutex
 	entries []*logEntry // the latest first
 	nextID  int64
+	totals  [ForChannel + 1]int64
 }
 
 type logEntry struct {
@@ -46,9 +47,11 @@ func shortened(text string) string { return string([]byte(text[:min(len(text), m
 // Add notes a denial. Client is its connection's line of CLIENT LIST.
 func (l *Log) Add(denial Denial, context Context, client string) {
 	denial.User, denial.Object = shortened(denial.User), shortened(denial.Object)
+	client, denial.Command = client+" cmd="+denial.Command, ""
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.totals[denial.Reason]++
 	entry := &logEntry{Denial: denial, context: context, id: l.nextID, created: now}
 	isLike := func(e *logEntry) bool {
 		return e.Denial == denial && e.context == context && now.Sub(e.updated) < groupingTime
@@ -65,6 +68,13 @@ func (l *Log) Add(denial Denial, context Context, client string) {
 
 // AddFromScript notes the denial of a script's command.
 func (l *Log) AddFromScript(denial *Denial) { l.Add(*denial, InScript, "user="+shortened(denial.User)) }
+
+// Total counts the denials for a reason since the process started.
+func (l *Log) Total(reason Reason) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.totals[reason]
+}
 
 // Reset empties the log.
 func (l *Log) Reset() {

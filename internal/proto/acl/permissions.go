@@ -92,9 +92,9 @@ func (p *Permissions) check(cmd *command.Command, granted bool, visit func(int))
 		}
 	}
 	if closest == ForCommand {
-		return &Denial{ForCommand, p.Name, fullName(judged)}
+		object = []byte(fullName(judged))
 	}
-	return &Denial{closest, p.Name, string(object)}
+	return &Denial{closest, p.Name, string(object), fullName(cmd)}
 }
 
 func fullName(cmd *command.Command) string {
@@ -124,7 +124,8 @@ type Denial struct {
 	Reason Reason
 	User   string
 	// Object is the command, key, option or channel.
-	Object string
+	Object  string
+	Command string
 }
 
 // Reply returns the error for the user, which names no key or channel.
