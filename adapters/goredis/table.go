@@ -88,13 +88,13 @@ func (s *spec) keys(args []any) (keys []any) {
 	return keys
 }
 
-// movableKeyPositions finds the keys that follow their count, or the first that follows STREAMS. First is 0 if there is none.
+// movableKeyPositions finds the keys that follow their count, or STREAMS. First is 0 if there is none.
 func movableKeyPositions(args []any) (first, last, step int) {
 	name, countAt, step := strings.ToLower(text(args[0])), 1, 1
 	switch {
 	case strings.HasPrefix(name, "xread"):
-		first = slices.IndexFunc(args, func(arg any) bool { return strings.EqualFold(text(arg), "streams") }) + 1
-		return first, first, step
+		first = streamsAt(args) + 1
+		return first, (first+len(args))/2 - 1, step
 	case strings.HasPrefix(name, "eval"), strings.HasPrefix(name, "fcall"), strings.HasPrefix(name, "b"):
 		countAt = 2 // behind a script or a timeout
 	case name == "msetex":
@@ -105,6 +105,16 @@ func movableKeyPositions(args []any) (first, last, step int) {
 	}
 	count, _ := strconv.Atoi(text(args[countAt]))
 	return countAt + 1, countAt + count*step, step
+}
+
+// streamsAt returns the position of the option STREAMS. A group or a consumer may have that name too.
+func streamsAt(args []any) (at int) {
+	for at = 1; at < len(args) && !strings.EqualFold(text(args[at]), "streams"); at++ {
+		if strings.EqualFold(text(args[at]), "group") {
+			at += 2
+		}
+	}
+	return at
 }
 
 // text returns an argument as go-redis sends it.

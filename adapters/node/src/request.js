@@ -85,12 +85,12 @@ export class Request {
    */
   classify(table, id) {
     for (const [i, command] of this.commands.entries()) {
-      const { flags, keys = [] } = table.lookup(command) ?? {};
+      const { flags, keys = [], waits = false } = table.lookup(command) ?? {};
       if (!flags || keys[0] === undefined) continue;
       if (i > 0 && this.slots.length === 0) this.#opener = [["EXISTS", keys[0]]];
       for (const key of keys) this.slots.push(slotOf(key));
       this.writes ||= !flags.has("readonly");
-      this.blocking = !this.guards && flags.has("blocking");
+      this.blocking = !this.guards && waits;
       this.brief = !this.guards && flags.has("fast") && keys.length === 1;
     }
     const [first = []] = this.commands;

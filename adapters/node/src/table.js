@@ -37,7 +37,7 @@ export class Table {
   /**
    * Returns a command's flags and keys. If only some keys are movable, the fixed ones stand for them.
    * @param {Args} args
-   * @returns {{flags: Set<string>, keys: Args} | undefined}
+   * @returns {{flags: Set<string>, keys: Args, waits: boolean} | undefined}
    */
   lookup(args) {
     const name = lower(args[0]);
@@ -45,8 +45,21 @@ export class Table {
     if (width && width < args.length) return this.lookup(args.slice(width));
     let spec = this.#specs.get(name);
     if (spec?.hasSubcommands && args.length > 1) spec = this.#specs.get(`${name}|${lower(args[1])}`);
-    return spec && { flags: spec.flags, keys: keysOf(spec, name, args) };
+    return spec && { flags: spec.flags, keys: keysOf(spec, name, args), waits: waits(spec, name, args) };
   }
+}
+
+/** @type {(spec: Spec, name: string, args: Args) => boolean} */
+const waits = ({ flags }, name, args) => flags.has("blocking") && (!name.startsWith("xread") || optionAt(args, "block") < optionAt(args, "streams"));
+
+/**
+ * Returns the position of an option of XREAD or XREADGROUP, or else the end. A group or a consumer may have its name too.
+ * @type {(args: Args, option: string) => number}
+ */
+function optionAt(args, option) {
+  let at = 1;
+  while (at < args.length && lower(args[at]) !== option) at += lower(args[at]) === "group" ? 3 : 1;
+  return at;
 }
 
 /** @type {(spec: Spec, name: string, args: Args) => Args} */
@@ -55,8 +68,8 @@ function keysOf({ flags, first, last, step }, name, args) {
   if (first > 0) return args.slice(first, (last < 0 ? args.length + last : last) + 1).filter((_, i) => i % step === 0);
   if (!flags.has("movablekeys")) return [];
   if (name.startsWith("xread")) {
-    const streams = args.findIndex((arg) => lower(arg) === "streams");
-    return streams < 0 ? [] : args.slice(streams + 1, streams + 2);
+    const rest = args.slice(optionAt(args, "streams") + 1);
+    return rest.slice(0, rest.length / 2);
   }
   // The keys follow their count. A script or a timeout may come before that.
   const [countAt, stride] = [/^(eval|fcall|b)/.test(name) ? 2 : 1, name === "msetex" ? 2 : 1];

@@ -169,7 +169,7 @@ class Calls:
             if spec and (keys := spec.keys(args)):
                 request.slots += map(self._slot, keys)
                 request.writes |= "readonly" not in spec.flags
-                request.blocking = "blocking" in spec.flags
+                request.blocking = spec.waits(args)
                 request.brief = "fast" in spec.flags and len(keys) == 1
         if request.slots and text(commands[0][0]).lower() == "once":
             request.id, request.writes = commands[0][1], True

@@ -33,14 +33,27 @@ class Spec:
             return args[self.first : end : self.step]
         return movable_keys(args) if "movablekeys" in self.flags else ()
 
+    def waits(self, args: Args) -> bool:
+        """Tell whether the command may wait for its keys."""
+        if text(args[0]).lower().startswith("xread"):
+            return option_at(args, "block") < option_at(args, "streams")
+        return "blocking" in self.flags
+
+
+def option_at(args: Args, option: str) -> int:
+    """Find an option of XREAD or XREADGROUP, or else the end. A group or a consumer may have its name too."""
+    at = 1
+    while at < len(args) and (word := text(args[at]).lower()) != option:
+        at += 3 if word == "group" else 1
+    return at
+
 
 def movable_keys(args: Args) -> Args:
-    """Return the keys that follow their count, or the first that follows STREAMS."""
+    """Return the keys that follow their count, or STREAMS."""
     name = text(args[0]).lower()
     if name.startswith("xread"):
-        ends = (i for i, arg in enumerate(args) if text(arg).lower() == "streams")
-        at = next(ends, len(args))
-        return args[at + 1 : at + 2]
+        rest = args[option_at(args, "streams") + 1 :]
+        return rest[: len(rest) // 2]
     # A script or a timeout may come before the count.
     at = 2 if name.startswith(("eval", "fcall", "b")) else 1
     if at >= len(args) or not text(args[at]).isdecimal():

@@ -33,13 +33,16 @@ var (
 	listKind   = &kind{length: "LLEN", read: "LRANGE", readOptions: []string{"0", "-1"}, write: "RPUSH"}
 	setKind    = &kind{length: "SCARD", read: "SMEMBERS", write: "SADD"}
 	kinds      = []*kind{
-		stringKind, listKind, setKind,
+		stringKind, listKind, setKind, streamKind,
 		{length: "HLEN", read: "HGETALL", write: "HSET"},
 		{length: "ZCARD", read: "ZRANGE", readOptions: []string{"0", "-1", "WITHSCORES"}, write: "ZADD", scoresFirst: true},
 	}
 )
 
 func (k *kind) reading(key []byte) *command.Command {
+	if k == streamKind {
+		return readingStream(key)
+	}
 	args := [][]byte{key}
 	for _, option := range k.readOptions {
 		args = append(args, []byte(option))
@@ -50,8 +53,11 @@ func (k *kind) reading(key []byte) *command.Command {
 // writing returns the command that gives an absent key what reading has returned.
 func (k *kind) writing(key, read []byte) *command.Command {
 	value := valueOf(read)
-	if k == stringKind {
+	switch k {
+	case stringKind:
 		return newCommand(k.write, key, value.Bytes)
+	case streamKind:
+		return writingStream(key, value)
 	}
 	args := append(make([][]byte, 0, 1+len(value.Elements)), key)
 	for i := range value.Elements {

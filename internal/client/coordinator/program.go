@@ -27,6 +27,8 @@ var recipes = map[string]recipe{
 	"sunionstore": gather, "sinterstore": gather, "sdiffstore": gather,
 	"zunionstore": gather, "zinterstore": gather, "zdiffstore": gather, "zrangestore": gather,
 	"lcs": gather,
+
+	"xread": readEachStream, "xreadgroup": readEachStream,
 }
 
 func recipeOf(spec *command.Spec) recipe {

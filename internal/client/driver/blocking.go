@@ -49,14 +49,19 @@ func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time
 	if _, err := c.client.topology(ctx); err != nil {
 		return nil, err
 	}
-	if cmd.SpansSlots() {
+	switch {
+	case cmd.CannotWait():
+		return nil, Error(command.ErrWaitUnderID)
+	case !cmd.Writes():
+		return b.readStreams(ctx)
+	case cmd.SpansSlots():
 		return b.runAcrossSlots(ctx)
 	}
 	return b.run(ctx)
 }
 
-func (c *Caller) waitsFor(spec *command.Spec) bool {
-	return spec.Is(command.Blocks) && !c.neverWaits && !c.client.options.RedisCluster
+func (c *Caller) waitsFor(cmd *command.Command) bool {
+	return cmd.GoesInRounds() && !c.neverWaits && !c.client.options.RedisCluster
 }
 
 // blockingCommand returns a copy of a command, with the Caller's wrappers.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -20,13 +21,15 @@ var errNothingYet = errors.New("there is nothing to pop")
 type source struct {
 	keys []string
 	args [][]byte
+	// isWhole says that it stands for all the command's keys instead.
+	isWhole bool
 }
 
 func (s *source) key() []byte { return []byte(s.keys[0]) }
 
 func (b *blockingPop) sources() (sources []source) {
 	if b.Spec.Is(command.MovesElement) {
-		return []source{{[]string{string(b.Key)}, [][]byte{[]byte("BLPOP"), b.Key, []byte("0")}}}
+		return []source{{keys: []string{string(b.Key)}, args: [][]byte{[]byte("BLPOP"), b.Key, []byte("0")}}}
 	}
 	const mostKeys = 64 // a node looks at only so many without running the command
 	for first := 0; first < b.KeyCount(); first += len(sources[len(sources)-1].keys) {
@@ -35,16 +38,14 @@ func (b *blockingPop) sources() (sources []source) {
 		for i := first; i < min(b.KeyCount(), first+mostKeys) && command.SameSlot(b.KeyAt(first), b.KeyAt(i)); i++ {
 			keys, numbers = append(keys, string(b.KeyAt(i))), append(numbers, i)
 		}
-		sources = append(sources, source{keys, b.ArgsFor(numbers...)})
+		sources = append(sources, source{keys: keys, args: b.ArgsFor(numbers...)})
 	}
 	return sources
 }
 
 func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 	sources := b.sources()
-	unguarded := *b.Command
-	unguarded.HasVersion = false
-	if isMistaken := unguarded.ReplyIfAbsent() == nil; isMistaken {
+	if !b.mayPeek() {
 		return b.popAtomically(ctx, b.client.atOnce())
 	}
 	for ctx.Err() == nil {
@@ -70,17 +71,27 @@ func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 	return nil, ctx.Err()
 }
 
+// mayPeek is false for a pop with a mistake in it, and for a read whose reply must be stored.
+func (b *blockingPop) mayPeek() bool {
+	if b.Spec.Is(command.ReadsStreams) {
+		return b.Changes()
+	}
+	unguarded := *b.Command
+	unguarded.HasVersion = false
+	return unguarded.ReplyIfAbsent() != nil
+}
+
 // popFirst pops from the first source that has something. It returns errNothingYet only if it has seen each of them empty.
 func (b *blockingPop) popFirst(ctx context.Context, sources []source) (Reply, error) {
 	stocked, err := b.stocked(ctx, sources)
 	if err != nil {
 		return nil, err
 	}
-	for i := range sources {
-		if !stocked[i] {
+	for _, from := range stocked {
+		if from == nil {
 			continue
 		}
-		if reply, err := b.popFrom(ctx, &sources[i]); !errors.Is(err, errNothingYet) {
+		if reply, err := b.popFrom(ctx, from); !errors.Is(err, errNothingYet) {
 			return reply, err
 		}
 	}
@@ -95,7 +106,7 @@ func (b *blockingPop) popFirst(ctx context.Context, sources []source) (Reply, er
 
 // popNext waits for one round, and pops what that is told of.
 func (b *blockingPop) popNext(ctx context.Context, sources []source) (Reply, error) {
-	from, err := b.awaitStock(ctx, sources)
+	from, _, err := b.awaitAny(ctx, turns.WaitToPeek, sources)
 	if err != nil {
 		return nil, err
 	}
@@ -106,25 +117,31 @@ func (b *blockingPop) nullReply() Reply {
 	return resp.Render(nil, resp.AppendNullArray(nil), b.client.options.protocol())
 }
 
-// stocked reports which sources have a key.
-func (b *blockingPop) stocked(ctx context.Context, sources []source) ([]bool, error) {
+// stocked returns the sources that have something, with nil for the others.
+func (b *blockingPop) stocked(ctx context.Context, sources []source) ([]*source, error) {
+	if b.Spec.Is(command.ReadsStreams) {
+		return b.stockedStreams(ctx, sources)
+	}
 	var reads group
-	stocked := make([]bool, len(sources))
+	stocked := make([]*source, len(sources))
 	for i := range sources {
 		b.client.Send(ctx, reads.add(func(reply Reply) error {
 			count, err := reply.Int()
-			stocked[i] = count > 0
+			if count > 0 {
+				stocked[i] = &sources[i]
+			}
 			return err
 		}), "EXISTS", sources[i].keys)
 	}
 	return stocked, reads.wait()
 }
 
-// awaitStock returns a source that is likely to have something, or errNothingYet at the end of a round.
-func (b *blockingPop) awaitStock(ctx context.Context, sources []source) (*source, error) {
+// awaitAny waits at every source. It returns the first to reply, or errNothingYet at the end of a round.
+func (b *blockingPop) awaitAny(ctx context.Context, mode turns.WaitMode, sources []source) (*source, Reply, error) {
 	type outcome struct {
-		from *source
-		err  error
+		from  *source
+		reply Reply
+		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -136,15 +153,15 @@ func (b *blockingPop) awaitStock(ctx context.Context, sources []source) (*source
 			args = append([][]byte{[]byte("ONCE"), b.id}, args...)
 		}
 		go func() {
-			reply, err := b.round(ctx, turns.WaitToPeek, from.key(), args)
+			reply, err := b.round(ctx, mode, from.key(), args)
 			if err == nil && reply.IsNull() {
 				err = errNothingYet
 			}
-			outcomes <- outcome{from, err}
+			outcomes <- outcome{from, reply, err}
 		}()
 	}
 	first := <-outcomes
-	return first.from, first.err
+	return first.from, first.reply, first.err
 }
 
 func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, err error) {
@@ -152,9 +169,13 @@ func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, e
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case b.Spec.Is(command.MovesElement) || b.HasVersion || b.hasCallersID():
+	case b.Spec.Is(command.MovesElement) || b.HasVersion || b.hasCallersID() || from.isWhole:
 		caller.popsAgain = true
-		return b.popAtomically(ctx, caller)
+		reply, err = b.popAtomically(ctx, caller)
+		if errors.Is(err, errNothingYet) && b.Spec.Is(command.ReadsStreams) {
+			err = cmp.Or(b.joinGroups(ctx), err)
+		}
+		return reply, err
 	}
 	ctx, stop := b.withGrace(ctx)
 	defer stop()

@@ -40,7 +40,7 @@ func (e *encoder) emptied() encoder {
 // encodeCommand makes r one command, or else sets r.blocking.
 func (c *Caller) encodeCommand(r *request, args []any) error {
 	parsed, err := r.parse(args)
-	if (err == nil || errors.Is(err, errCrossSlot)) && c.waitsFor(parsed.Spec) {
+	if (err == nil || errors.Is(err, errCrossSlot)) && c.waitsFor(&parsed) {
 		r.blocking, err = c.blockingCommand(parsed)
 		return err
 	}

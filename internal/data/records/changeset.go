@@ -16,7 +16,8 @@ type changeSet struct {
 	*layer
 	uses []recordUse // one for each of the layer's changes
 	// lent says that a job has been given the layer, and may still read it if the Tx was cancelled.
-	lent bool
+	lent  bool
+	large bool // see Tx.MarkLarge
 }
 
 // recordUse says how a changed record is found, and what its commit does to the cache.
@@ -92,7 +93,7 @@ func (c *changeSet) discard() {
 		c.index.Clear()
 	}
 	c.truncate()
-	c.uses = c.uses[:0]
+	c.uses, c.large = c.uses[:0], false
 }
 
 // ChangedBytes returns the memory of the Tx's changes so far.

@@ -17,11 +17,14 @@ const largeChangeBytes = mebibyte
 // largeChanges is the number of changes from which a change set is large: at most 8,192, which take about a millisecond to copy.
 func (b *budget) largeChanges() int { return int(max(b.layer/128, 2*searchedChanges)) }
 
+// MarkLarge says that the changes take longer to commit than their number and size suggest.
+func (tx *Tx) MarkLarge() { tx.changes.large = true }
+
 // HasLargeChanges reports whether PrepareCommit has work to do already.
 func (tx *Tx) HasLargeChanges() bool {
 	const largeLayers = 4
 	b := &tx.partition.store.budget
-	return len(tx.changes.uses) >= b.largeChanges() || int64(len(tx.changes.arena)) >= min(largeLayers*b.layer, largeChangeBytes)
+	return tx.changes.large || len(tx.changes.uses) >= b.largeChanges() || int64(len(tx.changes.arena)) >= min(largeLayers*b.layer, largeChangeBytes)
 }
 
 // PrepareCommit follows a writer's last change, and is its last chance to pause. laterBytes is

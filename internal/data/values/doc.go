@@ -1,5 +1,5 @@
 // Package values shows a node's records as partitions of keys, which hold strings, hashes, sets,
-// lists and sorted sets.
+// lists, sorted sets and streams.
 //
 // A command reaches its keys through a Tx. A small value is packed into its key's record, and a
 // large one is spread over a record for each element. Replicas may differ in that, so no result depends on it.

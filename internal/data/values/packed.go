@@ -12,10 +12,10 @@ import (
 // varint. A hash alternates fields and values. Hashes and sets are in canonical order,
 // but for an ordered hash.
 
-// nextElement splits the first element off a packed value. Only a hash has values.
+// nextElement splits the first element off a packed value. Only a hash and a stream have values.
 func nextElement(kind Type, packed []byte) (member, value, rest []byte) {
 	member, rest = wire.SplitBytes(packed)
-	if kind == TypeHash {
+	if kind == TypeHash || kind == TypeStream {
 		value, rest = wire.SplitBytes(rest)
 	}
 	return member, value, rest
@@ -23,7 +23,7 @@ func nextElement(kind Type, packed []byte) (member, value, rest []byte) {
 
 func appendElement(dst []byte, kind Type, member, value []byte) []byte {
 	dst = wire.AppendBytes(dst, member)
-	if kind == TypeHash {
+	if kind == TypeHash || kind == TypeStream {
 		return wire.AppendBytes(dst, value)
 	}
 	return dst

@@ -187,6 +187,9 @@ func (tx *Tx) DeleteAll() {
 	}
 	tx.records.ReplaceArea()
 	tx.reopenKeys()
+	if report := tx.partition.KeyChanged; report != nil {
+		report(nil)
+	}
 }
 
 // Reset is DeleteAll that also forgets every request ID, lock and commit record. It replaces the table that RequestIDs returns.

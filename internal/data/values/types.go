@@ -16,6 +16,7 @@ const (
 	TypeSet
 	TypeList
 	TypeSortedSet
+	TypeStream
 	typeCount
 )
 
@@ -133,6 +134,14 @@ func init() { // as a variable's value, the table would depend on itself
 				k.SortedSet().Range(0, k.count, false)(func(member []byte, score float64) bool { return yield(Element{Member: member, Score: score}) })
 			},
 			func(k *Key, e Element) { k.SortedSet().Put(e.Member, e.Score) },
+		},
+		TypeStream: {
+			Traits{Name: "stream", Encodings: [2]string{"stream", "stream"}, Level: clustermap.Level4, Shape: Fields}, members,
+			(*Key).allMembers,
+			func(k *Key, e Element) {
+				k.chargeWrite(len(e.Member) + len(e.Value))
+				k.members().put(TypeStream, e.Member, e.Value)
+			},
 		},
 	}
 }

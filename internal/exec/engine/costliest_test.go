@@ -17,7 +17,7 @@ import (
 // This file has the data of the test in cost_test.go.
 
 // costliest has the arguments of each command, with "|" between its forms. In them, these words stand for as many arguments as the size:
-// NAMES for members that the collections have, PAIRS for numbers and members, KEYS for keys that exist, ABSENT for others, and
+// NAMES for members that the collections have, NUMBERS for those from 1, PAIRS for numbers and members, KEYS for keys that exist, ABSENT for others, and
 // SETTINGS for keys and values. SIZE, HALF and FEW are numbers, TEXT and HUGE are long strings, and GUILDS is many small sets.
 // A form of EXEC is a block that repeats one command as often, for each KEY or NAME.
 var costliest = map[string]string{}
@@ -52,6 +52,7 @@ func (s *subject) expand(line string) (args []string) {
 	line = strings.NewReplacer("SIZE", fmt.Sprint(s.size), "HALF", fmt.Sprint(s.size/2), "FEW", fmt.Sprint(s.size/200)).Replace(line)
 	repeated := map[string]func(i int) []string{
 		"NAMES":    func(i int) []string { return []string{playerName(i)} },
+		"NUMBERS":  func(i int) []string { return []string{fmt.Sprint(i + 1)} },
 		"PAIRS":    func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} },
 		"KEYS":     func(i int) []string { return []string{"{t}" + playerName(i)} },
 		"ABSENT":   func(i int) []string { return []string{"{t}absent:" + playerName(i)} },

@@ -78,7 +78,9 @@ func equivalent(args []string, got, want resp.Value) bool {
 		return slices.Equal(sortedGroups(flatten(got), 2), sortedGroups(flatten(want), 2))
 	case isNamed(args, "hkeys", "hvals", "keys", "smembers", "sunion", "sinter", "sdiff"):
 		return slices.Equal(sortedGroups(flatten(got), 1), sortedGroups(flatten(want), 1))
-	case args[0][0] == 'z':
+	case isNamed(args, "xinfo", "xpending"):
+		return withoutStreamTimes(got).String() == withoutStreamTimes(want).String()
+	case args[0][0] == 'z', strings.HasPrefix(args[0], "bz"):
 		return withPlainScores(got).String() == withPlainScores(want).String()
 	default:
 		return got.String() == want.String()

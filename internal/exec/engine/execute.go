@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -34,6 +35,9 @@ func (x *execution) execute(c *call.Call) (settled bool) {
 	if !c.IsBlock {
 		if settled = x.runIfVersionHolds(&c.Commands[0]); settled && c.Commands[0].Strict {
 			_, settled = x.failStrictly(0)
+		}
+		if resp.IsNull(x.out.Body) && x.reply != nil {
+			x.reply.Sequel = x.sequel()
 		}
 		return settled
 	}

@@ -15,6 +15,8 @@ func (b *callBuffers) hint(cmd *command.Command) values.Hint {
 		return values.Hint{Whole: true}
 	case command.LoadRanks:
 		return values.Hint{Ranks: true}
+	case command.LoadStream:
+		return values.StreamHint
 	case command.LoadMember:
 		return values.Hint{Members: rest[:1]}
 	case command.LoadMembers:

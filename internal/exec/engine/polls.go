@@ -2,27 +2,39 @@ package engine
 
 import (
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// EmptyReply returns the reply of a prepared call if that is one poll, whose keys are absent and whose request ID is unused.
+// EmptyReply returns the reply of a prepared call if that is one poll, which would find nothing and whose request ID is unused.
 // Otherwise, or if it can't tell at once, it returns nil.
 func (e *Engine) EmptyReply(id clustermap.PartitionID, c *call.Call, now int64) (reply []byte) {
 	defer survivePanic(id, func() { reply = nil })
 	isLone := c.Kind == call.Command && c.Decode() == nil && !c.IsBlock && c.Step == nil
-	if !isLone || !c.Commands[0].IsPoll() || e.restore.UnderWay() {
+	if !isLone || e.restore.UnderWay() {
 		return nil
 	}
 	p, cmd := e.store.Partition(id), &c.Commands[0]
+	switch {
+	case cmd.IsPoll():
+		reply = replyIfAbsent(p, cmd)
+	case cmd.Spec.Is(command.ReadsStreams):
+		reply = handler.ReplyIfCaughtUp(p, cmd, now)
+	}
+	if reply != nil && c.RequestID != nil && (e.misdated(c, p, now) != "" || e.isSettled(c, p, now)) {
+		return nil
+	}
+	return reply
+}
+
+func replyIfAbsent(p *values.Partition, cmd *command.Command) []byte {
 	for i := range cmd.SourceCount() {
 		if key, known := p.Summarize(cmd.KeyAt(i)); !known || key.Type != values.TypeNone || i == preparedKeys {
 			return nil
 		}
-	}
-	if c.RequestID != nil && (e.misdated(c, p, now) != "" || e.isSettled(c, p, now)) {
-		return nil
 	}
 	return cmd.ReplyIfAbsent()
 }
@@ -36,6 +48,12 @@ func (e *Engine) Stock(id clustermap.PartitionID, name []byte) call.Stock {
 	return call.Stock{Type: key.Type.String(), Elements: key.Elements}
 }
 
+// Unread counts what a stream has for a reader that waits, as far as some number. See handler.Unread.
+func (e *Engine) Unread(id clustermap.PartitionID, name []byte, cursor call.Cursor, most int) (count int) {
+	defer survivePanic(id, func() { count = most })
+	return handler.Unread(e.store.Partition(id), name, cursor, most)
+}
+
 // ReportChanges has changed called with each key that an entry of the partition writes, until it is called with nil.
 func (e *Engine) ReportChanges(id clustermap.PartitionID, changed func(key []byte)) {
 	e.store.Partition(id).KeyChanged = changed
@@ -43,3 +61,12 @@ func (e *Engine) ReportChanges(id clustermap.PartitionID, changed func(key []byt
 
 // waitsAgain reports whether the call is a blocking pop that has found nothing, and has time left.
 func (x *execution) waitsAgain() bool { return x.call.MayWait && resp.IsNull(x.out.Body) }
+
+// sequel returns the payload with which a call that has replied null may wait, if it is a blocking read.
+func (x *execution) sequel() []byte {
+	c := x.call
+	if c.Writes || c.IsBlock || !c.Commands[0].Waits() {
+		return nil
+	}
+	return c.Commands[0].Pinned(func(key []byte) []byte { return handler.EndOfStream(x.tx.Key(key)) }).AppendPayload(nil)
+}

@@ -73,7 +73,7 @@ func argumentBytes(cmd *command.Command) (total int64) {
 // replyBytes goes by a command's first key. It takes elements to be of the average size,
 // and the number that a write takes from its last argument.
 func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
-	const usualScriptReplyBytes = 256
+	const usualScriptReplyBytes, usualPagesBehind = 256, 64
 	switch {
 	case cmd.Spec.Is(command.RunsScript):
 		return usualScriptReplyBytes
@@ -81,6 +81,8 @@ func replyBytes(cmd *command.Command, key values.Summary, stored bool) int64 {
 		return key.Bytes
 	case key.Type == values.TypeNone || cmd.Spec.Is(command.Read) && !stored:
 		return 0
+	case cmd.Spec.Is(command.ReadsStreams): // a page for each entry, and few readers are far behind
+		return key.Part(min(cmd.StreamRead().Count, key.Elements, usualPagesBehind)).Bytes
 	case cmd.EndsWithTimeout():
 		return key.Part(1).Bytes
 	case cmd.Spec.Is(command.Read):

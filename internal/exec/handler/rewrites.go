@@ -3,6 +3,7 @@ package handler
 import (
 	"bytes"
 
+	"lanternfall.example/tallow/internal/data/stream"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -64,6 +65,9 @@ func trimsMuch(p *values.Partition, cmd *command.Command) (may, likely bool) {
 // removalBytes is what a command writes to remove elements that have records of their own. A member's tombstone repeats its name.
 func (s *Scope) removalBytes(cmd *command.Command, name []byte) int64 {
 	key, _ := s.Partition.Summarize(name)
+	if key.Type == values.TypeStream { // about a page is rewritten for each argument
+		return min(int64(len(cmd.Args))*stream.PageBytes, key.DiskBytes())
+	}
 	switch cmd.Spec.Selects {
 	case command.NamedElements:
 		return values.Size{Elements: len(cmd.Args) - 2, Bytes: argumentBytes(cmd)}.DiskBytes()

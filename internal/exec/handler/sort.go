@@ -153,7 +153,7 @@ func (c *run) selectSorted() (options sorting, elements []values.Element, ok boo
 	options = c.parseSorting()
 	c.writes = options.destinationAt != 0
 	key := c.Tx.Key(c.args[1])
-	if !c.require(key.Type() != values.TypeString && key.Type() != values.TypeHash, errWrongType) {
+	if !c.require(key.Type() != values.TypeString && key.Type().Traits().Shape != values.Fields, errWrongType) {
 		return options, nil, false
 	}
 	if options.unsorted && (c.writes || c.InScript) && key.Type() == values.TypeSet {

@@ -39,7 +39,7 @@ type parkedCall struct {
 
 // MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
 func (c *Conn) MayPark(parsed *command.Command) bool {
-	return parsed.Spec.Is(command.Blocks) && !c.order.tagged && !c.session.Transaction.Open()
+	return parsed.Waits() && !c.order.tagged && !c.session.Transaction.Open()
 }
 
 // Park notes that the call waits until it is answered, and keeps the command. If it returns false, it has refused the call.
@@ -55,6 +55,9 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 	switch {
 	case kept.KeyCount() > mostAwaitedKeys:
 		op.Refuse(errTooManyAwaitedKeys.Error())
+		return false
+	case kept.CannotWait():
+		op.Refuse(command.ErrWaitUnderID.Error())
 		return false
 	case !c.hasRoomToPark(bytes):
 		op.Refuse(errTooManyParked.Error())
@@ -94,7 +97,7 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 		return false
 	}
 	timer, unpark := time.AfterFunc(timeout, func() { c.endWait(wait) }), op.Then
-	op.Wait, op.Takes = wait, true
+	op.Wait, op.Takes, op.AtBackup = wait, parsed.Takes(), false
 	op.Then = func(*Call) {
 		timer.Stop()
 		unpark(op)

@@ -66,7 +66,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runOnCluster(op, parsed)
 	case parsed.Spec.Is(command.CarriesStep):
 		op.Refuse("ERR BLOCKSTEP is for Tallow's own client; send MULTI and EXEC")
-	case parsed.Spec.Is(command.Blocks):
+	case parsed.GoesInRounds():
 		h.runBlocking(op, parsed)
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):
 	case op.Pass(parsed.Spec.Is(command.Brief)):

@@ -104,6 +104,8 @@ type Reply struct {
 	Messages []command.Message
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
+	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
+	Sequel []byte
 	// passed says that it has gone on without memory, as one at a time may.
 	passed bool
 }

@@ -42,3 +42,10 @@ type Stock struct {
 	Type     string
 	Elements int
 }
+
+// A Cursor is where a reader waits in a stream: after an ID, or else after whatever its group has been given.
+type Cursor struct {
+	InGroup bool
+	// Name is that of the group, or the ID.
+	Name string
+}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -56,12 +57,12 @@ var subcommands = map[string]string{
 	"pubsub":   "channels numpat numsub shardchannels shardnumsub",
 	"script":   "debug exists flush help kill load show",
 	"slowlog":  "get help len reset",
-	"xgroup":   "create createconsumer delconsumer destroy setid",
-	"xinfo":    "consumers groups stream",
 }
 
 // Subcommands returns those that a user's rules can name.
-func (s *Spec) Subcommands() []string { return strings.Fields(subcommands[s.Name]) }
+func (s *Spec) Subcommands() []string {
+	return append(strings.Fields(subcommands[s.Name]), slices.Sorted(maps.Keys(subcommandArities[s.Name]))...)
+}
 
 // IsIn reports whether the command is in a category. Subcommand is in lower case, and may be empty.
 func (s *Spec) IsIn(category, subcommand string) bool {
@@ -102,6 +103,7 @@ type keyAccess struct{ first, rest Access }
 var (
 	revealsNoValue = setOf("exists touch type object strlen hexists hlen hstrlen llen scard sismember zcard xlen version frozen watchtoken dropreply blockstep")
 	returnsResult  = setOf("incr decr incrby decrby incrbyfloat hincrby hincrbyfloat zincrby zincrtie getex hgetex setbit bitfield xreadgroup move")
+	onlyWrites     = setOf("xclaim xautoclaim")
 )
 
 func accessOf(r *row) keyAccess {
@@ -116,7 +118,7 @@ func accessOf(r *row) keyAccess {
 		return keyAccess{ReadAccess, WriteAccess}
 	case is(Renames | MovesElement):
 		return keyAccess{FullAccess, WriteAccess}
-	case is(ReturnsData|KeepsReturned) || returnsResult[r.Name]:
+	case is(ReturnsData|KeepsReturned) && !onlyWrites[r.Name] || returnsResult[r.Name]:
 		return keyAccess{FullAccess, FullAccess}
 	case is(DeletesKeys) || r.Keys.Step > 1: // each key has its own value
 		return keyAccess{WriteAccess, WriteAccess}

@@ -62,6 +62,11 @@ func (c *Command) check() error {
 	if err := checkSizes(c.Spec, c.Args); err != nil {
 		return err
 	}
+	if c.Spec.Keys.First == secondKey.First {
+		if err := c.checkSubcommand(); err != nil {
+			return err
+		}
+	}
 	c.findKeys()
 	if c.Spec.Is(RunsScript) {
 		return c.checkScript()
@@ -172,6 +177,9 @@ func (c *Command) checkKeyless() error {
 		return nil
 	case c.Spec.Keys.CountAt != 0:
 		return c.badNumKeys()
+	case c.Spec.Is(ReadsStreams):
+		_, failure := ParseStreamRead(c.Args)
+		return failure
 	default:
 		return WrongArity(c.Spec.Name)
 	}

@@ -51,7 +51,13 @@ func (c *Command) ArgsFor(keys ...int) [][]byte {
 	for _, key := range keys {
 		args = append(args, c.Args[first+key*step:][:step]...)
 	}
-	return append(args, options...)
+	if !c.Spec.Is(ReadsStreams) {
+		return append(args, options...)
+	}
+	for _, key := range keys {
+		args = append(args, c.StreamIDs()[key])
+	}
+	return args
 }
 
 // ArgsRenaming returns the command's arguments with each key replaced, in order.

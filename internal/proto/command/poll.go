@@ -55,7 +55,12 @@ func indexPolls(named map[string]poll) *[OpcodeLimit]*poll {
 func (c *Command) IsPoll() bool { return polls[c.Spec.Opcode] != nil }
 
 // SourceType returns the type that a poll takes from, as TYPE names it.
-func (c *Command) SourceType() string { return polls[c.Spec.Opcode].takesFrom }
+func (c *Command) SourceType() string {
+	if c.Spec.Is(ReadsStreams) {
+		return StreamType
+	}
+	return polls[c.Spec.Opcode].takesFrom
+}
 
 // SourceCount says how many of a poll's first keys it takes from.
 func (c *Command) SourceCount() int {
@@ -88,7 +93,7 @@ func (c *Command) pollOptions() [][]byte {
 }
 
 // EndsWithTimeout reports whether the command blocks, and takes one element at most.
-func (c *Command) EndsWithTimeout() bool { return c.Spec.Is(Blocks) && c.Spec.Keys.CountAt == 0 }
+func (c *Command) EndsWithTimeout() bool { return c.Spec.Is(Blocks) && !c.Spec.Keys.Movable() }
 
 func withoutOptions([][]byte) []byte { return nullArrayReply }
 
@@ -129,8 +134,8 @@ func withSide(one, other string) func([][]byte) []byte {
 
 // PutBack returns the command that gives back what a blocking pop has replied with, or nil if its keys have lost nothing.
 func (c *Command) PutBack(reply resp.Value) [][]byte {
-	if putBack := polls[c.Spec.Opcode].putBack; putBack != nil && len(reply.Elements) >= 2 {
-		return putBack(c.pollOptions(), reply.Elements)
+	if p := polls[c.Spec.Opcode]; p != nil && p.putBack != nil && len(reply.Elements) >= 2 {
+		return p.putBack(c.pollOptions(), reply.Elements)
 	}
 	return nil
 }
@@ -170,6 +175,9 @@ const Forever = 100 * 365 * 24 * time.Hour
 
 // Timeout returns how long a blocking command may wait.
 func (c *Command) Timeout() (time.Duration, error) {
+	if c.Spec.Is(ReadsStreams) {
+		return c.StreamRead().Timeout, nil
+	}
 	if c.EndsWithTimeout() {
 		return ParseTimeout(c.Args[len(c.Args)-1])
 	}

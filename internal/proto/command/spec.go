@@ -78,6 +78,10 @@ const (
 	MovesElement
 	// Blocks marks a pop that waits for one of its keys to be filled, unless it is in a block or a script.
 	Blocks
+	// ReadsStreams marks one of those that has the options of a [StreamRead], and waits only if they say so.
+	ReadsStreams
+	// AddsEntry marks a write that appends one entry to a stream.
+	AddsEntry
 	// PubSub marks a Local command about channels, and Publishes one of those that sends a message.
 	PubSub
 	Publishes
@@ -173,6 +177,8 @@ const (
 	// LoadRanks needs to find elements by rank, as every command that picks at random does.
 	// Without a key, it needs that of the partition's keys.
 	LoadRanks
+	// LoadStream needs the pages at which every command on a stream starts.
+	LoadStream
 )
 
 // Merge says how several replies become one. A PerPartition command has a reply from each
@@ -227,9 +233,9 @@ type row struct {
 func (s *Spec) Is(flags Flags) bool { return s.Flags&flags != 0 }
 
 // AcceptsCount reports whether count arguments, the name included, fit the arity.
-func (s *Spec) AcceptsCount(count int) bool {
-	return count == s.Arity || (s.Arity < 0 && count >= -s.Arity)
-}
+func (s *Spec) AcceptsCount(count int) bool { return fitsArity(count, s.Arity) }
+
+func fitsArity(count, arity int) bool { return count == arity || (arity < 0 && count >= -arity) }
 
 // IsWord reports whether arg spells word in any ASCII case. word is in lower case.
 func IsWord(arg []byte, word string) bool {

@@ -32,14 +32,14 @@ func skipItem(items []byte) (elements int, rest []byte, ok bool) {
 		return 0, body[max(size, 0):], size > 0
 	case tagDouble:
 		return 0, body[min(len(body), 8):], len(body) >= 8
-	case tagArray, tagSet, tagMap, tagPairs:
+	case tagArray, tagSet, tagMap, tagPairs, tagNamedList:
 		count, size := binary.Uvarint(body)
 		ok = size > 0 && count <= uint64(len(body))
 		if tag == tagMap {
 			count *= 2
 		}
 		return int(count), body[max(size, 0):], ok
-	case tagPair:
+	case tagPair, tagNamed:
 		return 2, body, true
 	case tagNull, tagNullArray, tagOK:
 		return 0, body, true
@@ -51,6 +51,12 @@ func skipItem(items []byte) (elements int, rest []byte, ok bool) {
 func ArrayElements(reply []byte) (elements []byte, isArray bool) {
 	_, elements, ok := skipItem(reply)
 	return elements, ok && reply[0] == tagArray
+}
+
+// CutNamedList returns the count and the values of a reply that is a named list or a null.
+func CutNamedList(reply []byte) (count int, values []byte) {
+	count, values, _ = skipItem(reply)
+	return count, values
 }
 
 // WrapInBulk turns some text into a neutral bulk string, in its own memory if there is room.

@@ -32,12 +32,12 @@ func CutNeutral(reply []byte, protocol Protocol) (item NeutralItem, rest []byte)
 		item.Float = math.Float64frombits(binary.LittleEndian.Uint64(body))
 	case tagNullArray:
 		item.Kind = Null
-	case tagPair:
-		if protocol != RESP3 {
+	case tagPair, tagNamed:
+		if isFlat := (tag == tagNamed) == (protocol == RESP3); isFlat {
 			return CutNeutral(rest, protocol)
 		}
 		item.Kind, item.Children = Array, 2
-	case tagArray, tagSet, tagMap, tagPairs:
+	case tagArray, tagSet, tagMap, tagPairs, tagNamedList:
 		count, _ := binary.Uvarint(body)
 		var header [24]byte
 		rendered, _ := ParseItem(renderHeader(header[:0], tag, int64(count), protocol))

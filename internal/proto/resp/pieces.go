@@ -64,7 +64,7 @@ func itemBytes(reply []byte) int {
 	case tagBulk, tagStatus, tagError, tagVerbatim, tagBigNumber, tagWire:
 		_, rest, _ := cutText(reply[1:])
 		return len(reply) - len(rest)
-	case tagInt, tagBoolean, tagArray, tagSet, tagMap, tagPairs:
+	case tagInt, tagBoolean, tagArray, tagSet, tagMap, tagPairs, tagNamedList:
 		_, size := binary.Uvarint(reply[1:])
 		return 1 + size
 	case tagDouble:

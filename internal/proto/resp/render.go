@@ -53,7 +53,7 @@ func renderItem(dst []byte, tag byte, body []byte, protocol Protocol) (out, rest
 			return dst, nil, false
 		}
 		return renderDouble(dst, math.Float64frombits(binary.LittleEndian.Uint64(body)), protocol), body[8:], true
-	case tagArray, tagSet, tagMap, tagPairs:
+	case tagArray, tagSet, tagMap, tagPairs, tagNamedList:
 		count, size := binary.Uvarint(body)
 		if size <= 0 || count > math.MaxUint32 {
 			return dst, nil, false
@@ -61,6 +61,8 @@ func renderItem(dst []byte, tag byte, body []byte, protocol Protocol) (out, rest
 		return renderHeader(dst, tag, int64(count), protocol), body[size:], true
 	case tagPair:
 		return append(dst, choose(protocol, "", "*2\r\n")...), body, true
+	case tagNamed:
+		return append(dst, choose(protocol, "*2\r\n", "")...), body, true
 	case tagNull:
 		return append(dst, choose(protocol, "$-1\r\n", "_\r\n")...), body, true
 	case tagNullArray:
@@ -122,6 +124,8 @@ func renderHeader(dst []byte, tag byte, count int64, protocol Protocol) []byte {
 	}
 	if protocol != RESP3 || tag == tagPairs {
 		tag = tagArray
+	} else if tag == tagNamedList {
+		tag = tagMap
 	}
 	return appendNumberLine(dst, tag, count)
 }

@@ -16,6 +16,8 @@
 //	','             | 8 bytes, little-endian    IEEE 754 double
 //	'*' '~' '%' 'P' | uvarint count             header: array, set, map, pairs
 //	'p'                                         start of one pair
+//	'M'             | uvarint count             from level 4, header of named values
+//	'm'                                         start of one of those
 //	'_' 'N' 'K'                                 null, null array, the status OK
 //
 // This is version 1 of the format; those that store replies raise their own version
@@ -45,6 +47,8 @@ const (
 	tagMap       = '%'
 	tagPairs     = 'P'
 	tagPair      = 'p'
+	tagNamedList = 'M'
+	tagNamed     = 'm'
 	tagNull      = '_'
 	tagNullArray = 'N'
 	tagOK        = 'K'
@@ -150,6 +154,26 @@ func AppendPair(dst []byte) []byte { return append(dst, tagPair) }
 // AppendScoredPair appends a member and its score under an [AppendPairs] header.
 func AppendScoredPair[T Text](dst []byte, member T, score float64) []byte {
 	return AppendDouble(AppendBulk(AppendPair(dst), member), score)
+}
+
+// AppendNamedList appends the header of count named values, which are a map in RESP3 and nested
+// arrays in RESP2. Write each with [AppendNamed] and one element.
+func AppendNamedList(dst []byte, count int) []byte { return appendCount(dst, tagNamedList, count) }
+
+// AppendNamed starts one value under an [AppendNamedList] header.
+func AppendNamed(dst, name []byte) []byte { return AppendBulk(append(dst, tagNamed), name) }
+
+// wideCountBytes hold the count of any reply that is built at once.
+const wideCountBytes = 4
+
+// WidenCount follows the appending of a header with a count of 0. It makes room for [FillCount].
+func WidenCount(reply []byte) []byte { return append(reply[:len(reply)-1], 0x80, 0x80, 0x80, 0) }
+
+// FillCount is SetCount for such a header. It moves nothing, so it suits a long reply.
+func FillCount(reply []byte, at, count int) {
+	for i := range wideCountBytes {
+		reply[at+1+i] |= byte(count>>(7*i)) & 0x7f
+	}
 }
 
 // SetCount rewrites the count of the header that starts at reply[at], for a

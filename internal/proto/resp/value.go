@@ -205,3 +205,13 @@ func parseLineItem(input []byte) (Item, error) {
 	}
 	return item, nil
 }
+
+// Field returns the value under a name in a map, or in the array that stands for one. It is the zero Value if there is none.
+func (v Value) Field(name string) Value {
+	for i := 0; i+1 < len(v.Elements); i += 2 {
+		if string(v.Elements[i].Bytes) == name {
+			return v.Elements[i+1]
+		}
+	}
+	return Value{}
+}

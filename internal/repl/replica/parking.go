@@ -33,10 +33,8 @@ func (a *admission) startPoll(p pending) (handled bool) {
 	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd; {
 	case empty != nil && mayWait(p.Request):
 		a.park(p.Request)
-	case mode == call.WaitToPeek:
-		if p.Reply.Body = append(p.Reply.Body, empty...); empty == nil {
-			p.Reply.Body = resp.AppendOK(p.Reply.Body)
-		}
+	case mode == call.WaitToPeek && (empty == nil || a.mayFollowPush(p)):
+		p.Reply.Body = resp.AppendOK(p.Reply.Body)
 		h.finish(p.Request, call.Done) // a hint needs no confirmation
 	case empty == nil || mustStoreReply || a.mayFollowPush(p):
 		return false
@@ -154,6 +152,10 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 			continue
 		}
 		named = append(named, l)
+		if l.readers >= len(l.waiters) {
+			fed = l.fedByEntry(fed, cmd)
+			continue
+		}
 		push := likelyPush(cmd, k)
 		isGuess := cmd.Spec.Is(command.RunsScript) && !l.waiters[0].peeks()
 		if isGuess { // the scripts of job queues add one element
@@ -187,6 +189,7 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 func likelyPush(cmd *command.Command, key int) call.Stock {
 	switch spec := cmd.Spec; {
 	case key != cmd.KeyCount()-1:
+	case spec.Is(command.AddsEntry):
 	case spec.Is(command.Enqueues) && spec.Arity < 0:
 		return call.Stock{Type: "list", Elements: len(cmd.Args) - 2}
 	case spec.Is(command.Enqueues):
@@ -234,12 +237,15 @@ func (a *admission) serveLine(l *line) {
 		return
 	}
 	stock := r.host.Machine.Stock(r.id, []byte(l.key))
-	if stock.Type == "" {
+	switch stock.Type {
+	case "":
 		stock.Elements = 1 // the first waiter has the key loaded
+	case command.StreamType:
+		stock.Elements = 0 // each reader has a count of its own
 	}
 	unclaimed := stock.Elements - l.awake - l.promised
 	l.promised = 0
-	for _, w := range l.next(nil, unclaimed, stock.Type) {
+	for _, w := range l.next(a.readersToWake(l), unclaimed, stock.Type) {
 		a.wake(w, false)
 	}
 }
@@ -251,6 +257,9 @@ func (h *Host) parksAgain(request *call.Request, outcome call.Outcome) bool {
 	if request.Reply.WaitsAgain && request.Wait.Mode == call.WaitOneRound && !mayWait(request) {
 		request.DiscardReply()
 		request.Reply.Body = append(request.Reply.Body, roundOver...)
+	}
+	if sequel := request.Reply.Sequel; sequel != nil && outcome == call.Done && mayWait(request) {
+		request.Payload, request.Reply.WaitsAgain = sequel, true
 	}
 	r := h.replica(request.Partition)
 	if r != nil && (wasShed || outcome == call.Done && request.Reply.WaitsAgain) {

@@ -104,7 +104,9 @@ type Machine interface {
 	EmptyReply(p clustermap.PartitionID, c *call.Call, now int64) []byte
 	// Stock returns what a key holds. It is not asked during an unfinished call.
 	Stock(p clustermap.PartitionID, key []byte) call.Stock
-	// ReportChanges has changed called with each key that p's entries write, as they do. Nil ends that.
+	// Unread counts what a stream has after a cursor, as far as some number. If in doubt it returns that number.
+	Unread(p clustermap.PartitionID, key []byte, cursor call.Cursor, most int) int
+	// ReportChanges has changed called with each key that p's entries write, as they do, and with nil for all keys. A nil function ends that.
 	ReportChanges(p clustermap.PartitionID, changed func(key []byte))
 
 	// Blocks returns p's locks and commit records, as of its last applied entry. It must be cheap.

@@ -256,6 +256,7 @@ func TestHeatComesAtOnceAndGoesSlowly(t *testing.T) {
 	}
 }
 
+func (*testNode) Unread(clustermap.PartitionID, []byte, call.Cursor, int) int { return 0 }
 func (*testNode) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }
 func (*testNode) Stock(clustermap.PartitionID, []byte) call.Stock             { return call.Stock{} }
 func (*testNode) ReportChanges(clustermap.PartitionID, func([]byte))          {}

@@ -23,6 +23,9 @@ type waiter struct {
 	lines      []*line
 	sourceType string
 	requestID  string
+	// A reader of streams has a cursor for each of its keys, and takes up to appetite entries from each.
+	cursors  []cursor
+	appetite int
 	// awake says that it is held or under way, like any other request.
 	awake bool
 }
@@ -51,6 +54,7 @@ type line struct {
 	key     string
 	waiters []*waiter
 	awake   int
+	readers int // of streams
 	// promised counts the peeking waiters that have been told of a push which is still in the log.
 	promised int
 	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error,
@@ -86,6 +90,9 @@ func (ws *waiters) add(w *waiter, cmd *command.Command) {
 		if at, isRepeat := slices.BinarySearchFunc(l.waiters, w, bySeniority); !isRepeat {
 			l.waiters, w.lines = slices.Insert(l.waiters, at, w), append(w.lines, l)
 		}
+		if cmd.Spec.Is(command.ReadsStreams) {
+			w.addCursor(l, cmd, i)
+		}
 	}
 	if w.requestID != "" {
 		ws.byID[w.requestID] = append(ws.byID[w.requestID], w)
@@ -94,6 +101,9 @@ func (ws *waiters) add(w *waiter, cmd *command.Command) {
 
 func (ws *waiters) remove(w *waiter) {
 	w.setAwake(false)
+	for _, c := range w.cursors {
+		c.line.readers--
+	}
 	for _, l := range w.lines {
 		if at, _ := slices.BinarySearchFunc(l.waiters, w, bySeniority); at == 0 {
 			l.waiters[0], l.waiters = nil, l.waiters[1:]
@@ -113,7 +123,15 @@ func (ws *waiters) remove(w *waiter) {
 }
 
 // noteChange is called in the middle of an entry, which may yet be taken back.
-func (ws *waiters) noteChange(key []byte) { ws.markDue(ws.lines[string(key)]) }
+func (ws *waiters) noteChange(key []byte) {
+	if key != nil {
+		ws.markDue(ws.lines[string(key)])
+		return
+	}
+	for _, w := range ws.asleep() {
+		ws.markDue(w.lines...)
+	}
+}
 
 // markDue takes lines that may be nil.
 func (ws *waiters) markDue(lines ...*line) {

@@ -235,6 +235,7 @@ func (s *store) Recall(p clustermap.PartitionID, _ *call.Call, _ int64, _ *call.
 
 func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
 
+func (*store) Unread(clustermap.PartitionID, []byte, call.Cursor, int) int { return 0 }
 func (*store) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }
 func (*store) Stock(clustermap.PartitionID, []byte) call.Stock             { return call.Stock{} }
 func (*store) ReportChanges(clustermap.PartitionID, func([]byte))          {}

@@ -48,6 +48,9 @@ func (im *importer) isEqual(ctx context.Context, key *sourceKey, held header) (b
 
 // hasElements reports whether Tallow's key called name, of the given length, has just the elements of the source's key.
 func (im *importer) hasElements(ctx context.Context, key *sourceKey, name string, heldLength int64) (bool, error) {
+	if key.kind == streamKind {
+		return im.hasStream(ctx, key, name)
+	}
 	compared, onePage := 0, key.finished()
 	for piece, err := range key.pieces(ctx) {
 		if err != nil {

@@ -258,12 +258,16 @@ func (im *importer) verifyKey(ctx context.Context, key *sourceKey) error {
 		return nil
 	}
 	equal, err := im.readAndCompare(ctx, key)
-	if err == nil && !equal {
-		err = key.readRest(ctx) // a later page may show why it was not copied
+	switch { // a later page may show why it was not copied
+	case err != nil || equal:
+	case key.kind == streamKind:
+		err = im.checkStream(ctx, key)
+	default:
+		err = key.readRest(ctx)
 	}
 	switch {
 	case errors.Is(err, errTooLarge):
-		im.report.skip("a name over 64 KiB, a member or field over 256 KiB, or a value over 32 MiB", key.name)
+		im.report.skip("a name over 64 KiB, a member or field over 256 KiB, a group or consumer over 4 KiB, or a value over 32 MiB", key.name)
 		return nil
 	case err != nil && !errors.Is(err, errVanished):
 		return err

@@ -77,7 +77,7 @@ func TestImportFromOneServer(t *testing.T) {
 	for _, key := range keys {
 		do(t, source, key.Commands()...)
 	}
-	do(t, source, client.Command{"ZADD", "zero", "-0", "member"}, client.Command{"XADD", "events", "*", "a", 1},
+	do(t, source, client.Command{"ZADD", "zero", "-0", "member"},
 		client.Command{"SET", strings.Repeat("k", 70_000), 1}, client.Command{"SADD", "long member", strings.Repeat("m", 300_000)},
 		client.Command{"SET", "elsewhere", 1}, client.Command{"MOVE", "elsewhere", 5})
 	keys = append(keys, sample.Key{Name: "zero", Type: "zset", Items: []string{"0", "member"}})
@@ -91,7 +91,7 @@ func TestImportFromOneServer(t *testing.T) {
 
 	all := fmt.Sprint(len(keys), " keys")
 	runImport(t, cluster, flags, false, "copied "+all, "verified "+all, "--allow-partial",
-		`SKIPPED 1 key (type stream, which Tallow lacks): "events"`, "SKIPPED 2 keys (a name over 64 KiB", "WARNING database 5")
+		"SKIPPED 2 keys (a name over 64 KiB", "WARNING database 5")
 	sample.Check(t, c, keys)
 	flags = append(flags, "--allow-partial")
 	runImport(t, cluster, flags, true, "copied 0 keys; already equal: "+all)

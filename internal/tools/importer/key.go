@@ -42,6 +42,7 @@ var kinds = []*kind{
 	{values.TypeSet, "SSCAN", "SADD", "SMISMEMBER", "SCARD"},
 	{values.TypeList, "LRANGE", "RPUSH", "LRANGE", "LLEN"},
 	{values.TypeSortedSet, "ZSCAN", "ZADD", "ZMSCORE", "ZCARD"},
+	streamKind,
 }
 
 // kindNamed returns nil for a type that Tallow lacks.
@@ -183,13 +184,13 @@ func appendStrings(texts []string, reply any) []string {
 	return texts
 }
 
-func (k *sourceKey) finished() bool { return k.cursor == "0" }
+func (k *sourceKey) finished() bool { return k.cursor == "0" && k.kind != streamKind }
 
 // readable reports whether Tallow has the key's type, and nothing has gone wrong so far.
 func (k *sourceKey) readable() bool { return k.kind != nil && k.err == nil }
 
 // isLarge reports whether the first page must wait for the key's turn.
-func (k *sourceKey) isLarge() bool { return k.bytes > smallBytes }
+func (k *sourceKey) isLarge() bool { return k.bytes > smallBytes || k.kind == streamKind }
 
 // small reports whether the first page is the whole value, and fits in one write.
 func (k *sourceKey) small() bool {
@@ -239,6 +240,9 @@ func (k *sourceKey) readRest(ctx context.Context) error {
 
 // rewind reads the first page.
 func (k *sourceKey) rewind(ctx context.Context) {
+	if k.kind == streamKind { // each walk of one starts anew
+		return
+	}
 	k.cursor, k.read = "0", 0
 	k.err = k.takePage(k.source.Do(ctx, k.nextRead()...))
 }

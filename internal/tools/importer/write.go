@@ -59,6 +59,9 @@ func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) e
 
 // writeDraft builds the value under another name in the key's slot.
 func (im *importer) writeDraft(ctx context.Context, key *sourceKey, draft string) error {
+	if key.kind == streamKind {
+		return im.writeStreamDraft(ctx, key, draft)
+	}
 	begun := false
 	for piece, err := range key.pieces(ctx) {
 		if err != nil {

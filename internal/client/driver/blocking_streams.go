@@ -1,0 +1,143 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	turns "lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// readStreams runs an XREAD that waits or spans slots. It takes nothing, so any round can be repeated or dropped.
+func (b *blockingPop) readStreams(ctx context.Context) (Reply, error) {
+	for ctx.Err() == nil {
+		switch reply, err := b.readRound(ctx); {
+		case err == nil:
+			return reply, nil
+		case errors.Is(err, errNothingYet):
+			if b.isOver() {
+				return b.nullReply(), nil
+			}
+		case !mayPass(err) || b.isOver():
+			return nil, err
+		default:
+			b.client.findPrimary(ctx, b.Key, err)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (b *blockingPop) readRound(ctx context.Context) (Reply, error) {
+	if err := b.pin(ctx); err != nil {
+		return nil, err
+	}
+	sources := b.sources()
+	sources[0].args = b.wrapped(nil, sources[0].args)
+	if len(sources) > 1 {
+		if reply, err := b.readEach(ctx, sources); !errors.Is(err, errNothingYet) || b.isOver() {
+			return reply, err
+		}
+	}
+	_, reply, err := b.awaitAny(ctx, turns.WaitOneRound, sources)
+	if err == nil && reply.item().Kind == resp.Status {
+		return nil, errNothingYet
+	}
+	return reply, err
+}
+
+// pin replaces each $ with its stream's newest ID, so that no entry is missed between two rounds.
+func (b *blockingPop) pin(ctx context.Context) error {
+	if !slices.ContainsFunc(b.StreamIDs(), command.IsFromNow) {
+		return nil
+	}
+	var reads group
+	pinned := b.Pinned(func([]byte) []byte { return []byte("0") })
+	for i, id := range b.StreamIDs() {
+		if !command.IsFromNow(id) {
+			continue
+		}
+		b.client.Send(ctx, reads.add(func(reply Reply) (err error) {
+			if reply.Len() > 0 {
+				pinned.StreamIDs()[i], err = firstOf(firstOf(reply)).Clone().Bytes()
+			}
+			return err
+		}), "XREVRANGE", b.KeyAt(i), "+", "-", "COUNT", 1)
+	}
+	err := reads.wait()
+	if err == nil {
+		b.Command = pinned
+	}
+	return err
+}
+
+func firstOf(aggregate Reply) (first Reply) {
+	for _, first = range aggregate.All() {
+		break
+	}
+	return first
+}
+
+// readEach reads the sources side by side, without waiting, and joins what they have.
+func (b *blockingPop) readEach(ctx context.Context, sources []source) (Reply, error) {
+	var reads group
+	replies := make([]Reply, len(sources))
+	for i := range sources {
+		b.client.atOnce().Send(ctx, reads.add(func(reply Reply) error {
+			replies[i] = reply.Clone()
+			return nil
+		}), sources[i].args)
+	}
+	if err := reads.wait(); err != nil {
+		return nil, err
+	}
+	var streams []byte
+	count, protocol := 0, b.client.options.protocol()
+	for _, reply := range slices.DeleteFunc(replies, Reply.IsNull) {
+		streams, count = append(streams, reply[reply.item().Size:]...), count+reply.Len()
+	}
+	if count == 0 {
+		return nil, errNothingYet
+	}
+	if protocol == resp.RESP3 {
+		count /= 2 // a map's keys have been counted too
+	}
+	return append(resp.Render(nil, resp.AppendNamedList(nil, count), protocol), streams...), nil
+}
+
+// stockedStreams peeks at each source of an XREADGROUP. If several may have entries or an error, they must be
+// read as one, or an error from one would hide what another has delivered.
+func (b *blockingPop) stockedStreams(ctx context.Context, sources []source) ([]*source, error) {
+	glance := *b
+	glance.deadline = now()
+	stocked, errs := make([]*source, len(sources)), make([]error, len(sources))
+	var peeks sync.WaitGroup
+	for i := range sources {
+		peeks.Go(func() {
+			reply, err := glance.round(ctx, turns.WaitToPeek, sources[i].key(), sources[i].args)
+			if err != nil && !mayPass(err) {
+				errs[i] = err
+			} else if err != nil || !reply.IsNull() { // the command itself can wait out a failover
+				stocked[i] = &sources[i]
+			}
+		})
+	}
+	peeks.Wait()
+	if stocked = slices.DeleteFunc(stocked, func(s *source) bool { return s == nil }); len(stocked) > 1 {
+		stocked = []*source{{isWhole: true}}
+	}
+	return stocked, cmp.Or(errs...)
+}
+
+// joinGroups creates the consumer, which a block that has found nothing has not. Until then no peek would wait.
+func (b *blockingPop) joinGroups(ctx context.Context) error {
+	var writes group
+	read := b.StreamRead()
+	for key := range b.Keys() {
+		b.client.Send(ctx, writes.add(nil), "XGROUP", "CREATECONSUMER", key, read.Group, read.Consumer)
+	}
+	return writes.wait()
+}

@@ -1,0 +1,47 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
+)
+
+func TestImportOfStreams(t *testing.T) {
+	t.Parallel()
+	port := testcluster.Ports(t, 1)
+	source := startValkey(t, port, redis.Options{})
+	do(t, source,
+		client.Command{"EVAL", "for i = 1, 4500 do redis.call('xadd', KEYS[1], i, 'n', i, '', 'x') end return 1", 1, "events"},
+		client.Command{"XADD", "events", 5000, "long", strings.Repeat("l", 5<<20)},
+		client.Command{"XGROUP", "CREATE", "events", "g", 0}, client.Command{"XGROUP", "CREATECONSUMER", "events", "g", "idle"},
+		client.Command{"XREADGROUP", "GROUP", "g", "ann", "COUNT", 4200, "STREAMS", "events", ">"},
+		client.Command{"XCLAIM", "events", "g", "bob", 0, 7, "IDLE", 9_000_000, "RETRYCOUNT", 5}, client.Command{"XDEL", "events", 7},
+		client.Command{"XGROUP", "CREATE", "empty", "g", 0, "MKSTREAM"}, client.Command{"XSETID", "empty", 9})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2})
+	c, flags := sample.Connect(t, cluster), []string{"--from", fmt.Sprint("127.0.0.1:", port)}
+	expect := func(command string, parts ...string) {
+		t.Helper()
+		reply, err := c.Do(t.Context(), strings.Fields(command))
+		for _, part := range parts {
+			if err != nil || !strings.Contains(reply.String(), part) {
+				t.Fatalf("%s: %.300v, %v lacks %s", command, reply, err, part)
+			}
+		}
+	}
+
+	runImport(t, cluster, flags, true, "copied 2 keys", "verified 2 keys")
+	expect("XLEN events", ":4500")
+	expect("XINFO GROUPS events", `"consumers" :3 "pending" :4200 "last-delivered-id" "4200-0" "entries-read" :4200`)
+	expect("XPENDING events g IDLE 8000000 - + 9", `*[*["7-0" "bob" `, " :5]]")
+	expect("XINFO STREAM empty", `"last-generated-id" "9-0"`)
+
+	expect("XACK events g 4100", ":1")
+	runImport(t, cluster, append(flags, "--verify-only"), false, "verified 1 key", `"events"`)
+	runImport(t, cluster, append(flags, "--replace"), true, "copied 1 key", "verified 2 keys")
+}
