@@ -100,3 +100,17 @@ groups:
         for: 5m
         labels: {severity: warn}
         annotations: {summary: "The clock of {{ $labels.instance }} is {{ $value }} s from the cluster's time."}
+      - alert: TallowArchiveLagging
+        expr: min(tallow_archive_lag_seconds and tallow_archives > 0) >= 30
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The archive's newest instant is {{ $value }} s old. See the output of tallow archive."}
+      - alert: TallowArchiveGap
+        expr: max(tallow_archive_gaps) > max(tallow_archive_gaps offset 15m)
+        labels: {severity: warn}
+        annotations: {summary: "The archive has a new gap, in which no instant can be restored. tallow status says when."}
+      - alert: TallowArchiveGone
+        expr: max(tallow_archives) < max(max_over_time(tallow_archives[6h]))
+        for: 5m
+        labels: {severity: warn}
+        annotations: {summary: "No node knows of an archive that ran lately. Start it again, unless it was retired."}

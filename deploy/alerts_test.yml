@@ -204,6 +204,23 @@ tests:
       - expr: *firing
         eval_time: 6m
         exp_samples: [{labels: '{alertname="TallowClockSkew"}', value: 1}]
+  - name: the archiver dies, and comes back
+    interval: 1m
+    input_series:
+      - {series: 'tallow_primaries{job="tallow",instance="n1"}', values: 5x40}
+      - {series: 'tallow_archives{job="tallow",instance="n1"}', values: 1x29 0x10}
+      - {series: 'tallow_archive_lag_seconds{job="tallow",instance="n1"}', values: 0x15 60+60x4 0x20}
+      - {series: 'tallow_archive_gaps{job="tallow",instance="n1"}', values: 0x20 1x8 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 19m
+        exp_samples: [{labels: '{alertname="TallowArchiveLagging"}', value: 1}]
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="TallowArchiveGap"}', value: 1}]
+      - expr: *firing
+        eval_time: 38m
+        exp_samples: [{labels: '{alertname="TallowArchiveGone"}', value: 1}]
   - name: a quick restart raises nothing
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/tools/backup"
 )
 
@@ -28,6 +29,7 @@ type transferFlags struct {
 	Admin    adminFlags    `embed:""`
 	Parallel int           `default:"16" help:"How many partitions to work on at once."`
 	Patience time.Duration `default:"2m" help:"How long one partition may keep failing, or the controllers lack a leader, or S3 be away, before the command gives up."`
+	WorkDir  localPath     `placeholder:"DIR" help:"Where a backup to S3 is made, or an archive is replayed, which takes as much room as a backup (default: the folder for temporary files)."`
 }
 
 func (f transferFlags) options(dir backupPath) (backup.Options, error) {
@@ -36,14 +38,13 @@ func (f transferFlags) options(dir backupPath) (backup.Options, error) {
 		err = fmt.Errorf("--parallel and --patience must be above zero, not %d and %s", f.Parallel, f.Patience)
 	}
 	return backup.Options{
-		Dir: string(dir), Controllers: f.Admin.Where.Controllers, Credentials: credentials,
+		Dir: string(dir), WorkDir: string(f.WorkDir), Controllers: f.Admin.Where.Controllers, Credentials: credentials,
 		Parallel: f.Parallel, Patience: f.Patience, Progress: showProgress,
 	}, err
 }
 
 type backupCommand struct {
 	Folder   backupPath    `arg:"" help:"A new or empty folder on this machine, or s3://bucket/prefix."`
-	WorkDir  localPath     `placeholder:"DIR" help:"Where a backup to S3 is made, which takes as much room as the backup (default: the folder for temporary files)."`
 	Transfer transferFlags `embed:""`
 }
 
@@ -58,7 +59,6 @@ func (c backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.WorkDir = string(c.WorkDir)
 	manifest, err := backup.Take(ctx, options)
 	if err == nil {
 		fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(manifest))
@@ -71,7 +71,7 @@ func (c backupCommand) Run(ctx context.Context) error {
 }
 
 func describeBackup(manifest *backup.Manifest) string {
-	total, when := manifest.Total(), "as of "+manifest.Instant.Format(time.RFC3339)
+	total, when := manifest.Total(), "as of "+control.FormatInstant(manifest.Instant.UnixMilli())
 	if manifest.Instant.IsZero() {
 		when = "begun at " + manifest.Started.Format(time.RFC3339) + "; WARNING its partitions are of different instants"
 	}

@@ -31,7 +31,8 @@ type commandLine struct {
 	ResetDefaultUser resetDefaultUserCommand `cmd:"" help:"Let TALLOW_PASSWORD do everything again, if no user is left who may change users."`
 	Clock            clockCommand            `cmd:"" help:"Settle what time it is."`
 	Backup           backupCommand           `cmd:"" help:"Copy a running cluster into a folder or S3."`
-	Restore          restoreCommand          `cmd:"" help:"Fill an empty cluster from a backup."`
+	Archive          archiveCommand          `cmd:"" help:"Keep every second of a cluster's history in a folder or S3."`
+	Restore          restoreCommand          `cmd:"" help:"Bring back a whole cluster, or chosen keys, from a backup or an archive."`
 	Import           importCommand           `cmd:"" help:"Copy the keys of a running Redis or Valkey, and verify them."`
 	Node             nodeCommand             `cmd:"" help:"Run a storage node."`
 	Bench            benchCommand            `cmd:"" help:"Run the Lanternfall workload and check every answer."`

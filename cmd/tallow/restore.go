@@ -4,21 +4,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"lanternfall.example/tallow/internal/tools/backup"
 )
 
 type restoreCommand struct {
-	Folder   backupPath    `arg:"" optional:"" help:"The folder or s3://bucket/prefix that tallow backup wrote."`
-	Check    bool          `xor:"mode" typed:"" help:"Only check the backup. This needs no cluster."`
+	Folder   backupPath    `arg:"" optional:"" help:"The folder or s3://bucket/prefix that tallow backup or tallow archive wrote."`
+	Until    time.Time     `placeholder:"TIME" help:"Restore an archive's last instant that is not after this time, as in 2027-01-08T14:03:00Z (default: its newest)."`
+	Match    *verbatim     `xor:"mode" placeholder:"PATTERN" help:"Write only the keys that match this pattern, as for KEYS, into a cluster that is in use."`
+	Prefix   verbatim      `placeholder:"TEXT" help:"With --match, put this before each key's name."`
+	Yes      bool          `typed:"" help:"With --match, go on without asking."`
+	Check    bool          `xor:"mode" typed:"" help:"Only check the backup, or the archive's instant. This needs no cluster."`
 	Abandon  bool          `xor:"mode" typed:"" help:"Delete what an unfinished restore has written, and open the cluster to clients."`
 	Transfer transferFlags `embed:""`
 }
 
 func (restoreCommand) Help() string {
-	return `The cluster may have any number of nodes and partitions, but no keys. The whole backup is checked first. Clients get LOADING until the restore has finished; if it is interrupted, run it again. Examples:
+	return `The cluster may have any number of nodes and partitions, but no keys. The whole backup is checked first. Clients get LOADING until the restore has finished; if it is interrupted, run it again.
+
+With --match the cluster stays in use. The command shows what it will overwrite, asks, and replaces each of those keys in one step. Examples:
 
   tallow restore /backups/monday --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
+  tallow restore s3://lanternfall/history --until 2027-01-08T14:03:00Z --match season:7
   tallow restore /backups/monday --check
   tallow restore --abandon`
 }
@@ -28,10 +36,15 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	options.Until = c.Until
 	var manifest *backup.Manifest
 	switch {
 	case c.Abandon != (c.Folder == ""):
 		return errors.New("give either a backup's folder or --abandon")
+	case c.Match == nil && c.Prefix != "":
+		return errors.New("--prefix needs --match")
+	case c.Match != nil:
+		return c.restoreKeys(ctx, options)
 	case c.Abandon:
 		if err = backup.Abandon(ctx, options); err == nil {
 			fmt.Println("the restore is abandoned, and the cluster serves")

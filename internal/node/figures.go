@@ -35,7 +35,7 @@ func (n *Node) figures() []figure {
 	var onCore []figure
 	n.OnCore(func() {
 		if n.host != nil {
-			onCore = slices.Concat(n.replicaFigures(), n.replicationFigures(), n.cacheFigures(), n.blockFigures())
+			onCore = slices.Concat(n.replicaFigures(), n.replicationFigures(), n.cacheFigures(), n.blockFigures(), n.archives.figures())
 		}
 	})
 	if onCore == nil {

@@ -84,6 +84,7 @@ type Node struct {
 	absentControllers, controllersCanLose int
 	hotKeys                               hotKeys
 	sweeps                                sweeps
+	archives                              archives
 }
 
 // Run serves until ctx ends. After an error the node's goroutines may still be
@@ -92,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	n := &Node{
 		config: config, budget: divideMemory(config.Memory), cpu: cpu.NewMeter(), logger: config.Logger.With("node", config.Name),
 		syncTimes: newSyncHistogram(), failed: make(chan error, 1), timeSet: make(chan struct{}, 1),
-		links: map[clustermap.NodeID]*link{}, dialers: map[clustermap.Member]context.CancelFunc{},
+		links: map[clustermap.NodeID]*link{}, dialers: map[clustermap.Member]context.CancelFunc{}, archives: archives{},
 	}
 	var err error
 	if n.folder, err = openFolder(config.Dir, config.Name); err != nil {

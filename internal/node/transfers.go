@@ -7,12 +7,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
@@ -54,8 +56,12 @@ func (n *Node) serveTransfer(request transfer.Request, cuts *cutter, conn *peer.
 	switch request.Verb {
 	case transfer.VerbFill:
 		return writeTransferReply(conn, n.fill(request))
+	case transfer.VerbRun:
+		return writeTransferReply(conn, n.runCommands(request))
 	case transfer.VerbEntries:
 		return n.sendEntries(request, conn)
+	case transfer.VerbArchived:
+		return writeTransferReply(conn, n.noteArchived(request))
 	case transfer.VerbEnds:
 		return writeTransferReply(conn, cuts.reportEnds(request.Hold))
 	case transfer.VerbRelease:
@@ -139,6 +145,35 @@ func (n *Node) fill(request transfer.Request) (reply transfer.Reply) {
 	return reply
 }
 
+// runCommands answers for the first that fails.
+func (n *Node) runCommands(request transfer.Request) transfer.Reply {
+	var calls []*call.Request
+	var decoded command.Call
+	for _, payload := range request.Batches {
+		if err := decoded.Decode(payload); err != nil {
+			return transfer.Reply{Outcome: transfer.Refused, Reason: err.Error()}
+		}
+		calls = append(calls, &call.Request{Partition: request.Partition, Write: decoded.Writes, Behind: decoded.Writes, Payload: payload})
+	}
+	if !n.runOwn(calls, func() {}) {
+		return stoppingReply
+	}
+	digits, zero := bytes.Repeat([]byte{'1'}, len(calls)), resp.AppendInt(nil, 0)
+	for i, own := range calls {
+		switch body := own.Reply.Body; {
+		case own.Outcome != call.Done:
+			return transferReply(own)
+		case resp.IsError(body) && strings.HasPrefix(resp.ErrorMessage(body), "TRYAGAIN "):
+			return transfer.Reply{Outcome: transfer.Again, Reason: resp.ErrorMessage(body)}
+		case resp.IsError(body):
+			return transfer.Reply{Outcome: transfer.Refused, Reason: resp.ErrorMessage(body)}
+		case bytes.Equal(body, zero):
+			digits[i] = '0'
+		}
+	}
+	return transfer.Reply{Outcome: transfer.Done, Reason: string(digits)}
+}
+
 // runOwn submits requests, and runs then on the core as the last of them ends. It
 // returns false if the node stops first.
 func (n *Node) runOwn(calls []*call.Request, then func()) bool {
@@ -173,5 +208,5 @@ func transferReply(own *call.Request) transfer.Reply {
 		return transfer.Reply{Outcome: transfer.Refused, Reason: resp.ErrorMessage(own.Reply.Body)}
 	}
 	keys, _ := binary.Uvarint(own.Reply.Body)
-	return transfer.Reply{Outcome: transfer.Done, Keys: int64(keys)}
+	return transfer.Reply{Outcome: transfer.Done, Number: int64(keys)}
 }

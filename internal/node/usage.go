@@ -48,7 +48,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 		if unix.Stat(n.config.Dir, &folder) == nil {
 			usage.Disk.Device = uint64(folder.Dev) //nolint:unconvert // it is narrower on macOS
 		}
-		n.OnCore(func() { usage.Findings = n.findings() })
+		n.OnCore(func() { usage.Findings, usage.Archives = n.findings(), n.archives.reports() })
 		n.config.checkCertificates(usage, time.Now())
 		n.OnCore(func() {
 			n.measure(usage, served, largest)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -99,7 +98,7 @@ func (e *Engine) applyBatch(p *values.Partition, tx *values.Tx, payload []byte, 
 		e.ageRequestIDs(p, tx, tx.Time())
 	}
 	next.Number++
-	err := batch.Walk(&filler{tx: tx})
+	err := batch.Fill(tx)
 	tx.SetMetadata(restoreMark(tx.Version(), next))
 	tx.PrepareEnd(0)
 	return err
@@ -116,56 +115,3 @@ func clearForRestore(p *values.Partition, tx *values.Tx) {
 		tx.DeleteAll()
 	}
 }
-
-// filler is the transfer.Items that writes them to a partition.
-type filler struct {
-	tx   *values.Tx
-	key  *values.Key
-	kind values.Type
-	// lead is how far the backup's clock was ahead of this partition's, in milliseconds.
-	lead int64
-}
-
-// lostVersions is more versions than a partition gives out between a backup and its restore.
-const lostVersions = 1 << 40
-
-// Source keeps a backup whose clock was ahead from passing its error on. Its keys keep the
-// time that they had left, and versions stay above those that the old partition went on to give out.
-func (f *filler) Source(source transfer.Source) {
-	age := f.tx.Time() - source.Time
-	f.lead = max(-age, 0)
-	if age < 0 {
-		f.tx.RaiseVersions(source.Versions + lostVersions)
-	} else {
-		f.tx.RaiseVersions(source.Versions + uint64(age)*1000)
-	}
-}
-
-func (f *filler) Key(name []byte, kind values.Type) { f.key, f.kind = f.tx.Key(name), kind }
-
-func (f *filler) Element(element values.Element) { f.key.Add(f.kind, element) }
-
-func (f *filler) Piece(piece []byte) { f.key.Patch(f.key.Len(), piece) }
-
-func (f *filler) Unordered() { f.key.Hash().DropOrder() }
-
-// EndKey comes last, so a key that expires between two batches is not begun again.
-func (f *filler) EndKey(expiresAt int64, frozen bool) {
-	f.key.SetFrozen(frozen)
-	if expiresAt != 0 {
-		expiresAt -= f.lead
-	}
-	f.key.SetExpiresAt(expiresAt)
-}
-
-// requestIDs ends the batch's pauses, since no rollback undoes a change to the table.
-func (f *filler) requestIDs() *idtable.Table {
-	f.tx.RunOn(nil)
-	return f.tx.RequestIDs()
-}
-
-func (f *filler) Request(record idtable.Record) error { return f.requestIDs().Import(record) }
-
-func (f *filler) Horizon(horizon int64) { f.requestIDs().RaiseHorizon(horizon) }
-
-func (f *filler) Forgotten(dates idtable.Span) { f.requestIDs().Forget(dates, f.tx.Time()) }

@@ -27,10 +27,8 @@ type shelvedScript struct {
 
 // shelf returns the partition's scripts, and the place among them of one, or -1.
 func (c *run) shelf(digest []byte) (scripts []shelvedScript, place int) {
-	for in := wire.NewReader(c.Tx.Scripts()); in.Len() > 0; {
-		c.Tx.Visit(1)
-		scripts = append(scripts, shelvedScript{in.Uint() == 1, in.Bytes()})
-	}
+	scripts = decodeShelf(c.Tx.Scripts())
+	c.Tx.Visit(len(scripts))
 	return scripts, slices.IndexFunc(scripts, func(s shelvedScript) bool { return bytes.HasPrefix(s.packed, digest) })
 }
 
@@ -70,6 +68,23 @@ func shelve(c *run) {
 		c.Tx.SetScripts(shelf)
 		c.boolean(true)
 	}
+}
+
+func decodeShelf(shelf []byte) (scripts []shelvedScript) {
+	for in := wire.NewReader(shelf); in.Len() > 0; {
+		scripts = append(scripts, shelvedScript{in.Uint() == 1, in.Bytes()})
+	}
+	return scripts
+}
+
+// LoadedScripts returns those that a shelf keeps until SCRIPT FLUSH, packed.
+func LoadedScripts(shelf []byte) (loaded [][]byte) {
+	for _, s := range decodeShelf(shelf) {
+		if s.kept {
+			loaded = append(loaded, s.packed)
+		}
+	}
+	return loaded
 }
 
 // encodeShelf leaves out the oldest cached scripts for which there is no room, but never the newest.

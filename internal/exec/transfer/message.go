@@ -4,16 +4,19 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 )
 
 // Purpose opens a link from a backup or restore command to a node. It carries any
 // number of exchanges, one at a time:
 //
 //	command  a frame: | format 1 | verb | partition | map | batch: string ... |
-//	         from VerbBase on: | format 1 | verb | partition | map | reader | hold | position ... |
+//	         VerbBase to VerbArchived: | format 1 | verb | partition | map | reader | hold | position ... |
 //	node     a frame: | outcome | keys | reason: string | position ... |
 //	node     after VerbExport, VerbBase or VerbEntries, if it is Done, the stream
 const Purpose = "transfer"
@@ -41,7 +44,22 @@ const (
 	VerbEnds
 	// VerbRelease follows VerbEnds. It ends the hold, and asks for the ends that have stayed and whose primary is confirmed.
 	VerbRelease
+	// VerbArchived says that the archive named Reader holds each log up to its position, and asks for the cluster's time.
+	VerbArchived
+	// VerbRun asks for commands to be run, in order, as a client's are.
+	VerbRun
 )
+
+// hasPayloads reports whether a request has Batches, and hasPositions whether it has Reader, Hold and After.
+func (v Verb) hasPayloads() bool  { return v == VerbFill || v == VerbRun }
+func (v Verb) hasPositions() bool { return v >= VerbBase && v <= VerbArchived }
+
+func (v Verb) takes(payload []byte) bool {
+	if v == VerbRun {
+		return call.KindOf(payload) == call.Command
+	}
+	return call.KindOf(payload) == call.Restore && !IsProbe(payload)
+}
 
 // LongestHold bounds how long one request keeps a node's writes waiting.
 const LongestHold = 320 * time.Millisecond
@@ -52,20 +70,27 @@ type Request struct {
 	Partition clustermap.PartitionID
 	// Map is the oldest version of the map by which a node may answer.
 	Map clustermap.Version
-	// Batches are the payloads for VerbFill.
+	// Batches are the payloads for VerbFill and VerbRun.
 	Batches [][]byte
 	// Reader is a random name for the command, under which logs are kept.
 	Reader uint64
-	// Hold is for VerbEnds, and After for VerbEntries.
+	// Hold is for VerbEnds, and After for VerbEntries and VerbArchived.
 	Hold  time.Duration
 	After []clustermap.LogPosition
+	// Archive is for VerbArchived. Without it the node forgets the archive.
+	Archive *control.ArchiveReport
 }
 
 // Encode returns the request's frame.
 func (r Request) Encode() []byte {
 	frame := wire.AppendUint(nil, messageFormat, uint64(r.Verb), uint64(r.Partition), uint64(r.Map))
-	if r.Verb >= VerbBase {
-		return appendPositions(wire.AppendUint(frame, r.Reader, uint64(r.Hold)), r.After)
+	if r.Verb.hasPositions() {
+		frame = wire.AppendUint(frame, r.Reader, uint64(r.Hold))
+		if r.Verb == VerbArchived {
+			report, _ := cbor.Marshal(r.Archive) // this type always encodes
+			frame = wire.AppendBytes(frame, report)
+		}
+		return appendPositions(frame, r.After)
 	}
 	for _, batch := range r.Batches {
 		frame = wire.AppendBytes(frame, batch)
@@ -80,17 +105,20 @@ func DecodeRequest(frame []byte) (Request, error) {
 		return Request{}, fmt.Errorf("the command speaks transfer format %d, and this node %d", format, messageFormat)
 	}
 	r := Request{Verb: Verb(in.Uint()), Partition: clustermap.PartitionID(in.Uint()), Map: clustermap.Version(in.Uint())}
-	if r.Verb >= VerbBase {
+	if r.Verb.hasPositions() {
 		r.Reader, r.Hold = in.Uint(), time.Duration(in.Uint())
+		if r.Verb == VerbArchived && cbor.Unmarshal(in.Bytes(), &r.Archive) != nil {
+			in.Fail()
+		}
 		r.After = readPositions(&in)
 	}
 	for in.Len() > 0 {
 		batch := in.Bytes()
-		if r.Batches = append(r.Batches, batch); call.KindOf(batch) != call.Restore || IsProbe(batch) {
+		if r.Batches = append(r.Batches, batch); !r.Verb.takes(batch) {
 			in.Fail()
 		}
 	}
-	if r.Verb < VerbCount || r.Verb > VerbRelease || (r.Verb == VerbFill) != (len(r.Batches) > 0) {
+	if r.Verb < VerbCount || r.Verb > VerbRun || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
 		in.Fail()
 	}
 	return r, in.Err()
@@ -113,15 +141,25 @@ const (
 // Reply answers a Request.
 type Reply struct {
 	Outcome Outcome
-	Keys    int64
-	Reason  string
+	// Number is the count of keys, or for VerbArchived the time in Unix milliseconds.
+	Number int64
+	// Reason explains an outcome other than Done. After VerbRun is Done it has a digit for each reply: 0 for zero, or else 1.
+	Reason string
 	// Ends answers VerbEnds and VerbRelease.
 	Ends []clustermap.LogPosition
 }
 
+// Truths says which of the replies to VerbRun were not zero.
+func (r Reply) Truths() (truths []bool) {
+	for _, digit := range r.Reason {
+		truths = append(truths, digit != '0')
+	}
+	return truths
+}
+
 // Encode returns the reply's frame.
 func (r Reply) Encode() []byte {
-	return appendPositions(wire.AppendBytes(wire.AppendUint(nil, uint64(r.Outcome), uint64(r.Keys)), r.Reason), r.Ends)
+	return appendPositions(wire.AppendBytes(wire.AppendUint(nil, uint64(r.Outcome), uint64(r.Number)), r.Reason), r.Ends)
 }
 
 // DecodeReply reads a reply's frame.

@@ -53,7 +53,7 @@ func (c *Call) DecodeStep(payload []byte, slot clustermap.Slot) error {
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
 		hidesGrowth := cmd.Spec.Is(MayGrow) && !c.MayGrow
-		if hidesGrowth || !cmd.HasKey && cmd.isWrapped() || cmd.Spec.Is(PerPartition) {
+		if hidesGrowth || !cmd.HasKey && cmd.isWrapped() || cmd.Spec.Is(PerPartition) || cmd.Spec == FillKey {
 			return ErrBadStep
 		}
 		if err := cmd.check(); err != nil {

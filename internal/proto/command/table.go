@@ -29,7 +29,7 @@ var families = []struct {
 	*family
 	first, last Opcode
 }{
-	{&keyFamily, 1, 39},
+	{&keyFamily, 1, 38}, // 39 is FillKey
 	{&stringFamily, 40, 69},
 	{&hashFamily, 70, 99},
 	{&setFamily, 100, 129},
@@ -121,5 +121,6 @@ func indexByOpcode() *[OpcodeLimit]*Spec {
 			index[spec.Opcode] = spec
 		}
 	}
+	index[FillKey.Opcode] = FillKey
 	return &index
 }

@@ -151,6 +151,8 @@ type Usage struct {
 	BadCertificate bool
 	// NoHardwareID says that the node cannot tell a copy of its machine from a reboot.
 	NoHardwareID bool `cbor:",omitempty"`
+	// Archives are those that have reported to the node.
+	Archives []ArchiveReport `cbor:",omitempty"`
 }
 
 // Disk is the space of a node's file system, in bytes, measured at one moment.

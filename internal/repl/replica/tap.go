@@ -22,10 +22,13 @@ func (h *Host) Tap(reader uint64) Tap { return Tap{h, reader} }
 
 // Keep has the log keep the entries after a position for TapLease, whether this replica leads or follows.
 // It replaces the reader's last Keep for that partition. The log's hard limit overrides it.
-func (t Tap) Keep(after clustermap.LogPosition) {
+func (t Tap) Keep(after clustermap.LogPosition) { t.KeepFor(after, TapLease) }
+
+// KeepFor is Keep for another length of time.
+func (t Tap) KeepFor(after clustermap.LogPosition, length time.Duration) {
 	if r := t.host.replica(after.Partition); r != nil {
 		r.leases = slices.DeleteFunc(r.leases, func(l lease) bool { return l.reader == t.reader })
-		r.leases = append(r.leases, lease{t.reader, after.Seq + 1, t.host.now + TapLease})
+		r.leases = append(r.leases, lease{t.reader, after.Seq + 1, t.host.now + length})
 	}
 }
 

@@ -34,6 +34,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkAbsentNodes,
 	checkLevels,
 	checkClocks,
+	checkArchives,
 }
 
 func (c *Cluster) findings() control.Findings {

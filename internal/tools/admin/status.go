@@ -40,6 +40,8 @@ type Status struct {
 	Nodes       []NodeStatus `json:"nodes"`
 	Hottest     []KeyStatus  `json:"hottest_keys"`
 	Largest     []KeyStatus  `json:"largest_keys"`
+	// Archives are as their commands last told the nodes.
+	Archives []control.ArchiveReport `json:"archives"`
 }
 
 // NodeStatus sums up a node. Bytes and OpsPerSecond are those of the partitions that it leads.
@@ -86,7 +88,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 func (c *Cluster) Status() *Status {
 	s := &Status{
 		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.Level,
-		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(),
+		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(), Archives: c.archives(),
 	}
 	if len(c.Partitions) == 0 {
 		s.Trouble = cmp.Or(s.Trouble, ErrNotCreated.Error())

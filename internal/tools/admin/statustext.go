@@ -32,6 +32,9 @@ func (s *Status) WriteText(out io.Writer, everything bool) error {
 		fmt.Fprintf(w, "copies:      %s\n", s.MarginSummary())
 		fmt.Fprintf(w, "zones:       %s\n", s.zoneSummary())
 	}
+	for _, archive := range s.Archives {
+		fmt.Fprintf(w, "archive:     %s\n", archiveSummary(archive))
+	}
 	if s.Backlog.Partitions > 0 {
 		fmt.Fprintf(w, "to move:     %s, with %s to copy\n", partitionCount(s.Backlog.Partitions), size(s.Backlog.Bytes))
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,25 +18,26 @@ import (
 
 // A base is a compressed snapshot stream of one partition, taken at any time.
 type base struct {
-	path  string
-	bytes int64
-	taken int // times
+	path   string
+	bytes  int64
+	sha256 []byte
+	taken  int // times
 	// sortedSetBytes is the memory of all its sorted sets.
 	sortedSetBytes int64
 }
 
-// fetch replaces the base. Its entries are spooled from the moment that its position is known.
-func (b *base) fetch(ctx context.Context, primaries *primaryClient, request transfer.Request, entries *spool, compressor *zstd.Encoder, meter *meter) error {
+// fetch replaces the base. It calls begin as soon as the position is known, from which entries must be followed.
+func (b *base) fetch(ctx context.Context, primaries *primaryClient, request transfer.Request, begin func(clustermap.Position) error, compressor *zstd.Encoder, meter *meter) error {
 	if err := os.Remove(b.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	file := fileWriter{path: b.path, compressor: compressor}
 	_, err := primaries.deliver(ctx, request, func(stream io.Reader) (err error) {
-		content := baseReader{begin: entries.begin}
-		b.bytes, err = file.compress(io.Discard, func(into io.Writer) error {
+		content, sum := baseReader{begin: begin}, sha256.New()
+		b.bytes, err = file.compress(sum, func(into io.Writer) error {
 			return snapshot.Read(io.TeeReader(meter.reader(ctx, stream), into), &content)
 		})
-		b.sortedSetBytes = content.sortedSetBytes
+		b.sortedSetBytes, b.sha256 = content.sortedSetBytes, sum.Sum(nil)
 		return err
 	})
 	return errors.Join(err, file.close())

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -83,11 +82,10 @@ func (b *bucket) persist(ctx context.Context, name string, request func() error)
 		}
 		failingSince = cmp.Or(failingSince, time.Now())
 		refusal := minio.ToErrorResponse(err)
-		_, local := errors.AsType[*fs.PathError](err)
 		refused := refusal.StatusCode >= http.StatusMultipleChoices && refusal.StatusCode < http.StatusInternalServerError &&
 			refusal.StatusCode != http.StatusTooManyRequests && refusal.Code != "RequestTimeout"
 		err = fmt.Errorf("%q: %w", b.path(name), err)
-		if local || refused || !b.reached.Load() || time.Since(failingSince) >= b.options.Patience {
+		if isLocal(err) || refused || !b.reached.Load() || time.Since(failingSince) >= b.options.Patience {
 			return err
 		}
 		if !sleep(ctx, time.Second) {
@@ -119,6 +117,23 @@ func (b *bucket) stranger(ctx context.Context, own ...string) (found string, err
 	return found, err
 }
 
+func (b *bucket) list(ctx context.Context, dir string) (names []string, err error) {
+	prefix := b.prefix + dir + "/"
+	err = b.persist(ctx, dir, func() error {
+		names = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if name := strings.Trim(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+				names = append(names, name)
+			}
+		}
+		return ctx.Err()
+	})
+	return names, err
+}
+
 func (b *bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	options.SendContentMd5 = true
 	return b.persist(ctx, name, func() error {
@@ -127,10 +142,10 @@ func (b *bucket) put(ctx context.Context, name string, data []byte, options mini
 	})
 }
 
-func (b *bucket) createEmpty(ctx context.Context, name string) error {
-	var options minio.PutObjectOptions
+func (b *bucket) create(ctx context.Context, name string, data []byte) error {
+	options := minio.PutObjectOptions{DisableMultipart: true}
 	options.SetMatchETagExcept("*")
-	err := b.put(ctx, name, nil, options)
+	err := b.put(ctx, name, data, options)
 	if hasCode(err, minio.PreconditionFailed) || hasCode(err, "ConditionalRequestConflict") {
 		return fs.ErrExist
 	}
@@ -141,13 +156,9 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
 }
 
-func (b *bucket) workFolder() (string, func(), error) {
-	dir, err := os.MkdirTemp(b.options.WorkDir, "tallow-backup-")
-	return dir, func() { _ = os.RemoveAll(dir) }, err
-}
+func (b *bucket) workFolder() (string, func(), error) { return b.options.temporaryFolder() }
 
-func (b *bucket) keep(ctx context.Context, path string) error {
-	name := filepath.Base(path)
+func (b *bucket) keep(ctx context.Context, name, path string) error {
 	err := b.persist(ctx, name, func() error {
 		_, err := b.client.FPutObject(ctx, b.name, b.prefix+name, path, minio.PutObjectOptions{})
 		return err
@@ -159,7 +170,7 @@ func (b *bucket) finish(ctx context.Context, name string, data []byte) error {
 	return b.put(ctx, name, data, minio.PutObjectOptions{})
 }
 
-func (b *bucket) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
+func (b *bucket) open(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	d := &download{ctx: ctx, bucket: b, name: name}
 	err := b.persist(ctx, name, d.start)
 	if hasCode(err, minio.NoSuchKey) {
@@ -210,6 +221,20 @@ func (d *download) Read(buffer []byte) (count int, err error) {
 		return 0, finalError{err}
 	}
 	return count, nil
+}
+
+// Seek goes only from the start. It reads over a short way ahead, which is quicker than another request.
+func (d *download) Seek(offset int64, whence int) (int64, error) {
+	const shortWay = 1 << 20
+	if whence != io.SeekStart {
+		return 0, errors.ErrUnsupported
+	}
+	if ahead := offset - d.offset; ahead >= 0 && ahead <= shortWay {
+		_, err := io.CopyN(io.Discard, d, ahead)
+		return d.offset, err
+	}
+	d.offset = offset
+	return offset, d.Close()
 }
 
 func (d *download) Close() error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -19,42 +18,30 @@ const (
 	leastRenewed = 256 << 10
 	// surveyInterval is how long the nodes are watched to find the busiest.
 	surveyInterval = 100 * time.Millisecond
-	// holdShare keeps cuts that fail from holding writes for more than a small part of the time.
-	holdShare = 10
-	reachPoll = 10 * time.Millisecond
 )
 
-// A capture gathers what a backup of one instant is made from: a base of each partition,
-// the entries that follow it, and a cut that they all reach.
+// A capture gathers from a running cluster what a backup of one instant is made from.
 type capture struct {
-	follower
-	bases  []base
-	cutter cutter
-	links  cutLinks
-
-	cut cut
+	*material
+	cluster  *cluster
+	follower *follower
+	cutter   cutter
+	links    cutLinks
 	// instant is this machine's time at the cut. It is only a label.
 	instant time.Time
 }
 
-// newCapture keeps its spools in scratch. Each base waits in the file that its replay will replace.
-func (c *cluster) newCapture(scratch string) *capture {
-	count := len(c.currentMap().Partitions)
-	made := &capture{
-		follower: follower{cluster: c, reader: rand.Uint64(), spools: make([]spool, count)},
-		bases:    make([]base, count), cutter: cutter{partitions: count, hold: usualHold}, links: cutLinks{},
+func (c *cluster) newCapture(into *material) *capture {
+	return &capture{
+		material: into, cluster: c, follower: c.newFollower(func(p int) sink { return &into.spools[p] }),
+		cutter: cutter{partitions: len(into.spools), hold: usualHold}, links: cutLinks{},
 	}
-	for p := range clustermap.PartitionID(count) {
-		made.bases[p].path = c.workPath(p)
-		made.spools[p].path = filepath.Join(scratch, fmt.Sprintf("entries-%05d.zst", p))
-	}
-	return made
 }
 
 // gather returns once the spools reach a cut. It then needs no more of the cluster.
 func (c *capture) gather(ctx context.Context) error {
 	defer c.links.close()
-	return alongside(ctx, c.run, func(ctx context.Context) error {
+	return alongside(ctx, c.follower.run, func(ctx context.Context) error {
 		for c.cut == nil {
 			if err := c.takeBases(ctx, c.lacking()); err != nil {
 				return err
@@ -89,8 +76,8 @@ func (c *capture) takeBases(ctx context.Context, partitions []int) error {
 				if base.taken++; base.taken > maxBases {
 					return fmt.Errorf("the log of partition %d was lost before it could be read, time after time; give the nodes more free disk, or this command a faster link", p)
 				}
-				request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.reader}
-				if err := base.fetch(ctx, &primaries, request, entries, compressor, meter); err != nil {
+				request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.follower.reader}
+				if err := base.fetch(ctx, &primaries, request, entries.begin, compressor, meter); err != nil {
 					return err
 				}
 				if base.taken <= maxRenewals {
@@ -145,41 +132,15 @@ func (c *capture) tryCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	began, hold := time.Now(), c.cutter.hold
-	ends, err := c.cutter.take(ctx, primaries)
+	began := time.Now()
+	ends, err := c.cutter.takeSparingly(ctx, primaries)
 	if err != nil {
-		sleep(ctx, holdShare*min(hold, time.Since(began)))
 		return err
 	}
-	if err := c.awaitEntries(ctx, ends); err != nil {
+	if err := c.follower.await(ctx, ends, c.cluster.Patience); err != nil {
 		return err
 	}
 	c.cut, c.instant = ends, began
-	return nil
-}
-
-// awaitEntries returns when every spool holds its end of a cut.
-func (c *capture) awaitEntries(ctx context.Context, ends cut) error {
-	for p, end := range ends {
-		var last clustermap.Position
-		for movedAt := time.Now(); ; {
-			reached, never := c.spools[p].reach(end)
-			if reached {
-				break
-			}
-			if at, _ := c.spools[p].end(); at != last {
-				last, movedAt = at, time.Now()
-			}
-			switch {
-			case never:
-				return fmt.Errorf("partition %d has lost entry %s, at which the cut ends", p, end)
-			case time.Since(movedAt) >= c.cluster.Patience:
-				return fmt.Errorf("partition %d has no primary that sends its entries", p)
-			case !sleep(ctx, reachPoll):
-				return ctx.Err()
-			}
-		}
-	}
 	return nil
 }
 

@@ -20,7 +20,7 @@ import (
 //	C4  Each primary is then confirmed, as for a read, or its ends are void.
 //	C5  The cut counts once the entry at each end has committed, in that epoch.
 //
-// This file has C1 and C2, replica.Ends has C3 and C4, and spool.reach has C5.
+// This file has C1 and C2, replica.Ends has C3 and C4, and tail.reach has C5.
 type cut []clustermap.Position
 
 // usualHold is how long a node waits for its release, until that has proved too short.
@@ -85,6 +85,17 @@ func (c *cutter) survey(ctx context.Context, nodes []cutNode) (primaries []cutNo
 	}
 	slices.SortStableFunc(primaries, func(a, b cutNode) int { return int(logged[b] - logged[a]) })
 	return primaries, nil
+}
+
+// takeSparingly is take, but after a failure it waits, so that cuts which fail hold writes for only a small part of the time.
+func (c *cutter) takeSparingly(ctx context.Context, primaries []cutNode) (cut, error) {
+	const holdShare = 10
+	began, hold := time.Now(), c.hold
+	ends, err := c.take(ctx, primaries)
+	if err != nil {
+		sleep(ctx, holdShare*min(hold, time.Since(began)))
+	}
+	return ends, err
 }
 
 // take makes one attempt. The first of the primaries is never held. The result has yet to pass C5.

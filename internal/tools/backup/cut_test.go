@@ -164,7 +164,7 @@ func TestCutCountsOnlyOnceItsOwnEntryHasCommitted(t *testing.T) {
 		"the entries follow another base":  {chunkAfter(clustermap.Position{Epoch: 1, Seq: 12}, 1, 1), false, false},
 	} {
 		entries := spool{path: filepath.Join(t.TempDir(), "entries")}
-		if err := errors.Join(entries.begin(base), entries.add(test.chunk, []byte("frame"))); err != nil {
+		if err := errors.Join(entries.begin(base), entries.add(test.chunk)); err != nil {
 			t.Fatal(err)
 		}
 		if reached, never := entries.reach(end); reached != test.reached || never != test.never {
@@ -178,7 +178,7 @@ func TestLogThatIsLostAfterTheCutCostsNoEntry(t *testing.T) {
 	chunk := chunkAfter(clustermap.Position{Epoch: 1, Seq: 10}, 1, 3)
 	end := chunk.Entries[2].Position
 	err := errors.Join(entries.begin(chunk.After.Position),
-		entries.add(chunk, chunkCompressor().EncodeAll(chunk.Append(nil), nil)), entries.add(chunkAfter(end, 1, 0), nil))
+		entries.add(chunk), entries.add(chunkAfter(end, 1, 0)))
 	count := 0
 	for read, readErr := range entries.entries(newDecompressor()) {
 		count, err = count+len(read), errors.Join(err, readErr)

@@ -29,6 +29,7 @@ func (o Options) workPath(p clustermap.PartitionID) string {
 type tally struct {
 	keys, requests int64
 	generation     uint32
+	shelf          []byte
 	largest        largestSets // nil if they don't matter
 	// sortedSet is the key being read, if its type has an elementMemory.
 	sortedSet     sortedSetSize
@@ -36,7 +37,7 @@ type tally struct {
 }
 
 func (t *tally) Begin(partition values.PartitionInfo) error {
-	t.generation = partition.Applied.Epoch.Generation()
+	t.generation, t.shelf = partition.Applied.Epoch.Generation(), partition.Scripts
 	return nil
 }
 
@@ -100,10 +101,16 @@ func (w *fileWriter) compress(sum io.Writer, fill func(io.Writer) error) (size i
 	if err == nil {
 		size, err = w.disk.Seek(0, io.SeekCurrent)
 	}
-	if local := (*fs.PathError)(nil); errors.As(err, &local) {
+	if isLocal(err) {
 		err = finalError{err}
 	}
 	return size, err
+}
+
+// isLocal reports whether err is a failure of this machine's disk.
+func isLocal(err error) bool {
+	_, local := errors.AsType[*fs.PathError](err)
+	return local
 }
 
 // write stores the export stream that fill writes. Its keys and requests are counted when it is read back.

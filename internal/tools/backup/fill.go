@@ -16,13 +16,9 @@ import (
 )
 
 const (
-	// batchBytes keeps a node's core busy for some milliseconds, far from a failover.
-	batchBytes = 32 << 10
 	// spanBytes is how much a span's partitions gather, together, before they send.
 	// So one large partition does not wait for a commit after every batch.
 	spanBytes = 16 * batchBytes
-	// pieceBytes is how much of a long string goes into one batch.
-	pieceBytes = 4 * batchBytes
 	// inFlightShare is the part of the smallest node's memory that all workers together may have on its way.
 	// A node holds each batch several times over, and may be a replica of every partition.
 	inFlightShare = 32
@@ -78,6 +74,7 @@ func (c *cluster) fillAll(ctx context.Context, manifest *Manifest, attempt uint6
 			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room,
 			files: fileReader{location: c.location, manifest: manifest, meter: meter},
 		}
+		d.to = &d
 		defer d.primaries.close()
 		for job := range jobs {
 			if err := d.fill(all[job], attempt); err != nil {
@@ -90,6 +87,7 @@ func (c *cluster) fillAll(ctx context.Context, manifest *Manifest, attempt uint6
 
 // A dealer is the transfer.Visitor that deals files out to the partitions of a span.
 type dealer struct {
+	packer
 	ctx        context.Context
 	primaries  primaryClient
 	files      fileReader
@@ -101,9 +99,7 @@ type dealer struct {
 	span    span
 	targets []target
 	file    clustermap.PartitionID
-	setBack int64 // the file's
-	// key is being read, and goes to current unless that is nil. Its Elements counts those to come.
-	key     values.KeyInfo
+	// current is to get the key being read.
 	current *target
 }
 
@@ -164,63 +160,26 @@ func (d *dealer) endBatch(t *target, last bool) error {
 	return err
 }
 
-func (t *target) full() bool { return len(t.batch.Payload()) >= batchBytes }
-
 func (d *dealer) Begin(partition values.PartitionInfo) error {
-	d.setBack = partition.SetBack
 	source := transfer.Source{Time: partition.Time - partition.SetBack, Versions: partition.VersionBase + partition.Applied.KeyVersion()}
 	for t := range d.heirs {
 		t.batch.Source(source)
 	}
-	return nil
+	return d.packer.Begin(partition)
 }
 
-func (d *dealer) Key(key values.KeyInfo) error {
-	key.Name = append(d.key.Name[:0], key.Name...)
-	if key.ExpiresAt != 0 {
-		key.ExpiresAt -= d.setBack
+func (d *dealer) batchFor(key *values.KeyInfo) (batch *transfer.Builder, _ error) {
+	if d.current = d.targetOf(clustermap.SlotOf(key.Name)); d.current != nil {
+		batch = &d.current.batch
 	}
-	if d.key, d.current = key, d.targetOf(clustermap.SlotOf(key.Name)); d.current != nil {
-		d.current.batch.Key(key.Name, key.Type)
-	}
-	return nil
+	return batch, nil
 }
 
-func (d *dealer) Element(element values.Element) error {
-	t := d.current
-	if t == nil {
+func (d *dealer) packed(bool) error {
+	if !isFull(&d.current.batch) {
 		return nil
 	}
-	var rest []byte
-	if d.key.Type.Traits().Shape == values.Text && len(element.Member) > pieceBytes {
-		element.Member, rest = element.Member[:pieceBytes], element.Member[pieceBytes:]
-	}
-	t.batch.Element(element)
-	for piece := range slices.Chunk(rest, pieceBytes) {
-		if err := d.makeRoom(t); err != nil {
-			return err
-		}
-		t.batch.Piece(piece)
-	}
-	if d.key.Elements--; d.key.Elements == 0 {
-		if d.key.Type.Traits().KeepsOrder && !d.key.Ordered {
-			t.batch.Unordered()
-		}
-		t.batch.EndKey(d.key.ExpiresAt, d.key.Frozen)
-	}
-	return d.makeRoom(t)
-}
-
-// makeRoom ends a batch that is full. The next one goes on with the key, if that is incomplete.
-func (d *dealer) makeRoom(t *target) error {
-	if !t.full() {
-		return nil
-	}
-	err := d.endBatch(t, false)
-	if d.key.Elements > 0 {
-		t.batch.Key(d.key.Name, d.key.Type)
-	}
-	return err
+	return d.endBatch(d.current, false)
 }
 
 func (d *dealer) Request(record idtable.Record) error {
@@ -231,7 +190,7 @@ func (d *dealer) Request(record idtable.Record) error {
 	if int64(len(record.Reply)) > d.room { // it can't be sent in pieces, and its entry would overrun every replica at each replay
 		record.Reply = idtable.DroppedReply
 	}
-	if err := t.batch.Request(record); err != nil || !t.full() {
+	if err := t.batch.Request(record); err != nil || !isFull(&t.batch) {
 		return err
 	}
 	return d.endBatch(t, false)

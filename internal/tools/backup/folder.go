@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -22,27 +23,67 @@ func (f folder) stranger(_ context.Context, own ...string) (string, error) {
 	return folders.Stranger(string(f), own...)
 }
 
-func (f folder) createEmpty(_ context.Context, name string) error {
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+func (f folder) list(_ context.Context, dir string) (names []string, err error) {
+	entries, err := os.ReadDir(f.path(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+func (f folder) create(_ context.Context, name string, data []byte) error {
+	path := f.path(name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := createNew(f.path(name))
+	if len(data) == 0 { // which needs no link, so a backup can go to a file system that has none
+		file, err := createNew(path)
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-")
 	if err != nil {
 		return err
 	}
-	return file.Close()
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(data)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(draft.Name(), path); err != nil { // unlike a rename, it replaces nothing
+		return err
+	}
+	return f.syncFoldersOf(name)
+}
+
+// syncFoldersOf makes the way to a file durable.
+func (f folder) syncFoldersOf(name string) error {
+	var dirs []string
+	for name != "." {
+		name = filepath.Dir(name)
+		dirs = append(dirs, f.path(name))
+	}
+	return folders.Sync(dirs...)
 }
 
 func (f folder) remove(_ context.Context, name string) error { return os.Remove(f.path(name)) }
 
 func (f folder) workFolder() (string, func(), error) { return string(f), func() {}, nil }
 
-func (f folder) keep(_ context.Context, path string) error {
+func (f folder) keep(_ context.Context, name, path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	if err := errors.Join(file.Sync(), file.Close()); err != nil || filepath.Dir(name) == "." {
+		return err // finish syncs that folder once for all
+	}
+	return f.syncFoldersOf(name)
 }
 
 func (f folder) finish(_ context.Context, name string, data []byte) error {
@@ -56,7 +97,7 @@ func (f folder) finish(_ context.Context, name string, data []byte) error {
 	return folders.Sync(dir, filepath.Dir(dir))
 }
 
-func (f folder) open(_ context.Context, name string) (io.ReadCloser, int64, error) {
+func (f folder) open(_ context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	file, err := os.Open(f.path(name))
 	if err != nil {
 		if _, dirErr := os.ReadDir(string(f)); dirErr != nil {

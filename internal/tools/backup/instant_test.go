@@ -86,13 +86,13 @@ func (l *ledger) acknowledged() (arrivals []int64) {
 }
 
 // checkInstant restores a backup, which must have at least the given arrivals.
-func checkInstant(t *testing.T, target *testcluster.Cluster, dir string, least []int64) {
+func checkInstant(t *testing.T, target *testcluster.Cluster, dir string, least []int64, flags ...string) (restored []int64) {
 	t.Helper()
 	c := sample.Connect(t, target)
 	if err := c.FlushAll(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if said := string(target.MustRun("restore", dir)); strings.Contains(said, "WARNING") {
+	if said := string(target.MustRun(append([]string{"restore", dir}, flags...)...)); strings.Contains(said, "WARNING") {
 		t.Errorf("the restore said %q", said)
 	}
 	for traveller := range travellers {
@@ -113,7 +113,9 @@ func checkInstant(t *testing.T, target *testcluster.Cluster, dir string, least [
 		if gold != wantGold || visits != wantVisits || arrivals < least[traveller] {
 			t.Errorf("traveller %d has gold %v and visits %v, and had made %d before the backup", traveller, gold, visits, least[traveller])
 		}
+		restored = append(restored, arrivals)
 	}
+	return restored
 }
 
 // addBulk stores so many MiB under a key, which keeps a backup at a low copy rate busy.

@@ -102,7 +102,7 @@ func startRestore(t *testing.T, cluster *testcluster.Cluster, dir, key string) *
 	testcluster.Eventually(t, func() error {
 		restore.Pause()
 		for _, node := range cluster.Nodes {
-			if reply, _ := askPeerPort(t, node, count); reply.Keys > 0 {
+			if reply, _ := askPeerPort(t, node, count); reply.Number > 0 {
 				return nil
 			}
 		}

@@ -18,17 +18,19 @@ type location interface {
 	path(name string) string
 	// stranger names a file that is not one of own, or returns "".
 	stranger(ctx context.Context, own ...string) (string, error)
-	// createEmpty fails with fs.ErrExist if there is such a file.
-	createEmpty(ctx context.Context, name string) error
+	// list returns the names in a folder, which need not exist.
+	list(ctx context.Context, dir string) ([]string, error)
+	// create writes a durable file, whole or not at all. It fails with fs.ErrExist if there is one.
+	create(ctx context.Context, name string, data []byte) error
 	remove(ctx context.Context, name string) error
 	// workFolder returns the local folder in which files are made, and what clears it up.
 	workFolder() (dir string, clear func(), err error)
 	// keep takes over a finished file of that folder, and makes it durable.
-	keep(ctx context.Context, path string) error
+	keep(ctx context.Context, name, path string) error
 	// finish writes the last file, whole or not at all, once the others are durable.
 	finish(ctx context.Context, name string, data []byte) error
 	// open fails with fs.ErrNotExist if only that file is missing. An error of the reader is final if it says nothing of the content.
-	open(ctx context.Context, name string) (file io.ReadCloser, size int64, err error)
+	open(ctx context.Context, name string) (file io.ReadSeekCloser, size int64, err error)
 }
 
 // locate completes the options.
@@ -55,7 +57,7 @@ func (o Options) usedError(name string) error {
 
 // claim takes a new or empty location. Of any number of backups that try at once, on any hosts, one at most succeeds.
 func (o Options) claim(ctx context.Context) (release func(), err error) {
-	if err := o.location.createEmpty(ctx, claimFile); errors.Is(err, fs.ErrExist) {
+	if err := o.location.create(ctx, claimFile, nil); errors.Is(err, fs.ErrExist) {
 		return nil, o.usedError(claimFile)
 	} else if err != nil {
 		return nil, err

@@ -7,16 +7,17 @@
 //
 // A backup is of one instant. capture.go gathers each partition's base (base.go), the entries after
 // it (follow.go, spool.go) and a cut (cut.go). rebuild.go then replays the entries up to that cut.
+//
+// An archive (archive.go, segment.go) is the same parts, with a cut every second. archiver.go writes it, from a
+// track for each partition, and unpack.go makes a backup of any of its cuts.
 package backup
 
 import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -94,23 +95,23 @@ func (m *Manifest) save(ctx context.Context, into location) error {
 // maxManifestBytes is several times that of the most partitions.
 const maxManifestBytes = 16 << 20
 
-// openBackup locates a backup, and reads its manifest.
-func (o *Options) openBackup(ctx context.Context) (*Manifest, error) {
-	if err := o.locate(); err != nil {
-		return nil, err
-	}
-	dir, path := o.Dir, o.location.path(manifestFile)
-	file, _, err := o.location.open(ctx, manifestFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%q is a partial backup, or not a backup: it has no %s", dir, manifestFile)
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxManifestBytes))
+// readSmall reads a manifest or a label.
+func (o Options) readSmall(ctx context.Context, name string) ([]byte, error) {
+	file, _, err := o.location.open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxManifestBytes))
+}
+
+// openBackup reads a backup's manifest, and fails with fs.ErrNotExist if there is none.
+func (o Options) openBackup(ctx context.Context) (*Manifest, error) {
+	text, err := o.readSmall(ctx, manifestFile)
+	if err != nil {
+		return nil, err
+	}
+	dir, path := o.Dir, o.location.path(manifestFile)
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, m); {
 	case m.Kind == manifestKind && m.Format > folderFormat:

@@ -70,6 +70,7 @@ func TestLongStringTravelsInPiecesWithinTheRoom(t *testing.T) {
 		}
 	})
 	d := dealer{ctx: t.Context(), primaries: *c, partitions: 1, inFlight: inFlight, room: room, span: span{end: 1}, targets: make([]target, 1)}
+	d.to = &d
 	defer d.primaries.close()
 	err := errors.Join(
 		d.Key(values.KeyInfo{Name: []byte("replay"), Type: values.TypeString, Elements: 1}),

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
@@ -27,14 +28,46 @@ const (
 	largeStoresBytes = 512 << 20
 )
 
-// A rebuilder turns a capture into a backup's files.
+// material is what a backup is made from: a base of each partition, the entries that follow it, and a cut that they all reach.
+type material struct {
+	Options
+	bases       []base
+	spools      []spool
+	cut         cut
+	idRetention time.Duration
+}
+
+// newMaterial keeps the spools in scratchDir. Each base waits in the file that its replay will replace.
+func (o Options) newMaterial(partitions int, idRetention time.Duration) (*material, error) {
+	m := &material{Options: o, bases: make([]base, partitions), spools: make([]spool, partitions), idRetention: idRetention}
+	for p := range clustermap.PartitionID(partitions) {
+		m.bases[p].path = o.workPath(p)
+		m.spools[p].path = filepath.Join(m.scratch(), fmt.Sprintf("entries-%05d.zst", p))
+	}
+	return m, os.Mkdir(m.scratch(), 0o700)
+}
+
+func (m *material) scratch() string { return filepath.Join(m.work, scratchDir) }
+
+func (m *material) clear() error { return os.RemoveAll(m.scratch()) }
+
+// A rebuilder turns material into a backup's files.
 type rebuilder struct {
-	*capture
-	scratch     string
-	manifest    *Manifest
+	*material
+	manifest *Manifest
+	// fetch completes the material of some partitions.
+	fetch       func(ctx context.Context, partitions []int) error
+	export      func(io.Writer, *snapshot.Snapshot) error
 	largeStores *semaphore.Weighted
 	meter       *meter
 	verdicts    *verdicts
+}
+
+func (m *material) newRebuilder(manifest *Manifest) *rebuilder {
+	return &rebuilder{
+		material: m, manifest: manifest, fetch: func(context.Context, []int) error { return nil }, export: transfer.Export,
+		largeStores: semaphore.NewWeighted(largeStoresBytes), verdicts: newVerdicts(len(m.cut)),
+	}
 }
 
 // codecs are one worker's.
@@ -43,27 +76,37 @@ type codecs struct {
 	base, entries *zstd.Decoder
 }
 
-// rebuild replays every partition up to the cut.
-func (c *capture) rebuild(ctx context.Context, scratch string, manifest *Manifest) error {
-	r := rebuilder{c, scratch, manifest, semaphore.NewWeighted(largeStoresBytes), c.cluster.newMeter("replaying", len(c.cut)), newVerdicts(len(c.cut))}
-	order := rand.Perm(len(c.cut))
-	// The longest job must not start last.
-	longest := slices.MaxFunc(order, func(a, b int) int {
-		return cmp.Compare(c.bases[a].bytes+c.spools[a].size(), c.bases[b].bytes+c.spools[b].size())
-	})
-	order[slices.Index(order, longest)], order[0] = order[0], longest
-
-	if err := r.rebuildAll(ctx, order); err != nil {
+// rebuild replays some partitions up to the cut, and any others that decide their locked blocks.
+func (r *rebuilder) rebuild(ctx context.Context, partitions []int) error {
+	r.meter = r.newMeter("replaying", 0)
+	if err := r.fetchAndRebuild(ctx, partitions); err != nil {
 		return err
 	}
-	return r.rebuildAll(ctx, r.verdicts.waiting)
+	waiting := slices.Clone(r.verdicts.waiting)
+	if err := r.fetchAndRebuild(ctx, r.verdicts.missingPivots()); err != nil {
+		return err
+	}
+	return r.rebuildAll(ctx, waiting)
 }
 
-func (r *rebuilder) rebuildAll(ctx context.Context, order []int) error {
+func (r *rebuilder) fetchAndRebuild(ctx context.Context, order []int) error {
 	if len(order) == 0 {
 		return nil
 	}
-	options := r.cluster.Options
+	if err := r.fetch(ctx, order); err != nil {
+		return err
+	}
+	// The longest job must not start last.
+	longest := slices.MaxFunc(order, func(a, b int) int {
+		return cmp.Compare(r.bases[a].bytes+r.spools[a].size(), r.bases[b].bytes+r.spools[b].size())
+	})
+	order[slices.Index(order, longest)], order[0] = order[0], longest
+	r.meter.total += len(order)
+	return r.rebuildAll(ctx, order)
+}
+
+func (r *rebuilder) rebuildAll(ctx context.Context, order []int) error {
+	options := r.Options
 	options.Parallel = min(options.Parallel, runtime.GOMAXPROCS(0))
 	return options.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		codecs := codecs{newCompressor(), newDecompressor(), newDecompressor()}
@@ -79,12 +122,12 @@ func (r *rebuilder) rebuildAll(ctx context.Context, order []int) error {
 }
 
 func (r *rebuilder) withStore(memory int64, work func(*replay.Store) error) error {
-	dir, err := os.MkdirTemp(r.scratch, "store-")
+	dir, err := os.MkdirTemp(r.scratch(), "store-")
 	if err != nil {
 		return err
 	}
 	store, err := replay.Open(replay.Options{
-		Dir: dir, Memory: memory, NodeMemory: r.manifest.NodeMemory, IDRetention: r.cluster.currentMap().IDRetention,
+		Dir: dir, Memory: memory, NodeMemory: r.manifest.NodeMemory, IDRetention: r.idRetention,
 	})
 	if err != nil {
 		return err
@@ -125,7 +168,7 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 		if err := errors.Join(os.Remove(base.Name()), r.spools[p].discard()); err != nil {
 			return err
 		}
-		file := fileWriter{path: r.cluster.workPath(p), compressor: codecs.compressor}
+		file := fileWriter{path: r.workPath(p), compressor: codecs.compressor}
 		if waits = job.Committed == nil && r.verdicts.note(p, result.State.Blocks); waits {
 			_, err = file.compress(io.Discard, func(into io.Writer) error { // as its new base
 				_, err := result.WriteTo(r.meter.writer(ctx, into))
@@ -133,12 +176,12 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 			})
 			return errors.Join(err, file.close())
 		}
-		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return transfer.Export(r.meter.writer(ctx, into), result) })
+		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return r.export(r.meter.writer(ctx, into), result) })
 		return errors.Join(err, file.close())
 	})
 	if err != nil || waits {
 		return err
 	}
 	r.meter.add(1, 0)
-	return r.cluster.location.keep(ctx, r.cluster.workPath(p))
+	return r.location.keep(ctx, partitionFile(p), r.workPath(p))
 }

@@ -18,45 +18,54 @@ import (
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
-// Check reads a whole backup, and names the first file that is missing or damaged.
+// Check reads a whole backup, or an instant of an archive, and names the first file that is missing or damaged.
 func Check(ctx context.Context, options Options) (*Manifest, error) {
-	manifest, err := options.openBackup(ctx)
+	manifest, clearUp, err := options.openSource(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	_, err = options.checkFiles(ctx, manifest, nil)
+	defer clearUp()
+	_, err = options.checkFiles(ctx, manifest)
 	return manifest, err
 }
 
-// checkFiles reads every file, and returns the largest sorted sets in them. If contents is not nil, it gets each file's tally.
-func (o Options) checkFiles(ctx context.Context, manifest *Manifest, contents []tally) (largestSets, error) {
+// contents is what a restore needs to know of a backup beyond its manifest.
+type contents struct {
+	largest largestSets
+	shelves [][]byte
+}
+
+// checkFiles reads every file, and notes its counts in the manifest.
+func (o Options) checkFiles(ctx context.Context, manifest *Manifest) (contents, error) {
 	count := len(manifest.Partitions)
-	meter, largest := o.newMeter("checking", count), make(largestSets, clustermap.SlotCount)
+	meter, generations := o.newMeter("checking", count), make([]uint32, count)
+	found := contents{make(largestSets, clustermap.SlotCount), make([][]byte, count)}
 	err := o.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: o.location, manifest: manifest, meter: meter}
 		for job := range jobs {
-			content := tally{largest: largest} // each slot is in one file
-			if err := files.read(ctx, clustermap.PartitionID(job), &content); err != nil {
+			t := tally{largest: found.largest} // each slot is in one file
+			if err := files.read(ctx, clustermap.PartitionID(job), &t); err != nil {
 				return err
 			}
-			if contents != nil {
-				contents[job] = content
-			}
+			file := &manifest.Partitions[job]
+			file.Keys, file.Requests, generations[job], found.shelves[job] = t.keys, t.requests, t.generation, t.shelf
 			meter.add(1, 0)
 		}
 		return nil
 	})
-	return largest, err
+	manifest.Generation = max(manifest.Generation, slices.Max(generations))
+	return found, err
 }
 
 // Restore fills a cluster that has no keys, or whose restore was interrupted, from
-// a backup.
+// a backup or an archive.
 func Restore(ctx context.Context, options Options) (*Manifest, error) {
-	manifest, err := options.openBackup(ctx)
+	manifest, clearUp, err := options.openSource(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	largest, err := options.checkFiles(ctx, manifest, nil)
+	defer clearUp()
+	found, err := options.checkFiles(ctx, manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +74,7 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 		return nil, err
 	}
 	defer c.close()
-	homes, err := findHomes(largest, manifest, c.currentMap())
+	homes, err := findHomes(found.largest, manifest, c.currentMap())
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +85,10 @@ func Restore(ctx context.Context, options Options) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	return manifest, c.restore(ctx, manifest, homes, earlier)
+	if err := c.restore(ctx, manifest, homes, earlier); err != nil {
+		return nil, err
+	}
+	return manifest, c.loadScripts(ctx, found.shelves)
 }
 
 // Abandon deletes what an unfinished restore has written, and opens the cluster to clients.
@@ -155,7 +167,7 @@ var errHoldsData = errors.New("a restore needs a cluster without keys; use a new
 
 func (c *cluster) checkEmpty(ctx context.Context) error {
 	var keys atomic.Int64
-	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbCount}, func(reply transfer.Reply) { keys.Add(reply.Keys) })
+	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbCount}, func(reply transfer.Reply) { keys.Add(reply.Number) })
 	if err == nil && keys.Load() > 0 {
 		return fmt.Errorf("the cluster holds %s, and %w", english.Plural(int(keys.Load()), "key", ""), errHoldsData)
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -20,13 +19,9 @@ import (
 // A spool is a file of the committed entries that follow one partition's base: an entry stream
 // without its end, in one Zstandard frame for each chunk. Any goroutine may use it.
 type spool struct {
-	path string
-
-	mutex sync.Mutex
-	// open is false until a base has begun, and again once later entries can't be had or aren't wanted.
-	open    bool
-	history replica.History
-	bytes   int64
+	tail
+	path  string
+	bytes int64
 	// limit, if not zero, is the size beyond which a new base is better.
 	limit int64
 }
@@ -71,52 +66,30 @@ func (s *spool) discardLocked() error {
 	return nil
 }
 
-// end returns the position that the spool has reached, and whether it is open.
-func (s *spool) end() (clustermap.Position, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.history.End(), s.open
-}
-
 func (s *spool) size() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.bytes
 }
 
-// add stores a chunk, of which frame is the compressed form. It ignores one that does not follow
-// its end, as when two nodes answer around a failover, or the base has been replaced.
-func (s *spool) add(chunk transfer.Chunk, frame []byte) error {
+func (s *spool) add(chunk transfer.Chunk) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.open || chunk.After.Position != s.history.End() {
+	if !s.extend(chunk) {
 		return nil
 	}
-	if len(chunk.Entries) == 0 {
-		s.open = false // a cut may already count on the entries that it has
-		return nil
-	}
+	return s.write(compressEntries(chunk.After, chunk.Entries))
+}
+
+// write appends to the file. It needs the mutex if the spool is shared.
+func (s *spool) write(frames []byte) error {
 	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600) // a cluster may have more partitions than a process has files
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(frame)
-	for _, e := range chunk.Entries {
-		s.history.Extend(e.Position)
-	}
-	s.bytes += int64(len(frame))
+	_, err = file.Write(frames)
+	s.bytes += int64(len(frames))
 	return errors.Join(err, file.Close())
-}
-
-// reach says whether the spool holds a cut's end (C5), and if not, whether it never will.
-func (s *spool) reach(end clustermap.Position) (reached, never bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.history.Holds(end) {
-		return true, false
-	}
-	last := s.history.End()
-	return false, !s.open || last.Seq >= end.Seq || last.Epoch > end.Epoch
 }
 
 // entries yields the chunks' entries. The spool must no longer be added to.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -55,7 +53,8 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 		write = c.exportEach
 	}
 	if err = write(ctx, manifest); err == nil {
-		err = options.readBack(ctx, manifest)
+		// The checksums are of what was written, and only a reading shows that the location still holds that.
+		_, err = options.checkFiles(ctx, manifest)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; %q holds a partial backup, which cannot be restored", err, options.Dir)
@@ -66,17 +65,18 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 
 // writeInstant writes the files of one instant.
 func (c *cluster) writeInstant(ctx context.Context, manifest *Manifest) (err error) {
-	scratch := filepath.Join(c.work, scratchDir)
-	if err := os.Mkdir(scratch, 0o700); err != nil {
+	m := c.currentMap()
+	gathered, err := c.newMaterial(len(m.Partitions), m.IDRetention)
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	capture := c.newCapture(scratch)
+	defer func() { err = errors.Join(err, gathered.clear()) }()
+	capture := c.newCapture(gathered)
 	if err := capture.gather(ctx); err != nil {
 		return err
 	}
 	manifest.Instant = capture.instant.UTC()
-	return capture.rebuild(ctx, scratch, manifest)
+	return gathered.newRebuilder(manifest).rebuild(ctx, rand.Perm(len(m.Partitions)))
 }
 
 // exportEach writes each partition as it is when its turn comes, which is all that release 0.2 can give.
@@ -98,22 +98,11 @@ func (c *cluster) exportEach(ctx context.Context, manifest *Manifest) error {
 			if err := errors.Join(err, file.close()); err != nil {
 				return err
 			}
-			if err := c.location.keep(ctx, file.path); err != nil {
+			if err := c.location.keep(ctx, partitionFile(p), file.path); err != nil {
 				return err
 			}
 			meter.add(1, 0)
 		}
 		return nil
 	})
-}
-
-// readBack completes the manifest. Its checksums are of what was written, and only a reading shows that the location still holds that.
-func (o Options) readBack(ctx context.Context, manifest *Manifest) error {
-	contents := make([]tally, len(manifest.Partitions))
-	_, err := o.checkFiles(ctx, manifest, contents)
-	for p, content := range contents {
-		manifest.Partitions[p].Keys, manifest.Partitions[p].Requests = content.keys, content.requests
-		manifest.Generation = max(manifest.Generation, content.generation)
-	}
-	return err
 }

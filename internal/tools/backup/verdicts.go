@@ -42,7 +42,20 @@ func (v *verdicts) has(p clustermap.PartitionID) bool {
 	return noted
 }
 
-// committed may be called once every partition has been noted.
+// missingPivots returns the partitions that have not been noted, and that a waiting one needs.
+func (v *verdicts) missingPivots() (pivots []int) {
+	for _, p := range v.waiting {
+		for _, lock := range v.records[clustermap.PartitionID(p)].Locks() {
+			if pivot := lock.Pivot.Partition(v.partitions); !v.has(pivot) {
+				pivots = append(pivots, int(pivot))
+			}
+		}
+	}
+	slices.Sort(pivots)
+	return slices.Compact(pivots)
+}
+
+// committed may be called once no pivot is missing.
 func (v *verdicts) committed(lock *twophase.Lock) bool {
 	return v.records[lock.Pivot.Partition(v.partitions)].Confirms(lock)
 }

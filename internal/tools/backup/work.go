@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 type Options struct {
 	// Dir is a folder, or starts with BucketScheme.
 	Dir string
-	// WorkDir is where a backup to a bucket is made. If it is empty, that is the system's folder for temporary files.
+	// WorkDir is where a backup to a bucket is made, or an archive is replayed. If it is empty, that is the system's folder for temporary files.
 	WorkDir     string
 	Controllers []string
 	Credentials peer.Credentials
@@ -28,6 +29,8 @@ type Options struct {
 	// Patience is how long one partition may keep failing, or the controllers lack a leader.
 	Patience time.Duration
 	Progress admin.Progress
+	// Until chooses the instant that is read from an archive. Zero stands for the newest.
+	Until time.Time
 
 	location location // of Dir
 	work     string   // the folder in which a backup's files are made
@@ -48,19 +51,25 @@ func (o Options) inParallel(ctx context.Context, order []int, worker func(ctx co
 	return workers.Wait()
 }
 
+// temporaryFolder returns a new folder in WorkDir, and what deletes it.
+func (o Options) temporaryFolder() (string, func(), error) {
+	dir, err := os.MkdirTemp(o.WorkDir, "tallow-backup-")
+	return dir, func() { _ = os.RemoveAll(dir) }, err
+}
+
 const progressInterval = 2 * time.Second
 
 // A meter tells the operator how far one step has come.
 type meter struct {
 	progress    admin.Progress
-	step        string
-	partitions  int
+	step, unit  string
+	total       int
 	done, bytes atomic.Int64
 	sometimes   rate.Sometimes
 }
 
 func (o Options) newMeter(step string, partitions int) *meter {
-	m := &meter{progress: o.Progress, step: step, partitions: partitions, sometimes: rate.Sometimes{Interval: progressInterval}}
+	m := &meter{progress: o.Progress, step: step, unit: "partitions", total: partitions, sometimes: rate.Sometimes{Interval: progressInterval}}
 	m.sometimes.Do(func() {}) // a quick step says nothing
 	return m
 }
@@ -68,7 +77,7 @@ func (o Options) newMeter(step string, partitions int) *meter {
 func (m *meter) add(partitions, bytes int) {
 	done, read := m.done.Add(int64(partitions)), m.bytes.Add(int64(bytes))
 	m.sometimes.Do(func() {
-		m.progress(fmt.Sprintf("%s: %d of %d partitions, %s read", m.step, done, m.partitions, humanize.IBytes(uint64(read))))
+		m.progress(fmt.Sprintf("%s: %d of %d %s, %s read", m.step, done, m.total, m.unit, humanize.IBytes(uint64(read))))
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/client"
@@ -150,9 +149,5 @@ func (im *importer) discard(ctx context.Context, draft string) {
 
 // draftName returns a fresh name in the slot of key, which may have any braces of its own.
 func draftName(key string) string {
-	slot, tag := clustermap.SlotOf(key), 0
-	for clustermap.SlotOf(strconv.Itoa(tag)) != slot {
-		tag++
-	}
-	return draftPrefix + "{" + strconv.Itoa(tag) + "}" + rand.Text()
+	return draftPrefix + clustermap.SlotOf(key).Tag() + rand.Text()
 }

@@ -46,7 +46,7 @@ type Job struct {
 	Partition clustermap.PartitionID
 	// Base is a snapshot stream.
 	Base io.Reader
-	// Entries yields runs of committed entries, from the base's position on.
+	// Entries yields runs of committed entries, from the base's position on, or from before it.
 	Entries iter.Seq2[[]call.Entry, error]
 	// Until is the last entry to apply.
 	Until clustermap.Position
@@ -117,13 +117,17 @@ func (s *Store) Replay(ctx context.Context, job Job, use func(*snapshot.Snapshot
 	})
 }
 
-func (s *Store) applyAll(ctx context.Context, job Job, at clustermap.Position) error {
+func (s *Store) applyAll(ctx context.Context, job Job, base clustermap.Position) error {
+	at := base
 	for entries, err := range job.Entries {
 		if at.Seq >= job.Until.Seq {
 			break
 		}
 		if err != nil {
 			return err
+		}
+		for len(entries) > 0 && entries[0].Seq <= base.Seq {
+			entries = entries[1:]
 		}
 		entries = entries[:min(clustermap.Seq(len(entries)), job.Until.Seq-at.Seq)]
 		for i := range entries {

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/tools/backup"
+)
+
+type archiveCommand struct {
+	Folder   backupPath    `arg:"" help:"A folder on this machine, or s3://bucket/prefix: new, empty, or with this cluster's archive."`
+	Keep     time.Duration `default:"168h" help:"How far back instants can be restored. What only older ones need is deleted."`
+	Forget   bool          `typed:"" help:"Tell the cluster that this archive has been stopped for good, so that it no longer reports the lag. No file is deleted."`
+	WorkDir  localPath     `placeholder:"DIR" help:"Where partitions wait on their way to S3 (default: the folder for temporary files)."`
+	Parallel int           `default:"16" help:"How many partitions to copy at once."`
+	Admin    adminFlags    `embed:""`
+}
+
+func (archiveCommand) Help() string {
+	return `Copies every partition, and then stores each second's writes, until it is stopped. It prints "ready" once there is an instant to restore. Started again, it goes on where it was. Example:
+
+  tallow archive s3://lanternfall/history --keep 72h --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`
+}
+
+func (c archiveCommand) Run(ctx context.Context) error {
+	options, err := transferFlags{Admin: c.Admin, Parallel: c.Parallel, Patience: time.Minute, WorkDir: c.WorkDir}.options(c.Folder)
+	switch {
+	case err != nil:
+		return err
+	case c.Keep < time.Second:
+		return fmt.Errorf("--keep must be a second or more, not %s", c.Keep)
+	case c.Forget:
+		if err = backup.Forget(ctx, options); err == nil {
+			fmt.Printf("the cluster has forgotten the archive in %q\n", c.Folder)
+		}
+		return err
+	}
+	return backup.Archive(ctx, backup.ArchiveOptions{Options: options, Keep: c.Keep, Ready: func(instant int64) {
+		fmt.Printf("ready: %q can be restored as of %s, and every second from then on\n", c.Folder, control.FormatInstant(instant))
+	}})
+}

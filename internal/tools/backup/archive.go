@@ -1,0 +1,190 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// An archive is a folder:
+//
+//	archive.json                       says whose it is, and how far back it goes
+//	bases/SEGMENT-PARTITION-RANDOM     a base, begun before that segment was written
+//	segments/GROUP/NUMBER              see segment.go
+const (
+	labelFile     = "archive.json"
+	basesDir      = "bases"
+	segmentsDir   = "segments"
+	archiveKind   = "tallow archive"
+	archiveFormat = 1
+)
+
+// A label is the content of labelFile.
+type label struct {
+	Kind       string               `json:"kind"`
+	Format     int                  `json:"format"`
+	ID         uint64               `json:"id,string"`
+	Cluster    clustermap.ClusterID `json:"cluster,string"`
+	Partitions int                  `json:"partitions"`
+	// First is the checkpoint before which cuts have been pruned.
+	First segmentNumber `json:"first"`
+	// Checksum is the CRC-32 of the compact encoding of the other fields.
+	Checksum uint32 `json:"checksum,omitempty"`
+}
+
+func (l label) checksum() uint32 {
+	l.Checksum = 0
+	text, _ := json.Marshal(l) // these types always encode
+	return crc32.ChecksumIEEE(text)
+}
+
+func (l label) encode() []byte {
+	l.Checksum = l.checksum()
+	text, _ := json.MarshalIndent(l, "", " ")
+	return append(text, '\n')
+}
+
+// An archive reads one. Any goroutine may use it.
+type archive struct {
+	Options
+	label
+}
+
+// openArchive fails with fs.ErrNotExist if the location has no label.
+func (o Options) openArchive(ctx context.Context) (*archive, error) {
+	text, err := o.readSmall(ctx, labelFile)
+	if err != nil {
+		return nil, err
+	}
+	a := &archive{Options: o}
+	switch err := json.Unmarshal(text, &a.label); {
+	case a.Kind == archiveKind && a.Format > archiveFormat:
+		return nil, fmt.Errorf("archive %q has format %d, from a newer Tallow; this one reads format %d", o.Dir, a.Format, archiveFormat)
+	case err != nil:
+		return nil, a.damaged(labelFile, err)
+	case a.Checksum != a.checksum():
+		return nil, a.damaged(labelFile, errChecksum)
+	}
+	return a, nil
+}
+
+// numbered lists, in order, the names in a folder that are numbers.
+func (a *archive) numbered(ctx context.Context, dir string) (numbers []segmentNumber, err error) {
+	names, err := a.location.list(ctx, dir)
+	for _, name := range names {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
+			numbers = append(numbers, segmentNumber(number))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// newest returns the last segment's header, or a zero one.
+func (a *archive) newest(ctx context.Context) (*header, error) {
+	groups, err := a.numbered(ctx, segmentsDir)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range slices.Backward(groups) {
+		numbers, err := a.numbered(ctx, (group * groupSegments).group())
+		if err != nil {
+			return nil, err
+		}
+		if len(numbers) > 0 {
+			return a.readHeader(ctx, numbers[len(numbers)-1])
+		}
+	}
+	return new(header), nil
+}
+
+// search returns the last header that is not late and the first that is, either of which may be nil. Lateness must never end.
+func (a *archive) search(ctx context.Context, newest *header, isLate func(*header) bool) (early, late *header, err error) {
+	if !isLate(newest) {
+		return newest, nil, nil
+	}
+	late = newest
+	for low := a.First; low < late.Number; {
+		middle, err := a.readHeader(ctx, low+(late.Number-low)/2)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case isLate(middle):
+			late = middle
+		default:
+			early, low = middle, middle.Number+1
+		}
+	}
+	return early, late, nil
+}
+
+// cutAt returns the header of the last cut that is not after a time, or nil if that has been pruned or there is none.
+func (a *archive) cutAt(ctx context.Context, newest *header, unixMilli int64) (*header, error) {
+	h, _, err := a.search(ctx, newest, func(h *header) bool { return h.Instant > unixMilli })
+	switch {
+	case h == nil || h.Cut < a.First:
+		return nil, err
+	case h.Cut == h.Number:
+		return h, nil
+	}
+	return a.readHeader(ctx, h.Cut)
+}
+
+// oldestInstant returns that of the first cut that can be restored, or 0.
+func (a *archive) oldestInstant(ctx context.Context, newest *header) (int64, error) {
+	_, h, err := a.search(ctx, newest, func(h *header) bool { return h.Cut >= a.First })
+	if h == nil {
+		return 0, err
+	}
+	return h.Instant, nil
+}
+
+// chainsAt returns every partition's chain as of a segment.
+func (a *archive) chainsAt(ctx context.Context, h *header) ([]chain, error) {
+	chains := make([]chain, a.Partitions)
+	if h.Number == 0 {
+		return chains, nil
+	}
+	return chains, a.eachSegment(ctx, h.Checkpoint, h.Number, func(segmentNumber, row) bool { return false }, func(h *header, _ [][]byte) error {
+		h.advance(chains)
+		return nil
+	})
+}
+
+// eachSegment reads several segments at a time, as readSegment does, and visits them in order.
+func (a *archive) eachSegment(ctx context.Context, first, last segmentNumber, wanted func(segmentNumber, row) bool, visit func(*header, [][]byte) error) error {
+	readers, reading := errgroup.WithContext(ctx)
+	readers.SetLimit(a.Parallel)
+	turn := make(chan struct{})
+	close(turn)
+	for number := first; number <= last && reading.Err() == nil; number++ {
+		mine, next := turn, make(chan struct{})
+		turn = next
+		readers.Go(func() error {
+			h, entries, err := a.readSegment(reading, number, func(r row) bool { return wanted(number, r) })
+			if err != nil {
+				return err
+			}
+			select {
+			case <-reading.Done():
+				return reading.Err()
+			case <-mine:
+			}
+			if err = visit(h, entries); err == nil {
+				close(next)
+			}
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

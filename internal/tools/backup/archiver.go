@@ -1,0 +1,320 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+const (
+	cutInterval = time.Second
+	// shortestGap is the least time between two cuts that counts as a gap. A failover takes less.
+	shortestGap = 5 * time.Second
+	// longestCheckpointInterval bounds the headers that a restart or a restore reads to learn the chains.
+	longestCheckpointInterval = 5 * time.Minute
+	// waitingLimit bounds the memory of the entries that wait for a segment. Beyond it they wait in the nodes' logs.
+	waitingLimit = 256 << 20
+	// cutPatience is how long a cut waits for a partition whose entries have stopped coming.
+	cutPatience = time.Second
+	// surveyPatience keeps a node that hangs from delaying the next cut for longer than its failover does.
+	surveyPatience = 500 * time.Millisecond
+)
+
+// ArchiveOptions configure Archive.
+type ArchiveOptions struct {
+	Options
+	// Keep is how far back instants can be restored.
+	Keep time.Duration
+	// Ready is called when this run has stored its first cut, with that one's label in Unix milliseconds.
+	Ready func(instant int64)
+}
+
+// An archiver writes an archive.
+type archiver struct {
+	*archive
+	keep    time.Duration
+	ready   func(instant int64)
+	cluster *cluster
+	clock   clusterClock
+
+	follower     *follower
+	tracks       []track
+	waitingBytes atomic.Int64
+
+	// These belong to the goroutine that takes cuts.
+	cutter         cutter
+	links          cutLinks
+	checkpointedAt time.Time
+
+	// The rest says what is durable.
+	mutex  sync.Mutex
+	last   *header
+	stored []chain
+	oldest int64
+	// cutAt is when the last cut was taken, or else when the command began.
+	cutAt time.Time
+}
+
+// Archive keeps a cluster's history until ctx ends, in a new location or one that has its earlier history.
+// Once it has started, it waits for as long as the cluster or S3 is away.
+func Archive(ctx context.Context, options ArchiveOptions) error {
+	options.Patience = math.MaxInt64 / 2
+	if err := options.locate(); err != nil {
+		return err
+	}
+	c, err := options.openCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	if err := c.requireLevel4("an archive"); err != nil {
+		return err
+	}
+	a := &archiver{keep: options.Keep, ready: options.Ready, cluster: c, links: cutLinks{}}
+	defer a.links.close()
+	if a.archive, err = c.openOrCreateArchive(ctx); err != nil {
+		return err
+	}
+	work, clearWork, err := a.location.workFolder()
+	if err != nil {
+		return err
+	}
+	defer clearWork()
+	a.work = work
+	if err := a.resume(ctx); err != nil {
+		return err
+	}
+	jobs, working := errgroup.WithContext(ctx)
+	for _, job := range []func(context.Context) error{a.follower.run, a.report, a.takeMissingBases, a.renewBases, a.takeCuts, a.prune} {
+		jobs.Go(func() error { return job(working) })
+	}
+	if err := jobs.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *cluster) requireLevel4(what string) error {
+	level := c.currentMap().Level
+	if level < clustermap.Level4 {
+		return fmt.Errorf("%s needs feature level 4, and the cluster has %d; finish the upgrade first", what, level)
+	}
+	return level.CheckSupported()
+}
+
+func (c *cluster) openOrCreateArchive(ctx context.Context) (*archive, error) {
+	m := c.currentMap()
+	stranger, err := c.location.stranger(ctx)
+	if err == nil && stranger == "" {
+		made := label{Kind: archiveKind, Format: archiveFormat, ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
+		err = c.location.create(ctx, labelFile, made.encode())
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	a, err := c.openArchive(ctx)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%q holds %q, and no archive; a new archive needs a new or empty folder", c.Dir, stranger)
+	case err == nil && a.Cluster != m.Cluster:
+		return nil, fmt.Errorf("%q is the archive of another cluster; give this one a new folder", c.Dir)
+	}
+	return a, err
+}
+
+// resume goes on from the last segment, if there is one.
+func (a *archiver) resume(ctx context.Context) (err error) {
+	if a.last, err = a.newest(ctx); err != nil {
+		return err
+	}
+	if a.stored, err = a.chainsAt(ctx, a.last); err != nil {
+		return err
+	}
+	if a.oldest, err = a.oldestInstant(ctx, a.last); err != nil {
+		a.Progress("WARNING " + err.Error()) // damage to old history must not stop the new
+	}
+	if a.cutAt = time.Now(); a.last.Cut != 0 {
+		a.cutAt = a.cutAt.Add(-max(time.Since(time.UnixMilli(a.last.Instant)), 0))
+	}
+	a.tracks, a.cutter = make([]track, a.Partitions), cutter{partitions: a.Partitions, hold: usualHold}
+	a.follower = a.cluster.newFollower(func(p int) sink { return &a.tracks[p] })
+	a.follower.full = func() bool { return a.waitingBytes.Load() >= waitingLimit }
+	for p := range a.tracks {
+		a.tracks[p].waitingBytes = &a.waitingBytes
+		a.tracks[p].resume(a.stored[p])
+	}
+	return nil
+}
+
+func (a *archiver) lastHeader() *header {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.last
+}
+
+// takeCuts writes a segment about every cutInterval. One without a cut still lets the nodes trim their logs.
+func (a *archiver) takeCuts(ctx context.Context) error {
+	for writtenAt := time.Now(); ctx.Err() == nil; {
+		began := time.Now()
+		taken, err := a.tryCut(ctx)
+		if err != nil && ctx.Err() == nil && time.Since(a.cutAt) >= shortestGap && !errors.Is(err, errNoBase) {
+			a.cluster.complain(fmt.Errorf("no cut for %v: %w", time.Since(a.cutAt).Round(time.Second), err))
+		}
+		if err == nil || time.Since(writtenAt) >= 2*cutInterval || a.follower.full() {
+			if err := a.writeSegment(ctx, taken); err != nil {
+				return err
+			}
+			writtenAt = time.Now()
+		}
+		if err == nil {
+			sleep(ctx, cutInterval-time.Since(began))
+		} else {
+			sleep(ctx, retryPause/2+rand.N(retryPause))
+		}
+	}
+	return nil
+}
+
+// A takenCut has passed C5.
+type takenCut struct {
+	ends  cut
+	began time.Time
+	// label is no earlier than the cut's instant, so that a restore until some time has no write that was sent after it.
+	label int64
+}
+
+var errNoBase = errors.New("a partition has no base")
+
+// tryCut returns the zero takenCut with an error. None is final, since even a restore comes to an end.
+func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
+	if len(a.missingBases()) > 0 {
+		return takenCut{}, errNoBase
+	}
+	if !a.clock.isSet() {
+		return takenCut{}, errors.New("no node has given the time")
+	}
+	isFirst := a.cutter.surveyed == nil
+	surveying, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	primaries, err := a.cutter.survey(surveying, a.links.current(a.cluster))
+	if err != nil {
+		return takenCut{}, err
+	}
+	if isFirst {
+		return takenCut{}, errors.New("it takes a second survey to find the busiest node")
+	}
+	taken := takenCut{began: time.Now()}
+	if taken.ends, err = a.cutter.takeSparingly(ctx, primaries); err != nil {
+		return takenCut{}, err
+	}
+	taken.label = a.clock.now() + 1
+	if err := a.follower.await(ctx, taken.ends, cutPatience); err != nil {
+		return takenCut{}, err
+	}
+	return taken, nil
+}
+
+func (a *archiver) checkpointInterval() time.Duration {
+	return min(a.keep/8, longestCheckpointInterval)
+}
+
+// writeSegment stores the entries up to a cut, or all that wait if there is none.
+func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
+	h, m := *a.last, a.cluster.currentMap()
+	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.reader, nil
+	h.NodeMemory, h.IDRetention = roomiestPartition(m), m.IDRetention
+	if time.Since(a.checkpointedAt) >= a.checkpointInterval() {
+		h.Checkpoint, a.checkpointedAt = h.Number, time.Now()
+	}
+	var entries [][]byte
+	hasCut := true
+	for _, s := range a.takeShares(&h, taken.ends) {
+		if hasCut = hasCut && s.atCut; s.changed {
+			h.Rows, entries = append(h.Rows, s.row), append(entries, s.entries)
+		}
+	}
+	if hasCut {
+		h.noteCut(taken.label)
+	} else if len(h.Rows) == 0 {
+		return nil
+	}
+	if err := a.createSegment(ctx, &h, entries); err != nil {
+		return err
+	}
+	a.noteStored(&h, taken)
+	return nil
+}
+
+func (a *archiver) takeShares(h *header, ends cut) []share {
+	if ends == nil {
+		ends = make(cut, len(a.tracks))
+	}
+	shares := make([]share, len(a.tracks))
+	var compressing sync.WaitGroup
+	for worker := range chunkCompressors {
+		compressing.Go(func() {
+			for p := worker; p < len(shares); p += chunkCompressors {
+				shares[p] = a.tracks[p].take(clustermap.PartitionID(p), h, ends[p])
+			}
+		})
+	}
+	compressing.Wait()
+	return shares
+}
+
+func (h *header) noteCut(label int64) {
+	label = max(label, h.Instant+1)
+	if h.Cut != 0 && label-h.Instant >= shortestGap.Milliseconds() {
+		h.Gaps, h.LastGap = h.Gaps+1, control.Period{From: h.Instant, To: label}
+	}
+	h.Cut, h.Instant = h.Number, label
+}
+
+var errTakenOver = errors.New("another run of `tallow archive` is writing to this archive, so this one stops")
+
+// createSegment is what fences a second archiver: only one can create each number.
+func (a *archiver) createSegment(ctx context.Context, h *header, entries [][]byte) error {
+	err := a.location.create(ctx, h.Number.file(), encodeSegment(h, entries))
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// It may be this run's own, from a request whose answer was lost.
+	found, err := a.readHeader(ctx, h.Number)
+	if err == nil && found.Writer != h.Writer {
+		return errTakenOver
+	}
+	return err
+}
+
+func (a *archiver) noteStored(h *header, taken takenCut) {
+	if h.Gaps > a.last.Gaps {
+		a.Progress(fmt.Sprintf("WARNING the archive has a gap, with no instant to restore, from %v", h.LastGap))
+	}
+	hasCut := h.Cut == h.Number
+	a.mutex.Lock()
+	a.last, a.stored = h, slices.Clone(a.stored)
+	h.advance(a.stored)
+	if hasCut {
+		a.cutAt = taken.began
+		if a.oldest == 0 {
+			a.oldest = h.Instant
+		}
+	}
+	a.mutex.Unlock()
+	if hasCut && a.ready != nil {
+		a.ready(h.Instant)
+		a.ready = nil
+	}
+}

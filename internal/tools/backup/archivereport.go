@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// reportInterval is not a cut's, or every report could come just before a cut and overstate the lag.
+const reportInterval = 700 * time.Millisecond
+
+// report tells every node how far the archive is. The node keeps its logs from there, and shows the lag.
+func (a *archiver) report(ctx context.Context) error {
+	return a.cluster.withEveryNode(ctx, func(ctx context.Context, id clustermap.NodeID, link *primaryClient) error {
+		for ok := true; ok; ok = sleep(ctx, reportInterval) {
+			m := a.cluster.currentMap()
+			if m.Node(id).Removed {
+				continue
+			}
+			if reply, err := link.exchange(ctx, m.Cluster, m.Node(id).PeerAddr, a.reportFor(m, id), nil); err != nil {
+				link.close()
+			} else {
+				a.clock.hear(reply.Number)
+			}
+		}
+		return nil
+	})
+}
+
+func (a *archiver) reportFor(m *clustermap.Map, id clustermap.NodeID) transfer.Request {
+	a.mutex.Lock()
+	stored, report := a.stored, &control.ArchiveReport{
+		ID: a.ID, Location: a.Dir, Lag: time.Since(a.cutAt), Gaps: a.last.Gaps, LastGap: a.last.LastGap,
+		Restorable: control.Period{From: a.oldest, To: a.last.Instant},
+	}
+	a.mutex.Unlock()
+	after := positionsOn(m, id, func(p int) (clustermap.Position, bool) { return stored[p].End, stored[p].Base != nil })
+	return transfer.Request{Verb: transfer.VerbArchived, Reader: a.ID, Archive: report, After: after}
+}
+
+// Forget tells the nodes that an archive has been stopped for good, so that they neither keep logs for it nor report its lag.
+func Forget(ctx context.Context, options Options) error {
+	if err := options.locate(); err != nil {
+		return err
+	}
+	c, err := options.openCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	id, err := c.archiveID(ctx)
+	if err != nil {
+		return err
+	}
+	var nodes errgroup.Group
+	m := c.currentMap()
+	for _, node := range m.Nodes {
+		if node.Removed || node.Down {
+			continue
+		}
+		nodes.Go(func() error {
+			link := primaryClient{cluster: c}
+			defer link.close()
+			all := positionsOn(m, node.ID, func(int) (clustermap.Position, bool) { return clustermap.Position{}, true })
+			if _, err := link.exchange(ctx, m.Cluster, node.PeerAddr, transfer.Request{Verb: transfer.VerbArchived, Reader: id, After: all}, nil); err != nil {
+				return fmt.Errorf("%s: %w", node.Name, err)
+			}
+			return nil
+		})
+	}
+	return nodes.Wait()
+}
+
+// archiveID asks the nodes first, since the archive's files may have been deleted.
+func (c *cluster) archiveID(ctx context.Context) (uint64, error) {
+	status, err := c.controllers.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var furthest control.ArchiveReport
+	for _, report := range status.Archives {
+		if report.Location == c.Dir && report.Lag > furthest.Lag {
+			furthest = report
+		}
+	}
+	if furthest.ID != 0 {
+		return furthest.ID, nil
+	}
+	a, err := c.openArchive(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%q is not an archive; `tallow status` lists them", c.Dir)
+	} else if err != nil {
+		return 0, err
+	}
+	return a.ID, nil
+}
+
+// A clusterClock is this machine's clock, kept within a second of the cluster's time.
+// So a wrong clock here neither mislabels cuts, nor has them pruned early.
+type clusterClock struct{ heard atomic.Pointer[heardTime] }
+
+type heardTime struct {
+	unixMilli int64
+	at        time.Time
+}
+
+func (c *clusterClock) hear(unixMilli int64) {
+	if unixMilli > 0 {
+		c.heard.Store(&heardTime{unixMilli, time.Now()})
+	}
+}
+
+func (c *clusterClock) isSet() bool { return c.heard.Load() != nil }
+
+// now is in Unix milliseconds.
+func (c *clusterClock) now() int64 {
+	const leeway = 1000
+	local, heard := time.Now().UnixMilli(), c.heard.Load()
+	if heard == nil {
+		return local
+	}
+	cluster := heard.unixMilli + time.Since(heard.at).Milliseconds()
+	return min(max(local, cluster-leeway), cluster+leeway)
+}

@@ -1,0 +1,202 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// KeyOptions configure RestoreKeys.
+type KeyOptions struct {
+	Options
+	// Match is a pattern, as for KEYS. Prefix goes before the name of each key that it matches.
+	Match, Prefix string
+	// Confirm is shown the plan before anything is written. Its error ends the restore.
+	Confirm func(*Plan) error
+}
+
+// A Plan says what RestoreKeys is going to write.
+type Plan struct {
+	// Instant is that of the Manifest.
+	Instant time.Time
+	// Overwritten keys exist in the cluster, and Created ones don't.
+	Overwritten, Created KeyList
+	// Expired counts the keys that are left out, since their time has passed.
+	Expired int64
+}
+
+// A KeyList counts keys, and names the largest.
+type KeyList struct {
+	Count   int64
+	Largest []PlannedKey
+}
+
+// A PlannedKey has the name that it will get.
+type PlannedKey struct {
+	Name     []byte
+	Type     values.Type
+	Elements int
+}
+
+func (l *KeyList) add(key PlannedKey) {
+	const named = 20
+	at, _ := slices.BinarySearchFunc(l.Largest, key, func(a, b PlannedKey) int {
+		return cmp.Or(cmp.Compare(b.Elements, a.Elements), bytes.Compare(a.Name, b.Name))
+	})
+	l.Count++
+	l.Largest = slices.Insert(l.Largest, at, key)[:min(l.Count, named)]
+}
+
+// A keyRestore is one run of RestoreKeys.
+type keyRestore struct {
+	*cluster
+	selection
+	prefix   []byte
+	manifest *Manifest
+	// now decides which keys have expired, alike for the plan and the writing.
+	now int64
+
+	mutex sync.Mutex
+	plan  Plan
+	// files are those of the backup that have a key to write.
+	files []int
+}
+
+// RestoreKeys writes chosen keys of a backup or an archive into a cluster that is in use, each in one step.
+func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
+	c, err := options.openCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	if err := c.requireLevel4("a restore of chosen keys"); err != nil {
+		return nil, err
+	}
+	r := &keyRestore{cluster: c, selection: selection{[]byte(options.Match)}, prefix: []byte(options.Prefix)}
+	manifest, clearUp, err := c.openSource(ctx, &r.selection)
+	if err != nil {
+		return nil, err
+	}
+	defer clearUp()
+	r.manifest, r.plan.Instant, r.now = manifest, manifest.Instant, time.Now().UnixMilli()
+	if err := r.makePlan(ctx); err != nil {
+		return nil, err
+	}
+	if len(r.files) == 0 {
+		return nil, fmt.Errorf("no key of that instant matches %q, leaving aside %d that have expired since; nothing was changed", options.Match, r.plan.Expired)
+	}
+	if err := options.Confirm(&r.plan); err != nil {
+		return nil, err
+	}
+	if err := r.writeKeys(ctx); err != nil {
+		return nil, fmt.Errorf("%w; each key is either restored or as it was, and the command can be run again", err)
+	}
+	return &r.plan, nil
+}
+
+var errExpired = errors.New("the key has expired")
+
+// rename gives a chosen key the name that it is to have.
+func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
+	switch {
+	case !r.has(key.Name) || bytes.HasPrefix(key.Name, []byte(draftPrefix)):
+		return false, nil
+	case key.ExpiresAt != 0 && key.ExpiresAt <= r.now:
+		return false, errExpired
+	case len(r.prefix)+len(key.Name) > command.MaxKeyBytes:
+		return false, finalError{fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes)}
+	}
+	key.Name = slices.Concat(r.prefix, key.Name)
+	return true, nil
+}
+
+// makePlan reads every file that may have a chosen key to its end, which checks it.
+func (r *keyRestore) makePlan(ctx context.Context) error {
+	order := r.partitions(len(r.manifest.Partitions))
+	meter := r.newMeter("checking", len(order))
+	return r.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
+		files := fileReader{location: r.location, manifest: r.manifest, meter: meter}
+		p := &planner{ctx: ctx, restore: r, commander: r.newCommander(), unasked: map[clustermap.PartitionID][]PlannedKey{}}
+		defer p.commander.close()
+		for job := range jobs {
+			before := p.found
+			if err := files.read(ctx, clustermap.PartitionID(job), keysOnly{&packer{to: p}}); err != nil {
+				return err
+			}
+			if meter.add(1, 0); p.found > before {
+				r.mutex.Lock()
+				r.files = append(r.files, job)
+				r.mutex.Unlock()
+			}
+		}
+		return p.ask()
+	})
+}
+
+// A planner is the destination that takes no key, but adds each chosen one to the plan.
+type planner struct {
+	ctx       context.Context
+	restore   *keyRestore
+	commander *commander
+	found     int
+	unasked   map[clustermap.PartitionID][]PlannedKey
+}
+
+func (p *planner) batchFor(key *values.KeyInfo) (*transfer.Builder, error) {
+	const askEvery = 1 << 14
+	r := p.restore
+	chosen, err := r.rename(key)
+	if errors.Is(err, errExpired) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.plan.Expired, err = r.plan.Expired+1, nil
+	}
+	if chosen {
+		target := r.partitionOf(key.Name)
+		p.unasked[target] = append(p.unasked[target], PlannedKey{key.Name, key.Type, key.Elements})
+		if p.found++; p.found%askEvery == 0 {
+			err = p.ask()
+		}
+	}
+	return nil, err
+}
+
+func (*planner) packed(bool) error { return nil }
+
+// ask finds out which of the keys exist.
+func (p *planner) ask() error {
+	r, exists := p.restore, command.Lookup([]byte("exists"))
+	for _, all := range p.unasked {
+		for keys := range slices.Chunk(all, commandsAtOnce) {
+			var questions []command.Command
+			for _, key := range keys {
+				questions = append(questions, newCommand(exists, key.Name))
+			}
+			answers, err := p.commander.run(p.ctx, questions...)
+			if err != nil {
+				return err
+			}
+			r.mutex.Lock()
+			for i, found := range answers {
+				if found {
+					r.plan.Overwritten.add(keys[i])
+				} else {
+					r.plan.Created.add(keys[i])
+				}
+			}
+			r.mutex.Unlock()
+		}
+	}
+	clear(p.unasked)
+	return nil
+}

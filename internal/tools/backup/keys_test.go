@@ -1,0 +1,77 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
+)
+
+func TestChosenKeysAreRestoredAndNoOthers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
+	c, chosen := sample.Connect(t, cluster), sample.Keys(1, "chosen:", 10, 12_000)
+	chosen[0].Frozen, chosen[len(chosen)-1].Frozen = true, true
+	other := sample.Key{Name: "other", Type: "string", Items: []string{"old"}}
+	sample.Write(t, c, append([]sample.Key{other}, chosen...))
+	dir := takeBackup(t, cluster)
+	if err := c.FlushAll(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	other.Items = []string{"new"}
+	untouched := []sample.Key{other, {Name: "chosen:later", Type: "string", Items: []string{"new"}}}
+	spoilt := sample.Key{Name: chosen[len(chosen)-2].Name, Type: "string", Items: []string{"spoilt"}, Frozen: true}
+	sample.Write(t, c, append([]sample.Key{spoilt}, untouched...))
+	version := integer(t, c, "VERSION", spoilt.Name)
+
+	wantRefusal(t, cluster, fmt.Sprintf("OVERWRITE 1 key\n  %q", spoilt.Name), "restore", dir, "--match", "chosen:*")
+	wantRefusal(t, cluster, "no key of that instant matches", "restore", dir, "--match", "", "--yes")
+	wantRefusal(t, cluster, "--until needs an archive", "restore", dir, "--match", "*", "--until", "2027-01-08T14:03:00Z")
+	wantRefusal(t, cluster, "--prefix needs --match", "restore", dir, "--prefix", "copy:")
+	sample.Check(t, c, append([]sample.Key{spoilt}, untouched...))
+
+	want := untouched
+	for _, prefix := range []string{"", "copy:"} {
+		cluster.MustRun("restore", dir, "--match", "chosen:*", "--prefix", prefix, "--yes")
+		for _, key := range chosen {
+			key.Name = prefix + key.Name
+			want = append(want, key)
+		}
+		sample.Check(t, c, want)
+	}
+	if now := integer(t, c, "VERSION", spoilt.Name); now <= version {
+		t.Errorf("version %d follows %d", now, version)
+	}
+	if reply := askNode(t, cluster.Primary("other"), "FILLKEY", "other", "other", "new", ""); !strings.Contains(reply, "unknown command") {
+		t.Errorf("a client's FILLKEY got %s", reply)
+	}
+}
+
+func TestLargeKeyIsRestoredInOneStepThroughAFailover(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c, list := sample.Connect(t, cluster), longList()
+	sample.Write(t, c, []sample.Key{list})
+	dir := takeBackup(t, cluster)
+	sample.Do(t, c, "LTRIM", list.Name, 0, 0)
+
+	restore := launch(cluster, "restore", dir, "--match", list.Name, "--yes")
+	testcluster.Eventually(t, func() error {
+		restore.Pause()
+		if integer(t, c, "LLEN", list.Name) > 1 || strings.Contains(askNode(t, cluster.Primary(list.Name), "KEYS", "*"), "tallow-restore:") {
+			return nil
+		}
+		restore.Resume()
+		return errors.New("it has no draft yet")
+	})
+	cluster.Primary(list.Name).Kill()
+	if length := integer(t, c, "LLEN", list.Name); length != 1 && length != int64(len(list.Items)) {
+		t.Errorf("a reader saw %d elements", length)
+	}
+	restore.Resume()
+	awaitOutput(t, restore, "restored 1 key")
+	sample.CheckEach(t, c, []sample.Key{list})
+}

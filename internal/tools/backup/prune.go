@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// prune deletes what no instant within the archive's age needs. A failure only costs space, until the next try.
+func (a *archiver) prune(ctx context.Context) error {
+	for sleep(ctx, max(a.checkpointInterval(), cutInterval)) {
+		if !a.clock.isSet() {
+			continue
+		}
+		if err := a.pruneOnce(ctx); errors.Is(err, errTakenOver) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			a.Progress(fmt.Sprintf("WARNING cannot prune the archive: %v", err))
+		}
+	}
+	return nil
+}
+
+func (a *archiver) pruneOnce(ctx context.Context) error {
+	current, err := a.openArchive(ctx)
+	if err != nil {
+		return err
+	}
+	newest := a.lastHeader()
+	if current.ID != a.ID || current.First > max(newest.Number, 1) { // this run has slept for so long that no segment was left to fence it
+		return errTakenOver
+	}
+	kept, err := current.cutAt(ctx, newest, a.clock.now()-a.keep.Milliseconds())
+	if kept == nil {
+		return err
+	}
+	if kept.Checkpoint > current.First {
+		// The label goes first, so that no restore begins on what is being deleted.
+		current.First = kept.Checkpoint
+		if err := a.location.finish(ctx, labelFile, current.encode()); err != nil {
+			return err
+		}
+	}
+	oldest, err := current.oldestInstant(ctx, newest)
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	a.oldest = oldest
+	a.mutex.Unlock()
+	return current.removeUnneeded(ctx)
+}
+
+// removeUnneeded goes by the chains at the first checkpoint. No later chain reaches further back than they do.
+func (a *archive) removeUnneeded(ctx context.Context) error {
+	checkpoint, err := a.readHeader(ctx, a.First)
+	if err != nil {
+		return err
+	}
+	chains, needed := make([]chain, a.Partitions), a.First
+	checkpoint.advance(chains)
+	for _, c := range chains {
+		if !c.idle() {
+			needed = min(needed, c.From)
+		}
+	}
+	return errors.Join(a.removeBases(ctx, chains), a.removeSegments(ctx, needed))
+}
+
+// removeBases deletes those that were begun before their partition's base, whether or not they were ever finished.
+func (a *archive) removeBases(ctx context.Context, chains []chain) error {
+	names, err := a.location.list(ctx, basesDir)
+	var old []string
+	for _, name := range names {
+		begun, p, ok := parseBaseName(name)
+		if !ok || p >= len(chains) || chains[p].Base == nil {
+			continue
+		}
+		if kept, _, _ := parseBaseName(chains[p].Base.Name); begun < kept {
+			old = append(old, basesDir+"/"+name)
+		}
+	}
+	return errors.Join(err, a.removeAll(ctx, old))
+}
+
+func (a *archive) removeSegments(ctx context.Context, needed segmentNumber) error {
+	groups, err := a.numbered(ctx, segmentsDir)
+	for _, group := range groups {
+		first := group * groupSegments
+		if first >= needed {
+			break
+		}
+		names, err := a.location.list(ctx, first.group())
+		whole := first+groupSegments <= needed
+		var old []string
+		for _, name := range names {
+			if file := first.group() + "/" + name; whole || first.file() <= file && file < needed.file() {
+				old = append(old, file)
+			}
+		}
+		if err := errors.Join(err, a.removeAll(ctx, old)); err != nil {
+			return err
+		}
+		if whole {
+			_ = a.location.remove(ctx, first.group()) // a bucket has no such thing
+		}
+	}
+	return err
+}
+
+func (a *archive) removeAll(ctx context.Context, names []string) error {
+	var removals errgroup.Group
+	removals.SetLimit(a.Parallel)
+	for _, name := range names {
+		removals.Go(func() error {
+			if err := a.location.remove(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	return removals.Wait()
+}

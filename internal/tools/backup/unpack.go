@@ -1,0 +1,185 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// findCut returns the header of the last cut that is not after until, or of the newest if that is zero.
+func (a *archive) findCut(ctx context.Context, until time.Time) (*header, error) {
+	newest, err := a.newest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if newest.Cut == 0 {
+		return nil, fmt.Errorf("the archive in %q has no instant to restore yet", a.Dir)
+	}
+	wanted := int64(math.MaxInt64)
+	if !until.IsZero() {
+		wanted = until.UnixMilli()
+	}
+	h, err := a.cutAt(ctx, newest, wanted)
+	if err != nil {
+		return nil, err
+	}
+	oldest, err := a.oldestInstant(ctx, newest)
+	covered := control.Period{From: oldest, To: newest.Instant}
+	switch {
+	case h == nil && err != nil:
+		return nil, err
+	case h == nil:
+		return nil, fmt.Errorf("the archive has nothing as old as %s; it covers %v", control.FormatInstant(wanted), covered)
+	case err == nil: // damage to older history is no obstacle
+		a.Progress(fmt.Sprintf("the archive covers %v", covered))
+	}
+	if !until.IsZero() && wanted-h.Instant >= shortestGap.Milliseconds() {
+		a.Progress(fmt.Sprintf("WARNING %s is in a gap of the archive, or past its end; the last instant before it is %s",
+			control.FormatInstant(wanted), control.FormatInstant(h.Instant)))
+	}
+	return h, nil
+}
+
+// unpack makes the files of a backup of one cut in the work folder. With a selection, they are only
+// those of its partitions, and hold no request IDs. The manifest lacks the counts of keys and requests.
+func (a *archive) unpack(ctx context.Context, h *header, only *selection) (*Manifest, error) {
+	chains, err := a.chainsAt(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	instant := time.UnixMilli(h.Instant).UTC()
+	manifest := &Manifest{
+		Kind: manifestKind, Format: folderFormat, Cluster: a.Cluster, Started: instant, Finished: instant, Instant: instant,
+		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions),
+	}
+	options := a.Options
+	options.location = folder(a.work)
+	m, err := options.newMaterial(a.Partitions, h.IDRetention)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range chains {
+		m.cut, manifest.Generation = append(m.cut, c.End), max(manifest.Generation, c.End.Epoch.Generation())
+	}
+	r := m.newRebuilder(manifest)
+	r.fetch = func(ctx context.Context, partitions []int) error {
+		if err := a.fetchBases(ctx, chains, partitions, m); err != nil {
+			return err
+		}
+		return a.fetchEntries(ctx, h, chains, partitions, m)
+	}
+	if only != nil {
+		r.export = exportKeys
+	}
+	return manifest, errors.Join(r.rebuild(ctx, only.partitions(a.Partitions)), m.clear())
+}
+
+func (a *archive) fetchBases(ctx context.Context, chains []chain, partitions []int, into *material) error {
+	meter := a.newMeter("fetching bases", len(partitions))
+	return a.inParallel(ctx, partitions, func(ctx context.Context, jobs <-chan int) error {
+		for p := range jobs {
+			if err := a.fetchBase(ctx, chains[p].Base, &into.bases[p], meter); err != nil {
+				return err
+			}
+			meter.add(1, 0)
+		}
+		return nil
+	})
+}
+
+func (a *archive) fetchBase(ctx context.Context, stored *storedBase, into *base, meter *meter) error {
+	source, _, err := a.openFile(ctx, stored.file())
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	file, err := createNew(into.path)
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	into.sortedSetBytes = stored.SortedSetBytes
+	into.bytes, err = io.Copy(io.MultiWriter(file, sum), meter.reader(ctx, source))
+	if err == nil && !bytes.Equal(sum.Sum(nil), stored.SHA256) {
+		err = a.damaged(stored.file(), errChecksum)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// fetchEntries fills the partitions' spools, perhaps from a little before their bases.
+func (a *archive) fetchEntries(ctx context.Context, last *header, chains []chain, partitions []int, into *material) error {
+	first, needs := last.Number+1, make([]bool, len(chains))
+	for _, p := range partitions {
+		if needs[p] = !chains[p].idle(); needs[p] {
+			first = min(first, chains[p].From)
+		}
+	}
+	meter := a.newMeter("fetching entries", int(last.Number+1-first))
+	meter.unit = "segments"
+	wanted := func(number segmentNumber, r row) bool {
+		return needs[r.Partition] && number >= chains[r.Partition].From
+	}
+	// Most rows are tiny, and each write to a spool opens its file.
+	const gatheredLimit = 32 << 20
+	gathered, gatheredBytes := map[*spool][]byte{}, 0
+	return a.eachSegment(ctx, first, last.Number, wanted, func(h *header, entries [][]byte) error {
+		for i, r := range h.Rows {
+			if s := &into.spools[r.Partition]; len(entries[i]) > 0 {
+				gathered[s], gatheredBytes = append(gathered[s], entries[i]...), gatheredBytes+len(entries[i])
+				meter.add(0, len(entries[i]))
+			}
+		}
+		if meter.add(1, 0); gatheredBytes < gatheredLimit && h.Number < last.Number {
+			return nil
+		}
+		for s, frames := range gathered {
+			if err := s.write(frames); err != nil {
+				return err
+			}
+		}
+		clear(gathered)
+		gatheredBytes = 0
+		return nil
+	})
+}
+
+// openSource returns the manifest of a backup, or of one that it makes from an archive. The options then lead to that one's files.
+func (o *Options) openSource(ctx context.Context, only *selection) (manifest *Manifest, clearUp func(), err error) {
+	if err := o.locate(); err != nil {
+		return nil, nil, err
+	}
+	manifest, err = o.openBackup(ctx)
+	switch {
+	case err == nil && !o.Until.IsZero():
+		return nil, nil, fmt.Errorf("%q is a backup, which has only one instant; --until needs an archive", o.Dir)
+	case !errors.Is(err, os.ErrNotExist):
+		return manifest, func() {}, err
+	}
+	a, err := o.openArchive(ctx)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil, fmt.Errorf("%q is a partial backup, or not a backup: it has no %s, nor an archive's %s", o.Dir, manifestFile, labelFile)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	h, err := a.findCut(ctx, o.Until)
+	if err != nil {
+		return nil, nil, err
+	}
+	if a.work, clearUp, err = o.temporaryFolder(); err != nil {
+		return nil, nil, err
+	}
+	if manifest, err = a.unpack(ctx, h, only); err != nil {
+		clearUp()
+		return nil, nil, err
+	}
+	o.location = folder(a.work)
+	return manifest, clearUp, nil
+}
