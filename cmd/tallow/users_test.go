@@ -87,9 +87,17 @@ func startWithUsers(t *testing.T) usersCluster {
 	return usersCluster{testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + testPassword, "TALLOW_CLUSTER_SECRET=" + testSecret}})}
 }
 
+// setUser repeats a change that was so slow that its node may have stopped waiting for the others.
 func (c usersCluster) setUser(t *testing.T, rules string) {
 	t.Helper()
-	visit(t, c.Nodes[0], testPassword).await("ACL SETUSER "+rules, "+OK")
+	admin := visit(t, c.Nodes[0], testPassword)
+	testcluster.Eventually(t, func() error {
+		began := time.Now()
+		if reply := admin.ask("ACL SETUSER " + rules); reply != "+OK" || time.Since(began) >= time.Second {
+			return fmt.Errorf("%s after %v", reply, time.Since(began))
+		}
+		return nil
+	})
 }
 
 func (c usersCluster) dialAs(t *testing.T, user string) *client.Client {
@@ -123,11 +131,12 @@ func (c usersCluster) checkChangesHoldEverywhere(t *testing.T) {
 		admin := visit(t, server, testPassword)
 		editors.Go(func() {
 			for j := range 3 {
-				admin.want(fmt.Sprintf("ACL SETUSER shared on >pw-%d-%d +acl|whoami", i, j), "+OK")
+				admin.await(fmt.Sprintf("ACL SETUSER shared on >pw-%d-%d +acl|whoami", i, j), "+OK")
 			}
 		})
 	}
 	editors.Wait()
+	c.setUser(t, "shared")
 	for _, server := range servers {
 		for i := range 3 * len(servers) {
 			visit(t, server, fmt.Sprintf("shared pw-%d-%d", i/3, i%3)).want("ACL WHOAMI", `"shared"`)
@@ -185,7 +194,7 @@ func (c usersCluster) checkOpenConnections(t *testing.T, server *testcluster.Pro
 	waiter.send("BLPOP {k}kept 0")
 	admin.await("INFO clients", "blocked_clients:2")
 
-	c.setUser(t, "bob resetkeys ~{k}kept resetchannels &b <pw off")
+	c.setUser(t, "bob resetkeys ~{k}kept resetchannels &b resetpass off")
 	admin.want("RPUSH {k}lost 1", ":1", "RPUSH {k}kept 2", ":1", "PUBLISH a m", ":", "PUBLISH b m", ":1")
 	wantText(t, "the waiter that lost its key", losingWaiter.read(), "-NOPERM")
 	wantText(t, "the other", waiter.read(), `"2"`)
@@ -261,7 +270,7 @@ func (c usersCluster) checkGatewayThatMayNotReadUsers(t *testing.T) {
 	c.setUser(t, "default -acl|list")
 	wantText(t, "a user whom the gateway can no longer follow", eve.read(), "closed")
 	visit(t, c.Gateway, "").want("AUTH eve pw", "cannot read the cluster's users: NOPERM", "AUTH "+testPassword, "+OK", "SET k v", "+OK")
-	c.setUser(t, "default off -@all")
+	c.setUser(t, "default off")
 	c.MustRun("reset-default-user")
 	visit(t, c.Gateway, "").await("AUTH eve pw", "+OK")
 }

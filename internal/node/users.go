@@ -15,7 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/repl/peer"
 )
 
-// A node that has changed the users sends them to every other in one frame, which is answered once that node's gateways have them.
+// A node that has changed the users sends them to every other in one frame, which is answered once they have settled there.
 const purposeUsers peer.Purpose = "users"
 
 const (
@@ -90,7 +90,7 @@ func (s *userStore) announce(committed clustermap.Users) {
 			told.Go(func() { s.tell(ctx, other.Member(), frame) })
 		}
 	}
-	_ = s.users.Settle(ctx, committed) // this node has just encoded them
+	_ = s.settleUsers(ctx, committed) // this node has just encoded them
 	told.Wait()
 }
 
@@ -105,6 +105,15 @@ func (s *userStore) tell(ctx context.Context, member clustermap.Member, frame []
 	}
 }
 
+// settleUsers waits until the node's gateways have the users, and so has its saved map, from which controllers that lose their folders would take them.
+func (n *Node) settleUsers(ctx context.Context, committed clustermap.Users) error {
+	err := n.users.Settle(ctx, committed)
+	for n.Map().Users.Changed < committed.Changed && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return err
+}
+
 func (n *Node) receiveUsers(conn *peer.Conn) error {
 	frame, err := conn.ReadFrame()
 	in := wire.NewReader(frame)
@@ -114,5 +123,5 @@ func (n *Node) receiveUsers(conn *peer.Conn) error {
 	}
 	ctx, cancel := context.WithTimeout(n.life, userSettlePatience)
 	defer cancel()
-	return errors.Join(n.users.Settle(ctx, committed), conn.WriteFrame([]byte{0}))
+	return errors.Join(n.settleUsers(ctx, committed), conn.WriteFrame([]byte{0}))
 }

@@ -137,6 +137,9 @@ func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
 	denied := c.parked[op].denied
 	delete(c.parked, op)
 	c.worker.server.parked.Add(-1)
+	if denied != nil {
+		c.worker.server.deniedWaits.Add(-1)
+	}
 	if denied != nil && (op.refusal() == command.Unavailable || op.isNull()) {
 		op.Refuse(denied.Error())
 		return

@@ -45,6 +45,7 @@ type Server struct {
 
 	connections        atomic.Int64 // accepted and not closed, with those in their TLS handshake
 	parked             atomic.Int64
+	deniedWaits        atomic.Int64 // the parked calls that are being ended for their users
 	draining           atomic.Bool
 	roster             roster
 	rejecting          chan struct{} // has an element for each client that is being turned away
@@ -64,7 +65,7 @@ type transport interface {
 // NewServer returns a server that does nothing until Serve is called.
 func NewServer(config Config, service Service) *Server {
 	config = config.withDefaults()
-	return &Server{
+	s := &Server{
 		config:     config,
 		service:    service,
 		started:    time.Now(),
@@ -74,6 +75,8 @@ func NewServer(config Config, service Service) *Server {
 		rejecting:  make(chan struct{}, maxRejecting),
 		counters:   make([]counters, config.Loops),
 	}
+	config.Users.Enforce = s.enforceUsers
+	return s
 }
 
 // Serve accepts TCP connections until ctx ends, then closes them and the

@@ -3,6 +3,8 @@ package conn
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/acl"
@@ -52,13 +54,30 @@ func (s *Server) denialsSection() session.Section {
 func (s *Server) followUsers(ctx context.Context) {
 	for ctx.Err() == nil {
 		replaced := s.config.Users.Current().Replaced()
-		for _, c := range s.roster.all() {
-			c.Post(c.reviewUser)
-		}
+		s.reviewAll()
 		select {
 		case <-ctx.Done():
 		case <-replaced:
 		}
+	}
+}
+
+// reviewAll returns the count of the reviews that have yet to run.
+func (s *Server) reviewAll() *atomic.Int64 {
+	pending := new(atomic.Int64)
+	for _, c := range s.roster.all() {
+		pending.Add(1)
+		c.Post(func() {
+			c.reviewUser()
+			pending.Add(-1)
+		})
+	}
+	return pending
+}
+
+func (s *Server) enforceUsers(ctx context.Context) {
+	for pending := s.reviewAll(); (pending.Load() > 0 || s.deniedWaits.Load() > 0) && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -91,6 +110,7 @@ func (c *Conn) reviewWaits(user *acl.User) {
 	for _, wait := range c.parked {
 		if denial := user.Check(wait.command); denial != nil && wait.denied == nil {
 			wait.denied = c.deny(denial)
+			c.worker.server.deniedWaits.Add(1)
 			wait.giveUp()
 		}
 	}

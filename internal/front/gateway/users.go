@@ -67,7 +67,9 @@ func (f *userFollower) keepOwnUser(cause error, state, password string) error {
 
 func (f *userFollower) forward(ctx context.Context, args []string) ([]byte, error) {
 	reply, err := f.gateway.model.Do(ctx, args)
-	if err != nil {
+	if err != nil && asReply(err).Refusal() == command.Unavailable { // the driver takes the command for a read
+		return nil, command.Error(string(driver.ErrUnknown) + " the users may or may not have changed: " + err.Error())
+	} else if err != nil {
 		return nil, asReply(err)
 	}
 	if count, err := reply.Int(); err == nil {
@@ -154,7 +156,7 @@ func (f *userFollower) follow(ctx context.Context, socket net.Conn) error {
 		}
 		reply, err := replies.ReadValue()
 		if err == nil {
-			err = f.take(reply)
+			err = f.take(ctx, reply)
 		}
 		// Leaving only after a wait keeps the gateway from racing around the nodes while the controllers are down.
 		if isFirst := len(question) == 2; err != nil && (!isFirst || !errors.Is(err, errOutOfTouch)) {
@@ -164,14 +166,20 @@ func (f *userFollower) follow(ctx context.Context, socket net.Conn) error {
 	}
 }
 
-func (f *userFollower) take(reply resp.Value) error {
+func (f *userFollower) take(ctx context.Context, reply resp.Value) error {
 	if len(reply.Elements) != 3 {
 		return driver.Error(reply.Text())
 	}
 	version, table, inTouch := reply.Elements[0].Int, reply.Elements[1].Bytes, reply.Elements[2].Int == 1
 	if len(table) > 0 {
+		before := f.directory.Current()
 		if err := f.directory.Adopt(clustermap.Users{Changed: clustermap.Version(version), Table: table}); err != nil {
 			return err
+		}
+		if f.directory.Current() != before {
+			enforcing, cancel := context.WithTimeout(ctx, users.LongestPoll)
+			defer cancel()
+			f.directory.Enforce(enforcing)
 		}
 		f.refusal = ""
 		f.noteTried()

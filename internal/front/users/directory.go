@@ -39,6 +39,8 @@ type Directory struct {
 	// Store is set at a node. A gateway has Forward, which runs a command at a node and returns its neutral reply.
 	Store   Store
 	Forward func(ctx context.Context, args []string) ([]byte, error)
+	// Enforce, if set, returns once no connection has a wait or a subscription that the current users forbid.
+	Enforce func(context.Context)
 	Log     acl.Log
 
 	password string

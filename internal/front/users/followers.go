@@ -66,10 +66,13 @@ func (d *Directory) Forget(session uint64) {
 	delete(d.followers.asked, session)
 }
 
-// Settle adopts the users, and waits until the node's gateways have them too, or ctx ends.
+// Settle adopts the users, and waits until they hold here and at the gateways that follow, or ctx ends.
 func (d *Directory) Settle(ctx context.Context, users clustermap.Users) error {
 	if err := d.Adopt(users); err != nil {
 		return err
+	}
+	if d.Enforce != nil {
+		d.Enforce(ctx)
 	}
 	for d.followers.anyLacks(users.Changed) && ctx.Err() == nil {
 		time.Sleep(settlePause)

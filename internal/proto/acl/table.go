@@ -24,7 +24,7 @@ func (t Table) Names() []string { return slices.Sorted(maps.Keys(t)) }
 // Encode returns each user's name, number of rules and rules. Passwords are there only as hashes.
 func (t Table) Encode() (encoded []byte) {
 	for _, name := range t.Names() {
-		rules := t[name].rules()
+		rules := t[name].rules
 		encoded = wire.AppendUint(wire.AppendBytes(encoded, name), uint64(len(rules)))
 		for _, rule := range rules {
 			encoded = wire.AppendBytes(encoded, rule)
@@ -46,7 +46,7 @@ func (t Table) Decode(encoded []byte) (Table, error) {
 		for i := range rules {
 			rules[i] = string(in.Bytes())
 		}
-		if known := t[name]; known != nil && slices.Equal(known.rules(), rules) {
+		if known := t[name]; known != nil && slices.Equal(known.rules, rules) {
 			decoded[name] = known
 		} else if user, err := NewUser(name, rules...); err == nil {
 			decoded[name] = user
@@ -79,6 +79,7 @@ func (u *User) GuardedBy(password string) *User {
 	}
 	guarded := *u
 	guarded.noPassword, guarded.hashes = false, []string{hashOf([]byte(password))}
+	guarded.rules = guarded.describe()
 	return &guarded
 }
 
@@ -87,7 +88,7 @@ func (u *User) GuardedBy(password string) *User {
 func (t Table) Set(name string, rules []string, password string) (err error) {
 	before := t[name]
 	if before == nil {
-		before = &User{Permissions: Permissions{Name: name, selectors: make([]selector, 1)}}
+		before = &User{Permissions: Permissions{Name: name}}
 	}
 	inherits := name == Default && before.noPassword && password != ""
 	if inherits {

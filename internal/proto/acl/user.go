@@ -17,7 +17,7 @@ import (
 const Default = "default"
 
 // maxUserBytes bounds a user's rules, most of which each of its scripts carries.
-const maxUserBytes = 32 << 10
+const maxUserBytes, maxRules = 32 << 10, 4096
 
 const (
 	errBadHash        command.Error = "The password hash must be exactly 64 characters and contain only lowercase hexadecimal characters"
@@ -25,7 +25,7 @@ const (
 	errBadName        command.Error = "ERR Usernames can't contain spaces or null characters"
 )
 
-var errUserTooLarge = command.Error(fmt.Sprintf("ERR a user's name and rules may take %d bytes at most", maxUserBytes))
+var errUserTooLarge = command.Error(fmt.Sprintf("ERR a user may have %d rules, of %d bytes in all", maxRules, maxUserBytes))
 
 // A User is never changed once it has been made.
 type User struct {
@@ -36,6 +36,8 @@ type User struct {
 	// hashes are the SHA-256 of its passwords, in hexadecimal.
 	hashes []string
 
+	// These follow from the rest. The rules make a new user like this one.
+	rules        []string
 	unrestricted bool
 	forScripts   []byte
 }
@@ -45,7 +47,7 @@ func NewUser(name string, rules ...string) (*User, error) {
 	if hasSpace(name) {
 		return nil, errBadName
 	}
-	if len(strings.Join(rules, " ")) > 4*maxUserBytes { // later rules may undo earlier ones
+	if len(rules) > 2*maxRules || len(strings.Join(rules, " ")) > 4*maxUserBytes { // later rules may undo earlier ones
 		return nil, errUserTooLarge
 	}
 	rules, err := joinSelectors(rules)
@@ -58,8 +60,9 @@ func NewUser(name string, rules ...string) (*User, error) {
 			return nil, command.Error("ERR Error in ACL SETUSER modifier " + command.Quote([]byte(rule)) + ": " + err.Error())
 		}
 	}
+	u.rules = u.describe()
 	u.unrestricted = slices.ContainsFunc(u.selectors, func(s selector) bool { return s.allowsEverything() })
-	if u.forScripts = u.encode(); max(len(u.String()), len(u.forScripts)) > maxUserBytes {
+	if u.forScripts = u.encode(); max(len(u.String()), len(u.forScripts)) > maxUserBytes || len(u.rules) > maxRules {
 		return nil, errUserTooLarge
 	}
 	return u, nil
@@ -70,7 +73,7 @@ func Superuser(name string) (*User, error) { return NewUser(name, "on", "nopass"
 
 // With returns a copy of u to which more rules have been applied.
 func (u *User) With(rules ...string) (*User, error) {
-	return NewUser(u.Name, append(u.rules(), rules...)...)
+	return NewUser(u.Name, slices.Concat(u.rules, rules)...)
 }
 
 // joinSelectors makes one rule of a selector that is spread over several.
@@ -173,8 +176,7 @@ func (u *User) flags() []string {
 	return append(flags, "sanitize-payload")
 }
 
-// rules returns those that make a new user like u.
-func (u *User) rules() []string {
+func (u *User) describe() []string {
 	rules := u.flags()
 	for _, hash := range u.hashes {
 		rules = append(rules, "#"+hash)
@@ -187,7 +189,7 @@ func (u *User) rules() []string {
 }
 
 // String returns the user's line of ACL LIST.
-func (u *User) String() string { return "user " + u.Name + " " + strings.Join(u.rules(), " ") }
+func (u *User) String() string { return "user " + u.Name + " " + strings.Join(u.rules, " ") }
 
 // AppendDescription appends the reply to ACL GETUSER.
 func (u *User) AppendDescription(dst []byte) []byte {
