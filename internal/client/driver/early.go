@@ -18,8 +18,7 @@ func (r *request) isEarly() bool {
 
 // succeedInOrder is succeed, unless the reply must be kept. It also passes on the replies that have waited for this one.
 func (q *partitionQueue) succeedInOrder(r *request, reply Reply, err error) {
-	_, inPieces := err.(*LongReply) //nolint:errorlint // A long reply is never wrapped.
-	if r.isEarly() && !inPieces {   // or else it breaks off with the one before it
+	if r.isEarly() {
 		r.early = &earlyReply{reply.Clone(), err}
 		q.client.gathered += len(reply)
 		return
@@ -32,10 +31,11 @@ func (q *partitionQueue) succeedInOrder(r *request, reply Reply, err error) {
 // releaseEarlyFrom follows the end of the request before first, which may be nil.
 func (q *partitionQueue) releaseEarlyFrom(first *request) {
 	for next := range (&requestList{head: first}).all {
-		if next.early == nil || next.doom != nil || next.isEarly() {
+		if next.early == nil || q.mustRunAgain(next) || next.isEarly() {
 			return
 		}
-		q.succeed(next, next.early.reply, next.early.err)
+		early := q.takeEarlyReply(next)
+		q.succeed(next, early.reply, early.err)
 	}
 }
 
@@ -48,9 +48,17 @@ func (r *request) nextWithoutReply() *request {
 	return next
 }
 
+func (q *partitionQueue) takeEarlyReply(r *request) (early *earlyReply) {
+	early, r.early = r.early, nil
+	q.client.gathered -= len(early.reply)
+	return early
+}
+
 func (q *partitionQueue) dropEarlyReply(r *request) {
-	if r.early != nil {
-		q.client.gathered -= len(r.early.reply)
-		r.early = nil
+	if r.early == nil {
+		return
+	}
+	if long, inPieces := q.takeEarlyReply(r).err.(*LongReply); inPieces { //nolint:errorlint // A long reply is never wrapped.
+		long.close()
 	}
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -61,4 +62,35 @@ func TestReadRunsAgainWithAnUnansweredReadThatItsReplyPassed(t *testing.T) {
 	second.hangUp()
 	long.wantReply(t, `"new"`)
 	short.wantReply(t, `"new"`)
+}
+
+// The connection stays, so the later read's pieces could still be fetched.
+func TestReadInPiecesRunsAgainWithAReadThatItPassed(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	stream := f.client(Options{QuietAfter: time.Minute}).Stream().InPieces()
+	passed, long := send(t, stream, "LINDEX", "k", 0), send(t, stream, "LRANGE", "k", 0, -1)
+	first := f.nodes[0].expect("LINDEX k 0")
+	f.nodes[0].expect("LRANGE k 0 -1").reply("-LONG fetch it")
+	receive(t, f.probes).reply(bulk(strings.Repeat("x", gatheredBytes)))
+	f.setHandler(func(c call) { c.reply(bulk("new")) })
+	first.reply("-CLUSTERDOWN not now")
+	passed.wantReply(t, `"new"`)
+	long.wantReply(t, `"new"`)
+	receive(t, f.cancels)
+}
+
+func TestRejectedReadReleasesNoReplyPastOneThatRunsAgain(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	stream := f.client(Options{QuietAfter: time.Minute}).Stream()
+	passed, rejected, early := send(t, stream, "LINDEX", "k", 0), send(t, stream, "LINDEX", "k", 1), send(t, stream, "LINDEX", "k", 2)
+	first, second, third := f.nodes[0].expect("LINDEX k 0"), f.nodes[0].expect("LINDEX k 1"), f.nodes[0].expect("LINDEX k 2")
+	f.setHandler(func(c call) { c.reply(bulk("new")) })
+	third.reply(bulk("old"))
+	first.reply("-CLUSTERDOWN not now")
+	second.reply("-NOSCRIPT unknown")
+	passed.wantReply(t, `"new"`)
+	_ = rejected.wantError(t, "NOSCRIPT")
+	early.wantReply(t, `"new"`)
 }

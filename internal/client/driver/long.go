@@ -204,14 +204,6 @@ func (l *LongReply) gather(r *request) {
 		r.queue.answer(r, nil, nil, l.conn.heard)
 	case r.inPieces && (len(l.start) >= gatheredBytes || c.gathered >= allGatheredBytes):
 		r.gathering = nil
-		if r.write && len(r.id) > 0 {
-			l.write = storedWriteOf(r)
-		}
-		// A read under a request ID is not stored if it is too long.
-		if (l.write == nil || !r.changes) && r.stream != noStream && r.returnsData() {
-			l.holdWrites(r.queue)
-		}
-		l.startHeartbeat()
 		r.queue.answer(r, nil, l, l.conn.heard)
 	default:
 		l.conn.gatherers.active++
@@ -221,6 +213,18 @@ func (l *LongReply) gather(r *request) {
 			l.conn.startGatherers()
 		})
 	}
+}
+
+// handOver readies the reply for the caller of a request that is still in its queue.
+func (l *LongReply) handOver(r *request) {
+	if r.write && len(r.id) > 0 {
+		l.write = storedWriteOf(r)
+	}
+	// A read under a request ID is not stored if it is too long.
+	if (l.write == nil || !r.changes) && r.stream != noStream && r.returnsData() {
+		l.holdWrites(r.queue)
+	}
+	l.startHeartbeat()
 }
 
 func (l *LongReply) takePiece(r *request, piece []byte, more bool, err error) {

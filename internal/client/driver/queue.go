@@ -361,6 +361,9 @@ func (q *partitionQueue) reject(r *request, cause error) {
 }
 
 func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
+	if long, inPieces := err.(*LongReply); inPieces { //nolint:errorlint // A long reply is never wrapped.
+		long.handOver(r)
+	}
 	if r.guarded && reply.IsNull() {
 		reply, err = nil, errWatchFailed
 	}
