@@ -36,7 +36,11 @@ type unsent struct {
 }
 
 // ChargeUnsentTo must precede the first request.
-func (c *Client) ChargeUnsentTo(account *UnsentAccount) { c.account = account }
+func (c *Client) ChargeUnsentTo(account *UnsentAccount) {
+	c.mu.Lock() // a connection may be finishing its handshake
+	defer c.unlock()
+	c.account = account
+}
 
 // chargeUnsent follows each change to what the connection has yet to write.
 func (c *conn) chargeUnsent() {
