@@ -7,6 +7,7 @@ package hashindex
 import (
 	"iter"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"lanternfall.example/tallow/internal/base/prefetch"
@@ -56,12 +57,19 @@ func (g *segment) home(hash uint32) int { return int(uint64(hash<<g.depth) * uin
 
 // seek returns the first slot from the hash's home on that is empty or not below the hash.
 func (g *segment) seek(hash uint32) int {
-	i := g.home(hash)
-	for g.slots[i] != 0 && g.slots[i].Hash() < hash {
-		i++
+	const mostProbes = 32
+	home := g.home(hash)
+	for i := home; i < home+mostProbes; i++ {
+		if g.slots[i].stops(hash) {
+			return i
+		}
 	}
-	return i
+	// Entries that come in order of hash, as a restore's do, crowd at one end of their segment until it splits.
+	return home + sort.Search(len(g.slots)-home, func(i int) bool { return g.slots[home+i].stops(hash) })
 }
+
+// stops holds for every slot from the one that seek wants on.
+func (e Entry) stops(hash uint32) bool { return e == 0 || e.Hash() >= hash }
 
 func (g *segment) indexOf(wanted Entry) int {
 	i := g.home(wanted.Hash())
