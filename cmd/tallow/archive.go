@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,7 +14,8 @@ import (
 type archiveCommand struct {
 	Folder   backupPath    `arg:"" help:"A folder on this machine, or s3://bucket/prefix: new, empty, or with this cluster's archive."`
 	Keep     time.Duration `default:"168h" help:"How far back instants can be restored. What only older ones need is deleted."`
-	Forget   bool          `typed:"" help:"Tell the cluster that this archive has been stopped for good, so that it no longer reports the lag. No file is deleted."`
+	Once     bool          `xor:"mode" help:"Exit after the first instant. That makes a backup which needs no replay until it is restored, and goes on after an interruption."`
+	Forget   bool          `xor:"mode" typed:"" help:"Tell the cluster that this archive has been stopped for good, so that it no longer reports the lag. No file is deleted."`
 	WorkDir  localPath     `placeholder:"DIR" help:"Where partitions wait on their way to S3 (default: the folder for temporary files)."`
 	Parallel int           `default:"16" help:"How many partitions to copy at once."`
 	Admin    adminFlags    `embed:""`
@@ -37,7 +40,28 @@ func (c archiveCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
+	if c.Once {
+		return c.archiveOnce(ctx, options)
+	}
 	return backup.Archive(ctx, backup.ArchiveOptions{Options: options, Keep: c.Keep, Ready: func(instant int64) {
 		fmt.Printf("ready: %q can be restored as of %s, and every second from then on\n", c.Folder, control.FormatInstant(instant))
 	}})
+}
+
+func (c archiveCommand) archiveOnce(ctx context.Context, options backup.Options) error {
+	archiving, stop := context.WithCancel(ctx)
+	defer stop()
+	var stored bool
+	err := backup.Archive(archiving, backup.ArchiveOptions{Options: options, Keep: c.Keep, Ready: func(instant int64) {
+		fmt.Printf("ready: %q can be restored as of %s\n", c.Folder, control.FormatInstant(instant))
+		stored = true
+		stop()
+	}})
+	if !stored {
+		return cmp.Or(err, errors.New("it was stopped before its instant; run it again within 10 minutes, and it goes on"))
+	}
+	if err := backup.Forget(ctx, options); err != nil {
+		showProgress(fmt.Sprintf("WARNING %v; run the command again with --forget", err))
+	}
+	return nil
 }

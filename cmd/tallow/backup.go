@@ -70,11 +70,15 @@ func (c backupCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func describeBackup(manifest *backup.Manifest) string {
-	total, when := manifest.Total(), "as of "+control.FormatInstant(manifest.Instant.UnixMilli())
+func describeInstant(manifest *backup.Manifest) string {
 	if manifest.Instant.IsZero() {
-		when = "begun at " + manifest.Started.Format(time.RFC3339) + "; WARNING its partitions are of different instants"
+		return "begun at " + manifest.Started.Format(time.RFC3339) + "; WARNING its partitions are of different instants"
 	}
+	return "as of " + control.FormatInstant(manifest.Instant.UnixMilli())
+}
+
+func describeBackup(manifest *backup.Manifest) string {
+	total, when := manifest.Total(), describeInstant(manifest)
 	return fmt.Sprintf("%s keys and %s request IDs in %d partitions, %s, %s",
 		humanize.Comma(total.Keys), humanize.Comma(total.Requests), len(manifest.Partitions),
 		humanize.IBytes(uint64(total.Bytes)), when)

@@ -15,13 +15,14 @@ type restoreCommand struct {
 	Match    *verbatim     `xor:"mode" placeholder:"PATTERN" help:"Write only the keys that match this pattern, as for KEYS, into a cluster that is in use."`
 	Prefix   verbatim      `placeholder:"TEXT" help:"With --match, put this before each key's name."`
 	Yes      bool          `typed:"" help:"With --match, go on without asking."`
+	Share    backup.Share  `xor:"mode" placeholder:"I/N" help:"Restore one of N shares of the partitions, so that N machines can work at once. The last to finish opens the cluster."`
 	Check    bool          `xor:"mode" typed:"" help:"Only check the backup, or the archive's instant. This needs no cluster."`
 	Abandon  bool          `xor:"mode" typed:"" help:"Delete what an unfinished restore has written, and open the cluster to clients."`
 	Transfer transferFlags `embed:""`
 }
 
 func (restoreCommand) Help() string {
-	return `The cluster may have any number of nodes and partitions, but no keys. The whole backup is checked first. Clients get LOADING until the restore has finished; if it is interrupted, run it again.
+	return `The cluster may have any number of nodes and partitions, but no keys. The whole backup is checked first. Clients get LOADING until the restore has finished; if it is interrupted, run it again, and it goes on.
 
 With --match the cluster stays in use. The command shows what it will overwrite, asks, and replaces each of those keys in one step. Examples:
 
@@ -36,7 +37,7 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.Until = c.Until
+	options.Until, options.Share = c.Until, c.Share
 	var manifest *backup.Manifest
 	switch {
 	case c.Abandon != (c.Folder == ""):
@@ -54,9 +55,21 @@ func (c restoreCommand) Run(ctx context.Context) error {
 			fmt.Printf("%q is whole: %s\n", c.Folder, describeBackup(manifest))
 		}
 	default:
-		if manifest, err = backup.Restore(ctx, options); err == nil {
-			fmt.Printf("restored %q: %s\n", c.Folder, describeBackup(manifest))
-		}
+		return c.restoreAll(ctx, options)
 	}
 	return err
+}
+
+func (c restoreCommand) restoreAll(ctx context.Context, options backup.Options) error {
+	switch restored, err := backup.Restore(ctx, options); {
+	case err != nil:
+		return err
+	case restored.Left > 0:
+		fmt.Printf("share %v is done, %s; the cluster stays closed until the others have filled %d more partitions\n", c.Share, describeInstant(restored.Manifest), restored.Left)
+	case restored.InPart:
+		fmt.Printf("restored %q, together with other runs: %s\n", c.Folder, describeInstant(restored.Manifest))
+	default:
+		fmt.Printf("restored %q: %s\n", c.Folder, describeBackup(restored.Manifest))
+	}
+	return nil
 }

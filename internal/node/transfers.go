@@ -4,12 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"strings"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -109,8 +109,14 @@ func (n *Node) probe(request transfer.Request) (transfer.Reply, *snapshot.Snapsh
 	var snapshot *snapshot.Snapshot
 	own := &call.Request{Partition: request.Partition, Payload: transfer.Probe()}
 	ended := n.runOwn([]*call.Request{own}, func() {
+		answer := wire.NewReader(own.Reply.Body)
+		keys, nextBatch := answer.Uint(), answer.Uint()
 		switch reply = transferReply(own); {
-		case reply.Outcome != transfer.Done || request.Verb == transfer.VerbCount:
+		case reply.Outcome != transfer.Done:
+		case request.Verb == transfer.VerbCount:
+			reply.Number = int64(keys)
+		case request.Verb == transfer.VerbPlace:
+			reply.Number = int64(nextBatch)
 		case n.Map().Restore.UnderWay():
 			reply = restoringReply
 		case n.life.Err() != nil:
@@ -207,6 +213,5 @@ func transferReply(own *call.Request) transfer.Reply {
 	case own.Write && len(own.Reply.Body) > 0:
 		return transfer.Reply{Outcome: transfer.Refused, Reason: resp.ErrorMessage(own.Reply.Body)}
 	}
-	keys, _ := binary.Uvarint(own.Reply.Body)
-	return transfer.Reply{Outcome: transfer.Done, Number: int64(keys)}
+	return transfer.Reply{Outcome: transfer.Done}
 }

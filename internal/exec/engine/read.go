@@ -17,7 +17,7 @@ func (e *Engine) Read(id clustermap.PartitionID, c *call.Call, now int64, reply 
 	if p := e.store.Partition(id); !p.Busy() {
 		switch {
 		case transfer.IsProbe(c.Payload):
-			answerProbe(p, reply)
+			e.answerProbe(p, reply)
 			return call.Finished
 		case !e.decodeOrRefuse(c, reply):
 			return call.Finished

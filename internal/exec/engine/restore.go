@@ -45,14 +45,22 @@ func parseRestoreMark(metadata []byte) (version uint64, next transfer.Place, ok 
 	return number(metadata[1:]), transfer.Place{Attempt: number(metadata[9:]), Number: number(metadata[17:])}, true
 }
 
-func answerProbe(p *values.Partition, reply *call.Reply) {
-	reply.Body = wire.AppendUint(reply.Body, uint64(p.KeyCount()))
+func (e *Engine) answerProbe(p *values.Partition, reply *call.Reply) {
+	reply.Body = wire.AppendUint(reply.Body, uint64(p.KeyCount()), nextPlace(p.State().Metadata, e.restore.Attempt).Number)
+}
+
+// nextPlace returns that of the attempt's next batch.
+func nextPlace(metadata []byte, attempt uint64) transfer.Place {
+	if _, next, _ := parseRestoreMark(metadata); next.Attempt == attempt {
+		return next
+	}
+	return transfer.Place{Attempt: attempt}
 }
 
 // loadForBatch loads the key that a batch goes on with, and what proves its other keys new.
 func (e *Engine) loadForBatch(p *values.Partition, c *call.Call, ready func()) {
 	batch := transfer.OpenBatch(c.Payload)
-	if batch.Number == 0 {
+	if batch.IsFirst() {
 		return
 	}
 	name := batch.FirstKey()
@@ -71,7 +79,7 @@ func (e *Engine) admitBatch(p *values.Partition, c *call.Call, reply *call.Reply
 		refuse(reply, command.Error("ERR a batch is "+err.Error()))
 	case level > p.Settings().Level:
 		refuse(reply, errTypeTooNew)
-	case batch.Number == 0 && batch.Empty(): // it deletes the partition's keys, which may be what makes room
+	case batch.IsFirst() && batch.Empty(): // it deletes the partition's keys, which may be what makes room
 		return true
 	case e.refusesGrowth(c) != "":
 		refuse(reply, e.refusesGrowth(c))
@@ -83,23 +91,19 @@ func (e *Engine) admitBatch(p *values.Partition, c *call.Call, reply *call.Reply
 
 func (e *Engine) applyBatch(p *values.Partition, tx *values.Tx, payload []byte, reply *call.Reply) error {
 	batch := transfer.OpenBatch(payload)
-	_, next, _ := parseRestoreMark(tx.Metadata())
-	if next.Attempt != batch.Attempt {
-		next = transfer.Place{Attempt: batch.Attempt}
-	}
-	if batch.Number != next.Number {
+	next := nextPlace(tx.Metadata(), batch.Attempt)
+	if !batch.IsDue(next) {
 		if batch.Number > next.Number && reply != nil {
 			refuse(reply, errBatchGap)
 		}
 		return nil
 	}
-	if batch.Number == 0 {
+	if justEmptied := next.Number == 1 && p.KeyCount() == 0; batch.IsFirst() && !justEmptied {
 		clearForRestore(p, tx)
 		e.ageRequestIDs(p, tx, tx.Time())
 	}
-	next.Number++
 	err := batch.Fill(tx)
-	tx.SetMetadata(restoreMark(tx.Version(), next))
+	tx.SetMetadata(restoreMark(tx.Version(), batch.Next()))
 	tx.PrepareEnd(0)
 	return err
 }

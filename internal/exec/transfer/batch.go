@@ -42,7 +42,7 @@ const (
 	itemUnordered
 )
 
-// Probe is the payload of a read that returns a partition's key count as a varint.
+// Probe is the payload of a read that returns a partition's key count, and the number of its next batch, as varints.
 // It is answered during a restore too.
 func Probe() []byte { return []byte{payloadFormat} }
 
@@ -51,7 +51,41 @@ func IsProbe(payload []byte) bool { return len(payload) == 1 && payload[0] == pa
 
 // Place says which batch of which restore this is. A partition takes an attempt's
 // batches in order, each once, and deletes its keys and request IDs before number 0.
+//
+// From clustermap.Level4 on, the upper half of a number is a round. The first batch of a higher round empties the
+// partition again, so that another run of the command can take it over, unless a last batch has marked it as Filled.
 type Place struct{ Attempt, Number uint64 }
+
+const (
+	lastOfRound = 1<<32 - 1
+	// Filled is the next number of a partition that takes no more batches of its attempt.
+	Filled uint64 = math.MaxUint64
+)
+
+// NextRound returns the start of a later round. That has 20 random bits, so that two runs don't share one.
+func (p Place) NextRound(random uint64) Place {
+	const countShift = 52
+	return Place{p.Attempt, (p.Number>>countShift+1)<<countShift | random%(1<<countShift)&^lastOfRound}
+}
+
+// Last returns the place of the empty batch that ends p's round. Send it only once the others are acknowledged.
+func (p Place) Last() Place { return Place{p.Attempt, p.Number | lastOfRound} }
+
+// IsFirst reports whether p starts a round.
+func (p Place) IsFirst() bool { return p.Number&lastOfRound == 0 }
+
+// IsDue reports whether a partition that awaits next takes the batch at p.
+func (p Place) IsDue(next Place) bool {
+	return p == next || p.Number > next.Number && (p.IsFirst() || p == next.Last())
+}
+
+// Next returns what a partition awaits after the batch at p.
+func (p Place) Next() Place {
+	if p == p.Last() {
+		return Place{p.Attempt, Filled}
+	}
+	return Place{p.Attempt, p.Number + 1}
+}
 
 // Source describes an old partition at the instant of its backup.
 type Source struct {

@@ -48,6 +48,8 @@ const (
 	VerbArchived
 	// VerbRun asks for commands to be run, in order, as a client's are.
 	VerbRun
+	// VerbPlace asks for the number of the batch that the partition awaits in the present restore.
+	VerbPlace
 )
 
 // hasPayloads reports whether a request has Batches, and hasPositions whether it has Reader, Hold and After.
@@ -118,7 +120,7 @@ func DecodeRequest(frame []byte) (Request, error) {
 			in.Fail()
 		}
 	}
-	if r.Verb < VerbCount || r.Verb > VerbRun || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
+	if r.Verb < VerbCount || r.Verb > VerbPlace || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
 		in.Fail()
 	}
 	return r, in.Err()
@@ -141,7 +143,7 @@ const (
 // Reply answers a Request.
 type Reply struct {
 	Outcome Outcome
-	// Number is the count of keys, or for VerbArchived the time in Unix milliseconds.
+	// Number is the one that the verb asks for. A time is in Unix milliseconds.
 	Number int64
 	// Reason explains an outcome other than Done. After VerbRun is Done it has a digit for each reply: 0 for zero, or else 1.
 	Reason string

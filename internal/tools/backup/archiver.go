@@ -240,7 +240,7 @@ func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	}
 	var entries [][]byte
 	hasCut := true
-	for _, s := range a.takeShares(&h, taken.ends) {
+	for _, s := range a.takePortions(&h, taken.ends) {
 		if hasCut = hasCut && s.atCut; s.changed {
 			h.Rows, entries = append(h.Rows, s.row), append(entries, s.entries)
 		}
@@ -257,21 +257,21 @@ func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	return nil
 }
 
-func (a *archiver) takeShares(h *header, ends cut) []share {
+func (a *archiver) takePortions(h *header, ends cut) []portion {
 	if ends == nil {
 		ends = make(cut, len(a.tracks))
 	}
-	shares := make([]share, len(a.tracks))
+	portions := make([]portion, len(a.tracks))
 	var compressing sync.WaitGroup
 	for worker := range chunkCompressors {
 		compressing.Go(func() {
-			for p := worker; p < len(shares); p += chunkCompressors {
-				shares[p] = a.tracks[p].take(clustermap.PartitionID(p), h, ends[p])
+			for p := worker; p < len(portions); p += chunkCompressors {
+				portions[p] = a.tracks[p].take(clustermap.PartitionID(p), h, ends[p])
 			}
 		})
 	}
 	compressing.Wait()
-	return shares
+	return portions
 }
 
 func (h *header) noteCut(label int64) {

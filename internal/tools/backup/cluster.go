@@ -67,7 +67,11 @@ func (c *cluster) stepRestore(ctx context.Context, from, to clustermap.Restore, 
 	if to.Filling { // until then the cluster may be in use
 		order.Restore.Homes = homes
 	}
-	return to, c.askControllers(ctx, func(ctx context.Context) (*admin.Cluster, error) { return c.controllers.Submit(ctx, order) })
+	err := c.askControllers(ctx, func(ctx context.Context) (*admin.Cluster, error) { return c.controllers.Submit(ctx, order) })
+	if err != nil && err.Error() == failover.ErrSuperseded.Error() { // a refusal comes as text
+		err = failover.ErrSuperseded
+	}
+	return to, err
 }
 
 // askControllers repeats a question for as long as the controllers lack a leader, within the patience.

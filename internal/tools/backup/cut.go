@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type cutter struct {
 	hold       time.Duration
 	// surveyed is the latest survey, by which the next one tells how busy each node is.
 	surveyed cut
+	// delays holds the longest that each node has lately taken to answer.
+	delays map[cutNode]time.Duration
 }
 
 // answer is what one node said.
@@ -47,6 +50,7 @@ type answer struct {
 	node cutNode
 	ends []clustermap.LogPosition
 	err  error
+	took time.Duration
 }
 
 func askAll(nodes []cutNode, ask func(cutNode) ([]clustermap.LogPosition, error)) []answer {
@@ -54,8 +58,9 @@ func askAll(nodes []cutNode, ask func(cutNode) ([]clustermap.LogPosition, error)
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
+			began := time.Now()
 			ends, err := ask(node)
-			answers[i] = answer{node, ends, err}
+			answers[i] = answer{node, ends, err, time.Since(began)}
 		})
 	}
 	asking.Wait()
@@ -66,6 +71,7 @@ func askAll(nodes []cutNode, ask func(cutNode) ([]clustermap.LogPosition, error)
 // nothing, and fails if a cut would, so that no write waits for a node that is down.
 func (c *cutter) survey(ctx context.Context, nodes []cutNode) (primaries []cutNode, err error) {
 	answers := askAll(nodes, func(node cutNode) ([]clustermap.LogPosition, error) { return node.ends(ctx, 0) })
+	c.noteDelays(answers)
 	now, err := c.merge(answers)
 	if err != nil {
 		return nil, err
@@ -100,15 +106,18 @@ func (c *cutter) takeSparingly(ctx context.Context, primaries []cutNode) (cut, e
 
 // take makes one attempt. The first of the primaries is never held. The result has yet to pass C5.
 func (c *cutter) take(ctx context.Context, primaries []cutNode) (cut, error) {
+	// Slow nodes are held first, so that the others' writes don't wait for their answers.
+	slow, quick := c.splitByDelay(primaries[1:])
+	held := askAll(slow, func(node cutNode) ([]clustermap.LogPosition, error) { return node.ends(ctx, transfer.LongestHold) })
 	busiest, began := primaries[0], time.Now()
-	held := askAll(primaries[1:], func(node cutNode) ([]clustermap.LogPosition, error) { return node.ends(ctx, c.hold) })
+	held = append(held, askAll(quick, func(node cutNode) ([]clustermap.LogPosition, error) { return node.ends(ctx, c.hold) })...)
 	ends, err := busiest.ends(ctx, 0)
-	tookTooLong := time.Since(began) > c.hold/2
+	took := time.Since(began)
 
 	// The ends of a node that failed to answer could be from after the instant, so it is not asked for them.
 	var answered []cutNode
 	var failed []answer
-	for _, a := range append(held, answer{busiest, ends, err}) {
+	for _, a := range append(held, answer{node: busiest, ends: ends, err: err}) {
 		if a.err == nil {
 			answered = append(answered, a.node)
 		} else {
@@ -117,10 +126,34 @@ func (c *cutter) take(ctx context.Context, primaries []cutNode) (cut, error) {
 	}
 	released := askAll(answered, func(node cutNode) ([]clustermap.LogPosition, error) { return node.release(ctx) })
 	result, err := c.merge(append(released, failed...))
-	if err != nil && len(failed) == 0 && tookTooLong {
+	c.noteDelays(held)
+	switch {
+	case err != nil && len(failed) == 0 && took > c.hold/2:
 		c.hold = min(2*c.hold, transfer.LongestHold)
+	case err == nil && took < c.hold/4:
+		c.hold = max(c.hold/2, usualHold)
 	}
 	return result, err
+}
+
+func (c *cutter) noteDelays(answers []answer) {
+	if c.delays == nil {
+		c.delays = map[cutNode]time.Duration{}
+	}
+	for _, a := range answers {
+		c.delays[a.node] = max(min(a.took, transfer.LongestHold), c.delays[a.node]*9/10)
+	}
+}
+
+// splitByDelay counts a node as slow if it would use up half the usual hold, and takes three times as long as most.
+func (c *cutter) splitByDelay(nodes []cutNode) (slow, quick []cutNode) {
+	if len(nodes) == 0 {
+		return nil, nil
+	}
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b cutNode) int { return cmp.Compare(c.delays[b], c.delays[a]) })
+	limit := max(usualHold/2, 3*c.delays[nodes[len(nodes)/2]])
+	at := slices.IndexFunc(nodes, func(node cutNode) bool { return c.delays[node] <= limit })
+	return nodes[:at], nodes[at:]
 }
 
 // merge takes each partition's end from its newest primary, and fails if one has none.

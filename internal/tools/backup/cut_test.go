@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -129,6 +130,35 @@ func TestBusiestNodeIsNeverHeld(t *testing.T) {
 	if err := errors.Join(firstErr, surveyErr, err); err != nil || r.nodes[2].holds != 0 || r.nodes[0].holds != 1 {
 		t.Errorf("the busiest node was held %d times, and another %d: %v", r.nodes[2].holds, r.nodes[0].holds, err)
 	}
+}
+
+func TestNoNodeIsHeldWhileASlowOneIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, nodes, c := newRing(4)
+		nodes[3] = &lateNode{r.nodes[3], func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if r.nodes[1].held || r.nodes[2].held {
+				t.Error("a quick node is held")
+			}
+		}}
+		_, surveyErr := c.survey(t.Context(), nodes)
+		if _, err := c.take(t.Context(), nodes); errors.Join(surveyErr, err) != nil || r.nodes[3].holds != 1 {
+			t.Errorf("the slow node was held %d times: %v, %v", r.nodes[3].holds, surveyErr, err)
+		}
+	})
+}
+
+// A lateNode calls arriving when a request reaches it at last.
+type lateNode struct {
+	*ringNode
+	arriving func()
+}
+
+func (n *lateNode) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
+	time.Sleep(5 * usualHold)
+	n.arriving()
+	return n.ringNode.ends(ctx, hold)
 }
 
 func TestHoldGrowsToSuitASlowLink(t *testing.T) {

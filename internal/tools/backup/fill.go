@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -48,30 +47,38 @@ func spans(partitions, files int) (all []span) {
 }
 
 // replaceAll empties every partition before it fills any, since what an earlier attempt left may take the room.
-func (c *cluster) replaceAll(ctx context.Context, manifest *Manifest, homes []failover.Retarget, attempt uint64) error {
-	var first transfer.Builder
-	first.Start(transfer.Place{Attempt: attempt})
-	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbFill, Batches: [][]byte{first.Payload()}}, func(transfer.Reply) {})
-	if err == nil && len(homes) > 0 {
-		err = c.awaitHomes(ctx, homes, attempt)
+func (r *restorer) replaceAll(ctx context.Context, attempt uint64) error {
+	first := transfer.Request{Verb: transfer.VerbFill, Batches: [][]byte{emptyBatch(transfer.Place{Attempt: attempt})}}
+	err := r.askEach(ctx, first, func(int, transfer.Reply) {})
+	if err == nil && len(r.homes) > 0 {
+		err = r.awaitHomes(ctx, r.homes, attempt)
 	}
-	if err != nil || len(manifest.Partitions) == 0 {
+	if err != nil {
 		return err
 	}
-	return c.fillAll(ctx, manifest, attempt)
+	return r.fillAll(ctx, attempt)
 }
 
-func (c *cluster) fillAll(ctx context.Context, manifest *Manifest, attempt uint64) error {
+func emptyBatch(place transfer.Place) []byte {
+	var batch transfer.Builder
+	batch.Start(place)
+	return batch.Payload()
+}
+
+func (r *restorer) fillAll(ctx context.Context, attempt uint64) error {
+	c, manifest, all := r.cluster, r.manifest, r.spans
 	room := smallestMemory(c.currentMap()) / inFlightShare
 	inFlight := semaphore.NewWeighted(room)
-	partitions := len(c.currentMap().Partitions)
-	all, meter := spans(partitions, len(manifest.Partitions)), c.newMeter("restoring", partitions)
+	partitions, meter := len(c.currentMap().Partitions), c.newMeter("restoring", 0)
+	for _, s := range all {
+		meter.total += s.end - s.first
+	}
 	// The largest go first, or the restore would end by waiting for one of them alone.
 	order := rand.Perm(len(all))
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(all[b].bytes(manifest), all[a].bytes(manifest)) })
 	return c.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		d := dealer{
-			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room,
+			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room, inRounds: r.inRounds,
 			files: fileReader{location: c.location, manifest: manifest, meter: meter},
 		}
 		d.to = &d
@@ -95,6 +102,7 @@ type dealer struct {
 	// inFlight is shared by all dealers, and room is its size.
 	inFlight *semaphore.Weighted
 	room     int64
+	inRounds bool
 
 	span    span
 	targets []target
@@ -118,6 +126,9 @@ func (d *dealer) fill(s span, attempt uint64) error {
 	for i := range d.targets {
 		t := &d.targets[i]
 		t.id, t.place = clustermap.PartitionID(s.first+i), transfer.Place{Attempt: attempt, Number: 1}
+		if err := d.beginRound(t); err != nil {
+			return err
+		}
 		t.batch.Start(t.place)
 	}
 	for file := s.firstFile; file < s.endFile; file++ {
@@ -130,9 +141,33 @@ func (d *dealer) fill(s span, attempt uint64) error {
 		if err := d.endBatch(&d.targets[i], true); err != nil {
 			return err
 		}
+		if err := d.endRound(&d.targets[i]); err != nil {
+			return err
+		}
 		d.files.meter.add(1, 0)
 	}
 	return nil
+}
+
+// beginRound takes a partition over from any other run. One that is filled ignores what it is sent.
+func (d *dealer) beginRound(t *target) error {
+	if !d.inRounds {
+		return nil
+	}
+	reply, err := d.primaries.deliver(d.ctx, transfer.Request{Verb: transfer.VerbPlace, Partition: t.id}, nil)
+	if awaited := (transfer.Place{Attempt: t.place.Attempt, Number: uint64(reply.Number)}); awaited.Number != transfer.Filled {
+		first := awaited.NextRound(rand.Uint64())
+		t.ready, t.place = [][]byte{emptyBatch(first)}, first.Next()
+	}
+	return err
+}
+
+func (d *dealer) endRound(t *target) error {
+	if !d.inRounds {
+		return nil
+	}
+	_, err := d.primaries.deliver(d.ctx, transfer.Request{Verb: transfer.VerbFill, Partition: t.id, Batches: [][]byte{emptyBatch(t.place.Last())}}, nil)
+	return err
 }
 
 func (d *dealer) targetOf(slot clustermap.Slot) *target {
@@ -150,7 +185,7 @@ func (d *dealer) endBatch(t *target, last bool) error {
 	if !last && t.readyBytes < spanBytes/len(d.targets) {
 		return nil
 	}
-	share := min(int64(t.readyBytes), d.room)
+	share := min(int64(t.readyBytes*max(d.primaries.cluster.Share.Of, 1)), d.room) // the other shares send as much
 	if err := d.inFlight.Acquire(d.ctx, share); err != nil {
 		return finalError{err}
 	}

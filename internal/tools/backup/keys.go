@@ -83,13 +83,13 @@ func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
 		return nil, err
 	}
 	r := &keyRestore{cluster: c, selection: selection{[]byte(options.Match)}, prefix: []byte(options.Prefix)}
-	manifest, clearUp, err := c.openSource(ctx, &r.selection)
+	source, err := c.openSource(ctx, exportKeys, func(m *Manifest) ([]int, error) { return r.partitions(len(m.Partitions)), nil })
 	if err != nil {
 		return nil, err
 	}
-	defer clearUp()
-	r.manifest, r.plan.Instant, r.now = manifest, manifest.Instant, time.Now().UnixMilli()
-	if err := r.makePlan(ctx); err != nil {
+	defer source.clear()
+	r.manifest, r.plan.Instant, r.now = source.Manifest, source.Instant, time.Now().UnixMilli()
+	if err := r.makePlan(ctx, source.files); err != nil {
 		return nil, err
 	}
 	if len(r.files) == 0 {
@@ -121,8 +121,7 @@ func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
 }
 
 // makePlan reads every file that may have a chosen key to its end, which checks it.
-func (r *keyRestore) makePlan(ctx context.Context) error {
-	order := r.partitions(len(r.manifest.Partitions))
+func (r *keyRestore) makePlan(ctx context.Context, order []int) error {
 	meter := r.newMeter("checking", len(order))
 	return r.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: r.location, manifest: r.manifest, meter: meter}

@@ -53,7 +53,7 @@ func (c *primaryClient) close() {
 }
 
 // askEach delivers one request to every partition. heard is called from several goroutines.
-func (c *cluster) askEach(ctx context.Context, request transfer.Request, heard func(transfer.Reply)) error {
+func (c *cluster) askEach(ctx context.Context, request transfer.Request, heard func(p int, reply transfer.Reply)) error {
 	return c.inParallel(ctx, rand.Perm(len(c.currentMap().Partitions)), func(ctx context.Context, jobs <-chan int) error {
 		primaries, request := primaryClient{cluster: c}, request
 		defer primaries.close()
@@ -63,7 +63,7 @@ func (c *cluster) askEach(ctx context.Context, request transfer.Request, heard f
 			if err != nil {
 				return err
 			}
-			heard(reply)
+			heard(job, reply)
 		}
 		return nil
 	})

@@ -57,7 +57,7 @@ type rebuilder struct {
 	manifest *Manifest
 	// fetch completes the material of some partitions.
 	fetch       func(ctx context.Context, partitions []int) error
-	export      func(io.Writer, *snapshot.Snapshot) error
+	export      exporter
 	largeStores *semaphore.Weighted
 	meter       *meter
 	verdicts    *verdicts

@@ -20,13 +20,13 @@ import (
 
 // Check reads a whole backup, or an instant of an archive, and names the first file that is missing or damaged.
 func Check(ctx context.Context, options Options) (*Manifest, error) {
-	manifest, clearUp, err := options.openSource(ctx, nil)
+	source, err := options.openSource(ctx, transfer.Export, func(m *Manifest) ([]int, error) { return rand.Perm(len(m.Partitions)), nil })
 	if err != nil {
 		return nil, err
 	}
-	defer clearUp()
-	_, err = options.checkFiles(ctx, manifest)
-	return manifest, err
+	defer source.clear()
+	_, err = options.checkFiles(ctx, source.Manifest, source.files)
+	return source.Manifest, err
 }
 
 // contents is what a restore needs to know of a backup beyond its manifest.
@@ -35,12 +35,12 @@ type contents struct {
 	shelves [][]byte
 }
 
-// checkFiles reads every file, and notes its counts in the manifest.
-func (o Options) checkFiles(ctx context.Context, manifest *Manifest) (contents, error) {
+// checkFiles reads some files, and notes their counts in the manifest.
+func (o Options) checkFiles(ctx context.Context, manifest *Manifest, order []int) (contents, error) {
 	count := len(manifest.Partitions)
-	meter, generations := o.newMeter("checking", count), make([]uint32, count)
+	meter, generations := o.newMeter("checking", len(order)), make([]uint32, count)
 	found := contents{make(largestSets, clustermap.SlotCount), make([][]byte, count)}
-	err := o.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
+	err := o.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: o.location, manifest: manifest, meter: meter}
 		for job := range jobs {
 			t := tally{largest: found.largest} // each slot is in one file
@@ -57,38 +57,76 @@ func (o Options) checkFiles(ctx context.Context, manifest *Manifest) (contents, 
 	return found, err
 }
 
-// Restore fills a cluster that has no keys, or whose restore was interrupted, from
-// a backup or an archive.
-func Restore(ctx context.Context, options Options) (*Manifest, error) {
-	manifest, clearUp, err := options.openSource(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer clearUp()
-	found, err := options.checkFiles(ctx, manifest)
-	if err != nil {
-		return nil, err
-	}
+// Restored is the outcome of one run of a restore.
+type Restored struct {
+	*Manifest
+	// InPart says that this run did not read every file, so the manifest may lack their counts.
+	InPart bool
+	// Left counts the partitions that other shares have yet to fill. The cluster serves if it is zero.
+	Left int
+}
+
+// A restorer is one run of a restore.
+type restorer struct {
+	*cluster
+	manifest *Manifest
+	// spans are those that it is to fill.
+	spans []span
+	homes []failover.Retarget
+	// inRounds says that other runs can join its attempt.
+	inRounds bool
+}
+
+// Restore fills a cluster that has no keys, or whose restore was interrupted, from a backup or an archive.
+func Restore(ctx context.Context, options Options) (*Restored, error) {
 	c, err := options.openCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
-	homes, err := findHomes(found.largest, manifest, c.currentMap())
+	r := &restorer{cluster: c, inRounds: c.currentMap().Level >= clustermap.Level4}
+	if options.Share.Of > 0 && !r.inRounds {
+		return nil, c.requireLevel4("--share")
+	}
+	source, err := c.openSource(ctx, transfer.Export, func(manifest *Manifest) ([]int, error) { return r.chooseFiles(ctx, manifest) })
 	if err != nil {
 		return nil, err
 	}
-	// A cluster in use must not be closed to its clients even for a moment.
-	earlier := c.currentMap().Restore
-	if !earlier.UnderWay() {
-		if err := c.checkEmpty(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.restore(ctx, manifest, homes, earlier); err != nil {
+	defer source.clear()
+	found, err := c.checkFiles(ctx, r.manifest, source.files)
+	if err != nil {
 		return nil, err
 	}
-	return manifest, c.loadScripts(ctx, found.shelves)
+	if r.homes, err = findHomes(found.largest, r.manifest, c.currentMap()); err != nil {
+		return nil, err
+	}
+	result := &Restored{Manifest: r.manifest, InPart: len(source.files) < len(r.manifest.Partitions)}
+	if result.Left, err = r.restore(ctx); err != nil || result.Left > 0 {
+		return result, err
+	}
+	return result, c.loadScripts(ctx, found.shelves)
+}
+
+// chooseFiles refuses a cluster that is in use before any time goes into them.
+func (r *restorer) chooseFiles(ctx context.Context, manifest *Manifest) (files []int, err error) {
+	r.manifest = manifest
+	if err := r.checkUnusedOrClosed(ctx); err != nil {
+		return nil, err
+	}
+	r.spans, err = r.spansLeft(ctx, manifest)
+	return filesOf(r.spans, manifest), err
+}
+
+// checkUnusedOrClosed also brings the map up to date.
+func (c *cluster) checkUnusedOrClosed(ctx context.Context) error {
+	if err := c.askControllers(ctx, c.controllers.Fetch); err != nil || c.currentMap().Restore.UnderWay() {
+		return err
+	}
+	err := c.checkEmpty(ctx)
+	if err != nil && c.refresh(ctx, time.Now()) == nil && c.currentMap().Restore.UnderWay() {
+		return nil // the keys are another run's
+	}
+	return err
 }
 
 // Abandon deletes what an unfinished restore has written, and opens the cluster to clients.
@@ -105,35 +143,86 @@ func Abandon(ctx context.Context, options Options) error {
 	case !earlier.Filling:
 		return c.open(ctx, earlier)
 	}
-	return c.restore(ctx, &Manifest{}, nil, earlier)
+	r := &restorer{cluster: c, manifest: &Manifest{}}
+	restore, err := r.closeCluster(ctx, c.currentMap())
+	if err == nil {
+		_, err = r.fillAndOpen(ctx, restore)
+	}
+	return err
 }
 
 // restore closes the cluster to clients, fills it and opens it. Each step is in the
 // controllers' map, so after an interruption the cluster stays closed.
-func (c *cluster) restore(ctx context.Context, manifest *Manifest, homes []failover.Retarget, earlier clustermap.Restore) error {
-	generation := max(manifest.Generation, c.currentMap().Generation())
-	restore, err := c.stepRestore(ctx, earlier, clustermap.Restore{Attempt: rand.Uint64() | 1, Generation: generation, Filling: earlier.Filling}, homes)
+func (r *restorer) restore(ctx context.Context) (left int, err error) {
+	// A cluster in use must not be closed to its clients even for a moment.
+	if err := r.checkUnusedOrClosed(ctx); err != nil {
+		return 0, err
+	}
+	for {
+		before := r.currentMap()
+		restore, err := r.closeCluster(ctx, before)
+		if err == nil {
+			return r.fillAndOpen(ctx, restore)
+		}
+		now := r.currentMap()
+		if overtakenByAlly := now.Restore != before.Restore && r.manifest.canJoin(now); !overtakenByAlly || !errors.Is(err, failover.ErrSuperseded) {
+			return 0, err
+		}
+	}
+}
+
+// closeCluster begins an attempt, or joins one, and takes it as far as Filling.
+func (r *restorer) closeCluster(ctx context.Context, m *clustermap.Map) (restore clustermap.Restore, err error) {
+	switch restore = m.Restore; {
+	case !r.manifest.canJoin(m):
+		begun := clustermap.Restore{Attempt: r.manifest.newAttempt(), Generation: max(r.manifest.Generation, m.Generation()), Filling: restore.Filling}
+		restore, err = r.stepRestore(ctx, restore, begun, r.homes)
+	case restore.Filling && len(r.homes) > 0:
+		restore, err = r.stepRestore(ctx, restore, restore, r.homes)
+	}
 	if err != nil {
-		return fmt.Errorf("close the cluster to clients: %w; `tallow status` shows whether it is closed", err)
+		return restore, fmt.Errorf("close the cluster to clients: %w; `tallow status` shows whether it is closed", err)
 	}
-	if !restore.Filling {
-		// Only now is it certain that no client is still writing.
-		if err := c.checkEmpty(ctx); errors.Is(err, errHoldsData) {
-			return cmp.Or(c.open(ctx, restore), err)
-		} else if err != nil {
-			return c.unfinished(restore, err)
-		}
-		filling := restore
-		filling.Filling = true
-		if restore, err = c.stepRestore(ctx, restore, filling, homes); err != nil {
-			return c.unfinished(restore, err)
-		}
+	if restore.Filling {
+		return restore, nil
 	}
-	if err := c.replaceAll(ctx, manifest, homes, restore.Attempt); err != nil {
-		_ = c.refresh(ctx, time.Now()) // to see whether the restore is still this run's
-		return c.unfinished(restore, err)
+	// Only now is it certain that no client is still writing.
+	if err := r.checkEmpty(ctx); errors.Is(err, errHoldsData) {
+		return restore, cmp.Or(r.open(ctx, restore), err)
+	} else if err != nil {
+		return restore, r.unfinished(restore, err)
 	}
-	return c.open(ctx, restore)
+	filling := restore
+	filling.Filling = true
+	if restore, err = r.stepRestore(ctx, restore, filling, r.homes); err != nil {
+		return restore, r.unfinished(restore, err)
+	}
+	return restore, nil
+}
+
+// fillAndOpen leaves the cluster closed if other runs have partitions left.
+func (r *restorer) fillAndOpen(ctx context.Context, restore clustermap.Restore) (left int, err error) {
+	var filled []bool
+	if err = r.replaceAll(ctx, restore.Attempt); err == nil && r.inRounds {
+		filled, err = r.filledPartitions(ctx)
+	}
+	if err != nil {
+		_ = r.refresh(ctx, time.Now()) // to see whether the restore is still this run's
+		return 0, r.unfinished(restore, err)
+	}
+	if err := r.askControllers(ctx, r.controllers.Fetch); err != nil {
+		return 0, r.unfinished(restore, err)
+	}
+	switch now, left := r.currentMap().Restore, unfilled(filled); {
+	case now.Ended == restore.Attempt: // by another run
+		return 0, r.awaitServing(ctx)
+	case now.Attempt != restore.Attempt, left > 0 && r.Share.Of == 0:
+		return 0, r.unfinished(restore, failover.ErrSuperseded)
+	case left > 0:
+		return left, nil
+	default:
+		return 0, r.open(ctx, now)
+	}
 }
 
 // unfinished adds the ways out to an error that leaves the cluster closed by this run.
@@ -149,6 +238,10 @@ func (c *cluster) open(ctx context.Context, restore clustermap.Restore) error {
 	if _, err := c.stepRestore(ctx, restore, clustermap.Restore{Ended: restore.Attempt}, nil); err != nil {
 		return c.unfinished(restore, fmt.Errorf("open the cluster to clients: %w", err))
 	}
+	return c.awaitServing(ctx)
+}
+
+func (c *cluster) awaitServing(ctx context.Context) error {
 	opened := c.currentMap().Version
 	ctx, cancel := context.WithTimeout(ctx, c.Patience)
 	defer cancel()
@@ -167,7 +260,7 @@ var errHoldsData = errors.New("a restore needs a cluster without keys; use a new
 
 func (c *cluster) checkEmpty(ctx context.Context) error {
 	var keys atomic.Int64
-	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbCount}, func(reply transfer.Reply) { keys.Add(reply.Number) })
+	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbCount}, func(_ int, reply transfer.Reply) { keys.Add(reply.Number) })
 	if err == nil && keys.Load() > 0 {
 		return fmt.Errorf("the cluster holds %s, and %w", english.Plural(int(keys.Load()), "key", ""), errHoldsData)
 	}

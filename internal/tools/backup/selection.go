@@ -15,11 +15,8 @@ type selection struct{ pattern []byte }
 
 func (s *selection) has(name []byte) bool { return glob.Match(s.pattern, name, func(int) {}) }
 
-// partitions returns those that may have a selected key, shuffled. For a nil selection that is all.
+// partitions returns those that may have a selected key, shuffled.
 func (s *selection) partitions(count int) []int {
-	if s == nil {
-		return rand.Perm(count)
-	}
 	literal := string(s.pattern)
 	if special := strings.IndexAny(literal, `*?[\`); special >= 0 {
 		literal = literal[:special]

@@ -5,8 +5,18 @@ import (
 	"fmt"
 
 	"lanternfall.example/tallow/internal/exec/handler"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
+
+// shelfFiles says of each file whether it has a shelf.
+func shelfFiles(manifest *Manifest) []bool {
+	has := make([]bool, len(manifest.Partitions))
+	for shelf := range command.ShelfCount {
+		has[clustermap.SlotOf(command.ShelfKey(shelf)).Partition(len(has))] = true
+	}
+	return has
+}
 
 // loadScripts puts back the loaded scripts of a backup's shelves. The cluster must be open.
 func (c *cluster) loadScripts(ctx context.Context, shelves [][]byte) error {

@@ -54,7 +54,7 @@ func Take(ctx context.Context, options Options) (*Manifest, error) {
 	}
 	if err = write(ctx, manifest); err == nil {
 		// The checksums are of what was written, and only a reading shows that the location still holds that.
-		_, err = options.checkFiles(ctx, manifest)
+		_, err = options.checkFiles(ctx, manifest, rand.Perm(len(manifest.Partitions)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; %q holds a partial backup, which cannot be restored", err, options.Dir)

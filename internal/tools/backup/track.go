@@ -112,8 +112,8 @@ func (t *track) newestBase() (base *storedBase, logged int64) {
 	return t.Base, t.Logged
 }
 
-// A share is a track's part of a segment.
-type share struct {
+// A portion is a track's part of a segment.
+type portion struct {
 	row
 	entries []byte
 	// changed says that the segment needs the row, and atCut that the partition can be restored to the cut.
@@ -121,7 +121,7 @@ type share struct {
 }
 
 // take moves entries into a segment: those up to the cut's end, or all if that is zero.
-func (t *track) take(p clustermap.PartitionID, h *header, end clustermap.Position) share {
+func (t *track) take(p clustermap.PartitionID, h *header, end clustermap.Position) portion {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	count := len(t.waiting)
@@ -144,7 +144,7 @@ func (t *track) take(p clustermap.PartitionID, h *header, end clustermap.Positio
 	if !t.idle() {
 		t.Logged = max(t.Logged+int64(len(entries)), 1)
 	}
-	s := share{entries: entries, changed: count > 0 || t.baseChanged, atCut: t.Base != nil && t.End == end, row: row{
+	s := portion{entries: entries, changed: count > 0 || t.baseChanged, atCut: t.Base != nil && t.End == end, row: row{
 		Partition: p, Epoch: t.End.Epoch, Seq: t.End.Seq, From: t.From, Logged: t.Logged,
 		Bytes: int64(len(entries)), Checksum: crc32.ChecksumIEEE(entries),
 	}}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/control"
@@ -48,9 +47,8 @@ func (a *archive) findCut(ctx context.Context, until time.Time) (*header, error)
 	return h, nil
 }
 
-// unpack makes the files of a backup of one cut in the work folder. With a selection, they are only
-// those of its partitions, and hold no request IDs. The manifest lacks the counts of keys and requests.
-func (a *archive) unpack(ctx context.Context, h *header, only *selection) (*Manifest, error) {
+// unpack makes the chosen files of a backup of one cut, in the work folder. The manifest lacks the counts of keys and requests.
+func (a *archive) unpack(ctx context.Context, h *header, export exporter, choose chooser) (*source, error) {
 	chains, err := a.chainsAt(ctx, h)
 	if err != nil {
 		return nil, err
@@ -58,7 +56,11 @@ func (a *archive) unpack(ctx context.Context, h *header, only *selection) (*Mani
 	instant := time.UnixMilli(h.Instant).UTC()
 	manifest := &Manifest{
 		Kind: manifestKind, Format: folderFormat, Cluster: a.Cluster, Started: instant, Finished: instant, Instant: instant,
-		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions),
+		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions), Checksum: fmt.Sprint(a.ID, "/", h.Number),
+	}
+	files, err := choose(manifest)
+	if err != nil {
+		return nil, err
 	}
 	options := a.Options
 	options.location = folder(a.work)
@@ -76,10 +78,8 @@ func (a *archive) unpack(ctx context.Context, h *header, only *selection) (*Mani
 		}
 		return a.fetchEntries(ctx, h, chains, partitions, m)
 	}
-	if only != nil {
-		r.export = exportKeys
-	}
-	return manifest, errors.Join(r.rebuild(ctx, only.partitions(a.Partitions)), m.clear())
+	r.export = export
+	return &source{Manifest: manifest, files: files}, errors.Join(r.rebuild(ctx, files), m.clear())
 }
 
 func (a *archive) fetchBases(ctx context.Context, chains []chain, partitions []int, into *material) error {
@@ -149,37 +149,4 @@ func (a *archive) fetchEntries(ctx context.Context, last *header, chains []chain
 		gatheredBytes = 0
 		return nil
 	})
-}
-
-// openSource returns the manifest of a backup, or of one that it makes from an archive. The options then lead to that one's files.
-func (o *Options) openSource(ctx context.Context, only *selection) (manifest *Manifest, clearUp func(), err error) {
-	if err := o.locate(); err != nil {
-		return nil, nil, err
-	}
-	manifest, err = o.openBackup(ctx)
-	switch {
-	case err == nil && !o.Until.IsZero():
-		return nil, nil, fmt.Errorf("%q is a backup, which has only one instant; --until needs an archive", o.Dir)
-	case !errors.Is(err, os.ErrNotExist):
-		return manifest, func() {}, err
-	}
-	a, err := o.openArchive(ctx)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil, fmt.Errorf("%q is a partial backup, or not a backup: it has no %s, nor an archive's %s", o.Dir, manifestFile, labelFile)
-	} else if err != nil {
-		return nil, nil, err
-	}
-	h, err := a.findCut(ctx, o.Until)
-	if err != nil {
-		return nil, nil, err
-	}
-	if a.work, clearUp, err = o.temporaryFolder(); err != nil {
-		return nil, nil, err
-	}
-	if manifest, err = a.unpack(ctx, h, only); err != nil {
-		clearUp()
-		return nil, nil, err
-	}
-	o.location = folder(a.work)
-	return manifest, clearUp, nil
 }

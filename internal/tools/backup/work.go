@@ -31,6 +31,8 @@ type Options struct {
 	Progress admin.Progress
 	// Until chooses the instant that is read from an archive. Zero stands for the newest.
 	Until time.Time
+	// Share is the part of a restore that this run does.
+	Share Share
 
 	location location // of Dir
 	work     string   // the folder in which a backup's files are made

@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// From Level4 on, each partition records that it has been filled. So any run of the command can join an attempt with the same
+// source, and fill what is left. That is how a restore resumes, and how several machines share one. The last to finish opens the cluster.
+
+// An attempt's upper bits name its source, and so many below them are random.
+const randomAttemptBits = 24
+
+func (m *Manifest) sourceBits() uint64 { return xxhash.Sum64String(m.Checksum) >> randomAttemptBits }
+
+func (m *Manifest) newAttempt() uint64 {
+	return m.sourceBits()<<randomAttemptBits | rand.Uint64N(1<<randomAttemptBits) | 1
+}
+
+// canJoin reports whether the cluster is being restored from the manifest's source, and has lost nothing of that.
+func (m *Manifest) canJoin(cluster *clustermap.Map) bool {
+	restore := cluster.Restore
+	sameSource := restore.UnderWay() && m.Checksum != "" && restore.Attempt>>randomAttemptBits == m.sourceBits()
+	return sameSource && cluster.Level >= clustermap.Level4 && cluster.Generation() <= restore.Generation
+}
+
+// filledPartitions says of each whether the present attempt has completed it.
+func (c *cluster) filledPartitions(ctx context.Context) ([]bool, error) {
+	filled := make([]bool, len(c.currentMap().Partitions))
+	return filled, c.askEach(ctx, transfer.Request{Verb: transfer.VerbPlace}, func(p int, reply transfer.Reply) {
+		filled[p] = uint64(reply.Number) == transfer.Filled
+	})
+}
+
+// A Share is one of several equal parts of a restore. The zero Share is the whole.
+type Share struct{ Number, Of int }
+
+// UnmarshalText reads a Share such as 2/4.
+func (s *Share) UnmarshalText(text []byte) error {
+	_, _ = fmt.Sscanf(string(text), "%d/%d", &s.Number, &s.Of) // printing it again shows any fault
+	if s.String() != string(text) || s.Number < 1 || s.Number > s.Of {
+		return fmt.Errorf("%q is not a share such as 2/4", text)
+	}
+	return nil
+}
+
+func (s Share) String() string { return fmt.Sprintf("%d/%d", s.Number, s.Of) }
+
+// spansLeft returns those of the share that have a partition to fill.
+func (c *cluster) spansLeft(ctx context.Context, manifest *Manifest) (left []span, err error) {
+	m := c.currentMap()
+	filled := make([]bool, len(m.Partitions))
+	if manifest.canJoin(m) {
+		if filled, err = c.filledPartitions(ctx); err != nil {
+			return nil, err
+		}
+		c.Progress(fmt.Sprintf("joining an unfinished restore: %d of %d partitions are left", unfilled(filled), len(filled)))
+	}
+	for i, s := range spans(len(filled), len(manifest.Partitions)) {
+		inShare := c.Share.Of == 0 || i%c.Share.Of == c.Share.Number-1
+		if inShare && unfilled(filled[s.first:s.end]) > 0 {
+			left = append(left, s)
+		}
+	}
+	return left, nil
+}
+
+func unfilled(filled []bool) int {
+	return len(slices.DeleteFunc(slices.Clone(filled), func(is bool) bool { return is }))
+}
+
+// filesOf returns, shuffled, the files that some spans need, and those that may have scripts.
+func filesOf(spans []span, manifest *Manifest) []int {
+	needed := shelfFiles(manifest)
+	for _, s := range spans {
+		for file := s.firstFile; file < s.endFile; file++ {
+			needed[file] = true
+		}
+	}
+	return slices.DeleteFunc(rand.Perm(len(needed)), func(file int) bool { return !needed[file] })
+}
