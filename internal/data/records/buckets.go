@@ -119,10 +119,11 @@ type bucketWriter struct {
 }
 
 func (w *bucketWriter) add(key []byte, score Record, added bool) (err error) {
-	next := [bucketKeyBytes]byte(key)
-	next[bucketKeyBytes-1] &= bucketMask
-	if next != w.key {
-		err, w.key = w.flush(), next
+	const last = bucketKeyBytes - 1
+	if [last]byte(key) != [last]byte(w.key[:]) || key[last]&bucketMask != w.key[last] {
+		err = w.flush()
+		w.key = [bucketKeyBytes]byte(key)
+		w.key[last] &= bucketMask
 	}
 	entry := bucketEntry{Cursor(binary.BigEndian.Uint32(key[generationBytes:])), NameOfMemberKey(key), score, added}
 	w.bucket = entry.appendTo(w.bucket)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/data/diskspace"
@@ -34,6 +35,10 @@ type Sink struct {
 	// checkSpace is called after each diskspace.GuardStep of bytes.
 	checkSpace func() error
 	unchecked  int
+	// toTable is putInTable, or a pipe to it.
+	toTable func(key, value []byte) error
+	// ingesting is the last full table, which is synced and handed to Pebble while the next is written.
+	ingesting errgroup.Group
 }
 
 type spaceSink struct {
@@ -45,8 +50,17 @@ type spaceSink struct {
 func newSink(ctx context.Context, d *disk, checkSpace func() error) *Sink {
 	into := &Sink{ctx: ctx, disk: d, checkSpace: checkSpace, batch: d.db.NewBatch()}
 	into.spaces = map[space]*spaceSink{spaceKeys: {}, spaceMembers: {}, spaceScores: {}, spaceRequestIDs: {}}
-	into.scores.merge = into.putStored
+	into.scores.merge, into.toTable = into.putStored, into.putInTable
 	return into
+}
+
+// withTablesAside has another goroutine write the tables while fill runs.
+func (s *Sink) withTablesAside(fill func() error) error {
+	defer func() { s.toTable = s.putInTable }()
+	return s.disk.through(s.putInTable, func(add func(key, value []byte) error) error {
+		s.toTable = add
+		return fill()
+	})
 }
 
 // Put takes records in any order.
@@ -116,6 +130,11 @@ func (s *Sink) putStored(key, value []byte) error {
 	if into.bytes <= batchedBytes || s.isHuge(value) && s.disk.space.AboveFloor() >= 4*int64(len(value)) {
 		return s.Put(key, value)
 	}
+	return s.toTable(key, value)
+}
+
+func (s *Sink) putInTable(key, value []byte) error {
+	into := s.spaces[spaceOf(key)]
 	if into.table == nil {
 		if err := s.startTable(into); err != nil {
 			return err
@@ -124,7 +143,7 @@ func (s *Sink) putStored(key, value []byte) error {
 	if err := into.table.Set(key, value); err != nil || into.table.Raw().EstimatedSize() < stagedTableBytes {
 		return err
 	}
-	return s.ingest(into)
+	return s.endTable(into)
 }
 
 func (s *Sink) startTable(into *spaceSink) error {
@@ -142,17 +161,27 @@ func (s *Sink) startTable(into *spaceSink) error {
 	return nil
 }
 
-func (s *Sink) ingest(from *spaceSink) error {
-	err := from.table.Close() // which syncs it
+// endTable returns the error of an earlier table, if any.
+func (s *Sink) endTable(from *spaceSink) error {
+	if err := s.ingesting.Wait(); err != nil {
+		return err
+	}
+	table, path := from.table, from.path
 	from.table = nil
+	s.ingesting.Go(func() error { return s.ingest(table, path) })
+	return nil
+}
+
+func (s *Sink) ingest(table *sstable.Writer, path string) error {
+	err := table.Close() // which syncs it
 	if err == nil {
 		s.disk.pacer.awaited.Add(1) // the memtable may have to go first
-		err = s.disk.db.Ingest(s.ctx, []string{from.path})
+		err = s.disk.db.Ingest(s.ctx, []string{path})
 		s.disk.pacer.awaited.Add(-1)
 	}
 	if err != nil {
-		s.disk.inventory.Forget(from.path)
-		return errors.Join(err, s.disk.options.FS.RemoveAll(from.path))
+		s.disk.inventory.Forget(path)
+		return errors.Join(err, s.disk.options.FS.RemoveAll(path))
 	}
 	return nil
 }
@@ -163,16 +192,20 @@ func (s *Sink) finish() error {
 	}
 	for _, from := range s.spaces {
 		if from.table != nil {
-			if err := s.ingest(from); err != nil {
+			if err := s.endTable(from); err != nil {
 				return err
 			}
 		}
+	}
+	if err := s.ingesting.Wait(); err != nil {
+		return err
 	}
 	return s.commitBatch()
 }
 
 // abandon removes unfinished tables. What Pebble already has is the caller's to clear.
 func (s *Sink) abandon() (err error) {
+	_ = s.ingesting.Wait() // a table that fails removes itself
 	for _, from := range s.spaces {
 		if from.table != nil {
 			err = errors.Join(err, from.table.Close(), s.disk.pebbleOptions.FS.Remove(from.path))

@@ -54,7 +54,7 @@ func (s *Snapshot) use(work func() error) error {
 	})
 }
 
-// A ScanFunc visits the records of a span in order, until visit returns an error.
+// A ScanFunc visits the records of a span in order, until visit returns an error. It may call visit on another goroutine.
 type ScanFunc func(keys Span, visit func(key, value []byte) error) error
 
 // Read runs work with two scanners, so that it can scan each key's members during a scan of the keys.
@@ -73,14 +73,37 @@ func (s *Snapshot) ReadBeside(work func(outer, inner ScanFunc) error) error {
 }
 
 func (s *Snapshot) scanFunc(records *scanner) ScanFunc {
-	return func(keys Span, visit func(key, value []byte) error) (stop error) {
-		s.store.Check(records.scan(keys, func(key, value []byte) bool {
-			stop = visit(key, value)
-			if stop == nil && s.store.Closing() {
-				stop = ErrClosed
-			}
+	return func(keys Span, visit func(key, value []byte) error) error {
+		if spaceOf(keys.From) != spaceScores {
+			return s.scanStored(records, keys, visit)
+		}
+		// Reading and merging a bucket takes about as long as visiting its members, so the two overlap.
+		return s.store.through(s.eachScore(visit), func(add func(key, bucket []byte) error) error {
+			return s.scanStored(records, keys, add)
+		})
+	}
+}
+
+func (s *Snapshot) scanStored(records *scanner, keys Span, visit func(key, value []byte) error) (stop error) {
+	s.store.Check(records.scanStored(keys, func(key, value []byte) (bool, error) {
+		stop = visit(key, value)
+		if stop == nil && s.store.Closing() {
+			stop = ErrClosed
+		}
+		return stop == nil, nil
+	}))
+	return stop
+}
+
+// eachScore returns a visitor of buckets.
+func (s *Snapshot) eachScore(visit func(key, score []byte) error) func(key, bucket []byte) error {
+	var memberKey []byte
+	return func(key, bucket []byte) (stop error) {
+		_, err := visitBucket(key, bucket, &memberKey, func(key, score []byte) bool {
+			stop = visit(key, score)
 			return stop == nil
-		}))
+		})
+		s.store.Check(err)
 		return stop
 	}
 }

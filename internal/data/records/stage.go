@@ -26,7 +26,7 @@ func (s *Store) Stage(fill func(*State, *Sink) error) (*Staged, error) {
 		sink := newSink(s.lifetime, s.disk, s.space.RefuseCopy)
 		err := s.space.RefuseCopy()
 		if err == nil {
-			err = fill(&staged.state, sink)
+			err = sink.withTablesAside(func() error { return fill(&staged.state, sink) })
 		}
 		if err == nil {
 			err = sink.finish()

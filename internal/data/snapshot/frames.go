@@ -171,6 +171,10 @@ func (r *frameReader) ReadByte() (next byte, err error) {
 }
 
 func (r *frameReader) Uint() uint64 {
+	if value, width := binary.Uvarint(r.unread); width > 0 { // it does not straddle frames
+		r.unread = r.unread[width:]
+		return value
+	}
 	value, err := binary.ReadUvarint(r)
 	if err != nil {
 		r.fail("a number is too long")

@@ -146,7 +146,7 @@ func Read(source io.Reader, visitor values.Visitor) error {
 		r.readKey()
 	}
 	for r.names.started = false; item == itemRequestIDs; item = r.Uint() {
-		key := r.readInOrder(&r.names, bytes.Compare)
+		key := r.readInOrder(&r.names, byteOrder)
 		r.value = r.readString(r.value)
 		if r.err == nil {
 			r.stopOn(visitor.RequestIDs(key, r.value))
@@ -194,7 +194,16 @@ func (r *reader) readBlocks() *twophase.Records {
 type ascending struct {
 	started       bool
 	last, earlier []byte
+	cursor        records.Cursor // of the last, in canonical order
 }
+
+type order int
+
+const (
+	anyOrder order = iota
+	byteOrder
+	canonicalOrder // by cursor, and then by bytes
+)
 
 func (r *reader) stopOn(err error) {
 	if err != nil {
@@ -210,18 +219,23 @@ func (r *reader) readInt() int64 {
 	return int64(value)
 }
 
-// readInOrder reads the next string of a series. A nil compare allows any order.
-func (r *reader) readInOrder(series *ascending, compare func(a, b []byte) int) []byte {
+// readInOrder reads the next string of a series.
+func (r *reader) readInOrder(series *ascending, order order) []byte {
 	series.last, series.earlier = r.readString(series.earlier), series.last
-	if series.started && compare != nil && compare(series.earlier, series.last) >= 0 {
+	var cursor records.Cursor
+	if order == canonicalOrder {
+		cursor = records.CursorOf(series.last)
+	}
+	rises := series.cursor < cursor || series.cursor == cursor && bytes.Compare(series.earlier, series.last) < 0
+	if series.started && order != anyOrder && !rises {
 		r.fail("names are repeated or out of order")
 	}
-	series.started = true
+	series.started, series.cursor = true, cursor
 	return series.last
 }
 
 func (r *reader) readKey() {
-	key := values.KeyInfo{Name: r.readInOrder(&r.names, values.CompareNames)}
+	key := values.KeyInfo{Name: r.readInOrder(&r.names, canonicalOrder)}
 	flags := r.Uint()
 	key.Version, key.ExpiresAt, key.Elements = r.Uint(), r.readInt(), int(r.readInt())
 	valid := key.SetFlags(flags, func() int { return int(r.readInt()) })
@@ -256,11 +270,11 @@ func (r *reader) readElementSection() {
 }
 
 func (r *reader) readElement(kind values.Type, ordered bool) {
-	compare, shape := values.CompareNames, kind.Traits().Shape
+	order, shape := canonicalOrder, kind.Traits().Shape
 	if shape.Positional() || ordered {
-		compare = nil
+		order = anyOrder
 	}
-	member := r.readInOrder(&r.members, compare)
+	member := r.readInOrder(&r.members, order)
 	if ordered {
 		if r.fields[string(member)] {
 			r.fail("a field is repeated")
