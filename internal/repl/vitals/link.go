@@ -13,6 +13,10 @@ const (
 	packetFading = 0.9
 	// Loss is worked out as if one packet fewer had been lost and extraPackets more sent, so that a few prove nothing.
 	extraPackets = 50
+	// A silence of outageAfter outlasts two of TCP's retransmissions, so the link was down rather than poor.
+	// What that lost is resent, counted and told within outagePeriods of its end.
+	outageAfter   = 500 * time.Millisecond
+	outagePeriods = 3
 )
 
 // A Link is what a node knows of one peer, and of the path to it.
@@ -33,6 +37,9 @@ type Link struct {
 	// inward is the peer's count, and counted that of both directions, up to the last period.
 	inward, counted Packets
 	recent          traffic
+	// pulsed says that the peer was heard in this period. excused is how many more periods belong to an outage.
+	pulsed  bool
+	excused int
 
 	idle, probed bool
 	// soundAt is when the peer last reported no loss.
@@ -50,7 +57,10 @@ func (l *Link) Hear(now time.Duration, pulse *Pulse) {
 	if pulse.Sent <= l.heard.Sent {
 		return // it was overtaken, or repeated
 	}
-	l.heard, l.heardAt = *pulse, now
+	if l.heard.Sent != 0 && now-l.heardAt >= outageAfter {
+		l.excused = outagePeriods
+	}
+	l.heard, l.heardAt, l.pulsed = *pulse, now, true
 	if trip := max(now-pulse.Echo, 1); pulse.Echo != 0 {
 		l.quickest = min(cmp.Or(l.quickest, trip), trip)
 		l.quickestEver = min(cmp.Or(l.quickestEver, trip), trip)
@@ -87,7 +97,21 @@ func (l *Link) endPeriod(ownTurn time.Duration) {
 
 	l.idle = l.heard.Packets.Sent-l.inward.Sent <= idlePackets
 	l.inward, l.probed = l.heard.Packets, false
+	l.countTraffic()
+}
+
+// countTraffic leaves out what an outage loses. A node would otherwise seem to have a poor network during a cut and
+// after it, and its peers would then be slow to notice its death.
+func (l *Link) countTraffic() {
 	total := l.outward.plus(l.inward)
+	switch {
+	case l.excused > 0:
+		l.counted = total
+		l.excused--
+	case !l.pulsed:
+		total = l.counted // until it is known how long the silence lasts
+	}
+	l.pulsed = false
 	l.recent.sent = packetFading*l.recent.sent + float64(total.Sent-l.counted.Sent)
 	l.recent.lost = packetFading*l.recent.lost + float64(total.Lost-l.counted.Lost)
 	l.recent.losing, l.counted = total.Lost > l.counted.Lost, total

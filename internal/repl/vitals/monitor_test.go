@@ -27,11 +27,21 @@ type testCluster struct {
 	nodes []*testNode
 	// star, if set, is a primary and its backups. Only the links between those two kinds are busy.
 	star []*testNode
+	// cut, if set, is a node and the peers that it cannot reach.
+	cut []*testNode
+}
+
+// joins reports whether one of two nodes is the first of a group, and the other is in it too.
+func joins(group []*testNode, a, b *testNode) bool {
+	return slices.Contains(group, a) && slices.Contains(group, b) && (a == group[0] || b == group[0])
 }
 
 // traffic returns what from sends to another node in the period that ends now.
 func (c *testCluster) traffic(from, to *testNode) Packets {
-	busy := c.star == nil || from == c.star[0] && slices.Contains(c.star, to) || to == c.star[0] && slices.Contains(c.star, from)
+	if joins(c.cut, from, to) {
+		return Packets{Sent: 3, Lost: 1}
+	}
+	busy := c.star == nil || joins(c.star, from, to)
 	if busy || from.Probe(c.now, from.links[to]) {
 		return Packets{Sent: 100, Lost: from.lost}
 	}
@@ -77,6 +87,9 @@ func (c *testCluster) pass(span time.Duration) {
 		}
 		for _, n := range c.nodes {
 			for peer, link := range n.links {
+				if joins(c.cut, n, peer) {
+					continue
+				}
 				sent, _ := n.Pulse(c.now, link)
 				var pulse Pulse
 				in := wire.NewReader(sent.AppendTo(nil))
@@ -131,6 +144,34 @@ func TestOnlyTheOddOneLimps(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLinksThatAreDownAreNoPoorNetwork(t *testing.T) {
+	for _, peers := range []int{2, 4} {
+		c := newCluster(5)
+		c.cut = c.nodes[:1+peers]
+		c.pass(2 * time.Second)
+		c.cut, c.nodes[0].lost = nil, 20 // what was on its way is sent again
+		c.pass(2 * Period)
+		c.nodes[0].lost = 0
+		for range 10 {
+			if c.pass(Period); c.nodes[0].Condition() != Well {
+				t.Fatalf("it seems unwell after a cut from %d peers", peers)
+			}
+		}
+		c.expectLimped(t, clustermap.NoBar)
+	}
+}
+
+func TestLossesInShortSilencesCount(t *testing.T) {
+	c := newCluster(5)
+	for range 10 {
+		c.cut = c.nodes
+		c.pass(2 * Period)
+		c.cut = nil
+		c.pass(2 * Period)
+	}
+	c.expectLimped(t, clustermap.PoorNetwork)
 }
 
 // The core moves between threads, so some periods describe one that had little to do.
