@@ -34,6 +34,8 @@ type peer struct {
 	// lull is its longest recent silence that raised no alarm. A near miss buys
 	// patience too, so a jittery machine need not pay for that with a failover.
 	lull time.Duration
+	// unwatched is how long this process has not run since the peer was last heard.
+	unwatched time.Duration
 	// spacing is how far apart its frames have just been, up to Heartbeat.
 	spacing time.Duration
 
@@ -164,7 +166,7 @@ func (h *Host) heard(p *peer, state health) {
 	}
 	gap := h.now - p.heardAt
 	p.spacing = min(max(gap, p.spacing-gap/spacingFading), h.tuning.Heartbeat)
-	p.heardAt, p.silent, p.health = h.now, false, state
+	p.heardAt, p.unwatched, p.silent, p.health = h.now, 0, false, state
 	// When this disk is stalled too, no other primary would do better.
 	if state&deaf != 0 || state&stalled != 0 && !h.stalled {
 		return
@@ -193,7 +195,8 @@ func (h *Host) tickPeers(sinceLastTick time.Duration) {
 			p.falseAlarms, p.alarmAt = p.falseAlarms-1, h.now
 		}
 		p.lull = max(0, p.lull-sinceLastTick/lullFading)
-		patience := p.spacing + max(h.patience(p), usual)
+		p.unwatched += absent
+		patience := p.spacing + h.lessUnwatched(p, max(h.patience(p), usual))
 		p.silent = p.silent || h.now-p.heardAt > patience
 		h.setSuspected(p, p.suspected || h.now-p.wellAt > patience)
 		if h.now-p.sentAt > h.tuning.Heartbeat-h.tuning.Tick/2 {
@@ -218,6 +221,16 @@ func (h *Host) patience(p *peer) time.Duration {
 	crowded := time.Duration(float64(silence) * min(h.vitals.Crowding(), maxFalseAlarms-1))
 	alarmed := silence * time.Duration(max(p.falseAlarms-1, 0))
 	return max(silence-h.tuning.Heartbeat/2+max(crowded, alarmed), 2*p.lull-p.spacing)
+}
+
+// lessUnwatched keeps crowding from counting twice. It lengthens the patience, and also makes most ticks late, which
+// stops the peer's clock. So that time comes off the part of the patience that the peer itself has given no cause for.
+func (h *Host) lessUnwatched(p *peer, patience time.Duration) time.Duration {
+	if !p.contacted || p.link.Condition() == vitals.Congested {
+		return patience
+	}
+	watched := h.tuning.Silence * time.Duration(maxLullCredit+p.falseAlarms)
+	return max(patience-p.unwatched, min(patience, watched))
 }
 
 // usualPatience is what over half of the peers have earned, and every peer gets at least that. When

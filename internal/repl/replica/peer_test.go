@@ -50,13 +50,39 @@ func TestBusyAndIdleLinksBearTheSamePause(t *testing.T) {
 	}
 }
 
-func TestCrowdedMachinesBearLongerPauses(t *testing.T) {
+// crowdedHost waits for a processor so many times as long as it runs, and so do its peers.
+func crowdedHost(times int) *Host {
 	h := &Host{tuning: DefaultTuning()}
 	links := []*vitals.Link{{Machine: "a"}, {Machine: "b"}}
 	for _, link := range links {
-		link.Hear(0, &vitals.Pulse{Sent: 1, Levels: vitals.Levels{vitals.Queued: 6}})
+		link.Hear(0, &vitals.Pulse{Sent: 1, Levels: vitals.Levels{vitals.Queued: float64(times)}})
 	}
-	h.vitals.Examine(0, vitals.Sample{Length: vitals.Period, Ran: time.Millisecond, Queued: 6 * time.Millisecond}, links)
+	h.vitals.Examine(0, vitals.Sample{Length: vitals.Period, Ran: time.Millisecond, Queued: time.Duration(times) * time.Millisecond}, links)
+	return h
+}
+
+func TestLateTicksDoNotAddToThePatienceOfCrowdedMachines(t *testing.T) {
+	h, p := crowdedHost(20), &peer{contacted: true}
+	h.peers = []*peer{p}
+	for late := 4 * h.tuning.Tick; !p.suspected; h.tickPeers(late) {
+		h.SetTime(h.now + late)
+	}
+	if most := maxFalseAlarms * h.tuning.Silence; h.now != most {
+		t.Errorf("the peer is suspected after %v, not %v", h.now, most)
+	}
+}
+
+func TestOwnPauseOnCrowdedMachinesBlamesNoPeer(t *testing.T) {
+	h, p := crowdedHost(20), &peer{contacted: true}
+	h.peers = []*peer{p}
+	h.SetTime(time.Minute)
+	if h.tickPeers(time.Minute); p.suspected {
+		t.Error("the peer is suspected")
+	}
+}
+
+func TestCrowdedMachinesBearLongerPauses(t *testing.T) {
+	h := crowdedHost(6)
 	if suspectedAfterPause(h, time.Millisecond, 4*h.tuning.Silence) {
 		t.Error("a peer is suspected as soon as on idle machines")
 	}
