@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -20,6 +20,8 @@ type handover struct {
 	goalAt time.Duration
 	// since is when the successor was first in step, and zero while it is not.
 	since time.Duration
+	// outrunAt is when a backup was first seen to have applied the marker before this leader.
+	outrunAt time.Duration
 }
 
 // A successor may have this many entries left to apply, and be this many ticks
@@ -95,10 +97,7 @@ func (r *replica) tickHandover() bool {
 			r.resign(0, control.Unfit)
 		}
 	case r.cold():
-		// Its log was the longest. Now that others have it, one that is ready can serve sooner.
-		if i := slices.IndexFunc(r.lead.followers, (*follower).ready); i >= 0 {
-			r.resign(r.lead.followers[i].peer.member.Node, control.Backlogged)
-		}
+		r.yieldIfOutrun()
 	case state.draining:
 		*state = handover{until: h.now + 4*h.tuning.Resend, since: state.since}
 		r.admission.retry()
@@ -124,8 +123,32 @@ func (r *replica) hasPassedLogOn() bool {
 	return r.panicked() && !hopeful
 }
 
-// cold reports whether a new leader has much to apply before it can serve, as while it loads a large value.
-func (r *replica) cold() bool { return r.applied+handoverBacklog < r.lead.marker }
+// cold reports whether a new leader has entries of earlier epochs to apply before it can serve.
+func (r *replica) cold() bool { return r.applied+1 < r.lead.marker }
+
+// yieldIfOutrun is for a leader that was chosen for its long log. Now that others have that, one that is ready can
+// serve sooner. Even a few entries can take seconds, so it may trail that one by no more than a ready replica would.
+func (r *replica) yieldIfOutrun() {
+	h, state := r.host, &r.lead.handover
+	heir := r.readyHeir()
+	if heir == 0 {
+		return
+	}
+	state.outrunAt = cmp.Or(state.outrunAt, h.now)
+	if r.applied+handoverBacklog < r.lead.marker || h.now-state.outrunAt >= readyLag {
+		r.resign(heir, control.Backlogged)
+	}
+}
+
+// readyHeir returns a follower that could serve at once, if possible one that is not barred, or zero.
+func (r *replica) readyHeir() (heir clustermap.NodeID) {
+	for _, f := range r.lead.followers {
+		if f.ready() && (heir == 0 || r.host.clusterMap.Node(heir).Yields()) {
+			heir = f.peer.member.Node
+		}
+	}
+	return heir
+}
 
 // ready reports whether the follower could serve at once.
 func (f *follower) ready() bool {

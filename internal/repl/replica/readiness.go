@@ -39,6 +39,14 @@ func (r *replica) reviewReadiness() (pending bool) {
 	return !state.ready && r.since != 0
 }
 
+// backlogged reports whether the replica would be slow to serve. A count of entries cannot say that alone, since each may be slow.
+func (r *replica) backlogged() bool {
+	h, state := r.host, &r.readiness
+	overdue := r.applied < state.goal && h.now-state.goalAt > readyLag
+	lags := r.applied < r.commit && (overdue || !state.ready)
+	return lags || r.applied+handoverBacklog < r.commit || h.Machine.Warming(r.id)
+}
+
 func (r *replica) resetReadiness() {
 	r.setReady(false)
 	r.readiness.goal = 0

@@ -39,7 +39,7 @@ func (r *replica) answer() {
 	report.Answers = append(report.Answers, control.Answer{
 		Partition: r.id, Epoch: r.config.Epoch, End: r.end(),
 		Unfit: r.unfit(), LogFrom: logFrom, PanickedAt: r.panickedAt,
-		Backlogged: r.applied+handoverBacklog < r.commit || r.host.Machine.Warming(r.id),
+		Backlogged: r.backlogged(),
 	})
 	r.seal.answeredAt = r.host.now
 }

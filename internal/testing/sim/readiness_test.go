@@ -26,6 +26,21 @@ var readinessScenarios = []scenario{
 		release()
 		s.until("b says that it is ready", func() bool { return !s.reportsUnready(s.b) })
 	}},
+	{"new_primary_with_a_few_slow_entries_resigns_for_a_backup_that_is_ready", func(s script) {
+		s.fallBehindByAFew(s.b)
+		s.lasting(s.cut(at(s.a), at(s.c)))
+		s.write(1) // so that only b may succeed a
+		s.a.node.crash()
+		s.awaitLeader(s.b, clustermap.Levelling)
+		s.expect(s.write(1).node == s.c.node, "c serves while b is still loading")
+	}},
+	{"backup_with_a_few_slow_entries_answers_that_it_is_backlogged", func(s script) {
+		s.fallBehindByAFew(s.b)
+		s.until("b says that it is not ready", func() bool { return s.reportsUnready(s.b) })
+		s.a.node.crash()
+		s.until("b answers", func() bool { return len(s.b.node.lastReport.Report.Answers) > 0 })
+		s.expect(s.b.node.lastReport.Report.Answers[0].Backlogged, "b says that it would be slow to serve")
+	}},
 	{"idle_copy_is_replaced_though_its_first_word_of_damage_is_lost", func(s script) {
 		s.fallIdle()
 		mend := s.cut(at(s.c), at(s.a))
@@ -53,6 +68,16 @@ var readinessScenarios = []scenario{
 		release()
 		s.awaitLeader(s.b, clustermap.Active)
 	}},
+}
+
+// fallBehindByAFew has a backup log some entries, and never apply them.
+func (s script) fallBehindByAFew(inst *instance) {
+	s.plan.coldData, s.plan.trimming = 0, 0 // a snapshot would spare it those
+	s.lasting(s.holdLoads(inst))
+	s.write(20)
+	s.until("both backups are level", func() bool {
+		return s.logged(s.b) == s.logged(s.a) && s.logged(s.c) == s.logged(s.a) && len(s.config().InSync) == 3
+	})
 }
 
 // keepWarming has a node load its large values until release is called.
