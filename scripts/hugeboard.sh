@@ -6,17 +6,20 @@ usage() {
   cat <<'TEXT'
 usage: scripts/hugeboard.sh [options] [STEP...]
 
-Starts 4 nodes and 3 controllers, loads the board, and takes each STEP beside score updates and reads (default: all):
+Starts 4 nodes and 3 controllers, loads the board, and takes each STEP beside score updates and reads (default: all but repair):
   steady    nothing else; reports each node's resident bytes for each member
   copy      COPY and then DEL of the copy
   restart   kills all nodes as the load ends, and times the first update after their start
   move      moves the board to the node that lacks it
+  repair    kills the node that lacks the board, times the rebuilding of its replicas, and adds it again
   verify    compares the board with all updates so far
 
 options:
   --members N              (40000000)
+  --players N              players of 4.4 KB to load beside the board, for a repair to copy (0)
+  --partitions N           (4096)
   --updates N              score updates a second, with half as many reads (100000)
-  --seconds N              how long the load lasts in each step (15); in a move, three times that
+  --seconds N              how long the load lasts in each step (15); in a move or a repair, three times that
   --memory SIZE            of each node (8GiB)
   --server-cores LIST      (0-21)
   --generator-cores LIST   (22 to the last)
@@ -26,11 +29,13 @@ options:
 TEXT
 }
 
-members=40000000 updates=100000 seconds=15 memory=8GiB port=7400 tallow='' kept=''
+members=40000000 players=0 partitions=4096 updates=100000 seconds=15 memory=8GiB port=7400 tallow='' kept=''
 server_cores=0-21 generator_cores="22-$(($(getconf _NPROCESSORS_ONLN) - 1))"
 while [[ ${1:-} == -* ]]; do
   case $1 in
     --members) members=$2 ;;
+    --players) players=$2 ;;
+    --partitions) partitions=$2 ;;
     --updates) updates=$2 ;;
     --seconds) seconds=$2 ;;
     --memory) memory=$2 ;;
@@ -46,7 +51,7 @@ while [[ ${1:-} == -* ]]; do
 done
 (($# > 0)) || set -- steady copy restart move verify
 for step; do
-  [[ $step =~ ^(steady|copy|restart|move|verify)$ ]] || { usage >&2 && exit 2; }
+  [[ $step =~ ^(steady|copy|restart|move|repair|verify)$ ]] || { usage >&2 && exit 2; }
 done
 
 unset TALLOW_PASSWORD
@@ -65,6 +70,7 @@ trap clean_up EXIT
 trap 'exit 130' INT TERM
 
 ask() { valkey-cli -c -e -p "$port" "$@"; }
+admin() { "$tallow" "$@" --controllers "$controllers"; }
 milliseconds() { date +%s%3N; }
 
 await() {
@@ -79,7 +85,7 @@ await() {
 await_update() { await ask zadd "$board" xx incr 0 nobody; }
 
 start_nodes() {
-  for i in 0 1 2 3; do
+  for i; do
     taskset -c "$server_cores" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" --memory "$memory" \
       --listen "127.0.0.1:$((port + i))" --peer-listen "127.0.0.1:$((port + 5 + i))" \
       --marks-in-memory "$work" --marks-on-disk "$work" >>"$work/n$i.log" 2>&1 &
@@ -88,7 +94,7 @@ start_nodes() {
 }
 
 start_load() {
-  sleep 2 # for backups that are still loading
+  await admin status # for backups that are still loading
   taskset -c "$generator_cores" "$tallow" bench finale --seeds "$seeds" --rate $((updates * 3 / 2)) --servers 1000 \
     --duration "${1}s" --patient --no-verify >"$work/load.txt" 2>&1 &
   player=($!)
@@ -99,6 +105,7 @@ end_load() {
   wait "${player[@]}" || { cat "$work/load.txt" >&2 && exit 1; }
   player=()
   awk '/^score update/ { printf "  updates: p99 %s ms, longest wait %s ms", $6, $8 } /^longest gap/ { print ", longest gap", $7, "ms" }' "$work/load.txt"
+  awk '/ score p99 / { print $8 }' "$work/load.txt" | xargs echo "  p99 of each second, ms:"
   for pid in "${nodes[@]}"; do
     awk -v members="$members" '/^VmRSS/ { print int($2 * 1024 / members) }' "/proc/$pid/status"
   done | xargs echo "  resident bytes a member:"
@@ -125,7 +132,7 @@ step_copy() {
 }
 
 restart() {
-  start_nodes
+  start_nodes 0 1 2 3
   await_update
 }
 
@@ -136,15 +143,33 @@ step_restart() {
   timed restart restart
 }
 
-step_move() {
+spare_node() {
   local holders
-  holders=$("$tallow" locate --controllers "$controllers" "$board")
+  holders=$(admin locate "$board")
+  for i in 0 1 2 3; do grep -qw "n$i" <<<"$holders" || echo "$i"; done
+}
+
+step_move() {
   start_load $((3 * seconds))
-  for node in n0 n1 n2 n3; do
-    grep -qw "$node" <<<"$holders" || timed move "$tallow" move --controllers "$controllers" --key "$board" --to "$node"
-  done
+  timed move admin move --key "$board" --to "n$(spare_node)"
   end_load
 }
+
+step_repair() {
+  local lost
+  lost=$(spare_node)
+  start_load $((3 * seconds))
+  end "${nodes[lost]}"
+  unset "nodes[lost]"
+  timed repair admin remove "n$lost"
+  end_load
+  rm -rf "$work/n$lost"
+  start_nodes "$lost"
+  await is_listed "n$lost"
+  admin rebalance >/dev/null
+}
+
+is_listed() { admin status --all | grep -w "$1"; }
 
 step_verify() { taskset -c "$generator_cores" "$tallow" bench verify --seeds "$seeds" 2>&1 | tail -n 1; }
 
@@ -157,10 +182,10 @@ for i in 0 1 2; do
   taskset -c "$server_cores" "$tallow" controller --dir "$work/c$i" --listen "127.0.0.1:$((port + 10 + i))" --controllers "$controllers" >>"$work/c$i.log" 2>&1 &
   others+=($!)
 done
-start_nodes
+start_nodes 0 1 2 3
 if [[ ! -e $work/loaded ]]; then
-  await "$tallow" init --controllers "$controllers" --nodes 4 --partitions 4096
-  taskset -c "$generator_cores" "$tallow" bench load --seeds "$seeds" --members "$members" --players 0 2>&1 | tail -n 1
+  await admin init --nodes 4 --partitions "$partitions"
+  taskset -c "$generator_cores" "$tallow" bench load --seeds "$seeds" --members "$members" --veterans --players "$players" 2>&1 | tail -n 1
   touch "$work/loaded"
 fi
 await_update
