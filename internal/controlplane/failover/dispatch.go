@@ -104,9 +104,7 @@ func (d *Director) dispatch() (started []Retarget) {
 			return false
 		}
 		busy.add(nodes, lane, d.sizes[move.Partition].bytes)
-		if move.Cause == placement.Balance && len(move.To.Newcomers(move.From)) > 0 {
-			d.sizes[move.Partition].copiedAt = d.now
-		}
+		d.noteStart(move)
 		started = append(started, Retarget{Partition: move.Partition, Goal: d.goalFor(move)})
 		return true
 	})

@@ -30,13 +30,20 @@ const (
 	inheritedDivisor = 20
 	// A primary whose link is saturated by such a load is replaced only when its backups have not heard it for saturatedPatience.
 	saturatedPatience = 10 * time.Second
+
+	// A lack of CPU is widespread if it has struck leastStarved other machines within starvedMemory, and a
+	// starvedDivisor-th of all. A node is then barred for it only after lastingLimp.
+	leastStarved, starvedDivisor = 3, 20
+	starvedMemory                = 2 * time.Minute
+	lastingLimp                  = 10 * time.Second
 )
 
 // limpWatch is what the director knows of one node's slowness.
 type limpWatch struct {
-	reported clustermap.Bar
-	// lastSeen is when it last reported a limp, and congestedAt when that was for its network.
-	lastSeen, congestedAt time.Time
+	reported      clustermap.Bar
+	reportedSince time.Time
+	// lastSeen is when it last reported a limp, congestedAt when that was for its network, and starvedAt for its CPU.
+	lastSeen, congestedAt, starvedAt time.Time
 	// predecessor is a node that limped in the same way just before, at heirSince.
 	predecessor clustermap.NodeID
 	heirSince   time.Time
@@ -53,7 +60,7 @@ func (d *Director) hearLimp(node clustermap.NodeID, limp clustermap.Bar) {
 	changed := limp != w.reported
 	w.reported = limp
 	if changed {
-		d.nextReview = time.Time{}
+		w.reportedSince, d.nextReview = d.now, time.Time{}
 	}
 	if limp == clustermap.NoBar {
 		return
@@ -62,8 +69,11 @@ func (d *Director) hearLimp(node clustermap.NodeID, limp clustermap.Bar) {
 		w.predecessor, w.inherited = 0, false
 	}
 	w.lastSeen = d.now
-	if limp == clustermap.PoorNetwork {
+	switch limp {
+	case clustermap.PoorNetwork:
 		w.congestedAt = d.now
+	case clustermap.StarvedOfCPU:
+		w.starvedAt = d.now
 	}
 	if changed {
 		d.findPredecessor(d.state.Map.Node(node))
@@ -93,10 +103,25 @@ func (d *Director) limpBar(node *clustermap.Node) clustermap.Bar {
 	switch {
 	case w.barred && !d.hasRecovered(node):
 		return node.Bar
-	case !d.isToBlame(node.ID) || d.now.Sub(w.releasedAt) < releaseGrace:
+	case !d.isToBlame(node.ID) || d.now.Sub(w.releasedAt) < releaseGrace || d.mayPassSoon(node):
 		return clustermap.NoBar
 	}
 	return w.reported
+}
+
+// mayPassSoon reports whether node has just begun to lack CPU, as many machines do in turns. Its heirs would be next.
+func (d *Director) mayPassSoon(node *clustermap.Node) bool {
+	if w := &d.nodes[node.ID-1].limp; w.reported != clustermap.StarvedOfCPU || d.now.Sub(w.reportedSince) >= lastingLimp {
+		return false
+	}
+	machines, starved := make(map[string]bool), make(map[string]bool)
+	for i, other := range d.state.Map.Nodes {
+		machines[other.Machine] = true
+		if other.Machine != node.Machine && d.now.Sub(d.nodes[i].limp.starvedAt) <= starvedMemory {
+			starved[other.Machine] = true
+		}
+	}
+	return len(starved) >= max(leastStarved, len(machines)/starvedDivisor)
 }
 
 func (d *Director) limps(node clustermap.NodeID) bool {

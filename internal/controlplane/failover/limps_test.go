@@ -135,3 +135,21 @@ func TestOperatorsMoveEndsProbation(t *testing.T) {
 	s.limpFor(releaseGrace, well, slow, well, well)
 	s.expectBars(well, slow, well, well)
 }
+
+func TestLackOfCPUThatGoesRoundBarsOnlyWhenItLasts(t *testing.T) {
+	const starved = clustermap.StarvedOfCPU
+	s := newScript(t)
+	s.limpFor(time.Second, well, starved, well, well)
+	s.limpFor(time.Second, well, well, starved, well)
+	s.limpFor(time.Second, well, well, well, starved)
+	s.expectBars(well, starved, starved, starved)
+	for range 2 {
+		s.limpFor(time.Second, well, well, well, well)
+		s.limpFor(lastingLimp-time.Second, starved, well, well, well)
+		s.expectBars(well, starved, starved, starved)
+	}
+	s.limpFor(2*time.Second, starved, well, well, well)
+	if bar := s.state.Map.Node(a).Bar; bar != starved {
+		t.Errorf("after a lasting limp, %v", bar)
+	}
+}

@@ -38,6 +38,9 @@ type size struct {
 	cooledAt          time.Time
 	cooling           time.Duration
 	copiedAt          time.Time // when the balancer last gave it a new replica
+	// fledAt is when it last moved to roomier machines, and nextPatience how long the next such move must be wanted.
+	fledAt       time.Time
+	nextPatience time.Duration
 }
 
 func (d *Director) hearSizes(from clustermap.Member, usage []control.PartitionUsage) {

@@ -17,6 +17,11 @@ const (
 	// A hot partition moves to roomier machines once every plan has wanted that for crowdedFor. Nodes report
 	// at different moments, so a sudden change of load briefly makes equal machines look unequal.
 	crowdedFor = 4 * time.Second
+	// Where spare cores come and go, the next machine is soon crowded too. So each such move makes the
+	// next wait restlessFactor times as long, up to longestCrowded, until it has stayed put for restlessMemory.
+	restlessFactor = 8
+	longestCrowded = 4 * time.Minute
+	restlessMemory = 10 * time.Minute
 )
 
 // A wish is what successive plans can agree on: that a hot partition should move, or that a node should give up some other primaries.
@@ -27,13 +32,13 @@ type wish struct {
 
 // holdBackUnconfirmed takes from a new plan the moves for load that has yet to last.
 func (d *Director) holdBackUnconfirmed() {
-	earlier, patience := d.wishes, d.patienceWithUnevenness()
+	earlier, toClear := d.wishes, d.machinesToClear()
 	d.wishes = make(map[wish]time.Time)
 	hotWaits := false
 	for _, move := range d.queue {
 		if w, forLoad := d.wishBehind(move); forLoad {
 			d.wishes[w] = cmp.Or(earlier[w], d.now)
-			hotWaits = hotWaits || w.giver == 0 && d.now.Sub(d.wishes[w]) < crowdedFor
+			hotWaits = hotWaits || w.giver == 0 && d.now.Sub(d.wishes[w]) < d.sizes[w.hot].patienceWithCrowding(d.now)
 		}
 	}
 	if hotWaits {
@@ -43,9 +48,10 @@ func (d *Director) holdBackUnconfirmed() {
 	d.queue = slices.DeleteFunc(d.queue, func(move placement.Move) bool {
 		w, forLoad := d.wishBehind(move)
 		if w.giver == 0 {
-			return forLoad && d.now.Sub(d.wishes[w]) < crowdedFor
+			return forLoad && d.now.Sub(d.wishes[w]) < d.sizes[w.hot].patienceWithCrowding(d.now)
 		}
-		return forLoad && (hotWaits || d.now.Sub(d.wishes[w]) < patience)
+		isDue := toClear[d.state.Map.Node(w.giver).Machine] || d.now.Sub(d.wishes[w]) >= unevenFor
+		return forLoad && (hotWaits || !isDue)
 	})
 }
 
@@ -61,15 +67,37 @@ func (d *Director) wishBehind(move placement.Move) (w wish, forLoad bool) {
 	return wish{giver: move.From.Preferred()}, onlyHandover
 }
 
-// patienceWithUnevenness is none after a hot partition has changed its primary, since the new one's machine must be cleared.
-func (d *Director) patienceWithUnevenness() time.Duration {
+func (s *size) patienceWithCrowding(now time.Time) time.Duration {
+	if now.Sub(s.fledAt) > restlessMemory {
+		return crowdedFor
+	}
+	return s.nextPatience
+}
+
+// noteStart takes each move as it starts.
+func (d *Director) noteStart(move placement.Move) {
+	s := &d.sizes[move.Partition]
+	if move.Cause == placement.Balance && len(move.To.Newcomers(move.From)) > 0 {
+		s.copiedAt = d.now
+	}
+	if w, forLoad := d.wishBehind(move); forLoad && w.giver == 0 {
+		s.fledAt, s.nextPatience = d.now, min(restlessFactor*s.patienceWithCrowding(d.now), longestCrowded)
+		delete(d.wishes, w)
+	}
+}
+
+// machinesToClear returns those of the hot partitions that have just changed their primary. They give up other primaries at once.
+func (d *Director) machinesToClear() map[string]bool {
+	machines := make(map[string]bool)
 	for _, p := range d.state.Map.Partitions {
 		if !d.sizes[p.ID].steady() {
 			continue
 		}
 		if w := d.watch(p); w.formerPrimary != 0 && d.now.Sub(w.since) < unevenFor {
-			return 0
+			for _, node := range d.state.Goals[p.ID].Target {
+				machines[d.state.Map.Node(node).Machine] = true
+			}
 		}
 	}
-	return unevenFor
+	return machines
 }

@@ -85,3 +85,56 @@ func TestHotPartitionsNewPrimaryIsClearedAtOnce(t *testing.T) {
 	f.carry(load, surveyInterval+usageInterval)
 	f.expectMoving(placement.Balance, true)
 }
+
+// passHotPartitionTo completes a handover of partition 0.
+func (f fleet) passHotPartitionTo(heir clustermap.NodeID) {
+	set := []clustermap.NodeID{heir}
+	for _, member := range f.partition().InSync {
+		if member.Node != heir {
+			set = append(set, member.Node)
+		}
+	}
+	f.resign(f.partition().Leader.Node, heir)
+	for _, node := range set {
+		f.answer(node, 10)
+	}
+	f.record(set...)
+}
+
+func TestHotPartitionThatFindsNoRoomWaitsLongerToMoveAgain(t *testing.T) {
+	f := newFleet(t, 3, 64)
+	for _, node := range f.state.Map.Nodes {
+		node.Cores = 4
+	}
+	crowded := workload{hot: 20_000}
+	f.carry(workload{hot: 20_000, idle: 3}, 2*surveyInterval)
+	for _, patience := range []time.Duration{crowdedFor, restlessFactor * crowdedFor, longestCrowded} {
+		f.carry(crowded, patience)
+		f.expectMoving(placement.Balance, false)
+		f.carry(crowded, 2*surveyInterval)
+		f.expectMoving(placement.Balance, true)
+		f.passHotPartitionTo(f.state.Goals[0].Target.Preferred())
+	}
+	f.carry(workload{hot: 20_000, idle: 3}, restlessMemory)
+	f.carry(crowded, 2*surveyInterval)
+	f.expectMoving(placement.Balance, true)
+}
+
+func TestOnlyAHotPartitionsMachinesAreClearedAtOnce(t *testing.T) {
+	f := newFleet(t, 12, 1024)
+	load := workload{hot: 20_000, others: 20, idle: 3}
+	f.carry(load, surveyInterval)
+	f.passHotPartitionTo(f.partition().Backups()[0].Node)
+	d, hot := f.director, f.state.Goals[0].Target
+	for id, goal := range f.state.Goals[1:] {
+		heir := f.state.Map.Node(goal.Target[1])
+		d.queue = append(d.queue, placement.Move{
+			Partition: clustermap.PartitionID(id + 1), Cause: placement.Balance, From: goal.Target, To: goal.Target.LedBy(f.state.Map, heir),
+		})
+	}
+	d.holdBackUnconfirmed()
+	elsewhere := slices.ContainsFunc(d.queue, func(move placement.Move) bool { return !slices.Contains(hot, move.From.Preferred()) })
+	if len(d.queue) == 0 || elsewhere {
+		t.Errorf("%d handovers start; some on other machines: %v", len(d.queue), elsewhere)
+	}
+}
