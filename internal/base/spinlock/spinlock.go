@@ -20,11 +20,13 @@ type RW struct {
 	_         cpu.CacheLinePad
 }
 
+// usualWait is longer than the lock is held, unless its holder has been preempted.
+const usualWait = 100 * time.Microsecond
+
 // Lock keeps new readers out, and waits for those that are in.
 func (l *RW) Lock() {
-	const usualWait = 100 * time.Microsecond
 	l.sequence.Add(1)
-	for !spinUntil(usualWait, func() bool { return l.readers.Load() == 0 }) {
+	for !Until(usualWait, func() bool { return l.readers.Load() == 0 }) {
 		runtime.Gosched() // a reader has been preempted, and may need this processor
 	}
 }
@@ -42,17 +44,25 @@ func (l *RW) TryRLock(patience time.Duration) bool {
 				return true
 			}
 			l.RUnlock()
-		} else if l.outwaited.Load() == seen || !spinUntil(patience, func() bool { return l.sequence.Load() != seen }) {
+		} else if l.outwaited.Load() == seen || !Until(patience, func() bool { return l.sequence.Load() != seen }) {
 			l.outwaited.Store(seen)
 			return false
 		}
 	}
 }
 
-// RUnlock undoes a TryRLock that has succeeded.
+// RLock waits for as long as it takes.
+func (l *RW) RLock() {
+	for !l.TryRLock(usualWait) {
+		runtime.Gosched()
+	}
+}
+
+// RUnlock undoes RLock, or a TryRLock that has succeeded.
 func (l *RW) RUnlock() { l.readers.Add(-1) }
 
-func spinUntil(limit time.Duration, done func() bool) bool {
+// Until spins until done returns true, or the limit has passed. It reports which.
+func Until(limit time.Duration, done func() bool) bool {
 	if done() {
 		return true
 	}

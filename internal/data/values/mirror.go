@@ -25,26 +25,26 @@ func (s *Store) NewMirror() *Mirror {
 // MayEnter reports whether a partition has shared keys.
 func (m *Mirror) MayEnter(id records.PartitionID) bool { return m.source.byID[id].Load() != nil }
 
-// Enter has the mirror reflect a partition, whose writes then wait for Leave. It gives up on a write that outlasts its patience.
+// Enter has the mirror reflect a partition, whose trees then stay as they are until Leave. It gives up on a write that outlasts its patience.
 func (m *Mirror) Enter(id records.PartitionID, patience time.Duration) (entered bool) {
 	shared := m.source.byID[id].Load()
-	if shared == nil || !shared.lock.TryRLock(patience) {
+	if shared == nil || !shared.enter(patience) {
 		return false
 	}
 	m.entered = shared
-	m.records.ShowState(id, &shared.state)
+	m.records.ShowState(id, &shared.shown.state)
 	return true
 }
 
 // Show makes a key the one that can be read, if it is shared.
 func (m *Mirror) Show(name []byte) (shared bool) {
-	k := m.entered.find(name)
-	if k == nil {
+	k := m.entered.shown.find(name)
+	if k == nil || k.spread() && k.tree.Set() == nil {
 		return false
 	}
 	l := &m.store.lookup
 	l.recordKey, l.header, l.packed, l.cacheVersion = append(l.recordKey[:0], k.recordKey...), k.header, k.packed, m.store.CacheVersion()
-	m.records.ShowSortedSet(k.generation, k.tree)
+	m.records.ShowSortedSet(k.generation, k.tree.Set())
 	return true
 }
 
@@ -58,7 +58,7 @@ func (m *Mirror) Preview(accesses []Access) {
 
 // Leave undoes Enter.
 func (m *Mirror) Leave() {
-	m.entered.lock.RUnlock()
+	m.entered.leave()
 	m.records.HideSortedSet()
 	m.entered = nil
 }

@@ -5,15 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"lanternfall.example/tallow/internal/base/spinlock"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/zset"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // The core shares its hot keys with other goroutines, which read them through a Mirror. A shared key is a copy of
-// its record, with the tree itself if it is a large sorted set. Every writing Tx of the partition locks the
-// readers out, and brings the copies up to date as it ends. So a reader sees exactly the entries applied so far.
+// its record, with the tree itself if it is a large sorted set. Every writing Tx of the partition publishes
+// new copies as it ends. So a reader sees whole entries, and at least those that were applied before it came.
 
 // Each write copies all of its partition's shared keys, and each copy takes up to longestShared.
 const mostSharedInPartition, mostSharedPartitions, longestShared = 4, 256, 8 * kibibyte
@@ -25,20 +24,19 @@ type sharing struct {
 }
 
 type sharedPartition struct {
-	lock  spinlock.RW
-	state records.State
-	keys  []*sharedKey
+	// keys belong to the core.
+	keys []*hotKey
+	showcase
 }
 
-type sharedKey struct {
+type hotKey struct {
 	name []byte
-	lookup
 	tree *zset.SortedSet
-	// renewed belongs to the core. It says that Share has been called since the last UnshareIdle.
-	renewed bool
+	// renewed says that Share has been called since the last UnshareIdle, and dropped that the next edition is to lack the key.
+	renewed, dropped bool
 }
 
-func (s *sharedPartition) find(name []byte) *sharedKey {
+func (s *sharedPartition) find(name []byte) *hotKey {
 	for _, k := range s.keys {
 		if bytes.Equal(k.name, name) {
 			return k
@@ -55,13 +53,13 @@ func (p *Partition) Share(name []byte) {
 	}
 	if p.shared == nil {
 		p.shared, all.partitions = new(sharedPartition), append(all.partitions, p)
+		p.shared.init()
 		all.byID[p.ID()].Store(p.shared)
 	}
 	if k := p.shared.find(name); k != nil {
 		k.renewed = p.WhollyResident(name)
 	} else if len(p.shared.keys) < mostSharedInPartition {
-		p.lockShared()
-		p.shared.keys = append(p.shared.keys, &sharedKey{name: bytes.Clone(name), renewed: true})
+		p.shared.keys = append(p.shared.keys, &hotKey{name: bytes.Clone(name), renewed: true})
 		p.publishShared()
 	}
 }
@@ -80,46 +78,56 @@ func (s *Store) UnshareIdle() {
 }
 
 func (p *Partition) unshareIdle() {
-	p.lockShared()
-	p.shared.keys = slices.DeleteFunc(p.shared.keys, func(k *sharedKey) bool { return !k.renewed })
-	p.publishShared()
 	for _, k := range p.shared.keys {
-		k.renewed = false
+		k.renewed, k.dropped = false, !k.renewed
 	}
+	p.publishShared()
 	if len(p.shared.keys) == 0 {
 		p.shared = nil
 		p.store.sharing.byID[p.ID()].Store(nil)
 	}
 }
 
-// lockShared keeps mirrors out until publishShared.
-func (p *Partition) lockShared() {
-	if p.shared != nil {
-		p.shared.lock.Lock()
-		p.sharedIsLocked = true
-	}
-}
-
 // publishShared shows mirrors what is committed now. A key that has left memory is no longer shared.
 func (p *Partition) publishShared() {
-	if !p.sharedIsLocked {
-		return
-	}
 	s := p.shared
-	s.state = *p.State()
-	s.keys = slices.DeleteFunc(s.keys, func(k *sharedKey) bool { return !k.copyFrom(p) })
-	p.sharedIsLocked = false
-	s.lock.Unlock()
+	trees := make([]*zset.SortedSet, 0, mostSharedInPartition)
+	for _, k := range s.keys {
+		l, tree := p.peekShared(k)
+		if k.dropped = l == nil; !k.dropped {
+			s.draft.add(l)
+			trees = append(trees, tree)
+		}
+		if k.tree != tree && k.tree != nil {
+			s.Exclude()
+			k.tree.Unshare()
+		}
+	}
+	s.keys = slices.DeleteFunc(s.keys, func(k *hotKey) bool { return k.dropped })
+	for i, tree := range trees { // only now, since a tree may have passed from one key to another
+		if tree != nil {
+			if tree != s.keys[i].tree {
+				tree.Share(&s.showcase)
+			}
+			s.draft.keys[i].tree = tree.Seal()
+		}
+		s.keys[i].tree = tree
+	}
+	s.draft.state = *p.State()
+	s.publish()
 }
 
-func (k *sharedKey) copyFrom(p *Partition) (inMemory bool) {
+// peekShared returns nothing if the key can no longer be shared.
+func (p *Partition) peekShared(k *hotKey) (*lookup, *zset.SortedSet) {
 	l, known := p.peekKey(k.name)
-	if !known || len(l.packed) > longestShared {
-		return false
+	switch {
+	case k.dropped || !known || len(l.packed) > longestShared:
+	case !l.spread():
+		return l, nil
+	case l.kind == TypeSortedSet:
+		if tree := p.ResidentSortedSet(l.generation); tree != nil {
+			return l, tree
+		}
 	}
-	k.recordKey, k.header, k.packed, k.tree = append(k.recordKey[:0], l.recordKey...), l.header, append(k.packed[:0], l.packed...), nil
-	if k.kind == TypeSortedSet && k.spread() {
-		k.tree = p.ResidentSortedSet(k.generation)
-	}
-	return !k.spread() || k.tree != nil
+	return nil, nil
 }

@@ -150,8 +150,9 @@ type Partition struct {
 
 	mayHaveBlocks bool
 	// shared is nil unless it has shared keys.
-	shared         *sharedPartition
-	sharedIsLocked bool
+	shared *sharedPartition
+	// sharedIsStale says that the open Tx must publish them as it ends.
+	sharedIsStale bool
 }
 
 // Partition returns a partition, which is empty if the store has never held it.

@@ -61,7 +61,7 @@ func (p *Partition) Read() *Tx {
 func (p *Partition) write() *Tx {
 	tx := p.takeTx()
 	tx.records.Begin(p.Partition)
-	p.lockShared()
+	p.sharedIsStale = p.shared != nil
 	return tx
 }
 
@@ -259,7 +259,10 @@ func (tx *Tx) releaseKeys() {
 func (tx *Tx) retire() {
 	tx.Messages = nil
 	s := tx.partition.store
-	tx.partition.publishShared()
+	if p := tx.partition; p.sharedIsStale {
+		p.sharedIsStale = false
+		p.publishShared()
+	}
 	tx.meter = meter{}
 	tx.partition, s.idleTxs = nil, append(s.idleTxs, tx)
 }

@@ -17,14 +17,17 @@ func (t *tree) expect(r ref, destination nodeID) {
 	t.expected[uint8(r)] = destination
 }
 
-// seekExpected is seek for a member that may have been prefetched. However old the guess,
-// a leaf with entries on both sides of the key is the right one.
-func (t *tree) seekExpected(k key, r ref) place {
-	if t.expected == nil {
-		return t.seek(k)
+// takeExpected returns the leaf that a member is expected in, or 0.
+func (t *tree) takeExpected(r ref) (id nodeID) {
+	if t.expected != nil {
+		id, t.expected[uint8(r)] = t.expected[uint8(r)], 0
 	}
-	id := t.expected[uint8(r)]
-	t.expected[uint8(r)] = 0
+	return id
+}
+
+// seekExpected is seek with a guess at the leaf. However old the guess,
+// a leaf with entries on both sides of the key is the right one.
+func (t *tree) seekExpected(k key, id nodeID) place {
 	if t.slabs.has(id) {
 		l := t.leaf(id)
 		if index := l.search(k, t.names); 0 < index && index < l.len() {

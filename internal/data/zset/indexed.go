@@ -2,7 +2,6 @@ package zset
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"unsafe"
 
@@ -32,11 +31,13 @@ func unpack(small *packed, limits *Limits) *indexed {
 	return x
 }
 
-func (x *indexed) len() int              { return x.tree.length }
+func (x *indexed) len() int              { return x.table.Len() }
 func (x *indexed) countBefore(k key) int { return x.tree.rankAt(x.tree.seek(k)) }
 
-func (x *indexed) bytes() int {
-	return int(unsafe.Sizeof(*x)) + x.names.bytes() + x.table.Bytes() + x.tree.bytes()
+func (x *indexed) bytes() int { return x.bytesBesideTree() + x.tree.bytes() }
+
+func (x *indexed) bytesBesideTree() int {
+	return int(unsafe.Sizeof(*x)) + x.names.bytes() + x.table.Bytes()
 }
 
 func tableEntry(hash uint32, r ref) hashindex.Entry { return hashindex.MakeEntry(hash, uint32(r)) }
@@ -76,7 +77,7 @@ func (x *indexed) update(member []byte, c change) (old float64, existed bool) {
 		old = at.score()
 	}
 	score := c.result(old)
-	if math.IsNaN(score) || existed && score == old {
+	if !takesEffect(score, old, existed) {
 		return old, existed
 	}
 	if existed {
@@ -85,7 +86,7 @@ func (x *indexed) update(member []byte, c change) (old float64, existed bool) {
 		r = x.names.add(member)
 		x.table.Insert(tableEntry(hash, r))
 	}
-	x.tree.insert(key{score, member}, r)
+	x.tree.insert(key{score, member}, r, x.tree.takeExpected(r))
 	return old, existed
 }
 

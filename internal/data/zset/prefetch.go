@@ -21,10 +21,12 @@ type Increment struct {
 // On a large set each waits for about ten misses in a row, on the way to the member's leaf and
 // then down to the leaf that it moves to. Taking many through each stage together overlaps those waits.
 func (s *SortedSet) Prefetch(increments []Increment) {
-	if x, large := s.form.(*indexed); large {
-		for batch := range slices.Chunk(increments, prefetchBatch) {
-			var destinations [prefetchBatch]destination
-			x.tree.prefetchPaths(x.prefetchMembers(batch, destinations[:0]))
+	x, large := s.form.(*indexed)
+	for batch := range slices.Chunk(increments, prefetchBatch) {
+		if q := s.queue(); q != nil {
+			q.prefetch(batch)
+		} else if large {
+			x.prefetch(batch)
 		}
 	}
 }
@@ -32,33 +34,46 @@ func (s *SortedSet) Prefetch(increments []Increment) {
 // A destination is where a member will be. Its ref is 0 if the member is absent.
 type destination struct {
 	key
-	ref ref
+	ref  ref
+	leaf nodeID
 }
 
-// prefetchMembers fetches where members are, and appends the places that they will move to.
-func (x *indexed) prefetchMembers(batch []Increment, destinations []destination) []destination {
+func (x *indexed) prefetch(batch []Increment) {
 	var refs [prefetchBatch]ref
 	x.prefetchRecords(batch, &refs)
-	var leaves [prefetchBatch]*leaf
-	for i, r := range refs[:len(batch)] {
+	leaves := x.tree.prefetchLeaves(refs[:len(batch)])
+	destinations := make([]destination, 0, prefetchBatch)
+	for i, increment := range batch {
+		to := destination{key: key{increment.Amount, increment.Member}, ref: refs[i]}
+		if l := leaves[i]; l == nil {
+			destinations = append(destinations, to)
+		} else if increment.Amount != 0 {
+			to.score += l.scores[l.indexOf(to.ref)]
+			destinations = append(destinations, to)
+		}
+	}
+	x.tree.prefetchPaths(destinations)
+	for _, to := range destinations {
+		if to.ref != 0 {
+			x.tree.expect(to.ref, to.leaf)
+		}
+	}
+}
+
+// prefetchLeaves fetches the leaves that a batch of members are in. A ref of 0 has none.
+func (t *tree) prefetchLeaves(refs []ref) (leaves [prefetchBatch]*leaf) {
+	for i, r := range refs {
 		if r != 0 {
-			leaves[i] = x.tree.leaf(x.names.leaf(r))
+			leaves[i] = t.leaf(t.names.leaf(r))
 			prefetch.SharedValue(leaves[i])
 		}
 	}
-	for _, l := range leaves[:len(batch)] {
+	for _, l := range leaves[:len(refs)] {
 		if l != nil {
-			x.tree.branch(l.parent).prefetchCounts()
+			t.branch(l.parent).prefetchCounts()
 		}
 	}
-	for i, increment := range batch {
-		if l := leaves[i]; l == nil {
-			destinations = append(destinations, destination{key: key{increment.Amount, increment.Member}})
-		} else if increment.Amount != 0 {
-			destinations = append(destinations, destination{key{l.scores[l.indexOf(refs[i])] + increment.Amount, increment.Member}, refs[i]})
-		}
-	}
-	return destinations
+	return leaves
 }
 
 // prefetchRecords sets the ref that each member probably has, unless it is surely absent.
@@ -73,17 +88,26 @@ func (x *indexed) prefetchRecords(batch []Increment, refs *[prefetchBatch]ref) {
 	for i, hash := range hashes[:len(batch)] {
 		if matches := x.table.Matches(hash); len(matches) > 0 {
 			refs[i] = ref(matches[0].Value())
-			prefetch.SharedValue(x.names.pages.at(refs[i].page()))
 		}
 	}
-	for _, r := range refs[:len(batch)] {
+	x.names.prefetchAll(refs[:len(batch)])
+}
+
+// prefetchAll passes over refs of 0.
+func (a *nameArena) prefetchAll(refs []ref) {
+	for _, r := range refs {
 		if r != 0 {
-			x.names.prefetch(r)
+			prefetch.SharedValue(a.pages.at(r.page()))
+		}
+	}
+	for _, r := range refs {
+		if r != 0 {
+			a.prefetch(r)
 		}
 	}
 }
 
-// prefetchPaths descends to some keys together, a level at a time.
+// prefetchPaths descends to some keys together, a level at a time, and notes their leaves.
 func (t *tree) prefetchPaths(keys []destination) {
 	var branches [prefetchBatch]*branch
 	for i := range keys {
@@ -101,11 +125,8 @@ func (t *tree) prefetchPaths(keys []destination) {
 	}
 	var leaves [prefetchBatch]*leaf
 	for i, k := range keys {
-		id := branches[i].children[branches[i].search(k.key, t.names)]
-		leaves[i] = t.leaf(id)
-		if k.ref != 0 {
-			t.expect(k.ref, id)
-		}
+		keys[i].leaf = branches[i].children[branches[i].search(k.key, t.names)]
+		leaves[i] = t.leaf(keys[i].leaf)
 	}
 	for _, l := range leaves[:len(keys)] {
 		prefetch.SharedValue(l)
@@ -114,7 +135,7 @@ func (t *tree) prefetchPaths(keys []destination) {
 
 // PrefetchRanks pulls into the processor's cache what short walks from some ranks will need.
 func (s *SortedSet) PrefetchRanks(walks []Walk) {
-	if x, large := s.form.(*indexed); large {
+	if x, large := s.ordered().(*indexed); large {
 		for batch := range slices.Chunk(walks, prefetchBatch) {
 			x.prefetchWalks(batch)
 		}

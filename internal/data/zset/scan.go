@@ -27,6 +27,6 @@ func compareHashed(a, b hashedMember) int {
 // So a scan can go on from a hash, even if the set changes or at another replica.
 func (s *SortedSet) ByHash(from uint32) iter.Seq2[[]byte, float64] {
 	return func(yield func([]byte, float64) bool) {
-		s.form.walkHashes(from, func(m hashedMember) bool { return yield(m.name, m.score) })
+		s.ordered().walkHashes(from, func(m hashedMember) bool { return yield(m.name, m.score) })
 	}
 }

@@ -1,5 +1,5 @@
 // Package zset holds the sorted set: a plain data structure that knows nothing of the
-// protocol or the disk, and is used from one thread.
+// protocol or the disk, and is used from one thread unless it is shared.
 //
 // A small set is one packed byte slice, which is also its stored form. A large one has three
 // parts, none of which holds a pointer per member or ever grows in one big step:
@@ -83,6 +83,11 @@ func (c change) result(old float64) float64 {
 	return canonical(c.value)
 }
 
+// takesEffect reports whether the result of a change must be stored.
+func takesEffect(score, old float64, existed bool) bool {
+	return !math.IsNaN(score) && (!existed || score != old)
+}
+
 // canonical turns -0 into 0. They are equal in order, so a set must not remember which it got.
 func canonical(score float64) float64 {
 	if score == 0 {
@@ -97,6 +102,7 @@ type SortedSet struct {
 	form   form
 	limits *Limits
 	views  []*View
+	shared *sharing
 }
 
 // NewSortedSet returns an empty set.
@@ -109,14 +115,24 @@ func (l *Limits) NewSortedSet() *SortedSet { return &SortedSet{form: newPacked()
 func (s *SortedSet) Len() int { return s.form.len() }
 
 // Bytes is the memory that the set holds, without its views. It takes constant time.
-func (s *SortedSet) Bytes() int { return int(unsafe.Sizeof(*s)) + s.form.bytes() }
+func (s *SortedSet) Bytes() int {
+	if q := s.queue(); q != nil {
+		return int(unsafe.Sizeof(*s)) + q.set.bytesBesideTree() + q.treeBytes
+	}
+	return int(unsafe.Sizeof(*s)) + s.form.bytes()
+}
 
 // Score returns a member's score.
-func (s *SortedSet) Score(member []byte) (float64, bool) { return s.form.score(member) }
+func (s *SortedSet) Score(member []byte) (float64, bool) {
+	if q := s.queue(); q != nil {
+		return q.score(member)
+	}
+	return s.form.score(member)
+}
 
 // Rank returns a member's rank and score.
 func (s *SortedSet) Rank(member []byte) (rank int, score float64, ok bool) {
-	return s.form.rank(member)
+	return s.ordered().rank(member)
 }
 
 // Set adds a member or changes its score. A NaN changes nothing.
@@ -131,11 +147,18 @@ func (s *SortedSet) Increment(member []byte, amount float64) (old float64, exist
 
 func (s *SortedSet) update(member []byte, c change) (old float64, existed bool) {
 	if len(s.views) > 0 {
-		old, existed = s.form.score(member)
+		old, existed = s.Score(member)
 		if score := c.result(old); !math.IsNaN(score) {
 			s.tellViews(member, old, existed, score, true)
 		}
 	}
+	if s.shared != nil {
+		return s.updateShared(member, c)
+	}
+	return s.updateForm(member, c)
+}
+
+func (s *SortedSet) updateForm(member []byte, c change) (old float64, existed bool) {
 	if small, ok := s.form.(*packed); ok && s.outgrownBy(small, member) {
 		s.form = unpack(small, s.limits)
 	}
@@ -153,9 +176,10 @@ func (s *SortedSet) outgrownBy(small *packed, member []byte) bool {
 // Remove deletes a member and returns the score that it had.
 func (s *SortedSet) Remove(member []byte) (score float64, existed bool) {
 	if len(s.views) > 0 {
-		score, existed = s.form.score(member)
+		score, existed = s.Score(member)
 		s.tellViews(member, score, existed, 0, false)
 	}
+	s.takeOver()
 	score, existed = s.form.remove(member)
 	if _, large := s.form.(*indexed); large && s.Len() <= s.limits.PackedMembers/2 && s.namesAreShort() {
 		s.form = &packed{data: s.AppendPacked(nil), count: s.Len()}
@@ -173,7 +197,7 @@ func (s *SortedSet) namesAreShort() bool {
 }
 
 // At returns the entry at a rank, which must be in [0, Len).
-func (s *SortedSet) At(rank int) (member []byte, score float64) { return s.form.at(rank) }
+func (s *SortedSet) At(rank int) (member []byte, score float64) { return s.ordered().at(rank) }
 
 // CountBelowScore counts the members whose score is below the bound, or also equal to it. That
 // is the rank at which a range of scores starts or ends.
@@ -184,7 +208,7 @@ func (s *SortedSet) CountBelowScore(bound float64, orEqual bool) int {
 		}
 		bound = math.Nextafter(bound, math.Inf(1))
 	}
-	return s.form.countBefore(key{score: bound})
+	return s.ordered().countBefore(key{score: bound})
 }
 
 // CountBelowMember is CountBelowScore for names. Like Redis's lexical ranges it is meaningful
@@ -192,7 +216,7 @@ func (s *SortedSet) CountBelowScore(bound float64, orEqual bool) int {
 // tree, so that in any other set its answer still does not depend on the layout.
 func (s *SortedSet) CountBelowMember(bound []byte, orEqual bool) int {
 	return sort.Search(s.Len(), func(rank int) bool {
-		member, _ := s.form.at(rank)
+		member, _ := s.At(rank)
 		order := bytes.Compare(member, bound)
 		return order > 0 || order == 0 && !orEqual
 	})
@@ -215,7 +239,7 @@ func (s *SortedSet) Walk(rank, step int, visit func([]byte, float64) bool) {
 	if rank < 0 || rank >= s.Len() {
 		return
 	}
-	switch form := s.form.(type) {
+	switch form := s.ordered().(type) {
 	case *packed:
 		form.walk(rank, step, visit)
 	case *indexed:

@@ -118,8 +118,8 @@ func (t *tree) rankAt(at place) int {
 	return rank
 }
 
-func (t *tree) insert(k key, r ref) {
-	at := t.seekExpected(k, r)
+func (t *tree) insert(k key, r ref, expected nodeID) {
+	at := t.seekExpected(k, expected)
 	for at.leaf.len() == t.limits.LeafEntries {
 		t.relieve(at.leaf)
 		at = t.seek(k)

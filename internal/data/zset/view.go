@@ -155,9 +155,9 @@ type viewReader struct {
 }
 
 func (r *viewReader) read() {
-	live := r.set.Ascend(r.set.form.countBefore(r.low))
+	live := r.set.Ascend(r.set.ordered().countBefore(r.low))
 	if r.reverse {
-		live = r.set.Descend(r.set.form.countBefore(r.high) - 1)
+		live = r.set.Descend(r.set.ordered().countBefore(r.high) - 1)
 	}
 	for member, score := range live {
 		next := key{score, member}

@@ -146,14 +146,16 @@ func TestKeyStaysSharedOnlyWhileItIsRenewed(t *testing.T) {
 	n.expectDraft(d, "ZCARD board", noDraft)
 }
 
-func TestNothingIsDraftedDuringAPausedWrite(t *testing.T) {
+func TestNoDraftShowsPartOfAPausedWrite(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	d := n.engine.NewDrafter()
 	n.fillSharedBoard(5000)
 	pauses := 0
 	n.slice.Time, n.betweenSlices = 0, func() {
 		pauses++
-		n.expectDraft(d, "ZRANK board "+playerName(4000), noDraft)
+		if got, _ := draftsOf(d, n.now, "ZRANK board "+playerName(4000)); got[0] != noDraft && got[0] != ":4000" {
+			t.Errorf("at pause %d the rank is %s", pauses, got[0])
+		}
 	}
 	n.expect("ZREMRANGEBYRANK board 0 99", ":100")
 	n.expectDraft(d, "ZRANK board "+playerName(4000), ":3900")

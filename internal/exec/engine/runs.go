@@ -13,6 +13,10 @@ import (
 // mostRunCommands keeps a run to some tens of microseconds, since the key's readers wait for it.
 const mostRunCommands = 32
 
+// shareEvery is how many entries in runs it takes to have the key of one shared. The work on a shared
+// sorted set's tree leaves the core, even if nobody reads it.
+const shareEvery = 8192
+
 // A runExecution applies consecutive entries on one key in one Tx, and never pauses.
 // Each goes through the same code as a lone entry, so no outcome depends on where a run is cut.
 type runExecution struct {
@@ -42,7 +46,9 @@ func (e *Engine) ApplyRun(id clustermap.PartitionID, entries []call.Committed, s
 		slog.Error("cannot apply an entry", "partition", id, "position", x.entry.Position, "error", err)
 	}
 	x.task, x.entries = task{}, nil
-	e.stats.AppliedInRuns += uint64(x.applied)
+	if e.stats.AppliedInRuns += uint64(x.applied); e.stats.AppliedInRuns%shareEvery < uint64(x.applied) && err == nil {
+		p.Share(entries[0].Call.Commands[0].Key)
+	}
 	return x.applied, err
 }
 
