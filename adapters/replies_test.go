@@ -144,6 +144,12 @@ var checks = map[string]func(bench){
 		}
 		b.expect(b.order("calls", "BLMPOP 0 2 "+keys+" LEFT", "BLMOVE @jobs @taken LEFT LEFT 0"), ".*jobs.*b.* c")
 	},
+	"an entry and a delivery whose replies are lost": func(b bench) {
+		b.expectDespite(proxy.Fault{Marker: "XADD"}, b.order("calls", "XADD @s 1-* job a", "XADD @s 1-* job b"), "1-0 1-1")
+		b.expect(b.order("calls", "XLOAD @s GROUP streams 0 0", "XLEN @s"), "OK 2")
+		b.expectDespite(proxy.Fault{Marker: "XREADGROUP"}, b.order("calls", "XREADGROUP GROUP streams c COUNT 1 BLOCK 0 STREAMS @s >"), `(.*1-0.*|\[object Object\])`)
+		b.expect(b.order("calls", "XACK @s streams 1-0", "XACK @s streams 1-1"), "1 0")
+	},
 	"a pipeline whose replies are lost": func(b bench) {
 		b.expectDespite(lostWrite, b.order("pipeline", "INCR @n", "INCR @n", "INCR "+b.Name(), "INCR @n"), "1 2 1 3")
 		b.expectStored("@n", "3")

@@ -55,9 +55,25 @@ func (p page) child(i int) uint64 { return binary.BigEndian.Uint64(p.value(i)) }
 // search returns the place of a name in a leaf, or the child that it belongs to in a branch.
 func (p page) search(name []byte) (at int, found bool) {
 	if p.isLeaf() {
-		return sort.Find(p.count(), func(i int) int { return bytes.Compare(name, p.name(i)) })
+		return p.searchFrom(0, name)
 	}
-	return sort.Search(p.count()-1, func(i int) bool { return bytes.Compare(p.name(i+1), name) > 0 }), false
+	if at, found = p.searchFrom(1, name); !found {
+		at--
+	}
+	return at, false
+}
+
+// searchFrom looks at the two ends first, where a queue is busy.
+func (p page) searchFrom(first int, name []byte) (at int, found bool) {
+	count := p.count()
+	if first == count || bytes.Compare(name, p.name(count-1)) > 0 {
+		return count, false
+	}
+	if order := bytes.Compare(name, p.name(first)); order <= 0 {
+		return first, order == 0
+	}
+	at, found = sort.Find(count-first, func(i int) int { return bytes.Compare(name, p.name(first+i)) })
+	return first + at, found
 }
 
 func (p *page) insert(at int, name, value []byte) {

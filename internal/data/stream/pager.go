@@ -2,7 +2,7 @@ package stream
 
 // Pages stores the numbered pages of one stream.
 type Pages interface {
-	// Read returns a page that exists. It is valid until the next Write or Free.
+	// Read returns a page, of which only the StatePage may be absent. It is valid until the next Write or Free.
 	Read(number uint64) []byte
 	// Write replaces a page of some size, which is 0 if it is new. No page is empty.
 	Write(number uint64, content []byte, oldSize int)
@@ -13,7 +13,8 @@ type Pages interface {
 
 // Every stream has the first pages. The others are numbered as they are made, and no number is used again.
 const (
-	statePage = iota
+	// StatePage leads to the others.
+	StatePage = iota
 	entriesRoot
 	groupsRoot
 	// FixedPages counts those.
@@ -25,9 +26,10 @@ const mostEdits = 16
 
 // A pager lets a command change a page many times, and write it once.
 type pager struct {
-	pages    Pages
-	nextPage uint64
-	edits    []*edit // those beyond its length are kept for reuse
+	pages           Pages
+	nextPage, freed uint64
+	edits           []*edit // those beyond its length are kept for reuse
+	held            []byte  // a stack of pages
 }
 
 type edit struct {
@@ -51,6 +53,15 @@ func (p *pager) read(number uint64) page {
 	}
 	return p.pages.Read(number)
 }
+
+// hold returns a copy of a page that outlasts changes to others, until letGo.
+func (p *pager) hold(number uint64) page {
+	start := len(p.held)
+	p.held = append(p.held, p.read(number)...)
+	return p.held[start:]
+}
+
+func (p *pager) letGo(latest page) { p.held = p.held[:len(p.held)-len(latest)] }
 
 // edit returns a page for changing, until the next flush.
 func (p *pager) edit(number uint64) *edit {
@@ -81,6 +92,7 @@ func (p *pager) newNumber() uint64 {
 func (p *pager) newLeaf() *edit { return p.startEdit(p.newNumber(), emptyLeaf, 0) }
 
 func (p *pager) free(number uint64) {
+	p.freed++
 	at := p.find(number)
 	if at < 0 {
 		p.pages.Free(number, len(p.pages.Read(number)))

@@ -32,7 +32,7 @@ var idleStreams = sync.Pool{New: func() any { return new(Stream) }}
 
 func take(pages Pages) *Stream {
 	s := idleStreams.Get().(*Stream)
-	*s = Stream{pager: pager{pages, FixedPages, s.edits[:0]}, stored: s.stored[:0], scratch: s.scratch, newPart: s.newPart}
+	*s = Stream{pager: pager{pages, FixedPages, 0, s.edits[:0], s.held}, stored: s.stored[:0], scratch: s.scratch, newPart: s.newPart}
 	s.entries, s.groups = tree{&s.pager, entriesRoot, 0}, tree{&s.pager, groupsRoot, 0}
 	return s
 }
@@ -45,16 +45,23 @@ func Create(pages Pages) *Stream {
 	return s
 }
 
-// Open opens a stream that exists.
+// Open returns nil if there is no StatePage.
 func Open(pages Pages) *Stream {
-	state := pages.Read(statePage)
+	state := pages.Read(StatePage)
+	if len(state) == 0 {
+		return nil
+	}
 	s := take(pages)
 	s.stored = append(s.stored, state...)
 	s.Last, s.MaxDeleted, s.first, s.top = idAt(state, 0), idAt(state, 2), idAt(state, 4), idAt(state, 6)
 	s.Added, s.bodyBytes = int64(numberAt(state, 8)), int64(numberAt(state, 9))
-	s.entries.count, s.groups.count, s.nextPage = int(numberAt(state, 10)), int(numberAt(state, 11)), numberAt(state, 12)
+	s.entries.count, s.groups.count = int(numberAt(state, 10)), int(numberAt(state, 11))
+	s.nextPage, s.freed = numberAt(state, 12), numberAt(state, 13)
 	return s
 }
+
+// PagesIn returns how many pages the stream with some StatePage has.
+func PagesIn(state []byte) int { return int(numberAt(state, 12) - numberAt(state, 13)) }
 
 // Close writes what has changed. The stream, its groups and its entries must not be used afterwards. It does nothing for nil.
 func (s *Stream) Close() {
@@ -63,9 +70,9 @@ func (s *Stream) Close() {
 	}
 	s.flush()
 	state := s.numbers(s.Last.Time, s.Last.Seq, s.MaxDeleted.Time, s.MaxDeleted.Seq, s.first.Time, s.first.Seq, s.top.Time, s.top.Seq,
-		uint64(s.Added), uint64(s.bodyBytes), uint64(s.entries.count), uint64(s.groups.count), s.nextPage)
+		uint64(s.Added), uint64(s.bodyBytes), uint64(s.entries.count), uint64(s.groups.count), s.nextPage, s.freed)
 	if string(state) != string(s.stored) {
-		s.pages.Write(statePage, state, len(s.stored))
+		s.pages.Write(StatePage, state, len(s.stored))
 	}
 	s.pages = nil
 	idleStreams.Put(s)
@@ -215,6 +222,7 @@ func (s *Stream) releaseBody(value []byte) {
 	size, number := Entry{value: value}.Size(), firstPartOf(value)
 	s.bodyBytes -= int64(size)
 	for ; number != 0 && size > 0; number, size = number+1, size-partBytes {
+		s.freed++
 		s.pages.Free(number, min(size, partBytes))
 	}
 }

@@ -162,6 +162,9 @@ func TestRandomChangesMatchAModelAndLeakNoPage(t *testing.T) {
 	for range 600 {
 		pages.do(m.change)
 		pages.do(func(s *Stream) { m.check(t, s) })
+		if counted := PagesIn(pages.content[StatePage]); counted != len(pages.content) {
+			t.Fatalf("%d pages are counted as %d", len(pages.content), counted)
+		}
 	}
 	pages.do(func(s *Stream) {
 		s.Trim(s.Len())

@@ -135,7 +135,8 @@ func (t *tree) removeFirst(count int, release func(value []byte)) {
 }
 
 func (t *tree) removeFirstUnder(number uint64, left *int, release func(value []byte)) (emptied bool) {
-	p, removed := page(bytes.Clone(t.read(number))), 0 // it must outlast the freeing of others
+	p, removed := t.hold(number), 0
+	defer t.letGo(p)
 	t.pages.Visit(1 + len(p)>>10)
 	if p.isLeaf() {
 		removed = min(*left, p.count())

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"lanternfall.example/tallow/internal/data/records"
@@ -19,7 +20,7 @@ var StreamHint = func() (hint Hint) {
 
 func pageName(number uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), number) }
 
-// OpenStream returns the key as a stream, or nil if it is absent. Close that before the key is used in any other way.
+// OpenStream returns the key as a stream, or nil if it is absent or still being added to. Close that before the key is used in any other way.
 func (k *Key) OpenStream() *stream.Stream {
 	k.expect(TypeStream)
 	if !k.exists() {
@@ -30,6 +31,28 @@ func (k *Key) OpenStream() *stream.Stream {
 
 // CreateStream is OpenStream for an absent key. A stream exists even while it has no entries.
 func (k *Key) CreateStream() *stream.Stream { return stream.Create(&streamPages{Key: k}) }
+
+// unfinishedState is the name of a stream's state page until all others have been added, so that no command meets a missing one.
+var unfinishedState = []byte("state")
+
+func (k *Key) addPage(page Element) {
+	if string(page.Member) == string(pageName(stream.StatePage)) {
+		page.Member = unfinishedState
+	}
+	k.writePage(page.Member, page.Value, 0)
+}
+
+// FinishAdding follows the last Add.
+func (k *Key) FinishAdding() {
+	if k.kind != TypeStream {
+		return
+	}
+	// A stream that was itself unfinished at its backup must stay so.
+	if state := bytes.Clone(k.members().get(unfinishedState).Value); state != nil && stream.PagesIn(state) == k.count {
+		k.freePage(unfinishedState, len(state))
+		k.writePage(pageName(stream.StatePage), state, 0)
+	}
+}
 
 // streamPages implements stream.Pages. It is told what each page held, so a change reads nothing.
 type streamPages struct {
@@ -44,7 +67,10 @@ func (k *streamPages) Read(number uint64) []byte {
 		return packedMembers{k.Key}.get(pageName(number)).Value
 	}
 	waits := k.records.DiskWaits()
-	page := k.mustGet(spreadMembers{k.Key}.keyOf(pageName(number)))
+	page := k.get(spreadMembers{k.Key}.keyOf(pageName(number)), records.Uncounted).Value
+	if len(page) == 0 && number != stream.StatePage {
+		panic(records.ErrMissingElements)
+	}
 	if k.records.DiskWaits() != waits {
 		k.loadAhead(int64(number))
 	}
@@ -53,33 +79,40 @@ func (k *streamPages) Read(number uint64) []byte {
 }
 
 func (k *streamPages) Write(number uint64, content []byte, oldSize int) {
-	name, growth := pageName(number), Size{0, int64(len(content) - oldSize)}
+	k.writePage(pageName(number), content, oldSize)
+}
+
+func (k *Key) writePage(name, content []byte, oldSize int) {
+	growth := Size{0, int64(len(content) - oldSize)}
 	if oldSize == 0 {
 		growth = growth.Plus(Size{1, int64(len(name))})
 	}
 	k.chargeChange(len(content))
 	k.chargeBuffered(Size{growth.Elements, max(growth.Bytes, 0)})
 	if !k.spread() {
-		packedMembers{k.Key}.put(TypeStream, pageName(number), content)
+		packedMembers{k}.put(TypeStream, name, content)
 		return
 	}
 	k.resize(TypeStream, growth.Elements, int(growth.Bytes))
-	k.records.Put(spreadMembers{k.Key}.keyOf(name), records.Present(content))
+	k.records.Put(spreadMembers{k}.keyOf(name), records.Present(content))
 }
 
 func (k *streamPages) Free(number uint64, size int) {
-	name := pageName(number)
-	k.chargeChange(len(name))
-	if !k.spread() {
-		packedMembers{k.Key}.remove(name)
-		return
-	}
-	k.records.PutCold(spreadMembers{k.Key}.keyOf(name), records.Absent)
-	k.resize(TypeStream, -1, -len(name)-size)
 	const manyPages = 512 // which take about a millisecond to leave the cache
 	if k.freed++; k.freed == manyPages {
 		k.records.MarkLarge()
 	}
+	k.freePage(pageName(number), size)
+}
+
+func (k *Key) freePage(name []byte, size int) {
+	k.chargeChange(len(name))
+	if !k.spread() {
+		packedMembers{k}.remove(name)
+		return
+	}
+	k.records.PutCold(spreadMembers{k}.keyOf(name), records.Absent)
+	k.resize(TypeStream, -1, -len(name)-size)
 }
 
 func (k *streamPages) Visit(count int) { k.tx.Visit(count) }

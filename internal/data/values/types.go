@@ -138,10 +138,7 @@ func init() { // as a variable's value, the table would depend on itself
 		TypeStream: {
 			Traits{Name: "stream", Encodings: [2]string{"stream", "stream"}, Level: clustermap.Level4, Shape: Fields}, members,
 			(*Key).allMembers,
-			func(k *Key, e Element) {
-				k.chargeWrite(len(e.Member) + len(e.Value))
-				k.members().put(TypeStream, e.Member, e.Value)
-			},
+			(*Key).addPage,
 		},
 	}
 }

@@ -32,6 +32,9 @@ func (c *run) withStreamMade(i int, create bool, use func(*stream.Stream)) {
 		return
 	}
 	s := key.OpenStream()
+	if !c.require(s != nil || !exists(key), "ERR this stream is an unfinished copy from a backup") {
+		return
+	}
 	if s == nil && create {
 		s = key.CreateStream()
 	}

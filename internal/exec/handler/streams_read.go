@@ -76,13 +76,18 @@ func startOfRead(s *stream.Stream, text []byte) stream.ID {
 	return id
 }
 
+// startInGroup is startOfRead for XREADGROUP, which takes the highest ID for >.
+func startInGroup(text []byte) (_ stream.ID, wantsNew bool) {
+	id, isID := parseStreamID(text, 0)
+	return id, command.IsUndelivered(text) || isID && id == stream.MaxID
+}
+
 // readInGroup reports whether it has added the stream to the reply. A poll that finds nothing changes
 // nothing once its consumer exists, not even the time when that was seen, so it need not be logged.
 func (c *run) readInGroup(s *stream.Stream, read *command.StreamRead, key, after []byte) (served bool) {
 	group := s.Group(read.Group)
 	consumer, exists := group.Consumer(read.Consumer)
-	id, _ := parseStreamID(after, 0)
-	wantsNew := command.IsUndelivered(after) || id == stream.MaxID
+	id, wantsNew := startInGroup(after)
 	served = !wantsNew || group.Last.Before(s.Top())
 	switch {
 	case !served && exists:
@@ -150,7 +155,8 @@ func ReplyIfCaughtUp(p *values.Partition, cmd *command.Command, now int64) []byt
 	}
 	for i, id := range cmd.StreamIDs() {
 		key, _ := p.Summarize(cmd.KeyAt(i))
-		if isOverdue := key.ExpiresAt != 0 && key.ExpiresAt <= now; isOverdue || key.Frozen || !command.IsUndelivered(id) {
+		_, wantsNew := startInGroup(id)
+		if isOverdue := key.ExpiresAt != 0 && key.ExpiresAt <= now; isOverdue || key.Frozen || !wantsNew {
 			return nil
 		}
 		caughtUp := false

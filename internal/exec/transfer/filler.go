@@ -61,6 +61,7 @@ func (f *filler) Unordered() { f.key.Hash().DropOrder() }
 
 // EndKey comes last, so a key that expires between two batches is not begun again.
 func (f *filler) EndKey(expiresAt int64, frozen bool) {
+	f.key.FinishAdding()
 	f.key.SetFrozen(frozen)
 	if expiresAt != 0 {
 		expiresAt -= f.lead

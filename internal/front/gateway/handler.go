@@ -31,8 +31,9 @@ func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 }
 
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
-func (h *handler) MustWait(*command.Command) bool {
-	return h.protocol != h.conn.Session().Protocol() || h.client.PartitionCount() == 0
+func (h *handler) MustWait(parsed *command.Command) bool {
+	goesInRounds := parsed.GoesInRounds() && !h.conn.Session().Transaction.Open()
+	return goesInRounds || h.protocol != h.conn.Session().Protocol() || h.client.PartitionCount() == 0
 }
 
 // useProtocol picks the client that speaks the connection's protocol.

@@ -70,6 +70,12 @@ func TestBlockingReadsOfStreams(t *testing.T) {
 			"EVAL return(redis.call('xread','block',0,'streams','q',0)) 1 q", "XGROUP CREATE q g $ MKSTREAM", "XREADGROUP GROUP g c BLOCK 0 STREAMS q 0").
 			expect("-ERR timeout is negative", "-ERR Invalid stream ID", "-ERR XREAD with BLOCK", "+OK", "+QUEUED", "*[_]", "_", "+OK", `*[*["q" *[]]]`)
 	})
+	check("a poll keeps its place in a pipeline", func(_ *testing.T, open func() *plain) {
+		p := open()
+		for range 20 {
+			p.send("XLOAD q ENTRY 1 1 f v GROUP g 0 0", "XREADGROUP GROUP g c STREAMS q >", "XACK q g 1", "DEL q").expect("+OK", delivered("q", "1-0"), ":1", ":1")
+		}
+	})
 	check("an empty poll is not logged", func(t *testing.T, open func() *plain) {
 		p := open().send("XLOAD q CONSUMER g c 0 0").expect("+OK")
 		expectUnlogged(t, cluster, p, "XREAD STREAMS q 0", "XREAD BLOCK 1 STREAMS q $", "XREADGROUP GROUP g c STREAMS q >", "XREADGROUP GROUP g c BLOCK 1 STREAMS q >")
@@ -229,4 +235,28 @@ func TestEachEntryIsAddedAndDeliveredOnceWhileThePrimaryDies(t *testing.T) {
 	running.Wait()
 	total := fmt.Sprint(":", producers*each)
 	connect(t, cluster.Gateway).send("XLEN q", "XPENDING q g").expect(total, "*["+total+" ")
+}
+
+func TestAStreamOutlastsAMoveAndARestore(t *testing.T) {
+	cluster := startCluster(t)
+	const fill = "for i = 1, 3000 do redis.call('xadd', 'q', i, 'f', ('v'):rep(i % 700)) end return 1"
+	if _, err := dialClient(t, cluster).Do(t.Context(), "EVAL", fill, 1, "q"); err != nil {
+		t.Fatal(err)
+	}
+	p := connect(t, cluster.Gateway).send("XGROUP CREATE q g 0", "XREADGROUP GROUP g c COUNT 2000 STREAMS q >", "XDEL q 7").expect("+OK", "*[", ":1")
+	reader := connect(t, cluster.Gateway).send("XREAD BLOCK 0 STREAMS q $")
+	awaitWaiters(t, cluster, 1)
+	cluster.MustRun("move", "--key", "q", "--to", cluster.Locate("q").Backups[0])
+	p.eventually(once("XADD q 3001 f v"), `"3001-0"`)
+	reader.expect(delivered("q", "3001-0"))
+
+	const describe = "XINFO STREAM q FULL COUNT 0"
+	whole, dir := p.send(describe).read(), t.TempDir()
+	cluster.MustRun("backup", dir)
+	for _, restore := range [][]string{{"restore", dir}, {"restore", dir, "--match", "q", "--yes"}} {
+		p.send("FLUSHALL").expect("+OK")
+		cluster.MustRun(restore...)
+		p.eventually("XLEN q", ":3000")
+		p.send(describe).expect(whole)
+	}
 }
