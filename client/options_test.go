@@ -11,6 +11,12 @@ func TestEveryOptionReachesTheDriver(t *testing.T) {
 		field := reflect.ValueOf(&options).Elem().Field(i)
 		field.Set(notZero(field.Type()))
 		name := reflect.TypeFor[Options]().Field(i).Name
+		switch name {
+		case "Hook": // this package calls it
+			continue
+		case "Login":
+			name = "Renew"
+		}
 		if reflect.ValueOf(options.forDriver()).FieldByName(name).IsZero() {
 			t.Errorf("%s is dropped", name)
 		}

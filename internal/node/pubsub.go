@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -22,13 +23,27 @@ type messenger struct {
 	hub   *pubsub.Hub
 	relay *pubsub.Relay
 	// The core leaves its work in these, since it must not wait for a mutex.
-	committed chan []command.Message
+	committed chan publication
 	newMap    chan struct{}
+
+	// Only run uses these.
+	standby pubsub.Standby
+	layout  *clustermap.Map
+}
+
+// A publication has the messages of one call.
+type publication struct {
+	messages []command.Message
+	// isOthers says that another primary logged the call, in some partition and at some time.
+	isOthers  bool
+	partition clustermap.PartitionID
+	at        time.Time
 }
 
 func newMessenger(n *Node) *messenger {
-	m := &messenger{node: n, committed: make(chan []command.Message, mostUnsentCalls), newMap: make(chan struct{}, 1)}
+	m := &messenger{node: n, committed: make(chan publication, mostUnsentCalls), newMap: make(chan struct{}, 1)}
 	m.hub, m.relay = pubsub.NewHub(n.self.Node, n.Map, n.budget.clients/2), pubsub.NewRelay(n.life, m)
+	n.OnCore(func() { n.engine.OnUnsent = m.standBy })
 	n.tasks.Go(m.run)
 	return m
 }
@@ -40,10 +55,34 @@ func (m *messenger) run() {
 			return
 		case <-m.newMap:
 			m.hub.NoteMap()
-		case messages := <-m.committed:
-			for _, message := range messages {
-				m.relay.Publish(message, func(int64, error) {})
-			}
+			m.takeOver()
+		case p := <-m.committed:
+			m.takeOver() // so that the last primary's messages go first
+			m.send(p)
+		}
+	}
+}
+
+func (m *messenger) takeOver() {
+	if layout := m.node.Map(); layout != m.layout {
+		m.layout = layout
+		m.standby.Release(m.relay, m.leads)
+	}
+}
+
+func (m *messenger) leads(id clustermap.PartitionID) bool {
+	return m.layout != nil && int(id) < len(m.layout.Partitions) && m.layout.Partitions[id].Leader == m.node.self
+}
+
+func (m *messenger) send(p publication) {
+	for _, message := range p.messages {
+		switch {
+		case !p.isOthers:
+			m.relay.Publish(message, func(int64, error) {})
+		case m.leads(p.partition):
+			m.relay.Repeat(message, p.at)
+		default:
+			m.standby.Keep(p.partition, message, p.at)
 		}
 	}
 }
@@ -55,14 +94,27 @@ func (m *messenger) noteMap() {
 	}
 }
 
-func (m *messenger) publish(messages []command.Message) {
+func (m *messenger) publish(messages []command.Message) { m.enqueue(publication{messages: messages}) }
+
+func (m *messenger) standBy(id clustermap.PartitionID, entryTime int64, messages []command.Message) {
+	// A repeat that seemed older than it is would skip the newest subscribers.
+	const clockError = 50 * time.Millisecond
+	age := time.Duration(m.node.Time()-entryTime)*time.Millisecond - clockError
+	m.enqueue(publication{messages, true, id, time.Now().Add(-age)})
+}
+
+func (m *messenger) enqueue(p publication) {
 	select {
-	case m.committed <- messages:
+	case m.committed <- p:
 	default:
 	}
 }
 
 func (m *messenger) Owner(slot clustermap.Slot) string { return pubsub.OwnerIn(m.node.Map(), slot) }
+
+func (m *messenger) Replicas(slot clustermap.Slot) []string {
+	return pubsub.ReplicasIn(m.node.Map(), slot)
+}
 
 // Locate has nothing to do, since the controllers send each map.
 func (m *messenger) Locate(context.Context, string) {}

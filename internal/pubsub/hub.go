@@ -69,6 +69,14 @@ func OwnerIn(m *clustermap.Map, slot clustermap.Slot) string {
 	return m.Node(topology.Owner(m, partitionOf(m, slot))).ClientAddr
 }
 
+// ReplicasIn returns the addresses of a slot's hubs.
+func ReplicasIn(m *clustermap.Map, slot clustermap.Slot) []string {
+	if m == nil || !m.Created() {
+		return nil
+	}
+	return hubsIn(m, groupID(slot))
+}
+
 // hubsIn returns the addresses of a group's hubs, a slot's owner first. The target of a move is among them long before it takes messages.
 func hubsIn(m *clustermap.Map, group groupID) (hubs []string) {
 	add := func(node *clustermap.Node) {
@@ -173,7 +181,7 @@ func (h *Hub) unsubscribe(l *Link, topic Topic) {
 }
 
 // publish sends a message once to each link that wants it, or else to none, and then returns what to wait for.
-func (h *Hub) publish(topic Topic, channel, payload []byte) (subscribers int64, obstacle *crowding) {
+func (h *Hub) publish(topic Topic, channel, payload, stamp []byte) (subscribers int64, obstacle *crowding) {
 	patterns := map[*Link][]string{}
 	for l, count := range h.audiences[topic.Kind][topic.Name] {
 		patterns[l], subscribers = nil, subscribers+count
@@ -196,7 +204,7 @@ func (h *Hub) publish(topic Topic, channel, payload []byte) (subscribers int64, 
 	}
 	body := messageBody(channel, payload)
 	for l, matched := range patterns {
-		l.out.put(Frame{deliveryHead(topic.Kind, matched), body, len(patterns)})
+		l.out.put(Frame{deliveryHead(topic.Kind, stamp, matched), body, len(patterns)})
 	}
 	return subscribers, nil
 }

@@ -25,7 +25,7 @@ func startBurst() (inbox *Inbox, overflowed *atomic.Bool, published chan struct{
 		defer close(published)
 		publisher, payload := hub.Open(NewInbox(func() {}, func() {})), make([]byte, 1<<20)
 		for range burstMessages {
-			publisher.Handle([][]byte{[]byte(askPublish), []byte(Channel), []byte("news"), payload})
+			publisher.Handle([][]byte{[]byte(askPublish), []byte(Channel), []byte("news"), payload, make([]byte, stampBytes)})
 		}
 	}()
 	return inbox, overflowed, published
@@ -37,7 +37,7 @@ func TestPublishersWaitForARelayThatIsSlowerThanThey(t *testing.T) {
 		taken := 0
 		for taken < burstMessages && !overflowed.Load() {
 			taken += len(inbox.TakeAll())
-			time.Sleep(mostCrowdedTime / 2)
+			time.Sleep(mostCrowdedTime/2 - time.Millisecond) // a crowding can last two turns
 			inbox.NoteUnsent(0)
 		}
 		if <-published; taken != burstMessages {

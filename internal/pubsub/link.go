@@ -71,7 +71,7 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	if len(args) == 1 && command.IsWord(args[0], "ping") {
 		return resp.AppendWireInt(dst, 0), nil
 	}
-	if len(args) != 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > command.MaxChannelBytes {
+	if len(args) < 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > command.MaxChannelBytes {
 		return nil, errBadRequest
 	}
 	request, topic := string(args[0]), Topic{Kind(args[1]), string(args[2])}
@@ -89,7 +89,10 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	case askSubscribe:
 		return resp.AppendWireInt(dst, count), h.subscribe(l, topic, count)
 	case askPublish, askPublishNext:
-		subscribers, err := l.publish(topic, args[2], args[3], request == askPublishNext)
+		if len(args) != 5 || len(args[4]) != stampBytes {
+			return nil, errBadRequest
+		}
+		subscribers, err := l.publish(topic, args[2], args[3], args[4], request == askPublishNext)
 		return resp.AppendWireInt(dst, subscribers), err
 	case askCount:
 		if !h.takesMessages(topic.slot()) {
@@ -105,10 +108,10 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 }
 
 // publish gives the hub's mutex up while it waits.
-func (l *Link) publish(topic Topic, channel, payload []byte, followsAnother bool) (int64, error) {
+func (l *Link) publish(topic Topic, channel, payload, stamp []byte, followsAnother bool) (int64, error) {
 	h, slot := l.hub, topic.slot()
 	for followsRefusal := followsAnother && l.refused[slot]; !followsRefusal && !l.closed && h.takesMessages(slot); {
-		subscribers, obstacle := h.publish(topic, channel, payload)
+		subscribers, obstacle := h.publish(topic, channel, payload, stamp)
 		if obstacle == nil {
 			delete(l.refused, slot)
 			return subscribers, nil
@@ -138,7 +141,7 @@ func (h *Hub) Serve(ctx context.Context, socket net.Conn) {
 	l, requests := h.Open(out), resp.NewReader(socket)
 	l.isNodes = true
 	defer l.Close()
-	for args := make([][]byte, 0, 4); ; args = args[:0] {
+	for args := make([][]byte, 0, 5); ; args = args[:0] {
 		raw, err := requests.ReadRaw()
 		if err != nil {
 			return

@@ -33,19 +33,44 @@ type outbox struct {
 type letter struct {
 	command.Message
 	postedAt time.Time
-	done     func(subscribers int64, err error)
+	// mayBeSent makes each further attempt a repeat.
+	mayBeSent bool
+	done      func(subscribers int64, err error)
 }
 
 func (m *letter) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
 
-// Publish sends a message, which it keeps, at most once. Done must neither block nor use the relay, and may be called at once.
+func (m *letter) stamp() stamp {
+	if m.mayBeSent {
+		return stamp{m.ID, max(time.Since(m.postedAt), 1)}
+	}
+	return stamp{id: m.ID}
+}
+
+// deadline leaves a repeat time to outlast a silent hub.
+func (m *letter) deadline() time.Time {
+	if m.mayBeSent {
+		return m.postedAt.Add(standbyTime)
+	}
+	return m.postedAt.Add(patience)
+}
+
+// Publish sends a message, which it keeps. No subscriber gets it twice. Done must neither block nor use the relay, and may be called at once.
 func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) {
-	m, slot := &letter{message, time.Now(), done}, clustermap.SlotOf(message.Channel)
+	r.post(&letter{Message: message, postedAt: time.Now(), done: done})
+}
+
+func (r *Relay) post(m *letter) {
+	slot := clustermap.SlotOf(m.Channel)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.unsentBytes > mostUnsentBytes {
-		done(0, errTooMuchUnsent)
+		m.done(0, errTooMuchUnsent)
 		return
+	}
+	if m.ID.Number == 0 {
+		r.lastID.Number++
+		m.ID = r.lastID
 	}
 	r.unsentBytes += m.bytes()
 	box := r.outboxes[slot]
@@ -68,7 +93,8 @@ func (r *Relay) send(box *outbox, m *letter) {
 	if m.Sharded {
 		topic.Kind = Shard
 	}
-	box.link.Send(request(name, topic, m.Payload), func(reply []byte, err error) {
+	stamp := m.stamp().encode()
+	box.link.Send(request(name, topic, m.Payload, stamp[:]), func(reply []byte, err error) {
 		subscribers, err := valueOf(reply, err)
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -77,12 +103,10 @@ func (r *Relay) send(box *outbox, m *letter) {
 }
 
 func (r *Relay) settle(box *outbox, m *letter, subscribers int64, err error) {
-	switch lost, _ := errors.AsType[duplex.LostError](err); {
-	case lost.MayHaveArrived:
-		r.finish(m, 0, errMayBeSent)
-	case err == nil || lastingRefusal(err) != nil:
+	lost, _ := errors.AsType[duplex.LostError](err)
+	if m.mayBeSent = m.mayBeSent || lost.MayHaveArrived; err == nil || lastingRefusal(err) != nil {
 		r.finish(m, subscribers, lastingRefusal(err))
-	default:
+	} else {
 		box.isStalled, box.refused = true, append(box.refused, m)
 	}
 	switch box.underWay--; {
@@ -96,11 +120,14 @@ func (r *Relay) settle(box *outbox, m *letter, subscribers int64, err error) {
 
 func (r *Relay) finish(m *letter, subscribers int64, err error) {
 	r.unsentBytes -= m.bytes()
+	if err != nil && m.mayBeSent {
+		err = errMayBeSent
+	}
 	m.done(subscribers, err)
 }
 
 func (r *Relay) resend(box *outbox, oldest *letter) {
-	ctx, cancel := context.WithDeadline(r.life, oldest.postedAt.Add(patience))
+	ctx, cancel := context.WithDeadline(r.life, oldest.deadline())
 	defer cancel()
 	if r.cluster.Locate(ctx, oldest.Channel); r.cluster.Owner(box.slot) == box.link.address {
 		time.Sleep(retryPause)

@@ -51,7 +51,7 @@ func (t Topic) group() groupID {
 const (
 	// askSubscribe has the relay's number of subscribers.
 	askSubscribe = "sub"
-	// askPublish has a message, and is answered with the number of subscribers. So is askPublishNext, which is refused if the slot's last one was.
+	// askPublish has a message and its stamp, and is answered with the number of subscribers. So is askPublishNext, which is refused if the slot's last one was.
 	askPublish     = "pub"
 	askPublishNext = "next"
 	askCount       = "count"
@@ -62,7 +62,7 @@ const (
 
 // A hub pushes these.
 const (
-	// deliveryWord is followed by a kind, the relay's patterns that match, a channel and a payload.
+	// deliveryWord is followed by a kind, a stamp, the relay's patterns that match, a channel and a payload.
 	deliveryWord = "deliver"
 	// newsWord is followed by a group, a version of the map, and the group's hubs.
 	newsWord = "hubs"
@@ -72,7 +72,7 @@ var errBadFrame = errors.New("a pub/sub frame is damaged")
 
 // pushHead begins a push that a messageBody ends.
 func pushHead(words ...string) []byte {
-	head := resp.AppendCommandHeader(make([]byte, 0, 32), len(words)+2)
+	head := resp.AppendCommandHeader(make([]byte, 0, 64), len(words)+2)
 	head[0] = byte(resp.Push)
 	for _, word := range words {
 		head = resp.AppendArgument(head, word)
@@ -80,8 +80,8 @@ func pushHead(words ...string) []byte {
 	return head
 }
 
-func deliveryHead(kind Kind, patterns []string) []byte {
-	return pushHead(append([]string{deliveryWord, string(kind)}, patterns...)...)
+func deliveryHead(kind Kind, stamp []byte, patterns []string) []byte {
+	return pushHead(append([]string{deliveryWord, string(kind), string(stamp)}, patterns...)...)
 }
 
 // messageHead begins a message as a subscriber gets it.

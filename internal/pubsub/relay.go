@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const errNoHub command.Error = "CLUSTERDOWN no node that serves the channel coul
 type Cluster interface {
 	// Owner returns the best guess at a slot's primary, or "". It must not block.
 	Owner(slot clustermap.Slot) string
+	// Replicas is like Owner, but gives all that have the slot.
+	Replicas(slot clustermap.Slot) []string
 	// Locate may wait until Owner has a better guess for the slot of a name.
 	Locate(ctx context.Context, name string)
 	// Dial connects to a hub. A command.Error says that the cluster refuses.
@@ -45,6 +48,8 @@ type Relay struct {
 	isRepairing bool
 	outboxes    map[clustermap.Slot]*outbox
 	unsentBytes int
+	lastID      command.MessageID
+	delivered   duplicateFilter
 }
 
 // An uplink is a relay's end of its connection to a hub.
@@ -57,7 +62,7 @@ type uplink struct {
 // NewRelay returns a relay that connects when it is used, until life ends.
 func NewRelay(life context.Context, cluster Cluster) *Relay {
 	return &Relay{
-		life: life, cluster: cluster, uplinks: map[string]*uplink{},
+		life: life, cluster: cluster, lastID: command.MessageID{Source: rand.Uint64()}, uplinks: map[string]*uplink{},
 		groups: map[groupID]*group{}, incomplete: map[*group]bool{}, outboxes: map[clustermap.Slot]*outbox{},
 	}
 }
@@ -91,11 +96,15 @@ func (r *Relay) uplinkTo(address string) *uplink {
 	return l
 }
 
-func request(name string, topic Topic, argument []byte) []byte {
-	const framingBytes = 56
-	wire := resp.AppendCommandHeader(make([]byte, 0, framingBytes+len(topic.Name)+len(argument)), 4)
+func request(name string, topic Topic, argument []byte, more ...[]byte) []byte {
+	const framingBytes = 64 + stampBytes
+	wire := resp.AppendCommandHeader(make([]byte, 0, framingBytes+len(topic.Name)+len(argument)), 4+len(more))
 	wire = resp.AppendArgument(resp.AppendArgument(resp.AppendArgument(wire, name), string(topic.Kind)), topic.Name)
-	return resp.AppendArgument(wire, argument)
+	wire = resp.AppendArgument(wire, argument)
+	for _, next := range more {
+		wire = resp.AppendArgument(wire, next)
+	}
+	return wire
 }
 
 // valueOf decodes the outcome of a request.

@@ -25,8 +25,8 @@ type group struct {
 }
 
 type audience struct {
-	inboxes map[*Inbox]struct{}
-	refusal error // by a hub, of the latest change
+	inboxes map[*Inbox]time.Time // with when each subscribed
+	refusal error                // by a hub, of the latest change
 }
 
 var errUnsettled = errors.New("the topic's hubs have changed")
@@ -58,10 +58,10 @@ func (r *Relay) join(inbox *Inbox, topic Topic) {
 		r.groups[g.id] = g
 	}
 	if g.audiences[topic] == nil {
-		g.audiences[topic] = &audience{inboxes: map[*Inbox]struct{}{}}
+		g.audiences[topic] = &audience{inboxes: map[*Inbox]time.Time{}}
 	}
 	a := g.audiences[topic]
-	a.inboxes[inbox], a.refusal = struct{}{}, nil
+	a.inboxes[inbox], a.refusal = time.Now(), nil
 	for _, l := range g.uplinks {
 		r.announce(l, topic, a)
 	}
@@ -97,7 +97,7 @@ func (r *Relay) audienceSize(topic Topic) int64 {
 	return int64(len(r.inboxesOf(topic)))
 }
 
-func (r *Relay) inboxesOf(topic Topic) map[*Inbox]struct{} {
+func (r *Relay) inboxesOf(topic Topic) map[*Inbox]time.Time {
 	if g := r.groups[topic.group()]; g != nil && g.audiences[topic] != nil {
 		return g.audiences[topic].inboxes
 	}
@@ -210,11 +210,23 @@ func (g *group) anyTopic() (topic Topic) {
 	return topic
 }
 
+// guessHubs serves until a hub has said which they are. It has the backups too, since a failover may be under way.
+func (r *Relay) guessHubs(g *group) []string {
+	slot := g.anyTopic().slot()
+	hubs := []string{r.cluster.Owner(slot)}
+	for _, address := range r.cluster.Replicas(slot) {
+		if g.id != allPatterns && address != "" && address != hubs[0] {
+			hubs = append(hubs, address)
+		}
+	}
+	return hubs
+}
+
 // connect subscribes a group at each of its hubs, and nowhere else. It returns the hubs.
 func (r *Relay) connect(g *group) []string {
 	hubs := g.hubs
 	if len(hubs) == 0 {
-		hubs = []string{r.cluster.Owner(g.anyTopic().slot())}
+		hubs = r.guessHubs(g)
 	}
 	for address, l := range g.uplinks {
 		if l.Life().Err() != nil || len(g.hubs) > 0 && !slices.Contains(hubs, address) {
@@ -297,29 +309,34 @@ func (r *Relay) receive(from *uplink, frame []byte) {
 	value, _ := resp.ParseValue(frame) // a damaged one has no elements
 	switch parts := value.Elements; {
 	case len(parts) < 4:
-	case string(parts[0].Bytes) == deliveryWord:
+	case string(parts[0].Bytes) == deliveryWord && len(parts) >= 5 && len(parts[2].Bytes) == stampBytes:
 		last := len(parts) - 1
-		r.deliver(Kind(parts[1].Bytes), parts[2:last-1], parts[last-1].Bytes, parts[last].Bytes)
+		r.deliver(Kind(parts[1].Bytes), decodeStamp(parts[2].Bytes), parts[3:last-1], parts[last-1].Bytes, parts[last].Bytes)
 	case string(parts[0].Bytes) == newsWord:
 		r.takeNews(from, texts(parts))
 	}
 }
 
-// deliver gives all subscribers the same copy of a message.
-func (r *Relay) deliver(kind Kind, patterns []resp.Value, channel, payload []byte) {
+// deliver gives all subscribers the same copy of a message. A repeat goes only to those that its first attempt would have found.
+func (r *Relay) deliver(kind Kind, s stamp, patterns []resp.Value, channel, payload []byte) {
 	frame, topics := Frame{Body: messageBody(channel, payload)}, []Topic{{kind, string(channel)}}
 	for _, pattern := range patterns {
 		topics = append(topics, Topic{Pattern, pattern.Text()})
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.delivered.admit(s) {
+		return
+	}
 	for _, topic := range topics {
 		frame.Sharers += len(r.inboxesOf(topic))
 	}
 	for _, topic := range topics {
 		frame.Head = messageHead(topic)
-		for inbox := range r.inboxesOf(topic) {
-			inbox.put(frame)
+		for inbox, since := range r.inboxesOf(topic) {
+			if !s.isRepeat() || time.Since(since) >= s.age {
+				inbox.put(frame)
+			}
 		}
 	}
 }

@@ -32,6 +32,16 @@ func (h hubs) Owner(slot clustermap.Slot) string {
 	return h.router.primary(h.router.routes.partition(slot))
 }
 
+func (h hubs) Replicas(slot clustermap.Slot) []string {
+	h.mu.Lock()
+	defer h.unlock()
+	if h.router.routes == nil {
+		return nil
+	}
+	replicas := h.router.routes.replicas(h.router.routes.partition(slot))
+	return replicas[:]
+}
+
 func (h hubs) Locate(ctx context.Context, name string) { _, _ = h.Do(ctx, "EXISTS", name) }
 
 func (h hubs) Dial(ctx context.Context, address string) (net.Conn, error) {

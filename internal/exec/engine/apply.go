@@ -123,9 +123,12 @@ func (x *execution) startReply(c *call.Call, reply *call.Reply) {
 // deliver hands the output to reply, or keeps its buffer if there is no reply.
 func (x *execution) deliver(reply *call.Reply) {
 	body, rest := x.out.Finish()
-	messages := x.tx.Messages
-	x.out.Body, x.tx.Messages = nil, nil
+	messages := x.takeMessages()
+	x.out.Body = nil
 	if reply == nil {
+		if messages != nil && x.OnUnsent != nil {
+			x.OnUnsent(x.partition.ID(), x.entry.Time, messages)
+		}
 		if cap(body) <= maxIdleReplyBytes {
 			x.unsent = body
 		}

@@ -8,9 +8,6 @@ func init() { bind(handlers{"publish": publish, "spublish": publish}) }
 func publish(c *run) {
 	const messageBytes = 256
 	c.Tx.Charge(int64(messageBytes + len(c.args[1]) + len(c.args[2])))
-	if c.Mode == Muted {
-		return
-	}
 	message, err := command.MessageOf(c.spec, c.args, c.Tx.Clone)
 	if c.require(err == nil, command.ErrChannelTooLong) {
 		c.Tx.Messages = append(c.Tx.Messages, message)

@@ -182,7 +182,7 @@ func (c *Conn) unsubscribe(op *Call, commandName string, kind pubsub.Kind, topic
 		reply = append(c.appendFrame(reply, frame.Head), frame.Body...)
 	}
 	p.heldBehind = op.Number
-	op.HoldBackLaterCommands()
+	// Later commands go on meanwhile. Celery counts on a SUBSCRIBE behind many of these, without awaiting its reply.
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), unsubscribePatience)
 		defer cancel()

@@ -1,5 +1,7 @@
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 // MaxChannelBytes bounds the name of a channel or a pattern, and so the time that it takes to match the two.
 const MaxChannelBytes = 4096
 
@@ -11,6 +13,16 @@ type Message struct {
 	Channel string
 	Payload []byte
 	Sharded bool
+	// ID is zero until a log or a relay has given it one.
+	ID MessageID
+}
+
+// A MessageID tells a repeat from a new message. A source's numbers rise, and are above zero.
+type MessageID struct{ Source, Number uint64 }
+
+// LoggedMessageID returns the ID of one of an entry's messages. The meter allows an entry fewer than a million.
+func LoggedMessageID(partition clustermap.PartitionID, at clustermap.Position, index int) MessageID {
+	return MessageID{uint64(at.Epoch)<<16 | uint64(partition), uint64(at.Seq)<<20 | uint64(index)}
 }
 
 var shardedPublishSpec = byName["spublish"]

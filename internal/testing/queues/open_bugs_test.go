@@ -1,14 +1,12 @@
 package queues
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -27,38 +25,6 @@ func withoutCommits(cluster *testcluster.Cluster, primary *testcluster.Process, 
 
 // sendingTime is usually enough for an entry to reach the backups' sockets. If not, the bug does not show.
 const sendingTime = 100 * time.Millisecond
-
-func TestOpenBugABlocksMessageDiesWithThePrimary(t *testing.T) {
-	cluster := startCluster(t)
-	primary, c := cluster.Primary("q"), dialClient(t, cluster)
-	subscription, err := c.Subscribe(t.Context(), client.Channel("news"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	withoutCommits(cluster, primary, func() {
-		connect(t, primary).send("MULTI", "SET q 1", "PUBLISH news block", "EXEC")
-		time.Sleep(sendingTime)
-		primary.Kill()
-	})
-	var symptom error
-	testcluster.Eventually(t, func() error {
-		stored, err := c.Do(t.Context(), "GET", "q")
-		if err != nil {
-			return err
-		}
-		if _, err := c.Publish(t.Context(), "news", "marker"); err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		first, err := subscription.Receive(ctx)
-		if !stored.IsNull() && string(first.Payload) == "marker" {
-			symptom = errors.New("the block has committed, and its message has not come")
-		}
-		return err
-	})
-	knownbug.ExpectSometimes(t, "Q1", symptom)
-}
 
 func TestOpenBugABlocksMessageIsUncountedAndOvertaken(t *testing.T) {
 	primary := startCluster(t).Primary("q")

@@ -1,0 +1,21 @@
+# Messages that outlive a node
+
+**The problem.** "At most once" let a failover drop messages, and two real libraries showed what that costs. socket.io's adapter never catches an error from `PUBLISH`, so one `UNKNOWN` ended the whole game server.
+Celery announces a result by `PUBLISH` in a block, and looks at the stored result again only after a lost connection. The gateway hides the failover, so its caller waited for ever. Each happened in the first run with a killed node.
+
+| option | verdict |
+| --- | --- |
+| Reply 0 in place of `UNKNOWN` | A wrong answer, and no help to Celery |
+| Close the subscribers that may have missed something, as a failover of Valkey does | A block's message can come from any partition, so every failover would close every subscriber |
+| Log every message | A commit for each chat line |
+| **Give each an ID, send it again, and drop duplicates at the subscriber's relay** | Chosen. It costs 31 bytes and a map entry for each message |
+
+A logged message's ID is its entry's position, so every replica agrees on it. Backups keep their latest messages, and send them on becoming primary, after a planned move too: they can't know which have left.
+
+**Two traps.** Keeping only a source's highest number would drop a first attempt that another hub's message had overtaken in a move. So relays keep a set, and use the highest forgotten number only against repeats.
+A repeat would also reach those who subscribed long after the message was published. It therefore carries its age, which needs no common clock with the subscriber.
+
+Celery also hung with no fault, at about its 25th task. It sends `SUBSCRIBE` without awaiting the reply, and by its source Python's collector sends a burst of `UNSUBSCRIBE`s, each of which held the connection
+for a round trip to the hubs. They no longer do, and that hang is gone. A new subscription now goes to the backups at once too, without first asking a primary that may be dead.
+
+**What can still be lost.** A plain message whose hub dies after replying and before passing it on, and any whose subscriber's link fails. The speed was not measured again.
