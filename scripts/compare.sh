@@ -25,14 +25,14 @@ options:
   --load 'ARGUMENTS'       for `tallow bench load` (--full)
   --tallow PATH            the binary that serves (default: the generator's)
   --generator PATH         the binary that generates load (default: built from this tree)
-  --nodes N                Tallow's nodes, from 3 to 5 (5)
+  --nodes N                Tallow's nodes, 3 or more (5)
   --node-flags 'FLAGS'     more flags for `tallow node`
   --companion PATH         a program to run after the load, with the argument 0, and beside each benchmark, with its
                            number; it finds Tallow through $TALLOW, $SEEDS, $CONTROLLERS and $GATEWAY
   --valkey-bin DIR         where valkey-server and valkey-cli are (default: on PATH)
   --io-threads N           Valkey's io-threads (1)
   --pin CORES              give each Valkey primary this many server cores, and the replicas the rest (0: no pinning)
-  --port N                 the first of 20 loopback ports to use (7400)
+  --port N                 the first loopback port to use; it takes 20, and 2 more for each node past 8 (7400)
   --dir DIR                where the temporary data goes ($TMPDIR); use a real disk
 TEXT
 }
@@ -83,7 +83,7 @@ system=${1:-}
 [[ $system =~ ^(tallow|tallow-plain|tallow-gateway|valkey|valkey-durable)$ ]] || fail "name a system; see --help"
 shift
 (($# > 0)) || set -- search finale --full
-[[ $nodes =~ ^[345]$ ]] || fail "--nodes must be 3, 4 or 5"
+[[ $nodes =~ ^([3-9]|[1-9][0-9])$ ]] || fail "--nodes must be from 3 to 99"
 [[ $port =~ ^[1-9][0-9]*$ ]] || fail "--port must be a number"
 gateway_cores=${gateway_cores:-$server_cores}
 for cores in "$server_cores" "$gateway_cores" "$generator_cores"; do
@@ -96,8 +96,11 @@ unset TALLOW_PASSWORD
 work=$(mktemp -d "$parent/tallow-compare.XXXXXX")
 pids=()
 failovers_at_load=0
-gateway=127.0.0.1:$((port + 13))
-controllers="127.0.0.1:$((port + 10)),127.0.0.1:$((port + 11)),127.0.0.1:$((port + 12))"
+# Ports go to the nodes' clients, then their peers, the controllers and the gateway.
+peer_port=$((port + nodes))
+controller_port=$((peer_port + nodes))
+gateway=127.0.0.1:$((controller_port + 3))
+controllers="127.0.0.1:$controller_port,127.0.0.1:$((controller_port + 1)),127.0.0.1:$((controller_port + 2))"
 
 clean_up() {
   if (($? != 0)) && ((${#pids[@]} > 0)); then
@@ -134,7 +137,7 @@ listening() { (: <>"/dev/tcp/127.0.0.1/$1") 2>/dev/null; }
 start_nodes() {
   for ((i = 0; i < nodes; i++)); do
     serve "n$i" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" \
-      --listen "127.0.0.1:$((port + i))" --peer-listen "127.0.0.1:$((port + 5 + i))" "${node_flags[@]}"
+      --listen "127.0.0.1:$((port + i))" --peer-listen "127.0.0.1:$((peer_port + i))" "${node_flags[@]}"
   done
 }
 
@@ -152,7 +155,7 @@ restart_nodes() {
 
 start_tallow() {
   for i in 0 1 2; do
-    serve "c$i" "$tallow" controller --dir "$work/c$i" --listen "127.0.0.1:$((port + 10 + i))" --controllers "$controllers"
+    serve "c$i" "$tallow" controller --dir "$work/c$i" --listen "127.0.0.1:$((controller_port + i))" --controllers "$controllers"
   done
   start_nodes
   await listening "$port"
@@ -223,7 +226,7 @@ accompany() {
   [[ -z $companion ]] || TALLOW=$tallow SEEDS=127.0.0.1:$port CONTROLLERS=$controllers GATEWAY=$gateway taskset -c "$generator_cores" "$companion" "$1"
 }
 
-for i in {0..19}; do
+for ((i = 0; i < 20 || port + i <= controller_port + 3; i++)); do
   ! listening $((port + i)) || fail "port $((port + i)) is in use; choose others with --port"
 done
 if [[ -z $generator ]]; then
