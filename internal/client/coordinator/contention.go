@@ -115,7 +115,7 @@ func (a *attempt) letsDecisionWait() bool {
 
 // meetHotBoard makes the board's slot an unlocked pivot, if it may.
 func (a *attempt) meetHotBoard(s *share, refusal []byte) {
-	if s.mustLock {
+	if s.isLockedInAnyOrder() {
 		a.noteRefusal(errorReply(errLocksHotBoard))
 		return
 	}

@@ -65,7 +65,7 @@ func (a *attempt) prepare(s *share, wait bool) {
 	err := s.encode(&block)
 	m := s.message(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait}, &block)
 	if err != nil || len(m.Payload) > twophase.MaxShareBytes {
-		a.refusal = errorReply(twophase.ErrShareTooLarge)
+		a.refusal = s.withCure(errorReply(twophase.ErrShareTooLarge))
 		return
 	}
 	s.isStale, s.mayHoldLock = false, true
@@ -87,24 +87,24 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	case twophase.Agreed, twophase.Failed:
 		a.count(s, vote)
 	case twophase.Refused:
-		a.noteRefusal(vote.Reply)
+		a.noteRefusal(s.withCure(vote.Reply))
 	case twophase.Hot:
 		a.meetHotBoard(s, vote.Reply)
 	case twophase.Locked, twophase.Ended:
 		a.abortAlone()
 		a.retry(a.pauseUnless(newlyContended))
 	default:
-		a.takeError(d.Err)
+		a.takeError(s, d.Err)
 	}
 	a.advance()
 }
 
-func (a *attempt) takeError(err error) {
+func (a *attempt) takeError(s *share, err error) {
 	if err == nil {
 		err = errUnanswered
 	}
-	if refusalOf(err) == command.Withheld {
-		a.noteRefusal(errorReply(err))
+	if hasTooManyKeys := err.Error() == twophase.ErrShareTooLarge.Error(); hasTooManyKeys || refusalOf(err) == command.Withheld {
+		a.noteRefusal(s.withCure(errorReply(err)))
 		return
 	}
 	a.abortAlone()

@@ -138,10 +138,6 @@ func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
 	return reply
 }
 
-const errLocksHotBoard command.Error = "ERR a block across slots never locks a large sorted set that is busy, so nothing was changed; " +
-	"a command or script whose own keys span slots would lock that board's slot in any order: " +
-	"give its keys one {hash tag}, or replace it with commands of one slot each"
-
 // queueLocking is queue for a call whose reply is not the caller's, and so can't wait for the decision.
 func (a *attempt) queueLocking(cmd *command.Command) {
 	i := a.queue(cmd)

@@ -16,8 +16,8 @@ import (
 const mostShareDiskBytes = 64 << 20
 
 const (
-	errShareStoresTooMuch command.Error = "OOM the result is too large to store in a slot other than a block's first, so nothing was changed; " + twophase.Cure
-	errUnnamedKey         command.Error = "ERR in a slot other than a block's first, a command may use only keys that the block names, so nothing was changed; " + twophase.Cure
+	errShareStoresTooMuch command.Error = "OOM the result is too large to store in a slot that a block locks, so nothing was changed; " + twophase.Cure
+	errUnnamedKey         command.Error = "ERR in a slot that a block locks, a command may use only keys that the block names, so nothing was changed; " + twophase.Cure
 )
 
 func (x *execution) prepareShare() (twophase.Outcome, error) {

@@ -279,7 +279,7 @@ func TestShareWithinLimitsFinishesOnAFullDisk(t *testing.T) {
 		a.finish(false)
 	}
 	refused("GETDEL {p}text", "refused -OOM the reply...")
-	refused("SORT {p}list BY {p}* STORE {p}copy", "refused -ERR in a slot other than...")
+	refused("SORT {p}list BY {p}* STORE {p}copy", "refused -ERR in a slot that a block locks...")
 	n.apply(n.nextEntry(call.GrantPayload(clustermap.DiskGrant{Growth: 1000})), nil)
 	small := n.attempt("small", "INCR board; COPY {p}text {p}copy")
 	small.logged = true

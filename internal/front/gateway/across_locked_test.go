@@ -105,3 +105,27 @@ func testScriptInAShareSeesOnlyFinalVersions(t *testing.T, u *user) {
 	}
 	u.script(`GET alice => "4"`, "EXISTS dave erin => :0")
 }
+
+func testCureOfAShareThatIsAlwaysLocked(t *testing.T, u *user) {
+	const reorder, split = "put a command on that slot first", "commands of one slot each"
+	manyKeys := []string{"DEL"}
+	for i := range 5000 {
+		manyKeys = append(manyKeys, fmt.Sprint("{alice}", i))
+	}
+	u.script("RPUSH {alice}list 1 => :1")
+	for _, refused := range []string{"SET alice " + strings.Repeat("y", 5<<20), strings.Join(manyKeys, " "), "SORT {alice}list BY {alice}*"} {
+		for _, c := range []struct {
+			block []string
+			cure  string
+		}{
+			{inBlock("INCR bob", refused), reorder},
+			{inBlock(refused, "MSET alice 1 bob 1"), split},
+			{inBlock("INCR bob", refused, "RPOPLPUSH carol dave", "MSET alice 1 bob 1"), split},
+		} {
+			if got := u.last(c.block...).String(); !strings.Contains(got, c.cure) {
+				t.Errorf("%.30q: got %.300s, want the cure %q", c.block, got, c.cure)
+			}
+		}
+	}
+	u.script("DBSIZE => :1")
+}

@@ -100,6 +100,7 @@ func TestAcrossSlots(t *testing.T) {
 		"order":                      testOrderAroundBlocks,
 		"scripts":                    testScriptsAcrossSlots,
 		"limits":                     testLimitsAcrossSlots,
+		"cures":                      testCureOfAShareThatIsAlwaysLocked,
 		"random picks":               testRandomPicksHoldInLaterRounds,
 		"final versions":             testScriptSeesOnlyFinalVersions,
 		"commands without a key":     testScriptLeavesThePivotUnlocked,

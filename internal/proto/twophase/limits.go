@@ -27,7 +27,7 @@ const Cure = "put a command on that slot first, or give the keys one {hash tag}"
 // Errors for a block past a limit. It has changed nothing.
 var (
 	ErrTooManySlots  = command.Error(fmt.Sprintf("ERR a block may span %d slots at most; split it, or give its keys one {hash tag}", MaxSlots))
-	ErrShareTooLarge = command.Error(fmt.Sprintf("ERR a block may have %d keys and %d bytes at most in a slot other than its first key's; %s",
+	ErrShareTooLarge = command.Error(fmt.Sprintf("ERR a block may have %d keys and %d bytes at most in a slot that it locks; %s",
 		MaxShareKeys, MaxShareBytes, Cure))
 )
 
