@@ -40,16 +40,22 @@ func (a *attempt) noteContended(s *share) bool {
 	if a.sparesPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
 		return false
 	}
-	if a.contended == nil {
-		a.contended = map[clustermap.Slot][][]byte{}
-	}
-	keys, known := a.contended[s.slot]
+	var keys [][]byte
 	for _, i := range s.calls {
 		keys = slices.AppendSeq(keys, a.calls[i].Keys())
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	a.contended[s.slot] = slices.CompactFunc(keys, bytes.Equal)
+	_, known := a.contended[s.slot]
+	a.addContended(s.slot, keys...)
 	return !known
+}
+
+func (c *contention) addContended(slot clustermap.Slot, keys ...[]byte) {
+	if c.contended == nil {
+		c.contended = map[clustermap.Slot][][]byte{}
+	}
+	keys = slices.Concat(keys, c.contended[slot])
+	slices.SortFunc(keys, bytes.Compare)
+	c.contended[slot] = slices.CompactFunc(keys, bytes.Equal)
 }
 
 // nextToAwait returns the lowest contended share that needs a vote, if it may wait for that.

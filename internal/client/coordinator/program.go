@@ -49,6 +49,8 @@ type program struct {
 
 	unmerged []unmerged
 	waits    int
+	// scripts counts those that have been dealt out, so that each has a seed of its own.
+	scripts uint64
 }
 
 // stopped is the panic that unwinds the program of an attempt that has ended.
@@ -58,20 +60,35 @@ func (a *attempt) startProgram() {
 	if a.scratchName == nil {
 		a.scratchName = a.name
 	}
-	a.next, a.stop = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			if cause := recover(); cause != nil && cause != (stopped{}) {
-				panic(cause)
-			}
-		}()
-		a.yield = yield
-		a.reserve()
-		a.deal()
-	})
+	if a.convoy != nil {
+		a.startReplay()
+	} else {
+		a.next, a.stop = iter.Pull(a.runProgram)
+	}
 	a.resume()
 }
 
-func (p *program) resume() { p.next() }
+func (a *attempt) runProgram(yield func(struct{}) bool) {
+	defer catch(stopped{})
+	a.yield = yield
+	a.reserve()
+	a.deal()
+}
+
+// catch, when deferred, ends one kind of panic.
+func catch(expected any) {
+	if cause := recover(); cause != nil && cause != expected {
+		panic(cause)
+	}
+}
+
+func (a *attempt) resume() {
+	if a.replays() {
+		a.pass()
+	} else {
+		a.next()
+	}
+}
 
 func (p *program) stopProgram() {
 	if p.stop != nil {
@@ -162,6 +179,12 @@ var errTooManyWaits = command.Error(fmt.Sprintf("CROSSSLOT a script or block may
 	"so nothing was changed; split it, or give its keys one {hash tag}", maxWaits))
 
 func (a *attempt) awaitVotes() {
+	if a.replays() {
+		if a.lacksReply {
+			panic(cutShort{})
+		}
+		return
+	}
 	if a.waits++; a.waits > maxWaits {
 		a.quit(errorReply(errTooManyWaits))
 	}
@@ -180,7 +203,7 @@ func (a *attempt) takeReplies(from, to int) (replies [][]byte) {
 	for i := from; i < to; i++ {
 		c := &a.calls[i]
 		replies = append(replies, c.reply)
-		if c.ReadsData() { // later votes need not repeat its reply
+		if c.ReadsData() && !a.replays() { // later votes need not repeat its reply
 			c.hold()
 		}
 	}
@@ -191,6 +214,9 @@ func (a *attempt) takeReplies(from, to int) (replies [][]byte) {
 func (a *attempt) undo(mark int) { a.undoBetween(mark, len(a.calls)) }
 
 func (a *attempt) undoBetween(from, to int) {
+	if a.replays() { // the next pass would lack the replies that called for this
+		a.quit(errorReply(errGoAlone))
+	}
 	for i := from; i < to; i++ {
 		if c := &a.calls[i]; c.Changes() {
 			c.hold()

@@ -20,7 +20,8 @@ func (a *attempt) runScript(script *command.Command) []byte {
 	for key := range script.Keys() {
 		a.queueLocking(holding(key))
 	}
-	reply, err := a.Interpreter(script, xxh3.Hash(a.name)+uint64(len(a.calls)), func(cmd *command.Command) []byte {
+	a.scripts++
+	reply, err := a.Interpreter(script, xxh3.Hash(a.name)+a.scripts, func(cmd *command.Command) []byte {
 		reply := a.runForScript(script, cmd)
 		if command.RefusalIn(reply) == command.Withheld {
 			a.quit(reply)

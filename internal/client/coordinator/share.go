@@ -36,6 +36,7 @@ type attempt struct {
 	// isDealt says that no more calls will come.
 	isDealt bool
 	program
+	replay
 
 	ballot
 	decision
@@ -128,8 +129,11 @@ func (a *attempt) queue(cmd *command.Command) int {
 }
 
 func (a *attempt) queueIn(s *share, cmd *command.Command) int {
-	s.calls, s.isStale = append(s.calls, len(a.calls)), true
-	a.calls = append(a.calls, call{Command: cmd, share: s})
+	c := call{Command: cmd, share: s}
+	if !a.replays() || !a.repeats(&c) {
+		s.isStale = true
+	}
+	s.calls, a.calls = append(s.calls, len(a.calls)), append(a.calls, c)
 	return len(a.calls) - 1
 }
 

@@ -4,6 +4,7 @@
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
 // asks the pivot to decide (decide.go). contention.go says what waits for a lock. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
+// Transactions that want the same keys run together (lines.go, convoy.go, replay.go).
 package coordinator
 
 import (
@@ -27,8 +28,9 @@ type Request struct {
 	HidesOwnID bool
 	// PopsAgain says that the one command is a blocking pop with time left. If it finds nothing, the block ends as if a watch had failed.
 	PopsAgain bool
-	// Crossings is shared by a client's transactions, and may be nil.
+	// Crossings and Lines are shared by a client's transactions, and may be nil.
 	Crossings *Crossings
+	Lines     *Lines
 	// Interpreter, if set, lets the keys of a script span slots too.
 	Interpreter Interpreter
 }
@@ -46,9 +48,9 @@ type Host interface {
 	WhenServing(key []byte, ready func(error))
 	// Send takes a message to its slot's primary, as often as need be, and calls its Receive once.
 	Send(*Message)
-	// After runs a function once the delay has passed.
+	// After runs a function once the delay has passed. Any transaction with the same Lines may call it.
 	After(time.Duration, func())
-	// Answer is called once. Messages that unlock keys may follow it.
+	// Answer is called once. Messages that unlock keys may follow it, and so may the work of a line that the transaction has started.
 	Answer(Result)
 	// Forget asks for a twophase.Forget of an attempt, in the slot of a key. That can wait for others, or be lost.
 	Forget(key, attempt []byte)
@@ -98,6 +100,12 @@ type Transaction struct {
 	scratchName []byte
 
 	contention
+	// line is set while the transaction waits in one, or rides in its convoy. goesAlone says that such a convoy has failed.
+	line      *line
+	goesAlone bool
+	// convoy is set if the transaction is the block of one.
+	convoy *convoy
+
 	current   *attempt // nil before the first, and between two
 	misdated  int      // attempts that were refused for their date
 	stoppedBy error
@@ -141,6 +149,7 @@ func (t *Transaction) tryAgain() {
 		case t.answered:
 		case err != nil:
 			t.answer(Result{Err: err})
+		case t.joinLine():
 		default:
 			t.current = t.newAttempt()
 			t.current.begin()
@@ -155,6 +164,8 @@ func (t *Transaction) Stop(cause error) {
 	}
 	t.stoppedBy = cause
 	switch a := t.current; {
+	case t.line != nil:
+		t.leaveLine(riderPatience)
 	case a == nil:
 		t.answer(Result{Err: cause})
 	case a.mayCommit:
@@ -167,7 +178,12 @@ func (t *Transaction) Stop(cause error) {
 
 // Abandon follows Stop, and answers without waiting any longer for the pivot's word.
 func (t *Transaction) Abandon() {
-	if !t.answered {
+	switch {
+	case t.answered:
+	case t.line != nil:
+		t.leaveLine(0)
+		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes})
+	default:
 		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes && t.current.mayCommit})
 	}
 }
@@ -191,6 +207,9 @@ func (t *Transaction) retry(pause time.Duration) {
 	switch {
 	case t.stoppedBy != nil:
 		t.answer(Result{Err: t.stoppedBy})
+	case t.convoy != nil && t.convoy.isTooWide():
+		t.contended = nil // so that its line takes no more
+		t.answer(Result{Err: errGoAlone})
 	case pause == 0:
 		t.tryAgain()
 	default:

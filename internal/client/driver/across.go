@@ -51,7 +51,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	t.takes = taking.Takes
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns,
-		Crossings: &c.client.identity.crossings, Interpreter: scripts, PopsAgain: c.popsAgain,
+		Crossings: &c.client.identity.crossings, Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain,
 	})
 
 	t.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -31,6 +32,7 @@ type Client struct {
 	life      context.Context
 	end       context.CancelCauseFunc
 	throttle  throttle
+	lines     coordinator.Lines
 	pipelines pipelineLoad
 	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
 

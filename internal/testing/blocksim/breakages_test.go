@@ -1,6 +1,7 @@
 package blocksim
 
 import (
+	"cmp"
 	"maps"
 	"regexp"
 	"slices"
@@ -15,6 +16,8 @@ const (
 	locksFile       = "data/values/locks.go"
 	recordsFile     = "proto/twophase/records.go"
 	sweeperFile     = "proto/twophase/sweeper.go"
+	convoyFile      = "client/coordinator/convoy.go"
+	replayFile      = "client/coordinator/replay.go"
 	decideFile      = "client/coordinator/decide.go"
 )
 
@@ -77,6 +80,18 @@ var breakages = map[string][]mutate.Patch{
 	"T10 a retry in another order runs": {
 		mutate.Either(participantFile, "if ", "c.RequestID != nil", "false"),
 	},
+	"C1 the riders of a convoy in doubt go on alone": {
+		mutate.Either(convoyFile, "result.Err == nil || ", "result.InDoubt", "false"),
+	},
+	"C1 a rider is refused while its convoy goes on": {
+		mutate.Either(convoyFile, "if ", "l.withdraw(t)", "true"),
+	},
+	"C2 a call takes the reply of another": {
+		mutate.Either(replayFile, "hasNext && ", "slices.EqualFunc(c.Args, a.expected[0].Args, bytes.Equal)", "c.Spec == a.expected[0].Spec"),
+	},
+	"C2 a call that a pass has dropped stays in its share": {
+		mutate.Before(replayFile, "for _, c := range calls", "return"),
+	},
 }
 
 // stalls are breakages that must only stop progress.
@@ -103,10 +118,7 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	}
 	for _, rule := range slices.Sorted(maps.Keys(rules)) {
 		t.Run(rule, func(t *testing.T) {
-			test := "^TestSeeds$"
-			if rule[0] != 'T' {
-				test = "^TestWorkers"
-			}
+			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$"}[rule[0]], "^TestWorkers")
 			output := run(rule, "-test.run="+test, "-sim.seeds=50000")
 			isExpected := func(caught []string) bool { return (caught[1] == "no progress") == (stalls[rule] != nil) }
 			caught := violationLine.FindAllStringSubmatch(output, -1)

@@ -45,6 +45,7 @@ var (
 		"MGET $w $t $w", "MSET $w $n $w $n", "MSETNX $w $n $w $n", "DEL $w $t", "EXISTS $t $q",
 		"RENAME $w $w", "COPY $w $w", "LMOVE $q $q LEFT RIGHT", "SUNIONSTORE $g $g $g",
 	}
+	formsThatRelay = []string{"LMOVE $q $q LEFT RIGHT", "LMOVE queue {max}queue RIGHT RIGHT", "LMPOP 2 $q $q LEFT", "COPY $w $w REPLACE"}
 )
 
 func parse(line string) command.Command {
@@ -126,6 +127,24 @@ func (w *world) drawOperation() *operation {
 		w.addGuard(op)
 	}
 	return op
+}
+
+// drawHabit returns the forms of a block that a crowd repeats. Many depend on the data that the last such block has left.
+func (w *world) drawHabit() []string {
+	forms := pick(w, formsInOneSlot, formsAcrossSlots, formsThatRelay)
+	return []string{pick(w, "INCRBY $w $n", "RPUSH $q $n", pick(w, forms...)), pick(w, forms...), "INCRBY eve $n"}[:2+w.IntN(2)]
+}
+
+// drawCrowding mostly follows one of the habits, with no request ID, so that the block may run together with others.
+func (w *world) drawCrowding(habits ...[]string) *operation {
+	if w.IntN(6) == 0 {
+		return w.drawOperation()
+	}
+	var lines []string
+	for _, form := range pick(w, habits...) {
+		lines = append(lines, w.fill(form))
+	}
+	return w.newOperation(nil, lines...)
 }
 
 // addGuard reads a key now, unless it is locked, and has the operation depend on that.

@@ -1,6 +1,7 @@
 package blocksim
 
 import (
+	"fmt"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/coordinator"
@@ -10,12 +11,21 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
+// A process has gateways that share their lines, and die together.
+type process struct {
+	name      int
+	lines     coordinator.Lines
+	crossings coordinator.Crossings
+	gateways  []*gateway
+	dead      bool
+}
+
 // A gateway is the coordinator.Host of one transaction. It may die at any event.
 type gateway struct {
 	*world
+	*process
 	op   *operation
 	done func(coordinator.Result)
-	dead bool
 	// committed says that one of its attempts has, and denied that its client has been told that none ever will.
 	committed, denied bool
 }
@@ -23,8 +33,11 @@ type gateway struct {
 const errTimedOut command.Error = "CLUSTERDOWN timed out"
 
 func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
-	g := &gateway{world: w, op: op, done: done}
-	transaction := coordinator.New(g, coordinator.Request{Watches: op.watches, Commands: op.commands, HidesOwnID: true})
+	g := &gateway{world: w, process: w.nextProcess(), op: op, done: done}
+	transaction := coordinator.New(g, coordinator.Request{
+		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings,
+	})
+	g.gateways, w.history.gateways[transaction] = append(g.gateways, g), g
 	transaction.Start()
 	if w.strikes("timeouts", 0.1) {
 		g.After(w.lasting(w.anyDuration()), func() {
@@ -35,10 +48,25 @@ func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
 	w.history.transactions = append(w.history.transactions, transaction)
 }
 
+func (w *world) nextProcess() *process {
+	w.names++
+	fresh := &process{name: w.names}
+	if len(w.processes) == 0 {
+		return fresh
+	}
+	p := &w.processes[w.IntN(len(w.processes))]
+	if *p == nil || (*p).dead {
+		*p = fresh
+	}
+	return *p
+}
+
 func (g *gateway) handle(event func()) {
-	if !g.dead && g.strikes("dead gateways", 0.02) {
+	if !g.dead && g.strikes("dead gateways", 0.02/float64(len(g.gateways))) {
 		g.dead = true
-		g.Answer(coordinator.Result{Err: errTimedOut, InDoubt: true})
+		for _, other := range g.gateways {
+			other.Answer(coordinator.Result{Err: errTimedOut, InDoubt: true})
+		}
 	}
 	if !g.dead {
 		event()
@@ -49,10 +77,10 @@ func (g *gateway) Now() time.Time                          { return time.UnixMil
 func (g *gateway) Era(clustermap.Slot) int64               { return 0 }
 func (g *gateway) WhenServing(_ []byte, ready func(error)) { ready(nil) }
 
+// NewID names the process, whose waiting Prepares a sweep turns away.
 func (g *gateway) NewID(clustermap.Slot) []byte {
-	id := g.newID()
-	g.history.gateways[string(id)] = g
-	return id
+	g.names++
+	return fmt.Appendf(nil, "%d-~0~%08d%d", g.Now().UnixMilli(), g.name, g.names)
 }
 
 func (g *gateway) After(delay time.Duration, event func()) {
@@ -75,6 +103,9 @@ func (g *gateway) Forget(key, attempt []byte) {
 func (g *gateway) Send(m *coordinator.Message) {
 	if _, err := g.machine.checker.Check(m.Payload, clustermap.SlotOf(m.Key)); err != nil {
 		g.fail("wrong step", "a node would answer %v", err)
+	}
+	if m.Kind == twophase.Decide {
+		g.history.deciding[string(m.Payload)] = m.Transactions()
 	}
 	g.carry(m, false)
 }

@@ -22,7 +22,8 @@ const serialPartition clustermap.PartitionID = partitionCount
 // the operation's start and its reply. So if every reply is the history's, the world is strictly serializable.
 type history struct {
 	*world
-	gateways     map[string]*gateway // by the name of each attempt
+	gateways     map[*coordinator.Transaction]*gateway
+	deciding     map[string][]*coordinator.Transaction // by the payload of each Decide
 	transactions []*coordinator.Transaction
 	// deadlines has the partition time at which each ticket expires, unless it has been made to last.
 	deadlines map[string]int64
@@ -30,7 +31,10 @@ type history struct {
 }
 
 func newHistory(w *world) history {
-	return history{world: w, gateways: map[string]*gateway{}, deadlines: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{}}
+	return history{
+		world: w, gateways: map[*coordinator.Transaction]*gateway{}, deciding: map[string][]*coordinator.Transaction{},
+		deadlines: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{},
+	}
 }
 
 func (h *history) runSerially(payload []byte) []byte {
@@ -49,15 +53,38 @@ func isAboutID(reply []byte) bool { return strings.HasPrefix(resp.ErrorMessage(r
 
 // observe is shown each call as it ends.
 func (h *history) observe(r *request, reply []byte) {
-	op := r.op
-	if r.Step != nil && r.Step.Kind == twophase.Decide {
-		answer, g := answerIn(reply), h.gateways[string(r.Step.Attempt)]
-		op, reply, g.committed = g.op, answer.Reply, g.committed || answer.Outcome == twophase.Committed
-		if h.checkDenial(g); g.done == nil && !op.writes() {
-			return // a late copy of a read, whose answer nobody takes
-		}
-		h.counts["decisions "+answer.Outcome.String()]++
+	if r.Step == nil || r.Step.Kind != twophase.Decide {
+		h.observeOperation(r, r.op, reply)
+		return
 	}
+	answer, transactions := answerIn(reply), h.deciding[string(r.Payload)]
+	h.counts["decisions "+answer.Outcome.String()]++
+	rest, isArray := resp.ArrayElements(answer.Reply)
+	for _, transaction := range transactions {
+		g, own := h.gateways[transaction], answer.Reply
+		if isArray && len(transactions) > 1 {
+			h.counts["blocks that commit with others"]++
+			own, rest = cutArray(rest, len(g.op.commands))
+		}
+		g.committed = g.committed || answer.Outcome == twophase.Committed
+		h.checkDenial(g)
+		if isLateRead := g.done == nil && !g.op.writes(); !isLateRead { // nobody takes its answer
+			h.observeOperation(r, g.op, own)
+		}
+	}
+}
+
+func cutArray(elements []byte, count int) (array, rest []byte) {
+	array, rest = resp.AppendArray(nil, count), elements
+	for range count {
+		var element []byte
+		element, rest, _ = resp.CutValue(rest)
+		array = append(array, element...)
+	}
+	return array, rest
+}
+
+func (h *history) observeOperation(r *request, op *operation, reply []byte) {
 	if op == nil || r.Repeats || len(reply) == 0 || isAboutID(reply) || op.isStoppedByWatch(reply) {
 		return
 	}

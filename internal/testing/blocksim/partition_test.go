@@ -30,9 +30,10 @@ type partition struct {
 type request struct {
 	*call.Call
 	// op is set for a request that is a whole operation, and no step.
-	op    *operation
-	entry call.Entry
-	done  func(reply []byte)
+	op      *operation
+	entry   call.Entry
+	arrived int64
+	done    func(reply []byte)
 }
 
 var (
@@ -56,11 +57,12 @@ func (p *partition) ask(payload []byte, op *operation, done func(reply []byte)) 
 func (p *partition) clock() int64 { return origin + p.now.Milliseconds() + p.skew }
 
 func (p *partition) visitor(r *request) *twophase.Visitor {
-	return &twophase.Visitor{Call: &r.Call.Call, Step: r.Step, Met: r.LockedKey, Logged: r.Writes}
+	return &twophase.Visitor{Call: &r.Call.Call, Step: r.Step, Met: r.LockedKey, Logged: r.Writes, Arrived: r.arrived, Now: p.clock()}
 }
 
 func (p *partition) start(r *request) {
 	m, reply := p.machine, &call.Reply{}
+	r.arrived = cmp.Or(r.arrived, p.clock())
 	if p.strikes("failovers", 0.005) {
 		p.failOver()
 	}

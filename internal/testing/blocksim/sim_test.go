@@ -47,7 +47,20 @@ func underRandomFaults(w *world) {
 	w.run(settling)
 }
 
-func TestSeeds(t *testing.T) {
+// inCrowds has more clients, whose transactions meet in the lines of one or two processes.
+func inCrowds(w *world) {
+	w.faultsEnd, w.roughness, w.processes = w.upTo(6*time.Second), pick(w, 0.05, 0.2, 1), make([]*process, 1+w.IntN(2))
+	habits := [][]string{w.drawHabit(), w.drawHabit()}[:1+w.IntN(2)]
+	for range 6 + w.IntN(10) {
+		w.startClient(3, func() *operation { return w.drawCrowding(habits...) }, func(*operation) { w.counts["operations"]++ })
+	}
+	w.run(settling)
+}
+
+func TestSeeds(t *testing.T)  { search(t, underRandomFaults) }
+func TestCrowds(t *testing.T) { search(t, inCrowds) }
+
+func search(t *testing.T, script func(*world)) {
 	if *oneSeed != 0 {
 		*firstSeed, *seedCount = *oneSeed, 1
 	}
@@ -60,7 +73,7 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			if err := withMachine(func(m *machine) {
 				for n := taken.Add(1); n <= *seedCount && !t.Failed(); n = taken.Add(1) {
-					play(t, m, *firstSeed+n-1, counts[i], underRandomFaults)
+					play(t, m, *firstSeed+n-1, counts[i], script)
 				}
 			}); err != nil {
 				t.Error(err)
@@ -103,20 +116,27 @@ func TestWorkersOnTheSameKeysNeitherLivelockNorStarve(t *testing.T) {
 		"three slots": {{"ZINCRBY board 1 ana", "INCR ben", "INCR max"}, {"INCR max", "INCR eve", "INCR ben"}, {"GET ben"}},
 		"moves":       {{"RPUSH queue 1", "LMOVE queue {max}queue LEFT RIGHT"}, {"LLEN {max}queue", "LMOVE {max}queue queue LEFT RIGHT"}},
 	} {
+		work := func(w *world) {
+			var ends []time.Duration
+			var mostPassed int
+			for range workers {
+				w.startClient(rounds, func() *operation { return w.newOperation(nil, pick(w, blocks...)...) }, func(op *operation) {
+					before, _ := slices.BinarySearch(ends, op.began)
+					mostPassed, ends = max(mostPassed, len(ends)-before), append(ends, w.now)
+				})
+			}
+			w.run(workers * rounds * 20 * time.Millisecond)
+			if t.Logf("%v a block, and at most %d passed one", w.now/(workers*rounds), mostPassed); mostPassed > 2*workers {
+				w.fail("no progress", "%d blocks have passed one", mostPassed)
+			}
+		}
 		t.Run(name, func(t *testing.T) {
 			must(0, withMachine(func(m *machine) {
+				play(t, m, 1, map[string]int{}, work)
 				play(t, m, 1, map[string]int{}, func(w *world) {
-					var ends []time.Duration
-					var mostPassed int
-					for range workers {
-						w.startClient(rounds, func() *operation { return w.newOperation(nil, pick(w, blocks...)...) }, func(op *operation) {
-							before, _ := slices.BinarySearch(ends, op.began)
-							mostPassed, ends = max(mostPassed, len(ends)-before), append(ends, w.now)
-						})
-					}
-					w.run(workers * rounds * 20 * time.Millisecond)
-					if t.Logf("%v a block, and at most %d passed one", w.now/(workers*rounds), mostPassed); mostPassed > 2*workers {
-						w.fail("no progress", "%d blocks have passed one", mostPassed)
+					w.processes = make([]*process, 4)
+					if work(w); w.counts["decisions committed"] > workers*rounds/4 {
+						w.fail("no progress", "four processes have taken %d commits", w.counts["decisions committed"])
 					}
 				})
 			}))

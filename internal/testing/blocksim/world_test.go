@@ -27,6 +27,8 @@ type world struct {
 	machine    *machine
 	partitions [partitionCount]*partition
 	history    history
+	// processes take the transactions. Without any, each has its own.
+	processes []*process
 
 	now    time.Duration
 	events []event // the next is last

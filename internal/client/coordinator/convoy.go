@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A convoy is the Host of a block that has the commands of several transactions, its riders, one after another. All of
+// those began before it, and none is answered until it has ended, so that order is as good as any.
+// If it fails and has changed nothing, each rider goes on alone, and so meets only errors of its own.
+type convoy struct {
+	Host
+	line   *line
+	block  *Transaction
+	riders []*Transaction
+}
+
+// riderPatience is how long a convoy may go on once a rider's time is over. In an overload the oldest would otherwise stop each in turn.
+const riderPatience = 100 * time.Millisecond
+
+// No client sees these.
+var (
+	errNextConvoy = errors.New("left for the next convoy")
+	errGoAlone    = errors.New("these blocks can't run together")
+)
+
+// depart starts the line's next convoy.
+func (l *line) depart() {
+	riders := l.takeRiders()
+	if l.convoy = nil; len(riders) == 0 {
+		return
+	}
+	oldest := riders[0]
+	request := Request{HidesOwnID: true, Crossings: oldest.Crossings, Interpreter: oldest.Interpreter}
+	for _, rider := range riders {
+		request.Commands = append(request.Commands, rider.Commands...)
+	}
+	c := &convoy{Host: l.host, line: l, riders: riders}
+	l.convoy, c.block = c, New(c, request)
+	c.block.convoy, c.block.age = c, oldest.age
+	for key := range c.block.keysToLock {
+		if l.contended[xxh3.Hash(key)] {
+			c.block.addContended(clustermap.SlotOf(key), key)
+		}
+	}
+	c.block.tryAgain()
+}
+
+// isTooWide reports whether the block would wait its turn at more slots than it has riders, which are then quicker side by side.
+func (c *convoy) isTooWide() bool {
+	const pair = 2
+	return len(c.block.contended) > max(len(c.riders), pair)
+}
+
+// cut keeps only the riders that lie wholly within the block's first commands, and reports whether there is one.
+func (c *convoy) cut(commands int) bool {
+	riders, commands := c.ridersWithin(commands)
+	if riders == 0 {
+		return false
+	}
+	for _, rider := range c.riders[riders:] {
+		rider.alight(Result{Err: errNextConvoy})
+	}
+	c.riders, c.block.Commands, c.line.room = c.riders[:riders], c.block.Commands[:commands], riders
+	return true
+}
+
+func (c *convoy) endsRider(commands int) bool {
+	_, whole := c.ridersWithin(commands)
+	return whole == commands
+}
+
+func (c *convoy) ridersWithin(mostCommands int) (riders, commands int) {
+	for ; riders < len(c.riders) && commands+len(c.riders[riders].Commands) <= mostCommands; riders++ {
+		commands += len(c.riders[riders].Commands)
+	}
+	return riders, commands
+}
+
+// Transactions returns those for which the message's attempt is made, in the order in which they take effect.
+func (m *Message) Transactions() []*Transaction {
+	t := m.share.attempt.Transaction
+	if t.convoy == nil {
+		return []*Transaction{t}
+	}
+	return t.convoy.riders
+}
+
+// Answer gives each rider its part of the block's result.
+func (c *convoy) Answer(result Result) {
+	if resp.IsError(result.Reply) {
+		result = Result{Err: command.Error(resp.ErrorMessage(result.Reply)), InDoubt: c.block.writes && c.block.current.mayCommit}
+	}
+	replies, _ := resp.ArrayElements(result.Reply)
+	for _, rider := range c.riders {
+		if result.Err == nil {
+			result.Reply, replies = rider.cutReply(replies)
+		}
+		rider.alight(result)
+	}
+	c.line.learn(c.block.contended)
+	c.line.depart()
+}
+
+// alight takes a rider's result to its own host.
+func (t *Transaction) alight(result Result) {
+	t.host.After(0, func() {
+		if t.line = nil; result.Err == nil || result.InDoubt {
+			t.answer(result)
+			return
+		}
+		t.goesAlone = !errors.Is(result.Err, errNextConvoy)
+		t.retry(0)
+	})
+}
+
+// cutReply takes the transaction's reply from the front of some commands' replies.
+func (t *Transaction) cutReply(replies []byte) (own, rest []byte) {
+	rest = replies
+	for range t.Commands {
+		_, rest, _ = resp.CutValue(rest)
+	}
+	if !t.Bare {
+		own = resp.AppendArray(nil, len(t.Commands))
+	}
+	return append(own, replies[:len(replies)-len(rest)]...), rest
+}
+
+// leaveLine is for a transaction that has been stopped. If a convoy has taken it, that is stopped too after some patience.
+func (t *Transaction) leaveLine(patience time.Duration) {
+	l := t.line
+	if l.withdraw(t) {
+		t.answer(Result{Err: t.stoppedBy})
+		return
+	}
+	l.host.After(patience, func() {
+		if l.convoy != nil && slices.Contains(l.convoy.riders, t) {
+			l.convoy.block.Stop(errNextConvoy)
+		}
+	})
+}
