@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Prepare reports whether a call can run without waiting for the disk. If not, it
@@ -87,8 +88,11 @@ func (e *Engine) loadForCommands(p *values.Partition, c *call.Call, ready func()
 	if c.Committed && !c.Writes {
 		return // the primary loaded its keys before logging it
 	}
-	if c.Committed && c.Step != nil && !runsCommands(p, c) {
-		return
+	if c.Committed && c.Step != nil {
+		if c.Step.Kind == twophase.Prepare {
+			return // only the primary tries its commands, and has just loaded their keys
+		}
+		adoptShortShare(p, c)
 	}
 	e.loadRequestIDs(p, c, ready)
 	for _, watch := range c.Watches[:min(len(c.Watches), preparedKeys)] {

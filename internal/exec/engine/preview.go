@@ -18,13 +18,18 @@ func (e *Engine) Preview(calls []call.Previewed) {
 		prefetch.Slice(next.Payload[:min(len(next.Payload), fetchedBytes)])
 	}
 	e.accesses = e.accesses[:0]
-	for _, next := range calls {
+	hasFetchedLocks := false
+	for n, next := range calls {
 		c := next.Call
 		if !decodesQuickly(c) {
 			continue
 		}
-		if c.Committed && c.Step != nil && !e.previewStep(next) {
-			continue
+		if c.Step != nil && !hasFetchedLocks {
+			hasFetchedLocks = true
+			e.prefetchLocks(calls[n:])
+		}
+		if c.Committed && c.Step != nil {
+			e.previewStep(next)
 		}
 		for i := range c.Commands {
 			e.addAccess(next, &c.Commands[i])

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"iter"
+	"slices"
 
+	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
@@ -111,8 +113,26 @@ func (b *callBuffers) requestsOfStep(c *call.Call) []idtable.Request {
 	return b.requests[:]
 }
 
-// previewStep readies the processor for a committed step's look-ups of request IDs, and returns runsCommands.
-func (e *Engine) previewStep(next call.Previewed) bool {
+// prefetchLocks takes some calls' partitions through each level of the pointers to their locks together.
+func (e *Engine) prefetchLocks(calls []call.Previewed) {
+	for _, next := range calls {
+		prefetch.Value(e.store.Partition(next.Partition))
+	}
+	for _, next := range calls {
+		prefetch.Value(e.store.Partition(next.Partition).Partition)
+	}
+	const usualCalls = 64
+	blocks := make([]*twophase.Records, 0, usualCalls)
+	for _, next := range calls {
+		if records := e.Blocks(next.Partition); records != nil {
+			blocks = append(blocks, records)
+		}
+	}
+	twophase.PrefetchOldestLocks(slices.Compact(blocks))
+}
+
+// previewStep readies the processor for a committed step's look-ups of request IDs, and gives a Finish its commands.
+func (e *Engine) previewStep(next call.Previewed) {
 	c, index := next.Call, e.store.RequestIndex()
 	if !c.Step.Kind.Settles() {
 		attempt := attemptOf(c.Step)
@@ -123,18 +143,16 @@ func (e *Engine) previewStep(next call.Previewed) bool {
 			index.Prefetch(request.Time, request.Digest)
 		}
 	}
-	return runsCommands(e.store.Partition(next.Partition), c)
+	adoptShortShare(e.store.Partition(next.Partition), c)
 }
 
-// runsCommands reports whether a committed step will run commands whose keys may not be at hand. It first gives a Finish
-// those of its lock. A Prepare's are tried only by the primary, which has just loaded them.
-func runsCommands(p *values.Partition, c *call.Call) bool {
+// adoptShortShare gives a committed Finish the commands of its lock, so that their keys can be fetched.
+func adoptShortShare(p *values.Partition, c *call.Call) {
 	if c.Step.Kind == twophase.Finish && c.Step.Commit {
 		if lock := p.Blocks().LockOf(c.Step); lock != nil && lock.Writes && len(lock.Payload) <= maxTriedPayload {
 			adoptShare(c, lock)
 		}
 	}
-	return c.Step.Kind != twophase.Prepare
 }
 
 // adoptShare makes a lock's commands those of its Finish. The watches have held, and the list of departures may no longer show it.

@@ -197,6 +197,7 @@ func (f *follower) sendEntries(entries []call.Entry) {
 		bytes += entries[count].Size()
 	}
 	m := message{kind: kindAppend, partition: r.id, epoch: r.config.Epoch, commit: r.commit, prev: prev, entries: entries[:count]}
+	delayPrepares(&m)
 	f.limitToShown(&m)
 	h.sendWithRound(f.peer, &m)
 	f.requestSync(count)

@@ -148,6 +148,15 @@ func (a *admission) noteSkippedSteps(skipped []pending) {
 	}
 }
 
+// delayPrepares keeps news of commits out of an append that has only Finishes. The backup then applies each together with its
+// Prepare, while the lock is in the processor's cache. It would have waited for the next append to apply the Finish anyway.
+func delayPrepares(m *message) {
+	isOther := func(e call.Entry) bool { return twophase.KindOf(e.Payload) != twophase.Finish }
+	if len(m.entries) > 0 && !slices.ContainsFunc(m.entries, isOther) {
+		m.commit = 0
+	}
+}
+
 // wakeAfter follows the logging of a step, and its applying.
 func (a *admission) wakeAfter(step *twophase.Step) {
 	if step.Kind == twophase.Finish && a.held.locked.len() > 0 {

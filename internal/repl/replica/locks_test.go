@@ -162,3 +162,18 @@ func TestFinishPassesTheWritesThatHaveStoppedTheLogAtItsLock(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFinishesTravelWithoutNewsOfCommits(t *testing.T) {
+	entryOf := func(kind twophase.Kind) call.Entry {
+		return call.Entry{Payload: (&twophase.Step{Kind: kind}).AppendPayload(nil, nil)}
+	}
+	prepare, finish, plain := entryOf(twophase.Prepare), entryOf(twophase.Finish), call.Entry{Payload: blockOf("INCR wallet").AppendPayload(nil)}
+	for want, appends := range map[clustermap.Seq][][]call.Entry{0: {{finish}, {finish, finish}}, 7: {nil, {prepare}, {finish, plain}, {{}}}} {
+		for _, entries := range appends {
+			m := message{kind: kindAppend, commit: 7, entries: entries}
+			if delayPrepares(&m); m.commit != want {
+				t.Errorf("%v: the commit is %d, want %d", entries, m.commit, want)
+			}
+		}
+	}
+}
