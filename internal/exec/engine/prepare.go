@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
@@ -98,7 +100,7 @@ func (e *Engine) loadForCommands(p *values.Partition, c *call.Call, ready func()
 	for _, watch := range c.Watches[:min(len(c.Watches), preparedKeys)] {
 		e.load(p, c, watch.Key, headerOnly, ready)
 	}
-	if len(c.Commands) == 1 && c.Commands[0].KeyCount() == 1 && p.WhollyResident(c.Commands[0].Key) {
+	if mayBeTooMuch := len(c.Commands) > 1 && !c.Committed; !mayBeTooMuch && usesOnlyResidentKeys(p, c.Commands) {
 		return // as for nearly every call, which is spared the hint
 	}
 	e.weighOpening(p, c)
@@ -108,6 +110,18 @@ func (e *Engine) loadForCommands(p *values.Partition, c *call.Call, ready func()
 			e.fetch(p, c, p.KeyRanksNeeds(), ready)
 		}
 	})
+}
+
+// usesOnlyResidentKeys is a quick test, for commands of one key each.
+func usesOnlyResidentKeys(p *values.Partition, commands []command.Command) bool {
+	for i := range min(len(commands), preparedKeys) {
+		cmd := &commands[i]
+		repeatsKey := i > 0 && bytes.Equal(cmd.Key, commands[i-1].Key)
+		if cmd.KeyCount() != 1 || !repeatsKey && !p.WhollyResident(cmd.Key) {
+			return false
+		}
+	}
+	return true
 }
 
 // visitPrepared gives each of a call's first commands, with the number of its keys that Prepare loads.
