@@ -60,7 +60,7 @@ func (a *attempt) startProgram() {
 	if a.scratchName == nil {
 		a.scratchName = a.name
 	}
-	if a.convoy != nil {
+	if a.convoy != nil && len(a.convoy.riders) > 1 {
 		a.startReplay()
 	} else {
 		a.next, a.stop = iter.Pull(a.runProgram)
