@@ -80,7 +80,13 @@ func (e UserEditor) findLeader(ctx context.Context) (*AdminLink, *clustermap.Del
 	defer stop()
 	leaders, failures := make(chan *AdminLink), make(chan error, len(e.Controllers))
 	for _, address := range e.Controllers {
-		go func() { failures <- e.offerIfLeader(search, address, leaders) }()
+		go func() {
+			link, err := DialAdmin(ctx, address, e.Credentials) // a controller would log a handshake that the search cut short
+			if err == nil {
+				err = offerIfLeader(search, link, leaders)
+			}
+			failures <- err
+		}()
 	}
 	var cause error
 	for range e.Controllers {
@@ -99,11 +105,7 @@ func (e UserEditor) findLeader(ctx context.Context) (*AdminLink, *clustermap.Del
 }
 
 // offerIfLeader watches one controller until it leads, or ctx ends.
-func (e UserEditor) offerIfLeader(ctx context.Context, address string, leaders chan<- *AdminLink) error {
-	link, err := DialAdmin(ctx, address, e.Credentials)
-	if err != nil {
-		return err
-	}
+func offerIfLeader(ctx context.Context, link *AdminLink, leaders chan<- *AdminLink) (err error) {
 	for err == nil {
 		var reply *AdminReply
 		var offer chan<- *AdminLink
