@@ -16,6 +16,6 @@ A logged message's ID is its entry's position, so every replica agrees on it. Ba
 A repeat would also reach those who subscribed long after the message was published. It therefore carries its age, which needs no common clock with the subscriber.
 
 Celery also hung with no fault, at about its 25th task. It sends `SUBSCRIBE` without awaiting the reply, and by its source Python's collector sends a burst of `UNSUBSCRIBE`s, each of which held the connection
-for a round trip to the hubs. They no longer do, and that hang is gone. A new subscription now goes to the backups at once too, without first asking a primary that may be dead.
+for a round trip to the hubs. They no longer do, and that hang is gone. A new subscription now goes to the backups at once too, without first asking a primary that may be dead. At a load average of 300, 2 of 3,000 tasks still beat their subscription.
 
 **What can still be lost.** A plain message whose hub dies after replying and before passing it on, and any whose subscriber's link fails. The speed was not measured again.

@@ -42,7 +42,7 @@ func throughFailover(t *testing.T, cluster *testcluster.Cluster, key string, tur
 	}
 }
 
-var patientGateway = testcluster.Options{Gateway: true, Env: []string{"TALLOW_TIMEOUT=" + testcluster.Patience.String()}}
+var patientGateway = testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=" + testcluster.Patience.String()}}
 
 func TestRedsyncLockHasOneHolderThroughAFailover(t *testing.T) {
 	t.Parallel()
