@@ -63,8 +63,12 @@ func (e *Engine) loadForBatch(p *values.Partition, c *call.Call, ready func()) {
 	if batch.IsFirst() {
 		return
 	}
-	name := batch.FirstKey()
-	e.load(p, c, name, values.Hint{Additions: true, Runs: []values.Run{{First: -1, Last: -1}}}, ready)
+	name, kind := batch.FirstKey()
+	hint := values.Hint{Additions: true, Runs: []values.Run{{First: -1, Last: -1}}}
+	if kind == values.TypeSortedSet {
+		hint = headerOnly // most batches need no tree
+	}
+	e.load(p, c, name, hint, ready)
 	e.fetch(p, c, p.NewKeysNeeds(), ready)
 }
 

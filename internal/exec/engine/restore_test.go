@@ -187,3 +187,37 @@ func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredBoardsTreeIsBuiltOnceAtItsEnd(t *testing.T) {
+	const batches, perBatch = 50, 1000
+	n := newNode(t, engine.Options{})
+	for number := range batches {
+		if number == batches-5 {
+			n.reopen()
+		}
+		n.setRestore(1)
+		var b transfer.Builder
+		b.Start(transfer.Place{Attempt: 1, Number: uint64(number)})
+		b.Key([]byte("board"), values.TypeSortedSet)
+		for i := range perBatch {
+			rank := i*batches + number
+			b.Element(values.Element{Member: []byte(strconv.Itoa(rank)), Score: float64(rank)})
+		}
+		wantLoads := 0
+		if number == batches-1 {
+			b.EndKey(0, false)
+			wantLoads = 1
+		}
+		n.expectBatch(b.Payload(), "")
+		n.onCore(func() {
+			if loads := int(n.engine.Store().Stats().SortedSetLoads); loads != wantLoads {
+				t.Errorf("the tree was built %d times by batch %d", loads, number)
+			}
+		})
+	}
+	n.setRestore(0)
+	n.expect("zcard board", ":50000")
+	for rank := 0; rank < batches*perBatch; rank += 499 {
+		n.expect("zrank board "+strconv.Itoa(rank), ":"+strconv.Itoa(rank))
+	}
+}

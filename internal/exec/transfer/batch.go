@@ -95,7 +95,7 @@ type Source struct {
 	Versions uint64
 }
 
-// Items receives a batch's content. Byte slices are valid only during a call.
+// Items receives a batch's content. Walk's byte slices point into the batch.
 type Items interface {
 	// Key opens a key, which an earlier batch may have begun.
 	Key(name []byte, kind values.Type)
@@ -205,11 +205,12 @@ func OpenBatch(payload []byte) Batch {
 
 // FirstKey returns the key that the batch starts with, the only one that an earlier
 // batch can have begun. It is nil if the batch starts with something else.
-func (b Batch) FirstKey() (name []byte) {
-	if b.in.Uint() != itemKey {
-		return nil
+func (b Batch) FirstKey() (name []byte, kind values.Type) {
+	if b.in.Uint() == itemKey {
+		name = b.in.Bytes()
+		kind, _ = values.ParseType(b.in.Uint())
 	}
-	return b.in.Bytes()
+	return name, kind
 }
 
 // Empty reports whether the batch has no items.

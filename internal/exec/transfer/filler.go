@@ -1,17 +1,29 @@
 package transfer
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/data/zset"
 )
 
 // Fill writes the batch's items to a partition.
-func (b Batch) Fill(tx *values.Tx) error { return b.Walk(&filler{tx: tx}) }
+func (b Batch) Fill(tx *values.Tx) error {
+	f := filler{tx: tx}
+	err := b.Walk(&f)
+	// No client waits for a partition that is being restored, so a sorted set's tree is built only by the batch that completes it.
+	if len(f.scores) > 0 && !f.key.SortedSet().AddUnranked(f.scores) {
+		f.addScores()
+	}
+	return err
+}
 
 // FillKey writes the items of one key to the given one, whatever their name, and reports whether they complete it.
 func (b Batch) FillKey(tx *values.Tx, key *values.Key) (complete bool, err error) {
 	f := keyFiller{filler: filler{tx: tx, key: key}}
 	err = b.Walk(&f)
+	f.addScores()
 	return f.complete, err
 }
 
@@ -34,6 +46,8 @@ type filler struct {
 	kind values.Type
 	// lead is how far the backup's clock was ahead of this partition's, in milliseconds.
 	lead int64
+	// scores are members of the key that wait to be added together. They point into the batch.
+	scores []zset.Increment
 }
 
 // lostVersions is more versions than a partition gives out between a backup and its restore.
@@ -42,6 +56,7 @@ const lostVersions = 1 << 40
 // Source keeps a backup whose clock was ahead from passing its error on. Its keys keep the
 // time that they had left, and versions stay above those that the old partition went on to give out.
 func (f *filler) Source(source Source) {
+	f.addScores()
 	age := f.tx.Time() - source.Time
 	f.lead = max(-age, 0)
 	if age < 0 {
@@ -51,9 +66,30 @@ func (f *filler) Source(source Source) {
 	}
 }
 
-func (f *filler) Key(name []byte, kind values.Type) { f.key, f.kind = f.tx.Key(name), kind }
+func (f *filler) Key(name []byte, kind values.Type) {
+	f.addScores()
+	f.key, f.kind = f.tx.Key(name), kind
+}
 
-func (f *filler) Element(element values.Element) { f.key.Add(f.kind, element) }
+func (f *filler) Element(element values.Element) {
+	if f.kind == values.TypeSortedSet {
+		f.scores = append(f.scores, zset.Increment{Member: element.Member, Amount: element.Score})
+	} else {
+		f.key.Add(f.kind, element)
+	}
+}
+
+func (f *filler) addScores() {
+	const prefetchedMembers = 32
+	for some := range slices.Chunk(f.scores, prefetchedMembers) {
+		set := f.key.SortedSet()
+		set.Prefetch(some)
+		for _, s := range some {
+			set.Put(s.Member, s.Amount)
+		}
+	}
+	f.scores = f.scores[:0]
+}
 
 func (f *filler) Piece(piece []byte) { f.key.Patch(f.key.Len(), piece) }
 
@@ -61,6 +97,7 @@ func (f *filler) Unordered() { f.key.Hash().DropOrder() }
 
 // EndKey comes last, so a key that expires between two batches is not begun again.
 func (f *filler) EndKey(expiresAt int64, frozen bool) {
+	f.addScores()
 	f.key.FinishAdding()
 	f.key.SetFrozen(frozen)
 	if expiresAt != 0 {
@@ -71,6 +108,7 @@ func (f *filler) EndKey(expiresAt int64, frozen bool) {
 
 // requestIDs ends the batch's pauses, since no rollback undoes a change to the table.
 func (f *filler) requestIDs() *idtable.Table {
+	f.addScores()
 	f.tx.RunOn(nil)
 	return f.tx.RequestIDs()
 }

@@ -169,7 +169,7 @@ func (a *archiver) takeCuts(ctx context.Context) error {
 	for writtenAt := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
 		taken, err := a.tryCut(ctx)
-		if err != nil && ctx.Err() == nil && time.Since(a.cutAt) >= shortestGap && !errors.Is(err, errNoBase) {
+		if err != nil && ctx.Err() == nil && time.Since(a.cutAt) >= shortestGap && !errors.Is(err, errNotReady) {
 			a.cluster.complain(fmt.Errorf("no cut for %v: %w", time.Since(a.cutAt).Round(time.Second), err))
 		}
 		if err == nil || time.Since(writtenAt) >= 2*cutInterval || a.follower.full() {
@@ -195,15 +195,13 @@ type takenCut struct {
 	label int64
 }
 
-var errNoBase = errors.New("a partition has no base")
+// errNotReady is no cause for complaint: bases show their own progress, and the rest takes a moment.
+var errNotReady = errors.New("it lacks a base, the time, or a first survey")
 
 // tryCut returns the zero takenCut with an error. None is final, since even a restore comes to an end.
 func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
-	if len(a.missingBases()) > 0 {
-		return takenCut{}, errNoBase
-	}
-	if !a.clock.isSet() {
-		return takenCut{}, errors.New("no node has given the time")
+	if len(a.missingBases()) > 0 || !a.clock.isSet() {
+		return takenCut{}, errNotReady
 	}
 	isFirst := a.cutter.surveyed == nil
 	surveying, cancel := context.WithTimeout(ctx, surveyPatience)
@@ -213,7 +211,7 @@ func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
 		return takenCut{}, err
 	}
 	if isFirst {
-		return takenCut{}, errors.New("it takes a second survey to find the busiest node")
+		return takenCut{}, errNotReady // it takes two to find the busiest node
 	}
 	taken := takenCut{began: time.Now()}
 	if taken.ends, err = a.cutter.takeSparingly(ctx, primaries); err != nil {

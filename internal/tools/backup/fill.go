@@ -18,6 +18,8 @@ const (
 	// spanBytes is how much a span's partitions gather, together, before they send.
 	// So one large partition does not wait for a commit after every batch.
 	spanBytes = 16 * batchBytes
+	// largestRequest is what that grows to for a partition that has proved huge.
+	largestRequest = 8 * spanBytes
 	// inFlightShare is the part of the smallest node's memory that all workers together may have on its way.
 	// A node holds each batch several times over, and may be a replica of every partition.
 	inFlightShare = 32
@@ -119,6 +121,7 @@ type target struct {
 	// ready are the batches before that one, and readyBytes is their size.
 	ready      [][]byte
 	readyBytes int
+	sentBytes  int
 }
 
 func (d *dealer) fill(s span, attempt uint64) error {
@@ -182,7 +185,7 @@ func (d *dealer) endBatch(t *target, last bool) error {
 	t.ready, t.readyBytes = append(t.ready, t.batch.Payload()), t.readyBytes+len(t.batch.Payload())
 	t.place.Number++
 	t.batch.Start(t.place)
-	if !last && t.readyBytes < spanBytes/len(d.targets) {
+	if enough := max(spanBytes/len(d.targets), min(t.sentBytes/4, largestRequest, int(d.room/8))); !last && t.readyBytes < enough {
 		return nil
 	}
 	share := min(int64(t.readyBytes*max(d.primaries.cluster.Share.Of, 1)), d.room) // the other shares send as much
@@ -191,7 +194,7 @@ func (d *dealer) endBatch(t *target, last bool) error {
 	}
 	defer d.inFlight.Release(share)
 	_, err := d.primaries.deliver(d.ctx, transfer.Request{Verb: transfer.VerbFill, Partition: t.id, Batches: t.ready}, nil)
-	t.ready, t.readyBytes = nil, 0
+	t.ready, t.readyBytes, t.sentBytes = nil, 0, t.sentBytes+t.readyBytes
 	return err
 }
 
