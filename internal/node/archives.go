@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/repl/replica"
 )
 
 // archiveLease is how long the log waits for an archiver that has stopped. It outlasts a reboot of that one's machine.
@@ -21,18 +23,16 @@ type heardReport struct {
 // noteArchived keeps the log that an archive lacks, or forgets an archive that has no report.
 func (n *Node) noteArchived(request transfer.Request) transfer.Reply {
 	reply := stoppingReply
+	var lease time.Duration
 	n.onHost(func() {
-		var lease time.Duration
 		if request.Archive == nil {
 			delete(n.archives, request.Reader)
 		} else {
 			n.archives[request.Reader], lease = heardReport{*request.Archive, time.Now()}, archiveLease
 		}
-		for _, after := range request.After {
-			n.host.Tap(request.Reader).KeepFor(after, lease)
-		}
 		reply = transfer.Reply{Outcome: transfer.Done, Number: n.host.Now()}
 	})
+	n.eachLog(request, func(tap replica.Tap, after clustermap.LogPosition) { tap.KeepFor(after, lease) })
 	return reply
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -28,13 +29,10 @@ type unread struct {
 // They are not held to the copy rate, since the reader could then never catch up. One chunk is in memory at a time.
 func (n *Node) sendEntries(request transfer.Request, conn *peer.Conn) error {
 	var partitions []unread
-	n.onHost(func() {
-		tap := n.host.Tap(request.Reader)
-		for _, after := range request.After {
-			tap.Keep(after)
-			if through, lost := tap.Unread(after); through != 0 || lost {
-				partitions = append(partitions, unread{after, through, lost})
-			}
+	n.eachLog(request, func(tap replica.Tap, after clustermap.LogPosition) {
+		tap.Keep(after)
+		if through, lost := tap.Unread(after); through != 0 || lost {
+			partitions = append(partitions, unread{after, through, lost})
 		}
 	})
 	deadline := time.Now().Add(longestEntryStream)
@@ -49,6 +47,18 @@ func (n *Node) sendEntries(request transfer.Request, conn *peer.Conn) error {
 		return err
 	}
 	return errors.Join(transfer.EndEntries(out), out.Flush())
+}
+
+// eachLog visits a request's positions on the core, a few in each turn. Thousands at once would keep clients waiting for milliseconds.
+func (n *Node) eachLog(request transfer.Request, visit func(replica.Tap, clustermap.LogPosition)) {
+	const perTurn = 256
+	for some := range slices.Chunk(request.After, perTurn) {
+		n.onHost(func() {
+			for _, after := range some {
+				visit(n.host.Tap(request.Reader), after)
+			}
+		})
+	}
 }
 
 func (n *Node) sendUnread(reader uint64, partition unread, deadline time.Time, out io.Writer) error {

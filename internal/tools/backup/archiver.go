@@ -169,6 +169,9 @@ func (a *archiver) takeCuts(ctx context.Context) error {
 	for writtenAt := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
 		taken, err := a.tryCut(ctx)
+		if err != nil {
+			a.follower.goal.Store(nil)
+		}
 		if err != nil && ctx.Err() == nil && time.Since(a.cutAt) >= shortestGap && !errors.Is(err, errNotReady) {
 			a.cluster.complain(fmt.Errorf("no cut for %v: %w", time.Since(a.cutAt).Round(time.Second), err))
 		}
@@ -218,6 +221,7 @@ func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
 		return takenCut{}, err
 	}
 	taken.label = a.clock.now() + 1
+	a.follower.goal.Store(new(taken.ends))
 	if err := a.follower.await(ctx, taken.ends, cutPatience); err != nil {
 		return takenCut{}, err
 	}

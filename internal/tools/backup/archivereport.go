@@ -26,10 +26,11 @@ func (a *archiver) report(ctx context.Context) error {
 			if m.Node(id).Removed {
 				continue
 			}
+			asked := time.Now()
 			if reply, err := link.exchange(ctx, m.Cluster, m.Node(id).PeerAddr, a.reportFor(m, id), nil); err != nil {
 				link.close()
 			} else {
-				a.clock.hear(reply.Number)
+				a.clock.hear(reply.Number, asked)
 			}
 		}
 		return nil
@@ -108,14 +109,15 @@ func (c *cluster) archiveID(ctx context.Context) (uint64, error) {
 // So a wrong clock here neither mislabels cuts, nor has them pruned early.
 type clusterClock struct{ heard atomic.Pointer[heardTime] }
 
+// A heardTime was the cluster's at some moment between a question and its answer.
 type heardTime struct {
-	unixMilli int64
-	at        time.Time
+	unixMilli       int64
+	asked, answered time.Time
 }
 
-func (c *clusterClock) hear(unixMilli int64) {
+func (c *clusterClock) hear(unixMilli int64, asked time.Time) {
 	if unixMilli > 0 {
-		c.heard.Store(&heardTime{unixMilli, time.Now()})
+		c.heard.Store(&heardTime{unixMilli, asked, time.Now()})
 	}
 }
 
@@ -128,6 +130,6 @@ func (c *clusterClock) now() int64 {
 	if heard == nil {
 		return local
 	}
-	cluster := heard.unixMilli + time.Since(heard.at).Milliseconds()
-	return min(max(local, cluster-leeway), cluster+leeway)
+	earliest, latest := heard.unixMilli+time.Since(heard.answered).Milliseconds(), heard.unixMilli+time.Since(heard.asked).Milliseconds()
+	return min(max(local, earliest-leeway), latest+leeway)
 }

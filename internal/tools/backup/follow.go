@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type follower struct {
 	sink    func(p int) sink
 	// full says that the sinks can take no more for now.
 	full func() bool
+	// goal, if set, is the latest cut. Partitions that stand exactly there are not asked about, so something else must keep their logs.
+	goal atomic.Pointer[cut]
 	// hurry is closed, and replaced, to have every node asked at once.
 	hurry atomic.Pointer[chan struct{}]
 }
@@ -68,8 +71,9 @@ func (f *follower) followNode(ctx context.Context, id clustermap.NodeID, link *p
 	receive := func(stream io.Reader) error { return f.receive(ctx, stream) }
 	for ctx.Err() == nil {
 		m, due, hurry := f.cluster.currentMap(), time.After(pollInterval), *f.hurry.Load()
-		if after := positionsOn(m, id, func(p int) (clustermap.Position, bool) { return f.sink(p).end() }); len(after) > 0 {
-			rand.Shuffle(len(after), func(i, j int) { after[i], after[j] = after[j], after[i] }) // a node stops when its time is up
+		if after := positionsOn(m, id, f.wanted); len(after) > 0 {
+			first := rand.N(len(after)) // a node stops when its time is up
+			after = slices.Concat(after[first:], after[:first])
 			request := transfer.Request{Verb: transfer.VerbEntries, Reader: f.reader, After: after}
 			if _, err := link.exchange(ctx, m.Cluster, m.Node(id).PeerAddr, request, receive); isFinal(err) {
 				return err
@@ -84,6 +88,12 @@ func (f *follower) followNode(ctx context.Context, id clustermap.NodeID, link *p
 		}
 	}
 	return nil
+}
+
+func (f *follower) wanted(p int) (after clustermap.Position, is bool) {
+	end, open := f.sink(p).end()
+	goal := f.goal.Load()
+	return end, open && (goal == nil || (*goal)[p] != end)
 }
 
 // positionsOn returns those of the partitions that a node holds, as far as they have one.
