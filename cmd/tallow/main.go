@@ -57,7 +57,7 @@ func main() {
 	logger := line.Log.logger()
 	slog.SetDefault(logger)
 	switch command.Command() {
-	case "node", "controller", "gateway":
+	case "node", "controller", "gateway", "archive <folder>":
 		outliveHangUps(logger)
 	}
 	command.BindTo(ctx, (*context.Context)(nil))

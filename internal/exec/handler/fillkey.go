@@ -17,13 +17,14 @@ func init() { byOpcode[command.FillKey.Opcode] = fillKey }
 func fillKey(c *run) {
 	key, _ := c.key(1, anyType)
 	draft, _ := c.key(2, anyType)
-	if c.is(3, "new") {
+	batch := transfer.OpenBatch(c.args[4])
+	if _, kind := batch.FirstKey(); c.is(3, "new") {
 		draft.Delete()
-	} else if !exists(draft) {
+	} else if draft.Type() != kind { // a client may have replaced it
 		c.boolean(false)
 		return
 	}
-	complete, err := transfer.OpenBatch(c.args[4]).FillKey(c.Tx, draft)
+	complete, err := batch.FillKey(c.Tx, draft)
 	if !c.require(err == nil, "ERR the items of a key are malformed") {
 		draft.Delete()
 		return

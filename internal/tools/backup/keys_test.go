@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
@@ -48,6 +51,27 @@ func TestChosenKeysAreRestoredAndNoOthers(t *testing.T) {
 	if reply := askNode(t, cluster.Primary("other"), "FILLKEY", "other", "other", "new", ""); !strings.Contains(reply, "unknown command") {
 		t.Errorf("a client's FILLKEY got %s", reply)
 	}
+}
+
+func TestDraftThatAClientHasReplacedIsNotFilled(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c, draft := sample.Connect(t, cluster), sample.Key{Name: "{key}draft", Type: "string", Items: []string{"a client's"}}
+	sample.Write(t, c, []sample.Key{draft})
+	var items transfer.Builder
+	items.Start(transfer.Place{})
+	items.Key(nil, values.TypeList)
+	items.Element(values.Element{})
+	items.EndKey(0, false)
+	piece := command.Command{Spec: command.FillKey, Args: [][]byte{nil, []byte("key"), []byte(draft.Name), []byte("more"), items.Payload()}}
+	testcluster.Eventually(t, func() error {
+		reply, err := askPeerPort(t, cluster.Primary("key"), transfer.Request{Verb: transfer.VerbRun, Batches: [][]byte{piece.AppendPayload(nil)}})
+		if err == nil && reply.Reason != "0" {
+			err = fmt.Errorf("the piece got %+v", reply)
+		}
+		return err
+	})
+	sample.Check(t, c, []sample.Key{draft})
 }
 
 func TestLargeKeyIsRestoredInOneStepThroughAFailover(t *testing.T) {
