@@ -96,6 +96,7 @@ func (d *Drafter) addToStep(request *call.Request) (added bool) {
 	if c.Kind != call.Command || c.Decode() != nil || !isSimpleRead(&c.Call) {
 		return false
 	}
+	request.PrefetchRoom()
 	d.step = append(d.step, request)
 	return true
 }

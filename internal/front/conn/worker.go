@@ -96,6 +96,10 @@ func takeBack(finished []*call.Request) {
 			prefetch.Value(request)
 		}
 		for _, request := range some {
+			prefetch.Value(callOf(request))
+			request.Reply.PrefetchBody()
+		}
+		for _, request := range some {
 			if op := callOf(request); request.AsksIndex {
 				op.worker.indexReached(request)
 			} else {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/budget"
+	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -112,6 +113,24 @@ type Reply struct {
 
 // Bytes is the memory that the reply takes.
 func (reply *Reply) Bytes() int { return len(reply.Body) + reply.Held }
+
+// usualPageBytes is the size of a page of ten members with their scores.
+const usualPageBytes = 320
+
+// PrefetchBody readies the processor for the start of a reply that has been made.
+func (reply *Reply) PrefetchBody() {
+	prefetch.SharedSlice(reply.Body[:min(len(reply.Body), usualPageBytes)])
+}
+
+// PrefetchRoom readies the processor for the making of the request's reply.
+func (request *Request) PrefetchRoom() {
+	const usualWriteBytes = 32
+	body, usual := request.Reply.Body, usualPageBytes
+	if request.Write {
+		usual = usualWriteBytes
+	}
+	prefetch.Slice(body[:min(cap(body), usual)])
+}
 
 // Stream yields a large answer in pieces, all as of the instant of its call.
 // Its methods must be called on the node's core.

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"lanternfall.example/tallow/internal/proto/call"
-)
+import "time"
 
 // This file confirms reads (R4), for all the partitions of a link at once.
 //
@@ -106,7 +102,7 @@ func (l *leader) echoed() uint64 {
 
 func (r *replica) finishReads(echoed uint64) {
 	for r.inflight.reads.len() > 0 && r.inflight.reads.front().at.Epoch == r.config.Epoch && r.inflight.reads.front().round <= echoed {
-		r.host.finish(r.inflight.reads.pop().Request, call.Done)
+		r.inflight.finishRead()
 	}
 	if r.lead.handover.draining {
 		r.touch()

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
@@ -35,14 +36,22 @@ func (in *inflight) awaits(e *call.Entry) bool {
 
 // settleEarlier answers or restarts the requests whose fate the commit of e settles.
 func (in *inflight) settleEarlier(e *call.Entry) {
-	h := in.replica.host
 	// An entry made after a read ran, and committed, shows that the read was current.
 	for in.reads.len() > 0 && in.reads.front().at.Epoch == e.Epoch && in.reads.front().at.Seq < e.Seq {
-		h.finish(in.reads.pop().Request, call.Done)
+		in.finishRead()
 	}
 	if in.writes.len() > 0 && in.writes.front().at.Epoch < e.Epoch || in.reads.len() > 0 && in.reads.front().at.Epoch < e.Epoch {
 		in.restart()
 	}
+}
+
+// finishRead answers the first read. The requests have left the processor's cache while they waited, so it fetches a later one.
+func (in *inflight) finishRead() {
+	const ahead = 6
+	if reads := in.reads.items(); len(reads) > ahead {
+		prefetch.Value(reads[ahead].Request)
+	}
+	in.replica.host.finish(in.reads.pop().Request, call.Done)
 }
 
 // restart holds again the requests of an epoch that has ended without

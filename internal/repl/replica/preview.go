@@ -60,11 +60,7 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*replica, *
 func prefetchParts(request *call.Request) {
 	const usualPayload = 128
 	prefetch.Slice(request.Payload[:min(len(request.Payload), usualPayload)])
-	usualReply := 320
-	if request.Write {
-		usualReply = 32
-	}
-	prefetch.Slice(request.Reply.Body[:min(cap(request.Reply.Body), usualReply)])
+	request.PrefetchRoom()
 	if request.Refusals != nil {
 		prefetch.Value(request.Refusals)
 	}

@@ -81,6 +81,7 @@ func (r *replica) appendRun(run []call.Committed, entries []call.Entry) []call.C
 			break
 		}
 		if len(writes) > 0 && writes[0].at == next.Entry.Position {
+			writes[0].PrefetchRoom()
 			next.Reply, writes = &writes[0].Reply, writes[1:]
 		}
 		run = append(run, next)
