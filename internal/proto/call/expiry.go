@@ -14,7 +14,15 @@ const (
 )
 
 // SetExpiry may be called by the submitter at any time.
-func (request *Request) SetExpiry(expiry Expiry) { request.expiry.Store(uint32(expiry)) }
+func (request *Request) SetExpiry(expiry Expiry) {
+	request.expiry.Store(uint32(expiry))
+	if expiry != Unexpired && request.Refusals != nil {
+		request.Refusals.anyExpired.Store(true)
+	}
+}
+
+// ConnMayHaveExpired reports false only if none of the connection's requests has been expired.
+func (t *Turn) ConnMayHaveExpired() bool { return t.Refusals == nil || t.Refusals.anyExpired.Load() }
 
 // Expiry returns what SetExpiry was last given.
 func (request *Request) Expiry() Expiry { return Expiry(request.expiry.Load()) }

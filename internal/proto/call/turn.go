@@ -2,6 +2,7 @@ package call
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -36,6 +37,8 @@ type Refusals struct {
 	latest map[clustermap.PartitionID]refusal
 	// writes has the latest write of each stage that was refused for good. Only the Go client notes those.
 	writes map[clustermap.PartitionID][command.LastStage + 1]uint64
+	// anyExpired is the exception: the submitter sets it when it expires a request.
+	anyExpired atomic.Bool
 }
 
 type refusal struct {

@@ -41,8 +41,8 @@ func (a *admission) endExpiredInRuns(end func(*call.Request)) {
 	r := a.replica
 	for f := range a.held.all {
 		requests := f.requests.items()
-		if !requests[0].InRuns || r.host.now-requests[0].arrived < briefWait {
-			continue
+		if first := &requests[0]; r.host.now-first.arrived < briefWait || !first.InRuns || !first.ConnMayHaveExpired() {
+			continue // a look at each request in each tick would slow the core by more, the longer its backlog
 		}
 		kept := 1
 		for _, p := range requests[1:] {

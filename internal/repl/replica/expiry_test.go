@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/testing/workcount"
 )
 
 func (p *testPrimary) submitExpired(request *call.Request, expiry call.Expiry) *call.Request {
@@ -52,7 +54,7 @@ func TestStartedRequestsEndByTheirExpiry(t *testing.T) {
 }
 
 func TestHeldRequestsEndByTheirExpiry(t *testing.T) {
-	p, ofGateway := newTestPrimary(), call.Turn{InRuns: true}
+	p, ofGateway := newTestPrimary(), call.Turn{InRuns: true, Refusals: new(call.Refusals)}
 	p.r.running = &runningCall{}
 	requests := []*call.Request{
 		p.submitExpired(&call.Request{Conn: 1, Write: true}, call.Expired),
@@ -66,6 +68,26 @@ func TestHeldRequestsEndByTheirExpiry(t *testing.T) {
 	p.expectAfterBriefWait(t, requests, call.Busy, call.Unavailable, 0, call.Busy, 0)
 	if held := p.r.admission.held.len(); held != 2 || p.r.host.held != 2 {
 		t.Errorf("%d requests count as held", held)
+	}
+}
+
+func TestTickTakesNoLongerWithADeeperBacklog(t *testing.T) {
+	if workcount.Rerun(t) {
+		return
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	workOfTick := func(held int) time.Duration {
+		p, turn := newTestPrimary(), call.Turn{InRuns: true, Refusals: new(call.Refusals)}
+		p.r.running = &runningCall{}
+		for range held {
+			p.submitExpired(&call.Request{Conn: 1, Turn: turn, Write: true}, call.Unexpired)
+		}
+		p.r.host.now += briefWait
+		return workcount.Of(func() { p.r.admission.tick() })
+	}
+	if shallow, deep := workOfTick(10), workOfTick(10_000); deep > 2*shallow {
+		t.Errorf("a tick took %v with a shallow backlog, and %v with a deep one", shallow, deep)
 	}
 }
 
