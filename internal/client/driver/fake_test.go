@@ -26,6 +26,8 @@ type fakeCluster struct {
 	probes chan call
 	// clockLead is how far the cluster's time is ahead of this machine's. Set it before any client connects.
 	clockLead time.Duration
+	// partitions all have the same replicas. Set it likewise.
+	partitions int
 	// cancels and watches have the TALLOW CANCELs and WATCHes that found room.
 	cancels, watches chan call
 
@@ -62,7 +64,7 @@ type call struct {
 
 func newFakeCluster(t testing.TB) *fakeCluster {
 	t.Helper()
-	f := &fakeCluster{t: t, version: 1, probes: make(chan call, 1024), cancels: make(chan call, 16), watches: make(chan call, 16)}
+	f := &fakeCluster{t: t, version: 1, partitions: 1, probes: make(chan call, 1024), cancels: make(chan call, 16), watches: make(chan call, 16)}
 	for i := range f.nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -123,11 +125,16 @@ func (f *fakeCluster) setHandler(handle func(call)) {
 func (f *fakeCluster) routes(cluster clustermap.ClusterID, have clustermap.Version) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	partition := &clustermap.Partition{Changed: f.version}
-	m := clustermap.Map{Cluster: cluster, Version: f.version, Partitions: []*clustermap.Partition{partition}}
+	partition := clustermap.Partition{Changed: f.version}
+	m := clustermap.Map{Cluster: cluster, Version: f.version}
 	for i, node := range f.nodes {
 		m.Nodes = append(m.Nodes, &clustermap.Node{ID: clustermap.NodeID(i + 1), Changed: 1, ClientAddr: node.address})
 		partition.InSync = append(partition.InSync, clustermap.Member{Node: clustermap.NodeID((f.primary+i)%len(f.nodes) + 1)})
+	}
+	for id := range clustermap.PartitionID(f.partitions) {
+		numbered := partition
+		numbered.ID = id
+		m.Partitions = append(m.Partitions, &numbered)
 	}
 	return string(resp.AppendArgument(nil, m.AppendRoutes(nil, have, 1)))
 }

@@ -2,44 +2,95 @@ package driver
 
 import (
 	"fmt"
-	"strings"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
-// Each queue retries by itself, so the traffic grows with the backlog, and can keep the links full that a failover needs.
-func TestOpenBugBacklogOfALongOutageIsRetriedWithoutBound(t *testing.T) {
-	const queues = 1000
-	f := newFakeCluster(t)
-	var attempts atomic.Int64
+// A backlog is a read on each of many streams, of keys that are numbers. Its cluster serves only the slots from servedFrom on.
+type backlog struct {
+	client     *Client
+	reads      []outcome
+	servedFrom atomic.Int64
+}
+
+// newBacklog returns once the reads have ceased to retry by themselves.
+func newBacklog(t *testing.T, partitions, streams int) *backlog {
+	f, b := newFakeCluster(t), new(backlog)
+	f.partitions = partitions
+	b.servedFrom.Store(clustermap.SlotCount)
 	f.setHandler(func(c call) {
-		if strings.HasSuffix(c.String(), "stuck") {
-			attempts.Add(1)
-			c.reply("-CLUSTERDOWN the partition has no primary")
-		} else {
+		switch {
+		case c.args[0] != "GET":
 			c.redirect(0)
+		case b.serves(c.args[1]):
+			c.reply("+" + c.args[1])
+		default:
+			c.reply("-CLUSTERDOWN the partition has no primary")
 		}
 	})
-	c := f.client(Options{Timeout: time.Hour})
-	for range queues {
-		send(t, c.Stream(), "GET", "stuck")
+	b.client = f.client(Options{Timeout: time.Hour})
+	for key := range streams {
+		b.reads = append(b.reads, send(t, b.client.Stream(), "GET", key))
 	}
-	for deadline := time.Now().Add(patience); attempts.Load() < 2*queues && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
+	testcluster.Eventually(t, func() error {
+		b.client.mu.Lock()
+		defer b.client.unlock()
+		for _, q := range b.client.queues {
+			if q.setbacks == 0 || now()-q.firstSetback < longOutage {
+				return fmt.Errorf("partition %d has not been out for long", q.partition)
+			}
+		}
+		return nil
+	})
+	return b
+}
+
+func (b *backlog) serves(key string) bool {
+	return int64(clustermap.SlotOf(key)) >= b.servedFrom.Load()
+}
+
+func (b *backlog) awaitServed(t *testing.T) {
+	for i, read := range b.reads {
+		if key := strconv.Itoa(i); b.serves(key) {
+			read.wantReply(t, "+"+key)
+		}
 	}
-	c.mu.Lock()
-	for _, q := range c.queues {
+}
+
+func TestRetriesInALongOutageDoNotGrowWithTheBacklog(t *testing.T) {
+	const streams = 1000
+	for _, partitions := range []int{1, 1024} {
+		t.Run(fmt.Sprint(partitions, " partitions"), func(t *testing.T) {
+			b := newBacklog(t, partitions, streams)
+			began, before := now(), b.client.Stats().Resends
+			time.Sleep(time.Second)
+			resends := b.client.Stats().Resends - before
+			scouts := uint64((now() - began) / (longOutage / scoutsPerAge / 2))
+			if most := streams + scouts; resends > most { // each may have had a timer running
+				t.Errorf("%d resends, want %d at most", resends, most)
+			}
+			b.servedFrom.Store(0)
+			b.awaitServed(t)
+		})
+	}
+}
+
+// At the scouts' pace alone, the last of them would wait for minutes.
+func TestPartitionsThatComeBackAreFoundAmongThoseThatStayDown(t *testing.T) {
+	b := newBacklog(t, 4096, 3000)
+	b.client.mu.Lock()
+	for _, q := range b.client.queues {
 		q.firstSetback -= time.Hour
 	}
-	before := attempts.Load()
-	c.unlock()
-	time.Sleep(time.Second)
-	var symptom error
-	if since := attempts.Load() - before; since > 3*queues {
-		symptom = fmt.Errorf("%d queues made %d more attempts", queues, since)
+	for _, o := range b.client.router.outages.byPartition {
+		o.began -= time.Hour
 	}
-	knownbug.ExpectSometimes(t, "F3", symptom)
+	b.client.unlock()
+	b.servedFrom.Store(clustermap.SlotCount / 2)
+	b.awaitServed(t)
 }

@@ -72,9 +72,12 @@ type partitionQueue struct {
 	admitted     bool // its next request has been given room there
 	stalled      bool
 	hasDoomed    bool // some requests have a doom, and are not in flight
-	resting      bool // stalled, drained, and waiting for a timer
+	resting      bool // stalled, drained, and waiting for a timer or a scout
 	rejected     bool // the requests in flight may follow one that was refused for good
 	shed         bool // a node has refused some of this round for overload
+	unavailable  bool // some of this round found no primary that serves
+	served       bool // some of this round had their replies
+	isScout      bool // it sends one request, until that has been served
 	setbacks     int  // stalls since the last success
 	firstSetback instant
 	lastError    error
@@ -109,7 +112,9 @@ func (c *Client) enqueue(r *request, now instant) {
 	}
 	q := c.queueFor(stream, partition, now)
 	q.add(r, now)
-	q.advance(now)
+	if !q.resting || !q.scoutForNewRequest(now) {
+		q.advance(now)
+	}
 }
 
 // queueFor returns a queue, which it makes if need be. The caller must add a request.
@@ -229,19 +234,24 @@ func (q *partitionQueue) noteProgress(now instant) {
 	q.heard, q.probeAt = now, now+q.client.options.QuietAfter
 }
 
+const shortestRest, longestRest = 2 * time.Millisecond, 100 * time.Millisecond
+
 // rest waits before the next round. The wait is an eighth of the time that the
-// trouble has lasted, so it adds little to a short outage and no load to a long one.
+// trouble has lasted, so it adds little to a short outage.
 func (q *partitionQueue) rest(now instant) {
-	const shortest, longest = 2 * time.Millisecond, 100 * time.Millisecond
+	q.isScout = false
 	if q.rejected || (q.setbacks == 1 || errors.Is(q.lastError, errReplaced)) && q.client.router.primary(q.partition) != q.conn.address {
 		q.restart(now)
 		return
 	}
-	wait := min(max((now-q.firstSetback)/8, shortest), longest)
+	q.resting = true
+	if q.joinOutage(now) {
+		return
+	}
+	wait := min(max((now-q.firstSetback)/8, shortestRest), longestRest)
 	if q.shed {
 		wait = q.backoff()
 	}
-	q.resting = true
 	q.client.after(jitter(wait), q.wake)
 }
 
@@ -255,7 +265,7 @@ func (q *partitionQueue) restart(now instant) {
 		q.dropEarlyReply(r)
 	}
 	q.stalled, q.resting, q.unsent = false, false, q.requests.head
-	q.rejected, q.shed = false, false
+	q.rejected, q.shed, q.unavailable, q.served = false, false, false, false
 	q.dropOverdue(now)
 	q.dropCancelled(now)
 	q.advance(now)
@@ -267,7 +277,7 @@ func (q *partitionQueue) retire() {
 	if len(c.queues) == 0 {
 		c.reviewer.Stop()
 	}
-	if !q.resting { // or else its timer still refers to it
+	if !q.resting { // or else its timer or its outage still refers to it
 		*q = partitionQueue{}
 		queuePool.Put(q)
 	}
@@ -312,13 +322,15 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 		q.answerShed(r, code, now)
 	case moved:
 		q.client.stats.Redirects++
+		q.unavailable = true
 		q.client.router.learn(q.partition, code.movedTo(), q.conn.address)
 		q.setBack(r, err, now)
 	case inDoubt:
-		r.doubtful = r.write
+		r.doubtful, q.unavailable = r.write, true
 		q.setBack(r, err, now)
 	case busy:
 		if code.Is(ErrUnavailable) {
+			q.unavailable = true
 			q.client.noteOutage(now)
 		}
 		q.setBack(r, err, now)
@@ -345,6 +357,7 @@ func (q *partitionQueue) mustRunAgain(r *request) bool {
 // behind it. That is no reason to rest, but more may be rejected, so the queue starts again with one request at a time.
 // But nothing may pass a request whose data is withheld, or a write in doubt, since its caller may send it again.
 func (q *partitionQueue) reject(r *request, cause error) {
+	q.noteServed()
 	if r.stream != noStream {
 		q.rejected, q.window = q.inFlight > 0, 1
 	}
@@ -369,6 +382,7 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 	}
 	q.window, q.rejected = min(q.window+1, maxInFlight), q.rejected && q.inFlight > 0
 	q.justServed = true
+	q.noteServed()
 	if r.isCheck { // it is no sign that the pop will be taken
 		q.answerIfAbsent(r, reply)
 		q.admitted = r.next != nil && q.inFlight == 0
@@ -410,6 +424,7 @@ func (q *partitionQueue) setBack(r *request, cause error, now instant) {
 // withdraw stops waiting for the requests in flight, and keeps them for the next round.
 func (q *partitionQueue) withdraw(cause error, now instant) {
 	if !q.atBackup {
+		q.unavailable = true
 		q.client.noteOutage(now)
 	}
 	for r := range q.requests.all {

@@ -39,6 +39,7 @@ type router struct {
 	// edition counts the changes to those two.
 	edition int
 	turn    int // rotates among replicas
+	outages outages
 
 	fetching   bool   // a fetch is scheduled or in flight
 	newsFrom   string // a node known to have newer routes than any fetch has asked for

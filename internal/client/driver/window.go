@@ -60,7 +60,7 @@ func (r *request) size() int { return max(len(r.wire), r.checkedBytes) }
 func (q *partitionQueue) hasRoomFor(r *request) bool {
 	c := q.conn
 	switch {
-	case q.inFlight >= q.window || c.isBackedUp():
+	case q.inFlight >= q.window || q.isScout || c.isBackedUp():
 		return false
 	case q.atBackup && (!r.suitsBackup() || q.client.reads.share == 0):
 		return false
