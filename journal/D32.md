@@ -22,9 +22,18 @@ Only a refusal of its own prolongs a plain connection's rest.
 
 **Narrowed again.** A full connection now [reads ahead](read-ahead.md) while a refusal waits, so it sees its callers pause whatever their replies take. What it had read by then stays behind the refusal, and what comes later is served.
 
-**Still open** (`TestOpenBugCallersWithVeryMuchOutstandingStayRefused`). Callers whose outstanding requests pass what may be read ahead, 64 MiB or less in tight buffers, can't be told from a pipeline without end. They are served again when they pause.
-Serving them sooner would let such a pipeline run behind its refusal, and withholding for longer would make stock clients resend.
+**Closed** (`drainInLull`). Callers whose outstanding requests passed what may be read ahead, 64 MiB or less in tight buffers, could not be told from a pipeline without end, since their pause lay behind input that found no memory.
+That input is now refused as it comes, in all partitions, at the cost of a count, for as long as the replies are withheld. So the pause is seen whatever the callers have outstanding.
+These refusals follow the first one and begin no wait of their own, or the callers' retries would fall behind them in turn. In the test, 2,000 callers in buffers of 256 KiB were refused for good, and now are served again.
 
-`LIB-NAME` does not tell them apart either, since ioredis sends both kinds on one connection. Higher limits only move the case, and the replies of one connection would take the buffers of all.
+| option | why not |
+| --- | --- |
+| Serve them sooner | A pipeline without end would run behind its refusal |
+| Withhold for longer | Stock clients would resend |
+| Tell them apart by `LIB-NAME` | ioredis sends both kinds on one connection |
+| Higher limits | They only move the case, and one connection would take the buffers of all |
+
+It costs a pipeline that outgrows those buffers behind a refusal its later commands to other partitions too, which used to run.
+A client with more outstanding than its link carries in a second is still one that stays ahead of the server.
 
 **Tests.** `server/lull_test.go`.

@@ -36,6 +36,8 @@ type lull struct {
 	keepsLast bool
 	// undelivered says that the pause has come, and that the kernel still has a refusal to send.
 	undelivered bool
+	// drain refuses the input that finds no memory while replies are withheld.
+	drain *overflow
 }
 
 func (c *Conn) beginLull(number uint64, pause time.Duration) {
@@ -75,12 +77,16 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	}
 	caughtUp, left := !blocksClient && !c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
 	stuck := c.isFull() && c.started.first == nil // calls that return make room
+	hasPaused := left <= 0 && caughtUp
+	mayWithhold := l.pause > 0 && !hasPaused && now < deadline && c.place.pace != resting
+	c.drainInLull(mayWithhold && (blocksClient || l.drain != nil))
+	mayNeedToSend := blocksClient && l.drain == nil && (stuck || c.order.streams > 0)
 	switch {
-	case left <= 0 && caughtUp, c.place.pace == resting, now >= deadline && !l.deep:
+	case hasPaused, c.place.pace == resting, now >= deadline && !l.deep:
 		return false, caughtUp
 	case now >= deadline+deepLullWait && c.keepsUp():
 		return false, true
-	case c.heldBack && now >= deadline, blocksClient && (stuck || c.order.streams > 0): // it may need to send in order to go on
+	case c.heldBack && now >= deadline, mayNeedToSend:
 		return false, false
 	case now >= deadline:
 		l.keepsLast, c.spell.run = true, nil
@@ -96,6 +102,19 @@ func (c *Conn) awaitLull() (waits, came bool) {
 		})
 	}
 	return !l.keepsLast, false
+}
+
+// drainInLull starts or ends the refusal of all input, which costs only a count. Callers that wait for their replies thus come
+// to a pause however much they have outstanding. These refusals follow the lull's first, which from now on covers all partitions.
+func (c *Conn) drainInLull(drains bool) {
+	switch l := &c.order.lull; {
+	case !drains && l.drain != nil:
+		l.drain.Close()
+		l.drain = nil
+	case drains && c.ahead.overflow == nil:
+		l.drain = &overflow{conn: c, follows: true}
+		c.ahead.overflow, c.order.barrier = l.drain, max(c.order.barrier, l.first)
+	}
 }
 
 // listensForLull reports whether a connection that is held back should read ahead, so that its client's pause can be seen.

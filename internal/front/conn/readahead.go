@@ -97,9 +97,14 @@ type overflow struct {
 	conn  *Conn
 	call  *Call
 	count int
+	// follows says that they are out of turn, and no refusals in their own right.
+	follows bool
 }
 
-var overflowReply = resp.Render(nil, resp.AppendError(nil, command.ErrUnreadReplies.Error()), resp.RESP2)
+var (
+	overflowReply  = resp.Render(nil, resp.AppendError(nil, command.ErrUnreadReplies.Error()), resp.RESP2)
+	outOfTurnReply = resp.Render(nil, resp.AppendError(nil, command.ErrOutOfTurn.Error()), resp.RESP2)
+)
 
 // add refuses the next command. Spec is nil if that is unknown, and args if they are too large to read.
 func (o *overflow) add(spec *command.Spec, args [][]byte) {
@@ -116,7 +121,9 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 	} else {
 		o.call = c.newCall()
 		o.call.pieces = o
-		o.call.noteWithheld()
+		if !o.follows {
+			o.call.noteWithheld()
+		}
 		o.call.AnswerRendered(o.call.Reply.Body)
 	}
 	if isWatch(spec) {
@@ -127,9 +134,13 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 // Next is first called when the client has begun to read. What it sends from then on is behind a refusal like any other.
 func (o *overflow) Next(done func(piece []byte, more bool, err error)) {
 	o.Close()
-	count := min(o.count, writeSize/len(overflowReply))
+	reply := overflowReply
+	if o.follows {
+		reply = outOfTurnReply
+	}
+	count := min(o.count, writeSize/len(reply))
 	o.count -= count
-	done(bytes.Repeat(overflowReply, count), o.count > 0, nil)
+	done(bytes.Repeat(reply, count), o.count > 0, nil)
 }
 
 func (o *overflow) Close() {

@@ -2,7 +2,7 @@ package server
 
 import (
 	"bufio"
-	"errors"
+	"fmt"
 	"io"
 	"runtime"
 	"strings"
@@ -12,7 +12,6 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // refusers have one request to b refused, by the core or before it.
@@ -166,13 +165,36 @@ func TestCallersWithLargeRepliesAreServedAgain(t *testing.T) {
 }
 
 // Their requests take more than the connection may read ahead.
-func TestOpenBugCallersWithVeryMuchOutstandingStayRefused(t *testing.T) {
+func TestCallersWithVeryMuchOutstandingAreServedAgain(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	if !awaitLargeCallers(t, 256<<10, "ECHO "+largeValue[:400], 2000, 60_000) {
-		symptom = errors.New("2,000 callers were refused 15 times each after one refusal")
+		t.Error("2,000 callers were refused 15 times each after one refusal")
 	}
-	knownbug.ExpectSometimes(t, "D32", symptom)
+}
+
+func TestPipelineBeyondTheBuffersDoesNotPassARefusal(t *testing.T) {
+	t.Parallel()
+	const pairs = 4000
+	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10, BufferBytes: 256 << 10}, newFakeBackend())
+	c := f.dial()
+	var pipeline strings.Builder
+	for i := range pairs {
+		fmt.Fprintf(&pipeline, "SET c %0400d\r\nSET b 1\r\n", i)
+	}
+	f.backend.refuseNext()
+	c.sendRaw(fmt.Sprintf("TALLOW PIPELINE %d\r\nSET b 0\r\n%s", 2*pairs+1, &pipeline))
+	c.expect("+OK", "-")
+	ran := 0
+	for i := range pairs {
+		if c.read().String() == "+OK" {
+			if ran++; ran != i+1 {
+				t.Fatalf("write %d to c passed a refused one", i)
+			}
+		}
+		c.expect(outOfTurn)
+	}
+	c.converse("GET b", "_")
+	c.converse("GET c", fmt.Sprintf(`"%0400d`, ran-1))
 }
 
 // The server keeps up with this client, which shows only by the replies that it leaves unread that it is no crowd of callers.
