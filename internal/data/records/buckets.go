@@ -13,7 +13,7 @@ import (
 )
 
 // Pebble spends microseconds on each record, in the memtable and again in every compaction.
-// A sorted set's scores are only ever read all together, so it gets them in buckets, by the top
+// A sorted set's scores are nearly always read all together, so it gets them in buckets, by the top
 // bits of their cursors. A layer's changes to a bucket are one merge operand, and the rest of
 // the store sees a record for each member.
 //

@@ -30,6 +30,8 @@ func (p *Partition) loadSortedSet(g Generation, size Extent, priority Priority, 
 		s.counters.SortedSetLoads++
 		b := &treeBuild{residentSet: r, scores: p.state.Area.Scores(g), count: size.Count, need: min(buildBytes(size), s.budget.sortedSets())}
 		if b.need > quickSetBytes {
+			r.need, r.contested = b.need, s.memory.displacesLarge(p.memoryOfTree(g, size), 0)
+			s.memory.noteIfLarge(r)
 			// The live sets are charged to each build, so that several together don't displace them.
 			room := min(b.need+s.memory.sortedSets.liveBytes(), s.budget.sortedSets())
 			s.background.Go(func() { b.runInTurn(room) })
@@ -103,9 +105,8 @@ func (c *sortedSetCache) countBuild(sign int, need int64) {
 	c.bytes += int64(sign) * need
 }
 
-// run is for use off the core. Nothing can change a set without making it resident
-// first, so unless that happens, or the set is forgotten, the result is still
-// current when it arrives.
+// run is for use off the core. Unless the set becomes resident meanwhile, or is
+// forgotten, the result lacks only what catchUp has for it.
 func (b *treeBuild) run(members *RangeSnapshot) {
 	p, s := b.partition, b.partition.store
 	buffers.MakeRoom(int(b.need))

@@ -35,7 +35,7 @@ func (tx *Tx) NoteWritten(g Generation) {
 		}
 		r.writtenAt, r.stampAtReading = now, tx.OwnTime
 	}
-	r.writes++
+	r.writes, r.credit = r.writes+1, min(r.credit+creditPerWrite, fullCredit)
 	if r.writes >= liveWrites && !r.live {
 		r.live, m.sortedSets.live = true, append(m.sortedSets.live, r)
 	}

@@ -27,6 +27,9 @@ type sortedSetCache struct {
 	viewed []*zset.SortedSet
 	// live has the sets in recent that may still be live.
 	live []*residentSet
+	// large has the sets, in recent or on their way, that may have rivals.
+	large    []*residentSet
+	lastGone formerSet
 	// guest, if set, is being built or is in recent.
 	guest *residentSet
 	// queued has the quick sets that wait for one of the quickBuilds under way to end, by priority.
@@ -54,6 +57,7 @@ type residentSet struct {
 	writtenAt      time.Time     // about when the latest of writes came
 	stampAtReading int64         // the partition time then
 	writes         int           // in a row, without a gap of liveFor
+	rivalry
 }
 
 // oldestEvictable spares the last set, without which commands could make no progress.
@@ -134,6 +138,7 @@ func (p *Partition) holdSortedSet(g Generation, set *zset.SortedSet) *residentSe
 	memory, r := &p.store.memory, p.trackSortedSet(g)
 	if r.set == nil {
 		r.set, r.place, r.lap = set, memory.sortedSets.recent.PushFront(r), memory.cache.laps
+		r.catchUp()
 	}
 	size := int64(set.Bytes())
 	memory.sortedSets.bytes += size - r.bytes
@@ -141,12 +146,17 @@ func (p *Partition) holdSortedSet(g Generation, set *zset.SortedSet) *residentSe
 		p.warm.trees = append(p.warm.trees, g)
 	}
 	r.bytes = size
+	memory.noteIfLarge(r)
 	return r
 }
 
 func (p *Partition) forgetSortedSet(g Generation) {
-	if r := p.sortedSets[g]; r != nil && r.set != nil {
-		sets := &p.store.memory.sortedSets
+	r, sets := p.sortedSets[g], &p.store.memory.sortedSets
+	if r != nil && r.large {
+		sets.large = slices.DeleteFunc(sets.large, func(other *residentSet) bool { return other == r })
+		sets.lastGone = formerSet{p, g, r.bytes}
+	}
+	if r != nil && r.set != nil {
 		sets.recent.Remove(r.place)
 		sets.bytes -= r.bytes
 		sets.keepForViews(r.set)

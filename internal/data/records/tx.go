@@ -96,6 +96,7 @@ func (tx *Tx) publish() {
 		p.store.reclaimer.abandon(&p.state)
 	}
 	tx.leaveJobs()
+	tx.publishTreeless()
 	if tx.changes.sorted != nil {
 		tx.publishWhole()
 	}

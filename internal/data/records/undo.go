@@ -19,6 +19,9 @@ type undoList struct {
 	ownSets  []Generation
 	ownRanks []family
 	areas    []Area
+	// treeless are the changes to scores whose tree is not in memory, and diskReads counts DiskScore.
+	treeless  []scoreUndo
+	diskReads int
 }
 
 // A scoreUndo goes with a change, which names the member and says whether it was absent before.
@@ -44,12 +47,14 @@ func emptied[T any](list []T) []T {
 
 func (u *undoList) reset() {
 	u.scores, u.tallies = emptied(u.scores), emptied(u.tallies)
+	u.treeless, u.diskReads = u.treeless[:0], 0
 	u.ownSets, u.ownRanks, u.areas = u.ownSets[:0], u.ownRanks[:0], u.areas[:0]
 }
 
 // undoInPlace may pause between steps, and goes on from there if the Tx is then abandoned.
 func (tx *Tx) undoInPlace() {
 	u := &tx.undo
+	u.treeless = u.treeless[:0]
 	for len(u.scores) > 0 {
 		tx.Step(1)
 		tx.undoScore(pop(&u.scores))

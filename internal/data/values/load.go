@@ -21,6 +21,7 @@ type Hint struct {
 	Whole      bool     // a walk over the value from its start
 	Ranks      bool     // fields or members will be found by rank
 	Additions  bool     // many fields or members will be added, which are not named
+	FewScores  bool     // a few scores will be set, which can do without a sorted set's order
 	HeaderOnly bool     // the contents are not needed, so a sorted set stays on disk
 	Priority   records.Priority
 	// Sharers is how many other keys are being loaded for the same call. Each gets its share of the memory for that.
@@ -140,8 +141,11 @@ func (p *Partition) findNeeds(missing *records.Needs, name []byte, hint *Hint) (
 	return true
 }
 
-func (p *Partition) findSortedSet(missing *records.Needs, h *header, _ *Hint) {
-	missing.SortedSet(p.Partition, h.generation, records.Extent{Count: h.count, Bytes: h.sortedSetMemory()})
+func (p *Partition) findSortedSet(missing *records.Needs, h *header, hint *Hint) {
+	if hint.FewScores && p.KeepsScoresOnDisk(h.generation, h.treeExtent()) {
+		return
+	}
+	missing.SortedSet(p.Partition, h.generation, h.treeExtent())
 	missing.Bytes += h.sortedSetMemory()
 }
 

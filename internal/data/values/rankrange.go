@@ -99,7 +99,7 @@ func (s SortedSet) staysOnDisk() bool {
 		return false
 	}
 	var missing records.Needs
-	missing.SortedSet(p.Partition, k.generation, records.Extent{Count: k.count, Bytes: k.sortedSetMemory()})
+	missing.SortedSet(p.Partition, k.generation, k.treeExtent())
 	return p.DisplacesLiveSet(&missing)
 }
 

@@ -28,7 +28,7 @@ func (s SortedSet) members() *zset.SortedSet {
 	switch {
 	case k.sorted != nil:
 	case k.spread():
-		k.sorted = k.records.SortedSet(k.generation, records.Extent{Count: k.count, Bytes: k.sortedSetMemory()})
+		k.sorted = k.records.SortedSet(k.generation, k.treeExtent())
 	case k.exists():
 		k.sorted = zset.OverPacked(k.packed, k.count)
 	default:
@@ -73,7 +73,12 @@ func (s SortedSet) Len() int { return s.key.count }
 func (s SortedSet) Bytes() int64 { return s.key.sortedSetMemory() }
 
 // Score returns a member's score.
-func (s SortedSet) Score(member []byte) (float64, bool) { return s.members().Score(member) }
+func (s SortedSet) Score(member []byte) (float64, bool) {
+	if s.keepsScoresOnDisk() {
+		return s.scoreOnDisk(member)
+	}
+	return s.members().Score(member)
+}
 
 // Prefetch speeds up the coming changes to some members, and changes nothing.
 func (s SortedSet) Prefetch(changes []zset.Increment) {
@@ -101,6 +106,10 @@ func (s SortedSet) CountBelowMember(member []byte, orEqual bool) int {
 // Increment adds to a member's score, from 0 if it is absent. If the sum is NaN, ok is false and nothing changes.
 func (s SortedSet) Increment(member []byte, amount float64) (score float64, ok bool) {
 	s.key.chargeWrite(len(member))
+	if s.keepsScoresOnDisk() {
+		score, _ = s.changeOnDisk(member, amount, true)
+		return score, !math.IsNaN(score)
+	}
 	set := s.mutable()
 	old, existed := set.Increment(member, amount)
 	score = amount
@@ -117,6 +126,10 @@ func (s SortedSet) Increment(member []byte, amount float64) (score float64, ok b
 // Put sets a member's score, and reports whether the member is new. An equal score changes nothing.
 func (s SortedSet) Put(member []byte, score float64) (added bool) {
 	s.key.chargeWrite(len(member))
+	if s.keepsScoresOnDisk() {
+		_, existed := s.changeOnDisk(member, score, false)
+		return !existed
+	}
 	set := s.mutable()
 	old, existed := set.Set(member, score)
 	s.noteScore(set, member, score, old, existed)
@@ -126,14 +139,11 @@ func (s SortedSet) Put(member []byte, score float64) (added bool) {
 // noteScore follows a change to the set in memory.
 func (s SortedSet) noteScore(set *zset.SortedSet, member []byte, score, old float64, existed bool) {
 	k := s.key
-	switch {
-	case !existed:
+	if !existed {
 		k.sorted = set
-		k.resize(TypeSortedSet, 1, len(member)+records.ScoreBytes)
-	case old == score:
+	}
+	if !s.countScore(member, score, old, existed) {
 		return
-	default:
-		k.touch()
 	}
 	if k.spread() {
 		k.records.ChangedScore(set, s.keyOf(member), score, old, existed)
@@ -141,6 +151,19 @@ func (s SortedSet) noteScore(set *zset.SortedSet, member []byte, score, old floa
 		s.spreadOut()
 	}
 	k.refuseGrowthIf(!existed && k.wasFull)
+}
+
+// countScore brings the header up to date with a member's new score.
+func (s SortedSet) countScore(member []byte, score, old float64, existed bool) (changed bool) {
+	switch {
+	case !existed:
+		s.key.resize(TypeSortedSet, 1, len(member)+records.ScoreBytes)
+	case old == score:
+		return false
+	default:
+		s.key.touch()
+	}
+	return true
 }
 
 func (s SortedSet) keyOf(member []byte) []byte {
@@ -199,20 +222,28 @@ func buildSortedSet(elements []Element) *zset.SortedSet {
 }
 
 // Remove deletes a member, and reports whether there was one.
-func (s SortedSet) Remove(member []byte) bool {
+func (s SortedSet) Remove(member []byte) (existed bool) {
 	s.key.chargeChange(len(member))
+	if s.keepsScoresOnDisk() {
+		existed = s.removeOnDisk(member)
+	} else {
+		existed = s.removeInMemory(member)
+	}
+	if existed {
+		s.key.resize(TypeSortedSet, -1, -len(member)-records.ScoreBytes)
+	}
+	return existed
+}
+
+func (s SortedSet) removeInMemory(member []byte) bool {
 	k, set := s.key, s.mutable()
 	// The member may point into the set, so its name is copied before the set changes.
 	key := s.keyOf(member)
 	old, existed := set.Remove(records.NameOfMemberKey(key))
-	if !existed {
-		return false
-	}
-	if k.spread() {
+	if existed && k.spread() {
 		k.records.RemovedScore(set, key, old)
 	}
-	k.resize(TypeSortedSet, -1, -len(member)-records.ScoreBytes)
-	return true
+	return existed
 }
 
 // RemoveRange deletes the members with a range of ranks.

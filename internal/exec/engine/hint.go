@@ -3,6 +3,7 @@ package engine
 import (
 	"strconv"
 
+	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -12,7 +13,7 @@ func (b *callBuffers) hint(cmd *command.Command) values.Hint {
 	rest := cmd.Args[min(1+cmd.KeyCount(), len(cmd.Args)):]
 	switch cmd.Spec.Load {
 	case command.LoadValue, command.LoadScore, command.LoadIncrement, command.LoadTopRanks:
-		return values.Hint{Whole: true}
+		return values.Hint{Whole: true, FewScores: cmd.Spec.Is(command.AddsScores) && len(rest) <= records.MostDiskScores}
 	case command.LoadRanks:
 		return values.Hint{Ranks: true}
 	case command.LoadStream:
