@@ -19,8 +19,16 @@ A review also found that each sample was a wait for the disk, 500 in one trim, a
 **Cost.** `LTRIM` no longer takes constant time, and keeps its partition while it reads. On a busy machine, halving 4 million short elements took 0.4 s, and halving 400 MiB of long ones 1.4 s.
 So a trim that both removes and keeps gigabytes can outlast a request's 4 s, and end as `UNKNOWN` though it takes effect. No outcome or format changes, since no entry's outcome depends on a list's recorded size.
 
-**Left.** [D54](D54.md). And a list that an older build trimmed keeps its wrong size until a trim measures what it keeps, or a snapshot rebuilds the replica (`TestOpenBugListThatAnOlderBuildTrimmedKeepsItsWrongSize`).
-Its header does not say that the size is a guess, so mending it would take a new format, or a read of every list at each start.
+**Lists that an older build trimmed.** Their headers don't say that the size is a guess, so it is measured where it matters. A copy already did that. From feature level 4 so does a change deep enough to cause a rewrite:
+it records the true size, and is charged a whole rewrite (`values/list_meter.go`). A change near an end moves its neighbours in memory, rather than rewrite a list whose header is full.
+In a partition that has run release 0.1, each call with a deep change therefore reads the whole list once.
 
-**Tests.** `TestTrimLeavesTheExactSize`, `TestSizeOfACappedListDoesNotDrift`, `TestLongTrimKeepsTheSizeOfOneLongElement`, `TestTrimOfAColdListWaitsForNoRecord`, `TestLongTrimLetsOtherPartitionsGoOn`,
+| option | why not |
+| --- | --- |
+| Read every list at a start | Minutes for a large store |
+| A mark in the header | The primary admits a change before any replica has measured, so the mark would have to be the same everywhere, and travel in snapshots and backups |
+
+The wrong size still shows in statistics until then. A block whose many shallow changes outgrow the memory for moves at once can still cause one rewrite that nobody has measured, which then waits as in [D54](D54.md).
+
+**Tests.** `TestEditThatMayRewriteAListWithAWrongSizeMendsItAndIsChargedForIt`, `TestEditsNearAnEndNeverRewriteAListWithAWrongSize`, `TestTrimLeavesTheExactSize`, `TestSizeOfACappedListDoesNotDrift`, `TestLongTrimKeepsTheSizeOfOneLongElement`, `TestTrimOfAColdListWaitsForNoRecord`, `TestLongTrimLetsOtherPartitionsGoOn`,
 `TestCopyOfATrimmedListNeedsRoomForItsTrueSize`, `TestDeletingACopyThatDoesNotFitEndsItsWait`, `TestDeletingOtherKeysMakesRoomForAJobThatWaits`, `TestSnapshotFromBeforeItsDeletionHasTheWholeOfACopyThatWaited`.

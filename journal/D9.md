@@ -19,11 +19,16 @@ A review of each command's work against its count found that jobs were the worst
 A block's changes near one end of a list rewrote all of it again and again, once their small moves added up to 32,768 elements: 800 insertions and removals near the ends of 100,000 did so 20 times.
 Elements that move again overwrite their own changes, so only the growth of the change set now counts, and that block rewrites nothing. No outcome changes (`TestBlockOfChangesNearAnEndNeverRewritesTheList`).
 
-**Open.** A call within the limits can still keep its own partition for minutes:
+Deep in a list, about one change in 32 rewrites all of it, and the limit missed that. Replicas differ in which ones do. From feature level 4 each change counts a 32nd of the list,
+if its search has passed 32,768 elements or 4 MiB, or the call's moves may hold that much (`values/list_meter.go`). Shares count only once they pass one whole rewrite, so no single command is refused for them.
 
-- The limit itself allows that, since the documents promise sources of 134 million elements. A block of 500 `COPY`s of 40,000 members took 142 s on a busy machine, and a union of 100,000 sources 69 s.
-- Beyond 32,768 elements or 4 MiB from either end, or once a block's moves hold that much, about one change in 32 rewrites the list, and the limit misses that (`TestOpenBugBlockRewritesAListWithoutLimit`, `TestOpenBugBlockOfInsertionsRewritesAListWithoutLimit`). Replicas differ in which ones do, and in a list's bytes.
-  Counting a 32nd of the list for every change would refuse 500 `LREM`s near the head of a queue of ten million, which take milliseconds.
-  A count by distance would miss the bytes of the elements beyond it, which only an estimate has.
+| option | why not |
+| --- | --- |
+| A 32nd for every change | It would refuse 500 `LREM`s near the head of a queue of ten million, which take milliseconds |
+| A count by distance | It would miss the bytes of the elements beyond |
+| Rewrite once, when the call ends | The header's exceptions would grow with the block, and each look-up passes them all |
 
-**Tests.** `TestAllThatJobsReadCountsTowardsTheLimit`, `TestJobsOfLevel2KeepTheirCount`, `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestLongValuesThatAreReadAndNotReturnedAreMetered`, `TestDifferenceLooksAtEachMemberAboutOnce`, `TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition`.
+**What stays.** The limit itself lets a call keep its own partition for minutes, since the documents promise sources of 134 million elements. A block of 500 `COPY`s of 40,000 members took 142 s on a busy machine, and a union of 100,000 sources 69 s.
+A limit on time can't replace it, because replicas would decide differently.
+
+**Tests.** `TestRewritesOfABlockOfRemovalsCountTowardsTheLimit`, `TestRewritesOfABlockOfInsertionsCountTowardsTheLimit`, `TestAllThatJobsReadCountsTowardsTheLimit`, `TestJobsOfLevel2KeepTheirCount`, `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestLongValuesThatAreReadAndNotReturnedAreMetered`, `TestDifferenceLooksAtEachMemberAboutOnce`, `TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition`.

@@ -61,26 +61,6 @@ func (k *Key) chargeStreamed(result Size) {
 	}
 }
 
-// chargeDiskForEdit precedes the insertion or removal of some elements within a range of a list, and may refuse
-// the call. Replicas differ in which edit rewrites a list, so each is charged its share of that. See list_rewrite.go.
-func (k *Key) chargeDiskForEdit(elements, start, stop int) {
-	size := k.Size()
-	if k.mayHaveWrongSize() {
-		size.Bytes = 0
-	}
-	atAnEnd := min(stop, k.count-start) <= max(elements, nearEnd)
-	if atAnEnd || size.DiskBytes() <= packedCost {
-		return
-	}
-	if elements > mostRemovedInPlace {
-		elements = editsPerRewrite
-	}
-	disk := &k.tx.meter.disk
-	disk.rewritten += size.DiskBytes() * int64(elements) / editsPerRewrite
-	disk.longestList = max(disk.longestList, size.DiskBytes())
-	k.chargeStreamed(Size{})
-}
-
 // chargeName counts the name of a key that the call creates.
 func (k *Key) chargeName() {
 	if !k.nameCharged && !k.exists() {
@@ -94,20 +74,11 @@ func (k *Key) chargeDiskForCopy(destination *Key) {
 	size := k.Size()
 	streams := k.StreamsCopy()
 	if k.mayHaveWrongSize() && (!streams || k.tx.meter.disk.limited) {
-		size.Bytes = 0
-		for element := range k.List().Range(0, k.count) {
-			size.Bytes += int64(len(element))
-		}
+		size = k.measureList()
 	}
 	if streams {
 		destination.chargeStreamed(size)
 	} else {
 		destination.chargeBuffered(size)
 	}
-}
-
-// mayHaveWrongSize reports whether the key is a list in a partition that has run release 0.1. That only
-// estimated the bytes of a list that it trimmed, and replicas differ in the result.
-func (k *Key) mayHaveWrongSize() bool {
-	return k.kind == TypeList && k.records.Settings.LastOldVersion != 0
 }

@@ -35,6 +35,7 @@ type Key struct {
 	// opened says that the call has been charged for a sorted set, and wasFull that this took no more members then.
 	opened, wasFull bool
 	nameCharged     bool
+	measured        bool // see mendedSize
 	// sorted is a sorted set that has been opened. A small one works in the memory of packed, and supersedes it.
 	sorted *zset.SortedSet
 }
@@ -221,6 +222,7 @@ func (k *Key) Delete() bool {
 
 func (k *Key) forget() {
 	k.header, k.packed, k.owned, k.sorted, k.opened, k.wasFull = header{}, nil, false, nil, false, false
+	k.measured = false
 }
 
 // MoveTo renames the key over another, with its expiry and frozen mark. A spread

@@ -75,7 +75,7 @@ func (l List) Put(index int, element []byte) {
 // Insert adds an element before an index, or at the tail if the index is Len.
 func (l List) Insert(index int, element []byte) {
 	l.key.chargeWrite(len(element))
-	l.key.chargeDiskForEdit(1, index, index)
+	l.key.chargeEdit(1, index, index)
 	if start := l.key.standIn(element); start != nil {
 		l.encoding().insert(index, start)
 		l.encoding().put(index, element)
@@ -185,7 +185,7 @@ func (l List) Remove(element []byte, from End, limit int) int {
 		if from == Tail {
 			l.key.tx.Compute(len(matches)/256, func() { slices.Reverse(matches) })
 		}
-		l.key.chargeDiskForEdit(len(matches), matches[0], matches[len(matches)-1]+1)
+		l.key.chargeEdit(len(matches), matches[0], matches[len(matches)-1]+1)
 		l.encoding().removeAt(matches, len(matches)*len(element))
 	}
 	return len(matches)
@@ -206,6 +206,7 @@ func (l List) Range(start, stop int) iter.Seq[[]byte] {
 
 // From yields every index and element, walking inwards from one end. The list must not change meanwhile.
 func (l List) From(end End) iter.Seq2[int, []byte] {
+	l.key.tx.meter.edits.searched = Size{}
 	if end == Tail {
 		return l.backward
 	}
@@ -214,7 +215,7 @@ func (l List) From(end End) iter.Seq2[int, []byte] {
 		index, near := 0, min(firstBlock, l.Len())
 		for _, stop := range [...]int{near, l.Len()} {
 			for element := range l.Range(index, stop) {
-				l.key.tx.VisitOne(len(element))
+				l.key.tx.visitInSearch(len(element))
 				if !yield(index, element) {
 					return
 				}
@@ -237,7 +238,7 @@ func (l List) backward(yield func(int, []byte) bool) {
 			}
 		}
 		for i, element := range slices.Backward(block.elements) {
-			l.key.tx.VisitOne(len(element.Member))
+			l.key.tx.visitInSearch(len(element.Member))
 			if !yield(start+i, element.Member) {
 				return
 			}

@@ -132,7 +132,7 @@ func (l spreadList) insertRecord(index int, element []byte) {
 		return
 	}
 	edit := listEdit{inserts: true, index: index, element: element}
-	if distance <= nearEnd && l.moveInMemory(end, distance, edit) {
+	if l.prefersMove(distance, 1) && l.moveInMemory(end, distance, edit) {
 		return
 	}
 	l.makeRoom(1)
@@ -203,10 +203,18 @@ func (l spreadList) eraseLoose(from, to int64) {
 	}
 }
 
+// prefersMove reports whether to move the elements up to an end rather than take more exceptions.
+// Making room for those may rewrite the list, for which no disk space has been found if its size is wrong.
+func (l spreadList) prefersMove(distance, more int) bool {
+	return distance <= nearEnd || l.mayHaveWrongSize() && l.lacksRoom(more)
+}
+
+func (l spreadList) lacksRoom(more int) bool { return l.exceptionCount()+more > mostExceptions }
+
 // makeRoom lets the header take more exceptions. Once it is full, it rewrites the
 // list from the middle exception to the nearer end, which does away with half.
 func (l spreadList) makeRoom(more int) {
-	if l.exceptionCount()+more > mostExceptions {
+	if l.lacksRoom(more) {
 		middle := l.exception(l.exceptionCount() / 2)
 		index := sort.Search(l.count, func(i int) bool { return l.placeOf(i).compare(middle) > 0 })
 		end, distance := l.nearerEnd(index, index)
@@ -253,7 +261,7 @@ func (l spreadList) removeRecords(gaps []int) {
 	}
 	end, distance := l.nearerEnd(gaps[0], gaps[len(gaps)-1]+1)
 	edit := listEdit{gaps: gaps}
-	if distance <= nearEnd && l.moveInMemory(end, distance, edit) {
+	if l.prefersMove(distance, len(gaps)) && l.moveInMemory(end, distance, edit) {
 		return
 	}
 	if len(gaps) <= mostRemovedInPlace {

@@ -8,7 +8,6 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
@@ -83,14 +82,53 @@ func TestSizeOfACappedListDoesNotDrift(t *testing.T) {
 	}
 }
 
-func TestOpenBugListThatAnOlderBuildTrimmedKeepsItsWrongSize(t *testing.T) {
-	t.Parallel()
+// oldList has 10 MB, which an older build has recorded as 10 KB.
+func oldList(t *testing.T, settings clustermap.Settings) *storetest.Core {
 	core := storetest.Open(t, records.Options{})
-	pushElements(core, 1000, func(int) int { return 1000 })
-	storetest.Write(core, 0, "k", func(k *values.Key) { k.SetRecordedBytes(10_000) })
-	storetest.Write(core, 0, "k", func(k *values.Key) { k.List().Trim(1, k.Len()) })
-	knownbug.Expect(t, "D60", sizeError(core))
+	pushElements(core, 10_000, func(int) int { return 1000 })
+	storetest.Write(core, 0, "k", func(k *values.Key) {
+		k.SetRecordedBytes(10_000)
+		settings.LastOldVersion = 1
+		k.Tx().SetSettings(settings)
+	})
+	return core
+}
 
+// removeAt removes an element as LREM does, and returns what that is charged for the disk.
+func removeAt(core *storetest.Core, index int) (charge int64) {
+	storetest.Write(core, 0, "k", func(k *values.Key) {
+		k.List().Put(index, []byte("x"))
+		k.List().Remove([]byte("x"), values.Head, 1)
+		charge = k.Tx().DiskCharge()
+	})
+	return charge
+}
+
+func TestEditThatMayRewriteAListWithAWrongSizeMendsItAndIsChargedForIt(t *testing.T) {
+	t.Parallel()
+	core := oldList(t, clustermap.Settings{Level: clustermap.Level4})
+	if charge := removeAt(core, 4500); charge < 10_000_000 {
+		t.Errorf("the edit is charged %d bytes", charge)
+	}
+	if err := sizeError(core); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEditsNearAnEndNeverRewriteAListWithAWrongSize(t *testing.T) {
+	t.Parallel()
+	core := oldList(t, clustermap.Settings{Level: clustermap.Level3})
+	for i := range 64 { // which fills its header
+		if charge := removeAt(core, 4500+2*i); charge > 1000 {
+			t.Fatalf("at level 3 an edit is charged %d bytes", charge)
+		}
+	}
+	for i := range 100 {
+		removeAt(core, 100+2*i)
+	}
+	if rewrites := storetest.StatsOf(core).StreamedResults; rewrites > 0 {
+		t.Errorf("the list was rewritten %d times", rewrites)
+	}
 	storetest.Install(t, core, 0, storetest.StreamOf(t, core, 0))
 	if err := sizeError(core); err != nil {
 		t.Errorf("after a snapshot: %v", err)

@@ -51,6 +51,7 @@ type meter struct {
 	changed int64
 	// movedBytes is what the changes have grown by as lists' elements were shifted in memory.
 	movedBytes int64
+	edits      editMeter
 	visits     int64
 	opened     openedSets
 	// longestRecord is the cost of the longest string of release 0.1 that the call has opened.

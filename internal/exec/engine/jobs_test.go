@@ -9,7 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestAllThatJobsReadCountsTowardsTheLimit(t *testing.T) {
@@ -67,8 +66,8 @@ func TestBlockOfChangesNearAnEndNeverRewritesTheList(t *testing.T) {
 	}
 }
 
-// Whether a change to the middle of a list rewrites it differs between replicas, so the meter can't count that.
-func TestOpenBugBlockRewritesAListWithoutLimit(t *testing.T) {
+// Whether a change to the middle of a list rewrites it differs between replicas, so the meter counts a share for each.
+func TestRewritesOfABlockOfRemovalsCountTowardsTheLimit(t *testing.T) {
 	t.Parallel()
 	const length, depth, removals, matches, visits = 200_000, 33_000, 5, 20, 200_000
 	n := newNode(t, engine.Options{})
@@ -78,11 +77,11 @@ func TestOpenBugBlockRewritesAListWithoutLimit(t *testing.T) {
 		}
 		return []string{fmt.Sprint(i)}
 	})
-	n.expectRewritesPastTheLimit(t, strings.Repeat(fmt.Sprintf("LREM list %d x;", matches), removals), length, visits)
+	n.expectRewritesWithinTheLimit(t, strings.Repeat(fmt.Sprintf("LREM list %d x;", matches), removals), length, visits)
 }
 
 // Each insertion looks at the 4 MiB before its pivot, and one in 33 rewrites all that follows too.
-func TestOpenBugBlockOfInsertionsRewritesAListWithoutLimit(t *testing.T) {
+func TestRewritesOfABlockOfInsertionsCountTowardsTheLimit(t *testing.T) {
 	t.Parallel()
 	const length, depth, insertions, visits = 400_000, 4200, 70, 300_000
 	n := newNode(t, engine.Options{})
@@ -92,16 +91,32 @@ func TestOpenBugBlockOfInsertionsRewritesAListWithoutLimit(t *testing.T) {
 		}
 		return []string{fmt.Sprint(i)}
 	})
-	n.expectRewritesPastTheLimit(t, strings.Repeat(fmt.Sprintf("LINSERT list AFTER %d new;", depth), insertions), length, visits)
+	n.expectRewritesWithinTheLimit(t, strings.Repeat(fmt.Sprintf("LINSERT list AFTER %d new;", depth), insertions), length, visits)
 }
 
-func (n *node) expectRewritesPastTheLimit(t *testing.T, block string, length, visits int) {
+func (n *node) expectRewritesWithinTheLimit(t *testing.T, block string, length, visits int) {
 	t.Helper()
 	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = int64(visits) })
 	reply := n.do(block)
-	var symptom error
-	if rewrites := int(n.storeStats().StreamedResults); reply.Kind != resp.Error && rewrites*length > 2*visits {
-		symptom = fmt.Errorf("a block that may look at %d elements rewrote %d of them %d times", visits, length, rewrites)
+	if rewrites := int(n.storeStats().StreamedResults); rewrites*length > 2*visits {
+		t.Errorf("a block that may look at %d elements rewrote %d of them %d times, and got %.50s", visits, length, rewrites, reply)
 	}
-	knownbug.Expect(t, "D9", symptom)
+	first, _, _ := strings.Cut(block, ";")
+	if reply := n.do(first); reply.Kind == resp.Error {
+		t.Errorf("%s alone got %s", first, reply)
+	}
+}
+
+func TestBlockOfRemovalsNearTheHeadOfALongQueueIsNotChargedForRewrites(t *testing.T) {
+	t.Parallel()
+	const length, removals = 200_000, 500
+	n := newNode(t, engine.Options{})
+	n.fill("RPUSH", "list", length, func(i int) []string { return []string{fmt.Sprint(i)} })
+	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = length / 2 })
+	var block strings.Builder
+	for i := range removals {
+		fmt.Fprintf(&block, "LREM list 1 %d;", 100+i)
+	}
+	n.do(block.String())
+	n.expect("LLEN list", fmt.Sprint(":", length-removals))
 }
