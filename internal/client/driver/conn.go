@@ -37,6 +37,7 @@ type conn struct {
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
 	window           window
+	delay            linkDelay
 	unsent           unsent
 	heard            instant  // when bytes last arrived, or replies began to be owed
 	answeredAt       instant  // when bytes last arrived

@@ -4,19 +4,24 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // If every queue retried by itself, the traffic of a long outage would grow with its backlog, and could fill
 // the links that a failover needs. So those queues wait here, and a scout finds out for them: one queue, which sends
 // one request. A client sends scouts at a fixed pace, and others only for a new request, a new route or a success.
+// Thousands of clients may still fill a link between them, so a node whose link is slow gets fewer.
 
 const (
 	// longOutage is how long a queue retries by itself.
 	longOutage = time.Second
 	// Paced scouts are this share of the youngest outage's age apart, and longestRest at most.
 	scoutsPerAge = 128
-	// scoutsPerRecovery follow each partition that is served again, since others may have come back with it.
+	// scoutsPerRecovery follow each partition that is served again, since others may have come back with it. On a slow link one does.
 	scoutsPerRecovery = 4
+	// A link is slow if a PING beside a scout takes slowLink. The next scout then waits for restPerDelay times the excess.
+	slowLink, restPerDelay, longestLinkRest = 20 * time.Millisecond, 16, 4 * time.Second
 )
 
 // outages has the partitions that have long served nothing. It is guarded by Client.mu.
@@ -27,17 +32,47 @@ type outages struct {
 }
 
 type outage struct {
+	partition      int
 	waiting        []*partitionQueue // they rest, and some may have been retired since
 	began, triedAt instant
 	primary        string // by the routes, when it was last tried
 }
 
-// joinOutage has a drained queue wait for a scout's success, if its partition has been out for long.
+// A linkDelay times one connection. A scout's own reply can't, since its node may hold that.
+type linkDelay struct {
+	pingedAt  instant // zero unless a PING is unanswered
+	restUntil instant
+	wasSlow   bool
+}
+
+func (d *linkDelay) takesScout(now instant) bool {
+	isOverdue := d.pingedAt != 0 && (d.wasSlow || now-d.pingedAt >= slowLink)
+	return now >= d.restUntil && !isOverdue
+}
+
+func (c *conn) measureDelay(began instant) {
+	if c.delay.pingedAt != 0 {
+		return
+	}
+	c.delay.pingedAt = began
+	c.ask(resp.AppendCommand(nil, "PING"), func(Reply, error) {
+		excess := now() - began - slowLink
+		c.delay = linkDelay{restUntil: now() + jitter(min(restPerDelay*max(excess, 0), longestLinkRest)), wasSlow: excess > 0}
+	})
+}
+
+func (r *router) linkTakesScout(partition int, now instant) bool {
+	c := r.client.conns[r.primary(partition)]
+	return c == nil || c.delay.takesScout(now)
+}
+
+// joinOutage has a drained queue wait for a scout's success, if its partition has been out for long or scouts have found its link slow.
 func (q *partitionQueue) joinOutage(now instant) (joined bool) {
 	router := &q.client.router
 	all := &router.outages
 	o := all.byPartition[q.partition]
-	if !q.unavailable || q.served || o == nil && now-q.firstSetback < longOutage {
+	isFresh := o == nil && now-q.firstSetback < longOutage
+	if !q.unavailable || q.served || isFresh && router.linkTakesScout(q.partition, now) {
 		return false
 	}
 	if all.byPartition == nil {
@@ -45,7 +80,7 @@ func (q *partitionQueue) joinOutage(now instant) (joined bool) {
 		all.timer = q.client.after(jitter(longestRest), router.sendScouts)
 	}
 	if o == nil {
-		o = &outage{began: q.firstSetback, primary: router.routes.replicas(q.partition)[0]}
+		o = &outage{partition: q.partition, began: q.firstSetback, primary: router.routes.replicas(q.partition)[0]}
 		all.byPartition[q.partition] = o
 	}
 	o.waiting, o.triedAt = append(o.waiting, q), now
@@ -60,26 +95,36 @@ func (r *router) sendScouts() {
 	var rerouted, due []*outage
 	for partition, o := range all.byPartition {
 		o.waiting = slices.DeleteFunc(o.waiting, func(q *partitionQueue) bool { return q.requests.head == nil })
-		switch primary := r.routes.replicas(partition)[0]; {
+		switch {
 		case len(o.waiting) == 0:
 			delete(all.byPartition, partition)
 			continue
-		case primary != o.primary:
-			o.primary, rerouted = primary, append(rerouted, o)
+		case r.routes.replicas(partition)[0] != o.primary:
+			rerouted = append(rerouted, o)
 		case o.isDue(now):
 			due = append(due, o)
 		}
-		pause = min(pause, (now-o.began)/scoutsPerAge)
+		pause = min(pause, max(now-o.began, longOutage)/scoutsPerAge)
 	}
 	slices.SortFunc(due, func(a, b *outage) int { return cmp.Compare(b.neglect(now), a.neglect(now)) })
-	due, all.earned = due[:min(len(due), 1+all.earned)], 0
+	earned := min(len(due), all.earned)
+	all.earned = 0
 	if len(all.byPartition) == 0 {
 		all.timer.Stop()
 		all.byPartition = nil
 		return
 	}
 	all.timer.Reset(jitter(pause))
-	for _, o := range slices.Concat(rerouted, due) {
+	hasOpenLink := func(o *outage) bool { return r.linkTakesScout(o.partition, now) }
+	for _, o := range rerouted {
+		if hasOpenLink(o) {
+			o.sendScout(0, now)
+		}
+	}
+	if paced := slices.IndexFunc(due[earned:], hasOpenLink); paced >= 0 {
+		due[earned+paced].sendScout(0, now)
+	}
+	for _, o := range due[:earned] {
 		o.sendScout(0, now)
 	}
 }
@@ -91,6 +136,9 @@ func (o *outage) neglect(now instant) float64 { return float64(now-o.triedAt) / 
 func (o *outage) sendScout(index int, now instant) {
 	q := o.waiting[index]
 	o.waiting, o.triedAt = slices.Delete(o.waiting, index, index+1), now
+	c := q.client
+	o.primary = c.router.routes.replicas(o.partition)[0]
+	c.connTo(c.router.primary(o.partition)).measureDelay(now)
 	q.isScout = true
 	q.restart(now)
 }
@@ -98,7 +146,7 @@ func (o *outage) sendScout(index int, now instant) {
 // scoutForNewRequest takes the place of advance, if the queue waits here and may try again.
 func (q *partitionQueue) scoutForNewRequest(now instant) (sent bool) {
 	o := q.client.router.outages.byPartition[q.partition]
-	if o == nil || !o.isDue(now) {
+	if o == nil || !o.isDue(now) || !q.client.router.linkTakesScout(q.partition, now) {
 		return false
 	}
 	index := slices.Index(o.waiting, q)
@@ -120,10 +168,15 @@ func (q *partitionQueue) noteServed() {
 		delete(all.byPartition, q.partition)
 		q.client.after(0, o.end)
 	}
-	if o != nil || wasScout {
+	switch {
+	case o == nil && !wasScout:
+		return
+	case q.conn.delay.wasSlow:
+		all.earned++
+	default:
 		all.earned += scoutsPerRecovery
-		all.timer.Reset(0)
 	}
+	all.timer.Reset(0)
 }
 
 func (o *outage) end() {
