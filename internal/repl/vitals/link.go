@@ -42,6 +42,8 @@ type Link struct {
 	excused int
 
 	idle, probed bool
+	// queueing is how many more periods must show no queue on the path, before it is probed.
+	queueing int
 	// soundAt is when the peer last reported no loss.
 	probedAt, soundAt time.Duration
 }
@@ -92,6 +94,7 @@ func (l *Link) endPeriod(ownTurn time.Duration) {
 	l.delay = unmeasured
 	if l.quickest != 0 {
 		l.delay = max(l.quickest-excused, 0)
+		l.noteQueue()
 	}
 	l.quickest = 0
 

@@ -292,6 +292,23 @@ func TestLoadAndSingleMishapsAreNoLimp(t *testing.T) {
 	}
 }
 
+func TestALinkWithAQueueIsNotProbedUntilItHasBeenCalm(t *testing.T) {
+	m, link, now := &Monitor{probeEvery: probeSpacing}, new(Link), time.Duration(0)
+	isProbedAfter := func(periods int, trip time.Duration) bool {
+		for range periods {
+			link.quickest, now = trip, now+Period
+			link.endPeriod(0)
+		}
+		return m.Probe(now, link)
+	}
+	if !isProbedAfter(1, time.Millisecond) || isProbedAfter(1, 200*time.Millisecond) {
+		t.Error("a queue does not decide whether it is probed")
+	}
+	if isProbedAfter(2*calmPeriods, 0) || isProbedAfter(1, time.Millisecond) || !isProbedAfter(calmPeriods, time.Millisecond) {
+		t.Error("it is not probed again just when it has been calm")
+	}
+}
+
 func TestALinkThatMayBeFullIsNotProbed(t *testing.T) {
 	m := &Monitor{probeEvery: probeSpacing}
 	for lost, want := range map[float64]bool{10: true, 100: false} {

@@ -14,7 +14,17 @@ const (
 	idlePackets = 10
 	// Beyond heavyLoss a link is not probed. Such loss shows without, and may well be a full link, which probes would keep full.
 	heavyLoss = 0.03
+	// A full link with a deep queue loses little. So nor is one probed until its delay has been below fullDelay for calmPeriods.
+	fullDelay, calmPeriods = 20 * time.Millisecond, 20
 )
+
+func (l *Link) noteQueue() {
+	if l.queueing = max(l.queueing-1, 0); l.delay >= fullDelay {
+		l.queueing = calmPeriods
+	}
+}
+
+func (l *Link) mayBeFull() bool { return l.queueing > 0 || l.recent.loss() > heavyLoss }
 
 func (m *Monitor) planProbes(now time.Duration, sample Sample, links []*Link) {
 	wanted, idle := false, 0
@@ -41,7 +51,7 @@ func isLossy(level float64) bool { return level > limits[Loss].margin }
 
 // Probe reports whether a frame should leave over link now, if only an empty one.
 func (m *Monitor) Probe(now time.Duration, link *Link) bool {
-	if m.probeEvery == 0 || !link.idle || link.recent.loss() > heavyLoss || now-link.probedAt < m.probeEvery {
+	if m.probeEvery == 0 || !link.idle || link.mayBeFull() || now-link.probedAt < m.probeEvery {
 		return false
 	}
 	link.probedAt, link.probed = now, true
