@@ -42,11 +42,11 @@ type outage struct {
 type linkDelay struct {
 	pingedAt  instant // zero unless a PING is unanswered
 	restUntil instant
-	wasSlow   bool
+	excess    time.Duration // of the last PING over slowLink
 }
 
 func (d *linkDelay) takesScout(now instant) bool {
-	isOverdue := d.pingedAt != 0 && (d.wasSlow || now-d.pingedAt >= slowLink)
+	isOverdue := d.pingedAt != 0 && (d.excess > 0 || now-d.pingedAt >= slowLink)
 	return now >= d.restUntil && !isOverdue
 }
 
@@ -56,9 +56,15 @@ func (c *conn) measureDelay(began instant) {
 	}
 	c.delay.pingedAt = began
 	c.ask(resp.AppendCommand(nil, "PING"), func(Reply, error) {
-		excess := now() - began - slowLink
-		c.delay = linkDelay{restUntil: now() + jitter(min(restPerDelay*max(excess, 0), longestLinkRest)), wasSlow: excess > 0}
+		excess := max(now()-began-slowLink, 0)
+		lasting := min(excess, c.delay.excess) // one slow reply may only show that the node was paused
+		c.delay = linkDelay{restUntil: now() + jitter(min(restPerDelay*lasting, longestLinkRest)), excess: excess}
 	})
+}
+
+// isResting reports whether a connection, which may be nil, is to be spared the client's own questions.
+func (c *conn) isResting() bool {
+	return c != nil && now() < min(c.delay.restUntil, c.heard+c.client.options.patience()/3)
 }
 
 func (r *router) linkTakesScout(partition int, now instant) bool {
@@ -171,7 +177,7 @@ func (q *partitionQueue) noteServed() {
 	switch {
 	case o == nil && !wasScout:
 		return
-	case q.conn.delay.wasSlow:
+	case q.conn.delay.excess > 0:
 		all.earned++
 	default:
 		all.earned += scoutsPerRecovery

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -77,6 +78,27 @@ func TestRetriesInALongOutageDoNotGrowWithTheBacklog(t *testing.T) {
 			b.servedFrom.Store(0)
 			b.awaitServed(t)
 		})
+	}
+}
+
+func TestOnlyALinkThatStaysSlowGetsFewerScouts(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setHandler(func(c call) { c.reply("+PONG") })
+	c := f.client(Options{})
+	send(t, c.Caller, "GET", "key").wantReply(t, "+PONG")
+	for pings, wantsRest := range []bool{false, true} {
+		c.mu.Lock()
+		link := c.connTo(f.nodes[0].address)
+		link.measureDelay(now() - time.Minute)
+		if link.delay.takesScout(now()) {
+			t.Error("a link with an overdue PING takes scouts")
+		}
+		rests := make(chan bool, 1)
+		link.ask(resp.AppendCommand(nil, "PING"), func(Reply, error) { rests <- !link.delay.takesScout(now()) })
+		c.unlock()
+		if got := receive(t, rests); got != wantsRest {
+			t.Errorf("after %d slow replies the link rests: %v", pings+1, got)
+		}
 	}
 }
 

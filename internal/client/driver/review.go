@@ -140,7 +140,7 @@ func (q *partitionQueue) investigate(now instant) {
 	if (q.requests.head.lengthy || silence > c.options.patience()/2) && !q.conn.isSilent(now) {
 		// A node that runs a long request has nothing to say for long, and must not be taken for silent.
 		q.probeAt = min(q.probeAt, now+c.options.patience()/3)
-		q.conn.ping()
+		q.conn.pingUnlessResting()
 	}
 	switch {
 	case q.conn.isSilent(now):
@@ -155,7 +155,7 @@ func (q *partitionQueue) investigate(now instant) {
 		if silence > 10*c.options.QuietAfter {
 			c.router.suspect() // the backups may have changed too
 			// If the node has restarted and its reset was lost, only a write brings another.
-			q.conn.ping()
+			q.conn.pingUnlessResting()
 		}
 	}
 }
@@ -165,6 +165,12 @@ func (c *conn) ping() {
 	c.ask(resp.AppendCommand(nil, "PING"), ignoreReply)
 	if c.bulk {
 		c.client.connTo(c.address).ping()
+	}
+}
+
+func (c *conn) pingUnlessResting() {
+	if !c.isResting() {
+		c.ping()
 	}
 }
 
@@ -208,6 +214,10 @@ func (c *Client) probe(partition int, quiet string) {
 
 // askBackup sends one probe, and calls unanswered if it has no reply within probePatience.
 func (c *Client) askBackup(partition int, quiet, backup string, unanswered func()) {
+	if c.conns[backup].isResting() {
+		unanswered()
+		return
+	}
 	c.stats.Probes++
 	wire := resp.AppendCommand(nil, "TALLOW", "PARTITION", strconv.Itoa(partition), "DBSIZE")
 	patience := c.after(probePatience, unanswered)
