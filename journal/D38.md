@@ -11,10 +11,14 @@ The tester's case now costs each node one partition, and so does the same with s
 
 **Cost.** The store is read twice, as for a copy. `damaged/` keeps the shared files from being freed until it is deleted.
 
-**What is left.** The links keep the old files, so the patch needs room for all that it rewrites. A table of level 0 may span most keys, and so may the tables that refer to one blob file.
-If that does not fit, or the damage is older than the inventory, or the file system has no hard links, the node copies what fits, as before.
+**With no room even for that.** A table of level 0 may span most keys. If its range does not fit, the patch excises everything but the readable partitions, and lists the table as it now is. That writes nothing but the catalog.
+With 5 MiB free and one bit flipped at each of 60 places in a table, 59 stores lost only their unreadable partitions, and passed a full check and compaction. In the other the patch failed, which leaves the copy.
+Damage under a range deletion within a sound partition is met only by a later compaction, and then counts as older than the inventory.
+
+**What is left.** A damaged blob file can't be kept that way, since Pebble panics if a rewrite meets the damage, and the tables that refer to it may span most keys.
+If they don't fit, or the damage is older than the inventory, or the file system has no hard links, the node copies what fits, as before. So it does for a table that does not fit and has a bad sector, or damage in several pages.
 
 **Rejected.** Waiting for peers to serve before giving up a sound partition stops every partition when two nodes are damaged, which now heals.
 Having each node keep a different third works only up to 70% full, and leaves no room for the refill.
 
-**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead`, `TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions` and `TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit`.
+**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead`, `TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions`, `TestPatchWithNoRoomToCopyATableKeepsItsSoundParts` and `TestOpenBugDamagedBlobFileCostsSoundPartitionsIfEvenAPatchDoesNotFit`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -57,11 +58,18 @@ func Patch(options Options, into string) (condemned []PartitionID, err error) {
 		return nil, err
 	}
 	options.Dir = into
-	p, err := openPatch(options, source)
-	if err != nil {
-		return nil, err
+	attempt := func(keepsTables bool) ([]PartitionID, error) {
+		p, err := openPatch(options, source)
+		if err != nil {
+			return nil, err
+		}
+		p.keepsTables = keepsTables
+		return p.apply(found, maps.Clone(catalog))
 	}
-	if condemned, err = p.apply(found, catalog); err != nil {
+	if condemned, err = attempt(false); errors.Is(err, diskspace.ErrNoSpace) {
+		condemned, err = attempt(true)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// The inventory leaves out the damaged files, so this fails if Pebble still needs one.
@@ -80,6 +88,8 @@ type patch struct {
 	source  pebble.Reader
 	unsound map[string]bool // by file name
 	pending *pebble.Batch
+	// keepsTables leaves the sound parts of damaged tables in use, which takes no disk space.
+	keepsTables bool
 }
 
 func openPatch(options Options, source *storefiles.Inspection) (*patch, error) {
@@ -138,6 +148,9 @@ func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (cond
 	}
 	// Whatever lies within the bounds of a damaged table goes with it, and is copied back.
 	holes := p.damagedTables()
+	if p.keepsTables { // the damage may also lie among deleted records, where only a compaction would meet it
+		holes, lost = nil, between(kept)
+	}
 	for _, keys := range slices.Concat(holes, lost) {
 		if err := p.db.Excise(p.lifetime, pebble.KeyRange{Start: keys.From, End: keys.To}); err != nil {
 			return nil, err
@@ -154,7 +167,20 @@ func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (cond
 	if err = errors.Join(err, p.set(lineageKey(), found.record()), p.flush()); err != nil {
 		return nil, err
 	}
-	return condemned, p.dropDamagedBlobFiles()
+	if err := p.dropDamagedBlobFiles(); err != nil || !p.keepsTables {
+		return condemned, err
+	}
+	return condemned, p.inventory.AdoptTables(p.unsound)
+}
+
+// between returns all keys outside some areas.
+func between(areas []Span) (gaps []Span) {
+	slices.SortFunc(areas, func(a, b Span) int { return bytes.Compare(a.From, b.From) })
+	from := catalogArea.whole().From
+	for _, area := range areas {
+		gaps, from = append(gaps, Span{from, area.From}), area.To
+	}
+	return append(gaps, Span{from, justAfter(lastArea.whole().To)})
 }
 
 func (p *patch) readThrough(home Area, areas []Span) error {

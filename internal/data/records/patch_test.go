@@ -81,35 +81,41 @@ func TestPatchCondemnsOnlyWhatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	original := layeredStore(t)
 	want, _ := digestsOf(t, copyOf(t, original))
-	type damage struct {
-		file string
-		harm func(string) error
-	}
 	damages := []damage{{filesOf(t, original, "*.sst")[0], flipMiddleBit}}
 	for _, file := range filesOf(t, original, "*.blob") {
 		damages = append(damages, damage{file, flipMiddleBit}, damage{file, flipAt(func(int) int { return 2 })}, damage{file, os.Remove})
 	}
 	for _, d := range damages {
-		options := copyOf(t, original)
-		storetest.Must(t, d.harm(filepath.Join(options.Dir, d.file)))
-		cramped, into := options, options.Dir+"-patch"
-		cramped.FS = crampedDisk{vfs.Default, 16 << 20} // less than the reserve
-		condemned, err := records.Patch(cramped, into)
-		if err != nil {
-			t.Fatalf("%s: %v", d.file, err)
-		}
-		// A copy with room to spare shows what can be read, and that the damaged store is as it was.
-		unreadable, err := records.Salvage(options, options.Dir+"-copy")
-		storetest.Must(t, err)
-		options.Dir = into
-		got, marked := digestsOf(t, options)
-		if !slices.Equal(marked, slices.Sorted(slices.Values(condemned))) || !slices.Equal(marked, slices.Sorted(slices.Values(unreadable))) {
-			t.Fatalf("%s: reported %v and marked %v, but %v cannot be read", d.file, condemned, marked, unreadable)
-		}
-		for p := range records.PartitionID(savePartitions) {
-			if got[p] != want[p] && !slices.Contains(marked, p) {
-				t.Errorf("%s: partition %d has changed", d.file, p)
-			}
+		expectPatch(t, original, want, d, 16<<20) // less than the reserve
+	}
+}
+
+type damage struct {
+	file string
+	harm func(string) error
+}
+
+func expectPatch(t *testing.T, original records.Options, want []any, d damage, free uint64) {
+	t.Helper()
+	options := copyOf(t, original)
+	storetest.Must(t, d.harm(filepath.Join(options.Dir, d.file)))
+	cramped, into := options, options.Dir+"-patch"
+	cramped.FS = crampedDisk{vfs.Default, free}
+	condemned, err := records.Patch(cramped, into)
+	if err != nil {
+		t.Fatalf("%s: %v", d.file, err)
+	}
+	// A copy with room to spare shows what can be read, and that the damaged store is as it was.
+	unreadable, err := records.Salvage(options, options.Dir+"-copy")
+	storetest.Must(t, err)
+	options.Dir = into
+	got, marked := digestsOf(t, options)
+	if !slices.Equal(marked, slices.Sorted(slices.Values(condemned))) || !slices.Equal(marked, slices.Sorted(slices.Values(unreadable))) {
+		t.Fatalf("%s: reported %v and marked %v, but %v cannot be read", d.file, condemned, marked, unreadable)
+	}
+	for p := range records.PartitionID(savePartitions) {
+		if got[p] != want[p] && !slices.Contains(marked, p) {
+			t.Errorf("%s: partition %d has changed", d.file, p)
 		}
 	}
 }
@@ -123,10 +129,20 @@ func TestPatchLeavesARoomyDiskToSalvage(t *testing.T) {
 	}
 }
 
-func TestOpenBugSoundPartitionsAreCondemnedIfEvenAPatchDoesNotFit(t *testing.T) {
+func TestPatchWithNoRoomToCopyATableKeepsItsSoundParts(t *testing.T) {
+	t.Parallel()
+	original := layeredStore(t)
+	want, _ := digestsOf(t, copyOf(t, original))
+	for _, percent := range []int{10, 35, 50, 90} {
+		harm := flipAt(func(size int) int { return size * percent / 100 })
+		expectPatch(t, original, want, damage{filesOf(t, original, "*.sst")[0], harm}, 5<<20)
+	}
+}
+
+func TestOpenBugDamagedBlobFileCostsSoundPartitionsIfEvenAPatchDoesNotFit(t *testing.T) {
 	t.Parallel()
 	options := layeredStore(t)
-	storetest.Must(t, flipMiddleBit(filepath.Join(options.Dir, filesOf(t, options, "*.sst")[0])))
+	storetest.Must(t, flipMiddleBit(filepath.Join(options.Dir, filesOf(t, options, "*.blob")[0])))
 	unreadable, err := records.Salvage(options, options.Dir+"-copy")
 	storetest.Must(t, err)
 	options.FS = crampedDisk{vfs.Default, 5 << 20}
