@@ -11,7 +11,7 @@
 | Three commits of the controllers, two syncs, and the clients' retries | 1 to 2 s, where threads wait 10 to 20 times as long as they run | Unchanged |
 
 [Readiness](readiness.md) had made the first part rare, since a repair keeps the old copy until the new one is ready. It also makes that run wait longer between faults, so the run says little now: its two silent faults after the fixes stalled the worst partition for 2.4 and 2.5 s,
-beside 3.0 and 2.7 without them. The evidence for each fix is its own test.
+beside 3.0 and 2.7 without them. Three later ones, on a busier host, took 2.0 to 3.7 s. The evidence for each fix is its own test.
 
 **A wrong first version** resigned after 250 ms, to the first ready backup. In the simulator that was the limping node which had just handed over. A barred backup now comes last.
 
@@ -20,7 +20,7 @@ And a replica that is catching up on such cores stayed unready for up to 80 s, s
 
 ## Over a second with five copies
 
-Two of eight double losses had taken 1.0 and 1.2 s, and a cut 1.9 s. Those runs kept no trace. The guess was false alarms, but in 22 traced faults none of the slow suspicions had more than two.
+Two of eight double losses had taken 1.0 and 1.2 s, and a cut 1.9 s. Those runs kept no trace. The guess was false alarms, but none of the slow suspicions that were looked at had more than two.
 
 What the traces did show was a patience of 1.5 s, which a peer gets once it reports a poor network. What TCP resends during a cut counted as lost packets, and that verdict took seconds to fade.
 A node that died in that time was missed for 1.5 s. It could also be barred, for a network that was sound again.

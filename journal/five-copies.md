@@ -39,7 +39,7 @@ With three copies, 500 seeds of the simulator gave the same traces before and af
 - **All new copies started at once.** A move had counted as over when no replica was leaving.
 - **An empty node could be drained during the change,** leaving four machines. One seed in 15,000.
 - **Status promised too much.** It said that a machine could be lost while it listed backups that could not reach each other; that loss stopped a partition for 4 to 10 s. It said so of a zone while a controller was dead. It now counts both.
-- **A second is not a bound.** On 12 cores of their own, six nodes had new primaries within 0.55 s of the silent loss of two machines, in six trials of eight. The other two came soon after earlier faults, and took 1.0 and 1.2 s, most of it to suspect the primary.
+- **A second is not a bound.** On 12 cores of their own, six nodes had new primaries within 0.55 s of the silent loss of two machines, in six trials of eight. The other two came soon after earlier faults, and took 1.0 and 1.2 s, most of it to suspect the primary. One [cause](faults-during-repairs.md#over-a-second-with-five-copies) has since been removed.
 - **`CLUSTER SLOTS` with backups.** redis-py 7.4 gives each address one role. It took two of three nodes for replicas, and `scan_iter` returned 102 of 300 keys. So the reply still lists only primaries.
 
 Routes still name three nodes, since one of any three outlives two losses. `quorums_test.go` in the simulator has the scenarios, and 17 breakages that change nothing with three copies.

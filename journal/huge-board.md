@@ -22,7 +22,7 @@ The third had `--copy-rate 512MiB`. They did not alternate with 0cd3c24, and the
 That load is near what this build carries: with nothing else going on, a second's longest wait was mostly 20 to 120 ms. It ended 25 s into each move, so a move under lasting load takes longer.
 And the partition held under three minutes of request IDs. Ten minutes would add 2.2 GB to a stream of 1 GB.
 
-At 5M, on 10 cores of a busy host, three alternating restarts took 2.5, 2.3 and 2.7 s before these changes, and 1.9, 2.0 and 2.3 after. The goal of 1.5 s is missed. Opening the log and the store takes 0.4 to 0.8 s of it.
+At 5M, on 10 cores of a busy host, three alternating restarts took 2.5, 2.3 and 2.7 s before these changes, and 1.9, 2.0 and 2.3 after. The goal of 1.5 s is missed. In two later restarts on 12 cores, of 1.9 and 1.4 s, the log took 0.2 to 0.3 s to open, the store up to 0.4, and the tree 0.8 to 1.0.
 
 ## COPY
 
@@ -73,8 +73,31 @@ At 64 MiB/s the board alone needs 15 s, and a repair of 30 GB four minutes. A hi
 It has met a full link or disk only in a unit test.
 
 **It gained the move little.** Under 6% of the periods were strained, yet the stream ran at 75 MiB/s, and at 85 with a fixed 512. So the limit is elsewhere. In one process, on a busy host, staging took 200 ns of CPU a member, a quarter of it compression, and the sender's side about as much.
-Start there: send buckets as they are stored, and write the tables on several goroutines. After the stream's 14 s come 4 s of building and about 12 s of catching up, in which a backup gets a quarter of each turn.
-The long waits came while the target built its tree on the cores that it shared with the primary. Their cause was not traced.
+
+## The move
+
+The receiver parsed, compressed, synced and ingested in turn. Now one goroutine parses, a second writes the table, and a third ingests the last one. The sender reads a bucket while it sends the last. The stream's bytes are the same, so it needs no feature level.
+
+| in a store alone, three runs on a busy host, s | before | after |
+| --- | --- | --- |
+| Sending 8M members, 198 MiB | 0.82 to 0.89 | 0.55 to 1.01 |
+| Staging them | 1.30 to 1.42 | 0.91 to 1.33 |
+| Staging 273 MiB of players | 2.97 to 3.17 | 1.66 to 1.93 |
+
+On the quiet machine, `scripts/hugeboard.sh --seconds 11 move` ran alternately on one folder, whose request IDs grew from run to run. The load ended 29 s into each move.
+
+| | 3ad0c37 | dfaa616 |
+| --- | --- | --- |
+| The stream, MiB/s | about 75 | 125 to 145 |
+| Move, s | 38.6, 35.5, 35.6 | 30.9, 27.7, 32.7 |
+| Longest wait, ms | 4,424, 4,129, 356 | 262, 424, 293 |
+| Longest gap, ms. Only the quicker moves could end under load | 18, 16, 14 | 86, 93, 56 |
+
+**The long waits are the primary's lack of headroom.** Just after the loading, the same load once waited 5.1 s with no move at all, and gaps stay short throughout. So its core is at its limit, and a little more tips it over.
+They begin as the target is sent the log since its snapshot and builds its tree. Those two were not told apart.
+
+Catching up is half of the move, since a backup applies only about twice as fast as the updates come. It now reads its log ahead while it applies.
+Next would be to send buckets as they are stored: parsing and checking each member is what bounds the stream.
 
 At 5M a move took 3 s by snapshot, but 12 and 22 s just after the load. The log was then probably still whole, so that the target replayed every `ZADD`. A leader could choose the snapshot when that is quicker.
 

@@ -11,7 +11,7 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | A cluster from release 0.1 keeps up to six partners a node | 3.5 packets an operation, against 3.2 | Hand each copyset to one member; see [commit-path.md](commit-path.md) |
 | Rounds may lengthen the game's tail near its limit, and save no CPU on small machines | p99 of other operations 20.5 ms against 8.5 at 90,000, in one short run | A search with `asking.urgent` always set; then wake-ups |
 | Stalls and a starved primary miss their targets on a full machine | Worst of 10: killed 320 ms, paused 382, cut off 452; a few requests are refused after each | Measure one cluster alone. Then look at the 3,000 clients that reach the new primary at once |
-| A huge board's move takes 33 s, and a full restart 5.3 s, or 2 s at 5M | The stream runs at 85 MiB/s with no pacing, and the tree takes 4 s to build | [A huge board](huge-board.md) |
+| A huge board's move takes 28 to 33 s, and a full restart 5.3 s, or 2 s at 5M | The stream runs at 140 MiB/s, the tree takes 4 s to build, and catching up is half of the move | [A huge board](huge-board.md) |
 | The repair of a 30 GB node has not been timed | A snapshot of small cold values is now read at 110 to 170 MB/s, in a store alone | [A huge board](huge-board.md#cold-values) |
 | The game's highest rate after a restart is not known to be 90% of fresh | Half, before the cache was filled more readily; not measured since | `scripts/compare.sh tallow-plain search game + restart + search game` |
 | Overwriting a small store of values under 256 B takes 2.6 times its size | 0.3 GB on 1 GiB: level 0, the base level and one compaction each take about 0.2 GB | Size the upper levels by the data. Pebble fixes them at its opening |
@@ -30,9 +30,9 @@ Two rules that a change can break without any compiler error: every path that wr
 | The primary's core is full in peaks of 180,000 updates a second | The tree has no thread of its own: [runs](runs.md) |
 | The generator takes 25 µs an operation, so ten cores fall behind in the peaks from about 200,000 a second | Its profile is flat, with a fifth in waking and sleeping: [generator loops](generator-loops.md) |
 | The finale's p99 is 0.4 to 0.9 ms higher than with claimed cores | [Socket threads](socket-threads.md) |
-| A move of 40M members delays updates by seconds while the target builds its tree | [A huge board](huge-board.md) |
+| During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | An atomic match is a third slower than separate blocks, and blocks on the same two keys make only some hundreds a second | A match logs 21 entries against 11: [locks](locks.md) |
-| With five copies, two of eight double losses took 1.0 and 1.2 s, and a cut 1.9 s, each soon after another fault | Perhaps the adaptive `--silence`. Not traced |
+| On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
 
 ## Left at the edges
 
