@@ -33,7 +33,7 @@ Blocks a second for 200 connections, with the number that timed out in 4 s:
 | `RPOPLPUSH` between two lists | 354 | 473 |
 | A script on two keys | 363 | 439 |
 
-The last two rows don't use that memory, so they show the noise. With it, no worker got more than two blocks ahead of another.
+The last two rows don't use that memory, so they show the noise. With it, no worker got more than two blocks ahead of another. [Convoys](convoys.md) came later.
 
 ## Overload
 
@@ -71,3 +71,40 @@ So an atomic match is a fifth to a third slower, and the aim of 10,000 a second 
 
 Two gains were left unbuilt. A block that only reads could read the other slots, then the pivot, and then check the others' versions, with no lock or entry.
 And a connection's next block could prepare while its last one is decided.
+
+## Where a match's time goes
+
+Single runs at c46b2b0, on those 22 cores with 2M members. Atomic matches ran twice in a row.
+
+| | atomic | separate | cores that the nodes' loops took, atomic |
+| --- | --- | --- | --- |
+| 6 nodes and a gateway | 3,677, 4,026 | 6,456 | 5.1 |
+| 10 nodes and a gateway | 5,312, 5,170 | 6,786 | 7.8 |
+| 15 nodes and a gateway | 6,431, 5,495 | 8,394 | 8.6 |
+| 10 nodes and 400 Go clients | 4,721, 4,514 | 6,227 | 9.2 |
+
+So the loops take 1.5 ms for a match, whose 21 entries are applied 63 times. That is five times what `BenchmarkMatch` adds up to. The rest is admitting and replicating, and cache misses: with 4,096 partitions each step meets a cold one.
+Everything together takes about 3.3 ms, and 10,000 a second would allow 2.2 with every core full. In a profile on ten cores, no function of the loops has 5% of them, apart from socket calls.
+
+Our wrong guess was retries. Only 7% of the votes are wasted with 400 matches under way, so letting a first attempt wait for a lock was not built.
+
+| change, each on top of the last | seen in the profile | matches a second, five nodes on ten cores |
+| --- | --- | --- |
+| None | | 2,662 to 3,213 in six runs |
+| Backups apply a `Prepare` with its `Finish`, and locks are prefetched | Previews fell from 7.1 to 5.6% of all CPU, and ticks from 2.3 to 1.5% | 2,689 to 3,267 in four |
+| The keys of a vote are prefetched | Misses in the cache's look-up mostly moved to the prefetch | 3,015 and 3,167 |
+| A committed block whose keys are in memory plans no loads | `Engine.Prepare` fell from 4.2 to 2.5% | 2,831 and 3,326 |
+
+All three together, in three alternating runs of 4 s on 15 nodes with 1M members:
+
+| | 21efb68 | 934702f |
+| --- | --- | --- |
+| Atomic matches a second | 5,718, 6,038, 5,592 | 5,975, 5,394, 6,104 |
+| As separate blocks | 6,851, 7,675, 7,377 | 8,307, 7,135, 8,184 |
+| p50 in ms at 4,000 atomic | 19, 20, 27 | 13, 17, 15 |
+| p99 | 61, 65, 79 | 40, 50, 43 |
+
+The highest rate did not change measurably. The waits did, though their runs followed a test of contention that the two commits served very differently.
+A run on 40M members passed its time limit, and gave no figure.
+
+Trimming will not close the gap. It needs fewer entries: a `Finish` that travels inside its partition's next entry, or one step for all of a node's slots. Fewer partitions have not been tried.

@@ -31,8 +31,9 @@ Two rules that a change can break without any compiler error: every path that wr
 | The generator takes 25 µs an operation, so ten cores fall behind in the peaks from about 200,000 a second | Its profile is flat, with a fifth in waking and sleeping: [generator loops](generator-loops.md) |
 | The finale's p99 is 0.4 to 0.9 ms higher than with claimed cores | [Socket threads](socket-threads.md) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
-| An atomic match is a third slower than separate blocks, and blocks on the same two keys make only some hundreds a second | A match logs 21 entries against 11: [locks](locks.md) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
+| An atomic match is a quarter slower than separate blocks, reaches 6,000 a second and not 10,000, and has not been timed on 40M members | Total CPU, in a flat profile: [the coordinator](block-coordinator.md#where-a-matchs-time-goes) |
+| Blocks on the same two keys make only some hundreds a second if they have request IDs or guards, or are scripts that store what they read. On a crowded machine 200 workers with such a script reach the timeout | [Convoys](convoys.md) |
 
 ## Left at the edges
 
@@ -42,7 +43,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | Only go-redis, and a nameless client that has sent `READONLY`, see backups in `CLUSTER SLOTS` | Most libraries give an address one role, so a node needs a second one: [backup reads](backup-reads.md) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. A restore does not bring back loaded scripts, and their cache is outside the memory budget | [Scripts](scripts.md) |
-| A command across slots locks a block's first slot too. The errors for size and unnamed keys then still advise putting that slot first | `client/coordinator` |
 | `RENAME` and `COPY` across slots would drop the expiry of hash fields, once that exists | `client/coordinator/carry.go` |
 | During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
 | A snapshot's sections are refused by staging, backup and restore until a type needs one | `values.SectionVisitor` |
