@@ -33,7 +33,8 @@ type commandLine struct {
 	Backup           backupCommand           `cmd:"" help:"Copy a running cluster into a folder or S3."`
 	Archive          archiveCommand          `cmd:"" help:"Keep every second of a cluster's history in a folder or S3."`
 	Restore          restoreCommand          `cmd:"" help:"Bring back a whole cluster, or chosen keys, from a backup or an archive."`
-	Import           importCommand           `cmd:"" help:"Copy the keys of a running Redis or Valkey, and verify them."`
+	Import           importCommand           `cmd:"" help:"Copy the keys of a running Redis or Valkey, or follow its writes, and verify them."`
+	Export           exportCommand           `cmd:"" help:"Copy all keys to a Valkey, or write them as JSON Lines."`
 	Node             nodeCommand             `cmd:"" help:"Run a storage node."`
 	Bench            benchCommand            `cmd:"" help:"Run the Lanternfall workload and check every answer."`
 	Gateway          gatewayCommand          `cmd:"" help:"Serve a cluster as one plain Redis server."`

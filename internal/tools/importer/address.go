@@ -18,7 +18,7 @@ type Address struct {
 	TLS                bool
 }
 
-const addressForms = "write the source as host, host:port or redis[s]://[[user:]password@]host[:port][/database]"
+const addressForms = "write the address as host, host:port or redis[s]://[[user:]password@]host[:port][/database]"
 
 // schemes says which ones mean TLS.
 var schemes = map[string]bool{"redis": false, "valkey": false, "rediss": true, "valkeys": true}

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"lanternfall.example/tallow/client"
@@ -38,12 +39,16 @@ func (im *importer) readHeader(ctx context.Context, key *sourceKey) (held header
 // isEqual looks up every element of the source's key in Tallow, and compares the
 // lengths. That is exact, and holds even if a scan repeats elements.
 func (im *importer) isEqual(ctx context.Context, key *sourceKey, held header) (bool, error) {
-	// A source that has no freezes has no say in them.
-	sameFreeze := held.frozen == key.frozen || !im.source.freezes
-	if held.typeName != key.typeName || !im.source.deadlines.same(held.expiresAt, key.expiresAt) || !sameFreeze {
+	if !im.sameHeader(key, held) {
 		return false, nil
 	}
 	return im.hasElements(ctx, key, key.name, held.length)
+}
+
+func (im *importer) sameHeader(key *sourceKey, held header) bool {
+	// A source that has no freezes has no say in them.
+	sameFreeze := held.frozen == key.frozen || !im.source.freezes
+	return held.typeName == key.typeName && im.source.deadlines.same(held.expiresAt, key.expiresAt) && sameFreeze
 }
 
 // hasElements reports whether Tallow's key called name, of the given length, has just the elements of the source's key.
@@ -79,6 +84,10 @@ func (im *importer) comparePiece(ctx context.Context, key *sourceKey, name strin
 	width, count := key.kind.width(), key.kind.count(piece)
 	if count == 0 {
 		return true, nil
+	}
+	if key.kind == streamKind {
+		held, err := im.targetStream(ctx, key, name).entries(piece[0])
+		return slices.Equal(appendStrings(nil, held), piece), err
 	}
 	question := client.Command{key.kind.lookUp, name}
 	if key.kind.isIndexed() {

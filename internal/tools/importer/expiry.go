@@ -17,6 +17,8 @@ type deadlines struct {
 	now func() time.Time // Tallow's
 	// exact says that the source has PEXPIRETIME, as Valkey and Redis 7 do.
 	exact bool
+	// following says that deadlines are taken as they are, as a replica does, and that Tallow's may be held.
+	following bool
 	// skewed says that a clock of the source has been seen to differ from Tallow's.
 	skewed atomic.Bool
 }
@@ -36,6 +38,9 @@ func (d *deadlines) convert(left, at int64, asked, answered time.Time) int64 {
 	if left < 0 || d.exact && at < 0 {
 		return 0
 	}
+	if d.following {
+		return at
+	}
 	if d.exact {
 		sourceTime := time.UnixMilli(at - left)
 		if sourceTime.After(asked.Add(-clockTolerance)) && sourceTime.Before(answered.Add(clockTolerance)) {
@@ -46,6 +51,10 @@ func (d *deadlines) convert(left, at int64, asked, answered time.Time) int64 {
 	return answered.UnixMilli() + left
 }
 
-func (d *deadlines) same(a, b int64) bool {
-	return a == b || (!d.exact || d.skewed.Load()) && max(a-b, b-a) <= expirySlack.Milliseconds()
+func (d *deadlines) same(inTallow, atSource int64) bool {
+	late := inTallow - atSource
+	if late == 0 || d.following && late == heldFor.Milliseconds() {
+		return true
+	}
+	return (!d.exact || d.skewed.Load()) && max(late, -late) <= expirySlack.Milliseconds()
 }

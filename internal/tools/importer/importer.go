@@ -4,6 +4,9 @@
 // It is an ordinary client of both. Each key arrives whole or not at all, and one
 // that is already equal is left alone, so an import can be run again at any point.
 // A key that a client of Tallow writes meanwhile is left alone too.
+//
+// That is [Run]. [Follow] acts as a replica of a source that is being written to,
+// and [Export] and [ExportLines] go the other way.
 package importer
 
 import (
@@ -54,10 +57,12 @@ type importer struct {
 	// expected is about how many keys there are. keys and elements count those of this pass.
 	expected       int64
 	keys, elements atomic.Int64
+	// compared counts the elements that audits have looked at.
+	compared atomic.Int64
 }
 
-// Run imports and verifies. An error means that it could not finish; the report says whether the two agree.
-func Run(ctx context.Context, options Options) (*Report, error) {
+// start reaches both sides, and takes stock of the source, which the caller must close.
+func start(ctx context.Context, options Options) (*importer, error) {
 	if _, err := options.Target.DBSize(ctx); err != nil {
 		return nil, fmt.Errorf("the Tallow cluster: %w", err)
 	}
@@ -65,17 +70,26 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer source.Close()
 	im := &importer{
 		source: source, target: options.Target, replace: options.Replace, progress: options.Progress,
 		report: new(Report), large: semaphore.NewWeighted(largeBytes),
 	}
-	if source.first, err = source.inspectAll(ctx, nil); err != nil {
+	if source.first, err = source.inspectAll(ctx, nil); err == nil {
+		im.expected, err = source.survey(ctx, im.report)
+	}
+	if err != nil {
+		return nil, errors.Join(err, source.Close())
+	}
+	return im, nil
+}
+
+// Run imports and verifies. An error means that it could not finish; the report says whether the two agree.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	im, err := start(ctx, options)
+	if err != nil {
 		return nil, err
 	}
-	if im.expected, err = source.survey(ctx, im.report); err != nil {
-		return nil, err
-	}
+	defer im.source.Close()
 	if !options.VerifyOnly {
 		if err := im.pass(ctx, "copying", im.copyKey); err != nil {
 			return nil, err
@@ -90,13 +104,17 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		}
 		im.progress("the source has saved, which hides whether it was written to during the comparison")
 	}
-	if source.primaryUnasked {
+	im.warnOfSource()
+	return im.report, nil
+}
+
+func (im *importer) warnOfSource() {
+	if im.source.primaryUnasked {
 		im.report.warn("the source is a replica whose primary could not be asked, so writes that are still on their way to it are missing")
 	}
-	if source.deadlines.skewed.Load() {
+	if im.source.deadlines.skewed.Load() {
 		im.report.warn("the source's clock differs from Tallow's, so keys keep the time that they had left, and not their moment of expiry")
 	}
-	return im.report, nil
 }
 
 // verify compares every key of both sides, and notes whether the source held still meanwhile.

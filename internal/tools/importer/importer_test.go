@@ -24,7 +24,7 @@ import (
 func startValkey(t *testing.T, port int, options redis.Options, settings ...string) *redis.Client {
 	t.Helper()
 	dir := t.TempDir()
-	settings = append([]string{"--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--save", "", "--dir", dir}, settings...)
+	settings = append([]string{"--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--save", "", "--dir", dir, "--repl-diskless-sync-delay", "0"}, settings...)
 	server, err := child.Start(exec.Command(testcluster.Program(t, "valkey-server"), settings...), dir+"/log")
 	if err != nil {
 		t.Fatal(err)

@@ -1,12 +1,14 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/redis/go-redis/v9"
 
@@ -34,14 +36,16 @@ type kind struct {
 	read, write string
 	// lookUp finds the named elements, and length counts all of them.
 	lookUp, length string
+	// whole returns all the elements. The key goes after its first word.
+	whole string
 }
 
 var kinds = []*kind{
-	{values.TypeString, "GETRANGE", "APPEND", "GETRANGE", "STRLEN"},
-	{values.TypeHash, "HSCAN", "HSET", "HMGET", "HLEN"},
-	{values.TypeSet, "SSCAN", "SADD", "SMISMEMBER", "SCARD"},
-	{values.TypeList, "LRANGE", "RPUSH", "LRANGE", "LLEN"},
-	{values.TypeSortedSet, "ZSCAN", "ZADD", "ZMSCORE", "ZCARD"},
+	{values.TypeString, "GETRANGE", "APPEND", "GETRANGE", "STRLEN", "GET"},
+	{values.TypeHash, "HSCAN", "HSET", "HMGET", "HLEN", "HGETALL"},
+	{values.TypeSet, "SSCAN", "SADD", "SMISMEMBER", "SCARD", "SMEMBERS"},
+	{values.TypeList, "LRANGE", "RPUSH", "LRANGE", "LLEN", "LRANGE 0 -1"},
+	{values.TypeSortedSet, "ZSCAN", "ZADD", "ZMSCORE", "ZCARD", "ZRANGE 0 -1 WITHSCORES"},
 	streamKind,
 }
 
@@ -89,6 +93,8 @@ type sourceKey struct {
 	// length is the number of elements before the first page was read, and bytes is
 	// about their size. That is 0 if the source can't tell.
 	length, bytes int
+	// mostElements, if set, bounds a page, since one has turned out too long. asked is the size of the last one.
+	mostElements, asked int
 
 	// page holds the elements last read, if any, and err is why it could not be read.
 	page []string
@@ -105,15 +111,21 @@ func (k *sourceKey) pageElements() int {
 	switch {
 	case k.kind.is(values.Text):
 		return pieceBytes
+	case k.mostElements > 0:
+		return min(k.mostElements, maxPageElements)
 	case k.bytes == 0:
 		return blindPageElements
 	}
 	return min(max(pageBytes/k.elementBytes(), 1), maxPageElements)
 }
 
+func (k *sourceKey) isShortString() bool { return k.kind.is(values.Text) && k.bytes <= pieceBytes }
+
 func (k *sourceKey) nextRead() []any {
 	switch {
-	case k.kind.is(values.Text) && k.length <= pieceBytes:
+	case k.kind == streamKind:
+		return []any{"XRANGE", k.name, k.cursor, "+", "COUNT", k.pageElements()}
+	case k.isShortString():
 		return []any{"GET", k.name} // which tells an empty string from a deleted one
 	case k.kind.isIndexed():
 		return []any{k.kind.read, k.name, k.read, k.read + k.pageElements() - 1}
@@ -121,19 +133,23 @@ func (k *sourceKey) nextRead() []any {
 	return []any{k.kind.read, k.name, k.cursor, "COUNT", k.pageElements()}
 }
 
-func (k *sourceKey) takePage(result *redis.Cmd) error {
-	if err := sourceError(result.Err()); err != nil {
+func (k *sourceKey) takePage(page resp.Value, err error) error {
+	if err != nil {
 		return err
 	}
-	k.page, k.cursor = appendStrings(k.page[:0], result.Val()), "0"
+	k.page, k.cursor = appendStrings(k.page[:0], page), "0"
+	if k.kind == streamKind {
+		k.cursor = cmp.Or(afterLast(page.Elements), "0")
+		return nil
+	}
 	if !k.kind.isIndexed() && len(k.page) > 0 {
 		k.cursor, k.page = k.page[0], k.page[1:]
 	}
 	count := k.kind.count(k.page)
 	k.read += count
 	switch {
-	case k.kind.is(values.Text) && k.length <= pieceBytes:
-	case k.kind.isIndexed() && count == k.pageElements():
+	case k.isShortString():
+	case k.kind.isIndexed() && count == k.asked:
 		k.cursor = strconv.Itoa(k.read)
 	case k.kind.is(values.Text) && k.read != k.length, k.read == 0 && k.finished():
 		return errVanished
@@ -172,14 +188,12 @@ func sourceError(err error) error {
 }
 
 // appendStrings flattens a reply.
-func appendStrings(texts []string, reply any) []string {
-	switch reply := reply.(type) {
-	case string:
-		texts = append(texts, reply)
-	case []any:
-		for _, element := range reply {
-			texts = appendStrings(texts, element)
-		}
+func appendStrings(texts []string, reply resp.Value) []string {
+	if reply.Kind == resp.Bulk {
+		return append(texts, reply.Text())
+	}
+	for _, element := range reply.Elements {
+		texts = appendStrings(texts, element)
 	}
 	return texts
 }
@@ -209,10 +223,10 @@ func (k *sourceKey) pieceLength(texts []string) (length int) {
 func (k *sourceKey) pieces(ctx context.Context) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
 		for k.err == nil {
-			next := make(chan *redis.Cmd, 1)
+			ahead := *k // the caller may stop, and use the key, while this is being read
+			next := sync.OnceValues(func() (resp.Value, error) { return ahead.fetch(ctx, ahead.nextRead) })
 			if !k.finished() {
-				read := k.nextRead()
-				go func() { next <- k.source.Do(ctx, read...) }()
+				go next() //nolint:errcheck // The second call gets the result.
 			}
 			for rest := k.page; len(rest) > 0; {
 				length := k.pieceLength(rest)
@@ -224,7 +238,9 @@ func (k *sourceKey) pieces(ctx context.Context) iter.Seq2[[]string, error] {
 			if k.finished() {
 				return
 			}
-			k.err = k.takePage(<-next)
+			page, err := next()
+			k.bytes, k.mostElements, k.asked = ahead.bytes, ahead.mostElements, ahead.asked
+			k.err = k.takePage(page, err)
 		}
 		yield(nil, k.err)
 	}
@@ -233,7 +249,7 @@ func (k *sourceKey) pieces(ctx context.Context) iter.Seq2[[]string, error] {
 // readRest returns the error, if any, that the remaining pages give.
 func (k *sourceKey) readRest(ctx context.Context) error {
 	for k.err == nil && !k.finished() {
-		k.err = k.takePage(k.source.Do(ctx, k.nextRead()...))
+		k.err = k.takePage(k.fetch(ctx, k.nextRead))
 	}
 	return k.err
 }
@@ -244,7 +260,7 @@ func (k *sourceKey) rewind(ctx context.Context) {
 		return
 	}
 	k.cursor, k.read = "0", 0
-	k.err = k.takePage(k.source.Do(ctx, k.nextRead()...))
+	k.err = k.takePage(k.fetch(ctx, k.nextRead))
 }
 
 // writeCommand adds a piece to the key called name.

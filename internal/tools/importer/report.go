@@ -56,6 +56,9 @@ type Report struct {
 	lostExpiry, otherDatabases bool
 	// created counts the keys that were new to Tallow, in an import that replaces none.
 	created atomic.Int64
+	// following says that the import kept up with the source, and followed counts the writes that it applied.
+	following bool
+	followed  int64
 }
 
 // comparison is what one pass over both sides found.
@@ -65,6 +68,10 @@ type comparison struct {
 
 	skipped  map[string]*Keys // by reason
 	activity activity         // the source's, meanwhile
+	// miscounted says that the two sides have different numbers of keys.
+	miscounted bool
+	// cutShort, if set, says how far the pass got.
+	cutShort string
 }
 
 func (r *Report) skip(reason, name string) {
@@ -89,6 +96,12 @@ func (r *Report) String() string {
 	lines := []string{
 		fmt.Sprintf("copied %s; already equal: %s", r.Copied.count(), r.Unchanged.count()),
 		fmt.Sprintf("verified %s by type, content and expiry", r.Verified.count()),
+	}
+	if r.following {
+		lines = []string{
+			fmt.Sprintf("copied %s, followed %s writes, and verified every key meanwhile", r.Copied.count(), humanize.Comma(r.followed)),
+			"after the last write, counted the keys and " + lines[1] + r.cutShort,
+		}
 	}
 	list := func(label string, keys *Keys, remark string) {
 		if keys.Count > 0 {
@@ -129,7 +142,7 @@ func (r *Report) Verdict(allow Allowances) error {
 			", or if they belong there, run again with --allow-extra")
 	case r.Differing.Count > 0 && r.Kept.Count > 0:
 		return errors.New("some keys differ; to overwrite what Tallow holds, thaw any that is frozen and run again with --replace")
-	case r.Differing.Count > 0:
+	case r.Differing.Count > 0, r.miscounted:
 		return errors.New("some keys differ: they were not copied, or have changed since; " + startAfresh)
 	case (len(r.skipped) > 0 || r.lostExpiry) && !allow.Partial:
 		return errors.New("the copy lacks what Tallow cannot hold; to accept that, run again with --allow-partial")

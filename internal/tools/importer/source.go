@@ -24,7 +24,7 @@ const (
 	sourceTimeout = 30 * time.Second
 )
 
-// source is a Redis or Valkey server or cluster. It is only ever read.
+// source is a Redis or Valkey server or cluster. An import only reads it. An export writes to it, and then compares in the same way.
 type source struct {
 	redis.UniversalClient
 	// masters hold the keys. A cluster's belong to its client.
@@ -104,6 +104,13 @@ func (s *source) joinCluster(ctx context.Context, options *redis.UniversalOption
 	})
 }
 
+// refreshRoutes has a cluster's client ask soon who its masters are.
+func (s *source) refreshRoutes(ctx context.Context) {
+	if cluster, isCluster := s.UniversalClient.(*redis.ClusterClient); isCluster {
+		cluster.ReloadState(ctx)
+	}
+}
+
 var (
 	databaseLine = regexp.MustCompile(`(?m)^db(\d+):keys=(\d+)(.*)$`)
 	fieldExpiry  = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
@@ -158,6 +165,27 @@ func (s *source) scan(ctx context.Context, master int, visit func(names []string
 
 // open describes each key that still exists, and reads the first page of those that are not large.
 func (s *source) open(ctx context.Context, names []string) ([]*sourceKey, error) {
+	keys, err := s.measure(ctx, names)
+	var reads []*pageRead
+	pipe := s.Pipeline()
+	for _, key := range keys {
+		if key.readable() && !key.isLarge() {
+			reads = append(reads, key.askPage(ctx, pipe, key.nextRead()))
+		}
+	}
+	_, _ = pipe.Exec(ctx) // each answer carries its own error
+	for _, read := range reads {
+		if page, err := read.result(); err == nil || errors.Is(err, errVanished) {
+			read.key.err = read.key.takePage(page, err)
+		} else { // it is read again, in a turn of its own
+			read.key.bytes = max(read.key.bytes, smallBytes+1)
+		}
+	}
+	return keys, err
+}
+
+// measure describes each key that still exists, with its size.
+func (s *source) measure(ctx context.Context, names []string) ([]*sourceKey, error) {
 	keys, err := s.describe(ctx, names)
 	if err != nil {
 		return nil, err
@@ -171,16 +199,8 @@ func (s *source) open(ctx context.Context, names []string) ([]*sourceKey, error)
 	sizes := askEach(ctx, s, readable, func(key *sourceKey) [][]any {
 		return [][]any{{key.kind.length, key.name}, {"MEMORY", "USAGE", key.name}}
 	})
-	var small []*sourceKey
 	for i, key := range readable {
 		key.err = key.takeSize(sizes[i][0], sizes[i][1])
-		if key.readable() && !key.isLarge() {
-			small = append(small, key)
-		}
-	}
-	pages := askEach(ctx, s, small, func(key *sourceKey) [][]any { return [][]any{key.nextRead()} })
-	for i, key := range small {
-		key.err = key.takePage(pages[i][0])
 	}
 	return keys, nil
 }

@@ -18,7 +18,7 @@ import (
 
 // A stream is more than its elements. It is read as a series of the parts that XLOAD takes, in the same way from either side.
 
-var streamKind = &kind{Type: values.TypeStream, length: "XLEN"}
+var streamKind = &kind{Type: values.TypeStream, write: "XLOAD", length: "XLEN", whole: "XRANGE - +"}
 
 // A streamPart is some arguments of XLOAD. Times and counters are only copied, since a source may keep them moving or lack them.
 type streamPart struct{ compared, copied []string }
@@ -26,11 +26,13 @@ type streamPart struct{ compared, copied []string }
 // A streamReader walks one stream at one server.
 type streamReader struct {
 	name string
-	// pageSize is how many entries are asked for at a time.
-	pageSize int
-	now      func() time.Time
-	do       func(args ...any) (resp.Value, error)
-	err      error
+	// entries returns a page of them, from an ID on.
+	entries func(from string) (resp.Value, error)
+	now     func() time.Time
+	do      func(args ...any) (resp.Value, error)
+	err     error
+	// skipsConsumers is for a replica's copy. A claim that finds nothing creates its consumer at the primary alone.
+	skipsConsumers bool
 }
 
 // ask returns the zero Value once anything has failed.
@@ -43,7 +45,7 @@ func (r *streamReader) ask(args ...any) (reply resp.Value) {
 
 // parts may yield nonsense once err is set.
 func (r *streamReader) parts(yield func(streamPart) bool) {
-	for entry := range r.paged(func(from string) []any { return []any{"XRANGE", r.name, from, "+", "COUNT", r.pageSize} }) {
+	for entry := range r.paged(r.entries) {
 		fields := entry[1].Elements
 		part := []string{"ENTRY", entry[0].Text(), strconv.Itoa(len(fields) / 2)}
 		for _, text := range fields {
@@ -53,6 +55,10 @@ func (r *streamReader) parts(yield func(streamPart) bool) {
 			return
 		}
 	}
+	r.partsAfterEntries(yield)
+}
+
+func (r *streamReader) partsAfterEntries(yield func(streamPart) bool) {
 	for _, group := range r.ask("XINFO", "GROUPS", r.name).Elements {
 		if !r.groupParts(group, yield) {
 			return
@@ -73,11 +79,13 @@ func (r *streamReader) groupParts(group resp.Value, yield func(streamPart) bool)
 	}
 	for _, consumer := range r.ask("XINFO", "CONSUMERS", r.name, name).Elements {
 		times := []string{r.timeBefore(consumer.Field("idle")), r.timeBefore(consumer.Field("inactive"))}
-		if !yield(streamPart{[]string{"CONSUMER", name, consumer.Field("name").Text()}, times}) {
+		if !r.skipsConsumers && !yield(streamPart{[]string{"CONSUMER", name, consumer.Field("name").Text()}, times}) {
 			return false
 		}
 	}
-	for delivery := range r.paged(func(from string) []any { return []any{"XPENDING", r.name, name, from, "+", maxPageElements} }) {
+	for delivery := range r.paged(func(from string) (resp.Value, error) {
+		return r.do("XPENDING", r.name, name, from, "+", maxPageElements)
+	}) {
 		id, owner, idle, count := delivery[0], delivery[1], delivery[2], delivery[3]
 		if !yield(streamPart{[]string{"PENDING", name, owner.Text(), id.Text()}, []string{r.timeBefore(idle), decimal(count.Int)}}) {
 			return false
@@ -87,19 +95,29 @@ func (r *streamReader) groupParts(group resp.Value, yield func(streamPart) bool)
 }
 
 // paged yields the items of a range, each of which starts with its ID.
-func (r *streamReader) paged(question func(from string) []any) iter.Seq[[]resp.Value] {
+func (r *streamReader) paged(read func(from string) (resp.Value, error)) iter.Seq[[]resp.Value] {
 	return func(yield func([]resp.Value) bool) {
-		for from, end := "-", "("+string(stream.MaxID.Append(nil)); from != end; {
-			page := r.ask(question(from)...).Elements
-			from = end
-			for _, item := range page {
+		var page resp.Value
+		for from := "-"; from != "" && r.err == nil; from = afterLast(page.Elements) {
+			page, r.err = read(from)
+			for _, item := range page.Elements {
 				if !yield(item.Elements) {
 					return
 				}
-				from = "(" + item.Elements[0].Text()
 			}
 		}
 	}
+}
+
+// afterLast returns where the next page of a range starts, or "" if there is none.
+func afterLast(page []resp.Value) string {
+	if len(page) == 0 {
+		return ""
+	}
+	if last := page[len(page)-1].Elements[0].Text(); last != string(stream.MaxID.Append(nil)) {
+		return "(" + last
+	}
+	return ""
 }
 
 func decimal(number int64) string { return strconv.FormatInt(number, 10) }
@@ -120,14 +138,19 @@ func (r *streamReader) timeBefore(idle resp.Value) string {
 }
 
 func (im *importer) sourceStream(ctx context.Context, key *sourceKey) *streamReader {
-	return &streamReader{name: key.name, pageSize: key.pageElements(), now: im.target.Now, do: func(args ...any) (resp.Value, error) {
+	entries := func(from string) (resp.Value, error) {
+		key.cursor = from
+		return key.fetch(ctx, key.nextRead)
+	}
+	return &streamReader{name: key.name, entries: entries, now: im.target.Now, do: func(args ...any) (resp.Value, error) {
 		reply, err := key.source.Do(ctx, args...).Result()
 		return valueOf(reply), streamError(sourceError(err))
 	}}
 }
 
+// targetStream reads pages as large as the key's last, so it keeps step with a sourceStream that reads first.
 func (im *importer) targetStream(ctx context.Context, key *sourceKey, name string) *streamReader {
-	return &streamReader{name: name, pageSize: key.pageElements(), now: im.target.Now, do: func(args ...any) (resp.Value, error) {
+	do := func(args ...any) (resp.Value, error) {
 		reply, err := im.do(ctx, args)
 		if err == nil && name != key.name { // it is a draft
 			_, err = im.do(ctx, keepAlive(name))
@@ -136,7 +159,9 @@ func (im *importer) targetStream(ctx context.Context, key *sourceKey, name strin
 			return resp.Value{}, streamError(err)
 		}
 		return resp.ParseValue(reply)
-	}}
+	}
+	entries := func(from string) (resp.Value, error) { return do("XRANGE", name, from, "+", "COUNT", key.asked) }
+	return &streamReader{name: name, entries: entries, now: im.target.Now, do: do}
 }
 
 func streamError(err error) error {
@@ -196,13 +221,7 @@ func (im *importer) loadStream(ctx context.Context, draft string, piece []string
 	return cmp.Or(err, firstError(replies))
 }
 
-func (p streamPart) bytes() (size int) {
-	const framingBytes = 16
-	for _, text := range p.compared {
-		size += framingBytes + len(text)
-	}
-	return size
-}
+func (p streamPart) bytes() int { return sizeOf(p.compared) }
 
 func (p streamPart) fits() bool {
 	if p.compared[0] == "ENTRY" {
@@ -214,6 +233,7 @@ func (p streamPart) fits() bool {
 // hasStream is hasElements for a stream.
 func (im *importer) hasStream(ctx context.Context, key *sourceKey, name string) (bool, error) {
 	source, target := im.sourceStream(ctx, key), im.targetStream(ctx, key, name)
+	source.skipsConsumers, target.skipsConsumers = im.source.deadlines.following, im.source.deadlines.following
 	next, stop := iter.Pull(target.parts)
 	defer stop()
 	for want := range source.parts { // both series end with the state, so neither can be a mere start of the other

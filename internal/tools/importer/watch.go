@@ -54,20 +54,32 @@ func ownSlots(nodes string) string {
 	return ""
 }
 
+type slotSet [clustermap.SlotCount]bool
+
+// add takes slots as CLUSTER NODES lists them.
+func (s *slotSet) add(runs string) error {
+	for run := range strings.FieldsSeq(runs) {
+		from, to, _ := strings.Cut(run, "-")
+		first, firstErr := strconv.Atoi(from)
+		last, lastErr := strconv.Atoi(cmp.Or(to, from))
+		if firstErr != nil || lastErr != nil {
+			return fmt.Errorf("the source is moving a slot, %q; run the import again when that has ended", run)
+		}
+		for slot := first; slot <= min(last, len(s)-1); slot++ {
+			s[slot] = true
+		}
+	}
+	return nil
+}
+
+func (s *slotSet) first() clustermap.Slot { return clustermap.Slot(max(slices.Index(s[:], true), 0)) }
+
 // checkCover makes sure that a walk over these servers meets every key of their cluster.
 func checkCover(masters []serverInfo) error {
-	var covered [clustermap.SlotCount]bool
+	var covered slotSet
 	for _, master := range masters {
-		for run := range strings.FieldsSeq(master[slotsField]) {
-			from, to, _ := strings.Cut(run, "-")
-			first, firstErr := strconv.Atoi(from)
-			last, lastErr := strconv.Atoi(cmp.Or(to, from))
-			if firstErr != nil || lastErr != nil {
-				return fmt.Errorf("the source is moving a slot, %q; run the import again when that has ended", run)
-			}
-			for slot := first; slot <= min(last, len(covered)-1); slot++ {
-				covered[slot] = true
-			}
+		if err := covered.add(master[slotsField]); err != nil {
+			return err
 		}
 	}
 	if slices.Contains(covered[:], false) {

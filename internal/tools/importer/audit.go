@@ -1,0 +1,169 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+)
+
+// An audit compares every key while the source is being written to, so that the cutover need not.
+//
+// Each round reads some pages, and then the source's offset. The shard applies commands up to just that
+// offset, and then Tallow must have the same elements, lengths and expiries. A key that those commands
+// name may have changed after it was read. It gets a round of its own, which is one block at the source.
+type audit struct {
+	*shard
+	// process is the one to which the cursors belong.
+	process serverInfo
+	cursor  uint64
+	scanned bool
+	// together holds the keys that share the next round, and alone those that get their own, the last first.
+	together, alone []*sourceKey
+}
+
+// errDiffers is the end of an import: something was replayed wrongly, or a client writes to Tallow.
+var errDiffers = errors.New("it differs between Tallow and the source at the same point of its history; does something else write to Tallow?")
+
+// errUnread means that the source did not answer. The link decides whether it is gone.
+var errUnread = errors.New("cannot read the source")
+
+func (s *shard) audit(ctx context.Context) error {
+	for a := (&audit{shard: s}); !a.scanned || len(a.alone) > 0; {
+		err := a.round(ctx)
+		if errors.Is(err, errUnread) && !redis.IsPermissionError(err) {
+			s.progress(fmt.Sprintf("%s: %v; verifying again", s.name, err))
+			pause(ctx, statusInterval)
+			a, err = &audit{shard: s}, s.catchUp(ctx, arrived)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.audited.Store(true)
+	return nil
+}
+
+func (a *audit) round(ctx context.Context) error {
+	keys, offset, err := a.read(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnread, err)
+	}
+	a.untouched = map[string]bool{}
+	for _, key := range keys {
+		a.untouched[key.name] = true
+	}
+	if err := a.catchUp(ctx, offset); err != nil {
+		return err
+	}
+	if a.process["master_replid"] != *a.history.Load() || a.in.offset != offset {
+		return fmt.Errorf("%w: it has failed over", errUnread)
+	}
+	var checks errgroup.Group
+	for _, key := range keys {
+		if len(a.together) > 0 && !a.untouched[key.name] {
+			key.cursor, key.read, key.page = "0", 0, nil
+			a.alone = append(a.alone, key)
+			continue
+		}
+		if key.cursor != "0" {
+			a.alone = append(a.alone, key)
+		}
+		checks.Go(func() error {
+			if err := a.check(ctx, key); err != nil {
+				return fmt.Errorf("key %.80q: %w", key.name, err)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
+}
+
+// read returns some keys, each with its next page, as they were at the offset.
+func (a *audit) read(ctx context.Context) (keys []*sourceKey, offset int64, err error) {
+	server, err := a.server(ctx)
+	if a.together = nil; err == nil && len(a.alone) == 0 {
+		err = a.scan(ctx, server)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	type answers struct {
+		key               *sourceKey
+		page              *pageRead
+		length, expiresAt *redis.Cmd
+	}
+	var asked []answers
+	pipe, wanted := server.Pipeline(), a.together
+	if last := len(a.alone) - 1; len(wanted) == 0 && last >= 0 {
+		pipe, wanted, a.alone = server.TxPipeline(), []*sourceKey{a.alone[last]}, a.alone[:last]
+	}
+	for _, key := range wanted {
+		asked = append(asked, answers{key, key.askPage(ctx, pipe, key.nextRead()), pipe.Do(ctx, key.kind.length, key.name), pipe.Do(ctx, "PEXPIRETIME", key.name)})
+	}
+	state := pipe.Info(ctx, "server", "replication")
+	_, _ = pipe.Exec(ctx) // each answer carries its own error
+	info := parseInfo(state.Val())
+	if err := state.Err(); err != nil {
+		return nil, 0, err
+	} else if a.process != nil && a.process.checkSameProcess(info) != nil {
+		return nil, 0, errors.New("another server has taken over")
+	}
+	a.process = info
+	for _, answer := range asked {
+		key := answer.key
+		length, lengthErr := answer.length.Int()
+		expiresAt, expiryErr := answer.expiresAt.Int64()
+		key.length, key.expiresAt = length, max(expiresAt, 0)
+		switch err := cmp.Or(sourceError(lengthErr), expiryErr, key.takePage(answer.page.result())); {
+		case errors.Is(err, errVanished), expiresAt == absentExpiry:
+		case errors.Is(err, errLongPage):
+			a.alone = append(a.alone, key)
+		case err != nil:
+			return nil, 0, err
+		default:
+			keys = append(keys, key)
+		}
+	}
+	return keys, info.offset(), nil
+}
+
+func (a *audit) scan(ctx context.Context, server *redis.Client) error {
+	names, cursor, err := server.Scan(ctx, a.cursor, "", 4*scanKeys).Result()
+	if err != nil {
+		return err
+	}
+	a.cursor, a.scanned = cursor, cursor == 0
+	keys, err := a.source.measure(ctx, names)
+	for _, key := range keys {
+		switch {
+		case key.readable() && key.isLarge():
+			a.alone = append(a.alone, key)
+		case key.readable():
+			a.together = append(a.together, key)
+		case !errors.Is(key.err, errVanished):
+			err = cmp.Or(err, key.err)
+		}
+	}
+	return err
+}
+
+func (a *audit) check(ctx context.Context, key *sourceKey) error {
+	defer func() { key.page = nil }()
+	held, err := a.readHeader(ctx, key)
+	if err != nil {
+		return err
+	}
+	count := key.kind.count(key.page)
+	same := a.sameHeader(key, held) && held.length == int64(key.length)
+	if same {
+		same, err = a.comparePiece(ctx, key, key.name, key.page, key.read-count)
+	}
+	if a.compared.Add(int64(len(key.page) / key.kind.width())); err == nil && !same {
+		return errDiffers
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+const (
+	// linkPatience is how long a broken link is dialled again.
+	linkPatience = time.Minute
+	pollInterval = 100 * time.Millisecond
+	// knownVersion is the newest Valkey whose snapshots package rdb reads.
+	knownVersion = "9.1.0"
+)
+
+var (
+	// errGap means that the source no longer has what a link has missed.
+	errGap = errors.New("the link broke, and the source's backlog does not reach back to that point; raise its repl-backlog-size")
+	// errOtherHistory is final. A replica would drop its data, but Tallow's may be the newest that is left.
+	errOtherHistory = errors.New("it has restarted or failed over, and cannot go on from what Tallow has, which may be newer than its own data")
+)
+
+// A link is one connection on which the importer is a replica.
+type link struct {
+	conn  net.Conn
+	in    *wireReader
+	close context.CancelFunc
+	// history is the source's replication ID.
+	history string
+	// full says that a snapshot comes first, which was taken at offset.
+	full   bool
+	offset int64
+}
+
+// Read gives up on a silent source. One that is idle sends pings.
+func (l *link) Read(buffer []byte) (int, error) {
+	_ = l.conn.SetReadDeadline(time.Now().Add(sourceTimeout))
+	return l.conn.Read(buffer)
+}
+
+func (l *link) send(args ...string) error {
+	_, err := l.conn.Write(resp.AppendCommand(nil, args...))
+	return err
+}
+
+func (l *link) ask(args ...string) (string, error) {
+	if err := l.send(args...); err != nil {
+		return "", err
+	}
+	line, err := l.in.line()
+	if refusal, refused := strings.CutPrefix(line, "-"); refused {
+		return "", fmt.Errorf("it refuses %s, which a replica needs: %.200q", args[0], refusal)
+	}
+	return line, err
+}
+
+// handshake asks for what follows an offset of a history, or for everything if that is empty.
+func (l *link) handshake(login *redis.Options, history string, offset int64) error {
+	if login.Password != "" {
+		if _, err := l.ask("AUTH", cmp.Or(login.Username, "default"), login.Password); err != nil {
+			return err
+		}
+	}
+	_, _ = l.ask("REPLCONF", "version", knownVersion) // Redis lacks this one
+	if _, err := l.ask("REPLCONF", "capa", "eof", "capa", "psync2"); err != nil {
+		return err
+	}
+	line, err := l.ask("PSYNC", cmp.Or(history, "?"), decimal(offset+1))
+	switch words := strings.Fields(line); {
+	case err != nil:
+	case len(words) == 2 && words[0] == "+CONTINUE":
+		l.history, l.offset = words[1], offset
+	case len(words) == 3 && words[0] == "+FULLRESYNC":
+		l.history, l.full = words[1], true
+		l.offset, err = strconv.ParseInt(words[2], 10, 64)
+	default:
+		err = fmt.Errorf("it answers PSYNC with %.80q", line)
+	}
+	return err
+}
+
+// endMark returns what follows a snapshot whose header does not give its size.
+func endMark(header string) string {
+	_, mark, _ := strings.Cut(header, "$EOF:")
+	return mark
+}
+
+// copySnapshot passes on the snapshot with its header.
+func (l *link) copySnapshot(to io.Writer) error {
+	header, err := l.in.line()
+	if err == nil {
+		_, err = fmt.Fprintln(to, header)
+	}
+	if err != nil {
+		return err
+	}
+	mark := []byte(endMark(header))
+	if len(mark) == 0 {
+		size, _ := strconv.ParseInt(header[1:], 10, 64)
+		_, err = io.CopyN(to, l.in, size)
+		return err
+	}
+	// Nothing follows the mark until the first acknowledgement.
+	for buffer := make([]byte, 0, pageBytes); !bytes.HasSuffix(buffer, mark); {
+		kept := copy(buffer, buffer[max(len(buffer)-len(mark), 0):])
+		count, err := l.in.Read(buffer[kept:cap(buffer)])
+		if buffer = buffer[:kept+count]; err == nil {
+			_, err = to.Write(buffer[kept:])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dial opens a link to whichever server now has the shard.
+func (s *shard) dial(ctx context.Context, history string, offset int64) (*link, error) {
+	server, err := s.server(ctx)
+	if err != nil {
+		return nil, err
+	}
+	options, l := server.Options(), new(link)
+	if l.conn, err = options.Dialer(ctx, "tcp", options.Addr); err != nil {
+		return nil, err
+	}
+	l.in = newWireReader(l, 0)
+	ctx, l.close = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = l.conn.Close() })
+	if err := l.handshake(options, history, offset); err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// redial is dial after a break. It accepts a snapshot only of the history that the shard has followed.
+func (s *shard) redial(ctx context.Context, history string, offset int64) (*link, error) {
+	s.down.Store(true)
+	defer s.down.Store(false)
+	for deadline := time.Now().Add(linkPatience); ; time.Sleep(pollInterval) {
+		s.source.refreshRoutes(ctx)
+		switch l, err := s.dial(ctx, history, offset); {
+		case err == nil && l.full && l.history != *s.history.Load():
+			l.close()
+			return nil, errOtherHistory
+		case err == nil:
+			s.history.Store(&l.history)
+			return l, nil
+		case ctx.Err() != nil || time.Now().After(deadline):
+			return nil, fmt.Errorf("the link has been down for %s: %s", linkPatience, err.Error())
+		}
+	}
+}
+
+// receive fills the spool with a snapshot and all that follows it, over as many links as that takes.
+func (s *shard) receive(ctx context.Context, l *link, to *spool) error {
+	if err := l.copySnapshot(to); errors.Is(err, errSpool) {
+		return err
+	} else if err != nil {
+		return cmp.Or(ctx.Err(), errGap)
+	}
+	for {
+		go s.acknowledge(l)
+		count, err := io.Copy(to, l.in)
+		if l.close(); ctx.Err() != nil || errors.Is(err, errSpool) {
+			return cmp.Or(ctx.Err(), err)
+		}
+		s.progress("the link to " + s.name + " broke; connecting again")
+		if l, err = s.redial(ctx, l.history, l.offset+count); err != nil {
+			return err
+		}
+		if l.full {
+			l.close()
+			return errGap
+		}
+	}
+}
+
+// acknowledge tells the source how much Tallow has committed, until the link is closed.
+func (s *shard) acknowledge(l *link) {
+	for l.send("REPLCONF", "ACK", decimal(max(s.applied.Load(), 0))) == nil {
+		time.Sleep(pollInterval)
+	}
+}

@@ -1,0 +1,199 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/tools/importer/rdb"
+)
+
+// A source sends its replicas only commands that took effect, with chance and time taken out:
+// SPOP comes as SREM, a script as its writes, and every expiry as Unix milliseconds.
+
+var (
+	errResharding    = errors.New("slots are moving between the source's masters, which an import cannot follow")
+	errOtherDatabase = errors.New("it brings in data from another database")
+)
+
+// replay does in Tallow what one of the source's commands did there. Its name is in upper case.
+func (s *shard) replay(ctx context.Context, args []string) (err error) {
+	switch args[0] {
+	case "PING", "REPLCONF", "PUBLISH", "SPUBLISH", "SCRIPT", "FUNCTION":
+		return nil
+	case "SELECT":
+		s.selected, err = strconv.Atoi(args[len(args)-1])
+		return err
+	case "RESTORE-ASKING", "CLUSTER":
+		return errResharding
+	}
+	if args, err = s.withinDatabase(args); err != nil || args == nil {
+		return err
+	}
+	if !s.isExpiry(args) {
+		s.writes.Add(1)
+	}
+	switch args[0] {
+	case "FLUSHALL", "FLUSHDB":
+		return s.clear(ctx)
+	case "RESTORE":
+		return refusal(args, s.restore(ctx, args))
+	}
+	raw := make([][]byte, len(args))
+	for i, arg := range args {
+		raw[i] = []byte(arg)
+	}
+	parsed, err := command.Parse(raw)
+	for key := range parsed.Keys() {
+		delete(s.untouched, string(key))
+	}
+	switch {
+	case errors.Is(err, command.ErrCrossSlot):
+		return s.replayAcrossSlots(ctx, s.adapt(args))
+	case err != nil:
+		return refusal(args, err)
+	}
+	return s.batch.add(ctx, s.adapt(args)...)
+}
+
+// withinDatabase returns what a command does to the imported database, or nil if that is nothing.
+func (s *shard) withinDatabase(args []string) ([]string, error) {
+	own, isSelected := strconv.Itoa(s.source.database), s.selected == s.source.database
+	name, db := args[0], 0
+	if name == "COPY" {
+		db = optionAt(args, 3, "DB")
+	}
+	switch {
+	case db > 0 && args[db+1] != own:
+		return nil, nil
+	case db > 0 && isSelected:
+		return slices.Delete(args, db, db+2), nil
+	case db > 0, name == "SWAPDB" && slices.Contains(args, own), name == "MOVE" && len(args) > 2 && args[2] == own:
+		return nil, refusal(args, errOtherDatabase)
+	case name == "MOVE" && len(args) > 2 && isSelected:
+		return []string{"DEL", args[1]}, nil
+	case name == "FLUSHALL", isSelected && name != "SWAPDB":
+		return args, nil
+	}
+	return nil, nil
+}
+
+// optionAt finds a word that a value follows, from a position on. It returns 0 if there is none.
+func optionAt(args []string, from int, word string) int {
+	for i := from; i < len(args)-1; i++ {
+		if strings.EqualFold(args[i], word) {
+			return i
+		}
+	}
+	return 0
+}
+
+// isExpiry reports whether a command only deletes what is due.
+func (s *shard) isExpiry(args []string) bool {
+	var expiries map[string]int64
+	switch {
+	case args[0] == "DEL", args[0] == "UNLINK":
+		expiries, args = s.holds.keys, args[1:]
+	case args[0] == "HDEL" && len(args) > 2:
+		expiries, args = s.holds.fields[args[1]], args[2:]
+	default:
+		return false
+	}
+	now := s.target.Now().Add(s.clockLead + expirySlack).UnixMilli()
+	return !slices.ContainsFunc(args, func(name string) bool {
+		at, expires := expiries[name]
+		return !expires || at > now
+	})
+}
+
+// adapt tells holds of a command's expiries, and removes the options that only a replica would accept.
+func (s *shard) adapt(args []string) []string {
+	hold := func(key string, at int) string { return s.holds.ofKey(key, number(args[at])) }
+	switch args[0] {
+	case "PEXPIREAT": // any condition was met, and might not be by a held expiry
+		return []string{args[0], args[1], hold(args[1], 2)}
+	case "SET":
+		if at := optionAt(args, 3, "PXAT"); at > 0 {
+			args[at+1] = hold(args[1], at+1)
+		}
+	case "MSETEX":
+		options := 2 + 2*int(number(args[1]))
+		if at := optionAt(args, options, "PXAT"); at > 0 {
+			held := ""
+			for key := 2; key < options; key += 2 {
+				held = hold(args[key], at+1)
+			}
+			args[at+1] = held
+		}
+	case "PERSIST":
+		delete(s.holds.keys, args[1])
+	case "DEL", "UNLINK":
+		for _, key := range args[1:] {
+			s.holds.forget(key)
+		}
+	case "COPY":
+		s.holds.copy(args[1], args[2])
+	case "RENAME", "RENAMENX":
+		s.holds.copy(args[1], args[2])
+		s.holds.forget(args[1])
+	case "HDEL":
+		for _, field := range args[2:] {
+			delete(s.holds.fields[args[1]], field)
+		}
+	case "XADD", "XTRIM":
+		return withoutTrimLimit(args)
+	}
+	return args
+}
+
+// number reads one that the source has checked.
+func number(text string) int64 {
+	value, _ := strconv.ParseInt(text, 10, 64)
+	return value
+}
+
+// withoutTrimLimit drops the LIMIT that is left over when the source makes a trim exact.
+func withoutTrimLimit(args []string) []string {
+	for i := 2; i < len(args)-1; i++ {
+		switch strings.ToUpper(args[i]) {
+		case "LIMIT":
+			return slices.Delete(args, i, i+2)
+		case "MAXLEN", "MINID":
+			if i++; args[i] == "=" {
+				i++
+			}
+		case "NOMKSTREAM":
+		default:
+			return args
+		}
+	}
+	return args
+}
+
+func (s *shard) replayAcrossSlots(ctx context.Context, args []string) error {
+	if err := s.batch.flush(ctx); err != nil {
+		return err
+	}
+	replies, err := s.block(ctx, client.Command{args})
+	return refusal(args, cmp.Or(err, firstError(replies)))
+}
+
+// restore takes RESTORE key expiry payload.
+func (s *shard) restore(ctx context.Context, args []string) error {
+	if len(args) < 4 {
+		return command.WrongArity("restore")
+	}
+	value, typeName, err := rdb.OpenDump(args[3])
+	if err == nil {
+		err = s.replay(ctx, []string{"DEL", args[1]})
+	}
+	if err != nil {
+		return err
+	}
+	return s.loadKey(ctx, rdb.Key{Name: args[1], Type: typeName, ExpiresAt: number(args[2])}, value)
+}

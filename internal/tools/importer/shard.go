@@ -1,0 +1,249 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/tools/importer/rdb"
+)
+
+const (
+	// maxSnapshots bounds the forks that an import costs one server.
+	maxSnapshots = 5
+	// loading stands for the offset of a shard that has not got to the end of its snapshot.
+	loading = -1
+	// arrived stands for the offset up to which the source's commands can be read without a wait.
+	arrived = -2
+)
+
+// A shard follows one master of the source. One goroutine makes all its writes to Tallow.
+type shard struct {
+	*importer
+	name string
+	// slots are as CLUSTER NODES lists them. Outside a cluster that is empty, and the shard owns all.
+	slots string
+	owns  *slotSet
+	// clockLead is how far the source's clock is ahead of Tallow's.
+	clockLead time.Duration
+
+	batch *batch
+	holds *holds
+	spool *spool
+	in    *wireReader
+	// selected is the database that the source's commands are for.
+	selected int
+	// queued has the commands since MULTI, or is nil.
+	queued [][]string
+
+	// untouched has the keys that an audit has read, until a command names them.
+	untouched map[string]bool
+
+	history atomic.Pointer[string]
+	// applied is the offset up to which Tallow has committed everything.
+	applied atomic.Int64
+	// writes counts the source's changes, apart from expiries.
+	writes atomic.Int64
+	down   atomic.Bool
+	// audited says that every key has been compared since the last snapshot.
+	audited atomic.Bool
+	lag     lagMeter
+}
+
+// server returns the one that now has the shard.
+func (s *shard) server(ctx context.Context) (*redis.Client, error) {
+	if cluster, isCluster := s.source.UniversalClient.(*redis.ClusterClient); isCluster {
+		return cluster.MasterForKey(ctx, s.owns.first().Tag())
+	}
+	return s.source.masters[0], nil
+}
+
+// run follows until stop ends. Writes to Tallow go by ctx, so that none is left in doubt.
+func (s *shard) run(ctx, stop context.Context) error {
+	l, err := s.dial(stop, "", 0)
+	for snapshots := 1; err == nil; snapshots++ {
+		s.history.Store(&l.history)
+		if err = s.follow(ctx, stop, l, snapshots > 1); errors.Is(err, errGap) && snapshots < maxSnapshots {
+			s.progress(fmt.Sprintf("%s: %s. Copying its keys again", s.name, errGap))
+			l, err = s.redial(stop, "", 0)
+		}
+	}
+	if stop.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// follow applies a snapshot and then the commands after it. It always ends with an error.
+func (s *shard) follow(ctx, stop context.Context, l *link, again bool) error {
+	stop, hangUp := context.WithCancel(stop)
+	defer l.close()
+	defer hangUp()
+	spool := newSpool()
+	context.AfterFunc(stop, spool.close)
+	s.spool, s.in, s.queued = spool, newWireReader(spool, 0), nil
+	s.applied.Store(loading)
+	s.audited.Store(false)
+	go func() { spool.end(s.receive(stop, l, spool)) }()
+	if again {
+		if err := s.clear(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.load(ctx); err != nil {
+		return err
+	}
+	s.in.offset = l.offset
+	err := s.audit(ctx)
+	for err == nil {
+		if err = s.catchUp(ctx, arrived); !s.hasInput() {
+			spool.await(pollInterval)
+		}
+	}
+	return err
+}
+
+func (s *shard) load(ctx context.Context) error {
+	header, err := s.in.line()
+	if err != nil {
+		return err
+	}
+	for snapshot := rdb.NewReader(s.in); ; {
+		key, err := snapshot.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			s.selected = snapshot.Selected
+			_, err = s.in.Discard(len(endMark(header)))
+			return err
+		case err != nil:
+			return err
+		case key.Database == s.source.database:
+			err = s.loadKey(ctx, key, snapshot)
+			s.report.Copied.add(key.Name)
+			s.keys.Add(1)
+		default:
+			err = snapshot.Elements(func([]string) error { return nil })
+		}
+		if err != nil {
+			return fmt.Errorf("at key %.80q of the snapshot: %w", key.Name, err)
+		}
+	}
+}
+
+// loadKey writes a key that Tallow does not have.
+func (s *shard) loadKey(ctx context.Context, key rdb.Key, value *rdb.Reader) error {
+	fill := filler{to: s.batch, kind: kindNamed(key.Type), name: key.Name}
+	expiries := map[string]int64{}
+	err := value.Elements(func(element []string) error {
+		if fill.kind.Type == values.TypeHash && len(element) > 2 {
+			expiries[element[0]], _ = strconv.ParseInt(element[2], 10, 64)
+			element = element[:2]
+		}
+		s.elements.Add(1)
+		if startsPiece := fill.bytes == 0 || fill.bytes+sizeOf(element) > pieceBytes; startsPiece {
+			if err := s.holds.sweep(ctx); err != nil {
+				return err
+			}
+		}
+		return fill.add(ctx, element)
+	})
+	if err == nil {
+		err = fill.flush(ctx)
+	}
+	for field, at := range expiries {
+		if err == nil {
+			err = s.batch.add(ctx, "HPEXPIREAT", key.Name, s.holds.ofField(key.Name, field, at), "FIELDS", "1", field)
+		}
+	}
+	if err != nil || key.ExpiresAt == 0 {
+		return err
+	}
+	return s.batch.add(ctx, "PEXPIREAT", key.Name, s.holds.ofKey(key.Name, key.ExpiresAt))
+}
+
+func (s *shard) hasInput() bool { return s.in.Buffered() > 0 || s.spool.ready() }
+
+// catchUp applies the source's commands up to an offset.
+func (s *shard) catchUp(ctx context.Context, offset int64) error {
+	for s.in.offset < offset || offset == arrived && s.hasInput() || s.queued != nil {
+		if err := s.step(ctx); err != nil {
+			return err
+		}
+		if isLarge := s.batch.bytes > batchBytes*3/4 || s.in.offset-s.applied.Load() > batchBytes; isLarge && s.queued == nil {
+			if err := s.commit(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return s.commit(ctx)
+}
+
+func (s *shard) commit(ctx context.Context) error {
+	if err := s.batch.flush(ctx); err != nil {
+		return err
+	}
+	if err := s.holds.sweep(ctx); err != nil {
+		return err
+	}
+	s.applied.Store(s.in.offset)
+	return nil
+}
+
+// step takes one command. Those of a block wait for its end, so a source that dies leaves none half done.
+func (s *shard) step(ctx context.Context) error {
+	count, err := s.in.header('*')
+	if err != nil || count == 0 {
+		return err
+	}
+	args, err := s.in.texts(count)
+	if err != nil {
+		return err
+	}
+	switch args[0] = strings.ToUpper(args[0]); {
+	case args[0] == "MULTI":
+		s.queued = [][]string{}
+	case args[0] == "EXEC":
+		for _, queued := range s.queued {
+			if err := s.replay(ctx, queued); err != nil {
+				return err
+			}
+		}
+		s.queued = nil
+	case s.queued != nil:
+		s.queued = append(s.queued, args)
+	default:
+		return s.replay(ctx, args)
+	}
+	return nil
+}
+
+// clear deletes the shard's keys from Tallow.
+func (s *shard) clear(ctx context.Context) error {
+	if err := s.batch.flush(ctx); err != nil {
+		return err
+	}
+	s.holds, s.untouched = newHolds(s.batch, s.target.Now), nil
+	if !s.source.isCluster {
+		return s.target.FlushAll(ctx)
+	}
+	for names, err := range s.target.ScanAll(ctx, "COUNT", "1000") {
+		for _, name := range names {
+			if err == nil && s.owns[clustermap.SlotOf(name)] {
+				err = s.batch.add(ctx, "DEL", name)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
