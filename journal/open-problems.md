@@ -27,7 +27,7 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | problem | where to start |
 | --- | --- |
-| The primary's core is full in peaks of 180,000 updates a second | The tree has no thread of its own: [runs](runs.md) |
+| The primary's core is full in peaks of 180,000 updates a second | The tree has left it, and the rest of its profile is flat: [what stands in the way](tree-off-core.md#what-stands-in-the-way) |
 | The generator takes 25 µs an operation, so ten cores fall behind in the peaks from about 200,000 a second | Its profile is flat, with a fifth in waking and sleeping: [generator loops](generator-loops.md) |
 | The finale's p99 is 0.4 to 0.9 ms higher than with claimed cores | [Socket threads](socket-threads.md) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |

@@ -1,7 +1,6 @@
 # The write path of one hot board
 
-**Decision:** consecutive entries on one key share a transaction, and each still goes through the whole of the ordinary code. The tree stays on the core for now.
-That does not meet the world event's p99: the core is still full in the peaks.
+**Decision:** consecutive entries on one key share a transaction, and each still goes through the whole of the ordinary code. The tree has since [left the core](tree-off-core.md).
 
 ## The problem, and the floor
 
@@ -87,13 +86,13 @@ Three nodes on 22 cores of another such machine, 5M members, the finale at 150,0
 There an update's applying took about 5 µs, against 3.1 on the first machine, and readers and the core together spun on the board's lock for 0.6 of a core.
 We don't know why it is slower. Spinning threads on the other half of a physical core, and caches that are further apart, are both likely.
 
-## Why the tree has no thread yet
+## Why the tree got no thread at first
 
 On the first machine the core looked about full at the event's peak, while the generator needed 23 µs an operation and would fill its ten cores first. We took the core for the lesser limit.
-The second machine showed that to be wrong, too late to build it. Tree and prefetch are over half of applying there, so their own thread is the next step.
+The second machine showed that to be wrong, too late to build it. Tree and prefetch are over half of applying there, so their own thread was the next step.
 
 It is harder than it looks. A reply needs the old score, which lies in a leaf that the thread would be changing, and readers need the tree whole at the end of each run.
-The score would have to lie beside the name too, for 8 bytes a member.
+We thought that the score would have to lie beside the name too, for 8 bytes a member. [It need not](tree-off-core.md).
 
 ## Tried and dropped
 
