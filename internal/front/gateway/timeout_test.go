@@ -41,7 +41,7 @@ func TestWriteOfTwoStepsHasOneTimeout(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return slowConn{socket, timeout * 6 / 10, []string{"ECHO", "mset", "DBSIZE", "FLUSHALL"}}, err
+		return slowConn{socket, timeout * 9 / 10, []string{"ECHO", "mset", "DBSIZE", "FLUSHALL"}}, err
 	}
 	for _, command := range []string{"FLUSHALL", "ONCE " + client.NewRequestID(time.Now(), "event") + " MSET a 1 b 2"} {
 		u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: timeout, QuietAfter: time.Hour, Dial: dial}}))
