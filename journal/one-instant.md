@@ -76,7 +76,7 @@ Holds were timed on the nodes, over 100 cuts at five a second with the limit kep
 | The same, with one node stopped for 30 ms of every 40 | 13 | 11 ms | 24 ms | 61 ms |
 | The finale at 3,000 a second, mostly while one node of four was drained | 34 | | | |
 
-The finale's own p99 was 400 ms without cuts and 190 ms with them, so the effect on clients could not be seen. 200 nodes were not tried.
+The finale's own p99 was 400 ms without cuts and 190 ms with them, so the effect on clients could not be seen. [The archive](archive.md) has 200 nodes.
 
 Under random kills, pauses, wipes, moves and restarts of controllers, two commands took 262 backups side by side. Each was restored, and every traveller's purse and journey was whole.
 

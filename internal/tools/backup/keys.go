@@ -74,6 +74,10 @@ type keyRestore struct {
 
 // RestoreKeys writes chosen keys of a backup or an archive into a cluster that is in use, each in one step.
 func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
+	source, err := options.openSource(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c, err := options.openCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -83,13 +87,14 @@ func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
 		return nil, err
 	}
 	r := &keyRestore{cluster: c, selection: selection{[]byte(options.Match)}, prefix: []byte(options.Prefix)}
-	source, err := c.openSource(ctx, exportKeys, func(m *Manifest) ([]int, error) { return r.partitions(len(m.Partitions)), nil })
+	files := r.partitions(len(source.Partitions))
+	clearUp, err := c.provide(ctx, source, files, exportKeys)
 	if err != nil {
 		return nil, err
 	}
-	defer source.clear()
+	defer clearUp()
 	r.manifest, r.plan.Instant, r.now = source.Manifest, source.Instant, time.Now().UnixMilli()
-	if err := r.makePlan(ctx, source.files); err != nil {
+	if err := r.makePlan(ctx, files); err != nil {
 		return nil, err
 	}
 	if len(r.files) == 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
@@ -19,7 +20,7 @@ const (
 	// draftPrefix starts the names under which a large key is built.
 	draftPrefix = "tallow-restore:"
 	// These bound what a partition's clients may have to wait behind.
-	commandsAtOnce, piecesAtOnce = 256, 8
+	commandsAtOnce, piecesAtOnce = 256, 2
 )
 
 // keysOnly is the transfer.Visitor that leaves out the request IDs.
@@ -132,7 +133,9 @@ func (w *keyWriter) sendPieces() error {
 	if len(w.unsent) == 0 {
 		return nil
 	}
+	began := time.Now()
 	_, err := w.commander.run(w.ctx, w.unsent...)
+	sleep(w.ctx, min(time.Since(began)/2, time.Second)) // or the partition would never be idle, and its clients and backups would fall behind
 	w.unsent = nil
 	return err
 }

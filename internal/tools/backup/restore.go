@@ -20,12 +20,17 @@ import (
 
 // Check reads a whole backup, or an instant of an archive, and names the first file that is missing or damaged.
 func Check(ctx context.Context, options Options) (*Manifest, error) {
-	source, err := options.openSource(ctx, transfer.Export, func(m *Manifest) ([]int, error) { return rand.Perm(len(m.Partitions)), nil })
+	source, err := options.openSource(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer source.clear()
-	_, err = options.checkFiles(ctx, source.Manifest, source.files)
+	files := rand.Perm(len(source.Partitions))
+	clearUp, err := options.provide(ctx, source, files, transfer.Export)
+	if err != nil {
+		return nil, err
+	}
+	defer clearUp()
+	_, err = options.checkFiles(ctx, source.Manifest, files)
 	return source.Manifest, err
 }
 
@@ -79,28 +84,36 @@ type restorer struct {
 
 // Restore fills a cluster that has no keys, or whose restore was interrupted, from a backup or an archive.
 func Restore(ctx context.Context, options Options) (*Restored, error) {
+	source, err := options.openSource(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c, err := options.openCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
-	r := &restorer{cluster: c, inRounds: c.currentMap().Level >= clustermap.Level4}
+	r := &restorer{cluster: c, manifest: source.Manifest, inRounds: c.currentMap().Level >= clustermap.Level4}
 	if options.Share.Of > 0 && !r.inRounds {
 		return nil, c.requireLevel4("--share")
 	}
-	source, err := c.openSource(ctx, transfer.Export, func(manifest *Manifest) ([]int, error) { return r.chooseFiles(ctx, manifest) })
+	files, err := r.chooseFiles(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer source.clear()
-	found, err := c.checkFiles(ctx, r.manifest, source.files)
+	clearUp, err := c.provide(ctx, source, files, transfer.Export)
+	if err != nil {
+		return nil, err
+	}
+	defer clearUp()
+	found, err := c.checkFiles(ctx, r.manifest, files)
 	if err != nil {
 		return nil, err
 	}
 	if r.homes, err = findHomes(found.largest, r.manifest, c.currentMap()); err != nil {
 		return nil, err
 	}
-	result := &Restored{Manifest: r.manifest, InPart: len(source.files) < len(r.manifest.Partitions)}
+	result := &Restored{Manifest: r.manifest, InPart: len(files) < len(r.manifest.Partitions)}
 	if result.Left, err = r.restore(ctx); err != nil || result.Left > 0 {
 		return result, err
 	}
@@ -108,13 +121,12 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 }
 
 // chooseFiles refuses a cluster that is in use before any time goes into them.
-func (r *restorer) chooseFiles(ctx context.Context, manifest *Manifest) (files []int, err error) {
-	r.manifest = manifest
+func (r *restorer) chooseFiles(ctx context.Context) (files []int, err error) {
 	if err := r.checkUnusedOrClosed(ctx); err != nil {
 		return nil, err
 	}
-	r.spans, err = r.spansLeft(ctx, manifest)
-	return filesOf(r.spans, manifest), err
+	r.spans, err = r.spansLeft(ctx, r.manifest)
+	return filesOf(r.spans, r.manifest), err
 }
 
 // checkUnusedOrClosed also brings the map up to date.

@@ -10,39 +10,34 @@ import (
 	"lanternfall.example/tallow/internal/data/snapshot"
 )
 
-// A source is a backup to read, which may have been made from an archive.
+// A source is a backup, or an archive's cut that stands for one.
 type source struct {
 	*Manifest
-	// files are those that were chosen. No others need be there.
-	files []int
-	clear func()
+	archive *archive // nil for a backup
+	cut     *header
 }
 
-// A chooser says which files of a backup are needed, before they are made. An exporter writes one.
-type (
-	chooser  func(*Manifest) ([]int, error)
-	exporter func(io.Writer, *snapshot.Snapshot) error
-)
+// An exporter writes a partition's file.
+type exporter func(io.Writer, *snapshot.Snapshot) error
 
-// openSource opens a backup or an archive. The options then lead to the source's files.
-func (o *Options) openSource(ctx context.Context, export exporter, choose chooser) (*source, error) {
+// openSource reads only what describes a backup or an archive.
+func (o *Options) openSource(ctx context.Context) (*source, error) {
 	if err := o.locate(); err != nil {
 		return nil, err
 	}
 	manifest, err := o.openBackup(ctx)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return o.openInstant(ctx, export, choose)
+		return o.openInstant(ctx)
 	case err != nil:
 		return nil, err
 	case !o.Until.IsZero():
 		return nil, fmt.Errorf("%q is a backup, which has only one instant; --until needs an archive", o.Dir)
 	}
-	files, err := choose(manifest)
-	return &source{manifest, files, func() {}}, err
+	return &source{Manifest: manifest}, nil
 }
 
-func (o *Options) openInstant(ctx context.Context, export exporter, choose chooser) (*source, error) {
+func (o *Options) openInstant(ctx context.Context) (*source, error) {
 	a, err := o.openArchive(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%q is a partial backup, or not a backup: it has no %s, nor an archive's %s", o.Dir, manifestFile, labelFile)
@@ -53,16 +48,21 @@ func (o *Options) openInstant(ctx context.Context, export exporter, choose choos
 	if err != nil {
 		return nil, err
 	}
-	work, clearWork, err := o.temporaryFolder()
-	if err != nil {
+	return &source{a.manifestOf(h), a, h}, nil
+}
+
+// provide makes some files of a source, if it is an archive, and points the options at them. It returns what deletes them.
+func (o *Options) provide(ctx context.Context, s *source, files []int, export exporter) (clearUp func(), err error) {
+	if s.archive == nil {
+		return func() {}, nil
+	}
+	if s.archive.work, clearUp, err = o.temporaryFolder(); err != nil {
 		return nil, err
 	}
-	a.work = work
-	made, err := a.unpack(ctx, h, export, choose)
-	if err != nil {
-		clearWork()
+	if err := s.archive.unpack(ctx, s.cut, s.Manifest, files, export); err != nil {
+		clearUp()
 		return nil, err
 	}
-	o.location, made.clear = folder(work), clearWork
-	return made, nil
+	o.location = folder(s.archive.work)
+	return clearUp, nil
 }

@@ -47,26 +47,26 @@ func (a *archive) findCut(ctx context.Context, until time.Time) (*header, error)
 	return h, nil
 }
 
-// unpack makes the chosen files of a backup of one cut, in the work folder. The manifest lacks the counts of keys and requests.
-func (a *archive) unpack(ctx context.Context, h *header, export exporter, choose chooser) (*source, error) {
-	chains, err := a.chainsAt(ctx, h)
-	if err != nil {
-		return nil, err
-	}
+// manifestOf describes a backup of a cut, but not yet its files.
+func (a *archive) manifestOf(h *header) *Manifest {
 	instant := time.UnixMilli(h.Instant).UTC()
-	manifest := &Manifest{
+	return &Manifest{
 		Kind: manifestKind, Format: folderFormat, Cluster: a.Cluster, Started: instant, Finished: instant, Instant: instant,
 		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions), Checksum: fmt.Sprint(a.ID, "/", h.Number),
 	}
-	files, err := choose(manifest)
+}
+
+// unpack makes some files of a backup of one cut, in the work folder, and enters them in its manifest.
+func (a *archive) unpack(ctx context.Context, h *header, manifest *Manifest, files []int, export exporter) error {
+	chains, err := a.chainsAt(ctx, h)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	options := a.Options
 	options.location = folder(a.work)
 	m, err := options.newMaterial(a.Partitions, h.IDRetention)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, c := range chains {
 		m.cut, manifest.Generation = append(m.cut, c.End), max(manifest.Generation, c.End.Epoch.Generation())
@@ -79,7 +79,7 @@ func (a *archive) unpack(ctx context.Context, h *header, export exporter, choose
 		return a.fetchEntries(ctx, h, chains, partitions, m)
 	}
 	r.export = export
-	return &source{Manifest: manifest, files: files}, errors.Join(r.rebuild(ctx, files), m.clear())
+	return errors.Join(r.rebuild(ctx, files), m.clear())
 }
 
 func (a *archive) fetchBases(ctx context.Context, chains []chain, partitions []int, into *material) error {
