@@ -96,7 +96,8 @@ On the quiet machine, `scripts/hugeboard.sh --seconds 11 move` ran alternately o
 **The long waits are the primary's lack of headroom.** Just after the loading, the same load once waited 5.1 s with no move at all, and gaps stay short throughout. So its core is at its limit, and a little more tips it over.
 They begin as the target is sent the log since its snapshot and builds its tree. Those two were not told apart.
 
-Catching up is half of the move, since a backup applies only about twice as fast as the updates come. It now reads its log ahead while it applies.
+Catching up is half of the move, since a backup applies only about twice as fast as the updates come.
+Reading the log ahead meanwhile (b04c58a) gained nothing, and was taken out: moves of 12M members took 9.3, 8.0 and 8.8 s with it, and 7.4, 7.3 and 8.9 without.
 Next would be to send buckets as they are stored: parsing and checking each member is what bounds the stream.
 
 At 5M a move took 3 s by snapshot, but 12 and 22 s just after the load. The log was then probably still whole, so that the target replayed every `ZADD`. A leader could choose the snapshot when that is quicker.
@@ -110,4 +111,4 @@ Eight readers each take a short range of a snapshot's keys, and pass it on in tu
 | Dropped from the page cache | 24, 31, 42 | 109, 172, 152 |
 | In the page cache | 377, 440, 295 | 264, 283, 249 |
 
-The repair of a whole node has not been timed since.
+A node with 2.5 GiB has since been [repaired](pairs-of-machines.md#a-timed-repair).

@@ -12,7 +12,7 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | Rounds may lengthen the game's tail near its limit, and save no CPU on small machines | p99 of other operations 20.5 ms against 8.5 at 90,000, in one short run | A search with `asking.urgent` always set; then wake-ups |
 | Stalls and a starved primary miss their targets on a full machine | Worst of 10: killed 320 ms, paused 382, cut off 452; a few requests are refused after each | Measure one cluster alone. Then look at the 3,000 clients that reach the new primary at once |
 | A huge board's move takes 28 to 33 s, and a full restart 5.3 s, or 2 s at 5M | The stream runs at 140 MiB/s, the tree takes 4 s to build, and catching up is half of the move | [A huge board](huge-board.md) |
-| The repair of a 30 GB node has not been timed | A snapshot of small cold values is now read at 110 to 170 MB/s, in a store alone | [A huge board](huge-board.md#cold-values) |
+| The repair of a 30 GB node has not been timed | One with 2.5 GiB takes 8 to 9 s on one machine | [A timed repair](pairs-of-machines.md#a-timed-repair) |
 | The game's highest rate after a restart is not known to be 90% of fresh | Half, before the cache was filled more readily; not measured since | `scripts/compare.sh tallow-plain search game + restart + search game` |
 | Overwriting a small store of values under 256 B takes 2.6 times its size | 0.3 GB on 1 GiB: level 0, the base level and one compaction each take about 0.2 GB | Size the upper levels by the data. Pebble fixes them at its opening |
 | The game's highest rate is level with Valkey's, and is bound by total CPU | [A flat profile](highest-rates.md) | Shards, and a second core for one board, are not built |

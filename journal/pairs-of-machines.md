@@ -61,3 +61,16 @@ Six real nodes on 12 cores repaired 387 MiB in 64 partitions, under `tallow benc
 | New | 1.8, 1.9, 1.8 | 16, 9, 14 | 20, 14, 21 |
 
 The machine's disk was busy with other work, and two seconds are too few to judge latency by.
+
+## A timed repair
+
+`scripts/hugeboard.sh --members 1000000 --players 800000 --partitions 8 --memory 4GiB --updates 20000 --seconds 6 repair` ran three times at b04c58a, on a quiet 32-core machine.
+One of four nodes is killed under the finale's 30,000 operations a second. The other three, which all hold the board, rebuild its six partitions of about 425 MiB.
+
+| run | seconds | MB/s a partition, at least | median of the seconds' p99 during it, ms | after it |
+| --- | --- | --- | --- | --- |
+| 1, while the host withheld some CPU | 9.3 | 46 | 11.1 | 3.6 |
+| 2 | 7.6 | 59 | 6.0 | 3.5 |
+| 3 | 8.0 | 56 | 4.8 | 3.0 |
+
+By the model, that is about 90 to 120 s for a machine with 120 GB. It is still an estimate: these nodes shared one disk, had no network between them, and were small enough for the page cache.
