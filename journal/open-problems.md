@@ -43,9 +43,8 @@ Two rules that a change can break without any compiler error: every path that wr
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | Only go-redis, and a nameless client that has sent `READONLY`, see backups in `CLUSTER SLOTS` | Most libraries give an address one role, so a node needs a second one: [backup reads](backup-reads.md) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. A restore does not bring back loaded scripts, and their cache is outside the memory budget | [Scripts](scripts.md) |
-| `RENAME` and `COPY` across slots would drop the expiry of hash fields, once that exists | `client/coordinator/carry.go` |
 | During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
-| A snapshot's sections are refused by staging, backup and restore until a type needs one | `values.SectionVisitor` |
+| Settling a mass expiry of one hash's fields takes a scan of them, for which its partition may wait | [Field expiry](field-expiry.md) |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
 | Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID. A node-redis script takes the ID of its block's scope | [Adapters](adapters.md) |
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |

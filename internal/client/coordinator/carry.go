@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -32,9 +33,9 @@ var (
 	stringKind = &kind{length: "STRLEN", read: "GET", write: "SET"}
 	listKind   = &kind{length: "LLEN", read: "LRANGE", readOptions: []string{"0", "-1"}, write: "RPUSH"}
 	setKind    = &kind{length: "SCARD", read: "SMEMBERS", write: "SADD"}
+	hashKind   = &kind{length: "HLEN", read: "HGETALL", write: "HSET"}
 	kinds      = []*kind{
-		stringKind, listKind, setKind, streamKind,
-		{length: "HLEN", read: "HGETALL", write: "HSET"},
+		stringKind, listKind, setKind, streamKind, hashKind,
 		{length: "ZCARD", read: "ZRANGE", readOptions: []string{"0", "-1", "WITHSCORES"}, write: "ZADD", scoresFirst: true},
 	}
 )
@@ -196,22 +197,43 @@ func relaySetMember(a *attempt, cmd *command.Command) []byte {
 func (a *attempt) relay(cmd *command.Command, k *kind) []byte {
 	mark, source, destination := len(a.calls), cmd.KeyAt(0), cmd.KeyAt(1)
 	out, in := a.scratchKey(source, 0), a.scratchKey(destination, 0)
-	sent := a.try(between(cmd, source, out), k.reading(out), newCommand("PEXPIRETIME", out), newCommand("DEL", out))
-	reply, value, expiry, hasLeft := sent[0], sent[1], valueOf(sent[2]).Int, valueOf(sent[3]).Int > 0
+	sending := []*command.Command{between(cmd, source, out), k.reading(out), newCommand("PEXPIRETIME", out)}
+	if k == hashKind {
+		sending = append(sending, newCommand("HEXPIRIES", out))
+	}
+	sent := a.try(append(sending, newCommand("DEL", out))...)
+	reply, value, expiries, hasLeft := sent[0], sent[1], sent[2:len(sending)], valueOf(sent[len(sending)]).Int > 0
 	if !hasLeft {
 		return reply
 	}
 	if failure := checkCarried(value); failure != nil {
 		return failure
 	}
+	if failure := firstError(expiries); failure != nil {
+		return failure
+	}
 	reply = a.try(k.writing(in, value), between(cmd, in, destination), newCommand("DEL", in))[1]
 	switch outcome := valueOf(reply); {
 	case outcome.Kind == resp.Error, outcome.Kind == resp.Int && outcome.Int == 0:
 		a.undo(mark)
-	case expiry > 0: // only now, since it may have passed by that partition's clock
-		a.queueLocking(newCommand("PEXPIREAT", destination, strconv.AppendInt(nil, expiry, 10)))
+	default: // only now, since they may have passed by that partition's clock
+		a.queueExpiries(destination, expiries)
 	}
 	return reply
+}
+
+// queueExpiries takes the replies of PEXPIRETIME and, for a hash, HEXPIRIES.
+func (a *attempt) queueExpiries(key []byte, replies [][]byte) {
+	var fields []resp.Value
+	if len(replies) > 1 {
+		fields = valueOf(replies[1]).Elements
+	}
+	for pair := range slices.Chunk(fields, 2) {
+		a.queueLocking(newCommand("HPEXPIREAT", key, asArgument(pair[1]), []byte("FIELDS"), []byte("1"), pair[0].Bytes))
+	}
+	if expiry := valueOf(replies[0]).Int; expiry > 0 {
+		a.queueLocking(newCommand("PEXPIREAT", key, strconv.AppendInt(nil, expiry, 10)))
+	}
 }
 
 // between returns the command for two other keys, which share a slot.

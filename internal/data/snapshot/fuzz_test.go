@@ -30,7 +30,7 @@ func FuzzReadSnapshot(f *testing.F) {
 		_ = w.RequestIDs([]byte{1}, []byte{2})
 		f.Add(append(w.frames.payload, itemEnd))
 	}
-	f.Add(streamWithSections(f))
+	f.Add(streamWithExpiries(f))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var framed bytes.Buffer
 		frames := newFrameWriter(&framed)

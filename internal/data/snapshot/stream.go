@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"math"
 
@@ -19,13 +18,13 @@ import (
 //	epoch seq time versionBase metadata settings setBack   version 1 has neither of the last two
 //	3 blocks                                               if there are locks or commit records
 //	4 scripts                                              if any are loaded
-//	1 name flags version expiry count [parts part*parts] ([section] element)*count   for each key
+//	1 name flags version expiry count ([expiry] element)*count   for each key
 //	2 key value                                            for each request-ID record
 //	0
 //
 // An element is one string, or for a hash or a sorted set two: the second is the
 // value, or the score's eight big-endian bytes. A string value is one element.
-// The flags say whether the key has a section, and whether each element has one, which may be empty.
+// The flags say whether each element has an expiry, which may be 0.
 // Keys, fields and members are in canonical order, but for an ordered hash's, and request-ID records in key order.
 const (
 	itemEnd = iota
@@ -35,12 +34,11 @@ const (
 	itemScripts
 )
 
-// Writer is a SectionVisitor that writes a stream.
+// Writer is a Visitor that writes a stream.
 type Writer struct {
-	frames *frameWriter
-	kind   values.Type
-	// sectioned says that the key's elements have sections, and sectionDue that the next one's has not been written.
-	sectioned, sectionDue bool
+	frames       *frameWriter
+	kind         values.Type
+	fieldsExpire bool
 }
 
 // NewWriter starts a stream, which Close completes.
@@ -76,34 +74,18 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 
 // Key implements Visitor.
 func (w *Writer) Key(key values.KeyInfo) error {
-	w.kind, w.sectioned, w.sectionDue = key.Type, key.ElementSections, key.ElementSections
+	w.kind, w.fieldsExpire = key.Type, key.FieldsExpire
 	w.putUints(itemKey)
 	w.putString(key.Name)
 	w.putUints(key.Flags(), key.Version, uint64(key.ExpiresAt), uint64(key.Elements))
-	if key.SectionParts > 0 {
-		w.putUints(uint64(key.SectionParts))
-	}
 	return w.frames.sendFullFrames()
-}
-
-// KeySection implements SectionVisitor.
-func (w *Writer) KeySection(part []byte) error {
-	w.putString(part)
-	return w.frames.sendFullFrames()
-}
-
-// ElementSection implements SectionVisitor.
-func (w *Writer) ElementSection(section []byte) error {
-	w.sectionDue = false
-	return w.KeySection(section)
 }
 
 // Element implements Visitor.
 func (w *Writer) Element(element values.Element) error {
-	if w.sectionDue {
-		w.putString(nil)
+	if w.fieldsExpire {
+		w.putUints(uint64(element.ExpiresAt))
 	}
-	w.sectionDue = w.sectioned
 	w.putString(element.Member)
 	if w.kind.Traits().Shape.Paired() {
 		var score [records.ScoreBytes]byte
@@ -130,7 +112,6 @@ func (w *Writer) Close() error {
 // end. The content is whole only if the result is nil.
 func Read(source io.Reader, visitor values.Visitor) error {
 	r := reader{frameReader: newFrameReader(source), visitor: visitor, fields: map[string]bool{}}
-	r.sections, _ = visitor.(values.SectionVisitor)
 	partition := r.readPartition()
 	item := r.Uint()
 	if item == itemBlocks {
@@ -161,7 +142,6 @@ func Read(source io.Reader, visitor values.Visitor) error {
 type reader struct {
 	*frameReader
 	visitor        values.Visitor
-	sections       values.SectionVisitor // the same, or nil
 	names, members ascending
 	fields         map[string]bool // of an ordered hash, so far
 	value          []byte
@@ -238,38 +218,25 @@ func (r *reader) readKey() {
 	key := values.KeyInfo{Name: r.readInOrder(&r.names, canonicalOrder)}
 	flags := r.Uint()
 	key.Version, key.ExpiresAt, key.Elements = r.Uint(), r.readInt(), int(r.readInt())
-	valid := key.SetFlags(flags, func() int { return int(r.readInt()) })
+	valid := key.SetFlags(flags)
 	if !valid {
 		r.fail("a key has an impossible type or length")
-	}
-	if r.err == nil && r.sections == nil && (key.SectionParts > 0 || key.ElementSections) {
-		r.stopOn(fmt.Errorf("%w: a %v has a section, which this program cannot keep", records.ErrFormat, key.Type))
 	}
 	if r.err == nil {
 		r.stopOn(r.visitor.Key(key))
 	}
-	for i := 0; i < key.SectionParts && r.err == nil; i++ {
-		if r.value = r.readString(r.value); r.err == nil {
-			r.stopOn(r.sections.KeySection(r.value))
-		}
-	}
 	r.members.started = false
 	clear(r.fields)
 	for i := 0; i < key.Elements && r.err == nil; i++ {
-		if key.ElementSections {
-			r.readElementSection()
-		}
-		r.readElement(key.Type, key.Ordered)
+		r.readElement(key.Type, key.Ordered, key.FieldsExpire)
 	}
 }
 
-func (r *reader) readElementSection() {
-	if r.value = r.readString(r.value); r.err == nil && len(r.value) > 0 {
-		r.stopOn(r.sections.ElementSection(r.value))
+func (r *reader) readElement(kind values.Type, ordered, fieldsExpire bool) {
+	var expiresAt int64
+	if fieldsExpire {
+		expiresAt = r.readInt()
 	}
-}
-
-func (r *reader) readElement(kind values.Type, ordered bool) {
 	order, shape := canonicalOrder, kind.Traits().Shape
 	if shape.Positional() || ordered {
 		order = anyOrder
@@ -289,6 +256,8 @@ func (r *reader) readElement(kind values.Type, ordered bool) {
 		r.fail("a score is not a number")
 	}
 	if r.err == nil {
-		r.stopOn(r.visitor.Element(values.StoredElement(kind, member, r.value)))
+		element := values.StoredElement(kind, member, r.value)
+		element.ExpiresAt = expiresAt
+		r.stopOn(r.visitor.Element(element))
 	}
 }

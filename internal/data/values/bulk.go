@@ -51,6 +51,8 @@ type Summary struct {
 	ExpiresAt int64
 	Frozen    bool
 	Size
+	// FieldsExpire says that it is a hash with expiries. The rest may then count fields that have expired.
+	FieldsExpire bool
 }
 
 // Summarize describes a key if that takes no disk read. An absent key has the zero Summary.
@@ -59,7 +61,7 @@ func (p *Partition) Summarize(name []byte) (_ Summary, known bool) {
 	if !known || l.expiredAt(p.State().OwnTime) {
 		return Summary{}, known
 	}
-	return Summary{l.kind, p.State().ToUnixTime(l.expiresAt), l.frozen, l.logicalSize()}, true
+	return Summary{l.kind, p.State().ToUnixTime(l.expiresAt), l.frozen, l.logicalSize(), l.fields != nil}, true
 }
 
 // WhenWritten returns nil, unless the Tx has a copy under way. See records.Tx.WhenWritten.
@@ -91,11 +93,10 @@ func (k *Key) StoreWhole(destination *Key) {
 	destination.touch()
 }
 
-// copyRecords fills a new generation with the records of a spread value.
-func (k *Key) copyRecords(to records.Generation) {
-	keys := k.memberSpan(k.records.Area)
-	if k.StreamsCopy() {
-		k.records.StreamCopy(keys, k.Size().DiskBytes(), to)
+// copyRecords fills a new generation with some records of a spread value.
+func (k *Key) copyRecords(keys records.Span, to records.Generation) {
+	if k.StreamsCopy() || k.hidesFields() && k.tx.partition.Streams(k.lapsedFields()) {
+		k.records.StreamCopy(keys, k.storedSize().DiskBytes(), to)
 	} else {
 		k.records.Copy(keys, k.extent(), to)
 	}

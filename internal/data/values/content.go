@@ -15,7 +15,7 @@ type PartitionInfo struct {
 	VersionBase uint64
 	Metadata    []byte
 	Settings    clustermap.Settings
-	// SetBack is how far Time, and every key's ExpiresAt, is ahead of Unix time.
+	// SetBack is how far Time, and every ExpiresAt, is ahead of Unix time.
 	SetBack int64
 	Blocks  *twophase.Records
 	Scripts []byte
@@ -31,47 +31,34 @@ type KeyInfo struct {
 	Elements  int
 	// Ordered marks a small hash whose fields come in the order of insertion.
 	Ordered bool
-	// SectionParts counts the strings of the key's section, which holds what is not an element. A key with one may have no elements.
-	SectionParts int
-	// ElementSections says that some elements have a section, of one string. Replicas must agree on both, or their digests differ.
-	ElementSections bool
+	// FieldsExpire marks a hash of which some elements have an ExpiresAt.
+	FieldsExpire bool
 }
-
-// These flags are in snapshots only, above those of records.
-const (
-	keySectionFlag      = 1 << 9
-	elementSectionsFlag = 1 << 10
-)
 
 // Flags returns the type and the marks as one number, as snapshots hold them.
 func (k *KeyInfo) Flags() uint64 {
 	h := k.header()
 	flags := h.flags()
-	if k.SectionParts > 0 {
-		flags |= keySectionFlag
-	}
-	if k.ElementSections {
-		flags |= elementSectionsFlag
+	if k.FieldsExpire {
+		flags |= fieldsFlag
 	}
 	return flags
 }
 
-// SetFlags is the inverse of Flags. It calls parts if the key has a section, and reports whether all agrees with the number of elements.
-func (k *KeyInfo) SetFlags(flags uint64, parts func() int) (valid bool) {
+// SetFlags is the inverse of Flags. It reports whether they agree with each other, and with the number of elements.
+func (k *KeyInfo) SetFlags(flags uint64) (valid bool) {
 	var h header
-	valid = h.setFlags(flags &^ (keySectionFlag | elementSectionsFlag))
-	k.Type, k.Frozen, k.Ordered, k.ElementSections = h.kind, h.frozen, h.ordered, flags&elementSectionsFlag != 0
-	if flags&keySectionFlag != 0 {
-		k.SectionParts = parts()
-		valid = valid && k.SectionParts > 0
-	}
+	valid = h.setFlags(flags &^ fieldsFlag)
+	k.Type, k.Frozen, k.Ordered, k.FieldsExpire = h.kind, h.frozen, h.ordered, flags&fieldsFlag != 0
 	switch {
+	case k.FieldsExpire && k.Type != TypeHash:
+		return false
 	case types[k.Type].Shape == Text:
 		return valid && k.Elements == 1
 	case k.Ordered && k.Elements > maxOrderedFields:
 		return false
 	}
-	return valid && (k.Elements > 0 || k.SectionParts > 0)
+	return valid && k.Elements > 0
 }
 
 func (k *KeyInfo) header() header {
@@ -79,7 +66,10 @@ func (k *KeyInfo) header() header {
 }
 
 func (h *header) info(name []byte) KeyInfo {
-	return KeyInfo{Name: name, Type: h.kind, Frozen: h.frozen, Version: h.version, ExpiresAt: h.expiresAt, Elements: h.count, Ordered: h.ordered}
+	return KeyInfo{
+		Name: name, Type: h.kind, Frozen: h.frozen, Version: h.version, ExpiresAt: h.expiresAt,
+		Elements: h.count, Ordered: h.ordered, FieldsExpire: h.ExpiringFields() > 0,
+	}
 }
 
 // Visitor receives a snapshot's content in the stream's order. Byte slices are valid
@@ -92,15 +82,6 @@ type Visitor interface {
 	Element(element Element) error
 	// RequestIDs passes one record of the request-ID table, as that package wrote it.
 	RequestIDs(key, value []byte) error
-}
-
-// A SectionVisitor can also receive sections. Any other Visitor is refused a snapshot that has one, so none is lost unseen.
-type SectionVisitor interface {
-	Visitor
-	// KeySection is called for each part, between Key and the first Element.
-	KeySection(part []byte) error
-	// ElementSection precedes an Element that has one. It is never empty.
-	ElementSection(section []byte) error
 }
 
 // StoredElement decodes a member and the value that is stored with it.

@@ -71,7 +71,7 @@ func (k *Key) chargeName() {
 
 // chargeDiskForCopy precedes a copy to a key that has been deleted.
 func (k *Key) chargeDiskForCopy(destination *Key) {
-	size := k.Size()
+	size := k.Size().Plus(expirySize(k.ExpiringFields(), 0))
 	streams := k.StreamsCopy()
 	if k.mayHaveWrongSize() && (!streams || k.tx.meter.disk.limited) {
 		size = k.measureList()

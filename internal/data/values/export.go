@@ -69,6 +69,9 @@ func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor V
 			return err
 		}
 	}
+	if h.fields != nil {
+		return s.walkExpiringHash(scan, name, h, packed, visitor)
+	}
 	err := visitor.Key(h.info(name))
 	switch {
 	case err != nil:

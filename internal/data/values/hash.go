@@ -27,6 +27,9 @@ func (h Hash) Len() int { return h.key.count }
 
 // Get returns a field's value.
 func (h Hash) Get(field []byte) ([]byte, bool) {
+	if h.key.hasLapsed(field) {
+		return nil, false
+	}
 	r := h.key.members().get(field)
 	if !r.Found {
 		return nil, false
@@ -35,9 +38,10 @@ func (h Hash) Get(field []byte) ([]byte, bool) {
 	return r.Value, true
 }
 
-// Put sets a field, and reports whether it is new.
+// Put sets a field without an expiry, and reports whether it is new.
 func (h Hash) Put(field, value []byte) (added bool) {
 	h.key.chargeWrite(len(field) + len(value))
+	h.key.clearExpiry(field)
 	if start := h.key.standIn(value); start != nil {
 		added = h.key.members().put(TypeHash, field, start)
 	}
@@ -47,6 +51,7 @@ func (h Hash) Put(field, value []byte) (added bool) {
 // Remove deletes a field, and reports whether there was one.
 func (h Hash) Remove(field []byte) bool {
 	h.key.chargeChange(len(field))
+	h.key.clearExpiry(field)
 	return h.key.members().remove(field)
 }
 

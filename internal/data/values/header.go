@@ -10,7 +10,7 @@ import (
 // A header starts a key's record. Its fields are varints, and the packed value
 // fills the rest of the record if there is no generation. A spread list has its exceptions there.
 //
-//	type | frozen<<3 | ordered<<4 | shift<<5 | loose<<8, version, expiry, count, size, generation, head, packed value
+//	type | frozen<<3 | ordered<<4 | shift<<5 | loose<<8 | fields<<9, version, expiry, count, size, generation, head, [fields,] packed value
 //
 // The zero header is an absent key.
 type header struct {
@@ -22,9 +22,10 @@ type header struct {
 	count      int   // elements; 1 for a string
 	size       int64 // bytes of names and values
 	generation records.Generation
-	head       int64  // a spread list's first slot
-	exceptions string // and its holes and extras; see places.go
-	bundling          // and its bundles; see bundles.go
+	head       int64          // a spread list's first slot
+	exceptions string         // and its holes and extras; see places.go
+	bundling                  // and its bundles; see bundles.go
+	fields     *fieldExpiries // nil unless it is a hash with some
 }
 
 const (
@@ -34,6 +35,8 @@ const (
 	shiftBit  = 5
 	shiftMask = 7
 	looseFlag = 1 << 8
+	// fieldsFlag says that some of a hash's fields have an expiry. Snapshots have it too.
+	fieldsFlag = 1 << 9
 	// bigKeyBytes is the size from which a key is indexed, to be reported and warmed.
 	bigKeyBytes = 256 * kibibyte
 	// sortedMemberOverhead is the memory that a sorted set spends on a member beside its name and score.
@@ -48,7 +51,10 @@ func (h *header) spread() bool { return h.generation != 0 }
 // big reports whether the key is in the list of big ones, whatever its encoding.
 func (h *header) big() bool { return h.size >= bigKeyBytes }
 
-func (h *header) expiredAt(ownTime int64) bool { return h.expiresAt != 0 && h.expiresAt <= ownTime }
+// expiredAt may miss that a spread hash has lost all its fields, which only settling it tells.
+func (h *header) expiredAt(ownTime int64) bool {
+	return h.expiresAt != 0 && h.expiresAt <= ownTime || h.mayHaveEmptied(ownTime) && h.fields.last <= ownTime
+}
 
 func (h *header) sortedSetMemory() int64 { return h.size + int64(h.count)*sortedMemberOverhead }
 
@@ -75,8 +81,14 @@ func (h *header) appendRecord(dst, packed []byte) []byte {
 	if h.loose {
 		flags |= looseFlag
 	}
+	if h.fields != nil {
+		flags |= fieldsFlag
+	}
 	dst = wire.AppendUint(dst, flags, h.version, uint64(h.expiresAt), uint64(h.count), uint64(h.size),
 		uint64(h.generation), head)
+	if h.fields != nil {
+		dst = h.fields.appendTo(dst)
+	}
 	return append(append(dst, h.exceptions...), packed...)
 }
 
@@ -84,7 +96,10 @@ func (h *header) appendRecord(dst, packed []byte) []byte {
 func (s *Store) parseRecord(record []byte) (h header, packed []byte) {
 	var fields [7]uint64
 	packed, ok := wire.CutUints(record, fields[:])
-	valid := h.setFlags(fields[0] &^ (shiftMask<<shiftBit | looseFlag))
+	valid := h.setFlags(fields[0] &^ (shiftMask<<shiftBit | looseFlag | fieldsFlag))
+	if ok && fields[0]&fieldsFlag != 0 {
+		h.fields, packed, ok = cutFieldExpiries(packed)
+	}
 	h.bundling = bundling{shift: uint8(fields[0] >> shiftBit & shiftMask), loose: fields[0]&looseFlag != 0}
 	if !ok || !valid {
 		s.Fail(fmt.Errorf("key header: %w", wire.ErrMalformed))
@@ -98,11 +113,28 @@ func (s *Store) parseRecord(record []byte) (h header, packed []byte) {
 	return h, packed
 }
 
-func (h *header) extent() records.Extent { return records.Extent{Count: h.count, Bytes: h.size} }
+// storedSize includes the fields that have lapsed.
+func (h *header) storedSize() Size { return h.logicalSize().Plus(h.lapsedFields()) }
 
-// generationSpan covers all records of a spread value.
+func (h *header) storedCount() int { return h.storedSize().Elements }
+
+func (h *header) extent() records.Extent {
+	size := h.storedSize()
+	return records.Extent{Count: size.Elements, Bytes: size.Bytes}
+}
+
+// generationSpan covers the elements of a spread value.
 func (h *header) generationSpan(a records.Area) records.Span {
 	return types[h.kind].span(a, h.generation)
+}
+
+// clearRecords deletes all records of a spread value.
+func (h *header) clearRecords(tx *records.Tx) {
+	tx.Clear(h.generationSpan(tx.Area))
+	if h.fields != nil {
+		tx.Clear(tx.Area.Members(h.fields.byName))
+		tx.Clear(tx.Area.Members(h.fields.byTime))
+	}
 }
 
 // memberSpan is generationSpan without a list's trimmed places, which may not have been cleared yet.

@@ -52,7 +52,10 @@ func (k *Key) open(tx *Tx, name []byte) {
 	if l.expiredAt(tx.records.OwnTime) {
 		k.lapsed = l.spread()
 	} else {
-		k.header, k.packed, k.committedCount = l.header, l.packed, int64(l.count)
+		k.header, k.packed, k.committedCount = l.header, l.packed, int64(l.storedCount())
+	}
+	if k.isUnsettledAt(tx.records.OwnTime) {
+		k.settle()
 	}
 }
 
@@ -86,7 +89,7 @@ func (k *Key) save(last bool) {
 		return
 	}
 	if k.lapsed {
-		k.records.Clear(k.stored.generationSpan(k.records.Area))
+		k.stored.clearRecords(k.records)
 	}
 	k.saveExpiryListing()
 	if k.kind == TypeString && (k.size > longestUncut || !k.owned && k.size > longestWhole) {
@@ -137,13 +140,13 @@ func (k *Key) saveRecord(last bool) {
 
 func (k *Key) saveExpiryListing() {
 	tx, area := k.tx, k.records.Area
-	if old := k.stored.expiresAt; old != k.expiresAt {
+	if old, moment := k.stored.sweepAt(), k.sweepAt(); old != moment {
 		if old != 0 {
 			k.records.PutListed(tx.keep(area.ExpiryKey(tx.keyBuffer[:0], old, k.name())), records.Absent)
 		}
-		if k.expiresAt != 0 {
-			k.records.PutListed(tx.keep(area.ExpiryKey(tx.keyBuffer[:0], k.expiresAt, k.name())), records.Present(nil))
-			tx.noteExpiry(k.expiresAt, old == 0)
+		if moment != 0 {
+			k.records.PutListed(tx.keep(area.ExpiryKey(tx.keyBuffer[:0], moment, k.name())), records.Present(nil))
+			tx.noteExpiry(moment, old == 0)
 		}
 	}
 }
@@ -214,7 +217,7 @@ func (k *Key) Delete() bool {
 	case k.kind == TypeString:
 		k.eraseSlots(0, int64(k.chunks()))
 	default:
-		k.records.Clear(k.generationSpan(k.records.Area))
+		k.clearRecords(k.records)
 	}
 	k.forget()
 	return true
@@ -264,8 +267,11 @@ func (k *Key) CopyTo(destination *Key) {
 	destination.touch()
 	destination.setPacked(k.packed)
 	if k.spread() {
-		destination.generation, destination.committedCount = k.records.NewGeneration(), int64(k.count)
-		k.copyRecords(destination.generation)
+		destination.generation, destination.committedCount = k.records.NewGeneration(), int64(k.storedCount())
+		k.copyRecords(k.memberSpan(k.records.Area), destination.generation)
+		if k.fields != nil {
+			k.copyExpiries(destination)
+		}
 	}
 }
 

@@ -183,16 +183,28 @@ func (p *Partition) findMembers(missing *records.Needs, h *header, hint *Hint) {
 	s, area := p.store, p.State().Area
 	count := p.affordable(missing, min(len(hint.Members), HintedMembers), h.elementSize(), hint)
 	for _, member := range hint.Members[:count] {
-		missing.Record(p.Partition, s.keep(area.MemberKey(s.keyBuffer[:0], h.generation, member)), int64(h.count))
+		missing.Record(p.Partition, s.keep(area.MemberKey(s.keyBuffer[:0], h.generation, member)), int64(h.storedCount()))
+		p.findExpiry(missing, h, member)
 	}
-	if hint.Whole || hint.Ranks && h.count <= records.UnindexedRecords {
+	if hint.Whole || hint.Ranks && h.storedCount() <= records.UnindexedRecords {
 		p.findWalk(missing, h, hint)
 	}
 	if hint.Additions {
-		missing.Filter(p.Partition, h.memberSpan(area), h.count)
+		missing.Filter(p.Partition, h.memberSpan(area), h.storedCount())
 	}
 	if hint.Ranks {
-		missing.Ranks(p.Partition, h.memberSpan(area), h.count)
+		missing.Ranks(p.Partition, h.memberSpan(area), h.storedCount())
+	}
+}
+
+// findExpiry adds a field's expiry, unless the field is known to be absent.
+func (p *Partition) findExpiry(missing *records.Needs, h *header, field []byte) {
+	if h.fields == nil {
+		return
+	}
+	s, area := p.store, p.State().Area
+	if r, known := p.Peek(s.keep(area.MemberKey(s.keyBuffer[:0], h.generation, field)), int64(h.storedCount())); r.Found || !known {
+		missing.Record(p.Partition, s.keep(area.MemberKey(s.keyBuffer[:0], h.fields.byName, field)), records.Uncounted)
 	}
 }
 

@@ -49,12 +49,16 @@ func (tx *Tx) getKey(name []byte) *lookup {
 	return l
 }
 
-// ExpiryOf is Key.ExpiresAt for a Tx that has changed nothing. It keeps no handle, and is not charged.
+// ExpiryOf is no later than the next expiry of a key or of its fields, or 0. It is for a Tx that has changed nothing.
+// It keeps no handle, and is not charged.
 func (tx *Tx) ExpiryOf(name []byte) int64 {
 	tx.Step(1)
 	l := tx.getKey(name)
 	if l.expiredAt(tx.records.OwnTime) {
 		return 0
+	}
+	if l.ExpiringFields() > 0 {
+		return tx.records.ToUnixTime(earlier(l.expiresAt, l.fields.next))
 	}
 	return tx.records.ToUnixTime(l.expiresAt)
 }

@@ -304,12 +304,20 @@ func (m spreadMembers) inStepIsCheaper(gets int) bool {
 }
 
 func (m spreadMembers) walk(cursor Cursor, visit func(member, value []byte) bool) {
-	m.records.ScanCollection(m.memberSpan(m.records.Area).StartingAt(cursor), m.extent(), func(key, value []byte) bool {
+	keys := m.memberSpan(m.records.Area).StartingAt(cursor)
+	if m.hidesFields() {
+		m.walkLive(keys, visit)
+		return
+	}
+	m.records.ScanCollection(keys, m.extent(), func(key, value []byte) bool {
 		return visit(records.NameOfMemberKey(key), value)
 	})
 }
 
 func (m spreadMembers) view() *View {
+	if m.hidesFields() {
+		return m.viewLive()
+	}
 	return m.viewRecords(m.memberSpan(m.records.Area), m.count, func(into *elementBuffer, key, value []byte) {
 		into.add(Element{Member: records.NameOfMemberKey(key), Value: value})
 	})

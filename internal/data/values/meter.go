@@ -217,7 +217,7 @@ func (k *Key) chargeMembersCopy() {
 		k.tx.visitInJob(k.Size(), k.count)
 		return
 	}
-	k.tx.Charge(k.size + changeCost*int64(k.count))
+	k.tx.Charge(k.size + changeCost*int64(k.count+2*k.ExpiringFields()))
 }
 
 // chargeListCopy does not use the list's recorded bytes, in which replicas differ.

@@ -84,6 +84,9 @@ func (k *Key) spreadIfFull() {
 			k.records.Put(k.tx.keep(k.memberKey(k.tx.keyBuffer[:0], k.records.Area, member)), records.Present(value))
 		}
 	}
+	if k.fields != nil {
+		k.spreadExpiries()
+	}
 	k.packed, k.owned = nil, false
 }
 

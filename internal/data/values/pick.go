@@ -22,8 +22,8 @@ func (k *Key) VisitRanks(ranks []int, visit func(i int, element Element)) {
 			member, score := SortedSet{k}.members().At(rank)
 			visit(i, Element{Member: member, Score: score})
 		}
-	case k.spread():
-		k.records.VisitRanks(k.memberSpan(k.records.Area), k.extent(), ranks, func(i int, key, value []byte) {
+	case k.spread() && k.listsLapsed():
+		k.records.VisitRanks(k.memberSpan(k.records.Area), k.extent(), k.storedRanks(ranks), func(i int, key, value []byte) {
 			visit(i, Element{Member: records.NameOfMemberKey(key), Value: value})
 		})
 	default:

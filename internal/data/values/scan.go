@@ -41,8 +41,15 @@ func (tx *Tx) Scan(cursor Cursor, count int, visit func(name []byte, kind Type))
 // liveType returns the type in a key's record, or TypeNone if it has expired.
 func (tx *Tx) liveType(record []byte) Type {
 	h, _ := tx.partition.store.parseRecord(record)
-	if h.expiredAt(tx.records.OwnTime) {
+	now := tx.records.OwnTime
+	if h.expiredAt(now) {
 		return TypeNone
+	}
+	if h.spread() && h.mayHaveEmptied(now) {
+		later := h.fields.timeSpan(tx.records.Area, timePlace{moment: now + 1}, never)
+		if len(scanner(tx.records.Scan).copies(later, 1)) == 0 {
+			return TypeNone
+		}
 	}
 	return h.kind
 }

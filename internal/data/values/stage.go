@@ -56,10 +56,11 @@ func (s *stager) Element(element Element) (err error) {
 	value := element.StoredValue(h.kind, &s.score)
 	h.count++
 	h.size += int64(len(element.Member) + len(value))
+	stored := Element{Member: element.Member, Value: value, ExpiresAt: element.ExpiresAt}
 	if h.spread() {
-		err = types[h.kind].stageSpread(s, element.Member, value)
+		err = s.putSpread(stored)
 	} else {
-		s.held.add(Element{Member: element.Member, Value: value})
+		s.held.add(stored)
 		if !s.packing.fits(h) {
 			err = s.spread()
 		}
@@ -73,7 +74,7 @@ func (s *stager) Element(element Element) (err error) {
 func (s *stager) spread() error {
 	s.header.generation, s.header.bundling, s.list.slot = s.state.NewGeneration(), s.packing.bundlingFor(&s.header), 0
 	for _, e := range s.held.elements {
-		if err := types[s.header.kind].stageSpread(s, e.Member, e.Value); err != nil {
+		if err := s.putSpread(e); err != nil {
 			return err
 		}
 	}
@@ -88,6 +89,9 @@ func (s *stager) packText() error {
 func (s *stager) packStrings() error {
 	for _, e := range s.held.elements {
 		s.packed = appendElement(s.packed, s.header.kind, e.Member, e.Value)
+		if e.ExpiresAt != 0 {
+			s.header.editExpiries().pack(e.Member, e.ExpiresAt)
+		}
 	}
 	return nil
 }
@@ -136,9 +140,9 @@ func (s *stager) finishKey() (err error) {
 		err = types[h.kind].stagePacked(s)
 	}
 	h.account(s.state, s.name, +1)
-	s.state.NextExpiry = earlier(s.state.NextExpiry, h.expiresAt)
-	if err == nil && h.expiresAt != 0 {
-		err = s.sink.Put(a.ExpiryKey(s.key[:0], h.expiresAt, s.name), nil)
+	s.state.NextExpiry = earlier(s.state.NextExpiry, h.sweepAt())
+	if err == nil && h.sweepAt() != 0 {
+		err = s.sink.Put(a.ExpiryKey(s.key[:0], h.sweepAt(), s.name), nil)
 	}
 	if err == nil && h.big() {
 		err = s.sink.Put(a.BigKey(s.key[:0], s.name), h.appendRecord(s.record[:0], nil))

@@ -26,11 +26,14 @@ type sweep struct {
 	queued, running bool
 	// earliestSet is no later than any expiry set since the running step captured the list.
 	earliestSet int64
-	// behind says that the last step left expired keys. debt is how many more keys have been
+	// behind says that the last step left expired keys. debt is how many more keys and fields have been
 	// given an expiry than have been swept, since that began.
 	behind  bool
 	debt    int
 	waiting []func() // for the end of the running step
+	// hashes are those that the running step has looked into, by their byTime. leftFields says that it could not take all.
+	hashes     map[records.Generation]*hashSweep
+	leftFields bool
 }
 
 // sweepQueue has partitions take turns, so that a mass expiry does not flood the disk.
@@ -42,8 +45,14 @@ type sweepQueue struct {
 func (tx *Tx) noteExpiry(moment int64, first bool) {
 	sweep := &tx.partition.sweep
 	tx.records.NextExpiry, sweep.earliestSet = earlier(tx.records.NextExpiry, moment), earlier(sweep.earliestSet, moment)
-	if first && sweep.behind {
-		sweep.debt++
+	if first {
+		sweep.noteWork()
+	}
+}
+
+func (s *sweep) noteWork() {
+	if s.behind {
+		s.debt++
 	}
 }
 
@@ -95,7 +104,7 @@ func (p *Partition) findExpired() {
 		names, next := readExpired(list, now)
 		finish := func() {
 			s.counters.SweepSteps++
-			p.WhenIdle(func() { p.finishSweepStep(names, next) })
+			p.WhenIdle(func() { p.findExpiredFields(names, func() { p.finishSweepStep(names, next) }) })
 		}
 		s.OnCore(func() { p.LoadHeaders(names, records.Slow, finish) })
 	})
@@ -139,7 +148,8 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64) {
 		p.deleteExpired(names, next)
 	}
 	isFree := func(name []byte) bool { return p.Blocks().LockOn(name) == nil } // or the next step would find the same keys
-	sweep.running, sweep.behind = false, len(names) == sweepKeys && p.hasExpiredKeys() && slices.ContainsFunc(names, isFree)
+	hasMore := sweep.leftFields || len(names) == sweepKeys && slices.ContainsFunc(names, isFree)
+	sweep.running, sweep.behind, sweep.hashes = false, hasMore && p.hasExpiredKeys(), nil
 	sweep.debt = max(sweep.debt-len(names), 0)
 	if !sweep.behind {
 		sweep.debt = 0
@@ -157,6 +167,7 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64) {
 // deleteExpired cannot wait for the disk, so it leaves a key whose header has been evicted again to a later step, like one that is locked.
 func (p *Partition) deleteExpired(names [][]byte, next int64) {
 	tx := p.write()
+	tx.sweeping = true
 	for _, name := range names {
 		if _, known := p.peekKey(name); !known || p.Blocks().LockOn(name) != nil {
 			next = p.State().NextExpiry
@@ -165,12 +176,16 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) {
 		if tx.DropIfExpired(name) {
 			p.store.counters.ExpiredKeys++
 		}
+		k := tx.Key(name)
+		p.sweep.debt -= k.sweepFields()
+		next = earlier(next, k.sweepAt())
 	}
+	tx.sweeping = false
 	tx.records.NextExpiry = earlier(next, p.sweep.earliestSet)
 	tx.End()
 }
 
-// DropIfExpired deletes the records of a key that has expired, and reports whether it had any.
+// DropIfExpired deletes the records of a key that has expired, and reports whether it had any. It settles a hash.
 func (tx *Tx) DropIfExpired(name []byte) bool {
 	k := tx.Key(name)
 	expired := k.stored.expiredAt(tx.records.OwnTime)

@@ -28,6 +28,7 @@ type Tx struct {
 	partition *Partition
 	entryTime int64
 	meter     meter
+	sweeping  bool            // it must not wait for the disk, so it leaves spread hashes unsettled
 	lock      *twophase.Lock  // see UnderLock
 	keys      []*Key          // those beyond its length are kept for reuse
 	byName    map[string]*Key // the keys after the first searchedKeys

@@ -114,7 +114,7 @@ func init() { // as a variable's value, the table would depend on itself
 		TypeHash: {
 			Traits{Name: "hash", Encodings: [2]string{"listpack", "hashtable"}, Shape: Fields, KeepsOrder: true}, members,
 			(*Key).allMembers,
-			func(k *Key, e Element) { k.Hash().Put(e.Member, e.Value) },
+			func(k *Key, e Element) { k.Hash().PutUntil(e.Member, e.Value, e.ExpiresAt) },
 		},
 		TypeSet: {
 			Traits{Name: "set", Encodings: [2]string{"listpack", "hashtable"}, Shape: Members}, members,

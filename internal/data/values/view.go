@@ -16,10 +16,11 @@ const (
 	longElementBytes = mebibyte
 )
 
-// Element is one element of a collection. Value is for hashes and Score for sorted sets.
+// Element is one element of a collection. Value and ExpiresAt are for hashes, and Score for sorted sets.
 type Element struct {
 	Member, Value []byte
 	Score         float64
+	ExpiresAt     int64 // only in snapshots
 }
 
 // An elementBuffer holds copies of elements.
@@ -91,7 +92,11 @@ func always() bool { return true }
 
 // viewRecords has decode turn each record of a span into the elements that it holds.
 func (k *Key) viewRecords(keys records.Span, length int, decode func(into *elementBuffer, key, value []byte)) *View {
-	s, source := k.store(), k.records.ReadCollection(keys, length, k.extent())
+	return k.viewReader(k.records.ReadCollection(keys, length, k.extent()), length, decode)
+}
+
+func (k *Key) viewReader(source records.Reader, length int, decode func(into *elementBuffer, key, value []byte)) *View {
+	s := k.store()
 	refill := func(buffer *elementBuffer) error {
 		source.Read(func(key, value []byte) bool {
 			decode(buffer, key, value)

@@ -186,7 +186,8 @@ func (p *pair) block(commands [][]string) {
 
 func (p *pair) compare(args []string, got, want resp.Value) {
 	p.Helper()
-	inOrder := p.small && isNamed(args, "hgetall", "hkeys", "hvals")
+	inOrder := p.small && isNamed(args, "hgetall", "hkeys", "hvals") &&
+		p.valkey.call("object", "encoding", args[1]).Text() == "listpack" // which a field's expiry ends
 	if !equivalent(args, got, want) || inOrder && !slices.Equal(flatten(got), flatten(want)) {
 		p.mismatch(args, got.String(), want.String())
 	}

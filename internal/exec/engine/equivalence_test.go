@@ -43,7 +43,7 @@ func isIncomparable(args []string) bool {
 	case isNamed(args, "lset") && len(args) > 2:
 		// Valkey lets a huge index wrap round.
 		return len(args[2]) > 18
-	case isNamed(args, "hgetdel"):
+	case isNamed(args, "hgetdel", "hpersist", "httl", "hpttl", "hexpiretime", "hpexpiretime"):
 		// Valkey takes any word for FIELDS.
 		return len(args) > 2 && args[2] != "FIELDS"
 	case isRange || isNamed(args, "zcount"):
@@ -74,6 +74,8 @@ func equivalent(args []string, got, want resp.Value) bool {
 		return max(got.Int-want.Int, want.Int-got.Int) < clockSlack
 	case isNamed(args, "ttl", "expiretime") && want.Int > 0:
 		return max(got.Int-want.Int, want.Int-got.Int) < clockSlack/1000
+	case isNamed(args, "httl", "hpttl", "hexpiretime", "hpexpiretime"):
+		return slices.EqualFunc(got.Elements, want.Elements, func(got, want resp.Value) bool { return equivalent(words(args[0][1:]), got, want) })
 	case isNamed(args, "hgetall"):
 		return slices.Equal(sortedGroups(flatten(got), 2), sortedGroups(flatten(want), 2))
 	case isNamed(args, "hkeys", "hvals", "keys", "smembers", "sunion", "sinter", "sdiff"):

@@ -43,7 +43,7 @@ func maySeeExpiry(p *values.Partition, c *call.Call) bool {
 	mayExpire := func(name []byte) bool {
 		left--
 		key, known := p.Summarize(name)
-		return left < 0 || !known || key.ExpiresAt != 0
+		return left < 0 || !known || key.ExpiresAt != 0 || key.FieldsExpire
 	}
 	for i := range c.Commands {
 		cmd := &c.Commands[i]

@@ -24,7 +24,7 @@ func (b *callBuffers) hint(cmd *command.Command) values.Hint {
 		return values.Hint{Members: rest}
 	case command.LoadPairs:
 		b.members = b.members[:0]
-		for i := 0; i < min(len(rest), 2*values.HintedMembers); i += 2 {
+		for i := len(rest) % 2; i < min(len(rest), 2*values.HintedMembers); i += 2 { // options may precede the pairs
 			b.members = append(b.members, rest[i])
 		}
 		return values.Hint{Members: b.members}

@@ -87,7 +87,7 @@ func lifetimeOf(key *values.Key) lifetime {
 	switch {
 	case key.Type() == values.TypeNone:
 		return absent
-	case key.ExpiresAt() != 0:
+	case key.ExpiresAt() != 0 || key.ExpiringFields() > 0:
 		return expiring
 	default:
 		return lasting
@@ -142,7 +142,7 @@ func (x *execution) watchesHold(c *call.Call) bool {
 		watch := c.Watches[i]
 		key := tx.Key(watch.Key)
 		if version, existed := handler.OpenToken(watch.Token); existed {
-			if key.Version() != version {
+			if handler.WatchedVersion(key) != version {
 				return false
 			}
 		} else if lifetimeOf(key) != absent || departuresOf(tx).mayInclude(watch.Key, version) {

@@ -37,7 +37,7 @@ func watchToken(c *run) {
 	c.Array(len(c.args) - 1)
 	for _, name := range c.args[1:] {
 		if key := c.Tx.Key(name); exists(key) {
-			c.version(key)
+			c.version(key, WatchedVersion(key))
 		} else {
 			c.number(-int64(c.Tx.AbsenceVersion()))
 		}
@@ -48,11 +48,17 @@ const errVersionUnsettled command.Error = "CROSSSLOT beside a command across slo
 	"so nothing was changed; send VERSION outside the script, or give the keys one {hash tag}"
 
 // version refuses the whole call if a script could act on a version that the key will not keep.
-func (c *run) version(key *values.Key) {
+func (c *run) version(key *values.Key, version uint64) {
 	if c.InScript && c.Tx.MayRenumber(key) {
 		c.Withheld = errVersionUnsettled
 	}
-	c.number(int64(key.Version()))
+	c.number(int64(version))
+}
+
+// WatchedVersion is a key's version, mixed with what the expiry of its fields changes between writes.
+func WatchedVersion(key *values.Key) uint64 {
+	const scatter, unusedBits = 0x9e3779b97f4a7c15, 14
+	return key.Version() ^ uint64(key.ExpiringFields())*scatter>>unusedBits
 }
 
 // OpenToken returns the version in a token: the key's if it existed, or else the partition's.

@@ -48,7 +48,7 @@ func incrementField(c *run) {
 	if hash, ok := c.hash(1); ok {
 		old, present := hash.Get(c.args[2])
 		if sum, ok := c.addInteger(old, present, increment, "ERR hash value is not an integer"); ok {
-			hash.Put(c.args[2], sum)
+			hash.Update(c.args[2], sum)
 		}
 	}
 }
@@ -80,7 +80,7 @@ func incrementFieldByFloat(c *run) {
 	if hash, ok := c.hash(1); ok {
 		old, present := hash.Get(c.args[2])
 		if sum, ok := c.addFloat(old, present, increment, "ERR hash value is not a float"); ok {
-			hash.Put(c.args[2], sum)
+			hash.Update(c.args[2], sum)
 		}
 	}
 }

@@ -147,9 +147,13 @@ func timeToLive(c *run, unit timeUnit) {
 	case moment == 0:
 		c.number(-1)
 	default:
-		if !unit.absolute {
-			moment -= c.Now
-		}
-		c.number(int64((uint64(moment) + uint64(unit.milliseconds)/2) / uint64(unit.milliseconds)))
+		c.number(c.inUnit(moment, unit))
 	}
+}
+
+func (c *run) inUnit(moment int64, unit timeUnit) int64 {
+	if !unit.absolute {
+		moment -= c.Now
+	}
+	return int64((uint64(moment) + uint64(unit.milliseconds)/2) / uint64(unit.milliseconds))
 }

@@ -61,10 +61,7 @@ func getFields(c *run) {
 }
 
 func getAndDeleteFields(c *run) {
-	names := c.args[4:]
-	c.require(c.is(2, "fields"), errSyntax)
-	c.require(c.integer(3) == int64(len(names)),
-		"ERR numfields should be greater than 0 and match the provided number of fields")
+	names := c.fieldsAfter(2, 1, errFieldCount)
 	if hash, ok := c.hash(1); ok {
 		c.Array(len(names))
 		for i := range hash.Fields(names, 1) {

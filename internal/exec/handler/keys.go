@@ -13,7 +13,7 @@ func init() {
 		"exists":   countExisting,
 		"touch":    countExisting,
 		"type":     func(c *run) { c.status(c.Tx.Key(c.args[1]).Type().String()) },
-		"version":  func(c *run) { c.version(c.Tx.Key(c.args[1])) },
+		"version":  func(c *run) { key := c.Tx.Key(c.args[1]); c.version(key, key.Version()) },
 		"object":   object,
 		"rename":   func(c *run) { rename(c, true) },
 		"renamenx": func(c *run) { rename(c, false) },

@@ -6,12 +6,14 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 )
 
-// stringOptions holds the options that SET, GETEX and MSETEX draw from.
+// stringOptions holds the options that SET, GETEX, MSETEX, HSETEX and HGETEX draw from.
 type stringOptions struct {
 	ifAbsent, ifPresent, get, keepExpiry, persist bool
 	// expectedAt and momentAt are the positions of the values of IFEQ and of EX or its like, or 0.
 	expectedAt, momentAt int
 	unit                 timeUnit
+	// onFields is "fnx", "fxx" or empty.
+	onFields string
 }
 
 // newExpiry is what a write does to a key's expiry. The zero value clears it.
@@ -44,6 +46,8 @@ func (c *run) parseStringOptions(i int, allowed ...string) (options stringOption
 			options.get = true
 		case "keepttl", "persist":
 			choose(&lifetime, word)
+		case "fnx", "fxx":
+			choose(&options.onFields, word)
 		case "ifeq":
 			i++
 			c.require(i < len(c.args) && condition == "", errSyntax)

@@ -28,6 +28,7 @@ import (
 //	        | 7 | time | versions |      the Source of the items that follow in the batch
 //	        | 8 | bytes |                more of the string
 //	        | 9 |                        the hash has outgrown the order of insertion
+//	        | 10 | expiry | field | value |  an element of a hash that expires
 const payloadFormat = call.RestoreTag
 
 const (
@@ -40,6 +41,7 @@ const (
 	itemSource
 	itemPiece
 	itemUnordered
+	itemExpiringField
 )
 
 // Probe is the payload of a read that returns a partition's key count, and the number of its next batch, as varints.
@@ -139,7 +141,13 @@ func (b *Builder) Key(name []byte, kind values.Type) {
 
 // Element implements Items.
 func (b *Builder) Element(element values.Element) {
-	b.payload = wire.AppendBytes(append(b.payload, itemElement), element.Member)
+	if element.ExpiresAt == 0 {
+		b.payload = append(b.payload, itemElement)
+	} else {
+		b.repeatSource()
+		b.payload = wire.AppendUint(b.payload, itemExpiringField, uint64(element.ExpiresAt))
+	}
+	b.payload = wire.AppendBytes(b.payload, element.Member)
 	if b.kind.Traits().Shape == values.Scores {
 		b.payload = wire.AppendUint(b.payload, math.Float64bits(element.Score))
 	} else {
@@ -157,8 +165,8 @@ func (b *Builder) Unordered() { b.payload = append(b.payload, itemUnordered) }
 
 // EndKey implements Items.
 func (b *Builder) EndKey(expiresAt int64, frozen bool) {
-	if expiresAt != 0 && b.sourceDue {
-		b.Source(b.source)
+	if expiresAt != 0 {
+		b.repeatSource()
 	}
 	var mark uint64
 	if frozen {
@@ -188,6 +196,13 @@ func (b *Builder) Forgotten(dates idtable.Span) {
 func (b *Builder) Source(source Source) {
 	b.source, b.sourceDue = source, false
 	b.payload = wire.AppendUint(b.payload, itemSource, uint64(source.Time), source.Versions)
+}
+
+// repeatSource precedes an expiry.
+func (b *Builder) repeatSource() {
+	if b.sourceDue {
+		b.Source(b.source)
+	}
 }
 
 // Batch is a payload being read.
@@ -227,7 +242,12 @@ type ignored struct{ level *clustermap.Level }
 
 func (i ignored) Key(_ []byte, kind values.Type) { *i.level = max(*i.level, kind.Traits().Level) }
 
-func (ignored) Element(values.Element)       {}
+func (i ignored) Element(element values.Element) {
+	if element.ExpiresAt != 0 {
+		*i.level = max(*i.level, clustermap.Level4)
+	}
+}
+
 func (ignored) Piece([]byte)                 {}
 func (ignored) Unordered()                   {}
 func (ignored) EndKey(int64, bool)           {}
@@ -251,6 +271,10 @@ func (b Batch) Walk(items Items) error {
 		case item == itemElement && kind != values.TypeNone:
 			if element := readElement(in, kind); in.Err() == nil {
 				items.Element(element)
+			}
+		case item == itemExpiringField && kind == values.TypeHash:
+			if field := (values.Element{ExpiresAt: int64(in.Uint()), Member: in.Bytes(), Value: in.Bytes()}); in.Err() == nil {
+				items.Element(field)
 			}
 		case item == itemPiece && kind.Traits().Shape == values.Text:
 			items.Piece(in.Bytes())

@@ -24,8 +24,14 @@ func (b Batch) FillKey(tx *values.Tx, key *values.Key) (complete bool, err error
 	f := keyFiller{filler: filler{tx: tx, key: key}}
 	err = b.Walk(&f)
 	f.addScores()
+	if !f.complete && f.kind == values.TypeHash {
+		key.Hash().Put(unfinishedField, nil)
+	}
 	return f.complete, err
 }
+
+// unfinishedField keeps a hash's draft from one batch to the next, even if all its own fields so far expire.
+var unfinishedField = []byte("tallow-restore:\x00unfinished")
 
 type keyFiller struct {
 	filler
@@ -35,6 +41,9 @@ type keyFiller struct {
 func (f *keyFiller) Key(_ []byte, kind values.Type) { f.kind = kind }
 
 func (f *keyFiller) EndKey(expiresAt int64, frozen bool) {
+	if f.kind == values.TypeHash {
+		f.key.Hash().Remove(unfinishedField)
+	}
 	f.filler.EndKey(expiresAt, frozen)
 	f.complete = true
 }
@@ -72,6 +81,9 @@ func (f *filler) Key(name []byte, kind values.Type) {
 }
 
 func (f *filler) Element(element values.Element) {
+	if element.ExpiresAt != 0 {
+		element.ExpiresAt -= f.lead
+	}
 	if f.kind == values.TypeSortedSet {
 		f.scores = append(f.scores, zset.Increment{Member: element.Member, Amount: element.Score})
 	} else {

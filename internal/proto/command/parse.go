@@ -191,7 +191,7 @@ func checkSizes(spec *Spec, args [][]byte) error {
 		switch {
 		case len(arg) > MaxValueBytes:
 			return ErrValueTooLong
-		case len(arg) > MaxMemberBytes && spec.mayAddMemberAt(i):
+		case len(arg) > MaxMemberBytes && spec.mayAddMemberAt(i, len(args)):
 			return errMemberTooLong
 		}
 		total += len(arg) + maxLengthBytes
@@ -202,9 +202,9 @@ func checkSizes(spec *Spec, args [][]byte) error {
 	return nil
 }
 
-// mayAddMemberAt reports whether a long argument at position i would be stored as a member or a field.
-func (s *Spec) mayAddMemberAt(i int) bool {
-	return i > 1 && (s.Is(AddsMembers) || s.Is(AddsFields) && i%2 == 0)
+// mayAddMemberAt reports whether a long argument at position i of count would be stored as a member or a field.
+func (s *Spec) mayAddMemberAt(i, count int) bool {
+	return i > 1 && (s.Is(AddsMembers) || s.Is(AddsFields) && (count-i)%2 == 0)
 }
 
 func (c *Command) checkKeys() error {

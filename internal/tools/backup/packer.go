@@ -55,6 +55,9 @@ func (p *packer) Element(element values.Element) error {
 	if p.batch == nil {
 		return nil
 	}
+	if element.ExpiresAt != 0 {
+		element.ExpiresAt -= p.setBack
+	}
 	var rest []byte
 	if p.key.Type.Traits().Shape == values.Text && len(element.Member) > pieceBytes {
 		element.Member, rest = element.Member[:pieceBytes], element.Member[pieceBytes:]

@@ -1,0 +1,42 @@
+# Expiry of hash fields
+
+## The problem
+
+A key expires by comparing one number in its header with the partition's time. Fields are harder, for four reasons:
+
+- `HLEN`, `EXISTS`, random picks and the meter all use the header's count and size, and must agree on every replica.
+- A hash may be larger than memory, and millions of its fields may expire in one millisecond.
+- A field's record is its bare value, with no room for a mark.
+- A plain read cannot change anything, and backups skip reads even when those are logged.
+
+## Options
+
+Only the last was built. The others were ruled out on paper, so they have no timings.
+
+| option | why not |
+| --- | --- |
+| The primary logs the deletions, as Valkey does | Until it has, `HLEN` counts dead fields and an emptied hash exists. A mass expiry floods the log and the archive, and a full disk would stop it |
+| Each write first deletes all that is due | One `HSET` after a mass expiry would change millions of records in one transaction |
+| The expiry precedes the value | The first `HEXPIRE` would rewrite the whole hash, and each later one its value |
+| A stream's B+ tree as the index | It rewrites a 2 KiB page for each change, and the sweep, which may not wait for the disk on the core, would need its pages loaded |
+| A total for each millisecond | It would settle a mass expiry at once. But a snapshot comes in the order of names, so staging would hold all totals in memory |
+| **Settle on opening, and reclaim at leisure** | Chosen |
+
+## The design
+
+A field is absent once the partition's time has reached its expiry. Opening the hash *settles* it: a scan of the index by time, from the header's
+next expiry to now, corrects the count and the size. A logged call saves that, so each field is counted once. The records stay, hidden, until each replica's own sweep
+takes them, 1,024 in a step. Nothing is logged for that, and a snapshot shows none of it.
+
+A small hash keeps its expiries in its header. A hash with none has a nil pointer there, and its records are as before.
+
+## What was harder than it looked
+
+- **The last field.** The store has no backward scan, so the header's latest expiry is only a bound once that field is deleted. `SCAN` and `KEYS` then probe the index.
+  `RANDOMKEY`'s search after a mass expiry does not, and may name such a hash until it is swept.
+- **Random picks** go by rank, and the index of ranks counts hidden records. Drawing again would differ between replicas, so each rank is moved up past the hidden ones. If they are many, the hash is walked.
+- **A lock stops time.** A later round of a block across slots runs at the first round's time, and may set an expiry below the one to which the hash was settled. That would bring hidden fields back, so it reclaims those first.
+- **Versions.** An expiry is no entry, and any version made up for it could be that of the next write. So `VERSION` stays, and `WATCH` mixes in the count of fields that have an expiry, which only falls between writes.
+- **`restore --match`** builds a large key under a draft name, and takes a missing draft for a repeated batch. A draft whose fields had all expired would vanish, so it holds one lasting field until it is complete.
+
+Snapshots had general "sections" in reserve for this. One number for each element was enough, so they are gone.
