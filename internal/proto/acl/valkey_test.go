@@ -86,6 +86,9 @@ func TestEachCommandNeedsOfItsKeysWhatItDoesInValkey(t *testing.T) {
 		user := newUser(t, rules...)
 		for _, args := range samples {
 			want := ask(append([]string{"ACL", "DRYRUN", "u"}, args...)...)
+			if args[0] == "hgetex" { // Valkey 9.1 lets it delete fields for a user who may only read the key
+				want = ask("ACL", "DRYRUN", "u", "getex", args[1])
+			}
 			if got := verdictOf(user, args); want.Kind != resp.Error && got != want.Text() {
 				t.Errorf("%v under %v: %s, and Valkey says %s", args, rules, got, want.Text())
 			}
