@@ -48,6 +48,7 @@ A restore into a live cluster still inserts, since that build would stop the par
 
 There, eight pieces at a time took a million members in 6.8 s, and the board's updates waited 30 ms at the median and 180 ms at p99. Two at a time, with a rest of half as long, took 7.1 s, with 5.7 and 69 ms.
 That was on crowded cores, at 15,000 operations a second. At 40,000, where those cores could hardly keep up anyway, eight at a time made updates wait for half a minute.
+On reserved cores at 40,000, eight took 3.3 s, with 4.6 and 43 ms, and two took 4.7 s, with 2.1 and 23 ms. Each is over a run of 10 s.
 
 ## What the tests notice
 
