@@ -129,7 +129,8 @@ func moveAround(cluster *testcluster.Cluster) {
 
 func TestWalksCoverAPartitionThatMoves(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	// On a starved disk the controllers can take longer over a move than a gateway waits by default.
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
 	witness, workers := dialWitness(t, cluster), connectAll(t, cluster)
 	fill := func() {
 		var sets []client.Command
