@@ -21,6 +21,7 @@ type commandLine struct {
 	Controller       controllerCommand       `cmd:"" help:"Run one member of the group that keeps the partition map."`
 	Init             initCommand             `cmd:"" help:"Create a cluster from the running nodes."`
 	Status           statusCommand           `cmd:"" help:"Say whether every partition serves, and what is wrong if not."`
+	Top              topCommand              `cmd:"" help:"Show rates, waits, hot keys, slow commands and moves, live."`
 	Locate           locateCommand           `cmd:"" help:"Name the partition and the nodes that hold a key."`
 	Move             moveCommand             `cmd:"" help:"Make a node the primary of a partition."`
 	Drain            drainCommand            `cmd:"" help:"Move every replica off a node."`

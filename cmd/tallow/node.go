@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/front/slowlog"
 	"lanternfall.example/tallow/internal/node"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/repl/replica"
@@ -46,6 +47,9 @@ type nodeCommand struct {
 	AuditInterval  time.Duration `group:"Tuning" default:"6h" help:"How often the replicas of each partition compare their data."`
 	MaxConnections int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
 	SocketThreads  uint8         `group:"Tuning" placeholder:"N" help:"Threads that serve clients' sockets (default: as many as the load needs and the machine has cores for)."`
+
+	SlowlogLogSlowerThan uint32 `group:"Tuning" default:"10000" placeholder:"MICROSECONDS" help:"How long a command must hold its partition to enter the slow log (default: 10000)."`
+	SlowlogMaxLen        uint16 `group:"Tuning" default:"128" help:"Entries that the slow log keeps."`
 
 	Host      hostFlags     `embed:""`
 	Cluster   clusterFlags  `embed:""`
@@ -97,6 +101,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	config.Tuning.DropAfter, config.Tuning.Silence, config.Tuning.Heartbeat = c.DropAfter, c.Silence, c.Heartbeat
 	config.Server.Password, config.Server.Version, config.Server.MaxConnections = string(c.Cluster.Password), version(), c.MaxConnections
 	config.SocketThreads = int(c.SocketThreads)
+	config.SlowerThan, config.SlowLogLength = int64(c.SlowlogLogSlowerThan), int64(c.SlowlogMaxLen)
 	if err = errors.Join(err, c.check(config)); err != nil {
 		return config, err
 	}
@@ -150,6 +155,8 @@ func (c *nodeCommand) check(config node.Config) error {
 		return fmt.Errorf("--memory is %s, and a node needs at least %s", humanize.IBytes(uint64(config.Memory)), humanize.IBytes(node.MinMemory))
 	case c.SocketThreads > wait.MaxSubloops:
 		return fmt.Errorf("--socket-threads must be %d at most", wait.MaxSubloops)
+	case c.SlowlogMaxLen > slowlog.LongestLog:
+		return fmt.Errorf("--slowlog-max-len must be %d at most", slowlog.LongestLog)
 	case c.MaxConnections < 1:
 		return errors.New("--max-connections must be at least 1")
 	case config.AuditInterval < time.Second:

@@ -38,6 +38,8 @@ type Config struct {
 	KeepLog int64
 	// AuditInterval is how often the replicas of each partition compare digests.
 	AuditInterval time.Duration
+	// SlowerThan, in microseconds, and SlowLogLength hold for the slow log until CONFIG SET changes them.
+	SlowerThan, SlowLogLength int64
 
 	Clients     net.Listener
 	HTTP        net.Listener // nil if there is none

@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/survey"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
 
@@ -82,6 +83,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	switch purpose := conn.Remote().Purpose; {
 	case purpose == transfer.Purpose:
 		err = n.serveTransfers(conn)
+	case purpose == survey.Purpose:
+		err = survey.Serve(conn, n.answerSurvey)
 	case err != nil, purpose == purposeProbe:
 	case purpose == purposeSweep:
 		err = n.serveErrands(conn)

@@ -51,14 +51,19 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	clients := n.server.Stats()
 	stalled := figure{"stalled_seconds", int64(age.Seconds()), "How long the node has been too busy to update these figures."}
 	for _, f := range slices.Concat(figures, clientFigures(clients), []figure{stalled}) {
-		kind := prometheus.GaugeValue
-		if strings.HasSuffix(f.name, "_total") {
-			kind = prometheus.CounterValue
-		}
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+f.name, f.help, nil, nil), kind, float64(f.value))
+		metrics <- f.metric()
 	}
 	metrics <- latencyMetric("read", clients.Reads)
 	metrics <- latencyMetric("write", clients.Writes)
+	metrics <- prometheus.MustNewConstMetric(slowCallsDesc, prometheus.CounterValue, float64(n.slowLog.Total()))
+	for name, stats := range n.server.CommandStats() {
+		for desc, value := range map[*prometheus.Desc]float64{
+			commandCallsDesc: float64(stats.Calls), commandErrorsDesc: float64(stats.Rejected + stats.Failed),
+			commandRunDesc: stats.Ran.Seconds(), commandWaitDesc: stats.Waited.Seconds(),
+		} {
+			metrics <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, value, name)
+		}
+	}
 	if busiest := n.busiest.Load(); busiest != nil {
 		for _, p := range *busiest {
 			metrics <- prometheus.MustNewConstMetric(hotPartitionDesc, prometheus.GaugeValue, float64(p.OpsPerSecond), strconv.Itoa(int(p.Partition)))
@@ -66,12 +71,34 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
+// metric gives a time in seconds, as Prometheus's conventions demand.
+func (f figure) metric() prometheus.Metric {
+	name, value, kind := f.name, float64(f.value), prometheus.GaugeValue
+	if stem, found := strings.CutSuffix(name, "_milliseconds"); found {
+		name, value = stem+"_seconds", value/1000
+	} else if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	return prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, f.help, nil, nil), kind, value)
+}
+
 var (
 	latencyDesc = prometheus.NewDesc(metricPrefix+"request_seconds",
 		"Time from reading a request to answering it.", []string{"kind"}, nil)
 	hotPartitionDesc = prometheus.NewDesc(metricPrefix+"hot_partition_requests_per_second",
 		"Load of the busiest partitions led here.", []string{"partition"}, nil)
+	slowCallsDesc = prometheus.NewDesc(metricPrefix+"slow_calls_total", "Calls that have entered the slow log.", nil, nil)
+
+	commandCallsDesc  = commandDesc("calls_total", "Commands that have run, or been queued in a block.")
+	commandErrorsDesc = commandDesc("errors_total", "Commands answered with an error, refusals and redirects included.")
+	commandRunDesc    = commandDesc("run_seconds_total", "Time for which commands have had their partitions to themselves.")
+	commandWaitDesc   = commandDesc("wait_seconds_total", "Time from reading commands to answering them.")
 )
+
+// commandDesc describes a counter with a series for each row of the command table that has been used, so clients can add no others.
+func commandDesc(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc(metricPrefix+"command_"+name, help, []string{"command"}, nil)
+}
 
 func latencyMetric(kind string, histogram conn.Histogram) prometheus.Metric {
 	buckets := map[float64]uint64{}

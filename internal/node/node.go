@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/front/server"
+	"lanternfall.example/tallow/internal/front/slowlog"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -53,6 +55,8 @@ type Node struct {
 	messenger *messenger
 	librarian *librarian
 	users     *users.Directory
+	slowLog   *slowlog.Log
+	surveys   *semaphore.Weighted
 
 	syncTimes     prometheus.Histogram
 	damagedStores atomic.Int64 // as of the last usage report
@@ -196,6 +200,8 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	serverConfig.Users = n.openUsers(first)
 	n.messenger = newMessenger(n)
 	serverConfig.Hub, serverConfig.Relay = n.messenger.hub, n.messenger.relay
+	n.slowLog, n.surveys = slowlog.New(n.config.Name, n.config.SlowerThan, n.config.SlowLogLength), semaphore.NewWeighted(concurrentSurveys)
+	serverConfig.SlowLog, serverConfig.Survey = n.slowLog, n.surveyCluster
 	n.server = server.New(serverConfig, n)
 	note := n.loadTimeNote()
 
@@ -226,6 +232,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	})
 	n.tasks.Go(func() { n.reportUsage(life) })
 	n.tasks.Go(func() { n.auditor.start(life, n.config.AuditInterval) })
+	n.tasks.Go(func() { n.followSlowLogSettings(life) })
 	n.tasks.Go(func() { n.keepMapSaved(life) })
 	n.tasks.Go(func() { n.freeSpaceAside(life) })
 	n.tasks.Go(func() {

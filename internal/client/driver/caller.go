@@ -33,6 +33,7 @@ type Caller struct {
 	stream     streamID
 	home       clustermap.Slot // stands in for the key of a command that has none
 	id         string
+	sender     string
 	hasID      bool
 	version    uint64
 	ifVersion  bool

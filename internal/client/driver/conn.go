@@ -46,6 +46,7 @@ type conn struct {
 	arriving         *request // has part of its reply here
 
 	gatherers gatherers
+	senders   senders
 
 	needsBarrier bool       // out holds a write that Options.AfterWrites must follow
 	unconfirmed  []*request // writes that have their reply, and wait for that command's

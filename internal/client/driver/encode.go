@@ -74,7 +74,7 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 		parsed.Version, parsed.HasVersion = c.version, true
 	}
 	r.slot, r.stream, r.turn, r.inPieces = slot, c.stream, c.turn, c.inPieces
-	r.takesTurns = c.takesTurns
+	r.takesTurns, r.sender = c.takesTurns, c.sender
 	r.note(&parsed)
 	if r.write {
 		c.identify(r, &parsed)
@@ -94,7 +94,7 @@ func (c *Caller) encodeBlock(r *request, commands []Command) (acrossSlots []comm
 		return nil, errVersionOnBlock
 	}
 	r.slot, r.stream, r.turn, r.inPieces, r.guarded = c.home, c.stream, c.turn, c.inPieces, len(c.watches) > 0
-	r.takesTurns = c.takesTurns
+	r.takesTurns, r.sender = c.takesTurns, c.sender
 	block, spansSlots, err := r.parseBlock(slices.Concat(c.watches, commands))
 	switch {
 	case err != nil:

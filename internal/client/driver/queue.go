@@ -199,6 +199,7 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 			return
 		}
 		q.correctDate(r, now)
+		q.conn.announceSender(r.sender, now)
 		if r.doubtful && r.stream != noStream {
 			q.conn.announceResend()
 		}

@@ -26,6 +26,7 @@ type request struct {
 	encoder
 	slot      clustermap.Slot
 	stream    streamID
+	sender    string
 	commands  int  // in wire; the reply to the last one is the outcome
 	keyed     bool // slot is that of a key
 	readsKey  bool // its last command does

@@ -72,6 +72,7 @@ func (c *Client) seemsToServe(slot clustermap.Slot) bool {
 
 func (h *host) Send(m *coordinator.Message) {
 	r := newStep(m.Slot, m.Key, m.Payload)
+	r.sender = h.caller.sender
 	if mayHoldData := m.Kind == twophase.Decide || m.Kind == twophase.GiveUp; mayHoldData && h.takes && !h.isPlain {
 		r.taking.Takes, r.lengthy = true, true
 	}

@@ -154,6 +154,7 @@ func (d *Drafter) run(request *call.Request, c *call.Call) time.Duration {
 	succeeded := finished && err == nil && progress == call.Finished && !resp.IsError(reply.Body)
 	if succeeded && reply.More == nil && len(reply.Body) <= call.MaxDraftBytes {
 		request.Draft = call.Draft{At: p.Applied(), Until: d.now + draftLife}
+		request.Ran = used
 	} else {
 		reply.Discard()
 		reply.Body = buffer

@@ -61,6 +61,8 @@ func checkExtension(user *acl.User, args [][]byte) *acl.Denial {
 	switch session.Subcommand(args) {
 	case "users":
 		return user.Check(acl.Named("acl", "list"))
+	case "survey": // its report is not redacted
+		return &acl.Denial{Reason: acl.ForCommand, User: user.Name, Object: "tallow|survey", Command: "tallow|survey"}
 	case "partition":
 		inner = args[min(3, len(args)):]
 	case "park":

@@ -38,6 +38,8 @@ type Call struct {
 	Resume func(refusal error)
 
 	conn                            *Conn
+	spec                            *command.Spec // until it has been counted
+	sender                          string        // see survey.Sender
 	nextReply                       *Call
 	previousStarted, nextStarted    *Call
 	tag                             int64
@@ -51,6 +53,7 @@ type Call struct {
 	estimated                       bool   // it counts in a replyEstimate
 	isPiece                         bool   // its reply continues one that has begun
 	pieces                          Pieces // the rest of its reply, if another process has it
+	invalid                         bool   // it was refused as it was read
 	cameInPieces                    bool
 	hasID                           bool // its client has given it a request ID
 	isWatch, failedWatch            bool
@@ -176,6 +179,7 @@ func (op *Call) submit(payload []byte, write, given, brief bool) {
 	}
 	isPart := op.Number == 0 // its reply is gathered by its command, not sent
 	op.Behind, op.Conn, op.Turn = c.started.first != nil, c.session.ID(), c.Turn()
+	op.sender = c.currentSender()
 	op.start(len(payload), write)
 	if !isPart {
 		op.Allowance = &c.allowance
@@ -254,8 +258,9 @@ func (op *Call) returned() {
 	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 	c.noteReply(op)
 	op.LeaveBudget()
+	op.logIfSlow()
 	switch {
-	case op.Wait != nil: // it has waited by its client's choice
+	case op.Wait != nil, op.spec == tallowSpec: // it may have waited by its client's choice, as a gateway does for news
 	case op.Write:
 		w.counters.writes.record(w.now - op.startedAt)
 	default:
@@ -301,6 +306,7 @@ func (op *Call) conclude() {
 		then(op)
 		return
 	}
+	op.count()
 	if c.state >= orphaned {
 		op.Release()
 		return

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/slowlog"
 	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/survey"
 	"lanternfall.example/tallow/internal/pubsub"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
@@ -59,6 +61,9 @@ type Config struct {
 	// Relay serves the clients' pub/sub, and Hub, at a node, the relays of other processes.
 	Relay *pubsub.Relay
 	Hub   *pubsub.Hub
+	// SlowLog, at a node, takes the slow calls. Survey asks all nodes.
+	SlowLog *slowlog.Log
+	Survey  survey.Cluster
 
 	// Logger hears about clients that are refused or closed. The default is slog's.
 	Logger *slog.Logger
@@ -76,6 +81,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.Users == nil {
 		c.Users = users.NewDirectory(c.Password)
+	}
+	if c.Survey == nil {
+		c.Survey = noSurvey
 	}
 	return c
 }

@@ -82,6 +82,8 @@ type Conn struct {
 	commands uint64 // so far, which is the Number of the latest
 	order    order
 	deadline deadline
+	// sender is the client for which a gateway sends the present commands.
+	sender string
 	// blockStart is that of the latest MULTI.
 	blockStart blockStart
 	// finding is for the script that has paused the connection.

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -17,7 +18,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.queueForHub(args)
 		return true
 	}
-	if c.order.tagged && c.declareOrder(args) {
+	if c.order.tagged && (c.declareOrder(args) || c.declareSender(args)) {
 		return true
 	}
 	if c.ahead.overflow != nil {
@@ -52,7 +53,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	}
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
-	op.hasID = parsed.RequestID != nil
+	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)
@@ -83,6 +84,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 }
 
 func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) {
+	op.invalid = parsed.Spec == nil || !parsed.Spec.Is(command.BeforeAuth)
 	if isWatch(parsed.Spec) {
 		op.Then = c.failWatch
 	}
@@ -111,6 +113,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 
 // refuseCommand answers a command that will not be run or queued. Spec is nil if the command is unknown.
 func (c *Conn) refuseCommand(op *Call, spec *command.Spec, err error) {
+	op.invalid = true
 	transaction := &c.session.Transaction
 	if isWatch(spec) && !transaction.Open() {
 		op.Then = c.failWatch
@@ -153,6 +156,10 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 		c.info(op, args)
 	case "acl":
 		c.acl(op, args)
+	case "slowlog":
+		c.slowlog(op, args)
+	case "config":
+		c.configure(op, args)
 	case "script":
 		c.script(op, parsed)
 	case "watch":
@@ -164,10 +171,6 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 
 // info answers INFO on a goroutine of its own, since a node's figures come from its core.
 func (c *Conn) info(op *Call, args [][]byte) {
-	var sections []string
-	for _, arg := range args[1:] {
-		sections = append(sections, string(arg))
-	}
-	host := c.worker.server.sessions
+	host, sections := c.worker.server.sessions, session.Words(args[1:])
 	op.Go(false, func(context.Context) ([]byte, error) { return host.AppendInfo(nil, sections), nil })
 }

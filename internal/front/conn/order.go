@@ -133,7 +133,7 @@ func (c *Conn) mustWait(parsed *command.Command, crossesSlots bool) bool {
 	case parsed.Writes() && (crossesSlots || c.order.spanningReads > 0):
 		return true
 	}
-	return c.MayPark(parsed) || c.handler.MustWait(parsed)
+	return c.MayPark(parsed) || c.concernsSlowLog(parsed.Spec) || c.handler.MustWait(parsed)
 }
 
 // takeTurn refuses the call of the command being dispatched if that follows a barrier. It reports whether the call may go on.

@@ -49,6 +49,7 @@ func (op *Call) Shed() {
 		op.AnswerShared(overloadedReply)
 	case run != nil && run.nextReply == op:
 		run.repeatRefusal()
+		c.worker.countShed(op.spec)
 		c.replies.endAt(run)
 		op.Release()
 	default:
@@ -80,12 +81,14 @@ func (c *Conn) shedUnparsed(name []byte) bool {
 	if run == nil || run != c.replies.tail || !c.FollowsShed() || c.spell.lastAt != c.worker.now {
 		return false
 	}
-	if spec := command.Lookup(name); spec == nil || spec.Is(command.Local|command.PerPartition) || c.session.Transaction.Open() {
+	spec := command.Lookup(name)
+	if spec == nil || spec.Is(command.Local|command.PerPartition) || c.session.Transaction.Open() {
 		return false
 	}
 	c.commands++
 	c.spell.lastError = c.commands
 	run.repeatRefusal()
+	c.worker.countShed(spec)
 	return true
 }
 

@@ -18,6 +18,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,7 +74,7 @@ func NewServer(config Config, service Service) *Server {
 		budget:     budget.New(config.BufferBytes),
 		roster:     roster{conns: make(map[*Conn]struct{})},
 		rejecting:  make(chan struct{}, maxRejecting),
-		counters:   make([]counters, config.Loops),
+		counters:   newCounters(config.Loops),
 	}
 	config.Users.Enforce = s.enforceUsers
 	return s
@@ -88,7 +89,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.New("clients can be served only over TCP")
 	}
 	s.sessions = session.NewHost(session.Config{
-		Users: s.config.Users, Cluster: s.service.Cluster, Version: s.config.Version, Port: address.Port, Info: s.info,
+		Users: s.config.Users, Cluster: s.service.Cluster, Version: s.config.Version, Port: address.Port, Info: s.info, HasSlowLog: true,
 	})
 	transport, err := s.newTransport()
 	if err != nil {
@@ -173,7 +174,7 @@ func (s *Server) Stats() Stats {
 // info returns the connections' part of INFO, under Redis's names, and then the service's.
 func (s *Server) info() []session.Section {
 	stats := s.Stats()
-	return append([]session.Section{
+	return slices.Concat([]session.Section{
 		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: s.mostConnections()}, {Name: "blocked_clients", Value: s.parked.Load()}}},
 		{Name: "Memory", Fields: []session.Field{{Name: "mem_clients_normal", Value: stats.BufferedBytes}}},
 		s.scriptsSection(),
@@ -186,5 +187,6 @@ func (s *Server) info() []session.Section {
 			{Name: "total_net_output_bytes", Value: stats.BytesOut},
 		}},
 		s.denialsSection(),
-	}, s.service.Info()...)
+		s.commandsSection(),
+	}, s.errorSections(), s.service.Info())
 }

@@ -4,6 +4,9 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/survey"
 )
 
 // LatencyBuckets is the number of bounded buckets in a [Histogram].
@@ -43,6 +46,16 @@ type Stats struct {
 type counters struct {
 	evicted, protocolErrors, commands, bytesIn, bytesOut atomic.Uint64
 	reads, writes                                        latencies
+	byCommand                                            []commandCounters // by Spec.Index
+	errors                                               errorCounts
+}
+
+func newCounters(loops int) []counters {
+	all := make([]counters, loops)
+	for i := range all {
+		all[i].byCommand, all[i].errors.byCode = make([]commandCounters, len(command.All())), map[string]*int64{}
+	}
+	return all
 }
 
 func (c *counters) addTo(stats *Stats) {
@@ -73,4 +86,14 @@ func (l *latencies) addTo(histogram *Histogram) {
 		histogram.Count += count
 	}
 	histogram.Sum += time.Duration(l.sum.Load())
+}
+
+// Traffic returns the server's part of a survey.
+func (s *Server) Traffic() survey.Traffic {
+	stats := s.Stats()
+	traffic := survey.Traffic{Commands: s.CommandStats(), Connections: stats.Connections, Since: s.started.UnixNano()}
+	for i := range stats.Reads.Buckets {
+		traffic.Reads, traffic.Writes = append(traffic.Reads, int64(stats.Reads.Buckets[i])), append(traffic.Writes, int64(stats.Writes.Buckets[i]))
+	}
+	return traffic
 }

@@ -104,7 +104,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.StartedCallBytes, clients.PlainWriteTimeout = callBytes, cmp.Or(clients.PlainWriteTimeout, model.Timeout())
 	clients.Scripts = newLibrary(model)
 	g.scripts = clients.Scripts.Cache
-	clients.Relay = model.Relay()
+	clients.Relay, clients.Survey = model.Relay(), g.survey
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,

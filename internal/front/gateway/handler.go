@@ -36,12 +36,13 @@ func (h *handler) MustWait(parsed *command.Command) bool {
 	return goesInRounds || h.protocol != h.conn.Session().Protocol() || h.client.PartitionCount() == 0
 }
 
-// useProtocol picks the client that speaks the connection's protocol.
+// useProtocol picks the client that speaks the connection's protocol, and tells it who is asking.
 func (h *handler) useProtocol() {
 	if protocol := h.conn.Session().Protocol(); protocol != h.protocol {
 		h.protocol, h.client = protocol, h.shard.clients[protocol]
 		h.stream = h.client.Stream()
 	}
+	h.stream.SetSender(h.conn.Session().Sender())
 }
 
 // runLocal answers the connection-level commands that need a node.

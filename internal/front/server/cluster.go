@@ -109,6 +109,10 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.withVersion(op, args[2], h.watch)
 	case subcommand == "users" && len(args) <= 3:
 		h.conn.SendUsers(op, args[2:])
+	case subcommand == "survey" && len(args) == 3:
+		h.conn.Survey(op, args[2])
+	case subcommand == "sender" && len(args) == 3:
+		h.conn.AcceptSender(op, args[2])
 	case subcommand == "relay" && len(args) == 2:
 		h.conn.ServeRelay(op)
 	case subcommand == "park" && len(args) >= 6:

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,32 +74,4 @@ func (s *Session) acceptInCluster(dst []byte, _ [][]byte) []byte {
 		return resp.AppendError(dst, errNoCluster)
 	}
 	return resp.AppendOK(dst)
-}
-
-// settings are the Redis settings that tools ask about, with the values that describe Tallow.
-var settings = []struct{ name, value string }{
-	{"appendfsync", "always"},
-	{"appendonly", "yes"},
-	{"databases", "1"},
-	{"maxmemory-policy", "noeviction"},
-	{"notify-keyspace-events", ""},
-	{"proto-max-bulk-len", strconv.Itoa(resp.MaxArgumentBytes)},
-	{"save", ""},
-	{"timeout", "0"},
-}
-
-func (*Session) config(dst []byte, args [][]byte) []byte {
-	if Subcommand(args) != "get" || len(args) < 3 {
-		return AppendBadSubcommand(dst, args, "only GET; settings are command-line flags")
-	}
-	var found []string
-	for _, setting := range settings {
-		if slices.ContainsFunc(args[2:], func(pattern []byte) bool {
-			matches, _ := path.Match(strings.ToLower(string(pattern)), setting.name) // a bad pattern matches nothing
-			return matches
-		}) {
-			found = append(found, setting.name, setting.value)
-		}
-	}
-	return resp.AppendBulks(resp.AppendMap(dst, len(found)/2), found...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/survey"
 )
 
 // maxLabelBytes bounds a connection's name and its library's name and version.
@@ -37,6 +38,14 @@ func (s *Session) Origin() string {
 	}
 	host, _, _ := net.SplitHostPort(s.remoteAddr)
 	return s.library + " " + host
+}
+
+// Sender names the client in the slow log.
+func (s *Session) Sender() string {
+	if s.sender == "" {
+		s.sender = survey.Sender(s.remoteAddr, s.name, s.userName)
+	}
+	return s.sender
 }
 
 func (s *Session) client(dst []byte, args [][]byte) []byte {

@@ -16,6 +16,8 @@ import (
 type Section struct {
 	Name   string
 	Fields []Field
+	// OnRequest leaves it out of a plain INFO.
+	OnRequest bool
 }
 
 // Field is one line of a Section. Its value is printed as by fmt.Print.
@@ -24,11 +26,11 @@ type Field struct {
 	Value any
 }
 
-// AppendInfo appends the reply to INFO, which has all sections if none is asked for. It blocks if Config.Info does.
+// AppendInfo appends the reply to INFO, given the sections asked for. It blocks if Config.Info does.
 func (h *Host) AppendInfo(dst []byte, asked []string) []byte {
 	var text []byte
 	for _, section := range h.sections() {
-		if !wantsSection(asked, section.Name) {
+		if !wantsSection(asked, section) {
 			continue
 		}
 		if len(text) > 0 {
@@ -42,10 +44,15 @@ func (h *Host) AppendInfo(dst []byte, asked []string) []byte {
 	return resp.AppendVerbatim(dst, text)
 }
 
-func wantsSection(asked []string, name string) bool {
-	return len(asked) == 0 || slices.ContainsFunc(asked, func(word string) bool {
-		return slices.Contains([]string{strings.ToLower(name), "all", "default", "everything"}, strings.ToLower(word))
-	})
+func wantsSection(asked []string, section Section) bool {
+	names := []string{strings.ToLower(section.Name), "all", "everything"}
+	if !section.OnRequest {
+		names = append(names, "default")
+	}
+	if len(asked) == 0 {
+		return !section.OnRequest
+	}
+	return slices.ContainsFunc(asked, func(word string) bool { return slices.Contains(names, strings.ToLower(word)) })
 }
 
 func (h *Host) sections() []Section {
@@ -73,7 +80,7 @@ func (h *Host) commonSections() []Section {
 		clusterEnabled = 1
 	}
 	return []Section{
-		{"Server", []Field{
+		{Name: "Server", Fields: []Field{
 			{"redis_version", redisVersion},
 			{"server_name", "tallow"},
 			{"tallow_version", h.config.Version},
@@ -84,9 +91,9 @@ func (h *Host) commonSections() []Section {
 			{"tcp_port", h.config.Port},
 			{"uptime_in_seconds", int64(time.Since(h.started).Seconds())},
 		}},
-		{"Clients", []Field{{"connected_clients", connected}}},
-		{"Persistence", []Field{{"loading", 0}, {"aof_enabled", 1}}},
-		{"Replication", []Field{{"role", "master"}, {"connected_slaves", 0}}},
-		{"Cluster", []Field{{"cluster_enabled", clusterEnabled}}},
+		{Name: "Clients", Fields: []Field{{"connected_clients", connected}}},
+		{Name: "Persistence", Fields: []Field{{"loading", 0}, {"aof_enabled", 1}}},
+		{Name: "Replication", Fields: []Field{{"role", "master"}, {"connected_slaves", 0}}},
+		{Name: "Cluster", Fields: []Field{{"cluster_enabled", clusterEnabled}}},
 	}
 }

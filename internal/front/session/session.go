@@ -23,6 +23,8 @@ type Config struct {
 	// Cluster says that the process is a node, which answers CLUSTER by itself.
 	// Otherwise it poses as one plain server.
 	Cluster bool
+	// HasSlowLog says that the server answers CONFIG where that concerns the slow log.
+	HasSlowLog bool
 	// Version is Tallow's own version.
 	Version string
 	// Port is the TCP port that clients use.
@@ -66,6 +68,7 @@ type Session struct {
 	quit                  bool
 	shared, readOnly      bool
 	refused               refusedSettings
+	sender                string // empty until it is needed again
 
 	// user is from users, and nil for a stranger. If it may do anything, trustedIn is that snapshot too.
 	user             *acl.User
@@ -103,6 +106,7 @@ func (s *Session) locked(f func()) {
 	s.host.mu.Lock()
 	defer s.host.mu.Unlock()
 	f()
+	s.sender = ""
 }
 
 // ID returns a number that no other session of the host has had.

@@ -71,6 +71,16 @@ func (p *Permissions) Check(cmd *command.Command) *Denial { return p.check(cmd, 
 // CheckOperands is Check for a command that any user may run on its own keys and channels.
 func (p *Permissions) CheckOperands(cmd *command.Command) *Denial { return p.check(cmd, true, nil) }
 
+// Reads reports whether some pattern lets the user read a key.
+func (p *Permissions) Reads(key []byte) bool {
+	return slices.ContainsFunc(p.selectors, func(s selector) bool { return s.allowsKey(key, command.ReadAccess, nil) })
+}
+
+// ReadsAllKeys reports whether one lets it read any.
+func (p *Permissions) ReadsAllKeys() bool {
+	return slices.ContainsFunc(p.selectors, func(s selector) bool { return s.readsAllKeys() })
+}
+
 // check gives the reason of the selector that came closest. Visit, unless nil, is told of long comparisons.
 func (p *Permissions) check(cmd *command.Command, granted bool, visit func(int)) *Denial {
 	judged := cmd

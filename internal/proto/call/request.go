@@ -56,6 +56,8 @@ type Request struct {
 	Outcome Outcome
 	// Logged says that Payload went into the log, which a read's may too.
 	Logged bool
+	// Ran is how long the call has had its partition to itself, pauses included.
+	Ran time.Duration
 	// Reply is set when Outcome is Done. Its Body is appended to, so a reused
 	// Request can bring an empty buffer.
 	Reply Reply

@@ -206,7 +206,9 @@ const (
 type Spec struct {
 	row
 	// Group is Valkey's name for the command's family, such as "sorted-set".
-	Group     string
+	Group string
+	// Index is its place in All.
+	Index     int
 	nameBytes []byte
 	access    keyAccess
 }

@@ -100,7 +100,7 @@ func buildTable() []*Spec {
 	var specs []*Spec
 	for _, f := range families {
 		for _, r := range f.rows {
-			specs = append(specs, &Spec{r, f.group, []byte(r.Name), accessOf(&r)})
+			specs = append(specs, &Spec{r, f.group, len(specs), []byte(r.Name), accessOf(&r)})
 		}
 	}
 	return specs

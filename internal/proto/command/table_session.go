@@ -59,7 +59,7 @@ var connectionFamily = family{
 var serverFamily = family{
 	title: "Server", group: "server",
 	leftOut: Omission{"Valkey's administration commands", "bgrewriteaof bgsave clusterscan commandlog debug failover lastsave latency lolwut memory module monitor " +
-		"psync replconf replicaof save shutdown slaveof slowlog sync"},
+		"psync replconf replicaof save shutdown slaveof sync"},
 	rows: []row{
 		{0, "acl", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"SETUSER|GETUSER|DELUSER|LIST|USERS|WHOAMI|CAT|GENPASS|DRYRUN|LOG [arg ...]", "O(users + nodes)", "Changes or describes the users of the whole cluster."},
@@ -68,11 +68,13 @@ var serverFamily = family{
 		{0, "command", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"[subcommand [arg ...]]", "O(commands)", "Describes the commands."},
 		{0, "config", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
-			"GET parameter [parameter ...]", "O(1)", "Returns the few settings that tools ask for."},
+			"GET|SET parameter [arg ...]", "O(1), or O(nodes) for the slow log", "Returns the few settings that tools ask for, or sets those of the slow log."},
 		{0, "info", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"[section ...]", "O(1)", "Describes the server."},
 		{0, "role", level0, 1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"", "O(1)", "Replies that the server is a primary."},
+		{0, "slowlog", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
+			"GET|LEN|RESET [count]", "O(nodes)", "Lists the calls that have held a partition for long, in the whole cluster."},
 		{225, "time", level0, 1, Local | ReadsClock | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"", "O(1)", "Returns the server's clock."},
 		{0, "wait", level0, 3, Local, noKeys, NoElements, LoadHeader, NoMerge,

@@ -17,7 +17,8 @@ type runningCall struct {
 	pending
 	now     int64 // the time at which a read began
 	ran     time.Duration
-	waiting bool // for Slice.Wake
+	keptAt  time.Duration // the Host's time at its first pause
+	waiting bool          // for Slice.Wake
 	// inDoubt says that a write behind its request has been given up, and may yet take effect.
 	inDoubt bool
 }
@@ -33,6 +34,7 @@ func (r *replica) run(c *runningCall) (ended bool) {
 		progress = h.Machine.Read(r.id, c.call, c.now, c.reply(), r.share.slice())
 	}
 	c.ran += r.share.spend()
+	r.noteRan(c)
 	if progress.Unfinished() {
 		r.keep(c, progress)
 		return false
@@ -56,6 +58,16 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	return true
 }
 
+// noteRan brings Request.Ran up to date.
+func (r *replica) noteRan(c *runningCall) {
+	if c.Request == nil {
+		return
+	}
+	if c.Ran = c.ran; c == r.running {
+		c.Ran = max(c.ran, r.host.now-c.keptAt)
+	}
+}
+
 func (c *runningCall) reply() *call.Reply {
 	if c.Request == nil {
 		return nil
@@ -67,6 +79,7 @@ func (c *runningCall) reply() *call.Reply {
 func (r *replica) keep(c *runningCall, progress call.Progress) {
 	if r.running == nil {
 		r.running = new(*c)
+		r.running.keptAt = r.host.now
 		r.watch()
 		if c.entry != nil {
 			r.running.entry = new(*c.entry) // the original may be moved or trimmed
@@ -123,6 +136,7 @@ func (r *replica) cancelRunning() {
 		return
 	}
 	r.host.Machine.Cancel(r.id)
+	r.noteRan(c)
 	r.running = nil
 	if c.entry == nil {
 		r.admission.holdFirst(c.pending)

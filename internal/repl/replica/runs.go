@@ -63,6 +63,7 @@ func (r *replica) applyRun(entries []call.Entry) bool {
 	ended := runningCall{ran: r.share.spend() / time.Duration(max(applied, 1))}
 	for i := range applied {
 		r.takeEntry(&ended, &entries[i])
+		r.noteRan(&ended)
 		r.endEntry(&ended)
 	}
 	if err != nil {

@@ -118,8 +118,8 @@ func (c *Client) Submit(ctx context.Context, order *failover.Order) (*Cluster, e
 	return c.askBriefly(ctx, controller.AdminRequest{Detail: true, Order: order})
 }
 
-// glance is Fetch for the commands that are run when the controllers may have no leader, and say so.
-func (c *Client) glance(ctx context.Context) (*Cluster, error) {
+// Glance is Fetch for the commands that are run when the controllers may have no leader, and say so.
+func (c *Client) Glance(ctx context.Context) (*Cluster, error) {
 	return c.askUntil(ctx, controller.AdminRequest{Detail: true}, func(*NoLeaderError) time.Duration { return electionPatience })
 }
 

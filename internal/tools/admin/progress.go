@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -46,11 +45,7 @@ func (c *Cluster) backlog(matches func(*clustermap.Partition, placement.Cause) b
 			continue
 		}
 		backlog.Partitions++
-		for _, node := range move.To {
-			if !failover.InSync(c.Map, p, node) {
-				backlog.Bytes += c.uncopied(p, node)
-			}
-		}
+		backlog.Bytes += c.bytesLeft(p, move)
 	}
 	return backlog
 }

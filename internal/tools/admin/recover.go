@@ -27,7 +27,7 @@ var ErrUnconfirmed = errors.New("nothing was changed; bring the missing machines
 // Recover gets the controllers, and then every stuck partition, going again from
 // what is present. It first says what that could lose, and goes on only if confirmed.
 func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) error {
-	_, err := c.glance(ctx) // which waits for controllers that are only just starting
+	_, err := c.Glance(ctx) // which waits for controllers that are only just starting
 	// A run that ends before its plan, for whatever reason, has shown no loss.
 	notes := c.replaceNotes(ctx, &controller.Showing{Unfinished: true})
 	noLeader, refounded := errors.AsType[*NoLeaderError](err)

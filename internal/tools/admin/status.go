@@ -71,7 +71,7 @@ type KeyStatus struct {
 
 // Status describes the cluster, or the controllers if they have no leader.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	cluster, err := c.glance(ctx)
+	cluster, err := c.Glance(ctx)
 	if noLeader := (*NoLeaderError)(nil); errors.As(err, &noLeader) {
 		status := &Status{Trouble: err.Error(), Controllers: noLeader.Seats}
 		if absent := len(noLeader.absent()); absent > 0 && 2*absent < len(noLeader.Seats) {

@@ -1,0 +1,41 @@
+package driver
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// SetSender has nodes' slow logs ascribe the Caller's requests to a gateway's client. See survey.Sender.
+func (c *Caller) SetSender(sender string) { c.sender = sender }
+
+// senders is what a connection has told its node about whose requests it carries.
+type senders struct {
+	latest            string
+	accepted, refused bool
+}
+
+// announceSender precedes a request. It uses the form without a reply only once the node has accepted
+// the other, since a node of release 0.2 would answer both, and so upset the tags.
+func (c *conn) announceSender(sender string, now instant) {
+	s := &c.senders
+	switch {
+	case sender == s.latest || s.refused:
+	case s.accepted:
+		c.put([]byte("*3\r\n$6\r\nTALLOW\r\n$4\r\nFROM\r\n"), now)
+		c.out.bytes = resp.AppendArgument(c.out.bytes, sender)
+	default:
+		c.ask(resp.AppendCommand(nil, "TALLOW", "SENDER", sender), func(reply Reply, _ error) {
+			s.accepted = string(reply) == ":1\r\n"
+			s.refused = !s.accepted
+		})
+	}
+	s.latest = sender
+}
+
+// Survey has some node put an encoded survey.Question to all.
+func (c *Client) Survey(ctx context.Context, question []byte) (Reply, error) {
+	return c.await(ctx, newRawRequest(rand.N[clustermap.Slot](clustermap.SlotCount), "TALLOW", "SURVEY", string(question)))
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/survey"
+	"lanternfall.example/tallow/internal/repl/peer"
+)
+
+const (
+	// concurrentSurveys bounds the sockets and memory of those that one node conducts.
+	concurrentSurveys = 2
+	// A node that has missed a change of the slow log's settings has it from so many others, at its start and then at intervals.
+	settingsSources  = 2
+	settingsInterval = time.Minute
+)
+
+// answerSurvey gives this node's own report. Only Data needs the core.
+func (n *Node) answerSurvey(question survey.Question) survey.Report {
+	report := n.slowLog.Answer(question)
+	if question.Traffic {
+		report.Traffic = n.server.Traffic()
+	}
+	if question.Data {
+		figures := n.Figures()
+		report.Data = survey.Data{Keys: figures.Keys, UsedMemory: figures.UsedMemory, MaxMemory: figures.MaxMemory, Nodes: 1}
+	}
+	return report
+}
+
+// surveyCluster is a survey.Cluster.
+func (n *Node) surveyCluster(ctx context.Context, question survey.Question) (survey.Report, error) {
+	if err := n.surveys.Acquire(ctx, 1); err != nil {
+		return survey.Report{}, err
+	}
+	defer n.surveys.Release(1)
+	own := n.answerSurvey(question)
+	sum := survey.Sum(question, append([]*survey.Report{&own}, survey.AskAll(ctx, n.othersToSurvey(), question, n.dialSurvey)...))
+	n.slowLog.Answer(survey.Question{Settings: sum.Settings})
+	return sum, nil
+}
+
+func (n *Node) othersToSurvey() []*clustermap.Node {
+	return slices.DeleteFunc(slices.Clone(n.Map().Nodes), func(other *clustermap.Node) bool { return other.ID == n.self.Node || !survey.CanAnswer(other) })
+}
+
+func (n *Node) dialSurvey(ctx context.Context, other *clustermap.Node) (*peer.Conn, error) {
+	return n.dial(ctx, other.Member(), survey.Purpose)
+}
+
+func (n *Node) followSlowLogSettings(ctx context.Context) {
+	for ctx.Err() == nil {
+		others := n.othersToSurvey()
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		pause := settingsInterval / 10 // unless one answers
+		for _, report := range survey.AskAll(ctx, others[:min(len(others), settingsSources)], survey.Question{}, n.dialSurvey) {
+			if report != nil {
+				n.slowLog.Answer(survey.Question{Settings: report.Settings})
+				pause = settingsInterval
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
