@@ -95,7 +95,7 @@ const helpedBacklog = 128
 // publish hands over the draft, and starts an empty one.
 func (s *showcase) publish() {
 	if s.excluding {
-		s.shown, s.draft, s.excluding = s.draft, s.shown.empty(), false
+		s.draft, s.excluding = s.show(s.draft), false
 		s.lock.Unlock()
 		return
 	}
@@ -133,13 +133,19 @@ func (s *showcase) showLatest() {
 		next.keys[i].tree.Prepare()
 	}
 	s.lock.Lock()
-	for i := range next.keys {
-		next.keys[i].tree.Reach()
-	}
-	s.shown, s.spare = next, s.shown.empty()
+	s.spare = s.show(next)
 	number := next.number
 	s.lock.Unlock()
 	s.shownNumber.Store(number) // only now may the core take the lock
+}
+
+// show brings an edition's trees up to it, and returns the one that it replaces, emptied. The readers must be shut out.
+func (s *showcase) show(next *edition) (replaced *edition) {
+	for i := range next.keys {
+		next.keys[i].tree.Reach()
+	}
+	replaced, s.shown = s.shown.empty(), next
+	return replaced
 }
 
 // tryCatchUp has all that has been published so far shown, unless another goroutine takes too long over that.

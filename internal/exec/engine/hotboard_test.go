@@ -137,3 +137,20 @@ func TestBusyBoardsUpdatesWaitForNoReader(t *testing.T) {
 	n.expect(fmt.Sprintln("ZCOUNT board", total, total), ":1")
 	n.expect("ZREVRANK board "+playerName(0), ":0")
 }
+
+func TestQueuedMoveIsSeenWhenItsBlockShutsReadersOutOfAnotherSet(t *testing.T) {
+	for _, other := range []string{"ZINCRBY {board}guild 1 newcomer", "ZREM {board}guild " + playerName(0), "DEL {board}guild"} {
+		t.Run(other, func(t *testing.T) {
+			n := newHotBoard(t)
+			n.fill("ZADD", "{board}guild", 1000, func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} })
+			n.share("board")
+			n.share("{board}guild")
+			for range 200 { // after which its moves are queued
+				n.do("ZINCRBY board 1 " + playerName(1))
+			}
+			n.submitBlock(splitBlock("ZINCRBY board 9000 " + playerName(0) + "; " + other)...)
+			n.expect("ZREVRANK board "+playerName(0), ":0")
+			n.expectDraft(n.engine.NewDrafter(), "ZREVRANK board "+playerName(0), ":0")
+		})
+	}
+}
