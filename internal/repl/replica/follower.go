@@ -200,7 +200,7 @@ func (f *follower) sendEntries(entries []call.Entry) {
 	delayPrepares(&m)
 	f.limitToShown(&m)
 	h.sendWithRound(f.peer, &m)
-	f.requestSync(count)
+	f.requestSync(count, bytes)
 	f.nudge = false
 	if count == 0 {
 		return

@@ -16,8 +16,8 @@ const (
 	lateFactor, leastLate = 3, time.Millisecond
 	// A peer gives way to one whose rounds take half as long and are this much shorter, as one in the same zone does.
 	leastGain = 500 * time.Microsecond
-	// fullBatch is as many entries as are worth a frame and a sync of their own.
-	fullBatch = 8
+	// A batch of so many entries, or so many bytes, is worth a frame and a sync of its own.
+	fullBatch, fullBatchBytes = 8, 32 << 10
 )
 
 // rankPeers orders the peers as partners. Each in turn is the one that backs up the most
@@ -97,9 +97,9 @@ func (l *leader) chooseWitnesses() (chosen bestPeers) {
 }
 
 // requestSync has the follower asked to sync what it is being sent, as soon as anyone waits for that.
-func (f *follower) requestSync(entries int) {
+func (f *follower) requestSync(entries, bytes int) {
 	r, now, link := f.replica, f.replica.host.now, &f.peer.asking
-	raced := r.lead.heat.hot && entries > 0 || entries >= fullBatch
+	raced := r.lead.heat.hot && entries > 0 || entries >= fullBatch || bytes >= fullBatchBytes
 	joining := !f.counts || f.needs != 0 || r.config.Successor != 0
 	needed := r.lead.partners.has(f.peer) || r.lead.partners[0] == nil
 	switch {

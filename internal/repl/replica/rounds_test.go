@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -232,6 +233,15 @@ func TestHotPartitionWaitsForNoRound(t *testing.T) {
 	c.write(0)
 	c.round(c.primary, c.standby)
 	c.expectServed(2, "with the partner frozen")
+}
+
+func TestLongWriteWaitsForNoRound(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(0)
+	c.primary.host.Submit(&call.Request{Partition: 1, Write: true, Payload: bytes.Repeat([]byte("call"), fullBatchBytes/4)})
+	c.primary.turn()
+	c.round(c.primary, c.partner)
+	c.expectServed(2, "after one round")
 }
 
 func TestHeatComesAtOnceAndGoesSlowly(t *testing.T) {
