@@ -26,7 +26,7 @@ var recipes = map[string]recipe{
 	"zunion": gather, "zinter": gather, "zdiff": gather, "zintercard": gather,
 	"sunionstore": gather, "sinterstore": gather, "sdiffstore": gather,
 	"zunionstore": gather, "zinterstore": gather, "zdiffstore": gather, "zrangestore": gather,
-	"lcs": gather,
+	"lcs": gather, "bitop": gather, "pfcount": gather, "pfmerge": gather, "geosearchstore": gather,
 
 	"xread": readEachStream, "xreadgroup": readEachStream,
 }

@@ -197,6 +197,9 @@ func (p *pair) compare(args []string, got, want resp.Value) {
 // A key with a short expiry is instead left to expire without either side
 // noticing, so that the next command to name it finds an expired value.
 func (p *pair) compareKeys(commands ...[]string) {
+	for _, args := range commands {
+		p.settleFound(args)
+	}
 	var lasting []string
 	var expired time.Time
 	for _, key := range keysWritten(commands) {

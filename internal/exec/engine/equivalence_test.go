@@ -40,6 +40,9 @@ func isIncomparable(args []string) bool {
 	case isRange && limit > 0 && strings.HasPrefix(args[limit+1], "-"):
 		// A negative offset selects nothing, except in Valkey's large encoding.
 		return true
+	case isNamed(args, "pfcount"):
+		// Valkey stores one key's count in its string.
+		return len(args) == 2
 	case isNamed(args, "lset") && len(args) > 2:
 		// Valkey lets a huge index wrap round.
 		return len(args[2]) > 18
@@ -76,6 +79,8 @@ func equivalent(args []string, got, want resp.Value) bool {
 		return max(got.Int-want.Int, want.Int-got.Int) < clockSlack/1000
 	case isNamed(args, "httl", "hpttl", "hexpiretime", "hpexpiretime"):
 		return slices.EqualFunc(got.Elements, want.Elements, func(got, want resp.Value) bool { return equivalent(words(args[0][1:]), got, want) })
+	case strings.HasPrefix(args[0], "geo"):
+		return slices.Equal(asPlaces(args, got), asPlaces(args, want))
 	case isNamed(args, "hgetall"):
 		return slices.Equal(sortedGroups(flatten(got), 2), sortedGroups(flatten(want), 2))
 	case isNamed(args, "hkeys", "hvals", "keys", "smembers", "sunion", "sinter", "sdiff"):
@@ -121,7 +126,7 @@ func asNumbers(texts []string) []string {
 
 // errorClass is an error's text, cut short where the two sides word the rest differently.
 func errorClass(failure resp.Value) string {
-	for _, start := range []string{"ERR string exceeds maximum allowed size", "ERR unknown type name"} {
+	for _, start := range []string{"ERR string exceeds maximum allowed size", "ERR unknown type name", "ERR member "} {
 		if strings.HasPrefix(failure.Text(), start) {
 			return start
 		}

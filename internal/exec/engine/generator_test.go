@@ -35,6 +35,12 @@ var placeholders = map[groupWord]func(g *generator, syntax []string) string{}
 
 type groupWord struct{ group, word string }
 
+func addPlaceholders(group string, words map[string]func(*generator) string) {
+	for word, fill := range words {
+		placeholders[groupWord{group, word}] = func(g *generator, _ []string) string { return fill(g) }
+	}
+}
+
 var (
 	integers = strings.Fields("0 0 1 1 2 3 5 10 50 200 -1 -1 -2 -3 -10 -200")
 	oddities = append(strings.Fields(`9223372036854775807 -9223372036854775808 9223372036854775808
@@ -56,6 +62,14 @@ func (g *generator) key() string {
 		at = g.IntN(len(valueTypes))
 	}
 	return g.oneOf(valueTypes[at].keys)
+}
+
+// keyAmong is key for a family that has no type of its own.
+func (g *generator) keyAmong(usual ...string) string {
+	if g.chance(7) {
+		return g.oneOf(words("{t}h1", "{t}l1"))
+	}
+	return g.oneOf(usual)
 }
 
 func (g *generator) member() string {

@@ -48,6 +48,10 @@ func (b *callBuffers) hint(cmd *command.Command) values.Hint {
 	case command.LoadRange, command.LoadTrimmed, command.LoadBytes:
 		b.runs = append(b.runs[:0], values.Run{First: numberAt(rest, 0, 0), Last: numberAt(rest, 1, 0)})
 		return values.Hint{Runs: b.runs, Trims: cmd.Spec.Load == command.LoadTrimmed}
+	case command.LoadBit:
+		offset := numberAt(rest, 0, 0) / 8
+		b.runs = append(b.runs[:0], values.Run{First: offset, Last: offset})
+		return values.Hint{Runs: b.runs}
 	case command.LoadPatch:
 		b.runs = append(b.runs[:0], values.Run{First: -1, Last: -1})
 		if len(rest) > 1 {

@@ -116,6 +116,8 @@ func accessOf(r *row) keyAccess {
 		return keyAccess{WriteAccess, ReadAccess}
 	case is(WritesIfStoring) || r.Name == "copy":
 		return keyAccess{ReadAccess, WriteAccess}
+	case r.Name == "pfmerge":
+		return keyAccess{FullAccess, ReadAccess}
 	case is(Renames | MovesElement):
 		return keyAccess{FullAccess, WriteAccess}
 	case is(ReturnsData|KeepsReturned) && !onlyWrites[r.Name] || returnsResult[r.Name]:

@@ -111,7 +111,7 @@ func TestBadCommandsGetClearErrors(t *testing.T) {
 	for line, want := range map[string]string{
 		"":                                      "ERR unknown command",
 		"NO\x1bSUCH":                            `ERR unknown command 'NO\x1bSUCH'`,
-		"GEOPOS a b":                            "ERR unknown command 'GEOPOS': Tallow does not support geo commands",
+		"SWAPDB a b":                            "ERR unknown command 'SWAPDB': Tallow does not support numbered databases",
 		"GET":                                   "ERR wrong number of arguments for 'get' command",
 		"MGET a b":                              "CROSSSLOT",
 		"ZUNION 9223372036854775807 a":          "ERR syntax error",

@@ -179,6 +179,8 @@ const (
 	LoadRanks
 	// LoadStream needs the pages at which every command on a stream starts.
 	LoadStream
+	// LoadBit needs the part of a string that has the bit at the offset after the key.
+	LoadBit
 )
 
 // Merge says how several replies become one. A PerPartition command has a reply from each
