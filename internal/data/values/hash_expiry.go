@@ -149,6 +149,20 @@ func (f *fieldExpiries) packedExpiry(field []byte) int64 {
 	return 0
 }
 
+// nextAfter is no later than the first expiry after a time, or 0. For a spread hash that is
+// unsettled it has passed, which sends a read through the log, where the settling is saved.
+func (f *fieldExpiries) nextAfter(ownTime int64) (next int64) {
+	if f.next > ownTime || len(f.packed) == 0 {
+		return f.next
+	}
+	for _, stored := range packedElements(TypeHash, f.packed) {
+		if moment := decodeNumber(stored); moment > ownTime {
+			next = earlier(next, moment)
+		}
+	}
+	return next
+}
+
 func (h *header) keepPackedExpiries(keep func(field []byte, moment int64) bool) {
 	old := h.fields.packed
 	h.fields = &fieldExpiries{next: never, packed: make([]byte, 0, len(old))}

@@ -58,7 +58,7 @@ func (tx *Tx) ExpiryOf(name []byte) int64 {
 		return 0
 	}
 	if l.ExpiringFields() > 0 {
-		return tx.records.ToUnixTime(earlier(l.expiresAt, l.fields.next))
+		return tx.records.ToUnixTime(earlier(l.expiresAt, l.fields.nextAfter(tx.records.OwnTime)))
 	}
 	return tx.records.ToUnixTime(l.expiresAt)
 }

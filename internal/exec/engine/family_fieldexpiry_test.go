@@ -249,12 +249,8 @@ func TestExpiredFieldsLeaveTheDiskUnasked(t *testing.T) {
 func TestALaterRoundOfABlockBringsBackNoField(t *testing.T) {
 	inBothEncodings(t, func(n *node) {
 		n.apply(n.nextEntry(call.GrantPayload(clustermap.DiskGrant{Growth: 1 << 30, Spare: 1 << 30})), nil)
-		n.expect("HSET {p}h a 1 b 2 c 3; HPEXPIRE {p}h 50 FIELDS 1 a; SET {p}brief 1 PX 1", "*[:3 *[:1] +OK]")
-		n.now += 10
-		n.tickIfDue(true) // no sweep follows this one soon
-		for swept := false; !swept; time.Sleep(time.Millisecond) {
-			n.onCore(func() { swept = n.engine.Store().Stats().ExpiredKeys > 0 })
-		}
+		n.expect("HSET {p}h a 1 b 2 c 3; HPEXPIRE {p}h 50 FIELDS 1 a", "*[:3 *[:1]]")
+		n.putOffSweep()
 		a := n.attempt("one", "INCR board; INCR {p}other")
 		a.prepare("INCR {p}other", "agreed...")
 		n.now += 100
@@ -263,4 +259,26 @@ func TestALaterRoundOfABlockBringsBackNoField(t *testing.T) {
 		a.finish(true)
 		n.expect("HKEYS {p}h; HLEN {p}h", `*[*["c"] :1]`)
 	})
+}
+
+func TestASmallHashIsReadOutsideTheLogOnceItsFieldHasExpiredThere(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.expect("HSETEX {t}h PX 50 FIELDS 1 a 1; HSETEX {t}h EX 50 FIELDS 1 b 1", "*[:1 :1]")
+	n.putOffSweep()
+	n.now += 100
+	n.tickIfDue(true)
+	entries := len(n.log)
+	if n.expect("HLEN {t}h", ":1"); len(n.log) != entries {
+		t.Error("the read was logged, so a backup could not have answered it")
+	}
+}
+
+// putOffSweep has a sweep run 10 ms from now, so that none follows for a while.
+func (n *node) putOffSweep() {
+	n.expect("SET {t}brief 1 PX 1", "+OK")
+	n.now += 10
+	n.tickIfDue(true)
+	for swept := false; !swept; time.Sleep(time.Millisecond) {
+		n.onCore(func() { swept = n.engine.Store().Stats().ExpiredKeys > 0 })
+	}
 }
