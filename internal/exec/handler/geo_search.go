@@ -205,18 +205,12 @@ func (s *geoSearch) search() {
 }
 
 func (s *geoSearch) find() (matches []geoMatch) {
-	const cornersPerVisit = 64
-	places, visits := s.places.SortedSet(), 1+s.corners/cornersPerVisit
+	places := s.places.SortedSet()
 	for _, scores := range s.area.Cover() {
 		rank := places.CountBelowScore(scores.Start, false)
 		for _, score := range places.Range(rank, places.CountBelowScore(scores.Stop, false), false) {
-			match, inside := geoMatch{rank: rank}, false
-			s.Tx.Visit(visits)
-			if visits == 1 {
-				match.distance, inside = s.area.Locate(geo.At(score))
-			} else {
-				match.distance, inside = s.locateSlowly(score, visits)
-			}
+			distance, inside := s.locate(geo.At(score))
+			match := geoMatch{rank, distance}
 			if rank++; inside && s.canBuild(len(matches)+1) {
 				matches = append(values.Grow(s.Tx, matches, 1), match)
 			}
@@ -228,9 +222,18 @@ func (s *geoSearch) find() (matches []geoMatch) {
 	return matches
 }
 
+func (s *geoSearch) locate(p geo.Point) (distance float64, inside bool) {
+	const cornersPerVisit = 64
+	visits := 1 + s.corners/cornersPerVisit
+	if s.Tx.Visit(visits); visits > 1 {
+		return s.locateSlowly(p, visits)
+	}
+	return s.area.Locate(p)
+}
+
 // locateSlowly is for a polygon with so many corners that one point may take too long for the core.
-func (s *geoSearch) locateSlowly(score float64, steps int) (distance float64, inside bool) {
-	s.Tx.Compute(steps, func() { distance, inside = s.area.Locate(geo.At(score)) })
+func (s *geoSearch) locateSlowly(p geo.Point, steps int) (distance float64, inside bool) {
+	s.Tx.Compute(steps, func() { distance, inside = s.area.Locate(p) })
 	return distance, inside
 }
 
