@@ -20,7 +20,7 @@ type importCommand struct {
 	Replace      bool      `xor:"mode" typed:"" help:"Overwrite keys that Tallow holds with another value."`
 	VerifyOnly   bool      `xor:"mode" typed:"" help:"Compare the two, and write nothing."`
 
-	AllowPartial bool          `typed:"" help:"Succeed although keys were skipped, hash fields lost their expiry, or other databases have keys."`
+	AllowPartial bool          `typed:"" help:"Succeed although keys were skipped, or other databases have keys."`
 	AllowExtra   bool          `typed:"" help:"Succeed although Tallow has keys that the source lacks."`
 	VerifyFor    time.Duration `default:"2s" help:"How long the cutover of --follow spends on comparing keys once more. 0 compares all."`
 	bulkClientFlags

@@ -19,8 +19,9 @@ type audit struct {
 	*shard
 	// process is the one to which the cursors belong.
 	process serverInfo
-	cursor  uint64
-	scanned bool
+	// The keys in hand lie between the cursors done and cursor.
+	done, cursor uint64
+	scanned      bool
 	// together holds the keys that share the next round, and alone those that get their own, the last first.
 	together, alone []*sourceKey
 }
@@ -35,9 +36,9 @@ func (s *shard) audit(ctx context.Context) error {
 	for a := (&audit{shard: s}); !a.scanned || len(a.alone) > 0; {
 		err := a.round(ctx)
 		if errors.Is(err, errUnread) && !redis.IsPermissionError(err) {
-			s.progress(fmt.Sprintf("%s: %v; verifying again", s.name, err))
+			s.progress(fmt.Sprintf("%s: %v; trying again", s.name, err))
 			pause(ctx, statusInterval)
-			a, err = &audit{shard: s}, s.catchUp(ctx, arrived)
+			a, err = &audit{shard: s, process: a.process, done: a.done, cursor: a.done}, s.catchUp(ctx, arrived)
 		}
 		if err != nil {
 			return err
@@ -110,6 +111,7 @@ func (a *audit) read(ctx context.Context) (keys []*sourceKey, offset int64, err 
 	if err := state.Err(); err != nil {
 		return nil, 0, err
 	} else if a.process != nil && a.process.checkSameProcess(info) != nil {
+		a.process, a.done = nil, 0
 		return nil, 0, errors.New("another server has taken over")
 	}
 	a.process = info
@@ -132,6 +134,7 @@ func (a *audit) read(ctx context.Context) (keys []*sourceKey, offset int64, err 
 }
 
 func (a *audit) scan(ctx context.Context, server *redis.Client) error {
+	a.done = a.cursor
 	names, cursor, err := server.Scan(ctx, a.cursor, "", 4*scanKeys).Result()
 	if err != nil {
 		return err
@@ -159,6 +162,9 @@ func (a *audit) check(ctx context.Context, key *sourceKey) error {
 	}
 	count := key.kind.count(key.page)
 	same := a.sameHeader(key, held) && held.length == int64(key.length)
+	if a.holds.fields[key.name] != nil { // the source's length counts expired fields, even those that an HDEL has named
+		same = count == 0 || a.sameHeader(key, held)
+	}
 	if same {
 		same, err = a.comparePiece(ctx, key, key.name, key.page, key.read-count)
 	}

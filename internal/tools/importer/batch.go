@@ -31,6 +31,15 @@ func (b *batch) add(ctx context.Context, args ...string) error {
 	return nil
 }
 
+func (b *batch) addAll(ctx context.Context, commands [][]string) error {
+	for _, args := range commands {
+		if err := b.add(ctx, args...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // flush returns once every write so far has been acknowledged.
 func (b *batch) flush(ctx context.Context) error {
 	commands := b.commands
@@ -83,6 +92,8 @@ type filler struct {
 	name  string
 	piece []string
 	bytes int
+	// expiries are the commands for those of the piece's fields that have one.
+	expiries [][]string
 }
 
 func (f *filler) add(ctx context.Context, element []string) error {
@@ -91,6 +102,9 @@ func (f *filler) add(ctx context.Context, element []string) error {
 		if err := f.flush(ctx); err != nil {
 			return err
 		}
+	}
+	if f.kind.Type == values.TypeHash && len(element) > 2 {
+		f.expiries, element = append(f.expiries, []string{"HPEXPIREAT", f.name, element[2], "FIELDS", "1", element[0]}), element[:2]
 	}
 	if f.piece == nil {
 		f.piece = []string{f.kind.write, f.name}
@@ -109,5 +123,7 @@ func (f *filler) flush(ctx context.Context) error {
 	if f.piece, f.bytes = nil, 0; piece == nil {
 		return nil
 	}
-	return f.to.add(ctx, piece...)
+	err := f.to.addAll(ctx, append([][]string{piece}, f.expiries...))
+	f.expiries = nil
+	return err
 }

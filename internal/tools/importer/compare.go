@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/data/values"
@@ -39,7 +40,7 @@ func (im *importer) readHeader(ctx context.Context, key *sourceKey) (held header
 // isEqual looks up every element of the source's key in Tallow, and compares the
 // lengths. That is exact, and holds even if a scan repeats elements.
 func (im *importer) isEqual(ctx context.Context, key *sourceKey, held header) (bool, error) {
-	if !im.sameHeader(key, held) {
+	if mayHaveEmptied := key.fieldsMayExpire() && held.version == 0; !mayHaveEmptied && !im.sameHeader(key, held) {
 		return false, nil
 	}
 	return im.hasElements(ctx, key, key.name, held.length)
@@ -55,6 +56,9 @@ func (im *importer) sameHeader(key *sourceKey, held header) bool {
 func (im *importer) hasElements(ctx context.Context, key *sourceKey, name string, heldLength int64) (bool, error) {
 	if key.kind == streamKind {
 		return im.hasStream(ctx, key, name)
+	}
+	if key.fieldsMayExpire() {
+		return im.hasFields(ctx, key, name)
 	}
 	compared, onePage := 0, key.finished()
 	for piece, err := range key.pieces(ctx) {
@@ -104,7 +108,8 @@ func (im *importer) comparePiece(ctx context.Context, key *sourceKey, name strin
 	case err != nil:
 		return false, err
 	case key.kind.is(values.Text):
-		return key.kind.matches(reply, piece[0]), nil
+		text, err := reply.Text()
+		return err == nil && (text == piece[0] || start == 0 && sameHyperLogLog(text, piece[0])), nil
 	case reply.Len() != count:
 		return false, nil
 	}
@@ -114,6 +119,12 @@ func (im *importer) comparePiece(ctx context.Context, key *sourceKey, name strin
 		}
 	}
 	return true, nil
+}
+
+// sameHyperLogLog leaves out the count that Valkey's PFCOUNT caches in the header.
+func sameHyperLogLog(a, b string) bool {
+	const cacheStart, cacheEnd = 8, 16
+	return len(a) == len(b) && len(a) > cacheEnd && strings.HasPrefix(a, "HYLL") && a[:cacheStart] == b[:cacheStart] && a[cacheEnd:] == b[cacheEnd:]
 }
 
 // matches compares an answer to lookUp with the last string of the source's element.

@@ -58,3 +58,8 @@ func (d *deadlines) same(inTallow, atSource int64) bool {
 	}
 	return (!d.exact || d.skewed.Load()) && max(late, -late) <= expirySlack.Milliseconds()
 }
+
+// isDue takes an answer of HPEXPIRETIME, which has been put off by delay.
+func (d *deadlines) isDue(at int64, delay time.Duration) bool {
+	return at == absentExpiry || at > 0 && at <= d.now().Add(delay+expirySlack).UnixMilli()
+}

@@ -26,12 +26,12 @@ func TestExportToAClusterAndBack(t *testing.T) {
 	c, keys := sample.Connect(t, cluster), sample.Keys(7, "", 20, 6000)
 	sample.Write(t, c, keys)
 	for line := range strings.SplitSeq("XADD x 1 a 1,XADD x 9 a 2,XADD x 10 b 3,XADD x 11 b 4,XGROUP CREATE x g 0,XREADGROUP GROUP g ann STREAMS x >,"+
-		"XDEL x 1 11,XGROUP CREATECONSUMER x g idle,XGROUP CREATE empty g 0 MKSTREAM", ",") {
+		"XDEL x 1 11,XGROUP CREATECONSUMER x g idle,XGROUP CREATE empty g 0 MKSTREAM,HSET h a 1,HSETEX h PXAT 9000000000000 FIELDS 1 b 2", ",") {
 		sample.Do(t, c, words(line)...)
 	}
 	groups := sample.Do(t, c, "XINFO", "GROUPS", "x").String()
 	export := []string{"export", "--seeds", cluster.Seeds()[0], "--to", address}
-	if said, want := string(cluster.MustRun(export...)), fmt.Sprintf("exported and verified %d keys", len(keys)+2); !strings.Contains(said, want) {
+	if said, want := string(cluster.MustRun(export...)), fmt.Sprintf("exported and verified %d keys", len(keys)+3); !strings.Contains(said, want) {
 		t.Errorf("it said %q, and not %q", said, want)
 	}
 	if _, err := cluster.Run(export...); err == nil || !strings.Contains(err.Error(), "needs an empty database") {
@@ -42,6 +42,9 @@ func TestExportToAClusterAndBack(t *testing.T) {
 	}
 	follow(t, address, c).cutOver()
 	sample.CheckEach(t, c, keys)
+	if expiries := sample.Do(t, c, words("HPEXPIRETIME h FIELDS 2 a b")...).String(); expiries != "*[:-1 :9000000000000]" {
+		t.Errorf("the fields expire at %s", expiries)
+	}
 	if now := sample.Do(t, c, "XINFO", "GROUPS", "x").String(); now != groups {
 		t.Errorf("the groups were %s, and are %s", groups, now)
 	}
@@ -81,14 +84,14 @@ func TestExportOfJSONLines(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2})
 	c := sample.Connect(t, cluster)
 	for _, command := range []client.Command{
-		{"SET", "\xff", "", "PXAT", 9_000_000_000_000}, {"HSET", "h", "a\n<", "\xfe"}, {"SADD", "s", "\xfd"},
+		{"SET", "\xff", "", "PXAT", 9_000_000_000_000}, {"HSETEX", "h", "PXAT", 8_000_000_000_000, "FIELDS", 1, "a\n<", "\xfe"}, {"SADD", "s", "\xfd"},
 		{"ZADD", "z", 0.1, "ann", "-inf", "bo"}, {"XADD", "x", 1, "f", "v"}, {"XGROUP", "CREATE", "x", "g", 0},
 	} {
 		sample.Do(t, c, command...)
 	}
 	want := []string{
 		`{"key_base64":"/w==","type":"string","expires_at":9000000000000,"value":""}`,
-		`{"key":"h","type":"hash","field":"a\n<","value_base64":"/g=="}`,
+		`{"key":"h","type":"hash","field":"a\n<","value_base64":"/g==","field_expires_at":8000000000000}`,
 		`{"key":"s","type":"set","member_base64":"/Q=="}`,
 		`{"key":"z","type":"zset","index":0,"member":"bo","score":"-inf"}`,
 		`{"key":"z","type":"zset","index":1,"member":"ann","score":0.1}`,

@@ -122,7 +122,7 @@ func (f *follower) writes() (total int64) {
 func (f *follower) release(ctx context.Context) error {
 	var releases errgroup.Group
 	for _, s := range f.shards {
-		releases.Go(func() error { return s.holds.release(ctx) })
+		releases.Go(func() error { return cmp.Or(s.holds.release(ctx), s.holds.releaseFields(ctx, f.target)) })
 	}
 	return releases.Wait()
 }

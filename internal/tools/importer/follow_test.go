@@ -112,8 +112,10 @@ func words(line string) (args client.Command) {
 
 // In gameWrites, each # becomes a digit, and @ a hash tag.
 var gameWrites = strings.Split(`SET @s# v#,SET @s# # PX 1#0,SET @s# # EX 90#0 NX,SETEX @s# 10# v,GETEX @s# PERSIST,GETDEL @s#,APPEND @s# x,INCR @n#,INCRBYFLOAT @f# 0.#,`+
-	`MSET @s# a @s# b,MSETEX 2 @s# a @s# b EX 6#,PEXPIRE @n# 1#0,EXPIRE @h# 5# GT,EXPIRE @h# 5# LT,PERSIST @n#,RENAME @n# @n#,COPY @h# @h# REPLACE,`+
+	`MSET @s# a @s# b,MSETEX 2 @s# a @s# b EX 6#,PEXPIRE @n# 1#0,EXPIRE @h# 5# GT,EXPIRE @h# 5# LT,PERSIST @n#,RENAME @n# @n#,COPY @n# @n# REPLACE,`+
 	`HSET @h# f# #,HINCRBYFLOAT @h# g# 1.#,HDEL @h# f#,HGETDEL @h# FIELDS 1 f#,SADD @t# # m#,SPOP @t#,SUNIONSTORE @t# @t# @t#,SMOVE @t# @t# #,`+
+	`HSETEX @h# PX 1#0 FIELDS 2 f# # g# #,HSETEX @h# EX 9# FIELDS 1 f# #,HEXPIRE @h# 1#0# GT FIELDS 2 f# g#,HEXPIRE @h# 1#0 LT FIELDS 2 f# g#,`+
+	`HEXPIRE @h# 6# NX FIELDS 2 f# g#,HGETEX @h# PERSIST FIELDS 1 f#,HINCRBY @h# f# 1,`+
 	`RPUSH @l# # #,LPOP @l#,LMOVE @l# @l# LEFT RIGHT,LTRIM @l# 0 2#,SORT @l# STORE @l#,ZADD @z# GT # m#,ZINCRBY @z# 0.# m#,ZMPOP 1 @z# MIN,ZRANGESTORE @z# @z# 0 #,`+
 	`XADD @x# MAXLEN ~ # LIMIT 50# * f #,XTRIM @x# MINID ~ # LIMIT 9,XGROUP CREATE @x# g 0 MKSTREAM,XREADGROUP GROUP g c# COUNT 2 STREAMS @x# >,`+
 	`XREADGROUP GROUP g c# NOACK STREAMS @x# >,XAUTOCLAIM @x# g c# 0 0 COUNT 2,XTRIM @x# MAXLEN #,PUBLISH @news #`, ",")
@@ -196,7 +198,8 @@ func TestFollowThroughADroppedLinkAndAFailover(t *testing.T) {
 	close(f.finish)
 	f.await("finishing once")
 	f.await("following: lag") // it goes on while the game does
-	do(t, source, words("MSET here 1 there 2"), words("RENAME here elsewhere"), words("MOVE there 1"), words("COPY elsewhere copy DB 1"),
+	do(t, source, words("MSET here 1 there 2 x 3 y 4"), words("DEL x y"), words("SADD x 1 2"), words("SMOVE x y 1"),
+		words("RENAME here elsewhere"), words("MOVE there 1"), words("COPY elsewhere copy DB 1"),
 		client.Command{"RESTORE", "restored", sample.FarFuture, source.Dump(t.Context(), "large zset").Val(), "ABSTTL"})
 	g.stop()
 	f.awaitSuccess()
@@ -233,7 +236,7 @@ func TestFollowEndsAtWhatItCannotFollow(t *testing.T) {
 	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{}, "--enable-debug-command", "local")
 	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 2}))
 	begin := func() *following {
-		do(t, source, words("FLUSHALL"), words("SET gold 1"))
+		do(t, source, words("DEBUG SET-ACTIVE-EXPIRE 0"), words("FLUSHALL"), words("SET gold 1"))
 		if err := c.FlushAll(t.Context()); err != nil {
 			t.Fatal(err)
 		}
@@ -244,6 +247,7 @@ func TestFollowEndsAtWhatItCannotFollow(t *testing.T) {
 	for phrase, commands := range map[string][]client.Command{
 		"another database":             {words("SWAPDB 0 1")},
 		`cannot apply ["SADD" "long"]`: {{"SADD", "long", strings.Repeat("m", 300_000)}},
+		"fields that are expiring":     {words("DEL gold"), words("HSET gold lasting 1"), words("HSETEX gold PX 1 FIELDS 1 f 1"), words("COPY gold copy")},
 		"restarted or failed over":     {words("DEBUG CHANGE-REPL-ID"), words("CLIENT KILL TYPE replica")},
 	} {
 		f := begin()

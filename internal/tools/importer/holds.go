@@ -1,11 +1,15 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
+
+	"lanternfall.example/tallow/client"
 )
 
 const (
@@ -23,40 +27,44 @@ var errLateHold = errors.New("the import stood still for minutes, so keys may ha
 //
 // Only near expiries are held, so that the cutover has few to put right. One that is noted here may since
 // have gone from its key, but has not been replaced by another. So XX makes each change safe.
+//
+// Those of a hash's fields are all held, near or not. A condition such as GT may have failed
+// for some of the fields that a command names, so their expiries must keep their order.
 type holds struct {
 	to  *batch
 	now func() time.Time // Tallow's
 	// Times are in Unix milliseconds. Those before horizon are held, and soonest is at most the first of the others.
 	keys             map[string]int64
-	fields           map[string]map[string]int64
 	horizon, soonest int64
+	// fields has the earliest time at which each may expire.
+	fields map[string]map[string]int64
 }
 
 func newHolds(to *batch, now func() time.Time) *holds {
-	return &holds{to, now, map[string]int64{}, map[string]map[string]int64{}, now().Add(holdHorizon).UnixMilli(), math.MaxInt64}
+	return &holds{to, now, map[string]int64{}, now().Add(holdHorizon).UnixMilli(), math.MaxInt64, map[string]map[string]int64{}}
 }
 
-// ofKey notes a key's new expiry, and returns the one to give Tallow.
-func (h *holds) ofKey(key string, at int64) string {
-	h.keys[key] = at
-	return h.admit(at)
-}
-
-// ofField is ofKey for a hash's field.
-func (h *holds) ofField(key, field string, at int64) string {
-	if h.fields[key] == nil {
-		h.fields[key] = map[string]int64{}
+// ofKeys notes a new expiry, and returns the one to give Tallow.
+func (h *holds) ofKeys(at int64, keys ...string) string {
+	for _, key := range keys {
+		h.keys[key] = at
 	}
-	h.fields[key][field] = at
-	return h.admit(at)
-}
-
-func (h *holds) admit(at int64) string {
 	if at < h.horizon {
 		return decimal(at + heldFor.Milliseconds())
 	}
 	h.soonest = min(h.soonest, at)
 	return decimal(at)
+}
+
+// ofFields is ofKeys for a hash's fields.
+func (h *holds) ofFields(key string, at int64, fields ...string) string {
+	if h.fields[key] == nil {
+		h.fields[key] = map[string]int64{}
+	}
+	for _, field := range fields {
+		h.fields[key][field] = sooner(h.fields[key][field], at)
+	}
+	return decimal(at + heldFor.Milliseconds())
 }
 
 func (h *holds) forget(key string) {
@@ -92,30 +100,44 @@ func (h *holds) sweep(ctx context.Context) error {
 	return nil
 }
 
-// release gives every held expiry its true time.
+// release gives every key its true expiry.
 func (h *holds) release(ctx context.Context) error {
 	return h.shift(ctx, math.MinInt64, h.horizon, 0)
+}
+
+// releaseFields does that for fields, after release.
+func (h *holds) releaseFields(ctx context.Context, target *client.Client) error {
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(h.fields)), maxPageElements) {
+		var questions []client.Command
+		for _, key := range keys {
+			questions = append(questions, client.Command{"HEXPIRIES", key})
+		}
+		for i, result := range target.Pipeline(ctx, questions...) {
+			if errors.Is(result.Err, client.ErrWrongType) {
+				continue
+			}
+			pairs, err := result.Reply.Strings()
+			for pair := range slices.Chunk(pairs, 2) {
+				if err == nil {
+					err = h.to.add(ctx, "HPEXPIREAT", keys[i], decimal(number(pair[1])-heldFor.Milliseconds()), "FIELDS", "1", pair[0])
+				}
+			}
+			if err := cmp.Or(result.Err, err); err != nil {
+				return err
+			}
+		}
+	}
+	return h.to.flush(ctx)
 }
 
 // shift sets the expiries between two times to their true ones plus a delay.
 func (h *holds) shift(ctx context.Context, from, until int64, delay time.Duration) (err error) {
 	h.soonest = math.MaxInt64
-	isDue := func(at int64) bool {
+	for key, at := range h.keys {
 		if at >= until {
 			h.soonest = min(h.soonest, at)
-		}
-		return err == nil && from <= at && at < until
-	}
-	for key, at := range h.keys {
-		if isDue(at) {
+		} else if at >= from && err == nil {
 			err = h.to.add(ctx, "PEXPIREAT", key, decimal(at+delay.Milliseconds()), "XX")
-		}
-	}
-	for key, fields := range h.fields {
-		for field, at := range fields {
-			if isDue(at) {
-				err = h.to.add(ctx, "HPEXPIREAT", key, decimal(at+delay.Milliseconds()), "XX", "FIELDS", "1", field)
-			}
 		}
 	}
 	if err != nil {

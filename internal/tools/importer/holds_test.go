@@ -25,12 +25,12 @@ func TestExpiryIsHeldAsItComesNear(t *testing.T) {
 		}
 		sent = nil
 	}
-	if at := h.ofKey("old name", 600_000); at != "600000" {
+	if at := h.ofKeys(600_000, "old name"); at != "600000" {
 		t.Errorf("a distant expiry became %s", at)
 	}
 	h.copy("old name", "session")
 	h.forget("old name")
-	h.ofKey("season", 3_600_000)
+	h.ofKeys(3_600_000, "season")
 
 	now = now.Add(6 * time.Minute)
 	expect(h.sweep(t.Context()))

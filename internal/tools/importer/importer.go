@@ -254,7 +254,7 @@ func (im *importer) copyIfNeeded(ctx context.Context, key *sourceKey) error {
 	case !isNew && (!im.replace || held.frozen):
 		im.report.Kept.add(key.name)
 		return nil
-	case !isNew && !onePage: // the comparison has read on
+	case (!isNew || key.fieldsMayExpire()) && !onePage: // the comparison has read on
 		key.rewind(ctx)
 	}
 	if key.err != nil {
@@ -291,6 +291,8 @@ func (im *importer) verifyKey(ctx context.Context, key *sourceKey) error {
 		return err
 	case err == nil && equal:
 		im.report.Verified.add(key.name)
+		return nil
+	case err != nil && key.fieldsMayExpire(): // it exists for a moment after its last field has expired
 		return nil
 	}
 	// A key may expire between the two reads. If Tallow still has it, findExtraKeys says so.

@@ -27,7 +27,8 @@ type row struct {
 	// Score is a number, or else "inf" or "-inf".
 	Score any `json:"score,omitzero"`
 	pair
-	Fields []pair `json:"fields,omitzero"`
+	FieldExpiresAt json.Number `json:"field_expires_at,omitzero"`
+	Fields         []pair      `json:"fields,omitzero"`
 }
 
 type pair struct {
@@ -122,7 +123,7 @@ func (r *row) set(kind *kind, element []string) {
 			r.Fields = append(r.Fields, pairOf(rest))
 		}
 	case kind.is(values.Fields):
-		r.pair = pairOf(element)
+		r.pair, r.FieldExpiresAt = pairOf(element), json.Number(strings.Join(element[2:], ""))
 	case kind.isIndexed():
 		r.Value, r.RawValue = textOrRaw(element[0])
 	default:

@@ -27,7 +27,7 @@ const (
 
 var (
 	// errGap means that the source no longer has what a link has missed.
-	errGap = errors.New("the link broke, and the source's backlog does not reach back to that point; raise its repl-backlog-size")
+	errGap = errors.New("the link broke, and the source cannot go on from that point; raise its repl-backlog-size and client-output-buffer-limit")
 	// errOtherHistory is final. A replica would drop its data, but Tallow's may be the newest that is left.
 	errOtherHistory = errors.New("it has restarted or failed over, and cannot go on from what Tallow has, which may be newer than its own data")
 )

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +25,7 @@ var (
 // replay does in Tallow what one of the source's commands did there. Its name is in upper case.
 func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	switch args[0] {
-	case "PING", "REPLCONF", "PUBLISH", "SPUBLISH", "SCRIPT", "FUNCTION":
+	case "PING", "REPLCONF", "PUBLISH", "SPUBLISH", "SCRIPT", "FUNCTION", "PFCOUNT":
 		return nil
 	case "SELECT":
 		s.selected, err = strconv.Atoi(args[len(args)-1])
@@ -41,6 +42,10 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	switch args[0] {
 	case "FLUSHALL", "FLUSHDB":
 		return s.clear(ctx)
+	case "COPY":
+		if slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue) {
+			return refusal(args, errors.New("it has fields that are expiring, and the source does not say which it has copied"))
+		}
 	case "RESTORE":
 		return refusal(args, s.restore(ctx, args))
 	}
@@ -57,6 +62,8 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 		return s.replayAcrossSlots(ctx, s.adapt(args))
 	case err != nil:
 		return refusal(args, err)
+	case strings.HasPrefix(args[0], "GEO") && args[0] != "GEOADD" && optionAt(append(args, ""), 3, "ANY") > 0:
+		return refusal(args, errors.New("with ANY, Tallow might store other members"))
 	}
 	return s.batch.add(ctx, s.adapt(args)...)
 }
@@ -104,32 +111,29 @@ func (s *shard) isExpiry(args []string) bool {
 	default:
 		return false
 	}
-	now := s.target.Now().Add(s.clockLead + expirySlack).UnixMilli()
 	return !slices.ContainsFunc(args, func(name string) bool {
 		at, expires := expiries[name]
-		return !expires || at > now
+		return !expires || !s.isDue(at)
 	})
 }
 
+func (s *shard) isDue(at int64) bool { return s.source.deadlines.isDue(at, s.clockLead) }
+
 // adapt tells holds of a command's expiries, and removes the options that only a replica would accept.
 func (s *shard) adapt(args []string) []string {
-	hold := func(key string, at int) string { return s.holds.ofKey(key, number(args[at])) }
 	switch args[0] {
 	case "PEXPIREAT": // any condition was met, and might not be by a held expiry
-		return []string{args[0], args[1], hold(args[1], 2)}
+		return []string{args[0], args[1], s.holds.ofKeys(number(args[2]), args[1])}
 	case "SET":
-		if at := optionAt(args, 3, "PXAT"); at > 0 {
-			args[at+1] = hold(args[1], at+1)
-		}
+		replaceExpiry(args[3:], func(at int64) string { return s.holds.ofKeys(at, args[1]) })
 	case "MSETEX":
-		options := 2 + 2*int(number(args[1]))
-		if at := optionAt(args, options, "PXAT"); at > 0 {
-			held := ""
-			for key := 2; key < options; key += 2 {
-				held = hold(args[key], at+1)
-			}
-			args[at+1] = held
-		}
+		options := 2 + 2*number(args[1])
+		replaceExpiry(args[options:], func(at int64) string { return s.holds.ofKeys(at, fieldsOf(args[2:options])...) })
+	case "HPEXPIREAT":
+		args[2] = s.holds.ofFields(args[1], number(args[2]), args[optionAt(args, 3, "FIELDS")+2:]...)
+	case "HSETEX":
+		pairs := optionAt(args, 2, "FIELDS") + 2
+		replaceExpiry(args[2:pairs], func(at int64) string { return s.holds.ofFields(args[1], at, fieldsOf(args[pairs:])...) })
 	case "PERSIST":
 		delete(s.holds.keys, args[1])
 	case "DEL", "UNLINK":
@@ -149,6 +153,17 @@ func (s *shard) adapt(args []string) []string {
 		return withoutTrimLimit(args)
 	}
 	return args
+}
+
+func replaceExpiry(options []string, replace func(at int64) string) {
+	for i := 0; i < len(options)-1; i++ {
+		switch strings.ToUpper(options[i]) {
+		case "PXAT":
+			options[i+1] = replace(number(options[i+1]))
+		case "IFEQ":
+			i++
+		}
+	}
 }
 
 // number reads one that the source has checked.
@@ -175,7 +190,27 @@ func withoutTrimLimit(args []string) []string {
 	return args
 }
 
+// split returns commands of one key each that do what a command has done, or nil if that depends on the data.
+func split(args []string) (parts [][]string) {
+	switch args[0] {
+	case "DEL", "UNLINK":
+		for _, key := range args[1:] {
+			parts = append(parts, []string{"DEL", key})
+		}
+	case "MSET", "MSETNX":
+		for pair := range slices.Chunk(args[1:], 2) {
+			parts = append(parts, append([]string{"SET"}, pair...))
+		}
+	case "SMOVE":
+		return [][]string{{"SREM", args[1], args[3]}, {"SADD", args[2], args[3]}}
+	}
+	return parts
+}
+
 func (s *shard) replayAcrossSlots(ctx context.Context, args []string) error {
+	if parts := split(args); parts != nil {
+		return s.batch.addAll(ctx, parts)
+	}
 	if err := s.batch.flush(ctx); err != nil {
 		return err
 	}

@@ -52,8 +52,8 @@ type Report struct {
 
 	mutex    sync.Mutex
 	warnings []string
-	// lostExpiry says that hash fields were copied without their expiry, and otherDatabases that those have keys.
-	lostExpiry, otherDatabases bool
+	// otherDatabases says that those have keys.
+	otherDatabases bool
 	// created counts the keys that were new to Tallow, in an import that replaces none.
 	created atomic.Int64
 	// following says that the import kept up with the source, and followed counts the writes that it applied.
@@ -144,7 +144,7 @@ func (r *Report) Verdict(allow Allowances) error {
 		return errors.New("some keys differ; to overwrite what Tallow holds, thaw any that is frozen and run again with --replace")
 	case r.Differing.Count > 0, r.miscounted:
 		return errors.New("some keys differ: they were not copied, or have changed since; " + startAfresh)
-	case (len(r.skipped) > 0 || r.lostExpiry) && !allow.Partial:
+	case len(r.skipped) > 0 && !allow.Partial:
 		return errors.New("the copy lacks what Tallow cannot hold; to accept that, run again with --allow-partial")
 	case r.otherDatabases && !allow.Partial:
 		return errors.New("the source's other databases were not imported; to accept that, run again with --allow-partial")

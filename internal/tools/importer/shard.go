@@ -1,11 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -142,32 +142,25 @@ func (s *shard) load(ctx context.Context) error {
 // loadKey writes a key that Tallow does not have.
 func (s *shard) loadKey(ctx context.Context, key rdb.Key, value *rdb.Reader) error {
 	fill := filler{to: s.batch, kind: kindNamed(key.Type), name: key.Name}
-	expiries := map[string]int64{}
 	err := value.Elements(func(element []string) error {
-		if fill.kind.Type == values.TypeHash && len(element) > 2 {
-			expiries[element[0]], _ = strconv.ParseInt(element[2], 10, 64)
-			element = element[:2]
-		}
-		s.elements.Add(1)
-		if startsPiece := fill.bytes == 0 || fill.bytes+sizeOf(element) > pieceBytes; startsPiece {
-			if err := s.holds.sweep(ctx); err != nil {
+		if fill.bytes == 0 || fill.bytes+sizeOf(element) > pieceBytes { // a sweep must come after the expiries that holds knows of
+			if err := cmp.Or(fill.flush(ctx), s.holds.sweep(ctx)); err != nil {
 				return err
 			}
 		}
+		if fill.kind.Type == values.TypeHash && len(element) > 2 {
+			element[2] = s.holds.ofFields(key.Name, number(element[2]), element[0])
+		}
+		s.elements.Add(1)
 		return fill.add(ctx, element)
 	})
 	if err == nil {
 		err = fill.flush(ctx)
 	}
-	for field, at := range expiries {
-		if err == nil {
-			err = s.batch.add(ctx, "HPEXPIREAT", key.Name, s.holds.ofField(key.Name, field, at), "FIELDS", "1", field)
-		}
-	}
 	if err != nil || key.ExpiresAt == 0 {
 		return err
 	}
-	return s.batch.add(ctx, "PEXPIREAT", key.Name, s.holds.ofKey(key.Name, key.ExpiresAt))
+	return s.batch.add(ctx, "PEXPIREAT", key.Name, s.holds.ofKeys(key.ExpiresAt, key.Name))
 }
 
 func (s *shard) hasInput() bool { return s.in.Buffered() > 0 || s.spool.ready() }

@@ -36,6 +36,8 @@ type source struct {
 	// freezes says that it has FROZEN, as Tallow does.
 	freezes   bool
 	isCluster bool
+	// fieldsExpire says that some fields of its hashes may have an expiry.
+	fieldsExpire bool
 	// primaryUnasked says that it is a replica, and that its primary could not be asked how far ahead it is.
 	primaryUnasked bool
 }
@@ -62,6 +64,9 @@ func openSource(ctx context.Context, address Address, authority *x509.CertPool, 
 	if err == nil {
 		s.freezes, err = s.offers(ctx, "FROZEN")
 	}
+	if err == nil && s.freezes { // Tallow's INFO does not count them
+		s.fieldsExpire, err = s.offers(ctx, "HPEXPIRETIME", "FIELDS", 1, "any field")
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("source %s: %w%s", address, err, hintFor(err)), s.Close())
 	}
@@ -70,8 +75,8 @@ func openSource(ctx context.Context, address Address, authority *x509.CertPool, 
 }
 
 // offers reports whether the source has a command that reads a key. An outage does not count as a no.
-func (s *source) offers(ctx context.Context, command string) (bool, error) {
-	err := s.Do(ctx, command, "any key").Err()
+func (s *source) offers(ctx context.Context, command string, args ...any) (bool, error) {
+	err := s.Do(ctx, append([]any{command, "any key"}, args...)...).Err()
 	if redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "unknown command") || redis.HasErrorPrefix(err, "unsupported command") {
 		return false, nil
 	}
@@ -131,10 +136,7 @@ func (s *source) survey(ctx context.Context, report *Report) (keys int64, err er
 			}
 			count, _ := strconv.ParseInt(line[2], 10, 64)
 			keys += count
-			if fieldExpiry.MatchString(line[3]) {
-				report.lostExpiry = true
-				report.warn("some hash fields have an expiry of their own, which Tallow lacks: they are copied without it")
-			}
+			s.fieldsExpire = s.fieldsExpire || fieldExpiry.MatchString(line[3])
 		}
 	}
 	return keys, nil

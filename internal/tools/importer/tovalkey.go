@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/client"
 )
@@ -27,29 +29,25 @@ func Export(ctx context.Context, options Options) (keys int64, err error) {
 	if im.expected > 0 {
 		return 0, fmt.Errorf("an export needs an empty database, and %s has keys (%d); if they are out of date, run FLUSHDB there", options.From, im.expected)
 	}
-	seed := maphash.MakeSeed()
-	before, err := im.digestVersions(ctx, seed)
-	if err != nil {
-		return 0, err
-	}
-	to := &valkeySink{batch: im.source.batch()}
+	to := &valkeySink{batch: im.source.batch(), versions: digest{}, fading: map[string]int64{}}
 	if err := cmp.Or(im.export(ctx, to), to.batch.flush(ctx)); err != nil {
 		return 0, fmt.Errorf("%w; the copy is incomplete", err)
 	}
 	if to.frozen.Count > 0 {
 		im.progress(fmt.Sprintf("WARNING Valkey has no freezes, and %s had one: %s", to.frozen.count(), to.frozen.examples()))
 	}
+	im.source.fieldsExpire = len(to.fading) > 0
 	if err := im.pass(ctx, "verifying", im.verifyKey); err != nil {
 		return 0, err
 	}
 	if err := im.findExtraKeys(ctx); err != nil {
 		return 0, err
 	}
-	after, err := im.digestVersions(ctx, seed)
+	after, err := im.digestVersions(ctx, to.fading)
 	switch now := im.target.Now().Add(expirySlack).Unix(); {
 	case err != nil:
 		return 0, err
-	case before.lasting(now) != after.lasting(now):
+	case to.versions.lasting(now) != after.lasting(now):
 		return 0, errors.New("the copy is out of date, since Tallow was written to meanwhile; " + exportAfresh)
 	}
 	for _, wrong := range []*Keys{&im.report.Differing, &im.report.Extra} {
@@ -60,32 +58,35 @@ func Export(ctx context.Context, options Options) (keys int64, err error) {
 	return im.report.Verified.Count, nil
 }
 
-// A digest sums hashes of keys with their versions, by the second in which they expire. That is 0 for never.
+// A digest sums hashes of keys with their versions, by the second in which they or a field first expire. That is 0 for never.
 type digest map[int64]uint64
 
-func (im *importer) digestVersions(ctx context.Context, seed maphash.Seed) (digest, error) {
+func (d digest) add(name string, version, expiresAt int64) {
+	d[time.UnixMilli(expiresAt).Unix()] += xxh3.HashStringSeed(name, uint64(version))
+}
+
+func (im *importer) digestVersions(ctx context.Context, fading map[string]int64) (digest, error) {
 	sums := digest{}
-	for names, err := range im.target.ScanAll(ctx, "COUNT", "1000") {
-		if err != nil {
-			return nil, err
-		}
+	var mutex sync.Mutex
+	return sums, im.eachPageOfKeys(ctx, func(ctx context.Context, names []string) error {
 		var questions []client.Command
 		for _, name := range names {
-			questions = append(questions, client.Command{"VERSION", name}, client.Command{"EXPIRETIME", name})
+			questions = append(questions, client.Command{"VERSION", name}, client.Command{"PEXPIRETIME", name})
 		}
 		results := im.target.Pipeline(ctx, questions...)
+		mutex.Lock()
+		defer mutex.Unlock()
 		for i, name := range names {
-			version, expiry := results[2*i], results[2*i+1]
-			second, err := expiry.Reply.Int()
-			if err := cmp.Or(version.Err, expiry.Err, err); err != nil {
-				return nil, err
+			if err := cmp.Or(results[2*i].Err, results[2*i+1].Err); err != nil {
+				return err
 			}
-			if second != absentExpiry {
-				sums[max(second, 0)] += maphash.String(seed, string(version.Reply)+name)
+			version, _ := results[2*i].Reply.Int()
+			if expiresAt, _ := results[2*i+1].Reply.Int(); expiresAt != absentExpiry {
+				sums.add(name, version, sooner(max(expiresAt, 0), fading[name]))
 			}
 		}
-	}
-	return sums, nil
+		return nil
+	})
 }
 
 // lasting sums the keys that outlive a second.
@@ -123,8 +124,11 @@ func (s *source) batch() *batch {
 }
 
 type valkeySink struct {
-	batch  *batch
-	frozen Keys
+	batch    *batch
+	frozen   Keys
+	versions digest
+	// fading has the first expiry of a field, for each hash with one.
+	fading map[string]int64
 }
 
 func (s *valkeySink) write(ctx context.Context, key *exportedKey, read func(visitor) error, again bool) (err error) {
@@ -144,6 +148,12 @@ func (s *valkeySink) write(ctx context.Context, key *exportedKey, read func(visi
 	}
 	if err = read(func(element []string) error { return fill.add(ctx, element) }); err == nil {
 		err = fill.flush(ctx)
+	}
+	if key.fadesAt != 0 {
+		s.fading[key.name] = key.fadesAt
+	}
+	if err == nil {
+		s.versions.add(key.name, key.version, sooner(key.expiresAt, key.fadesAt))
 	}
 	if err != nil || key.expiresAt == 0 {
 		return err
@@ -210,11 +220,5 @@ func (f *streamFiller) flush(ctx context.Context) error {
 	if f.state == nil { // the key has gone
 		return nil
 	}
-	err := f.addStandIns(ctx, "")
-	for _, args := range slices.Concat([][]string{f.state}, f.last, [][]string{f.state}) {
-		if err == nil {
-			err = f.to.add(ctx, args...)
-		}
-	}
-	return err
+	return cmp.Or(f.addStandIns(ctx, ""), f.to.addAll(ctx, slices.Concat([][]string{f.state}, f.last, [][]string{f.state})))
 }

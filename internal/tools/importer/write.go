@@ -24,9 +24,13 @@ const (
 
 // write replaces a key in Tallow in one step, so no reader sees part of a value. It
 // fails with client.ErrConflict if the key has left that version, since a client wrote it.
-func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) error {
+func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) (err error) {
+	var fieldExpiries []client.Command
 	fill := key.writeCommand(key.name, key.page)
 	if key.small() {
+		if fieldExpiries, err = key.fieldExpiries(ctx, key.name, key.page); err != nil {
+			return err
+		}
 		im.elements.Add(int64(len(key.page) / key.kind.width()))
 	} else {
 		draft := draftName(key.name)
@@ -45,7 +49,7 @@ func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) e
 	if key.expiresAt != 0 {
 		expiry = client.Command{"PEXPIREAT", key.name, key.expiresAt}
 	}
-	commands := []client.Command{{"IFVERSION", version, "DEL", key.name}, fill, expiry}
+	commands := append([]client.Command{{"IFVERSION", version, "DEL", key.name}, fill, expiry}, fieldExpiries...)
 	if key.frozen {
 		commands = append(commands, client.Command{"FREEZE", key.name})
 	}
@@ -53,7 +57,7 @@ func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) e
 	if err != nil {
 		return err
 	}
-	return firstError(replies[:3]) // FREEZE fails only if the key has just expired
+	return firstError(replies[:3+len(fieldExpiries)]) // FREEZE fails only if the key has just expired
 }
 
 // writeDraft builds the value under another name in the key's slot.
@@ -77,7 +81,14 @@ func (im *importer) writeDraft(ctx context.Context, key *sourceKey, draft string
 		if err := im.fillIn(ctx, long); err != nil {
 			return err
 		}
-		begun = true
+		expiries, err := key.fieldExpiries(ctx, draft, piece)
+		if len(expiries) > 0 {
+			replies, err = im.block(ctx, expiries...)
+		}
+		if err := cmp.Or(err, firstError(replies)); err != nil {
+			return err
+		}
+		begun = begun || len(expiries) < key.kind.count(piece) // or else all of it may expire
 		im.elements.Add(int64(len(piece) / key.kind.width()))
 	}
 	return nil

@@ -2,10 +2,19 @@ package rdb
 
 import (
 	"encoding/binary"
+	"errors"
 	"strconv"
 )
 
 const idBytes = 16
+
+// Each version of a stream adds to the one before.
+const (
+	plainStream = iota
+	withActiveTimes
+	withProducers
+	withReleased
+)
 
 type entryID struct{ time, sequence uint64 }
 
@@ -22,13 +31,26 @@ func (r *Reader) id() string { return entryID{r.number(), r.number()}.String() }
 // counter reads a number that may be -1.
 func (r *Reader) counter() string { return decimal(int64(r.number())) }
 
-func (r *Reader) stream(hasActiveTimes bool) {
+func (r *Reader) stream(version int) {
 	r.repeat(r.streamNode)
 	r.number() // the length
 	last, _, lastDeleted := r.id(), r.id(), r.id()
 	added := r.counter()
-	r.repeat(func() { r.group(hasActiveTimes) })
+	r.repeat(func() { r.group(version) })
+	if version >= withProducers {
+		r.skipProducers()
+	}
 	r.emit("STATE", last, lastDeleted, added)
+}
+
+// skipProducers passes what Redis keeps for a while to recognize a repeated XADD.
+func (r *Reader) skipProducers() {
+	_, _ = r.number(), r.number() // its settings
+	r.repeat(func() {
+		r.text()
+		r.repeat(func() { _, _ = r.text(), r.id() })
+	})
+	_, _ = r.number(), r.number() // its counters
 }
 
 // streamNode reads entries whose IDs are distances from the node's, and which may share its fields' names.
@@ -62,7 +84,7 @@ func (r *Reader) streamNode() {
 }
 
 // group keeps the pending entries in memory, since their owners come after all of them.
-func (r *Reader) group(hasActiveTimes bool) {
+func (r *Reader) group(version int) {
 	type delivery struct{ time, count int64 }
 	name, pending := r.text(), map[entryID]delivery{}
 	r.emit("GROUP", name, r.id(), r.counter())
@@ -73,7 +95,7 @@ func (r *Reader) group(hasActiveTimes bool) {
 	r.repeat(func() {
 		consumer, seen := r.text(), r.time()
 		active := seen
-		if hasActiveTimes {
+		if version >= withActiveTimes {
 			active = r.time()
 		}
 		r.emit("CONSUMER", name, consumer, decimal(seen), decimal(active))
@@ -82,4 +104,7 @@ func (r *Reader) group(hasActiveTimes bool) {
 			r.emit("PENDING", name, consumer, id.String(), decimal(pending[id].time), decimal(pending[id].count))
 		})
 	})
+	if version >= withReleased && r.number() > 0 {
+		r.fail(errors.New("it has entries released by XNACK, which Tallow lacks"))
+	}
 }

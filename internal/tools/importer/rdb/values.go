@@ -25,12 +25,14 @@ var encodings = map[byte]encoding{
 	16: {"hash", (*Reader).packedPairs},
 	17: {"zset", (*Reader).packedPairs},
 	18: {"list", (*Reader).quicklist},
-	19: {"stream", func(r *Reader) { r.stream(false) }},
+	19: {"stream", func(r *Reader) { r.stream(plainStream) }},
 	20: {"set", (*Reader).packedItems},
-	21: {"stream", func(r *Reader) { r.stream(true) }},
+	21: {"stream", func(r *Reader) { r.stream(withActiveTimes) }},
 	22: {"hash", func(r *Reader) { r.repeat(func() { r.emitField(r.text(), r.text(), r.time()) }) }},
 	24: {"hash", (*Reader).redisHashWithExpiry},
 	25: {"hash", (*Reader).redisPackedHashWithExpiry},
+	26: {"stream", func(r *Reader) { r.stream(withProducers) }},
+	27: {"stream", func(r *Reader) { r.stream(withReleased) }},
 }
 
 func (r *Reader) chooseEncoding(code byte) {
