@@ -6,8 +6,9 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | --- | --- | --- |
 | A process that lacks the CPU to refuse 17 attempts for each one that it serves answers late | The game through a gateway on two shared cores: 12 to 50% of its highest rate at five times. A node on a busy host: 58,000 prompt of 400,000 | The gateway now refuses followers unparsed, which is unmeasured. A node could too, by comparing keys. Recognise the overload sooner, before the first wait passes a second |
 | The finale's tail misses its targets over 11 minutes | p99 6.3 ms and p99.9 18, in [one run](highest-rates.md#runs-at-fixed-rates) on a busy host | Repeat it on a quiet host, and trace syncs and compactions in minute 9, whose bad seconds the generator did not share |
+| The finale's p99 is twice Valkey's | 4.5 to 5.2 ms, against 2.1 | A write waits for the page read before it, so [a clump takes several commits](slow-updates.md#a-clump-takes-several-commits) |
 | The gateway adds 1.5 ms to the finale's p99, and has 0.45 of Valkey's rate in the median command | [The request path](gateway-path.md#where-the-gateways-cpu-goes) | Its loops never spin or own a core, as a node's do |
-| Large values are written at an eighth of Valkey's rate | `SET` of 100 KB from 6 callers: 1,100 a second against 8,100. `SETRANGE` in 100 KB: 0.12 | The loops idle for over half the time, so look for a wait, perhaps write-back's |
+| Large values are written at an eighth of Valkey's rate | `SET` of 100 KB from 6 callers: 1,100 a second against 8,100. `SETRANGE` in 100 KB: 0.12 | The wait is [the log's sync](slow-updates.md#writes-of-100-kb), on a disk that three nodes share. Each writes a value up to three times |
 | A cluster from release 0.1 keeps up to six partners a node | 3.5 packets an operation, against 3.2 | Hand each copyset to one member; see [commit-path.md](commit-path.md) |
 | Rounds may lengthen the game's tail near its limit, and save no CPU on small machines | p99 of other operations 20.5 ms against 8.5 at 90,000, in one short run | A search with `asking.urgent` always set; then wake-ups |
 | Stalls and a starved primary miss their targets on a full machine | Worst of 10: killed 320 ms, paused 382, cut off 452; a few requests are refused after each | Measure one cluster alone. Then look at the 3,000 clients that reach the new primary at once |

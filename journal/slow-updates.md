@@ -1,0 +1,76 @@
+# Where a slow update's time goes
+
+**Decision:** nodes still set no affinity, since neither zones of cores nor a core for each thread lowered the finale's p99. A write of 32 KiB waits for no round. **The p99 has not been won back.**
+
+## The problem
+
+Score p99 at the finale's peak was 4.1 to 4.5 ms, where 0.2.0 had shown about 3. We blamed the removal of [claimed cores](socket-threads.md).
+
+## Method
+
+Scaffolding (tag `path-scaffolding`) stamped each update at the primary, and flipped switches every second within a run. Five nodes had 8 cores of a quiet 32-core EPYC machine,
+with 3,000 plain connections and 5M members. A figure covers 5 to 14 s, so a p99 moves by a fifth from chance, and more between machines.
+
+| stage, in µs | median update | near p99 | that, without socket threads |
+| --- | --- | --- | --- |
+| From its submission to the log | 54 | 201 | 155 |
+| Sending it to the backups | 55 | 106 | 239 |
+| Until it commits | 508 | 1,116 | 1,504 |
+| (The primary's own sync) | 381 | 921 | 1,159 |
+| Applying | 64 | 153 | 219 |
+| Replying | 104 | 672 | 233 |
+| **In the node** | 788 | 2,252 | 2,355 |
+| **As the client saw it** | 1,180 | 4,350 | 3,260 |
+
+The device took 68 µs for a write and 56 for a flush, and 160 and 141 at p99. A wake-up took 32 µs, and a sync has three.
+Waits for a core of over 0.3 ms added up to 640 ms in 4 s, for the syncers and loops of all nodes. Half of that was behind Pebble, while five cores idled.
+
+## Placing threads did not help
+
+That trace pointed at the scheduler, so we placed threads by hand. These are three runs, in ms.
+
+| design | score p50 | p99 | cores |
+| --- | --- | --- | --- |
+| As it is | 1.23, 1.32, 1.41 | 4.5, 4.4, 5.6 | 2.5 to 2.9 |
+| No socket threads; background threads on two cores, the others on six | 1.20, 1.28, 1.39 | 9.2, 4.3, 4.7 | 2.3 |
+| That, with two of the six for the syncers | 1.32, 1.31, 1.43 | 5.1, 4.7, 5.3 | 2.3 |
+| That, with two socket threads | 1.28, 1.34, 1.41 | 5.5, 6.6, 18 | 2.9 |
+| No socket threads; a core for each main thread and each syncer | 1.39, 1.39, 1.73 | 5.3, 5.3, 11 | 2.4 |
+| That, with a syncer on its main thread's core | 1.38, 1.39, 1.57 | 4.7, 5.3, 5.8 | 2.2 |
+
+Three zones were also built in full (tag `path-zones`): they go by the cores' numbers, so nodes need not agree, and end when one fills up. In three pairs of runs, each first without them,
+p99 went from 4.8, 4.5 and 5.2 to 4.7, 4.6 and 4.5. The median fell by 0.1 to 0.25 ms, and p99.9 rose in all three. They were not kept.
+
+Without affinity, none of these gained clearly either: spinning on backups, no spinning, no sender, the kernel's usual time slices, and logging before applying.
+One whole benchmark was lost because Go lowers `GOMAXPROCS` to the cores of a confined thread.
+
+## A clump takes several commits
+
+With a core for each thread, an update near p99 spent 1.7 to 2.3 ms in the node while clients saw over 5. We should have looked at that gap first.
+The stamps began at submission, and a write is not submitted while an earlier page read of its connection is unanswered (`front/conn/gate.go`). A page read behind a write takes a commit in turn.
+So a clump that mixes the two takes several commits in a row. We had assumed, since [cores.md](cores.md), that it commits as one piece.
+
+With that wait switched off, in one run on a busy machine with modelled syncs, p99 in the median second fell from 5.3 to 3.9 ms, and without socket threads from 5.4 to 3.6.
+
+The wait keeps a [promise](../docs/connections.md#order-in-a-pipeline): if the read is refused for its size, the write behind it does not run. So it cannot just be removed.
+The primary would have to know, when it logs both, that the read will fit. For a page that takes a bound on the length of the board's members, and a reservation.
+
+## The game
+
+It took 55 µs an operation at 105,000 a second, and its p99 was 21 ms in the median second. Sends to clients were a quarter of the nodes' CPU, and syncs with their wake-ups a ninth. No function of ours but prefetching reached 1%.
+Without socket threads, these gave 23 to 51 ms: syncs 1 ms apart, 16 sockets a read, longer time slices, and no sender. Short reads halved the time in the node, and only moved the wait to the sockets.
+
+## Writes of 100 KB
+
+We had suspected write-back. With six callers, 2.45 ms of a write's 2.8 were its commit, of which 1.65 were the primary's own sync. The three nodes share one disk, which took 720 MB a second of synced writes from `dd`.
+Each writes a value up to three times: as zeroes for a new log segment, to the log, and to the store.
+
+| change, by itself | `SET` a second, in the median of six seconds | kept |
+| --- | --- | --- |
+| None | 1,620 | |
+| **A long write waits for no round** | 1,760; the backup answers after 1.87 ms, not 2.41 | Yes |
+| A transaction keeps a large change set's memory | 1,650 | No |
+| Log writes of 1 MiB, not 256 KiB | 1,610 | No |
+| No zeroes ahead of the log | 1,540 and 1,300, against 1,350 and 1,330, in separate runs | No. It would slow the small commits after a bulk load |
+
+The machine was busy with other work. Valkey, which writes nothing, did 4,900 to 6,800 there.
