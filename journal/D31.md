@@ -17,7 +17,13 @@ Time in which the gateway itself was short of CPU does not count as the node's s
 
 **Cost.** If a node falls silent with a write, the gateway answers up to 750 ms later. A write that is logged late and then commits slowly can outlast the timeout by 4 s, and so a stock client's too.
 
-**Still open.** On a machine with 25 times more work than cores, `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` showed the doubt in one run of eleven.
-The likely cause is a node that is starved for 750 ms, which looks like a paused one. Waiting longer for it would bring [B5](B5.md) back. With five times more work than cores, six runs showed no doubt.
+**Still open** (`TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`). The guess had been a node that is starved for 750 ms, and so looks paused. But on a machine with about eight times more work than cores,
+six runs gave 80 `UNKNOWN`s among 36,000 updates, and none was a doubt. Each was the first reply of its pipeline, a refusal that is [renamed](B33.md) so that go-redis does not resend the writes behind it. Its text says so.
+
+| option | why it was not built |
+| --- | --- |
+| Rename it to `ERR`, which promises that nothing changed | A program that resends after `UNKNOWN` and `TRYAGAIN` would drop that command, and resend those behind it |
+| Hold a pipeline's writes until its first command has its reply | Every plain pipeline would take two commits |
+| Do that only after a recent refusal | In the test all pipelines have begun before the first refusal |
 
 **Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.

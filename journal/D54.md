@@ -18,5 +18,7 @@ A dump showed the deletion flushed, and a compaction that was still writing the 
 | Let the replica give up the partition, and be refilled | Disks of one size fill together, and the last copies must never go |
 | Allocate the space when the job starts | The size is known only before compression. A program that keeps writing takes each piece as the job frees it for a table |
 | Exit, as for a log that finds no space | The entry replays at each start, and reads would stop too |
+| Have the job delete its source as it copies, once that key is deleted | A crash replays the `COPY` from half a source |
+| Give the destination the deleted source's records, as `RENAME` does | Either key may have changed since the copy, and the held layers name both generations. They would all have to be rewritten while transactions read them |
 
 **Test.** `TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits`, which also checks that all goes on once the other program's space is freed.

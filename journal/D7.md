@@ -28,5 +28,6 @@ Eviction parses and moves the records that entries made, so a bug there could st
 | --- | --- |
 | Condemn the partition, and write the layer | The layer has its changes without their request IDs. If all three replicas did that, no sound copy would be left, where a fixed build now replays the log and loses nothing |
 | Keep the layer from Pebble | Flushes and the trimming of the log wait for every layer, so the node would stop anyway, only later |
+| Write the layer without that partition's changes, and stop its replica | Not built, and the best so far: its records on the disk stay as of the last cut, and a fixed build replays the rest. But the replica has applied and answered more than that, so it must also leave reads, snapshots, marks of durability and the freeing of its areas. No such state exists, and a mistake in one would lose data, which the exit never does |
 
 **Tests:** `faults/panics_test.go` on real processes, and the `panic_` scenarios and random panics of the simulator, whose operator restarts replicas only when status names an entry.

@@ -73,6 +73,7 @@ Tests: `TestHeapLeavesRoomForTheCopiesOfALargeRecord`, `TestCopyOfAPartitionKeep
 **Open.** The element is still held whole by the request, the log's buffer, each link and each read for a backup that lags, and the room is made only once the node has met one.
 `COPY` of one of 29 MiB takes 85, so `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
 The cure is to store a long element in chunks, as a string is, and to pass long entries on in pieces. That changes the store's format and every reader of lists and hashes, and has not been tried.
+Letting go of `COPY`'s source before the flush might pass that test, but would leave the bound as it is: `HSET` and `RPUSH` peak higher.
 
 **Tests.** `TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit`, `TestIntersectionOfManySetsHoldsFewOfTheirPages`, `TestSearchFromTheTailOfAnUnevenListCopiesLittleAtOnce`,
 `TestLongRangesOfABlockAreChargedForTheChangesThatTheyCopy`, `TestCallOverALimitChangesNothingOnAnyReplicaAndKeepsTheBoard`, `TestUnreadRepliesStayWithinTheBudget`.
