@@ -44,7 +44,7 @@ Each step adds to the one before.
 | Scouts, at least ten a second from each client | 1,418 | 1,408 | Requests and refusals. The youngest outage set the pace, and there was always a young one |
 | A `PING` beside each scout, and a rest of 16 times its delay | 1,408 | 1,408 | The nodes' probes for loss, at 900 packets a second |
 | No probes on a link with a delay of 20 ms (`vitals/probes.go`) | 813 | 336 | A quarter was the clients' probes and `PING`s |
-| The rest holds those back too | 0 at 62 s | 0 | One later sample showed 56 unavailable |
+| The rest holds those back too, two runs | 0 and 149 | 0 | All served by 62 and 68 s, and no request failed. In both, one sample near 92 s showed about 50 unavailable, for a reason that is not known |
 
 **Guessed wrong.** Bounding each client's retries was expected to end it, and made it worse. It seems that the retries had kept the loss above the 3% at which probes stop. Without them the probes filled the link, and their own losses asked for more.
 

@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // nodeWithRivalBoards has the boards {t}a and {t}b, of which its memory and its limit hold one.
@@ -83,6 +84,22 @@ func TestSeparateUpdatesToBoardsThatDoNotFitTogetherDoNotEachWaitForALoad(t *tes
 	if loads := n.storeStats().SortedSetLoads - before; loads > 0 {
 		t.Errorf("%d updates took %d loads", 2*rounds, loads)
 	}
+}
+
+func TestOpenBugRankReadsOfRivalBoardsEachWaitForALoad(t *testing.T) {
+	t.Parallel()
+	const rounds = 3
+	n := nodeWithRivalBoards(t)
+	before := n.storeStats().SortedSetLoads
+	for range rounds {
+		n.expect("ZRANK {t}a alice", ":0")
+		n.expect("ZRANK {t}b alice", ":0")
+	}
+	var symptom error
+	if loads := n.storeStats().SortedSetLoads - before; loads > rounds {
+		symptom = fmt.Errorf("%d reads took %d loads", 2*rounds, loads)
+	}
+	knownbug.Expect(t, "D93", symptom)
 }
 
 func TestBusierRivalTakesThePlaceInMemoryAndEqualOnesKeepTheirs(t *testing.T) {
