@@ -26,8 +26,7 @@ func (n *Node) answerSurvey(question survey.Question) survey.Report {
 		report.Traffic = n.server.Traffic()
 	}
 	if question.Data {
-		figures := n.Figures()
-		report.Data = survey.Data{Keys: figures.Keys, UsedMemory: figures.UsedMemory, MaxMemory: figures.MaxMemory, Nodes: 1}
+		report.Data = n.Figures().Data()
 	}
 	return report
 }

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -35,7 +34,7 @@ func (c *conn) announceSender(sender string, now instant) {
 	s.latest = sender
 }
 
-// Survey has some node put an encoded survey.Question to all.
-func (c *Client) Survey(ctx context.Context, question []byte) (Reply, error) {
-	return c.await(ctx, newRawRequest(rand.N[clustermap.Slot](clustermap.SlotCount), "TALLOW", "SURVEY", string(question)))
+// Survey has a slot's primary put an encoded survey.Question to all.
+func (c *Client) Survey(ctx context.Context, slot clustermap.Slot, question []byte) (Reply, error) {
+	return c.await(ctx, newRawRequest(slot, "TALLOW", "SURVEY", string(question)))
 }

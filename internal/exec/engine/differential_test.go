@@ -85,7 +85,7 @@ func inEveryMode(t *testing.T, test func(p *pair, seed uint64, population int)) 
 func TestRandomCommandsMatchValkey(t *testing.T) {
 	inEveryMode(t, func(p *pair, seed uint64, population int) {
 		g := newGenerator(seed, population, func(spec *command.Spec) bool {
-			return !spec.Is(command.Extension) && spec.Name != "object"
+			return !spec.Is(command.Extension) && spec.Name != "object" && spec.Name != "memory"
 		})
 		for range *stepsFlag {
 			switch {

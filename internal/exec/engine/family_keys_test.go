@@ -11,6 +11,7 @@ func init() {
 		"touch":       "KEYS",
 		"type":        "{t}text",
 		"object":      "encoding {t}text",
+		"memory":      "usage {t}board | usage {t}list | usage {t}hugelist",
 		"rename":      "{t}text {t}board",
 		"renamenx":    "{t}text {t}new",
 		"expire":      "{t}text 100",

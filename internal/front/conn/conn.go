@@ -80,6 +80,7 @@ type Conn struct {
 	unpublished []publication
 
 	commands uint64 // so far, which is the Number of the latest
+	latest   latestCommand
 	order    order
 	deadline deadline
 	// sender is the client for which a gateway sends the present commands.
@@ -92,7 +93,8 @@ type Conn struct {
 	replies   callQueue     // in the order of sending
 	headSince time.Duration // when the first of them became first
 	backlog   backlog       // rendered, but refused by the socket
-	written   uint64        // the bytes that the socket has taken
+	received  uint64
+	written   uint64 // the bytes that the socket has taken
 	started   startedCalls
 	link      *link // nil unless the client is Tallow's own
 	// longReplies are those set aside, by tag. It is nil unless the client takes them in pieces.
@@ -108,6 +110,7 @@ type Conn struct {
 	account      budget.Account
 	allowance    call.Allowance
 	receivedAt   time.Duration // when input last came
+	sentLastAt   time.Duration
 	stallTimer   *time.Timer
 	place        place
 	spell        spell
@@ -132,6 +135,7 @@ func (w *worker) newConn(socket socket, remote, local net.Addr) *Conn {
 		opened:  w.now,
 	}
 	c.allowance.Budget, c.allowance.Limit = server.budget, int64(server.config.MaxPipelineBytes)
+	c.session.Connection = c
 	c.handler = server.service.Open(c)
 	c.safeUntil.Store(int64(c.graceEnd()))
 	server.roster.add(c)

@@ -2,11 +2,9 @@ package conn
 
 import (
 	"cmp"
-	"context"
 	"errors"
 
 	"lanternfall.example/tallow/internal/front/library"
-	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -31,6 +29,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
+	c.latest.note(parsed)
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
@@ -156,6 +155,8 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 		c.info(op, args)
 	case "acl":
 		c.acl(op, args)
+	case "client":
+		c.client(op, args)
 	case "slowlog":
 		c.slowlog(op, args)
 	case "config":
@@ -167,10 +168,4 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	default:
 		c.handler.Run(op, parsed)
 	}
-}
-
-// info answers INFO on a goroutine of its own, since a node's figures come from its core.
-func (c *Conn) info(op *Call, args [][]byte) {
-	host, sections := c.worker.server.sessions, session.Words(args[1:])
-	op.Go(false, func(context.Context) ([]byte, error) { return host.AppendInfo(nil, sections), nil })
 }

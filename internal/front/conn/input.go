@@ -17,6 +17,7 @@ func (c *Conn) receive(data []byte) {
 	}
 	c.worker.counters.bytesIn.Add(uint64(len(data)))
 	c.touch()
+	c.received += uint64(len(data))
 	c.receivedAt, c.unlucky = c.worker.now, c.worker.strain.draw()
 	switch {
 	case c.heldBack && c.keepAhead(data):

@@ -18,7 +18,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +50,7 @@ type Server struct {
 	roster             roster
 	rejecting          chan struct{} // has an element for each client that is being turned away
 	accepted, rejected atomic.Uint64
+	rates              atomic.Pointer[rates]
 	counters           []counters // one for each event loop
 }
 
@@ -76,6 +76,7 @@ func NewServer(config Config, service Service) *Server {
 		rejecting:  make(chan struct{}, maxRejecting),
 		counters:   newCounters(config.Loops),
 	}
+	s.rates.Store(new(rates))
 	config.Users.Enforce = s.enforceUsers
 	return s
 }
@@ -101,6 +102,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	adoptions.Go(func() { s.followUsers(life) })
+	adoptions.Go(func() { s.measureRates(life) })
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 
 	for {
@@ -169,24 +171,4 @@ func (s *Server) Stats() Stats {
 		s.counters[i].addTo(&stats)
 	}
 	return stats
-}
-
-// info returns the connections' part of INFO, under Redis's names, and then the service's.
-func (s *Server) info() []session.Section {
-	stats := s.Stats()
-	return slices.Concat([]session.Section{
-		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: s.mostConnections()}, {Name: "blocked_clients", Value: s.parked.Load()}}},
-		{Name: "Memory", Fields: []session.Field{{Name: "mem_clients_normal", Value: stats.BufferedBytes}}},
-		s.scriptsSection(),
-		{Name: "Stats", Fields: []session.Field{
-			{Name: "total_connections_received", Value: stats.Accepted},
-			{Name: "rejected_connections", Value: stats.Rejected},
-			{Name: "evicted_clients", Value: stats.Evicted},
-			{Name: "total_commands_processed", Value: stats.Commands},
-			{Name: "total_net_input_bytes", Value: stats.BytesIn},
-			{Name: "total_net_output_bytes", Value: stats.BytesOut},
-		}},
-		s.denialsSection(),
-		s.commandsSection(),
-	}, s.errorSections(), s.service.Info())
 }

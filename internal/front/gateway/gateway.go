@@ -13,12 +13,12 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
-	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -49,11 +49,13 @@ const (
 
 // A gateway is what its connections share.
 type gateway struct {
-	server  *conn.Server
-	model   *driver.Client // serves scripts and pub/sub, and the others are made like it
-	unsent  driver.UnsentAccount
-	scripts *script.Cache
-	users   *userFollower
+	server     *conn.Server
+	model      *driver.Client // serves scripts and pub/sub, and the others are made like it
+	unsent     driver.UnsentAccount
+	scripts    *script.Cache
+	users      *userFollower
+	census     census
+	surveySlot atomic.Uint32
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
@@ -105,6 +107,8 @@ func newGateway(config Config) (*gateway, error) {
 	clients.Scripts = newLibrary(model)
 	g.scripts = clients.Scripts.Cache
 	clients.Relay, clients.Survey = model.Relay(), g.survey
+	g.census.ask = g.survey
+	g.pickSurveyor()
 	g.server = conn.NewServer(clients, conn.Service{
 		Open: g.newHandler,
 		Info: g.info,
@@ -161,20 +165,4 @@ func (g *gateway) closeClients() {
 		_ = c.Close()
 	}
 	_ = g.model.Close()
-}
-
-func (g *gateway) info() []session.Section {
-	var resends, redirects, overloads uint64
-	for c := range g.clients {
-		stats := c.Stats()
-		resends += stats.Resends
-		redirects += stats.Redirects
-		overloads += stats.Overloads
-	}
-	return []session.Section{{Name: "Gateway", Fields: []session.Field{
-		{Name: "gateway_buffered_bytes", Value: g.server.Stats().BufferedBytes},
-		{Name: "gateway_resends", Value: resends},
-		{Name: "gateway_redirects", Value: redirects},
-		{Name: "gateway_overloads", Value: overloads},
-	}}}
 }

@@ -1,11 +1,8 @@
 package server
 
 import (
-	"fmt"
-
-	"github.com/dustin/go-humanize"
-
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/proto/survey"
 )
 
 // Figures is the node's part of INFO.
@@ -26,28 +23,14 @@ type Figure struct {
 // infoSections returns the node's part of INFO, under Redis's names where it has them.
 func (s *Server) infoSections() []session.Section {
 	figures := s.backend.Figures()
-	var sections []session.Section
-	section := func(name string) { sections = append(sections, session.Section{Name: name}) }
-	field := func(name string, value any) {
-		last := &sections[len(sections)-1]
-		last.Fields = append(last.Fields, session.Field{Name: name, Value: value})
-	}
-
-	section("Memory")
-	field("used_memory", figures.UsedMemory)
-	field("used_memory_human", humanize.IBytes(uint64(figures.UsedMemory)))
-	field("maxmemory", figures.MaxMemory)
-	field("maxmemory_policy", "noeviction")
-
-	section("Keyspace")
-	if figures.Keys > 0 {
-		field("db0", fmt.Sprintf("keys=%d", figures.Keys))
-	}
-
-	section("Tallow")
-	field("map_version", s.currentMap().Version)
+	own := session.Section{Name: "Tallow", Fields: []session.Field{{Name: "map_version", Value: s.currentMap().Version}}}
 	for _, figure := range figures.Extra {
-		field(figure.Name, figure.Value)
+		own.Fields = append(own.Fields, session.Field{Name: figure.Name, Value: figure.Value})
 	}
-	return sections
+	return append(session.DataSections(figures.Data()), own)
+}
+
+// Data returns the figures that add up over a cluster.
+func (f Figures) Data() survey.Data {
+	return survey.Data{Keys: f.Keys, UsedMemory: f.UsedMemory, MaxMemory: f.MaxMemory, Nodes: 1}
 }

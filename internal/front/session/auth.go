@@ -73,7 +73,8 @@ func (s *Session) hello(dst []byte, args [][]byte) []byte {
 		return resp.AppendError(dst, "NOAUTH HELLO must be called with the client already authenticated, "+
 			"or as HELLO <proto> AUTH <user> <pass>")
 	}
-	s.locked(func() { s.protocol, s.name = protocol, name })
+	s.protocol = protocol
+	s.relabel(&s.name, name)
 	return s.appendGreeting(dst)
 }
 

@@ -1,12 +1,8 @@
 package session
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
 	"net"
 	"slices"
-	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -61,9 +57,11 @@ func (s *Session) client(dst []byte, args [][]byte) []byte {
 		}
 		return resp.AppendBulk(dst, s.name)
 	case subcommand == "info" && len(args) == 2:
-		return resp.AppendVerbatim(dst, s.describe(nil))
-	case subcommand == "list" && len(args) == 2:
-		return resp.AppendVerbatim(dst, s.host.describeSessions())
+		return resp.AppendVerbatim(dst, s.Listing().Append(nil))
+	case subcommand == "kill" && len(args) == 2:
+		return wrongArity(dst, "client|kill")
+	case subcommand == "list", subcommand == "kill":
+		return nil
 	case subcommand == "reply" && len(args) == 3 && command.IsWord(args[2], "on"):
 		return resp.AppendOK(dst)
 	case subcommand == "tracking" && len(args) == 3 && command.IsWord(args[2], "off"):
@@ -71,34 +69,18 @@ func (s *Session) client(dst []byte, args [][]byte) []byte {
 	case subcommand == "tracking":
 		return resp.AppendError(dst, "ERR Tallow sends no invalidations, so turn off the client's cache (in rueidis, DisableCache)")
 	}
-	return AppendBadSubcommand(dst, args, "ID, GETNAME, SETNAME, SETINFO, INFO and LIST")
+	return AppendBadSubcommand(dst, args, "ID, GETNAME, SETNAME, SETINFO, INFO, LIST and KILL")
 }
 
 func (s *Session) setLabel(dst []byte, label *string, text []byte) []byte {
 	if !isLabel(text) {
 		return resp.AppendError(dst, errBadName)
 	}
-	s.locked(func() { *label = string(text) })
+	s.relabel(label, string(text))
 	return resp.AppendOK(dst)
 }
 
 // isLabel reports whether text can stand in a line of CLIENT LIST without forging a field.
 func isLabel(text []byte) bool {
 	return len(text) <= maxLabelBytes && !slices.ContainsFunc(text, func(b byte) bool { return b < '!' || b > '~' })
-}
-
-func (s *Session) describe(dst []byte) []byte {
-	return fmt.Appendf(dst, "id=%d addr=%s laddr=%s name=%s age=%d flags=N db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		s.id, s.remoteAddr, s.localAddr, s.name, time.Since(s.opened)/time.Second, s.userName,
-		s.protocol, s.library, s.libraryVersion)
-}
-
-func (h *Host) describeSessions() (text []byte) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	byID := func(a, b *Session) int { return cmp.Compare(a.id, b.id) }
-	for _, s := range slices.SortedFunc(maps.Values(h.sessions), byID) {
-		text = s.describe(text)
-	}
-	return text
 }

@@ -9,7 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/survey"
 )
 
 // Section is one part of the reply to INFO.
@@ -72,9 +75,6 @@ func (h *Host) sections() []Section {
 
 // commonSections holds the fields that stock clients read when they connect.
 func (h *Host) commonSections() []Section {
-	h.mu.Lock()
-	connected := len(h.sessions)
-	h.mu.Unlock()
 	clusterEnabled := 0
 	if h.config.Cluster {
 		clusterEnabled = 1
@@ -85,15 +85,38 @@ func (h *Host) commonSections() []Section {
 			{"server_name", "tallow"},
 			{"tallow_version", h.config.Version},
 			{"redis_mode", h.mode()},
+			{"server_mode", h.mode()},
 			{"os", runtime.GOOS},
 			{"arch_bits", strconv.IntSize},
 			{"process_id", os.Getpid()},
+			{"run_id", fmt.Sprintf("%x", h.runID)},
 			{"tcp_port", h.config.Port},
+			{"server_time_usec", time.Now().UnixMicro()},
 			{"uptime_in_seconds", int64(time.Since(h.started).Seconds())},
+			{"uptime_in_days", int64(time.Since(h.started).Hours() / 24)},
 		}},
-		{Name: "Clients", Fields: []Field{{"connected_clients", connected}}},
+		{Name: "Clients", Fields: []Field{{"connected_clients", h.sessions.Load()}}},
 		{Name: "Persistence", Fields: []Field{{"loading", 0}, {"aof_enabled", 1}}},
 		{Name: "Replication", Fields: []Field{{"role", "master"}, {"connected_slaves", 0}}},
 		{Name: "Cluster", Fields: []Field{{"cluster_enabled", clusterEnabled}}},
+	}
+}
+
+// DataSections describes what a node or a cluster holds, under Redis's names.
+func DataSections(data survey.Data) []Section {
+	var memory, keyspace []Field
+	if data.Nodes > 0 {
+		memory = []Field{
+			{"used_memory", data.UsedMemory}, {"used_memory_human", humanize.IBytes(uint64(data.UsedMemory))},
+			{"maxmemory", data.MaxMemory}, {"maxmemory_human", humanize.IBytes(uint64(data.MaxMemory))},
+		}
+	}
+	if data.Keys > 0 {
+		keyspace = []Field{{"db0", fmt.Sprintf("keys=%d", data.Keys)}}
+	}
+	return []Section{
+		{Name: "Memory", Fields: append(memory, Field{"maxmemory_policy", "noeviction"})},
+		{Name: "Stats", Fields: []Field{{"evicted_keys", 0}}},
+		{Name: "Keyspace", Fields: keyspace},
 	}
 }

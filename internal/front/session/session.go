@@ -5,7 +5,8 @@
 package session
 
 import (
-	"sync"
+	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/users"
@@ -38,10 +39,10 @@ type Config struct {
 type Host struct {
 	config  Config
 	started time.Time
+	runID   [20]byte
 
-	mu       sync.Mutex
-	lastID   uint64
-	sessions map[uint64]*Session
+	lastID   atomic.Uint64
+	sessions atomic.Int64
 }
 
 // NewHost returns a host without sessions.
@@ -49,17 +50,17 @@ func NewHost(config Config) *Host {
 	if config.Users == nil {
 		config.Users = users.NewDirectory(config.Password)
 	}
-	return &Host{
-		config:   config,
-		started:  time.Now(),
-		sessions: make(map[uint64]*Session),
-	}
+	h := &Host{config: config, started: time.Now()}
+	rand.Read(h.runID[:])
+	return h
 }
 
 // A Session is the state of one connection, for use by one goroutine at a time.
 type Session struct {
 	// Transaction is the connection's MULTI and WATCH state, which RESET clears.
 	Transaction Transaction
+	// Connection, if set, adds to the Listing.
+	Connection interface{ Activity() Activity }
 
 	host                  *Host
 	id                    uint64
@@ -74,7 +75,6 @@ type Session struct {
 	user             *acl.User
 	users, trustedIn *users.Snapshot
 
-	// CLIENT LIST reads these from other sessions, so changes take the host's lock.
 	protocol                      resp.Protocol
 	name, library, libraryVersion string
 	userName                      string
@@ -88,26 +88,19 @@ func (h *Host) Open(remoteAddr, localAddr string) *Session {
 	}
 	s.Transaction.session = s
 	s.logOut()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.lastID++
-	s.id = h.lastID
-	h.sessions[s.id] = s
+	s.id = h.lastID.Add(1)
+	h.sessions.Add(1)
 	return s
 }
 
 // Close forgets the session.
 func (s *Session) Close() {
-	s.locked(func() { delete(s.host.sessions, s.id) })
+	s.host.sessions.Add(-1)
 	s.host.config.Users.Forget(s.id)
 }
 
-func (s *Session) locked(f func()) {
-	s.host.mu.Lock()
-	defer s.host.mu.Unlock()
-	f()
-	s.sender = ""
-}
+// relabel changes the client's name, user or library.
+func (s *Session) relabel(label *string, text string) { *label, s.sender = text, "" }
 
 // ID returns a number that no other session of the host has had.
 func (s *Session) ID() uint64 { return s.id }
@@ -211,7 +204,8 @@ func (s *Session) reset(dst []byte, _ [][]byte) []byte {
 	s.readOnly = false
 	s.refused = refusedSettings{}
 	s.logOut()
-	s.locked(func() { s.protocol, s.name = resp.RESP2, "" })
+	s.protocol = resp.RESP2
+	s.relabel(&s.name, "")
 	return resp.AppendStatus(dst, "RESET")
 }
 

@@ -81,9 +81,8 @@ func TestClient(t *testing.T) {
 	first, second := host.Open("a:1", "s:1"), host.Open("b:1", "s:1")
 	converse(t, second, "CLIENT ID", ":2", "CLIENT SETNAME a\nb", "-ERR Client names", "CLIENT SETINFO LIB-NAME x", "+OK",
 		"CLIENT TRACKING ON OPTIN", "-ERR Tallow sends no invalidations", "CLIENT REPLY OFF", "-ERR unknown subcommand",
-		"CLIENT LIST", `"id=1 addr=a:1 `)
-	first.Close()
-	converse(t, second, "CLIENT LIST", `"id=2 addr=b:1 laddr=s:1 name= age=`)
+		"CLIENT INFO", `"id=2 addr=b:1 laddr=s:1 name= age=`)
+	converse(t, first, "CLIENT INFO", `"id=1 addr=a:1 `)
 }
 
 func TestCommandDescriptions(t *testing.T) {

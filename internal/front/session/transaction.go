@@ -175,7 +175,7 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	}
 	t.session.refused.database = t.session.refused.database && !t.selects
 	for label, text := range t.labels {
-		t.session.locked(func() { *label = text })
+		t.session.relabel(label, text)
 	}
 	if t.refused != nil {
 		t.ensureBlock().Inherit(t.refused)

@@ -25,9 +25,7 @@ func (s *Session) become(user *acl.User) {
 			s.trustedIn = s.users
 		}
 	}
-	if name != s.userName {
-		s.locked(func() { s.userName = name })
-	}
+	s.relabel(&s.userName, name)
 }
 
 // logOut makes the client the default user, if that needs no password, or else a stranger.
@@ -100,5 +98,5 @@ func (s *Session) LogDenial(denial *acl.Denial) {
 	if s.Transaction.open {
 		context = acl.InBlock
 	}
-	s.host.config.Users.Log.Add(*denial, context, strings.TrimSpace(string(s.describe(nil))))
+	s.host.config.Users.Log.Add(*denial, context, strings.TrimSpace(string(s.Listing().Append(nil))))
 }

@@ -4,6 +4,7 @@ import "strings"
 
 // subcommandArities is for the commands whose key follows a subcommand.
 var subcommandArities = map[string]map[string]int{
+	"memory": {"usage": -3},
 	"xgroup": {"create": -5, "setid": -5, "destroy": 4, "createconsumer": 5, "delconsumer": 5},
 	"xinfo":  {"stream": -3, "groups": 3, "consumers": 4},
 }

@@ -1,5 +1,7 @@
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 var transactionFamily = family{
 	title: "Transactions, request IDs and versions", group: "transactions",
 	rows: []row{
@@ -58,7 +60,7 @@ var connectionFamily = family{
 
 var serverFamily = family{
 	title: "Server", group: "server",
-	leftOut: Omission{"Valkey's administration commands", "bgrewriteaof bgsave clusterscan commandlog debug failover lastsave latency lolwut memory module monitor " +
+	leftOut: Omission{"Valkey's administration commands", "bgrewriteaof bgsave clusterscan commandlog debug failover lastsave latency lolwut module monitor " +
 		"psync replconf replicaof save shutdown slaveof sync"},
 	rows: []row{
 		{0, "acl", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
@@ -71,6 +73,8 @@ var serverFamily = family{
 			"GET|SET parameter [arg ...]", "O(1), or O(nodes) for the slow log", "Returns the few settings that tools ask for, or sets those of the slow log."},
 		{0, "info", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"[section ...]", "O(1)", "Describes the server."},
+		{231, "memory", clustermap.Level4, -2, Read, secondKey, NoElements, LoadHeader, NoMerge,
+			"USAGE key [SAMPLES count]", "O(1)", "Estimates a key's bytes, whether or not it is in memory."},
 		{0, "role", level0, 1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"", "O(1)", "Replies that the server is a primary."},
 		{0, "slowlog", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,

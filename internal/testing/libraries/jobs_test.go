@@ -111,6 +111,12 @@ func TestAsynqThroughAFailover(t *testing.T) {
 		}
 		return err
 	})
+	if _, err := asynq.NewClientFromRedisClient(gateway).Enqueue(asynq.NewTask("unserved", make([]byte, 1000)), asynq.Queue("idle")); err != nil {
+		t.Fatal(err)
+	}
+	if queue, err := asynq.NewInspectorFromRedisClient(gateway).GetQueueInfo("idle"); err != nil || queue.Pending != 1 || queue.MemoryUsage < 1000 {
+		t.Errorf("asynq describes a queue as %+v, %v", queue, err)
+	}
 }
 
 // Messages are not stored, so those sent during a failover may be missed.

@@ -157,7 +157,16 @@ func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
 	cluster.Nodes[0].Kill()
 	operator.await("SLOWLOG LEN", `^[1-9]`)
 	cluster.Nodes[0].Start()
-	connect(t, cluster.Nodes[1]).await("CONFIG GET slowlog-max-len", "500")
+	cluster.WaitHealthy()
+	cluster.MustRun("move", "--key", "later", "--to", cluster.Nodes[0].Name)
+	restarted, other := connect(t, cluster.Nodes[0]), connect(t, cluster.Nodes[1])
+	testcluster.Eventually(t, func() error {
+		restarted.do("GET later")
+		if log := flat(other.do("SLOWLOG GET")); !regexp.MustCompile(` \d{1,4} \[GET later`).MatchString(log) {
+			return fmt.Errorf("a restarted node has the default threshold: %s", log)
+		}
+		return nil
+	})
 	everywhere("SLOWLOG RESET", "SLOWLOG GET", "[]")
 }
 
