@@ -40,6 +40,7 @@ That trace pointed at the scheduler, so we placed threads by hand. These are thr
 
 Three zones were also built in full (tag `path-zones`): they go by the cores' numbers, so nodes need not agree, and end when one fills up. In three pairs of runs, each first without them,
 p99 went from 4.8, 4.5 and 5.2 to 4.7, 4.6 and 4.5. The median fell by 0.1 to 0.25 ms, and p99.9 rose in all three. They were not kept.
+Tallow's figures in [Performance](../docs/performance.md#the-finale-at-peak) are from that build: with zones compiled out at 30,000 on the quiet machine, out of use at 90,000, and allowed on the busy one.
 
 Without affinity, none of these gained clearly either: spinning on backups, no spinning, no sender, the kernel's usual time slices, and logging before applying.
 One whole benchmark was lost because Go lowers `GOMAXPROCS` to the cores of a confined thread.
