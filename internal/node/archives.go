@@ -12,6 +12,13 @@ import (
 // archiveLease is how long the log waits for an archiver that has stopped. It outlasts a reboot of that one's machine.
 const archiveLease = 10 * time.Minute
 
+// diskIsCramped reports whether the log that is kept for archives and backups must go. What is left lasts until it has been deleted.
+func (n *Node) diskIsCramped() bool {
+	const leastGrowth = 256 << 20
+	growth, _ := n.engine.Store().DiskSpace()
+	return growth < leastGrowth
+}
+
 // archives holds each archive's last report, by its ID. The nodes keep them, since an archiver that has died reports no lag.
 type archives map[uint64]heardReport
 

@@ -63,6 +63,7 @@ func (n *Node) tick() {
 	n.checkLinks()
 	n.log.SealIfQuiet(time.Now())
 	n.tickHost(n.diskIsHung())
+	n.host.SetCramped(n.diskIsCramped())
 	n.host.TellCapacity(n.engine.Capacity())
 	n.engine.SetClockLead(n.host.ClockLead())
 	n.timeAtTick.Store(n.host.Now())

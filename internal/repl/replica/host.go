@@ -32,6 +32,7 @@ type Host struct {
 	lastTick time.Duration
 	clock    clock
 	stalled  bool
+	cramped  bool // see SetCramped
 	vitals   vitals.Monitor
 
 	clusterMap *clustermap.Map

@@ -21,14 +21,31 @@ type Tap struct {
 func (h *Host) Tap(reader uint64) Tap { return Tap{h, reader} }
 
 // Keep has the log keep the entries after a position for TapLease, whether this replica leads or follows.
-// It replaces the reader's last Keep for that partition. The log's hard limit overrides it.
+// It replaces the reader's last Keep for that partition. The log's hard limit overrides it, and so does SetCramped.
 func (t Tap) Keep(after clustermap.LogPosition) { t.KeepFor(after, TapLease) }
 
 // KeepFor is Keep for another length of time.
 func (t Tap) KeepFor(after clustermap.LogPosition, length time.Duration) {
-	if r := t.host.replica(after.Partition); r != nil {
+	if r := t.host.replica(after.Partition); r != nil && !t.host.cramped {
 		r.leases = slices.DeleteFunc(r.leases, func(l lease) bool { return l.reader == t.reader })
 		r.leases = append(r.leases, lease{t.reader, after.Seq + 1, t.host.now + length})
+	}
+}
+
+// SetCramped says whether the disk is about to refuse writes. Meanwhile no log is kept for any Tap,
+// since a reader can copy a partition again, and one that has stalled must not cost clients their writes.
+func (h *Host) SetCramped(cramped bool) {
+	began := cramped && !h.cramped
+	if h.cramped = cramped; !began {
+		return
+	}
+	for _, r := range h.replicas {
+		if r == nil || len(r.leases) == 0 {
+			continue
+		}
+		if r.leases = nil; !r.busy {
+			r.releaseLog()
+		}
 	}
 }
 

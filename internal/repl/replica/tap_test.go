@@ -53,6 +53,17 @@ func TestEveryReplicaKeepsTheLogUntilTheLeasesRunOut(t *testing.T) {
 		expect(4, "after the second has died")
 		h.SetTime(h.now + TapLease/2)
 		expect(0, "after both have")
+
+		h.Tap(1).Keep(after(1, 1))
+		expect(2, "with a new reader")
+		if h.SetCramped(true); log.keep != 0 {
+			t.Errorf("node %d waits for a sweep to free a cramped disk", h.self.Node)
+		}
+		h.Tap(1).Keep(after(1, 1))
+		expect(0, "while the disk is cramped")
+		h.SetCramped(false)
+		h.Tap(1).Keep(after(1, 2))
+		expect(3, "with room again")
 	}
 }
 
