@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 )
 
 // An archive is a folder:
@@ -87,63 +89,93 @@ func (a *archive) numbered(ctx context.Context, dir string) (numbers []segmentNu
 	return numbers, err
 }
 
-// newest returns the last segment's header, or a zero one.
-func (a *archive) newest(ctx context.Context) (*header, error) {
+// lastNumber returns the last segment's, or 0.
+func (a *archive) lastNumber(ctx context.Context) (segmentNumber, error) {
 	groups, err := a.numbered(ctx, segmentsDir)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	for _, group := range slices.Backward(groups) {
 		numbers, err := a.numbered(ctx, (group * groupSegments).group())
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		if len(numbers) > 0 {
-			return a.readHeader(ctx, numbers[len(numbers)-1])
+			return numbers[len(numbers)-1], nil
 		}
 	}
-	return new(header), nil
+	return 0, nil
 }
 
-// search returns the last header that is not late and the first that is, either of which may be nil. Lateness must never end.
-func (a *archive) search(ctx context.Context, newest *header, isLate func(*header) bool) (early, late *header, err error) {
-	if !isLate(newest) {
-		return newest, nil, nil
+// newest returns the last segment's header, or a zero one.
+func (a *archive) newest(ctx context.Context) (*header, error) {
+	last, err := a.lastNumber(ctx)
+	if last == 0 {
+		return new(header), err
 	}
-	late = newest
-	for low := a.First; low < late.Number; {
-		middle, err := a.readHeader(ctx, low+(late.Number-low)/2)
+	return a.readHeader(ctx, last)
+}
+
+// A boundary is where the headers begin to be late. Either side may be nil.
+type boundary struct {
+	early, late *header
+	// damage, if set, is that of the segment after early, which may or may not be late.
+	damage error
+}
+
+// search looks among the segments up to last, and steps over damaged ones. Lateness must never end.
+func (a *archive) search(ctx context.Context, last segmentNumber, isLate func(*header) bool) (found boundary, _ error) {
+	for low, middle, end := a.First, last, last+1; low < end; middle = low + (end-low)/2 {
+		h, damage := a.readHeader(ctx, middle)
+		err := damage
+		for next := middle + 1; isDamage(err) && next < end; next++ {
+			h, err = a.readHeader(ctx, next)
+		}
 		switch {
-		case err != nil:
-			return nil, nil, err
-		case isLate(middle):
-			late = middle
+		case err != nil && !isDamage(err):
+			return boundary{}, err
+		case h == nil || isLate(h):
+			end, found.late, found.damage = middle, cmp.Or(h, found.late), damage
 		default:
-			early, low = middle, middle.Number+1
+			low, found.early = h.Number+1, h
 		}
 	}
-	return early, late, nil
+	return found, nil
 }
 
 // cutAt returns the header of the last cut that is not after a time, or nil if that has been pruned or there is none.
-func (a *archive) cutAt(ctx context.Context, newest *header, unixMilli int64) (*header, error) {
-	h, _, err := a.search(ctx, newest, func(h *header) bool { return h.Instant > unixMilli })
-	switch {
+func (a *archive) cutAt(ctx context.Context, last segmentNumber, unixMilli int64) (*header, error) {
+	found, err := a.search(ctx, last, func(h *header) bool { return h.Instant > unixMilli })
+	switch h := found.early; {
 	case h == nil || h.Cut < a.First:
-		return nil, err
+		return nil, cmp.Or(err, found.damage)
+	case found.damage != nil && h.Instant < unixMilli:
+		return nil, fmt.Errorf("%w; for the last instant before it, give --until %s", found.damage, control.FormatInstant(h.Instant))
 	case h.Cut == h.Number:
 		return h, nil
+	default:
+		return a.readHeader(ctx, h.Cut)
 	}
-	return a.readHeader(ctx, h.Cut)
 }
 
 // oldestInstant returns that of the first cut that can be restored, or 0.
-func (a *archive) oldestInstant(ctx context.Context, newest *header) (int64, error) {
-	_, h, err := a.search(ctx, newest, func(h *header) bool { return h.Cut >= a.First })
-	if h == nil {
+func (a *archive) oldestInstant(ctx context.Context, last segmentNumber) (int64, error) {
+	found, err := a.search(ctx, last, func(h *header) bool { return h.Cut >= a.First })
+	if found.late == nil {
 		return 0, err
 	}
-	return h.Instant, nil
+	return found.late.Instant, nil
+}
+
+// covered returns the period from the first instant to the last whose header is sound.
+func (a *archive) covered(ctx context.Context, last segmentNumber) (period control.Period, err error) {
+	found, err := a.search(ctx, last, func(*header) bool { return false })
+	if found.early == nil {
+		return period, err
+	}
+	period.To = found.early.Instant
+	period.From, err = a.oldestInstant(ctx, found.early.Number)
+	return period, err
 }
 
 // chainsAt returns every partition's chain as of a segment.

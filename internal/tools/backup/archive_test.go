@@ -267,3 +267,35 @@ func TestDamagedArchiveIsRefusedByName(t *testing.T) {
 	sample.Check(t, c, keys)
 	wantRefusal(t, cluster, "needs a new or empty folder", "archive", filepath.Dir(dir))
 }
+
+func TestDamageSparesTheInstantsBeforeIt(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	archiver, dir := startArchive(t, cluster)
+	awaitCut(t, cluster)
+	first := control.FormatInstant(awaitReport(t, cluster, func(r control.ArchiveReport) bool { return r.Restorable.From > 0 }).Restorable.From)
+	needed := len(filesIn(t, dir, "segments", "*", "0*"))
+	testcluster.Eventually(t, func() error { // so that a search from the middle meets damage
+		if count := len(filesIn(t, dir, "segments", "*", "0*")); count <= 2*needed {
+			return fmt.Errorf("there are %d segments", count)
+		}
+		return nil
+	})
+	archiver.Stop()
+	later := filesIn(t, dir, "segments", "*", "0*")[needed:]
+	for _, path := range later[:len(later)-1] {
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+		cluster.MustRun("restore", dir, "--check", "--until", first)
+	}
+	if err := os.Truncate(later[len(later)-1], 9); err != nil {
+		t.Fatal(err)
+	}
+	_, err := cluster.Run("restore", dir, "--check")
+	_, advice, advised := strings.Cut(fmt.Sprint(err), "give --until ")
+	if !advised {
+		t.Fatalf("a damaged end gave %v", err)
+	}
+	cluster.MustRun("restore", dir, "--check", "--until", strings.Fields(advice)[0])
+}

@@ -142,8 +142,8 @@ func (a *archiver) resume(ctx context.Context) (err error) {
 	if a.stored, err = a.chainsAt(ctx, a.last); err != nil {
 		return err
 	}
-	if a.oldest, err = a.oldestInstant(ctx, a.last); err != nil {
-		a.Progress("WARNING " + err.Error()) // damage to old history must not stop the new
+	if a.oldest, err = a.oldestInstant(ctx, a.last.Number); err != nil {
+		return err
 	}
 	if a.cutAt = time.Now(); a.last.Cut != 0 {
 		a.cutAt = a.cutAt.Add(-max(time.Since(time.UnixMilli(a.last.Instant)), 0))

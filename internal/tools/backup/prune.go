@@ -29,8 +29,8 @@ func (a *archiver) pruneOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	newest := a.lastHeader()
-	if current.ID != a.ID || current.First > max(newest.Number, 1) { // this run has slept for so long that no segment was left to fence it
+	newest := a.lastHeader().Number
+	if current.ID != a.ID || current.First > max(newest, 1) { // this run has slept for so long that no segment was left to fence it
 		return errTakenOver
 	}
 	kept, err := current.cutAt(ctx, newest, a.clock.now()-a.keep.Milliseconds())

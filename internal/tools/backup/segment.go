@@ -149,7 +149,7 @@ func (a *archive) readSegment(ctx context.Context, number segmentNumber, wanted 
 func (a *archive) openFile(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	file, size, err := a.location.open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("the archive is incomplete: %q is missing", a.location.path(name))
+		err = damageError{fmt.Errorf("the archive is incomplete: %q is missing", a.location.path(name))}
 	}
 	return file, size, err
 }
@@ -159,8 +159,13 @@ func (a *archive) damaged(name string, err error) error {
 	if isFinal(err) {
 		return err
 	}
-	return fmt.Errorf("%q is damaged: %w", a.location.path(name), err)
+	return damageError{fmt.Errorf("%q is damaged: %w", a.location.path(name), err)}
 }
+
+// A damageError is about one file that is missing or damaged, so others may still be read.
+type damageError struct{ error }
+
+func isDamage(err error) bool { return errors.As(err, new(damageError)) }
 
 var errChecksum = errors.New("a checksum is wrong")
 

@@ -15,31 +15,28 @@ import (
 
 // findCut returns the header of the last cut that is not after until, or of the newest if that is zero.
 func (a *archive) findCut(ctx context.Context, until time.Time) (*header, error) {
-	newest, err := a.newest(ctx)
+	last, err := a.lastNumber(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if newest.Cut == 0 {
-		return nil, fmt.Errorf("the archive in %q has no instant to restore yet", a.Dir)
 	}
 	wanted := int64(math.MaxInt64)
 	if !until.IsZero() {
 		wanted = until.UnixMilli()
 	}
-	h, err := a.cutAt(ctx, newest, wanted)
+	h, err := a.cutAt(ctx, last, wanted)
 	if err != nil {
 		return nil, err
 	}
-	oldest, err := a.oldestInstant(ctx, newest)
-	covered := control.Period{From: oldest, To: newest.Instant}
+	covered, err := a.covered(ctx, last)
 	switch {
-	case h == nil && err != nil:
+	case err != nil:
 		return nil, err
+	case covered.To == 0:
+		return nil, fmt.Errorf("the archive in %q has no instant to restore yet", a.Dir)
 	case h == nil:
 		return nil, fmt.Errorf("the archive has nothing as old as %s; it covers %v", control.FormatInstant(wanted), covered)
-	case err == nil: // damage to older history is no obstacle
-		a.Progress(fmt.Sprintf("the archive covers %v", covered))
 	}
+	a.Progress(fmt.Sprintf("the archive covers %v", covered))
 	if !until.IsZero() && wanted-h.Instant >= shortestGap.Milliseconds() {
 		a.Progress(fmt.Sprintf("WARNING %s is in a gap of the archive, or past its end; the last instant before it is %s",
 			control.FormatInstant(wanted), control.FormatInstant(h.Instant)))
