@@ -59,3 +59,13 @@ On reserved cores at 40,000, eight took 3.3 s, with 4.6 and 43 ms, and two took 
 | Checking a draft's type | `TestDraftThatAClientHasReplacedIsNotFilled`: the partition loses its primary |
 | The slow nodes' wave | `TestNoNodeIsHeldWhileASlowOneIsAwaited` |
 | Keeping the segments between a base and the first checkpoint | `TestPruningKeepsAllThatTheFirstCheckpointNeeds`. The test on real processes missed it |
+
+## Faults that a drill found
+
+**A stalled archive refused every write.** With 5 MB of data on disks of 900 MiB, the leased log grew until clients got `OOM`, and stayed. The log gives way only below the reserve, which refused clients never reach.
+Now a node drops its leases 256 MiB before that. Making the whole log frugal there was rejected, since a move off a full node needs its share.
+At about 60 MB/s, 11 of 32,000 writes were still refused, against 10,477 before.
+
+**One damaged segment hid sound instants before it,** if it was the last or the search by time met it. The search now steps over damage, and fails only if the wanted instant may be in it.
+
+**`--match` deleted a live key** whose old value was a hash that had lost every field to expiry. Only the key's own expiry was looked at.

@@ -47,7 +47,7 @@ func showKeys(verb string, keys backup.KeyList) {
 	fmt.Printf("it will %s %s\n", verb, keyCount(keys.Count))
 	for _, key := range keys.Largest {
 		value := key.Type.String()
-		if key.Type != values.TypeString {
+		if key.Type != values.TypeString && key.Type != values.TypeStream { // a stream's elements are its pages
 			value += " of " + english.Plural(key.Elements, "element", "")
 		}
 		fmt.Printf("  %.200q, with a %s\n", key.Name, value)

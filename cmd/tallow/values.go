@@ -28,6 +28,7 @@ func plainTypes() []kong.Option {
 		kong.KindMapper(reflect.String, trimmed(readString)),
 		kong.KindMapper(reflect.Bool, switchMapper{}),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), trimmed(readDuration)),
+		kong.TypeMapper(reflect.TypeFor[time.Time](), trimmed(readTime)),
 		kong.TypeMapper(reflect.TypeFor[slog.Level](), trimmed(readLogLevel)),
 	}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
@@ -70,6 +71,16 @@ func readDuration(text string, target reflect.Value) error {
 		return fmt.Errorf("%q is not a duration such as 500ms, 1.5s, 10m, 1h30m, 7d or 2w", text)
 	}
 	target.SetInt(int64(duration))
+	return nil
+}
+
+// readTime takes what RFC 3339 allows, a space and small letters too. It refuses the zero time, which stands for none.
+func readTime(text string, target reflect.Value) error {
+	moment, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
+	if err != nil || moment.IsZero() {
+		return fmt.Errorf("%q is not a time with seconds and a zone, such as 2027-01-08T14:03:00Z or 2027-01-08T15:03:00+01:00", text)
+	}
+	target.Set(reflect.ValueOf(moment))
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -109,15 +108,18 @@ func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
 	return &r.plan, nil
 }
 
-var errExpired = errors.New("the key has expired")
+func (r *keyRestore) isPast(expiry int64) bool { return expiry != 0 && expiry <= r.now }
+
+// hasExpired reports whether the key that has just been packed is gone, as a hash also is with its last field.
+func (r *keyRestore) hasExpired(p *packer) bool {
+	return r.isPast(p.key.ExpiresAt) || r.isPast(p.emptyAt)
+}
 
 // rename gives a chosen key the name that it is to have.
 func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
 	switch {
 	case !r.has(key.Name) || bytes.HasPrefix(key.Name, []byte(draftPrefix)):
 		return false, nil
-	case key.ExpiresAt != 0 && key.ExpiresAt <= r.now:
-		return false, errExpired
 	case len(r.prefix)+len(key.Name) > command.MaxKeyBytes:
 		return false, finalError{fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes)}
 	}
@@ -131,10 +133,11 @@ func (r *keyRestore) makePlan(ctx context.Context, order []int) error {
 	return r.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: r.location, manifest: r.manifest, meter: meter}
 		p := &planner{ctx: ctx, restore: r, commander: r.newCommander(), unasked: map[clustermap.PartitionID][]PlannedKey{}}
+		p.to = p
 		defer p.commander.close()
 		for job := range jobs {
 			before := p.found
-			if err := files.read(ctx, clustermap.PartitionID(job), keysOnly{&packer{to: p}}); err != nil {
+			if err := files.read(ctx, clustermap.PartitionID(job), keysOnly{&p.packer}); err != nil {
 				return err
 			}
 			if meter.add(1, 0); p.found > before {
@@ -147,35 +150,45 @@ func (r *keyRestore) makePlan(ctx context.Context, order []int) error {
 	})
 }
 
-// A planner is the destination that takes no key, but adds each chosen one to the plan.
+// A planner is the destination that writes no key, but adds each chosen one to the plan.
 type planner struct {
+	packer
 	ctx       context.Context
 	restore   *keyRestore
 	commander *commander
+	discarded transfer.Builder
 	found     int
 	unasked   map[clustermap.PartitionID][]PlannedKey
+	current   PlannedKey
 }
 
 func (p *planner) batchFor(key *values.KeyInfo) (*transfer.Builder, error) {
-	const askEvery = 1 << 14
-	r := p.restore
-	chosen, err := r.rename(key)
-	if errors.Is(err, errExpired) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.plan.Expired, err = r.plan.Expired+1, nil
+	if chosen, err := p.restore.rename(key); !chosen {
+		return nil, err
 	}
-	if chosen {
-		target := r.partitionOf(key.Name)
-		p.unasked[target] = append(p.unasked[target], PlannedKey{key.Name, key.Type, key.Elements})
-		if p.found++; p.found%askEvery == 0 {
-			err = p.ask()
-		}
-	}
-	return nil, err
+	p.current = PlannedKey{key.Name, key.Type, key.Elements}
+	return &p.discarded, nil
 }
 
-func (*planner) packed(bool) error { return nil }
+func (p *planner) packed(complete bool) error {
+	const askEvery = 1 << 14
+	r := p.restore
+	if p.discarded.Start(transfer.Place{}); !complete {
+		return nil
+	}
+	if r.hasExpired(&p.packer) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.plan.Expired++
+		return nil
+	}
+	target := r.partitionOf(p.current.Name)
+	p.unasked[target] = append(p.unasked[target], p.current)
+	if p.found++; p.found%askEvery == 0 {
+		return p.ask()
+	}
+	return nil
+}
 
 // ask finds out which of the keys exist.
 func (p *planner) ask() error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -33,6 +34,9 @@ func TestChosenKeysAreRestoredAndNoOthers(t *testing.T) {
 	wantRefusal(t, cluster, fmt.Sprintf("OVERWRITE 1 key\n  %q", spoilt.Name), "restore", dir, "--match", "chosen:*")
 	wantRefusal(t, cluster, "no key of that instant matches", "restore", dir, "--match", "", "--yes")
 	wantRefusal(t, cluster, "--until needs an archive", "restore", dir, "--match", "*", "--until", "2027-01-08T14:03:00Z")
+	wantRefusal(t, cluster, "--until needs an archive", "restore", dir, "--until", "2027-01-08 14:03:00z")
+	wantRefusal(t, cluster, "with seconds and a zone", "restore", dir, "--until", "2027-01-08T14:03:00")
+	wantRefusal(t, cluster, "is not a time", "restore", dir, "--until", "0001-01-01T00:00:00Z")
 	wantRefusal(t, cluster, "--prefix needs --match", "restore", dir, "--prefix", "copy:")
 	sample.Check(t, c, append([]sample.Key{spoilt}, untouched...))
 
@@ -98,4 +102,34 @@ func TestLargeKeyIsRestoredInOneStepThroughAFailover(t *testing.T) {
 	restore.Resume()
 	awaitOutput(t, restore, "restored 1 key")
 	sample.CheckEach(t, c, []sample.Key{list})
+}
+
+func TestKeyWhoseOldValueHasExpiredIsKept(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c, dir := sample.Connect(t, cluster), ""
+	var expiry time.Time
+	for life := 2 * time.Second; !time.Now().Before(expiry); life *= 2 { // until a backup is taken in time
+		expiry = time.Now().Add(life)
+		at := expiry.Add(time.Second).UnixMilli()
+		sample.Do(t, c, "SET", "text", "old", "PXAT", at)
+		for name, count := range map[string]int{"small": 1, "large": 300, "mixed": 300} {
+			set := []any{"HSETEX", name, "PXAT", at, "FIELDS", count}
+			for field := range count {
+				set = append(set, field, strings.Repeat("v", 1000))
+			}
+			sample.Do(t, c, set...)
+		}
+		sample.Do(t, c, "HSET", "mixed", "lasting", 1)
+		dir = takeBackup(t, cluster)
+	}
+	time.Sleep(time.Until(expiry) + 2*time.Second)
+	var live []sample.Key
+	for _, name := range []string{"mixed", "text", "small", "large"} {
+		sample.Do(t, c, "SET", name, "live")
+		live = append(live, sample.Key{Name: name, Type: "string", Items: []string{"live"}})
+	}
+	wantRefusal(t, cluster, "leave out 3 keys", "restore", dir, "--match", "*")
+	cluster.MustRun("restore", dir, "--match", "*", "--yes")
+	sample.Check(t, c, append(live[1:], sample.Key{Name: "mixed", Type: "hash", Items: []string{"lasting", "1"}}))
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -34,10 +33,11 @@ func (r *keyRestore) writeKeys(ctx context.Context) error {
 	return r.inParallel(ctx, r.files, func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: r.location, manifest: r.manifest, meter: meter}
 		w := &keyWriter{ctx: ctx, restore: r, commander: r.newCommander(), small: map[clustermap.PartitionID][]command.Command{}}
+		w.packer.to = w
 		defer w.commander.close()
 		defer w.discardDraft()
 		for job := range jobs {
-			if err := files.read(ctx, clustermap.PartitionID(job), keysOnly{&packer{to: w}}); err != nil {
+			if err := files.read(ctx, clustermap.PartitionID(job), keysOnly{&w.packer}); err != nil {
 				return err
 			}
 			meter.add(1, 0)
@@ -49,6 +49,7 @@ func (r *keyRestore) writeKeys(ctx context.Context) error {
 // A keyWriter is the destination that writes keys with command.FillKey. A key of one batch takes one
 // command. A larger one is built as a draft in its slot, and its last piece puts it in the key's place.
 type keyWriter struct {
+	packer    packer
 	ctx       context.Context
 	restore   *keyRestore
 	commander *commander
@@ -65,11 +66,7 @@ type keyWriter struct {
 }
 
 func (w *keyWriter) batchFor(key *values.KeyInfo) (*transfer.Builder, error) {
-	chosen, err := w.restore.rename(key)
-	if errors.Is(err, errExpired) {
-		err = nil
-	}
-	if !chosen {
+	if chosen, err := w.restore.rename(key); !chosen || w.restore.isPast(key.ExpiresAt) {
 		return nil, err
 	}
 	w.name = key.Name
@@ -93,6 +90,9 @@ func (w *keyWriter) packed(complete bool) error {
 	switch {
 	case !complete:
 		return w.extendDraft()
+	case w.restore.hasExpired(&w.packer):
+		w.discardDraft()
+		return nil
 	case w.pieces > 0:
 		return w.finishDraft()
 	}
@@ -166,4 +166,5 @@ func (w *keyWriter) discardDraft() {
 		names = append(names, w.draft(pieces))
 	}
 	_, _ = w.commander.run(ctx, newCommand(command.Lookup([]byte("del")), names[0], names[1:]...)) // otherwise it expires
+	w.pieces, w.unsent = 0, nil
 }

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/values"
@@ -30,6 +32,8 @@ type packer struct {
 	key   values.KeyInfo
 	batch *transfer.Builder
 	name  []byte
+	// emptyAt is when the last of its elements so far expires.
+	emptyAt int64
 }
 
 func isFull(batch *transfer.Builder) bool { return len(batch.Payload()) >= batchBytes }
@@ -44,7 +48,7 @@ func (p *packer) Key(key values.KeyInfo) (err error) {
 	if key.Name = p.name; key.ExpiresAt != 0 {
 		key.ExpiresAt -= p.setBack
 	}
-	p.key = key
+	p.key, p.emptyAt = key, 0
 	if p.batch, err = p.to.batchFor(&p.key); p.batch != nil {
 		p.batch.Key(p.key.Name, key.Type)
 	}
@@ -58,6 +62,7 @@ func (p *packer) Element(element values.Element) error {
 	if element.ExpiresAt != 0 {
 		element.ExpiresAt -= p.setBack
 	}
+	p.emptyAt = max(p.emptyAt, cmp.Or(element.ExpiresAt, math.MaxInt64))
 	var rest []byte
 	if p.key.Type.Traits().Shape == values.Text && len(element.Member) > pieceBytes {
 		element.Member, rest = element.Member[:pieceBytes], element.Member[pieceBytes:]
