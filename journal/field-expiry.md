@@ -40,3 +40,19 @@ A small hash keeps its expiries in its header. A hash with none has a nil pointe
 - **`restore --match`** builds a large key under a draft name, and takes a missing draft for a repeated batch. A draft whose fields had all expired would vanish, so it holds one lasting field until it is complete.
 
 Snapshots had general "sections" in reserve for this. One number for each element was enough, so they are gone.
+
+## Measurements
+
+One run on a busy machine, with three nodes, 64 callers, and a single Valkey 9.1 that syncs each write. Rates are thousands a second, and another run moved some by half.
+
+| | Valkey | node | gateway | Go client |
+| --- | --- | --- | --- | --- |
+| `SET`, for scale | 37 | 47 | 51 | 22 |
+| `HSETEX`, 8 fields | 29 | 39 | 38 | 14 |
+| `HSETEX`, 200,000 fields | 28 | 31 | 23 | 15 |
+| `HTTL`, the same | 94 | 84 | 95 | 50 |
+| `HGET` while some field expires in every millisecond | 82 | 43 | 30 | 15 |
+
+The last row is the price of never showing a field again: a read that finds any field of its hash overdue goes through the log. A backup sends it to the primary.
+
+With 256 MiB for each node, a bulk load with expiries took 2.6 times as long as one without. When 460,000 fields expired in one millisecond, the longest wait was 0.3 s.

@@ -45,6 +45,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | Only go-redis, and a nameless client that has sent `READONLY`, see backups in `CLUSTER SLOTS` | Most libraries give an address one role, so a node needs a second one: [backup reads](backup-reads.md) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. A restore does not bring back loaded scripts, and their cache is outside the memory budget | [Scripts](scripts.md) |
 | During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
+| On 4 MB, `BITOP` takes 11 to 15 ms and `BITCOUNT` 1.2 to 2, where Valkey takes 1.1 and 0.2. A tighter loop gained nothing measurable. A dense `PFCOUNT` has a third of Valkey's rate, since it stores no count | `exec/handler/bits.go` |
 | Settling a mass expiry of one hash's fields takes a scan of them, for which its partition may wait | [Field expiry](field-expiry.md) |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
 | Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID. A node-redis script takes the ID of its block's scope | [Adapters](adapters.md) |

@@ -228,11 +228,7 @@ func TestExpiredFieldsLeaveTheDiskUnasked(t *testing.T) {
 		}
 		n.call(args...)
 	}
-	for due, deadline := true, time.Now().Add(patience); due && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		n.now += 1000
-		n.apply(n.nextEntry(nil), nil)
-		n.onCore(func() { due = n.engine.Store().Partition(testPartition).NextExpiry() != 0 })
-	}
+	n.sweepAll()
 	n.reopen()
 	var state records.State
 	n.onCore(func() { state = *n.engine.Store().Partition(testPartition).State() })
@@ -267,6 +263,7 @@ func TestASmallHashIsReadOutsideTheLogOnceItsFieldHasExpiredThere(t *testing.T) 
 	n.putOffSweep()
 	n.now += 100
 	n.tickIfDue(true)
+	n.now++
 	entries := len(n.log)
 	if n.expect("HLEN {t}h", ":1"); len(n.log) != entries {
 		t.Error("the read was logged, so a backup could not have answered it")
@@ -280,5 +277,47 @@ func (n *node) putOffSweep() {
 	n.tickIfDue(true)
 	for swept := false; !swept; time.Sleep(time.Millisecond) {
 		n.onCore(func() { swept = n.engine.Store().Stats().ExpiredKeys > 0 })
+	}
+}
+
+func TestTheSweepSparesAFieldThatIsWrittenMeanwhile(t *testing.T) {
+	const count = 300
+	n, expire := newNode(t, engine.Options{}), words("HPEXPIRE", "{t}h", "50", "FIELDS", strconv.Itoa(count))
+	n.fill("HSET", "{t}h", count, func(i int) []string {
+		expire = append(expire, playerName(i))
+		return words(playerName(i), "old", "lasting", "0")
+	})
+	n.call(expire...)
+	n.putOffSweep()
+	n.now += 100
+	n.expect("HLEN {t}h", ":1") // which settles it, so that the writes below wait for nothing
+	written := 0
+	n.onCore(func() {
+		n.aroundPosted = func(work func()) {
+			if p := n.engine.Store().Partition(testPartition); !p.Busy() && written < count {
+				tx := p.Apply(p.Applied(), 0)
+				tx.Key([]byte("{t}h")).Hash().Put([]byte(playerName(written)), []byte("new"))
+				tx.End()
+				written++
+			}
+			work()
+		}
+	})
+	n.sweepAll()
+	n.onCore(func() { n.aroundPosted = nil })
+	for i := range written {
+		n.expect("HGET {t}h "+playerName(i), `"new"`)
+	}
+	if fields := len(n.do("HKEYS {t}h").Elements); fields != 1+written || written == 0 {
+		t.Errorf("%d fields are left after %d writes", fields, written)
+	}
+}
+
+// sweepAll lets time pass until nothing has an expiry.
+func (n *node) sweepAll() {
+	for due, deadline := true, time.Now().Add(patience); due && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		n.now += 1000
+		n.apply(n.nextEntry(nil), nil)
+		n.onCore(func() { due = n.engine.Store().Partition(testPartition).NextExpiry() != 0 })
 	}
 }
