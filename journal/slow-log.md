@@ -28,6 +28,17 @@ A node of release 0.2 would answer it and upset the tags, so a connection first 
 
 Clients such as go-redis parse an entry's fields by position, and Valkey's own tests want six. So the user follows the client's name, and is left out for the default user.
 
+## Cost
+
+`valkey-benchmark -c 100 -n 400000 -r 100000 zincrby board 1 p__rand_int__`, through the gateway of `tallow dev` on 12 cores of a busy machine. Without pipelines, nearly every request has a new sender.
+
+| alternate runs | updates a second | gateway's µs each | nodes' µs each |
+| --- | --- | --- | --- |
+| Before | 33,500, 40,400, 50,400 | 43, 39, 30 | 77, 67, 52 |
+| With senders, counters and the log | 34,700, 43,300, 52,000 | 40, 36, 31 | 70, 62, 52 |
+
+The machine's drift is far larger than any cost. A node at its full rate on 16 socket threads was not timed; each loop has counters of its own.
+
 ## Settings
 
 The map would keep a threshold for good, but `CONFIG SET` would then need the controllers during the very trouble that is being examined. Valkey forgets it at a restart too.

@@ -3,6 +3,7 @@ package operators
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,7 +39,12 @@ func clientsTranscript(t *testing.T, server *testcluster.Process) (lines []strin
 	} {
 		reply := flat(operator.do("CLIENT LIST LIB-NAME test " + names.Replace(filter)))
 		if !strings.HasPrefix(reply, "ERR") {
-			reply = strings.Join(comparable.FindAllString(reply, -1), "")
+			var rows []string
+			for row := range strings.Lines(reply) {
+				rows = append(rows, strings.Join(comparable.FindAllString(row, -1), ""))
+			}
+			slices.Sort(rows) // Valkey rotates its list
+			reply = strings.Join(rows, "\n")
 		}
 		lines = append(lines, fmt.Sprint("LIST ", filter, ": ", reply))
 	}
@@ -59,13 +65,13 @@ func clientsTranscript(t *testing.T, server *testcluster.Process) (lines []strin
 }
 
 func TestClientsAreListedAndKilledAsInValkey(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	valkey := cluster.NewProcess("valkey")
 	host, port, _ := strings.Cut(valkey.Addr, ":")
 	valkey.Binary, valkey.Args = testcluster.Program(t, "valkey-server"), []string{"--bind", host, "--port", port, "--dir", t.TempDir()}
 	valkey.Start()
 	want := clientsTranscript(t, valkey)
-	for _, server := range []*testcluster.Process{cluster.Primary("k"), cluster.Gateway} {
+	for _, server := range []*testcluster.Process{cluster.Primary("k"), patientGateway(cluster)} {
 		for i, got := range clientsTranscript(t, server) {
 			if got != want[i] {
 				t.Errorf("%s gave\n%s\nwant\n%s", server.Name, got, want[i])
@@ -90,7 +96,7 @@ func TestALeakedConnectionIsFoundByItsIdleTime(t *testing.T) {
 
 func TestAGatewayTellsTheSizesOfTheClusterAndOfKeys(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{"TALLOW_MEMORY=256MiB"}})
-	c := connect(t, cluster.AddGateway("--request-timeout", "60s"), "MSET a 1 b 2 c 3 d "+strings.Repeat("v", 1000))
+	c := connect(t, patientGateway(cluster), "MSET a 1 b 2 c 3 d "+strings.Repeat("v", 1000))
 	for _, field := range []string{
 		`db0:keys=4\b`, `maxmemory:805306368\r`, `maxmemory_policy:noeviction`, `used_memory:[1-9]`, `run_id:[0-9a-f]{40}\r`,
 		`used_cpu_user:\d+\.\d{6}\r`, `instantaneous_ops_per_sec:[1-9]`, `server_mode:standalone`,

@@ -67,6 +67,10 @@ func (c *client) await(line, pattern string) {
 	})
 }
 
+func patientGateway(cluster *testcluster.Cluster) *testcluster.Process {
+	return cluster.AddGateway("--request-timeout", "60s")
+}
+
 func flat(value resp.Value) string {
 	if value.Kind == resp.Int {
 		return fmt.Sprint(value.Int)
@@ -83,7 +87,7 @@ func flat(value resp.Value) string {
 func TestSlowLogAndTopNameTheSortThatHeldABoard(t *testing.T) {
 	const members, updates = 100_000, 3000
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{"TALLOW_SLOWLOG_LOG_SLOWER_THAN=2000", "TALLOW_SLOWLOG_MAX_LEN=1000"}})
-	gateway := cluster.AddGateway("--request-timeout", "60s")
+	gateway := patientGateway(cluster)
 	operator := connect(t, gateway, "ACL SETUSER analyst on >hunter2 ~board +@read +@connection")
 	for first := 0; first < members; first += 2000 {
 		line := []byte("ZADD board")
@@ -122,8 +126,9 @@ func TestSlowLogAndTopNameTheSortThatHeldABoard(t *testing.T) {
 }
 
 func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Gateway: true})
-	operator := connect(t, cluster.Gateway)
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
+	gateway := patientGateway(cluster)
+	operator := connect(t, gateway)
 	everywhere := func(line, question, want string) {
 		t.Helper()
 		testcluster.Eventually(t, func() error { // a starved node may miss one
@@ -141,7 +146,7 @@ func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
 	operator.await("ACL SETUSER game on >hunter2 ~* +@all", "OK")
 	for i := range 10 { // more than the gateway has loops, so that some share a connection to a node
 		name := fmt.Sprint("server", i)
-		c := connect(t, cluster.Gateway, "AUTH game hunter2", "CLIENT SETNAME "+name, "SET k "+name)
+		c := connect(t, gateway, "AUTH game hunter2", "CLIENT SETNAME "+name, "SET k "+name)
 		c.send("MULTI", "SET a "+name, "SET b "+name, "EXEC")
 		for _, key := range []string{"k", "a", "b"} {
 			operator.await("SLOWLOG GET -1", fmt.Sprintf(`SET %s %s\] %s %s \(user game\)`, key, name, c.LocalAddr(), name))
@@ -172,7 +177,7 @@ func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
 
 func TestCommandsAndErrorsAreCounted(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
-	c := connect(t, cluster.AddGateway("--request-timeout", "60s"))
+	c := connect(t, patientGateway(cluster))
 	for _, line := range []string{"SET k v", "GET k", "GET k", "GET", "LPOP k", "NOSUCH", `EVAL "return {err='a:b,c=d x'}" 1 k`} {
 		c.do(line)
 	}
