@@ -35,6 +35,7 @@ The core can always do it too, so no result depends on a helper, and the replica
 
 The partition's state and the key's record are published with each batch, so a draft's position is exact. Rollback is one more move.
 A panic in a move is kept, and raised in the core's next use of the set.
+We first tested with one board only, and missed a wrong answer: a block that took one set's tree back was shown without the queued moves of another. All editions are now shown by one function.
 
 Adding or removing a member changes the table that readers search, and a rank read behind a change in the same run needs unpublished moves. For those the core takes the tree back until 128 changes in a row have been plain.
 So **a board gains little while more than about one update in 200 is a new member's**, and stock clients that pipeline a rank behind each update gain nothing.

@@ -20,7 +20,9 @@ const hotMembers = 5000
 func newHotBoard(t *testing.T) *node {
 	n := newNode(t, engine.Options{})
 	n.slice.Time = time.Hour
-	n.fill("ZADD", "board", hotMembers, func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} })
+	for _, key := range []string{"board", "{board}week"} {
+		n.fill("ZADD", key, hotMembers, func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} })
+	}
 	n.changeSettings(func(s *clustermap.Settings) { s.StoredReplyBytes = 600 })
 	return n
 }
@@ -29,18 +31,24 @@ func newHotBoard(t *testing.T) *node {
 func hotBoardCalls(random *rand.Rand) []string {
 	member := playerName(random.IntN([]int{10, hotMembers}[random.IntN(2)]))
 	increment := fmt.Sprint("ZINCRBY board ", random.IntN(2001)-1000, " ", member)
+	weekly := strings.Replace(increment, "board", "{board}week", 1)
 	others := [][]string{
 		{increment + "; ZREVRANK board " + member},
 		{increment + "; ZREM board " + member, increment},
 		{increment + "; ZMSCORE board " + strings.Repeat(member+" ", 200)}, // is rolled back, for its reply
 		{increment + "; ZRANGE board 0 200"},
 		{"ZADD board GT 2500 " + member + "; ZSCORE board " + member},
+		{increment + "; ZREM {board}week " + member + "; " + weekly},
+		{weekly + "; ZREM board " + member + "; " + increment, "ZRANK {board}week " + member},
 		{"FREEZE board", increment, "THAW board"},
 		{increment + "; RENAME board {board}old", "RENAME {board}old board"},
 		{increment + "; COPY board {board}old", increment + "; PEXPIRE board 1", increment, "RENAME {board}old board"},
 	}
 	if random.IntN(150) == 0 {
 		return others[random.IntN(len(others))]
+	}
+	if random.IntN(4) == 0 {
+		return []string{increment + "; " + weekly}
 	}
 	return []string{increment}
 }
@@ -92,6 +100,7 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 		to = min(from+1+random.IntN(100), len(want))
 		shared.share("board")
 		shared.share("{board}old")
+		shared.share("{board}week")
 		shared.applyInRuns(plain.log[first+from:first+to], replies[from:to])
 		applied.Store(uint64(first + to))
 		for enough := attempts.Load() + uint64(random.IntN(draftsInStep*readers)); attempts.Load() < enough; {
