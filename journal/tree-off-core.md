@@ -59,6 +59,19 @@ On 2M members the tree is cheaper, and the queue takes only a fifth off applying
 In six alternating pairs on a busy machine, pipelined updates ran at 227,000 to 263,000 a second before and 214,000 to 279,000 after: no clear gain.
 At the finale's 30,000 a second the three nodes used 2 to 7% more CPU in four pairs, and a quarter more in two. Loading took the same time. The tails were the machine's.
 
+## The whole cluster
+
+We have no sound alternating comparison. These are update times in ms for the finale at 150,000 a second, of which 100,000 are updates, with 3,000 Go clients and three nodes on 22 Milan cores.
+
+| run | before | after |
+| --- | --- | --- |
+| Calm host, p99. Before is two runs on 40M members, and after is one on 10M | 44, 48 | 23 |
+| The run just ahead of that one, with the queue switched off. It was the first after a load and a restart | 8,300, with refusals | |
+| Starved host, 40M, three alternating runs, p99. All had refusals | 991, 514, 1,835 | 4,489, 684, 218 |
+| The same with the primary killed, longest wait | unfinished, 5,243, unfinished | 4,620, 975, 127 |
+
+In the last two rows (`tree-trial-3`) the host withheld a tenth to a third of all CPU time, and the generator was up to seconds late. They decide nothing.
+
 ## What stands in the way
 
 The tag `tree-trial-2` has probes, and a generator of plain RESP that is cheap enough for 400,000 a second on ten cores. With 10M members on Milan, and the reads spread over all three nodes, these are single runs:
