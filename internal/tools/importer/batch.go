@@ -2,10 +2,15 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A batch is sent once it has batchBytes, counting commandBytes more for each command.
@@ -57,24 +62,60 @@ func sizeOf(texts []string) (size int) {
 	return size
 }
 
-// batchFor returns one that writes to Tallow. The client gives each write a request ID, and keeps their order through a failover.
+// batchFor returns one that writes to Tallow. Each slot's commands go as one block, under
+// one request ID, so a retry can neither repeat one nor change their order.
 func batchFor(target *client.Client) *batch {
 	return &batch{send: func(ctx context.Context, commands [][]string) error {
-		if len(commands) == 1 { // only then has nothing passed a write that found no room
-			_, err := whenThereIsRoom(func() (client.Reply, error) { return target.Do(ctx, commands[0]) })
-			return refusal(commands[0], err)
-		}
-		pipeline := make([]client.Command, len(commands))
-		for i, args := range commands {
-			pipeline[i] = client.Command{args}
-		}
-		for i, result := range target.Pipeline(ctx, pipeline...) {
-			if result.Err != nil {
-				return refusal(commands[i], result.Err)
+		blocks := map[clustermap.Slot][][]string{}
+		for _, args := range commands {
+			parsed, err := parse(args)
+			if err != nil {
+				return refusal(args, err)
 			}
+			slot := clustermap.SlotOf(parsed.Key)
+			blocks[slot] = append(blocks[slot], args)
 		}
-		return nil
+		var writes errgroup.Group
+		for _, block := range blocks {
+			writes.Go(func() error { return writeBlock(ctx, target, block) })
+		}
+		return writes.Wait()
 	}}
+}
+
+func parse(args []string) (command.Command, error) {
+	raw := make([][]byte, len(args))
+	for i, arg := range args {
+		raw[i] = []byte(arg)
+	}
+	return command.Parse(raw)
+}
+
+// writeBlock halves a block that finds no room, or passes a limit, since that has changed nothing.
+func writeBlock(ctx context.Context, target *client.Client, commands [][]string) error {
+	if len(commands) == 1 {
+		_, err := whenThereIsRoom(func() (client.Reply, error) { return target.Do(ctx, commands[0]) })
+		return refusal(commands[0], err)
+	}
+	block := make([]client.Command, len(commands))
+	for i, args := range commands {
+		block[i] = client.Command{args}
+	}
+	replies, err := target.Multi(ctx, block...)
+	if half := len(commands) / 2; errors.Is(err, client.ErrOutOfMemory) {
+		if err := writeBlock(ctx, target, commands[:half]); err != nil {
+			return err
+		}
+		return writeBlock(ctx, target, commands[half:])
+	} else if err != nil {
+		return refusal(commands[0], err)
+	}
+	for i, reply := range replies.All() {
+		if err := reply.Err(); err != nil {
+			return refusal(commands[i], err)
+		}
+	}
+	return nil
 }
 
 // refusal names the command that got an error, if any.

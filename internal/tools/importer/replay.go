@@ -49,11 +49,7 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	case "RESTORE":
 		return refusal(args, s.restore(ctx, args))
 	}
-	raw := make([][]byte, len(args))
-	for i, arg := range args {
-		raw[i] = []byte(arg)
-	}
-	parsed, err := command.Parse(raw)
+	parsed, err := parse(args)
 	for key := range parsed.Keys() {
 		delete(s.untouched, string(key))
 	}

@@ -1,0 +1,47 @@
+# Following a live Valkey
+
+**Problem.** An import read keys at different moments, so it failed on a board that was being written to. Moving in meant stopping the game for the whole copy and comparison.
+
+## Getting the writes
+
+| option | outcome |
+| --- | --- |
+| Keyspace notifications, and copy each changed key again | A hot board never settles, and notifications are lost with the connection |
+| `MONITOR` | It has no offset, so nothing says which writes a copy already has |
+| Be a replica: `PSYNC`, a snapshot, then commands | Chosen |
+
+No library for RDB was to be had, so `importer/rdb` reads the encodings of Redis 7 and later. It passes on one element at a time.
+
+The link writes to temporary files, and the loader reads those, so a slow load does not fill the source's output buffer. That was not enough: a saturated Valkey took 150 s
+to send its snapshot, and hung up by itself. The import copied that master again, and the guide now raises the limit.
+A snapshot of another history ends the import, since a source that restarts empty would otherwise wipe the only copy.
+
+## Expiry
+
+With any lag, Tallow could expire a key whose `PERSIST` or `RENAME` is on its way.
+
+| option | outcome |
+| --- | --- |
+| Set all expiries at the cutover | It grows with the number of sessions |
+| Notice it, and fetch the key again | Commands on several keys spread the error |
+| Put off only the expiries of the next three minutes | Chosen. It costs the importer each such key's name |
+
+Fields were first held in the same way. But Valkey sends `HPEXPIREAT ... GT` with the fields that failed the condition too, so the importer had to ask Tallow about each.
+On a busy machine a test's lag grew to 15 s. Now all fields are held, which keeps their order.
+
+Two guesses about Valkey were wrong, and random commands found both. An `XAUTOCLAIM` that finds nothing creates a consumer that no replica hears of. A `COPY` drops expired fields in silence.
+
+## Applying
+
+A plain pipeline caught up with the finale's board at 130,000 writes a second. But with mixed commands, under the race detector on a busy machine, it fell behind at 600 a second.
+The likely cause is that a pipeline waits a round trip behind each write that returns data. Also, an `OOM` in its middle can't be retried. Each slot's share of a batch is now one block.
+
+## Verifying
+
+Comparing 23 million elements takes minutes, so it can't be part of a cutover. The comparison runs under load instead: read pages and the source's offset, apply up to that offset, compare.
+The cutover then checks offsets and counts, and compares for 2 s more. A key that is replayed wrongly after its turn is found only by that, or by `--verify-for 0`.
+
+## Export
+
+It reads each key as one long reply, in pieces, which gives one instant in bounded memory. With 4 million small keys, many of them cold, it made only 8,000 keys a second on a busy machine.
+Going from 32 keys at a time to 2,000 showed no gain there, and the cause is not known.
