@@ -34,7 +34,7 @@ Two guesses about Valkey were wrong, and random commands found both. An `XAUTOCL
 ## Applying
 
 A plain pipeline caught up with the finale's board at 130,000 writes a second. But with mixed commands, under the race detector on a busy machine, it fell behind at 600 a second.
-The likely cause is that a pipeline waits a round trip behind each write that returns data. Also, an `OOM` in its middle can't be retried. Each slot's share of a batch is now one block.
+The likely cause is that a pipeline waits a round trip behind each write that returns data. Also, an `OOM` in its middle can't be retried. Each slot's share of a batch is now one block. That catches up at 150,000 a second or more, on quieter cores; the two were not timed side by side.
 
 ## Verifying
 
