@@ -15,6 +15,9 @@ A logged message's ID is its entry's position, so every replica agrees on it. Ba
 **Two traps.** Keeping only a source's highest number would drop a first attempt that another hub's message had overtaken in a move. So relays keep a set, and use the highest forgotten number only against repeats.
 A repeat would also reach those who subscribed long after the message was published. It therefore carries its age, which needs no common clock with the subscriber.
 
+The age was not enough. It allows 50 ms for clocks and leaves out the time on the way, so a new subscriber got the last messages from before its time at the next move, seconds after later ones.
+Under kills, pauses and moves that befell 20 of 397 subscriptions. A relay now also drops a repeat once a later message of the same source and slot has passed, and it befell none of 406.
+
 Celery also hung with no fault, at about its 25th task. It sends `SUBSCRIBE` without awaiting the reply, and by its source Python's collector sends a burst of `UNSUBSCRIBE`s, each of which held the connection
 for a round trip to the hubs. They no longer do, and that hang is gone. A new subscription now goes to the backups at once too, without first asking a primary that may be dead. At a load average of 300, 2 of 3,000 tasks still beat their subscription.
 

@@ -50,6 +50,7 @@ type Relay struct {
 	unsentBytes int
 	lastID      command.MessageID
 	delivered   duplicateFilter
+	order       orderFilter
 }
 
 // An uplink is a relay's end of its connection to a hub.

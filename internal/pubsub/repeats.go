@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -76,4 +77,29 @@ func (f *duplicateFilter) forgetOlder() {
 		f.forgotten[id.Source] = highest
 	}
 	f.recent, f.older = map[command.MessageID]bool{}, f.recent
+}
+
+// An orderFilter drops a repeat that a later message has passed. A relay has not seen what was published before
+// it had a subscriber, and a repeat's age is too rough to tell those messages from the first ones after.
+type orderFilter struct {
+	// These have the highest number that has passed in each lane.
+	recent, older map[lane]uint64
+}
+
+// A lane's messages are sent in order.
+type lane struct {
+	source uint64
+	slot   clustermap.Slot
+}
+
+func (f *orderFilter) admit(s stamp, channel []byte) bool {
+	l := lane{s.id.Source, clustermap.SlotOf(channel)}
+	if s.id.Number < max(f.recent[l], f.older[l]) {
+		return !s.isRepeat()
+	}
+	if f.recent == nil || len(f.recent) == generationSize {
+		f.recent, f.older = map[lane]uint64{}, f.recent
+	}
+	f.recent[l] = s.id.Number
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 func TestAMessagePassesOnceHoweverMuchIsForgotten(t *testing.T) {
@@ -42,4 +43,32 @@ func TestARepeatReachesOnlyThoseWhoHadSubscribed(t *testing.T) {
 			t.Errorf("the early subscriber got %d messages, and the late one %d", toEarly, toLate)
 		}
 	})
+}
+
+// A repeat's age leaves out its time on the way, so it may seem younger than a subscription that followed it.
+func TestARepeatNeverFollowsALaterMessage(t *testing.T) {
+	for _, topic := range []Topic{{Channel, "news"}, {Pattern, "*"}} {
+		synctest.Test(t, func(t *testing.T) {
+			r, inbox := NewRelay(t.Context(), nil), NewInbox(func() {}, nil)
+			r.join(inbox, topic)
+			time.Sleep(time.Second)
+			for _, step := range []struct {
+				id      command.MessageID
+				age     time.Duration
+				channel string
+				arrives bool
+			}{
+				{command.MessageID{Source: 1, Number: 2}, 0, "news", true},
+				{command.MessageID{Source: 1, Number: 4}, 0, "other", topic.Kind == Pattern},
+				{command.MessageID{Source: 1, Number: 1}, time.Second, "news", false},
+				{command.MessageID{Source: 1, Number: 3}, time.Second, "news", true},
+				{command.MessageID{Source: 2, Number: 1}, time.Second, "news", true},
+			} {
+				r.deliver(Channel, stamp{step.id, step.age}, []resp.Value{{Kind: resp.Bulk, Bytes: []byte("*")}}, []byte(step.channel), nil)
+				if arrived := len(inbox.TakeAll()) == 1; arrived != step.arrives {
+					t.Errorf("for %v, %+v arrived: %v", topic, step, arrived)
+				}
+			}
+		})
+	}
 }

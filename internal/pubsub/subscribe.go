@@ -325,7 +325,7 @@ func (r *Relay) deliver(kind Kind, s stamp, patterns []resp.Value, channel, payl
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.delivered.admit(s) {
+	if !r.order.admit(s, channel) || !r.delivered.admit(s) {
 		return
 	}
 	for _, topic := range topics {
