@@ -41,6 +41,9 @@ The likely cause is that a pipeline waits a round trip behind each write that re
 Comparing 23 million elements takes minutes, so it can't be part of a cutover. The comparison runs under load instead: read pages and the source's offset, apply up to that offset, compare.
 The cutover then checks offsets and counts, and compares for 2 s more. A key that is replayed wrongly after its turn is found only by that, or by `--verify-for 0`.
 
+A random load on a cluster showed that a master can hold keys of another's slot: Valkey 9.1.0 runs `MSETEX` wherever it is sent. Replaying those overwrote the true keys, and the comparison retried on `MOVED` for ever.
+Leaving them out would put every count off, so such a key now ends the import.
+
 ## Export
 
 It reads each key as one long reply, in pieces, which gives one instant in bounded memory. With 4 million small keys, many of them cold, it made only 8,000 keys a second on a busy machine.

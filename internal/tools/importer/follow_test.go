@@ -328,6 +328,23 @@ func TestFollowACluster(t *testing.T) {
 	f.awaitFailure("slots are moving")
 }
 
+func TestFollowEndsAtAKeyThatAnAbandonedMoveLeftBehind(t *testing.T) {
+	t.Parallel()
+	servers := startValkeyCluster(t, 2, 2)
+	owner, other, slot := servers[0], servers[1], int(clustermap.SlotOf("b"))
+	do(t, owner, words("ZADD b 2 ann"))
+	if _, err := other.Pipelined(t.Context(), func(pipe redis.Pipeliner) error {
+		pipe.Do(t.Context(), "CLUSTER", "SETSLOT", slot, "IMPORTING", owner.ClusterMyID(t.Context()).Val())
+		pipe.Do(t.Context(), "ASKING")
+		pipe.Do(t.Context(), words("ZADD b 1 ann")...)
+		return pipe.Do(t.Context(), "CLUSTER", "SETSLOT", slot, "STABLE").Err()
+	}); err != nil {
+		t.Fatal(err)
+	}
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 2}))
+	follow(t, owner.Options().Addr, c).awaitFailure("a key of another's slot")
+}
+
 func awaitInfo(t *testing.T, server *redis.Client, phrase string) {
 	t.Helper()
 	testcluster.Eventually(t, func() error {

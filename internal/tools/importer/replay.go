@@ -19,6 +19,7 @@ import (
 
 var (
 	errResharding    = errors.New("slots are moving between the source's masters, which an import cannot follow")
+	errStrayKey      = errors.New("this master has a key of another's slot, which no client sees and which would overwrite the true one; delete it there with CLUSTER FLUSHSLOT")
 	errOtherDatabase = errors.New("it brings in data from another database")
 )
 
@@ -51,6 +52,9 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	}
 	parsed, err := parse(args)
 	for key := range parsed.Keys() {
+		if err := s.checkOwns(string(key)); err != nil {
+			return refusal([]string{args[0], string(key)}, err)
+		}
 		delete(s.untouched, string(key))
 	}
 	switch {

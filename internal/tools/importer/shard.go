@@ -139,8 +139,19 @@ func (s *shard) load(ctx context.Context) error {
 	}
 }
 
+// checkOwns refuses a key outside the shard's slots. An abandoned move leaves such keys, and Valkey 9.1 runs MSETEX at any master.
+func (s *shard) checkOwns(key string) error {
+	if slot := clustermap.SlotOf(key); s.source.isCluster && !s.owns[slot] {
+		return fmt.Errorf("%w %d", errStrayKey, slot)
+	}
+	return nil
+}
+
 // loadKey writes a key that Tallow does not have.
 func (s *shard) loadKey(ctx context.Context, key rdb.Key, value *rdb.Reader) error {
+	if err := s.checkOwns(key.Name); err != nil {
+		return err
+	}
 	fill := filler{to: s.batch, kind: kindNamed(key.Type), name: key.Name}
 	err := value.Elements(func(element []string) error {
 		if fill.bytes == 0 || fill.bytes+sizeOf(element) > pieceBytes { // a sweep must come after the expiries that holds knows of
