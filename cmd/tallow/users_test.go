@@ -251,7 +251,9 @@ func (c usersCluster) checkUsersOfGoClient(t *testing.T) {
 	}
 	expect("ACL failure")(game.Multi(ctx, first, client.Command{"EVAL", "return redis.call('DEL', KEYS[1])", 1, "game:2"}))
 	expect("*[:4 :2]")(game.Multi(ctx, first, client.Command{"EVAL", "return redis.call('INCR', KEYS[1])", 1, "game:2"}))
-	expect("NOPERM")(nil, game.FlushAll(ctx))
+	if err := game.FlushAll(ctx); !errors.Is(err, client.ErrNoPermission) {
+		t.Errorf("FlushAll: %v", err)
+	}
 	expect(":1")(game.Do(ctx, "RPUSH", "game:list", "x"))
 	expect(`"x"`)(game.Do(ctx, "BLPOP", "game:list", 0))
 	expect("NOPERM")(game.Do(ctx, "BLPOP", "list", 0))

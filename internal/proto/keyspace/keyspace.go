@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -90,7 +91,15 @@ func (p Partitions) FlushAll(ctx context.Context) error {
 	if _, err := p.DBSize(ctx); err != nil {
 		return err
 	}
-	if _, err := p.Ask(ctx, p.IDs, "FLUSHALL"); err != nil {
+	// One partition goes first, so that a user who may not flush is told that nothing has changed.
+	first := min(1, len(p.IDs))
+	_, err := p.Ask(ctx, p.IDs[:first], "FLUSHALL")
+	if err == nil {
+		_, err = p.Ask(ctx, p.IDs[first:], "FLUSHALL")
+	} else if strings.HasPrefix(err.Error(), "NOPERM") {
+		return err
+	}
+	if err != nil {
 		return PartialError{err}
 	}
 	return nil

@@ -75,6 +75,22 @@ func TestRandomKeyAfterAMassExpiryTakesFewRounds(t *testing.T) {
 	}
 }
 
+func TestAForbiddenFlushIsPartialOnlyIfItHadBegun(t *testing.T) {
+	for refusing := range 2 { // as while a change of the user spreads
+		flushed := false
+		err := partitionsOf(2, func(id int, name string) (resp.Value, error) {
+			if id == refusing && name == "FLUSHALL" {
+				return resp.Value{}, errors.New("NOPERM not for you")
+			}
+			flushed = flushed || name == "FLUSHALL"
+			return resp.Value{}, nil
+		}).FlushAll(t.Context())
+		if err == nil || errors.As(err, new(PartialError)) != flushed || flushed != (refusing > 0) {
+			t.Errorf("when partition %d refuses: %v, and some partition was flushed: %v", refusing, err, flushed)
+		}
+	}
+}
+
 func TestFlushAllSaysWhetherAnythingMayHaveChanged(t *testing.T) {
 	for failing, wantPartial := range map[string]bool{"DBSIZE": false, "FLUSHALL": true} {
 		flushed := false
