@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"reflect"
 	"strings"
 )
 
@@ -31,16 +32,31 @@ func (h Hook) beginCommand(ctx context.Context, args []any) span {
 	if h == nil {
 		return nil
 	}
-	var name string
-	if len(args) > 0 {
-		switch first := args[0].(type) {
-		case string:
-			name = strings.Clone(first) // or every caller's arguments would escape to the heap
+	return h.begin(ctx, strings.ToUpper(firstWord(args)), 1)
+}
+
+// firstWord returns a copy, or every caller's arguments would escape to the heap.
+func firstWord(args []any) string {
+	for _, arg := range args {
+		switch typed := arg.(type) {
 		case []byte:
-			name = string(first)
+			return string(typed)
+		case [][]byte:
+			if len(typed) > 0 {
+				return string(typed[0])
+			}
+		case []string:
+			if len(typed) > 0 {
+				return strings.Clone(typed[0])
+			}
+		default:
+			if value := reflect.ValueOf(arg); value.Kind() == reflect.String {
+				return strings.Clone(value.String())
+			}
+			return ""
 		}
 	}
-	return h.begin(ctx, strings.ToUpper(name), 1)
+	return ""
 }
 
 // end returns its argument.

@@ -38,8 +38,13 @@ func TestAHookSeesEachCallOnce(t *testing.T) {
 	c.Send(ctx, func(client.Reply, error) { close(answered) }, "GET", "absent")
 	<-answered
 	_, _ = c.DBSize(ctx)
+	type verb string
+	for _, args := range []client.Command{{[]string{"ttl", "k"}}, {[][]byte{[]byte("type")}, "k"}, {[]string{}, verb("strlen"), "k"}} {
+		_, _ = c.Do(ctx, args...)
+	}
 
-	want := []string{"SET 1 true", "INCR 1 false", "WATCH 1 true", "MULTI 2 true", "PIPELINE 3 false", "GET 1 true", "DBSIZE 1 true"}
+	want := []string{"SET 1 true", "INCR 1 false", "WATCH 1 true", "MULTI 2 true", "PIPELINE 3 false", "GET 1 true", "DBSIZE 1 true",
+		"TTL 1 true", "TYPE 1 true", "STRLEN 1 true"}
 	if !slices.Equal(seen, want) {
 		t.Errorf("\n got %q\nwant %q", seen, want)
 	}
