@@ -7,7 +7,7 @@
 // Each member is a process on loopback, with ports from 10000 to 18999. The program is the one
 // that this adds to your module:
 //
-//	go get -tool lanternfall.example/tallow/cmd/tallow
+//	go mod edit -tool lanternfall.example/tallow/cmd/tallow && go mod tidy
 //
 // The processes and their data go when the test ends. A failed test prints the end of each log.
 package tallowtest
@@ -72,7 +72,7 @@ var buildTool = sync.OnceValues(func() (string, error) {
 	build.Stderr = &complaints
 	path, err := build.Output()
 	if err != nil {
-		return "", fmt.Errorf("build tallow: %w\n%sRun `go get -tool %s`, or set Options.Binary", err, &complaints, program)
+		return "", fmt.Errorf("build tallow: %w\n%sRun `go mod edit -tool %s && go mod tidy`, or set Options.Binary", err, &complaints, program)
 	}
 	return strings.TrimSpace(string(path)), nil
 })
