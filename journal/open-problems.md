@@ -28,9 +28,9 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | problem | where to start |
 | --- | --- |
-| The primary's core is full in peaks of 180,000 updates a second | The tree has left it, and the rest of its profile is flat: [what stands in the way](tree-off-core.md#what-stands-in-the-way) |
-| The generator takes 25 µs an operation, so ten cores fall behind in the peaks from about 200,000 a second | Its profile is flat, with a fifth in waking and sleeping: [generator loops](generator-loops.md) |
-| The finale's p99 is 0.4 to 0.9 ms higher than with claimed cores | [Socket threads](socket-threads.md) |
+| The primary's core tops out near 170,000 updates a second, and the peaks bring 200,000. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
+| The generator takes 19 µs an operation, so ten cores fall behind in the peaks | Its profile is flat, and nearly half in the kernel: [generator loops](generator-loops.md) |
+| The finale's p99 is 1 to 2 ms higher than release 0.2's | [Slow updates](slow-updates.md) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
 | An atomic match is a quarter slower than separate blocks, reaches 6,000 a second and not 10,000, and has not been timed on 40M members | Total CPU, in a flat profile: [the coordinator](block-coordinator.md#where-a-matchs-time-goes) |
@@ -42,7 +42,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | --- | --- |
 | Overload can give a plain write `UNKNOWN`, and slow commands ahead of it a refusal, with no fault | [The deadline](plain-write-deadline.md) |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
-| Only go-redis, and a nameless client that has sent `READONLY`, see backups in `CLUSTER SLOTS` | Most libraries give an address one role, so a node needs a second one: [backup reads](backup-reads.md) |
+| ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. A restore does not bring back loaded scripts, and their cache is outside the memory budget | [Scripts](scripts.md) |
 | During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
 | On 4 MB, `BITOP` takes 11 to 15 ms and `BITCOUNT` 1.2 to 2, where Valkey takes 1.1 and 0.2. A tighter loop gained nothing measurable. A dense `PFCOUNT` has a third of Valkey's rate, since it stores no count | `exec/handler/bits.go` |
@@ -52,3 +52,9 @@ Two rules that a change can break without any compiler error: every path that wr
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
 | With several nodes on one small disk, a few small writes timed out in 2 of 29 runs on a busy machine, and in none of 20 of release 0.2 | No cause is known. No write exceeded a grant in 16 traced runs |
 | The marks, the machine's identity and the new units have not run under systemd, in a container or across a real reboot | `deploy/systemd` |
+| A backup or an archive passes through one process, and `tallow backup` does not resume. Small keys restore at 27 MiB/s on three nodes | [Archive](../docs/archive.md) |
+| An archiver that catches up took 1.4 GiB. By its code, it does not start while its newest segment is damaged | `tools/backup/archive.go` |
+| With a stalled archive, 11 of 32,000 writes got `OOM` on disks of 900 MiB, written at 60 MB/s | No cause is known. No test covers the call of `SetCramped` in `node/tick.go` |
+| An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again, and one that copies a hash whose fields are just expiring ends | `tools/importer` |
+| A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
+| The slow log lacks the work done inside a gateway, and silently leaves out a node that takes over 1 s to answer | [The slow log](slow-log.md) |
