@@ -21,4 +21,7 @@ Under kills, pauses and moves that befell 20 of 397 subscriptions. A relay now a
 Celery also hung with no fault, at about its 25th task. It sends `SUBSCRIBE` without awaiting the reply, and by its source Python's collector sends a burst of `UNSUBSCRIBE`s, each of which held the connection
 for a round trip to the hubs. They no longer do, and that hang is gone. A new subscription now goes to the backups at once too, without first asking a primary that may be dead. At a load average of 300, 2 of 3,000 tasks still beat their subscription.
 
-**What can still be lost.** A plain message whose hub dies after replying and before passing it on, and any whose subscriber's link fails. The speed was not measured again.
+**Pauses lost seconds of messages,** 1,149 of about 25,000 from blocks and scripts in 20 pauses of 2 to 4 s. A hub that woke with its old map took its backlog after its subscribers had left it.
+So an answer from a hub that is no longer the owner now leads to a repeat. That left 51 to 478 lost: an outbox gave all its messages up with its oldest, which after a failover is a repeat almost 10 s old. Each now has its own time.
+
+**What can still be lost.** A message whose hub dies after replying and before passing it on, any whose subscriber's link fails, and one that reaches a hub just after a pause, before its subscribers are back. The speed was not measured again.

@@ -104,7 +104,10 @@ func (r *Relay) send(box *outbox, m *letter) {
 
 func (r *Relay) settle(box *outbox, m *letter, subscribers int64, err error) {
 	lost, _ := errors.AsType[duplex.LostError](err)
-	if m.mayBeSent = m.mayBeSent || lost.MayHaveArrived; err == nil || lastingRefusal(err) != nil {
+	// A hub that was replaced while it hung still takes its backlog, though its subscribers have left it.
+	isDoubtful := err == nil && r.cluster.Owner(box.slot) != box.link.address
+	m.mayBeSent = m.mayBeSent || lost.MayHaveArrived || isDoubtful
+	if isSent := err == nil && !isDoubtful; isSent || lastingRefusal(err) != nil {
 		r.finish(m, subscribers, lastingRefusal(err))
 	} else {
 		box.isStalled, box.refused = true, append(box.refused, m)
@@ -136,14 +139,14 @@ func (r *Relay) resend(box *outbox, oldest *letter) {
 	defer r.mu.Unlock()
 	letters := slices.Concat(box.refused, box.waiting)
 	box.isStalled, box.refused, box.waiting = false, nil, nil
-	if ctx.Err() == nil {
-		for _, m := range letters {
-			r.send(box, m)
-		}
-		return
-	}
-	delete(r.outboxes, box.slot)
 	for _, m := range letters {
-		r.finish(m, 0, errNoHub)
+		if hasTimeLeft := r.life.Err() == nil && time.Now().Before(m.deadline()); hasTimeLeft || ctx.Err() == nil {
+			r.send(box, m)
+		} else {
+			r.finish(m, 0, errNoHub)
+		}
+	}
+	if box.underWay == 0 {
+		delete(r.outboxes, box.slot)
 	}
 }
