@@ -23,6 +23,8 @@ func (o *openedSets) exceed(limits *clustermap.Settings) bool {
 type Opening struct {
 	sets openedSets
 	seen []records.Generation
+	// Partial says that the header of some key was not in memory.
+	Partial bool
 }
 
 // Add counts a key if it is a sorted set, and has been neither added nor excluded.
@@ -34,6 +36,7 @@ func (o *Opening) Exclude(p *Partition, key []byte) { o.see(p, key) }
 // see returns the memory of a sorted set when it first meets it, and otherwise 0.
 func (o *Opening) see(p *Partition, key []byte) int64 {
 	l, known := p.peekKey(key)
+	o.Partial = o.Partial || !known
 	isStoredSet := known && l.kind == TypeSortedSet && l.spread() && !l.expiredAt(p.State().OwnTime)
 	if !isStoredSet || slices.Contains(o.seen, l.generation) {
 		return 0

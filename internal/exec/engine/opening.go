@@ -12,7 +12,7 @@ import (
 // The meter refuses a call at the sorted set that takes it past values.OpenLimit. By then the call has loaded the others,
 // on every replica, and they have evicted what the next such call needs. So the headers are asked before anything is loaded.
 
-// weighOpening notes whether the sorted sets that a call names fit together. It marks the call as crowded if it is
+// weighOpening notes whether the sorted sets that a call names are known to fit together. It marks the call as crowded if it is
 // sure to open too many. A command with several keys may skip some, and a write may replace one before it is opened.
 func (e *Engine) weighOpening(p *values.Partition, c *call.Call) {
 	c.NamesTooMuch, c.OpensTooMuch = false, false
@@ -37,7 +37,7 @@ func (e *Engine) weighOpening(p *values.Partition, c *call.Call) {
 			}
 		}
 	})
-	c.NamesTooMuch, c.OpensTooMuch = named.Exceeds(p), opened.Exceeds(p)
+	c.NamesTooMuch, c.OpensTooMuch = named.Partial || named.Exceeds(p), opened.Exceeds(p)
 	c.Crowded = c.Crowded || c.OpensTooMuch
 }
 

@@ -52,6 +52,20 @@ func TestBlockOnBoardsThatDoNotFitTogetherIsRefusedWithNothingLoadedOrLogged(t *
 	}
 }
 
+func TestBlockLoadsNoBoardUntilItHasTheHeadersOfAll(t *testing.T) {
+	t.Parallel()
+	for _, block := range []string{"ZINCRBY {t}a 1 alice; ZRANK {t}a alice; ZINCRBY {t}b 1 alice", "ZREM {t}b alice; ZREM {t}a alice"} {
+		n := nodeWithRivalBoards(t)
+		n.reopen()
+		n.expect("ZCARD {t}a", ":10001")
+		logged := len(n.log)
+		n.expectTooManySets(block)
+		if loads := n.storeStats().SortedSetLoads; loads > 1 || len(n.log) != logged { // the store warms one
+			t.Errorf("%s took %d loads and %d entries", block, loads, len(n.log)-logged)
+		}
+	}
+}
+
 func TestRepeatedCommandOnBoardsThatDoNotFitTogetherLoadsOneOnce(t *testing.T) {
 	t.Parallel()
 	n := nodeWithRivalBoards(t)

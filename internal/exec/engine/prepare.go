@@ -150,7 +150,7 @@ func (e *Engine) loadKeys(p *values.Partition, c *call.Call, cmd *command.Comman
 }
 
 // loadValue loads one big sorted set for a call at most, since several may not fit in memory together.
-// If they are known not to, it loads none: that could evict the one that the call opens first.
+// Unless the headers show that they do, it loads none: that could evict the one that the call opens first.
 func (e *Engine) loadValue(p *values.Partition, c *call.Call, name []byte, hint values.Hint, ready func()) {
 	missing := p.NeedsOf(name, hint)
 	big := missing.BigSortedSet()

@@ -78,7 +78,7 @@ type Call struct {
 	Loads *Loads
 	// Crowded says that, when the call was last prepared, a sorted set that it needs had no room in memory.
 	Crowded bool
-	// NamesTooMuch says that its sorted sets did not fit together then, and OpensTooMuch that it was sure to use them all the same.
+	// NamesTooMuch says that its sorted sets were not known to fit together then, and OpensTooMuch that it was sure to use too many.
 	NamesTooMuch, OpensTooMuch bool
 	// Repeats says that, when its reply was last estimated, that was stored already.
 	Repeats bool
