@@ -43,7 +43,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | Overload can give a plain write `UNKNOWN`, and slow commands ahead of it a refusal, with no fault | [The deadline](plain-write-deadline.md) |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
-| Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. A restore does not bring back loaded scripts, and their cache is outside the memory budget | [Scripts](scripts.md) |
+| Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
 | During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
 | On 4 MB, `BITOP` takes 11 to 15 ms and `BITCOUNT` 1.2 to 2, where Valkey takes 1.1 and 0.2. A tighter loop gained nothing measurable. A dense `PFCOUNT` has a third of Valkey's rate, since it stores no count | `exec/handler/bits.go` |
 | Settling a mass expiry of one hash's fields takes a scan of them, for which its partition may wait | [Field expiry](field-expiry.md) |
