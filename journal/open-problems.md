@@ -58,3 +58,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again, and one that copies a hash whose fields are just expiring ends | `tools/importer` |
 | A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
 | The slow log lacks the work done inside a gateway, and silently leaves out a node that takes over 1 s to answer | [The slow log](slow-log.md) |
+| A plain `PUBLISH` just after a hub's pause of seconds can reply 0 and be lost | [Message repeats](message-repeats.md) |
+| After a million fields expire at once, each `HGETALL`, `HSCAN` or `HRANDFIELD` holds its partition for about 1.5 s, until the sweep ends | [Field expiry](field-expiry.md) |
+| A convoy whose votes are too large fails, and the next is no smaller. Blocks under request IDs on the same two keys make about 400 a second | [Convoys](convoys.md) |
