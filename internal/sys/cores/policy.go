@@ -21,12 +21,17 @@ type Plan struct {
 	Assisted bool
 	// Spins has the main thread poll for a while before it sleeps. A write wakes it three times.
 	Spins bool
+	// SocketsSpin has the socket threads poll too. Asleep, they must be woken for each request and again for its reply.
+	SocketsSpin bool
 }
 
 // Work and idle time are in cores.
 const (
 	// A main thread spins from workToSpin on, if the node's share has coresToSpin.
 	workToSpin, coresToSpin = 0.25, 2.5
+	// Up to mostSpinning socket threads spin with it, if the share has coresBesideSockets for that thread and the log's.
+	// Four that spin were slower than four that sleep.
+	mostSpinning, coresBesideSockets = 2, 2
 	// workToStaySplit is more than one thread could do, though sharing work adds to it.
 	workToStaySplit = 1.2
 	// busyWork is the most that a socket thread should have. It leaves room for the load to double.
@@ -130,4 +135,6 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.Assisted = s.idle >= idleToAssist
 	p.meanWork += (w.forClients() - p.meanWork) / 10
 	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
+	maySpin := min(mostSpinning, int(s.cores)-coresBesideSockets)
+	p.SocketsSpin = p.Spins && p.Threads > 0 && p.Threads <= maySpin
 }

@@ -59,9 +59,9 @@ func TestThreadsKeepToTheNodesShareOfItsMachine(t *testing.T) {
 		limit int
 		want  Plan
 	}{
-		"alone on 32 cores":            {cpu.Use{Own: 1, Idle: 31, All: 32}, 32, Plan{16, true, true}},
-		"beside its backups on 22":     {cpu.Use{Own: 5, Idle: 14, All: 22}, 22, Plan{8, true, true}},
-		"a backup until now, on 22":    {cpu.Use{Own: 0.5, Idle: 12, All: 22}, 22, Plan{8, true, true}},
+		"alone on 32 cores":            {cpu.Use{Own: 1, Idle: 31, All: 32}, 32, Plan{16, true, true, false}},
+		"beside its backups on 22":     {cpu.Use{Own: 5, Idle: 14, All: 22}, 22, Plan{8, true, true, false}},
+		"a backup until now, on 22":    {cpu.Use{Own: 0.5, Idle: 12, All: 22}, 22, Plan{8, true, true, false}},
 		"one of five busy nodes on 8":  {cpu.Use{Own: 1, Idle: 3, All: 8}, 8, Plan{Assisted: true}},
 		"beside programs that fill 32": {cpu.Use{Own: 1, Idle: 0.1, All: 32}, 32, Plan{}},
 		"under a quota of two cores":   {cpu.Use{Own: 1, Idle: 31, All: 32}, 2, Plan{Threads: 1}},
@@ -92,6 +92,33 @@ func TestOnlyABusyNodeWithClientsSpins(t *testing.T) {
 	for offered, want := range map[work]bool{{main: 0.2, sockets: 0.2}: true, {main: 0.05, sockets: 0.1}: false, {main: 0.6, sockets: 0.01}: false} {
 		if m.run(time.Second, offered); m.Spins != want {
 			t.Errorf("with %+v, Spins is %t", offered, m.Spins)
+		}
+	}
+}
+
+func TestTwoSocketThreadsSpinWhileThereIsWorkAndCoresToSpare(t *testing.T) {
+	var m model
+	hot := work{main: 0.4, sockets: 0.9}
+	m.Threads = 2
+	for _, step := range []struct {
+		what    string
+		use     cpu.Use
+		limit   int
+		offered work
+		threads int
+		want    bool
+	}{
+		{"beside its backups on 8 cores", cpu.Use{Own: 1.8, Idle: 5.1, All: 8}, 8, hot, 2, true},
+		{"with the idle time that spinning leaves", cpu.Use{Own: 3.2, Idle: 3.7, All: 8}, 8, hot, 2, true},
+		{"beside three busy programs", cpu.Use{Own: 3.2, Idle: 0.7, All: 8}, 8, hot, 2, false},
+		{"under a quota of three cores", cpu.Use{Own: 1.8, Idle: 30, All: 32}, 3, hot, 2, false},
+		{"alone on 32 cores", cpu.Use{Own: 1.8, Idle: 30, All: 32}, 32, hot, 2, true},
+		{"in a lull", cpu.Use{Own: 3, Idle: 29, All: 32}, 32, work{main: 0.05, sockets: 0.1}, 2, false},
+		{"with twice the load", cpu.Use{Own: 3, Idle: 29, All: 32}, 32, work{main: 0.6, sockets: 1.8}, 4, false},
+	} {
+		m.share = shareOf(step.use, step.limit)
+		if m.run(time.Second/2, step.offered); m.Threads != step.threads || m.SocketsSpin != step.want {
+			t.Errorf("%s, the plan is %+v", step.what, m.Plan)
 		}
 	}
 }

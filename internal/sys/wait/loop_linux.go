@@ -22,6 +22,7 @@ type Loop struct {
 	socketThreads []*runner
 	// inUse is how many of those should have subloops.
 	inUse, subloopCount atomic.Int32
+	socketsSpin         atomic.Bool
 
 	watched   sync.Map // of func(), by descriptor
 	scheduler *cores.Scheduler
@@ -65,17 +66,26 @@ func (l *Loop) Spun() time.Duration {
 	return time.Duration(spun)
 }
 
+// longSpin outlasts the gaps between a busy node's requests.
+const longSpin = 3 * time.Millisecond
+
 // mainSpinTime outlasts a sync or a round, which is what the main thread usually waits for.
 func mainSpinTime(plan cores.Plan) time.Duration {
-	if !plan.Spins {
+	switch {
+	case plan.SocketsSpin:
+		return longSpin
+	case !plan.Spins:
 		return 0
 	}
 	return time.Millisecond
 }
 
-// socketSpinTime is zero unless there are so many socket threads that waking them would burden the main one.
+// socketSpinTime is zero unless the plan has them spin, or there are so many socket threads that waking them would burden the main one.
 func (l *Loop) socketSpinTime() time.Duration {
-	if l.SocketThreads() < 4 {
+	switch {
+	case l.socketsSpin.Load():
+		return longSpin
+	case l.SocketThreads() < 4:
 		return 0
 	}
 	return 50 * time.Microsecond
@@ -138,6 +148,9 @@ func (l *Loop) replan(now time.Time, worked time.Duration) (plan cores.Plan) {
 		plan = l.Fixed()
 	} else {
 		plan = l.scheduler.Plan(now, worked)
+	}
+	if plan.SocketsSpin != l.socketsSpin.Load() { // a store would take the cache line from the socket threads
+		l.socketsSpin.Store(plan.SocketsSpin)
 	}
 	if threads := min(plan.Threads, len(l.socketThreads)); threads != l.SocketThreads() {
 		l.inUse.Store(int32(threads))
