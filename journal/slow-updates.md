@@ -1,6 +1,6 @@
 # Where a slow update's time goes
 
-**Decision:** nodes still set no affinity, since neither zones of cores nor a core for each thread lowered the finale's p99. A write of 32 KiB waits for no round. **The p99 has not been won back.**
+**Decision:** nodes still set no affinity, since neither zones of cores nor a core for each thread lowered the finale's p99. A write of 32 KiB waits for no round. One or two socket threads [spin again](#what-claimed-cores-gave). **That wins back about half of the p99.**
 
 ## The problem
 
@@ -40,7 +40,7 @@ That trace pointed at the scheduler, so we placed threads by hand. These are thr
 
 Three zones were also built in full (tag `path-zones`): they go by the cores' numbers, so nodes need not agree, and end when one fills up. In three pairs of runs, each first without them,
 p99 went from 4.8, 4.5 and 5.2 to 4.7, 4.6 and 4.5. The median fell by 0.1 to 0.25 ms, and p99.9 rose in all three. They were not kept.
-Tallow's figures in [Performance](../docs/performance.md#the-finale-at-peak) are from that build: with zones compiled out at 30,000 on the quiet machine, out of use at 90,000, and allowed on the busy one.
+Tallow's [figures beside Valkey](#earlier-figures) are from that build: with zones compiled out at 30,000 on the quiet machine, out of use at 90,000, and allowed on the busy one.
 
 Without affinity, none of these gained clearly either: spinning on backups, no spinning, no sender, the kernel's usual time slices, and logging before applying.
 One whole benchmark was lost because Go lowers `GOMAXPROCS` to the cores of a confined thread.
@@ -55,6 +55,47 @@ With that wait switched off, in one run on a busy machine with modelled syncs, p
 
 The wait keeps a [promise](../docs/connections.md#order-in-a-pipeline): if the read is refused for its size, the write behind it does not run. So it cannot just be removed.
 The primary would have to know, when it logs both, that the read will fit. For a page that takes a bound on the length of the board's members, and a reservation.
+
+## What claimed cores gave
+
+In three alternating runs, score p50 / p99 was 0.92-1.18 / 2.8-4.0 ms at `0cd3c24` and 1.28-1.44 / 4.5-5.2 without claims. At 60,000 the p99s were 5.3-7.0 and 6.6-8.4.
+`c71300e` still had 2.5-2.9. Never starting socket threads gave 5.4-7.3, and starting them later 4.0-7.2 (tag `later-threads`).
+
+The loss came from threads that sleep. With claims, five threads spun: the primary's main thread, its two socket threads, and each backup's main thread.
+The trials above never had socket threads spin. In these (tag `path2-scaffolding`), the first two rows are runs of 9 s, and the others 5 s of each of three runs.
+
+| design | score p50 | p99 | cores | the nodes' sleeps a second |
+| --- | --- | --- | --- | --- |
+| `ef07051`, with runs, drafts and claims | 0.94, 1.01 | 2.4, 2.7 | 5.2 | 16,000 |
+| That, with claims off | 1.60, 1.61 | 5.1, 5.7 | 2.3 | 31,000 |
+| The new policy, mostly with two socket threads | 1.30, 1.23, 1.30 | 5.9, 3.8, 4.7 | 2.9 | 30,000 |
+| **Two socket threads that spin** | 1.08, 1.08, 1.08 | 3.5, 4.0, 3.3 | 4.2 | 24,000 |
+| That, and backups that spin | 1.05, 1.04, 1.01 | 4.6, 3.0, 2.8 | 5.4 | 18,000 |
+| That, with cores assigned by hand | 1.05, 1.10, 1.09 | 3.6, 3.8, 3.4 | 5.2 | 19,000 |
+| That, without drafts | 1.23, 1.24, 1.22 | 4.4, 4.7, 4.9 | 5.2 | 19,000 |
+
+A third run of the first two met a starved host. These are whole runs of 12 s, in which the policy chose (tag `spin-scaffolding-2`):
+
+| design | score p50 | p99 | cores |
+| --- | --- | --- | --- |
+| As before | 1.35, 1.42 | 5.0, 4.9 | 2.8 |
+| Two threads for up to 1.5 cores of work, and two at the start | 1.37, 1.37 | 5.5, 5.0 | 2.7 |
+| That, and they spin for 3 ms | 1.14, 1.18 | 3.8, 4.0 | 4.2 |
+| **That, but a saturated node still starts four** | 1.21, 1.17 | 4.3, 3.9 | 4.2 |
+| Backups spin, which leaves the socket threads no share to do so | 1.21, 1.18 | 4.3, 4.3 | 4.0 |
+
+At 60,000 the third design ran four threads, and had a p99 of 7.8: no change.
+
+| not kept (tag `spin-scaffolding`) | why |
+| --- | --- |
+| Backups that spin | They take 1.2 cores, and shrink the primary's share. It then has two socket threads at most, and at 100,000 two gave 42 ms where four gave 23 |
+| Four socket threads that spin | 6.5 ms against 4.4 with two, with backups spinning in both |
+| Every busy node spins while the machine has idle cores | The game at 30,000 went from 1.33 / 3.9 to 1.57 / 4.4, on 5.4 cores in place of 3.8 |
+| A syncer that spins; no bound on waiters that block | No clear gain |
+
+We took the bound of 1.5 cores for needless, and left it out at first (tag `sockets-spin`). That build gained nothing: 1.33-1.52 / 4.3-5.1, in turns with 0.2.0 at 0.98-1.09 / 3.0-3.9.
+It used 3.2 to 3.4 cores, so its socket threads hardly spun. Probably peaks had taken it to four, but we did not count them.
+So the bound is back. The result was not timed again without scaffolding, and a machine that is slow enough will still go to four.
 
 ## The game
 
@@ -75,3 +116,29 @@ Each writes a value up to three times: as zeroes for a new log segment, to the l
 | No zeroes ahead of the log | 1,540 and 1,300, against 1,350 and 1,330, in separate runs | No. It would slow the small commits after a bulk load |
 
 The machine was busy with other work. Valkey, which writes nothing, did 4,900 to 6,800 there.
+
+## Earlier figures
+
+The finale at 30,000 for 30 s, with a cluster secret. The two releases took turns on one machine, three times each, and every ledger was exact. Times are in ms.
+
+| | 0.2.0 | 0.1.0 |
+| --- | --- | --- |
+| Score update, p50 | 0.99 to 1.02 | 1.60 to 1.91 |
+| The same, p99 | 2.8 to 3.1 | 7.7 to 11.4 |
+| The same, p99.9 | 6.0 to 9.5 | 10.9 to 19.5 |
+| Rank read, p50 | 0.69 to 0.70 | 0.86 to 1.07 |
+| The same, p99 | 2.4 to 2.6 | 6.8 to 10.4 |
+| Longest gap in acknowledged updates | 13 to 15 | 8 to 10 |
+| CPU of the whole run, with its load and the generator, in s | 374 to 385 | 237 to 255 |
+
+These are score p99s from before socket threads spun, in runs of 6 to 14 s. A range covers three runs, and a lone figure one.
+
+| machine | operations a second | Tallow | Valkey 9.1 | Valkey 9.2 |
+| --- | --- | --- | --- | --- |
+| Quiet, one for each system; 5 million members | 30,000 | 4.5 to 5.2, on 3.1 to 3.3 cores | 2.1 | not run |
+| | 90,000 | 15 | not run | not run |
+| Busy, with a disk that other work used; 2 million members, in turns | 30,000 | 7.0 to 20 | 2.3 to 20 | 1.0 to 2.4 |
+| | 45,000 | 4.9 to 7.2 | 2.5 to 13 | 0.9 to 3.6 |
+| | 60,000 | 8.8 to 41 | 20 to 59 | 1.5 to 3.2 |
+
+At 30,000 on the quiet machines, Tallow's median was 1.3 to 1.5 ms and Valkey's 0.64. `ECHO` to Valkey had a p99 of 0.8.

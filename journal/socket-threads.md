@@ -52,5 +52,6 @@ In the two stalls of seconds the generator was just as late. The choice between 
 
 ## What is left
 
+[slow-updates.md](slow-updates.md#what-claimed-cores-gave) has since let two socket threads spin.
 The finale's peak takes 3 cores, but its median is 0.2 to 0.3 ms higher than with claims, and its p99 0.4 to 0.9. Threads that sleep also seem to suffer more on a starved host.
 The event at 400,000 could not be measured: even without peaks, the generator fell seconds behind. No request was refused, and the primary used 7.7 and 8.7 cores in the two calmer runs.

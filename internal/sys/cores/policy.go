@@ -36,6 +36,8 @@ const (
 	workToStaySplit = 1.2
 	// busyWork is the most that a socket thread should have. It leaves room for the load to double.
 	busyWork = 0.5
+	// spinningWork replaces it for the most threads that may spin, since one more would put them all to sleep.
+	spinningWork = 0.75
 	// leastSocketWork is what the main thread must gain by starting a socket thread.
 	leastSocketWork = 0.15
 	// A main thread that is saturated can't tell how much more is waiting, as when it has just taken over a hot board.
@@ -88,6 +90,8 @@ func (w work) threadsNeeded(running int) int {
 		return 0
 	case all >= saturated && running == 0:
 		return threadsIfSaturated
+	case w.sockets > busyWork && w.sockets < mostSpinning*spinningWork:
+		return mostSpinning
 	}
 	return floorPowerOfTwo(2*int(math.Ceil(w.sockets/busyWork)) - 1)
 }
