@@ -142,3 +142,7 @@ These are score p99s from before socket threads spun, in runs of 6 to 14 s. A ra
 | | 60,000 | 8.8 to 41 | 20 to 59 | 1.5 to 3.2 |
 
 At 30,000 on the quiet machines, Tallow's median was 1.3 to 1.5 ms and Valkey's 0.64. `ECHO` to Valkey had a p99 of 0.8.
+
+Starting socket threads later (tag `later-threads`) gave 4.0 to 7.2 at 30,000, and never starting them 5.4 to 7.3, against 4.5 to 5.2 in the same three runs. At 60,000 that unchanged build had 6.6 to 8.4.
+
+[The final policy](../docs/performance.md#the-finale-at-peak) was timed afterwards, on another machine. It gains about 0.5 ms at 30,000 for one more core, and seems to lose some at 60,000, where it had 8.1 to 13. Keeping to two threads for longer is the suspect.
