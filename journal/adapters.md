@@ -1,6 +1,6 @@
 # Adapters for stock clients
 
-**Problem.** [A42](A42.md), [F1](F1.md) and the rest of [B35](B35.md) have one root: the client sent no request ID, or could not say what it had read. [F2](F2.md) needs the client's help too.
+**Problem.** [A42](bugs/A42.md), [F1](bugs/F1.md) and the rest of [B35](bugs/B35.md) have one root: the client sent no request ID, or could not say what it had read. [F2](bugs/F2.md) needs the client's help too.
 The recipes covered one command. They also built it by hand, so the Node ones ignored `keyPrefix` and put scores on another key.
 
 **Decision.** An adapter takes each command after the library has applied its options, and hands the raw reply back for the library to convert. So no option that changes keys, arguments or replies needs code of its own.

@@ -42,6 +42,6 @@ Charging a block's sets before it runs would decide logged entries differently f
 The sum counts only what is sure to be opened. `ZMPOP` or `ZINTER` may skip a key, so those only lose their loading ahead. Now 13,020 blocks got their answer, and none timed out.
 
 **What is left.** The headers don't show a write that is still on its way, so a block right behind the `DEL` of one of its boards can be refused, and succeeds when repeated. A command of the wrong type counts as opening its key.
-Separate updates to each of two such boards are [served from the disk](D93.md).
+Separate updates to each of two such boards are [served from the disk](bugs/D93.md).
 
 The primary's check counts every sorted set that a block names for more than its header. So it also refuses a block whose second board would not have been opened: one that is named by `MGET`, by `ZRANDMEMBER` with a count of 0, or beside a bad argument.

@@ -71,6 +71,6 @@ It does not run the engine, so the offset and the gaps are checked by the engine
 
 ## Wrong guesses
 
-- A leader that outlives all the nodes still knew the time, so "stop every node" no longer accepted a leap. A simulated scenario showed it. The leader now forgets the time when it hears nobody. `tallow clock accept` has since replaced that way ([F4](F4.md)).
+- A leader that outlives all the nodes still knew the time, so "stop every node" no longer accepted a leap. A simulated scenario showed it. The leader now forgets the time when it hears nobody. `tallow clock accept` has since replaced that way ([F4](bugs/F4.md)).
 - A suspension would have counted twice: once in the controllers' word, and once when the node noticed it. The node now accounts for sleep before it takes their word.
 - The controllers had the same flaw as the nodes: they read their clock and then drained a queue, so a report could seem to arrive before it did.

@@ -26,7 +26,7 @@ but a wrong answer is not ruled out. Four later runs were exact.
 | 2 | 1.10 / 3.07 / 6.37 | 1.03 / 2.98 / 8.06 |
 | 3 | 0.92 / 2.81 / 8.13 | 0.91 / 2.73 / 6.72 |
 
-The finale has no pops or long reads, so it does not show what [A37](A37.md) costs those.
+The finale has no pops or long reads, so it does not show what [A37](bugs/A37.md) costs those.
 
 ## A48 to A64 and their neighbours
 
@@ -38,7 +38,7 @@ The finale has no pops or long reads, so it does not show what [A37](A37.md) cos
 | 2 | 0.99 / 3.02 / 6.05 | 1.03 / 3.06 / 7.13 |
 | 3 | 1.09 / 3.38 / 7.65 | 0.99 / 2.90 / 8.06 |
 
-The p99.9 was higher in each turn. [A42](A42.md), [A63](A63.md) and [D8](D8.md) have the costs to pops and huge elements, which the finale lacks.
+The p99.9 was higher in each turn. [A42](bugs/A42.md), [A63](bugs/A63.md) and [D8](bugs/D8.md) have the costs to pops and huge elements, which the finale lacks.
 
 ## All of them together
 

@@ -1,6 +1,6 @@
 # Damage: what counts as proof, and what is given up
 
-A node used to answer any sign of damage by moving its log and store aside. That was too quick, since the sign was often false ([A18](A18.md)), and too much, since one bad block on each of two nodes stopped partitions that had no damage at all ([F5](F5.md)).
+A node used to answer any sign of damage by moving its log and store aside. That was too quick, since the sign was often false ([A18](bugs/A18.md)), and too much, since one bad block on each of two nodes stopped partitions that had no damage at all ([F5](bugs/F5.md)).
 
 ## Proof
 
@@ -23,7 +23,7 @@ Files of format 1 are fingerprinted as they are, damage included. For those, the
 | the whole store is missing, older or a stranger's | both | count as empty |
 
 A fingerprint has three sums over the pages' checksums, weighted by 1, n and n². That locates one bad page in 24 bytes, where a checksum for each page would take 30 MB at 30 GB.
-What is sound is copied to a new store. Where that may not fit, the bad files are [cut out of a linked copy](D38.md).
+What is sound is copied to a new store. Where that may not fit, the bad files are [cut out of a linked copy](bugs/D38.md).
 
 A condemned copy may lead, to pass on its log. If that log no longer reached any sound copy, it was nominated for ever, and `tallow recover` saw nothing to force. Its answer now says where its log starts.
 See `TestDamagedCopyLeadsOnlyIfItsLogReachesAFitOne`.

@@ -3,7 +3,7 @@
 ## The problem
 
 A committed entry can't be refused, so the primary forecast what each write would store. Every wrong forecast filled the disks or refused a small write, and got a patch:
-[D35](D35.md), [D57](D57.md), [D59](D59.md), [D79](D79.md), [D80](D80.md), [D81](D81.md) and [D91](D91.md). By release 0.2 that was a survey that ran a write dry, a queue for sorts that fetch, and promises that carried their own doubt.
+[D35](bugs/D35.md), [D57](bugs/D57.md), [D59](bugs/D59.md), [D79](bugs/D79.md), [D80](bugs/D80.md), [D81](bugs/D81.md) and [D91](bugs/D91.md). By release 0.2 that was a survey that ran a write dry, a queue for sorts that fetch, and promises that carried their own doubt.
 Three of the bugs were still open, and no forecast can tell what a script will store.
 
 ## The design
@@ -20,7 +20,7 @@ The primary then knows what the write needs. It logs it again behind a grant of 
 | A byte written from memory counts three times | A job waits for space and a flush can't. Three primaries may raise a grant at once, as in D79 |
 | Changes in memory are checked when the call ends | The limit on a call bounds them, and the need is then exact. A sort would otherwise run again for each raise |
 | A job counts what it writes, and past the grant only counts | The charge is the true size, with no bound to guess for a range of long members |
-| A list is measured only in a partition that ran release 0.1 | Only there can its recorded size be wrong ([D60](D60.md)). Measuring keeps the partition, which a large `COPY` otherwise does not |
+| A list is measured only in a partition that ran release 0.1 | Only there can its recorded size be wrong ([D60](bugs/D60.md)). Measuring keeps the partition, which a large `COPY` otherwise does not |
 | An edit within a list is charged its share of a rewrite | Replicas differ in which edit rewrites, but none can do so more often. The shares count once they add up to a rewrite, so the usual `LREM` draws nothing |
 | A write pays a full disk's quotas only before its first run | Or a large pop uses them up, is stopped, and is then refused by its own spending |
 | After a stop the log's window starts again from one entry | Or a pipeline of large copies would be logged once for each of them |
@@ -63,7 +63,7 @@ The end of a small disk fills more slowly, since a draw counts three times until
 
 ## Not covered
 
-- Primaries learn of each other's draws only as they apply them, or from the next report of free space. Jobs that several start at the same moment can together need more than a disk has, and then wait as in [D54](D54.md). That was so before.
+- Primaries learn of each other's draws only as they apply them, or from the next report of free space. Jobs that several start at the same moment can together need more than a disk has, and then wait as in [D54](bugs/D54.md). That was so before.
 - A few `LINSERT` or `LREM` may rewrite a long list, which the meter does not count. The primary checks the list's size before it logs the write, if the header is in memory. A script needs that check for the keys that it declares.
 - Below level 4 only the headers of a call's first keys decide, so D80's and D91's old ways to fill a disk are open during an upgrade. A rename and 60 chained copies of 30 MB, which 0.2 refuses, filled three disks of 600 MiB.
 

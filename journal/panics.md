@@ -1,7 +1,7 @@
 # Entries that panic
 
 A write that panicked did so on all three replicas, which all quarantined themselves, again at every restart. An error reply is no cure, since a panic may happen on one replica only.
-The skips that this page describes are in commit 1f9671a, and were [taken out again](D7.md).
+The skips that this page describes are in commit 1f9671a, and were [taken out again](bugs/D7.md).
 
 ## Stopped is not damaged
 

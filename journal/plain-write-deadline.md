@@ -1,7 +1,7 @@
 # One deadline for a pipeline with a plain write
 
 **Problem.** A write without a request ID was held for 4 s, which was chosen for the 5 s of go-redis 9.22. Earlier versions wait 3 s and Jedis 2 s. With both backups paused for 5 s, one `ZINCRBY` of 25 gave a score of 50.
-[B33](B33.md), [B35](B35.md) and [B36](B36.md) had each added a rule for a client that names itself go-redis, so one that gave no name had none of them.
+[B33](bugs/B33.md), [B35](bugs/B35.md) and [B36](bugs/B36.md) had each added a rule for a client that names itself go-redis, so one that gave no name had none of them.
 
 | option | why not |
 | --- | --- |
@@ -30,10 +30,10 @@ Time to the last reply, with the fault lasting 6 s, on a machine with a load of 
 - `UNKNOWN` after 1.5 s seemed right for a pop too. A tester paused one primary beside 16 workers: 5 to 12 jobs were lost each time, committed ones among them, where the last release lost none. With both backups paused for 2.5 s, 14 were lost through the gateway and 16 at a node.
   `UNKNOWN` loses the job for every client, and waiting only for one that hangs up. So a pop that may be in the log keeps its 4 s. At a node the exception is an uncommitted one beside a plain update, which a resend would count twice. The gateway needs none: its check keeps out of the log all that comes during the outage.
 - The gateway expired a stream's writes at their node one by one, so those behind the first `UNKNOWN` could still commit and be answered. It now leaves them in doubt with it.
-- One round for a deep pipeline looked safest. But then one stuck partition has nearly everything on a busy shared connection refused ([B36](B36.md)). The second round stays, at 0.25 s.
+- One round for a deep pipeline looked safest. But then one stuck partition has nearly everything on a busy shared connection refused ([B36](bugs/B36.md)). The second round stays, at 0.25 s.
 
 **Cost.** An outage of 1.5 to 4 s, a cold board that takes that long to load, or a queue of slow commands now gives plain writes errors.
-A pop that a node has logged beside a plain update gets `UNKNOWN` in such an outage, and loses its job ([A42](A42.md)).
+A pop that a node has logged beside a plain update gets `UNKNOWN` in such an outage, and loses its job ([A42](bugs/A42.md)).
 
 **Overload can now leave writes in doubt.** One black-box test sends plain `ZINCRBY`s, 200 deep from 50 clients, to 8,000 boards that don't fit in memory, and allows no `UNKNOWN`. Release 0.2 passes it, and this rule does not.
 The machine's load was 70 to 300, and each row but the first is one run.

@@ -23,6 +23,6 @@ They are `OOM`, which no stock client resends, and cover all partitions. A refus
 Most of that time is redis-py's own.
 
 **What went with it.** Input that is thrown away had counted as progress, so a client that only sent could hold a stop for 400 s. It no longer counts.
-Reading ahead also lets a full connection see its callers pause, which narrows [D32](D32.md). It did nothing for [A61](A61.md), but refusing what has no memory did.
+Reading ahead also lets a full connection see its callers pause, which narrows [D32](bugs/D32.md). It did nothing for [A61](bugs/A61.md), but refusing what has no memory did.
 
 **Tests.** `server/readahead_test.go`.
