@@ -1,4 +1,4 @@
-# A whole cluster on one machine, for development. docs/containers.md says how to start it.
+# A whole cluster on one machine, for development. docs/deployment.md says how to start it.
 name: tallow
 
 x-tallow: &tallow

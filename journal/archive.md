@@ -69,3 +69,16 @@ At about 60 MB/s, 11 of 32,000 writes were still refused, against 10,477 before.
 **One damaged segment hid sound instants before it,** if it was the last or the search by time met it. The search now steps over damage, and fails only if the wanted instant may be in it.
 
 **`--match` deleted a live key** whose old value was a hash that had lost every field to expiry. Only the key's own expiry was looked at.
+
+## What the finished work costs
+
+| measured on 12 cores of a shared machine | |
+| --- | --- |
+| The hold, with 200 idle nodes | 18 ms at the median, and 25 ms at p99. With one of them slow, no longer |
+| `tallow bench event` at 60,000 a second | No rise in p99 stood out from the noise, which was several-fold. The archiver took a twentieth of a core |
+| `tallow bench game` at 10,000 a second, archived to S3 through a kill, a pause and a drain | A lag of about 1 s, and of 2.8 s in the worst sample |
+
+A backup passes through the one process that runs the command, and so does each share of a restore. That takes about 140 s of CPU for each GiB of files in a backup, and 40 s in a restore.
+Three nodes and the command, on 12 cores and one disk, restore a board of 40 million in 46 s, and the game's small keys at about 27 MiB of files a second.
+
+`restore --match` takes the replay, and then 3 to 7 s for each million members of a board.

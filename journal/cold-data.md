@@ -132,3 +132,9 @@ No wrapper of the file system sees a bad checksum, so the node keeps the trace o
 - A staged copy, and data of format 1, keep small values in the tree until a compaction happens to rewrite them. Pebble cannot ingest blob files.
 - A set of a few hundred members has a record for each once it has gained one, or been copied to another node.
 - A node with more than twice its cache of data warms up by use.
+
+## What name filters cost
+
+To create a key, each replica must know that it does not exist. A partition that often asks the disk in vain gets a Bloom filter of its names, and so does a hash or a set of 2,048 members or more.
+A new key then costs 1.1 to 1.2 times the CPU that it does on fresh nodes: 34, 31 and 33 µs after a restart, a failover and a move, against 28 µs, for pipelined `SET`s on three nodes.
+A filter takes 2 to 6 bytes a name, and all together at most an eighth of the cache. It is made by a scan in the background, also after a restart or a move.

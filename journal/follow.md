@@ -48,3 +48,20 @@ Leaving them out would put every count off, so such a key now ends the import.
 
 It reads each key as one long reply, in pieces, which gives one instant in bounded memory. With 4 million small keys, many of them cold, it made only 8,000 keys a second on a busy machine.
 Going from 32 keys at a time to 2,000 showed no gain there, and the cause is not known.
+
+## How long it takes
+
+One run, with three Valkey 9.1 masters, `tallow dev` and `tallow bench finale --rate 30000 --servers 300 --target valkey` on the same 12 cores. The data was a board of 2 million, and 80,000 small keys.
+The board's primary in Tallow was killed before the cutover. `tallow bench verify` then found all 1,080,859 acknowledged updates in Tallow, and again in Valkey after the export.
+
+| step | time | the tool's memory |
+| --- | --- | --- |
+| Copying, with the 5 s that Valkey waits before a snapshot | 10 s | 122 MiB |
+| Verifying under load | 14 s, with a lag under 0.1 s | |
+| Catching up after a pause of 12 s | 2 s | |
+| The cutover | 3.2 s | |
+| Export to Valkey, with its comparison | 17 s | 96 MiB |
+| Export to JSON Lines | 7 s | 60 MiB |
+
+With a board of 5 million and 4 million keys, on a crowded machine, the cutover also took 3.1 s. Copying and verifying took 10 minutes, and an export made 8,000 keys a second.
+A source that is at its limit sends its snapshot and its pages very slowly, so start outside the peak.

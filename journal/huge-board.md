@@ -112,3 +112,14 @@ Eight readers each take a short range of a snapshot's keys, and pass it on in tu
 | In the page cache | 377, 440, 295 | 264, 283, 249 |
 
 A node with 2.5 GiB has since been [repaired](pairs-of-machines.md#a-timed-repair).
+
+## Three runs of the finished work
+
+`scripts/hugeboard.sh` measured these in three runs, with four nodes on 22 cores of an AMD EPYC, beside 100,000 updates and 50,000 reads a second:
+
+| | takes | effect on updates |
+| --- | --- | --- |
+| Resident memory | 66 to 81 bytes a member, of which the tree is 52 | |
+| `COPY` | 8 to 10 s | No gap over 15 ms. The longest wait was 210 ms |
+| A restart of all nodes | 4.8 to 5.7 s. A node builds the tree on up to half of its cores | They wait |
+| A move | 28 to 33 s, with the load ending after 29. Each minute of stored request IDs adds about 3 s | No gap over 100 ms. The longest wait was 420 ms |

@@ -7,7 +7,7 @@ and to clients (10%), and set Go's memory limit to cover the rest. It had never 
 
 The first run loaded 1 KB matches into three nodes of 256 MiB. They peaked at 412 to 512 MiB. One spent 2,663 s of CPU where the others
 spent 220, and the load had not finished after ten minutes. Unless they say otherwise, figures here are from a machine that other work kept overloaded;
-[sizing](../docs/sizing.md) has the method and the present results.
+[The runs for sizing](sizing-runs.md) have the method and the results.
 
 ## Where the memory was
 
@@ -131,3 +131,27 @@ Pebble v2.1.7's source was read for value separation, its metrics and its cache'
 When the views of one sorted set passed their shared cap, the largest was ended. The test with 50 stalled readers then failed now and then: a reader that will never read
 first fills its socket, so it is further on and smaller than a real one. Ending the oldest view instead still failed 1 run in 40. Ending the one stalled longest, and giving four times the
 room while none is stalled, passed 120 of 120. The old rule had also passed 40 of 40 in that harness, so a unit test now forces the case.
+
+## The shares
+
+| part | share | at 2 GiB |
+| --- | --- | --- |
+| The program | 32 MiB | 32 MiB |
+| Pebble's block cache and memtables, with the allocator's gaps | 15% | 299 MiB |
+| What is allocated during a garbage collection | 5%, and 96 MiB at most | 96 MiB |
+| Room for garbage | 15% of the rest and 64 MiB, or 30% if that is less | 307 MiB |
+| Live data: all that follows | what is left | 1,314 MiB |
+| Changes on their way to Pebble | up to 4%, and 128 MiB at most | 90 MiB |
+| Index of request IDs | up to 4%, and 64 MiB at most | 64 MiB |
+| Log entries not yet applied, and as much again for reading them back | 3% up to 340 MiB, 6% at 512 MiB, and 64 MiB at most | 64 MiB |
+| Clients' buffers | up to 10% | 205 MiB |
+| One large command, for which the cache gives way | up to 12% | 256 MiB |
+| Replicas, connections, the log's index and buffers, snapshots | what they need | |
+| Cached records and large sorted sets | what is left, up to 50 to 57% | 1,041 MiB |
+
+After each garbage collection the node measures its live data and resizes the cache. `tallow_cache_limit_bytes` shows the result.
+Garbage may grow as large as the live data, in which sorted sets count for a tenth. Large sorted sets keep their room whatever else is in use, and a node that is left with too little passes its budget rather than stop.
+
+Long commands take turns, and stay within the budget: eight pops of 25 MiB at once took nodes of 192 MiB to 181.
+The exception is a list's element or a hash's value of more than about a thirtieth of `--memory`, which is held whole several times. For five to ten minutes after it meets one of 2 MiB or more, a node keeps six times its size free, out of the cache.
+Writes of four elements of 31 MiB at once then took nodes of 512 MiB to between 330 and 515 MiB, and once to 685, and reads to 265.

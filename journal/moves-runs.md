@@ -40,3 +40,25 @@ Divide its `HOLDS` in `tallow status` by the time from the first move until it h
 
 `go test ./internal/testing/movetest` runs small versions on real processes: a death of the source, the target or the controllers' leader in each of five phases,
 a replica behind the log, growth and removal, and a rolling restart under go-redis. `-run Whole -largest 2000000` compares collections of that size after a move.
+
+## Later: a repair, and how to repeat these runs
+
+Copying takes about 40 s of CPU a GB in all.
+
+On one 32-core machine under the finale, three nodes rebuilt a fourth's 2.5 GiB in 7.6 to 9.3 s, with the scores' p99 at 1.6 to 3 times the usual. The `repair` step of `scripts/hugeboard.sh` measures that.
+
+To time a move:
+
+```sh
+tallow dev --nodes 5 --memory 6GiB &
+tallow bench load --members 18000000 --players 1000
+tallow bench scores --duration 60s --no-verify                           # makes request IDs
+tallow bench finale --rate 30000 --servers 1000 --duration 80s --no-verify &
+tallow bench game --rate 1000 --servers 10 --duration 80s --no-verify &  # the other keys
+sleep 15; tallow locate bench:board                                      # pick a node that it doesn't list
+time tallow move --key bench:board --to NODE
+tallow bench verify                                                      # once both runs have ended
+```
+
+For repair, load `--members 1000000 --players 100000 --matches 25 --match-bytes 1000`, run `tallow bench game --rate 5000 --active-players 20000`, and kill a node.
+Divide its `HOLDS` in `tallow status` by the time from the first move until it has no replicas.

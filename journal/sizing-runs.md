@@ -126,3 +126,15 @@ The three nodes had `--memory 1GiB` and the default window of 10 minutes. They s
 | 15 to 20 | 792 MiB | 685 to 864 MiB |
 | 20 to 25 | 792 MiB | 683 to 852 MiB |
 | 25 to 30 | 791 MiB | 702 to 879 MiB |
+
+## Later: the peak of the disk while all data is overwritten
+
+While all data is overwritten, a store with the share of a 1 GiB node peaks as follows, in single runs without the log:
+
+| data | written at | peak of Pebble's files |
+| --- | --- | --- |
+| 0.5 GB in values of 1 KB | 60 MB/s | 1.5 times the data |
+| 0.2 GB in values of 1 KB | 60 MB/s | 1.6 times |
+| 0.3 GB in values of 150 B | 30 MB/s | 2.6 times |
+
+Values under 256 bytes lie in the tree, whose upper levels and compactions add about 0.5 GB for each GiB of `--memory`, whatever the data.

@@ -129,3 +129,27 @@ A turn's length was excused, but not the wait to begin one. Each of a period's f
 
 The same test's false bars had a second cause, mended at the same time in eb4e273: a turn's length left out the serving of clients' sockets. That fix alone took the test from 11 failures in 15 runs to none.
 The excuse above rests on one log and a unit test, and its gain by itself was not measured. The two overlap when a thread is preempted within a turn, so it may be worth taking out.
+
+## The thresholds that came of it
+
+Ten times a second each node measures itself, tells its peers, and compares itself with the median of its peers on other machines.
+
+| sign | stands out above | not counted |
+| --- | --- | --- |
+| Share of time in which the process could not run | 4 times the peers', plus 6% | Time that its own work explains, also where all machines are crowded |
+| Its main thread's wait for a CPU, for each second on one | 4 times the peers', plus 0.4 | Waits that fill under a quarter of the time, or that its own threads cause |
+| Time that a sync of the log takes | 3 times the peers', plus 2.5 ms | The time that its bytes need at 400 MiB/s |
+| Round trip to most other machines | Twice the peers', plus 3 ms | Time spent inside either node. The usual distance to another zone |
+| Packets lost to or from most other machines | 4 times the peers', plus 0.1% | Packets that were sent twice only because the receiver was busy, or because the link was down for 500 ms or more |
+
+The second and the last are measured only on Linux. A node limps once a sign has stood out for half a second longer than it has not.
+One pause, however long, is not enough. A node needs peers on two other machines, and nobody limps when most are slow.
+A backup with one busy link cannot tell whose packets are being lost. So at a sign of loss it sends up to 4,000 empty frames a second over its idle links, for 2 s or for as long as those are lost too.
+It spares a link that loses over 3%, which may be full.
+
+Where many machines lack CPU in turns, a node is barred for that only after 10 s. That takes three other machines, and a twentieth of all, within two minutes.
+
+The bar is lifted sooner by `tallow move --to` that node, or when another node limps and has nobody else to hand over to.
+
+If the new primary limps in the same way within 6 s of taking over a twentieth of its load or more, and the old one recovers within 15 s, the load is to blame, as when it saturates a network link. The partition then stays where it is for ten minutes.
+While the controllers hear such a primary, its backups must go 10 s without hearing it before it is replaced.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures a cluster that holds eight times more data than it has memory: see docs/sizing.md.
+# Measures a cluster that holds eight times more data than it has memory: see journal/sizing-runs.md.
 # Three nodes of 512 MiB load a million veterans, which takes 17 GB of disk. They then serve the
 # game with cold logins, first straight after the load and then without the page cache.
 #

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs three full nodes through an hour of the game and each event of a cluster's life, and prints a
-# line for each phase. Look for a trend in the quiet phases. docs/sizing.md has the method.
+# line for each phase. Look for a trend in the quiet phases. journal/sizing-runs.md has the method.
 #
 # usage: [PLAYERS=N] [MEMORY=SIZE] [PHASE=SECONDS] [PORT=N] [TALLOW=BINARY] [BACKUP_DIR=DIR] [LOGS=DIR] scripts/soak.sh
 #

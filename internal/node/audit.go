@@ -25,6 +25,8 @@ import (
 //
 //	partition | epoch | sequence number | digest | origin
 //
+// The origin is the sender, unless its copy came by a snapshot and has not been through an audit at which three
+// machines agreed. Then it is the origin that the snapshot named, since a copy and its source share one vote.
 // A replica that finds itself outvoted is quarantined, and so gets a fresh copy.
 const purposeDigest peer.Purpose = "digest"
 

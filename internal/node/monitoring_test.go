@@ -131,7 +131,7 @@ func TestHotAndLargeKeysShowInStatusButNotInMetrics(t *testing.T) {
 	if strings.Contains(page, key) {
 		t.Error("the metrics show a key")
 	}
-	for _, file := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+	for _, file := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
 		text, err := os.ReadFile(file)
 		if err != nil {
 			t.Fatal(err)

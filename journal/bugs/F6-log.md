@@ -18,7 +18,7 @@ On one machine that loses nothing, since a failover takes the longest log of all
 | Write the last block to a second place too | A second write in every commit, which doubles its time on a network disk |
 | Seal a quiet log | Chosen. Only a block that is being filled without a pause is ever written again |
 
-The first two were reasoned about, and not built. The [format's page](../../docs/formats/log.md) states the assumption that remains.
+The first two were reasoned about, and not built. The [format's page](../../docs/formats.md#the-log) states the assumption that remains.
 
 **Tests.** `TestFlippedBitInTheLastWriteIsNoTear`, `TestWriteThatLacksASectorIsATear`, `TestLossOfASealedBlockIsNoTear` and `TestLaterWritesSpareSealedRecords`.
 The first replaces a test that asserted the old behaviour.

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Footprint prints what the nodes under a folder take of this machine's memory and
-// disk. docs/sizing.md shows its use.
+// disk. docs/deployment.md shows its use.
 //
 //	go run ./scripts/footprint --every 10s ./tallow-data
 package main

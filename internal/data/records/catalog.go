@@ -42,7 +42,13 @@ func (s *State) NewGeneration() Generation {
 	return s.LastGeneration
 }
 
-// A catalogEntry is a partition's record in the catalog. docs/formats/store.md lists its fields.
+// A catalogEntry is a partition's record in the catalog. Its fields are varints, but for those in quotes, which are strings:
+//
+//	area, home, epoch, seq, time, keys, bytes, last generation, next expiry, version base, big keys, "metadata",
+//	condemned, "settings", set back, origin, count, generation*count, ["locks and commit records", "scripts"]
+//
+// The generations are those of the large sorted sets that were in memory, which the next start loads. Format 1 has none, so it loads all.
+// The last two strings need clustermap.Level4, and are left out if both are empty.
 type catalogEntry struct {
 	state     State
 	condemned bool

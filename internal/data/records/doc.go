@@ -20,5 +20,5 @@
 // or the end of the Tx; in a scan, until the next record. Disk errors go to Options.OnFatal.
 //
 // To read the source, follow tx.go, changeset.go, partition.go, writeback.go and flush.go.
-// docs/formats/store.md describes the bytes.
+// docs/formats.md describes the bytes.
 package records

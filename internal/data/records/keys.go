@@ -14,7 +14,7 @@ import (
 //
 //	0(4)    'p' partition(2)                  → partition state
 //	0(4)    's'                               → the store's lineage
-//	area(4) 'b' name                          → nothing: the key is big
+//	area(4) 'b' name                          → a copy of a big key's header, or nothing in format 1
 //	area(4) 'e' expiry(8) name                → nothing
 //	area(4) 'k' cursor(4) name                → header and packed value
 //	area(4) 'm' generation(8) cursor(4) name  → a field's value, or nothing

@@ -1,5 +1,5 @@
 // Package snapshot is the stream in which a partition travels between nodes and into backups.
-// docs/formats/store.md describes its bytes.
+// docs/formats.md describes its bytes.
 package snapshot
 
 import (

@@ -4,7 +4,17 @@
 // The pages are the value's logical content, which snapshots carry and digests cover. So every replica
 // must split and number them alike, and a change to that needs a feature level.
 //
-// To read the source, follow page.go, tree.go, stream.go and group.go. docs/formats/store.md describes the bytes.
+// Page 0 holds the numbers that Close writes. Any other is a node of one of these trees, or a part of a long body.
+// A number has eight bytes, and an ID is two numbers. A root keeps its page, and is 0 until its tree has had an item.
+//
+//	tree                       name → value
+//	entries, at page 1         ID   → the body, or where its pages are
+//	groups, at page 2          name → last ID, entries read or -1, the root and count of its pending list and of its consumers
+//	a group's pending list     ID   → time, deliveries, the consumer's name
+//	a group's consumers        name → time seen, time active or -1, the root and count of its pending list
+//	a consumer's pending list  ID   → nothing
+//
+// To read the source, follow page.go, tree.go, stream.go and group.go.
 package stream
 
 import "sync"

@@ -10,5 +10,5 @@
 // the next element. A value must not be changed while it is being iterated over.
 // Disk errors never come back from a Tx as values: they go to records.Options.OnFatal.
 //
-// To read the source, follow tx.go and key.go, and then a type. docs/formats/store.md describes the bytes.
+// To read the source, follow tx.go and key.go, and then a type. docs/formats.md describes the bytes.
 package values

@@ -4,7 +4,7 @@
 // [Dial] and [Listener.Serve] both yield a [Conn] whose other end has proved
 // that it knows the cluster secret. A Conn carries checksummed frames, or a byte
 // stream cut into such frames. A [Queue] sends on one without ever blocking.
-// docs/formats/peer.md describes the bytes.
+// docs/formats.md describes the bytes.
 package peer
 
 import (

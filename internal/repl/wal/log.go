@@ -9,7 +9,7 @@
 //     only ever overwrites blocks that the file system has already placed (janitor.go).
 //
 // record.go has the bytes, files.go the file names, and recover.go the way back
-// from a crash. docs/formats/log.md describes the whole format.
+// from a crash. docs/formats.md describes the format.
 package wal
 
 import (

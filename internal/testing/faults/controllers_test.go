@@ -55,7 +55,7 @@ func TestAllControllersDieAndRestart(t *testing.T) {
 	})
 }
 
-// This follows docs/recovery.md.
+// This follows the recovery steps in docs/backup.md.
 func TestWholeClusterRestartsWithAMachineMissing(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		r.update(1000)
