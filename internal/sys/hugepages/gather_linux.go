@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -101,5 +102,14 @@ func await(ctx context.Context, event <-chan time.Time) bool {
 		return false
 	case <-event:
 		return true
+	}
+}
+
+// Prefer asks for huge pages for elements that have not been touched yet, and that will last.
+func Prefer[T any](elements []T) {
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(elements)))
+	end := start + uintptr(len(elements))*unsafe.Sizeof(elements[0])
+	if start += -start % hugeSize; start < end {
+		_ = raw.Advise(start, end-start, unix.MADV_HUGEPAGE) // without huge pages this fails, and small ones will do
 	}
 }

@@ -9,3 +9,6 @@ func Gather(context.Context) error { return nil }
 
 // KeepAhead does nothing here.
 func KeepAhead(context.Context) {}
+
+// Prefer does nothing here.
+func Prefer[T any]([]T) {}

@@ -1,10 +1,7 @@
 package bench
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/sys/wait"
 	"lanternfall.example/tallow/internal/tools/bench/ledger"
@@ -120,58 +116,4 @@ func (l *lane) serveLoop(due time.Duration) {
 		l.loop.Serve()
 		l.served = time.Now()
 	}
-}
-
-// send ignores cancellation, so that an interrupted run still learns every outcome.
-func (l *lane) send(from *gameServer, op workload.Operation, due time.Duration) {
-	server := from.borrow()
-	command := l.data.Command(op)
-	key := command[1].(string)
-	node := cmp.Or(server.Primary(key), "no routes yet")
-	var ticket ledger.Ticket
-	var id string
-	if l.echo {
-		command = []any{"ECHO", asText(command)}
-	} else {
-		ticket = l.checker.Begin(l.number, op)
-	}
-	if l.ids != nil && op.Kind.IsWrite() && !l.echo {
-		id = l.ids.Next()
-	}
-	l.unanswered.Add(1)
-	l.backlog.Add(1)
-	server.send(key, id, command, func(reply client.Reply, err error) {
-		now := l.now()
-		l.probe.Ended(op.Kind, node, due, now, err)
-		if l.maxP99 > 0 && due >= 0 && now-due > l.maxP99 {
-			l.slow.Add(1)
-		}
-		if err != nil && !isShed(err) {
-			l.faults.Add(1)
-		}
-		if id != "" && errors.Is(err, client.ErrUnknown) {
-			l.doubts.add(doubtfulWrite{ticket, id})
-		} else if !l.echo {
-			l.checker.End(ticket, reply, err)
-		}
-		if l.window != nil {
-			<-l.window
-		}
-		server.inUse.Done()
-		l.backlog.Add(-1)
-		l.unanswered.Done()
-	})
-}
-
-// asText runs a command's words together, to make an echo of about its size.
-func asText(command []any) []byte {
-	text := make([]byte, 0, 256)
-	for _, word := range command {
-		if bytes, isBytes := word.([]byte); isBytes {
-			text = append(text, bytes...)
-		} else {
-			text = fmt.Append(text, word)
-		}
-	}
-	return text
 }

@@ -4,13 +4,18 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"lanternfall.example/tallow/internal/base/spinlock"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
 const (
-	// recentRises is how far back the board can be told, which bounds the work for a row. A read that lasts longer is held to looser bounds.
-	recentRises = 1 << 14
+	// recentRises is how far back the board can be told. A read that lasts longer is held to looser bounds.
+	recentRises = 1 << 18
+	// Rises are chained by the bands of scores that they pass through, so a row is judged by the few that came near it.
+	// Work that grew with a reply's lateness would make the next one later still.
+	bandScores, bandChains = 64, 1 << 14
 	// countedGrowth is how far above the loaded scores members are told apart by score.
 	countedGrowth = 1 << 20
 )
@@ -20,17 +25,20 @@ const (
 type seenBoard struct {
 	data   workload.Dataset
 	growth []atomic.Uint32
-
-	// mutex orders the rises. Most rows of a page are judged without it, since several cores check replies.
-	mutex  sync.Mutex
 	counts scoreCounts
 	recent [recentRises]rise
-	rises  atomic.Uint64 // also names a moment
+	latest [bandChains]atomic.Uint64 // the number of each chain's last rise
+
+	// mutex orders the rises. Only a row that seems wrong is judged under it, since several cores check replies.
+	mutex sync.Mutex
+	rises atomic.Uint64 // the number of the last one, which also names a moment
 }
 
+// A rise is a member's way through one band. Readers may meet one that is being overwritten.
 type rise struct {
-	member   workload.ID
-	from, to int64
+	member   atomic.Uint32
+	from, to atomic.Int64
+	earlier  atomic.Uint64 // the number of the one before it in its chain
 }
 
 func newSeenBoard(data workload.Dataset, growth []atomic.Uint32) *seenBoard {
@@ -49,58 +57,94 @@ func (b *seenBoard) score(member workload.ID) int64 {
 	return b.data.LoadedScore(member) + int64(b.growth[member].Load())
 }
 
+// lock polls, since a lane that parks needs a hundred times as long to wake as the mutex is held, and others then queue behind it.
+func (b *seenBoard) lock() {
+	if !spinlock.Until(200*time.Microsecond, b.mutex.TryLock) {
+		b.mutex.Lock()
+	}
+}
+
 // raise notes a score that a reply has shown.
 func (b *seenBoard) raise(s standing) {
 	if s.score <= b.score(s.member) {
 		return
 	}
-	b.mutex.Lock()
+	b.lock()
 	defer b.mutex.Unlock()
 	from := b.score(s.member)
 	if s.score <= from {
 		return
 	}
-	b.growth[s.member].Store(growthOf(s.score, b.data.LoadedScore(s.member)))
-	to := b.score(s.member)
+	loaded := b.data.LoadedScore(s.member)
+	growth := growthOf(s.score, loaded)
+	to := loaded + int64(growth)
+	b.noteRises(s.member, from, to) // first, so that whoever sees the new score can take it back
+	b.growth[s.member].Store(growth)
 	b.counts.move(from, to)
-	b.recent[b.rises.Load()%recentRises] = rise{s.member, from, to}
-	b.rises.Add(1)
+}
+
+func (b *seenBoard) noteRises(member workload.ID, from, to int64) {
+	for from = max(from, to-2*recentRises*bandScores); from < to; { // any earlier ones would be overwritten at once
+		end := min(to, from-from%bandScores+bandScores)
+		number, chain := b.rises.Add(1), b.chainOf(from)
+		r := &b.recent[number%recentRises]
+		r.member.Store(uint32(member))
+		r.from.Store(from)
+		r.to.Store(end)
+		r.earlier.Store(chain.Load())
+		chain.Store(number)
+		from = end
+	}
+}
+
+func (b *seenBoard) chainOf(score int64) *atomic.Uint64 {
+	return &b.latest[uint64(score)/bandScores%bandChains]
 }
 
 // check judges a row of a reply that was asked for at that moment.
 func (b *seenBoard) check(asked uint64, rank int64, s standing) error {
-	least, above := b.bounds(asked, rank, s)
+	if b.judge(asked, rank, s) == nil {
+		return nil
+	}
+	b.lock() // a member that was just rising may have been counted twice
+	defer b.mutex.Unlock()
+	return b.judge(asked, rank, s)
+}
+
+// judge holds a row to the present board. If it fails that, the rises past its score since it was asked for are taken back.
+func (b *seenBoard) judge(asked uint64, rank int64, s standing) error {
+	fresh, above := s.score >= b.score(s.member), b.counts.above(s.score)
+	if !fresh || rank < above {
+		own, passed := b.risesPast(asked, s)
+		fresh, above = fresh || own, above-passed
+	}
 	switch {
-	case s.score < least:
-		return fmt.Errorf("%s has score %d after %d was acknowledged", workload.Name(s.member), s.score, least)
-	case rank < above || rank >= int64(b.data.Members):
+	case !fresh:
+		return fmt.Errorf("%s has score %d after more was acknowledged", workload.Name(s.member), s.score)
+	case rank < max(above, 0) || rank >= int64(b.data.Members):
 		return fmt.Errorf("%s cannot have score %d at rank %d", workload.Name(s.member), s.score, rank)
 	}
 	return nil
 }
 
-// bounds returns the least score and rank that a row may show. It looks back only if the row fails the present ones.
-func (b *seenBoard) bounds(asked uint64, rank int64, s standing) (least, above int64) {
-	if least, above = b.score(s.member), b.counts.above(s.score); s.score >= least && rank >= above {
-		return least, above
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	least, above = b.score(s.member), b.counts.above(s.score)
-	moment := b.rises.Load()
-	if moment-asked > recentRises {
-		return b.data.LoadedScore(s.member), above - int64(moment-asked)
-	}
-	for ; moment > asked && (s.score < least || rank < above); moment-- {
-		undone := b.recent[(moment-1)%recentRises]
-		if undone.member == s.member {
-			least = undone.from
+// risesPast counts the members that may have passed a standing's score since a moment, and tells whether its own may be one.
+func (b *seenBoard) risesPast(since uint64, s standing) (own bool, members int64) {
+	for number := b.chainOf(s.score).Load(); number > since; {
+		r := &b.recent[number%recentRises]
+		if r.from.Load() <= s.score && s.score < r.to.Load() {
+			own = own || workload.ID(r.member.Load()) == s.member
+			members++
 		}
-		if undone.from <= s.score && s.score < undone.to {
-			above--
+		earlier := r.earlier.Load()
+		if earlier >= number {
+			break // it has been overwritten
 		}
+		number = earlier
 	}
-	return least, above
+	if all := b.rises.Load() - since; all > recentRises {
+		return s.score >= b.data.LoadedScore(s.member), int64(all)
+	}
+	return own, members
 }
 
 // scoreCounts is a Fenwick tree of members by score, highest first. Scores beyond it share its first place.

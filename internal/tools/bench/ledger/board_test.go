@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"lanternfall.example/tallow/client"
@@ -33,6 +34,54 @@ func TestRowIsHeldToWhatWasSeenWhenItWasAskedFor(t *testing.T) {
 		if err := board.check(asked, c.rank, c.row); (err == nil) != c.right {
 			t.Errorf("%+v gives %v", c, err)
 		}
+	}
+}
+
+// A reply may come a tenth of a second late in a peak, while other lanes go on.
+func TestLateRowIsHeldToExactBounds(t *testing.T) {
+	data := workload.Dataset{Members: 300}
+	board := newSeenBoard(data, newTally(data)[workload.ScoreUpdate])
+	raiseSome := func(count int) {
+		for range count {
+			member := rand.N(workload.ID(data.Members))
+			board.raise(standing{member, board.score(member) + 1 + rand.Int64N(3*bandScores)})
+		}
+	}
+	raiseSome(1000)
+	asked, ranks := board.rises.Load(), map[standing]int64{}
+	for member := range workload.ID(data.Members) {
+		ranks[standing{member, board.score(member)}] = board.counts.above(board.score(member))
+	}
+
+	var lanes sync.WaitGroup
+	for range 2 {
+		lanes.Go(func() {
+			for row, rank := range ranks {
+				raiseSome(50)
+				if err := board.check(asked, rank, row); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	lanes.Wait()
+	for row, rank := range ranks {
+		stale := standing{row.member, row.score - 1}
+		if board.check(asked, rank-1, row) == nil || board.check(asked, int64(data.Members-1), stale) == nil {
+			t.Fatalf("%+v at rank %d passes with a lower rank or score", row, rank)
+		}
+	}
+}
+
+func TestRightRowPassesWhenItsRisesAreForgotten(t *testing.T) {
+	data := workload.Dataset{Members: 1000}
+	board := newSeenBoard(data, newTally(data)[workload.ScoreUpdate])
+	board.raise(standing{1, 100})
+	asked := board.rises.Load()
+	board.raise(standing{1, 200})
+	board.raise(standing{2, 3 * recentRises * bandScores})
+	if err := board.check(asked, 0, standing{1, 100}); err != nil {
+		t.Error(err)
 	}
 }
 

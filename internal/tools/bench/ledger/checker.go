@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
@@ -21,11 +23,18 @@ type Checker struct {
 	// seen is the growth that any reply has shown, and written is that shown by replies to writes.
 	seen, written *tally
 	board         *seenBoard
-	links         [workload.WriteKinds]atomic.Uint64
+	lanes         []laneSums
 	wrong         sharedFindings
 
 	mutex  sync.Mutex // guards the lanes' exceptions
 	ledger Ledger
+}
+
+// laneSums are what a lane adds to with every operation, apart from the others' in the processors' caches.
+type laneSums struct {
+	sent  uint64
+	links [workload.WriteKinds]atomic.Uint64
+	_     cpu.CacheLinePad
 }
 
 // NewChecker starts from an open ledger with its lanes still empty.
@@ -33,7 +42,8 @@ func NewChecker(data workload.Dataset, open Ledger) *Checker {
 	seen, written := newTally(data), newTally(data)
 	seen.mapPages()
 	written.mapPages()
-	return &Checker{data: data, seen: seen, written: written, board: newSeenBoard(data, seen[workload.ScoreUpdate]), ledger: open}
+	board := newSeenBoard(data, seen[workload.ScoreUpdate])
+	return &Checker{data: data, seen: seen, written: written, board: board, lanes: make([]laneSums, len(open.Lanes)), ledger: open}
 }
 
 // Ticket follows an operation from Begin to End.
@@ -58,9 +68,13 @@ var writtenBy = [workload.Kinds]workload.Kind{
 // Begin enters a lane's next operation, just before it is sent. Only one
 // goroutine may call it for each lane.
 func (c *Checker) Begin(lane int, op workload.Operation) Ticket {
-	ticket := Ticket{Operation: op, lane: lane, number: c.ledger.Lanes[lane].Sent}
-	ticket.floor, ticket.moment = c.seen[writtenBy[op.Kind]][op.Subject].Load(), c.board.rises.Load()
-	c.ledger.Lanes[lane].Sent++
+	ticket := Ticket{Operation: op, lane: lane, number: c.lanes[lane].sent}
+	if readsBoard := writtenBy[op.Kind] == workload.ScoreUpdate && !op.Kind.IsWrite(); readsBoard {
+		ticket.moment = c.board.rises.Load()
+	} else {
+		ticket.floor = c.seen[writtenBy[op.Kind]][op.Subject].Load()
+	}
+	c.lanes[lane].sent++
 	return ticket
 }
 
@@ -75,8 +89,12 @@ func (c *Checker) End(ticket Ticket, reply client.Reply, err error) {
 
 // Close returns the ledger, once every operation has ended.
 func (c *Checker) Close() Ledger {
-	for kind := range c.links {
-		c.ledger.Links[kind] = c.links[kind].Load()
+	for lane := range c.lanes {
+		sums := &c.lanes[lane]
+		c.ledger.Lanes[lane].Sent = sums.sent
+		for kind := range sums.links {
+			c.ledger.Links[kind] += sums.links[kind].Load()
+		}
 	}
 	c.ledger.Peaks, c.ledger.Wrong = findPeaks(c.seen, c.written), c.wrong.found
 	c.ledger.Closed = true
@@ -141,12 +159,13 @@ func (c *Checker) see(kind workload.Kind, subject workload.ID, value int64) {
 }
 
 func (c *Checker) checkIncrement(ticket Ticket, reply client.Reply) error {
+	prefetch.Value(&c.written[ticket.Kind][ticket.Subject])
 	after, err := reply.Int()
 	if err != nil {
 		return err
 	}
 	before := after - amount(ticket.Operation)
-	c.links[ticket.Kind].Add(link(ticket.Subject, after) - link(ticket.Subject, before))
+	c.lanes[ticket.lane].links[ticket.Kind].Add(link(ticket.Subject, after) - link(ticket.Subject, before))
 	if err := c.checkFresh(ticket, before); err != nil {
 		return err
 	}
@@ -162,7 +181,7 @@ func (c *Checker) checkFriendAdd(ticket Ticket, reply client.Reply) error {
 	if err != nil || added != 0 && (added != 1 || known) {
 		return fmt.Errorf("got %v for friend %d", reply, ticket.Value)
 	}
-	c.links[ticket.Kind].Add(uint64(added) * link(ticket.Subject, int64(ticket.Value)))
+	c.lanes[ticket.lane].links[ticket.Kind].Add(uint64(added) * link(ticket.Subject, int64(ticket.Value)))
 	c.seen.apply(ticket.Operation)
 	c.written.apply(ticket.Operation)
 	return nil
@@ -188,14 +207,16 @@ func (c *Checker) checkAround(ticket Ticket, reply client.Reply) error {
 	return errors.Join(err, c.checkRows(ticket, first, page))
 }
 
-func (c *Checker) checkRows(ticket Ticket, first int64, page []standing) (err error) {
+func (c *Checker) checkRows(ticket Ticket, first int64, page []standing) error {
 	for _, entry := range page {
-		prefetch.Value(&c.board.growth[entry.member])
+		prefetch.SharedValue(&c.board.growth[entry.member])
 	}
 	for i, entry := range page {
-		err = errors.Join(err, c.checkStanding(ticket, first+int64(i), entry))
+		if err := c.checkStanding(ticket, first+int64(i), entry); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (c *Checker) checkStanding(ticket Ticket, rank int64, s standing) error {

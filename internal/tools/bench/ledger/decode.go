@@ -1,10 +1,11 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
+	"strconv"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
@@ -22,55 +23,73 @@ func (s standing) above(other standing) bool {
 	return s.score > other.score || s.score == other.score && s.member > other.member
 }
 
-// decodePage appends to empty the standings of a page, which must be in order.
-func decodePage(empty []standing, data workload.Dataset, reply client.Reply, length int) ([]standing, error) {
-	if reply.Len() != 2*length {
-		return nil, fmt.Errorf("%d names and scores, not %d", reply.Len(), 2*length)
-	}
-	return appendRows(empty, data, reply)
+// A cursor reads a reply's items in their order on the wire. Nested iterators would frame each row of a page four times.
+type cursor struct {
+	rest   []byte
+	failed bool // an item was not of the kind wanted
 }
 
-// appendRows decodes names and scores in turn, which must go on in order from those in page.
-func appendRows(page []standing, data workload.Dataset, reply client.Reply) ([]standing, error) {
-	var next standing
-	for i, element := range reply.All() {
-		var err error
-		if i%2 == 0 {
-			if next.member, err = decodeName(element); err != nil || int(next.member) >= data.Members {
-				return nil, fmt.Errorf("%v is no member", element)
-			}
-			continue
-		}
-		if next.score, err = element.Int(); err != nil {
-			return nil, err
-		}
-		if len(page) > 0 && !page[len(page)-1].above(next) {
-			return nil, fmt.Errorf("%s is out of order", workload.Name(next.member))
-		}
-		page = append(page, next)
+func (c *cursor) item(kind resp.Kind) resp.Item {
+	item, _ := resp.ParseItem(c.rest)
+	c.rest, c.failed = c.rest[item.Size:], c.failed || item.Kind != kind
+	return item
+}
+
+func (c *cursor) array() int { return c.item(resp.Array).Children }
+
+// text reads a name or a score.
+func (c *cursor) text() []byte {
+	text, size := resp.ShortBulk(c.rest)
+	c.rest, c.failed = c.rest[size:], c.failed || size == 0
+	return text
+}
+
+func (c *cursor) score() int64 {
+	score, err := strconv.Atoi(string(c.text()))
+	c.failed = c.failed || err != nil
+	return int64(score)
+}
+
+// appendRow reads a name and a score, which must go on in order from those in page.
+func (c *cursor) appendRow(page []standing, data workload.Dataset) ([]standing, error) {
+	name := c.text()
+	member, isName := workload.ParseName(name)
+	next := standing{member, c.score()}
+	switch {
+	case c.failed:
+		return nil, fmt.Errorf("row %d is not a name and a score", len(page))
+	case !isName || int(member) >= data.Members:
+		return nil, fmt.Errorf("%q is no member", name)
+	case len(page) > 0 && !page[len(page)-1].above(next):
+		return nil, fmt.Errorf("%s is out of order", name)
 	}
-	return page, nil
+	return append(page, next), nil
+}
+
+// decodePage appends to empty the standings of a page, which must be in order.
+func decodePage(empty []standing, data workload.Dataset, reply client.Reply, length int) (page []standing, err error) {
+	in := cursor{rest: reply}
+	if count := in.array(); count != 2*length {
+		return nil, fmt.Errorf("%d names and scores, not %d", count, 2*length)
+	}
+	for page = empty; length > 0 && err == nil; length-- {
+		page, err = in.appendRow(page, data)
+	}
+	return page, err
 }
 
 // decodeAround is decodePage for the page around a member, which must be centred on it. first is the first row's rank.
 func decodeAround(empty []standing, data workload.Dataset, member workload.ID, reply client.Reply) (first int64, page []standing, err error) {
-	if reply.Len() != 3 {
+	in := cursor{rest: reply}
+	parts, rank, first, rows := in.array(), in.item(resp.Int).Int, in.item(resp.Int).Int, in.array()
+	if in.failed || parts != 3 {
 		return 0, nil, fmt.Errorf("%v is not two ranks and a page", reply)
 	}
-	var parts [3]client.Reply
-	for i, part := range reply.All() {
-		parts[i] = part
-	}
-	rank, rankErr := parts[0].Int()
-	first, firstErr := parts[1].Int()
-	page, err = empty, errors.Join(rankErr, firstErr)
-	for _, row := range parts[2].All() {
-		if err == nil {
-			page, err = appendRows(page, data, row)
+	for page = empty; rows > 0; rows-- {
+		in.failed = in.array() != 2 || in.failed
+		if page, err = in.appendRow(page, data); err != nil {
+			return 0, nil, err
 		}
-	}
-	if err != nil {
-		return 0, nil, err
 	}
 	end := min(rank+workload.Radius+1, int64(data.Members))
 	spansRank := first == max(rank-workload.Radius, 0) && first <= rank && rank < end && int64(len(page)) == end-first
@@ -90,13 +109,12 @@ func decodeName(reply client.Reply) (workload.ID, error) {
 }
 
 func decodeRank(reply client.Reply) (rank, score int64, err error) {
-	pair, err := reply.Elements()
-	if err != nil || len(pair) != 2 {
+	in := cursor{rest: reply}
+	parts, rank, score := in.array(), in.item(resp.Int).Int, in.score()
+	if in.failed || parts != 2 {
 		return 0, 0, fmt.Errorf("%v is not a rank and a score", reply)
 	}
-	rank, rankErr := pair[0].Int()
-	score, scoreErr := pair[1].Int()
-	return rank, score, errors.Join(rankErr, scoreErr)
+	return rank, score, nil
 }
 
 // decodeProfile returns the experience in a profile whose other fields are intact.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 
+	"lanternfall.example/tallow/internal/sys/hugepages"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
@@ -27,6 +28,7 @@ func newTally(data workload.Dataset) *tally {
 // mapPages writes to a new tally's memory. The page faults of 40 million members would otherwise stall a run's first seconds.
 func (t *tally) mapPages() {
 	for _, cells := range t {
+		hugepages.Prefer(cells)
 		clear(cells)
 	}
 }

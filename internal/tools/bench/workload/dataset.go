@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"strconv"
 )
 
 // ID numbers a player, who is also the board's member of that number.
@@ -106,8 +105,14 @@ func ParseName(name []byte) (ID, bool) {
 	if len(name) != len(namePrefix)+nameDigits || string(name[:len(namePrefix)]) != namePrefix {
 		return 0, false
 	}
-	id, err := strconv.ParseUint(string(name[len(namePrefix):]), 10, 32)
-	return ID(id), err == nil
+	var id ID
+	for _, digit := range name[len(namePrefix):] {
+		if digit-'0' > 9 {
+			return 0, false
+		}
+		id = 10*id + ID(digit-'0')
+	}
+	return id, true
 }
 
 // Key returns the player's Profile, Wallet, Friends or History key.

@@ -53,31 +53,51 @@ type Operation struct {
 }
 
 // Command returns the Redis command that performs the operation.
-func (d Dataset) Command(op Operation) []any {
+func (d Dataset) Command(op Operation) []any { return d.CommandIn(new(Room), op) }
+
+// A Room is the memory for one command at a time. It must not be copied.
+type Room struct {
+	words [5]any
+	name  [len(namePrefix) + nameDigits]byte
+	// nameWord is name, converted once, since each conversion allocates.
+	nameWord any
+}
+
+func (r *Room) hold(words ...any) []any { return append(r.words[:0], words...) }
+
+func (r *Room) nameOf(id ID) any {
+	if name := AppendName(r.name[:0], id); r.nameWord == nil {
+		r.nameWord = name
+	}
+	return r.nameWord
+}
+
+// CommandIn is Command, in memory that the caller reuses.
+func (d Dataset) CommandIn(room *Room, op Operation) []any {
 	switch op.Kind {
 	case ScoreUpdate:
-		return []any{"ZINCRBY", BoardKey, int64(op.Value), Name(op.Subject)}
+		return room.hold("ZINCRBY", BoardKey, int64(op.Value), room.nameOf(op.Subject))
 	case ProfileUpdate:
-		return []any{"HINCRBY", Key(op.Subject, Profile), ExperienceField, int64(op.Value)}
+		return room.hold("HINCRBY", Key(op.Subject, Profile), ExperienceField, int64(op.Value))
 	case WalletUpdate:
-		return []any{"INCRBY", Key(op.Subject, Wallet), int64(op.Value)}
+		return room.hold("INCRBY", Key(op.Subject, Wallet), int64(op.Value))
 	case FriendAdd:
-		return []any{"SADD", Key(op.Subject, Friends), Name(Friend(op.Subject, int(op.Value)))}
+		return room.hold("SADD", Key(op.Subject, Friends), room.nameOf(Friend(op.Subject, int(op.Value))))
 	case HistoryPush:
-		return []any{"LPUSH", Key(op.Subject, History), d.Match(op.Subject, op.Value)}
+		return room.hold("LPUSH", Key(op.Subject, History), d.Match(op.Subject, op.Value))
 	case RankRead:
-		return []any{"ZREVRANK", BoardKey, Name(op.Subject), "WITHSCORE"}
+		return room.hold("ZREVRANK", BoardKey, room.nameOf(op.Subject), "WITHSCORE")
 	case PageRead:
-		return []any{"ZREVRANGE", BoardKey, int(op.Subject), int(op.Subject) + PageSize - 1, "WITHSCORES"}
+		return room.hold("ZREVRANGE", BoardKey, int(op.Subject), int(op.Subject)+PageSize-1, "WITHSCORES")
 	case AroundRead:
-		return []any{"ZREVAROUND", BoardKey, Name(op.Subject), Radius}
+		return room.hold("ZREVAROUND", BoardKey, room.nameOf(op.Subject), Radius)
 	case ProfileRead, ColdProfileRead:
-		return []any{"HGETALL", Key(op.Subject, Profile)}
+		return room.hold("HGETALL", Key(op.Subject, Profile))
 	case WalletRead:
-		return []any{"GET", Key(op.Subject, Wallet)}
+		return room.hold("GET", Key(op.Subject, Wallet))
 	case FriendsRead, ColdFriendsRead:
-		return []any{"SMEMBERS", Key(op.Subject, Friends)}
+		return room.hold("SMEMBERS", Key(op.Subject, Friends))
 	default:
-		return []any{"LRANGE", Key(op.Subject, History), 0, PageSize - 1}
+		return room.hold("LRANGE", Key(op.Subject, History), 0, PageSize-1)
 	}
 }
