@@ -34,6 +34,16 @@ func (b *Budget) Free() int64 { return b.limit - b.used.Load() }
 // Add charges memory that no account holds, or gives it back if bytes is negative.
 func (b *Budget) Add(bytes int64) { b.used.Add(bytes) }
 
+// TakeSpare is Add for memory that its taker can do without. It refuses well before anyone would have to wait for that.
+func (b *Budget) TakeSpare(bytes int64) bool {
+	for used := b.used.Load(); used+bytes <= b.limit/4; used = b.used.Load() {
+		if b.used.CompareAndSwap(used, used+bytes) {
+			return true
+		}
+	}
+	return false
+}
+
 // Strained reports whether borrowers should wait.
 func (b *Budget) Strained() bool { return b.used.Load() > b.limit/2 }
 

@@ -111,7 +111,7 @@ func (x *execution) startReply(c *call.Call, reply *call.Reply) {
 	}
 	switch {
 	case reply != nil:
-		x.out = handler.Output{Mode: handler.Streamed, Body: reply.Body[:0], Limit: limit}
+		x.out = handler.Output{Mode: modeFor(reply), Body: reply.Body[:0], Limit: limit}
 	case limit > 0:
 		x.out = handler.Output{Mode: handler.Measured, Body: x.unsent[:0], Limit: limit}
 	default:

@@ -45,7 +45,14 @@ func (x *execution) read() {
 		return
 	}
 	x.scope = handler.Scope{Tx: tx, Partition: p, Now: max(now, tx.Time()), Seed: rand.Uint64()}
-	x.out = handler.Output{Mode: handler.Streamed, Body: x.reply.Body, Owner: tx}
+	x.out = handler.Output{Mode: modeFor(x.reply), Body: x.reply.Body, Owner: tx}
 	x.execute(x.call)
 	x.deliver(x.reply)
+}
+
+func modeFor(reply *call.Reply) handler.Mode {
+	if reply.Whole {
+		return handler.Whole
+	}
+	return handler.Streamed
 }

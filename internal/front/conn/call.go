@@ -48,6 +48,8 @@ type Call struct {
 	sentAt, dispatchedAt, startedAt time.Duration
 	bytes                           int // counted in the conn's callBytes
 	requestBytes                    int // the part of those that its request takes
+	pageBytes                       int // see command.Command.MostPageBytes
+	increments                      bool
 	answered                        bool
 	pulling                         bool   // its stream's next piece is being made, or its reply rendered
 	estimated                       bool   // it counts in a replyEstimate

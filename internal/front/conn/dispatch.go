@@ -64,7 +64,9 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData, op.isScript = parsed.Takes(), parsed.MayOutgrow(), parsed.IsWritingScript()
 		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && !op.isScript)
+		op.increments = parsed.Spec.Is(command.IncrementsScore)
 		if parsed.Spec.Is(command.ReturnsRange) {
+			op.pageBytes = parsed.MostPageBytes()
 			op.noteFragile(parsed.Changes())
 		}
 		op.enterStage(parsed.Staging(), parsed.Key)

@@ -11,20 +11,27 @@ import (
 // its end. A write behind it might remove that data. So the write waits here, and with it the connection's
 // later calls to that partition. "Read" stands for any such call: a pop with a count is one too.
 // A brief read holds up nothing: it needs no memory, and is given up only together with the write behind it.
+// pages.go has the one other exception.
 
 // A gate is where one connection's calls to one partition wait for its reads.
 type gate struct {
 	reads   int
 	scripts int // those of them that are scripts, which other scripts need not wait for
+	assured int // those that an increment need not wait for
 	waiting []*Call
 }
 
 // maxIdleGates is the most gates for which an idle connection keeps memory.
 const maxIdleGates = 8
 
+// stops reports whether a call must wait, after it has tried to spare an increment that.
 func (g *gate) stops(op *Call) bool {
 	followsRead := g.reads > g.scripts || g.reads > 0 && !op.isScript
-	return op.Write && followsRead && op.Since != op.Number || op.awaitsFragile() || op.awaitsWrite()
+	awaitsRead := op.Write && followsRead && op.Since != op.Number
+	if awaitsRead && op.increments {
+		awaitsRead = !g.assureReads(op)
+	}
+	return awaitsRead || op.awaitsFragile() || op.awaitsWrite()
 }
 
 func (g *gate) holdFor(op *Call) {
@@ -55,7 +62,7 @@ func (op *Call) Pass(brief bool) bool {
 		op.noteWait()
 	case op.returnsData:
 		g.holdFor(op)
-	default:
+	case g.reads == 0:
 		return true
 	}
 	o.gates[op.Partition] = g
@@ -74,6 +81,10 @@ func (op *Call) leaveGate() {
 	g.reads--
 	if op.isScript {
 		g.scripts--
+	}
+	if op.IsAssured() {
+		g.assured--
+		op.returnPageMemory()
 	}
 	o.gates[op.Partition] = g
 	refused := o.barrier

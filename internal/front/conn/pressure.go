@@ -157,7 +157,7 @@ func (op *Call) holdRequest(bytes int) {
 // mayRefuseReply reports whether a reply of some size must find memory. That of a write never does: it
 // may be the only copy of what the write removed. It overdraws the budget, which pauses the connection.
 func (op *Call) mayRefuseReply(size int) bool {
-	return size > minBudgetedBytes && !op.Write && !op.isPiece
+	return size > minBudgetedBytes && !op.Write && !op.isPiece && !op.IsAssured()
 }
 
 // Reserve charges some of the call's reply to its connection until the call is released, or reports that there is no memory.

@@ -43,6 +43,7 @@ type Request struct {
 	// Impatient may be set likewise, if its client would repeat other writes by sending it again.
 	Impatient atomic.Bool
 	expiry    atomic.Uint32
+	assurance atomic.Uint32
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.
@@ -94,6 +95,8 @@ type Reply struct {
 	Body []byte
 	// More, if set, yields the rest of an answer too large to build at once.
 	More Stream
+	// Whole asks for a reply without More.
+	Whole bool
 	// Held is the memory that More holds at first.
 	Held int
 	// After, if set, says that the call has left work to the background. The reply is right already,

@@ -50,6 +50,8 @@ const (
 	BeforeAuth
 	// AddsScores marks a write that may add the members that it names to a sorted set.
 	AddsScores
+	// IncrementsScore marks one of those that adds an amount to one score, and removes nothing.
+	IncrementsScore
 	// StreamsResult marks a write whose keys' sizes tell how large a result it will store, and whether it will stream that and load nothing.
 	StreamsResult
 	// ReplacesFirstKey marks a write that stores its result there, and never looks at the elements that were.
@@ -97,6 +99,8 @@ const (
 	RunsBlock
 	// ReturnsRange marks a read whose reply is streamed if it is long.
 	ReturnsRange
+	// ReturnsPage marks one of those that returns members of a sorted set: a RankRange, or FoundElements within a radius.
+	ReturnsPage
 	// Enqueues marks a write that hands work to other clients, such as a push. MayEnqueue marks one that job queues
 	// use for that, and other programs for plain data. A gateway keeps both behind the writes sent ahead of them.
 	Enqueues

@@ -72,7 +72,7 @@ func (c *runningCall) reply() *call.Reply {
 	if c.Request == nil {
 		return nil
 	}
-	return &c.Reply
+	return c.BeginReply()
 }
 
 // keep has an unfinished call go on later.

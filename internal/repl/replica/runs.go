@@ -83,7 +83,7 @@ func (r *replica) appendRun(run []call.Committed, entries []call.Entry) []call.C
 		}
 		if len(writes) > 0 && writes[0].at == next.Entry.Position {
 			writes[0].PrefetchRoom()
-			next.Reply, writes = &writes[0].Reply, writes[1:]
+			next.Reply, writes = writes[0].BeginReply(), writes[1:]
 		}
 		run = append(run, next)
 	}

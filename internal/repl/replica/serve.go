@@ -246,10 +246,12 @@ func (a *admission) logRead(p pending) {
 }
 
 // chargeReply counts a reply that has just been built. That of a read is dropped at once if there is no room for it.
-// That of a write may be the only copy of what the write removed, so its room was reserved.
+// That of a write may be the only copy of what the write removed, so its room was reserved, as was that of an assured read.
 func chargeReply(request *call.Request) {
-	if !request.ChargeReply() && !request.Write {
-		request.DiscardReply()
-		request.Reply.Body = resp.AppendError(nil, command.ErrNoMemoryForReply.Error())
+	if request.ChargeReply() || request.Write || request.IsAssured() {
+		request.KeepReply()
+		return
 	}
+	request.DiscardReply()
+	request.Reply.Body = resp.AppendError(nil, command.ErrNoMemoryForReply.Error())
 }
