@@ -29,6 +29,7 @@ options:
   --node-flags 'FLAGS'     more flags for `tallow node`
   --companion PATH         a program to run after the load, with the argument 0, and beside each benchmark, with its
                            number; it finds Tallow through $TALLOW, $SEEDS, $CONTROLLERS and $GATEWAY
+  --cpu-log FILE           gets a line for each benchmark: the cores that the system used, in the median second
   --valkey-bin DIR         where valkey-server and valkey-cli are (default: on PATH)
   --io-threads N           Valkey's io-threads (1)
   --pin CORES              give each Valkey primary this many server cores, and the replicas the rest (0: no pinning)
@@ -51,6 +52,7 @@ generator=
 nodes=5
 node_flags=()
 companion=
+cpu_log=
 valkey_bin=
 io_threads=1
 pin=0
@@ -70,6 +72,7 @@ while [[ ${1:-} == -* ]]; do
     --nodes) nodes=$2 ;;
     --node-flags) read -ra node_flags <<<"$2" ;;
     --companion) companion=$2 ;;
+    --cpu-log) cpu_log=$2 ;;
     --valkey-bin) valkey_bin=$2/ ;;
     --io-threads) io_threads=$2 ;;
     --pin) pin=$2 ;;
@@ -222,6 +225,28 @@ generate() {
   taskset -c "$generator_cores" "$generator" bench "$@" --target "$system" --seeds "127.0.0.1:$port"
 }
 
+cpu_ticks() {
+  local stats=("${pids[@]/%//stat}")
+  awk '{ ticks += $14 + $15 } END { print ticks }' "${stats[@]/#//proc/}"
+}
+
+# meter_cpu prints the cores that the system uses in each second, until its input ends.
+meter_cpu() {
+  while
+    echo "$(date +%s.%N) $(cpu_ticks)"
+    read -rt 1 || (($? > 128))
+  do :; done | awk -v hertz="$(getconf CLK_TCK)" 'NR > 1 { print ($2 - ticks) / hertz / ($1 - time) } { time = $1; ticks = $2 }'
+}
+
+# run_benchmark ARGUMENTS... keeps the meter's input open, as descriptor 4, for as long as the generator runs.
+run_benchmark() {
+  if [[ -z $cpu_log ]]; then
+    generate "$@"
+    return
+  fi
+  { generate "$@" 4>&1 >&3 | meter_cpu | sort -g | awk '{ cores[NR] = $1 } END { printf "%.1f\n", cores[int((NR + 1) / 2)] }' >>"$cpu_log"; } 3>&1
+}
+
 accompany() {
   [[ -z $companion ]] || TALLOW=$tallow SEEDS=127.0.0.1:$port CONTROLLERS=$controllers GATEWAY=$gateway taskset -c "$generator_cores" "$companion" "$1"
 }
@@ -251,7 +276,7 @@ for argument in "$@" +; do
     [[ $system == tallow-gateway && ${benchmark[0]} != verify ]] && benchmark+=(--gateway "$gateway")
     number=$((number + 1))
     accompany "$number" &
-    generate "${benchmark[@]}"
+    run_benchmark "${benchmark[@]}"
     wait $!
     [[ ${benchmark[*]} != *--surge* && -z $companion || $system != tallow* ]] || report_strain
     [[ $system != tallow* ]] || report_handovers
