@@ -27,7 +27,17 @@ Between the two it sends rounds: a prefix of one server's queue, judged and repe
 - Rounds to a gateway passed the program's hooks a second time, and one that added a key prefix added two.
 - A refusal of an ID's date stops no later command. So a write that was given a new date ran behind one under the caller's ID. It now fails. Ending the round at each such pair would cost a commit for each event.
 
-**Cost.** [The manual](../docs/adapters.md#cost) has cluster mode. Through the gateway, in the same runs and order (bare, adapted):
+**Cost.** `ZINCRBY`s a second on one board, bare and adapted, in cluster mode: the medians of three alternating runs.
+The three nodes had their data on tmpfs, and shared a busy 32-core machine with the client, so repeats differed widely.
+
+| library | one at a time | 64 callers | pipelines of 1,000 |
+| --- | --- | --- | --- |
+| go-redis | 6,200 and 4,600 | 17,700 and 17,600 | 143,000 and 119,000 |
+| ioredis | 2,000 and 1,600 | 32,700 and 27,300 | 72,000 and 44,000 |
+| node-redis | 3,000 and 2,300 | 50,500 and 45,600 | 128,000 and 73,000 |
+| redis-py | 2,700 and 2,300 | | 42,000 and 39,000 |
+
+Through the gateway, in the same runs and order (bare, adapted):
 
 | library | one at a time | 64 callers | pipelines of 1,000 |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The coordinator of blocks across slots
 
-[Blocks](../docs/blocks.md) has the protocol. This page has the choices on the client's side. Unless stated, figures are single runs
+[Package twophase](../internal/proto/twophase/doc.go) has the protocol. This page has the choices on the client's side. Unless stated, figures are single runs
 with the nodes and the gateway on 9 cores, and a disk that syncs in 0.2 ms.
 
 ## Commands whose keys span slots

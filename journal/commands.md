@@ -43,7 +43,7 @@ A score of `-0`, such as a zero times a negative weight, became 0 in a packed se
 ## Commands that build a large result
 
 Range reads stream: a million members took 977 pieces, 0.8 ms at worst. Unions, sorts and copies can't, because a write is one log entry. On a million members they held the core for
-0.7 to 2.4 s (docs/compatibility.md has the table), and their working memory is outside the budget. A write that exhausted memory would do so on all three replicas and at each replay,
+0.7 to 2.4 s, and their working memory is outside the budget. A write that exhausted memory would do so on all three replicas and at each replay,
 so results are capped at 2²⁰ elements. The cap counts elements rather than bytes in memory, so that replicas agree. `COPY` is not capped.
 
 Spreading such a command over several turns of the core, with its partition held meanwhile, would remove the stall for other partitions. It is not built.

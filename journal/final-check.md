@@ -5,7 +5,7 @@ Unless it says otherwise, a run was on loopback, on one busy shared machine. So 
 
 ## The promises, and what checks each
 
-The *record* is the history that Porcupine checks ([testing](../docs/testing.md)). It missed several promises, so *witnesses* were added: `internal/faults/witness*_test.go`.
+The *record* is the history that Porcupine checks ([testing](../docs/contributing.md)). It missed several promises, so *witnesses* were added: `internal/faults/witness*_test.go`.
 They run beside the record, with drains and wholly full disks among the faults.
 Both use few kinds of command. So the second check added *twins*: large values that are kept alike in Tallow and in Valkey (`internal/faults/twin*_test.go`).
 

@@ -1,7 +1,7 @@
 # Locks for blocks across slots
 
 **The problem.** A match took eleven blocks, and readers saw half of one: 1,969 of 2,117 reads of a match under way did, in one run of `tallow bench match --separate`.
-[The manual](../docs/blocks.md) has the protocol. This page is about the nodes' part of it.
+[Package twophase](../internal/proto/twophase/doc.go) has the protocol. This page is about the nodes' part of it.
 
 ## Where a lock is checked
 

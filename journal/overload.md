@@ -5,7 +5,7 @@
 Nothing pushed back. I gave the benchmark stock game servers, which hang up after a silence and send a request four times with no backoff, and offered the finale 210,000 a second for 10 s.
 Answers within a second fell from 109,000 a second to none. Twelve seconds after the surge, at 30,000 offered, score p99 was still 12 s, and 595,000 writes ended in doubt.
 
-Figures marked *noisy* are single runs on five cores of a machine with a load average of 30 to 130. The others are in [docs/overload.md](overload-runs.md#measured).
+Figures marked *noisy* are single runs on five cores of a machine with a load average of 30 to 130. The others are in [overload-runs.md](overload-runs.md#measured).
 
 ## Refusing, or holding back the socket
 

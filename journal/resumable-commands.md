@@ -127,3 +127,15 @@ A lone score update waits for its request ID's slot, and then for its member's. 
 A large `SPOP` first chose its path by the option that tests lower to force streaming. The twin test caught that at once: the two paths pick different members, so unlike a union's, this choice is part of the outcome.
 
 A fair `RANDOMKEY` among few live keys needs an index of them, and any bounded search could wrongly say that there is none. So the search stays, but runs on a snapshot after the call has ended, as a streamed reply does.
+
+## What a very long request still costs others
+
+A very long request still delays the node's other clients, since it passes whole through the connection's loop, the shared log and the links to the backups.
+With three nodes on ten cores and their data on tmpfs, writes to another partition waited this long:
+
+| beside | longest wait |
+| --- | --- |
+| A `SET` or `RPUSH` of 31 MiB | 320 to 410 ms |
+| An `SADD` of a million members | 93 to 317 ms |
+| A read or pop of 31 MiB | 3 to 17 ms |
+| An `SPOP` of 1.5 million members, whose reply has 60 MB | 4 ms |

@@ -48,7 +48,7 @@ Each has a test, and the first seven were seen to fail first.
 ## Looked into, and left
 
 - **A refusal for following a refusal is not recorded.** The first one still holds back all that was sent before the client could know of it.
-  Only a command still on the network can pass ([connections](../docs/connections.md)). That breaks no promise: the refused command had no effect, and one that got `UNKNOWN`
+  Only a command still on the network can pass ([connections](../docs/clients.md#order-in-a-pipeline)). That breaks no promise: the refused command had no effect, and one that got `UNKNOWN`
   is earlier in the log or nowhere. A client that then resends has swapped the two itself. The server cannot prevent it, since the same bytes at the same moment may be
   a retry. Closing the connection would make stock clients resend writes that did run, and refusing for a further while would only narrow the gap.
 - **A flipped bit in the last write before a crash looks like a torn tail.** The log then ends before the mark that the controllers have, unless that

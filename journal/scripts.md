@@ -61,4 +61,4 @@ But later runs showed no such stall with either version, so that is not proven.
 ## Valkey's own tests
 
 Through the gateway, 184 of the 224 cases of `unit/scripting` pass, leaving out functions and those tagged for `DEBUG`, replication, `maxmemory` or a server of their own.
-Of the others, 22 need `CONFIG SET` or `RESETSTAT`, 8 streams and 2 users. The last 8 are [listed differences](../docs/compatibility.md#scripts): `WAIT`, `string.dump`, `SORT` across slots and a quoted shebang.
+Of the others, 22 need `CONFIG SET` or `RESETSTAT`, 8 streams and 2 users. The last 8 are [listed differences](../docs/commands.md#lua): `WAIT`, `string.dump`, `SORT` across slots and a quoted shebang.

@@ -28,7 +28,7 @@ Those that waited longest take more. The figures vary between machines, and a sl
 
 Thirty minutes of the full finale with no faults, with everything on one 8-core virtual machine, changed no primary. The longest gap was 43 ms, and all 36M writes were verified.
 
-Under [overload](../docs/overload.md) Tallow refuses the excess. Where all machines are crowded, nodes [wait longer](../docs/failover.md#the-steps) for each other, up to 1.5 s.
+Under [overload](../docs/limits.md#overload) Tallow refuses the excess. Where all machines are crowded, nodes [wait longer](../docs/failover.md#the-steps) for each other, up to 1.5 s.
 A machine that stops its processes for longer than that, or for over 100 ms while the others are well, does cause failovers. They cost time, and never a write.
 
 ## On separate machines

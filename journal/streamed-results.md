@@ -44,7 +44,22 @@ and the primary refuses a call that would displace it, unless that call adds sco
 
 ## Results
 
-[Leaderboards](../docs/leaderboards.md#archive-a-board) has the table, from one run on a quiet machine. The finale's p99 beside the season's end was 9.5 ms, so it meets its 10 ms thinly:
+`scripts/season.sh` times these on boards of 5M members, through a gateway, while the full finale runs on another partition of the same primary.
+The figures are with default settings and five nodes on 8 cores of an AMD EPYC. Those for the copy and the union are the range of two rounds. The others are from one earlier run.
+
+| command | time | first read of the result |
+| --- | --- | --- |
+| `COPY` | 1.7 to 1.9 s | 1.4 s |
+| `ZUNIONSTORE` of two, with 7.5M in the result | 4.4 to 4.5 s | 1.8 to 2.3 s |
+| `ZRANGESTORE` of all | 1.9 s | 1.8 s |
+| `ZREMRANGEBYRANK` of half | 2.1 s | 0.7 s |
+
+| the finale | score p99 | longest wait | longest gap |
+| --- | --- | --- | --- |
+| For 17 s, with the copy, the union and their first reads | 3.9 to 5.0 ms | 13 ms | 9 to 14 ms |
+| For 6 s, while its own board is copied in 2.3 s | 12.5 ms | 37 ms | 25 ms |
+
+In the earlier run, on a quiet machine, the finale's p99 beside the season's end was 9.5 ms, so it meets its 10 ms thinly:
 three of those 22 seconds had a p99 of 12 to 22 ms, and the worst seems to be a first read. No failover happened, and the largest node peaked at 1,912 of its 2,048 MiB.
 On seven cores of a busy machine the same run had 7 ms alone and 19 ms beside the season's end.
 

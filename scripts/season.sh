@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures a season's end on boards of 5M members, with default settings: see docs/leaderboards.md.
+# Measures a season's end on boards of 5M members, with default settings: see journal/streamed-results.md.
 # The full finale runs three times: alone, while another partition of its primary's node archives two boards
 # through a gateway, and while its own board is copied. It needs valkey-cli, and fails on a wrong answer.
 #

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Offers the finale and the game multiples of their highest rates, from each kind of client: see docs/overload.md.
+# Offers the finale and the game multiples of their highest rates, from each kind of client: see docs/limits.md#overload.
 # It prints a table, and fails on a wrong answer. Each workload and client gets a fresh cluster.
 #
 # usage: [VARIABLE=VALUE...] scripts/surges.sh [options of compare.sh]

@@ -4,7 +4,7 @@
 //
 // The program's calls and their replies stay as they are. The adapter gives each write a request ID,
 // and repeats a call until it has a definite answer or its context's deadline, which is 30 s by default.
-// docs/adapters.md has the rules that all adapters share.
+// docs/clients.md#adapters has the rules that all adapters share.
 package goredis
 
 import (

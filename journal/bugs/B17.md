@@ -14,7 +14,7 @@ Found by a tester, who sent both the same commands. `CLUSTER NODES` has its own 
 | `RESET x` in a block, at the gateway | The gateway had its own code for blocks | It shares the node's, and no longer differs |
 
 Entries of release 0.1 keep the old scores, texts and matches, since request IDs have stored their replies.
-Other commands of the connection still abort a block: their replies differ between connections, so a retry could not repeat them. `docs/compatibility.md` says so.
+Other commands of the connection still abort a block: their replies differ between connections, so a retry could not repeat them. `docs/commands.md#differences-from-valkey` says so.
 
 **Cost.** `FLUSHALL` reads up to 33 live keys of each partition.
 

@@ -10,7 +10,7 @@ About 90 spellings were sent to Valkey 9.1, the release and this build, in each 
 | --- | --- | --- |
 | Increments, and the values that they add to | Hexadecimal was refused. So were `2e-4951`, which rounds up to the least number, and a zero with a huge exponent. `1e-999999999` was taken for 0 | As in Valkey |
 | Scores, weights, `SORT` | None | |
-| Bounds of scores | Valkey reads a blank one as 0, and stops at a zero byte | Still refused, as `docs/compatibility.md` says |
+| Bounds of scores | Valkey reads a blank one as 0, and stops at a zero byte | Still refused, as `docs/commands.md#differences-from-valkey` says |
 
 **Fix.** From feature level 3, `parseExtended` follows `strtold`. Earlier entries keep the old parser.
 

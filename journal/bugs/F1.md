@@ -1,6 +1,6 @@
 # F1: a plain client's command can pass a refusal
 
-**Found by** a review of docs/connections.md, which admitted it. **Narrowed, and open.**
+**Found by** a review of the manual, which admitted it. **Narrowed, and open.**
 
 **Cause.** A command that arrives after a refusal has left may have been sent before the client read that refusal, or may be its retry.
 

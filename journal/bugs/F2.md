@@ -1,6 +1,6 @@
 # F2: a walk node by node can miss a partition that changes hands
 
-**Found by** a review of docs/connections.md, which admitted it. **Narrowed, and open.**
+**Found by** a review of the manual, which admitted it. **Narrowed, and open.**
 
 **Narrowed.** A node's `SCAN` cursor carries a tag for its set of partitions, and the scan fails once that set has changed. Either end of a move fails if it is in mid-scan.
 The tag is a counter of 7 bits, since some clients keep cursors in a float. `KEYS`, `DBSIZE` and `FLUSHALL` already failed if a partition left while they ran. [B21](B21.md) covers clients that lack a node.

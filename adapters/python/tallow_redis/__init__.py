@@ -2,7 +2,7 @@
 
     client = tallow_redis.adapt(redis.RedisCluster(host, port))
 
-The program's calls and their replies stay as they are. docs/adapters.md has the rules.
+The program's calls and their replies stay as they are. docs/clients.md#adapters has the rules.
 """
 
 from typing import TypeVar

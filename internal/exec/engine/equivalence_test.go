@@ -9,7 +9,7 @@ import (
 )
 
 // This file holds every way in which the differential test lets the two sides
-// differ. Each is something Valkey leaves undefined, or is in docs/compatibility.md.
+// differ. Each is something Valkey leaves undefined, or is in docs/commands.md#differences-from-valkey.
 
 // clockSlack is how far apart, in milliseconds, the two sides may run one command.
 const clockSlack = 30_000

@@ -1,9 +1,6 @@
 package engine_test
 
 import (
-	"os"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -103,22 +100,6 @@ func TestNoCommandChangesAFrozenKey(t *testing.T) {
 			if n.do("VERSION "+key).String() != version {
 				t.Fatalf("%q changed the frozen key %s", strings.Join(args, " "), key)
 			}
-		}
-	}
-}
-
-func TestDocumentedExamples(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/leaderboards.md")
-	n := newNode(t, engine.Options{})
-	n.check(err)
-	examples := regexp.MustCompile(`(?m)^    > (.*)\n    (.*)$`).FindAllStringSubmatch(string(page), -1)
-	if len(examples) == 0 {
-		t.Fatal("the page has no examples")
-	}
-	withoutTypes := strings.NewReplacer("*", "", ":", "", ",", "", `"`, "", "-FROZEN", "FROZEN", "_", "nil")
-	for _, example := range examples {
-		if got := withoutTypes.Replace(n.do(strings.ReplaceAll(example[1], "$ENDED", strconv.FormatInt(n.now, 10))).String()); got != example[2] {
-			t.Errorf("%s gave %s, but the page says %s", example[1], got, example[2])
 		}
 	}
 }

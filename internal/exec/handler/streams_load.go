@@ -6,6 +6,14 @@ import (
 
 // XLOAD rebuilds a stream from what XINFO tells of it. Valkey's own commands can't set a consumer's times,
 // or make an entry pending that has been deleted. Whatever its parts say, the stream that results is sound.
+//
+// XLOAD key part... creates the stream, and any group or consumer that a part names. Parts may repeat, in any order:
+//
+//	ENTRY id pairs field value ...                  appends an entry with so many pairs
+//	GROUP group id entries-read                     sets a group's last delivered ID, and its counter or -1
+//	CONSUMER group consumer seen-time active-time   sets a consumer's times, in Unix milliseconds; the second may be -1
+//	PENDING group consumer id delivery-time count   records a delivery, whether or not the entry exists
+//	STATE last-id max-deleted-id entries-added      acts as XSETID, but raises what is too low for the entries
 
 func init() { bind(handlers{"xload": loadStream}) }
 

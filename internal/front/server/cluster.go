@@ -75,7 +75,52 @@ func (h *handler) listBackups(view *topology.View, subcommand string) *topology.
 	return view
 }
 
-// extension answers TALLOW, whose subcommands serve Tallow's own client.
+// extension answers TALLOW, which extends RESP for Tallow's own client, gateway and adapters.
+// A subcommand replies OK unless stated. Package conn handles PIPELINE, AFTER and FROM.
+//
+// Order:
+//
+//   - PIPELINE count: each of the next count commands is behind the refusals among them, however late it arrives.
+//   - TAGGED: later commands are numbered from 0. Each reply follows its number, sent as an integer, and may come out of
+//     order. Commands to one partition still take effect in order, but without AFTER no refusal holds back a later one.
+//   - AFTER number, with no reply or number of its own: the next command or block is refused if any command to its partition,
+//     from that number on, is refused, even with OOM. Without RUNS it waits until those have run.
+//   - RUNS: the client promises that all commands of a run name its first in AFTER, that it sends no write behind an
+//     unanswered read of the run, and that it announces resends with AGAIN. In return no command waits for those that it
+//     follows, other runs pass one that is refused or waits for a locked key, and one partition can't pause the connection.
+//   - CONCURRENT, after RUNS: a read without AFTER may pass the unanswered commands before it.
+//   - AGAIN: the next command or block repeats one whose reply was lost. If the log has an OOM for its request ID, it gets
+//     that again, and does not run after the writes that were behind it.
+//
+// Commands under way:
+//
+//   - PIECES: from then on, a tagged command whose reply is streamed, or a write whose reply has 1 MiB, gets the error LONG.
+//   - MORE number: replies with the next piece of that reply in wire form, or a null at its end. CANCEL drops the rest,
+//     and so do two minutes without a request.
+//   - CANCEL number: that command is refused if it is still held. Its own reply tells which.
+//   - EXPIRE number: that command times out now.
+//   - URGE number: that write need not wait for memory for its reply, since the long replies that hold it are fetched later.
+//   - PARK POP|PEEK age limit command: a blocking command waits for up to limit µs, in line as if it had come age µs ago.
+//     Without this, none waits on a tagged connection. POP gives its reply, or OK if it has found nothing and left its
+//     request ID unused. PEEK pops nothing, and gives OK when a pop is likely to succeed, or else null.
+//
+// The cluster:
+//
+//   - TIME: replies with the cluster's time in Unix milliseconds, by which to date request IDs, or 0 while that is unknown.
+//   - ROUTES version: replies with the cluster's ID and the routes that have changed since that version of the map, or all
+//     for 0. clustermap/routes.go has the format.
+//   - WATCH version: the same, but only once a partition has left a failed or slow primary, or after 30 s. Later commands wait.
+//   - PARTITION id command: one partition's reply to SCAN, KEYS, DBSIZE, RANDOMKEY or FLUSHALL. It is held or redirected
+//     like a command with a key.
+//   - RELAY: the connection then carries the subscriptions and messages of a whole process, as package pubsub describes.
+//
+// For gateways, which themselves answer PIPELINE and TIME:
+//
+//   - SENDER text: replies 1 if the slow log will ascribe later commands to that address, name and user, which takes all
+//     permissions, or else 0. FROM text is the same without a reply or number, after TAGGED.
+//   - SURVEY question: replies with the sum of all nodes' reports, in CBOR (package survey). It takes all permissions.
+//   - USERS [version]: replies with the users' version, their rules if those are newer, and whether the node hears the
+//     controllers. With a version, it waits up to a second for a change.
 func (h *handler) extension(op *conn.Call, args [][]byte) {
 	switch subcommand := session.Subcommand(args); {
 	case subcommand == "tagged" && len(args) == 2:

@@ -8,17 +8,17 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite docs/commands.md from the command table")
+var update = flag.Bool("update", false, "rewrite docs/command-reference.md from the command table")
 
-const referenceIntroduction = `# Commands
+const referenceIntroduction = `# Command reference
 
 <!-- Generated from the command table: go test ./internal/proto/command -run Reference -update -->
 
-Commands behave as in Valkey 9, except as [compatibility.md](compatibility.md) says. Those marked † are Tallow's own;
-[leaderboards.md](leaderboards.md) explains the ones for sorted sets.
+Commands behave as in Valkey 9, except as [Commands](commands.md#differences-from-valkey) says. Those marked † are Tallow's own.
+That page and [Leaderboards](leaderboards.md) explain the ones that programs use.
 
 N is the number of elements in the values named, and M the number returned or removed. A *write* is logged and replicated.
-One that *grows* is refused with ` + "`OOM`" + ` when the node is short of room.
+One that *grows* is refused with ` + "`OOM`" + ` when a [disk is full](limits.md#disk-space).
 `
 
 func reference() string {
@@ -57,7 +57,7 @@ func kindOf(spec *Spec) string {
 }
 
 func TestReferenceIsCurrent(t *testing.T) {
-	const path = "../../../docs/commands.md"
+	const path = "../../../docs/command-reference.md"
 	if *update {
 		if err := os.WriteFile(path, []byte(reference()), 0o644); err != nil {
 			t.Fatal(err)

@@ -3,5 +3,52 @@
 //
 // A coordinator, which stores nothing, sends Steps and reads Answers. Partitions keep Records. A primary
 // holds requests for locked keys at a Gate, and a Sweeper settles what a dead coordinator has left.
-// docs/blocks.md has the rules, T1 to T11, that comments cite.
+//
+// # Steps
+//
+// A slot's commands are its share. Each attempt at a block has a name of its own, and sends these steps with BLOCKSTEP.
+// Any step may be lost, repeated or overtaken. The last three are accepted under overload and on a full disk.
+//
+//   - Prepare, to every other slot, locks the share's keys. The primary tries the commands, undoes them, and votes with
+//     their replies. A later round replaces the share, for commands that depend on other slots' replies.
+//   - Decide runs the pivot's share, and stores a commit record, and the whole reply under the request ID.
+//     That entry is the commit, and the client is answered.
+//   - GiveUp has the pivot bar the attempt, unless it has committed, and say which.
+//   - Finish has a locked slot run its share or drop it, and unlock.
+//   - Forget has the pivot delete a batch of commit records.
+//
+// # Rules
+//
+// Comments cite these by number, and package blocksim breaks each. Paths are under internal/.
+//
+//   - T1: Locks and commit records are replicated state (records.go).
+//   - T2: Nothing reads or writes a locked key. A call that reaches one is undone, and waits (data/values/locks.go).
+//   - T3: A share runs with the time, seed and limits of its Prepare. So a locked key does not expire, and the vote
+//     holds (exec/engine/participant.go).
+//   - T4: A slot remembers each attempt that it has locked for, like a request ID (exec/engine/participant.go).
+//   - T5: Locks and outcomes belong to an attempt, not to its request ID (records.go).
+//   - T6: Once a Decide has been sent, only the pivot's word frees a lock (client/coordinator/decide.go, sweeper.go).
+//   - T7: The pivot bars each attempt that it does not commit, for as long as it would accept its date (exec/engine/pivot.go).
+//   - T8: A commit record stays until every share has run (client/coordinator/decide.go, sweeper.go).
+//   - T9: The pivot checks the request ID, and every final answer passes through it (exec/engine/pivot.go).
+//   - T10: A slot votes against a request ID that it knows for the same set of keys (exec/engine/participant.go).
+//   - T11: Primaries sweep: they send GiveUp for an old lock, and Finish for an old commit record (sweeper.go, node/sweeps.go).
+//
+// A restore drops all records, and the pivot refuses votes from before it.
+//
+// # Waiting
+//
+// Requests for locked keys wait at the primary, outside the log (gate.go, repl/replica/locks.go). When a Finish is logged,
+// the commands that waited follow it at once, and then the Prepare of the oldest block. A first attempt waits for nothing.
+// If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. A write that meets a lock on
+// a key that it does not name, as a script may, stops its partition's log for one commit, so that its connection keeps its order.
+//
+// # Convoys
+//
+// A coordinator runs blocks that want the same keys as one, a convoy, which nodes can't tell from any other block.
+//
+//   - C1: A block is refused or tried again only when its convoy is known to have changed nothing. After an error it goes
+//     on alone (client/coordinator/convoy.go).
+//   - C2: Commands across slots share rounds by guessing their replies. A convoy commits only when the latest votes lead to
+//     the very same shares (client/coordinator/replay.go).
 package twophase

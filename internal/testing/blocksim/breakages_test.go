@@ -21,7 +21,7 @@ const (
 	decideFile      = "client/coordinator/decide.go"
 )
 
-// breakages has ways to violate the rules in docs/blocks.md. Each must give a wrong result.
+// breakages has ways to violate the rules of package twophase. Each must give a wrong result.
 var breakages = map[string][]mutate.Patch{
 	"T1 a snapshot has no records": {
 		mutate.Either("data/snapshot/stream.go", "if ", "partition.Blocks != nil", "false"),

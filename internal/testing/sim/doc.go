@@ -6,5 +6,12 @@
 // faults strike it under load (faults.go); everything is healed, and it must
 // recover (recovery.go). history.go, order.go and maps.go check it throughout.
 //
-// No binary imports this package. docs/testing.md says how to run and replay it.
+// Windows and budgets are so small that a few entries fill them. Faults strike at random, and just after steps of the protocol.
+// Most runs damage only as much data as Tallow tolerates. The others empty more disks, and a partition must then be right
+// or refuse. A search also fails if a fault or rare path in coverage.go never happened.
+//
+// It leaves out the real log, store, commands and sockets, and package node, and it imitates controller.Session.
+// Package faults covers those.
+//
+// No binary imports this package. docs/contributing.md says how to run and replay it.
 package sim
