@@ -59,6 +59,17 @@ func (c *convoy) isTooWide() bool {
 	return len(c.block.contended) > max(len(c.riders), pair)
 }
 
+// shrinksFor halves a convoy that has been refused for its size, and reports whether it has.
+// The oldest rider always stays, so only one that is too large by itself goes on alone.
+func (c *convoy) shrinksFor(reply []byte) bool {
+	if len(c.riders) == 1 || command.RefusalIn(reply) != command.Withheld || c.mayHaveWritten() {
+		return false
+	}
+	return c.cut(max(len(c.block.Commands)/2, len(c.riders[0].Commands)))
+}
+
+func (c *convoy) mayHaveWritten() bool { return c.block.writes && c.block.current.mayCommit }
+
 // cut keeps only the riders that lie wholly within the block's first commands, and reports whether there is one.
 func (c *convoy) cut(commands int) bool {
 	riders, commands := c.ridersWithin(commands)
@@ -96,7 +107,7 @@ func (m *Message) Transactions() []*Transaction {
 // Answer gives each rider its part of the block's result.
 func (c *convoy) Answer(result Result) {
 	if resp.IsError(result.Reply) {
-		result = Result{Err: command.Error(resp.ErrorMessage(result.Reply)), InDoubt: c.block.writes && c.block.current.mayCommit}
+		result = Result{Err: command.Error(resp.ErrorMessage(result.Reply)), InDoubt: c.mayHaveWritten()}
 	}
 	replies, _ := resp.ArrayElements(result.Reply)
 	for _, rider := range c.riders {

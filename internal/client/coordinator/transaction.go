@@ -221,6 +221,10 @@ func (t *Transaction) answer(result Result) {
 	if t.answered {
 		return
 	}
+	if t.convoy != nil && t.convoy.shrinksFor(result.Reply) {
+		t.retry(0)
+		return
+	}
 	if t.current != nil {
 		result.ID, result.Key = t.current.identity.ID, t.pivotKey
 	}

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -19,6 +20,7 @@ func TestCrowdsAcrossSlots(t *testing.T) {
 	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Minute}, Clients: conn.Config{Loops: 1}})
 	t.Run("errors", func(t *testing.T) { testCrowdKeepsErrorsApart(t, connect(t, address)) })
 	t.Run("values", func(t *testing.T) { testCrowdSeesEachValueOnce(connect(t, address)) })
+	t.Run("large replies", func(t *testing.T) { testCrowdOutgrowsOneVote(connect(t, address)) })
 }
 
 // asCrowd has many users send their calls at once, round after round, and passes on the last reply to each.
@@ -82,4 +84,17 @@ func testCrowdKeepsErrorsApart(t *testing.T, u *user) {
 		}
 	})
 	u.script(fmt.Sprintf(`MGET alice bob => *["%d" "%[1]d"]`, crowdSize*crowdRounds/2))
+}
+
+func testCrowdOutgrowsOneVote(u *user) {
+	const size = twophase.MaxVoteBytes / 8
+	u.script("FLUSHALL => +OK", fmt.Sprintf("SETRANGE {bob}large %d x => :%d", size-1, size))
+	seen := map[int64]bool{}
+	u.asCrowd(func(int) []string { return inBlock("INCR alice", "INCR bob", "GET {bob}large") }, func(_ int, reply resp.Value) {
+		if got := reply.Elements; len(got) != 3 || got[0].Int != got[1].Int || seen[got[0].Int] || len(got[2].Bytes) != size {
+			u.t.Fatalf("got %.200s", reply)
+		}
+		seen[reply.Elements[0].Int] = true
+	})
+	u.script(fmt.Sprintf(`MGET alice bob => *["%d" "%[1]d"]`, crowdSize*crowdRounds))
 }
