@@ -61,10 +61,8 @@ func (a *attempt) prepareStale() (needed bool) {
 }
 
 func (a *attempt) prepare(s *share, wait bool) {
-	var block command.Block
-	err := s.encode(&block)
-	m := s.message(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait}, &block)
-	if err != nil || len(m.Payload) > twophase.MaxShareBytes {
+	m := s.asking(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait})
+	if m == nil {
 		a.refusal = s.withCure(errorReply(twophase.ErrShareTooLarge))
 		return
 	}

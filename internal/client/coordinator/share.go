@@ -34,7 +34,8 @@ type attempt struct {
 	// replies has an entry for each of the request's commands that has been dealt out.
 	replies []reply
 	// isDealt says that no more calls will come.
-	isDealt bool
+	isDealt   bool
+	peekRound int
 	program
 	replay
 
@@ -103,6 +104,10 @@ func (a *attempt) begin() {
 		a.startProgram()
 	} else {
 		a.deal()
+		if a.mayPeek() && len(a.shares) <= twophase.MaxSlots {
+			a.peek()
+			return
+		}
 		a.avoidCrossing()
 	}
 	a.advance()
@@ -153,6 +158,16 @@ func (s *share) encode(block *command.Block) error {
 		if err := block.Add(cmd); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// asking returns a step that asks for the share's replies, or nil if the share is too large.
+func (s *share) asking(step twophase.Step) *Message {
+	var block command.Block
+	err := s.encode(&block)
+	if m := s.message(step, &block); err == nil && len(m.Payload) <= twophase.MaxShareBytes {
+		return m
 	}
 	return nil
 }

@@ -4,7 +4,7 @@
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
 // asks the pivot to decide (decide.go). contention.go says what waits for a lock. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
-// Transactions that want the same keys run together (lines.go, convoy.go, replay.go).
+// Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
 package coordinator
 
 import (
@@ -108,6 +108,7 @@ type Transaction struct {
 
 	current   *attempt // nil before the first, and between two
 	misdated  int      // attempts that were refused for their date
+	peeks     int      // attempts that read without locks
 	stoppedBy error
 	answered  bool
 }
@@ -244,6 +245,8 @@ func (m *Message) Receive(d Delivery) {
 	switch a := m.share.attempt; m.Kind {
 	case twophase.Prepare:
 		a.takeVote(m.share, answer, d)
+	case twophase.Peek:
+		a.takePeek(m.share, answer)
 	case twophase.Finish:
 		a.takeFinish(m.share, answer)
 	default:

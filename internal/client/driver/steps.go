@@ -76,6 +76,9 @@ func (h *host) Send(m *coordinator.Message) {
 	if mayHoldData := m.Kind == twophase.Decide || m.Kind == twophase.GiveUp; mayHoldData && h.takes && !h.isPlain {
 		r.taking.Takes, r.lengthy = true, true
 	}
+	if m.Kind == twophase.Peek { // it may wait for a lock, so it keeps out of the queue of the steps that free those
+		r.id, r.write, r.isStep, r.bulk = r.id[:0], false, false, false
+	}
 	if m.Kind == twophase.Finish {
 		h.caller.client.finishing.Add(1)
 	}
@@ -105,7 +108,7 @@ func (s *sentStep) Receive(reply Reply, err error) {
 	if m.Kind == twophase.Finish {
 		c.finishing.Add(-1)
 	}
-	if mayHaveQueued := m.Waits && m.Kind == twophase.Prepare; err == nil && !mayHaveQueued && !s.request.doubtful {
+	if mayHaveQueued := m.Waits && m.Kind == twophase.Prepare || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !s.request.doubtful {
 		c.throttle.noteStep(&s.transaction.seat, s.request.submitted, now())
 	}
 	delivery := coordinator.Delivery{Err: err, Repeated: s.request.doubtful}

@@ -423,6 +423,12 @@ func (op *Call) Pull(done func(error)) {
 // hasMore reports whether the call's reply goes on beyond what is at hand.
 func (op *Call) hasMore() bool { return op.Reply.More != nil || op.pieces != nil }
 
+// DropRest ends the call's reply with what is at hand, and reports whether there was more.
+func (op *Call) DropRest() (hadMore bool) {
+	defer op.closeStream()
+	return op.hasMore()
+}
+
 func (op *Call) closeStream() {
 	if pieces := op.pieces; pieces != nil {
 		op.pieces = nil

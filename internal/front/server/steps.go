@@ -19,6 +19,9 @@ func (h *handler) runStep(op *conn.Call, parsed *command.Command) {
 	if err == nil {
 		share, step := checker.Checked()
 		payload, err = h.conn.AuthorizeStep(payload, share, step.Key)
+		if err == nil && kind == twophase.Peek {
+			payload, err = twophase.ReadOfPeek(share)
+		}
 	}
 	stepCheckers.Put(checker)
 	switch count := h.server.partitionCount(); {
@@ -27,7 +30,13 @@ func (h *handler) runStep(op *conn.Call, parsed *command.Command) {
 	case kind.Settles() && count > 0: // shedding it would keep keys locked
 		op.Slot, op.Partition = slot, slot.Partition(count)
 		op.Submit(payload, true)
-	case h.routeToKey(op, parsed.Key):
+	case !h.routeToKey(op, parsed.Key):
+	case kind == twophase.Peek:
+		op.Then = answerPeek
+		op.Submit(payload, false)
+	default:
 		op.Submit(payload, true)
 	}
 }
+
+func answerPeek(op *conn.Call) { op.Answer(twophase.AnswerPeek(op.Reply.Body, !op.DropRest())) }

@@ -21,7 +21,7 @@ const (
 	Hot
 	// Locked says that another attempt has a key, or waits for it. A Prepare has changed nothing, and a Decide has Aborted.
 	Locked
-	// Ended says that a Prepare came too late for its attempt or its round.
+	// Ended says that a Prepare came too late for its attempt or its round, or that a key which a Peek watches has changed.
 	Ended
 	// Committed is the pivot's word that the attempt has committed. The reply is the block's, if the step had the identity.
 	Committed

@@ -3,6 +3,7 @@ package twophase
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -47,7 +48,7 @@ func (k *Checker) Check(payload []byte, slot clustermap.Slot) (Kind, error) {
 		return 0, command.ErrBadStep
 	}
 	mayHaveTooManyKeys := len(c.Watches)+c.ArgumentCount() > MaxShareKeys
-	if s.Kind == Prepare && (len(payload) > MaxShareBytes || mayHaveTooManyKeys && len(keysOf(c)) > MaxShareKeys) {
+	if (s.Kind == Prepare || s.Kind == Peek) && (len(payload) > MaxShareBytes || mayHaveTooManyKeys && len(keysOf(c)) > MaxShareKeys) {
 		return 0, ErrShareTooLarge
 	}
 	return s.Kind, nil
@@ -64,6 +65,8 @@ func (s *Step) isSound(share *command.Call) bool {
 	switch s.Kind {
 	case Prepare:
 		return true
+	case Peek:
+		return s.ID == nil && !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayPeek(&cmd) })
 	case Decide:
 		needsID := len(s.Writers) > 0 || share.HasEffect()
 		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(len(share.Commands))

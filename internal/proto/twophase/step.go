@@ -24,10 +24,12 @@ const (
 	Finish
 	// Forget deletes commit records whose writers have all finished.
 	Forget
+	// Peek reads a share, or checks its watches, with no lock and no entry.
+	Peek
 )
 
 // Settles reports whether the step only ends what others began. It must pass overload and a full disk.
-func (k Kind) Settles() bool { return k >= GiveUp }
+func (k Kind) Settles() bool { return GiveUp <= k && k <= Forget }
 
 // KindOf returns the kind of the step in a payload, or zero if that is no step.
 func KindOf(payload []byte) Kind {
@@ -128,7 +130,7 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 // Decode replaces the step with that of a call, and points into its payload. It reuses the step's memory.
 func (s *Step) Decode(c *command.Call) error {
 	in := wire.NewReader(c.StepHeader)
-	*s = Step{Kind: Kind(readBelow(&in, uint64(Forget)+1)), Writers: s.Writers[:0], Around: s.Around[:0]}
+	*s = Step{Kind: Kind(readBelow(&in, uint64(Peek)+1)), Writers: s.Writers[:0], Around: s.Around[:0]}
 	flags := in.Uint()
 	s.Wait, s.Commit, s.HoldsData, s.Swept = flags&flagWait != 0, flags&flagCommit != 0, flags&flagHoldsData != 0, flags&flagSwept != 0
 	s.Slot, s.Attempt, s.Era, s.Age = readSlot(&in), in.Bytes(), int64(in.Uint()), int64(in.Uint())

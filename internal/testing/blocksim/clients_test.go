@@ -75,6 +75,8 @@ type operation struct {
 	began    time.Duration
 	// twin has the same request ID and the opposite order, as after a careless retry.
 	twin *operation
+	// peeksFor is set, and nothing else, if this stands for the read at the pivot of a block that takes no locks.
+	peeksFor *operation
 	// replies are those that the serial history has given it.
 	replies [][]byte
 }
@@ -110,7 +112,10 @@ func (op *operation) isStoppedByWatch(reply []byte) bool {
 
 func (w *world) drawOperation() *operation {
 	id := pick(w, nil, w.newID(), w.newID())
-	switch w.IntN(12) {
+	switch w.IntN(13) {
+	case 12:
+		reads := readsOfAllKeys()
+		return w.newOperation(nil, pick(w, reads...), pick(w, reads...), w.fill("GET $w"))
 	case 0:
 		return w.newOperation(id, w.fill("SET $t $n PX ")+" "+strconv.Itoa(1+w.IntN(40)))
 	case 1, 2, 3:

@@ -107,7 +107,31 @@ func (g *gateway) Send(m *coordinator.Message) {
 	if m.Kind == twophase.Decide {
 		g.history.deciding[string(m.Payload)] = m.Transactions()
 	}
+	if m.Kind == twophase.Peek {
+		share, _ := g.machine.checker.Checked()
+		g.peek(m, must(twophase.ReadOfPeek(share)))
+		return
+	}
 	g.carry(m, false)
+}
+
+// peek has the history allow the block's serial reply as of its pivot's read.
+func (g *gateway) peek(m *coordinator.Message, read []byte) {
+	var standIn *operation
+	if m.Slot == clustermap.SlotOf(g.op.commands[0].Key) {
+		standIn = &operation{peeksFor: g.op}
+	}
+	g.partitionOf(m.Slot).ask(read, standIn, func(reply []byte) {
+		g.handle(func() {
+			if resp.IsError(reply) {
+				m.Receive(coordinator.Delivery{Err: command.Error(resp.ErrorMessage(reply))})
+				return
+			}
+			reply = twophase.AnswerPeek(reply, true)
+			g.counts["peeks "+answerIn(reply).Outcome.String()]++
+			m.Receive(coordinator.Delivery{Answer: valueOf(reply).Bytes})
+		})
+	})
 }
 
 func (g *gateway) carry(m *coordinator.Message, repeated bool) {

@@ -53,6 +53,11 @@ func isAboutID(reply []byte) bool { return strings.HasPrefix(resp.ErrorMessage(r
 
 // observe is shown each call as it ends.
 func (h *history) observe(r *request, reply []byte) {
+	if r.op != nil && r.op.peeksFor != nil {
+		op := r.op.peeksFor
+		op.replies = append(op.replies, h.outcomeOf(op))
+		return
+	}
 	if r.Step == nil || r.Step.Kind != twophase.Decide {
 		h.observeOperation(r, r.op, reply)
 		return

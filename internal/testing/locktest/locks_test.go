@@ -117,6 +117,7 @@ func TestMisusedStepsAreRefused(t *testing.T) {
 		{node, []any{twophase.Command, "wallet", "INCR"}, "ERR BLOCKSTEP is for"},
 		{node, []any{twophase.Command, "wallet", elsewhere[2]}, "CROSSSLOT"},
 		{node, append([]any{"ONCE", names.Next()}, sound...), "ERR ONCE"},
+		{node, a.command(twophase.Peek, 1), "ERR BLOCKSTEP is for"},
 		{node, a.command(twophase.Prepare, 1), "ERR this request ID is more than a minute ahead"},
 	} {
 		if err := c.to.Do(t.Context(), c.args...).Err(); err == nil || !strings.HasPrefix(err.Error(), c.want) {

@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A block that only reads first tries without locks, so that it logs nothing and turns no writer away. It reads the other slots,
+// then the pivot (P1), and then checks that the others' keys have not changed (P2). A block that had committed by the second
+// of those rounds had its keys locked or changed by the third. So all the replies hold for the instant of the pivot's.
+
+// mostPeeks is how often a transaction tries that. Keys that keep changing need locks, which give it a turn.
+const mostPeeks = 2
+
+// The rounds of an attempt that peeks.
+const (
+	readOthers = iota
+	readPivot
+	checkOthers
+)
+
+func (t *Transaction) mayPeek() bool {
+	if t.peeks >= mostPeeks || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
+		return false
+	}
+	for i := range t.Commands {
+		if !twophase.MayPeek(&t.Commands[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// peek sends the next round once the last has been answered.
+func (a *attempt) peek() {
+	for ; a.phase == preparing && a.votesDue == 0; a.peekRound++ {
+		if a.peekRound > checkOthers {
+			a.phase, a.pivot().isDeferred = ended, false
+			a.answer(Result{Reply: a.around()[0]})
+			return
+		}
+		for _, s := range a.shares {
+			if isDue := (s == a.pivot()) == (a.peekRound == readPivot); isDue && a.phase == preparing {
+				a.sendPeek(s)
+			}
+		}
+	}
+}
+
+func (a *attempt) sendPeek(s *share) {
+	m := s.asking(twophase.Step{Kind: twophase.Peek})
+	if m == nil {
+		a.stopPeeking(mostPeeks)
+		return
+	}
+	a.votesDue++
+	a.host.Send(m)
+}
+
+// takePeek leaves all errors and limits to an attempt with locks.
+func (a *attempt) takePeek(s *share, answer twophase.Answer) {
+	if a.phase != preparing {
+		return
+	}
+	a.votesDue--
+	switch a.voteBytes += len(answer.Reply); {
+	case answer.Outcome == twophase.Ended:
+		a.stopPeeking(a.peeks + 1)
+	case answer.Outcome != twophase.Agreed || a.voteBytes > maxReplyBytes:
+		a.stopPeeking(mostPeeks)
+	default:
+		s.watchReplies(answer.Reply)
+		a.peek()
+	}
+}
+
+func (a *attempt) stopPeeking(peeks int) {
+	a.phase, a.peeks = ended, peeks
+	a.retry(0)
+}
+
+// watchReplies gives the share's calls their replies, and replaces them with watches of their keys.
+func (s *share) watchReplies(replies []byte) {
+	calls := s.attempt.calls
+	replies, _ = resp.ArrayElements(replies)
+	for _, i := range s.calls {
+		calls[i].reply, replies, _ = resp.CutValue(replies)
+	}
+	tokens := valueOf(replies).Elements
+	for _, i := range s.calls {
+		for key := range calls[i].Keys() {
+			s.watches, tokens = append(s.watches, command.Watch{Key: key, Token: command.WatchToken(tokens[0].Int)}), tokens[1:]
+		}
+	}
+	s.calls = nil
+}
