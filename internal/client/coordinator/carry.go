@@ -212,28 +212,28 @@ func (a *attempt) relay(cmd *command.Command, k *kind) []byte {
 	if failure := firstError(expiries); failure != nil {
 		return failure
 	}
-	reply = a.try(k.writing(in, value), between(cmd, in, destination), newCommand("DEL", in))[1]
-	switch outcome := valueOf(reply); {
-	case outcome.Kind == resp.Error, outcome.Kind == resp.Int && outcome.Int == 0:
+	// The expiries come last, since they may have passed by that partition's clock.
+	receiving := []*command.Command{k.writing(in, value), between(cmd, in, destination), newCommand("DEL", in)}
+	reply = a.try(append(receiving, expiring(destination, expiries)...)...)[1]
+	if outcome := valueOf(reply); outcome.Kind == resp.Error || outcome.Kind == resp.Int && outcome.Int == 0 {
 		a.undo(mark)
-	default: // only now, since they may have passed by that partition's clock
-		a.queueExpiries(destination, expiries)
 	}
 	return reply
 }
 
-// queueExpiries takes the replies of PEXPIRETIME and, for a hash, HEXPIRIES.
-func (a *attempt) queueExpiries(key []byte, replies [][]byte) {
+// expiring returns the commands that give a key the replies of PEXPIRETIME and, for a hash, HEXPIRIES.
+func expiring(key []byte, replies [][]byte) (commands []*command.Command) {
 	var fields []resp.Value
 	if len(replies) > 1 {
 		fields = valueOf(replies[1]).Elements
 	}
 	for pair := range slices.Chunk(fields, 2) {
-		a.queueLocking(newCommand("HPEXPIREAT", key, asArgument(pair[1]), []byte("FIELDS"), []byte("1"), pair[0].Bytes))
+		commands = append(commands, newCommand("HPEXPIREAT", key, asArgument(pair[1]), []byte("FIELDS"), []byte("1"), pair[0].Bytes))
 	}
 	if expiry := valueOf(replies[0]).Int; expiry > 0 {
-		a.queueLocking(newCommand("PEXPIREAT", key, strconv.AppendInt(nil, expiry, 10)))
+		commands = append(commands, newCommand("PEXPIREAT", key, strconv.AppendInt(nil, expiry, 10)))
 	}
+	return commands
 }
 
 // between returns the command for two other keys, which share a slot.
