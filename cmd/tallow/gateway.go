@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -62,7 +63,9 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	buffers := gatewayBuffers(c.Buffers, memoryLimit, logger)
 	connections := min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients)
 	heapLimit := gatewayHeap(buffers, connections, serverTLS != nil)
-	debug.SetMemoryLimit(min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
+	ballast := make([]byte, gatewayBallastBytes)
+	defer runtime.KeepAlive(ballast)
+	debug.SetMemoryLimit(gatewayBallastBytes + min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Cluster: cluster,
@@ -100,6 +103,10 @@ func (c *gatewayCommand) clusterOptions() (driver.Options, error) {
 	options.Renew = func(next *driver.Options) { next.Password, next.TLS = latest().Password, latest().TLS }
 	return options, nil
 }
+
+// gatewayBallastBytes count as live, and are never touched. A gateway's own heap is so small
+// that the garbage of blocks would otherwise have it collected dozens of times a second.
+const gatewayBallastBytes = 64 << 20
 
 // gatewayHeap returns the collector's limit. Left alone, it lets the heap grow to twice what full buffers hold.
 // Connections within their share can overdraw the buffers by half, and each takes some memory outside them.

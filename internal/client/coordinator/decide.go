@@ -30,10 +30,11 @@ type decision struct {
 func (a *attempt) decide() {
 	pivot := a.pivot()
 	step := twophase.Step{Kind: twophase.Decide, Identity: a.identity, Restores: a.restores, Refusal: a.failure}
-	var block command.Block
+	block := idleBlocks.Get().(*command.Block)
+	defer releaseBlock(block)
 	var err error
 	if pivot.isDeferred {
-		err = pivot.encode(&block)
+		err = pivot.encode(block)
 		step.RefusalAfter, _ = slices.BinarySearch(pivot.calls, a.failedAt)
 	}
 	if a.failure == nil {
@@ -45,7 +46,7 @@ func (a *attempt) decide() {
 		}
 	}
 	step.Wait = a.letsDecisionWait()
-	m := pivot.message(step, &block)
+	m := pivot.message(step, block)
 	if err != nil || len(m.Payload) > command.MaxValueBytes {
 		a.refuse(errorReply(errDecisionTooLarge))
 		return

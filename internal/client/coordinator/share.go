@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -146,6 +147,13 @@ func (s *share) isWriter() bool {
 	return !s.isDeferred && slices.ContainsFunc(s.calls, func(i int) bool { return s.attempt.calls[i].HasEffect() })
 }
 
+var idleBlocks = sync.Pool{New: func() any { return new(command.Block) }}
+
+func releaseBlock(block *command.Block) {
+	block.Reset()
+	idleBlocks.Put(block)
+}
+
 func (s *share) encode(block *command.Block) error {
 	for _, watch := range s.watches {
 		if err := block.Watch(watch.Key, watch.Token); err != nil {
@@ -164,9 +172,10 @@ func (s *share) encode(block *command.Block) error {
 
 // asking returns a step that asks for the share's replies, or nil if the share is too large.
 func (s *share) asking(step twophase.Step) *Message {
-	var block command.Block
-	err := s.encode(&block)
-	if m := s.message(step, &block); err == nil && len(m.Payload) <= twophase.MaxShareBytes {
+	block := idleBlocks.Get().(*command.Block)
+	defer releaseBlock(block)
+	err := s.encode(block)
+	if m := s.message(step, block); err == nil && len(m.Payload) <= twophase.MaxShareBytes {
 		return m
 	}
 	return nil

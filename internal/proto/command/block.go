@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/base/wire"
 )
 
@@ -156,8 +157,10 @@ func (b *Block) Inherit(g *Guard) {
 	}
 }
 
-// Reset drops the commands and the watches.
-func (b *Block) Reset() { *b = Block{} }
+// Reset drops the commands and the watches, and keeps the room for commands.
+func (b *Block) Reset() { *b = Block{body: buffers.Reuse(b.body, maxKeptBlockBytes)} }
+
+const maxKeptBlockBytes = 4 << 10
 
 // AppendPayload appends the block's payload. Its reply is that of EXEC.
 func (b *Block) AppendPayload(payload []byte) []byte {

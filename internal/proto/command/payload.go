@@ -29,6 +29,9 @@ const maxLengthBytes = 4
 // maxKeptArguments keeps a reused Call from holding on to one huge payload for good.
 const maxKeptArguments = 1024
 
+// usualWords is as many as most commands have, with their names.
+const usualWords = 4
+
 type payloadFlags uint8
 
 const (
@@ -190,6 +193,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	if c.IsBlock {
 		count = in.Uint()
 		c.Commands = slices.Grow(c.Commands, int(min(count, uint64(in.Len()/2), uint64(mostArguments)))) // a command takes two bytes at least
+		c.args = slices.Grow(c.args, usualWords*int(min(count, maxKeptArguments/usualWords/2)))
 	}
 	for ; count > 0 && in.Err() == nil; count-- {
 		fits := c.decodeCommand(&in, mostArguments)
