@@ -7,7 +7,7 @@ import (
 )
 
 // A block that only reads first tries without locks, so that it logs nothing and turns no writer away. It reads the other slots,
-// then the pivot (P1), and then checks that the others' keys have not changed (P2). A block that had committed by the second
+// then the pivot (T12), and then checks that the others' keys have not changed (T13). A block that had committed by the second
 // of those rounds had its keys locked or changed by the third. So all the replies hold for the instant of the pivot's.
 
 // mostPeeks is how often a transaction tries that. Keys that keep changing need locks, which give it a turn.

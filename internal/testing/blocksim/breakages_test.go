@@ -81,13 +81,13 @@ var breakages = map[string][]mutate.Patch{
 	"T10 a retry in another order runs": {
 		mutate.Either(participantFile, "if ", "c.RequestID != nil", "false"),
 	},
-	"P1 the pivot is read together with the other slots": {
+	"T12 the pivot is read together with the other slots": {
 		mutate.Either(peekFile, "isDue := ", "(s == a.pivot()) == (a.peekRound == readPivot)", "a.peekRound == readOthers || s != a.pivot()"),
 	},
-	"P2 the other slots are checked together with the pivot's read": {
+	"T13 the other slots are checked together with the pivot's read": {
 		mutate.Either(peekFile, "", "isDue && a.phase == preparing", "(a.peekRound == readPivot || isDue && a.peekRound == readOthers) && a.phase == preparing"),
 	},
-	"P2 the other slots are not checked": {
+	"T13 the other slots are not checked": {
 		mutate.Before(peekFile, "s.calls = nil", "s.watches = nil"),
 	},
 	"C1 the riders of a convoy in doubt go on alone": {
@@ -128,7 +128,7 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	}
 	for _, rule := range slices.Sorted(maps.Keys(rules)) {
 		t.Run(rule, func(t *testing.T) {
-			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'P': "^TestSeeds$", 'C': "^TestCrowds$"}[rule[0]], "^TestWorkers")
+			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$"}[rule[0]], "^TestWorkers")
 			output := run(rule, "-test.run="+test, "-sim.seeds=50000")
 			isExpected := func(caught []string) bool { return (caught[1] == "no progress") == (stalls[rule] != nil) }
 			caught := violationLine.FindAllStringSubmatch(output, -1)
