@@ -31,19 +31,20 @@ const (
 	// A primary whose link is saturated by such a load is replaced only when its backups have not heard it for saturatedPatience.
 	saturatedPatience = 10 * time.Second
 
-	// A lack of CPU is widespread if it has struck leastStarved other machines within starvedMemory, and a
-	// starvedDivisor-th of all. A node is then barred for it only after lastingLimp.
-	leastStarved, starvedDivisor = 3, 20
-	starvedMemory                = 2 * time.Minute
-	lastingLimp                  = 10 * time.Second
+	// Limping is widespread if it has struck leastStruck other machines within struckMemory, and a
+	// struckDivisor-th of all. A node is then barred only after lastingLimp.
+	leastStruck, struckDivisor = 3, 20
+	struckMemory               = 2 * time.Minute
+	lastingLimp                = 10 * time.Second
 )
 
 // limpWatch is what the director knows of one node's slowness.
 type limpWatch struct {
-	reported      clustermap.Bar
-	reportedSince time.Time
-	// lastSeen is when it last reported a limp, congestedAt when that was for its network, and starvedAt for its CPU.
-	lastSeen, congestedAt, starvedAt time.Time
+	reported clustermap.Bar
+	// limpingSince is when it was last well. The reason may have changed since.
+	limpingSince time.Time
+	// lastSeen is when it last reported a limp, and congestedAt when that was for its network.
+	lastSeen, congestedAt time.Time
 	// predecessor is a node that limped in the same way just before, at heirSince.
 	predecessor clustermap.NodeID
 	heirSince   time.Time
@@ -58,9 +59,12 @@ type limpWatch struct {
 func (d *Director) hearLimp(node clustermap.NodeID, limp clustermap.Bar) {
 	w := &d.nodes[node-1].limp
 	changed := limp != w.reported
+	if w.reported == clustermap.NoBar {
+		w.limpingSince = d.now
+	}
 	w.reported = limp
 	if changed {
-		w.reportedSince, d.nextReview = d.now, time.Time{}
+		d.nextReview = time.Time{}
 	}
 	if limp == clustermap.NoBar {
 		return
@@ -69,11 +73,8 @@ func (d *Director) hearLimp(node clustermap.NodeID, limp clustermap.Bar) {
 		w.predecessor, w.inherited = 0, false
 	}
 	w.lastSeen = d.now
-	switch limp {
-	case clustermap.PoorNetwork:
+	if limp == clustermap.PoorNetwork {
 		w.congestedAt = d.now
-	case clustermap.StarvedOfCPU:
-		w.starvedAt = d.now
 	}
 	if changed {
 		d.findPredecessor(d.state.Map.Node(node))
@@ -109,19 +110,20 @@ func (d *Director) limpBar(node *clustermap.Node) clustermap.Bar {
 	return w.reported
 }
 
-// mayPassSoon reports whether node has just begun to lack CPU, as many machines do in turns. Its heirs would be next.
+// mayPassSoon reports whether node has just begun to limp, as many machines do in turns. Its heirs would be next.
+// The reasons count as one, since a host that withholds CPU delays syncs and packets too.
 func (d *Director) mayPassSoon(node *clustermap.Node) bool {
-	if w := &d.nodes[node.ID-1].limp; w.reported != clustermap.StarvedOfCPU || d.now.Sub(w.reportedSince) >= lastingLimp {
+	if d.now.Sub(d.nodes[node.ID-1].limp.limpingSince) >= lastingLimp {
 		return false
 	}
-	machines, starved := make(map[string]bool), make(map[string]bool)
+	machines, struck := make(map[string]bool), make(map[string]bool)
 	for i, other := range d.state.Map.Nodes {
 		machines[other.Machine] = true
-		if other.Machine != node.Machine && d.now.Sub(d.nodes[i].limp.starvedAt) <= starvedMemory {
-			starved[other.Machine] = true
+		if other.Machine != node.Machine && d.now.Sub(d.nodes[i].limp.lastSeen) <= struckMemory {
+			struck[other.Machine] = true
 		}
 	}
-	return len(starved) >= max(leastStarved, len(machines)/starvedDivisor)
+	return len(struck) >= max(leastStruck, len(machines)/struckDivisor)
 }
 
 func (d *Director) limps(node clustermap.NodeID) bool {

@@ -136,20 +136,22 @@ func TestOperatorsMoveEndsProbation(t *testing.T) {
 	s.expectBars(well, slow, well, well)
 }
 
-func TestLackOfCPUThatGoesRoundBarsOnlyWhenItLasts(t *testing.T) {
-	const starved = clustermap.StarvedOfCPU
-	s := newScript(t)
-	s.limpFor(time.Second, well, starved, well, well)
-	s.limpFor(time.Second, well, well, starved, well)
-	s.limpFor(time.Second, well, well, well, starved)
-	s.expectBars(well, starved, starved, starved)
-	for range 2 {
-		s.limpFor(time.Second, well, well, well, well)
-		s.limpFor(lastingLimp-time.Second, starved, well, well, well)
-		s.expectBars(well, starved, starved, starved)
-	}
-	s.limpFor(2*time.Second, starved, well, well, well)
-	if bar := s.state.Map.Node(a).Bar; bar != starved {
-		t.Errorf("after a lasting limp, %v", bar)
+func TestLimpThatGoesRoundBarsOnlyWhenItLasts(t *testing.T) {
+	const starved, slowDisk, poorNetwork = clustermap.StarvedOfCPU, clustermap.SlowDisk, clustermap.PoorNetwork
+	for _, limp := range []clustermap.Bar{starved, slowDisk, poorNetwork} {
+		s := newScript(t)
+		s.limpFor(time.Second, well, starved, well, well)
+		s.limpFor(time.Second, well, well, slowDisk, well)
+		s.limpFor(time.Second, well, well, well, poorNetwork)
+		s.expectBars(well, starved, slowDisk, poorNetwork)
+		for range 2 {
+			s.limpFor(time.Second, well, well, well, well)
+			s.limpFor(lastingLimp-time.Second, limp, well, well, well)
+			s.expectBars(well, starved, slowDisk, poorNetwork)
+		}
+		s.limpFor(2*time.Second, limp, well, well, well)
+		if bar := s.state.Map.Node(a).Bar; bar != limp {
+			t.Errorf("after a lasting limp, %v", bar)
+		}
 	}
 }
