@@ -15,8 +15,10 @@ import (
 const (
 	// slowRead is the primary's median from which a backup is tried.
 	slowRead = 2 * time.Millisecond
-	// A partition is hot once it has had this many more reads than all others together. Twice as many are remembered.
-	hotReads = 64
+	// A partition is hot once it has had 32 reads beyond a hotDivisor-th of all. A game server reads much besides its board.
+	// The lead counts in hotDivisor-ths of a read, and twice hotLead is remembered.
+	hotDivisor = 8
+	hotLead    = 32 * hotDivisor
 	// The backup's share is counted in so many parts. The primary keeps some, so that its median stays known.
 	shareParts, firstShare, mostShare = 32, 2, 28
 	// These are the pauses after a backup was no quicker, and after it failed.
@@ -44,18 +46,18 @@ func (s *readSplit) draw(r *request, partition int) bool {
 	return s.share > 0 && partition == s.partition && r.suitsBackup() && rand.N(shareParts) < s.share
 }
 
-// note takes the time of a read. It finds the hot partition by Boyer and Moore's vote.
+// note takes the time of a read. It finds the hot partition by Boyer and Moore's vote, weighted for the candidate.
 func (s *readSplit) note(partition int, atBackup bool, took time.Duration, now instant) {
 	switch {
 	case partition == s.partition:
-		s.lead = min(s.lead+1, 2*hotReads)
+		s.lead = min(s.lead+hotDivisor-1, 2*hotLead)
 	case s.lead == 0:
-		*s = readSplit{partition: partition}
+		*s = readSplit{partition: partition, lead: rand.N(hotDivisor)} // by chance, so that no rhythm of reads keeps the hot one out
 	default:
 		s.lead--
 		return
 	}
-	isStrained := s.lead >= hotReads && s.atPrimary > slowRead
+	isStrained := s.lead >= hotLead && s.atPrimary > slowRead
 	switch {
 	case !atBackup:
 		step := s.atPrimary/8 + slowRead/64

@@ -35,7 +35,27 @@ func TestBackupGetsReadsOnlyWhileItIsQuicker(t *testing.T) {
 	expect("only the primary is slow", 1, 10*ms, ms, 6500, 9000)
 	expect("the primary has recovered", 1, ms/2, ms, 1, 1000)
 	s = readSplit{}
-	expect("no partition is hot", 3, 10*ms, ms, 0, 0)
+	expect("no partition is hot", hotDivisor+1, 10*ms, ms, 0, 0)
+}
+
+func TestBoardIsHotAmongTheRestOfAGame(t *testing.T) {
+	const board, reads = 4096, 10_000
+	var s readSplit
+	read, atBackup := &request{readsKey: true, commands: 1}, 0
+	for i := range reads {
+		partition, took := i%board, 10*time.Millisecond
+		if i%5 == 0 {
+			partition = board
+		}
+		drawn := s.draw(read, partition)
+		if drawn {
+			atBackup, took = atBackup+1, time.Millisecond
+		}
+		s.note(partition, drawn, took, instant(i)*time.Millisecond)
+	}
+	if s.partition != board || atBackup < reads/10 {
+		t.Errorf("%d reads of partition %d went to the backup", atBackup, s.partition)
+	}
 }
 
 func TestReadReturnsToThePrimaryWhenABackupFailsIt(t *testing.T) {
@@ -71,7 +91,7 @@ func TestReadReturnsToThePrimaryWhenABackupFailsIt(t *testing.T) {
 				}
 				testcluster.Eventually(t, func() error {
 					c.mu.Lock()
-					c.reads = readSplit{lead: hotReads, share: shareParts}
+					c.reads = readSplit{lead: hotLead, share: shareParts}
 					c.unlock()
 					read, write := send(t, caller, "GET", "key"), send(t, caller, "INCR", "key")
 					read.wantReply(t, ":1")
