@@ -18,6 +18,6 @@ The longest call when the primary is killed, from `go test -v -run CountOnce ./e
 
 When the primary falls silent instead, the gateway takes 0.2 s, and cluster mode 5 to 15 s.
 
-[Command timing](../docs/command-timing.md) compares the gateway with direct clients, on the same keys.
+[Command timing](timing-runs.md) compares the gateway with direct clients, on the same keys.
 
 A pipelined `Send` takes 1.1 µs against a stub node and allocates nothing (`go test -run '^$' -bench . ./client`).

@@ -91,4 +91,12 @@ Ten game servers sent 3,000 operations a second through the four failures below;
 | The controllers' leader | 0.43 of a core |
 | Peer links of a node | 12 on each of three sampled, as at 200 nodes. Heartbeats go by link |
 
-To repeat these, see [deployment](../docs/deployment.md) and [several machines](../docs/benchmark.md#several-machines). [journal/scale.md](scale.md) has the bottlenecks.
+To repeat these, see [deployment](../docs/deployment.md) and [several machines](../docs/performance.md#several-machines). [journal/scale.md](scale.md) has the bottlenecks.
+
+## The size of the routes
+
+| reply | 200 nodes, settled | 200 nodes, at worst | 1,000 nodes, after failures |
+| --- | --- | --- | --- |
+| `CLUSTER SLOTS` | 18 KB | 375 KB | 128 KB |
+| `CLUSTER SHARDS` | 49 KB | 108 KB | 236 KB |
+| `TALLOW ROUTES 0` | 11 KB | 32 KB | 49 KB |

@@ -35,7 +35,7 @@ A restart reads the log, the partitions' positions, the large sorted sets and Pe
 
 ## Eight times more data than memory
 
-`scripts/cold.sh` starts three nodes of 512 MiB on eight cores, and loads a million [veterans](../docs/benchmark.md#workloads), 4.4 GB, and a board of a million.
+`scripts/cold.sh` starts three nodes of 512 MiB on eight cores, and loads a million [veterans](../docs/performance.md#the-benchmark), 4.4 GB, and a board of a million.
 Straight after that, 300 game servers send 15,000 operations a second, a fifth of them the reads of cold logins. A second run does the same without the page cache.
 
 These are three runs on a quiet machine, with `DURATION=15s` and a disk that synced in 0.25 ms. The first is of a slightly earlier build. No answer was wrong.

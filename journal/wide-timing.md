@@ -1,7 +1,7 @@
 # Timing every command family
 
 The finale exercises four commands. `scripts/timing` runs 96 rows, small and large, through go-redis, the Go client and the gateway, beside default Valkey.
-[The manual](../docs/command-timing.md) has the method and the current table. The machine was shared, so the systems take turns within each row, and gaps under 1.5× are ties.
+[Another page](timing-runs.md) has the method and the table. The machine was shared, so the systems take turns within each row, and gaps under 1.5× are ties.
 
 | share of Valkey's rate | median, go-redis | Go client | gateway | median CPU ratio | worst, go-redis |
 | --- | ---: | ---: | ---: | ---: | --- |

@@ -1,37 +1,38 @@
 // Plot draws latency against load as SVG, with one panel for each workload:
 //
-//	go run ./scripts/plot <journal/latency.csv >journal/latency.svg
+//	go run ./scripts/plot <docs/headline.csv >docs/headline.svg
 //
 // The input has a header, and then rows of workload, system, operations a second and p99 in milliseconds.
 package main
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"html"
+	"image/color"
 	"io"
 	"log"
 	"math"
 	"os"
 	"slices"
 	"strconv"
-	"strings"
+
+	"github.com/dustin/go-humanize"
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 )
 
-// The layout, in pixels.
-const (
-	panelWidth, panelHeight = 360, 260
-	left, top               = 60, 40 // margins of a panel
-	legendHeight            = 80
+const panelWidth, panelHeight, margin vg.Length = 480, 270, 12
+
+// Systems differ in shape too, for readers who can't tell the colours apart.
+var (
+	colours = []color.RGBA{{0, 114, 178, 255}, {213, 94, 0, 255}, {130, 130, 130, 255}, {0, 158, 115, 255}, {204, 121, 167, 255}}
+	shapes  = []draw.GlyphDrawer{draw.CircleGlyph{}, draw.BoxGlyph{}, draw.PyramidGlyph{}, draw.CrossGlyph{}}
 )
-
-// The latency axis is logarithmic, and a point beyond it is drawn at its edge.
-const lowestMilliseconds, highestMilliseconds, limitMilliseconds = 0.5, 200, 10
-
-const rateStep = 25_000
-
-var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00"}
 
 type point struct {
 	workload, system string
@@ -39,26 +40,39 @@ type point struct {
 }
 
 func main() {
-	points, err := read(os.Stdin)
-	if err != nil {
+	if err := render(os.Stdin, os.Stdout); err != nil {
 		log.Fatal(err)
+	}
+}
+
+func render(in io.Reader, out io.Writer) error {
+	points, err := read(in)
+	if err != nil {
+		return err
 	}
 	workloads := distinct(points, func(p point) string { return p.workload })
 	systems := distinct(points, func(p point) string { return p.system })
-	slices.SortStableFunc(points, func(a, b point) int { return int(a.rate - b.rate) })
+	slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.rate, b.rate) })
 
-	fmt.Printf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`+"\n",
-		len(workloads)*(left+panelWidth)+left/2, top+panelHeight+legendHeight)
-	fmt.Println(`<rect width="100%" height="100%" fill="white"/>`)
+	plot.DefaultFont.Variant = "Sans"
+	picture := vgsvg.New(panelWidth*vg.Length(len(workloads)), panelHeight)
+	canvas := draw.New(picture)
+	// An opaque background keeps the text legible on a dark page.
+	canvas.SetColor(color.White)
+	canvas.Fill(canvas.Path())
+	tiles := draw.Tiles{Rows: 1, Cols: len(workloads), PadTop: margin, PadBottom: margin, PadLeft: margin, PadRight: margin, PadX: margin}
 	for i, workload := range workloads {
-		fmt.Printf("<g transform=\"translate(%d %d)\">\n", left+i*(left+panelWidth), top)
-		drawPanel(slices.DeleteFunc(slices.Clone(points), func(p point) bool { return p.workload != workload }), systems)
-		fmt.Println("</g>")
+		panel := newPanel(workload)
+		for style, system := range systems {
+			if err := addLine(panel, system, style, series(points, workload, system)); err != nil {
+				return err
+			}
+		}
+		labelPowersOfTen(&panel.Y)
+		panel.Draw(tiles.At(canvas, i, 0))
 	}
-	for i, system := range systems {
-		label(float64(left+i*panelWidth/2), top+panelHeight+legendHeight-14, "start", colours[i%len(colours)], "● "+system)
-	}
-	fmt.Println("</svg>")
+	_, err = picture.WriteTo(out)
+	return err
 }
 
 func read(in io.Reader) (points []point, err error) {
@@ -71,6 +85,9 @@ func read(in io.Reader) (points []point, err error) {
 		p99, p99Err := strconv.ParseFloat(row[3], 64)
 		if err := errors.Join(rateErr, p99Err); err != nil {
 			return nil, err
+		}
+		if p99 <= 0 {
+			return nil, fmt.Errorf("a p99 of %v has no place on a logarithmic axis", p99)
 		}
 		points = append(points, point{row[0], row[1], rate, p99})
 	}
@@ -87,44 +104,46 @@ func distinct(points []point, column func(point) string) (values []string) {
 	return values
 }
 
-// drawPanel takes the points of one workload, in order of rate.
-func drawPanel(points []point, systems []string) {
-	highestRate := (math.Floor(points[len(points)-1].rate/rateStep) + 1) * rateStep
-	drawAxes(points[0].workload, highestRate)
-	for i, system := range systems {
-		colour := colours[i%len(colours)]
-		var path strings.Builder
-		for _, p := range points {
-			if x := p.rate / highestRate * panelWidth; p.system == system {
-				fmt.Fprintf(&path, "%.1f,%.1f ", x, yOf(p.p99))
-				fmt.Printf("<circle cx=\"%.1f\" cy=\"%.1f\" r=\"3\" fill=%q/>\n", x, yOf(p.p99), colour)
-			}
+func series(points []point, workload, system string) (xys plotter.XYs) {
+	for _, p := range points {
+		if p.workload == workload && p.system == system {
+			xys = append(xys, plotter.XY{X: p.rate / 1000, Y: p.p99})
 		}
-		fmt.Printf("<polyline points=%q fill=\"none\" stroke=%q stroke-width=\"2\"/>\n", path.String(), colour)
 	}
+	return xys
 }
 
-func drawAxes(workload string, highestRate float64) {
-	label(panelWidth/2, -16, "middle", "black", workload+": p99 in milliseconds")
-	for _, milliseconds := range []float64{lowestMilliseconds, 1, 2, 5, limitMilliseconds, 20, 50, 100, highestMilliseconds} {
-		stroke := "#ddd"
-		if milliseconds == limitMilliseconds {
-			stroke = "#555"
-		}
-		fmt.Printf("<path d=\"M0 %.1fh%d\" stroke=%q/>\n", yOf(milliseconds), panelWidth, stroke)
-		label(-6, yOf(milliseconds)+4, "end", "black", fmt.Sprint(milliseconds))
-	}
-	for rate := 0.0; rate <= highestRate; rate += rateStep {
-		label(rate/highestRate*panelWidth, panelHeight+16, "middle", "black", fmt.Sprint(rate/1000))
-	}
-	label(panelWidth/2, panelHeight+34, "middle", "black", "thousands of operations a second")
+func newPanel(title string) *plot.Plot {
+	panel := plot.New()
+	panel.Title.Text, panel.Title.Padding = title, margin
+	panel.X.Label.Text = "Thousands of operations a second"
+	panel.Y.Label.Text = "p99 in ms (lower is better)"
+	panel.Legend.Top, panel.Legend.Left, panel.Legend.Padding = true, true, 2
+	grid := plotter.NewGrid()
+	grid.Vertical.Color, grid.Horizontal.Color = nil, color.Gray{Y: 225}
+	panel.Add(grid)
+	return panel
 }
 
-func yOf(milliseconds float64) float64 {
-	shown := min(max(milliseconds, lowestMilliseconds), highestMilliseconds)
-	return panelHeight * math.Log(highestMilliseconds/shown) / math.Log(highestMilliseconds/lowestMilliseconds)
+func addLine(panel *plot.Plot, name string, style int, xys plotter.XYs) error {
+	line, dots, err := plotter.NewLinePoints(xys)
+	if err != nil || len(xys) == 0 {
+		return err
+	}
+	line.Color, line.Width = colours[style%len(colours)], 2
+	dots.GlyphStyle = draw.GlyphStyle{Color: line.Color, Radius: 3.5, Shape: shapes[style%len(shapes)]}
+	panel.Add(line, dots)
+	panel.Legend.Add(name, line, dots)
+	return nil
 }
 
-func label(x, y float64, anchor, colour, text string) {
-	fmt.Printf("<text x=\"%.1f\" y=\"%.1f\" text-anchor=%q fill=%q>%s</text>\n", x, y, anchor, colour, html.EscapeString(text))
+// labelPowersOfTen makes the axis logarithmic, and widens it to end at such powers.
+func labelPowersOfTen(axis *plot.Axis) {
+	lowest, highest := int(math.Floor(math.Log10(axis.Min))), int(math.Floor(math.Log10(axis.Max)))+1
+	var ticks plot.ConstantTicks
+	for power := lowest; power <= highest; power++ {
+		ticks = append(ticks, plot.Tick{Value: math.Pow10(power), Label: humanize.Commaf(math.Pow10(power))})
+	}
+	axis.Scale, axis.Tick.Marker = plot.LogScale{}, ticks
+	axis.Min, axis.Max = math.Pow10(lowest), math.Pow10(highest)
 }

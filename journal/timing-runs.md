@@ -1,4 +1,6 @@
-# Every command family beside Valkey
+# Runs of every command family beside Valkey
+
+"This release" means builds between 0.2.0 and commit 8c25d11.
 
     go build -o bin/ ./cmd/tallow ./scripts/timing
     export TMPDIR=/dev/shm
@@ -11,7 +13,7 @@ The program starts both systems itself, and needs Linux, `valkey-server` and `va
 The systems take turns on the same cores. Unless a section says otherwise, those were 8, the callers had 5 others, and each figure is the better of two rounds at release 0.1.0.
 
 These figures are from a 32-core AMD EPYC virtual machine that was shared with other work, at a load average of 35 to 100. Compare along a row, and treat gaps under 1.5× as ties.
-The data was on tmpfs, **so they show what commands cost the processors, and leave out the wait for a disk's sync**. [Performance](performance.md) has latency on a disk.
+The data was on tmpfs, **so they show what commands cost the processors, and leave out the wait for a disk's sync**. [Performance](../docs/performance.md) has latency on a disk.
 
 Tallow has three nodes and 4,096 partitions. It logs each write on all three, syncs it on two and confirms each read, and the Go client and the gateway add request IDs.
 Valkey 9.1 has three shards with two replicas each, **writes no log and waits for no replica**. It is driven by go-redis in cluster mode, as is Tallow's first column,
@@ -27,7 +29,7 @@ The callers' own cores limit the fastest rows. The figures are this release's. T
 | Share of Valkey's rate in the median row | 0.52 | 0.54 | 0.45 |
 | Rows under 0.3, of 96 | 19 | 22 | 24 |
 
-In the median row the Go client has 0.95 of go-redis's rate. Most of the slow rows are writes, which the nodes bound by every route. The first picks from a large hash also fill its [scan cache](sizing.md#scan-caches).
+In the median row the Go client has 0.95 of go-redis's rate. Most of the slow rows are writes, which the nodes bound by every route. The first picks from a large hash also fill its [scan cache](mirrors.md).
 
 | command | value | Valkey | go-redis | Go client | gateway |
 | --- | --- | ---: | ---: | ---: | ---: |
@@ -156,7 +158,7 @@ A read that returns data makes the write behind it wait for a commit. `GET` and 
 ## One command on a whole collection
 
 One caller, through go-redis, on a collection that has just been loaded and not yet read. `twin` is a copy of `key`, `...` repeats once for each element, and `half` and `tenth` are shares of their number.
-In Tallow [only the key's partition waits meanwhile](limits.md#long-commands).
+In Tallow [only the key's partition waits meanwhile](../docs/limits.md#long-commands).
 
 | command | of | 20,000: Valkey, ms | Tallow, ms | 200,000: Valkey, ms | Tallow, ms |
 | --- | --- | ---: | ---: | ---: | ---: |
@@ -234,7 +236,7 @@ Each pipeline stays in one partition. Its default suite ends with streams and fu
 
 | what | why | instead |
 | --- | --- | --- |
-| A pipeline that alternates reads of data with writes to one partition | Each write [waits a round trip](connections.md#order-in-a-pipeline) for the read before it. Ranks, scores and lengths don't hold it up | Group the reads, or use `MULTI` |
+| A pipeline that alternates reads of data with writes to one partition | Each write [waits a round trip](../docs/clients.md#order-in-a-pipeline) for the read before it. Ranks, scores and lengths don't hold it up | Group the reads, or use `MULTI` |
 | `DBSIZE`, `KEYS` and `FLUSHALL` | They ask every partition. `DBSIZE` takes 5 to 7 ms with 4,096 | Poll the `tallow_keys` metric |
 | Writing values of 100 KB and more | Three nodes each write the value to their log and their store | Change a part, with `SETRANGE`, `APPEND` or a hash |
-| The first walks over a large hash, set or list, and all walks over one too large for [a scan cache](sizing.md#scan-caches) | They read Pebble, and step over deleted elements until those are compacted | |
+| The first walks over a large hash, set or list, and all walks over one too large for [a scan cache](mirrors.md) | They read Pebble, and step over deleted elements until those are compacted | |

@@ -1,0 +1,138 @@
+# Journal
+
+Each page records a design decision: the problem, the options with their numbers, and the wrong guesses. Pages describe the code of their day, and the [manual](../README.md#documents) describes today's.
+
+[bugs/](bugs) has a page for each numbered bug, and [open problems](open-problems.md) says where to start on what is left.
+
+## Replication and failover
+
+- [replication](replication.md): The log carries commands, which are applied after they commit.
+- [failover-and-fencing](failover-and-fencing.md): There are no leases. Commits and reads need a backup, and a failover seals the backups.
+- [trade-offs](trade-offs.md): A commit waits for one backup rather than all, and reads are confirmed rather than leased.
+- [any-two-disks-removed](any-two-disks-removed.md): The primary's own sync is always needed, so commits on any two disks were taken out.
+- [commit-path](commit-path.md): Nodes replicate in rounds, with few partners.
+- [shared-log](shared-log.md): All partitions share one log, from which any segment can be trimmed.
+- [peer-links](peer-links.md): A sender writes straight to the socket, and a goroutine takes only what would block.
+- [five-copies](five-copies.md): Five copies with commits on three bear two losses. Three with commits on all stall too often.
+- [shared-machines](shared-machines.md): Quorums count machines, not nodes.
+- [backup-reads](backup-reads.md): A backup answers a read once it has reached the primary's read index.
+- [cut-links](cut-links.md): Controllers pass messages on, so one cut link blocks no failover.
+- [faults-during-repairs](faults-during-repairs.md): A long silence is not counted against a link's quality, which had slowed the next failover.
+- [panics](panics.md): A replica stops before an entry that panics, and goes on logging.
+- [feature-level](feature-level.md): Changes of behaviour wait for a level that travels in the log.
+
+## Controllers, folders and time
+
+- [controllers](controllers.md): A controller takes a new Raft ID at every start.
+- [lost-folders](lost-folders.md): Eras name maps, and lost controllers are rebuilt from the nodes.
+- [repeated-incarnation](repeated-incarnation.md): A rebuild raises incarnations by a random gap.
+- [removed-node-after-rebuild](removed-node-after-rebuild.md): A removed node stays removed through a rebuild.
+- [clocks](clocks.md): The controllers' leader takes the time from most machines, and a partition's own time never falls.
+
+## Placement, repair and health
+
+- [placement-and-moves](placement-and-moves.md): The planner weighs even bytes, few peers and little copying as one cost.
+- [pairs-of-machines](pairs-of-machines.md): It then parts pairs of machines, until few share a partition.
+- [four-node-placement](four-node-placement.md): In a cluster of four, each node leads all its copysets.
+- [hot-partitions](hot-partitions.md): A hot partition's primary goes to a machine with spare cores.
+- [crowded-balancing](crowded-balancing.md): Primaries change hands less readily when all machines lack CPU.
+- [repair](repair.md): Stuck moves don't use up the limit on moves, and one end of a broken link counts as lost.
+- [readiness](readiness.md): A replica judges its own readiness, and a last copy is repaired without the grace period.
+- [slow-machines](slow-machines.md): A slow node is found by measuring causes, not latency.
+- [health](health.md): Status runs a list of checks, and tells problems from notices.
+- [scale](scale.md): What had to change for 200 and 1,000 nodes, where packets are the limit.
+
+## Speed of the request path
+
+- [request-path](request-path.md): Wake-ups and cache misses were the cost to cut.
+- [network](network.md): A few epoll loops serve clients, not a goroutine each.
+- [one-thread](one-thread.md): Sockets and the core share one goroutine until it is busy.
+- [socket-threads](socket-threads.md): Whole event loops then move to other threads, with no affinity.
+- [cores](cores.md): Busy threads claimed cores. Socket threads have replaced that.
+- [highest-rates](highest-rates.md): A busy loop passes its replies to a sender thread.
+- [slow-updates](slow-updates.md): Placing threads did not shorten the tail, but one or two socket threads spin.
+- [runs](runs.md): Consecutive entries on one key share a transaction.
+- [tree-off-core](tree-off-core.md): The core queues a board's changes of rank, and whoever needs them makes them.
+- [drafts](drafts.md): Socket threads draft the replies to hot reads, and the core checks them.
+- [gateway-path](gateway-path.md): Short reads go under request IDs, so that pipelined writes need not wait for them.
+- [overload](overload.md): A crowd is refused, and a bulk job is held back.
+- [starved-hosts](starved-hosts.md): A small backlog must last longer before it counts as overload.
+
+## Data and storage
+
+- [sorted-set](sorted-set.md): A large sorted set is a counted tree without pointers.
+- [huge-board](huge-board.md): A huge board is built in parallel, and copied while its updates go on.
+- [collection-storage](collection-storage.md): Changes gather in layers, which are written to Pebble behind the core.
+- [private-transactions](private-transactions.md): Each partition has its own transaction and change set.
+- [request-ids](request-ids.md): IDs are kept in pages by their time, with one index for the node.
+- [cold-data](cold-data.md): Name filters, bundles and blob files make cold data cheap.
+- [mirrors](mirrors.md): A collection that is scanned often earns a cache in memory.
+- [list-exceptions](list-exceptions.md): A long list's header records a few holes and extras, in place of a rewrite.
+- [random-picks](random-picks.md): Counts by hash prefix make random picks fair.
+- [streams](streams.md): A stream is trees of pages, stored as a hash's fields.
+- [field-expiry](field-expiry.md): Expired fields are settled when a hash is opened, and reclaimed later.
+- [damage](damage.md): Fingerprints of files prove damage, and only the partitions affected are given up.
+
+## Limits
+
+- [memory-budget](memory-budget.md): Memory is measured, not divided into fixed shares.
+- [call-limits](call-limits.md): One meter of logical sizes limits every call.
+- [repeated-sources](repeated-sources.md): A union opens each source once, and sorts and patterns are metered.
+- [resumable-commands](resumable-commands.md): A long command pauses on a coroutine.
+- [streamed-results](streamed-results.md): Large stored results go from disk to disk.
+- [disk-budget](disk-budget.md): A node counts the space that its pending work will need.
+- [disk-grants](disk-grants.md): Disk space is granted in the log and enforced, not forecast.
+- [unsent-copies](unsent-copies.md): A gateway counts the requests that a stalled node has not taken.
+
+## Commands and transactions
+
+- [commands](commands.md): One table describes every command, apart from the handlers.
+- [rows-and-types](rows-and-types.md): Code asks a command's row or a type's table, never a name.
+- [whole-blocks](whole-blocks.md): A block that fails a guard or a limit is refused whole.
+- [locks](locks.md): Locks live in a partition's state, and are checked where a key is opened.
+- [block-coordinator](block-coordinator.md): A command across slots locks first, and then runs at a node on scratch keys.
+- [convoys](convoys.md): A gateway commits blocks that want the same keys together.
+- [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.
+- [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
+- [pubsub](pubsub.md): A subscription lives at every replica of its slot.
+- [message-repeats](message-repeats.md): Messages have IDs, so they can be resent and still arrive once.
+
+## Clients and connections
+
+- [client](client.md): The Go client asks a backup about a quiet primary, and does not just resend.
+- [adapters](adapters.md): An adapter takes commands after the library's options, and sends them in rounds.
+- [connections](connections.md): Node and gateway share one implementation of a connection.
+- [shared-links](shared-links.md): Large requests get a second connection to the node.
+- [plain-write-deadline](plain-write-deadline.md): A pipeline with a plain write is answered before a stock client would resend it.
+- [job-order](job-order.md): At the gateway, a push waits for the writes before it.
+- [read-ahead](read-ahead.md): A connection keeps reading behind unread replies, up to a bound.
+- [reads-behind-a-long-reply](reads-behind-a-long-reply.md): A stream's later replies wait for an earlier long one.
+- [refused-settings](refused-settings.md): A refused `SELECT` bars its connection from data.
+
+## Operations
+
+- [backup](backup.md): A backup is confirmed as a read is, and a restore goes through the logs.
+- [one-instant](one-instant.md): Snapshots, their later entries and a cut give a backup one instant.
+- [archive](archive.md): An archive is the same parts, with a cut every second.
+- [restore-leads](restore-leads.md): A restore keeps a hash's order, and the disk's reserve.
+- [follow](follow.md): A live import acts as the source's replica.
+- [users](users.md): Users live in the controllers' map.
+- [settings](settings.md): A setting is read as it was meant, or refused.
+- [slow-log](slow-log.md): The slow log times how long a call held its partition.
+
+## Testing
+
+- [simulator](simulator.md): The shipped code runs from a seed, with fakes behind its ports.
+- [fault-tests](fault-tests.md): Real processes are broken under load, and clients' histories are checked.
+- [benchmark](benchmark.md): The benchmark replays its schedule from a seed to check every answer.
+- [generator-loops](generator-loops.md): Its generator runs the shipped client on event loops.
+- [wide-timing](wide-timing.md): Every command family is timed beside Valkey, by every route.
+
+## Measurements and reviews
+
+These decide nothing by themselves.
+
+- Speed: [first-finale](first-finale.md), [performance-runs](performance-runs.md), [cost-of-fixes](cost-of-fixes.md), [long-event](long-event.md), [timing-runs](timing-runs.md), [clients-runs](clients-runs.md).
+- Size: [full-size](full-size.md), [scale-runs](scale-runs.md), [sizing-runs](sizing-runs.md).
+- Faults and chores: [stall-runs](stall-runs.md), [slow-machines-runs](slow-machines-runs.md), [overload-runs](overload-runs.md), [moves-runs](moves-runs.md), [backup-runs](backup-runs.md).
+- Checks of the promises: [review](review.md), [check-of-the-promises](check-of-the-promises.md), [final-check](final-check.md).
