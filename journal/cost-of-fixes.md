@@ -1,6 +1,6 @@
 # What the fixes cost the finale
 
-The fixes on the request path were timed together, by the command in [Performance](../docs/performance.md#the-finale-at-peak).
+The fixes on the request path were timed together, by the command in [Performance](../docs/performance.md#the-finale).
 They include the return to the primary's disk in every commit, signed frames (C5), the order of pipelines (A20), replies (A4, A14), and the log's seals (F6).
 
 Against 1f9671a, which has none of them, the two took turns three times. The host withheld cores in the last two turns. Score updates, in ms:

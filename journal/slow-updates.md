@@ -145,4 +145,4 @@ At 30,000 on the quiet machines, Tallow's median was 1.3 to 1.5 ms and Valkey's 
 
 Starting socket threads later (tag `later-threads`) gave 4.0 to 7.2 at 30,000, and never starting them 5.4 to 7.3, against 4.5 to 5.2 in the same three runs. At 60,000 that unchanged build had 6.6 to 8.4.
 
-[The final policy](../docs/performance.md#the-finale-at-peak) was timed afterwards, on another machine. It gains about 0.5 ms at 30,000 for one more core, and seems to lose some at 60,000, where it had 8.1 to 13. Keeping to two threads for longer is the suspect.
+[The final policy](../docs/performance.md#the-finale) was timed afterwards, on another machine. It gains about 0.5 ms at 30,000 for one more core, and seems to lose some at 60,000, where it had 8.1 to 13. Keeping to two threads for longer is the suspect.
