@@ -44,14 +44,17 @@ func (f transferFlags) options(dir backupPath) (backup.Options, error) {
 }
 
 type backupCommand struct {
-	Folder   backupPath    `arg:"" help:"A new or empty folder on this machine, or s3://bucket/prefix."`
-	Transfer transferFlags `embed:""`
+	Folder       backupPath    `arg:"" help:"A folder on this machine, or s3://bucket/prefix: new, empty, or with the unfinished backup to go on with."`
+	Share        backup.Share  `placeholder:"I/N" help:"Take one of N shares of the partitions, so that N machines can work on one backup. All must run at once, into the same place. The last to finish completes it."`
+	ResumeWithin time.Duration `default:"10m" help:"How long the nodes keep their logs for a run that has stopped, and the other shares wait for it. A later run may have to copy partitions again."`
+	Transfer     transferFlags `embed:""`
 }
 
 func (backupCommand) Help() string {
-	return `The cluster serves throughout, and each node sends at its --copy-rate at most. The backup is of one instant across all partitions, with every write that was acknowledged before the command began. Example:
+	return `The cluster serves throughout, and each node sends at its --copy-rate at most. The backup is of one instant across all partitions, with every write that was acknowledged before it was begun. If the command is interrupted, run it again, and it goes on. Examples:
 
-  tallow backup /backups/monday --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`
+  tallow backup /backups/monday --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
+  tallow backup s3://lanternfall/monday --share 2/4 --work-dir /scratch`
 }
 
 func (c backupCommand) Run(ctx context.Context) error {
@@ -59,15 +62,24 @@ func (c backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	manifest, err := backup.Take(ctx, options)
-	if err == nil {
-		fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(manifest))
-		if manifest.Instant.IsZero() {
-			showProgress("WARNING the cluster is below feature level 4, so writes made meanwhile may be in some partitions and not in others; " +
-				"stop the writers and back up again, or do so after the upgrade")
-		}
+	if c.ResumeWithin < 15*time.Second || c.ResumeWithin > 24*time.Hour {
+		return fmt.Errorf("--resume-within must be from 15s to 24h, not %s", c.ResumeWithin)
 	}
-	return err
+	options.Share, options.ResumeWithin = c.Share, c.ResumeWithin
+	taken, err := backup.Take(ctx, options)
+	if err != nil {
+		return err
+	}
+	if taken.Manifest == nil {
+		fmt.Printf("share %v is done; the backup cannot be restored until shares %v are done too\n", c.Share, taken.Left)
+		return nil
+	}
+	fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(taken.Manifest))
+	if taken.Instant.IsZero() {
+		showProgress("WARNING the cluster is below feature level 4, so writes made meanwhile may be in some partitions and not in others; " +
+			"stop the writers and back up again, or do so after the upgrade")
+	}
+	return nil
 }
 
 func describeInstant(manifest *backup.Manifest) string {

@@ -30,7 +30,7 @@ type unread struct {
 func (n *Node) sendEntries(request transfer.Request, conn *peer.Conn) error {
 	var partitions []unread
 	n.eachLog(request, func(tap replica.Tap, after clustermap.LogPosition) {
-		tap.Keep(after)
+		tap.KeepFor(after, max(request.Hold, replica.TapLease))
 		if through, lost := tap.Unread(after); through != 0 || lost {
 			partitions = append(partitions, unread{after, through, lost})
 		}

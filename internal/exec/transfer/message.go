@@ -76,7 +76,7 @@ type Request struct {
 	Batches [][]byte
 	// Reader is a random name for the command, under which logs are kept.
 	Reader uint64
-	// Hold is for VerbEnds, and After for VerbEntries and VerbArchived.
+	// Hold is for VerbEnds, or lengthens the lease of VerbEntries. After is for VerbEntries and VerbArchived.
 	Hold  time.Duration
 	After []clustermap.LogPosition
 	// Archive is for VerbArchived. Without it the node forgets the archive.

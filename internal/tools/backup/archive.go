@@ -107,13 +107,32 @@ func (a *archive) lastNumber(ctx context.Context) (segmentNumber, error) {
 	return 0, nil
 }
 
-// newest returns the last segment's header, or a zero one.
-func (a *archive) newest(ctx context.Context) (*header, error) {
+// newest returns the header and the chains from which an archiver goes on. If those have been damaged, the chains are
+// empty: all partitions are then copied again, so that no later instant needs an earlier file.
+func (a *archive) newest(ctx context.Context) (*header, []chain, error) {
 	last, err := a.lastNumber(ctx)
 	if last == 0 {
-		return new(header), err
+		return new(header), make([]chain, a.Partitions), err
 	}
-	return a.readHeader(ctx, last)
+	var chains []chain
+	h, _, err := a.readSegment(ctx, last, func(row) bool { return true })
+	if err == nil {
+		chains, err = a.chainsAt(ctx, h)
+	}
+	if !isDamage(err) {
+		return h, chains, err
+	}
+	a.Progress(fmt.Sprintf("WARNING %v; the instants from there until now may be lost, and the archive goes on from new copies", err))
+	sound, err := a.lastSound(ctx, last)
+	h = cmp.Or(sound, new(header))
+	h.Number = last
+	return h, make([]chain, a.Partitions), err
+}
+
+// lastSound returns the newest header that can be read, or nil.
+func (a *archive) lastSound(ctx context.Context, last segmentNumber) (*header, error) {
+	found, err := a.search(ctx, last, func(*header) bool { return false })
+	return found.early, err
 }
 
 // A boundary is where the headers begin to be late. Either side may be nil.
@@ -169,21 +188,18 @@ func (a *archive) oldestInstant(ctx context.Context, last segmentNumber) (int64,
 
 // covered returns the period from the first instant to the last whose header is sound.
 func (a *archive) covered(ctx context.Context, last segmentNumber) (period control.Period, err error) {
-	found, err := a.search(ctx, last, func(*header) bool { return false })
-	if found.early == nil {
+	sound, err := a.lastSound(ctx, last)
+	if sound == nil {
 		return period, err
 	}
-	period.To = found.early.Instant
-	period.From, err = a.oldestInstant(ctx, found.early.Number)
+	period.To = sound.Instant
+	period.From, err = a.oldestInstant(ctx, sound.Number)
 	return period, err
 }
 
 // chainsAt returns every partition's chain as of a segment.
 func (a *archive) chainsAt(ctx context.Context, h *header) ([]chain, error) {
 	chains := make([]chain, a.Partitions)
-	if h.Number == 0 {
-		return chains, nil
-	}
 	return chains, a.eachSegment(ctx, h.Checkpoint, h.Number, func(segmentNumber, row) bool { return false }, func(h *header, _ [][]byte) error {
 		h.advance(chains)
 		return nil

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -298,4 +299,64 @@ func TestDamageSparesTheInstantsBeforeIt(t *testing.T) {
 		t.Fatalf("a damaged end gave %v", err)
 	}
 	cluster.MustRun("restore", dir, "--check", "--until", strings.Fields(advice)[0])
+}
+
+func TestArchiverGoesOnPastDamage(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2})
+	c, dir := sample.Connect(t, cluster), t.TempDir()
+	cluster.MustRun("archive", dir, "--once")
+	for name, damage := range map[string]func([]byte) []byte{
+		"header":  func(whole []byte) []byte { return whole[:9] },
+		"entries": func(whole []byte) []byte { whole[len(whole)-5] ^= 1; return whole },
+	} {
+		sample.Do(t, c, "SET", name, "before")
+		cluster.MustRun("archive", dir, "--once")
+		newest := slices.Max(filesIn(t, dir, "segments", "*", "0*"))
+		whole, err := os.ReadFile(newest)
+		if err := errors.Join(err, os.WriteFile(newest, damage(whole), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		sample.Do(t, c, "APPEND", name, " and after")
+		cluster.MustRun("archive", dir, "--once")
+		cluster.MustRun("restore", dir, "--match", name, "--prefix", "copy:", "--yes")
+		sample.CheckEach(t, c, []sample.Key{{Name: "copy:" + name, Type: "string", Items: []string{"before and after"}}})
+	}
+}
+
+func TestArchiverCatchesUpInBoundedSegments(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	archiver, dir := startArchive(t, cluster)
+	archiver.Kill()
+	value := make([]byte, 1<<20)
+	for range 100 {
+		_, _ = rand.Read(value)
+		sample.Do(t, c, "SET", "churn", value)
+	}
+	cluster.MustRun("archive", dir, "--once")
+	for _, segment := range filesIn(t, dir, "segments", "*", "0*") {
+		if bytes := folderBytes(segment); bytes > 80<<20 {
+			t.Errorf("it held a segment of %d bytes in memory", bytes)
+		}
+	}
+	cluster.MustRun("restore", dir, "--match", "churn", "--prefix", "copy:", "--yes")
+	sample.CheckEach(t, c, []sample.Key{{Name: "copy:churn", Type: "string", Items: []string{string(value)}}})
+}
+
+func TestNodesThatAreShortOfDiskKeepNoLogForAnArchive(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.New(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_DISK_RESERVE=1000TiB", "TALLOW_KEEP_LOG=1MiB"}})
+	cluster.StartAll()
+	cluster.Init()
+	archiver, _ := startArchive(t, cluster)
+	awaitCut(t, cluster)
+	archiver.Kill()
+	const logged = 16
+	c := sample.Connect(t, cluster)
+	for range logged << 5 { // such a disk takes only deletes
+		sample.Do(t, c, "SREM", "set", strings.Repeat("m", 32<<10))
+	}
+	awaitShortLogs(t, cluster, logged<<20/2)
 }

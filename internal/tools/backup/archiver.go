@@ -25,7 +25,8 @@ const (
 	// longestCheckpointInterval bounds the headers that a restart or a restore reads to learn the chains.
 	longestCheckpointInterval = 5 * time.Minute
 	// waitingLimit bounds the memory of the entries that wait for a segment. Beyond it they wait in the nodes' logs.
-	waitingLimit = 256 << 20
+	// The segment that is being made of the last ones takes as much again, twice.
+	waitingLimit = 64 << 20
 	// cutPatience is how long a cut waits for a partition whose entries have stopped coming.
 	cutPatience = time.Second
 	// surveyPatience keeps a node that hangs from delaying the next cut for longer than its failover does.
@@ -71,10 +72,7 @@ type archiver struct {
 // Once it has started, it waits for as long as the cluster or S3 is away.
 func Archive(ctx context.Context, options ArchiveOptions) error {
 	options.Patience = math.MaxInt64 / 2
-	if err := options.locate(); err != nil {
-		return err
-	}
-	c, err := options.openCluster(ctx)
+	c, err := options.locateAndOpen(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,7 +85,7 @@ func Archive(ctx context.Context, options ArchiveOptions) error {
 	if a.archive, err = c.openOrCreateArchive(ctx); err != nil {
 		return err
 	}
-	work, clearWork, err := a.location.workFolder()
+	work, clearWork, err := a.location.workFolder("")
 	if err != nil {
 		return err
 	}
@@ -136,10 +134,7 @@ func (c *cluster) openOrCreateArchive(ctx context.Context) (*archive, error) {
 
 // resume goes on from the last segment, if there is one.
 func (a *archiver) resume(ctx context.Context) (err error) {
-	if a.last, err = a.newest(ctx); err != nil {
-		return err
-	}
-	if a.stored, err = a.chainsAt(ctx, a.last); err != nil {
+	if a.last, a.stored, err = a.newest(ctx); err != nil {
 		return err
 	}
 	if a.oldest, err = a.oldestInstant(ctx, a.last.Number); err != nil {
@@ -167,24 +162,36 @@ func (a *archiver) lastHeader() *header {
 // takeCuts writes a segment about every cutInterval. One without a cut still lets the nodes trim their logs.
 func (a *archiver) takeCuts(ctx context.Context) error {
 	for writtenAt := time.Now(); ctx.Err() == nil; {
-		began := time.Now()
+		next := time.Now().Add(cutInterval)
 		taken, err := a.tryCut(ctx)
 		if err != nil {
 			a.follower.goal.Store(nil)
+			next = time.Now().Add(retryPause/2 + rand.N(retryPause))
 		}
 		if err != nil && ctx.Err() == nil && time.Since(a.cutAt) >= shortestGap && !errors.Is(err, errNotReady) {
 			a.cluster.complain(fmt.Errorf("no cut for %v: %w", time.Since(a.cutAt).Round(time.Second), err))
 		}
-		if err == nil || time.Since(writtenAt) >= 2*cutInterval || a.follower.full() {
+		if err == nil || time.Since(writtenAt) >= 2*cutInterval {
 			if err := a.writeSegment(ctx, taken); err != nil {
 				return err
 			}
 			writtenAt = time.Now()
 		}
-		if err == nil {
-			sleep(ctx, cutInterval-time.Since(began))
-		} else {
-			sleep(ctx, retryPause/2+rand.N(retryPause))
+		if err := a.makeRoomUntil(ctx, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeRoomUntil stores the waiting entries whenever they take half their memory, so that the next cut's fit in the rest.
+func (a *archiver) makeRoomUntil(ctx context.Context, end time.Time) error {
+	for ok := true; ok; ok = time.Now().Before(end) && sleep(ctx, min(reachPoll, time.Until(end))) {
+		if a.waitingBytes.Load() < waitingLimit/2 {
+			continue
+		}
+		if err := a.writeSegment(ctx, takenCut{}); err != nil {
+			return err
 		}
 	}
 	return nil

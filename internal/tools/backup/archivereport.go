@@ -50,10 +50,7 @@ func (a *archiver) reportFor(m *clustermap.Map, id clustermap.NodeID) transfer.R
 
 // Forget tells the nodes that an archive has been stopped for good, so that they neither keep logs for it nor report its lag.
 func Forget(ctx context.Context, options Options) error {
-	if err := options.locate(); err != nil {
-		return err
-	}
-	c, err := options.openCluster(ctx)
+	c, err := options.locateAndOpen(ctx)
 	if err != nil {
 		return err
 	}
@@ -62,6 +59,11 @@ func Forget(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	return c.forgetReader(ctx, id)
+}
+
+// forgetReader ends a reader's leases on the logs.
+func (c *cluster) forgetReader(ctx context.Context, id uint64) error {
 	var nodes errgroup.Group
 	m := c.currentMap()
 	for _, node := range m.Nodes {

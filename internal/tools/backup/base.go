@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
@@ -18,10 +19,11 @@ import (
 
 // A base is a compressed snapshot stream of one partition, taken at any time.
 type base struct {
-	path   string
-	bytes  int64
-	sha256 []byte
-	taken  int // times
+	path     string
+	bytes    int64
+	sha256   []byte
+	position clustermap.Position
+	taken    int // times
 	// sortedSetBytes is the memory of all its sorted sets.
 	sortedSetBytes int64
 }
@@ -37,20 +39,28 @@ func (b *base) fetch(ctx context.Context, primaries *primaryClient, request tran
 		b.bytes, err = file.compress(sum, func(into io.Writer) error {
 			return snapshot.Read(io.TeeReader(meter.reader(ctx, stream), into), &content)
 		})
-		b.sortedSetBytes, b.sha256 = content.sortedSetBytes, sum.Sum(nil)
+		b.position, b.sortedSetBytes, b.sha256 = content.position, content.sortedSetBytes, sum.Sum(nil)
 		return err
 	})
 	return errors.Join(err, file.close())
 }
 
+func (b *base) note(p int) note {
+	return note{Partition: p, Stage: copied, File: File{Bytes: b.bytes, SHA256: hex.EncodeToString(b.sha256)}, Position: b.position, SortedSetBytes: b.sortedSetBytes}
+}
+
 // baseReader is the values.Visitor that takes note of a base as it passes.
 type baseReader struct {
 	begin          func(clustermap.Position) error
+	position       clustermap.Position
 	elementMemory  int64
 	sortedSetBytes int64
 }
 
-func (r *baseReader) Begin(partition values.PartitionInfo) error { return r.begin(partition.Applied) }
+func (r *baseReader) Begin(partition values.PartitionInfo) error {
+	r.position = partition.Applied
+	return r.begin(r.position)
+}
 
 func (r *baseReader) Key(key values.KeyInfo) error {
 	r.elementMemory = key.Type.Traits().ElementMemory

@@ -100,14 +100,15 @@ func hasCode(err error, code string) bool {
 	return refusal.Code == code
 }
 
+// stranger looks at objects alone, since some servers go on listing a folder that has been emptied.
 func (b *bucket) stranger(ctx context.Context, own ...string) (found string, err error) {
 	err = b.persist(ctx, "", func() error {
-		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true}) {
 			if object.Err != nil {
 				return object.Err
 			}
 			// Some programs stand an empty name for the folder itself.
-			if name := strings.TrimPrefix(object.Key, b.prefix); name != "" && !slices.Contains(own, name) {
+			if name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, b.prefix), "/"); name != "" && !slices.Contains(own, name) {
 				found = name
 				return nil
 			}
@@ -118,7 +119,7 @@ func (b *bucket) stranger(ctx context.Context, own ...string) (found string, err
 }
 
 func (b *bucket) list(ctx context.Context, dir string) (names []string, err error) {
-	prefix := b.prefix + dir + "/"
+	prefix := b.prefix + strings.TrimPrefix(dir+"/", "/")
 	err = b.persist(ctx, dir, func() error {
 		names = nil
 		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
@@ -152,18 +153,30 @@ func (b *bucket) create(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
+func (b *bucket) createOwn(ctx context.Context, name string, data []byte) error {
+	return b.create(ctx, name, data)
+}
+
 func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
 }
 
-func (b *bucket) workFolder() (string, func(), error) { return b.options.temporaryFolder() }
+func (b *bucket) workFolder(key string) (string, func(), error) {
+	if key == "" {
+		return b.options.temporaryFolder()
+	}
+	return b.options.lastingFolder(b.client.EndpointURL().Host + b.path(key))
+}
 
 func (b *bucket) keep(ctx context.Context, name, path string) error {
 	err := b.persist(ctx, name, func() error {
 		_, err := b.client.FPutObject(ctx, b.name, b.prefix+name, path, minio.PutObjectOptions{})
 		return err
 	})
-	return cmp.Or(err, os.Remove(path))
+	if err != nil {
+		return err // a later run may send the file
+	}
+	return os.Remove(path)
 }
 
 func (b *bucket) finish(ctx context.Context, name string, data []byte) error {

@@ -4,9 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
+	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -20,43 +26,46 @@ const (
 	surveyInterval = 100 * time.Millisecond
 )
 
-// A capture gathers from a running cluster what a backup of one instant is made from.
+// A capture gathers from a running cluster what one share of a backup of one instant is made from.
 type capture struct {
-	*material
-	cluster  *cluster
+	*taker
 	follower *follower
 	cutter   cutter
 	links    cutLinks
-	// instant is this machine's time at the cut. It is only a label.
-	instant time.Time
 }
 
-func (c *cluster) newCapture(into *material) *capture {
-	return &capture{
-		material: into, cluster: c, follower: c.newFollower(func(p int) sink { return &into.spools[p] }),
-		cutter: cutter{partitions: len(into.spools), hold: usualHold}, links: cutLinks{},
-	}
+func (t *taker) newCapture() *capture {
+	f := t.cluster.newFollower(func(p int) sink { return &t.spools[p] })
+	f.reader, f.lease = t.journal.holder, t.ResumeWithin
+	return &capture{taker: t, follower: f, cutter: cutter{partitions: len(t.spools), hold: usualHold}, links: cutLinks{}}
 }
 
-// gather returns once the spools reach a cut. It then needs no more of the cluster.
-func (c *capture) gather(ctx context.Context) error {
+// gather returns once all shares' spools reach one cut. It then needs no more of the cluster.
+func (c *capture) gather(ctx context.Context, from round) (votes []vote, err error) {
 	defer c.links.close()
-	return alongside(ctx, c.follower.run, func(ctx context.Context) error {
-		for c.cut == nil {
-			if err := c.takeBases(ctx, c.lacking()); err != nil {
-				return err
-			}
-			if err := c.takeCut(ctx); err != nil {
+	err = alongside(ctx, c.follower.run, func(ctx context.Context) (err error) {
+		votes, err = c.agree(ctx, from)
+		return err
+	})
+	return votes, err
+}
+
+// makeDurable lets the share's material outlast a crash of this machine. Once it has voted, none can be fetched again.
+func (c *capture) makeDurable(ctx context.Context) error {
+	err := c.inParallel(ctx, c.own(), func(_ context.Context, jobs <-chan int) error {
+		for p := range jobs {
+			if err := errors.Join(syncFile(c.bases[p].path), ignore(syncFile(c.spools[p].path), fs.ErrNotExist)); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+	return errors.Join(err, c.journal.file.Sync(), folders.Sync(c.scratch(), c.work, filepath.Join(c.work, "..")))
 }
 
 // lacking returns the partitions that need a base, shuffled.
 func (c *capture) lacking() (partitions []int) {
-	for _, p := range rand.Perm(len(c.spools)) {
+	for _, p := range c.own() {
 		if _, open := c.spools[p].end(); !open {
 			partitions = append(partitions, p)
 		}
@@ -64,29 +73,32 @@ func (c *capture) lacking() (partitions []int) {
 	return partitions
 }
 
-// takeBases makes one round.
 func (c *capture) takeBases(ctx context.Context, partitions []int) error {
-	meter := c.cluster.newMeter("copying", len(partitions))
-	return alongside(ctx, c.dropOutgrown, func(ctx context.Context) error {
-		return c.cluster.inParallel(ctx, partitions, func(ctx context.Context, jobs <-chan int) error {
-			compressor, primaries := newCompressor(), primaryClient{cluster: c.cluster}
-			defer primaries.close()
-			for p := range jobs {
-				base, entries := &c.bases[p], &c.spools[p]
-				if base.taken++; base.taken > maxBases {
-					return fmt.Errorf("the log of partition %d was lost before it could be read, time after time; give the nodes more free disk, or this command a faster link", p)
-				}
-				request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.follower.reader}
-				if err := base.fetch(ctx, &primaries, request, entries.begin, compressor, meter); err != nil {
-					return err
-				}
-				if base.taken <= maxRenewals {
-					entries.allow(max(base.bytes, leastRenewed))
-				}
-				meter.add(1, 0)
+	if again := slices.DeleteFunc(slices.Clone(partitions), func(p int) bool { return c.bases[p].taken == 0 }); len(again) > 0 {
+		c.Progress(fmt.Sprintf("copying %s again, whose later writes are too many, or no longer in the nodes' logs", english.Plural(len(again), "partition", "")))
+	}
+	meter := c.newMeter("copying", len(partitions))
+	return c.inParallel(ctx, partitions, func(ctx context.Context, jobs <-chan int) error {
+		compressor, primaries := newCompressor(), primaryClient{cluster: c.cluster}
+		defer primaries.close()
+		for p := range jobs {
+			base, entries := &c.bases[p], &c.spools[p]
+			if base.taken++; base.taken > maxBases {
+				return fmt.Errorf("the log of partition %d was lost before it could be read, time after time; give the nodes more free disk, or this command a faster link", p)
 			}
-			return nil
-		})
+			request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.follower.reader}
+			if err := base.fetch(ctx, &primaries, request, entries.begin, compressor, meter); err != nil {
+				return err
+			}
+			if err := c.journal.add(base.note(p)); err != nil {
+				return err
+			}
+			if base.taken <= maxRenewals {
+				entries.allow(base.bytes)
+			}
+			meter.add(1, 0)
+		}
+		return nil
 	})
 }
 
@@ -103,45 +115,53 @@ func (c *capture) dropOutgrown(ctx context.Context) error {
 	return nil
 }
 
-// takeCut tries until it has a cut, or some partition needs a new base.
-func (c *capture) takeCut(ctx context.Context) error {
+// takeCut tries until it has a cut that the share's spools reach, or one of them needs a new base.
+func (c *capture) takeCut(ctx context.Context) (vote, error) {
 	began := time.Now()
 	for len(c.lacking()) == 0 {
-		err := c.tryCut(ctx)
+		taken, err := c.tryCut(ctx)
 		switch failing := time.Since(began); {
 		case err == nil, isFinal(err):
-			return err
+			return taken, err
 		case ctx.Err() != nil:
-			return ctx.Err()
-		case failing >= c.cluster.Patience && len(c.lacking()) == 0:
-			return err
+			return vote{}, ctx.Err()
+		case failing >= c.Patience && len(c.lacking()) == 0:
+			return vote{}, err
 		case failing >= time.Second:
 			c.cluster.complain(err)
 		}
 		sleep(ctx, retryPause+rand.N(retryPause))
 	}
-	return nil
+	return vote{}, nil
 }
 
-func (c *capture) tryCut(ctx context.Context) error {
+func (c *capture) tryCut(ctx context.Context) (vote, error) {
 	if _, err := c.cutter.survey(ctx, c.links.current(c.cluster)); err != nil {
-		return err
+		return vote{}, err
 	}
 	sleep(ctx, surveyInterval)
 	primaries, err := c.cutter.survey(ctx, c.links.current(c.cluster))
 	if err != nil {
-		return err
+		return vote{}, err
 	}
-	began := time.Now()
+	began := time.Now() // which is only a label
 	ends, err := c.cutter.takeSparingly(ctx, primaries)
+	if err == nil {
+		err = c.awaitOwn(ctx, ends)
+	}
 	if err != nil {
-		return err
+		return vote{}, err
 	}
-	if err := c.follower.await(ctx, ends, c.cluster.Patience); err != nil {
-		return err
+	return vote{Cut: ends, Instant: began.UTC()}, nil
+}
+
+// awaitOwn returns when the share's spools reach a cut.
+func (c *capture) awaitOwn(ctx context.Context, all cut) error {
+	ends := make(cut, len(all))
+	for _, p := range c.own() {
+		ends[p] = all[p]
 	}
-	c.cut, c.instant = ends, began
-	return nil
+	return c.follower.await(ctx, ends, c.Patience)
 }
 
 // alongside runs helper for as long as work takes. An error of either stops both.

@@ -41,6 +41,14 @@ func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 	return c, nil
 }
 
+// locateAndOpen is openCluster for a command that has yet to look at its location.
+func (o Options) locateAndOpen(ctx context.Context) (*cluster, error) {
+	if err := o.locate(); err != nil {
+		return nil, err
+	}
+	return o.openCluster(ctx)
+}
+
 func (c *cluster) close() { c.controllers.Close() }
 
 func (c *cluster) currentMap() *clustermap.Map {

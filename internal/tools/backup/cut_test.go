@@ -3,7 +3,9 @@ package backup
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -215,5 +217,30 @@ func TestLogThatIsLostAfterTheCutCostsNoEntry(t *testing.T) {
 	}
 	if reached, _ := entries.reach(end); !reached || count != 3 || err != nil {
 		t.Errorf("%d of 3 entries are left, and reached is %v: %v", count, reached, err)
+	}
+}
+
+func TestReopenedSpoolKeepsOnlySoundEntries(t *testing.T) {
+	written := spool{path: filepath.Join(t.TempDir(), "entries")}
+	first, second := chunkAfter(at(10), 1, 3), chunkAfter(at(13), 1, 2)
+	err := errors.Join(written.begin(at(10)), written.add(first))
+	sound := int(written.size())
+	err = errors.Join(err, written.add(second))
+	whole, readErr := os.ReadFile(written.path)
+	if err := errors.Join(err, readErr); err != nil {
+		t.Fatal(err)
+	}
+	decompressor, want := newDecompressor(), transfer.Chunk{Entries: slices.Concat(first.Entries, second.Entries)}
+	for i := sound; i < len(whole); i++ {
+		for _, content := range [][]byte{whole[:i], slices.Concat(whole[:i], []byte{whole[i] ^ 1}, whole[i+1:])} {
+			s, got := spool{path: written.path}, transfer.Chunk{}
+			err := errors.Join(os.WriteFile(s.path, content, 0o600), s.reopen(at(10), decompressor), s.add(second))
+			for read, readErr := range s.entries(decompressor) {
+				got.Entries, err = append(got.Entries, read...), errors.Join(err, readErr)
+			}
+			if !slices.Equal(got.Append(nil), want.Append(nil)) || err != nil {
+				t.Fatalf("with damage at byte %d it has %v: %v", i, got.Entries, err)
+			}
+		}
 	}
 }

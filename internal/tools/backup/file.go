@@ -135,13 +135,13 @@ func (r *fileReader) read(ctx context.Context, p clustermap.PartitionID, visitor
 	path, want := r.location.path(partitionFile(p)), r.manifest.Partitions[p]
 	disk, size, err := r.location.open(ctx, partitionFile(p))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the backup is partial: %q is missing", path)
+		return damageError{fmt.Errorf("the backup is partial: %q is missing", path)}
 	} else if err != nil {
 		return err
 	}
 	defer disk.Close()
 	if size != want.Bytes {
-		return fmt.Errorf("%q is damaged: it has %d bytes, and the manifest says %d", path, size, want.Bytes)
+		return damageError{fmt.Errorf("%q is damaged: it has %d bytes, and the manifest says %d", path, size, want.Bytes)}
 	}
 	if r.decompressor == nil {
 		r.decompressor = newDecompressor()
@@ -160,9 +160,9 @@ func (r *fileReader) read(ctx context.Context, p clustermap.PartitionID, visitor
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case err != nil:
-		return fmt.Errorf("%q is damaged: %w", path, err)
+		return damageError{fmt.Errorf("%q is damaged: %w", path, err)}
 	case fmt.Sprintf("%x", sum.Sum(nil)) != want.SHA256:
-		return fmt.Errorf("%q is damaged, or belongs to another backup: its checksum is not the manifest's", path)
+		return damageError{fmt.Errorf("%q is damaged, or belongs to another backup: its checksum is not the manifest's", path)}
 	}
 	return nil
 }

@@ -61,6 +61,14 @@ func (f folder) create(_ context.Context, name string, data []byte) error {
 	return f.syncFoldersOf(name)
 }
 
+func (f folder) createOwn(_ context.Context, name string, data []byte) error {
+	path := f.path(name)
+	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return f.syncFoldersOf(name)
+}
+
 // syncFoldersOf makes the way to a file durable.
 func (f folder) syncFoldersOf(name string) error {
 	var dirs []string
@@ -73,14 +81,10 @@ func (f folder) syncFoldersOf(name string) error {
 
 func (f folder) remove(_ context.Context, name string) error { return os.Remove(f.path(name)) }
 
-func (f folder) workFolder() (string, func(), error) { return string(f), func() {}, nil }
+func (f folder) workFolder(string) (string, func(), error) { return string(f), func() {}, nil }
 
 func (f folder) keep(_ context.Context, name, path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil || filepath.Dir(name) == "." {
+	if err := syncFile(path); err != nil || filepath.Dir(name) == "." {
 		return err // finish syncs that folder once for all
 	}
 	return f.syncFoldersOf(name)
@@ -114,4 +118,12 @@ func (f folder) open(_ context.Context, name string) (io.ReadSeekCloser, int64, 
 
 func createNew(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+func syncFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

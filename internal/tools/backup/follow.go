@@ -28,7 +28,9 @@ const (
 type follower struct {
 	cluster *cluster
 	reader  uint64
-	sink    func(p int) sink
+	// lease, if set, is how long the nodes keep their logs after the last request.
+	lease time.Duration
+	sink  func(p int) sink
 	// full says that the sinks can take no more for now.
 	full func() bool
 	// goal, if set, is the latest cut. Partitions that stand exactly there are not asked about, so something else must keep their logs.
@@ -74,7 +76,7 @@ func (f *follower) followNode(ctx context.Context, id clustermap.NodeID, link *p
 		if after := positionsOn(m, id, f.wanted); len(after) > 0 {
 			first := rand.N(len(after)) // a node stops when its time is up
 			after = slices.Concat(after[first:], after[:first])
-			request := transfer.Request{Verb: transfer.VerbEntries, Reader: f.reader, After: after}
+			request := transfer.Request{Verb: transfer.VerbEntries, Reader: f.reader, Hold: f.lease, After: after}
 			if _, err := link.exchange(ctx, m.Cluster, m.Node(id).PeerAddr, request, receive); isFinal(err) {
 				return err
 			} else if err != nil {
@@ -132,12 +134,14 @@ func (f *follower) receive(ctx context.Context, stream io.Reader) error {
 	}
 }
 
-// await returns when every sink holds its end of a cut. The patience is for a partition whose entries have stopped coming.
+var errEndLost = errors.New("the cut cannot be reached")
+
+// await returns when every sink holds its end of a cut, unless that is zero. The patience is for a partition whose entries have stopped coming.
 func (f *follower) await(ctx context.Context, ends cut, patience time.Duration) error {
 	var hurriedAt time.Time
 	for p, end := range ends {
 		var last clustermap.Position
-		for movedAt := time.Now(); ; {
+		for movedAt := time.Now(); end != (clustermap.Position{}); {
 			reached, never := f.sink(p).reach(end)
 			if reached {
 				break
@@ -151,7 +155,7 @@ func (f *follower) await(ctx context.Context, ends cut, patience time.Duration) 
 			}
 			switch {
 			case never:
-				return fmt.Errorf("partition %d has lost entry %s, at which the cut ends", p, end)
+				return fmt.Errorf("partition %d has lost entry %s, so %w", p, end, errEndLost)
 			case f.full():
 				return errors.New("it has yet to catch up with the cluster's writes")
 			case time.Since(movedAt) >= patience:

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -69,13 +68,21 @@ func startLedger(t *testing.T, cluster *testcluster.Cluster) *ledger {
 			}
 		})
 	}
+	l.awaitRound(t)
+	return l
+}
+
+// awaitRound returns once every town has been written to.
+func (l *ledger) awaitRound(t *testing.T) {
+	before := l.acknowledged()
 	testcluster.Eventually(t, func() error {
-		if slices.Min(l.acknowledged()) < towns {
-			return errors.New("a traveller has yet to go round")
+		for traveller, arrivals := range l.acknowledged() {
+			if arrivals < before[traveller]+towns {
+				return errors.New("a traveller has yet to go round")
+			}
 		}
 		return nil
 	})
-	return l
 }
 
 func (l *ledger) acknowledged() (arrivals []int64) {
@@ -210,12 +217,24 @@ func overwrite(t *testing.T, c *client.Client, key string, mebibytes int) (last 
 	return last
 }
 
+func awaitShortLogs(t *testing.T, cluster *testcluster.Cluster, most int64) {
+	t.Helper()
+	for _, node := range cluster.Nodes {
+		testcluster.Eventually(t, func() error {
+			if bytes := folderBytes(filepath.Join(node.Dir, "log")); bytes > most {
+				return fmt.Errorf("%s keeps %d bytes of log", node.Name, bytes)
+			}
+			return nil
+		})
+	}
+}
+
 func TestStoppedBackupLosesItsLogAndTakesNewBases(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_COPY_RATE=1MiB", "TALLOW_KEEP_LOG=1MiB"}})
 	bulk, c := addBulk(t, cluster, "bulk", 5), sample.Connect(t, cluster)
 	dir := filepath.Join(t.TempDir(), "backup")
-	backup := launch(cluster, "backup", dir)
+	backup := launch(cluster, "backup", dir, "--resume-within", "15s")
 	testcluster.Eventually(t, func() error {
 		sample.Do(t, c, "INCR", "counter")
 		_, err := os.Stat(filepath.Join(dir, "scratch", "entries-00000.zst"))
@@ -224,14 +243,7 @@ func TestStoppedBackupLosesItsLogAndTakesNewBases(t *testing.T) {
 	backup.Pause()
 	const logged = 32
 	last := overwrite(t, c, "churn", logged)
-	for _, node := range cluster.Nodes {
-		testcluster.Eventually(t, func() error {
-			if bytes := folderBytes(filepath.Join(node.Dir, "log")); bytes > logged<<20/2 {
-				return fmt.Errorf("%s keeps %d bytes of log", node.Name, bytes)
-			}
-			return nil
-		})
-	}
+	awaitShortLogs(t, cluster, logged<<20/2)
 	backup.Resume()
 	awaitOutput(t, backup, "backed up")
 	if err := c.FlushAll(t.Context()); err != nil {

@@ -73,11 +73,7 @@ type keyRestore struct {
 
 // RestoreKeys writes chosen keys of a backup or an archive into a cluster that is in use, each in one step.
 func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
-	source, err := options.openSource(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c, err := options.openCluster(ctx)
+	source, c, err := options.openSourceAndCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

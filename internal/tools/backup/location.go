@@ -7,9 +7,11 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// claimFile is in a location while a backup is being written to it.
+// claimFile is in a location until its backup is finished.
 const claimFile = "in-progress"
 
 // A location holds a backup's files: a folder, or a prefix in an S3 bucket.
@@ -22,9 +24,11 @@ type location interface {
 	list(ctx context.Context, dir string) ([]string, error)
 	// create writes a durable file, whole or not at all. It fails with fs.ErrExist if there is one.
 	create(ctx context.Context, name string, data []byte) error
+	// createOwn is create for a name of one share. In a folder that share's lock keeps rivals out, so it needs no hard link.
+	createOwn(ctx context.Context, name string, data []byte) error
 	remove(ctx context.Context, name string) error
-	// workFolder returns the local folder in which files are made, and what clears it up.
-	workFolder() (dir string, clear func(), err error)
+	// workFolder returns the local folder in which files are made, and what clears it up. A later run finds it again by its key, if it has one.
+	workFolder(key string) (dir string, clear func(), err error)
 	// keep takes over a finished file of that folder, and makes it durable.
 	keep(ctx context.Context, name, path string) error
 	// finish writes the last file, whole or not at all, once the others are durable.
@@ -49,6 +53,35 @@ func (o Options) checkUnused(ctx context.Context, own ...string) error {
 		return o.usedError(name)
 	}
 	return err
+}
+
+// checkUnusedOrBegun accepts a location that is empty, or has been claimed for a backup.
+func (o Options) checkUnusedOrBegun(ctx context.Context) (begun bool, err error) {
+	name, err := o.location.stranger(ctx)
+	if name == "" {
+		return false, err
+	}
+	if begun, err = o.holds(ctx, claimFile); err == nil && !begun {
+		err = o.usedError(name)
+	}
+	return begun, err
+}
+
+func (o Options) holds(ctx context.Context, name string) (bool, error) {
+	file, _, err := o.location.open(ctx, name)
+	if err != nil {
+		return false, ignore(err, fs.ErrNotExist)
+	}
+	return true, file.Close()
+}
+
+func (o Options) removeAll(ctx context.Context, names []string) error {
+	var removals errgroup.Group
+	removals.SetLimit(o.Parallel)
+	for _, name := range names {
+		removals.Go(func() error { return ignore(o.location.remove(ctx, name), fs.ErrNotExist) })
+	}
+	return removals.Wait()
 }
 
 func (o Options) usedError(name string) error {

@@ -7,6 +7,7 @@
 //
 // A backup is of one instant. capture.go gathers each partition's base (base.go), the entries after
 // it (follow.go, spool.go) and a cut (cut.go). rebuild.go then replays the entries up to that cut.
+// Several runs can share one (share.go): they agree on the cut (agree.go) through the location (board.go), and each resumes from its journal.go.
 //
 // An archive (archive.go, segment.go) is the same parts, with a cut every second. archiver.go writes it, from a
 // track for each partition, and unpack.go makes a backup of any of its cuts.
@@ -27,8 +28,9 @@ import (
 //
 //	partition-00000.zst ...  one exported partition each, compressed
 //	manifest.json            written last, so a folder without it is partial
-//	in-progress              keeps other backups out while this one is written
-//	scratch/                 entries and stores, until they have been replayed
+//	in-progress              marks a backup that has been begun, until it is finished
+//	shares/                  see board.go
+//	scratch/, or scratch-I/  a share's journal, and its entries and stores until they have been replayed
 const (
 	scratchDir   = "scratch"
 	manifestFile = "manifest.json"

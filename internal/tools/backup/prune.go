@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // prune deletes what no instant within the archive's age needs. A failure only costs space, until the next try.
@@ -109,18 +106,4 @@ func (a *archive) removeSegments(ctx context.Context, needed segmentNumber) erro
 		}
 	}
 	return err
-}
-
-func (a *archive) removeAll(ctx context.Context, names []string) error {
-	var removals errgroup.Group
-	removals.SetLimit(a.Parallel)
-	for _, name := range names {
-		removals.Go(func() error {
-			if err := a.location.remove(ctx, name); !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return nil
-		})
-	}
-	return removals.Wait()
 }

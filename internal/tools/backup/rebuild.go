@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
+	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -44,10 +46,28 @@ func (o Options) newMaterial(partitions int, idRetention time.Duration) (*materi
 		m.bases[p].path = o.workPath(p)
 		m.spools[p].path = filepath.Join(m.scratch(), fmt.Sprintf("entries-%05d.zst", p))
 	}
-	return m, os.Mkdir(m.scratch(), 0o700)
+	return m, os.MkdirAll(m.scratch(), 0o700)
 }
 
-func (m *material) scratch() string { return filepath.Join(m.work, scratchDir) }
+func (m *material) scratch() string {
+	if m.Share.Of > 1 {
+		return filepath.Join(m.work, fmt.Sprint(scratchDir, "-", m.Share.Number))
+	}
+	return filepath.Join(m.work, scratchDir)
+}
+
+// scratchDraft starts the names in the scratch folder that are of no use to a later run.
+const scratchDraft = "draft-"
+
+func (m *material) clearDrafts() error {
+	entries, err := os.ReadDir(m.scratch())
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), scratchDraft) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(m.scratch(), entry.Name())))
+		}
+	}
+	return err
+}
 
 func (m *material) clear() error { return os.RemoveAll(m.scratch()) }
 
@@ -56,7 +76,11 @@ type rebuilder struct {
 	*material
 	manifest *Manifest
 	// fetch completes the material of some partitions.
-	fetch       func(ctx context.Context, partitions []int) error
+	fetch func(ctx context.Context, partitions []int) error
+	// learnPivots gets the records of partitions that were not asked for.
+	learnPivots func(ctx context.Context, partitions []int) error
+	// announce, if set, is told of each file once it is durable, and before it replaces the last.
+	announce    func(note) error
 	export      exporter
 	largeStores *semaphore.Weighted
 	meter       *meter
@@ -64,10 +88,12 @@ type rebuilder struct {
 }
 
 func (m *material) newRebuilder(manifest *Manifest) *rebuilder {
-	return &rebuilder{
+	r := &rebuilder{
 		material: m, manifest: manifest, fetch: func(context.Context, []int) error { return nil }, export: transfer.Export,
-		largeStores: semaphore.NewWeighted(largeStoresBytes), verdicts: newVerdicts(len(m.cut)),
+		largeStores: semaphore.NewWeighted(largeStoresBytes), verdicts: newVerdicts(len(m.bases)),
 	}
+	r.learnPivots = r.fetchAndRebuild
+	return r
 }
 
 // codecs are one worker's.
@@ -76,14 +102,14 @@ type codecs struct {
 	base, entries *zstd.Decoder
 }
 
-// rebuild replays some partitions up to the cut, and any others that decide their locked blocks.
+// rebuild replays some partitions up to the cut, and settles their locked blocks.
 func (r *rebuilder) rebuild(ctx context.Context, partitions []int) error {
-	r.meter = r.newMeter("replaying", 0)
+	r.meter = r.newMeter("replaying", len(r.verdicts.waiting))
 	if err := r.fetchAndRebuild(ctx, partitions); err != nil {
 		return err
 	}
 	waiting := slices.Clone(r.verdicts.waiting)
-	if err := r.fetchAndRebuild(ctx, r.verdicts.missingPivots()); err != nil {
+	if err := r.learnPivots(ctx, r.verdicts.missingPivots()); err != nil {
 		return err
 	}
 	return r.rebuildAll(ctx, waiting)
@@ -122,7 +148,7 @@ func (r *rebuilder) rebuildAll(ctx context.Context, order []int) error {
 }
 
 func (r *rebuilder) withStore(memory int64, work func(*replay.Store) error) error {
-	dir, err := os.MkdirTemp(r.scratch(), "store-")
+	dir, err := os.MkdirTemp(r.scratch(), scratchDraft)
 	if err != nil {
 		return err
 	}
@@ -163,25 +189,47 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 	if r.verdicts.has(p) {
 		job.Committed = r.verdicts.committed
 	}
-	var waits bool
-	err = store.Replay(ctx, job, func(result *snapshot.Snapshot) error {
-		if err := errors.Join(os.Remove(base.Name()), r.spools[p].discard()); err != nil {
-			return err
+	made := note{Partition: int(p), Stage: exported}
+	draft := fileWriter{path: filepath.Join(r.scratch(), scratchDraft+partitionFile(p)), compressor: codecs.compressor}
+	err = store.Replay(ctx, job, func(result *snapshot.Snapshot) (err error) {
+		export := r.export
+		if waits := job.Committed == nil && r.verdicts.note(p, result.State.Blocks); waits {
+			made.Stage, export = locked, writeBase
 		}
-		file := fileWriter{path: r.workPath(p), compressor: codecs.compressor}
-		if waits = job.Committed == nil && r.verdicts.note(p, result.State.Blocks); waits {
-			_, err = file.compress(io.Discard, func(into io.Writer) error { // as its new base
-				_, err := result.WriteTo(r.meter.writer(ctx, into))
-				return err
-			})
-			return errors.Join(err, file.close())
-		}
-		r.manifest.Partitions[p], err = file.write(func(into io.Writer) error { return r.export(r.meter.writer(ctx, into), result) })
-		return errors.Join(err, file.close())
+		made.File, err = draft.write(func(into io.Writer) error { return export(r.meter.writer(ctx, into), result) })
+		return errors.Join(err, draft.close())
 	})
-	if err != nil || waits {
+	if err == nil {
+		made.Records = r.verdicts.of(p).Append(nil)
+		err = r.replace(draft.path, made)
+	}
+	if err != nil || made.Stage == locked {
 		return err
 	}
+	r.manifest.Partitions[p] = made.File
 	r.meter.add(1, 0)
 	return r.location.keep(ctx, partitionFile(p), r.workPath(p))
+}
+
+func writeBase(into io.Writer, source *snapshot.Snapshot) error {
+	_, err := source.WriteTo(into)
+	return err
+}
+
+// replace puts a draft in the place of a partition's base and spool. With announce, a crash leaves the one or the other.
+func (r *rebuilder) replace(draft string, made note) error {
+	path, entries := r.bases[made.Partition].path, &r.spools[made.Partition]
+	if r.announce == nil {
+		return errors.Join(os.Rename(draft, path), entries.discard())
+	}
+	if err := cmp.Or(syncFile(draft), r.announce(made)); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, path); err != nil || entries.size() == 0 {
+		return err
+	}
+	if err := folders.Sync(r.work); err != nil {
+		return err
+	}
+	return entries.discard()
 }

@@ -84,11 +84,7 @@ type restorer struct {
 
 // Restore fills a cluster that has no keys, or whose restore was interrupted, from a backup or an archive.
 func Restore(ctx context.Context, options Options) (*Restored, error) {
-	source, err := options.openSource(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c, err := options.openCluster(ctx)
+	source, c, err := options.openSourceAndCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

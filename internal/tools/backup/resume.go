@@ -39,20 +39,6 @@ func (c *cluster) filledPartitions(ctx context.Context) ([]bool, error) {
 	})
 }
 
-// A Share is one of several equal parts of a restore. The zero Share is the whole.
-type Share struct{ Number, Of int }
-
-// UnmarshalText reads a Share such as 2/4.
-func (s *Share) UnmarshalText(text []byte) error {
-	_, _ = fmt.Sscanf(string(text), "%d/%d", &s.Number, &s.Of) // printing it again shows any fault
-	if s.String() != string(text) || s.Number < 1 || s.Number > s.Of {
-		return fmt.Errorf("%q is not a share such as 2/4", text)
-	}
-	return nil
-}
-
-func (s Share) String() string { return fmt.Sprintf("%d/%d", s.Number, s.Of) }
-
 // spansLeft returns those of the share that have a partition to fill.
 func (c *cluster) spansLeft(ctx context.Context, manifest *Manifest) (left []span, err error) {
 	m := c.currentMap()
@@ -64,8 +50,7 @@ func (c *cluster) spansLeft(ctx context.Context, manifest *Manifest) (left []spa
 		c.Progress(fmt.Sprintf("joining an unfinished restore: %d of %d partitions are left", unfilled(filled), len(filled)))
 	}
 	for i, s := range spans(len(filled), len(manifest.Partitions)) {
-		inShare := c.Share.Of == 0 || i%c.Share.Of == c.Share.Number-1
-		if inShare && unfilled(filled[s.first:s.end]) > 0 {
+		if c.Share.has(i) && unfilled(filled[s.first:s.end]) > 0 {
 			left = append(left, s)
 		}
 	}

@@ -37,6 +37,16 @@ func (o *Options) openSource(ctx context.Context) (*source, error) {
 	return &source{Manifest: manifest}, nil
 }
 
+// openSourceAndCluster opens the source first, so that a wrong one is refused without waiting for the controllers.
+func (o Options) openSourceAndCluster(ctx context.Context) (*source, *cluster, error) {
+	s, err := o.openSource(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := o.openCluster(ctx)
+	return s, c, err
+}
+
 func (o *Options) openInstant(ctx context.Context) (*source, error) {
 	a, err := o.openArchive(ctx)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -42,11 +43,44 @@ func (s *spool) discard() error {
 	return s.discardLocked()
 }
 
-// allow sets the limit to so many bytes more than the spool has.
-func (s *spool) allow(bytes int64) {
+// reopen takes up an earlier run's file, as far as that is sound and follows the base. The spool must not be shared yet.
+func (s *spool) reopen(base clustermap.Position, decompressor *zstd.Decoder) error {
+	s.open, s.history = true, replica.History{Base: base}
+	info, err := os.Stat(s.path)
+	if err != nil {
+		return ignore(err, fs.ErrNotExist)
+	}
+	s.bytes = info.Size()
+	sound, err := os.CreateTemp(filepath.Dir(s.path), scratchDraft)
+	if err != nil {
+		return err
+	}
+	defer sound.Close()
+	for entries, damage := range s.entries(decompressor) {
+		if isLocal(damage) {
+			return damage
+		}
+		after := clustermap.LogPosition{Position: s.history.End()}
+		if damage != nil || len(entries) == 0 || entries[0].Seq != after.Seq+1 {
+			break
+		}
+		s.extend(transfer.Chunk{After: after, Entries: entries})
+		if _, err := sound.Write(compressEntries(after, entries)); err != nil {
+			return err
+		}
+	}
+	s.bytes, err = sound.Seek(0, io.SeekCurrent)
+	if err := errors.Join(err, sound.Sync()); err != nil {
+		return err
+	}
+	return os.Rename(sound.Name(), s.path)
+}
+
+// allow lets the spool grow by the size of its base.
+func (s *spool) allow(baseBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.limit = s.bytes + bytes
+	s.limit = s.bytes + max(baseBytes, leastRenewed)
 }
 
 func (s *spool) dropIfOutgrown() error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -35,6 +36,36 @@ func (v *verdicts) note(p clustermap.PartitionID, records *twophase.Records) (wa
 	return waits
 }
 
+// learn takes the encoded records of a partition that another run has replayed.
+func (v *verdicts) learn(p clustermap.PartitionID, encoded []byte, waits bool) error {
+	records, err := twophase.ParseRecords(encoded)
+	if err != nil {
+		return fmt.Errorf("the records of partition %d are %w, %w", p, err, errHopeless)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.records[p] = records; waits {
+		v.waiting = append(v.waiting, int(p))
+	}
+	return nil
+}
+
+// encode must not run beside note or learn.
+func (v *verdicts) encode() map[clustermap.PartitionID][]byte {
+	encoded := map[clustermap.PartitionID][]byte{}
+	for p, records := range v.records {
+		encoded[p] = records.Append(nil)
+	}
+	return encoded
+}
+
+// of returns a partition's records at the cut.
+func (v *verdicts) of(p clustermap.PartitionID) *twophase.Records {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.records[p]
+}
+
 func (v *verdicts) has(p clustermap.PartitionID) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -57,5 +88,5 @@ func (v *verdicts) missingPivots() (pivots []int) {
 
 // committed may be called once no pivot is missing.
 func (v *verdicts) committed(lock *twophase.Lock) bool {
-	return v.records[lock.Pivot.Partition(v.partitions)].Confirms(lock)
+	return v.of(lock.Pivot.Partition(v.partitions)).Confirms(lock)
 }

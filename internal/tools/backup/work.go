@@ -1,13 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -31,8 +37,10 @@ type Options struct {
 	Progress admin.Progress
 	// Until chooses the instant that is read from an archive. Zero stands for the newest.
 	Until time.Time
-	// Share is the part of a restore that this run does.
+	// Share is the part of a backup or a restore that this run does.
 	Share Share
+	// ResumeWithin is how long the nodes keep their logs for a backup that has stopped, and its other shares wait for it.
+	ResumeWithin time.Duration
 
 	location location // of Dir
 	work     string   // the folder in which a backup's files are made
@@ -53,10 +61,37 @@ func (o Options) inParallel(ctx context.Context, order []int, worker func(ctx co
 	return workers.Wait()
 }
 
+const workPrefix = "tallow-backup-"
+
 // temporaryFolder returns a new folder in WorkDir, and what deletes it.
 func (o Options) temporaryFolder() (string, func(), error) {
-	dir, err := os.MkdirTemp(o.WorkDir, "tallow-backup-")
+	dir, err := os.MkdirTemp(o.WorkDir, workPrefix)
 	return dir, func() { _ = os.RemoveAll(dir) }, err
+}
+
+// lastingFolder is temporaryFolder, but returns the same one for the same key.
+func (o Options) lastingFolder(key string) (string, func(), error) {
+	dir := filepath.Join(cmp.Or(o.WorkDir, os.TempDir()), fmt.Sprintf("%s%016x", workPrefix, xxhash.Sum64String(key)))
+	if err := ignore(os.Mkdir(dir, 0o700), fs.ErrExist); err != nil {
+		return "", nil, err
+	}
+	// Others can guess the name, and may have made it first.
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return "", nil, err
+	}
+	if owner, ok := info.Sys().(*syscall.Stat_t); !info.IsDir() || !ok || int(owner.Uid) != os.Geteuid() {
+		return "", nil, fmt.Errorf("%q is not this user's folder; give another --work-dir", dir)
+	}
+	return dir, func() { _ = os.RemoveAll(dir) }, nil
+}
+
+// ignore returns err, unless that is the expected one.
+func ignore(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
 }
 
 const progressInterval = 2 * time.Second
