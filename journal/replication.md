@@ -10,7 +10,7 @@ slow or dead backup must cost no time. A node also holds thousands of nearly idl
 - PacificA, from the MIT reading group's summary (dsrg.pdos.csail.mit.edu/2013/06/06/pacifica): a consensus group owns
   the membership, and data flows primary to backup. We keep that split. It commits when *all* replicas have answered, so
   a dead backup stalls writes until it is removed, and it fences with leases. We do neither.
-- Neon's safekeeper RFC 013, on term history (neondatabase/neon, `rfcs/013-term-history.md`): a log that is
+- Neon's safekeeper RFC 013, on term history (neondatabase/neon, `013-term-history.md` in `docs/rfcs`): a log that is
   overwritten without first being cut at the true point of divergence can win a later election with mixed contents. It is
   why a follower's hello carries the end of every epoch in its log, and why the leader resumes from the last common position.
 - Jack Vanlightly's description of Kafka's protocol (Vanlightly/kafka-tlaplus, `6_replication_correctness.md`): broker
