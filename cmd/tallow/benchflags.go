@@ -110,7 +110,7 @@ func (f *benchReportFlags) report(result *bench.Result) (err error) {
 }
 
 type benchWorkloadFlags struct {
-	Workload workload.Mix `arg:"" default:"finale" enum:"finale,event,game,scores" help:"finale, event, game, or scores for pipelined ZINCRBY."`
+	Workload workload.Mix `arg:"" default:"finale" enum:"finale,event,screens,game,scores" help:"finale, event, screens (the event with its reads in threes), game, or scores for pipelined ZINCRBY."`
 	benchTargetFlags
 	benchSizeFlags
 	benchReportFlags
@@ -129,7 +129,9 @@ type benchWorkloadFlags struct {
 	NoVerify      bool          `help:"Leave the final comparison to a later tallow bench verify."`
 }
 
-func (f *benchWorkloadFlags) isFullEvent() bool { return f.Full && f.Workload == workload.Event }
+func (f *benchWorkloadFlags) isFullEvent() bool {
+	return f.Full && (f.Workload == workload.Event || f.Workload == workload.Screens)
+}
 
 // neededData is what the workload loads if the store has nothing that suits it.
 func (f *benchWorkloadFlags) neededData() workload.Dataset {

@@ -9,11 +9,13 @@ import (
 type Mix string
 
 // The mixes. Scores is score updates alone, for measuring pipelined throughput.
+// Screens has the operations of Event, but a player's rank, the page around it and a top page are asked for together.
 const (
-	Finale Mix = "finale"
-	Event  Mix = "event"
-	Game   Mix = "game"
-	Scores Mix = "scores"
+	Finale  Mix = "finale"
+	Event   Mix = "event"
+	Screens Mix = "screens"
+	Game    Mix = "game"
+	Scores  Mix = "scores"
 )
 
 // mixTotal is what the shares of every mix add up to.
@@ -22,14 +24,17 @@ const mixTotal = 300
 // shares gives each kind's operations out of mixTotal. At 600,000 operations a
 // second, Game puts the same load on the board as Finale does at 30,000.
 var shares = map[Mix][Kinds]int{
-	Finale: {ScoreUpdate: 200, RankRead: 50, PageRead: 50},
-	Event:  {ScoreUpdate: 75, RankRead: 75, PageRead: 75, AroundRead: 75},
-	Scores: {ScoreUpdate: mixTotal},
+	Finale:  {ScoreUpdate: 200, RankRead: 50, PageRead: 50},
+	Event:   eventShares,
+	Screens: eventShares,
+	Scores:  {ScoreUpdate: mixTotal},
 	Game: {
 		ScoreUpdate: 10, ProfileUpdate: 40, WalletUpdate: 15, FriendAdd: 10, HistoryPush: 15,
 		RankRead: 3, PageRead: 2, ProfileRead: 100, WalletRead: 25, FriendsRead: 40, HistoryRead: 40,
 	},
 }
+
+var eventShares = [Kinds]int{ScoreUpdate: 75, RankRead: 75, PageRead: 75, AroundRead: 75}
 
 const (
 	meanMatchSize   = 10 // score updates at the end of a match
@@ -87,6 +92,9 @@ func (s Schedule) burstWeights() (weights [Kinds]int, total int) {
 		weights[kind] = s.Rate * share * meanMatchSize
 	}
 	weights[ScoreUpdate] /= meanMatchSize
+	if s.Mix == Screens {
+		weights[PageRead], weights[AroundRead] = 0, 0
+	}
 	weights[ColdProfileRead] = s.ColdLogins * mixTotal * meanMatchSize
 	for _, weight := range weights {
 		total += weight
@@ -101,7 +109,7 @@ func (s Schedule) BurstsPerSecond() float64 {
 }
 
 // Stream is an endless sequence of bursts. A burst is what one game server
-// sends at one moment: a match's score updates, a login's reads, or one
+// sends at one moment: a match's score updates, the reads of a login or a screen, or one
 // other operation. Each lane of each shard of a run has its own stream.
 type Stream struct {
 	data     Dataset
@@ -109,6 +117,7 @@ type Stream struct {
 	active   int
 	weights  [Kinds]int
 	total    int
+	onlyTop  bool
 	random   random
 	burst    []Operation
 }
@@ -119,6 +128,7 @@ func NewStream(data Dataset, schedule Schedule, shard, lane int) *Stream {
 		data:     data,
 		schedule: schedule,
 		active:   schedule.active(data),
+		onlyTop:  shares[schedule.Mix][AroundRead] > 0,
 		random:   random(Hash(schedule.Seed, uint64(shard), uint64(lane))),
 	}
 	stream.weights, stream.total = schedule.burstWeights()
@@ -135,14 +145,14 @@ func (s *Stream) Next() []Operation {
 		}
 	case RankRead:
 		s.add(kind, s.drawMember(), 0)
+		if s.schedule.Mix == Screens {
+			s.addAround(func() ID { return s.burst[0].Subject })
+			s.add(PageRead, s.drawPageStart(), 0)
+		}
 	case PageRead:
 		s.add(kind, s.drawPageStart(), 0)
 	case AroundRead:
-		if s.schedule.NoAround {
-			s.add(PageRead, ID(s.random.below(s.data.Members-PageSize+1)), 0)
-		} else {
-			s.add(kind, s.drawMember(), 0)
-		}
+		s.addAround(s.drawMember)
 	case ColdProfileRead:
 		player := ID(s.active + s.random.below(s.data.Players-s.active))
 		s.add(ColdProfileRead, player, 0)
@@ -156,6 +166,14 @@ func (s *Stream) Next() []Operation {
 
 func (s *Stream) add(kind Kind, subject ID, value uint64) {
 	s.burst = append(s.burst, Operation{Kind: kind, Subject: subject, Value: value})
+}
+
+func (s *Stream) addAround(member func() ID) {
+	if s.schedule.NoAround {
+		s.add(PageRead, ID(s.random.below(s.data.Members-PageSize+1)), 0)
+	} else {
+		s.add(AroundRead, member(), 0)
+	}
 }
 
 func (s *Stream) drawKind() Kind {
@@ -177,7 +195,7 @@ func (s *Stream) drawMember() ID {
 // drawPageStart picks one of the top pages three times in four, or always if the mix has pages around members too.
 func (s *Stream) drawPageStart() ID {
 	pages := s.data.Members / PageSize
-	if s.weights[AroundRead] > 0 || s.random.below(4) != 0 {
+	if s.onlyTop || s.random.below(4) != 0 {
 		pages = min(pages, topPages)
 	}
 	return ID(s.random.below(pages) * PageSize)

@@ -34,6 +34,17 @@ func TestFinaleRates(t *testing.T) {
 	requireNear(t, "board reads", counts[RankRead]+counts[PageRead], 10_000)
 }
 
+func TestScreensAreTheEventInFewerBursts(t *testing.T) {
+	for mix, bursts := range map[Mix]float64{Event: 310_000, Screens: 110_000} {
+		schedule := Schedule{Mix: mix, Rate: 400_000}
+		counts := perSecond(schedule)
+		for _, kind := range []Kind{ScoreUpdate, RankRead, PageRead, AroundRead} {
+			requireNear(t, string(mix)+": "+kind.String(), counts[kind], 100_000)
+		}
+		requireNear(t, string(mix)+": bursts", schedule.BurstsPerSecond(), bursts)
+	}
+}
+
 func TestGameRates(t *testing.T) {
 	counts := perSecond(Schedule{Mix: Game, Rate: 600_000, ActivePlayers: 1000, ColdLogins: 5000})
 	reads := 0.0
