@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"lanternfall.example/tallow/internal/repl/peer"
 )
@@ -34,16 +37,28 @@ func readSecrets(file localPath, most int) (secrets []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+	for line := range strings.Lines(strings.ReplaceAll(string(text), "\ufeff", "")) {
 		if secret := strings.TrimSpace(line); secret != "" {
 			secrets = append(secrets, secret)
 		}
 	}
-	if len(secrets) == 0 || len(secrets) > most {
+	// A comment, or the zero byte after a line of UTF-16, would be a second secret that anyone can guess.
+	switch {
+	case slices.ContainsFunc(secrets, isUnprintable):
+		return nil, fmt.Errorf("%q holds characters that are not printable; save it as UTF-8, and not as UTF-16", file)
+	case len(secrets) > 1 && slices.ContainsFunc(secrets, isComment):
+		return nil, fmt.Errorf("%q has a line that looks like a comment; remove that, since each line counts as a secret", file)
+	case len(secrets) == 0 || len(secrets) > most:
 		return nil, fmt.Errorf("%q has %d lines of text, and needs at least 1 and at most %d", file, len(secrets), most)
 	}
 	return secrets, nil
 }
+
+func isUnprintable(line string) bool {
+	return !utf8.ValidString(line) || strings.ContainsFunc(line, func(r rune) bool { return !unicode.IsGraphic(r) })
+}
+
+func isComment(line string) bool { return strings.HasPrefix(line, "#") }
 
 // clusterFlags admit a node, controller or admin command to the cluster.
 type clusterFlags struct {
