@@ -138,6 +138,9 @@ func TestChartRefusesBadValues(t *testing.T) {
 		"image=x,copies=4":       "copies",
 		"image=x,copies=5":       "must each be at least copies",
 		"image=x,node.replica=9": "replica",
+
+		"image=x,partitions=20000": "partitions",
+		"image=x,hostAccess=null":  "hostAccess", // as from a key without a value, which would turn it off
 	} {
 		if _, err := run(t, nil, "", "helm", "template", chart, "--set", values); err == nil || !strings.Contains(strings.SplitN(err.Error(), "\n", 2)[1], want) {
 			t.Errorf("%s: %v", values, err)
