@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
@@ -178,7 +179,11 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	return b.client.park(ctx, b.client.Primary(string(key)), wire)
+	reply, err := b.client.park(ctx, b.client.Primary(string(key)), wire)
+	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
+		err = "ERR a blocking command" + needsUpgrade
+	}
+	return reply, err
 }
 
 // settle has a reply stored under the request ID, and returns that.

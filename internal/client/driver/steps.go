@@ -101,7 +101,8 @@ type sentStep struct {
 	request     *request
 }
 
-const errOldNode Error = "ERR a block across slots needs feature level 4, which takes every node and controller to be upgraded; nothing was run"
+// needsUpgrade ends the error for what a node of release 0.2 does not know.
+const needsUpgrade Error = " needs feature level 4, which takes every node and controller to be upgraded; nothing was run"
 
 func (s *sentStep) Receive(reply Reply, err error) {
 	c, m := s.transaction.caller.client, s.message
@@ -119,7 +120,7 @@ func (s *sentStep) Receive(reply Reply, err error) {
 	case isUnknown:
 		delivery.Err = unknown.Cause
 	case strings.HasPrefix(err.Error(), "ERR unknown command"):
-		delivery.Err = errOldNode
+		delivery.Err = "ERR a block across slots" + needsUpgrade
 	}
 	s.transaction.handle(func() { s.message.Receive(delivery) })
 }

@@ -143,6 +143,11 @@ func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
 	defer recorder.Stop()
 	want := contents{Versions: map[string]int64{}}
 	want.add(t, c, 1, "old:")
+	for _, blocking := range []client.Command{{"BLPOP", "a", 1}, {"BLPOP", "a", "b", 1}} {
+		if _, err := c.Do(t.Context(), blocking...); err == nil || !strings.Contains(err.Error(), "needs feature level 4") {
+			t.Errorf("%v at an old node: %v", blocking, err)
+		}
+	}
 
 	// One node stays behind, and holds the level back. Each build applies what the other logs, is filled by it, and compares digests with it.
 	laggard, others := cluster.Nodes[2], cluster.Nodes[:2]
