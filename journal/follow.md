@@ -29,7 +29,8 @@ With any lag, Tallow could expire a key whose `PERSIST` or `RENAME` is on its wa
 Fields were first held in the same way. But Valkey sends `HPEXPIREAT ... GT` with the fields that failed the condition too, so the importer had to ask Tallow about each.
 On a busy machine a test's lag grew to 15 s. Now all fields are held, which keeps their order.
 
-Two guesses about Valkey were wrong, and random commands found both. An `XAUTOCLAIM` that finds nothing creates a consumer that no replica hears of. A `COPY` drops expired fields in silence.
+Two guesses about Valkey were wrong, and random commands found both. An `XAUTOCLAIM` that finds nothing creates a consumer that no replica hears of. A `COPY` drops expired fields in silence, up to Valkey 9.1.
+Such a `COPY` first ended the import. Replaying it as it is would be wrong, since a later `HPERSIST` keeps the extra field for good. So the copy, and any that is made from it, is fetched with `DUMP` and put in place at that offset.
 
 ## Applying
 

@@ -35,9 +35,7 @@ var errUnread = errors.New("cannot read the source")
 func (s *shard) audit(ctx context.Context) error {
 	for a := (&audit{shard: s}); !a.scanned || len(a.alone) > 0; {
 		err := a.round(ctx)
-		if errors.Is(err, errUnread) && !redis.IsPermissionError(err) {
-			s.progress(fmt.Sprintf("%s: %v; trying again", s.name, err))
-			pause(ctx, statusInterval)
+		if s.pausesFor(ctx, err) {
 			a, err = &audit{shard: s, process: a.process, done: a.done, cursor: a.done}, s.catchUp(ctx, arrived)
 		}
 		if err != nil {
@@ -49,7 +47,7 @@ func (s *shard) audit(ctx context.Context) error {
 }
 
 func (a *audit) round(ctx context.Context) error {
-	keys, offset, err := a.read(ctx)
+	keys, err := a.read(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnread, err)
 	}
@@ -57,14 +55,14 @@ func (a *audit) round(ctx context.Context) error {
 	for _, key := range keys {
 		a.untouched[key.name] = true
 	}
-	if err := a.catchUp(ctx, offset); err != nil {
+	if err := a.catchUpWith(ctx, a.process); err != nil {
 		return err
-	}
-	if a.process["master_replid"] != *a.history.Load() || a.in.offset != offset {
-		return fmt.Errorf("%w: it has failed over", errUnread)
 	}
 	var checks errgroup.Group
 	for _, key := range keys {
+		if a.doubted[key.name] { // it will be replaced whole
+			continue
+		}
 		if len(a.together) > 0 && !a.untouched[key.name] {
 			key.cursor, key.read, key.page = "0", 0, nil
 			a.alone = append(a.alone, key)
@@ -83,14 +81,14 @@ func (a *audit) round(ctx context.Context) error {
 	return checks.Wait()
 }
 
-// read returns some keys, each with its next page, as they were at the offset.
-func (a *audit) read(ctx context.Context) (keys []*sourceKey, offset int64, err error) {
+// read returns some keys, each with its next page, as they were at the offset that it leaves in process.
+func (a *audit) read(ctx context.Context) (keys []*sourceKey, err error) {
 	server, err := a.server(ctx)
 	if a.together = nil; err == nil && len(a.alone) == 0 {
 		err = a.scan(ctx, server)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	type answers struct {
 		key               *sourceKey
@@ -109,10 +107,10 @@ func (a *audit) read(ctx context.Context) (keys []*sourceKey, offset int64, err 
 	_, _ = pipe.Exec(ctx) // each answer carries its own error
 	info := parseInfo(state.Val())
 	if err := state.Err(); err != nil {
-		return nil, 0, err
+		return nil, err
 	} else if a.process != nil && a.process.checkSameProcess(info) != nil {
 		a.process, a.done = nil, 0
-		return nil, 0, errors.New("another server has taken over")
+		return nil, errors.New("another server has taken over")
 	}
 	a.process = info
 	for _, answer := range asked {
@@ -125,12 +123,12 @@ func (a *audit) read(ctx context.Context) (keys []*sourceKey, offset int64, err 
 		case errors.Is(err, errLongPage):
 			a.alone = append(a.alone, key)
 		case err != nil:
-			return nil, 0, err
+			return nil, err
 		default:
 			keys = append(keys, key)
 		}
 	}
-	return keys, info.offset(), nil
+	return keys, nil
 }
 
 func (a *audit) scan(ctx context.Context, server *redis.Client) error {

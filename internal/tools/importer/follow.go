@@ -92,6 +92,7 @@ func (f *follower) prepare(ctx context.Context) error {
 		}
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet), batch: batchFor(f.target)}
 		s.holds, s.clockLead, s.lag.heard = newHolds(s.batch, f.target.Now), sourceTime.Sub(f.target.Now()), time.Now()
+		s.doubted = map[string]bool{}
 		s.applied.Store(loading)
 		if s.clockLead.Abs() > expirySlack {
 			f.report.warn("the source's clock differs from Tallow's, and keys keep their moment of expiry")
@@ -209,7 +210,7 @@ func (f *follower) reach(ctx context.Context, source *source, earlier []serverIn
 			if *s.history.Load() != master["master_replid"] {
 				return nil, errors.New("the link to " + s.name + " leads to a server that has been replaced")
 			}
-			if ctx.Err() != nil || s.applied.Load() >= master.offset() {
+			if ctx.Err() != nil || s.applied.Load() >= master.offset() && !s.hasDoubts.Load() {
 				break
 			}
 		}

@@ -247,7 +247,6 @@ func TestFollowEndsAtWhatItCannotFollow(t *testing.T) {
 	for phrase, commands := range map[string][]client.Command{
 		"another database":             {words("SWAPDB 0 1")},
 		`cannot apply ["SADD" "long"]`: {{"SADD", "long", strings.Repeat("m", 300_000)}},
-		"fields that are expiring":     {words("DEL gold"), words("HSET gold lasting 1"), words("HSETEX gold PX 1 FIELDS 1 f 1"), words("COPY gold copy")},
 		"restarted or failed over":     {words("DEBUG CHANGE-REPL-ID"), words("CLIENT KILL TYPE replica")},
 	} {
 		f := begin()

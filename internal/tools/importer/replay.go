@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,10 +42,8 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	switch args[0] {
 	case "FLUSHALL", "FLUSHDB":
 		return s.clear(ctx)
-	case "COPY":
-		if slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue) {
-			return refusal(args, errors.New("it has fields that are expiring, and the source does not say which it has copied"))
-		}
+	case "COPY", "RENAME", "RENAMENX":
+		s.spreadDoubt(args[0], args[1], args[2])
 	case "RESTORE":
 		return refusal(args, s.restore(ctx, args))
 	}
@@ -223,12 +220,23 @@ func (s *shard) restore(ctx context.Context, args []string) error {
 	if len(args) < 4 {
 		return command.WrongArity("restore")
 	}
-	value, typeName, err := rdb.OpenDump(args[3])
-	if err == nil {
-		err = s.replay(ctx, []string{"DEL", args[1]})
-	}
-	if err != nil {
+	return s.replace(ctx, args[1], args[3], number(args[2]))
+}
+
+// replace gives a key the value in a payload of DUMP.
+func (s *shard) replace(ctx context.Context, key, payload string, expiresAt int64) error {
+	value, typeName, err := rdb.OpenDump(payload)
+	if err := cmp.Or(err, s.checkOwns(key)); err != nil {
 		return err
 	}
-	return s.loadKey(ctx, rdb.Key{Name: args[1], Type: typeName, ExpiresAt: number(args[2])}, value)
+	if err := s.drop(ctx, key); err != nil {
+		return err
+	}
+	return s.loadKey(ctx, rdb.Key{Name: key, Type: typeName, ExpiresAt: expiresAt}, value)
+}
+
+func (s *shard) drop(ctx context.Context, key string) error {
+	s.holds.forget(key)
+	delete(s.untouched, key)
+	return s.batch.add(ctx, "DEL", key)
 }

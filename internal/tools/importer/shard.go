@@ -47,6 +47,9 @@ type shard struct {
 
 	// untouched has the keys that an audit has read, until a command names them.
 	untouched map[string]bool
+	// doubted has the keys that may have fields which the source's lack. hasDoubts lasts until their replacements are committed.
+	doubted   map[string]bool
+	hasDoubts atomic.Bool
 
 	history atomic.Pointer[string]
 	// applied is the offset up to which Tallow has committed everything.
@@ -105,7 +108,10 @@ func (s *shard) follow(ctx, stop context.Context, l *link, again bool) error {
 	s.in.offset = l.offset
 	err := s.audit(ctx)
 	for err == nil {
-		if err = s.catchUp(ctx, arrived); !s.hasInput() {
+		if err = s.catchUp(ctx, arrived); err == nil {
+			err = s.settleDoubt(ctx)
+		}
+		if !s.hasInput() && !s.hasDoubts.Load() {
 			spool.await(pollInterval)
 		}
 	}
@@ -191,6 +197,29 @@ func (s *shard) catchUp(ctx context.Context, offset int64) error {
 	return s.commit(ctx)
 }
 
+// catchUpWith applies the source's commands up to just the point at which it gave some INFO.
+func (s *shard) catchUpWith(ctx context.Context, source serverInfo) error {
+	if source["master_replid"] == *s.history.Load() {
+		if err := s.catchUp(ctx, source.offset()); err != nil {
+			return err
+		}
+	}
+	if source["master_replid"] != *s.history.Load() || s.in.offset != source.offset() {
+		return fmt.Errorf("%w: it has failed over", errUnread)
+	}
+	return nil
+}
+
+// pausesFor reports whether an error is a failed read that is worth repeating, and if so says that and waits a moment.
+func (s *shard) pausesFor(ctx context.Context, err error) bool {
+	if !errors.Is(err, errUnread) || redis.IsPermissionError(err) {
+		return false
+	}
+	s.progress(fmt.Sprintf("%s: %v; trying again", s.name, err))
+	pause(ctx, statusInterval)
+	return true
+}
+
 func (s *shard) commit(ctx context.Context) error {
 	if err := s.batch.flush(ctx); err != nil {
 		return err
@@ -198,6 +227,7 @@ func (s *shard) commit(ctx context.Context) error {
 	if err := s.holds.sweep(ctx); err != nil {
 		return err
 	}
+	s.hasDoubts.Store(len(s.doubted) > 0)
 	s.applied.Store(s.in.offset)
 	return nil
 }
