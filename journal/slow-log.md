@@ -44,6 +44,11 @@ The machine's drift is far larger than any cost. A node at its full rate on 16 s
 The map would keep a threshold for good, but `CONFIG SET` would then need the controllers during the very trouble that is being examined. Valkey forgets it at a restart too.
 So each setting has a date, travels with every survey, and is fetched from two peers at a start and once a minute.
 
+## A silent node
+
+A node that did not answer within a second was left out with no sign, and it is the likeliest to have the entry that is wanted. An error would hide the other nodes' entries during that trouble, and the reply has no field for a warning.
+So `GET` begins with an entry that names such nodes, `LEN` counts that entry, and `RESET` gives an error. A gateway's `INFO` keeps its last whole figures. A node that is down is not asked, or its entry would head the log until it was removed.
+
 ## What the first look showed
 
 `tallow top` gave an idle cluster a read p99 of 1 s. Each gateway's poll for users was counted in `tallow_request_seconds` as a read. `TALLOW` is now left out of it.

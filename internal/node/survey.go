@@ -37,8 +37,14 @@ func (n *Node) surveyCluster(ctx context.Context, question survey.Question) (sur
 		return survey.Report{}, err
 	}
 	defer n.surveys.Release(1)
-	own := n.answerSurvey(question)
-	sum := survey.Sum(question, append([]*survey.Report{&own}, survey.AskAll(ctx, n.othersToSurvey(), question, n.dialSurvey)...))
+	own, others := n.answerSurvey(question), n.othersToSurvey()
+	reports := survey.AskAll(ctx, others, question, n.dialSurvey)
+	sum := survey.Sum(question, append([]*survey.Report{&own}, reports...))
+	for i, report := range reports {
+		if report == nil {
+			sum.Silent = append(sum.Silent, others[i].Name)
+		}
+	}
 	n.slowLog.Answer(survey.Question{Settings: sum.Settings})
 	return sum, nil
 }

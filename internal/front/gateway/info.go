@@ -53,7 +53,7 @@ func (c *census) take(done func()) {
 	report, err := c.ask(context.Background(), survey.Question{Data: true})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil {
+	if isWhole := len(report.Silent) == 0; err == nil && (isWhole || c.latest.Nodes == 0) {
 		c.latest = report.Data
 	}
 	c.awaited, c.expires = nil, time.Now().Add(time.Duration(max(c.latest.Nodes, 1))*censusLifeByNode)

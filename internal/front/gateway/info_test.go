@@ -37,3 +37,17 @@ func TestACrowdOfInfosSharesOneSurveyAndOutlastsAHungOne(t *testing.T) {
 		}
 	})
 }
+
+func TestInfoKeepsItsFiguresWhileANodeIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reports := make(chan survey.Report, 1)
+		c := census{ask: func(context.Context, survey.Question) (survey.Report, error) { return <-reports, nil }}
+		for _, report := range []survey.Report{{Data: survey.Data{Keys: 9, Nodes: 3}}, {Data: survey.Data{Keys: 6, Nodes: 2}, Silent: []string{"n3"}}} {
+			reports <- report
+			if keys := c.get().Keys; keys != 9 {
+				t.Errorf("INFO has %d of 9 keys", keys)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}

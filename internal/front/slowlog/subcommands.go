@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -31,12 +32,16 @@ func Answer(ctx context.Context, ask survey.Cluster, user *acl.User, args []stri
 			return nil, err
 		}
 		report, err := ask(ctx, survey.Question{Entries: count})
-		return appendEntries(nil, report.Entries, user), err
+		entries := append(noticeOfSilence(report), report.Entries...)
+		return appendEntries(nil, entries[:min(len(entries), count)], user), err
 	case subcommand == "len" && len(args) == 1:
 		report, err := ask(ctx, survey.Question{})
-		return resp.AppendInt(nil, int64(report.Logged)), err
+		return resp.AppendInt(nil, int64(report.Logged+len(noticeOfSilence(report)))), err
 	case subcommand == "reset" && len(args) == 1:
-		_, err := ask(ctx, survey.Question{Reset: true})
+		report, err := ask(ctx, survey.Question{Reset: true})
+		if len(report.Silent) > 0 {
+			return nil, command.Error("ERR the slow log was reset, except at " + silentNodes(report))
+		}
 		return resp.AppendOK(nil), err
 	case subcommand == "help" && len(args) == 1:
 		return resp.AppendBulks(resp.AppendArray(nil, len(help)), help...), nil
@@ -44,6 +49,20 @@ func Answer(ctx context.Context, ask survey.Cluster, user *acl.User, args []stri
 		return nil, command.WrongArity("slowlog|" + subcommand)
 	}
 	return nil, command.Error("ERR unknown subcommand " + command.Quote([]byte(args[0])) + ". Try SLOWLOG HELP.")
+}
+
+// noticeOfSilence returns an entry that stands for those which a report lacks, if it lacks any.
+// An error would hide the whole log during the very trouble that is being examined.
+func noticeOfSilence(report survey.Report) []survey.Entry {
+	if len(report.Silent) == 0 {
+		return nil
+	}
+	text := "(left out: " + silentNodes(report) + ")"
+	return []survey.Entry{{ID: time.Now().UnixMicro(), Args: [][]byte{[]byte(text)}, Sender: []byte(survey.Sender("", "", acl.Default))}}
+}
+
+func silentNodes(report survey.Report) string {
+	return strings.Join(report.Silent, ", ") + ", which did not answer"
 }
 
 func parseCount(args []string) (int, error) {

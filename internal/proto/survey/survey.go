@@ -38,6 +38,8 @@ type Report struct {
 	Logged  int     `cbor:"3,keyasint,omitempty"`
 	Traffic Traffic `cbor:"4,keyasint,omitzero"`
 	Data    Data    `cbor:"5,keyasint,omitzero"`
+	// Silent names the nodes that were asked, and whose reports a sum lacks.
+	Silent []string `cbor:"6,keyasint,omitempty"`
 }
 
 // Data is what a node holds. It counts the keys of the partitions that it serves.

@@ -160,7 +160,7 @@ func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
 	}
 
 	cluster.Nodes[0].Kill()
-	operator.await("SLOWLOG LEN", `^[1-9]`)
+	operator.await("SLOWLOG LEN", `^([2-9]|\d\d)`) // one may only stand for that node
 	cluster.Nodes[0].Start()
 	cluster.WaitHealthy()
 	cluster.MustRun("move", "--key", "later", "--to", cluster.Nodes[0].Name)
@@ -173,6 +173,19 @@ func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
 		return nil
 	})
 	everywhere("SLOWLOG RESET", "SLOWLOG GET", "[]")
+}
+
+func TestSlowLogNamesANodeThatItLeavesOut(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	operator := connect(t, cluster.Nodes[0], "SLOWLOG RESET")
+	for _, controller := range cluster.Controllers { // so that the node is never called down
+		controller.Kill()
+	}
+	silent := cluster.Nodes[2]
+	silent.Kill()
+	operator.await("SLOWLOG GET 1", `^\[\[\d+ \d+ 0 \[\(left out: `+silent.Name+`, which did not answer\)\]  \]\]$`)
+	operator.await("SLOWLOG RESET", "^ERR .* except at "+silent.Name)
+	operator.await("SLOWLOG LEN", "^1$")
 }
 
 func TestCommandsAndErrorsAreCounted(t *testing.T) {
