@@ -24,4 +24,16 @@ for a round trip to the hubs. They no longer do, and that hang is gone. A new su
 **Pauses lost seconds of messages,** 1,149 of about 25,000 from blocks and scripts in 20 pauses of 2 to 4 s. A hub that woke with its old map took its backlog after its subscribers had left it.
 So an answer from a hub that is no longer the owner now leads to a repeat. That left 51 to 478 lost: an outbox gave all its messages up with its oldest, which after a failover is a repeat almost 10 s old. Each now has its own time.
 
-**What can still be lost.** A message whose hub dies after replying and before passing it on, any whose subscriber's link fails, and one that reaches a hub just after a pause, before its subscribers are back. The speed was not measured again.
+**A hub with an old map answered for subscribers that had left it.** The repeat above needs a publisher who knows of the new owner, and a client of that very node does not.
+A `PUBLISH` that waited out a pause of 6 s got 0 and was lost. So did 264 of 649 at a node that was cut from the controllers for 10 s. At one that was cut from everybody, 436 of 810 were answered and lost.
+
+| option | verdict |
+| --- | --- |
+| Take messages only under a lease | Backups take them too, so that a publisher need not wait for a failover |
+| Refuse while the controllers are not heard | Pub/sub would stop whenever they are all down |
+| A relay that leaves names the map that it goes by, and the hub refuses until it has that | Any subscriber could then stop a slot's messages |
+| **A relay leaves a hub only on that hub's own word** | Chosen, for a link that lives. The hub has its subscribers for as long as it takes itself for one |
+| **A hub that has heard neither a peer nor the controllers for 2 s refuses, until 1 s after it does** | Chosen, for a link that has ended. Publishers then try the new owner |
+
+**What can still be lost.** A message whose hub dies or is cut off after replying and before passing it on, which includes those of a cut's first 2 s. Any whose subscriber's link fails.
+And at a node that hears its peers but not the controllers, those for subscribers who came after it was called down. The speed was not measured again.

@@ -44,20 +44,18 @@ Two rules that a change can break without any compiler error: every path that wr
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
-| During the upgrade, a blocking pop that reaches an old node gets "unknown subcommand" | `client/driver/blocking.go` |
 | On 4 MB, `BITOP` takes 11 to 15 ms and `BITCOUNT` 1.2 to 2, where Valkey takes 1.1 and 0.2. A tighter loop gained nothing measurable. A dense `PFCOUNT` has a third of Valkey's rate, since it stores no count | `exec/handler/bits.go` |
 | Settling a mass expiry of one hash's fields takes a scan of them, for which its partition may wait | [Field expiry](field-expiry.md) |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
-| Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID. A node-redis script takes the ID of its block's scope | [Adapters](adapters.md) |
+| Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID | [Adapters](adapters.md) |
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
 | With several nodes on one small disk, a few small writes timed out in 2 of 29 runs on a busy machine, and in none of 20 of release 0.2 | No cause is known. No write exceeded a grant in 16 traced runs |
 | The marks, the machine's identity and the new units have not run under systemd, in a container or across a real reboot | `deploy/systemd` |
 | A backup or an archive passes through one process, and `tallow backup` does not resume. Small keys restore at 27 MiB/s on three nodes | [Archive](../docs/backup.md#the-archive) |
 | An archiver that catches up took 1.4 GiB. By its code, it does not start while its newest segment is damaged | `tools/backup/archive.go` |
 | With a stalled archive, 11 of 32,000 writes got `OOM` on disks of 900 MiB, written at 60 MB/s | No cause is known. No test covers the call of `SetCramped` in `node/tick.go` |
-| An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again, and one that copies a hash whose fields are just expiring ends | `tools/importer` |
+| An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again | `tools/importer` |
 | A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
-| The slow log lacks the work done inside a gateway, and silently leaves out a node that takes over 1 s to answer | [The slow log](slow-log.md) |
-| A plain `PUBLISH` just after a hub's pause of seconds can reply 0 and be lost | [Message repeats](message-repeats.md) |
+| The slow log lacks the work done inside a gateway | [The slow log](slow-log.md) |
 | After a million fields expire at once, each `HGETALL`, `HSCAN` or `HRANDFIELD` holds its partition for about 1.5 s, until the sweep ends | [Field expiry](field-expiry.md) |
 | A convoy whose votes are too large fails, and the next is no smaller. Blocks under request IDs on the same two keys make about 400 a second | [Convoys](convoys.md) |

@@ -29,6 +29,13 @@ type messenger struct {
 	// Only run uses these.
 	standby pubsub.Standby
 	layout  *clustermap.Map
+	heard   hearing
+}
+
+// A hearing changes whenever the controllers or a peer send anything.
+type hearing struct {
+	updatedAt *time.Time
+	peerBytes uint64
 }
 
 // A publication has the messages of one call.
@@ -43,16 +50,21 @@ type publication struct {
 func newMessenger(n *Node) *messenger {
 	m := &messenger{node: n, committed: make(chan publication, mostUnsentCalls), newMap: make(chan struct{}, 1)}
 	m.hub, m.relay = pubsub.NewHub(n.self.Node, n.Map, n.budget.clients/2), pubsub.NewRelay(n.life, m)
+	m.hub.NoteContact()
 	n.OnCore(func() { n.engine.OnUnsent = m.standBy })
 	n.tasks.Go(m.run)
 	return m
 }
 
 func (m *messenger) run() {
+	contacts := time.NewTicker(pubsub.ContactInterval)
+	defer contacts.Stop()
 	for {
 		select {
 		case <-m.node.life.Done():
 			return
+		case <-contacts.C:
+			m.checkContact()
 		case <-m.newMap:
 			m.hub.NoteMap()
 			m.takeOver()
@@ -61,6 +73,20 @@ func (m *messenger) run() {
 			m.send(p)
 		}
 	}
+}
+
+func (m *messenger) checkContact() {
+	heard := hearing{updatedAt: m.node.updatedAt.Load()}
+	if links := m.node.allLinks.Load(); links != nil {
+		for _, l := range *links {
+			heard.peerBytes += l.conn.BytesRead()
+		}
+	}
+	// The bytes fall when a link ends, which is no contact.
+	if heard.updatedAt != m.heard.updatedAt || heard.peerBytes > m.heard.peerBytes {
+		m.hub.NoteContact()
+	}
+	m.heard = heard
 }
 
 func (m *messenger) takeOver() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"lanternfall.example/tallow/internal/base/glob"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -29,6 +30,8 @@ type Hub struct {
 	// audiences has, by kind and name, how many subscribers each link stands for.
 	audiences map[Kind]map[string]map[*Link]int64
 	followers map[groupID]*followers
+	// The node last heard from its cluster at contactAt, and has done so steadily since returnedAt.
+	contactAt, returnedAt time.Time
 }
 
 // followers are the links that must hear when a group's hubs change.
@@ -97,11 +100,12 @@ func hubsIn(m *clustermap.Map, group groupID) (hubs []string) {
 	return hubs
 }
 
-// takesMessages reports whether the node is in the slot's set, so that a publisher need not wait for a failover.
+// takesMessages reports whether the node knows the slot's subscribers. All of its set do, so that a publisher need not wait for a failover.
 func (h *Hub) takesMessages(slot clustermap.Slot) bool {
 	p := partitionOf(h.currentMap(), slot)
 	isSelf := func(member clustermap.Member) bool { return member.Node == h.self }
-	return isSelf(p.Leader) || isSelf(p.Primary()) || slices.ContainsFunc(p.Backups(), isSelf)
+	isInSet := isSelf(p.Leader) || isSelf(p.Primary()) || slices.ContainsFunc(p.Backups(), isSelf)
+	return isInSet && !h.mayBeDeserted()
 }
 
 // NoteMap tells the relays of the groups whose hubs have changed. It may take milliseconds.

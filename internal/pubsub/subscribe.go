@@ -22,6 +22,8 @@ type group struct {
 	informant *uplink
 	// uplinks has those to which all of its topics have been sent.
 	uplinks map[string]*uplink
+	// resigned has those of them that have themselves said that they are no hub of it.
+	resigned map[*uplink]bool
 }
 
 type audience struct {
@@ -54,7 +56,7 @@ func (r *Relay) join(inbox *Inbox, topic Topic) {
 	defer r.mu.Unlock()
 	g := r.groups[topic.group()]
 	if g == nil {
-		g = &group{id: topic.group(), audiences: map[Topic]*audience{}, uplinks: map[string]*uplink{}}
+		g = &group{id: topic.group(), audiences: map[Topic]*audience{}, uplinks: map[string]*uplink{}, resigned: map[*uplink]bool{}}
 		r.groups[g.id] = g
 	}
 	if g.audiences[topic] == nil {
@@ -222,14 +224,15 @@ func (r *Relay) guessHubs(g *group) []string {
 	return hubs
 }
 
-// connect subscribes a group at each of its hubs, and nowhere else. It returns the hubs.
+// connect subscribes a group at each of its hubs, and returns those. It leaves a former one only on that one's own word,
+// since a node with an old map still takes messages.
 func (r *Relay) connect(g *group) []string {
 	hubs := g.hubs
 	if len(hubs) == 0 {
 		hubs = r.guessHubs(g)
 	}
 	for address, l := range g.uplinks {
-		if l.Life().Err() != nil || len(g.hubs) > 0 && !slices.Contains(hubs, address) {
+		if l.Life().Err() != nil || g.resigned[l] && !slices.Contains(hubs, address) {
 			r.detach(g, l)
 		}
 	}
@@ -248,6 +251,7 @@ func (r *Relay) connect(g *group) []string {
 
 func (r *Relay) detach(g *group, l *uplink) {
 	delete(g.uplinks, l.address)
+	delete(g.resigned, l)
 	if delete(l.groups, g); l.Life().Err() != nil {
 		return
 	}
@@ -346,8 +350,15 @@ func (r *Relay) takeNews(from *uplink, words []string) {
 	defer r.mu.Unlock()
 	id, _ := strconv.Atoi(words[1])
 	version, _ := strconv.ParseUint(words[2], 10, 64)
-	if g := r.groups[groupID(id)]; from.groups[g] && (version >= g.version || from == g.informant) {
-		g.hubs, g.version, g.informant = words[3:], version, from
-		r.connect(g)
+	g, hubs := r.groups[groupID(id)], words[3:]
+	if !from.groups[g] {
+		return
 	}
+	if delete(g.resigned, from); !slices.Contains(hubs, from.address) {
+		g.resigned[from] = true
+	}
+	if version >= g.version || from == g.informant {
+		g.hubs, g.version, g.informant = hubs, version, from
+	}
+	r.connect(g)
 }

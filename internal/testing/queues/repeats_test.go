@@ -43,3 +43,17 @@ func TestAMessageOutlivesItsHub(t *testing.T) {
 	publisher.expect(":1", ":1")
 	subscriber.expect(message("news", "1"), message("news", "2"))
 }
+
+func TestAMessageThatAWokenHubFindsReachesTheSubscribersWhoHaveLeftIt(t *testing.T) {
+	cluster := startCluster(t)
+	hub := cluster.Primary("news")
+	subscriber := connect(t, cluster.Gateway).send("SUBSCRIBE news").expect("*")
+	publisher := connect(t, hub).send("PUBLISH news before").expect(":1")
+	subscriber.expect(message("news", "before"))
+	hub.Pause()
+	time.Sleep(6 * time.Second) // by which the node is down, and its links have ended
+	publisher.send("PUBLISH news after")
+	hub.Resume()
+	publisher.expect(":1")
+	subscriber.expect(message("news", "after"))
+}
