@@ -147,3 +147,11 @@ func TestChartRefusesBadValues(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateWaitsUntilAPodsNewAddressIsKnown(t *testing.T) {
+	for values, want := range map[string]string{"image=x": "minReadySeconds: 40\n", "image=x,dnsCacheSeconds=5": "minReadySeconds: 15\n"} {
+		if manifests, err := run(t, nil, "", "helm", "template", chart, "--set", values); strings.Count(manifests, want) != 2 {
+			t.Errorf("with %s, nodes and controllers do not both have %q: %v", values, want, err)
+		}
+	}
+}

@@ -15,6 +15,8 @@ partitions: 4096
 copies: 3
 
 clusterDomain: cluster.local
+# How long the cluster's DNS may give a pod's old address. An update waits 10 s more after each pod.
+dnsCacheSeconds: 30
 
 # Lets a pod tell its disk from an old copy, by marks on its machine and the machine's hardware ID.
 # That takes two hostPath volumes, and a set-up container that runs as root.

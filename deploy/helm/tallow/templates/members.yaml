@@ -28,7 +28,8 @@ spec:
   replicas: {{ $own.replicas }}
   # No pod is ready alone, so they start together. An update still replaces one at a time.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # The next pod to stop hands its work to the last one, whose new address all must know by then.
+  minReadySeconds: {{ add $.Values.dnsCacheSeconds 10 }}
   selector:
     matchLabels: {{- include "tallow.labels" $part | nindent 6 }}
   template:
