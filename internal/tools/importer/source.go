@@ -85,10 +85,13 @@ func (s *source) offers(ctx context.Context, command string, args ...any) (bool,
 
 func hintFor(err error) string {
 	if redis.IsAuthError(err) {
-		return " (give its password in the URL, or in TALLOW_FROM_PASSWORD)"
+		return " (give its password in the URL, or in TALLOW_FROM_PASSWORD, or for an export TALLOW_TO_PASSWORD)"
+	}
+	if errors.As(err, new(x509.HostnameError)) {
+		return " (use a name that its certificate has; a cluster must announce such names, with cluster-preferred-endpoint-type hostname)"
 	}
 	if isReply := redis.Error(nil); !errors.As(err, &isReply) {
-		return " (use rediss:// if, and only if, it speaks TLS, and --from-tls-ca for a private authority)"
+		return " (use rediss:// if, and only if, it speaks TLS, and --from-tls-ca or --to-tls-ca for a private authority)"
 	}
 	return ""
 }

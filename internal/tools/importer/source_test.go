@@ -2,7 +2,10 @@ package importer
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -66,6 +69,18 @@ func TestEveryTypeCanBeImported(t *testing.T) {
 	for _, kind := range storetest.Types() {
 		if kindNamed(kind.String()) == nil {
 			t.Errorf("a %v has no commands in kinds", kind)
+		}
+	}
+}
+
+func TestAHintNamesTheSettingThatHelps(t *testing.T) {
+	for setting, failure := range map[string]error{
+		"TALLOW_TO_PASSWORD":              replyError("WRONGPASS invalid username-password pair"),
+		"--to-tls-ca":                     &tls.CertificateVerificationError{Err: x509.UnknownAuthorityError{}},
+		"cluster-preferred-endpoint-type": &tls.CertificateVerificationError{Err: x509.HostnameError{Certificate: new(x509.Certificate), Host: "10.0.0.9"}},
+	} {
+		if hint := hintFor(failure); !strings.Contains(hint, setting) {
+			t.Errorf("the hint %q lacks %s", hint, setting)
 		}
 	}
 }
