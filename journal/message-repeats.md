@@ -35,5 +35,7 @@ A `PUBLISH` that waited out a pause of 6 s got 0 and was lost. So did 264 of 649
 | **A relay leaves a hub only on that hub's own word** | Chosen, for a link that lives. The hub has its subscribers for as long as it takes itself for one |
 | **A hub that has heard neither a peer nor the controllers for 2 s refuses, until 1 s after it does** | Chosen, for a link that has ended. Publishers then try the new owner |
 
+The two cuts then lost none of 879, and 93 of 513. At first the refusal failed messages that had spent their 4 s in waiting for the paused hub, so those now get the time of a repeat.
+
 **What can still be lost.** A message whose hub dies or is cut off after replying and before passing it on, which includes those of a cut's first 2 s. Any whose subscriber's link fails.
 And at a node that hears its peers but not the controllers, those for subscribers who came after it was called down. The speed was not measured again.

@@ -70,3 +70,21 @@ func TestARelayLeavesAHubOnlyOnceThatKnowsOfItsReplacement(t *testing.T) {
 		}
 	})
 }
+
+func TestAMessageThatAWokenHubRefusesHasTimeToBeSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		woken := make(chan struct{})
+		hub := NewHub(1, func() *clustermap.Map { <-woken; return loneMap() }, 1<<20)
+		hub.NoteContact()
+		cluster := &loneHubs{life: t.Context(), hubs: map[string]*Hub{"only": hub}}
+		cluster.owner.Store(new("only"))
+		outcome := make(chan error, 1)
+		NewRelay(t.Context(), cluster).Publish(command.Message{Channel: "news"}, func(_ int64, err error) { outcome <- err })
+		time.Sleep(patience - time.Millisecond)
+		hub.NoteContact()
+		close(woken)
+		if err := <-outcome; err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -35,7 +35,9 @@ type letter struct {
 	postedAt time.Time
 	// mayBeSent makes each further attempt a repeat.
 	mayBeSent bool
-	done      func(subscribers int64, err error)
+	// wasHeld says that an attempt has waited out a hub's absence.
+	wasHeld bool
+	done    func(subscribers int64, err error)
 }
 
 func (m *letter) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
@@ -47,9 +49,9 @@ func (m *letter) stamp() stamp {
 	return stamp{id: m.ID}
 }
 
-// deadline leaves a repeat time to outlast a silent hub.
+// deadline leaves a message time to outlast a silent hub.
 func (m *letter) deadline() time.Time {
-	if m.mayBeSent {
+	if m.mayBeSent || m.wasHeld {
 		return m.postedAt.Add(standbyTime)
 	}
 	return m.postedAt.Add(patience)
@@ -93,11 +95,12 @@ func (r *Relay) send(box *outbox, m *letter) {
 	if m.Sharded {
 		topic.Kind = Shard
 	}
-	stamp := m.stamp().encode()
+	stamp, sentAt := m.stamp().encode(), time.Now()
 	box.link.Send(request(name, topic, m.Payload, stamp[:]), func(reply []byte, err error) {
 		subscribers, err := valueOf(reply, err)
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		m.wasHeld = m.wasHeld || time.Since(sentAt) >= leastAbsence
 		r.settle(box, m, subscribers.Int, err)
 	})
 }
