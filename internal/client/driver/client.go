@@ -52,7 +52,6 @@ type Client struct {
 	failed        failedDials
 	denied        denials
 	probes        pacer
-	beat          beat
 	reads         readSplit
 	retries       retryBudget
 	patientUntil  instant     // retries are rationed from then on

@@ -33,7 +33,6 @@ type conn struct {
 	failed           bool
 	readOnly         bool // it has sent READONLY
 	writing, reading bool
-	gathersSteps     bool    // what is being put waits for the beat
 	out              *buffer // commands not yet handed to the socket
 	writtenTags      int     // commands below this tag have been
 	owed             ledger
@@ -165,13 +164,7 @@ func (c *conn) put(wire []byte, now instant) {
 	}
 	c.out.bytes = append(c.out.bytes, wire...)
 	c.chargeUnsent()
-	if !c.gathersSteps {
-		c.flush()
-	}
-}
-
-func (c *conn) flush() {
-	if !c.writing && c.out != nil {
+	if !c.writing {
 		c.writing = true
 		c.startWriting()
 	}

@@ -199,7 +199,6 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 			return
 		}
 		q.correctDate(r, now)
-		q.conn.gathersSteps = !q.conn.bulk && q.client.awaitsBeat(r, now)
 		q.conn.announceSender(r.sender, now)
 		if r.doubtful && r.stream != noStream {
 			q.conn.announceResend()
@@ -221,7 +220,6 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 			r.passPinned()
 		}
 		q.conn.send(r, now)
-		q.conn.gathersSteps = false
 		if r.urgent {
 			q.conn.urge(r)
 		}
