@@ -42,6 +42,15 @@ type blockingPop struct {
 // command is taking an element, Block returns that. A gateway must itself keep it in order with the stream's other requests.
 func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
 	timeout, _ := cmd.Timeout() // a node reports a bad one
+	return c.block(ctx, cmd, began, timeout)
+}
+
+// Poll is Block for a command whose time is over.
+func (c Caller) Poll(ctx context.Context, cmd *command.Command) (Reply, error) {
+	return c.block(ctx, cmd, time.Now(), 0)
+}
+
+func (c Caller) block(ctx context.Context, cmd *command.Command, began time.Time, timeout time.Duration) (Reply, error) {
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
 	b.deadline = b.began + timeout
 	if c.takesTurns { // nobody waits for the outcome

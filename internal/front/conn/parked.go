@@ -26,6 +26,8 @@ const (
 type Parker struct {
 	// GiveUp ends the wait soon, without taking anything if that can still be helped.
 	GiveUp func()
+	// TimeOut ends the wait as its timeout would, with a null only if there is nothing to take. It may be called again.
+	TimeOut func()
 	// PutBack runs a command that returns what was popped for a client that has hung up.
 	PutBack func(*command.Command)
 }
@@ -33,6 +35,7 @@ type Parker struct {
 type parkedCall struct {
 	command *command.Command
 	giveUp  func()
+	timeOut func()
 	// denied is the reply, if the wait has been given up because its user may no longer run the command.
 	denied error
 }
@@ -70,7 +73,7 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 	if c.parked == nil {
 		c.parked = map[*Call]*parkedCall{}
 	}
-	c.parked[op], c.hasWritten = &parkedCall{command: kept, giveUp: parker.GiveUp}, true
+	c.parked[op], c.hasWritten = &parkedCall{command: kept, giveUp: parker.GiveUp, timeOut: parker.TimeOut}, true
 	c.worker.server.parked.Add(1)
 	op.Then = func(*Call) { op.unpark(kept, parker.PutBack) }
 	return true
@@ -88,15 +91,16 @@ func (c *Conn) hasRoomToPark(bytes int) bool {
 // ParkAtCore is Park for a call that will be submitted.
 func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout time.Duration) bool {
 	c := op.conn
+	timeOut := func() { c.endWait(wait) }
 	giveUp := func() {
 		op.Abandoned.Store(true)
-		c.endWait(wait)
+		timeOut()
 	}
 	putBack := func(undo *command.Command) { c.handler.Run(c.NewPart((*Call).Release), undo) }
-	if !op.Park(parsed.Clone(), Parker{giveUp, putBack}) {
+	if !op.Park(parsed.Clone(), Parker{giveUp, timeOut, putBack}) {
 		return false
 	}
-	timer, unpark := time.AfterFunc(timeout, func() { c.endWait(wait) }), op.Then
+	timer, unpark := time.AfterFunc(timeout, timeOut), op.Then
 	op.Wait, op.Takes, op.AtBackup = wait, parsed.Takes(), false
 	op.Then = func(*Call) {
 		timer.Stop()
@@ -120,13 +124,15 @@ func (c *Conn) reviewParked() {
 		if !c.stopped {
 			c.abandon()
 		}
-	case c.order.tagged || !c.worker.server.draining.Load():
-		return
-	}
-	if !c.gaveUpParked {
-		c.gaveUpParked = true
+		if !c.gaveUpParked {
+			c.gaveUpParked = true
+			for _, wait := range c.parked {
+				wait.giveUp()
+			}
+		}
+	case !c.order.tagged && c.worker.server.draining.Load():
 		for _, wait := range c.parked {
-			wait.giveUp()
+			wait.timeOut()
 		}
 	}
 }

@@ -22,14 +22,20 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	}
 	kept, began, client := parsed.Clone(), time.Now(), h.client
 	ctx, giveUp := context.WithCancel(context.Background())
+	waiting, timeOut := context.WithCancel(ctx)
 	putBack := func(undo *command.Command) { go putBack(client, undo) }
-	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, PutBack: putBack}) {
+	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, TimeOut: timeOut, PutBack: putBack}) {
 		giveUp()
 		return
 	}
 	go func() {
 		defer giveUp()
-		reply, err := client.InTurn(call.Turn{}).Block(ctx, kept, began)
+		caller := client.InTurn(call.Turn{})
+		reply, err := caller.Block(waiting, kept, began)
+		timedOutEarly := waiting.Err() != nil && ctx.Err() == nil
+		if timedOutEarly && err != nil && asReply(err).Refusal() == command.Unavailable {
+			reply, err = caller.Poll(ctx, kept) // it may not have looked at its keys, or for a reply under its request ID
+		}
 		h.conn.Post(func() {
 			if err != nil {
 				op.Refuse(asReply(err).Error())

@@ -291,3 +291,49 @@ func TestStopFinishesAPipelineThatTheGatewayHoldsBack(t *testing.T) {
 		t.Errorf("the rest of the pipeline got %d replies", replies)
 	}
 }
+
+// A null says that there was nothing to take. To the retry of a pop, it would lose the job.
+func TestStopAnswersNoBlockingCommandBeforeItHasLooked(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	retried := fmt.Sprintf("ONCE %d-pop BLPOP taken none 0", time.Now().UnixMilli())
+	setup := connect(t, cluster.Gateway.Addr)
+	setup.script("RPUSH taken job => :1", retried+" => *...", "RPUSH near job => :1", "RPUSH far job => :1",
+		`XADD feed 1-1 kind job => "1-1"`, "XGROUP CREATE feed workers 0 => +OK")
+	commands := []string{retried, "BLPOP near 0", "BLPOP none far 0", "XREAD STREAMS feed none 0 0", "XREADGROUP GROUP workers me STREAMS feed >"}
+	users := map[string]*user{}
+	for _, command := range commands {
+		users[command] = connect(t, cluster.Gateway.Addr)
+	}
+	for _, node := range cluster.Nodes {
+		node.Pause()
+	}
+	for command, u := range users {
+		u.send("PING", command)
+		u.read()
+	}
+	awaitEnd := stopPastGrace(t, cluster.Gateway)
+	for _, node := range cluster.Nodes {
+		node.Resume()
+	}
+	for command, u := range users {
+		if reply := u.read().String(); !strings.Contains(reply, `"job"`) && !strings.HasPrefix(reply, "-") {
+			t.Errorf("%s got %s", command, reply)
+		}
+	}
+	awaitEnd()
+}
+
+func TestStopEndsAWaitWithNull(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	waiter := connect(t, cluster.Gateway.Addr)
+	waiter.script("EXISTS jobs => :0")
+	waiter.send("PING", "BLPOP jobs 0")
+	waiter.read()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	if reply := waiter.read(); reply.String() != "_" {
+		t.Errorf("the wait ended with %v", reply)
+	}
+	awaitEnd()
+}
