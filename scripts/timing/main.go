@@ -25,7 +25,7 @@ import (
 type setting struct {
 	Tallow      string `default:"tallow" help:"The tallow program. valkey-server and valkey-cli must be on PATH."`
 	ServerCores string `help:"Cores for all of a system's processes, as taskset takes them (default: this program's)."`
-	Port        int    `default:"7400" help:"The first of 40 loopback ports to use."`
+	Port        int    `default:"7400" help:"The first of 60 loopback ports to use."`
 	Dir         string `help:"Where the temporary data goes (default: $TMPDIR). Use a real disk."`
 }
 

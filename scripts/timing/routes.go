@@ -9,6 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/adapters/goredis"
 	"lanternfall.example/tallow/client"
 )
 
@@ -17,16 +18,56 @@ type route struct {
 	system *system
 	// send runs commands as one pipeline, and returns the first error.
 	send func(ctx context.Context, commands [][]any) error
+	// subscribe returns once a channel's messages will arrive. Each call of receive waits for one, until ctx ends.
+	subscribe func(ctx context.Context, channel string) (receive func() error, err error)
+	// spansSlots says that the route itself splits an MGET or MSET by slot.
+	spansSlots bool
 }
 
 const patience = time.Minute
 
-func viaCluster(s *system) route {
-	return route{s, stockSender(redis.NewClusterClient(&redis.ClusterOptions{Addrs: s.nodes(), ReadTimeout: patience}))}
+// connections is enough for every caller and listener to have one.
+const connections = 200
+
+func clusterClient(s *system) *redis.ClusterClient {
+	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: s.nodes(), ReadTimeout: patience, PoolSize: connections})
 }
 
+func viaCluster(s *system) route { return viaStockClient(s, clusterClient(s)) }
+
+func viaAdapter(s *system) route { return viaStockClient(s, goredis.Adapt(clusterClient(s))) }
+
 func viaGateway(s *system) route {
-	return route{s, stockSender(redis.NewClient(&redis.Options{Addr: s.addresses["gateway"], ReadTimeout: patience}))}
+	r := viaStockClient(s, redis.NewClient(&redis.Options{Addr: s.addresses["gateway"], ReadTimeout: patience, PoolSize: connections}))
+	r.spansSlots = true
+	return r
+}
+
+func viaStockClient(s *system, c redis.UniversalClient) route {
+	return route{system: s, send: stockSender(c), subscribe: func(ctx context.Context, channel string) (func() error, error) {
+		subscription := c.Subscribe(ctx, channel)
+		context.AfterFunc(ctx, func() { _ = subscription.Close() })
+		receive := func() error {
+			_, err := subscription.Receive(ctx)
+			return err
+		}
+		return receive, receive()
+	}}
+}
+
+func isKey(word any) bool { return strings.HasPrefix(word.(string), keyStart) }
+
+// splitByKey turns MGET or MSET into a command for each key, as the users of a cluster client must.
+func splitByKey(commands [][]any) (split [][]any) {
+	for _, words := range commands {
+		for _, word := range words[1:] {
+			if isKey(word) {
+				split = append(split, []any{words[0]})
+			}
+			split[len(split)-1] = append(split[len(split)-1], word)
+		}
+	}
+	return split
 }
 
 func stockSender(c redis.UniversalClient) func(context.Context, [][]any) error {
@@ -34,7 +75,7 @@ func stockSender(c redis.UniversalClient) func(context.Context, [][]any) error {
 		pipeline := c.Pipeline()
 		for _, words := range commands {
 			command := redis.NewCmd(ctx, words...)
-			command.SetFirstKeyPos(int8(slices.IndexFunc(words, func(word any) bool { return strings.HasPrefix(word.(string), "{") })))
+			command.SetFirstKeyPos(int8(slices.IndexFunc(words, isKey)))
 			_ = pipeline.Process(ctx, command) // only queues it
 		}
 		results, _ := pipeline.Exec(ctx)
@@ -48,7 +89,18 @@ func stockSender(c redis.UniversalClient) func(context.Context, [][]any) error {
 }
 
 func viaGoClient(s *system, c *client.Client) route {
-	return route{s, func(ctx context.Context, commands [][]any) error {
+	subscribe := func(ctx context.Context, channel string) (func() error, error) {
+		subscription, err := c.Subscribe(ctx, client.Channel(channel))
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, subscription.Close)
+		return func() error {
+			_, err := subscription.Receive(ctx)
+			return err
+		}, nil
+	}
+	return route{system: s, subscribe: subscribe, send: func(ctx context.Context, commands [][]any) error {
 		pipeline := make([]client.Command, len(commands))
 		for i, words := range commands {
 			pipeline[i] = words
@@ -64,7 +116,7 @@ func viaGoClient(s *system, c *client.Client) route {
 
 // withScripts loads Valkey's stand-ins, and returns a route that calls them in place of the commands that it lacks.
 func withScripts(ctx context.Context, valkey route) (route, error) {
-	loader := redis.NewClusterClient(&redis.ClusterOptions{Addrs: valkey.system.nodes()})
+	loader := clusterClient(valkey.system)
 	defer loader.Close()
 	hashes := map[any]string{}
 	for name, script := range scripts {
@@ -73,12 +125,14 @@ func withScripts(ctx context.Context, valkey route) (route, error) {
 			return valkey, err
 		}
 	}
-	return route{valkey.system, func(ctx context.Context, commands [][]any) error {
+	scripted := valkey
+	scripted.send = func(ctx context.Context, commands [][]any) error {
 		for i, words := range commands {
 			if hash, found := hashes[words[0]]; found {
 				commands[i] = append([]any{"EVALSHA", hash, "1"}, words[1:]...)
 			}
 		}
 		return valkey.send(ctx, commands)
-	}}, nil
+	}
+	return scripted, nil
 }

@@ -34,7 +34,7 @@ func helperFunctions() string {
 }
 
 func loadTimedScripts(ctx context.Context, s *system) error {
-	loader := redis.NewClusterClient(&redis.ClusterOptions{Addrs: s.nodes()})
+	loader := clusterClient(s)
 	defer loader.Close()
 	for _, script := range timedScripts {
 		if err := script.Load(ctx, loader).Err(); err != nil {

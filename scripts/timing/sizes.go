@@ -61,6 +61,12 @@ var bulkCases = []bulkCase{
 	{largeBoards, "ZINTERSTORE $key:new 2 $key $key:twin", ""},
 	{largeBoards, "ZUNIONSTORE $key:new 2 $key $key:twin", ""},
 	{largeBoards, "COPY $key $key:new", ""},
+	{largeHashes, "HEXPIRE $key 9999 FIELDS $all", "$member"},
+	{largeStreams, "XRANGE $key - +", ""},
+	{largeStreams, "XDEL $key", "1-$n"},
+	{largeStreams, "XTRIM $key MAXLEN $tenth", ""},
+	{largeSketches, "PFADD $key", "$member"},
+	{largeMaps, "GEOSEARCH $key FROMLONLAT 0.5 0.5 BYRADIUS 40 km ASC WITHDIST", ""},
 }
 
 func (c bulkCase) String() string {
@@ -107,7 +113,7 @@ func (c sizesCommand) bestTimes(ctx context.Context, routes []route, timed bulkC
 	for round := range max(c.Rounds, 1) {
 		for i, r := range routes {
 			setUp := append(timed.data.loadCommands(0), timed.data.expand([]string{"DEL", "$key:new"}, 0, 0))
-			if err := r.send(ctx, setUp); err != nil {
+			if err := r.sendInParts(ctx, setUp); err != nil {
 				return nil, err
 			}
 			settledCPU(r.system)

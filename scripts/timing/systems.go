@@ -43,7 +43,7 @@ func withBothSystems(ctx context.Context, s setting, use func(tallow, valkey *sy
 	defer valkey.stop()
 	var starts errgroup.Group
 	starts.Go(func() error { return tallow.startTallow(ctx) })
-	starts.Go(func() error { return valkey.startValkey(ctx) })
+	starts.Go(func() error { return valkey.startValkey(ctx, s.Port+20) })
 	if err := starts.Wait(); err != nil {
 		return err
 	}
@@ -103,15 +103,17 @@ func (s *system) nodes() []string {
 	return []string{s.addresses["n1"], s.addresses["n2"], s.addresses["n3"]}
 }
 
-// startValkey starts three shards with two replicas each. It writes nothing to disk and waits for no replica.
-func (s *system) startValkey(ctx context.Context) error {
+// startValkey starts three shards with two replicas each, on 20 ports. It waits for no replica, and without flags writes nothing to disk.
+func (s *system) startValkey(ctx context.Context, firstPort int, flags ...string) error {
 	const processes, primaries = 9, 3
 	create := []string{"--cluster", "create"}
 	for i := range processes {
-		name, port := fmt.Sprint("n", i+1), s.setting.Port+20+i
-		process, err := s.launch(name, "valkey-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--dir", s.dir,
-			"--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(port+10), "--cluster-config-file", name+".conf",
-			"--save", "", "--repl-diskless-sync-delay", "0", "--repl-diskless-load", "swapdb", "--client-output-buffer-limit", "replica 0 0 0")
+		name, port := fmt.Sprint("n", i+1), firstPort+i
+		process, err := s.launch(name, append([]string{
+			"valkey-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--dir", s.dir,
+			"--cluster-enabled", "yes", "--cluster-port", strconv.Itoa(port + 10), "--cluster-config-file", name + ".conf", "--appenddirname", name, "--dbfilename", name + ".rdb",
+			"--save", "", "--repl-diskless-sync-delay", "0", "--repl-diskless-load", "swapdb", "--client-output-buffer-limit", "replica 0 0 0",
+		}, flags...)...)
 		if err != nil {
 			return err
 		}
