@@ -208,8 +208,8 @@ func (k *Key) walkLive(keys records.Span, visit func(field, value []byte) bool) 
 	})
 }
 
-// viewLive is its view.
-func (k *Key) viewLive() *View {
+// viewLive is a view of so many of its fields. wanted is asked about each in turn, off the core.
+func (k *Key) viewLive(length int, wanted func() bool) *View {
 	area := k.records.Area
 	byName, viewed := k.records.Capture(area.Members(k.fields.byName)), false
 	defer func() {
@@ -218,8 +218,8 @@ func (k *Key) viewLive() *View {
 		}
 	}()
 	fields, expiries := k.records.Capture(k.memberSpan(area)), k.fields.reader(byName.Scan, area)
-	view := k.viewReader(fields, k.count, func(into *elementBuffer, key, value []byte) {
-		if !expiries.hides(key) {
+	view := k.viewReader(fields, length, func(into *elementBuffer, key, value []byte) {
+		if !expiries.hides(key) && wanted() {
 			into.add(Element{Member: records.NameOfMemberKey(key), Value: value})
 		}
 	})

@@ -316,7 +316,7 @@ func (m spreadMembers) walk(cursor Cursor, visit func(member, value []byte) bool
 
 func (m spreadMembers) view() *View {
 	if m.hidesFields() {
-		return m.viewLive()
+		return m.viewLive(m.count, always)
 	}
 	return m.viewRecords(m.memberSpan(m.records.Area), m.count, func(into *elementBuffer, key, value []byte) {
 		into.add(Element{Member: records.NameOfMemberKey(key), Value: value})

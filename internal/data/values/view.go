@@ -96,15 +96,16 @@ func (k *Key) viewRecords(keys records.Span, length int, decode func(into *eleme
 }
 
 func (k *Key) viewReader(source records.Reader, length int, decode func(into *elementBuffer, key, value []byte)) *View {
-	s := k.store()
+	s, left := k.store(), length
 	refill := func(buffer *elementBuffer) error {
 		source.Read(func(key, value []byte) bool {
 			decode(buffer, key, value)
-			return len(buffer.elements) < viewStepRecords && len(buffer.bytes) < viewStepBytes
+			return len(buffer.elements) < min(viewStepRecords, left) && len(buffer.bytes) < viewStepBytes
 		})
 		if len(buffer.elements) == 0 {
 			return records.ErrMissingElements
 		}
+		left -= len(buffer.elements)
 		return nil
 	}
 	view := &View{length: length, refill: refill, release: source.Close}

@@ -321,3 +321,61 @@ func (n *node) sweepAll() {
 		n.onCore(func() { due = n.engine.Store().Partition(testPartition).NextExpiry() != 0 })
 	}
 }
+
+func TestReadsAfterAMassExpiryDoNotHoldThePartitionForAWalk(t *testing.T) {
+	const lasting, batches = 5, 20
+	n, want := newNode(t, engine.Options{}), []string{"", "a", "b", "c", "d"}
+	for _, field := range want {
+		n.call("HSET", "{t}h", field, "of "+field)
+	}
+	for batch := range batches {
+		args := words("HSETEX", "{t}h", "PX", "50", "FIELDS", "1000")
+		for i := range 1000 {
+			args = append(args, playerName(1000*batch+i), "v")
+		}
+		n.call(args...)
+	}
+	n.putOffSweep()
+	n.now += 100
+	n.expect("HLEN {t}h", fmt.Sprint(":", lasting))
+	later := func(line string) resp.Value {
+		cmd, _ := parse(strings.Fields(line))
+		reply := n.submit(cmd.AppendPayload(nil), false)
+		if reply.More == nil {
+			t.Errorf("%s found its fields while it held the partition", line)
+		}
+		return n.finish(reply)
+	}
+	for _, line := range []string{"HKEYS {t}h", "HRANDFIELD {t}h 9"} {
+		if got := slices.Sorted(slices.Values(flatten(later(line)))); !slices.Equal(got, want) {
+			t.Errorf("%s gave %q", line, got)
+		}
+	}
+	if got := flatten(later("HRANDFIELD {t}h 2 WITHVALUES")); len(got) != 4 || got[0] == got[2] || got[3] != "of "+got[2] {
+		t.Errorf("two random fields are %q", got)
+	}
+	picked := map[string]bool{}
+	for draws := 0; len(picked) < lasting && draws < 200 && !t.Failed(); draws++ {
+		if pick := later("HRANDFIELD {t}h"); pick.Kind != resp.Null {
+			picked[string(pick.Bytes)] = true
+		}
+	}
+	if got := slices.Sorted(maps.Keys(picked)); !slices.Equal(got, want) {
+		t.Errorf("single picks gave %q", got)
+	}
+
+	var scanned []string
+	pages := 0
+	for cursor := "0"; pages == 0 || cursor != "0"; pages++ {
+		page := n.call("HSCAN", "{t}h", cursor, "NOVALUES").Elements
+		cursor, scanned = string(page[0].Bytes), append(scanned, flatten(page[1])...)
+	}
+	if slices.Sort(scanned); !slices.Equal(scanned, want) || pages < batches/5 {
+		t.Errorf("a scan gave %q in %d pages", scanned, pages)
+	}
+	// Every replica runs these, so they must not depend on the sweep.
+	n.expect("INCR {t}n; HSCAN {t}h 0 NOVALUES MATCH a", `*[:1 *["0" *["a"]]]`)
+	if cursor := n.call("EVAL", "return redis.call('HSCAN', KEYS[1], 0)[1]", "1", "{t}h"); string(cursor.Bytes) != "0" {
+		t.Errorf("a script's scan stopped at %s", cursor)
+	}
+}

@@ -49,6 +49,9 @@ type Output struct {
 	overflowed bool
 }
 
+// isOnlyCopy reports whether no other replica builds this reply, or is charged for it: the call only reads, and nothing stores it.
+func (o *Output) isOnlyCopy() bool { return o.Mode == Streamed && o.Limit == 0 }
+
 // Error adds an error.
 func (o *Output) Error(failure command.Error) { o.Body = resp.AppendError(o.roomy(), string(failure)) }
 

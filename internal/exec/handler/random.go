@@ -28,10 +28,13 @@ func init() {
 // randomElements runs "key [count [flag]]", where flag, if there is one, asks for the flagged shape.
 func randomElements(c *run, kind values.Type, flag string, flagged shape) {
 	if len(c.args) == 2 {
-		if key, ok := c.key(1, kind); ok && exists(key) {
-			c.pickOne(key, func(element values.Element) { c.bulk(element.Member) })
-		} else {
+		switch key, ok := c.key(1, kind); {
+		case !ok || !exists(key):
 			c.null()
+		case c.picksLater(key):
+			c.sampleLater(key, memberArray, 1)
+		default:
+			c.pickOne(key, func(element values.Element) { c.bulk(element.Member) })
 		}
 		return
 	}
@@ -44,6 +47,9 @@ func randomElements(c *run, kind values.Type, flag string, flagged shape) {
 	key, ok := c.key(1, kind)
 	switch {
 	case !ok:
+	case count > 0 && c.picksLater(key):
+		c.header(form, atMost(count, key.Len()))
+		c.sampleLater(key, form, atMost(count, key.Len()))
 	case count >= 0 || !exists(key):
 		c.elements(form, c.sample(key, atMost(max(count, 0), key.Len())))
 	case c.canBuild(int(-count)):
@@ -102,6 +108,25 @@ func (c *run) sample(key *values.Key, count int) []values.Element {
 		return c.oldSample(key, count)
 	}
 	return c.elementsAt(key, count, c.drawDistinct)
+}
+
+// picksLater reports whether the search for a key's random elements would hold up the partition, and need not.
+func (c *run) picksLater(key *values.Key) bool { return key.WalksToRanks() && c.isOnlyCopy() }
+
+// sampleLater adds count different fields, in the hash's order, and leaves the search for them to a view.
+func (c *run) sampleLater(key *values.Key, form shape, count int) {
+	if !c.canBuild(count) {
+		return
+	}
+	var ranks []int
+	limit := key.Len()
+	c.Tx.Compute(count, func() {
+		ranks = make([]int, count)
+		c.drawDistinct(ranks, limit)
+		slices.Sort(ranks)
+	})
+	c.Tx.ChargeSnapshot()
+	c.deferView(form, key.Hash().ViewRanks(ranks), count)
 }
 
 // drawDistinct is the start of a shuffle of all ranks below limit, in which only those that have moved are written down.
@@ -230,5 +255,5 @@ func randomKey(c *run) {
 			return
 		}
 	}
-	c.deferred = append(c.deferred, deferredView{len(c.Body), c.Tx.LiveKey(rand.New(new(*c.chance()))), memberOrNull, 1})
+	c.deferView(memberOrNull, c.Tx.LiveKey(rand.New(new(*c.chance()))), 1)
 }

@@ -153,7 +153,11 @@ func scanMembers(c *run, kind values.Type, walk func(*scan, *values.Key) values.
 
 func scanHash(c *run) {
 	scanMembers(c, values.TypeHash, func(s *scan, key *values.Key) values.Cursor {
-		return key.Hash().Scan(s.cursor, s.pageSize, func(field, value []byte) {
+		step := values.Hash.Scan
+		if key.IsLittered() && s.isOnlyCopy() {
+			step = values.Hash.ScanBriefly
+		}
+		return step(key.Hash(), s.cursor, s.pageSize, func(field, value []byte) {
 			s.Tx.VisitLong(len(value))
 			if s.offer(field) {
 				s.add(value)

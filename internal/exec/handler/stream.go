@@ -37,7 +37,8 @@ func (o *Output) elementRange(form shape, key *values.Key, count int, view func(
 		return
 	}
 	start, size := len(o.Body), pieceBytes
-	short := mayBeShort(key, count) && o.buildShort(build)
+	isFarApart := key.IsLittered() && o.isOnlyCopy()
+	short := !isFarApart && mayBeShort(key, count) && o.buildShort(build)
 	if short {
 		size = len(o.Body) - start
 	} else {
@@ -50,9 +51,14 @@ func (o *Output) elementRange(form shape, key *values.Key, count int, view func(
 	}
 	o.Body = o.Body[:start]
 	if o.Mode == Streamed {
-		o.deferred = append(o.deferred, deferredView{start, view(), form, count})
-		o.pay(int64(max(o.deferred[len(o.deferred)-1].view.Held()-pieceBytes, 0))) // earlier calls' changes that are not on the disk yet
+		o.deferView(form, view(), count)
 	}
+}
+
+// deferView adds count elements that are read after the call has ended.
+func (o *Output) deferView(form shape, view *values.View, count int) {
+	o.deferred = append(o.deferred, deferredView{len(o.Body), view, form, count})
+	o.pay(int64(max(view.Held()-pieceBytes, 0))) // earlier calls' changes that are not on the disk yet
 }
 
 // mayBeShort goes by logical sizes alone, which a list lacks.
