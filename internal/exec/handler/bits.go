@@ -106,10 +106,11 @@ func countBits(c *run) {
 	c.count(total)
 }
 
+func onesInWord(word []byte) int { return bits.OnesCount64(binary.LittleEndian.Uint64(word)) }
+
 func countOnes(piece []byte) (total int) {
-	word := binary.LittleEndian.Uint64
 	for ; len(piece) >= 4*wordBytes; piece = piece[4*wordBytes:] {
-		total += bits.OnesCount64(word(piece)) + bits.OnesCount64(word(piece[8:])) + bits.OnesCount64(word(piece[16:])) + bits.OnesCount64(word(piece[24:]))
+		total += onesInWord(piece[:8]) + onesInWord(piece[8:16]) + onesInWord(piece[16:24]) + onesInWord(piece[24:32])
 	}
 	for _, last := range piece {
 		total += bits.OnesCount8(last)
