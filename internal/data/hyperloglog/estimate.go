@@ -30,18 +30,22 @@ func (s *Sketch) Count() int64 {
 }
 
 func (s *Sketch) histogram() (counts histogram) {
-	if !s.isDense() {
+	if !s.IsDense() {
 		counts[0] = registerCount
 		s.eachSparse(func(_ int, value uint8) { counts[0], counts[value] = counts[0]-1, counts[value]+1 })
 		return counts
 	}
-	var parts [groupRegisters]histogram // so that neighbours, which are often equal, need not wait for one counter
+	var parts [groupRegisters / 2]histogram // so that neighbours, which are often equal, need not wait for one counter
 	for rest := s.Bytes[headerBytes:]; len(rest) >= groupBytes; rest = rest[groupBytes:] {
 		group := readGroup(rest)
 		parts[0][group&registerMask]++
 		parts[1][group>>6&registerMask]++
 		parts[2][group>>12&registerMask]++
 		parts[3][group>>18&registerMask]++
+		parts[0][group>>24&registerMask]++
+		parts[1][group>>30&registerMask]++
+		parts[2][group>>36&registerMask]++
+		parts[3][group>>42&registerMask]++
 	}
 	for value := range counts {
 		counts[value] = parts[0][value] + parts[1][value] + parts[2][value] + parts[3][value]

@@ -52,7 +52,8 @@ func Open(text []byte) (s Sketch, valid bool) {
 	return Sketch{Bytes: text}, text[encodingAt] == sparse || text[encodingAt] == dense && len(text) == DenseBytes
 }
 
-func (s *Sketch) isDense() bool { return s.Bytes[encodingAt] == dense }
+// IsDense reports whether the sketch has the encoding whose bytes do not depend on the order of changes.
+func (s *Sketch) IsDense() bool { return s.Bytes[encodingAt] == dense }
 
 func (s *Sketch) markStale() { s.Bytes[headerBytes-1] |= 0x80 }
 
@@ -63,7 +64,7 @@ func (s *Sketch) Add(element []byte) (changed bool) {
 }
 
 func (s *Sketch) raise(index int, value uint8) (changed bool) {
-	if s.isDense() {
+	if s.IsDense() {
 		changed = s.raiseDense(index, value)
 	} else {
 		changed = s.raiseSparse(index, value)
@@ -74,13 +75,25 @@ func (s *Sketch) raise(index int, value uint8) (changed bool) {
 	return changed
 }
 
-// Four dense registers make a group of three bytes.
-const groupRegisters, groupBytes = 4, 3
+// Eight dense registers make a group of six bytes.
+const groupRegisters, groupBytes = 8, 6
 
-func readGroup(from []byte) uint32 { return uint32(from[2])<<16 | uint32(from[1])<<8 | uint32(from[0]) }
+func readGroup(from []byte) uint64 {
+	return uint64(binary.LittleEndian.Uint16(from[4:groupBytes]))<<32 | uint64(binary.LittleEndian.Uint32(from[:4]))
+}
 
-func writeGroup(to []byte, group uint32) {
-	to[2], to[1], to[0] = byte(group>>16), byte(group>>8), byte(group)
+func writeGroup(to []byte, group uint64) {
+	binary.LittleEndian.PutUint16(to[4:groupBytes], uint16(group>>32))
+	binary.LittleEndian.PutUint32(to[:4], uint32(group))
+}
+
+// higherRegisters compares all of two groups' registers at once. With its top bit set, none borrows from the next in a subtraction.
+func higherRegisters(a, b uint64) uint64 {
+	const topBits = 0o40_40_40_40_40_40_40_40
+	byLowBits := (a | topBits) - b&^topBits
+	isAtLeast := (a&^b | byLowBits&^(a^b)) & topBits
+	fromA := isAtLeast<<1 - isAtLeast>>(registerBits-1)
+	return b ^ (a^b)&fromA
 }
 
 func (s *Sketch) raiseDense(index int, value uint8) (changed bool) {
@@ -89,23 +102,23 @@ func (s *Sketch) raiseDense(index int, value uint8) (changed bool) {
 	if uint8(group>>shift&registerMask) >= value {
 		return false
 	}
-	writeGroup(stored, group&^(registerMask<<shift)|uint32(value)<<shift)
+	writeGroup(stored, group&^(registerMask<<shift)|uint64(value)<<shift)
 	return true
 }
 
 // Merge adds all that another sketch has had.
 func (s *Sketch) Merge(other *Sketch) {
 	s.markStale()
-	if !other.isDense() {
+	if !other.IsDense() {
 		other.eachSparse(func(index int, value uint8) { s.raise(index, value) })
 		s.Corrupt = s.Corrupt || other.Corrupt
 		return
 	}
 	s.MakeDense()
-	const first, second, third, fourth = registerMask, registerMask << 6, registerMask << 12, registerMask << 18
-	for at := headerBytes; at < DenseBytes; at += groupBytes {
-		a, b := readGroup(s.Bytes[at:]), readGroup(other.Bytes[at:])
-		writeGroup(s.Bytes[at:], max(a&first, b&first)|max(a&second, b&second)|max(a&third, b&third)|max(a&fourth, b&fourth))
+	into, from := (*[DenseBytes]byte)(s.Bytes), (*[DenseBytes]byte)(other.Bytes)
+	for at := headerBytes; at <= DenseBytes-groupBytes; at += groupBytes {
+		group := into[at : at+groupBytes]
+		writeGroup(group, higherRegisters(readGroup(group), readGroup(from[at:at+groupBytes])))
 	}
 }
 

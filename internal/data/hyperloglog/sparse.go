@@ -64,7 +64,7 @@ func (s *Sketch) eachSparse(visit func(index int, value uint8)) {
 
 // MakeDense changes the encoding to the one that is quicker to add to.
 func (s *Sketch) MakeDense() {
-	if s.isDense() {
+	if s.IsDense() {
 		return
 	}
 	made := Sketch{Bytes: make([]byte, DenseBytes)}
@@ -76,7 +76,7 @@ func (s *Sketch) MakeDense() {
 
 // Check finds out whether the sketch is Corrupt.
 func (s *Sketch) Check() {
-	if !s.isDense() {
+	if !s.IsDense() {
 		s.eachSparse(func(int, uint8) {})
 	}
 }

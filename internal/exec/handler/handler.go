@@ -64,7 +64,7 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 		return
 	}
 	c := &r.run
-	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, scratch: c.scratch[:0], increments: c.increments}
+	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, scratch: c.scratch[:0], sketches: c.sketches, increments: c.increments}
 	start, exempt := len(out.Body), out.exempt
 	if writes {
 		c.built = scope.builtByWrites
@@ -104,6 +104,7 @@ type run struct {
 	generator       rand.PCG // see chance
 	seeded          bool
 	scratch         []byte
+	sketches        *sketchMemory
 	increments      []zset.Increment
 	slab            []byte // see keep
 }

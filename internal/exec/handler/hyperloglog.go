@@ -9,6 +9,19 @@ func init() {
 	bind(handlers{"pfadd": addToSketch, "pfcount": countSketches, "pfmerge": mergeSketches})
 }
 
+// sketchMemory outlasts a command.
+type sketchMemory struct {
+	other  []byte // the buffer for a sketch that is being merged
+	counts hyperloglog.Memo
+}
+
+func (c *run) sketchMemory() *sketchMemory {
+	if c.sketches == nil {
+		c.sketches = new(sketchMemory)
+	}
+	return c.sketches
+}
+
 // sketch returns the key at position i, and a copy in a buffer of its HyperLogLog. That is empty if the key is absent or the command has failed.
 func (c *run) sketch(i int, buffer *[]byte) (*values.Key, hyperloglog.Sketch) {
 	key, ok := c.source(i, values.TypeString)
@@ -50,9 +63,8 @@ func addToSketch(c *run) {
 
 // mergeOthers adds the sketches after the first to it.
 func (c *run) mergeOthers(into *hyperloglog.Sketch) {
-	var buffer []byte
 	for i := 2; i < len(c.args) && c.requireSound(into); i++ {
-		_, other := c.sketch(i, &buffer)
+		_, other := c.sketch(i, &c.sketchMemory().other)
 		c.Tx.Step(sketchSteps)
 		into.Merge(&other)
 	}
@@ -66,7 +78,7 @@ func countSketches(c *run) {
 		c.mergeOthers(&union)
 	}
 	c.Tx.Step(sketchSteps)
-	c.number(union.Count())
+	c.number(c.sketchMemory().counts.Count(&union))
 	c.requireSound(&union)
 }
 
@@ -75,10 +87,15 @@ func mergeSketches(c *run) {
 	key, sketch := c.sketch(1, &c.scratch)
 	sketch.Check()
 	c.requireSound(&sketch)
-	others := hyperloglog.New(nil)
-	c.mergeOthers(&others)
-	if c.requireSound(&others) {
-		sketch.Merge(&others)
+	if sketch.IsDense() {
+		c.mergeOthers(&sketch)
+	} else { // each register must rise once, and in order, to give Valkey's bytes
+		others := hyperloglog.New(nil)
+		if c.mergeOthers(&others); c.requireSound(&others) {
+			sketch.Merge(&others)
+		}
+	}
+	if c.ok() {
 		key.SetValue(sketch.Bytes)
 		c.okay()
 	}
