@@ -112,6 +112,9 @@ func regrow[T any](tx *Tx, list []T, more int) []T {
 	return grown
 }
 
+// Reserve makes room at once for records of some size in all, which spares the change set its copies as it grows. It may pause.
+func (tx *Tx) Reserve(size int) { tx.takeMemoryForChange(size) }
+
 // takeMemoryForChange precedes the writing of a record of some size, and may pause.
 func (tx *Tx) takeMemoryForChange(size int) {
 	tx.StepOver(size)

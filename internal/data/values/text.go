@@ -146,6 +146,7 @@ func (k *Key) cutIntoChunks() {
 		return
 	}
 	k.generation = k.records.NewGeneration()
+	k.records.Reserve(len(k.packed))
 	index := 0
 	for chunk := range slices.Chunk(k.packed, k.chunkSize()) {
 		k.records.Put(k.chunkKey(index), records.Present(chunk))
