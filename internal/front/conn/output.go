@@ -105,7 +105,8 @@ func (c *Conn) render(op *Call) error {
 	}
 	switch {
 	case !op.rendered:
-		w.output = resp.Render(append(w.output, op.shared...), op.Reply.Body, op.protocol)
+		w.output = buffers.Grow(append(w.output, op.shared...), len(op.Reply.Body))
+		w.output = resp.Render(w.output, op.Reply.Body, op.protocol)
 	case len(op.Reply.Body) < writeSize:
 		w.output = append(w.output, op.Reply.Body...)
 	default:
@@ -156,7 +157,7 @@ func (c *Conn) sendOutput() error {
 		return nil
 	}
 	err := c.send(segment{data: w.output})
-	w.output = buffers.Reuse(w.output, w.maxScratch)
+	w.output = buffers.Recycle(w.output, w.maxScratch)
 	return err
 }
 

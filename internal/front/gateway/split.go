@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/front/conn"
@@ -149,7 +150,7 @@ func (s *split) answer() {
 	case s.spec.Merge == command.MergeSum:
 		op.Answer(resp.AppendInt(op.Reply.Body, s.count))
 	default:
-		wire := resp.AppendCommandHeader(op.Reply.Body, len(s.values))
+		wire := buffers.Grow(resp.AppendCommandHeader(op.Reply.Body, len(s.values)), s.reserved)
 		for _, value := range s.values {
 			wire = append(wire, value...)
 		}
