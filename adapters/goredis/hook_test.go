@@ -3,6 +3,8 @@ package goredis
 import (
 	"context"
 	"errors"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -36,6 +38,21 @@ func addPrefix(cmds ...redis.Cmder) {
 		if name := cmd.Name(); name == "get" || name == "set" {
 			cmd.Args()[1] = "game:" + text(cmd.Args()[1])
 		}
+	}
+}
+
+// A pipelineLog has the length of each pipeline that starts with PUBLISH.
+type pipelineLog struct {
+	prefixer
+	lengths []int
+}
+
+func (l *pipelineLog) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, cmds []redis.Cmder) error {
+		if cmds[0].Name() == "publish" {
+			l.lengths = append(l.lengths, len(cmds))
+		}
+		return next(ctx, cmds)
 	}
 }
 
@@ -73,6 +90,28 @@ func TestHooks(t *testing.T) {
 			for _, get := range gets {
 				if get.Val() != "value" {
 					t.Error(get)
+				}
+			}
+		})
+		t.Run("a pipeline's messages keep their order, and go to a gateway together/"+mode, func(t *testing.T) {
+			const count = 50
+			c, sent := Adapt(dial(t)), new(pipelineLog)
+			c.AddHook(sent)
+			subscription := dial(t).Subscribe(ctx, mode)
+			defer subscription.Close()
+			_, confirmation := subscription.Receive(ctx)
+			pipeline := c.Pipeline()
+			for i := range count {
+				pipeline.Publish(ctx, mode, i)
+			}
+			pipeline.Incr(ctx, t.Name())
+			want := map[string][]int{"gateway": {count}, "cluster": slices.Repeat([]int{1}, count)}[mode]
+			if _, err := pipeline.Exec(ctx); errors.Join(confirmation, err) != nil || !slices.Equal(sent.lengths, want) {
+				t.Fatalf("sent pipelines of %v: %v, %v", sent.lengths, confirmation, err)
+			}
+			for i := range count {
+				if message, err := subscription.ReceiveMessage(ctx); err != nil || message.Payload != strconv.Itoa(i) {
+					t.Fatalf("message %d is %v, %v", i, message, err)
 				}
 			}
 		})

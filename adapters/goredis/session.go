@@ -74,7 +74,9 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 				continue
 			}
 			flush()
-			if !s.walks || !s.adapter.walk(ctx, cmd) {
+			if cmd.Name() == "publish" && s.adapter.cluster == nil {
+				i += publishTogether(ctx, cmds[i:], passOn) - 1
+			} else if !s.walks || !s.adapter.walk(ctx, cmd) {
 				cmd.SetErr(cmp.Or(passOn(ctx, cmds[i:i+1]), cmd.Err()))
 				if s.noteSelect(cmd, cmd.Err()); cmd.Name() == "select" && cmd.Err() != nil {
 					return failAll(cmds[i:], cmd.Err())
@@ -84,6 +86,18 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 	}
 	flush()
 	return firstError(cmds)
+}
+
+// publishTogether passes on the PUBLISHes at the start of cmds in one round trip, and returns how many those are.
+// A cluster client would scatter them over the nodes, and so lose their order.
+func publishTogether(ctx context.Context, cmds []redis.Cmder, passOn redis.ProcessPipelineHook) int {
+	if end := slices.IndexFunc(cmds, func(cmd redis.Cmder) bool { return cmd.Name() != "publish" }); end >= 0 {
+		cmds = cmds[:end]
+	}
+	if err := passOn(ctx, cmds); firstError(cmds) == nil {
+		_ = failAll(cmds, err)
+	}
+	return len(cmds)
 }
 
 func (s *session) watch(ctx context.Context, table *table, cmd redis.Cmder) error {
