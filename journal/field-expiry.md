@@ -56,3 +56,18 @@ One run on a busy machine, with three nodes, 64 callers, and a single Valkey 9.1
 The last row is the price of never showing a field again: a read that finds any field of its hash overdue goes through the log. A backup sends it to the primary.
 
 With 256 MiB for each node, a bulk load with expiries took 2.6 times as long as one without. When 460,000 fields expired in one millisecond, the longest wait was 0.3 s.
+
+## Reads after a mass expiry
+
+A tester let all but one of a million fields expire. The hash then counted as small, so `HGETALL`, `HSCAN` and `HRANDFIELD` walked it inside their call, past every hidden record.
+On a crowded machine each held the partition for 1.2 to 3.4 s, and a write to another key was refused.
+
+| option | |
+| --- | --- |
+| A list of the surviving names in memory | Not built. It would make the reads quick, but every write and rollback would have to keep it true |
+| A quicker sweep | Not built. It would only shorten the time in which the trouble can be met |
+| **Walk outside the call** | Chosen. With over 4,096 hidden fields, `HGETALL` and `HRANDFIELD` return a view, and a page of `HSCAN` ends after that many |
+
+Replicas differ in how far they have swept, so only a reply that no other replica builds may do this. A view yields picks in the hash's order, which rules out a negative count.
+
+Beside that run, the new `HGETALL` and `HRANDFIELD` still took 1.2 to 2.6 s, but the other key's longest wait was 0.09 to 0.17 s. A page of `HSCAN` held it for 0.1 to 0.5 s. The load average was about 400.

@@ -57,5 +57,5 @@ Two rules that a change can break without any compiler error: every path that wr
 | An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again | `tools/importer` |
 | A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
 | The slow log lacks the work done inside a gateway | [The slow log](slow-log.md) |
-| After a million fields expire at once, each `HGETALL`, `HSCAN` or `HRANDFIELD` holds its partition for about 1.5 s, until the sweep ends | [Field expiry](field-expiry.md) |
+| After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
 | A convoy whose votes are too large fails, and the next is no smaller. Blocks under request IDs on the same two keys make about 400 a second | [Convoys](convoys.md) |
