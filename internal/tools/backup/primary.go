@@ -38,18 +38,28 @@ func lacksRoom(reply transfer.Reply) bool {
 	return reply.Outcome == transfer.Refused && strings.HasPrefix(reply.Reason, "OOM ")
 }
 
-// A primaryClient takes one worker's requests to primaries. It keeps a link to the last one.
+// mostLinks is how many a worker keeps open. Most partitions are so small that a handshake costs about as much as their data.
+const mostLinks = 8
+
+// A primaryClient takes one worker's requests to primaries.
 type primaryClient struct {
 	cluster *cluster
-	address string
-	link    *peer.Conn
+	// links are in the order of their last use.
+	links []nodeLink
 }
 
-func (c *primaryClient) close() {
-	if c.link != nil {
-		_ = c.link.Close()
-		c.link = nil
+type nodeLink struct {
+	address string
+	*peer.Conn
+}
+
+func (c *primaryClient) close() { c.closeOldest(len(c.links)) }
+
+func (c *primaryClient) closeOldest(count int) {
+	for _, link := range c.links[:count] {
+		_ = link.Close()
 	}
+	c.links = slices.Delete(c.links, 0, count)
 }
 
 // askEach delivers one request to every partition. heard is called from several goroutines.
@@ -118,10 +128,10 @@ func (c *primaryClient) exchange(ctx context.Context, id clustermap.ClusterID, a
 	if isUnconfirmed(c.cluster.currentMap(), address) {
 		return reply, errUnconfirmed
 	}
-	if err := c.connect(ctx, id, address); err != nil {
+	link, err := c.connect(ctx, id, address)
+	if err != nil {
 		return reply, err
 	}
-	link := c.link
 	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
 	if err := errors.Join(link.SetDeadline(time.Now().Add(silenceTimeout)), link.WriteFrame(request.Encode())); err != nil {
 		return reply, err
@@ -148,17 +158,21 @@ func (c *primaryClient) exchange(ctx context.Context, id clustermap.ClusterID, a
 	}))
 }
 
-func (c *primaryClient) connect(ctx context.Context, id clustermap.ClusterID, address string) (err error) {
-	if c.link != nil && c.address == address {
-		return nil
+func (c *primaryClient) connect(ctx context.Context, id clustermap.ClusterID, address string) (*peer.Conn, error) {
+	if at := slices.IndexFunc(c.links, func(link nodeLink) bool { return link.address == address }); at >= 0 {
+		link := c.links[at]
+		c.links = append(slices.Delete(c.links, at, at+1), link)
+		return link.Conn, nil
 	}
-	c.close()
+	c.closeOldest(max(len(c.links)+1-mostLinks, 0))
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	hello := peer.Hello{Purpose: transfer.Purpose, Cluster: fmt.Sprintf("%016x", uint64(id)), Sender: "backup or restore"}
-	c.address = address
-	c.link, err = peer.Dial(ctx, address, c.cluster.Credentials, hello)
-	return err
+	conn, err := peer.Dial(ctx, address, c.cluster.Credentials, hello)
+	if err == nil {
+		c.links = append(c.links, nodeLink{address, conn})
+	}
+	return conn, err
 }
 
 var errUnconfirmed = errors.New("the controllers have not heard it since they all started")
