@@ -168,13 +168,18 @@ func (t *track) adoptNext() {
 }
 
 // compressEntries encodes entries as a spool holds them.
-func compressEntries(after clustermap.LogPosition, entries []call.Entry) (frames []byte) {
-	const chunkEntries = 4096
+func compressEntries(after clustermap.LogPosition, entries []call.Entry) []byte {
+	const chunkBytes = 1 << 20
 	var plain []byte
-	for run := range slices.Chunk(entries, chunkEntries) {
-		plain = transfer.Chunk{After: after, Entries: run}.Append(plain[:0])
-		frames = chunkCompressor().EncodeAll(plain, frames)
-		after.Position = run[len(run)-1].Position
+	var frames [][]byte
+	for len(entries) > 0 {
+		count := 0
+		for bytes := int64(0); count < len(entries) && bytes < chunkBytes; count++ {
+			bytes += entryBytes(entries[count : count+1])
+		}
+		plain = transfer.Chunk{After: after, Entries: entries[:count]}.Append(plain[:0])
+		frames = append(frames, chunkCompressor().EncodeAll(plain, nil))
+		after.Position, entries = entries[count-1].Position, entries[count:]
 	}
-	return frames
+	return slices.Concat(frames...)
 }
