@@ -26,11 +26,14 @@ func (t Tap) Keep(after clustermap.LogPosition) { t.KeepFor(after, TapLease) }
 
 // KeepFor is Keep for another length of time.
 func (t Tap) KeepFor(after clustermap.LogPosition, length time.Duration) {
-	if r := t.host.replica(after.Partition); r != nil && !t.host.cramped {
+	if r := t.host.replica(after.Partition); r != nil && !t.host.IsCramped() {
 		r.leases = slices.DeleteFunc(r.leases, func(l lease) bool { return l.reader == t.reader })
 		r.leases = append(r.leases, lease{t.reader, after.Seq + 1, t.host.now + length})
 	}
 }
+
+// IsCramped returns what SetCramped was last told.
+func (h *Host) IsCramped() bool { return h.cramped }
 
 // SetCramped says whether the disk is about to refuse writes. Meanwhile no log is kept for any Tap,
 // since a reader can copy a partition again, and one that has stalled must not cost clients their writes.

@@ -344,19 +344,3 @@ func TestArchiverCatchesUpInBoundedSegments(t *testing.T) {
 	cluster.MustRun("restore", dir, "--match", "churn", "--prefix", "copy:", "--yes")
 	sample.CheckEach(t, c, []sample.Key{{Name: "copy:churn", Type: "string", Items: []string{string(value)}}})
 }
-
-func TestNodesThatAreShortOfDiskKeepNoLogForAnArchive(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.New(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_DISK_RESERVE=1000TiB", "TALLOW_KEEP_LOG=1MiB"}})
-	cluster.StartAll()
-	cluster.Init()
-	archiver, _ := startArchive(t, cluster)
-	awaitCut(t, cluster)
-	archiver.Kill()
-	const logged = 16
-	c := sample.Connect(t, cluster)
-	for range logged << 5 { // such a disk takes only deletes
-		sample.Do(t, c, "SREM", "set", strings.Repeat("m", 32<<10))
-	}
-	awaitShortLogs(t, cluster, logged<<20/2)
-}

@@ -101,11 +101,11 @@ func TestNodesKeepTheLogThatAKilledBackupLacks(t *testing.T) {
 		return err
 	})
 	killed.Kill()
-	time.Sleep(replica.TapLease)
 	last := strings.Repeat("x", 64<<10) // which takes no room in a spool
 	for range 256 {
 		sample.Do(t, c, "SET", "churn", last)
 	}
+	time.Sleep(replica.TapLease + 3*time.Second) // by which a shorter lease has run out, and the log has been trimmed
 
 	killed.Launch()
 	other := inBackground(cluster, "backup", dir, "--share", fmt.Sprint(2-p, "/2"))
