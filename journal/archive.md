@@ -15,7 +15,7 @@ Only the last of each was built.
 | How do its pieces count once and in order? | Request IDs let a piece overtake one that was refused. So each piece renames the draft, and finds nothing out of turn |
 | How does a restore resume? | Going on from a batch number needs the same bytes each time, which a replay does not promise. So a partition is filled whole or again, and records that it is. Sharing a restore among machines is the same rule |
 
-A backup does not resume, and neither it nor an archive can be shared among machines. `archive --once` resumes, and skips the replay.
+An archive cannot be shared among machines, as [a backup can](shared-backups.md). `archive --once` resumes, and skips the replay.
 
 ## Numbers
 

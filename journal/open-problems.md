@@ -51,9 +51,8 @@ Two rules that a change can break without any compiler error: every path that wr
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
 | With several nodes on one small disk, a few small writes timed out in 2 of 29 runs on a busy machine, and in none of 20 of release 0.2 | No cause is known. No write exceeded a grant in 16 traced runs |
 | The marks, the machine's identity and the new units have not run under systemd, in a container or across a real reboot | `deploy/systemd` |
-| A backup or an archive passes through one process, and `tallow backup` does not resume. Small keys restore at 27 MiB/s on three nodes | [Archive](../docs/backup.md#the-archive) |
-| An archiver that catches up took 1.4 GiB. By its code, it does not start while its newest segment is damaged | `tools/backup/archive.go` |
-| With a stalled archive, 11 of 32,000 writes got `OOM` on disks of 900 MiB, written at 60 MB/s | No cause is known. No test covers the call of `SetCramped` in `node/tick.go` |
+| An archive passes through one process. Small keys restore at 20 to 27 MiB/s on three nodes. A backup to S3 is lost with a share's work folder, once it has its cut | [Shared backups](shared-backups.md) |
+| With a stalled archive, 11 of 32,000 writes once got `OOM` on disks of 900 MiB, written at 60 MB/s | It [did not come back](shared-backups.md#numbers), so it has no test |
 | An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again | `tools/importer` |
 | A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
 | The slow log lacks the work done inside a gateway | [The slow log](slow-log.md) |
