@@ -23,6 +23,8 @@ const (
 	shareParts, firstShare, mostShare = 32, 2, 28
 	// These are the pauses after a backup was no quicker, and after it failed.
 	trialPause, failurePause = time.Second, 3 * time.Second
+	// Reads within sentTogether go to one node, since a second packet costs more than a read.
+	sentTogether = 50 * time.Microsecond
 )
 
 // backupStream names the queues of the reads of no stream that go to a backup.
@@ -35,6 +37,8 @@ type readSplit struct {
 	share           int
 	choice          int // picks the backup
 	pausedUntil     instant
+	lot             int // the part that the latest reads have drawn
+	drawnAt         instant
 }
 
 func (r *request) suitsBackup() bool {
@@ -43,7 +47,13 @@ func (r *request) suitsBackup() bool {
 
 // draw reports whether a request is to go to the backup.
 func (s *readSplit) draw(r *request, partition int) bool {
-	return s.share > 0 && partition == s.partition && r.suitsBackup() && rand.N(shareParts) < s.share
+	if s.share == 0 || partition != s.partition || !r.suitsBackup() {
+		return false
+	}
+	if (r.submitted - s.drawnAt).Abs() >= sentTogether {
+		s.lot, s.drawnAt = rand.N(shareParts), r.submitted
+	}
+	return s.lot < s.share
 }
 
 // note takes the time of a read. It finds the hot partition by Boyer and Moore's vote, weighted for the candidate.

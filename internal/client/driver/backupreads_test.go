@@ -19,6 +19,7 @@ func TestBackupGetsReadsOnlyWhileItIsQuicker(t *testing.T) {
 		count := 0
 		for i := range 10_000 {
 			clock += ms
+			read.submitted = clock
 			if s.draw(read, i%partitions) {
 				count++
 				s.note(i%partitions, true, backup, clock)
@@ -47,6 +48,7 @@ func TestBoardIsHotAmongTheRestOfAGame(t *testing.T) {
 		if i%5 == 0 {
 			partition = board
 		}
+		read.submitted = instant(i) * time.Millisecond
 		drawn := s.draw(read, partition)
 		if drawn {
 			atBackup, took = atBackup+1, time.Millisecond
@@ -55,6 +57,22 @@ func TestBoardIsHotAmongTheRestOfAGame(t *testing.T) {
 	}
 	if s.partition != board || atBackup < reads/10 {
 		t.Errorf("%d reads of partition %d went to the backup", atBackup, s.partition)
+	}
+}
+
+func TestReadsSentTogetherGoToOneNode(t *testing.T) {
+	s, bursts := readSplit{share: shareParts / 2}, map[int]int{}
+	for burst := range instant(1000) {
+		atBackup := 0
+		for i := range instant(3) {
+			if s.draw(&request{readsKey: true, commands: 1, submitted: burst*time.Millisecond + i*time.Microsecond}, 0) {
+				atBackup++
+			}
+		}
+		bursts[atBackup]++
+	}
+	if bursts[0]+bursts[3] != 1000 || min(bursts[0], bursts[3]) < 300 {
+		t.Errorf("the bursts, by their reads at the backup: %v", bursts)
 	}
 }
 
