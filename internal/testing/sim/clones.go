@@ -14,7 +14,7 @@ var folderDisowned = newEvent("folder taken for a copy")
 
 // newProcess describes a start of inst. Its machine may have rebooted, unless an earlier process runs on.
 func (w *world) newProcess(inst *instance) host.Process {
-	if !slices.ContainsFunc(w.ghosts, func(ghost *node) bool { return ghost.instance == inst && !ghost.dead }) && !inst.staysUp && w.chance(0.3) {
+	if !w.ghostRuns(inst) && !inst.staysUp && w.chance(0.3) {
 		inst.boots++
 	}
 	identity := host.Identity{Boot: strconv.Itoa(inst.hardware) + "/" + strconv.Itoa(inst.boots), Hardware: strconv.Itoa(inst.hardware)}
@@ -52,6 +52,10 @@ func (w *world) cloneFolder(inst *instance) *disk {
 
 func (w *world) newLock() host.File {
 	return host.File{Inode: w.random.Uint64(), Born: w.random.Int64()}
+}
+
+func (w *world) ghostRuns(inst *instance) bool {
+	return slices.ContainsFunc(w.ghosts, func(ghost *node) bool { return ghost.instance == inst && !ghost.dead })
 }
 
 func (w *world) anyGhostRuns() bool {

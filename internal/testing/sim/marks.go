@@ -20,5 +20,9 @@ func (w *world) checkMark(inst *instance) {
 // rollFolderBack leaves the marks. So it may hit any number of a partition's disks: the partition refuses until it is forced.
 func (w *world) rollFolderBack(inst *instance) func() {
 	w.weaken(inst)
-	return w.swapDisk(inst, inst.oldFolder.clone())
+	old := inst.oldFolder.clone()
+	if w.ghostRuns(inst) { // it holds the original's lock, which no second process can take
+		old.lock = inst.folder.lock
+	}
+	return w.swapDisk(inst, old)
 }
