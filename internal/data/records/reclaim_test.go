@@ -86,3 +86,26 @@ func TestOverwrittenValuesDoNotLingerInTheUpperLevels(t *testing.T) {
 	}
 	storetest.Eventually(t, "the old values are gone", func() bool { return core.Store.DiskStats().DiskBytes < 2*bulkBytes })
 }
+
+func TestDiskStatsTellDataFromGarbage(t *testing.T) {
+	core := storetest.Open(t, records.Options{})
+	writeBulk(core)
+	core.Await(core.Store.Flush)
+	const deleted = bulkKeys / 32 // too few for a rewrite
+	for i := range deleted {
+		storetest.Write(core, 0, string(storetest.MemberName(i)), func(k *values.Key) { k.Delete() })
+	}
+	core.Await(core.Store.Flush)
+	storetest.Must(t, core.Store.CompactAll())
+	const dead, live = deleted * bulkValueBytes, (bulkKeys - deleted) * bulkValueBytes
+	stats := core.Store.DiskStats()
+	if stats.GarbageBytes < dead || stats.GarbageBytes > dead+dead/100 {
+		t.Errorf("%d bytes of garbage, want a little over %d", stats.GarbageBytes, dead)
+	}
+	if stats.DataBytes < live || stats.DataBytes > live+dead/2 {
+		t.Errorf("%d bytes of data, want a little over %d", stats.DataBytes, live)
+	}
+	if stats.TableBytes == 0 || stats.TableBytes > live/50 {
+		t.Errorf("%d bytes of tables for %d keys", stats.TableBytes, bulkKeys)
+	}
+}

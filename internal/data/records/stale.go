@@ -21,8 +21,13 @@ func hidesStaleValues(metrics *pebble.Metrics, heldBytes int64) bool {
 
 // hasMuchGarbage reports whether the rewriting of blob files has fallen behind. Pebble does it only when it has nothing else to do.
 func hasMuchGarbage(metrics *pebble.Metrics) bool {
+	return blobGarbage(metrics) >= max(metrics.BlobFiles.ValueSize/6, leastReclaimed)
+}
+
+// blobGarbage is the size of the values to which no table refers. Pebble only guesses at a split table's references.
+func blobGarbage(metrics *pebble.Metrics) uint64 {
 	blobs := &metrics.BlobFiles
-	return blobs.ValueSize-blobs.ReferencedValueSize >= max(blobs.ValueSize/6, leastReclaimed)
+	return blobs.ValueSize - min(blobs.ReferencedValueSize, blobs.ValueSize)
 }
 
 // watchSpace is given Pebble's metrics several times a second, while anything is written.

@@ -48,6 +48,9 @@ func (d *disk) OffHeapBytes() int64 {
 // DiskStats describes Pebble. Sizes are bytes.
 type DiskStats struct {
 	DiskBytes         uint64
+	DataBytes         int64  // what the partitions hold, before compression and without request IDs
+	TableBytes        int64  // the part of DiskBytes that is not in blob files
+	GarbageBytes      uint64 // values in blob files that compactions have found dead
 	WrittenBytes      uint64 // by flushes and compactions, since the store was opened
 	CompactionDebt    uint64
 	ReadAmplification int
@@ -62,6 +65,9 @@ func (d *disk) DiskStats() (stats DiskStats) {
 		stats = DiskStats{
 			// Pebble's local figure leaves out the blob files that were there when it opened.
 			DiskBytes:         metrics.DiskSpaceUsage() - metrics.BlobFiles.Local.LiveSize + metrics.BlobFiles.LiveSize,
+			DataBytes:         d.heldBytes.Load(),
+			TableBytes:        metrics.Total().TablesSize,
+			GarbageBytes:      blobGarbage(metrics),
 			WrittenBytes:      d.pacer.written.Load(), // Pebble's figures have flushed blobs twice, and lack rewritten ones
 			CompactionDebt:    metrics.Compact.EstimatedDebt,
 			ReadAmplification: metrics.ReadAmp(),
