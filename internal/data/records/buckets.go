@@ -55,6 +55,16 @@ func (e *bucketEntry) appendTo(bucket []byte) []byte {
 	return append(append(bucket, e.name...), e.score.Value...)
 }
 
+// emptyBucket returns a bucket of some length that has only removals. A compaction can merge it, which is all that it does with any value.
+func emptyBucket(length int) []byte {
+	const removalBytes = cursorBytes + 1
+	bucket := make([]byte, 0, length)
+	for removal := (bucketEntry{name: make([]byte, length%removalBytes)}); len(bucket) < length; removal.name = nil {
+		bucket = removal.appendTo(bucket)
+	}
+	return bucket
+}
+
 // measureEntry returns the length of a bucket's first entry, or 0 if it is empty or damaged.
 func measureEntry(bucket []byte) int {
 	if len(bucket) <= cursorBytes {

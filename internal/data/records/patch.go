@@ -121,7 +121,7 @@ func openPatch(options Options, source *storefiles.Inspection) (*patch, error) {
 	if p.db, err = pebble.Open(options.FS.PathJoin(options.Dir, storefiles.PebbleDir), o); err != nil {
 		return nil, err
 	}
-	p.pending = p.db.NewBatch()
+	p.pebbleOptions, p.pending = o, p.db.NewBatch()
 	return p, nil
 }
 
@@ -157,7 +157,7 @@ func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (cond
 		}
 	}
 	for _, area := range kept {
-		if err := errors.Join(p.refill(area, holes), p.moveValues(area)); err != nil {
+		if err := p.refill(area, holes); err != nil {
 			return nil, err
 		}
 	}
@@ -167,10 +167,9 @@ func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (cond
 	if err = errors.Join(err, p.set(lineageKey(), found.record()), p.flush()); err != nil {
 		return nil, err
 	}
-	if err := p.dropDamagedBlobFiles(); err != nil || !p.keepsTables {
-		return condemned, err
-	}
-	return condemned, p.inventory.AdoptTables(p.unsound)
+	// Every partition that is kept has been read through, so no live record has a lost value.
+	mender := storefiles.Mender{DB: p.db, Options: p.pebbleOptions, Inventory: p.inventory, StandIn: emptyBucket, Reserve: p.reserve}
+	return condemned, mender.Mend(p.unsound)
 }
 
 // between returns all keys outside some areas.
@@ -213,27 +212,6 @@ func (p *patch) damagedTables() (bounds []Span) {
 	return bounds
 }
 
-// damagedBlobFiles returns the IDs by which tables know them, and the bounds of the tables that do.
-func (p *patch) damagedBlobFiles() (ids map[uint64]bool, users []Span) {
-	ids, version := map[uint64]bool{}, p.db.DebugCurrentVersion()
-	for file := range version.BlobFiles.All() {
-		if p.unsound[file.Physical.FileNum.String()+".blob"] {
-			ids[uint64(file.FileID)] = true
-		}
-	}
-	for level := range version.Levels {
-		for table := range version.Levels[level].All() {
-			for _, reference := range table.BlobReferences {
-				if ids[uint64(reference.FileID)] {
-					users = append(users, Span{table.Smallest().UserKey, justAfter(table.Largest().UserKey)})
-					break
-				}
-			}
-		}
-	}
-	return ids, users
-}
-
 func (p *patch) refill(area Span, holes []Span) error {
 	for _, hole := range holes {
 		keys := Span{slices.MaxFunc([][]byte{area.From, hole.From}, bytes.Compare), slices.MinFunc([][]byte{area.To, hole.To}, bytes.Compare)}
@@ -247,54 +225,6 @@ func (p *patch) refill(area Span, holes []Span) error {
 	return nil
 }
 
-// moveValues writes anew the values that lie in the sound parts of damaged blob files.
-func (p *patch) moveValues(area Span) error {
-	damaged, _ := p.damagedBlobFiles()
-	if len(damaged) == 0 {
-		return nil
-	}
-	records, err := p.db.NewIter(&pebble.IterOptions{LowerBound: area.From, UpperBound: area.To})
-	if err != nil {
-		return err
-	}
-	for valid := records.First(); valid && err == nil; valid = records.Next() {
-		if place := records.LazyValue().Fetcher; place != nil && damaged[uint64(place.BlobFileID)] {
-			var value []byte
-			if value, err = records.ValueAndErr(); err == nil {
-				err = p.set(records.Key(), value)
-			}
-		}
-	}
-	return errors.Join(err, records.Close())
-}
-
-// dropDamagedBlobFiles compacts the tables that still refer to one, now only for records that have been replaced.
-func (p *patch) dropDamagedBlobFiles() error {
-	_, users := p.damagedBlobFiles()
-	for tries := 2 * len(users); tries > 0 && len(users) > 0; tries-- {
-		keys := users[0]
-		if err := p.touch(keys.From); err != nil {
-			return err
-		}
-		if err := p.db.Compact(p.lifetime, keys.From, keys.To, false); err != nil {
-			return err
-		}
-		_, users = p.damagedBlobFiles()
-	}
-	return nil
-}
-
-// touch writes a record as it is, since Pebble rewrites no table that has nothing above it.
-func (p *patch) touch(key []byte) error {
-	value, closer, err := p.db.Get(key)
-	if err == nil {
-		err = errors.Join(p.set(key, value), closer.Close())
-	} else if errors.Is(err, pebble.ErrNotFound) {
-		err = p.pending.Delete(key, nil)
-	}
-	return errors.Join(err, p.flush())
-}
-
 func (p *patch) set(key, value []byte) error {
 	if err := p.pending.Set(key, value, nil); err != nil || p.pending.Len() < patchBatchBytes {
 		return err
@@ -302,10 +232,17 @@ func (p *patch) set(key, value []byte) error {
 	return p.flush()
 }
 
+func (p *patch) reserve(bytes int64) error {
+	if p.space.AboveFloor() < bytes {
+		return diskspace.ErrNoSpace
+	}
+	return nil
+}
+
 // flush does not wait for one that has failed, which Pebble would try for ever.
 func (p *patch) flush() error {
-	if p.space.AboveFloor() < 2*int64(p.pending.Len()) {
-		return diskspace.ErrNoSpace
+	if err := p.reserve(2 * int64(p.pending.Len())); err != nil {
+		return err
 	}
 	if err := context.Cause(p.lifetime); err != nil {
 		return err

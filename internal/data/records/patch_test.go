@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,15 +96,20 @@ type damage struct {
 	harm func(string) error
 }
 
-func expectPatch(t *testing.T, original records.Options, want []any, d damage, free uint64) {
+func expectPatch(t *testing.T, original records.Options, want []any, d damage, free uint64) (patched records.Options) {
 	t.Helper()
 	options := copyOf(t, original)
 	storetest.Must(t, d.harm(filepath.Join(options.Dir, d.file)))
+	return expectPatchOf(t, options, want, d.file, free)
+}
+
+func expectPatchOf(t *testing.T, options records.Options, want []any, damaged string, free uint64) (patched records.Options) {
+	t.Helper()
 	cramped, into := options, options.Dir+"-patch"
-	cramped.FS = crampedDisk{vfs.Default, free}
+	cramped.FS = crampedDisk{options.FS, free}
 	condemned, err := records.Patch(cramped, into)
 	if err != nil {
-		t.Fatalf("%s: %v", d.file, err)
+		t.Fatalf("%s: %v", damaged, err)
 	}
 	// A copy with room to spare shows what can be read, and that the damaged store is as it was.
 	unreadable, err := records.Salvage(options, options.Dir+"-copy")
@@ -111,13 +117,14 @@ func expectPatch(t *testing.T, original records.Options, want []any, d damage, f
 	options.Dir = into
 	got, marked := digestsOf(t, options)
 	if !slices.Equal(marked, slices.Sorted(slices.Values(condemned))) || !slices.Equal(marked, slices.Sorted(slices.Values(unreadable))) {
-		t.Fatalf("%s: reported %v and marked %v, but %v cannot be read", d.file, condemned, marked, unreadable)
+		t.Fatalf("%s: reported %v and marked %v, but %v cannot be read", damaged, condemned, marked, unreadable)
 	}
 	for p := range records.PartitionID(savePartitions) {
 		if got[p] != want[p] && !slices.Contains(marked, p) {
-			t.Errorf("%s: partition %d has changed", d.file, p)
+			t.Errorf("%s: partition %d has changed", damaged, p)
 		}
 	}
+	return options
 }
 
 func TestPatchLeavesARoomyDiskToSalvage(t *testing.T) {
@@ -136,6 +143,98 @@ func TestPatchWithNoRoomToCopyATableKeepsItsSoundParts(t *testing.T) {
 	for _, percent := range []int{10, 35, 50, 90} {
 		harm := flipAt(func(size int) int { return size * percent / 100 })
 		expectPatch(t, original, want, damage{filesOf(t, original, "*.sst")[0], harm}, 5<<20)
+	}
+}
+
+// roomForOnly is the free space that has room for a copy of one file, beside the floor.
+func roomForOnly(t *testing.T, options records.Options, file string) uint64 {
+	t.Helper()
+	info, err := os.Stat(filepath.Join(options.Dir, file))
+	storetest.Must(t, err)
+	return 4<<20 + uint64(info.Size())
+}
+
+func TestPatchOfABlobFileNeedsRoomOnlyForThatFile(t *testing.T) {
+	t.Parallel()
+	original := layeredStore(t)
+	want, _ := digestsOf(t, copyOf(t, original))
+	inIndex, inFooter := flipAt(func(size int) int { return size - 50 }), flipAt(func(size int) int { return size - 1 })
+	for _, file := range filesOf(t, original, "*.blob") {
+		for _, harm := range []func(string) error{flipMiddleBit, inIndex, inFooter, os.Remove} {
+			expectPatch(t, original, want, damage{file, harm}, roomForOnly(t, original, file))
+		}
+	}
+}
+
+// Pebble rewrites a blob file with its blocks joined, and copies the values of dead records until a compaction has met them.
+func TestPatchedBlobFileCanBeRewrittenAndPatchedAgain(t *testing.T) {
+	t.Parallel()
+	options := storeOfSaves(t, 1)
+	for round := range 3 {
+		want, _ := digestsOf(t, copyOf(t, options))
+		file := filesOf(t, options, "*.blob")[0]
+		harm := flipAt(func(size int) int { return size * (1 + 2*round) / 7 })
+		options = expectPatch(t, options, want, damage{file, harm}, roomForOnly(t, options, file))
+		core := storetest.Open(t, options)
+		file = filesOf(t, options, "*.blob")[0]
+		for p := range records.PartitionID(savePartitions) {
+			for number := round; number < savesEach; number += 4 {
+				storetest.Write(core, p, fmt.Sprint(number), func(k *values.Key) { k.SetValue(nil) })
+			}
+		}
+		core.Await(core.Store.Flush)
+		storetest.Must(t, core.Store.CompactAll())
+		storetest.Eventually(t, "the file is rewritten", func() bool { return !slices.Contains(filesOf(t, options, "*.blob"), file) })
+		core.Close()
+	}
+}
+
+func TestLossOfOnlyReplacedValuesCostsNoPartition(t *testing.T) {
+	t.Parallel()
+	options := storeOfSaves(t, 1)
+	replaced := filesOf(t, options, "*.blob")[0]
+	addSaves(t, &options, 2)
+	want, _ := digestsOf(t, copyOf(t, options))
+	expectSaves(t, expectPatch(t, options, want, damage{replaced, os.Remove}, roomForOnly(t, options, replaced)), 2)
+}
+
+// badSectorDisk cannot read one byte of one file, under any of its names.
+type badSectorDisk struct {
+	vfs.FS
+	victim os.FileInfo
+	offset int64
+}
+
+func (d badSectorDisk) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, options...)
+	if info, _ := os.Stat(path); err == nil && os.SameFile(info, d.victim) {
+		file = badSectorFile{file, d.offset}
+	}
+	return file, err
+}
+
+type badSectorFile struct {
+	vfs.File
+	bad int64
+}
+
+func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= f.bad && f.bad < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestPatchOfAFileWithABadSectorNeedsRoomOnlyForThatFile(t *testing.T) {
+	t.Parallel()
+	options := layeredStore(t)
+	want, _ := digestsOf(t, copyOf(t, options))
+	for _, pattern := range []string{"*.sst", "*.blob"} {
+		file := filesOf(t, options, pattern)[0]
+		victim, err := os.Stat(filepath.Join(options.Dir, file))
+		storetest.Must(t, err)
+		options.FS = badSectorDisk{vfs.Default, victim, victim.Size() / 2}
+		expectPatchOf(t, options, want, file, roomForOnly(t, options, file))
 	}
 }
 

@@ -82,15 +82,15 @@ func (c completeListing) List(dir string) ([]string, error) {
 }
 
 // liveFiles returns the paths of the tables and blob files that the manifest names.
-func (i *Inspection) liveFiles() map[string]bool {
-	live, version := map[string]bool{}, i.DB.DebugCurrentVersion() // nothing else lists the blob files
+func (v *Inventory) liveFiles(db *pebble.DB) map[string]bool {
+	live, version := map[string]bool{}, db.DebugCurrentVersion() // nothing else lists the blob files
 	for level := range version.Levels {
 		for table := range version.Levels[level].All() {
-			live[i.Inventory.pathOf(table.TableBacking.DiskFileNum.String()+".sst")] = true
+			live[v.pathOf(table.TableBacking.DiskFileNum.String()+".sst")] = true
 		}
 	}
 	for file := range version.BlobFiles.All() {
-		live[i.Inventory.pathOf(file.Physical.FileNum.String()+".blob")] = true
+		live[v.pathOf(file.Physical.FileNum.String()+".blob")] = true
 	}
 	return live
 }
@@ -98,7 +98,7 @@ func (i *Inspection) liveFiles() map[string]bool {
 // CheckFiles compares each live file with the inventory. An error for which tolerate
 // returns true makes that part of the file unreadable. It returns any other.
 func (i *Inspection) CheckFiles(thorough bool, tolerate func(error) bool) error {
-	v, live := i.Inventory, i.liveFiles()
+	v, live := i.Inventory, i.Inventory.liveFiles(i.DB)
 	maps.DeleteFunc(v.listings, func(path string, _ *listing) bool { return !live[path] })
 	var checks errgroup.Group
 	checks.SetLimit(inspectors)
@@ -126,7 +126,7 @@ func (i *Inspection) CheckFiles(thorough bool, tolerate func(error) bool) error 
 // RemoveDeadFiles deletes the tables and blob files that a sound store does not name. Pebble would too,
 // but only after it has written others, and these may be the half-written ones that have filled the disk.
 func (i *Inspection) RemoveDeadFiles() error {
-	files, live := i.Inventory.files, i.liveFiles()
+	files, live := i.Inventory.files, i.Inventory.liveFiles(i.DB)
 	for _, part := range []string{PebbleDir, StagingDir} {
 		dir := files.PathJoin(i.Inventory.dir, part)
 		names, err := files.List(dir)

@@ -182,30 +182,39 @@ func (l *listing) untouched(info fs.FileInfo) bool {
 	return info.Size() == l.size && info.ModTime().UnixNano() == l.modified.Load()
 }
 
-// measure reads a file. It takes the first page that cannot be read for zeroes, so that the
-// result is of use even beside an error.
+// measure reads a file. Its result is of use even beside an error, if only one page cannot be read.
 func (v *Inventory) measure(path string, size int64) (fingerprint, error) {
 	file, err := v.files.Open(path)
 	if err != nil {
 		return fingerprint{}, err
 	}
 	var contents fingerprinter
-	var failure error
+	finished, err := readAroundBadPage(file, size, contents.add)
+	if !finished {
+		contents = fingerprinter{}
+	}
+	return contents.result(), errors.Join(err, file.Close())
+}
+
+// readAroundBadPage visits a file's bytes in order. It takes the first page that cannot be read for zeroes,
+// and returns that page's error. It gives up at a second.
+func readAroundBadPage(file vfs.File, size int64, visit func([]byte)) (finished bool, failure error) {
 	buffer := make([]byte, min(size, readStep))
-	for step := len(buffer); contents.soFar.size < size; {
-		part := buffer[:min(int64(step), size-contents.soFar.size)]
-		switch count, err := file.ReadAt(part, contents.soFar.size); {
+	for offset, step := int64(0), len(buffer); offset < size; {
+		part := buffer[:min(int64(step), size-offset)]
+		switch count, err := file.ReadAt(part, offset); {
 		case count == len(part):
-			contents.add(part)
 		case step > pageBytes:
 			step = pageBytes
+			continue
 		case failure == nil:
 			failure = err
 			clear(part)
-			contents.add(part)
 		default:
-			return fingerprint{}, errors.Join(failure, file.Close())
+			return false, failure
 		}
+		visit(part)
+		offset += int64(len(part))
 	}
-	return contents.result(), errors.Join(failure, file.Close())
+	return true, failure
 }

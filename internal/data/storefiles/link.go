@@ -38,22 +38,6 @@ func (v *Inventory) LinkFrom(source *Inventory) (unsound map[string]bool, err er
 	return unsound, errors.Join(err, SyncDirectory(files, v.pathOf("")))
 }
 
-// AdoptTables lists the damaged tables that Pebble still has as they are, and takes them out of some names.
-// Pebble must have no more use for their damaged parts.
-func (v *Inventory) AdoptTables(names map[string]bool) error {
-	for name := range names {
-		listed := v.find(v.pathOf(name))
-		if IsBlobFile(name) || listed == nil || listed.unsound == wholeFile {
-			continue
-		}
-		if err := v.adopt(v.pathOf(name)); err != nil {
-			return err
-		}
-		delete(names, name)
-	}
-	return nil
-}
-
 // SaveWithout saves the inventory, less the files with some names.
 func (v *Inventory) SaveWithout(names map[string]bool) error {
 	for name := range names {
