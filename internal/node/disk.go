@@ -15,7 +15,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/wal"
-	"lanternfall.example/tallow/internal/sys/coldread"
 	"lanternfall.example/tallow/internal/sys/gradual"
 )
 
@@ -52,7 +51,7 @@ func (n *Node) openDisk(ctx context.Context) error {
 	return n.folder.clearSuspicion()
 }
 
-func (n *Node) files() vfs.FS { return n.folder.watch.Wrap(gradual.Wrap(coldread.Wrap(vfs.Default))) }
+func (n *Node) files() vfs.FS { return n.folder.watch.Wrap(gradual.Wrap(vfs.Default)) }
 
 func (n *Node) openLog() (err error) {
 	n.log, err = wal.Open(wal.Options{
