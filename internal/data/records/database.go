@@ -21,8 +21,7 @@ var largeValues = pebble.ValueSeparationPolicy{
 	MinimumSize:           256,
 	MaxBlobReferenceDepth: 1000,
 	// Pebble sets no timer for a file that is too young to rewrite, so an idle node would keep it for good.
-	RewriteMinimumAge:  0,
-	TargetGarbageRatio: 0.1,
+	RewriteMinimumAge: 0,
 }
 
 const (

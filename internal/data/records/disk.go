@@ -29,6 +29,7 @@ type disk struct {
 	bulkReads     bulkReads
 	lending       lending
 	falseGarbage  falseGarbage
+	garbageTarget garbageTarget
 	space         *diskspace.Budget
 	upkeep        sync.WaitGroup // sets the paces, watches the disk space, and clears litter
 	snapshots     sync.Map       // the open ones, as *pebble.Snapshot keys

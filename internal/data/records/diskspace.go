@@ -47,8 +47,9 @@ func (d *disk) failUnlessNoSpace(err error) {
 // blobPolicy rewrites blob files for less garbage while space is short.
 func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
 	policy := largeValues
+	policy.TargetGarbageRatio = d.garbageTarget.ratio()
 	if d.space.IsShort() {
-		policy.TargetGarbageRatio = min(0.01, float64(d.space.MostGarbage())/float64(max(d.heldBytes.Load(), 1)))
+		policy.TargetGarbageRatio = min(leastGarbageRatio, float64(d.space.MostGarbage())/float64(max(d.heldBytes.Load(), 1)))
 	}
 	return policy
 }

@@ -21,6 +21,7 @@ func (d *disk) watchRewrites(options *pebble.Options) {
 	g.found = make(chan struct{}, 1)
 	rewritten := events.BlobFileRewriteEnd
 	events.BlobFileRewriteEnd = func(info pebble.BlobFileRewriteInfo) {
+		d.garbageTarget.noteRewrite(info)
 		if rewritten(info); info.Err == nil && info.Output.ValueSize >= info.Input.ValueSize {
 			g.seen.Store(true)
 			signal(g.found)

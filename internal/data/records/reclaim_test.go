@@ -91,7 +91,7 @@ func TestDiskStatsTellDataFromGarbage(t *testing.T) {
 	core := storetest.Open(t, records.Options{})
 	writeBulk(core)
 	core.Await(core.Store.Flush)
-	const deleted = bulkKeys / 32 // too few for a rewrite
+	const deleted = bulkKeys / 128 // too few for a rewrite
 	for i := range deleted {
 		storetest.Write(core, 0, string(storetest.MemberName(i)), func(k *values.Key) { k.Delete() })
 	}
@@ -102,7 +102,7 @@ func TestDiskStatsTellDataFromGarbage(t *testing.T) {
 	if stats.GarbageBytes < dead || stats.GarbageBytes > dead+dead/100 {
 		t.Errorf("%d bytes of garbage, want a little over %d", stats.GarbageBytes, dead)
 	}
-	if stats.DataBytes < live || stats.DataBytes > live+dead/2 {
+	if stats.DataBytes < live || stats.DataBytes > live+live/100 {
 		t.Errorf("%d bytes of data, want a little over %d", stats.DataBytes, live)
 	}
 	if stats.TableBytes == 0 || stats.TableBytes > live/50 {
