@@ -5,8 +5,8 @@ Found by a tester. With three disks 64% full and one bit flipped on each, every 
 **Cause.** The salvage of [F5](F5.md) copies the whole store, and condemned what did not fit.
 
 **Fix.** Unless a copy surely fits, the node patches the store (`data/records/patch.go`). It links the files into a new folder, opens that with no background work,
-and excises the partitions that cannot be read. A damaged table is excised by its bounds, and the sound keys within them are copied back. The sound values of a damaged blob file are written anew,
-and the tables that refer to it are compacted. The result must pass the check of a start without the damaged files. The old store does not change, so a crash or a failure loses nothing.
+and excises the partitions that cannot be read. A damaged table is excised by its bounds, and the sound keys within them are copied back. A damaged blob file is rebuilt, as below.
+The result must pass the check of a start without the damaged files. The old store does not change, so a crash or a failure loses nothing.
 The tester's case now costs each node one partition, and so does the same with small values.
 
 **Cost.** The store is read twice, as for a copy. `damaged/` keeps the shared files from being freed until it is deleted.
@@ -15,10 +15,27 @@ The tester's case now costs each node one partition, and so does the same with s
 With 5 MiB free and one bit flipped at each of 60 places in a table, 59 stores lost only their unreadable partitions, and passed a full check and compaction. In the other the patch failed, which leaves the copy.
 Damage under a range deletion within a sound partition is met only by a later compaction, and then counts as older than the inventory.
 
-**What is left.** A damaged blob file can't be kept that way, since Pebble panics if a rewrite meets the damage, and the tables that refer to it may span most keys.
-If they don't fit, or the damage is older than the inventory, or the file system has no hard links, the node copies what fits, as before. So it does for a table that does not fit and has a bad sector, or damage in several pages.
+A table with a bad sector is copied with zeroes for that page, which needs room for that one file.
+
+**Blob files.** A damaged one can't be kept, since Pebble panics if a rewrite meets the damage. At first its sound values were moved into tables, and every table that referred to it was compacted.
+Those may be most of the tree, so the room needed grew with the store. Now the file is written anew with each value in its old place (`data/storefiles/mendblobs.go`), and no table changes.
+
+A lost value gets a stand-in. No client can read one: a value counts as lost only where the inventory has placed the damage, and each partition that is kept has been read through with that part unreadable.
+A compaction may still read one, if a higher level has replaced its record.
+
+| stand-in | why not, or why |
+| --- | --- |
+| One byte | A compaction that moves values checks their lengths, and would fail the store |
+| Zeroes of the old length | A dead bucket of scores may still be merged, and zeroes are not always a bucket |
+| **A bucket of removals, of the old length** | It serves for every kind of value |
+
+Only the last was built. With three bits flipped in the blob files of each of three real nodes of 0.9 GB, a patch took under 5 s. They refilled 2, 3 and 9 of 64 partitions, and all 800,000 keys were right.
+
+**What is left.** If a copy of the damaged files does not fit beside the last 4 MiB, or the damage is older than the inventory, or the file system has no hard links, the node copies what fits, as before.
+So it does if a damaged table that it must keep refers to a damaged blob file.
 
 **Rejected.** Waiting for peers to serve before giving up a sound partition stops every partition when two nodes are damaged, which now heals.
 Having each node keep a different third works only up to 70% full, and leaves no room for the refill.
 
-**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead`, `TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions`, `TestPatchWithNoRoomToCopyATableKeepsItsSoundParts` and `TestOpenBugDamagedBlobFileCostsSoundPartitionsIfEvenAPatchDoesNotFit`.
+**Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead`, `TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions`, `TestPatchWithNoRoomToCopyATableKeepsItsSoundParts`,
+`TestPatchOfABlobFileNeedsRoomOnlyForThatFile`, `TestPatchOfAFileWithABadSectorNeedsRoomOnlyForThatFile`, `TestPatchedBlobFileCanBeRewrittenAndPatchedAgain` and `TestOpenBugDamagedBlobFileCostsSoundPartitionsIfEvenAPatchDoesNotFit`.
