@@ -2,7 +2,8 @@
 # Runs three full nodes through an hour of the game and each event of a cluster's life, and prints a
 # line for each phase. Look for a trend in the quiet phases. journal/sizing-runs.md has the method.
 #
-# usage: [PLAYERS=N] [MEMORY=SIZE] [PHASE=SECONDS] [PORT=N] [TALLOW=BINARY] [BACKUP_DIR=DIR] [LOGS=DIR] scripts/soak.sh
+# usage: [PLAYERS=N] [MEMORY=SIZE] [RATE=N] [PHASE=SECONDS] [PHASES="quiet restart ..."]
+#        [PORT=N] [TALLOW=BINARY] [BACKUP_DIR=DIR] [LOGS=DIR] scripts/soak.sh
 #
 # The default is 12 GB on each node. It needs about 45 GB under $TMPDIR, and for a few minutes 12 GB under
 # BACKUP_DIR ($TMPDIR). LOGS keeps each process's log and each phase's report.
@@ -10,9 +11,11 @@ set -euo pipefail
 
 players=${PLAYERS:-2750000}
 memory=${MEMORY:-2GiB}
+# A fifth of the operations are the reads of cold logins, three for each.
+rate=${RATE:-15000}
 phase=${PHASE:-300}
 port=${PORT:-7400}
-phases=(quiet quiet restart quiet failover quiet move backup quiet rebuild quiet quiet)
+read -ra phases <<<"${PHASES:-quiet quiet restart quiet failover quiet move backup quiet rebuild quiet quiet}"
 # A node of a large cluster holds about this many partitions, each of hundreds of megabytes.
 partitions=64
 controllers=127.0.0.1:$((port + 10))
@@ -79,11 +82,13 @@ cpu_ticks() { awk '{ print $14 + $15 }' "/proc/${pids[n0]}/stat"; }
 
 metric() { curl -s "127.0.0.1:$((port + 15))/metrics" | awk -v name="tallow_$1" '$1 == name { print $2 }'; }
 
+mebibytes() { metric "$1" | awk '{ print int($1 / 1048576) }'; }
+
 # run_phase EVENT REPORT prints a line. An event lasts until the cluster is healthy again.
 run_phase() {
   local ticks began took
   ticks=$(cpu_ticks)
-  "$tallow" bench game --seeds "$seeds" --servers 300 --rate 12000 --active-players $((players / 100)) --cold-logins 1000 \
+  "$tallow" bench game --seeds "$seeds" --servers 300 --rate $((rate * 4 / 5)) --active-players $((players / 100)) --cold-logins $((rate / 15)) \
     --duration "${phase}s" --uncache "$work" --no-verify >"$2" 2>"$2.progress" &
   pids[bench]=$!
   sleep $((phase / 10 + 3))
@@ -96,7 +101,7 @@ run_phase() {
   unset 'pids[bench]'
   awk -v name="$1 $took" -v seconds="$((($(cpu_ticks) - ticks) * 1000 / $(getconf CLK_TCK)))e-3" \
     -v memory="$(awk '/VmRSS/ { print int($2 / 1024) }' "/proc/${pids[n0]}/status")" -v disk="$(du -sm "$work/n0" 2>/dev/null | cut -f1)" \
-    -v store="$(metric store_read_amplification) $(metric audits_agreed_total)" '
+    -v store="$(mebibytes store_data_bytes) $(mebibytes store_garbage_bytes) $(metric store_read_amplification) $(metric audits_agreed_total)" '
     /^score update/ { score = $6 }
     /^all/ { print name, score, $5, $7, int(seconds * 1e6 / $2), memory, disk, store }' "$2"
 }
@@ -110,7 +115,7 @@ for i in 0 1 2; do start_node "$i"; done
 timeout 60 "$tallow" init --controllers "$controllers" --nodes 3 --partitions "$partitions" >&2
 "$tallow" bench load --seeds "$seeds" --veterans --players "$players"
 
-echo "phase event_s score_p99_ms all_p99_ms all_max_ms n0_cpu_us_an_operation n0_rss_MiB n0_disk_MiB n0_read_amplification n0_audits"
+echo "phase event_s score_p99_ms all_p99_ms all_max_ms n0_cpu_us_an_operation n0_rss_MiB n0_disk_MiB n0_data_MiB n0_garbage_MiB n0_read_amplification n0_audits"
 for number in "${!phases[@]}"; do run_phase "${phases[number]}" "$logs/phase$number"; done
 "$tallow" bench verify --seeds "$seeds"
 ((status == 0))
