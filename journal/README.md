@@ -66,6 +66,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [private-transactions](private-transactions.md): Each partition has its own transaction and change set.
 - [request-ids](request-ids.md): IDs are kept in pages by their time, with one index for the node.
 - [cold-data](cold-data.md): Name filters, bundles and blob files make cold data cheap.
+- [cold-hour](cold-hour.md): Garbage is freed early where that is cheap, and cold reads are a quarter of the p99.
 - [mirrors](mirrors.md): A collection that is scanned often earns a cache in memory.
 - [list-exceptions](list-exceptions.md): A long list's header records a few holes and extras, in place of a rewrite.
 - [random-picks](random-picks.md): Counts by hash prefix make random picks fair.
