@@ -54,7 +54,7 @@ So a clump that mixes the two takes several commits in a row. We had assumed, si
 With that wait switched off, in one run on a busy machine with modelled syncs, p99 in the median second fell from 5.3 to 3.9 ms, and without socket threads from 5.4 to 3.6.
 
 The wait keeps a [promise](../docs/clients.md#order-in-a-pipeline): if the read is refused for its size, the write behind it does not run. So it cannot just be removed.
-The primary would have to know, when it logs both, that the read will fit. For a page that takes a bound on the length of the board's members, and a reservation.
+The primary would have to know, when it logs both, that the read will fit. For a page that takes a bound on the length of the board's members, and a reservation. [passing-pages.md](passing-pages.md) has since done that.
 
 ## What claimed cores gave
 
