@@ -237,7 +237,7 @@ func checkLimits(args [][]byte) error {
 		size += len(arg) + framingBytes
 	}
 	if len(args)+wrapperArguments > resp.MaxArguments || size > resp.MaxRequestBytes {
-		return Error(fmt.Sprintf("ERR a command may have %d arguments and %d bytes at most", resp.MaxArguments, resp.MaxRequestBytes))
+		return Error(fmt.Sprintf("ERR a command may have %d arguments and about %d bytes at most", resp.MaxArguments-wrapperArguments, resp.MaxRequestBytes))
 	}
 	return nil
 }

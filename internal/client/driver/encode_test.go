@@ -2,6 +2,7 @@ package driver
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -66,5 +67,16 @@ func TestMovedAddressCanBeDialled(t *testing.T) {
 		if got := reply.movedTo(); got != want {
 			t.Errorf("%s leads to %s, want %s", reply, got, want)
 		}
+	}
+}
+
+func TestARefusedCommandIsToldTheLimitThatHolds(t *testing.T) {
+	var most int
+	refusal := checkLimits(make([][]byte, resp.MaxArguments))
+	if _, err := fmt.Sscanf(fmt.Sprint(refusal), "ERR a command may have %d arguments", &most); err != nil {
+		t.Fatal(refusal, err)
+	}
+	if at, past := checkLimits(make([][]byte, most)), checkLimits(make([][]byte, most+1)); at != nil || past == nil {
+		t.Errorf("%d arguments got %v, and one more %v", most, at, past)
 	}
 }

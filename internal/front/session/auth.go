@@ -14,8 +14,6 @@ const (
 	// that Valkey itself claims there.
 	valkeyVersion = "9.0.0"
 	redisVersion  = "7.2.4"
-
-	errBadName = "ERR Client names cannot contain spaces, newlines or special characters."
 )
 
 const errWrongPassword command.Error = "WRONGPASS invalid username-password pair or user is disabled."
@@ -56,8 +54,8 @@ func (s *Session) hello(dst []byte, args [][]byte) []byte {
 		case command.IsWord(options[0], "auth") && len(options) >= 3:
 			login, options = options[1:3], options[3:]
 		case command.IsWord(options[0], "setname") && len(options) >= 2:
-			if !isLabel(options[1]) {
-				return resp.AppendError(dst, errBadName)
+			if err := checkLabel(options[1]); err != nil {
+				return resp.AppendError(dst, err.Error())
 			}
 			name, options = string(options[1]), options[2:]
 		default:

@@ -12,6 +12,11 @@ import (
 // maxLabelBytes bounds a connection's name and its library's name and version.
 const maxLabelBytes = 1024
 
+const (
+	errLongName command.Error = "ERR a client's name may have 1024 bytes at most"
+	errBadName  command.Error = "ERR Client names cannot contain spaces, newlines or special characters."
+)
+
 // labelSetBy returns the label that a command sets, if any, and its new text.
 func (s *Session) labelSetBy(args [][]byte) (label *string, text []byte) {
 	switch {
@@ -73,14 +78,20 @@ func (s *Session) client(dst []byte, args [][]byte) []byte {
 }
 
 func (s *Session) setLabel(dst []byte, label *string, text []byte) []byte {
-	if !isLabel(text) {
-		return resp.AppendError(dst, errBadName)
+	if err := checkLabel(text); err != nil {
+		return resp.AppendError(dst, err.Error())
 	}
 	s.relabel(label, string(text))
 	return resp.AppendOK(dst)
 }
 
-// isLabel reports whether text can stand in a line of CLIENT LIST without forging a field.
-func isLabel(text []byte) bool {
-	return len(text) <= maxLabelBytes && !slices.ContainsFunc(text, func(b byte) bool { return b < '!' || b > '~' })
+// checkLabel refuses text that is too long, or that could forge a field in a line of CLIENT LIST.
+func checkLabel(text []byte) error {
+	switch {
+	case len(text) > maxLabelBytes:
+		return errLongName
+	case slices.ContainsFunc(text, func(b byte) bool { return b < '!' || b > '~' }):
+		return errBadName
+	}
+	return nil
 }

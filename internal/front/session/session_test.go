@@ -83,6 +83,8 @@ func TestClient(t *testing.T) {
 		"CLIENT TRACKING ON OPTIN", "-ERR Tallow sends no invalidations", "CLIENT REPLY OFF", "-ERR unknown subcommand",
 		"CLIENT INFO", `"id=2 addr=b:1 laddr=s:1 name= age=`)
 	converse(t, first, "CLIENT INFO", `"id=1 addr=a:1 `)
+	longest, tooLong := strings.Repeat("n", maxLabelBytes), "-ERR a client's name may have 1024 bytes"
+	converse(t, first, "CLIENT SETNAME "+longest, "+OK", "CLIENT SETNAME n"+longest, tooLong, "HELLO 2 SETNAME n"+longest, tooLong)
 }
 
 func TestCommandDescriptions(t *testing.T) {

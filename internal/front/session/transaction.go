@@ -90,8 +90,8 @@ func (t *Transaction) Queue(dst []byte, c command.Command) []byte {
 		}
 	}
 	if label, text := t.session.labelSetBy(c.Args); label != nil {
-		if !isLabel(text) {
-			return t.Refuse(dst, command.Error(errBadName))
+		if err := checkLabel(text); err != nil {
+			return t.Refuse(dst, err)
 		}
 		if t.labels == nil {
 			t.labels = map[*string]string{}
