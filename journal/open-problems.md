@@ -45,7 +45,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
 | On 4 MB, `BITOP` takes 11 to 15 ms and `BITCOUNT` 1.2 to 2, where Valkey takes 1.1 and 0.2. A tighter loop gained nothing measurable. A dense `PFCOUNT` has a third of Valkey's rate, since it stores no count | `exec/handler/bits.go` |
-| Settling a mass expiry of one hash's fields takes a scan of them, for which its partition may wait | [Field expiry](field-expiry.md) |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
 | Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID | [Adapters](adapters.md) |
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
@@ -55,6 +54,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | With a stalled archive, 11 of 32,000 writes once got `OOM` on disks of 900 MiB, written at 60 MB/s | It [did not come back](shared-backups.md#numbers), so it has no test |
 | An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again | `tools/importer` |
 | A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
-| The slow log lacks the work done inside a gateway | [The slow log](slow-log.md) |
 | After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
-| A convoy whose votes are too large fails, and the next is no smaller. Blocks under request IDs on the same two keys make about 400 a second | [Convoys](convoys.md) |
+| The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
+| A node answers `PUBLISH` for the first 2 s of a cut, and those messages are lost: 93 of 513 in a cut of 10 s. One that is cut only from the controllers misses subscribers who came after it was called down. The manual allows both, since a link has failed | [Messages that outlive a node](message-repeats.md) |
+| The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |

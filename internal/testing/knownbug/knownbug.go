@@ -19,7 +19,7 @@ func Expect(t testing.TB, bug string, symptom error) {
 	t.Helper()
 	ExpectSometimes(t, bug, symptom)
 	if symptom == nil {
-		t.Errorf("%s did not show: if it is fixed, make this an ordinary test and take it out of the README's known issues", bug)
+		t.Errorf("%s did not show: if it is fixed, make this an ordinary test and take it out of docs/known-issues.md", bug)
 	}
 }
 
