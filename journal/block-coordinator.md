@@ -69,8 +69,7 @@ Ten nodes and one gateway on 22 cores of a quiet AMD EPYC, with 5M members, 500,
 
 So an atomic match is a fifth to a third slower, and the aim of 10,000 a second at a p99 of 20 ms is missed. It takes 21 entries against 11. The profile on 9 cores is flat: the nodes' cores have half of the CPU, compactions a tenth, and the coordinator with its share of the driver 6%.
 
-Two gains were left unbuilt. A block that only reads could read the other slots, then the pivot, and then check the others' versions, with no lock or entry.
-And a connection's next block could prepare while its last one is decided.
+One gain is left unbuilt: a connection's next block could prepare while its last one is decided.
 
 ## Where a match's time goes
 
@@ -107,4 +106,58 @@ All three together, in three alternating runs of 4 s on 15 nodes with 1M members
 The highest rate did not change measurably. The waits did, though their runs followed a test of contention that the two commits served very differently.
 A run on 40M members passed its time limit, and gave no figure.
 
-Trimming will not close the gap. It needs fewer entries: a `Finish` that travels inside its partition's next entry, or one step for all of a node's slots. Fewer partitions have not been tried.
+## Fewer messages
+
+We next guessed that messages, syncs and wake-ups were the cost, and that a few large nodes would batch better. Both were wrong.
+Single unpaced runs of 5 s at 8c25d11 and its parent, on 22 cores, with 1M members and 500,000 players:
+
+| nodes | change, each on top of the last | atomic | separate | atomic p99 at 4,000, ms |
+| --- | --- | --- | --- | --- |
+| 6 | | 3,709 | 6,855 | 137 |
+| 12 | | 6,198 | 7,879 | 56 |
+| 12 | The gateway collects a tenth as often | 6,129 | 8,077 | 59 |
+| 12 | Its loops all wake once a millisecond | 6,498 | 8,724 | 35 |
+| 18 | | 5,380 | 9,364 | 47 |
+| 12 | 256 partitions, not 4,096 | 6,955 | 8,553 | 34 |
+
+A node applies entries on one thread, so few nodes leave cores idle. At the highest rate batches are large already, and the kernel has little over a quarter of the time.
+In a profile of six nodes on 11 cores, with both changes to the gateway, a match took 2.2 ms:
+
+| part | share |
+| --- | --- |
+| The gateway | 25% |
+| Applying entries, on three replicas | 17% |
+| Prefetching for them and for messages | 12% |
+| The rest of the nodes' loops | 21% |
+| Pebble | 10% |
+| The log's writes and syncs | 4% |
+| Go's scheduler and collector, huge pages and the rest | 11% |
+
+So 10,000 a second would fill all 22 cores, and a p99 of 20 ms needs about half of that cost.
+
+| option | verdict |
+| --- | --- |
+| Keep the vote's changes, so that commands do not run twice | Not built. All votes together take 1.3% |
+| One request for each node | Not built. Steps for one node share a write already, and its partitions still need an entry each |
+| A `Finish` inside its partition's next entry | Not built. At 10,000 a second that comes 40 ms later, and the keys would stay locked meanwhile. A `Finish` already shares its frames and syncs |
+| Steps leave on a beat of 1 ms (7d801c7) | Taken out. At 2,000 a second on 11 cores and tmpfs, p99 was 33 and 27 ms, against 41 and 16 without |
+| The gateway's loops wake on that beat | Not kept. It gave 31 and 23 ms there, but 35 against 59 and 39 against 78 in two single pairs on 22 cores and a disk. It would delay every other command too. It deserves a quiet machine |
+| A build guided by this profile | Not kept. 3,425 and 3,481 a second on 11 cores, against 3,031 to 3,543 in three runs without |
+| 64 MiB of ballast in the gateway's heap | Kept. Rarer collections took the gateway from 1.8 to 1.5 cores at 2,000 a second |
+| Reads without locks | Kept, below |
+
+## Reads without locks
+
+A block that only read logged two entries in each other slot and one at the pivot. Where it met a match, one of the two began again.
+It now reads the other slots, then the pivot, and then checks the others' versions (`coordinator/peek.go`). A node runs each as an ordinary read, so the engine has no new case.
+
+The price is a third round, and six if a key changes meanwhile. The benchmark's readers aim at a match under way, so theirs usually does, and they wait about twice as long as a match.
+After two such tries a block takes locks, or a busy key could starve it. The simulator catches three ways to break the order of the rounds, each within a second.
+
+## A stalled COPY
+
+Once in 20 runs, a test's `COPY` across slots met the gateway's timeout of 1.5 s, and the test was given 30 s. We took that back, and ran its first part 450 times on a busy machine, with each step and slow sync logged.
+Two runs took over 2 s. They were separate clusters, in the same two seconds, and all six nodes' syncs took 0.8 to 1.1 s, several ending in the same millisecond. No step was lost, repeated or swept. So the shared disk had stalled.
+
+That command was more exposed than others, since it made five commits in a row. The fourth only added the expiries, and sent the whole value again to do so. They now travel with the value.
+Restarting the timeout at each vote was rejected: it must end before a stock client's own, which would send the command again.

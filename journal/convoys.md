@@ -49,6 +49,12 @@ Each cell has blocks a second, and the longest wait in ms.
 The chosen rule has the shortest worst wait, which is what times out. It costs 8 to 23% with 10 to 40 keys.
 The rows with a star also took all of a block's slots for contended once a quarter were. That looked good in one real run. By itself it took the last column from 4,304 to 3,273, so it was dropped.
 
+## Too large
+
+A rider's replies can't be weighed beforehand, so a convoy's vote can pass the limit of 4 MiB. At first its riders then went on alone, and the next convoy was as large.
+Nobody starved, since keys go to the oldest block, but the convoys were lost. One that is refused for its size now keeps its older half and tries again, and the line grows by one rider at a time.
+With room for ten in a vote, 200 blocks take 29 commits and 7 refusals in `TestAConvoyThatIsTooLargeShrinks`. They took 194 and 3.
+
 ## The simulator
 
 `TestCrowds` has clients that share a gateway's lines, and die with it. Four new breakages are caught. One of them, a dropped call that stays in its share, passed 48,000 seeds until the workload had `LMPOP`.

@@ -14,7 +14,7 @@ import (
 
 // A convoy is the Host of a block that has the commands of several transactions, its riders, one after another. All of
 // those began before it, and none is answered until it has ended, so that order is as good as any.
-// If it fails and has changed nothing, each rider goes on alone, and so meets only errors of its own.
+// If it fails and has changed nothing, it is halved or each rider goes on alone, so a rider meets only errors of its own.
 type convoy struct {
 	Host
 	line   *line

@@ -9,6 +9,8 @@
 // A slot's commands are its share. Each attempt at a block has a name of its own, and sends these steps with BLOCKSTEP.
 // Any step may be lost, repeated or overtaken. The last three are accepted under overload and on a full disk.
 //
+//   - Peek reads a share, or checks that its keys are unchanged, with no lock and no entry. A block that only reads
+//     tries that twice before it takes locks.
 //   - Prepare, to every other slot, locks the share's keys. The primary tries the commands, undoes them, and votes with
 //     their replies. A later round replaces the share, for commands that depend on other slots' replies.
 //   - Decide runs the pivot's share, and stores a commit record, and the whole reply under the request ID.
@@ -33,6 +35,8 @@
 //   - T9: The pivot checks the request ID, and every final answer passes through it (exec/engine/pivot.go).
 //   - T10: A slot votes against a request ID that it knows for the same set of keys (exec/engine/participant.go).
 //   - T11: Primaries sweep: they send GiveUp for an old lock, and Finish for an old commit record (sweeper.go, node/sweeps.go).
+//   - T12: A block that peeks reads its pivot only after all its other slots have answered (client/coordinator/peek.go).
+//   - T13: It is answered only if, after that read, their keys prove unlocked and unchanged (client/coordinator/peek.go).
 //
 // A restore drops all records, and the pivot refuses votes from before it.
 //
@@ -47,8 +51,8 @@
 //
 // A coordinator runs blocks that want the same keys as one, a convoy, which nodes can't tell from any other block.
 //
-//   - C1: A block is refused or tried again only when its convoy is known to have changed nothing. After an error it goes
-//     on alone (client/coordinator/convoy.go).
+//   - C1: A block is refused or tried again only when its convoy is known to have changed nothing. A convoy that is too
+//     large is halved, and after any other error each block goes on alone (client/coordinator/convoy.go).
 //   - C2: Commands across slots share rounds by guessing their replies. A convoy commits only when the latest votes lead to
 //     the very same shares (client/coordinator/replay.go).
 package twophase
