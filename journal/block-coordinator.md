@@ -154,6 +154,23 @@ It now reads the other slots, then the pivot, and then checks the others' versio
 The price is a third round, and six if a key changes meanwhile. The benchmark's readers aim at a match under way, so theirs usually does, and they wait about twice as long as a match.
 After two such tries a block takes locks, or a busy key could starve it. The simulator catches three ways to break the order of the rounds, each within a second.
 
+## On 40 million members
+
+One cluster of 14 nodes at 615d776 had 22 cores, a million players and 400 connections. Runs of 9 s alternated between its gateway and that of b2b739b, which has no ballast and locks for reads.
+The host withheld up to 3.7 cores, and a time limit cut the third round short.
+
+| | b2b739b | 615d776 |
+| --- | --- | --- |
+| Atomic matches a second, unpaced | 5,090, 5,061, 5,580 | 5,138, 5,057, 5,779 |
+| As separate blocks | | 6,320, 6,684, 7,678 |
+| p99 in ms at 4,000 | 1,090, 700, 69 | 93, 59 |
+| At 3,000 | | 56 |
+| At 2,000 | | 30, 13 |
+| At 1,000 | | 19 |
+| A read's p50 in ms, unpaced | 89, 85, 81 | 108, 106, 101 |
+
+The highest rate did not change. Nor can we claim the shorter tail: the host withheld more in the older gateway's two bad runs. No atomic run showed half a match or a wrong account.
+
 ## A stalled COPY
 
 Once in 20 runs, a test's `COPY` across slots met the gateway's timeout of 1.5 s, and the test was given 30 s. We took that back, and ran its first part 450 times on a busy machine, with each step and slow sync logged.

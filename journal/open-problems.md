@@ -33,7 +33,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | The finale's p99 is 1 to 2 ms higher than release 0.2's | [Slow updates](slow-updates.md) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
-| An atomic match is a quarter slower than separate blocks, reaches 6,000 a second and not 10,000, and has not been timed on 40M members | Total CPU, in a flat profile: [the coordinator](block-coordinator.md#where-a-matchs-time-goes) |
+| An atomic match is a quarter slower than separate blocks, and on 40M members reaches 5,800 a second, not 10,000. Its p99 passes 20 ms near 2,000 | Total CPU, in a flat profile: [the coordinator](block-coordinator.md#fewer-messages) |
 | Blocks on the same two keys make only some hundreds a second if they have request IDs or guards, or are scripts that store what they read. On a crowded machine 200 workers with such a script reach the timeout | [Convoys](convoys.md) |
 
 ## Left at the edges
