@@ -206,13 +206,13 @@ func (d dataset) randomCommands(templates [][]string, least int) (commands [][]a
 	return commands
 }
 
-// settledCPU waits until a system uses less than half a core, and returns its CPU time.
+// settledCPU waits until a system uses less than half a core, or its setting allows no longer, and returns its CPU time.
 func settledCPU(s *system) time.Duration {
 	const step = 40 * time.Millisecond
-	for before := s.cpu(); ; {
+	for before, started := s.cpu(), time.Now(); ; {
 		time.Sleep(step)
 		after := s.cpu()
-		if after-before < step/2 {
+		if after-before < step/2 || time.Since(started) >= s.setting.Settle {
 			return after
 		}
 		before = after

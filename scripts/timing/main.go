@@ -17,16 +17,18 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
 
 // setting says where and how the systems under test run.
 type setting struct {
-	Tallow      string `default:"tallow" help:"The tallow program. valkey-server and valkey-cli must be on PATH."`
-	ServerCores string `help:"Cores for all of a system's processes, as taskset takes them (default: this program's)."`
-	Port        int    `default:"7400" help:"The first of 60 loopback ports to use."`
-	Dir         string `help:"Where the temporary data goes (default: $TMPDIR). Use a real disk."`
+	Tallow      string        `default:"tallow" help:"The tallow program. valkey-server and valkey-cli must be on PATH."`
+	ServerCores string        `help:"Cores for all of a system's processes, as taskset takes them (default: this program's)."`
+	Port        int           `default:"7400" help:"The first of 60 loopback ports to use."`
+	Dir         string        `help:"Where the temporary data goes (default: $TMPDIR). Use a real disk."`
+	Settle      time.Duration `default:"10s" help:"The longest wait for a system's background work after its turn. A short one leaves some out of the CPU times."`
 }
 
 func main() {
