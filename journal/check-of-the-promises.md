@@ -1,8 +1,98 @@
-# A check of the fixes to the core promises
+# Checks of the promises
+
+Each check was made by someone who wrote none of the code. The newest comes first.
+
+## Blocks across slots, five copies and the new commands
+
+The brief, issues 38 to 45 and the manual make 124 promises. Records of clients under faults checked 27 of them, and 41 in part. One more was broken, and is fixed. The other 55 were not checked.
+
+### Method
+
+A cluster had four nodes and three controllers, or six and five with five copies. It had 16 partitions and three gateways, and each process had its own network namespace.
+Clients used the gateways, the nodes, the Go client, and all four adapters in both modes. They wrote down each request with its reply and times, and a separate program judged that record afterwards.
+
+Nodes, gateways and controllers were killed, paused, cut off and wiped, and partitions moved. Clients could still reach a node that was cut off.
+Two tricks made races common. One gateway was frozen for a few milliseconds dozens of times a second, which stretches the gaps between a block's rounds. And one in 40 writes from the raw and Go clients was abandoned within about 3 ms, so that its retry raced it.
+
+| subject | what had to hold |
+| --- | --- |
+| Blocks and scripts | All of a block's appends are there, once, at the places replied, or none is. A refused one leaves nothing. A script's random value is the one stored |
+| Strict serializability | Each list, stream and score numbers its own states, so every reply says which writes came before and after. Those dependencies and real time form no cycle |
+| Reads without locks | They join that order. A token that moves between two keys is seen exactly once, though a reader may find its key absent twice |
+| Gold | Every audit adds up, every balance follows from its history, and no guarded wallet goes below 0 |
+| A board of 200,000 | Each update counts once. Each rank, from a primary or a backup, is the one computed from the score |
+| Five copies | All of this, while two machines vanish with their disks: any two, the controllers' leader among them, or a primary and the last backup that it reaches |
+| Blocking pops | Each job is popped once and in order, or is still queued. No null while a job was there throughout |
+| Streams | A group delivers each entry once and in order. Its final pending list, owners and counts follow from the replies |
+| Field expiry | No field goes early, stays late or returns, while `HPERSIST` and `HPEXPIRE` race its end |
+| Messages of blocks | None is heard twice, or without its block |
+| Backups and the archive | Restored into a new cluster, each is one more read in the serial order |
+| Request IDs | A later repeat gets the first reply |
+
+### Results
+
+At ab07bde7, which has the fix below, five runs held: 712,231 operations under 113 faults. One of them is a repeat, with the same seed, of a run that the recorder spoiled, as told below. The other four had:
+
+| | count |
+| --- | --- |
+| Operations in the serial order | 376,809 |
+| Blocks that only read; audits of the gold among them | 60,972; 6,935 |
+| Score updates; exact ranks | 144,224; 440,440 |
+| Reads at backups | 47,132 |
+| Writes that were in doubt and then settled; later repeats | 5,660; 20,043 |
+| Jobs popped; stream deliveries; expiring fields | 10,565; 33,692; 7,573 |
+| Calls through adapters | 45,306 |
+| Backups restored; instants of the archive | 12; 15 |
+| Pairs of machines lost | 21 |
+
+A killed archiver lacked at most 0.94 s of writes. The older checker for single slots passed beside them, with TLS and power cuts: 388,343 operations under 40 faults.
+
+At 615d776a, a cluster alone on 12 cores lost 16 pairs during 717,872 operations, and no write. Every partition served again within 0.46 s.
+With four clusters on those cores, 4 of the 21 pairs took longer than the promised second, and the worst 2.15 s.
+
+### What it found
+
+**A stopping gateway said that a full queue was empty, and could lose a job.** On SIGTERM it cancelled each blocking command and answered null, even if the command had not yet looked at its keys.
+The first sign was one such null in 125,000 operations. The code showed a worse form: the retry of a pop got null in place of the job that it had taken. `XREADGROUP` and `XREAD` across slots got it even without `BLOCK`.
+
+A stop now ends the wait as a timeout would, with a last look (98189671). Under the same 15 stops, the old build lost three jobs and three deliveries of stream entries, and the new one none.
+Two earlier runs of the old build showed nothing, so one pass says little about this fault. `TestStopAnswersNoBlockingCommandBeforeItHasLooked` forces it, by pausing the nodes.
+
+**A runaway script that is retried keeps its partition busy.** The first five-copy run had a client that sent an endless loop, and retried it after 5 s of silence. On crowded cores the limit on steps took longer than that, and its `OOM` is not remembered, so the retries never ended.
+That partition's backups were not ready for 75 s, and the run was abandoned. The manual gives both rules, so nothing was changed. Later runs stop their script by the memory limit instead.
+
+### Can the checks fail?
+
+A record was falsified in 55 ways, one at a time, and the check meant for each caught it. Six builds with one rule removed were caught too:
+
+| rule removed | what showed it |
+| --- | --- |
+| A reading block checks its other slots again | 36 wrong totals, 83 wrong tokens, a cycle |
+| A key that is absent twice may have changed | 29 wrong tokens, and nothing else |
+| Only the pivot frees a lock | 3 torn blocks, 36 wrong totals |
+| A backup applies the log before it reads | A cycle, and a field that returned |
+| A primary confirms its reads | A cycle |
+| Five copies commit on three | A lost write and 58 wrong totals, within four pairs |
+
+The last one passed a first run of three pairs. The fault that leaves a primary one backup was then made more frequent.
+Four other alarms were the check's own mistakes. Repeats through go-redis lacked their ID, a Python client was still connecting at the first fault, and the judge could not read a repeated null.
+The fourth spoiled a run: a `RENAME` in doubt got `no such key`, and the recorder retried it for ever. The record shows that the reply was right, since the moves before it had been refused. Such replies are now judged too.
+
+### Not checked
+
+- Size and speed. The load was a few thousand operations a second at most, so reads on extra socket threads, and clients that turn to backups by themselves, may not have been reached.
+- Unsynced writes under the new features: their folders were in memory. Only the run on single slots cut the power.
+- Wrong clocks, full disks, zones, a change of the number of copies, drains and upgrades.
+- The order of waiters, pops without an ID, reads from `$`, trimmed streams, and the time for which a lock stays.
+- Adapters' pipelines, `WATCH` and key walks.
+- S3, `restore --match`, and request IDs, groups and field expiry after a restore.
+- Users, import, export and the operators' tools.
+
+## A check of the fixes to the core promises
 
 Someone who wrote none of the fixes for shared machines, clocks, repair, folders and ordinary mistakes tried each fault in other forms, on real processes. The 41 black-box cases that came with the faults passed at 8f00777.
 
-## What it found
+### What it found
 
 | fault | how it showed | fix |
 | --- | --- | --- |
@@ -12,7 +102,7 @@ Someone who wrote none of the fixes for shared machines, clocks, repair, folders
 
 The first version of the last fix kept such a node out always. On a cluster whose disks are all slow, no candidate might then have activated.
 
-## What held
+### What held
 
 | area | other forms tried |
 | --- | --- |
@@ -28,12 +118,12 @@ The first version of the last fix kept such a node out always. On a cluster whos
 
 One round of folders ended in a refusal, rightly. A node was out of the set, so a second one's empty folder was borne. Both were refilled and served, and then both got their old folders back.
 
-## Limits that stay
+### Limits that stay
 
 - An argument over 512 MiB ends the connection, as in Redis. redis-py then sends its whole pipeline four times.
 - If all clocks are over 30 days behind at a restart and are then put right, the cluster does not follow until all nodes have stopped. Status says so.
 
-## Rolled-back controllers can't be made safe
+### Rolled-back controllers can't be made safe
 
 [Controllers on old folders](lost-folders.md) act on the old map until they hear a node that has seen a later one. Could they first wait until enough of a partition's nodes vouch for the map?
 
@@ -44,7 +134,7 @@ Waiting for A would end failovers whenever a primary dies while the controllers 
 An ordinary mistake does not reach the loss. After restarts every member must answer, and one of them has taken part in any later change. So it needs processes that have run since before
 the folders were copied, and have been cut off from the controllers ever since, or else an empty disk under the only member that knew. The old controllers must then reach those, and none of the nodes that the true ones reached.
 
-## The first million seeds
+### The first million seeds
 
 Seeds 1 to 1,000,000 at dc437e9 lost no write and gave no wrong answer. Four stalled. Two were the hung log above. In the third, the hung node joined in the 20 ms for which the sound
 backup was restarting, so a primary now keeps it out always, and only a candidate may take it. In the fourth, four of six machines had failed, two of them only cut off from their peers. Both sound
@@ -57,7 +147,7 @@ folder. That map had no say on the versions that it had skipped, so it vouched f
 The simulator had also stopped reaching the refusal for overload, which its check of coverage showed. It now has a surge. My first version woke each held request in a turn of its own, and each
 turn made a waiter for every held request, so one run took 68 GB.
 
-## Where pauses, streamed results and name filters meet
+### Where pauses, streamed results and name filters meet
 
 These were built side by side, so f602f98 was checked by someone who wrote none of them. The machine had a load of 45 to 80 on 32 cores, which makes every time below too long.
 
