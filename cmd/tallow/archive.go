@@ -14,7 +14,7 @@ import (
 type archiveCommand struct {
 	Folder   backupPath    `arg:"" help:"A folder on this machine, or s3://bucket/prefix: new, empty, or with this cluster's archive."`
 	Keep     time.Duration `default:"168h" help:"How far back instants can be restored. What only older ones need is deleted."`
-	Once     bool          `xor:"mode" help:"Exit after the first instant. That makes a backup which needs no replay until it is restored, and goes on after an interruption."`
+	Once     bool          `xor:"mode" typed:"" help:"Exit after the first instant. That makes a backup which needs no replay until it is restored, and goes on after an interruption."`
 	Forget   bool          `xor:"mode" typed:"" help:"Tell the cluster that this archive has been stopped for good, so that it no longer reports the lag. No file is deleted."`
 	WorkDir  localPath     `placeholder:"DIR" help:"Where partitions wait on their way to S3 (default: the folder for temporary files)."`
 	Parallel int           `default:"16" help:"How many partitions to copy at once."`

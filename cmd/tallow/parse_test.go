@@ -101,6 +101,7 @@ func TestDoubtfulSettingsAreRefused(t *testing.T) {
 		{"TALLOW_HTTP_PORT", nodeLine, "TALLOW_HTTP_PORT=9400"},
 
 		{"only on the command line", "recover", "TALLOW_ACCEPT_DATA_LOSS=true"},
+		{"only on the command line", "archive|history", "TALLOW_ONCE=true"},
 		{"only on the command line", "import|--from|old", "TALLOW_REPLACE=1"},
 		{"only on the command line", "import|--from|old", "TALLOW_ALLOW_PARTIAL=1"},
 		{"only on the command line", "restore", "TALLOW_ABANDON=1"},
