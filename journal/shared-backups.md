@@ -14,6 +14,7 @@ Only the last of each was built.
 | Where are a share's copies, for S3? | In the bucket any machine could resume, but the traffic doubles, and nothing stops a stalled run from overwriting a finished file. They stay in the work folder, under a lock, and a vote names that folder. The price: if it is lost after the vote, so is the backup |
 | How does a run know what a file is? | Ordered renames and markers need a sync between every two steps. A journal has each file's checksum instead, and a file is whatever its checksum says. Nothing is synced before the vote, since whatever is lost until then can be copied again |
 | How long is the log kept? | 15 s is too short to restart anything. It is `--resume-within`, and a run that has its cut gives the lease back |
+| What if the instant is old? | At first a nightly job that met yesterday's interrupted backup finished it and exited with 0. It is still finished, but past `--resume-within` the command exits with 1 |
 
 A backup without `--share` is share 1 of 1, so there is one path. A block that is locked at the cut may have its commit record in another share, so each share posts its records after its first pass.
 

@@ -46,7 +46,7 @@ func (f transferFlags) options(dir backupPath) (backup.Options, error) {
 type backupCommand struct {
 	Folder       backupPath    `arg:"" help:"A folder on this machine, or s3://bucket/prefix: new, empty, or with the unfinished backup to go on with."`
 	Share        backup.Share  `placeholder:"I/N" help:"Take one of N shares of the partitions, so that N machines can work on one backup. All must run at once, into the same place. The last to finish completes it."`
-	ResumeWithin time.Duration `default:"10m" help:"How long the nodes keep their logs for a run that has stopped, and the other shares wait for it. A later run may have to copy partitions again."`
+	ResumeWithin time.Duration `default:"10m" help:"How long the nodes keep their logs for a run that has stopped, and the other shares wait for it. A later run may have to copy partitions again, and exits with 1 if it finishes a backup of an older instant."`
 	Transfer     transferFlags `embed:""`
 }
 
@@ -66,6 +66,7 @@ func (c backupCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--resume-within must be from 15s to 24h, not %s", c.ResumeWithin)
 	}
 	options.Share, options.ResumeWithin = c.Share, c.ResumeWithin
+	began := time.Now()
 	taken, err := backup.Take(ctx, options)
 	if err != nil {
 		return err
@@ -73,6 +74,11 @@ func (c backupCommand) Run(ctx context.Context) error {
 	if taken.Manifest == nil {
 		fmt.Printf("share %v is done; the backup cannot be restored until shares %v are done too\n", c.Share, taken.Left)
 		return nil
+	}
+	// A nightly job must not take yesterday's interrupted backup for today's.
+	if !taken.Instant.IsZero() && began.Sub(taken.Instant) > c.ResumeWithin {
+		return fmt.Errorf("finished an earlier backup in %q, %s; it can be restored, but lacks the writes since, so back up again into a new folder",
+			c.Folder, describeInstant(taken.Manifest))
 	}
 	fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(taken.Manifest))
 	if taken.Instant.IsZero() {

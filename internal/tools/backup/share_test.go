@@ -89,6 +89,24 @@ func TestShareGivesUpOnOneThatDoesNotRun(t *testing.T) {
 	cluster.MustRun("restore", dir, "--check")
 }
 
+func TestFinishingAnOldBackupDoesNotPassForANewOne(t *testing.T) {
+	t.Parallel()
+	const resumeWithin = 15 * time.Second
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2})
+	dir := t.TempDir()
+	second := launch(cluster, "backup", dir, "--share", "2/2")
+	awaitFile(t, filepath.Join(dir, "shares", "2-ready-1"))
+	second.Kill()
+	first := launch(cluster, "backup", dir, "--share", "1/2")
+	awaitFile(t, filepath.Join(dir, "shares", "1-vote-1"))
+	first.Kill()
+	time.Sleep(resumeWithin)
+
+	cluster.MustRun("backup", dir, "--share", "2/2")
+	wantRefusal(t, cluster, "lacks the writes since", "backup", dir, "--share", "1/2", "--resume-within", resumeWithin.String())
+	cluster.MustRun("restore", dir, "--check")
+}
+
 func TestNodesKeepTheLogThatAKilledBackupLacks(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2, Env: []string{"TALLOW_COPY_RATE=1MiB", "TALLOW_KEEP_LOG=1MiB"}})
