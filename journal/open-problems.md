@@ -18,7 +18,7 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | Overwriting a small store of values under 256 B takes 2.6 times its size | 0.3 GB on 1 GiB: level 0, the base level and one compaction each take about 0.2 GB | Size the upper levels by the data. Pebble fixes them at its opening |
 | The game's highest rate is level with Valkey's, and is bound by total CPU | [A flat profile](highest-rates.md) | Shards, and a second core for one board, are not built |
 | A rewrite of a blob file can still panic on damage to a table | Pebble reads one block of each table for it, and the next start finds the cause in the `crash` file | Check `records.CrashShowsCorruption` and `checkedFiles` at each upgrade of Pebble |
-| Disk use had not levelled off after an hour at 12 GB | It grew 8% | A longer `scripts/soak.sh`, on a quiet machine |
+| An hour of cold data missed the p99 of 10 ms, and no run has outlasted Pebble's regrouping of a bulk load | [The median minute had 26 ms on a busy host, and garbage peaked at 13%](cold-hour.md) | Eight hours of `scripts/soak.sh`, on a quiet machine |
 | A request of tens of MiB delays the node's other writes, and several at once can pass a small budget | 31 MiB: 320 to 410 ms. Four at once with 512 MiB: 620 MiB | The log, the links and Pebble each copy it whole. Send and log it in parts |
 | A connection's loop parses a long request in one piece | 300,000 keys: 52 to 77 ms | `resp.Parser`, `command.Parse` and `AppendPayload` |
 
