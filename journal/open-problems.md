@@ -8,7 +8,7 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | The finale's tail misses its targets over 11 minutes | p99 6.3 ms and p99.9 18, in [one run](highest-rates.md#runs-at-fixed-rates) on a busy host | Repeat it on a quiet host, and trace syncs and compactions in minute 9, whose bad seconds the generator did not share |
 | The finale's p99 is twice Valkey's | 4.5 to 5.2 ms, against 2.1 | A write waits for the page read before it, so [a clump takes several commits](slow-updates.md#a-clump-takes-several-commits) |
 | The gateway adds 1.5 ms to the finale's p99, and has 0.45 of Valkey's rate in the median command | [The request path](gateway-path.md#where-the-gateways-cpu-goes) | Its loops never spin or own a core, as a node's do |
-| Large values are written at an eighth of Valkey's rate | `SET` of 100 KB from 6 callers: 1,100 a second against 8,100. `SETRANGE` in 100 KB: 0.12 | The wait is [the log's sync](slow-updates.md#writes-of-100-kb), on a disk that three nodes share. Each writes a value up to three times |
+| Large values are written at a thirteenth of Valkey's rate, or 0.7 of a Valkey that syncs | `SET` of 100 KB from 6 callers: 840 a second, against 11,000 and 1,190. `SETRANGE` in 100 KB: 0.12 | Each node writes a value up to three times: [the disk's limit](timing-runs.md#the-disks-limit-for-100-kb) |
 | A cluster from release 0.1 keeps up to six partners a node | 3.5 packets an operation, against 3.2 | Hand each copyset to one member; see [commit-path.md](commit-path.md) |
 | Rounds may lengthen the game's tail near its limit, and save no CPU on small machines | p99 of other operations 20.5 ms against 8.5 at 90,000, in one short run | A search with `asking.urgent` always set; then wake-ups |
 | Stalls and a starved primary miss their targets on a full machine | Worst of 10: killed 320 ms, paused 382, cut off 452; a few requests are refused after each | Measure one cluster alone. Then look at the 3,000 clients that reach the new primary at once |
@@ -44,7 +44,8 @@ Two rules that a change can break without any compiler error: every path that wr
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
-| On 4 MB, `BITOP` takes 11 to 15 ms and `BITCOUNT` 1.2 to 2, where Valkey takes 1.1 and 0.2. A tighter loop gained nothing measurable. A dense `PFCOUNT` has a third of Valkey's rate, since it stores no count | `exec/handler/bits.go` |
+| On 3 MB, `BITCOUNT` has a seventh of Valkey's rate, and `BITOP` half. A dense `PFMERGE` has a seventh. The first random picks from a large hash or set have a twentieth or less | [Timing runs](timing-runs.md) |
+| The gateway and the Go client run a pipeline of `XADD` and `XREADGROUP` at a third of a stock client's rate. The adapters for redis-py and go-redis's cluster client give each `PUBLISH` a round trip | `Command.GoesInRounds`, `adapters/goredis/session.go` |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
 | Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID | [Adapters](adapters.md) |
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
@@ -53,7 +54,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | An archive passes through one process. Small keys restore at 20 to 27 MiB/s on three nodes. A backup to S3 is lost with a share's work folder, once it has its cut | [Shared backups](shared-backups.md) |
 | With a stalled archive, 11 of 32,000 writes once got `OOM` on disks of 900 MiB, written at 60 MB/s | It [did not come back](shared-backups.md#numbers), so it has no test |
 | An export made 8,000 keys a second on a busy machine. A killed `import --follow` must start again | `tools/importer` |
-| A long `XRANGE` is built whole. A large `XTRIM`, `BITOP` or `BITCOUNT` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
+| A long `XRANGE` is built whole. A large `XTRIM` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
 | After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
 | The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
 | A node answers `PUBLISH` for the first 2 s of a cut, and those messages are lost: 93 of 513 in a cut of 10 s. One that is cut only from the controllers misses subscribers who came after it was called down. The manual allows both, since a link has failed | [Messages that outlive a node](message-repeats.md) |
