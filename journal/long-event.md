@@ -7,7 +7,7 @@ The three folders grew by about 600 MiB a minute to 11,235, and then fell to 10,
 
 **One backlog is not explained.** From second 473 to 481 the cluster served as few as 76,000 operations a second, and waits reached 5.3 s. No node logged anything, and there was no failover.
 In the first seconds updates waited 2 s while the generator was only 0.1 s late, so it began in the nodes. Builds and tests may have run on the same disk and some of the same cores just then, but nothing was recording that.
-Clearing it took until second 510, at the generator's limit. Repeat the run on an idle machine, with the nodes' metrics, before blaming the neighbours.
+Clearing it took until second 510, at the generator's limit. A second run had a backlog too, which was [the generator's](world-event.md#the-backlog-of-the-long-runs).
 
 A first attempt was stopped after a minute, since tests shared the generator's cores and it sent only 240,000 a second.
 

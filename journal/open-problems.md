@@ -29,7 +29,8 @@ Two rules that a change can break without any compiler error: every path that wr
 | problem | where to start |
 | --- | --- |
 | The primary's core tops out near 170,000 updates a second, and the peaks bring 200,000. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
-| The generator takes 19 µs an operation, so ten cores fall behind in the peaks | Its profile is flat, and nearly half in the kernel: [generator loops](generator-loops.md) |
+| The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate, a kill at its full rate, and a long run with the present checker have not been timed | [The world event](world-event.md) |
+| After a kill on crowded cores, single updates waited 0.5 to 0.85 s, though the gap was under 125 ms | [The new primary's socket threads](world-event.md#killing-the-primary) |
 | The finale's p99 is 1 to 2 ms higher than release 0.2's | [Slow updates](slow-updates.md) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
