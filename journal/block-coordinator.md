@@ -178,3 +178,4 @@ Two runs took over 2 s. They were separate clusters, in the same two seconds, an
 
 That command was more exposed than others, since it made five commits in a row. The fourth only added the expiries, and sent the whole value again to do so. They now travel with the value.
 Restarting the timeout at each vote was rejected: it must end before a stock client's own, which would send the command again.
+With four commits the test passed 20 runs alone. It then timed out in a run of its whole package, at a load average in the hundreds. That run was not traced, so its cause is unproven.
