@@ -6,7 +6,7 @@ As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
 | --- | --- | --- |
 | A process that lacks the CPU to refuse 17 attempts for each one that it serves answers late | The game through a gateway on two shared cores: 12 to 50% of its highest rate at five times. A node on a busy host: 58,000 prompt of 400,000 | The gateway now refuses followers unparsed, which is unmeasured. A node could too, by comparing keys. Recognise the overload sooner, before the first wait passes a second |
 | The finale's tail misses its targets over 11 minutes | p99 6.3 ms and p99.9 18, in [one run](highest-rates.md#runs-at-fixed-rates) on a busy host | Repeat it on a quiet host, and trace syncs and compactions in minute 9, whose bad seconds the generator did not share |
-| The finale's p99 is twice Valkey's | 4.5 to 5.2 ms, against 2.1 | A write waits for the page read before it, so [a clump takes several commits](slow-updates.md#a-clump-takes-several-commits) |
+| The finale's p99 is above Valkey's | 3.5 ms in the median run, against 2.1 | Syncers that wait for a core, and [stalls of several ms](passing-pages.md#what-is-left) that we have not explained |
 | The gateway adds 1.5 ms to the finale's p99, and has 0.45 of Valkey's rate in the median command | [The request path](gateway-path.md#where-the-gateways-cpu-goes) | Its loops never spin or own a core, as a node's do |
 | Large values are written at a thirteenth of Valkey's rate, or 0.7 of a Valkey that syncs | `SET` of 100 KB from 6 callers: 840 a second, against 11,000 and 1,190. `SETRANGE` in 100 KB: 0.12 | Each node writes a value up to three times: [the disk's limit](timing-runs.md#the-disks-limit-for-100-kb) |
 | A cluster from release 0.1 keeps up to six partners a node | 3.5 packets an operation, against 3.2 | Hand each copyset to one member; see [commit-path.md](commit-path.md) |
@@ -31,7 +31,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | The primary's core tops out near 170,000 updates a second, and the peaks bring 200,000. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
 | The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate, a kill at its full rate, and a long run with the present checker have not been timed | [The world event](world-event.md) |
 | After a kill on crowded cores, single updates waited 0.5 to 0.85 s, though the gap was under 125 ms | [The new primary's socket threads](world-event.md#killing-the-primary) |
-| The finale's p99 is 1 to 2 ms higher than release 0.2's | [Slow updates](slow-updates.md) |
+| The finale's p99 is about 0.5 ms higher than release 0.2's | [Whole runs](passing-pages.md#whole-runs) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
 | An atomic match is a quarter slower than separate blocks, and on 40M members reaches 5,800 a second, not 10,000. Its p99 passes 20 ms near 2,000 | Total CPU, in a flat profile: [the coordinator](block-coordinator.md#fewer-messages) |

@@ -38,6 +38,23 @@ Reservations stop when a quarter of the buffers is in use, which is 20 pages of 
 The page may be running on the core when the increment comes, so one atomic word decides who was first (`proto/call/assurance.go`).
 Writes that remove or overwrite still wait, since a crash between their commit and the page's reply would lose what the page showed. So does every write at the gateway, and every block.
 
+## Whole runs
+
+These took turns on one quiet machine, for 8 s at 30,000 a second and 5 s at 60,000. They are score p99s in ms. **At 30,000 Tallow is still behind both 0.2.0 and Valkey.**
+
+| system | 30,000 | cores | 60,000 |
+| --- | --- | --- | --- |
+| `6345663` | 3.46, 3.28, 4.61 | 3.4, 3.3, 4.3 | 5.15, 6.30, 10.6 |
+| That, with `--socket-threads 4` | 3.89, 4.32, 4.67 | 2.9, 2.8, 3.2 | 18.8, 6.37, 10.2 |
+| 0.2.0 | 3.38, 2.73, 2.91 | 5.4, 5.2, 5.2 | 8.64, 45.6, 13.5 |
+| Valkey 9.1 | 2.13, 1.61, 6.75 | 5.6, 5.1, 5.6 | 39.9, 9.15, 43.5 |
+
+One run of `cb95105` with the Go client's tagged replies, on another machine, had 2.78 and 5.21, and an exact ledger.
+
+The searches for the highest rates failed. On that second machine the host withheld up to 12 cores during them: Tallow did not survive 30,000, and the searches of 0.2.0 and Valkey 9.1 ended at 20,000 and 14,000.
+On a busy machine with four cores for the generator, two pairs of searches with holds of 5 s gave Tallow 39,000 and 34,000 in the finale, and Valkey 9.2 26,000 and 21,000.
+In the game they gave 16,000 and 26,000, against 12,000 and 26,000. All of these measure the machine, and not the systems.
+
 ## What is left
 
 The commit is half of the median update, and a third to a half of a slow one. The log's write and flush took 140 and 155 µs, and 600 each at p99. The slowest seconds have stalls of several ms in any stage.
