@@ -3,6 +3,7 @@ package engine_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/exec/engine"
@@ -60,5 +61,21 @@ func TestDamagedHyperLogLogsAreRefusedOrCounted(t *testing.T) {
 	}
 	if refused == 0 {
 		t.Error("no damage was noticed")
+	}
+}
+
+func TestAMergeOfADamagedHyperLogLogChangesNothing(t *testing.T) {
+	for _, elements := range []int{5, 5000} { // sparse and dense
+		n := newNode(t, engine.Options{})
+		n.fill("PFADD", "{t}into", elements, func(i int) []string { return words(playerName(i)) })
+		n.do("PFADD {t}damaged a b c d e f g h")
+		n.do("APPEND {t}damaged hello")
+		before := n.do("GET {t}into").Text()
+		for _, sources := range words("{t}damaged", "{t}damaged {t}absent") {
+			reply := n.do("PFMERGE {t}into " + sources)
+			if !strings.HasPrefix(reply.Text(), "INVALIDOBJ") || n.do("GET {t}into").Text() != before {
+				t.Fatalf("a merge of %s into %d elements gave %s", sources, elements, reply)
+			}
+		}
 	}
 }

@@ -95,7 +95,7 @@ func mergeSketches(c *run) {
 			sketch.Merge(&others)
 		}
 	}
-	if c.ok() {
+	if c.requireSound(&sketch) {
 		key.SetValue(sketch.Bytes)
 		c.okay()
 	}
