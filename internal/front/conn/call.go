@@ -49,7 +49,7 @@ type Call struct {
 	bytes                           int // counted in the conn's callBytes
 	requestBytes                    int // the part of those that its request takes
 	pageBytes                       int // see command.Command.MostPageBytes
-	increments                      bool
+	increments, publishes           bool
 	answered                        bool
 	pulling                         bool   // its stream's next piece is being made, or its reply rendered
 	estimated                       bool   // it counts in a replyEstimate

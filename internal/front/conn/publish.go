@@ -25,7 +25,7 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 		op.Refuse(err.Error())
 		return
 	}
-	op.Slot = clustermap.SlotOf(message.Channel)
+	op.Slot, op.publishes = clustermap.SlotOf(message.Channel), true
 	op.holdRequest(len(message.Channel) + 2*len(message.Payload))
 	followsNothing := op.Since == op.Number && c.order.tagged
 	if followsNothing || len(c.unpublished) == 0 && c.started.first == nil {

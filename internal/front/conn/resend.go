@@ -26,10 +26,12 @@ func (op *Call) preventResend() {
 	op.Reply.Body = resp.AppendError(nil, partlyRunPrefix+resp.ErrorMessage(op.Reply.Body))
 }
 
-// precedesWrite reports whether a write without a request ID has run behind the call, or may yet.
+// precedesWrite reports whether a PUBLISH, or a write without a request ID, has run behind the call, or may yet.
 func (op *Call) precedesWrite() bool {
 	for later := op.nextReply; later != nil; later = later.nextReply {
-		if !later.Write || later.hasID {
+		isPlainWrite := later.Write && !later.hasID
+		mayPublish := later.publishes && !op.Write // no message is sent behind a refused write
+		if !isPlainWrite && !mayPublish {
 			continue
 		}
 		if !later.answered || later.pulling {

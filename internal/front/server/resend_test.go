@@ -1,7 +1,9 @@
 package server
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,8 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/pubsub"
 )
 
 // runPipeline has go-redis send commands as one pipeline, and returns the first error.
@@ -65,4 +69,40 @@ func TestGoRedisMayRetryAPipelineThatIsSafeToRepeat(t *testing.T) {
 			t.Errorf("got %v, want %s", err, code)
 		}
 	}
+}
+
+// newsOnly is a cluster in which only the channel "news" has a hub.
+type newsOnly struct{ life context.Context }
+
+func (newsOnly) Replicas(clustermap.Slot) []string { return nil }
+func (newsOnly) Locate(context.Context, string)    {}
+func (newsOnly) Owner(slot clustermap.Slot) string { return fmt.Sprint(slot) }
+
+func (c newsOnly) Dial(_ context.Context, address string) (net.Conn, error) {
+	if address != c.Owner(clustermap.SlotOf("news")) {
+		return nil, net.ErrClosed
+	}
+	layout := &clustermap.Map{
+		Level: clustermap.Level4, Nodes: []*clustermap.Node{{ID: 1}},
+		Partitions: []*clustermap.Partition{{Leader: clustermap.Member{Node: 1}}},
+	}
+	ours, theirs := net.Pipe()
+	go pubsub.NewHub(1, func() *clustermap.Map { return layout }, 1<<20).Serve(c.life, theirs)
+	return ours, nil
+}
+
+func TestGoRedisRepeatsNoMessageBehindARefusedFirstCommand(t *testing.T) {
+	t.Parallel()
+	relay := pubsub.NewRelay(t.Context(), newsOnly{t.Context()})
+	f := start(t, variants[0], conn.Config{Relay: relay}, newFakeBackend())
+	err := runPipeline(t, f, redis.Options{MaxRetries: -1}, "PUBLISH hubless 1", "PUBLISH news 1")
+	if !strings.HasPrefix(fmt.Sprint(err), "UNKNOWN this command was refused") {
+		t.Errorf("the first got %v, for which go-redis sends both again", err)
+	}
+
+	f.backend.lead("a", true)
+	f.backend.endWith("a", call.Unavailable)
+	c := f.dial()
+	c.send("SET a 1", "PUBLISH news 1")
+	c.expect("-CLUSTERDOWN", "-TRYAGAIN")
 }
