@@ -60,4 +60,4 @@ Two rules that a change can break without any compiler error: every path that wr
 | The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
 | A node answers `PUBLISH` for the first 2 s of a cut, and those messages are lost: 93 of 513 in a cut of 10 s. One that is cut only from the controllers misses subscribers who came after it was called down. The manual allows both, since a link has failed | [Messages that outlive a node](message-repeats.md) |
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
-| `COPY` and `RENAME` across slots take four commits within one timeout of 1.5 s. So `TestExpiriesOfFieldsGoWhereverTheirHashDoes` can still fail on an overloaded machine | [A stalled COPY](block-coordinator.md#a-stalled-copy) |
+| `COPY` and `RENAME` across slots take four commits within one timeout of 1.5 s. So syncs of a second get them refused. Two tests of their results give the gateway 30 s, and catch no stall | [A stalled COPY](block-coordinator.md#a-stalled-copy) |
