@@ -36,4 +36,4 @@ Each handover does pause a partition and make clients fetch routes, and a move o
 
 **Not built.** Judging other machines by their worst recent room: a bulk load would spoil that record just before the board's first move. Requiring the same destination in successive plans: noise picks among equals, so the board might never move.
 
-It has not been run again on 200 nodes.
+On 202 nodes, most bars were for disks and packets, so the first rule [now covers those too](full-size.md#what-changed).

@@ -1,6 +1,6 @@
 # Known problems, and where to start on each
 
-As of 2ff32c7. None of these is known to lose a write or give a wrong answer.
+None of these is known to lose a stored write or give a wrong answer.
 
 | problem | evidence | where to start |
 | --- | --- | --- |
@@ -31,6 +31,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | The primary's core tops out near 170,000 updates a second, and the peaks bring 200,000. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
 | The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate, a kill at its full rate, and a long run with the present checker have not been timed | [The world event](world-event.md) |
 | After a kill on crowded cores, single updates waited 0.5 to 0.85 s, though the gap was under 125 ms | [The new primary's socket threads](world-event.md#killing-the-primary) |
+| On separate machines, a fifth of the event fills the network of the board's primary, and its rate then falls | [Full size](full-size.md#towards-two-million-commands) |
 | The finale's p99 is about 0.5 ms higher than release 0.2's | [Whole runs](passing-pages.md#whole-runs) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |

@@ -2,7 +2,7 @@
 
 These are runs of release 0.1.0, on separate machines. [scale.md](scale.md) has the bottlenecks.
 
-**Lanternfall's 600,000 operations a second have not been run.** That needs about 130 machines like those below, and 37 could be had.
+**Lanternfall's 600,000 operations a second were not run until [later](full-size.md).** We thought that it needed about 130 machines like those below, and 37 could be had.
 The full layout of 200 nodes and 3,000 game servers has held 160,000 a second for 10 minutes, and 240,000 for 10 s. 1,000 nodes have run at light load.
 
 The machines were virtual, with 4 or 8 AMD EPYC cores and 4 GiB a core, and their speed varies by up to a factor of two. A round trip took about 2 ms.
