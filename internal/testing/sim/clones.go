@@ -66,7 +66,11 @@ func (w *world) anyGhostRuns() bool {
 func (w *world) startBeside(inst *instance, folder *disk) {
 	first := inst.node
 	w.ghosts, first.endpoint = append(w.ghosts, first), ghostEndpoint
-	inst.node, inst.folder, inst.marks = nil, folder, nil
+	inst.node, inst.folder = nil, folder
+	// A copy beside its original shares the machine's marks, which the ghost goes on raising.
+	if besideOriginal := folder.id == first.disk.id && folder.lock != first.disk.lock; !besideOriginal {
+		inst.marks = nil
+	}
 	w.startNode(inst)
 	w.remedies = append(w.remedies, first.crash)
 }
