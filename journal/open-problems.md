@@ -1,6 +1,6 @@
 # Known problems, and where to start on each
 
-None of these is known to lose a stored write or give a wrong answer.
+None of these is known to lose a stored write or give a wrong answer. One open bug outside this table, [D95](bugs/D95.md), can give a stale read.
 
 | problem | evidence | where to start |
 | --- | --- | --- |

@@ -103,3 +103,11 @@ Seed 241924 at e9a3d4f moved a partition with a closed skip onto three copies th
 The operator's replay then ran a forgotten entry that no longer panicked. A copy now joins an active set only once it is past the closed skip.
 
 The million at 32697a6, with rounds, commits on any two disks and all of these fixes, lost no write and gave no wrong answer. Two seeds stalled, and are [still open](open-problems.md): 591985 and 644042.
+
+### With marks, clones and controllers in doubt
+
+| seed | what happened | fix |
+| --- | --- | --- |
+| 59911, 394618 | A folder was put back with the lock that a live process held, which no kernel grants twice. The node took that process for ended. | The simulator leaves that lock out. `rollDiskBack` still copies it, but strikes only within the tolerance for unnoticed disks. |
+| 446687 | A folder was copied on its own machine, and the original ran on to mark 229. The copy was then put back to 219 and passed for whole, because the simulator had given it marks of its own. | Both now share the machine's marks. |
+| 500262, 633637 | Controllers on old folders reused a map version, so a deposed primary counted an echo and served a stale read. | None yet: [D95](bugs/D95.md). |
