@@ -3,7 +3,7 @@
 ## The problem
 
 In [an hour at 12 GB a node](sizing-runs.md#an-hour-at-12-gb-a-node) the folder had grown by 8% without levelling off, and no metric told new data from garbage.
-Without the page cache the p99 was 11 to 16 ms, and the goal is 10.
+Without the page cache the p99 was 11 to 16 ms, and the goal is 10. Those runs had 4.4 GB a node. On a quiet machine they had once given 3.6 to 5.0 ms, and on a starved one 508.
 
 ## The hour
 

@@ -2,7 +2,7 @@
 
 **The question.** Do request IDs, compactions and memory keep up at 100,000 updates a second, once IDs begin to expire?
 
-**They did,** in one run at 69f0cfd, whose figures are in [Performance](../docs/performance.md#the-world-event). Minutes 11 to 15 were about as fast as the first.
+**They did,** in one run at 69f0cfd, on 13 and 11 cores. Updates had a median of 6.2 ms and a p99 of 3.3 s, though most minutes' median second had 48 to 80 ms. Minutes 11 to 15 were about as fast as the first.
 The three folders grew by about 600 MiB a minute to 11,235, and then fell to 10,563. Each node's memory grew by 200 to 260 MiB.
 
 **One backlog is not explained.** From second 473 to 481 the cluster served as few as 76,000 operations a second, and waits reached 5.3 s. No node logged anything, and there was no failover.
@@ -10,6 +10,11 @@ In the first seconds updates waited 2 s while the generator was only 0.1 s late,
 Clearing it took until second 510, at the generator's limit. A second run had a backlog too, which was [the generator's](world-event.md#the-backlog-of-the-long-runs).
 
 A first attempt was stopped after a minute, since tests shared the generator's cores and it sent only 240,000 a second.
+
+## With the checker's mutex gone
+
+A second run, on 14 and 14 cores, ended 52 s behind, [in the generator](world-event.md). A third, at 0d42b62 on 13 and 13, had no backlog, and its figures are in [Performance](../docs/performance.md#the-world-event).
+That is one run, and it does not explain the first backlog.
 
 ## Short runs before the tree left the core
 

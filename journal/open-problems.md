@@ -29,7 +29,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | problem | where to start |
 | --- | --- |
 | The primary's core tops out near 170,000 updates a second, and the peaks bring 200,000. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
-| The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate, a kill at its full rate, and a long run with the present checker have not been timed | [The world event](world-event.md) |
+| The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate and a kill at its full rate have not been timed | [The world event](world-event.md) |
 | After a kill on crowded cores, single updates waited 0.5 to 0.85 s, though the gap was under 125 ms | [The new primary's socket threads](world-event.md#killing-the-primary) |
 | On separate machines, a fifth of the event fills the network of the board's primary, and its rate then falls | [Full size](full-size.md#towards-two-million-commands) |
 | The finale's p99 is about 0.5 ms higher than release 0.2's | [Whole runs](passing-pages.md#whole-runs) |
@@ -43,6 +43,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | problem | where to start |
 | --- | --- |
 | Overload can give a plain write `UNKNOWN`, and slow commands ahead of it a refusal, with no fault | [The deadline](plain-write-deadline.md) |
+| Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `conn/resend.go` |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
