@@ -61,5 +61,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
 | The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
 | A node answers `PUBLISH` for the first 2 s of a cut, and those messages are lost: 93 of 513 in a cut of 10 s. One that is cut only from the controllers misses subscribers who came after it was called down. The manual allows both, since a link has failed | [Messages that outlive a node](message-repeats.md) |
+| The check of the promises at 7f78f44 counted 38 messages that arrived twice, in one of its five runs, with five copies and mixed faults. The two that it printed were published in blocks 40 ms apart, and heard at one node | Not traced, and it has no test. Start with the window that drops [repeats](message-repeats.md) |
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
 | `COPY` and `RENAME` across slots take four commits within one timeout of 1.5 s. So syncs of a second get them refused. Two tests of their results give the gateway 30 s, and catch no stall | [A stalled COPY](block-coordinator.md#a-stalled-copy) |
