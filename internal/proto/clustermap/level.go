@@ -23,11 +23,13 @@ const (
 	Level3 Level = 3
 	// Level4 is that of release 0.3. Until a cluster has it, nothing is logged, stored or sent that release 0.2 cannot read.
 	Level4 Level = 4
+	// Level5 is that of release 0.4. Until a cluster has it, nothing is logged, stored or sent that release 0.3 cannot read.
+	Level5 Level = 5
 
 	// OldestLevel is the lowest that a cluster runs at with this build in it.
 	OldestLevel = Level2
 	// NewestLevel is the highest that this build supports.
-	NewestLevel = Level4
+	NewestLevel = Level5
 )
 
 // CheckSupported says why this build cannot run at level l, if it cannot.
