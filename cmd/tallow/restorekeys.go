@@ -22,10 +22,14 @@ func (c restoreCommand) restoreKeys(ctx context.Context, options backup.Options)
 		}
 		return askToGoOn(ctx)
 	}})
-	if err == nil {
-		fmt.Printf("restored %s from %q\n", keyCount(plan.Overwritten.Count+plan.Created.Count), c.Folder)
+	if err != nil {
+		return err
 	}
-	return err
+	if plan.Lapsed > 0 {
+		fmt.Printf("left out %s whose expiry passed meanwhile\n", keyCount(plan.Lapsed))
+	}
+	fmt.Printf("restored %s from %q\n", keyCount(plan.Overwritten.Count+plan.Created.Count-plan.Lapsed), c.Folder)
+	return nil
 }
 
 func keyCount(count int64) string { return english.Plural(int(count), "key", "") }

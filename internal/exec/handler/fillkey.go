@@ -3,7 +3,9 @@ package handler
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -12,8 +14,8 @@ const draftLife = 10 * time.Minute
 
 func init() { byOpcode[command.FillKey.Opcode] = fillKey }
 
-// fillKey replies whether there was a draft to go on with. Each piece of a large key leaves it
-// under another name, so a piece that comes twice, or before its turn, does nothing.
+// fillKey replies whether the draft has taken the key's place. The key is kept if the draft has gone, or its value has expired by
+// the entry's time. Each piece of a large key leaves it under another name, so a piece that comes twice, or before its turn, does nothing.
 func fillKey(c *run) {
 	key, _ := c.key(1, anyType)
 	draft, _ := c.key(2, anyType)
@@ -31,6 +33,10 @@ func fillKey(c *run) {
 	}
 	if !complete {
 		draft.SetExpiresAt(c.Now + draftLife.Milliseconds())
+	}
+	if draft.Type() == values.TypeNone && c.Level() >= clustermap.Level5 {
+		c.boolean(false)
+		return
 	}
 	draft.MoveTo(key)
 	c.boolean(true)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,33 +104,4 @@ func (c *cluster) archiveID(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return a.ID, nil
-}
-
-// A clusterClock is this machine's clock, kept within a second of the cluster's time.
-// So a wrong clock here neither mislabels cuts, nor has them pruned early.
-type clusterClock struct{ heard atomic.Pointer[heardTime] }
-
-// A heardTime was the cluster's at some moment between a question and its answer.
-type heardTime struct {
-	unixMilli       int64
-	asked, answered time.Time
-}
-
-func (c *clusterClock) hear(unixMilli int64, asked time.Time) {
-	if unixMilli > 0 {
-		c.heard.Store(&heardTime{unixMilli, asked, time.Now()})
-	}
-}
-
-func (c *clusterClock) isSet() bool { return c.heard.Load() != nil }
-
-// now is in Unix milliseconds.
-func (c *clusterClock) now() int64 {
-	const leeway = 1000
-	local, heard := time.Now().UnixMilli(), c.heard.Load()
-	if heard == nil {
-		return local
-	}
-	earliest, latest := heard.unixMilli+time.Since(heard.answered).Milliseconds(), heard.unixMilli+time.Since(heard.asked).Milliseconds()
-	return min(max(local, earliest-leeway), latest+leeway)
 }

@@ -32,6 +32,8 @@ type Plan struct {
 	Overwritten, Created KeyList
 	// Expired counts the keys that are left out, since their time has passed.
 	Expired int64
+	// Lapsed counts those of the listed keys that were left out after all, since their time passed before their turn.
+	Lapsed int64
 }
 
 // A KeyList counts keys, and names the largest.
@@ -45,6 +47,7 @@ type PlannedKey struct {
 	Name     []byte
 	Type     values.Type
 	Elements int
+	expires  bool
 }
 
 func (l *KeyList) add(key PlannedKey) {
@@ -62,7 +65,7 @@ type keyRestore struct {
 	selection
 	prefix   []byte
 	manifest *Manifest
-	// now decides which keys have expired, alike for the plan and the writing.
+	// now is the cluster's time as the plan is made, or 0. Whether a value has expired since is decided where it is written.
 	now int64
 
 	mutex sync.Mutex
@@ -88,7 +91,7 @@ func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
 		return nil, err
 	}
 	defer clearUp()
-	r.manifest, r.plan.Instant, r.now = source.Manifest, source.Instant, time.Now().UnixMilli()
+	r.manifest, r.plan.Instant, r.now = source.Manifest, source.Instant, c.askTime(ctx)
 	if err := r.makePlan(ctx, files); err != nil {
 		return nil, err
 	}
@@ -105,11 +108,6 @@ func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
 }
 
 func (r *keyRestore) isPast(expiry int64) bool { return expiry != 0 && expiry <= r.now }
-
-// hasExpired reports whether the key that has just been packed is gone, as a hash also is with its last field.
-func (r *keyRestore) hasExpired(p *packer) bool {
-	return r.isPast(p.key.ExpiresAt) || r.isPast(p.emptyAt)
-}
 
 // rename gives a chosen key the name that it is to have.
 func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
@@ -162,7 +160,7 @@ func (p *planner) batchFor(key *values.KeyInfo) (*transfer.Builder, error) {
 	if chosen, err := p.restore.rename(key); !chosen {
 		return nil, err
 	}
-	p.current = PlannedKey{key.Name, key.Type, key.Elements}
+	p.current = PlannedKey{Name: key.Name, Type: key.Type, Elements: key.Elements}
 	return &p.discarded, nil
 }
 
@@ -172,7 +170,7 @@ func (p *planner) packed(complete bool) error {
 	if p.discarded.Start(transfer.Place{}); !complete {
 		return nil
 	}
-	if r.hasExpired(&p.packer) {
+	if p.current.expires = p.goneAt() != 0; r.isPast(p.goneAt()) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.plan.Expired++
@@ -199,17 +197,28 @@ func (p *planner) ask() error {
 			if err != nil {
 				return err
 			}
-			r.mutex.Lock()
 			for i, found := range answers {
-				if found {
-					r.plan.Overwritten.add(keys[i])
-				} else {
-					r.plan.Created.add(keys[i])
+				if err := r.addToPlan(keys[i], found); err != nil {
+					return err
 				}
 			}
-			r.mutex.Unlock()
 		}
 	}
 	clear(p.unasked)
+	return nil
+}
+
+func (r *keyRestore) addToPlan(key PlannedKey, exists bool) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case !exists:
+		r.plan.Created.add(key)
+	case key.expires && r.currentMap().Level < clustermap.Level5:
+		return finalError{fmt.Errorf("the old value of %.80q expires, and below feature level 5 the live one would be lost if it did so on the way; "+
+			"nothing was changed, so finish the upgrade, or restore a copy with --prefix and RENAME that", key.Name)}
+	default:
+		r.plan.Overwritten.add(key)
+	}
 	return nil
 }

@@ -1,12 +1,15 @@
 package backup_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -111,25 +114,71 @@ func TestKeyWhoseOldValueHasExpiredIsKept(t *testing.T) {
 	var expiry time.Time
 	for life := 2 * time.Second; !time.Now().Before(expiry); life *= 2 { // until a backup is taken in time
 		expiry = time.Now().Add(life)
-		at := expiry.Add(time.Second).UnixMilli()
-		sample.Do(t, c, "SET", "text", "old", "PXAT", at)
-		for name, count := range map[string]int{"small": 1, "large": 300, "mixed": 300} {
-			set := []any{"HSETEX", name, "PXAT", at, "FIELDS", count}
-			for field := range count {
-				set = append(set, field, strings.Repeat("v", 1000))
-			}
-			sample.Do(t, c, set...)
-		}
-		sample.Do(t, c, "HSET", "mixed", "lasting", 1)
+		writeExpiringKeys(t, c, expiry.Add(time.Second).UnixMilli())
 		dir = takeBackup(t, cluster)
 	}
 	time.Sleep(time.Until(expiry) + 2*time.Second)
-	var live []sample.Key
+	live := overwriteExpiringKeys(t, c)
+	wantRefusal(t, cluster, "leave out 3 keys", "restore", dir, "--match", "*")
+	cluster.MustRun("restore", dir, "--match", "*", "--yes")
+	sample.Check(t, c, live)
+}
+
+func TestKeyWhoseOldValueExpiresAtTheQuestionIsKept(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	for life, inTime := 3*time.Second, false; !inTime; life *= 2 {
+		expiry := time.Now().Add(life)
+		writeExpiringKeys(t, c, expiry.UnixMilli())
+		dir := takeBackup(t, cluster)
+		live := overwriteExpiringKeys(t, c)
+		sample.Do(t, c, "SET", "clock", 1, "PXAT", expiry.UnixMilli())
+		restore := exec.CommandContext(t.Context(), testcluster.Binary(t), "restore", dir, "--match", "*", "--controllers", cluster.ControllerList())
+		var said bytes.Buffer
+		restore.Env, restore.Stdout, restore.Stderr = testcluster.Environ(), &said, &said
+		keyboard, err := restore.StdinPipe()
+		if err := errors.Join(err, restore.Start()); err != nil {
+			t.Fatal(err)
+		}
+		for integer(t, c, "EXISTS", "clock") == 1 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err = fmt.Fprintln(keyboard, "yes")
+		if err := errors.Join(err, restore.Wait()); err != nil {
+			t.Fatalf("%v: %s", err, &said)
+		}
+		sample.Check(t, c, live)
+		if !strings.Contains(said.String(), "restored 1 key ") {
+			t.Errorf("it said: %s", &said)
+		}
+		inTime = strings.Contains(said.String(), "OVERWRITE 4 keys")
+		if err := c.FlushAll(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// writeExpiringKeys writes three keys that are gone at some time, and one that then has a field left.
+func writeExpiringKeys(t *testing.T, c *client.Client, at int64) {
+	t.Helper()
+	sample.Do(t, c, "SET", "text", "old", "PXAT", at)
+	for name, count := range map[string]int{"small": 1, "large": 300, "mixed": 300} {
+		set := []any{"HSETEX", name, "PXAT", at, "FIELDS", count}
+		for field := range count {
+			set = append(set, field, strings.Repeat("v", 1000))
+		}
+		sample.Do(t, c, set...)
+	}
+	sample.Do(t, c, "HSET", "mixed", "lasting", 1)
+}
+
+// overwriteExpiringKeys returns what a restore must leave once that time has passed.
+func overwriteExpiringKeys(t *testing.T, c *client.Client) (live []sample.Key) {
+	t.Helper()
 	for _, name := range []string{"mixed", "text", "small", "large"} {
 		sample.Do(t, c, "SET", name, "live")
 		live = append(live, sample.Key{Name: name, Type: "string", Items: []string{"live"}})
 	}
-	wantRefusal(t, cluster, "leave out 3 keys", "restore", dir, "--match", "*")
-	cluster.MustRun("restore", dir, "--match", "*", "--yes")
-	sample.Check(t, c, append(live[1:], sample.Key{Name: "mixed", Type: "hash", Items: []string{"lasting", "1"}}))
+	return append(live[1:], sample.Key{Name: "mixed", Type: "hash", Items: []string{"lasting", "1"}})
 }

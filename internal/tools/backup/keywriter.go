@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// draftPrefix starts the names under which a large key is built.
+	// draftPrefix starts the names under which a key is built.
 	draftPrefix = "tallow-restore:"
 	// These bound what a partition's clients may have to wait behind.
 	commandsAtOnce, piecesAtOnce = 256, 2
@@ -46,8 +46,8 @@ func (r *keyRestore) writeKeys(ctx context.Context) error {
 	})
 }
 
-// A keyWriter is the destination that writes keys with command.FillKey. A key of one batch takes one
-// command. A larger one is built as a draft in its slot, and its last piece puts it in the key's place.
+// A keyWriter is the destination that writes keys with command.FillKey. Each is built as a draft in its slot, with a
+// command for each batch. The last puts it in the key's place, unless it has expired.
 type keyWriter struct {
 	packer    packer
 	ctx       context.Context
@@ -69,7 +69,7 @@ func (w *keyWriter) batchFor(key *values.KeyInfo) (*transfer.Builder, error) {
 	if chosen, err := w.restore.rename(key); !chosen || w.restore.isPast(key.ExpiresAt) {
 		return nil, err
 	}
-	w.name = key.Name
+	w.name, w.draftStem = key.Name, draftPrefix+clustermap.SlotOf(key.Name).Tag()+rand.Text()+":"
 	w.batch.Start(transfer.Place{})
 	return &w.batch, nil
 }
@@ -81,7 +81,7 @@ func (w *keyWriter) draft(pieces int) []byte { return []byte(w.draftStem + strco
 func (w *keyWriter) takePiece(name []byte) command.Command {
 	defer w.batch.Start(transfer.Place{})
 	if w.pieces == 0 {
-		return newCommand(command.FillKey, name, name, []byte("new"), w.batch.Payload())
+		return newCommand(command.FillKey, name, w.draft(0), []byte("new"), w.batch.Payload())
 	}
 	return newCommand(command.FillKey, name, w.draft(w.pieces), []byte("more"), w.batch.Payload())
 }
@@ -90,7 +90,7 @@ func (w *keyWriter) packed(complete bool) error {
 	switch {
 	case !complete:
 		return w.extendDraft()
-	case w.restore.hasExpired(&w.packer):
+	case w.restore.isPast(w.packer.goneAt()):
 		w.discardDraft()
 		return nil
 	case w.pieces > 0:
@@ -107,9 +107,11 @@ func (w *keyWriter) packed(complete bool) error {
 func (w *keyWriter) sendSmall() error {
 	for _, all := range w.small {
 		for commands := range slices.Chunk(all, commandsAtOnce) {
-			if _, err := w.commander.runOnce(w.ctx, commands...); err != nil {
+			placed, err := w.commander.runOnce(w.ctx, commands...)
+			if err != nil {
 				return err
 			}
+			w.restore.countLapsed(placed)
 		}
 	}
 	clear(w.small)
@@ -118,9 +120,6 @@ func (w *keyWriter) sendSmall() error {
 }
 
 func (w *keyWriter) extendDraft() error {
-	if w.pieces == 0 {
-		w.draftStem = draftPrefix + clustermap.SlotOf(w.name).Tag() + rand.Text() + ":"
-	}
 	w.unsent = append(w.unsent, w.takePiece(w.draft(w.pieces+1)))
 	if w.pieces++; len(w.unsent) < piecesAtOnce {
 		return nil
@@ -148,10 +147,24 @@ func (w *keyWriter) finishDraft() error {
 	if err != nil {
 		return err
 	}
-	if w.pieces = 0; !placed[0] {
+	if w.pieces = 0; placed[0] {
+		return nil
+	}
+	if at := w.packer.goneAt(); at == 0 || at > w.restore.askTime(w.ctx) {
 		return finalError{fmt.Errorf("the unfinished copy of %.80q has expired, or was deleted", w.name)}
 	}
+	w.restore.countLapsed(placed)
 	return nil
+}
+
+func (r *keyRestore) countLapsed(placed []bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, is := range placed {
+		if !is {
+			r.plan.Lapsed++
+		}
+	}
 }
 
 // discardDraft deletes one that is incomplete, even after an interrupt.

@@ -80,6 +80,14 @@ func (p *packer) Element(element values.Element) error {
 	return p.endKey()
 }
 
+// goneAt is when the key that has just been packed expires, as a hash also does with its last field. It is 0 for never.
+func (p *packer) goneAt() int64 {
+	if p.emptyAt == math.MaxInt64 {
+		return p.key.ExpiresAt
+	}
+	return min(p.emptyAt, cmp.Or(p.key.ExpiresAt, p.emptyAt))
+}
+
 func (p *packer) endKey() error {
 	if p.key.Type.Traits().KeepsOrder && !p.key.Ordered {
 		p.batch.Unordered()
