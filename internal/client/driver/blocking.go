@@ -16,8 +16,11 @@ import (
 )
 
 // A blocking pop waits at its primary in rounds, each under a request ID. A round that finds nothing leaves its ID unused.
-// If a round's outcome is lost, its ID is kept until a reply is stored under it: by a later round that pops, or else
-// by the same command as an ordinary write, which never waits. So no copy that is still on its way can take anything.
+// If a round's outcome is lost, its ID is kept until a reply is stored under it: by a later round that pops, by the same
+// command as an ordinary write, which never waits, or by a fence once the caller has left. So no copy that is still on its way can take anything.
+
+// ErrHungUp is the cause with which a gateway ends the context of a blocking command whose reply nobody can receive.
+var ErrHungUp = errors.New("the client has hung up")
 
 const (
 	// longestRound bounds a round, which its node may end sooner.
@@ -137,7 +140,9 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			continue
 		case err != nil, b.mustUseID():
 			isStored = true
-			reply, err = b.settle(ctx)
+			if reply, err = b.settle(ctx); err != nil && ctx.Err() != nil {
+				continue
+			}
 		default:
 			reply = b.nullReply()
 		}
@@ -150,7 +155,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 		}
 	}
 	if b.doubtful && !b.hasCallersID() {
-		if reply, err := b.settle(ctx); err != nil || !reply.IsNull() {
+		if reply, err := b.withdraw(ctx); err != nil || !reply.IsNull() {
 			return reply, err
 		}
 	}
@@ -188,11 +193,27 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	reply, err := b.client.park(ctx, b.client.Primary(string(key)), wire)
+	reply, err := b.client.park(ctx, key, wire)
 	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
 		err = "ERR a blocking command" + needsUpgrade
 	}
 	return reply, err
+}
+
+// withdraw keeps the rounds in doubt from ever running, and then returns a null. If one has run, it returns
+// that one's reply. It must not send the command before it knows, or that would take what has been pushed since.
+func (b *blockingPop) withdraw(ctx context.Context) (Reply, error) {
+	ctx, stop := context.WithTimeoutCause(context.WithoutCancel(ctx), b.grace, ErrHungUp)
+	defer stop()
+	fence := settlement{client: b.client, key: b.Key, id: b.id, ownID: true}
+	switch err := fence.askUntilAnswered(ctx); {
+	case errors.Is(err, ErrIDReused):
+		return b.settle(ctx)
+	case err != nil:
+		return nil, b.failure(err)
+	}
+	b.doubtful = false
+	return b.nullReply(), nil
 }
 
 // settle has a reply stored under the request ID, and returns that.
@@ -212,10 +233,13 @@ func (b *blockingPop) settle(ctx context.Context) (Reply, error) {
 	}
 }
 
-// withGrace returns a context for a pop, whose reply may be the only copy of what it takes.
+// withGrace returns a context for a pop, whose reply may be the only copy of what it takes. It outlasts ctx, unless nobody is left to receive that.
 func (b *blockingPop) withGrace(ctx context.Context) (context.Context, context.CancelFunc) {
 	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	unwatch := context.AfterFunc(ctx, func() {
+		if errors.Is(context.Cause(ctx), ErrHungUp) {
+			cancel()
+		}
 		select {
 		case <-longer.Done():
 		case <-time.After(b.grace):

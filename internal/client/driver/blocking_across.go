@@ -17,6 +17,9 @@ import (
 // errNothingYet says that a pop has taken nothing, and has left its caller's request ID unused.
 var errNothingYet = errors.New("there is nothing to pop")
 
+// errRoundBroke says that a node has not seen a round through, as in a failover. The keys must be looked at again, even if the time is over.
+var errRoundBroke = errors.New("the wait was interrupted")
+
 // A source is some keys that follow each other in a command and share a slot, with the command for them alone.
 type source struct {
 	keys []string
@@ -55,6 +58,7 @@ func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 		}
 		foundNothing := errors.Is(err, errNothingYet)
 		switch {
+		case errors.Is(err, errRoundBroke):
 		case !foundNothing && (err == nil || !mayPass(err) || errors.As(err, new(*UnknownError))):
 			return reply, err
 		case ctx.Err() != nil, foundNothing && !b.isOver():
@@ -161,6 +165,12 @@ func (b *blockingPop) awaitAny(ctx context.Context, mode turns.WaitMode, sources
 		}()
 	}
 	first := <-outcomes
+	if mayPass(first.err) {
+		if !b.isOver() {
+			b.client.findPrimary(ctx, first.from.key(), first.err)
+		}
+		return nil, nil, errRoundBroke
+	}
 	return first.from, first.reply, first.err
 }
 

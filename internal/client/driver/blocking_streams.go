@@ -18,6 +18,7 @@ func (b *blockingPop) readStreams(ctx context.Context) (Reply, error) {
 		switch reply, err := b.readRound(ctx); {
 		case err == nil:
 			return reply, nil
+		case errors.Is(err, errRoundBroke):
 		case errors.Is(err, errNothingYet):
 			if b.isOver() {
 				return b.nullReply(), nil
@@ -37,7 +38,7 @@ func (b *blockingPop) readRound(ctx context.Context) (Reply, error) {
 	}
 	sources := b.sources()
 	sources[0].args = b.wrapped(nil, sources[0].args)
-	if len(sources) > 1 {
+	if len(sources) > 1 || b.isOver() {
 		if reply, err := b.readEach(ctx, sources); !errors.Is(err, errNothingYet) || b.isOver() {
 			return reply, err
 		}

@@ -47,6 +47,8 @@ type Client struct {
 	bulkConns     map[string]*conn             // likewise
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
 	parkLinks     map[string]*duplex.Link      // by address
+	berths        map[int]*berth               // by partition
+	lookouts      map[string]bool              // by address
 	relay         *pubsub.Relay                // nil until it is needed
 	lost          lostConns
 	failed        failedDials
@@ -104,6 +106,7 @@ func newClient(options Options, cluster *identity) *Client {
 	}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.parkLinks = make(map[string]*duplex.Link)
+	c.berths, c.lookouts = make(map[int]*berth), make(map[string]bool)
 	c.throttle.limit = firstSeats
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}

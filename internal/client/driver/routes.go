@@ -92,6 +92,7 @@ func (r *router) after(partition int, address string) string {
 func (r *router) point(partition int, address string) bool {
 	primary := r.routes.replicas(partition)[0]
 	r.edition++
+	defer r.client.reviewBerth(partition)
 	if address == primary {
 		delete(r.hints, partition)
 		return false
@@ -203,6 +204,9 @@ func (r *router) install(reply Reply, source string) error {
 	r.routes = routes
 	r.edition++
 	c.identity.share(routes)
+	for partition := range c.berths {
+		c.reviewBerth(partition)
+	}
 	c.followRoutes(now())
 	return nil
 }

@@ -44,21 +44,27 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 	return c.parkLinks[address]
 }
 
-// park runs a command that may wait. If ctx ends first, it has the node end the command, and still waits for the outcome.
-func (c *Client) park(ctx context.Context, address string, wire []byte) (reply Reply, err error) {
-	link, answered := c.parkLinkTo(address), make(chan struct{})
-	tag := link.Send(wire, func(answer []byte, failure error) {
-		reply, err = Reply(answer).Clone(), failure
-		close(answered)
-	})
+// park runs a command that may wait at a key's primary. If ctx ends first, it has the node
+// end the command, and still waits for the outcome, until that primary is replaced.
+func (c *Client) park(ctx context.Context, key, wire []byte) (Reply, error) {
+	b := c.enterBerth(key)
+	defer c.leaveBerth(b)
+	type outcome struct {
+		reply Reply
+		err   error
+	}
+	link, answered := c.parkLinkTo(b.address), make(chan outcome, 1)
+	tag := link.Send(wire, func(answer []byte, err error) { answered <- outcome{Reply(answer).Clone(), err} })
+	cancel := func() { link.Send(resp.AppendCommand(nil, "TALLOW", "CANCEL", strconv.Itoa(tag)), duplex.Ignore) }
+	defer context.AfterFunc(ctx, cancel)()
 	select {
-	case <-answered:
-	case <-ctx.Done():
-		link.Send(resp.AppendCommand(nil, "TALLOW", "CANCEL", strconv.Itoa(tag)), duplex.Ignore)
-		<-answered
+	case <-b.deserted:
+		cancel()
+		return nil, duplex.GiveUp(errReplaced)
+	case answer := <-answered:
+		if answer.reply.isError() {
+			return nil, answer.reply.Err()
+		}
+		return answer.reply, answer.err
 	}
-	if reply.isError() {
-		return nil, reply.Err()
-	}
-	return reply, err
 }

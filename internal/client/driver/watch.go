@@ -57,15 +57,15 @@ func (r *router) bystander(partition int) string {
 }
 
 func (c *Client) watch(ctx context.Context, address string) {
-	_ = c.watchNode(ctx, address) // whatever ended it, the next request after the pause starts another
+	_ = c.watchNode(ctx, address, c.nextQuestion) // whatever ended it, the next request after the pause starts another
 	c.mu.Lock()
 	defer c.unlock()
 	c.watcher.stop()
 	c.watcher.stop, c.watcher.due = nil, now()+jitter(watchAfter)
 }
 
-// watchNode takes routes from one node, until the client is idle or that node is the one that it depends on.
-func (c *Client) watchNode(ctx context.Context, address string) error {
+// watchNode takes routes from one node, for as long as there is a next question.
+func (c *Client) watchNode(ctx context.Context, address string, nextQuestion func(address string, inTrouble bool) []byte) error {
 	dialing, stopDialing := context.WithTimeout(ctx, c.options.patience())
 	defer stopDialing()
 	socket, _, err := connect(dialing, &c.options, address, mainModes)
@@ -75,7 +75,7 @@ func (c *Client) watchNode(ctx context.Context, address string) error {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	replies := resp.NewReaderSize(socket, 256)
-	for question := c.nextQuestion(address, false); question != nil; {
+	for question := nextQuestion(address, false); question != nil; {
 		askedAt := now()
 		reply, err := askTagged(socket, replies, question)
 		if err == nil {
@@ -84,12 +84,13 @@ func (c *Client) watchNode(ctx context.Context, address string) error {
 		if err != nil {
 			return err
 		}
-		question = c.nextQuestion(address, now()-askedAt < watchPatience/2)
+		question = nextQuestion(address, now()-askedAt < watchPatience/2)
 	}
 	return nil
 }
 
-// nextQuestion returns nil if the watch should end. News comes in several steps, so that is no time to change nodes.
+// nextQuestion returns nil once the client is idle, or depends on that very node.
+// News comes in several steps, so that is no time to change nodes.
 func (c *Client) nextQuestion(address string, inTrouble bool) []byte {
 	c.mu.Lock()
 	defer c.unlock()
@@ -97,7 +98,11 @@ func (c *Client) nextQuestion(address string, inTrouble bool) []byte {
 	if now()-w.usedAt > watchPatience/2 || !inTrouble && c.router.primary(w.partition) == address {
 		return nil
 	}
-	return resp.AppendCommand(nil, "TALLOW", "WATCH", strconv.FormatUint(uint64(baseRoutes(c.router.routes).Version), 10))
+	return c.router.watchCommand()
+}
+
+func (r *router) watchCommand() []byte {
+	return resp.AppendCommand(nil, "TALLOW", "WATCH", strconv.FormatUint(uint64(baseRoutes(r.routes).Version), 10))
 }
 
 func (c *Client) takeNews(reply Reply, address string) error {

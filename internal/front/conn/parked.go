@@ -115,12 +115,13 @@ func (c *Conn) endWait(wait *call.Wait) {
 	}
 }
 
-func (c *Conn) isDeserted() bool { return c.hungUp || c.state >= orphaned }
+// IsDeserted reports whether the client has hung up, or its connection has ended.
+func (c *Conn) IsDeserted() bool { return c.hungUp || c.state >= orphaned }
 
 // reviewParked ends the waits of a client that has gone, or of a server that is stopping.
 func (c *Conn) reviewParked() {
 	switch {
-	case c.isDeserted():
+	case c.IsDeserted():
 		if !c.stopped {
 			c.abandon()
 		}
@@ -156,7 +157,7 @@ func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
 	}
 	c.restartPipelineClock()
 	foundNothing := c.gaveUpParked && op.refusal() == command.Unavailable
-	if c.gaveUpParked = false; c.isDeserted() && kept.RequestID == nil && !op.hasMore() {
+	if c.gaveUpParked = false; c.IsDeserted() && kept.RequestID == nil && !op.hasMore() {
 		popped, _ := op.Decode() // an error has taken nothing
 		if undo, err := command.Parse(kept.PutBack(popped)); err == nil {
 			putBack(&undo)

@@ -21,15 +21,21 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		return
 	}
 	kept, began, client := parsed.Clone(), time.Now(), h.client
-	ctx, giveUp := context.WithCancel(context.Background())
+	ctx, end := context.WithCancelCause(context.Background())
+	giveUp := func() {
+		if h.conn.IsDeserted() {
+			end(driver.ErrHungUp)
+		}
+		end(nil)
+	}
 	waiting, timeOut := context.WithCancel(ctx)
 	putBack := func(undo *command.Command) { go putBack(client, undo) }
 	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, TimeOut: timeOut, PutBack: putBack}) {
-		giveUp()
+		end(nil)
 		return
 	}
 	go func() {
-		defer giveUp()
+		defer end(nil)
 		caller := client.InTurn(call.Turn{})
 		reply, err := caller.Block(waiting, kept, began)
 		timedOutEarly := waiting.Err() != nil && ctx.Err() == nil

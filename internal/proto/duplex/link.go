@@ -56,6 +56,9 @@ type LostError struct {
 
 func (e LostError) Unwrap() error { return e.error }
 
+// GiveUp returns the error for a command that has been sent, and whose reply is no longer awaited.
+func GiveUp(cause error) LostError { return LostError{cause, true} }
+
 // A Link is safe for concurrent use.
 type Link struct {
 	options Options
