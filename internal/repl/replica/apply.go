@@ -23,7 +23,7 @@ const (
 func (r *replica) apply() {
 	h := r.host
 	for from := r.applied; r.running == nil && !r.waiting && r.canApply(); {
-		if !r.hasTimeToApply(from) {
+		if !r.admission.serveReaders() || !r.hasTimeToApply(from) {
 			r.share.yield()
 			return
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -17,6 +18,8 @@ type leader struct {
 	// marker is the epoch's first entry. Once it is applied, so is every write that
 	// an earlier primary acknowledged.
 	marker clustermap.Seq
+	// servesSince is when it first took requests, or zero until then.
+	servesSince time.Duration
 	// settings are the last that it has logged.
 	settings clustermap.Settings
 	// sortedSetBytes is what the partition's smallest replica can hold.
@@ -156,6 +159,9 @@ func (r *replica) durable(quorum int, counts func(*follower) bool) clustermap.Se
 
 func (r *replica) stepLeader() {
 	l := r.lead
+	if l.servesSince == 0 && r.serving() {
+		l.servesSince = r.host.now
+	}
 	if l.settings != r.wantedSettings() && !l.handover.draining {
 		r.proposeSettings()
 	}

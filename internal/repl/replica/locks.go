@@ -105,6 +105,7 @@ func (a *admission) start(p pending, logged bool) obstacle {
 	if a.followsLockedRun(&p) {
 		return lockedKey
 	}
+	a.summonGathered(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
 		return lockedKey

@@ -31,6 +31,8 @@ func (a *admission) startPoll(p pending) (handled bool) {
 		mode = p.Wait.Mode
 	}
 	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd; {
+	case a.mustGather(p.Request):
+		a.gather(p.Request)
 	case empty != nil && mayWait(p.Request):
 		a.park(p.Request)
 	case mode == call.WaitToPeek && (empty == nil || a.mayFollowPush(p)):
@@ -140,9 +142,17 @@ func (a *admission) noteLogged(p *pending) (fed []*waiter) {
 	for i := len(c.Commands) - 1; i >= max(len(c.Commands)-mostCommands, 0); i-- {
 		fed, named = a.fedBy(&c.Commands[i], fed, named)
 	}
+	readers := len(fed)
+	fed = allot(fed, named)
+	for _, w := range fed[readers:] {
+		if w.peeks() {
+			w.lines[slices.IndexFunc(w.lines, func(l *line) bool { return slices.Contains(named, l) })].promised++
+		}
+	}
 	return fed
 }
 
+// fedBy appends the readers that a command feeds, and the lines that it names, which get their offers.
 func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([]*waiter, []*line) {
 	const mostKeys = 32
 	r := a.replica
@@ -171,16 +181,15 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 			l.unsureUntil = a.lastPush + 1
 		}
 		stock := r.host.Machine.Stock(r.id, cmd.KeyAt(k))
-		for _, w := range l.next(nil, push.Elements, push.Type) {
-			wouldFail := stock.Elements > 0 && stock.Type != w.sourceType
-			mustSeeElement := w.peeks() && w.requestID != "" // it pops by a block across slots, which is dear to try in vain
-			if wouldFail || mustSeeElement {
-				break
-			}
-			if fed = append(fed, w); w.peeks() {
-				l.promised++
-			}
+		if wouldFail := stock.Elements > 0 && stock.Type != push.Type; wouldFail {
+			continue
 		}
+		// One that pops by a block across slots must see its element, since that is dear to try in vain.
+		mustSeeElement := func(w *waiter) bool { return w.peeks() && w.requestID != "" }
+		if before := slices.IndexFunc(l.next(nil, push.Elements, push.Type), mustSeeElement); before >= 0 {
+			push.Elements = before
+		}
+		l.offer = push
 	}
 	return fed, named
 }
@@ -220,8 +229,15 @@ func (a *admission) serveWaiters() {
 	if r.serving() && r.running == nil {
 		due := ws.due
 		ws.due = nil
+		var readers []*waiter
 		for _, l := range due {
-			a.serveLine(l)
+			if l.isDue = false; len(l.waiters) > l.awake {
+				a.offerStock(l)
+				readers = append(readers, a.readersToWake(l)...)
+			}
+		}
+		for _, w := range allot(readers, due) {
+			a.wake(w, false)
 		}
 	}
 	ready := ws.ready
@@ -231,11 +247,9 @@ func (a *admission) serveWaiters() {
 	}
 }
 
-func (a *admission) serveLine(l *line) {
+// offerStock offers a line what its key holds, beyond what those who are awake will take.
+func (a *admission) offerStock(l *line) {
 	r := a.replica
-	if l.isDue = false; len(l.waiters) == l.awake {
-		return
-	}
 	stock := r.host.Machine.Stock(r.id, []byte(l.key))
 	switch stock.Type {
 	case "":
@@ -243,11 +257,8 @@ func (a *admission) serveLine(l *line) {
 	case command.StreamType:
 		stock.Elements = 0 // each reader has a count of its own
 	}
-	unclaimed := stock.Elements - l.awake - l.promised
-	l.promised = 0
-	for _, w := range l.next(a.readersToWake(l), unclaimed, stock.Type) {
-		a.wake(w, false)
-	}
+	stock.Elements -= l.awake + l.promised
+	l.offer, l.promised = stock, 0
 }
 
 // parksAgain is told of a request that may wait, and is about to be finished. It reports whether that has been parked instead.
@@ -313,7 +324,7 @@ func (a *admission) tickWaiters() bool {
 			r.touch()
 		}
 	}
-	return ws.rechecks.len() > 0
+	return a.tickGathered() || ws.rechecks.len() > 0
 }
 
 // sweepWaiters sends the waiters away from a primary that may have been replaced without knowing it.

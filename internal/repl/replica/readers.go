@@ -86,3 +86,35 @@ func (l *line) fedByEntry(fed []*waiter, cmd *command.Command) []*waiter {
 		return 0
 	})
 }
+
+// serveReaders runs the plain readers for whom the last entry has added something, since the next may remove that.
+// It reports false if the replica's time has ended first.
+func (a *admission) serveReaders() (done bool) {
+	r := a.replica
+	if !a.hasReaders() || !r.serving() {
+		return true
+	}
+	for _, l := range a.waiters.due {
+		for _, w := range a.readersToWake(l) {
+			if w.Write {
+				continue
+			}
+			if r.running != nil || !r.share.hasTime() {
+				return false
+			}
+			a.wake(w, false)
+		}
+	}
+	return r.running == nil
+}
+
+func (a *admission) hasReaders() bool { return a.waiters != nil && a.waiters.readers > 0 }
+
+// feedsReaders reports whether readers wait for the first key of a call. They must get a turn between its entries.
+func (a *admission) feedsReaders(c *call.Call) bool {
+	if !a.hasReaders() || !isCommand(c) || len(c.Commands) == 0 {
+		return false
+	}
+	l := a.waiters.lines[string(c.Commands[0].Key)]
+	return l != nil && l.readers > 0
+}

@@ -53,7 +53,7 @@ func (r *replica) dropNextCall() {
 // applyRun offers the Machine the open entries, of which the first has been prepared. It reports whether any has ended.
 func (r *replica) applyRun(entries []call.Entry) bool {
 	h := r.host
-	if r.opened.len() < 2 {
+	if r.opened.len() < 2 || r.admission.feedsReaders(r.opened.front().Call) {
 		return false
 	}
 	r.inflight.settleEarlier(&entries[0])

@@ -28,6 +28,8 @@ type waiter struct {
 	appetite int
 	// awake says that it is held or under way, like any other request.
 	awake bool
+	// isGathered says that it is among the gathered, and isSummoned that it has left them early.
+	isGathered, isSummoned bool
 }
 
 func bySeniority(a, b *waiter) int {
@@ -61,16 +63,21 @@ type line struct {
 	// or a pop that may well find nothing, whose waiter the next must not pass. Until it is applied, none is woken ahead.
 	unsureUntil clustermap.Seq
 	isDue       bool
+	// offer is what the key has, or is about to have, for waiters that are asleep. It lasts until allot.
+	offer call.Stock
 }
 
 // waiters are those of one replica.
 type waiters struct {
-	lines map[string]*line
+	lines   map[string]*line
+	readers int // of all lines
 	// byID has those with a request ID. Another attempt of the same request may store their reply.
 	byID map[string][]*waiter
 	// The next step looks at the lines that are due, and wakes the waiters that are ready.
 	due   []*line
 	ready []*waiter
+	// gathered have been parked by a new primary, whatever their keys hold.
+	gathered []*waiter
 	// rechecks has the keys of which a peeking waiter has been told. It may never come to pop.
 	rechecks queue[recheck]
 }
@@ -92,6 +99,7 @@ func (ws *waiters) add(w *waiter, cmd *command.Command) {
 		}
 		if cmd.Spec.Is(command.ReadsStreams) {
 			w.addCursor(l, cmd, i)
+			ws.readers++
 		}
 	}
 	if w.requestID != "" {
@@ -103,6 +111,7 @@ func (ws *waiters) remove(w *waiter) {
 	w.setAwake(false)
 	for _, c := range w.cursors {
 		c.line.readers--
+		ws.readers--
 	}
 	for _, l := range w.lines {
 		if at, _ := slices.BinarySearchFunc(l.waiters, w, bySeniority); at == 0 {
@@ -166,4 +175,34 @@ func (l *line) next(chosen []*waiter, count int, kind string) []*waiter {
 		}
 	}
 	return chosen
+}
+
+// allot shares out the lines' offers, and appends the waiters that get some. The longest waiting
+// chooses first, and takes from the first of its keys that has anything left, as its command will.
+func allot(chosen []*waiter, lines []*line) []*waiter {
+	total := 0
+	for _, l := range lines {
+		total += max(l.offer.Elements, 0)
+	}
+	var candidates []*waiter
+	for _, l := range lines {
+		if l.offer.Elements > 0 {
+			candidates = l.next(candidates, total, l.offer.Type)
+		}
+	}
+	slices.SortFunc(candidates, bySeniority)
+	for _, w := range slices.Compact(candidates) {
+		if i := slices.IndexFunc(w.lines, w.isOffered); i >= 0 {
+			w.lines[i].offer.Elements--
+			chosen = append(chosen, w)
+		}
+	}
+	for _, l := range lines {
+		l.offer = call.Stock{}
+	}
+	return chosen
+}
+
+func (w *waiter) isOffered(l *line) bool {
+	return l.offer.Elements > 0 && (l.offer.Type == "" || l.offer.Type == w.sourceType)
 }

@@ -45,6 +45,33 @@ func TestBlockingPops(t *testing.T) {
 			waiter.expect(c[1])
 		}
 	})
+	check("a block that fills two lists serves the longest waiters", func(t *testing.T, open func() *plain) {
+		for _, c := range [][]string{
+			{"q", "{q}b", "BLPOP q 0", "BLPOP q {q}b 0"},
+			{"{q}b", "q", "BLPOP {q}b 0", "BLPOP {q}b q 0"},
+			{"q", "{q}b", "BLPOP q {q}b 0", "BLPOP {q}b 0", "BLPOP {q}b q 0"},
+		} {
+			var waiters []*plain
+			for i, pop := range c[2:] {
+				waiters = append(waiters, open().send(pop))
+				awaitWaiters(t, cluster, i+1)
+			}
+			open().send("MULTI", "RPUSH q x", "RPUSH {q}b x", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "*[:1 :1]")
+			for i, key := range c[:2] {
+				waiters[i].expect(`*["` + key + `" "x"]`)
+			}
+		}
+	})
+	check("a reader gets an entry that the next write removes", func(t *testing.T, open func() *plain) {
+		for _, next := range []string{"XADD q MAXLEN 1 1-2 f v", "XDEL q 1-1", "DEL q"} {
+			open().send("DEL q").expect(":")
+			reader := open().send("XREAD BLOCK 0 STREAMS q $")
+			awaitWaiters(t, cluster, 1)
+			open().send("EXISTS q").expect(":0") // by now its first look has been confirmed too
+			open().send("XADD q 1-1 f v", next, "XADD q 1-3 f v").expect(`"1-1"`, "", `"1-3"`)
+			reader.expect(`*[*["q" *[*["1-1"`)
+		}
+	})
 	check("moves follow each other", func(t *testing.T, open func() *plain) {
 		first, second := open().send("BLMOVE q {q}b LEFT RIGHT 0"), open().send("BRPOPLPUSH {q}b {q}c 0")
 		awaitWaiters(t, cluster, 2)

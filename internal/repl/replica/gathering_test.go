@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// In a stockedPrimary's Machine every key is a long list.
+type stockedPrimary struct{ *lockingPrimary }
+
+func (stockedPrimary) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }
+func (stockedPrimary) ReportChanges(clustermap.PartitionID, func([]byte))          {}
+
+func (stockedPrimary) Stock(clustermap.PartitionID, []byte) call.Stock {
+	return call.Stock{Type: "list", Elements: 100}
+}
+
+func newSuccessor() stockedPrimary {
+	p := stockedPrimary{newLockingPrimary()}
+	p.r.host.Machine = p
+	p.do("RPUSH q a", p.do("RPUSH q b", nil))
+	p.run(4*stepTime, func() {})
+	p.ended, p.r.lead.marker, p.r.lead.servesSince = nil, p.r.applied, p.r.host.now
+	return p
+}
+
+// pop sends a command on a connection of its own. Its wait may be nil.
+func (p *lockingPrimary) pop(line string, wait *call.Wait) *call.Request {
+	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
+	p.number++
+	turn := call.Turn{Refusals: new(call.Refusals), Number: p.number, Since: p.number}
+	request := &call.Request{Write: true, Takes: true, Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Wait: wait}
+	p.r.host.Submit(request)
+	return request
+}
+
+func TestNewPrimaryServesWaitersByAgeAndNotAsTheyCome(t *testing.T) {
+	p := newSuccessor()
+	young, old := p.pop("BLPOP q 0", &call.Wait{Age: time.Second}), p.pop("BLPOP q 0", &call.Wait{Age: time.Minute})
+	p.expectEnded(t, p.do("RPUSH q c", nil))
+	p.r.host.now += gatheringTime
+	fresh := p.pop("BLPOP q 0", new(call.Wait))
+	p.r.admission.tickWaiters()
+	p.expectEnded(t, old, young, fresh)
+	p.expectEnded(t, p.pop("BLPOP q 0", new(call.Wait)))
+}
+
+func TestPopThatCannotWaitDoesNotPassGatheredWaiters(t *testing.T) {
+	p := newSuccessor()
+	young, old := p.pop("BLPOP q 0", &call.Wait{Age: time.Second}), p.pop("BLPOP q 0", &call.Wait{Age: time.Minute})
+	p.expectEnded(t, old, young, p.pop("LPOP q", nil))
+}
