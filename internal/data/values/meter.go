@@ -59,8 +59,19 @@ type meter struct {
 	disk          diskMeter
 }
 
-// EnforceLimits has the Tx refuse what the partition's settings do not allow.
-func (tx *Tx) EnforceLimits() { tx.meter.limits = tx.records.Settings }
+// EnforceLimits has the Tx refuse what the partition's settings do not allow, counting what it has been charged already.
+func (tx *Tx) EnforceLimits() {
+	tx.meter.limits = tx.records.Settings
+	if tx.meter.used > 0 {
+		tx.Charge(0)
+	}
+}
+
+// LiftLimits ends EnforceLimits, where nothing would catch a Refusal.
+func (tx *Tx) LiftLimits() {
+	limits := &tx.meter.limits
+	limits.CallBytes, limits.CallVisits, limits.SortedSetBytes = 0, 0, 0
+}
 
 // Charged returns the meter's reading, which is the same on every replica.
 func (tx *Tx) Charged() int64 {

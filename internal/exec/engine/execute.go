@@ -138,8 +138,9 @@ var refusals = [...]string{
 	values.OpenLimit:   "OOM the sorted sets of one command or block may take %d bytes of memory at most, so nothing was changed; use fewer at a time",
 }
 
-// catchRefusal ends a call that the meter or a lock has stopped. Other panics go on.
+// catchRefusal ends a call's limits, and the call itself if the meter or a lock has stopped it. Other panics go on.
 func (x *execution) catchRefusal() {
+	x.tx.LiftLimits()
 	switch cause := recover().(type) {
 	case nil:
 	case values.Refusal:

@@ -393,3 +393,29 @@ func FuzzStep(f *testing.F) {
 		n.expectSameOnBackup()
 	})
 }
+
+// A later round opens its new keys before the vote and after it, outside the call whose limits they count against.
+func TestLaterRoundMeetsItsLimitsOnlyInItsVote(t *testing.T) {
+	n := newSteppingNode(t)
+	var keys []string
+	for i := range 20 {
+		keys = append(keys, fmt.Sprint("{p}", i))
+		n.call("SET", keys[i], strings.Repeat("x", 4000))
+	}
+	n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = 100_000 })
+	for count, vote := range map[int]string{8: "agreed *[:1 :8]", 20: "refused -OOM one command or block..."} {
+		n.do("DEL {p}gold")
+		a := n.attempt(fmt.Sprint("match", count), "INCR board; INCR {p}gold")
+		a.prepare("EXISTS {p}other", "agreed *[:0]")
+		a.step.Round++
+		a.prepare("INCR {p}gold; EXISTS "+strings.Join(keys[:count], " "), vote)
+		a.finish(false)
+	}
+
+	// Nothing is charged within this vote, but its Finish would be.
+	a := n.attempt("last", "INCR board; PERSIST {p}0")
+	a.prepare("EXISTS {p}other", "agreed *[:0]")
+	a.step.Round++
+	a.prepare("PERSIST {p}0; EXISTS "+strings.Join(keys, " "), "refused -OOM one command or block...")
+	n.expectSameOnBackup()
+}
