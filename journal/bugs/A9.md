@@ -11,6 +11,6 @@ Trying its neighbours found two more ways for a stale copy to pass:
 
 **Cost.** One database of a server whose others are being written to is copied, but never with exit status 0.
 
-**Not covered.** Another Tallow has no count of changes, so a write to it behind the comparison is not seen.
+**Not covered then.** Another Tallow has no count of changes. [T14](T14.md) goes by its versions.
 
 **Tests.** `TestImportKeepsAWriteMadeBesideIt`, `TestStaleCopyNeverPasses`, `TestImportFromAReplicaThatHearsItsPrimary`, `TestImportCopiesFreezesAndRespectsThem`, `TestWritesToTheSourceAreNotExcused`.

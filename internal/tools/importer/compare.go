@@ -48,7 +48,7 @@ func (im *importer) isEqual(ctx context.Context, key *sourceKey, held header) (b
 
 func (im *importer) sameHeader(key *sourceKey, held header) bool {
 	// A source that has no freezes has no say in them.
-	sameFreeze := held.frozen == key.frozen || !im.source.freezes
+	sameFreeze := held.frozen == key.frozen || !im.source.isTallow
 	return held.typeName == key.typeName && im.source.deadlines.same(held.expiresAt, key.expiresAt) && sameFreeze
 }
 
@@ -59,6 +59,11 @@ func (im *importer) hasElements(ctx context.Context, key *sourceKey, name string
 	}
 	if key.fieldsMayExpire() {
 		return im.hasFields(ctx, key, name)
+	}
+	if key.kind.Type == values.TypeHash {
+		if lasts, err := im.lacksFieldExpiries(ctx, name); !lasts {
+			return false, err
+		}
 	}
 	compared, onePage := 0, key.finished()
 	for piece, err := range key.pieces(ctx) {

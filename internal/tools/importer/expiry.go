@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"cmp"
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -12,6 +14,39 @@ const (
 	expirySlack = 2 * time.Second
 )
 
+// A deadline is in Unix milliseconds, or is one of these.
+const (
+	never = 0
+	// absentExpiry is also the answer of PTTL and PEXPIRETIME, and of their forms for fields, for what does not exist.
+	absentExpiry = -2
+)
+
+const clocksDiffer = "the source's clock differs from Tallow's, so keys and fields keep the time that they had left, and not their moment of expiry"
+
+// deadlineOf takes an answer of PEXPIRETIME or HPEXPIRETIME.
+func deadlineOf(answer int64) int64 {
+	if answer == absentExpiry {
+		return absentExpiry
+	}
+	return max(answer, never)
+}
+
+// sooner takes the deadlines of two things that exist.
+func sooner(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// later is the deadline of the last of two things to go.
+func later(a, b int64) int64 {
+	if a == never || b == never {
+		return never
+	}
+	return max(a, b)
+}
+
+// putOff moves a moment, but not past the last that can be written.
+func putOff(at int64, delay time.Duration) int64 {
+	return at + min(delay.Milliseconds(), math.MaxInt64-max(at, 0))
+}
+
 // deadlines turns the source's expiries into Tallow's time.
 type deadlines struct {
 	now func() time.Time // Tallow's
@@ -19,6 +54,8 @@ type deadlines struct {
 	exact bool
 	// following says that deadlines are taken as they are, as a replica does, and that Tallow's may be held.
 	following bool
+	// lead is the most by which a clock of a source that is followed is ahead of Tallow's.
+	lead time.Duration
 	// skewed says that a clock of the source has been seen to differ from Tallow's.
 	skewed atomic.Bool
 }
@@ -33,25 +70,38 @@ func latest(estimate, own time.Time) time.Time {
 	return estimate
 }
 
-// convert takes a key's PTTL and PEXPIRETIME, which were read between two of Tallow's times. It returns 0 for never.
-func (d *deadlines) convert(left, at int64, asked, answered time.Time) int64 {
-	if left < 0 || d.exact && at < 0 {
+// A roundTrip is two of Tallow's times, between which the source gave an answer.
+type roundTrip struct{ asked, answered time.Time }
+
+func (d *deadlines) since(asked time.Time) roundTrip {
+	return roundTrip{asked, latest(d.now(), time.Now())}
+}
+
+// lead returns how far a clock is ahead of Tallow's, or 0 if it is within clockTolerance.
+func (r roundTrip) lead(sourceTime time.Time) time.Duration {
+	if sourceTime.After(r.asked.Add(-clockTolerance)) && sourceTime.Before(r.answered.Add(clockTolerance)) {
 		return 0
 	}
-	if d.following {
+	return sourceTime.Sub(r.answered)
+}
+
+// convert returns the deadline of a key or a field, from the time that it has left at the source and its moment of expiry there.
+func (d *deadlines) convert(left, at int64, during roundTrip) int64 {
+	switch {
+	case left < 0 || at < 0:
+		return deadlineOf(min(left, at))
+	case d.following, d.exact && during.lead(time.UnixMilli(at-left)) == 0:
 		return at
-	}
-	if d.exact {
-		sourceTime := time.UnixMilli(at - left)
-		if sourceTime.After(asked.Add(-clockTolerance)) && sourceTime.Before(answered.Add(clockTolerance)) {
-			return at
-		}
+	case d.exact:
 		d.skewed.Store(true)
 	}
-	return answered.UnixMilli() + left
+	return left + min(during.answered.UnixMilli(), math.MaxInt64-left)
 }
 
 func (d *deadlines) same(inTallow, atSource int64) bool {
+	if inTallow <= never || atSource <= never {
+		return inTallow == atSource
+	}
 	late := inTallow - atSource
 	if late == 0 || d.following && late == heldFor.Milliseconds() {
 		return true
@@ -59,7 +109,15 @@ func (d *deadlines) same(inTallow, atSource int64) bool {
 	return (!d.exact || d.skewed.Load()) && max(late, -late) <= expirySlack.Milliseconds()
 }
 
-// isDue takes an answer of HPEXPIRETIME, which has been put off by delay.
+// isDue reports whether something has gone, or is about to, by a deadline that has been put off by delay.
 func (d *deadlines) isDue(at int64, delay time.Duration) bool {
-	return at == absentExpiry || at > 0 && at <= d.now().Add(delay+expirySlack).UnixMilli()
+	return at != never && at <= d.now().Add(delay+expirySlack).UnixMilli()
+}
+
+// isDueInTallow is isDue for a deadline that may be held.
+func (d *deadlines) isDueInTallow(at int64) bool {
+	if d.following {
+		return d.isDue(at, heldFor+d.lead)
+	}
+	return d.isDue(at, 0)
 }

@@ -41,23 +41,62 @@ func numbers(reply client.Reply, err error) ([]int64, error) {
 	return all, nil
 }
 
-// fieldExpiries returns the commands that give a piece of the key, under a name in Tallow, its expiries.
+// A fieldLife is when one of the source's fields expires.
+type fieldLife struct {
+	deadline int64
+	// ending says that it has gone, or is about to, by the source's own clock.
+	ending bool
+}
+
+// fieldLives must be asked after the fields' values, which may be in the same pipeline. One that expires in between is then absent.
+func (k *sourceKey) fieldLives(ctx context.Context, pipe redis.Pipeliner, fields []string) ([]fieldLife, error) {
+	deadlines := &k.source.deadlines
+	asked, left, at := deadlines.now(), pipe.HPTTL(ctx, k.name, fields...), pipe.HPExpireTime(ctx, k.name, fields...)
+	if _, err := pipe.Exec(ctx); err != nil {
+		return nil, sourceError(err)
+	}
+	if len(left.Val()) != len(fields) || len(at.Val()) != len(fields) {
+		return nil, errVanished
+	}
+	during, lives := deadlines.since(asked), make([]fieldLife, len(fields))
+	for i, left := range left.Val() {
+		deadline := deadlines.convert(left, at.Val()[i], during)
+		lives[i] = fieldLife{deadline, deadline == absentExpiry || deadline != never && left <= expirySlack.Milliseconds()}
+	}
+	return lives, nil
+}
+
+// fieldExpiries returns the commands that give a piece of the key, under a name in Tallow, its expiries, and delete what has expired since it was read.
 func (k *sourceKey) fieldExpiries(ctx context.Context, name string, piece []string) (commands []client.Command, err error) {
 	if !k.fieldsMayExpire() {
 		return nil, nil
 	}
 	fields := fieldsOf(piece)
-	expiries, err := k.source.HPExpireTime(ctx, k.name, fields...).Result()
-	for i, at := range expiries {
-		if at > 0 {
-			commands = append(commands, client.Command{"HPEXPIREAT", name, at, "FIELDS", 1, fields[i]})
+	lives, err := k.fieldLives(ctx, k.source.Pipeline(), fields)
+	for i, life := range lives {
+		switch life.deadline {
+		case never:
+		case absentExpiry:
+			commands = append(commands, client.Command{"HDEL", name, fields[i]})
+		default:
+			commands = append(commands, client.Command{"HPEXPIREAT", name, life.deadline, "FIELDS", 1, fields[i]})
 		}
 	}
-	return commands, sourceError(err)
+	return commands, err
+}
+
+// lacksFieldExpiries reports whether none of the fields of a hash in Tallow expires.
+func (im *importer) lacksFieldExpiries(ctx context.Context, name string) (bool, error) {
+	reply, err := im.do(ctx, client.Command{"HEXPIRIES", name})
+	if errors.Is(err, client.ErrWrongType) || isTooLong(err) {
+		return false, nil
+	}
+	return err == nil && reply.Len() == 0, err
 }
 
 // hasFields is hasElements for a hash whose length may change by itself. It walks both sides.
 func (im *importer) hasFields(ctx context.Context, key *sourceKey, name string) (bool, error) {
+	key.emptyAt = absentExpiry
 	for piece, err := range key.pieces(ctx) {
 		if err != nil {
 			return false, err
@@ -98,20 +137,19 @@ func (im *importer) compareFields(ctx context.Context, key *sourceKey, name stri
 	} else if err != nil {
 		return false, err
 	}
-	var wanted *redis.SliceCmd
-	var wantedUntil *redis.IntSliceCmd
-	if _, err := im.source.Pipelined(ctx, func(pipe redis.Pipeliner) error {
-		wanted, wantedUntil = pipe.HMGet(ctx, key.name, fields...), pipe.HPExpireTime(ctx, key.name, fields...)
-		return nil
-	}); err != nil {
-		return false, sourceError(err)
+	pipe := im.source.Pipeline()
+	wanted := pipe.HMGet(ctx, key.name, fields...)
+	lives, err := key.fieldLives(ctx, pipe, fields)
+	if err != nil {
+		return false, err
 	}
 	heldUntil, _ := numbers(replies[1], nil)
 	for i, value := range replies[0].All() {
-		want, _ := wanted.Val()[i].(string)
-		deadlines, until := &im.source.deadlines, wantedUntil.Val()[i]
-		isGone := deadlines.isDue(until, 0) && (deadlines.isDue(heldUntil[i], 0) || deadlines.following && deadlines.isDue(heldUntil[i], heldFor))
-		if isSame := key.kind.matches(value, want) && deadlines.same(heldUntil[i], until); !isSame && !isGone {
+		want, exists := wanted.Val()[i].(string)
+		deadlines, held := &im.source.deadlines, deadlineOf(heldUntil[i])
+		key.emptyAt = later(key.emptyAt, lives[i].deadline)
+		isGone := lives[i].ending && deadlines.isDueInTallow(held)
+		if isSame := exists && key.kind.matches(value, want) && deadlines.same(held, lives[i].deadline); !isSame && !isGone {
 			return false, nil
 		}
 	}

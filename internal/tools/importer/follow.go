@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 )
 
 // quietTime is how long the source must go without a write before the last comparison begins.
@@ -80,24 +81,17 @@ func (f *follower) prepare(ctx context.Context) error {
 	case count > 0:
 		return fmt.Errorf("--follow needs an empty Tallow, and this one has keys (%d); if they are of an earlier import, run FLUSHALL there", count)
 	case !f.source.deadlines.exact:
-		return errors.New("--follow needs Valkey, or Redis 7 or later, and a user who may run PEXPIRETIME")
+		return errors.New("--follow needs Valkey, or Redis 7 or later, with PEXPIRETIME")
 	}
 	if err := f.report.Verdict(f.options.Allow); err != nil {
 		return err
 	}
 	for i, master := range f.source.masters {
-		sourceTime, err := master.Time(ctx).Result()
-		if err != nil {
-			return sourceError(err)
-		}
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet), batch: batchFor(f.target)}
-		s.holds, s.clockLead, s.lag.heard = newHolds(s.batch, f.target.Now), sourceTime.Sub(f.target.Now()), time.Now()
+		s.holds, s.lag.heard = newHolds(s.batch, f.target.Now), time.Now()
 		s.doubted = map[string]bool{}
 		s.applied.Store(loading)
-		if s.clockLead.Abs() > expirySlack {
-			f.report.warn("the source's clock differs from Tallow's, and keys keep their moment of expiry")
-		}
-		if err := s.owns.add(s.slots); err != nil {
+		if err := cmp.Or(s.readClock(ctx, master), s.owns.add(s.slots)); err != nil {
 			return err
 		}
 		f.shards = append(f.shards, s)
@@ -123,7 +117,11 @@ func (f *follower) writes() (total int64) {
 func (f *follower) release(ctx context.Context) error {
 	var releases errgroup.Group
 	for _, s := range f.shards {
-		releases.Go(func() error { return cmp.Or(s.holds.release(ctx), s.holds.releaseFields(ctx, f.target)) })
+		lead := s.clockLead()
+		if lead != 0 {
+			f.report.warn(clocksDiffer)
+		}
+		releases.Go(func() error { return cmp.Or(s.holds.release(ctx, lead), s.holds.releaseFields(ctx, f.importer, lead)) })
 	}
 	return releases.Wait()
 }
@@ -136,32 +134,69 @@ func (f *follower) cutOver(ctx context.Context) (*Report, error) {
 		return nil, ctx.Err()
 	}
 	f.progress("finishing once the source's writes have stopped; a second signal abandons the import")
-	for ctx.Err() == nil {
-		writes := f.writes()
-		isBusy := func(s *shard) bool { return s.down.Load() || !s.audited.Load() }
-		if pause(ctx, quietTime); f.writes() != writes || slices.ContainsFunc(f.shards, isBusy) {
-			continue
+	complaints := rate.Sometimes{Interval: progressInterval}
+	for failingSince := time.Now(); ; {
+		report, err := f.tryCutOver(ctx)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return report, ctx.Err()
+		case errors.Is(err, errStillWritten), errors.Is(err, errUnaudited):
+			failingSince = time.Now()
+		case time.Since(failingSince) > linkPatience:
+			return nil, fmt.Errorf("the last comparison has failed for %s: %w", linkPatience, err)
 		}
-		report, err := f.compare(ctx)
-		if f.writes() == writes && !slices.ContainsFunc(f.shards, isBusy) && err == nil {
-			report.following, report.followed = true, writes
-			return report, nil
-		}
-		if ctx.Err() == nil {
-			f.progress(fmt.Sprint("not finished yet: ", cmp.Or(err, errors.New("the source is still being written to"))))
-		}
+		complaints.Do(func() { f.progress(fmt.Sprint("not finished yet: ", err)) })
 	}
-	return nil, ctx.Err()
 }
 
-// compare looks at the source afresh, since its masters may have changed. Its expiries go on meanwhile.
+// A cutover waits for as long as these last.
+var (
+	errStillWritten = errors.New("the source is still being written to; stop its writers, or send a second signal to abandon the import")
+	errUnaudited    = errors.New("not every key has been copied and compared, or a link is down; a second signal abandons the import")
+)
+
+func (f *follower) tryCutOver(ctx context.Context) (*Report, error) {
+	writes := f.writes()
+	pause(ctx, quietTime)
+	if err := f.checkSettled(writes); err != nil {
+		return nil, err
+	}
+	report, err := f.compare(ctx)
+	if err := cmp.Or(f.checkSettled(writes), err); err != nil {
+		return nil, err
+	}
+	report.following, report.followed = true, writes
+	return report, nil
+}
+
+// checkSettled takes an earlier count of the writes.
+func (f *follower) checkSettled(writes int64) error {
+	switch {
+	case f.writes() != writes:
+		return errStillWritten
+	case slices.ContainsFunc(f.shards, func(s *shard) bool { return s.down.Load() || !s.audited.Load() }):
+		return errUnaudited
+	}
+	return nil
+}
+
+// compare looks at the source afresh, since its masters may have changed, and the one that was named may be dead. Its expiries go on meanwhile.
 func (f *follower) compare(ctx context.Context) (*Report, error) {
-	im, err := start(ctx, f.options.Options)
+	master, err := f.shards[0].server(ctx)
+	if err != nil {
+		return nil, err
+	}
+	options := f.options.Options
+	options.From.HostPort = master.Options().Addr
+	im, err := start(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	defer im.source.Close()
 	im.source.deadlines.following = true
+	for _, s := range f.shards {
+		im.source.deadlines.lead = max(im.source.deadlines.lead, s.clockLead())
+	}
 	before, err := f.reach(ctx, im.source, nil)
 	if err != nil {
 		return nil, err

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"math"
-	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/client"
 )
@@ -50,7 +53,7 @@ func (h *holds) ofKeys(at int64, keys ...string) string {
 		h.keys[key] = at
 	}
 	if at < h.horizon {
-		return decimal(at + heldFor.Milliseconds())
+		return decimal(putOff(at, heldFor))
 	}
 	h.soonest = min(h.soonest, at)
 	return decimal(at)
@@ -64,7 +67,7 @@ func (h *holds) ofFields(key string, at int64, fields ...string) string {
 	for _, field := range fields {
 		h.fields[key][field] = sooner(h.fields[key][field], at)
 	}
-	return decimal(at + heldFor.Milliseconds())
+	return decimal(putOff(at, heldFor))
 }
 
 func (h *holds) forget(key string) {
@@ -100,34 +103,58 @@ func (h *holds) sweep(ctx context.Context) error {
 	return nil
 }
 
-// release gives every key its true expiry.
-func (h *holds) release(ctx context.Context) error {
+// release gives every key its true expiry, in Tallow's time. The source's clock is ahead of that by lead.
+func (h *holds) release(ctx context.Context, lead time.Duration) error {
+	if lead != 0 {
+		return h.shift(ctx, math.MinInt64, math.MaxInt64, -lead)
+	}
 	return h.shift(ctx, math.MinInt64, h.horizon, 0)
 }
 
-// releaseFields does that for fields, after release.
-func (h *holds) releaseFields(ctx context.Context, target *client.Client) error {
-	for keys := range slices.Chunk(slices.Collect(maps.Keys(h.fields)), maxPageElements) {
-		var questions []client.Command
-		for _, key := range keys {
-			questions = append(questions, client.Command{"HEXPIRIES", key})
-		}
-		for i, result := range target.Pipeline(ctx, questions...) {
-			if errors.Is(result.Err, client.ErrWrongType) {
-				continue
-			}
-			pairs, err := result.Reply.Strings()
-			for pair := range slices.Chunk(pairs, 2) {
-				if err == nil {
-					err = h.to.add(ctx, "HPEXPIREAT", keys[i], decimal(number(pair[1])-heldFor.Milliseconds()), "FIELDS", "1", pair[0])
+// releaseFields does that for fields, after release. It asks for their expiries a piece at a time, since a hash may have any number.
+func (h *holds) releaseFields(ctx context.Context, im *importer, lead time.Duration) error {
+	var turn sync.Mutex // at the batch
+	pieces, working := errgroup.WithContext(ctx)
+	pieces.SetLimit(scanKeys)
+	for key, noted := range h.fields {
+		for fields := range inPieces(maps.Keys(noted)) {
+			pieces.Go(func() error {
+				held, err := numbers(im.do(working, askFieldExpiries(key, fields)))
+				if errors.Is(err, client.ErrWrongType) {
+					return nil
 				}
-			}
-			if err := cmp.Or(result.Err, err); err != nil {
+				turn.Lock()
+				defer turn.Unlock()
+				for i, at := range held {
+					if at > 0 && err == nil {
+						err = h.to.add(ctx, "HPEXPIREAT", key, decimal(putOff(at, -heldFor-lead)), "FIELDS", "1", fields[i])
+					}
+				}
 				return err
-			}
+			})
 		}
 	}
-	return h.to.flush(ctx)
+	return cmp.Or(pieces.Wait(), h.to.flush(ctx))
+}
+
+// inPieces gathers texts into pieces of about pieceBytes.
+func inPieces(texts iter.Seq[string]) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		var piece []string
+		size := 0
+		for text := range texts {
+			if piece, size = append(piece, text), size+sizeOf([]string{text}); size < pieceBytes {
+				continue
+			}
+			if !yield(piece) {
+				return
+			}
+			piece, size = nil, 0
+		}
+		if piece != nil {
+			yield(piece)
+		}
+	}
 }
 
 // shift sets the expiries between two times to their true ones plus a delay.
@@ -137,7 +164,7 @@ func (h *holds) shift(ctx context.Context, from, until int64, delay time.Duratio
 		if at >= until {
 			h.soonest = min(h.soonest, at)
 		} else if at >= from && err == nil {
-			err = h.to.add(ctx, "PEXPIREAT", key, decimal(at+delay.Milliseconds()), "XX")
+			err = h.to.add(ctx, "PEXPIREAT", key, decimal(putOff(at, delay)), "XX")
 		}
 	}
 	if err != nil {

@@ -38,7 +38,7 @@ func TestExpiryIsHeldAsItComesNear(t *testing.T) {
 	expect(h.sweep(t.Context()), "PEXPIREAT session 31536600000 XX")
 	now = now.Add(time.Minute)
 	expect(h.sweep(t.Context()))
-	expect(h.release(t.Context()), "PEXPIREAT session 600000 XX")
+	expect(h.release(t.Context(), 0), "PEXPIREAT session 600000 XX")
 
 	now = now.Add(time.Hour)
 	if err := h.sweep(t.Context()); !errors.Is(err, errLateHold) {

@@ -113,7 +113,7 @@ func (im *importer) warnOfSource() {
 		im.report.warn("the source is a replica whose primary could not be asked, so writes that are still on their way to it are missing")
 	}
 	if im.source.deadlines.skewed.Load() {
-		im.report.warn("the source's clock differs from Tallow's, so keys keep the time that they had left, and not their moment of expiry")
+		im.report.warn(clocksDiffer)
 	}
 }
 
@@ -124,38 +124,35 @@ func (im *importer) verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := im.pass(ctx, "verifying", im.verifyKey); err != nil {
+	// What the source was like before the copy says nothing. From here on, any change counts as a write.
+	if im.expected, err = im.source.survey(ctx, im.report); err != nil {
+		return err
+	}
+	versions := newCensus()
+	if err := im.pass(ctx, "verifying", func(ctx context.Context, key *sourceKey) error {
+		err := im.verifyKey(ctx, key)
+		if im.source.isTallow && !errors.Is(key.err, errVanished) {
+			versions.note(key.name, key.version, sooner(key.expiresAt, key.emptyAt))
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	if err := im.findExtraKeys(ctx); err != nil {
 		return err
 	}
-	im.report.activity, err = im.source.activitySince(ctx, before)
+	if im.report.activity, err = im.source.activitySince(ctx, before); err != nil || !im.source.isTallow {
+		return err
+	}
+	err = im.source.recount(ctx, versions)
+	im.report.activity = max(im.report.activity, versions.activity(&im.source.deadlines))
 	return err
 }
 
 // pass does work on every key of the source.
 func (im *importer) pass(ctx context.Context, name string, work func(context.Context, *sourceKey) error) error {
 	defer im.showProgress(name)()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	var groups errgroup.Group
-	groups.SetLimit(groupsAtOnce)
-	for master := range im.source.masters {
-		err := im.source.scan(ctx, master, func(names []string) {
-			groups.Go(func() error {
-				if err := im.workOnGroup(ctx, names, work); err != nil {
-					stop(err)
-				}
-				return nil
-			})
-		})
-		if err != nil {
-			stop(err)
-		}
-	}
-	_ = groups.Wait()
-	return context.Cause(ctx)
+	return im.source.eachGroup(ctx, func(ctx context.Context, names []string) error { return im.workOnGroup(ctx, names, work) })
 }
 
 // workOnGroup gives each key a goroutine, which lets the client batch their commands.

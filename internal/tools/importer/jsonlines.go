@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"path/filepath"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/google/renameio/v2"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/data/values"
 )
 
@@ -66,7 +68,10 @@ func ExportLines(ctx context.Context, from *client.Client, path string, progress
 	if err := to.buffer.Flush(); err != nil {
 		return 0, err
 	}
-	return im.keys.Load(), file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return 0, err
+	}
+	return im.keys.Load(), folders.Sync(filepath.Dir(path))
 }
 
 type lineSink struct {
@@ -81,7 +86,7 @@ func (s *lineSink) Write(data []byte) (int, error) {
 	return s.buffer.Write(data)
 }
 
-func (s *lineSink) dropKey() error {
+func (s *lineSink) drop(context.Context, string) error {
 	if err := s.buffer.Flush(); err != nil {
 		return err
 	}
@@ -92,12 +97,7 @@ func (s *lineSink) dropKey() error {
 	return s.file.Truncate(s.size)
 }
 
-func (s *lineSink) write(_ context.Context, key *exportedKey, read func(visitor) error, again bool) error {
-	if again {
-		if err := s.dropKey(); err != nil {
-			return err
-		}
-	}
+func (s *lineSink) write(_ context.Context, key *exportedKey, read func(visitor) error) error {
 	s.keyStart = s.size
 	encoder, line, index := json.NewEncoder(s), row{Type: key.kind.String(), ExpiresAt: key.expiresAt}, int64(-1)
 	encoder.SetEscapeHTML(false)

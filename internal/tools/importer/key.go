@@ -90,6 +90,8 @@ type sourceKey struct {
 	kind           *kind // nil for a type that Tallow lacks
 	expiresAt      int64 // 0 for never
 	frozen         bool
+	// version is set if the source is a Tallow. emptyAt is the deadline of the last of its elements to go, once they have been compared.
+	version, emptyAt int64
 	// length is the number of elements before the first page was read, and bytes is
 	// about their size. That is 0 if the source can't tell.
 	length, bytes int

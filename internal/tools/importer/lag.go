@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/redis/go-redis/v9"
 )
 
 const statusInterval = time.Second
@@ -42,15 +43,18 @@ func (m *lagMeter) behind(applied int64, now time.Time) (time.Duration, int64) {
 	return now.Sub(m.samples[0].at), m.samples[len(m.samples)-1].offset - applied
 }
 
-// watch measures the lag, and fails if the shard's slots change. A source that does not answer is left to the link.
+// watch measures the lag and the clock, and fails if the shard's slots change. A source that does not answer is left to the link.
 func (s *shard) watch(ctx context.Context) error {
 	for ; ctx.Err() == nil; pause(ctx, pollInterval) {
 		server, err := s.server(ctx)
 		if err != nil {
 			continue
 		}
-		if text, err := server.Info(ctx, "replication").Result(); err == nil {
-			s.lag.note(parseInfo(text).offset(), time.Now())
+		if text, err := server.Info(ctx, "server", "replication").Result(); err == nil {
+			info := parseInfo(text)
+			s.lag.note(info.offset(), time.Now())
+			s.shuttingDown.Store(info["shutdown_in_milliseconds"] != "")
+			_ = s.readClock(ctx, server) // the last reading stands
 		}
 		if !s.source.isCluster {
 			continue
@@ -63,6 +67,19 @@ func (s *shard) watch(ctx context.Context) error {
 	}
 	return nil
 }
+
+// readClock measures clockLead. A slow answer says too little to replace an earlier one.
+func (s *shard) readClock(ctx context.Context, server *redis.Client) error {
+	asked, began := s.source.deadlines.now(), time.Now()
+	sourceTime, err := server.Time(ctx).Result()
+	if during := s.source.deadlines.since(asked); err == nil && (s.lead.Load() == nil || time.Since(began) < clockTolerance) {
+		s.lead.Store(new(during.lead(sourceTime)))
+	}
+	return sourceError(err)
+}
+
+// clockLead is how far the source's clock is ahead of Tallow's, or 0 if they agree.
+func (s *shard) clockLead() time.Duration { return *s.lead.Load() }
 
 func pause(ctx context.Context, length time.Duration) {
 	select {

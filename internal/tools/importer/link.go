@@ -190,8 +190,17 @@ func (s *shard) receive(ctx context.Context, l *link, to *spool) error {
 }
 
 // acknowledge tells the source how much Tallow has committed, until the link is closed.
+//
+// It stays a byte short, since FAILOVER hands the data to the first replica that has all of it. WAIT is not held up, because
+// its own question follows the write. SHUTDOWN does wait for the last byte, so a source that is shutting down gets that too.
 func (s *shard) acknowledge(l *link) {
-	for l.send("REPLCONF", "ACK", decimal(max(s.applied.Load(), 0))) == nil {
-		time.Sleep(pollInterval)
+	for ; ; time.Sleep(pollInterval) {
+		offset := s.applied.Load()
+		if !s.shuttingDown.Load() {
+			offset--
+		}
+		if l.send("REPLCONF", "ACK", decimal(max(offset, 0))) != nil {
+			return
+		}
 	}
 }

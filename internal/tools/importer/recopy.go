@@ -7,20 +7,45 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 )
 
-// Valkey 9.1's COPY leaves out a hash's expired fields, and does not tell its replicas which those were.
-// Such a copy is in doubt until it has been fetched whole, together with the offset at which to put it in place.
+// Some commands don't tell a replica all that decides their result. Valkey 9.1's COPY leaves out a hash's expired fields,
+// SORT puts ties in an order of its own, and the last digits of a distance depend on how it is worked out.
+// Such a result is in doubt until it has been fetched whole, together with the offset at which to put it in place.
 
-// spreadDoubt takes a COPY or RENAME, before holds is told of it.
-func (s *shard) spreadDoubt(name, from, to string) {
-	mayDropFields := name == "COPY" && slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[from])), s.isDue)
-	if mayDropFields || s.doubted[from] {
-		s.doubted[to] = true
+// spreadDoubt takes a command with its keys, before holds is told of it. What is made from a doubted key is in doubt too.
+func (s *shard) spreadDoubt(args, keys []string) {
+	if !s.mayDiffer(args) && !slices.ContainsFunc(keys, func(key string) bool { return s.doubted[key] }) {
+		return
+	}
+	for _, key := range derivedKeys(args, keys) {
+		s.doubted[key] = true
 		s.hasDoubts.Store(true)
 	}
+}
+
+func (s *shard) mayDiffer(args []string) bool {
+	switch args[0] {
+	case "COPY":
+		return slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue)
+	case "SORT", "GEOSEARCHSTORE", "GEORADIUS", "GEORADIUSBYMEMBER":
+		return true
+	}
+	return false
+}
+
+// derivedKeys returns those of a command's keys to which it writes what it has read from others.
+func derivedKeys(args, keys []string) []string {
+	switch name := args[0]; {
+	case len(keys) < 2, name == "DEL", name == "UNLINK", strings.HasPrefix(name, "MSET"):
+		return nil
+	case strings.HasSuffix(name, "STORE"), name == "BITOP", name == "PFMERGE":
+		return keys[:1]
+	}
+	return keys[1:]
 }
 
 // settleDoubt fetches one doubted key, if there is any. One that cannot be read is left for later.

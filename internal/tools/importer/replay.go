@@ -36,24 +36,28 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	if args, err = s.withinDatabase(args); err != nil || args == nil {
 		return err
 	}
-	if !s.isExpiry(args) {
+	isExpiry := s.isExpiry(args)
+	if s.thinned = nil; !isExpiry {
 		s.writes.Add(1)
+	} else if args[0] == "HDEL" {
+		s.thinned = args[1:2]
 	}
 	switch args[0] {
 	case "FLUSHALL", "FLUSHDB":
 		return s.clear(ctx)
-	case "COPY", "RENAME", "RENAMENX":
-		s.spreadDoubt(args[0], args[1], args[2])
 	case "RESTORE":
 		return refusal(args, s.restore(ctx, args))
 	}
 	parsed, err := parse(args)
+	var keys []string
 	for key := range parsed.Keys() {
 		if err := s.checkOwns(string(key)); err != nil {
 			return refusal([]string{args[0], string(key)}, err)
 		}
 		delete(s.untouched, string(key))
+		keys = append(keys, string(key))
 	}
+	s.spreadDoubt(args, keys)
 	switch {
 	case errors.Is(err, command.ErrCrossSlot):
 		return s.replayAcrossSlots(ctx, s.adapt(args))
@@ -102,6 +106,9 @@ func (s *shard) isExpiry(args []string) bool {
 	var expiries map[string]int64
 	switch {
 	case args[0] == "DEL", args[0] == "UNLINK":
+		if slices.Equal(args[1:], s.thinned) {
+			return true
+		}
 		expiries, args = s.holds.keys, args[1:]
 	case args[0] == "HDEL" && len(args) > 2:
 		expiries, args = s.holds.fields[args[1]], args[2:]
@@ -114,7 +121,7 @@ func (s *shard) isExpiry(args []string) bool {
 	})
 }
 
-func (s *shard) isDue(at int64) bool { return s.source.deadlines.isDue(at, s.clockLead) }
+func (s *shard) isDue(at int64) bool { return s.source.deadlines.isDue(at, s.clockLead()) }
 
 // adapt tells holds of a command's expiries, and removes the options that only a replica would accept.
 func (s *shard) adapt(args []string) []string {

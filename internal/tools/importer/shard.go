@@ -33,8 +33,7 @@ type shard struct {
 	// slots are as CLUSTER NODES lists them. Outside a cluster that is empty, and the shard owns all.
 	slots string
 	owns  *slotSet
-	// clockLead is how far the source's clock is ahead of Tallow's.
-	clockLead time.Duration
+	lead  atomic.Pointer[time.Duration]
 
 	batch *batch
 	holds *holds
@@ -44,10 +43,12 @@ type shard struct {
 	selected int
 	// queued has the commands since MULTI, or is nil.
 	queued [][]string
+	// thinned names the hash of which the last command expired fields, if any. If those were all, the source deletes it next.
+	thinned []string
 
 	// untouched has the keys that an audit has read, until a command names them.
 	untouched map[string]bool
-	// doubted has the keys that may have fields which the source's lack. hasDoubts lasts until their replacements are committed.
+	// doubted has the keys that may differ from the source's. hasDoubts lasts until their replacements are committed.
 	doubted   map[string]bool
 	hasDoubts atomic.Bool
 
@@ -57,6 +58,8 @@ type shard struct {
 	// writes counts the source's changes, apart from expiries.
 	writes atomic.Int64
 	down   atomic.Bool
+	// shuttingDown says that the source waits for its replicas, and will then exit.
+	shuttingDown atomic.Bool
 	// audited says that every key has been compared since the last snapshot.
 	audited atomic.Bool
 	lag     lagMeter

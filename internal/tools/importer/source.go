@@ -8,14 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/redis/go-redis/v9/maintnotifications"
+	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 const (
@@ -33,11 +36,11 @@ type source struct {
 	// first holds the state of each of the masters when the import began.
 	first     []serverInfo
 	deadlines deadlines
-	// freezes says that it has FROZEN, as Tallow does.
-	freezes   bool
+	// isTallow says that it has FROZEN and VERSION.
+	isTallow  bool
 	isCluster bool
-	// fieldsExpire says that some fields of its hashes may have an expiry.
-	fieldsExpire bool
+	// hasFieldExpiry says that it has HPEXPIRETIME, and fieldsExpire that some survey could not rule out a field with an expiry.
+	hasFieldExpiry, fieldsExpire bool
 	// primaryUnasked says that it is a replica, and that its primary could not be asked how far ahead it is.
 	primaryUnasked bool
 }
@@ -62,10 +65,10 @@ func openSource(ctx context.Context, address Address, authority *x509.CertPool, 
 		s.deadlines.exact, err = s.offers(ctx, "PEXPIRETIME")
 	}
 	if err == nil {
-		s.freezes, err = s.offers(ctx, "FROZEN")
+		s.isTallow, err = s.offers(ctx, "FROZEN")
 	}
-	if err == nil && s.freezes { // Tallow's INFO does not count them
-		s.fieldsExpire, err = s.offers(ctx, "HPEXPIRETIME", "FIELDS", 1, "any field")
+	if err == nil {
+		s.hasFieldExpiry, err = s.offers(ctx, "HPEXPIRETIME", "FIELDS", 1, "any field")
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("source %s: %w%s", address, err, hintFor(err)), s.Close())
@@ -74,13 +77,17 @@ func openSource(ctx context.Context, address Address, authority *x509.CertPool, 
 	return s, nil
 }
 
-// offers reports whether the source has a command that reads a key. An outage does not count as a no.
+// offers reports whether the source has a command that reads a key. An outage does not count as a no. Nor does
+// a want of permission, which may be for this key alone. If it is not, the command's first real use fails.
 func (s *source) offers(ctx context.Context, command string, args ...any) (bool, error) {
-	err := s.Do(ctx, append([]any{command, "any key"}, args...)...).Err()
-	if redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "unknown command") || redis.HasErrorPrefix(err, "unsupported command") {
+	switch err := s.Do(ctx, append([]any{command, "any key"}, args...)...).Err(); {
+	case redis.HasErrorPrefix(err, "unknown command"), redis.HasErrorPrefix(err, "unsupported command"):
 		return false, nil
+	case err == nil, redis.HasErrorPrefix(err, "NOPERM"), redis.HasErrorPrefix(err, "WRONGTYPE"):
+		return true, nil
+	default:
+		return false, err
 	}
-	return err == nil, err
 }
 
 func hintFor(err error) string {
@@ -103,13 +110,17 @@ func (s *source) joinCluster(ctx context.Context, options *redis.UniversalOption
 	_ = s.Close()
 	cluster := redis.NewClusterClient(options.Cluster())
 	s.UniversalClient, s.masters, s.isCluster = cluster, nil, true
-	var mutex sync.Mutex
-	return cluster.ForEachMaster(ctx, func(_ context.Context, master *redis.Client) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		s.masters = append(s.masters, master)
-		return nil
-	})
+	ranges, err := cluster.ClusterSlots(ctx).Result()
+	for _, slots := range ranges { // a master without slots has no keys, and may be dead
+		master, err := cluster.MasterForKey(ctx, clustermap.Slot(slots.Start).Tag())
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(s.masters, master) {
+			s.masters = append(s.masters, master)
+		}
+	}
+	return err
 }
 
 // refreshRoutes has a cluster's client ask soon who its masters are.
@@ -120,8 +131,8 @@ func (s *source) refreshRoutes(ctx context.Context) {
 }
 
 var (
-	databaseLine = regexp.MustCompile(`(?m)^db(\d+):keys=(\d+)(.*)$`)
-	fieldExpiry  = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=[1-9]`)
+	databaseLine  = regexp.MustCompile(`(?m)^db(\d+):keys=(\d+)(.*)$`)
+	noFieldExpiry = regexp.MustCompile(`(subexpiry|keys_with_volatile_items)=0`)
 )
 
 // survey counts the keys, and warns of data that no walk over them would show.
@@ -139,10 +150,33 @@ func (s *source) survey(ctx context.Context, report *Report) (keys int64, err er
 			}
 			count, _ := strconv.ParseInt(line[2], 10, 64)
 			keys += count
-			s.fieldsExpire = s.fieldsExpire || fieldExpiry.MatchString(line[3])
+			s.fieldsExpire = s.fieldsExpire || s.hasFieldExpiry && !noFieldExpiry.MatchString(line[3])
 		}
 	}
 	return keys, nil
+}
+
+// eachGroup works on several groups of the source's key names at a time.
+func (s *source) eachGroup(ctx context.Context, work func(context.Context, []string) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var groups errgroup.Group
+	groups.SetLimit(groupsAtOnce)
+	for master := range s.masters {
+		err := s.scan(ctx, master, func(names []string) {
+			groups.Go(func() error {
+				if err := work(ctx, names); err != nil {
+					stop(err)
+				}
+				return nil
+			})
+		})
+		if err != nil {
+			stop(err)
+		}
+	}
+	_ = groups.Wait()
+	return context.Cause(ctx)
 }
 
 // scan passes on the key names of one of the masters in groups. A name may come twice.
@@ -231,33 +265,33 @@ func (s *source) describe(ctx context.Context, names []string) (keys []*sourceKe
 	asked := s.deadlines.now()
 	answers := askEach(ctx, s, names, func(name string) [][]any {
 		questions := [][]any{{"TYPE", name}, {"PTTL", name}, {askDeadline, name}}
-		if s.freezes {
-			questions = append(questions, []any{"FROZEN", name})
+		if s.isTallow { // the version comes first, so that it vouches for all the rest
+			return append([][]any{{"VERSION", name}, {"FROZEN", name}}, questions...)
 		}
 		return questions
 	})
-	answered := latest(s.deadlines.now(), time.Now())
+	during := s.deadlines.since(asked)
 	for i, name := range names {
-		typeName, typeErr := answers[i][0].Text()
-		left, leftErr := answers[i][1].Int64()
-		at, atErr := answers[i][2].Int64()
-		key := &sourceKey{source: s, name: name, typeName: typeName, kind: kindNamed(typeName), cursor: "0"}
-		if s.freezes {
-			key.frozen, err = answers[i][3].Bool()
+		key, answers := &sourceKey{source: s, name: name, cursor: "0"}, answers[i]
+		var versionErr, freezeErr error
+		if s.isTallow {
+			key.version, versionErr = answers[0].Int64()
+			key.frozen, freezeErr = answers[1].Bool()
+			answers = answers[2:]
 		}
-		if err := cmp.Or(typeErr, leftErr, atErr, err); err != nil {
+		typeName, typeErr := answers[0].Text()
+		left, leftErr := answers[1].Int64()
+		at, atErr := answers[2].Int64()
+		key.typeName, key.kind = typeName, kindNamed(typeName)
+		if err := cmp.Or(versionErr, freezeErr, typeErr, leftErr, atErr); err != nil {
 			return nil, fmt.Errorf("read key %.80q at the source: %w", name, err)
 		}
-		if typeName != "none" && left != absentExpiry && at != absentExpiry {
-			key.expiresAt = s.deadlines.convert(left, at, asked, answered)
+		if key.expiresAt = s.deadlines.convert(left, at, during); typeName != "none" && key.expiresAt != absentExpiry {
 			keys = append(keys, key)
 		}
 	}
 	return keys, nil
 }
-
-// absentExpiry is the answer of PTTL and PEXPIRETIME for a key that does not exist.
-const absentExpiry = -2
 
 // has reports for each name whether the source has that key.
 func (s *source) has(ctx context.Context, names ...string) ([]bool, error) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // roomPatience is how long a request that gets OOM is repeated. A node whose buffers are
@@ -47,4 +49,9 @@ func whenThereIsRoom(request func() (client.Reply, error)) (client.Reply, error)
 		}
 		time.Sleep(rand.N(longestPause))
 	}
+}
+
+// isTooLong reports whether a read was refused for the size of its reply.
+func isTooLong(err error) bool {
+	return errors.Is(err, client.ErrOutOfMemory) || err != nil && strings.Contains(err.Error(), string(command.ErrReplyTooLarge))
 }

@@ -7,13 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/zeebo/xxh3"
-
-	"lanternfall.example/tallow/client"
 )
 
 const exportAfresh = "stop Tallow's writers, run FLUSHDB in the Valkey, and export again"
@@ -29,74 +24,36 @@ func Export(ctx context.Context, options Options) (keys int64, err error) {
 	if im.expected > 0 {
 		return 0, fmt.Errorf("an export needs an empty database, and %s has keys (%d); if they are out of date, run FLUSHDB there", options.From, im.expected)
 	}
-	to := &valkeySink{batch: im.source.batch(), versions: digest{}, fading: map[string]int64{}}
+	to := &valkeySink{batch: im.source.batch(), census: newCensus()}
 	if err := cmp.Or(im.export(ctx, to), to.batch.flush(ctx)); err != nil {
 		return 0, fmt.Errorf("%w; the copy is incomplete", err)
 	}
 	if to.frozen.Count > 0 {
 		im.progress(fmt.Sprintf("WARNING Valkey has no freezes, and %s had one: %s", to.frozen.count(), to.frozen.examples()))
 	}
-	im.source.fieldsExpire = len(to.fading) > 0
+	im.source.fieldsExpire = im.source.hasFieldExpiry
 	if err := im.pass(ctx, "verifying", im.verifyKey); err != nil {
 		return 0, err
 	}
 	if err := im.findExtraKeys(ctx); err != nil {
 		return 0, err
 	}
-	after, err := im.digestVersions(ctx, to.fading)
-	switch now := im.target.Now().Add(expirySlack).Unix(); {
-	case err != nil:
+	if err := im.recountTarget(ctx, to.census); err != nil {
 		return 0, err
-	case to.versions.lasting(now) != after.lasting(now):
+	}
+	if to.census.activity(&im.source.deadlines) != still {
 		return 0, errors.New("the copy is out of date, since Tallow was written to meanwhile; " + exportAfresh)
+	}
+	advice := exportAfresh
+	if im.source.deadlines.skewed.Load() {
+		advice = "set the Valkey's clock, which differs from Tallow's, " + advice
 	}
 	for _, wrong := range []*Keys{&im.report.Differing, &im.report.Extra} {
 		if wrong.Count > 0 {
-			return 0, fmt.Errorf("the copy differs in %s (%s); %s", wrong.count(), wrong.examples(), exportAfresh)
+			return 0, fmt.Errorf("the copy differs in %s (%s); %s", wrong.count(), wrong.examples(), advice)
 		}
 	}
 	return im.report.Verified.Count, nil
-}
-
-// A digest sums hashes of keys with their versions, by the second in which they or a field first expire. That is 0 for never.
-type digest map[int64]uint64
-
-func (d digest) add(name string, version, expiresAt int64) {
-	d[time.UnixMilli(expiresAt).Unix()] += xxh3.HashStringSeed(name, uint64(version))
-}
-
-func (im *importer) digestVersions(ctx context.Context, fading map[string]int64) (digest, error) {
-	sums := digest{}
-	var mutex sync.Mutex
-	return sums, im.eachPageOfKeys(ctx, func(ctx context.Context, names []string) error {
-		var questions []client.Command
-		for _, name := range names {
-			questions = append(questions, client.Command{"VERSION", name}, client.Command{"PEXPIRETIME", name})
-		}
-		results := im.target.Pipeline(ctx, questions...)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for i, name := range names {
-			if err := cmp.Or(results[2*i].Err, results[2*i+1].Err); err != nil {
-				return err
-			}
-			version, _ := results[2*i].Reply.Int()
-			if expiresAt, _ := results[2*i+1].Reply.Int(); expiresAt != absentExpiry {
-				sums.add(name, version, sooner(max(expiresAt, 0), fading[name]))
-			}
-		}
-		return nil
-	})
-}
-
-// lasting sums the keys that outlive a second.
-func (d digest) lasting(second int64) (total uint64) {
-	for expiry, sum := range d {
-		if expiry == 0 || expiry > second {
-			total += sum
-		}
-	}
-	return total
 }
 
 // batch returns one that writes to the server or cluster. go-redis may repeat a write, which the comparison would show.
@@ -124,21 +81,16 @@ func (s *source) batch() *batch {
 }
 
 type valkeySink struct {
-	batch    *batch
-	frozen   Keys
-	versions digest
-	// fading has the first expiry of a field, for each hash with one.
-	fading map[string]int64
+	batch  *batch
+	frozen Keys
+	census *census
 }
 
-func (s *valkeySink) write(ctx context.Context, key *exportedKey, read func(visitor) error, again bool) (err error) {
-	if again {
-		if err := s.batch.add(ctx, "UNLINK", key.name); err != nil {
-			return err
-		}
-	} else if key.frozen {
-		s.frozen.add(key.name)
-	}
+func (s *valkeySink) drop(ctx context.Context, name string) error {
+	return s.batch.add(ctx, "UNLINK", name)
+}
+
+func (s *valkeySink) write(ctx context.Context, key *exportedKey, read func(visitor) error) error {
 	var fill interface {
 		add(context.Context, []string) error
 		flush(context.Context) error
@@ -146,16 +98,13 @@ func (s *valkeySink) write(ctx context.Context, key *exportedKey, read func(visi
 	if key.kind == streamKind {
 		fill = &streamFiller{to: s.batch, name: key.name}
 	}
-	if err = read(func(element []string) error { return fill.add(ctx, element) }); err == nil {
-		err = fill.flush(ctx)
+	if err := read(func(element []string) error { return fill.add(ctx, element) }); err != nil {
+		return err
 	}
-	if key.fadesAt != 0 {
-		s.fading[key.name] = key.fadesAt
+	if s.census.note(key.name, key.version, sooner(key.expiresAt, key.emptyAt)); key.frozen {
+		s.frozen.add(key.name)
 	}
-	if err == nil {
-		s.versions.add(key.name, key.version, sooner(key.expiresAt, key.fadesAt))
-	}
-	if err != nil || key.expiresAt == 0 {
+	if err := fill.flush(ctx); err != nil || key.expiresAt == never {
 		return err
 	}
 	return s.batch.add(ctx, "PEXPIREAT", key.name, decimal(key.expiresAt))

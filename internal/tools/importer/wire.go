@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strconv"
@@ -21,18 +22,53 @@ func newWireReader(in io.Reader, size int) *wireReader {
 	return &wireReader{Reader: bufio.NewReaderSize(in, cmp.Or(size, 64<<10))}
 }
 
+// marked returns what follows the mark that starts the next line.
+func (r *wireReader) marked(mark byte) (string, error) {
+	line, err := r.ReadSlice('\n')
+	if err != nil {
+		return "", err
+	}
+	if r.offset += int64(len(line)); line[0] != mark {
+		return "", fmt.Errorf("got %.200q in place of a line that starts with %c", line, mark)
+	}
+	return strings.TrimSpace(string(line[1:])), nil
+}
+
+func (r *wireReader) status() (string, error) { return r.marked('+') }
+
+func (r *wireReader) integer() (int64, error) {
+	digits, err := r.marked(':')
+	return number(digits), err
+}
+
+// scalar reads a string, or the digits of an integer.
+func (r *wireReader) scalar() (string, error) {
+	if next, _ := r.Peek(1); string(next) == ":" {
+		return r.marked(':')
+	}
+	return r.text()
+}
+
 // header reads the length of an array or a string.
 func (r *wireReader) header(mark byte) (int, error) {
-	line, err := r.ReadSlice('\n')
+	digits, err := r.marked(mark)
 	if err != nil {
 		return 0, err
 	}
-	r.offset += int64(len(line))
-	length, err := strconv.Atoi(strings.TrimSpace(string(line[1:])))
-	if err != nil || line[0] != mark || length < 0 {
-		return 0, fmt.Errorf("got %.80q in place of a length", line)
+	length, err := strconv.Atoi(digits)
+	if err != nil || length < 0 {
+		return 0, fmt.Errorf("got %.80q in place of a length", digits)
 	}
 	return length, nil
+}
+
+// each calls read for every so many items of an array, as they arrive.
+func (r *wireReader) each(ctx context.Context, items int, read func() error) error {
+	count, err := r.header('*')
+	for ; count > 0 && err == nil; count -= items {
+		err = cmp.Or(read(), ctx.Err())
+	}
+	return err
 }
 
 func (r *wireReader) text() (string, error) {

@@ -1,0 +1,86 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"lanternfall.example/tallow/client"
+)
+
+// A census tells whether a Tallow has been written to, which has no count of its writes. Each key is noted with its version, and
+// then all are counted again. Any that is new, has another version, or has gone before its time, shows a write.
+type census struct {
+	mutex sync.Mutex
+	// balance is the sum of the hashes of the keys that were noted as lasting, less those that were counted again and not as mortal.
+	balance uint64
+	// mortal has the other keys by their hashes, with the time at which each is gone whole. One that was counted again is absent.
+	mortal map[uint64]int64
+}
+
+func newCensus() *census { return &census{mortal: map[uint64]int64{}} }
+
+func (c *census) note(name string, version, goneAt int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if hash := xxh3.HashStringSeed(name, uint64(version)); goneAt == never {
+		c.balance += hash
+	} else {
+		c.mortal[hash] = goneAt
+	}
+}
+
+func (c *census) recount(name string, version int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hash := xxh3.HashStringSeed(name, uint64(version))
+	if _, isMortal := c.mortal[hash]; isMortal {
+		c.mortal[hash] = absentExpiry
+	} else if version != 0 {
+		c.balance -= hash
+	}
+}
+
+// activity is for after the second count.
+func (c *census) activity(d *deadlines) activity {
+	last := int64(absentExpiry)
+	for _, goneAt := range c.mortal {
+		last = later(last, goneAt)
+	}
+	if c.balance != 0 || !d.isDue(last, 0) {
+		return written
+	}
+	return still
+}
+
+func (im *importer) recountTarget(ctx context.Context, c *census) error {
+	return im.eachPageOfKeys(ctx, func(ctx context.Context, names []string) error {
+		var questions []client.Command
+		for _, name := range names {
+			questions = append(questions, client.Command{"VERSION", name})
+		}
+		for i, result := range im.target.Pipeline(ctx, questions...) {
+			if result.Err != nil {
+				return result.Err
+			}
+			version, _ := result.Reply.Int()
+			c.recount(names[i], version)
+		}
+		return nil
+	})
+}
+
+func (s *source) recount(ctx context.Context, c *census) error {
+	return s.eachGroup(ctx, func(ctx context.Context, names []string) error {
+		for i, answers := range askEach(ctx, s, names, func(name string) [][]any { return [][]any{{"VERSION", name}} }) {
+			version, err := answers[0].Int64()
+			if err != nil {
+				return fmt.Errorf("read key %.80q at the source: %w", names[i], err)
+			}
+			c.recount(names[i], version)
+		}
+		return nil
+	})
+}

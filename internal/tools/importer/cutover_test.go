@@ -1,0 +1,103 @@
+package importer_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
+)
+
+func TestFailoverOfTheSourceNeverPicksTheImport(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience}, "--shutdown-timeout", "3600")
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	do(t, source, words("SET gold 1"), words("WAIT 1 0"), words("FAILOVER"))
+	for range 2 {
+		f.await(" 0 B behind")
+	}
+	if info := source.Info(t.Context(), "replication").Val(); !strings.Contains(info, "master_failover_state:waiting-for-sync") {
+		t.Fatalf("the source has chosen its only replica:\n%s", info)
+	}
+	do(t, source, words("FAILOVER ABORT"), words("INCR gold"))
+	if err := source.Shutdown(t.Context()).Err(); err != nil {
+		t.Errorf("SHUTDOWN waits for the import: %v", err)
+	}
+	sample.Check(t, c, []sample.Key{{Name: "gold", Type: "string", Items: []string{"2"}}})
+}
+
+func TestFollowStoresTheSourcesOwnSortResult(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, words("RPUSH {g}queue zoe yan bo al"), words("MSET {g}of:zoe mage {g}of:yan mage {g}of:bo mage {g}of:al mage"))
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 2}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	const pick = `
+		redis.call('sort', '{g}queue', 'by', '{g}of:*', 'alpha', 'limit', 0, 2, 'store', '{g}team')
+		return redis.call('lmove', '{g}team', 'captains', 'left', 'left')`
+	do(t, source, []any{"EVAL", pick, 0})
+	f.cutOver()
+	for _, key := range []string{"{g}team", "captains"} {
+		sample.CheckEach(t, c, []sample.Key{{Name: key, Type: "list", Items: source.LRange(t.Context(), key, 0, -1).Val()}})
+	}
+}
+
+func TestExpiryOfAHashsLastFieldIsNoWrite(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{}, "--enable-debug-command", "local")
+	do(t, source, words("DEBUG SET-ACTIVE-EXPIRE 0"), words("HSETEX session PX 50 FIELDS 1 token 1"))
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	do(t, source, words("DEBUG SET-ACTIVE-EXPIRE 1"))
+	awaitInfo(t, source, "expired_fields:1")
+	if f.cutOver(); !strings.Contains(f.report.String(), "followed 0 writes") {
+		t.Errorf("the import says: %s", f.report)
+	}
+}
+
+func TestCutoverWithoutTheNamedNodeAndBesideAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	servers := startValkeyCluster(t, 3, 1)
+	do(t, servers[0], words("SET gold 1"))
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	named := servers[2]
+	f := follow(t, named.Options().Addr, c)
+	f.await(verified)
+	testcluster.Eventually(t, func() error {
+		if named.Shutdown(t.Context()); named.Ping(t.Context()).Err() == nil {
+			return errors.New("it still runs")
+		}
+		return nil
+	})
+	f.cutOver()
+	sample.CheckCount(t, c, 1)
+}
+
+func TestHashWithMoreExpiriesThanOneReplyHolds(t *testing.T) {
+	t.Parallel()
+	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{ReadTimeout: testcluster.Patience})
+	padding, at := strings.Repeat("f", 100_000), time.Now().Add(24*time.Hour).UnixMilli()
+	for i := range 400 {
+		do(t, valkey, []any{"HSETEX", "h", "PXAT", at, "FIELDS", 1, fmt.Sprint(i, padding), 1})
+	}
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=256MiB"}})
+	c := sample.Connect(t, cluster)
+	follow(t, valkey.Options().Addr, c).cutOver()
+	if _, err := c.Do(t.Context(), "HEXPIRIES", "h"); err == nil {
+		t.Fatal("one reply holds them all")
+	}
+	do(t, valkey, words("FLUSHALL"))
+	cluster.MustRun("export", "--seeds", cluster.Seeds()[0], "--to", valkey.Options().Addr)
+	if back := valkey.HPExpireTime(t.Context(), "h", "399"+padding).Val(); back[0] != at {
+		t.Errorf("a field expires at %d, and not %d", back[0], at)
+	}
+}

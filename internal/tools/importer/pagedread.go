@@ -1,0 +1,87 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"lanternfall.example/tallow/client"
+)
+
+// A node streams neither a stream's entries nor the list of a hash's expiries. If those are too long for a keyRead's block, they
+// are read after it in pages, with a check that they are still those of the block's instant.
+
+var errChanged = fmt.Errorf("%w time after time, since it is too large to be read at once, and keeps changing; stop its writers, or export a restored backup", errBrokenRead)
+
+// readHashInPages asks for the expiries of each piece. While the version stands, a field can only have gone by expiring.
+func (r *keyRead) readHashInPages(ctx context.Context, key *exportedKey, visit func(pair []string, deadline int64) error) error {
+	var piece []string
+	size := 0
+	flush := func() error {
+		pairs := piece
+		if piece, size = nil, 0; pairs == nil {
+			return nil
+		}
+		replies, err := r.block(ctx, client.Command{"VERSION", r.name}, askFieldExpiries(r.name, fieldsOf(pairs)))
+		if err != nil {
+			return err
+		}
+		if version, _ := replies[0].Int(); version != key.version {
+			return errChanged
+		}
+		deadlines, err := numbers(replies[1], replies[1].Err())
+		for i, at := range deadlines {
+			if at != absentExpiry && err == nil {
+				err = visit(pairs[2*i:2*i+2], deadlineOf(at))
+			}
+		}
+		return err
+	}
+	err := r.eachPair(ctx, func(pair []string) error {
+		if piece, size = append(piece, pair...), size+sizeOf(pair); size < pieceBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// readStreamInPages goes up to the entry that was the last. Entries never change, and none is added before that one,
+// so they are those of the block's instant if their number is. Writers may go on adding to the stream, and reading in groups.
+func (r *keyRead) readStreamInPages(ctx context.Context, visit visitor) error {
+	var lastID string
+	left, err := r.in.integer()
+	if err := cmp.Or(err, readEntries(ctx, r.in, func(entry []string) error { lastID = entry[1]; return nil })); err != nil {
+		return err
+	}
+	for from, count := "-", 1; left > 0; {
+		question := client.Command{"XRANGE", r.name, from, lastID, "COUNT", count}
+		page, err := r.target.Do(ctx, question...)
+		if isTooLong(err) {
+			question[len(question)-1], count = 1, 1
+			page, err = r.do(ctx, question)
+		}
+		switch {
+		case err == nil && page.Len() == 0, errors.Is(err, client.ErrWrongType):
+			return errChanged
+		case err != nil:
+			return err
+		}
+		if err := readEntries(ctx, newWireReader(bytes.NewReader(page), 0), func(entry []string) error {
+			from, left = "("+entry[1], left-1
+			return visit(entry)
+		}); err != nil {
+			return err
+		}
+		if left < 0 || (left == 0) != (from == "("+lastID) {
+			return errChanged
+		}
+		count = min(max(count*pageBytes/len(page), 1), pageLeeway*count, maxPageElements)
+	}
+	return nil
+}
