@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -40,12 +39,8 @@ func (a *attempt) noteContended(s *share) bool {
 	if a.sparesPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
 		return false
 	}
-	var keys [][]byte
-	for _, i := range s.calls {
-		keys = slices.AppendSeq(keys, a.calls[i].Keys())
-	}
 	_, known := a.contended[s.slot]
-	a.addContended(s.slot, keys...)
+	a.addContended(s.slot, s.keys()...)
 	return !known
 }
 
@@ -53,9 +48,7 @@ func (c *contention) addContended(slot clustermap.Slot, keys ...[]byte) {
 	if c.contended == nil {
 		c.contended = map[clustermap.Slot][][]byte{}
 	}
-	keys = slices.Concat(keys, c.contended[slot])
-	slices.SortFunc(keys, bytes.Compare)
-	c.contended[slot] = slices.CompactFunc(keys, bytes.Equal)
+	c.contended[slot] = union(keys, c.contended[slot])
 }
 
 // nextToAwait returns the lowest contended share that needs a vote, if it may wait for that.
@@ -134,10 +127,10 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 	a.retrySparingPivot()
 }
 
-// locksPivotInTurn reports whether contention has given the pivot a lock, and with it the limits of the other slots.
-func (a *attempt) locksPivotInTurn() bool {
-	_, isContended := a.contended[a.pivot().slot]
-	return isContended
+// choosesToLockPivot reports whether contention or expiry gives the pivot a lock, and with it the limits of the other slots.
+func (t *Transaction) choosesToLockPivot() bool {
+	_, isContended := t.contended[clustermap.SlotOf(t.pivotKey)]
+	return isContended || t.locksPivotFirst()
 }
 
 func (a *attempt) retrySparingPivot() {

@@ -36,6 +36,7 @@ func (a *attempt) decide() {
 	if pivot.isDeferred {
 		err = pivot.encode(block)
 		step.RefusalAfter, _ = slices.BinarySearch(pivot.calls, a.failedAt)
+		a.timeDecision(&step)
 	}
 	if a.failure == nil {
 		step.Around = a.around()
@@ -112,6 +113,8 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		a.answer(Result{Err: command.Error(message), InDoubt: true})
 	case len(word.Reply) > 0:
 		a.answer(Result{Reply: word.Reply})
+	case word.Outcome == twophase.Mistimed:
+		a.retryInTime()
 	case word.Outcome == twophase.Locked:
 		a.retry(a.pauseUnless(a.meetLockedPivot()))
 	default:

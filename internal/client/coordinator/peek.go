@@ -35,6 +35,11 @@ func (t *Transaction) mayPeek() bool {
 // peek sends the next round once the last has been answered.
 func (a *attempt) peek() {
 	for ; a.phase == preparing && a.votesDue == 0; a.peekRound++ {
+		if a.peekRound == checkOthers && !a.peeksAgree() {
+			a.lockKeysFirst()
+			a.stopPeeking(a.peeks + 1)
+			return
+		}
 		if a.peekRound > checkOthers {
 			a.phase, a.pivot().isDeferred = ended, false
 			a.answer(Result{Reply: a.around()[0]})
@@ -70,6 +75,7 @@ func (a *attempt) takePeek(s *share, answer twophase.Answer) {
 	case answer.Outcome != twophase.Agreed || a.voteBytes > maxReplyBytes:
 		a.stopPeeking(mostPeeks)
 	default:
+		s.span = answer.Span
 		s.watchReplies(answer.Reply)
 		a.peek()
 	}

@@ -34,11 +34,14 @@ func (a *attempt) advance() {
 			a.refuse(errorReply(twophase.ErrTooManySlots))
 		case a.refusal != nil:
 			a.refuse(a.refusal)
-		case a.prepareStale():
-		case a.isDealt || a.failure != nil:
-			a.decide()
-		default:
+		case a.prepareStale(), a.revote():
+		case !a.isDealt && a.failure == nil:
 			a.resume()
+		case a.isMistimed():
+			a.abortAlone()
+			a.retryInTime()
+		default:
+			a.decide()
 		}
 	}
 }
@@ -61,12 +64,12 @@ func (a *attempt) prepareStale() (needed bool) {
 }
 
 func (a *attempt) prepare(s *share, wait bool) {
-	m := s.asking(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait})
+	m := s.asking(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait, Time: a.time})
 	if m == nil {
 		a.refusal = s.withCure(errorReply(twophase.ErrShareTooLarge))
 		return
 	}
-	s.isStale, s.mayHoldLock = false, true
+	s.isStale, s.mayHoldLock, s.knowsTime = false, true, a.time != 0
 	s.rounds++
 	a.votesDue++
 	a.host.Send(m)
@@ -114,7 +117,7 @@ func (a *attempt) count(s *share, vote twophase.Answer) {
 		a.restores, a.hasVote = vote.Restores, true
 	}
 	a.voteBytes += len(vote.Reply) - s.voteBytes
-	s.voteBytes = len(vote.Reply)
+	s.voteBytes, s.span, s.failure = len(vote.Reply), vote.Span, nil
 	switch {
 	case a.voteBytes > maxReplyBytes:
 		a.refuse(errorReply(errVotesTooLarge))
@@ -124,9 +127,18 @@ func (a *attempt) count(s *share, vote twophase.Answer) {
 			a.calls[calls[0]].reply, calls = reply, calls[1:]
 		}
 	case vote.FailedAt == twophase.AtGuard:
-		a.noteFailure(vote.Reply, twophase.AtGuard)
+		s.failure, s.failedAt = vote.Reply, twophase.AtGuard
 	default:
-		a.noteFailure(vote.Reply, s.calls[vote.FailedAt])
+		s.failure, s.failedAt = vote.Reply, s.calls[vote.FailedAt]
+	}
+}
+
+// noteFailedVotes waits until the votes suit the block's time, since a share may fail at one time and not at another.
+func (a *attempt) noteFailedVotes() {
+	for _, s := range a.shares {
+		if s.failure != nil {
+			a.noteFailure(s.failure, s.failedAt)
+		}
 	}
 }
 
@@ -145,7 +157,7 @@ func (b *ballot) noteFailure(reply []byte, at int) {
 
 // refuse ends the block with a reply that is not remembered. An earlier request under the caller's ID may have a better one (T9).
 func (a *attempt) refuse(reply []byte) {
-	if resp.IsError(reply) && a.locksPivotInTurn() {
+	if resp.IsError(reply) && a.choosesToLockPivot() {
 		a.retrySparingPivot()
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -96,11 +97,14 @@ func (p *program) stopProgram() {
 	}
 }
 
-// reserve has the first votes cover the contended keys, which can't be waited for later, and the versions, which are checked before anything runs.
+// reserve has the first votes cover the contended keys, which can't be waited for later, those that must not
+// expire meanwhile, and the versions, which are checked before anything runs.
 func (a *attempt) reserve() {
-	for _, slot := range slices.Sorted(maps.Keys(a.contended)) {
-		if keys := a.contended[slot]; len(keys) > 0 {
-			a.queue(holding(keys...))
+	for _, wanted := range []map[clustermap.Slot][][]byte{a.contended, a.lockedFirst} {
+		for _, slot := range slices.Sorted(maps.Keys(wanted)) {
+			if keys := wanted[slot]; len(keys) > 0 && !a.shareOf(keys[0]).isDeferred {
+				a.queue(holding(keys...))
+			}
 		}
 	}
 	for i := range a.Commands {

@@ -21,7 +21,7 @@ func (a *attempt) runScript(script *command.Command) []byte {
 		a.queueLocking(holding(key))
 	}
 	a.scripts++
-	reply, err := a.Interpreter(script, xxh3.Hash(a.name)+a.scripts, func(cmd *command.Command) []byte {
+	reply, err := a.Interpreter(script, xxh3.Hash(a.scratchName)+a.scripts, func(cmd *command.Command) []byte {
 		reply := a.runForScript(script, cmd)
 		if command.RefusalIn(reply) == command.Withheld {
 			a.quit(reply)

@@ -41,6 +41,7 @@ type attempt struct {
 	replay
 
 	ballot
+	instant
 	decision
 }
 
@@ -75,6 +76,12 @@ type share struct {
 	rounds      int
 	mayHoldLock bool
 	voteBytes   int
+	// span is that of the latest vote, and knowsTime says that its Prepare had the block's time.
+	span      twophase.Span
+	knowsTime bool
+	// failure is that vote's reply if it has Failed, at the call failedAt or at a guard.
+	failure  []byte
+	failedAt int
 }
 
 func (t *Transaction) newAttempt() *attempt {
@@ -91,8 +98,7 @@ func (t *Transaction) newAttempt() *attempt {
 		a.identity = twophase.Identify(id, t.Commands)
 		a.identity.Key = t.pivotKey
 	}
-	_, mustLockPivot := t.contended[pivot]
-	a.shareOf(t.pivotKey).isDeferred = !mustLockPivot
+	a.shareOf(t.pivotKey).isDeferred = !t.choosesToLockPivot()
 	return a
 }
 
@@ -145,6 +151,13 @@ func (a *attempt) queueIn(s *share, cmd *command.Command) int {
 
 func (s *share) isWriter() bool {
 	return !s.isDeferred && slices.ContainsFunc(s.calls, func(i int) bool { return s.attempt.calls[i].HasEffect() })
+}
+
+func (s *share) keys() (keys [][]byte) {
+	for _, i := range s.calls {
+		keys = slices.AppendSeq(keys, s.attempt.calls[i].Keys())
+	}
+	return keys
 }
 
 var idleBlocks = sync.Pool{New: func() any { return new(command.Block) }}

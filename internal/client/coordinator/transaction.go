@@ -2,7 +2,7 @@
 // nothing: a Host carries its messages and keeps its time, so the Go client, the gateway and the simulator all run this code.
 //
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
-// asks the pivot to decide (decide.go). contention.go says what waits for a lock. A command that itself spans slots
+// asks the pivot to decide (decide.go). contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
 // Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
 package coordinator
@@ -96,10 +96,11 @@ type Transaction struct {
 	writes   bool
 	// isProgram says that a command spans slots.
 	isProgram bool
-	// scratchName sets the transaction's temporary keys apart.
+	// scratchName sets the transaction's temporary keys apart, and seeds its scripts. So each attempt is likely to want the same keys.
 	scratchName []byte
 
 	contention
+	timing
 	// line is set while the transaction waits in one, or rides in its convoy. goesAlone says that such a convoy has failed.
 	line      *line
 	goesAlone bool

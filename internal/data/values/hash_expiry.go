@@ -231,6 +231,7 @@ func (h Hash) addExpiry(field []byte, unixMilli int64) {
 	if unixMilli == 0 {
 		return
 	}
+	k.tx.noteNewDeadline(unixMilli)
 	if unixMilli <= k.tx.Time() {
 		h.Remove(field)
 		return

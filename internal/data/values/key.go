@@ -168,6 +168,7 @@ func (k *Key) ExpiresAt() int64 { return k.records.ToUnixTime(k.expiresAt) }
 // SetExpiresAt sets the expiry of a key that exists. 0 removes the expiry, and any
 // other time that the partition has reached deletes the key.
 func (k *Key) SetExpiresAt(unixMilli int64) {
+	k.tx.noteNewDeadline(unixMilli)
 	switch moment := k.records.ToOwnTime(unixMilli); {
 	case !k.exists() || moment == k.expiresAt:
 	case unixMilli != 0 && unixMilli <= k.tx.Time():

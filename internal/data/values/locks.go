@@ -111,9 +111,9 @@ func (tx *Tx) AbsenceVersion() uint64 {
 	return tx.partition.Version()
 }
 
-// MayRenumber reports whether a share of several rounds has changed the key. Each round gives it another version.
+// MayRenumber reports whether a share of several rounds has changed the key. Each round that takes more keys gives it another version.
 func (tx *Tx) MayRenumber(key *Key) bool {
-	return tx.lock != nil && tx.lock.Round > 0 && key.Version() == tx.Version()
+	return tx.lock != nil && tx.lock.Version != tx.lock.SeedVersion && key.Version() == tx.Version()
 }
 
 // timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).

@@ -28,6 +28,7 @@ type Tx struct {
 	partition *Partition
 	entryTime int64
 	meter     meter
+	watch     deadlineWatch
 	sweeping  bool            // it must not wait for the disk, so it leaves spread hashes unsettled
 	lock      *twophase.Lock  // see UnderLock
 	keys      []*Key          // those beyond its length are kept for reuse
@@ -134,6 +135,9 @@ func (tx *Tx) SetMetadata(metadata []byte) {
 	tx.mustBeWritable()
 	tx.records.Metadata = bytes.Clone(metadata)
 }
+
+// Settings are those that the call follows: the partition's, or within UnderLock the lock's.
+func (tx *Tx) Settings() *clustermap.Settings { return &tx.records.Settings }
 
 // SetSettings replaces the partition's settings, from the next entry on.
 func (tx *Tx) SetSettings(settings clustermap.Settings) {
@@ -264,7 +268,7 @@ func (tx *Tx) retire() {
 		p.sharedIsStale = false
 		p.publishShared()
 	}
-	tx.meter = meter{}
+	tx.meter, tx.watch = meter{}, deadlineWatch{}
 	tx.partition, s.idleTxs = nil, append(s.idleTxs, tx)
 }
 
@@ -309,6 +313,7 @@ func (tx *Tx) Key(name []byte) *Key {
 	if count >= searchedKeys {
 		tx.byName[string(name)] = k
 	}
+	k.noteDeadlines()
 	k.chargeKey()
 	return k
 }

@@ -135,6 +135,9 @@ func (x *execution) deliver(reply *call.Reply) {
 		return
 	}
 	reply.Messages = messages
+	if c := x.call; c.IsBlock && !c.Writes {
+		reply.Span = x.span(x.scope.Now)
+	}
 	if x.spilled != nil {
 		reply.Body, reply.More, reply.Held, x.spilled = nil, x.spilled, x.spilled.held(), nil
 		return

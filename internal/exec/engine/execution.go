@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Only so many executions are kept for reuse, and none whose buffers a call with many keys has swollen.
@@ -46,9 +47,10 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
-	needsLog, overGrant, metLock bool
+	needsLog, overGrant, metLock, mistimed bool
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
+	voteSpan twophase.Span
 	// remembered says that it has begun to record its request ID, which no rollback undoes.
 	remembered bool
 	// spilled, if set, has the reply in place of the output.

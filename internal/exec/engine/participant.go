@@ -45,6 +45,7 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	}
 	x.dropExpiredSince(earlier)
 	vote, err := x.vote(lock)
+	x.voteSpan = x.spanOfVote(lock, earlier)
 	x.dropExpiredSince(earlier) // again, after the vote's rollback
 	x.tx.SetBlocks(blocks)
 	if earlier == nil && err == nil {
@@ -70,7 +71,10 @@ func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 	c, terms := x.call, x.tx.Terms()
 	if terms.Seed, terms.SeedVersion = x.scope.Seed, terms.Version; earlier != nil { // the coordinator has acted on that round's replies, so they must hold
 		terms = earlier.Terms
-		terms.Version = x.tx.Version()
+		if !x.keepsKeysOf(earlier) {
+			terms.Version = x.tx.Version()
+		}
+		terms.OwnTime += max(min(c.Step.Time, x.tx.Time())-earlier.Time(), 0) // T14
 	}
 	// A standing grant is this small a part of the fullest replica's free space, at most.
 	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions
@@ -106,7 +110,8 @@ func (x *execution) runShare(lock *twophase.Lock, replyBytes int) twophase.Outco
 	x.tx.Carry(values.Size{Elements: x.call.ArgumentCount(), Bytes: int64(len(lock.Payload))})
 	x.tx.LimitDisk(lock.DiskBytes)
 	x.tx.UnderLock(lock, func() {
-		x.scope.Now, x.scope.Seed = lock.Time(), lock.Seed
+		x.scope.Now, x.scope.Seed = lock.Clock, lock.Seed
+		x.tx.CountFrom(lock.Clock)
 		settled = x.execute(x.call)
 	})
 	x.overGrant = false

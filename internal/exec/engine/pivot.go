@@ -26,6 +26,8 @@ func (x *execution) decide() (twophase.Outcome, error) {
 		return 0, nil // it is logged again
 	case x.metLock:
 		return twophase.Locked, x.noteAttempt()
+	case x.mistimed:
+		return twophase.Mistimed, x.noteAttempt()
 	}
 	return twophase.Aborted, x.noteAttempt()
 }
@@ -45,7 +47,13 @@ func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err e
 // runPivot runs the pivot's share of a new attempt, and reports whether the block has committed.
 func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 	s := x.call.Step
+	x.timePivot()
 	if !x.executeInGrant(x.call) {
+		return false
+	}
+	if x.mistimed = !x.pivotIsInTime(); x.mistimed {
+		x.tx.RollBack()
+		x.out.Discard()
 		return false
 	}
 	failed := resp.IsError(x.out.Body)

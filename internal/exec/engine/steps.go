@@ -26,6 +26,7 @@ const (
 		"put a command on that board first, and give two such boards one {hash tag}"
 	errVotesVoid command.Error = "TRYAGAIN the cluster has been restored since this block was prepared"
 	errLocksFull command.Error = "TRYAGAIN blocks across slots fill the node's memory for locks; this one was not run"
+	errLevelDue  command.Error = "TRYAGAIN the partition has yet to reach the feature level of the block's other slots"
 	// hotMembers is the size from which a sorted set in a hot partition counts as a board.
 	hotMembers = 100_000
 )
@@ -54,6 +55,8 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		return true, true
 	case now != 0 && ids.MayRefuse(s.Name().Time, now, e.retention) && e.isForgotten(s, p, now):
 		refuse(reply, command.Error(dating.RefuseExpired()))
+	case s.IsTimed() && p.Settings().Level < clustermap.Level5:
+		refuse(reply, errLevelDue)
 	case s.Restores != 0 && s.Restores != e.restores():
 		refuse(reply, errVotesVoid)
 	case s.Kind == twophase.Prepare && !e.store.AdmitsLock(len(c.Payload), lockMemory(p)):
@@ -198,7 +201,7 @@ func (x *execution) applyStep() (err error) {
 	}
 	if x.metLock = false; x.reply != nil && !x.overGrant && err == nil {
 		x.stats.Blocks.count(answer.Outcome)
-		answer.FailedAt = x.failedAt
+		answer.FailedAt, answer.Span = x.failedAt, x.voteSpan
 		x.out.Body = resp.WrapInBulk(answer.AppendTrailer(x.out.Body))
 	}
 	return err
@@ -210,7 +213,7 @@ func (s *BlockStats) count(outcome twophase.Outcome) {
 		s.Prepared++
 	case twophase.Committed:
 		s.Committed++
-	case twophase.Aborted, twophase.Locked:
+	case twophase.Aborted, twophase.Locked, twophase.Mistimed:
 		s.Aborted++
 	default:
 	}

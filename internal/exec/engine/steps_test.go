@@ -25,8 +25,14 @@ type attempt struct {
 
 var attemptNames = requestid.NewGenerator()
 
-func newSteppingNode(t testing.TB) *node {
-	n := newNode(t, engine.Options{})
+func newSteppingNode(t testing.TB) *node { return newSteppingNodeAt(t, clustermap.NewestLevel) }
+
+func newSteppingNodeAt(t testing.TB, level clustermap.Level) *node {
+	n := newBlankNode(t, engine.Options{})
+	settings := newestSettings
+	settings.Level = level
+	n.apply(call.Entry{Payload: call.SettingsPayload(settings)}, nil)
+	n.log = nil
 	n.apply(n.nextEntry(call.GrantPayload(clustermap.DiskGrant{Growth: 1 << 30, Spare: 1 << 30})), nil)
 	return n
 }

@@ -19,7 +19,7 @@ func init() {
 		"echo":       func(c *run) { c.bulk(c.args[1]) },
 		"ping":       ping,
 		"select":     func(c *run) { c.Body = command.AppendSelectReply(c.roomy(), c.args[1]) },
-		"time":       func(c *run) { c.Body = command.AppendTimeReply(c.roomy(), time.UnixMilli(c.Now)) },
+		"time":       func(c *run) { c.Body = command.AppendTimeReply(c.roomy(), time.UnixMilli(c.showClock())) },
 	})
 }
 

@@ -55,9 +55,9 @@ func ExpiresAtOnce(p *values.Partition, cmd *command.Command) bool {
 
 // moment parses argument i, which must be least or more, into Unix milliseconds.
 func (c *run) moment(i int, unit timeUnit, least int64) int64 {
-	value, base := c.integer(i), c.Now
-	if unit.absolute {
-		base = 0
+	value, base := c.integer(i), int64(0)
+	if !unit.absolute {
+		base = c.readClock()
 	}
 	if value < max(least, math.MinInt64/unit.milliseconds) || value > (math.MaxInt64-base)/unit.milliseconds {
 		c.fail(command.Error("ERR invalid expire time in '" + c.spec.Name + "' command"))
@@ -153,7 +153,7 @@ func timeToLive(c *run, unit timeUnit) {
 
 func (c *run) inUnit(moment int64, unit timeUnit) int64 {
 	if !unit.absolute {
-		moment -= c.Now
+		moment -= c.showClock()
 	}
 	return int64((uint64(moment) + uint64(unit.milliseconds)/2) / uint64(unit.milliseconds))
 }

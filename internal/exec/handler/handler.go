@@ -37,8 +37,11 @@ func fill[T func(*run) | func(*forecaster) Forecast](index *[command.OpcodeLimit
 type Scope struct {
 	Tx        *values.Tx
 	Partition *values.Partition
-	// Now is the partition's time for a logged call. For a read it may be later.
+	// Now is the partition's time for a logged call. For a read it may be later, and a block across slots has its own.
+	// Handlers only compare expiries with it. For anything else they call readClock or showClock.
 	Now int64
+	// ReadsClock says that the call's outcome depends on the very value of Now, and ShowsClock that a reply tells it.
+	ReadsClock, ShowsClock bool
 	// Seed settles random choices.
 	Seed uint64
 	// InScript says that a script has called the command.
@@ -49,6 +52,16 @@ type Scope struct {
 
 // Level is the feature level whose rules the call follows.
 func (s *Scope) Level() clustermap.Level { return s.Partition.Settings().Level }
+
+func (s *Scope) readClock() int64 {
+	s.ReadsClock = true
+	return s.Now
+}
+
+func (s *Scope) showClock() int64 {
+	s.ShowsClock = true
+	return s.readClock()
+}
 
 // isOld reports whether the call follows release 0.1, even in the texts of errors, since a request ID may have stored one.
 func (s *Scope) isOld() bool { return s.Level() < clustermap.Level2 }

@@ -56,7 +56,7 @@ func addEntry(c *run) {
 			c.null()
 			return
 		}
-		id := wanted.after(s.Last, c.Now)
+		id := wanted.after(s.Last, c.readClock())
 		c.require(s.Last != stream.MaxID, "ERR The stream has exhausted the last possible ID, unable to add more items")
 		if c.require(s.Last.Before(id), "ERR The ID specified in XADD is equal or smaller than the target stream top item") {
 			c.storeEntry(s, id, fields)

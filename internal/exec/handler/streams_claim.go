@@ -25,7 +25,7 @@ type claim struct {
 
 func (c *run) newClaim(badIdleTime command.Error) *claim {
 	c.requireName(c.args[3])
-	return &claim{run: c, minIdle: c.atLeast(4, math.MinInt64, badIdleTime), time: c.Now, deliveries: -1}
+	return &claim{run: c, minIdle: c.atLeast(4, math.MinInt64, badIdleTime), time: c.readClock(), deliveries: -1}
 }
 
 func (c *claim) begin(s *stream.Stream, group *stream.Group) {
@@ -39,7 +39,7 @@ func (c *claim) end() {
 }
 
 func (c *run) hasBeenIdle(delivery stream.Delivery, least int64) bool {
-	return least <= 0 || c.Now-delivery.Time >= least
+	return least <= 0 || c.readClock()-delivery.Time >= least
 }
 
 // try claims an entry if it may. One that has been deleted only leaves the pending list.
@@ -66,7 +66,7 @@ func (c *claim) try(id stream.ID) {
 	}
 	c.claimed.length++
 	c.consumer.Take(id, c.time, delivery.Count)
-	c.consumer.ActiveAt = c.Now
+	c.consumer.ActiveAt = c.readClock()
 }
 
 func claimNamed(r *run) {
@@ -103,7 +103,7 @@ func (c *claim) parseOptions(i int) (lastID stream.ID) {
 		case c.is(i, "justid"):
 			c.onlyIDs = true
 		case c.isOption(i, "idle", 1):
-			c.time = c.Now - number("IDLE")
+			c.time = c.readClock() - number("IDLE")
 		case c.isOption(i, "time", 1):
 			c.time = number("TIME")
 		case c.isOption(i, "retrycount", 1):
@@ -115,8 +115,8 @@ func (c *claim) parseOptions(i int) (lastID stream.ID) {
 			c.fail(command.Error("ERR Unrecognized XCLAIM option " + command.Quote(c.args[i])))
 		}
 	}
-	if c.time < 0 || c.time > c.Now {
-		c.time = c.Now
+	if c.time < 0 || c.time > c.readClock() {
+		c.time = c.readClock()
 	}
 	return lastID
 }

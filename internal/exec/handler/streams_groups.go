@@ -62,7 +62,7 @@ func (c *run) withSubcommandGroup(ifAbsent command.Error, use func(*stream.Strea
 }
 
 func (c *run) saveSeen(group *stream.Group, consumer *stream.Consumer) {
-	consumer.SeenAt = c.Now
+	consumer.SeenAt = c.readClock()
 	consumer.Save()
 	group.Save()
 }

@@ -28,7 +28,7 @@ func (c *run) numberOrNull(value int64, known bool) {
 	}
 }
 
-func (c *run) timeSince(moment int64) { c.number(max(c.Now-moment, 0)) }
+func (c *run) timeSince(moment int64) { c.number(max(c.showClock()-moment, 0)) }
 
 func describeStream(c *run) {
 	c.withStream(2, func(s *stream.Stream) {

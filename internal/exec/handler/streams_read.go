@@ -110,8 +110,8 @@ func (c *run) deliverNew(s *stream.Stream, group *stream.Group, consumer *stream
 	for _, id := range delivered.ids {
 		c.Tx.Step(1)
 		if group.Advance(id); !read.NoAck {
-			consumer.Take(id, c.Now, 1)
-			consumer.ActiveAt = c.Now
+			consumer.Take(id, c.readClock(), 1)
+			consumer.ActiveAt = c.readClock()
 		}
 	}
 }
@@ -132,7 +132,7 @@ func (c *run) deliverAgain(s *stream.Stream, group *stream.Group, consumer *stre
 	array.close()
 	for _, id := range delivered.ids {
 		earlier, _ := group.Delivery(id)
-		consumer.Take(id, c.Now, earlier.Count+1)
+		consumer.Take(id, c.readClock(), earlier.Count+1)
 	}
 }
 

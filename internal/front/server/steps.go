@@ -39,4 +39,7 @@ func (h *handler) runStep(op *conn.Call, parsed *command.Command) {
 	}
 }
 
-func answerPeek(op *conn.Call) { op.Answer(twophase.AnswerPeek(op.Reply.Body, !op.DropRest())) }
+func answerPeek(op *conn.Call) {
+	span := op.Reply.Span
+	op.Answer(twophase.AnswerPeek(op.Reply.Body, !op.DropRest(), span))
+}

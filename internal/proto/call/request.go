@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Request is one client call to one partition. It belongs to the node's core from when it
@@ -112,6 +113,8 @@ type Reply struct {
 	WaitsAgain bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
+	// Span is set for a block that only reads.
+	Span twophase.Span
 	// passed says that it has gone on without memory, as one at a time may.
 	passed bool
 }

@@ -29,9 +29,11 @@ const (
 	Aborted
 	// Done answers Finish and Forget.
 	Done
+	// Mistimed is Aborted for a Decide whose share has no instant in common with its Span.
+	Mistimed
 )
 
-var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done"}
+var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
@@ -44,6 +46,8 @@ type Answer struct {
 	FailedAt int
 	// Restores stands, in a vote, for the restores that the cluster has had. Each voids all earlier votes.
 	Restores uint64
+	// Span is that of a vote, or of a Peek's replies.
+	Span Span
 }
 
 // AtGuard is where a block fails for a watch or a version: before any command.
@@ -51,10 +55,15 @@ const AtGuard = -1
 
 // AppendTrailer completes an answer whose Reply is in dst already. It travels as a bulk string:
 //
-//	| reply | outcome | failed at + 1 | restores | length of those three varints (1) |
+//	| reply | outcome | failed at + 1 | restores | from | until | clock | shows clock | length of those varints (1) |
+//
+// A zero Span is left out, and release 0.3 reads no further than the restores.
 func (a *Answer) AppendTrailer(dst []byte) []byte {
 	start := len(dst)
 	dst = wire.AppendUint(dst, uint64(a.Outcome), uint64(a.FailedAt+1), a.Restores)
+	if a.Span != (Span{}) {
+		dst = a.Span.append(dst)
+	}
 	return append(dst, byte(len(dst)-start))
 }
 
@@ -66,7 +75,10 @@ func ParseAnswer(text []byte) (Answer, error) {
 	}
 	start := end - int(text[end])
 	in := wire.NewReader(text[start:end])
-	answer := Answer{Outcome(readBelow(&in, uint64(Done)+1)), text[:start:start], int(in.Uint()) - 1, in.Uint()}
+	answer := Answer{Outcome(readBelow(&in, uint64(len(outcomeNames)))), text[:start:start], int(in.Uint()) - 1, in.Uint(), Span{}}
+	if in.Len() > 0 {
+		answer.Span = readSpan(&in)
+	}
 	return answer, in.Err()
 }
 

@@ -37,6 +37,8 @@
 //   - T11: Primaries sweep: they send GiveUp for an old lock, and Finish for an old commit record (sweeper.go, node/sweeps.go).
 //   - T12: A block that peeks reads its pivot only after all its other slots have answered (client/coordinator/peek.go).
 //   - T13: It is answered only if, after that read, their keys prove unlocked and unchanged (client/coordinator/peek.go).
+//   - T14: A block acts at one instant. Its shares read one time, and it gets an outcome only if nothing that they found or set
+//     expires before the last of them has taken its keys (span.go, client/coordinator/instant.go, exec/engine/instant.go).
 //
 // A restore drops all records, and the pivot refuses votes from before it.
 //

@@ -41,8 +41,8 @@ func ReadOfPeek(share *command.Call) ([]byte, error) {
 }
 
 // AnswerPeek turns that block's reply into the step's, in the same memory. One that is streamed is not whole.
-func AnswerPeek(reply []byte, isWhole bool) []byte {
-	answer := Answer{Outcome: Agreed}
+func AnswerPeek(reply []byte, isWhole bool, span Span) []byte {
+	answer := Answer{Outcome: Agreed, Span: span}
 	switch {
 	case resp.IsError(reply):
 		return reply

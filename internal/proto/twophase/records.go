@@ -36,6 +36,8 @@ type Lock struct {
 	Slot, Pivot clustermap.Slot
 	Round       int
 	Writes      bool
+	// Clock is what the share's commands read as the time.
+	Clock int64
 
 	holder holder
 	keys   []lockedKey
@@ -82,7 +84,11 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 		}
 		return kept[uintptr(unsafe.Pointer(&part[0]))-uintptr(unsafe.Pointer(&payload[0])):][:len(part)]
 	}
-	lock := &Lock{terms, kept, moved(s.Attempt), s.Slot, s.Pivot, s.Round, share.HasEffect(), holderOf(s.Attempt, s.Slot), keysOf(share)}
+	lock := &Lock{
+		Terms: terms, Payload: kept, Attempt: moved(s.Attempt), Slot: s.Slot, Pivot: s.Pivot, Round: s.Round, Writes: share.HasEffect(),
+		holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
+	}
+	lock.Clock = cmp.Or(s.Time, lock.Time())
 	for i := range lock.keys {
 		lock.keys[i].name, lock.keys[i].lock = moved(lock.keys[i].name), lock
 	}
@@ -95,7 +101,7 @@ func (l *Lock) Covers(name []byte) bool {
 	return found
 }
 
-// Time returns when the lock was taken, in Unix milliseconds.
+// Time returns the time at which the locked keys stay, in Unix milliseconds. It is about when the lock was taken.
 func (l *Lock) Time() int64 { return l.OwnTime - l.SetBack }
 
 // A Commit is the pivot's record of an attempt that has committed. It stays until all its writers have finished (T8).

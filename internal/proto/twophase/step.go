@@ -57,8 +57,15 @@ type Step struct {
 
 	// Pivot is, in a Prepare, the slot that decides.
 	Pivot clustermap.Slot
-	// Round counts an attempt's Prepares in one slot, from 0. Each replaces the share of the last, and keeps its time and seed.
+	// Round counts an attempt's Prepares in one slot, from 0. Each replaces the share of the last, and keeps its seed.
 	Round int
+
+	// Time, unless it is zero, is what the commands of a Prepare or a Decide read as the time. It needs clustermap.Level5, as do the next two.
+	Time int64
+	// Span is, in a Decide, that of all the votes. The pivot's share must have an instant in common with it.
+	Span Span
+	// MayLag says that the pivot's keys can't be locked. The instant may then precede the Decide, if nothing of them can have expired since.
+	MayLag bool
 
 	// Writers are, in a Decide, the prepared slots whose shares write.
 	Writers []clustermap.Slot
@@ -85,17 +92,23 @@ type Step struct {
 // Name returns the attempt of a decoded step.
 func (s *Step) Name() requestid.ID { return requestid.ID{Text: s.Attempt, Time: s.date} }
 
+// IsTimed reports whether the step has what a cluster below clustermap.Level5 can't read.
+func (s *Step) IsTimed() bool { return s.Time != 0 || s.Span != Span{} }
+
 // A step's header is varints and strings:
 //
 //	any      | kind | flags | slot | attempt | era | age | first key | fingerprint | key set |   the last three with a request ID only
 //	Prepare  | pivot | round |
 //	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... |
 //	Forget   | count | attempt ... |
+//	timed    | time | from | until | clock | shows clock |   after those of a Prepare or a Decide
 const (
 	flagWait = 1 << iota
 	flagCommit
 	flagHoldsData
 	flagSwept
+	flagTimed
+	flagMayLag
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -109,6 +122,7 @@ func flagIf(set bool, flag uint64) uint64 {
 func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	var buffer [512]byte
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
+	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag)
 	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
 	if len(s.ID) > 0 {
@@ -123,6 +137,9 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	case Forget:
 		header = appendStrings(header, s.Attempts)
 	default:
+	}
+	if s.IsTimed() {
+		header = s.Span.append(wire.AppendUint(header, uint64(s.Time)))
 	}
 	return share.AppendStepPayload(dst, s.ID, header)
 }
@@ -147,6 +164,11 @@ func (s *Step) Decode(c *command.Call) error {
 	case Forget:
 		s.Attempts = readStrings(&in, nil)
 	default:
+	}
+	if flags&flagTimed != 0 && (s.Kind == Prepare || s.Kind == Decide) {
+		if s.Time, s.Span, s.MayLag = readTime(&in), readSpan(&in), flags&flagMayLag != 0; !s.IsTimed() {
+			in.Fail()
+		}
 	}
 	name, err := requestid.Parse(s.Attempt)
 	s.date = name.Time

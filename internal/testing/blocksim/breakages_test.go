@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/testing/mutate"
@@ -19,6 +20,7 @@ const (
 	convoyFile      = "client/coordinator/convoy.go"
 	replayFile      = "client/coordinator/replay.go"
 	peekFile        = "client/coordinator/peek.go"
+	instantFile     = "client/coordinator/instant.go"
 	decideFile      = "client/coordinator/decide.go"
 )
 
@@ -90,6 +92,15 @@ var breakages = map[string][]mutate.Patch{
 	"T13 the other slots are not checked": {
 		mutate.Before(peekFile, "s.calls = nil", "s.watches = nil"),
 	},
+	"T14 votes need no instant in common": {
+		mutate.Before(instantFile, "return a.span.IsEmpty()", "return false"),
+	},
+	"T14 the pivot needs no instant in common with the votes": {
+		mutate.Either(pivotFile, "x.mistimed = ", "!x.pivotIsInTime()", "false"),
+	},
+	"T14 peeks need no instant in common": {
+		mutate.Before(instantFile, "latest := a.spanOfShares().From", "return true"),
+	},
 	"C1 the riders of a convoy in doubt go on alone": {
 		mutate.Either(convoyFile, "result.Err == nil || ", "result.InDoubt", "false"),
 	},
@@ -129,6 +140,9 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	for _, rule := range slices.Sorted(maps.Keys(rules)) {
 		t.Run(rule, func(t *testing.T) {
 			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$"}[rule[0]], "^TestWorkers")
+			if strings.HasPrefix(rule, "T14") {
+				test = "^TestExpiry$"
+			}
 			output := run(rule, "-test.run="+test, "-sim.seeds=50000")
 			isExpected := func(caught []string) bool { return (caught[1] == "no progress") == (stalls[rule] != nil) }
 			caught := violationLine.FindAllStringSubmatch(output, -1)

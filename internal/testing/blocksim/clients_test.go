@@ -45,6 +45,14 @@ var (
 		"MGET $w $t $w", "MSET $w $n $w $n", "MSETNX $w $n $w $n", "DEL $w $t", "EXISTS $t $q",
 		"RENAME $w $w", "COPY $w $w", "LMOVE $q $q LEFT RIGHT", "SUNIONSTORE $g $g $g",
 	}
+	// These leave no expiry behind, so their replies are those of a history whose time stands still.
+	blocksOnTickets = [][]string{
+		{"GET {ana}ticket", "GET {ben}ticket"},
+		{"INCRBY $w $n", "GET {ben}ticket", "GET {ana}ticket"},
+		{"INCR {ben}ticket", "EXISTS {ana}ticket $q"},
+		{"SET {ana}ticket $n PX 1", "RENAME {ana}ticket {ben}ticket", "PERSIST {ben}ticket"},
+		{"SET {ben}ticket $n PX 2", "COPY {ben}ticket {ana}ticket REPLACE", "PTTL {ana}ticket", "PERSIST {ana}ticket", "PERSIST {ben}ticket"},
+	}
 	formsThatRelay = []string{"LMOVE $q $q LEFT RIGHT", "LMOVE queue {max}queue RIGHT RIGHT", "LMPOP 2 $q $q LEFT", "COPY $w $w REPLACE"}
 )
 
@@ -134,6 +142,18 @@ func (w *world) drawOperation() *operation {
 	return op
 }
 
+// drawOnTickets sets a ticket that is about to expire, or uses both.
+func (w *world) drawOnTickets() *operation {
+	if w.IntN(2) == 0 {
+		return w.newOperation(nil, w.fill("SET $t $n PX ")+" "+strconv.Itoa(1+w.IntN(8)))
+	}
+	var lines []string
+	for _, form := range pick(w, blocksOnTickets...) {
+		lines = append(lines, w.fill(form))
+	}
+	return w.newOperation(pick(w, nil, w.newID()), lines...)
+}
+
 // drawHabit returns the forms of a block that a crowd repeats. Many depend on the data that the last such block has left.
 func (w *world) drawHabit() []string {
 	forms := pick(w, formsInOneSlot, formsAcrossSlots, formsThatRelay)
@@ -216,7 +236,7 @@ func (w *world) perform(op *operation, done func()) {
 
 func (w *world) reverse(op *operation) *operation {
 	lines := slices.Clone(op.lines)
-	if slices.Reverse(lines); slices.Equal(lines, op.lines) {
+	if slices.Reverse(lines); slices.Equal(lines, op.lines) || strings.Contains(op.lines[0], " PX ") { // which would leave an expiry behind
 		return op
 	}
 	op.twin = w.newOperation(op.commands[0].RequestID, lines...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/client/coordinator"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -121,13 +122,14 @@ func (g *gateway) peek(m *coordinator.Message, read []byte) {
 	if m.Slot == clustermap.SlotOf(g.op.commands[0].Key) {
 		standIn = &operation{peeksFor: g.op}
 	}
-	g.partitionOf(m.Slot).ask(read, standIn, func(reply []byte) {
+	r := &request{Call: call.New(read), op: standIn}
+	g.partitionOf(m.Slot).submit(r, func(reply []byte) {
 		g.handle(func() {
 			if resp.IsError(reply) {
 				m.Receive(coordinator.Delivery{Err: command.Error(resp.ErrorMessage(reply))})
 				return
 			}
-			reply = twophase.AnswerPeek(reply, true)
+			reply = twophase.AnswerPeek(reply, true, r.span)
 			g.counts["peeks "+answerIn(reply).Outcome.String()]++
 			m.Receive(coordinator.Delivery{Answer: valueOf(reply).Bytes})
 		})

@@ -2,6 +2,7 @@ package blocksim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,13 +28,15 @@ type history struct {
 	transactions []*coordinator.Transaction
 	// deadlines has the partition time at which each ticket expires, unless it has been made to last.
 	deadlines map[string]int64
+	// expiredAt has the last deadline at which each did expire.
+	expiredAt map[string]int64
 	lockedAt  map[*twophase.Lock]time.Duration
 }
 
 func newHistory(w *world) history {
 	return history{
 		world: w, gateways: map[*coordinator.Transaction]*gateway{}, deciding: map[string][]*coordinator.Transaction{},
-		deadlines: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{},
+		deadlines: map[string]int64{}, expiredAt: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{},
 	}
 }
 
@@ -54,8 +57,9 @@ func isAboutID(reply []byte) bool { return strings.HasPrefix(resp.ErrorMessage(r
 // observe is shown each call as it ends.
 func (h *history) observe(r *request, reply []byte) {
 	if r.op != nil && r.op.peeksFor != nil {
-		op := r.op.peeksFor
-		op.replies = append(op.replies, h.outcomeOf(op))
+		if op := r.op.peeksFor; !h.seesTwoTimes(op) {
+			op.replies = append(op.replies, h.outcomeOf(op))
+		}
 		return
 	}
 	if r.Step == nil || r.Step.Kind != twophase.Decide {
@@ -96,14 +100,35 @@ func (h *history) observeOperation(r *request, op *operation, reply []byte) {
 	if op.writes() && len(op.replies) > 0 || op.twin != nil && op.twin.hasSucceeded() && !resp.IsError(reply) {
 		h.fail("repeated", "%v has run twice", op)
 	}
+	if h.seesTwoTimes(op) {
+		h.fail("two times", "%v finds tickets that expire at %v, after those of %v have", op, h.deadlines, h.expiredAt)
+	}
 	if want := h.outcomeOf(op); !bytes.Equal(reply, want) && !h.mayFailEitherWay(op, reply) {
 		h.fail("not serializable", "%v has the reply %v, and in the serial history %v", op, valueOf(reply), valueOf(want))
 	}
 	op.replies = append(op.replies, reply)
-	if args := op.commands[0].Args; len(args) == 5 && string(args[3]) == "PX" {
+	if args := op.commands[0].Args; len(op.commands) == 1 && len(args) == 5 && string(args[3]) == "PX" {
 		p := h.partitionOf(clustermap.SlotOf(args[1]))
 		h.deadlines[string(args[1])] = h.machine.Store().Partition(p.id).Time() + must(strconv.ParseInt(string(args[4]), 10, 64))
 	}
+}
+
+// seesTwoTimes reports whether an operation would now find one ticket alive, though another has expired that was to last as long.
+// One that may stop early need not reach both.
+func (h *history) seesTwoTimes(op *operation) bool {
+	var span twophase.Span
+	for _, cmd := range op.commands {
+		for key := range cmd.Keys() {
+			span.From = max(span.From, h.expiredAt[string(key)])
+			if deadline := h.deadlines[string(key)]; deadline != 0 && h.ask("PTTL "+string(key)).Int > 0 {
+				span.Until = min(deadline, cmp.Or(span.Until, deadline))
+			}
+		}
+		if cmd.Strict {
+			break
+		}
+	}
+	return span.Until != 0 && span.Until <= span.From && !slices.ContainsFunc(op.guards, h.hasChanged)
 }
 
 func (h *history) hasChanged(g guard) bool { return h.ask("VERSION "+g.key).Int != g.serialVersion }
@@ -151,7 +176,7 @@ func (h *history) checkReply(op *operation, reply []byte, wasSettled bool) {
 	}
 }
 
-// expire precedes and follows each entry. A ticket expires when its partition's time passes its deadline, or else when it is unlocked.
+// expire precedes and follows each entry. A ticket expires when its partition's time passes its deadline, or while it is locked the time of its lock.
 func (h *history) expire(id clustermap.PartitionID, entryTime int64) {
 	now := max(entryTime, h.machine.Store().Partition(id).Time())
 	for _, key := range tickets {
@@ -159,7 +184,7 @@ func (h *history) expire(id clustermap.PartitionID, entryTime int64) {
 		if deadline == 0 || deadline > now || h.partitionOf(clustermap.SlotOf(key)).id != id {
 			continue
 		}
-		if h.machine.Blocks(id).LockOn([]byte(key)) != nil {
+		if lock := h.machine.Blocks(id).LockOn([]byte(key)); lock != nil && deadline > lock.Time() {
 			if h.strikes("moves with a key that only its lock keeps", 0.2) {
 				h.machine.move(id)
 			}
@@ -168,6 +193,7 @@ func (h *history) expire(id clustermap.PartitionID, entryTime int64) {
 		if delete(h.deadlines, key); h.ask("PTTL "+key).Int > 0 {
 			h.counts["expired keys"]++
 			h.ask("DEL " + key)
+			h.expiredAt[key] = deadline
 		}
 	}
 }

@@ -33,6 +33,7 @@ type request struct {
 	op      *operation
 	entry   call.Entry
 	arrived int64
+	span    twophase.Span // of a read that has ended
 	done    func(reply []byte)
 }
 
@@ -43,7 +44,11 @@ var (
 
 // ask takes a payload to the primary, and its neutral reply back. UNKNOWN stands for any loss.
 func (p *partition) ask(payload []byte, op *operation, done func(reply []byte)) {
-	r := &request{Call: call.New(payload), op: op, done: func(reply []byte) { p.send(func() { done(reply) }) }}
+	p.submit(&request{Call: call.New(payload), op: op}, done)
+}
+
+func (p *partition) submit(r *request, done func(reply []byte)) {
+	r.done = func(reply []byte) { p.send(func() { done(reply) }) }
 	if !p.strikes("lost connections", 0.03) {
 		p.send(func() { p.start(r) })
 		return
@@ -136,6 +141,7 @@ func (p *partition) end(r *request, progress call.Progress, reply *call.Reply) {
 		if p.tracing {
 			fmt.Printf("%12v p%d %s\n", p.now, p.id, describe(r.Call, reply.Body))
 		}
+		r.span = reply.Span
 		p.history.observe(r, reply.Body)
 		r.done(reply.Body)
 		p.reviewAfter(r)

@@ -1,0 +1,65 @@
+package engine
+
+import (
+	"cmp"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// This file is a partition's part in having a block across slots act at one instant (T14).
+
+// span is that of the commands that have just run, on keys that they took at some time.
+func (x *execution) span(from int64) twophase.Span {
+	span := twophase.Span{From: from, Until: x.tx.Deadlines().First, ShowsClock: x.scope.ShowsClock}
+	if x.scope.ReadsClock {
+		span.Clock = x.scope.Now
+	}
+	return span
+}
+
+// spanOfVote follows the vote for a lock, which may replace an earlier round's, or be the same if the Prepare is a repeat.
+func (x *execution) spanOfVote(lock, earlier *twophase.Lock) twophase.Span {
+	switch {
+	case x.partition.Settings().Level < clustermap.Level5 || x.entry.Time == 0:
+		return twophase.Span{}
+	case lock != earlier && x.keepsKeysOf(earlier):
+		return x.span(lock.Time())
+	}
+	return x.span(x.tx.Time())
+}
+
+// keepsKeysOf reports whether the Prepare has its block's time, and takes no key beyond those of an earlier round's lock.
+func (x *execution) keepsKeysOf(earlier *twophase.Lock) bool {
+	if earlier == nil || x.call.Step.Time == 0 {
+		return false
+	}
+	for name := range x.call.Keys() {
+		if !earlier.Covers(name) {
+			return false
+		}
+	}
+	return true
+}
+
+// timePivot precedes the run of the pivot's share.
+func (x *execution) timePivot() {
+	s := x.call.Step
+	x.scope.Now = cmp.Or(s.Time, max(x.scope.Now, s.Span.From))
+	x.tx.CountFrom(x.scope.Now)
+	x.tx.AgreeOnDeadlines(s.Span.From)
+}
+
+// pivotIsInTime follows it, and reports whether it has an instant in common with the votes.
+func (x *execution) pivotIsInTime() bool {
+	s := x.call.Step
+	if s.Span.From == 0 {
+		return true
+	}
+	own := x.span(x.tx.Time())
+	if s.MayLag && !x.tx.Deadlines().MayHavePassed {
+		own.From = 0
+	}
+	whole := own.Meet(s.Span)
+	return !whole.IsEmpty() && (s.MayLag || !whole.ShowsClock || whole.From <= x.scope.Now)
+}
