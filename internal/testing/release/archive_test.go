@@ -24,10 +24,11 @@ import (
 var write = flag.String("write", "", "write testdata/NAME.tar.zst with this version")
 
 // An archive holds the folders c1 to c3 and n1 to n3 of a cluster that was killed,
-// a backup taken just before, and what both must contain.
+// a backup taken just before, and what both must contain. From release 0.3 it also has what `tallow archive` stored.
 const (
 	archiveSuffix = ".tar.zst"
 	backupDir     = "backup"
+	historyDir    = "history"
 	contentsFile  = "contents.gob"
 	partitions    = 6
 	// logOnlyPrefix starts the keys that no store had flushed.
@@ -45,6 +46,12 @@ type contents struct {
 	Versions map[string]int64
 	Requests []request
 	Blocks   []storedBlock
+	Answers  []answer
+	// AnsweredKeys counts the keys that only Answers check.
+	AnsweredKeys int
+	// Committed and Undecided are the keys of unfinished blocks across slots.
+	Committed, Undecided []string
+	User                 string
 }
 
 // A request is an increment by one that was made under an ID.
@@ -72,6 +79,7 @@ func TestWriteArchive(t *testing.T) {
 	c := sample.Connect(t, cluster)
 	want := contents{Versions: map[string]int64{}}
 	want.add(t, c, 1, "stored:")
+	want.addServices(t, c, "stored:")
 	// A clean stop flushes a store. Putting that store back after the kill leaves what
 	// a crash before the next flush would, however long the steps between take.
 	flushed := t.TempDir()
@@ -81,9 +89,13 @@ func TestWriteArchive(t *testing.T) {
 		node.Start()
 		cluster.WaitHealthy()
 	}
-	want.add(t, c, 2, logOnlyPrefix)
 	dir := t.TempDir()
+	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
+	want.add(t, c, 2, logOnlyPrefix)
+	want.addServices(t, c, logOnlyPrefix)
+	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
 	cluster.MustRun("backup", filepath.Join(dir, backupDir))
+	want.addUnbackedUp(t, c, cluster)
 	cluster.KillAll()
 
 	for _, node := range cluster.Nodes {
@@ -124,7 +136,7 @@ func (want *contents) add(t *testing.T, c *client.Client, seed uint64, prefix st
 func (want *contents) check(t *testing.T, c *client.Client) map[string]int64 {
 	t.Helper()
 	versions := want.checkKnown(t, c)
-	sample.CheckCount(t, c, len(want.Keys))
+	sample.CheckCount(t, c, len(want.Keys)+want.AnsweredKeys)
 	return versions
 }
 
@@ -141,6 +153,7 @@ func (want *contents) checkKnown(t *testing.T, c *client.Client) map[string]int6
 		}
 	}
 	sample.CheckEach(t, c, want.Keys)
+	want.checkAnswers(t, c)
 	versions := map[string]int64{}
 	for name := range want.Versions {
 		versions[name], _ = sample.Do(t, c, "VERSION", name).Int()

@@ -13,7 +13,7 @@ import (
 
 func TestBackupDuringAnUpgradeSaysThatItIsNotOfOneInstant(t *testing.T) {
 	t.Parallel()
-	old, current := lastRelease(t), testcluster.Binary(t)
+	old, current := release02.program(t), testcluster.Binary(t)
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 6, Binary: old})
 	c, keys := sample.Connect(t, cluster), sample.Keys(1, "", 6, 300)
 	sample.Write(t, c, keys)
@@ -30,7 +30,7 @@ func TestBackupDuringAnUpgradeSaysThatItIsNotOfOneInstant(t *testing.T) {
 	during := filepath.Join(t.TempDir(), "during")
 	expectWarning(true, "backup", during)
 	check(t, c.FlushAll(t.Context()))
-	cluster.MustRun("restore", during) // by the last release, as after going back
+	cluster.MustRun("restore", during) // by the old release, as after going back
 	sample.Check(t, c, keys)
 
 	restartAs(cluster, current, members(cluster)...)

@@ -28,21 +28,31 @@ func TestDataFoldersOpenWhole(t *testing.T) {
 		}
 		cluster.StartAll()
 		cluster.WaitHealthy()
-		if versions := want.check(t, sample.Connect(t, cluster)); !maps.Equal(versions, want.Versions) {
+		c := sample.Connect(t, cluster)
+		want.checkUnbackedUp(t, c, cluster)
+		if versions := want.check(t, c); !maps.Equal(versions, want.Versions) {
 			t.Errorf("the versions are %v, want %v", versions, want.Versions)
 		}
 		expectNothingSetAside(t, cluster)
 	})
 }
 
-func TestBackupRestoresWhole(t *testing.T) {
+func TestBackupAndHistoryRestoreWhole(t *testing.T) {
 	eachArchive(t, func(t *testing.T, dir string, want contents) {
-		cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions - 1, Env: lastingIDs})
-		cluster.MustRun("restore", filepath.Join(dir, backupDir))
-		for name, version := range want.check(t, sample.Connect(t, cluster)) {
-			if version <= want.Versions[name] {
-				t.Errorf("key %q has version %d, and had %d", name, version, want.Versions[name])
-			}
+		sources := []string{backupDir}
+		if len(want.Answers) > 0 {
+			sources = append(sources, historyDir)
+		}
+		for _, source := range sources {
+			t.Run(source, func(t *testing.T) {
+				cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions - 1, Env: lastingIDs})
+				cluster.MustRun("restore", filepath.Join(dir, source))
+				for name, version := range want.check(t, sample.Connect(t, cluster)) {
+					if version <= want.Versions[name] {
+						t.Errorf("key %q has version %d, and had %d", name, version, want.Versions[name])
+					}
+				}
+			})
 		}
 	})
 }
@@ -74,10 +84,11 @@ func TestArchiveCoversEveryFormat(t *testing.T) {
 	})
 }
 
-// The first node's store in each archive, as release 0.2 streams and digests it. Replicas of two releases compare these.
+// The first node's store in each archive, as releases 0.2 and 0.3 stream and digest it. Replicas of two releases compare these.
 var releasedContent = map[string]struct{ stream, digests uint64 }{
 	"v1": {0x73a5d2885e026cfd, 0xc9b20cbd333ea04b},
 	"v2": {0x22612cb8987a8258, 0xc16d115550200010},
+	"v3": {0xd76b28bd267f6c65, 0xdc43419eb5816c8c},
 }
 
 func TestStoredValuesKeepTheirBytesAndDigests(t *testing.T) {

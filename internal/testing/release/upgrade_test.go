@@ -21,24 +21,26 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
-// The upgrade from this release must roll.
-const (
-	lastReleaseCommit = "0cd3c24"
-	lastReleaseLevel  = clustermap.Level3
-)
+// A release is one from which the upgrade must roll.
+type release struct {
+	commit string
+	level  clustermap.Level
+}
 
-// lastRelease returns that release's program, which it builds from the repository's history and keeps.
-func lastRelease(t *testing.T) string {
+var release02, release03 = release{"0cd3c24", clustermap.Level3}, release{"c65b260", clustermap.Level4}
+
+// program builds the release from the repository's history, and keeps it.
+func (r release) program(t *testing.T) string {
 	root, err := filepath.Abs("../../..")
 	check(t, err)
-	path := filepath.Join(root, "bin", "test", "tallow-"+lastReleaseCommit)
+	path := filepath.Join(root, "bin", "test", "tallow-"+r.commit)
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
-	if exec.Command("git", "-C", root, "archive", "--output", archive, lastReleaseCommit).Run() != nil {
-		testcluster.Missing(t, "the history with commit "+lastReleaseCommit)
+	if exec.Command("git", "-C", root, "archive", "--output", archive, r.commit).Run() != nil {
+		testcluster.Missing(t, "the history with commit "+r.commit)
 	}
 	unfinished := fmt.Sprint(path, ".", os.Getpid(), ".", filepath.Base(t.Name())) // parallel tests may each build it
 	for _, step := range []*exec.Cmd{
@@ -130,9 +132,15 @@ func refillBySnapshots(t *testing.T, c *client.Client, cluster *testcluster.Clus
 	cluster.WaitHealthy()
 }
 
-func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
+func TestUpgradeRollsAndCanBeUndone(t *testing.T) {
 	t.Parallel()
-	old, current := lastRelease(t), testcluster.Binary(t)
+	t.Run("0.2", release02.rollAndUndo)
+	t.Run("0.3", release03.rollAndUndo)
+}
+
+func (r release) rollAndUndo(t *testing.T) {
+	t.Parallel()
+	old, current := r.program(t), testcluster.Binary(t)
 	settings := append([]string{"TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s"}, lastingIDs...)
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: settings})
 	c := sample.Connect(t, cluster)
@@ -142,10 +150,18 @@ func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
 	check(t, err)
 	defer recorder.Stop()
 	want := contents{Versions: map[string]int64{}}
-	want.add(t, c, 1, "old:")
-	for _, blocking := range []client.Command{{"BLPOP", "a", 1}, {"BLPOP", "a", "b", 1}} {
-		if _, err := c.Do(t.Context(), blocking...); err == nil || !strings.Contains(err.Error(), "needs feature level 4") {
-			t.Errorf("%v at an old node: %v", blocking, err)
+	add := func(seed uint64, prefix string) {
+		want.add(t, c, seed, prefix)
+		if r.level >= clustermap.Level4 {
+			want.addServices(t, c, prefix)
+		}
+	}
+	add(1, "old:")
+	if r.level < clustermap.Level4 {
+		for _, blocking := range []client.Command{{"BLPOP", "a", 1}, {"BLPOP", "a", "b", 1}} {
+			if _, err := c.Do(t.Context(), blocking...); err == nil || !strings.Contains(err.Error(), "needs feature level 4") {
+				t.Errorf("%v at an old node: %v", blocking, err)
+			}
 		}
 	}
 
@@ -153,17 +169,17 @@ func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
 	laggard, others := cluster.Nodes[2], cluster.Nodes[:2]
 	restartAs(cluster, current, cluster.Controllers...)
 	restartAs(cluster, current, others...)
-	want.add(t, c, 2, "mixed:")
+	add(2, "mixed:")
 	want.checkOn(t, c, cluster, others[1])
 	refillBySnapshots(t, c, cluster, laggard)
 	want.checkOn(t, c, cluster, laggard)
 	refillBySnapshots(t, c, cluster, others[0])
 	agreed := figure(t, laggard, "audits_agreed_total")
 	awaitFigure(t, laggard, "audits_agreed_total", func(count int64) bool { return count >= agreed+partitions })
-	check(t, expectLevel(cluster, lastReleaseLevel))
+	check(t, expectLevel(cluster, r.level))
 
 	// The old build opens the folders of the new one, after a stop and after a crash.
-	want.add(t, c, 3, "undone:")
+	add(3, "undone:")
 	others[0].Kill()
 	restartAs(cluster, old, others...)
 	restartAs(cluster, old, cluster.Controllers...)
@@ -171,7 +187,7 @@ func TestUpgradeFromLastReleaseRollsAndCanBeUndone(t *testing.T) {
 
 	restartAs(cluster, current, members(cluster)...)
 	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
-	want.add(t, c, 4, "new:")
+	add(4, "new:")
 	attempts, err := recorder.Finish(t.Context())
 	check(t, err, history.Check(attempts))
 	want.checkOn(t, c, cluster, others[1])
