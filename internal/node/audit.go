@@ -122,6 +122,17 @@ func (a *auditor) propose(p clustermap.PartitionID) (done bool) {
 	return done
 }
 
+// recount has every replica count a hash anew, if this node leads its partition.
+func (a *auditor) recount(p clustermap.PartitionID, name []byte) {
+	n, payload := a.node, call.RecountPayload(name)
+	n.logger.Warn("a hash's counts differ from its fields", "partition", p, "key", string(name))
+	n.Post(func() {
+		if n.life.Err() == nil && n.store.Partition(p).Settings().Level >= clustermap.Level5 {
+			n.host.Propose(p, payload)
+		}
+	})
+}
+
 func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, snapshot *snapshot.Snapshot) {
 	n, at := a.node, snapshot.Position()
 	a.workers <- struct{}{}

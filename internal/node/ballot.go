@@ -62,6 +62,9 @@ func (b ballot) count(m *clustermap.Map) (voters int, support map[uint64]int) {
 		slices.Sort(names)
 		support[digest] = min(support[digest], len(slices.Compact(names)))
 	}
+	if support[inconsistentDigest] > 1 { // such copies agree on nothing, and must not outvote a sound one
+		support[inconsistentDigest] = 1
+	}
 	return len(voted), support
 }
 

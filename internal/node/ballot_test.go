@@ -38,6 +38,15 @@ func TestACopyAndItsOriginHaveOneVoteInAnAudit(t *testing.T) {
 	}
 }
 
+func TestCopiesThatContradictThemselvesOutvoteNobody(t *testing.T) {
+	const good = 7
+	m := &clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}}
+	b := ballot{digests: map[clustermap.NodeID]uint64{1: good, 2: inconsistentDigest, 3: inconsistentDigest}}
+	if _, support := b.count(m); support[inconsistentDigest] > support[good] {
+		t.Errorf("the votes are %v", support)
+	}
+}
+
 func TestAnAuditWaitsOnlyForReplicasThatAreUp(t *testing.T) {
 	m := &clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}}
 	p := &clustermap.Partition{Replicas: []clustermap.Replica{{Node: 1}, {Node: 2}, {Node: 3}}}

@@ -192,6 +192,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 func (n *Node) start(life context.Context, first *clustermap.Map) {
 	n.life, n.copier = life, newCopier(n)
 	n.auditor = newAuditor(n)
+	n.store.Miscounted = n.auditor.recount
 	serverConfig, tuning := n.config.Server, n.config.Tuning
 	serverConfig.BufferBytes, serverConfig.Host = n.budget.clients, n.loop
 	tuning.TailBytes, tuning.WindowBytes = int(n.budget.tail), int(n.budget.window)

@@ -132,3 +132,62 @@ func TestReadersShareTheChangesBehindACopyUpToALimit(t *testing.T) {
 		t.Errorf("after the others have closed, a reader pays for %.2f of the changes", share)
 	}
 }
+
+func TestNothingIsFetchedOfAGenerationUntilItIsWritten(t *testing.T) {
+	size := records.Extent{Count: copiedMembers}
+	for name, ask := range map[string]func(*records.Needs, *records.Partition, records.Generation){
+		"record": func(n *records.Needs, p *records.Partition, g records.Generation) {
+			n.Record(p, p.State().Area.HeaderKey(nil, []byte("another")), records.Uncounted)
+			n.Record(p, p.State().Area.MemberKey(nil, g, storetest.MemberName(1)), records.Uncounted)
+		},
+		"filter": func(n *records.Needs, p *records.Partition, g records.Generation) {
+			n.Filter(p, p.State().Area.Members(g), size.Count)
+		},
+		"scan cache": func(n *records.Needs, p *records.Partition, g records.Generation) {
+			n.Members(p, g, records.Extent{Count: 1})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			core := openWithMemory(t, 128<<20)
+			storetest.Fill(core, 0, "board", values.TypeHash, size.Count)
+			release := core.Store.HoldJobs()
+			copyBoard(core, "copy")
+			core.Await(func(done func()) {
+				var missing records.Needs
+				p := core.Store.Partition(0).Partition
+				copied := p.State().LastGeneration
+				ask(&missing, p, copied)
+				p.Fetch(missing, func() {
+					if r, known := p.Peek(p.State().Area.MemberKey(nil, copied, storetest.MemberName(1)), int64(size.Count)); known && !r.Found {
+						t.Error("a field of the copy is taken for absent")
+					}
+					done()
+				})
+				release()
+			})
+		})
+	}
+}
+
+func TestAReplyWaitsForEveryCopyOfItsEntry(t *testing.T) {
+	core := openWithMemory(t, 128<<20)
+	storetest.Fill(core, 0, "large", values.TypeHash, 5*copiedMembers)
+	storetest.Fill(core, 0, "small", values.TypeHash, copiedMembers)
+	var whenWritten func(done func())
+	release := core.Store.HoldJobs()
+	storetest.ApplyAt(core, 0, 1, func(tx *values.Tx) {
+		for _, name := range []string{"large", "small"} {
+			tx.Key([]byte(name)).CopyTo(tx.Key([]byte(name + " copy")))
+		}
+		whenWritten = tx.WhenWritten()
+	})
+	core.Await(func(done func()) {
+		whenWritten(func() {
+			if core.Store.Partition(0).HasJobs() {
+				t.Error("a copy is still under way")
+			}
+			done()
+		})
+		release()
+	})
+}

@@ -122,6 +122,7 @@ func (p *Partition) loadFilter(f family, size int64, done func()) {
 	s.counters.FilterLoads++
 	filter.scan = &filterScan{waiting: []func(){done}}
 	keys := f.span()
+	p.mustBeWritten(keys.From)
 	for _, run := range p.unwritten(keys) {
 		for _, number := range run.rest {
 			filter.scan.missed = append(filter.scan.missed, bloomHash(run.key(number)))

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"lanternfall.example/tallow/internal/base/invariant"
 )
 
 // A large result does not pass through the change set. A job writes its records straight to Pebble, off
@@ -226,8 +228,22 @@ func (p *Partition) endJob(j *Job) {
 func (p *Partition) HasJobs() bool { return len(p.jobs) > 0 }
 
 // IsBeingWritten reports whether a job is writing one of the partition's generations.
-func (p *Partition) IsBeingWritten(g Generation) bool {
-	return p.HasJobs() && jobFor(p.jobs, family{uint64(p.state.Area), g}) != nil
+func (p *Partition) IsBeingWritten(g Generation) bool { return p.jobOf(g) != nil }
+
+func (p *Partition) jobOf(g Generation) *Job { return jobFor(p.jobs, family{uint64(p.state.Area), g}) }
+
+// jobAt returns the job that is writing the generation of a record, or nil.
+func (p *Partition) jobAt(key []byte) *Job {
+	if !p.HasJobs() || key == nil || spaceOf(key) != spaceMembers && spaceOf(key) != spaceScores {
+		return nil
+	}
+	return jobFor(p.jobs, familyOf(key))
+}
+
+// mustBeWritten precedes a read of Pebble at a key that cannot wait. It would take a record that is yet to come for absent.
+func (p *Partition) mustBeWritten(key []byte) {
+	j := p.jobAt(key)
+	invariant.Check(j == nil || j.isWritten(), "a generation is read only once its job has written it")
 }
 
 // jobFor returns the one of some jobs that writes a family, or nil.
@@ -242,10 +258,7 @@ func jobFor(jobs []*Job, f family) *Job {
 
 // awaitJob precedes each read of Pebble at a key.
 func (tx *Tx) awaitJob(key []byte) {
-	if len(tx.partition.jobs) == 0 || spaceOf(key) != spaceMembers && spaceOf(key) != spaceScores {
-		return
-	}
-	if j := jobFor(tx.partition.jobs, familyOf(key)); j != nil && !j.isWritten() {
+	if j := tx.partition.jobAt(key); j != nil && !j.isWritten() {
 		tx.OffCore(func(context.Context) { <-j.written })
 	}
 }
@@ -260,14 +273,21 @@ func (j *Job) isWritten() bool {
 }
 
 // WhenWritten returns nil, unless the Tx has a copy under way. The result then
-// calls done on the core, in a later turn, when the last such copy has ended.
+// calls done on the core, in a later turn, when all its copies have ended.
 func (tx *Tx) WhenWritten() func(done func()) {
-	for _, j := range slices.Backward(tx.jobs) {
-		if !j.isWritten() {
-			return j.whenEnded
-		}
+	if !slices.ContainsFunc(tx.jobs, func(j *Job) bool { return !j.isWritten() }) {
+		return nil
 	}
-	return nil
+	jobs := slices.Clone(tx.jobs)
+	return func(done func()) { whenAllEnded(jobs, done) }
+}
+
+func whenAllEnded(jobs []*Job, done func()) {
+	if len(jobs) == 0 {
+		done()
+		return
+	}
+	jobs[0].whenEnded(func() { whenAllEnded(jobs[1:], done) })
 }
 
 func (j *Job) whenEnded(done func()) {

@@ -1,6 +1,9 @@
 package records
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // This file reads from the disk, off the core, what a Tx is about to need.
 
@@ -68,10 +71,23 @@ func (n *Needs) Join(other *Needs) { n.records = append(n.records, other.records
 // MostLoadedBytes is about the most that is loaded for one call at a time, ahead of its use.
 func (s *Store) MostLoadedBytes() int64 { return min(s.budget.leastRecords()/2, 2*mebibyte) }
 
-// Written reports whether a generation can be read, and asks for the end of its copy if not.
+// Written reports whether no job is writing a generation, and asks for that job's end if one is.
 func (n *Needs) Written(p *Partition, g Generation) bool {
-	n.job = jobFor(p.jobs, family{uint64(p.state.Area), g})
+	n.job = p.jobOf(g)
 	return n.job == nil
+}
+
+// jobAhead returns a job that has yet to write some of what is asked for, or nil.
+func (n *Needs) jobAhead(p *Partition) *Job {
+	if n.job != nil || !p.HasJobs() {
+		return n.job
+	}
+	for _, key := range append([][]byte{n.ranks.From, n.filter.From}, n.records...) {
+		if j := p.jobAt(key); j != nil {
+			return j
+		}
+	}
+	return cmp.Or(p.jobOf(n.sortedSet), p.jobOf(n.scanCache))
 }
 
 // Record asks for one record. familySize is as for Partition.Peek.
@@ -140,12 +156,13 @@ type fetch struct {
 }
 
 // Fetch brings what is missing into memory, then calls done on the core, never before it has returned.
+// If a job has yet to write any of it, Fetch only waits for that job, and the caller must ask again.
 func (p *Partition) Fetch(missing Needs, done func()) {
-	switch {
+	switch job := missing.jobAhead(p); {
 	case missing.None():
 		p.store.Later(done)
-	case missing.job != nil:
-		missing.job.whenEnded(done)
+	case job != nil:
+		job.whenEnded(done)
 	case missing.sortedSet != 0:
 		p.loadSortedSet(missing.sortedSet, missing.size, missing.Priority, done)
 	case missing.ranks.From != nil:

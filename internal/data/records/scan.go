@@ -129,6 +129,7 @@ type RangeSnapshot struct {
 
 // Capture returns the committed records of a span within one group.
 func (p *Partition) Capture(keys Span) *RangeSnapshot {
+	p.mustBeWritten(keys.From)
 	return p.store.capture(p.unwrittenToCapture(keys), keys, nil)
 }
 

@@ -10,13 +10,14 @@ import (
 // keeps overwritten data on disk until it is closed.
 type Snapshot struct {
 	*records.Snapshot
-	store  *Store
-	ranges int // that are read side by side
+	store     *Store
+	partition records.PartitionID
+	ranges    int // that are read side by side
 }
 
 // Snapshot opens a snapshot at the applied position. It shows nothing of an open Tx.
 func (p *Partition) Snapshot() *Snapshot {
-	return &Snapshot{Snapshot: p.Partition.Snapshot(), store: p.store}
+	return &Snapshot{Snapshot: p.Partition.Snapshot(), store: p.store, partition: p.ID()}
 }
 
 // Position is the log position that the snapshot reflects. Any goroutine may call it.
@@ -64,6 +65,9 @@ func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor V
 	if h.expiredAt(timeOf(&s.State, name)) {
 		return nil
 	}
+	if h.count < 0 {
+		return s.checkCounts(name, &h, 0, 0)
+	}
 	if ahead, waits := visitor.(*readerAhead); waits {
 		if err := ahead.expect(&h, name); err != nil {
 			return err
@@ -77,7 +81,7 @@ func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor V
 	case err != nil:
 		return err
 	case h.spread():
-		return types[h.kind].exportSpread(s, scan, h, visitor)
+		return types[h.kind].exportSpread(s, scan, name, h, visitor)
 	}
 	return types[h.kind].exportPacked(s.store, h.kind, packed, visitor)
 }
@@ -104,19 +108,30 @@ func exportScores(s *Store, _ Type, packed []byte, visitor Visitor) error {
 	return nil
 }
 
-func (s *Snapshot) walkMembers(scan records.ScanFunc, h header, visitor Visitor) error {
+func (s *Snapshot) walkMembers(scan records.ScanFunc, name []byte, h header, visitor Visitor) error {
 	seen := 0
 	err := scan(h.memberSpan(s.State.Area), func(key, stored []byte) error {
 		seen++
 		return visitor.Element(StoredElement(h.kind, records.NameOfMemberKey(key), stored))
 	})
-	if err == nil && seen != h.count {
-		return fmt.Errorf("%w: a %v has %d of %d", records.ErrMissingElements, h.kind, seen, h.count)
+	if err != nil {
+		return err
 	}
-	return err
+	return s.checkCounts(name, &h, seen, 0)
 }
 
-func (s *Snapshot) walkList(scan records.ScanFunc, h header, visitor Visitor) error {
+// checkCounts compares a header with the elements that a walk has found, and with those of them that expire.
+func (s *Snapshot) checkCounts(name []byte, h *header, found, expiring int) error {
+	if report := s.store.Miscounted; report != nil && h.needsRecount(found, expiring) {
+		report(s.partition, name)
+	}
+	if found != h.count {
+		return fmt.Errorf("%w: a %v has %d of %d", records.ErrMissingElements, h.kind, found, h.count)
+	}
+	return nil
+}
+
+func (s *Snapshot) walkList(scan records.ScanFunc, _ []byte, h header, visitor Visitor) error {
 	reader := h.readList(0, h.count)
 	err := scan(h.memberSpan(s.State.Area), func(key, value []byte) (err error) {
 		reader.offer(key, value, func(element []byte) bool {
@@ -132,7 +147,7 @@ func (s *Snapshot) walkList(scan records.ScanFunc, h header, visitor Visitor) er
 }
 
 // walkChunks passes a string in chunks to a visitor as one element.
-func (s *Snapshot) walkChunks(scan records.ScanFunc, h header, visitor Visitor) error {
+func (s *Snapshot) walkChunks(scan records.ScanFunc, _ []byte, h header, visitor Visitor) error {
 	value := make([]byte, 0, h.size)
 	err := scan(h.memberSpan(s.State.Area), func(_, chunk []byte) error {
 		value = append(value, chunk...)

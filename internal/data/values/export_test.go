@@ -14,3 +14,14 @@ func (k *Key) SetRecordedBytes(size int64) {
 
 // Tx returns the key's own.
 func (k *Key) Tx() *Tx { return k.tx }
+
+// IgnoringExpiries runs a change of a hash as if no field had one, as release 0.3 could.
+func (k *Key) IgnoringExpiries(change func()) {
+	expiries := k.fields
+	k.fields = nil
+	change()
+	k.fields = expiries
+}
+
+// AddExpiry gives a field an expiry without clearing its last, likewise.
+func (h Hash) AddExpiry(field []byte, unixMilli int64) { h.addExpiry(field, unixMilli) }

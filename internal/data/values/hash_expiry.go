@@ -113,7 +113,7 @@ func (k *Key) settle() {
 		k.buffer = k.settlePacked(k.buffer[:0], k.packed, now)
 		k.packed, k.owned = k.buffer, true
 		k.endSettling()
-	case !k.tx.sweeping:
+	case !k.tx.leavesUnsettled:
 		k.settleSpread(k.fields.findOverdue(k.records.Scan, k.records.Area, now, never))
 		k.endSettling()
 	}

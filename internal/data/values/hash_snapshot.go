@@ -46,22 +46,27 @@ func (s *Snapshot) walkSpreadHash(scanFields, scanExpiries records.ScanFunc, nam
 	if failure != nil || h.count == 0 {
 		return failure
 	}
+	if h.count < 0 {
+		return s.checkCounts(name, &h, 0, 0)
+	}
 	if err := visitor.Key(h.info(name)); err != nil {
 		return err
 	}
-	expiries, left := h.fields.reader(scan, area), h.count
+	expiries, found, expiring := h.fields.reader(scan, area), 0, 0
 	err := scanFields(h.memberSpan(area), func(key, value []byte) error {
 		moment := expiries.expiryOf(key)
 		if failure != nil || expiries.isLapsed(moment) {
 			return failure
 		}
-		left--
+		if found++; moment != 0 {
+			expiring++
+		}
 		return visitor.Element(Element{Member: records.NameOfMemberKey(key), Value: value, ExpiresAt: moment})
 	})
-	if err == nil && left != 0 {
-		return records.ErrMissingElements
+	if err != nil {
+		return err
 	}
-	return err
+	return s.checkCounts(name, &h, found, expiring)
 }
 
 // putSpread writes the next element of a spread value, with its expiry.

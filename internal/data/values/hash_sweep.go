@@ -56,13 +56,10 @@ func (p *Partition) captureExpiries(name []byte) *hashSweep {
 	now := p.State().OwnTime
 	l, known := p.peekKey(name)
 	isDue := known && l.spread() && l.fields != nil && l.sweepAt() <= now && !l.expiredAt(now)
-	if !isDue || p.Blocks().LockOn(name) != nil {
+	if !isDue || p.Blocks().LockOn(name) != nil || !p.isWritten(new(records.Needs), &l.header) {
 		return nil
 	}
 	f := l.fields
-	if p.IsBeingWritten(l.generation) || p.IsBeingWritten(f.byName) || p.IsBeingWritten(f.byTime) {
-		return nil
-	}
 	h := &hashSweep{header: l.header, now: now, horizon: now + 1, reused: map[string]bool{}}
 	if l.isUnsettledAt(now) && !p.sweep.behind { // a capture copies recent changes, which is too dear for each step
 		h.horizon = never

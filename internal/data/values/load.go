@@ -130,7 +130,7 @@ func (p *Partition) findNeeds(missing *records.Needs, name []byte, hint *Hint) (
 	if !l.spread() || hint.HeaderOnly || l.expiredAt(p.State().OwnTime) {
 		return true
 	}
-	if !missing.Written(p.Partition, l.generation) {
+	if !p.isWritten(missing, &l.header) {
 		return false
 	}
 	// What is passed through a function value escapes, so these copies spare the callers an allocation.
@@ -139,6 +139,12 @@ func (p *Partition) findNeeds(missing *records.Needs, name []byte, hint *Hint) (
 	types[l.kind].findNeeds(p, &s.needs, &l.header, &s.hint)
 	*missing, s.needs, s.hint = s.needs, records.Needs{}, Hint{}
 	return true
+}
+
+// isWritten reports whether no job is writing any generation of a spread value, and asks for that job's end if one is.
+func (p *Partition) isWritten(missing *records.Needs, h *header) bool {
+	return missing.Written(p.Partition, h.generation) &&
+		(h.fields == nil || missing.Written(p.Partition, h.fields.byName) && missing.Written(p.Partition, h.fields.byTime))
 }
 
 func (p *Partition) findSortedSet(missing *records.Needs, h *header, hint *Hint) {

@@ -56,6 +56,9 @@ func (p *Packing) fitsUnchanged(members [][]byte) bool {
 // Store holds every partition of one node.
 type Store struct {
 	*records.Store
+	// Miscounted, if set, is told off the core of each hash that a snapshot finds to need Tx.Recount.
+	Miscounted func(id records.PartitionID, name []byte)
+
 	packing    Packing
 	preload    bool
 	partitions []*Partition // by ID, with gaps

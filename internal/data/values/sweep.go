@@ -167,7 +167,7 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64) {
 // deleteExpired cannot wait for the disk, so it leaves a key whose header has been evicted again to a later step, like one that is locked.
 func (p *Partition) deleteExpired(names [][]byte, next int64) {
 	tx := p.write()
-	tx.sweeping = true
+	tx.leavesUnsettled = true // settling may wait for the disk
 	for _, name := range names {
 		if _, known := p.peekKey(name); !known || p.Blocks().LockOn(name) != nil {
 			next = p.State().NextExpiry
@@ -180,7 +180,7 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) {
 		p.sweep.debt -= k.sweepFields()
 		next = earlier(next, k.sweepAt())
 	}
-	tx.sweeping = false
+	tx.leavesUnsettled = false
 	tx.records.NextExpiry = earlier(next, p.sweep.earliestSet)
 	tx.End()
 }

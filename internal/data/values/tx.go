@@ -29,10 +29,11 @@ type Tx struct {
 	entryTime int64
 	meter     meter
 	watch     deadlineWatch
-	sweeping  bool            // it must not wait for the disk, so it leaves spread hashes unsettled
-	lock      *twophase.Lock  // see UnderLock
-	keys      []*Key          // those beyond its length are kept for reuse
-	byName    map[string]*Key // the keys after the first searchedKeys
+	// leavesUnsettled has spread hashes opened as they are stored.
+	leavesUnsettled bool
+	lock            *twophase.Lock  // see UnderLock
+	keys            []*Key          // those beyond its length are kept for reuse
+	byName          map[string]*Key // the keys after the first searchedKeys
 	// Messages are those that the call has published. A rollback drops them.
 	Messages []command.Message
 

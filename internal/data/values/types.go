@@ -75,7 +75,7 @@ type layout struct {
 	fits func(*Packing, *header) bool
 	// These pass a value's elements to a snapshot.
 	exportPacked func(s *Store, kind Type, packed []byte, visitor Visitor) error
-	exportSpread func(*Snapshot, records.ScanFunc, header, Visitor) error
+	exportSpread func(*Snapshot, records.ScanFunc, []byte, header, Visitor) error
 	// stagePacked encodes the elements that a stager holds, and stageSpread writes the next one of a spread value.
 	stagePacked func(*stager) error
 	stageSpread func(s *stager, member, value []byte) error

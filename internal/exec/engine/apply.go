@@ -40,6 +40,10 @@ func (x *execution) apply() error {
 		return x.applySettings(p, tx, c, x.entry.Time)
 	case call.Grant:
 		return x.applyGrant()
+	case call.Recount:
+		tx.RunOn(x.coroutine)
+		tx.Recount(c.Payload[1:])
+		tx.PrepareEnd(0)
 	}
 	return nil
 }

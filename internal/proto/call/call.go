@@ -31,6 +31,8 @@ const (
 	Settings
 	// Grant replaces the partition's clustermap.DiskGrant.
 	Grant
+	// Recount has a hash counted anew from its records. It needs clustermap.Level5.
+	Recount
 )
 
 // A payload's first byte gives its kind. Any other value is a command's version.
@@ -39,6 +41,7 @@ const (
 	RestoreTag  = 0x81
 	settingsTag = 0x82
 	grantTag    = 0x83
+	recountTag  = 0x84
 )
 
 // KindOf returns the kind of a payload.
@@ -55,6 +58,8 @@ func KindOf(payload []byte) Kind {
 		return Settings
 	case grantTag:
 		return Grant
+	case recountTag:
+		return Recount
 	}
 	return Command
 }
@@ -69,6 +74,9 @@ func SettingsPayload(settings clustermap.Settings) []byte {
 
 // GrantPayload returns the payload that gives a partition a grant.
 func GrantPayload(grant clustermap.DiskGrant) []byte { return grant.Append([]byte{grantTag}) }
+
+// RecountPayload returns the payload of a Recount. All but its first byte is the hash's name.
+func RecountPayload(name []byte) []byte { return append([]byte{recountTag}, name...) }
 
 // Call is one payload on its way through a node. It is decoded once, however often it is looked at.
 type Call struct {
