@@ -55,3 +55,8 @@ func (h History) Contains(s Stamp) bool {
 	era := h.StampAt(s.Version).Era
 	return era == s.Era || era == 0 || s.Era == 0
 }
+
+// Remembers is Contains, but false for a map from before h's first era.
+func (h History) Remembers(s Stamp) bool {
+	return h.Contains(s) && (s.Era == 0 || h.StampAt(s.Version).Era != 0)
+}

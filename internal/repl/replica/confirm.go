@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // This file confirms reads (R4), for all the partitions of a link at once.
 //
@@ -11,7 +15,7 @@ import "time"
 // confirming is what a peer has echoed, and the reads that wait for more.
 type confirming struct {
 	echoed uint64
-	// echoAhead names a map that has yet to come here.
+	// echoAhead names a map that has not come here.
 	echoAhead echo
 	waiting   queue[roundWait]
 }
@@ -70,8 +74,11 @@ func (r *replica) ask(p *peer) {
 	p.waiting.push(roundWait{r, h.rounds.last + 1, h.now})
 }
 
+// hasHad goes by the era too, since controllers on old folders give a version to a second map.
+func (h *Host) hasHad(stamp clustermap.Stamp) bool { return h.clusterMap.History().Remembers(stamp) }
+
 func (h *Host) noteEcho(p *peer, e echo) {
-	if e.version > h.clusterMap.Version {
+	if !h.hasHad(e.changed) {
 		p.echoAhead = e
 		return
 	}
@@ -125,7 +132,7 @@ func (r *replica) tickReads() {
 	}
 	for _, p := range r.lead.witnesses {
 		r.ask(p)
-		if p.echoAhead.version > h.clusterMap.Version && r.inflight.reads.front().at == r.end() && r.onClock() {
+		if p.echoAhead.heard > p.echoed && r.inflight.reads.front().at == r.end() && r.onClock() {
 			r.propose(nil)
 		}
 	}

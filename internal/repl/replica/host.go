@@ -131,10 +131,13 @@ func (h *Host) SetMap(next *clustermap.Map) {
 		// After a restart the node refuses older maps, so this one record stands for
 		// the epoch of every partition (R5).
 		h.Log.NoteMap(next.Version)
-		if h.rounds.changed == 0 {
+		if h.rounds.changed.Version == 0 {
 			h.afterSync(h.startRecorded)
 		}
-		h.rounds.changed, h.reportNow = next.Version, true
+		h.rounds.changed, h.reportNow = next.Stamp(), true
+	}
+	if !next.History().Remembers(h.rounds.changed) { // nor would the primaries
+		h.rounds.changed = next.Stamp()
 	}
 	if concerned || peersChanged {
 		h.updatePeers()
@@ -180,7 +183,7 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 			p.link.Hear(h.now, m.pulse)
 		case kindCapacity:
 			p.capacity, p.knowsCapacity = m.capacity, true
-		case kindEcho:
+		case kindEcho, kindEraEcho:
 			p.asking.noteSettled(m.settled, h.now)
 			h.noteEcho(p, m.echo)
 		default:

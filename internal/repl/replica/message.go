@@ -53,6 +53,9 @@ const (
 	kindShownAppend // leader: an append, and I have applied up to its commit point
 	kindQuestion    // follower: what must my reads show?
 	kindReadIndex   // leader: this much
+
+	// This needs a receiver that supports clustermap.Level5.
+	kindEraEcho // an echo, and the era of its version
 )
 
 // message is the union of all kinds.
@@ -107,7 +110,9 @@ func (m *message) appendTo(dst []byte) []byte {
 	case kindCapacity:
 		return wire.AppendUint(dst, uint64(m.kind), uint64(m.capacity.Growth), uint64(m.capacity.Spare), uint64(m.capacity.SortedSet))
 	case kindEcho:
-		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.version))
+		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.changed.Version))
+	case kindEraEcho:
+		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.changed.Version), uint64(m.changed.Era))
 	case kindPulse:
 		return m.pulse.AppendTo(wire.AppendUint(dst, uint64(m.kind)))
 	}
@@ -148,8 +153,11 @@ func (m *message) read(in *wire.Reader) error {
 	case kindCapacity:
 		m.capacity = call.Capacity{Growth: int64(in.Uint()), Spare: int64(in.Uint()), SortedSet: int64(in.Uint())}
 		return in.Err()
-	case kindEcho:
-		m.heard, m.settled, m.version = in.Uint(), in.Uint(), clustermap.Version(in.Uint())
+	case kindEcho, kindEraEcho:
+		m.heard, m.settled, m.changed = in.Uint(), in.Uint(), clustermap.Stamp{Version: clustermap.Version(in.Uint())}
+		if m.kind == kindEraEcho {
+			m.changed.Era = clustermap.EraID(in.Uint())
+		}
 		return in.Err()
 	case kindPulse:
 		if m.pulse == nil {

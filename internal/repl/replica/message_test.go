@@ -26,7 +26,8 @@ var sampleMessages = []message{
 	{kind: kindReadIndex, partition: 2, epoch: 7, index: readIndex{ticket: 1 << 40, seq: 9, now: 1 << 41}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindCapacity, capacity: call.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
-	{kind: kindEcho, echo: echo{heard: 4, settled: 3, version: 9}},
+	{kind: kindEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Version: 9}}},
+	{kind: kindEraEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Era: 1 << 63, Version: 9}}},
 	{kind: kindUnreadyAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 2},
 	{kind: kindAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 10},
 }

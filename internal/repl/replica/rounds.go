@@ -14,9 +14,9 @@ import (
 
 // rounds is a Host's part in all its links' rounds.
 type rounds struct {
-	last    uint64             // the last round begun, on any link
-	wanted  []*replica         // have had a read since the last Flush
-	changed clustermap.Version // the last map that changed one of its partitions
+	last    uint64           // the last round begun, on any link
+	wanted  []*replica       // have had a read since the last Flush
+	changed clustermap.Stamp // the last map that changed one of its partitions
 }
 
 // ask begins a round.
@@ -29,8 +29,8 @@ type ask struct {
 type echo struct {
 	// heard is the last round that has come, and settled the last whose sync has ended too.
 	heard, settled uint64
-	// version is the last map that changed any of the sender's partitions.
-	version clustermap.Version
+	// changed is the last map that changed any of the sender's partitions. Builds below clustermap.Level5 know no era here.
+	changed clustermap.Stamp
 }
 
 // asking is the side of a link that begins rounds.
@@ -107,7 +107,11 @@ func (h *Host) stepRounds(p *peer) {
 func (h *Host) addRounds(p *peer) {
 	if a := &p.answering; a.echoDue || a.told < a.heard {
 		a.echoDue, a.told = false, a.heard
-		p.outbox = (&message{kind: kindEcho, echo: echo{a.heard, a.settled, h.rounds.changed}}).appendTo(p.outbox)
+		m := message{kind: kindEcho, echo: echo{a.heard, a.settled, h.rounds.changed}}
+		if p.level >= clustermap.Level5 { // not the cluster's level, which the controllers' old folders may lower
+			m.kind = kindEraEcho
+		}
+		p.outbox = m.appendTo(p.outbox)
 	}
 	a := &p.asking
 	if !a.roundWanted(h.now) {

@@ -63,6 +63,7 @@ var backupReadScenarios = []scenario{
 }
 
 var fiveCopiesBackupReadScenarios = []scenario{
+	{"echo_from_another_era_confirms_no_read_index", script.readAtABackupWithAForkedMap},
 	{"each_of_four_backups_shows_the_last_write", func(s script) { s.expectBackupReads(s.instances[1:5]...) }},
 	{"backup_of_a_deposed_primary_serves_nothing", func(s script) {
 		s.expectBackupReads(s.b)

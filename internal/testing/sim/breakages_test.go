@@ -19,6 +19,7 @@ var scripted = map[string]string{
 	"R7 a folder holds what was written to its copy":              "folder_that_was_swapped_out_and_back_counts_as_empty",
 	"controllers a rebuild trusts the saved map's set":            "map_is_rebuilt_from_copies_that_predate_a_move",
 	"controllers a rebuild does not wait for every node":          "rebuild_waits_for_every_node",
+	"R4 an echo counts though its map is of another era":          "echo_from_another_era",
 	"controllers versions of different eras are the same":         "old_controllers_pass_the_version_that_the_nodes_have",
 	"only a node's last folder is remembered":                     "two_nodes_start_once_on_empty_folders",
 	"the highest log outranks a folder with more history":         "good_folder_returns",
@@ -146,7 +147,10 @@ var breakages = []breakage{
 		either(confirmFile, "r.end(), ", "h.rounds.last+1", "h.rounds.last"),
 	}},
 	{"R4 an echo counts though its sender knows a later map", []patch{
-		either(confirmFile, "if ", "e.version > h.clusterMap.Version", "false"),
+		either(confirmFile, "if ", "!h.hasHad(e.changed)", "false"),
+	}},
+	{"R4 an echo counts though its map is of another era", []patch{
+		either(confirmFile, "return ", "h.clusterMap.History().Remembers(stamp)", "stamp.Version <= h.clusterMap.Version"),
 	}},
 	{"R5 a replica answers and goes on in the old epoch", []patch{
 		before(replicaFile, "assignment, assigned := config.Replica(h.self.Node)",

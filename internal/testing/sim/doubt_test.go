@@ -11,6 +11,7 @@ import (
 
 // In these scenarios the controllers may have an old map, and the nodes that they hear know no better.
 var doubtScenarios = []scenario{
+	{"echo_from_another_era_confirms_no_read", script.readAtAPrimaryWithAForkedMap},
 	{"stale_controller_beside_empty_ones_meets_no_witness", func(s script) {
 		last := s.leaveBackupsBehind(oldStoreAt(s.someSeat(), emptyStore))
 		s.expectLastWriteOnceHealed(last)

@@ -1,42 +1,42 @@
 package sim
 
 import (
-	"testing"
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
-func TestOpenBugEchoFromAnotherEraConfirmsARead(t *testing.T) {
-	var symptom error
-	for seed := uint64(1); seed <= *scenarioSeeds; seed++ {
-		violation := playScript(newWorld(seed, Coverage{}, nil), fourMachines, script.readAtAPrimaryWithAForkedMap)
-		if violation != nil && violation.Check == staleRead {
-			symptom = violation
-		} else {
-			report(t, violation)
-		}
-	}
-	knownbug.Expect(t, "D95", symptom)
-}
-
-// readAtAPrimaryWithAForkedMap has controllers on old folders give a deposed primary the map versions that deposed it.
-func (s script) readAtAPrimaryWithAForkedMap() {
+// forkTheMapOfTheDeposed has controllers on old folders give a deposed primary, and the nodes that were cut off
+// with it, the map versions that deposed it. The last of those nodes holds no replica.
+func (s script) forkTheMapOfTheDeposed(cutOff ...*instance) {
 	s.awaitNewestLevel()
 	s.copyControllerDisks()
-	mend := s.sever(s.border([]*instance{s.a, s.d}))
+	mend := s.sever(s.border(cutOff))
 	s.until("a is replaced", func() bool { return s.config().Phase == clustermap.Active && s.config().Leader != s.a.node.self })
 	s.write(20)
 	s.swapControllerDisks(restoredStore)
-	s.lasting(s.sever([]endpoint{s.b.endpoint(), s.c.endpoint()}, s.controllerEndpoints()))
+	others := slices.DeleteFunc(slices.Clone(s.instances), func(inst *instance) bool { return slices.Contains(cutOff, inst) })
+	unheard, _ := s.border(others)
+	s.lasting(s.sever(unheard, s.controllerEndpoints()))
 	s.pass(5 * time.Second) // so that nothing from before is still on its way
 	mend()
 	s.startControllers()
-	for s.a.node.clusterMap.Version < max(s.b.node.clusterMap.Version, s.c.node.clusterMap.Version) {
-		s.restart(s.d)
-		s.until("a hears of the restart", func() bool { return s.a.node.clusterMap.Current(s.d.node.self) })
+	isAhead := func(inst *instance) bool { return inst.node.clusterMap.Version > s.a.node.clusterMap.Version }
+	for spare := cutOff[len(cutOff)-1]; slices.ContainsFunc(others, isAhead); {
+		s.restart(spare)
+		s.until("a hears of the restart", func() bool { return s.a.node.clusterMap.Current(spare.node.self) })
 	}
+}
+
+func (s script) readAtAPrimaryWithAForkedMap() {
+	s.forkTheMapOfTheDeposed(s.a, s.d)
 	s.a.node.submit(0, false, 0)
 	s.pass(2 * s.plan.tuning.Hold)
+}
+
+func (s script) readAtABackupWithAForkedMap() {
+	s.expectBackupReads(s.b)
+	s.forkTheMapOfTheDeposed(s.a, s.b, s.instances[6])
+	s.expect(!s.readAt(s.b).succeeded, "the read is refused")
 }
