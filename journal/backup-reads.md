@@ -70,5 +70,5 @@ No greeting tells that redis-py from an operator's script, so guessing could not
 | **Another spelling of the host** | Chosen: the IPv4-mapped address, or the name in capitals. It needs no setting, and redis-py now finds every key and reads from backups, with or without its name |
 
 A library that can't reach the spelling fails aloud, and only if it dials replicas or looks them up in a map. Our own tests' map broke that way when every library was shown the backups,
-so one that gives its name must first send `READONLY`. Six fresh nodes have 22 ranges with backups, and 6 without.
+so one that gives its name had to send `READONLY` first. Since [L13](bugs/L13.md), a nameless one must too. Six fresh nodes have 22 ranges with backups, and 6 without.
 `CLUSTER NODES` has one role to a line, and lists none.

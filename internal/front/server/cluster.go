@@ -63,13 +63,14 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 
 // listBackups returns a view with the backups in a form that the client can bear. CLUSTER SHARDS must name a node in
 // several shards for that, which only a client that reads from them has to bear. CLUSTER NODES can't, with one role to a line.
+// An alias is an address that no other reply has, so only a client that has asked to read from backups is shown one.
 func (h *handler) listBackups(view *topology.View, subcommand string) *topology.View {
 	client := h.conn.Session()
 	reachesAliases := !h.server.usesTLS || view.AliasesMatchCertificates()
 	switch {
 	case client.BearsMixedRoles() && (subcommand == "slots" || subcommand == "shards" && client.ReadOnly()):
 		return view.WithBackups()
-	case subcommand == "slots" && reachesAliases && !client.IgnoresReplicas():
+	case subcommand == "slots" && reachesAliases && client.ReadOnly():
 		return view.WithAliasedBackups()
 	}
 	return view

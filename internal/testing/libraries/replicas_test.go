@@ -43,7 +43,7 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 	}
 }
 
-func TestEveryClientSeesTheBackupsAndMissesNoKey(t *testing.T) {
+func TestOnlyAClientThatAsksSeesTheBackupsAndItMissesNoKey(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	gateway := plain(t, cluster.Gateway)
@@ -52,13 +52,18 @@ func TestEveryClientSeesTheBackupsAndMissesNoKey(t *testing.T) {
 	}
 	nameless := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].Addr, DisableIdentity: true})
 	defer nameless.Close()
-	testcluster.Eventually(t, func() error {
-		ranges, err := nameless.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Most clients still ask this way.
-		if slices.ContainsFunc(ranges, func(r redis.ClusterSlot) bool { return len(r.Nodes) != 3 }) {
-			return fmt.Errorf("CLUSTER SLOTS lacks backups: %v", ranges)
+	expectListed := func(conn *redis.Conn, nodes int) error {
+		ranges, err := conn.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Most clients still ask this way.
+		if slices.ContainsFunc(ranges, func(r redis.ClusterSlot) bool { return len(r.Nodes) != nodes }) {
+			return fmt.Errorf("CLUSTER SLOTS has other than %d nodes to a range: %v", nodes, ranges)
 		}
 		return err
-	})
+	}
+	asking, silent := nameless.Conn(), nameless.Conn()
+	testcluster.Eventually(t, func() error { return errors.Join(asking.ReadOnly(t.Context()).Err(), expectListed(asking, 3)) })
+	if err := expectListed(silent, 1); err != nil {
+		t.Error(err)
+	}
 	testcluster.Eventually(t, func() error {
 		if err := walkInRedisPy(t, cluster, "lib_name", "lib_version"); err != nil {
 			t.Fatal(err)
