@@ -148,11 +148,14 @@ func gather(a *attempt, cmd *command.Command) []byte {
 		}
 	}
 	mark := len(a.calls)
-	reply := a.try(append(writes, local, newCommand("DEL", scratch...))...)[len(writes)]
+	replies := a.try(append(writes, local, newCommand("DEL", scratch...))...)
+	if failure := firstError(replies[:len(writes)]); failure != nil {
+		return failure
+	}
 	if !cmd.Changes() {
 		a.undo(mark)
 	}
-	return reply
+	return replies[len(writes)]
 }
 
 func checkCarried(values ...[]byte) (failure []byte) {
@@ -214,11 +217,15 @@ func (a *attempt) relay(cmd *command.Command, k *kind) []byte {
 	}
 	// The expiries come last, since they may have passed by that partition's clock.
 	receiving := []*command.Command{k.writing(in, value), between(cmd, in, destination), newCommand("DEL", in)}
-	reply = a.try(append(receiving, expiring(destination, expiries)...)...)[1]
-	if outcome := valueOf(reply); outcome.Kind == resp.Error || outcome.Kind == resp.Int && outcome.Int == 0 {
+	received := a.try(append(receiving, expiring(destination, expiries)...)...)
+	if outcome := valueOf(received[1]); outcome.Kind == resp.Int && outcome.Int == 0 {
 		a.undo(mark)
+		received = received[:2] // the expiries have met some other value
 	}
-	return reply
+	if failure := firstError(received); failure != nil {
+		return failure
+	}
+	return received[1]
 }
 
 // expiring returns the commands that give a key the replies of PEXPIRETIME and, for a hash, HEXPIRIES.

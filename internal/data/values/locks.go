@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -90,6 +91,14 @@ func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 		tx.lock, state.OwnTime, state.SetBack, state.VersionBase, state.Settings = nil, ownTime, setBack, versionBase, settings
 	}()
 	work()
+}
+
+// Rules returns the settings by which commands choose how to work. Below clustermap.Level5 a share chose by its partition's, not its lock's.
+func (tx *Tx) Rules() *clustermap.Settings {
+	if current := &tx.partition.State().Settings; current.Level < clustermap.Level5 {
+		return current
+	}
+	return tx.Settings()
 }
 
 // IsUnderLock reports whether UnderLock is running. One replica alone may then be trying the work, which must change nothing outside the Tx.

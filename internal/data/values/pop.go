@@ -5,6 +5,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/invariant"
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A pop of many members does not remove them one by one. A job writes those that stay.
@@ -24,12 +25,12 @@ func (s Selection) Add(rank int) { s[rank/64] |= 1 << (rank % 64) }
 // StreamsPop reports whether a job writes what is left when some members of a set are popped.
 // It does when that is quicker, or when removing them in memory might pass the limit on a call.
 // The answer also decides which members are picked, so no option changes it.
-func (p *Partition) StreamsPop(whole Size, popped int) bool {
+func StreamsPop(whole Size, popped int, settings *clustermap.Settings) bool {
 	const copies = 4 // of a member that is removed in memory, and of what that costs beside it
 	part := whole.Part(popped)
 	inMemory := copies * (part.Bytes + int64(popped)*changeCost)
 	many := popped >= usualStreamedElements && popped < whole.Elements
-	return many && (popped >= whole.Elements/removalsPerStreamed || inMemory > p.Settings().CallBytes)
+	return many && (popped >= whole.Elements/removalsPerStreamed || inMemory > settings.CallBytes)
 }
 
 // Selected yields the members at the selected ranks.

@@ -25,11 +25,11 @@ const (
 
 // StreamsRemoval reports whether a job writes what is left when some members of a sorted set are removed.
 // It does when that is quicker or, from Level3 on, when removing them in place might pass the limit on a call.
-func (p *Partition) StreamsRemoval(whole Size, removed int) bool {
+func (p *Partition) StreamsRemoval(whole Size, removed int, settings *clustermap.Settings) bool {
 	if kept := whole.Elements - removed; kept < removed {
 		return p.Streams(whole.Part(kept))
 	}
-	settings, charge := p.Settings(), whole.Part(removed).Bytes+int64(removed)*changeCost
+	charge := whole.Part(removed).Bytes+int64(removed)*changeCost
 	if settings.Level >= clustermap.Level3 && settings.CallBytes > 0 && charge > settings.CallBytes/2 && p.Streams(whole.Part(removed)) {
 		return true // half, since the members may be longer than the set's average
 	}

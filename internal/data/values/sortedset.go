@@ -249,7 +249,7 @@ func (s SortedSet) removeInMemory(member []byte) bool {
 // RemoveRange deletes the members with a range of ranks.
 func (s SortedSet) RemoveRange(start, stop int) {
 	k := s.key
-	streams := k.spread() && k.tx.partition.StreamsRemoval(k.Size(), stop-start)
+	streams := k.spread() && k.tx.partition.StreamsRemoval(k.Size(), stop-start, k.tx.Rules())
 	if streams || s.Len()-(stop-start) < stop-start {
 		expiresAt, frozen := k.ExpiresAt(), k.frozen
 		if streams {

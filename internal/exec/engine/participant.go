@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"log/slog"
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
@@ -141,6 +142,9 @@ func (x *execution) finishShare() error {
 		adoptShare(x.call, lock)
 		// The block has committed, so the limit leaves room to spare.
 		if x.runShare(lock, 2*twophase.MaxVoteBytes) != twophase.Agreed {
+			// A client can commit a share that voted against its block, so this must not stop the replica.
+			slog.Error("a committed share of a block across slots has failed, so the block may be torn",
+				"partition", x.partition.ID(), "position", x.entry.Position, "slot", lock.Slot, "attempt", string(lock.Attempt))
 			x.tx.RollBack()
 		}
 		x.out.Discard()

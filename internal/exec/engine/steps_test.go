@@ -425,3 +425,17 @@ func TestLaterRoundMeetsItsLimitsOnlyInItsVote(t *testing.T) {
 	a.prepare("PERSIST {p}0; EXISTS "+strings.Join(keys, " "), "refused -OOM one command or block...")
 	n.expectSameOnBackup()
 }
+
+// The limit on a call decides whether a large pop is left to a job, and that decides which members it picks.
+func TestShareDoesWhatItVotedAfterTheLimitsHaveChanged(t *testing.T) {
+	n := newSteppingNode(t)
+	n.fill("SADD", "cards", 300_000, func(i int) []string { return []string{playerName(i)} })
+	a := n.attempt("match", "INCR board; SPOP cards")
+	voted, err := resp.Decode(a.prepare("SPOP cards 33000", "agreed...").Reply, resp.RESP3)
+	n.check(err)
+	n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = 16 << 20 })
+	a.finish(true)
+	for _, member := range voted.Elements[0].Elements[:20] {
+		n.expect("SISMEMBER cards "+string(member.Bytes), ":0")
+	}
+}

@@ -105,7 +105,7 @@ func (f *forecaster) listEdit() Forecast {
 func (f *forecaster) popRanks(position int, count int64) Forecast {
 	whole := f.sizeAt(position)
 	popped := atMost(max(count, 0), whole.Elements)
-	if !f.ok() || !f.streams(whole) || !f.Partition.StreamsRemoval(whole, popped) {
+	if !f.ok() || !f.streams(whole) || !f.Partition.StreamsRemoval(whole, popped, f.rules()) {
 		return Forecast{}
 	}
 	return Forecast{Written: whole.Part(whole.Elements - popped)}
@@ -124,7 +124,7 @@ func (f *forecaster) popFirstSortedSet() Forecast {
 func (f *forecaster) pop() Forecast {
 	whole := f.sizeAt(1)
 	popped := atMost(max(f.integer(2), 0), whole.Elements)
-	if !f.Partition.StreamsPop(whole, popped) {
+	if !values.StreamsPop(whole, popped, f.rules()) {
 		return Forecast{}
 	}
 	return Forecast{Streams: true, Written: whole.Part(whole.Elements - popped)}
@@ -145,7 +145,7 @@ func (f *forecaster) removal(by measure) Forecast {
 		return Forecast{}
 	}
 	removed, _ := f.selected(&rangeQuery{by: by}, 1)
-	if removed < whole.Elements && !f.Partition.StreamsRemoval(whole, removed) {
+	if removed < whole.Elements && !f.Partition.StreamsRemoval(whole, removed, f.rules()) {
 		return Forecast{}
 	}
 	return Forecast{Streams: true, Written: whole.Part(whole.Elements - removed)}

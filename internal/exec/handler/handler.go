@@ -51,7 +51,14 @@ type Scope struct {
 }
 
 // Level is the feature level whose rules the call follows.
-func (s *Scope) Level() clustermap.Level { return s.Partition.Settings().Level }
+func (s *Scope) Level() clustermap.Level { return s.rules().Level }
+
+func (s *Scope) rules() *clustermap.Settings {
+	if s.Tx == nil { // a forecast
+		return &s.Partition.State().Settings
+	}
+	return s.Tx.Rules()
+}
 
 func (s *Scope) readClock() int64 {
 	s.ReadsClock = true

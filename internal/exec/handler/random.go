@@ -193,7 +193,7 @@ func popMembers(c *run) {
 		for range count {
 			c.popOne(key)
 		}
-	case c.Partition.StreamsPop(key.Size(), int(count)):
+	case values.StreamsPop(key.Size(), int(count), c.rules()):
 		c.popMany(key.Set(), int(count))
 	default:
 		popped := c.sample(key, int(count))

@@ -98,7 +98,7 @@ func (s *Scope) popBytes(key values.Summary, popped int) int64 {
 		return values.ListCutBytes(popped)
 	case key.Type == values.TypeSortedSet:
 		return s.rankRemovalBytes(key.Size, popped)
-	case s.Partition.StreamsPop(key.Size, popped):
+	case values.StreamsPop(key.Size, popped, s.rules()):
 		return 0
 	}
 	return tombstoneBytes(key.Size, popped)
@@ -114,7 +114,7 @@ func (s *Scope) rangeRemovalBytes(cmd *command.Command, whole values.Size, by me
 }
 
 func (s *Scope) rankRemovalBytes(whole values.Size, removed int) int64 {
-	if s.Partition.Streams(whole) && s.Partition.StreamsRemoval(whole, removed) {
+	if s.Partition.Streams(whole) && s.Partition.StreamsRemoval(whole, removed, s.rules()) {
 		return 0
 	}
 	return tombstoneBytes(whole, removed)
