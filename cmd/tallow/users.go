@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/node"
 	"lanternfall.example/tallow/internal/proto/acl"
 )
 
@@ -25,10 +26,15 @@ func (c resetDefaultUserCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	committing, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	editor := controller.UserEditor{Controllers: c.Admin.Where.Controllers, Credentials: credentials}
-	if _, err = editor.Change(ctx, acl.Table.ResetDefault); err == nil {
+	committed, err := editor.Change(committing, acl.Table.ResetDefault)
+	if err != nil {
+		return err
+	}
+	announcer := node.UserAnnouncer{Credentials: credentials}
+	if err = announcer.Announce(ctx, committed); err == nil {
 		fmt.Println("the default user may do everything, with the nodes' TALLOW_PASSWORD")
 	}
 	return err

@@ -87,17 +87,9 @@ func startWithUsers(t *testing.T) usersCluster {
 	return usersCluster{testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + testPassword, "TALLOW_CLUSTER_SECRET=" + testSecret}})}
 }
 
-// setUser repeats a change that was so slow that its node may have stopped waiting for the others.
 func (c usersCluster) setUser(t *testing.T, rules string) {
 	t.Helper()
-	admin := visit(t, c.Nodes[0], testPassword)
-	testcluster.Eventually(t, func() error {
-		began := time.Now()
-		if reply := admin.ask("ACL SETUSER " + rules); reply != "+OK" || time.Since(began) >= time.Second {
-			return fmt.Errorf("%s after %v", reply, time.Since(began))
-		}
-		return nil
-	})
+	visit(t, c.Nodes[0], testPassword).want("ACL SETUSER "+rules, "+OK")
 }
 
 func (c usersCluster) dialAs(t *testing.T, user string) *client.Client {
@@ -131,12 +123,11 @@ func (c usersCluster) checkChangesHoldEverywhere(t *testing.T) {
 		admin := visit(t, server, testPassword)
 		editors.Go(func() {
 			for j := range 3 {
-				admin.await(fmt.Sprintf("ACL SETUSER shared on >pw-%d-%d +acl|whoami", i, j), "+OK")
+				admin.want(fmt.Sprintf("ACL SETUSER shared on >pw-%d-%d +acl|whoami", i, j), "+OK")
 			}
 		})
 	}
 	editors.Wait()
-	c.setUser(t, "shared")
 	for _, server := range servers {
 		for i := range 3 * len(servers) {
 			visit(t, server, fmt.Sprintf("shared pw-%d-%d", i/3, i%3)).want("ACL WHOAMI", `"shared"`)
@@ -275,9 +266,13 @@ func (c usersCluster) checkGatewayThatMayNotReadUsers(t *testing.T) {
 	c.setUser(t, "default -acl|list")
 	wantText(t, "a user whom the gateway can no longer follow", eve.read(), "closed")
 	visit(t, c.Gateway, "").want("AUTH eve pw", "cannot read the cluster's users: NOPERM", "AUTH "+testPassword, "+OK", "SET k v", "+OK")
-	c.setUser(t, "default off")
+	c.setUser(t, "default -keys -client|list >second")
+	visit(t, c.Gateway, testPassword).want("KEYS *", "-NOPERM", "CLIENT LIST", "-NOPERM", "GET k", `"v"`)
+	c.setUser(t, "default <"+testPassword)
+	visit(t, c.Gateway, "").want("AUTH "+testPassword, "-WRONGPASS")
+	visit(t, c.Nodes[0], "second").want("ACL SETUSER default off", "+OK")
 	c.MustRun("reset-default-user")
-	visit(t, c.Gateway, "").await("AUTH eve pw", "+OK")
+	visit(t, c.Gateway, "").want("AUTH eve pw", "+OK")
 }
 
 func TestUsersOutliveEveryProcessAndTheControllersFolders(t *testing.T) {

@@ -145,7 +145,7 @@ func (n *Node) openOrProveDamage(ctx context.Context, open func() error) (proven
 
 // othersServe asks the controllers whether every partition has an in-sync set that is running, and leaves this node out.
 func (n *Node) othersServe(ctx context.Context) bool {
-	return slices.ContainsFunc(n.config.Controllers, func(address string) bool {
+	return slices.ContainsFunc(n.knownControllers(), func(address string) bool {
 		m, err := n.askForMap(ctx, address)
 		return err == nil && m.Cluster == n.folder.Cluster && servesWithout(m, m.NodeNamed(n.config.Name))
 	})

@@ -85,6 +85,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = n.serveTransfers(conn)
 	case purpose == survey.Purpose:
 		err = survey.Serve(conn, n.answerSurvey)
+	case purpose == purposeUsers && !errors.Is(err, errOtherHistory): // an admin command may call too
+		err = n.receiveUsers(conn)
 	case err != nil, purpose == purposeProbe:
 	case purpose == purposeSweep:
 		err = n.serveErrands(conn)
@@ -94,8 +96,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = n.receiveSnapshot(from, conn)
 	case purpose == purposeScripts:
 		err = n.librarian.serve(conn)
-	case purpose == purposeUsers:
-		err = n.receiveUsers(conn)
+	case purpose == purposeUsersCheck:
+		err = n.answerUsersCheck(conn)
 	case purpose == purposeRelay:
 		n.messenger.hub.Serve(n.life, conn)
 	case purpose == purposeDigest:

@@ -235,6 +235,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	n.tasks.Go(func() { n.auditor.start(life, n.config.AuditInterval) })
 	n.tasks.Go(func() { n.followSlowLogSettings(life) })
 	n.tasks.Go(func() { n.keepMapSaved(life) })
+	n.tasks.Go(func() { n.keepUsersCurrent(life) })
 	n.tasks.Go(func() { n.freeSpaceAside(life) })
 	n.tasks.Go(func() {
 		if err := n.session.Run(life, n.update); err != nil {
@@ -258,8 +259,8 @@ func (n *Node) update(update control.Update) {
 			n.fail(err)
 			return
 		}
-		n.adoptUsers(update.Map.Users)
 	}
+	n.adoptUsers(next)
 	n.OnCore(func() {
 		n.updatedAt.Store(new(time.Now()))
 		n.absentControllers, n.controllersCanLose = update.AbsentControllers, update.ControllersCanLose
@@ -302,6 +303,8 @@ func (n *Node) checkCurrent(m *clustermap.Map) error {
 	switch self := m.Node(n.self.Node); {
 	case self.Removed:
 		return ErrRemoved
+	case self.Member() != n.self && self.PeerAddr == n.config.PeerAddr && len(m.Eras) > 0 && m.Eras[0].From > n.admitted.Version:
+		return controller.ErrDisowned // the map has been rebuilt from a history in which this process never started
 	case self.Member() != n.self || clustermap.PlainName(self.Name) != clustermap.PlainName(n.config.Name):
 		return fmt.Errorf("another process, at %s, has started under the name %q", self.PeerAddr, self.Name)
 	}

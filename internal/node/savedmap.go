@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -128,4 +129,16 @@ func (n *Node) holdings() func() control.Holdings {
 		}
 		return atStart
 	}
+}
+
+// knownControllers adds those of the saved map to --controllers, since any of them may have been replaced.
+func (n *Node) knownControllers() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.config.Controllers, n.saved.latest().Controllers))))
+}
+
+// latest returns the map that is on disk, once any save has ended.
+func (s *savedMap) latest() *clustermap.Map {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.onDisk
 }

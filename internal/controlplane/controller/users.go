@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,41 +27,50 @@ type UserEditor struct {
 	Credentials peer.Credentials
 	// Known, if set, saves reading the rules of its users again.
 	Known acl.Table
+	// Base, if set, has the era and the version of the only users that may be changed. Any others give [failover.ErrUsersChanged].
+	Base *clustermap.Stamp
 }
 
-// Change has edit change the newest table, again if another editor comes first, and returns what has been committed.
-func (e UserEditor) Change(ctx context.Context, edit func(acl.Table) error) (clustermap.Users, error) {
+// Change has edit change the newest table, again if another editor comes first, and returns the map that has been committed.
+func (e UserEditor) Change(ctx context.Context, edit func(acl.Table) error) (*clustermap.Map, error) {
 	link, whole, err := e.findLeader(ctx)
 	if err != nil {
-		return clustermap.Users{}, err
+		return nil, err
 	}
 	defer link.Close()
-	users := *cmp.Or(whole.Users, new(clustermap.Users))
 	if err := failover.CheckUsersAllowed(whole.Level, len(whole.Partitions) > 0); err != nil { // an older controller would pass over the order
-		return users, err
+		return nil, err
 	}
-	for have := whole.To; ; {
-		next, err := e.edited(users, edit)
+	m, err := new(clustermap.Map).Apply(whole)
+	if err != nil {
+		return nil, err
+	}
+	for e.Base == nil || *e.Base == (clustermap.Stamp{Era: m.Stamp().Era, Version: m.Users.Changed}) {
+		next, err := e.edited(m.Users, edit)
 		if err != nil {
-			return users, err
+			return nil, err
 		}
-		reply, err := link.Ask(ctx, &AdminRequest{Have: have, Order: &failover.Order{Users: &next}})
+		reply, err := link.Ask(ctx, &AdminRequest{Have: m.Version, Order: &failover.Order{Users: &next, UsersEra: m.Stamp().Era}})
 		if err != nil || reply.View == nil {
-			return users, ErrChangeInDoubt
+			return nil, ErrChangeInDoubt
 		}
-		have, users = reply.View.Map.To, *cmp.Or(reply.View.Map.Users, &users)
-		switch reply.Refused {
-		case "":
-			return users, nil
-		case failover.ErrUsersChanged.Error():
-		default:
-			return users, errors.New(reply.Refused)
+		if reply.Refused != "" && reply.Refused != failover.ErrUsersChanged.Error() {
+			return nil, errors.New(reply.Refused)
+		}
+		if delta := reply.View.Map; delta.To != m.Version {
+			if m, err = m.Apply(delta); err != nil {
+				return nil, ErrChangeInDoubt
+			}
+		}
+		if reply.Refused == "" {
+			return m, nil
 		}
 	}
+	return nil, failover.ErrUsersChanged
 }
 
 func (e UserEditor) edited(users clustermap.Users, edit func(acl.Table) error) (clustermap.Users, error) {
-	table, err := e.Known.Decode(users.Table)
+	table, err := e.Known.Decode(users)
 	if err != nil {
 		return users, err
 	}

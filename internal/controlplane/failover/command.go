@@ -96,6 +96,8 @@ type Order struct {
 	Restore *RestoreStep `cbor:",omitempty"`
 	// Users replace the map's, if those were last changed at the same version.
 	Users *clustermap.Users `cbor:",omitempty"`
+	// UsersEra, if set, must be the map's era for that, from Level5 on.
+	UsersEra clustermap.EraID `cbor:",omitempty"`
 	// Retargets send partitions elsewhere, and Cancellations send them back while they are on their way.
 	Retargets     []Retarget               `cbor:",omitempty"`
 	Cancellations []clustermap.PartitionID `cbor:",omitempty"`

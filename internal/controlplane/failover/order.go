@@ -20,7 +20,7 @@ func (e *edit) obey(order *Order) error {
 		return e.stepRestore(order.Restore)
 	}
 	if order.Users != nil {
-		return e.setUsers(*order.Users)
+		return e.setUsers(*order.Users, order.UsersEra)
 	}
 	if err := e.check(order); err != nil {
 		return err

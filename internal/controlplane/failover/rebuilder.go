@@ -113,7 +113,12 @@ func (b *Rebuilder) Rebuild(now time.Time, forced bool) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rebuild(base, offers, b.state.Map.Version, b.founding), nil
+	state, held := rebuild(base, offers, b.state.Map.Version, b.founding), []*control.HeldUsers{control.UsersHeldIn(b.state.Map)}
+	for _, offer := range offers {
+		held = append(held, offer.Users)
+	}
+	mergeUsers(state.Map, base, held)
+	return state, nil
 }
 
 // Trouble says what is wrong and what the operator can do, while the controllers are lost.

@@ -3,6 +3,8 @@ package failover
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -25,17 +27,53 @@ func CheckUsersAllowed(level clustermap.Level, created bool) error {
 	return nil
 }
 
-func (e *edit) setUsers(users clustermap.Users) error {
+// setUsers counts even a change that alters nothing, from Level5 on. A delayed one that names the same base must fail,
+// or it could make a user just after a deletion that found none.
+func (e *edit) setUsers(users clustermap.Users, era clustermap.EraID) error {
 	if err := CheckUsersAllowed(e.Map.Level, e.Map.Created()); err != nil {
 		return err
 	}
 	if users.Changed != e.Map.Users.Changed {
 		return ErrUsersChanged
 	}
-	if !bytes.Equal(users.Table, e.Map.Users.Table) {
-		m := e.changeMap()
-		users.Changed = m.Version
-		m.Users = users
+	if e.Map.Level < clustermap.Level5 {
+		if !bytes.Equal(users.Table, e.Map.Users.Table) {
+			m := e.changeMap()
+			users.Changed = m.Version
+			m.Users = users
+		}
+		return nil
+	}
+	if era != 0 && era != e.Map.Stamp().Era {
+		return ErrUsersChanged
+	}
+	before, beforeErr := e.Map.Users.Records()
+	after, afterErr := users.Records()
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return err
+	}
+	m := e.changeMap()
+	m.Users = clustermap.Users{Changed: m.Version, OwnPassword: users.OwnPassword}
+	for _, record := range after {
+		record.UserOrigin = originOf(record, before, originStamp(m))
+		m.Users.Add(record)
 	}
 	return nil
+}
+
+// originStamp leaves out the cluster, which is the same for all users.
+func originStamp(m *clustermap.Map) clustermap.Stamp {
+	return clustermap.Stamp{Era: m.Stamp().Era, Version: m.Version}
+}
+
+// originOf returns that of a user as it is set now. Before is in the order of the names.
+func originOf(record clustermap.UserRecord, before []clustermap.UserRecord, now clustermap.Stamp) clustermap.UserOrigin {
+	i, existed := slices.BinarySearchFunc(before, record.Name, func(r clustermap.UserRecord, name string) int { return strings.Compare(r.Name, name) })
+	switch {
+	case !existed:
+		return clustermap.UserOrigin{Made: now, Changed: now}
+	case slices.Equal(before[i].Rules, record.Rules):
+		return before[i].UserOrigin
+	}
+	return clustermap.UserOrigin{Made: before[i].Made, Changed: now}
 }

@@ -65,6 +65,8 @@ func checkExtension(user *acl.User, args [][]byte) *acl.Denial {
 		return &acl.Denial{Reason: acl.ForCommand, User: user.Name, Object: "tallow|survey", Command: "tallow|survey"}
 	case "partition":
 		inner = args[min(3, len(args)):]
+	case "ifusers":
+		inner = args[min(4, len(args)):]
 	case "park":
 		inner = args[min(5, len(args)):]
 	default:

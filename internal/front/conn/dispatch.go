@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -34,11 +35,17 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
 	if c.session.NeedsCheck() {
-		if c.session.LagsUsers() {
+		switch ready, doubt := c.awaitSureUsers(parsed); {
+		case !ready:
+			return false
+		case c.session.LagsUsers():
 			c.reviewUserSoon()
 			return false
+		case doubt != nil:
+			err = doubt
+		default:
+			err = c.authorize(parsed, err)
 		}
-		err = c.authorize(parsed, err)
 	}
 	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
 		return false
@@ -96,9 +103,8 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
 	if command.IsTooLong(err) {
 		op.noteOversizedWrite(parsed.Spec)
-	} else if errors.Is(err, library.ErrShelfUnavailable) { // it will be sent again, so nothing may pass it
-		op.spans = true
-		c.noteDropped()
+	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.As(err, new(users.DoubtError)) {
+		op.barFollowers()
 	}
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
@@ -110,6 +116,12 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 		c.refuseCommand(op, parsed.Spec, err)
 		c.session.NoteRefusal(parsed.Spec, args)
 	}
+}
+
+// barFollowers is for a command that is about to be refused unstarted, and will be sent again. Nothing may pass it.
+func (op *Call) barFollowers() {
+	op.Write, op.spans = true, true // it was never counted as a spanning read
+	op.conn.noteDropped()
 }
 
 // refuseCommand answers a command that will not be run or queued. Spec is nil if the command is unknown.

@@ -80,6 +80,7 @@ func (c *Conn) runBuffered() {
 // run dispatches the whole requests in data, and returns the bytes to keep for later.
 func (c *Conn) run(data []byte) (rest []byte) {
 	c.heldBack = false
+	c.worker.server.config.Users.CheckLease()
 	for len(data) > 0 && !c.stopped {
 		size, err := c.runFirst(data)
 		switch {

@@ -74,7 +74,10 @@ func (c *Conn) exec(op *Call) {
 	}
 	key, _ := block.Key()
 	op.enterStage(block.Staging(), key)
-	if op.takeTurn() {
+	if doubt := c.session.Doubt(); doubt != nil {
+		op.barFollowers()
+		op.Refuse(doubt.Error())
+	} else if op.takeTurn() {
 		c.handler.RunBlock(op, block)
 	}
 }

@@ -23,11 +23,43 @@ func (c *Conn) answerAside(op *Call, answer func(context.Context) ([]byte, error
 }
 
 func (c *Conn) acl(op *Call, args [][]byte) {
-	c.answerAside(op, c.worker.server.config.Users.Answerer(c.session.UserName(), args))
+	c.answerAside(op, c.worker.server.config.Users.Answerer(c.session.UserName(), nil, args))
 }
 
-// SendUsers answers "TALLOW USERS [version]".
+// parseStamp reads an era and a version, or else refuses the call and returns nil.
+func parseStamp(op *Call, args [][]byte) *clustermap.Stamp {
+	era, badEra := strconv.ParseUint(string(args[0]), 10, 64)
+	version, badVersion := strconv.ParseUint(string(args[1]), 10, 63)
+	if badEra != nil || badVersion != nil {
+		op.Refuse(command.ErrNotInteger.Error())
+		return nil
+	}
+	return &clustermap.Stamp{Era: clustermap.EraID(era), Version: clustermap.Version(version)}
+}
+
+// ChangeUsers answers "TALLOW IFUSERS era version ACL subcommand ...", given what follows IFUSERS.
+func (c *Conn) ChangeUsers(op *Call, args [][]byte) {
+	if !command.IsWord(args[2], "acl") {
+		op.Refuse("ERR TALLOW IFUSERS runs only ACL")
+	} else if base := parseStamp(op, args); base != nil {
+		c.answerAside(op, c.worker.server.config.Users.Answerer(c.session.UserName(), base, args[2:]))
+	}
+}
+
+// SendUsers answers "TALLOW FOLLOW [era version]".
 func (c *Conn) SendUsers(op *Call, args [][]byte) {
+	var have *clustermap.Stamp
+	if len(args) > 0 {
+		if have = parseStamp(op, args); have == nil {
+			return
+		}
+	}
+	directory, id, login := c.worker.server.config.Users, c.session.ID(), c.session.Login()
+	op.Go(false, func(ctx context.Context) ([]byte, error) { return directory.Follow(ctx, id, login, have) })
+}
+
+// SendUsersByVersion answers "TALLOW USERS [version]".
+func (c *Conn) SendUsersByVersion(op *Call, args [][]byte) {
 	var have *clustermap.Version
 	if len(args) > 0 {
 		version, err := strconv.ParseUint(string(args[0]), 10, 63)
@@ -37,7 +69,8 @@ func (c *Conn) SendUsers(op *Call, args [][]byte) {
 		}
 		have = new(clustermap.Version(version))
 	}
-	op.Go(false, c.worker.server.config.Users.Follow(c.session.ID(), have))
+	directory, id := c.worker.server.config.Users, c.session.ID()
+	op.Go(false, func(ctx context.Context) ([]byte, error) { return directory.FollowByVersion(ctx, id, have), nil })
 }
 
 func (s *Server) denialsSection() session.Section {
@@ -146,11 +179,11 @@ func allowsTopics(user *acl.User, topics []pubsub.Topic) bool {
 
 // relayGuard returns a [pubsub.Link.Guard] for the connection's user, which any goroutine may call.
 func (c *Conn) relayGuard() func(name, argument string) error {
-	directory, userName := c.worker.server.config.Users, c.session.UserName()
+	directory, login := c.worker.server.config.Users, c.session.Login()
 	return func(name, argument string) error {
-		user := directory.Current().Table[userName]
+		user := directory.Current().Table.Find(login)
 		if user == nil {
-			return command.Error("NOAUTH Authentication required.")
+			return acl.ErrGone
 		} else if user.IsUnrestricted() {
 			return nil
 		}
@@ -158,7 +191,7 @@ func (c *Conn) relayGuard() func(name, argument string) error {
 		if denial == nil {
 			return nil
 		}
-		directory.Log.Add(*denial, acl.AtTopLevel, "user="+userName)
+		directory.Log.Add(*denial, acl.AtTopLevel, "user="+user.Name)
 		return denial.Reply()
 	}
 }

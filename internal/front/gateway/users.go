@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,33 +16,33 @@ import (
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// The gateway checks its clients itself, and reaches the nodes as one user of its own. While it may not read
-// the users it admits only that one, which is safe since the nodes check what that one does.
+// The gateway checks its clients itself, and reaches the nodes as one user of its own. It follows
+// the users at every node, so that its lease lasts for as long as any one of them answers.
 
-// followPause is the wait after every node has been tried.
+// followPause is the wait before a node is asked again, after a failure or an answer of no use.
 const followPause = 250 * time.Millisecond
 
-var (
-	errNotAskedYet = errors.New("no node has answered yet")
-	errOutOfTouch  = errors.New("the node does not hear the controllers")
-)
+// errOlderNode is the answer of a node whose release lacks a subcommand of TALLOW.
+var errOlderNode = errors.New("the node is of an older release")
 
-// A userFollower keeps the gateway's directory level with a node's.
+var errOddReply = errors.New("a node's reply about the users is malformed")
+
+// A userFollower keeps the gateway's directory level with the nodes'.
 type userFollower struct {
 	gateway   *gateway
 	directory *users.Directory
 	logger    *slog.Logger
-	// tried is closed by noteTried, once the users are known or every node has been asked.
+	// tried is closed by noteTried, once the users are known or every seed has been asked.
 	tried     chan struct{}
 	noteTried func()
-	// hasLoggedIn says that the gateway may have connections that outlast its password.
-	hasLoggedIn bool
-	// refusal is why the directory has only the gateway's own user, and password is the one that this has.
-	refusal, password string
+
+	// mu is held from taking an edition until it is enforced, so that no node is told of it sooner.
+	mu sync.Mutex
+	// lastHeard is the address of the node that answered last.
+	lastHeard string
 }
 
 func newUserFollower(g *gateway, config Config) (*userFollower, error) {
@@ -50,80 +50,52 @@ func newUserFollower(g *gateway, config Config) (*userFollower, error) {
 		gateway: g, directory: users.NewDirectory(config.Clients.Password), logger: cmp.Or(config.Clients.Logger, slog.Default()), tried: make(chan struct{}),
 	}
 	f.noteTried, f.directory.Forward = sync.OnceFunc(func() { close(f.tried) }), f.forward
-	return f, f.keepOwnUser(errNotAskedYet, "on", config.Clients.Password)
-}
-
-func (f *userFollower) keepOwnUser(cause error, state, password string) error {
-	name, _ := f.gateway.model.Login()
-	own, err := acl.Superuser(cmp.Or(name, acl.Default))
-	if err == nil {
-		own, err = own.GuardedBy(password).With(state)
-	}
-	if err == nil {
-		f.directory.KeepOnly(own, command.Error(string(driver.ErrUnavailable)+" the gateway cannot read the cluster's users: "+cause.Error()))
-	}
-	return err
-}
-
-func (f *userFollower) forward(ctx context.Context, args []string) ([]byte, error) {
-	reply, err := f.gateway.model.Do(ctx, args)
-	if err != nil && asReply(err).Refusal() == command.Unavailable { // the driver takes the command for a read
-		return nil, command.Error(string(driver.ErrUnknown) + " the users may or may not have changed: " + err.Error())
-	} else if err != nil {
-		return nil, asReply(err)
-	}
-	if count, err := reply.Int(); err == nil {
-		return resp.AppendInt(nil, count), nil
-	}
-	return resp.AppendOK(nil), nil
+	name, _ := g.model.Login()
+	return f, f.directory.Presume(cmp.Or(name, acl.Default))
 }
 
 // awaitFirstTry keeps a gateway that has just started from refusing its first clients.
 func (f *userFollower) awaitFirstTry() {
 	select {
 	case <-f.tried:
-	case <-time.After(users.FollowerPatience + users.LongestPoll):
+	case <-time.After(users.Lease):
 	}
 }
 
-// run follows one node after another until ctx ends.
+// run follows each node for as long as its address is known, until ctx ends.
 func (f *userFollower) run(ctx context.Context) {
 	defer f.noteTried()
-	for ctx.Err() == nil {
-		f.tryEachNode(ctx)
-		f.noteTried()
-		select {
-		case <-ctx.Done():
-		case <-time.After(followPause):
+	followed := map[string]context.CancelFunc{}
+	for isFirst := true; ctx.Err() == nil; isFirst = false {
+		addresses, untried := f.addresses(), new(sync.WaitGroup)
+		for address, stop := range followed {
+			if !slices.Contains(addresses, address) {
+				stop()
+				delete(followed, address)
+			}
 		}
+		for _, address := range addresses {
+			if followed[address] == nil {
+				following, stop := context.WithCancel(ctx)
+				followed[address] = stop
+				untried.Add(1)
+				go f.keepFollowing(following, address, sync.OnceFunc(untried.Done))
+			}
+		}
+		if isFirst {
+			go func() {
+				untried.Wait()
+				f.noteTried()
+			}()
+		}
+		pause(ctx)
 	}
 }
 
-// tryEachNode believes a refused login only if no node takes it, since one node may be set up wrongly.
-func (f *userFollower) tryEachNode(ctx context.Context) {
-	var refusedLogin error
-	admitted := false
-	for _, address := range f.addresses() {
-		dialing, cancel := context.WithTimeout(ctx, users.FollowerPatience)
-		socket, err := f.gateway.model.DialNode(dialing, address)
-		cancel()
-		if errors.Is(err, driver.ErrWrongPassword) || errors.Is(err, driver.ErrNoAuth) {
-			refusedLogin = err
-		}
-		if err != nil {
-			continue
-		}
-		admitted, f.hasLoggedIn = true, true
-		switch err := f.follow(ctx, socket); {
-		case errors.Is(err, driver.ErrNoPermission):
-			f.noteRefusal(err, "on")
-			return
-		case errors.Is(err, driver.Error("ERR")): // a cluster with a node of release 0.2 has no users
-			return
-		}
-	}
-	if refusedLogin != nil && !admitted && f.hasLoggedIn {
-		f.noteRefusal(refusedLogin, "off")
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(followPause):
 	}
 }
 
@@ -132,60 +104,147 @@ func (f *userFollower) addresses() []string {
 	for c := range f.gateway.clients {
 		all = append(all, c.Addresses()...)
 	}
-	all = slices.Compact(slices.Sorted(slices.Values(all)))
-	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	return all
+	return slices.Compact(slices.Sorted(slices.Values(all)))
 }
 
-func (f *userFollower) noteRefusal(cause error, state string) {
-	if _, password := f.gateway.model.Login(); f.refusal != cause.Error() || f.password != password {
-		f.refusal, f.password = cause.Error(), password
-		f.logger.Error("cannot read the cluster's users, so no user but the gateway's own is served; give it one with all permissions",
-			"error", errors.Join(cause, f.keepOwnUser(cause, state, password)))
-	}
-}
-
-func (f *userFollower) follow(ctx context.Context, socket net.Conn) error {
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	replies := resp.NewReader(socket)
-	for question := []string{"TALLOW", "USERS"}; ; {
-		_ = socket.SetDeadline(time.Now().Add(users.FollowerPatience)) // if this fails, so does the write
-		if _, err := socket.Write(resp.AppendCommand(nil, question...)); err != nil {
-			return err
-		}
-		reply, err := replies.ReadValue()
+func (f *userFollower) keepFollowing(ctx context.Context, address string, failed func()) {
+	defer failed()
+	for ctx.Err() == nil {
+		node, err := f.dial(ctx, address, users.Lease)
 		if err == nil {
-			err = f.take(ctx, reply)
+			err = f.follow(ctx, node)
+			node.close()
 		}
-		// Leaving only after a wait keeps the gateway from racing around the nodes while the controllers are down.
-		if isFirst := len(question) == 2; err != nil && (!isFirst || !errors.Is(err, errOutOfTouch)) {
-			return err
+		if err != nil {
+			f.directory.Explain(users.DoubtError("the gateway cannot use the cluster: " + err.Error()))
 		}
-		question = append(question[:2], strconv.FormatUint(uint64(f.directory.Current().Version), 10))
+		failed()
+		pause(ctx)
 	}
 }
 
-func (f *userFollower) take(ctx context.Context, reply resp.Value) error {
-	if len(reply.Elements) != 3 {
-		return driver.Error(reply.Text())
-	}
-	version, table, inTouch := reply.Elements[0].Int, reply.Elements[1].Bytes, reply.Elements[2].Int == 1
-	if len(table) > 0 {
-		before := f.directory.Current()
-		if err := f.directory.Adopt(clustermap.Users{Changed: clustermap.Version(version), Table: table}); err != nil {
+// follow returns nil if the gateway must log in again. A node tells it only of the password by which it did, unless it may list the users.
+func (f *userFollower) follow(ctx context.Context, node *nodeLink) error {
+	for have := (*clustermap.Stamp)(nil); ; {
+		askedAt := time.Now()
+		news, err := node.askForUsers(have)
+		if err != nil {
 			return err
 		}
-		if f.directory.Current() != before {
-			enforcing, cancel := context.WithTimeout(ctx, users.LongestPoll)
-			defer cancel()
-			f.directory.Enforce(enforcing)
+		now, renewed, err := f.take(ctx, node.address, news, askedAt)
+		if _, password := f.gateway.model.Login(); err != nil || now.Partial && password != node.password {
+			return err
 		}
-		f.refusal = ""
-		f.noteTried()
+		if wasOfNoUse := !renewed || have != nil && *have == now.Stamp(); news.edition != nil && wasOfNoUse {
+			pause(ctx)
+		}
+		have = new(now.Stamp())
 	}
-	if !inTouch {
-		return errOutOfTouch
+}
+
+// take acts on a node's answer, and returns the edition that the gateway then enforces.
+func (f *userFollower) take(ctx context.Context, from string, news usersNews, askedAt time.Time) (now users.Edition, renewed bool, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := f.directory.Current().Edition
+	if f.lastHeard = from; news.edition != nil {
+		if has, err := f.directory.Adopt(*news.edition, news.inTouch); !has {
+			return before, false, err
+		}
 	}
-	return nil
+	f.directory.Renew(askedAt)
+	f.noteTried()
+	if now = f.directory.Current().Edition; now.Stamp() != before.Stamp() {
+		enforcing, cancel := context.WithTimeout(ctx, users.Lease/3) // the lease is not renewed meanwhile
+		defer cancel()
+		f.directory.Enforce(enforcing)
+	}
+	if now.Partial && !before.Partial {
+		f.logger.Error("cannot read the cluster's users, so no user but the gateway's own is served; give it one with all permissions")
+	}
+	return now, true, nil
+}
+
+// A nodeLink is a plain connection to one node. Nothing that is sent on it is sent again.
+type nodeLink struct {
+	address, password string
+	socket            net.Conn
+	replies           *resp.Reader
+	close             func()
+}
+
+// dial returns a link that lasts until it is closed, or ctx ends.
+func (f *userFollower) dial(ctx context.Context, address string, patience time.Duration) (*nodeLink, error) {
+	dialing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, password := f.gateway.model.Login()
+	socket, err := f.gateway.model.DialNode(dialing, address)
+	if err != nil {
+		return nil, err
+	}
+	life, end := context.WithCancel(ctx)
+	context.AfterFunc(life, func() { _ = socket.Close() })
+	return &nodeLink{address, password, socket, resp.NewReader(socket), end}, nil
+}
+
+// ask returns an error reply as errOlderNode or a driver.Error.
+func (l *nodeLink) ask(patience time.Duration, args ...string) (resp.Value, error) {
+	_ = l.socket.SetDeadline(time.Now().Add(patience)) // if this fails, so does the write
+	if _, err := l.socket.Write(resp.AppendCommand(nil, args...)); err != nil {
+		return resp.Value{}, err
+	}
+	switch reply, err := l.replies.ReadValue(); {
+	case err != nil || reply.Kind != resp.Error:
+		return reply, err
+	case strings.HasPrefix(reply.Text(), "ERR unknown subcommand"): // released nodes have no other way to say so
+		return reply, errOlderNode
+	default:
+		return reply, driver.Error(reply.Text())
+	}
+}
+
+// usersNews is a node's answer about the users.
+type usersNews struct {
+	// edition is nil if the gateway lacks nothing that the node has.
+	edition *users.Edition
+	inTouch bool
+}
+
+func stampWords(stamp *clustermap.Stamp) []string {
+	if stamp == nil {
+		return nil
+	}
+	return []string{strconv.FormatUint(uint64(stamp.Era), 10), strconv.FormatUint(uint64(stamp.Version), 10)}
+}
+
+func (l *nodeLink) askForUsers(have *clustermap.Stamp) (news usersNews, err error) {
+	reply, err := l.ask(users.Lease, append([]string{"TALLOW", "FOLLOW"}, stampWords(have)...)...)
+	switch {
+	case errors.Is(err, errOlderNode):
+		return l.askOlderNodeForUsers(have)
+	case err != nil || len(reply.Elements) != 2:
+		return news, cmp.Or(err, errOddReply)
+	}
+	if encoded := reply.Elements[0].Bytes; len(encoded) > 0 {
+		news.edition = new(users.Edition)
+		*news.edition, err = users.DecodeEdition(encoded)
+	}
+	news.inTouch = reply.Elements[1].Int == 1
+	return news, err
+}
+
+func (l *nodeLink) askOlderNodeForUsers(have *clustermap.Stamp) (news usersNews, err error) {
+	question := []string{"TALLOW", "USERS"}
+	if have != nil {
+		question = append(question, stampWords(have)[1])
+	}
+	switch reply, err := l.ask(users.Lease, question...); {
+	case errors.Is(err, errOlderNode): // a cluster with a node of release 0.2 has no users
+		news.edition = new(users.Edition)
+	case err != nil || len(reply.Elements) != 3:
+		return news, cmp.Or(err, errOddReply)
+	case len(reply.Elements[1].Bytes) > 0:
+		news.edition = &users.Edition{Users: clustermap.Users{Changed: clustermap.Version(reply.Elements[0].Int), Table: reply.Elements[1].Bytes}}
+	}
+	return news, nil
 }

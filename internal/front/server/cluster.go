@@ -154,7 +154,11 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "watch" && len(args) == 3:
 		h.withVersion(op, args[2], h.watch)
 	case subcommand == "users" && len(args) <= 3:
+		h.conn.SendUsersByVersion(op, args[2:])
+	case subcommand == "follow" && (len(args) == 2 || len(args) == 4):
 		h.conn.SendUsers(op, args[2:])
+	case subcommand == "ifusers" && len(args) >= 6:
+		h.conn.ChangeUsers(op, args[2:])
 	case subcommand == "survey" && len(args) == 3:
 		h.conn.Survey(op, args[2])
 	case subcommand == "sender" && len(args) == 3:

@@ -74,6 +74,9 @@ type Session struct {
 	// user is from users, and nil for a stranger. If it may do anything, trustedIn is that snapshot too.
 	user             *acl.User
 	users, trustedIn *users.Snapshot
+	login            acl.Login
+	// loginInDoubt says that the login has been checked only against users that were in doubt.
+	loginInDoubt bool
 
 	protocol                      resp.Protocol
 	name, library, libraryVersion string
@@ -94,10 +97,7 @@ func (h *Host) Open(remoteAddr, localAddr string) *Session {
 }
 
 // Close forgets the session.
-func (s *Session) Close() {
-	s.host.sessions.Add(-1)
-	s.host.config.Users.Forget(s.id)
-}
+func (s *Session) Close() { s.host.sessions.Add(-1) }
 
 // relabel changes the client's name, user or library.
 func (s *Session) relabel(label *string, text string) { *label, s.sender = text, "" }

@@ -14,6 +14,12 @@ func (s *Session) User() *acl.User { return s.user }
 // UserName returns the name of the client's user. A stranger has that of the default one.
 func (s *Session) UserName() string { return s.userName }
 
+// Login returns the client's claim to its user.
+func (s *Session) Login() acl.Login { return s.login }
+
+// Doubt returns that of the users by which the client has been checked.
+func (s *Session) Doubt() error { return s.users.Doubt }
+
 // NeedsCheck reports whether the next command needs FollowUsers and a check of its user. For most connections it is all that users cost.
 func (s *Session) NeedsCheck() bool { return s.trustedIn != s.host.config.Users.Current() }
 
@@ -21,7 +27,7 @@ func (s *Session) NeedsCheck() bool { return s.trustedIn != s.host.config.Users.
 func (s *Session) become(user *acl.User) {
 	name := acl.Default
 	if s.user, s.trustedIn = user, nil; user != nil {
-		if name = user.Name; user.IsUnrestricted() {
+		if name = user.Name; user.IsUnrestricted() && s.users.Doubt == nil {
 			s.trustedIn = s.users
 		}
 	}
@@ -32,6 +38,8 @@ func (s *Session) become(user *acl.User) {
 func (s *Session) logOut() {
 	s.users = s.host.config.Users.Current()
 	if user := s.users.Table[acl.Default]; user.IsOpen() {
+		s.login, _ = user.LogIn(nil)
+		s.loginInDoubt = s.users.Doubt != nil
 		s.become(user)
 	} else {
 		s.become(nil)
@@ -41,9 +49,12 @@ func (s *Session) logOut() {
 // logIn returns the error to reply, or else has changed the user.
 func (s *Session) logIn(name string, password []byte) error {
 	current := s.host.config.Users.Current()
-	switch user := current.Table[name]; {
-	case user.Admits(password):
-		s.users, s.refused.user = current, false
+	user := current.Table[name]
+	switch login, admitted := user.LogIn(password); {
+	case current.Doubt != nil && (!current.Presumed || user == nil):
+		return current.Doubt
+	case admitted:
+		s.users, s.login, s.loginInDoubt, s.refused.user = current, login, current.Doubt != nil, false
 		s.become(user)
 		return nil
 	case user == nil && current.Incomplete != nil:
@@ -63,11 +74,23 @@ func (s *Session) FollowUsers() (exists bool) {
 	}
 	before := s.user
 	s.users = s.host.config.Users.Current()
-	s.become(s.users.Table[before.Name])
+	s.become(s.findUser())
 	if s.user != nil && s.user != before {
 		s.reviewBlock(before)
 	}
 	return s.user != nil
+}
+
+// findUser returns the user of the session's login, or nil if that has been deleted or should not have been admitted.
+func (s *Session) findUser() *acl.User {
+	if s.loginInDoubt {
+		login, admitted := s.users.Table.LogInAgain(s.login)
+		if !admitted {
+			return nil
+		}
+		s.login, s.loginInDoubt = login, s.users.Doubt != nil
+	}
+	return s.users.Table.Find(s.login)
 }
 
 // reviewBlock dooms the open block if its user may no longer run all of it. Its scripts carry the permissions that were.

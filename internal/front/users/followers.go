@@ -5,103 +5,132 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// A gateway keeps "TALLOW USERS version" open at one node. Its next question tells the node that it has taken the answer.
+// A gateway keeps "TALLOW FOLLOW era version" open at every node. An answer gives it a Lease from the time at which
+// it asked. Its next question tells the node that it has taken the answer.
 
 const (
-	// LongestPoll is how long a node keeps that question open.
-	LongestPoll = time.Second
-	// FollowerPatience is the silence after which either end gives the other up.
-	FollowerPatience = 2 * LongestPoll
+	// LongestPoll is how long a node keeps that question open. A lease must outlast two of them.
+	LongestPoll = Lease / 6
 
 	settlePause = time.Millisecond
 )
 
-// followers has what each gateway last asked, by the ID of its session.
+// followers has the last question of each gateway that may hold a lease, by the ID of its session.
+// That outlasts the session, since a gateway that is paused does not notice its end.
 type followers struct {
 	mu    sync.Mutex
-	asked map[uint64]question
+	asked map[uint64]*clustermap.Stamp
+	// unknownUntil is when the leases of the node's earlier processes have all lapsed.
+	unknownUntil time.Time
 }
 
-type question struct {
-	have clustermap.Version
-	at   time.Time
-}
-
-func (f *followers) note(session uint64, have clustermap.Version) {
+func (f *followers) note(session uint64, have clustermap.Stamp) *clustermap.Stamp {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.asked == nil {
-		f.asked = map[uint64]question{}
+		f.asked = map[uint64]*clustermap.Stamp{}
 	}
-	asked := question{have, time.Now()}
-	f.asked[session] = asked
-	time.AfterFunc(FollowerPatience, func() {
+	f.asked[session] = &have
+	time.AfterFunc(Lease, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		if f.asked[session] == asked {
+		if f.asked[session] == &have {
 			delete(f.asked, session)
 		}
 	})
+	return &have
 }
 
-func (f *followers) anyLacks(version clustermap.Version) bool {
+func (f *followers) anyLacks(e Edition) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, asked := range f.asked {
-		if asked.have < version {
+	for _, have := range f.asked {
+		if e.IsNewsTo(*have) {
 			return true
 		}
 	}
-	return false
+	return time.Now().Before(f.unknownUntil)
 }
 
-// Forget is told of a session that has ended.
-func (d *Directory) Forget(session uint64) {
-	d.followers.mu.Lock()
-	defer d.followers.mu.Unlock()
-	delete(d.followers.asked, session)
-}
+// NotePredecessor says that an earlier process of this node may have given leases until now.
+func (d *Directory) NotePredecessor() { d.followers.unknownUntil = time.Now().Add(Lease) }
 
-// Settle adopts the users, and waits until they hold here and at the gateways that follow, or ctx ends.
-func (d *Directory) Settle(ctx context.Context, users clustermap.Users) error {
-	if err := d.Adopt(users); err != nil {
-		return err
-	}
+// Settle waits until the current users hold here, and at every gateway that has a lease from here. It fails if ctx ends first.
+func (d *Directory) Settle(ctx context.Context) error {
+	// A later lease comes with these users, so nobody can hold a change up for longer by asking again.
+	edition, lapsed := d.Current().Edition, time.Now().Add(Lease)
 	if d.Enforce != nil {
 		d.Enforce(ctx)
 	}
-	for d.followers.anyLacks(users.Changed) && ctx.Err() == nil {
+	for d.followers.anyLacks(edition) && time.Now().Before(lapsed) && ctx.Err() == nil {
 		time.Sleep(settlePause)
 	}
-	return nil
+	return ctx.Err()
 }
 
-// Follow returns what answers TALLOW USERS, which may block. Have is nil in a gateway's first question. The reply has the
-// version, the table unless the gateway has it, and whether this node would hear of a change.
-func (d *Directory) Follow(session uint64, have *clustermap.Version) func(context.Context) ([]byte, error) {
-	var version clustermap.Version
-	if have != nil {
-		version = *have
+// awaitNews returns the current snapshot, and whether to send it. Have is nil in a connection's first question.
+func (d *Directory) awaitNews(ctx context.Context, session uint64, have *clustermap.Stamp) (s *Snapshot, isNews bool) {
+	if have == nil {
+		d.followers.note(session, clustermap.Stamp{})
+		return d.Current(), true
 	}
-	d.followers.note(session, version)
-	isNews := func(s *Snapshot) bool { return have == nil || s.Version > version }
-	return func(ctx context.Context) ([]byte, error) {
-		if s := d.Current(); !isNews(s) {
-			select {
-			case <-s.Replaced():
-			case <-ctx.Done():
-			case <-time.After(LongestPoll):
-			}
+	noted := d.followers.note(session, *have)
+	if s = d.Current(); !s.Edition.IsNewsTo(*have) {
+		select {
+		case <-s.Replaced():
+		case <-ctx.Done():
+		case <-time.After(LongestPoll):
 		}
-		s, table := d.Current(), []byte(nil)
-		if isNews(s) {
-			table = s.Table.Encode()
-		}
-		reply := resp.AppendBulk(resp.AppendInt(resp.AppendArray(nil, 3), int64(s.Version)), table)
-		return resp.AppendBoolean(reply, d.Store == nil || d.Store.InTouch()), nil
 	}
+	d.followers.mu.Lock()
+	defer d.followers.mu.Unlock()
+	s = d.Current()
+	if isNews = s.Edition.IsNewsTo(*have); isNews {
+		*noted = clustermap.Stamp{} // if this node is the one in the older era, the gateway may step back to it
+	}
+	return s, isNews
+}
+
+func (d *Directory) inTouch() bool { return d.Store == nil || d.Store.InTouch() }
+
+// Follow answers TALLOW FOLLOW, and may block. The reply has the edition unless the gateway has it, and whether
+// this node hears the controllers. Whoever may not list the users gets only its own rules.
+func (d *Directory) Follow(ctx context.Context, session uint64, login acl.Login, have *clustermap.Stamp) ([]byte, error) {
+	s, isNews := d.awaitNews(ctx, session, have)
+	user := s.Table.Find(login)
+	if user == nil {
+		return nil, acl.ErrGone
+	}
+	var news []byte
+	if isNews {
+		table, edition := s.Table, Edition{Era: s.Edition.Era, Partial: user.Check(acl.Named("acl", "list")) != nil}
+		if edition.Partial {
+			table = acl.Table{user.Name: user.AsKnownTo(login)}
+		}
+		edition.Users = table.Encode()
+		edition.Changed = s.Edition.Changed
+		news = edition.Encode()
+	}
+	return resp.AppendBoolean(resp.AppendBulk(resp.AppendArray(nil, 2), news), d.inTouch()), nil
+}
+
+// FollowByVersion answers TALLOW USERS, which gateways of release 0.3 ask in place of TALLOW FOLLOW.
+// The reply has the version, the table unless the gateway has it, and whether this node hears the controllers.
+func (d *Directory) FollowByVersion(ctx context.Context, session uint64, version *clustermap.Version) []byte {
+	var have *clustermap.Stamp
+	if version != nil {
+		have = &clustermap.Stamp{Era: d.Current().Edition.Era, Version: *version}
+	}
+	s, isNews := d.awaitNews(ctx, session, have)
+	var table []byte
+	if isNews {
+		table = s.Table.Encode().Table
+	}
+	reply := resp.AppendBulk(resp.AppendInt(resp.AppendArray(nil, 3), int64(s.Edition.Changed)), table)
+	return resp.AppendBoolean(reply, d.inTouch())
 }

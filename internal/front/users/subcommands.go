@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -18,6 +19,7 @@ type request struct {
 	*Directory
 	ctx    context.Context
 	caller string
+	base   *clustermap.Stamp
 	args   []string // after the subcommand
 }
 
@@ -50,7 +52,8 @@ const (
 )
 
 // Answerer returns what answers ACL for a user, which may block. It has copied the arguments.
-func (d *Directory) Answerer(caller string, args [][]byte) func(context.Context) ([]byte, error) {
+// Base, if set, names the only edition that the command may change.
+func (d *Directory) Answerer(caller string, base *clustermap.Stamp, args [][]byte) func(context.Context) ([]byte, error) {
 	words := make([]string, len(args))
 	for i, arg := range args {
 		words[i] = string(arg)
@@ -67,7 +70,7 @@ func (d *Directory) Answerer(caller string, args [][]byte) func(context.Context)
 		case sub.changes && d.Store == nil:
 			return nil, errNoStore
 		default:
-			return sub.run(request{d, ctx, caller, words[2:]})
+			return sub.run(request{d, ctx, caller, base, words[2:]})
 		}
 	}
 }
@@ -75,7 +78,7 @@ func (d *Directory) Answerer(caller string, args [][]byte) func(context.Context)
 func texts(list []string) []byte { return resp.AppendBulks(resp.AppendArray(nil, len(list)), list...) }
 
 func (r request) setUser() ([]byte, error) {
-	return resp.AppendOK(nil), r.Store.Change(r.ctx, func(t acl.Table) error { return t.Set(r.args[0], r.args[1:], r.password) })
+	return resp.AppendOK(nil), r.Store.Change(r.ctx, r.base, func(t acl.Table) error { return t.Set(r.args[0], r.args[1:], r.password) })
 }
 
 func (r request) deleteUsers() ([]byte, error) {
@@ -83,7 +86,7 @@ func (r request) deleteUsers() ([]byte, error) {
 		return nil, command.Error("ERR The 'default' user cannot be removed")
 	}
 	var deleted int
-	err := r.Store.Change(r.ctx, func(t acl.Table) error {
+	err := r.Store.Change(r.ctx, r.base, func(t acl.Table) error {
 		before := len(t)
 		for _, name := range r.args {
 			delete(t, name)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -100,7 +101,7 @@ func FuzzForgedRestrictionsGainNothing(f *testing.F) {
 }
 
 func TestDefaultUserFollowsTheProcessUntilItHasPasswords(t *testing.T) {
-	table, _ := acl.Table{}.Decode(nil)
+	table, _ := acl.Table{}.Decode(clustermap.Users{})
 	for _, step := range []struct{ rule, admitted string }{
 		{"-flushall", "later"}, {">second", "first second"}, {"<first", "second"}, {"nopass", "later"}, {"resetpass", ""},
 	} {
@@ -108,10 +109,10 @@ func TestDefaultUserFollowsTheProcessUntilItHasPasswords(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, password := range []string{"first", "second", "later"} {
-			if got := table[acl.Default].GuardedBy("later").Admits([]byte(password)); got != strings.Contains(step.admitted, password) {
+			if _, got := table[acl.Default].GuardedBy("later").LogIn([]byte(password)); got != strings.Contains(step.admitted, password) {
 				t.Errorf("after %s, %q is admitted: %v", step.rule, password, got)
 			}
-			if bytes.Contains(table.Encode(), []byte(password)) {
+			if bytes.Contains(table.Encode().Table, []byte(password)) {
 				t.Errorf("%q is stored", password)
 			}
 		}
@@ -122,7 +123,7 @@ func TestLimits(t *testing.T) {
 	if _, err := acl.NewUser("u", "~"+strings.Repeat("k", 40_000)); err == nil {
 		t.Error("took a huge user")
 	}
-	table, _ := acl.Table{}.Decode(nil)
+	table, _ := acl.Table{}.Decode(clustermap.Users{})
 	for i := range 1024 {
 		table[fmt.Sprint(i)] = newUser(t)
 	}

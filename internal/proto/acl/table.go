@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -21,40 +20,53 @@ type Table map[string]*User
 // Names returns those of the users, in order.
 func (t Table) Names() []string { return slices.Sorted(maps.Keys(t)) }
 
-// Encode returns each user's name, number of rules and rules. Passwords are there only as hashes.
-func (t Table) Encode() (encoded []byte) {
+// Encode returns every user's record. Passwords are there only as hashes.
+func (t Table) Encode() (users clustermap.Users) {
 	for _, name := range t.Names() {
-		rules := t[name].rules
-		encoded = wire.AppendUint(wire.AppendBytes(encoded, name), uint64(len(rules)))
-		for _, rule := range rules {
-			encoded = wire.AppendBytes(encoded, rule)
-		}
+		users.Add(clustermap.UserRecord{Name: name, Rules: t[name].rules, UserOrigin: clustermap.UserOrigin{Made: t[name].made}})
 	}
-	return encoded
+	return users
 }
 
-// Decode returns the table that Encode wrote, which shares the users that t has alike. It always has the default user.
+// Decode is DecodePart for all of a cluster's users, which always include the default one.
+func (t Table) Decode(users clustermap.Users) (Table, error) {
+	decoded, err := t.DecodePart(users)
+	if err == nil && decoded[Default] == nil {
+		err = decoded.ResetDefault()
+	}
+	return decoded, err
+}
+
+// DecodePart returns the table that Encode wrote, which shares the users that t has alike.
 // A user whose rules only a newer release can read is off, and may do nothing.
-func (t Table) Decode(encoded []byte) (Table, error) {
-	decoded := Table{}
-	if err := decoded.ResetDefault(); err != nil {
+func (t Table) DecodePart(users clustermap.Users) (Table, error) {
+	records, err := users.Records()
+	if err != nil {
 		return nil, err
 	}
-	in := wire.NewReader(encoded)
-	for in.Len() > 0 && in.Err() == nil {
-		name, rules := string(in.Bytes()), make([]string, in.Count())
-		for i := range rules {
-			rules[i] = string(in.Bytes())
+	decoded := Table{}
+	for _, record := range records {
+		if record.Name == Default { // it is never deleted, though the map may leave it out
+			record.Made = clustermap.Stamp{}
 		}
-		if known := t[name]; known != nil && slices.Equal(known.rules, rules) {
-			decoded[name] = known
-		} else if user, err := NewUser(name, rules...); err == nil {
-			decoded[name] = user
-		} else if decoded[name], err = NewUser(name); err != nil {
-			return nil, err
+		user := t[record.Name]
+		if user == nil || user.made != record.Made || !slices.Equal(user.rules, record.Rules) {
+			if user, err = NewUser(record.Name, record.Rules...); err != nil {
+				user, err = NewUser(record.Name)
+			}
+			if err != nil {
+				return nil, err
+			}
+			user.made = record.Made
 		}
+		decoded[record.Name] = user
 	}
-	return decoded, in.Err()
+	return decoded, nil
+}
+
+// GuardsNothing reports whether there is only the default user, who needs no password and may do anything.
+func (t Table) GuardsNothing() bool {
+	return len(t) == 1 && t[Default].IsOpen() && t[Default].unrestricted
 }
 
 // ResetDefault makes the default user what it is in a new cluster.
@@ -63,9 +75,18 @@ func (t Table) ResetDefault() (err error) {
 	return err
 }
 
-// ForMap returns the table as the controllers keep it.
+// ForMap returns the table as the controllers are given it, which is without a default user who is as in a new cluster.
 func (t Table) ForMap() (clustermap.Users, error) {
-	users := clustermap.Users{Table: t.Encode(), OwnPassword: !t[Default].noPassword}
+	kept := maps.Clone(t)
+	if err := kept.ResetDefault(); err != nil {
+		return clustermap.Users{}, err
+	}
+	if slices.Equal(kept[Default].rules, t[Default].rules) {
+		delete(kept, Default)
+	} else {
+		kept = t
+	}
+	users := clustermap.Users{Table: kept.Encode().Table, OwnPassword: !t[Default].noPassword}
 	if len(t) > maxUsers || len(users.Table) > maxTableBytes {
 		return users, errTableFull
 	}

@@ -3,12 +3,12 @@ package acl
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -35,6 +35,8 @@ type User struct {
 	skipsSanitizing bool
 	// hashes are the SHA-256 of its passwords, in hexadecimal.
 	hashes []string
+	// made tells it from other users that have had its name. Only a decoded user has it.
+	made clustermap.Stamp
 
 	// These follow from the rest. The rules make a new user like this one.
 	rules        []string
@@ -144,13 +146,6 @@ func (u *User) setHash(hash string, valid bool) error {
 		u.noPassword, u.hashes = false, append(u.hashes, hash)
 	}
 	return nil
-}
-
-// Admits reports whether a password logs in as u, which may be nil. The time taken reveals neither a password nor its length.
-func (u *User) Admits(password []byte) bool {
-	given := []byte(hashOf(password))
-	matches := func(hash string) bool { return subtle.ConstantTimeCompare(given, []byte(hash)) == 1 }
-	return u != nil && u.enabled && (u.noPassword || slices.ContainsFunc(u.hashes, matches))
 }
 
 // IsOpen reports whether u, which may be nil, admits anyone.

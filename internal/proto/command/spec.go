@@ -48,6 +48,8 @@ const (
 	CarriesWatch
 	// BeforeAuth marks a command that a connection may send before it has authenticated.
 	BeforeAuth
+	// TendsConnection marks a command that neither reveals nor changes anything beyond its own connection.
+	TendsConnection
 	// AddsScores marks a write that may add the members that it names to a sorted set.
 	AddsScores
 	// IncrementsScore marks one of those that adds an amount to one score, and removes nothing.

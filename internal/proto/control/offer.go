@@ -20,6 +20,22 @@ type Offer struct {
 	Map *clustermap.Delta `cbor:",omitempty"`
 	// Copies lists the partitions of which the node may hold data, each with its epoch in that map.
 	Copies []HeldCopy
+	// Users are those of the node's newest whole map, which may have changes that the controllers' best one lacks.
+	Users *HeldUsers `cbor:",omitempty"`
+}
+
+// HeldUsers are a map's users, with the history that led to them.
+type HeldUsers struct {
+	Users   clustermap.Users
+	History clustermap.History
+}
+
+// UsersHeldIn returns nil for a map whose users have never been set, or can have no origins.
+func UsersHeldIn(m *clustermap.Map) *HeldUsers {
+	if m.Level < clustermap.Level5 || m.Users.Changed == 0 {
+		return nil
+	}
+	return &HeldUsers{m.Users, m.History()}
 }
 
 // HeldCopy is a partition that a node holds.
@@ -40,7 +56,7 @@ type Holdings struct {
 
 // Offer describes h to controllers whose best map so far is the one that best names.
 func (h Holdings) Offer(registration Registration, best clustermap.Stamp) *Offer {
-	offer := &Offer{Registration: registration, Running: h.Running, Stamp: registration.Stamp()}
+	offer := &Offer{Registration: registration, Running: h.Running, Stamp: registration.Stamp(), Users: UsersHeldIn(h.Map)}
 	if h.Map.Created() && (h.Map.Cluster != best.Cluster || h.Map.Version > best.Version) {
 		offer.Map = h.Map.Since(0)
 	}

@@ -1,0 +1,72 @@
+package users
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Lease is how long a process goes by its users after it last knew them to be current.
+//
+// Nobody has a list of the gateways, so this is what lets a change be confirmed without one that is paused or cut off.
+// A node is named in the reply instead. Its lease only keeps it from admitting revoked users while it hears nobody.
+const Lease = 3 * time.Second
+
+// A DoubtError is the reply of a process whose lease has lapsed. The command has not run.
+type DoubtError string
+
+func (e DoubtError) Error() string { return "CLUSTERDOWN " + string(e) }
+
+const errCutOff DoubtError = "this server has not heard from the cluster, so it cannot tell what its users may do"
+
+type lease struct {
+	began time.Time
+	// until is a time.Duration since began.
+	until  atomic.Int64
+	reason DoubtError
+}
+
+func (l *lease) hasLapsed() bool { return int64(time.Since(l.began)) > l.until.Load() }
+
+// Renew says that the directory has every change that had been confirmed at the given time.
+func (d *Directory) Renew(asOf time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := &d.lease
+	l.until.Store(max(l.until.Load(), int64(asOf.Sub(l.began)+Lease)))
+	if l.reason = errCutOff; d.Current().Doubt != nil && !l.hasLapsed() {
+		d.setDoubt(nil)
+	}
+}
+
+// Explain says why the lease is not being renewed.
+func (d *Directory) Explain(reason DoubtError) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isNew := d.lease.reason != reason
+	if d.lease.reason = reason; isNew && d.Current().Doubt != nil {
+		d.setDoubt(reason)
+	}
+}
+
+// CheckLease puts the users in doubt if the lease has lapsed. It must be called between reading
+// a command and checking it: in a process that resumes from a pause, a timer might come too late.
+func (d *Directory) CheckLease() {
+	isDue := func() bool {
+		s := d.Current()
+		return s.needsLease && s.Doubt == nil && d.lease.hasLapsed()
+	}
+	if !isDue() {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if isDue() {
+		d.setDoubt(d.lease.reason)
+	}
+}
+
+func (d *Directory) setDoubt(doubt error) {
+	next := *d.Current()
+	next.Doubt = doubt
+	d.publish(next)
+}

@@ -1,0 +1,134 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// A userRegister keeps a number in the key pattern of one user. One writer raises it, at each server in turn.
+// A read anywhere must give at least the last number confirmed before it, and at most the last begun.
+type userRegister struct {
+	t                *testing.T
+	servers          []string
+	begun, confirmed atomic.Int64
+	// seen has each server's latest number.
+	seen []atomic.Int64
+}
+
+const registerPassword = "the-password"
+
+var registerPattern = regexp.MustCompile(`~number-(\d+)`)
+
+// askAsDefault returns "" if the server gives no reply.
+func askAsDefault(address string, args ...string) string {
+	socket, err := net.Dial("tcp", address)
+	if err != nil {
+		return ""
+	}
+	defer socket.Close()
+	_ = socket.SetDeadline(time.Now().Add(testcluster.Patience))
+	_, _ = socket.Write(resp.AppendCommand(resp.AppendCommand(nil, "AUTH", registerPassword), args...))
+	replies := resp.NewReader(socket)
+	_, _ = replies.ReadValue()
+	reply, err := replies.ReadValue()
+	if err != nil {
+		return ""
+	}
+	return reply.String()
+}
+
+func (r *userRegister) write(server string) error {
+	number := r.begun.Add(1)
+	if reply := askAsDefault(server, "ACL", "SETUSER", "register", "reset", fmt.Sprint("~number-", number)); reply != "+OK" {
+		return fmt.Errorf("change %d at %s got %q", number, server, reply)
+	}
+	r.confirmed.Store(number)
+	return nil
+}
+
+func (r *userRegister) read(server int) {
+	least := r.confirmed.Load()
+	reply := askAsDefault(r.servers[server], "ACL", "GETUSER", "register")
+	if reply == "" || reply[0] == '-' {
+		return
+	}
+	var number int64
+	if match := registerPattern.FindStringSubmatch(reply); match != nil {
+		number, _ = strconv.ParseInt(match[1], 10, 64)
+	}
+	if most := r.begun.Load(); number < least || number > most {
+		r.t.Errorf("%s has change %d of the users, though %d was confirmed and %d is the last", r.servers[server], number, least, most)
+	}
+	r.seen[server].Store(number)
+}
+
+// writeEverywhere has each server confirm a change, and waits until all have been read since.
+func (r *userRegister) writeEverywhere() {
+	for _, server := range r.servers {
+		testcluster.Eventually(r.t, func() error { return r.write(server) })
+	}
+	for server := range r.servers {
+		testcluster.Eventually(r.t, func() error {
+			if r.seen[server].Load() != r.confirmed.Load() {
+				return errors.New("no read gives the last change at " + r.servers[server])
+			}
+			return nil
+		})
+	}
+}
+
+func TestUsersBehaveAsARegisterUnderFaults(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + registerPassword}})
+	r := &userRegister{t: t, servers: append(c.Seeds(), c.Gateway.Addr), seen: make([]atomic.Int64, len(c.Nodes)+1)}
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	clients.Go(func() { // reads overlap, so that a paused server finds some that began after a change
+		for turn := 0; ctx.Err() == nil; turn++ {
+			clients.Go(func() { r.read(turn % len(r.servers)) })
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	for _, fault := range []struct {
+		begin, end func()
+		writeAt    *testcluster.Process
+	}{
+		{c.Nodes[0].Pause, c.Nodes[0].Resume, c.Nodes[1]},
+		{c.Gateway.Pause, c.Gateway.Resume, c.Nodes[2]},
+		{c.Nodes[1].Kill, c.StartAll, c.Gateway},
+		{func() {
+			for _, process := range slices.Concat(c.Controllers, c.Nodes[2:]) {
+				process.Kill()
+			}
+			for _, controller := range c.Controllers {
+				controller.Wipe()
+			}
+		}, c.StartAll, c.Gateway},
+	} {
+		r.writeEverywhere()
+		var writer sync.WaitGroup
+		writer.Go(func() { _ = r.write(fault.writeAt.Addr) })
+		fault.begin()
+		writer.Wait()
+		_ = r.write(fault.writeAt.Addr)
+		for server := range r.servers {
+			clients.Go(func() { r.read(server) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		fault.end()
+	}
+	r.writeEverywhere()
+}
