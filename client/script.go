@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -31,7 +32,7 @@ func (c Caller) Eval(ctx context.Context, script *Script, keys []string, args ..
 	reply, err := c.Do(ctx, scriptCommand("EVALSHA", script.digest, keys, args)...)
 	if doubt, ok := errors.AsType[*UnknownError](err); ok && doubt.RequestID != "" && errors.Is(doubt.Cause, errNoScript) {
 		// An earlier attempt may have run on another primary, so only its ID can tell.
-		if reply, err = c.Once(doubt.RequestID).Do(ctx, script.Command(keys, args...)...); err != nil {
+		if reply, err = c.Once(doubt.RequestID).Do(ctx, script.Command(keys, args...)...); !driver.IsAnswer(err) {
 			return nil, &UnknownError{RequestID: doubt.RequestID, Cause: err}
 		}
 	} else if errors.Is(err, errNoScript) {

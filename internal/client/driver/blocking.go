@@ -95,25 +95,6 @@ func (c *Caller) blockingCommand(parsed command.Command) (*command.Command, erro
 	return cmd, nil
 }
 
-// blockInStream is Block behind what the Caller's stream has sent to the command's keys. Later requests do not wait for it.
-func (c Caller) blockInStream(ctx context.Context, cmd *command.Command) (Reply, error) {
-	began := time.Now()
-	if c.stream != noStream {
-		var earlier group
-		for key := range cmd.Keys() {
-			Caller{client: c.client, stream: c.stream}.Send(ctx, earlier.add(nil), "EXISTS", key)
-		}
-		if err := earlier.wait(); err != nil {
-			return nil, err
-		}
-	}
-	return c.Block(ctx, cmd, began)
-}
-
-func (c Caller) sendBlocking(ctx context.Context, done Receiver, cmd *command.Command) {
-	done.Receive(c.blockInStream(ctx, cmd))
-}
-
 func (b *blockingPop) hasCallersID() bool { return b.RequestID != nil }
 
 func (b *blockingPop) isOver() bool { return now() >= b.deadline }

@@ -51,6 +51,9 @@ func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 	if !b.mayPeek() {
 		return b.popAtomically(ctx, b.client.atOnce())
 	}
+	if reply, err := b.resumePart(ctx, sources); !errors.Is(err, errNothingYet) {
+		return reply, err
+	}
 	for ctx.Err() == nil {
 		reply, err := b.popFirst(ctx, sources)
 		if errors.Is(err, errNothingYet) && !b.isOver() {
@@ -192,7 +195,7 @@ func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, e
 	if reply, err = caller.Do(ctx, from.args); err == nil && reply.IsNull() {
 		return nil, errNothingYet
 	}
-	return reply, err
+	return reply, b.namingSource(from, err)
 }
 
 // popAtomically runs the whole command as a block across slots.

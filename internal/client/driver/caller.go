@@ -98,7 +98,7 @@ func (c Caller) Do(ctx context.Context, args ...any) (Reply, error) {
 		return nil, err
 	}
 	if r.blocking != nil {
-		return c.blockInStream(ctx, r.blocking)
+		return c.lineUp(ctx, r.blocking)()
 	}
 	return c.client.await(ctx, r)
 }
@@ -111,7 +111,8 @@ func (c Caller) Send(ctx context.Context, done Receiver, args ...any) {
 		return
 	}
 	if r.blocking != nil {
-		go c.sendBlocking(ctx, done, r.blocking)
+		run := c.lineUp(ctx, r.blocking)
+		go func() { done.Receive(run()) }()
 		return
 	}
 	c.client.submit(ctx, r, done)

@@ -106,7 +106,11 @@ func (e Error) verdict() verdict {
 		return busy
 	case command.InDoubt:
 		return inDoubt
-	case command.NotRefused, command.Withheld:
+	case command.Withheld:
+		if strings.HasPrefix(string(e), string(command.ErrInternal)) {
+			return rejected
+		}
+	case command.NotRefused:
 	}
 	switch Error(e.Code()) {
 	case "ASK":
@@ -116,6 +120,12 @@ func (e Error) verdict() verdict {
 	}
 	// Any other ERR depends on the command or the data, so every attempt meets it.
 	return stored
+}
+
+// IsAnswer reports whether an attempt's outcome is that of all attempts under its request ID, and so ends any doubt.
+func IsAnswer(err error) bool {
+	reply, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.
+	return err == nil || isReply && reply.verdict() == stored || errors.As(err, new(*LongReply))
 }
 
 // movedTo returns the address in "MOVED <slot> <host>:<port>", where an IPv6 host has no brackets.

@@ -3,6 +3,9 @@ package driver
 import (
 	"context"
 	"sync"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A Batch is the commands of a pipeline, with the places for their outcomes.
@@ -30,9 +33,14 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 	stream, turn := c.Stream(), firstTurn()
 	var pending sync.WaitGroup
 	requests := make([]*request, 0, maxSubmitted)
+	isStopped := false
 	for i := range batch.Len() {
-		r := newRequest()
 		command, done := batch.At(i)
+		if isStopped {
+			done.Receive(nil, errOutOfTurn)
+			continue
+		}
+		r := newRequest()
 		if err := stream.encodeCommand(r, command); err != nil {
 			done.Receive(nil, err)
 			continue
@@ -40,7 +48,12 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 		if r.blocking != nil {
 			c.submitAll(ctx, requests...)
 			requests = requests[:0]
-			stream.sendBlocking(ctx, done, r.blocking)
+			inTurn := stream
+			inTurn.turn = turn
+			turn.Number++
+			reply, err := inTurn.lineUp(ctx, r.blocking)()
+			done.Receive(reply, err)
+			isStopped = holdsBack(err) && !inTurn.noteRefusal(r.blocking)
 			continue
 		}
 		r.done, r.pending, r.turn = done, &pending, turn
@@ -54,4 +67,18 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 	}
 	c.submitAll(ctx, requests...)
 	pending.Wait()
+}
+
+// noteRefusal fails the later turns in a command's partitions. It reports false if the client can't tell which those are.
+func (c *Caller) noteRefusal(cmd *command.Command) bool {
+	c.client.mu.Lock()
+	defer c.client.unlock()
+	routes := c.client.router.routes
+	if routes == nil {
+		return false
+	}
+	for key := range cmd.Keys() {
+		c.turn.NoteRefusalIn(clustermap.PartitionID(routes.partition(clustermap.SlotOf(key))), 0)
+	}
+	return true
 }

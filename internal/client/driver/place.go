@@ -2,17 +2,21 @@ package driver
 
 import (
 	"context"
+	"iter"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A stream's block across slots puts a placeholder in the queue of each of its slots. That is never sent, and holds up
-// all behind it. The block starts once nothing is before any of them, and they leave their queues when it has ended.
-
-// A streamPlace is guarded by Client.mu.
+// A streamPlace keeps a stream's order around work that no queue sends: a block across slots, or a command that goes in rounds.
+// It puts a placeholder in the queue of each of the work's slots. That is never sent, and holds up all behind it.
+// The work starts once nothing is before any of them.
 type streamPlace struct {
-	// holders has the placeholders that have not ended, and whether each has had its turn.
+	start func()
+	// stop is called instead if the client gives up on a placeholder, as it does behind a request that has failed.
+	stop func(error)
+
+	// Client.mu guards the rest. holders has the placeholders that have not ended, and whether each has had its turn.
 	holders map[*request]bool
 	waiting int
 }
@@ -20,23 +24,31 @@ type streamPlace struct {
 func (t *Transaction) needsPlace() bool { return t.caller.stream != noStream && !t.caller.takesTurns }
 
 func (t *Transaction) takePlace(ctx context.Context, call *command.Call) {
+	t.place.start, t.place.stop = t.start, func(err error) { t.stop(err, 0) }
+	t.place.take(ctx, &t.caller, call.Keys(), call.Writes)
+}
+
+func (t *Transaction) leavePlace(failed bool) {
+	if t.needsPlace() {
+		t.place.leave(t.caller.client, failed)
+	}
+}
+
+func (p *streamPlace) take(ctx context.Context, caller *Caller, keys iter.Seq[[]byte], writes bool) {
 	var holders []*request
-	seen := map[clustermap.Slot]bool{}
-	place := streamPlace{holders: map[*request]bool{}}
-	for key := range call.Keys() {
+	c, seen, hadTurn := caller.client, map[clustermap.Slot]bool{}, map[*request]bool{}
+	for key := range keys {
 		slot := clustermap.SlotOf(key)
 		if seen[slot] {
 			continue
 		}
 		r := newRequest()
-		r.slot, r.stream, r.commands, r.write, r.holdsPlaceOf = slot, t.caller.stream, 1, call.Writes, t
-		r.done = Callback(func(_ Reply, err error) { t.endHolder(r, err) })
-		seen[slot], place.holders[r], holders = true, false, append(holders, r)
+		r.slot, r.stream, r.turn, r.commands, r.write, r.holdsPlaceOf = slot, caller.stream, caller.turn, 1, writes, p
+		r.done = Callback(func(_ Reply, err error) { p.endHolder(c, r, err) })
+		seen[slot], hadTurn[r], holders = true, false, append(holders, r)
 	}
-	place.waiting = len(holders)
-	c := t.caller.client
 	c.mu.Lock()
-	t.place = place
+	p.holders, p.waiting = hadTurn, len(holders)
 	c.unlock()
 	c.submitAll(ctx, holders...)
 }
@@ -46,35 +58,29 @@ func (q *partitionQueue) reachPlaceholder(r *request) {
 	if r.prev != nil || r.doom != nil || q.awaitsUnread(r) {
 		return
 	}
-	for t := r.holdsPlaceOf; r != nil && r.holdsPlaceOf == t && !t.place.holders[r]; r = r.next {
-		t.place.holders[r] = true
-		if t.place.waiting--; t.place.waiting == 0 {
-			go t.start()
+	for p := r.holdsPlaceOf; r != nil && r.holdsPlaceOf == p && !p.holders[r]; r = r.next {
+		p.holders[r] = true
+		if p.waiting--; p.waiting == 0 {
+			go p.start()
 		}
 	}
 }
 
-// endHolder stops the block if the client has given up on the placeholder, as for a request before it.
-func (t *Transaction) endHolder(r *request, err error) {
-	c := t.caller.client
+func (p *streamPlace) endHolder(c *Client, r *request, err error) {
 	c.mu.Lock()
-	delete(t.place.holders, r)
-	hasStarted := t.place.waiting == 0
+	delete(p.holders, r)
+	hasStarted := p.waiting == 0
 	c.unlock()
 	if err != nil && !hasStarted {
-		t.stop(err, 0)
+		p.stop(err)
 	}
 }
 
-// leavePlace lets the stream go on, or else gives up on what is behind the block.
-func (t *Transaction) leavePlace(failed bool) {
-	if !t.needsPlace() {
-		return
-	}
-	c := t.caller.client
+// leave lets the stream go on, or else gives up on what is behind the work.
+func (p *streamPlace) leave(c *Client, failed bool) {
 	c.mu.Lock()
 	defer c.unlock()
-	for r := range t.place.holders {
+	for r := range p.holders {
 		q := r.queue
 		switch {
 		case q == nil:

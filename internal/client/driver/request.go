@@ -49,7 +49,7 @@ type request struct {
 	isCheck    bool // the client has put it before a pop
 	isStep     bool // of a block across slots
 	// holdsPlaceOf is set for a placeholder.
-	holdsPlaceOf *Transaction
+	holdsPlaceOf *streamPlace
 
 	// checkedBytes is the size of that pop.
 	checkedBytes int
