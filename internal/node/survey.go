@@ -27,6 +27,9 @@ func (n *Node) answerSurvey(question survey.Question) survey.Report {
 	}
 	if question.Data {
 		report.Data = n.Figures().Data()
+		if m := n.Map(); m != nil {
+			report.Data.IDRetention = m.IDRetention.Milliseconds()
+		}
 	}
 	return report
 }

@@ -67,10 +67,13 @@ func (g *gateway) info() []session.Section {
 		redirects += stats.Redirects
 		overloads += stats.Overloads
 	}
-	return append(session.DataSections(g.census.get()), session.Section{Name: "Gateway", Fields: []session.Field{
+	data := g.census.get()
+	return append(session.DataSections(data), session.Section{Name: "Gateway", Fields: []session.Field{
 		{Name: "gateway_buffered_bytes", Value: g.server.Stats().BufferedBytes},
 		{Name: "gateway_resends", Value: resends},
 		{Name: "gateway_redirects", Value: redirects},
 		{Name: "gateway_overloads", Value: overloads},
+		{Name: "cluster_partitions", Value: g.model.PartitionCount()},
+		{Name: "cluster_id_retention_milliseconds", Value: data.IDRetention},
 	}})
 }

@@ -48,6 +48,8 @@ type Data struct {
 	UsedMemory int64 `cbor:"2,keyasint"`
 	MaxMemory  int64 `cbor:"3,keyasint"`
 	Nodes      int   `cbor:"4,keyasint"`
+	// IDRetention is in milliseconds. It is the same at every node.
+	IDRetention int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // A Cluster puts a question to all nodes, and returns the Sum of the reports that come in time.
@@ -66,6 +68,7 @@ func Sum(question Question, reports []*Report) (sum Report) {
 		sum.Data.Keys += report.Data.Keys
 		sum.Data.UsedMemory += report.Data.UsedMemory
 		sum.Data.MaxMemory += report.Data.MaxMemory
+		sum.Data.IDRetention = max(sum.Data.IDRetention, report.Data.IDRetention)
 		sum.Data.Nodes += report.Data.Nodes
 	}
 	sum.Logged = min(sum.Logged, int(sum.Settings.MaxLen.Value))
