@@ -25,8 +25,18 @@ import (
 type order struct {
 	// Kind is one of:
 	//   - calls, pipeline or block, which run the commands
+	//   - wholePipeline: a pipeline that gives only one error, if the library has such a thing
+	//   - stream: the Go client's other way to keep commands in order
 	//   - watched: watches Key, runs the first command, and then the rest as a block
 	//   - watchedAtNode: the same through the client of Key's node, for node-redis in cluster mode
+	//   - watchedAtNodeOnly: the same, but the block goes through the cluster's client
+	//   - delete: deletes the keys that the first command lists, by the library's own method
+	//   - script, scriptInBlock: run the first command's second word as a script on Key, by the library's own helper
+	//   - reuse: pushes A, B and C to Key, from one value that changes after each call or whenever it is encoded
+	//   - derived: increments Key through each kind of client that the adapted one makes
+	//   - race: starts the commands at once, and returns the first reply
+	//   - cancel: waits in BLPOP on Key, and cancels that once the list is gone
+	//   - disconnect: increments Key through a new client, and disconnects that without a wait
 	//   - walk: counts the keys by SCAN, KEYS and DBSIZE
 	//   - flush
 	//   - scripts: runs the first command's second word as a script on Key, by the library's own helper: by itself, and twice in a pipeline
@@ -72,6 +82,8 @@ func targets(cluster *testcluster.Cluster, seed string) (all []target) {
 
 func (to target) connect(t *testing.T) driver {
 	switch to.library {
+	case "go-client":
+		return newOwnDriver(t, to)
 	case "go-redis":
 		return newGoDriver(t, to)
 	case "ioredis", "node-redis":
@@ -157,6 +169,18 @@ func (d goDriver) obey(ctx context.Context, o order) (replies []string) {
 		}
 	case "pipeline":
 		return runQueued(ctx, c.Pipeline(), o.Commands, o.IDs...)
+	case "wholePipeline":
+		pipeline := c.Pipeline()
+		for _, command := range o.Commands {
+			pipeline.Do(ctx, toArgs(command)...)
+		}
+		cmds, err := pipeline.Exec(ctx)
+		if err != nil {
+			return []string{show(nil, err)}
+		}
+		for _, cmd := range cmds {
+			replies = append(replies, show(cmd.(*redis.Cmd).Result()))
+		}
 	case "block":
 		return runQueued(ctx, c.TxPipeline(), o.Commands, o.IDs...)
 	case "watched":
@@ -179,6 +203,29 @@ func (d goDriver) obey(ctx context.Context, o order) (replies []string) {
 		script, keys := redis.NewScript(o.Commands[0][1]), []string{o.Key}
 		queued := []string{"evalsha", script.Hash(), "1", o.Key}
 		return append([]string{show(script.Run(ctx, c, keys).Result())}, runQueued(ctx, c.Pipeline(), [][]string{queued, queued}, o.IDs...)...)
+	case "script":
+		return []string{show(redis.NewScript(o.Commands[0][1]).Run(ctx, c, []string{o.Key}).Result())}
+	case "scriptInBlock":
+		block := c.TxPipeline()
+		redis.NewScript(o.Commands[0][1]).Eval(ctx, block, []string{o.Key})
+		return runQueued(ctx, block, nil)
+	case "delete":
+		return []string{show(c.Del(ctx, o.Commands[0]...).Result())}
+	case "reuse":
+		var next letters
+		for range 3 {
+			replies = append(replies, show(c.Do(ctx, "RPUSH", o.Key, &next).Result()))
+		}
+	case "derived":
+		derived, isPlain := c.(*redis.Client)
+		if isPlain {
+			return []string{show(derived.WithTimeout(time.Minute).Conn().Incr(ctx, o.Key).Result())}
+		}
+		derived, err := c.(*redis.ClusterClient).MasterForKey(ctx, o.Key)
+		if err != nil {
+			return []string{show(nil, err)}
+		}
+		return []string{show(derived.Incr(ctx, o.Key).Result())}
 	case "flush":
 		return []string{show(c.FlushAll(ctx).Result())}
 	case "compare":
@@ -187,6 +234,14 @@ func (d goDriver) obey(ctx context.Context, o order) (replies []string) {
 		}
 	}
 	return replies
+}
+
+// letters is encoded as the next letter each time.
+type letters byte
+
+func (l *letters) MarshalBinary() ([]byte, error) {
+	*l++
+	return []byte{'A' - 1 + byte(*l)}, nil
 }
 
 func tour(ctx context.Context, c redis.UniversalClient, key string) string {

@@ -63,6 +63,19 @@ func (b bench) expectStored(key, want string) {
 	}
 }
 
+// impatient returns the bench with another client, which soon gives up.
+func (b bench) impatient() bench {
+	b.to.timeout = 2 * time.Second
+	b.obey = b.to.connect(b.T)
+	testcluster.Eventually(b.T, func() error { // on a busy machine even this may outlast that timeout
+		if replies := b.obey(b.order("calls", "STRLEN @absent")); replies[0] != "0" {
+			return fmt.Errorf("STRLEN gave %q", replies)
+		}
+		return nil
+	})
+	return b
+}
+
 func dialWitness(t *testing.T, cluster *testcluster.Cluster) *client.Client {
 	c, err := client.Dial(t.Context(), client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience})
 	if err != nil {
@@ -282,15 +295,7 @@ var checks = map[string]func(bench){
 		b.expect(pushes, "(1 2|-IDEXPIRED.*)") // the first if it has just asked for the time again
 	},
 	"a write that stays in doubt names its ID": func(b bench) {
-		b.to.timeout = 2 * time.Second
-		impatient := b
-		impatient.obey = b.to.connect(b.T)
-		testcluster.Eventually(b.T, func() error { // on a busy machine even this may outlast that timeout
-			if replies := impatient.obey(b.order("calls", "STRLEN @n")); replies[0] != "0" {
-				return fmt.Errorf("STRLEN gave %q", replies)
-			}
-			return nil
-		})
+		impatient := b.impatient()
 		b.proxies.Inject(proxy.Fault{Marker: "INCR", Times: 1000})
 		again := b.order("calls", "INCR @n")
 		again.ID = impatient.expect(again, "unknown (.*)")

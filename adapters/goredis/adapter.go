@@ -9,6 +9,7 @@ package goredis
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -17,8 +18,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/singleflight"
-
-	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // Adapt changes a *redis.Client or *redis.ClusterClient in place, and returns it. A second call does nothing.
@@ -27,7 +26,8 @@ func Adapt[C redis.UniversalClient](client C) C {
 	switch client := any(client).(type) {
 	case *redis.Client:
 		firstTime(client, func() {
-			h := new(hook)
+			refuseFullDuplex(client)
+			h := &hook{beneath: link{options: client.Options()}}
 			h.adapter = newAdapter(&h.beneath, nil)
 			h.addTo(client)
 		})
@@ -43,7 +43,12 @@ func Adapt[C redis.UniversalClient](client C) C {
 func adaptCluster(cluster *redis.ClusterClient) {
 	a := newAdapter(nil, cluster)
 	(&hook{adapter: a, walks: true}).addTo(cluster)
-	adaptNode := func(node *redis.Client) { firstTime(node, func() { (&hook{adapter: a}).addTo(node) }) }
+	adaptNode := func(node *redis.Client) {
+		firstTime(node, func() {
+			refuseFullDuplex(node)
+			(&hook{adapter: a}).addTo(node)
+		})
+	}
 	cluster.OnNewNode(adaptNode)
 	// With a context that has ended, this visits the nodes that the client has, and fails at once if it has none.
 	ended, cancel := context.WithCancel(context.Background())
@@ -72,16 +77,17 @@ type adapter struct {
 	gateway *link
 	cluster *redis.ClusterClient
 
-	ids      *requestid.Generator
 	clock    clock
 	commands atomic.Pointer[table]
 	learning singleflight.Group
-	// partitionTotal is 0 until a walk has needed it.
-	partitionTotal atomic.Int64
+	// These are 0 until a server has told them. retention is that of request IDs.
+	partitionTotal, retention atomic.Int64
+	// pulses has a *pulse for each address.
+	pulses sync.Map
 }
 
 func newAdapter(gateway *link, cluster *redis.ClusterClient) *adapter {
-	return &adapter{gateway: gateway, cluster: cluster, ids: requestid.NewGenerator()}
+	return &adapter{gateway: gateway, cluster: cluster}
 }
 
 type requestIDKey struct{}
@@ -93,8 +99,8 @@ func WithRequestID(ctx context.Context, id string) context.Context {
 	return context.WithValue(ctx, requestIDKey{}, id)
 }
 
-// An UnknownError says that a write may have taken effect, or may yet. Repeat it under
-// [WithRequestID] to learn which. A FLUSHALL has no ID, and is simply repeated.
+// An UnknownError says that a write may have taken effect, or may yet. Repeat the command, block or pipeline
+// that returned it under [WithRequestID] to learn which. RequestID is empty if no ID makes a repeat safe.
 type UnknownError struct {
 	RequestID string
 	Cause     error
@@ -104,4 +110,12 @@ func (e *UnknownError) Error() string {
 	return fmt.Sprintf("UNKNOWN the write with request ID %q may have run: %v", e.RequestID, e.Cause)
 }
 
-func (e *UnknownError) Unwrap() error { return e.Cause }
+// Unwrap returns only a context's error. go-redis looks for the other causes, and would then run a script or a Watch again.
+func (e *UnknownError) Unwrap() error {
+	for _, ended := range []error{context.Canceled, context.DeadlineExceeded} {
+		if errors.Is(e.Cause, ended) {
+			return ended
+		}
+	}
+	return nil
+}

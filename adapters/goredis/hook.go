@@ -2,7 +2,6 @@ package goredis
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,8 +49,8 @@ func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	if h.beneath.sendOne == nil {
 		h.beneath.sendOne = next
 	}
-	if isFullDuplex() {
-		return awaitSent(next)
+	if isCalledBy("(*fdEngine).hostHook") { // go-redis has queued the command already: see refuseFullDuplex
+		return next
 	}
 	s := h.currentSession()
 	return func(ctx context.Context, cmd redis.Cmder) error {
@@ -64,27 +63,16 @@ func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 	}
 }
 
-var errFullDuplex = errors.New("goredis: a full-duplex AutoPipeliner sent it without its ID")
-
-// awaitSent leaves a command that is already on the wire to go-redis, since sending it would run it twice.
-func awaitSent(next redis.ProcessHook) redis.ProcessHook {
-	return func(ctx context.Context, cmd redis.Cmder) error {
-		err := next(ctx, cmd)
-		if _, hasID := queuedID(cmd); hasID {
-			return &UnknownError{Cause: errFullDuplex}
-		}
-		return err
-	}
-}
-
 func (h *hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	if h.beneath.sendAll == nil {
 		h.beneath.sendAll = next
 	}
-	s := h.currentSession()
+	s, isAutomatic := h.currentSession(), isCalledBy("(*AutoPipeliner).dispatchCmds")
 	return func(ctx context.Context, cmds []redis.Cmder) error {
 		switch {
-		case isOwn(ctx) || !slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return !isHandshake(cmd) }):
+		case isOwn(ctx):
+			return next(ctx, cmds)
+		case !slices.ContainsFunc(cmds, func(cmd redis.Cmder) bool { return !isHandshake(cmd) }):
 			err := next(ctx, cmds)
 			for _, cmd := range cmds {
 				s.noteSelect(cmd, cmd.Err())
@@ -92,6 +80,9 @@ func (h *hook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.Process
 			return err
 		case isTxPipeline(cmds):
 			return s.runBlock(ctx, cmds)
+		case isAutomatic:
+			_ = s.run(ctx, cmds, next) // go-redis would give one caller's error to all the others
+			return nil
 		}
 		return s.run(ctx, cmds, next)
 	}

@@ -3,14 +3,15 @@ package goredis
 import (
 	"context"
 	"errors"
-	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -41,31 +42,18 @@ func addPrefix(cmds ...redis.Cmder) {
 	}
 }
 
-// A pipelineLog has the length of each pipeline that starts with PUBLISH.
-type pipelineLog struct {
-	prefixer
-	lengths []int
-}
-
-func (l *pipelineLog) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
-	return func(ctx context.Context, cmds []redis.Cmder) error {
-		if cmds[0].Name() == "publish" {
-			l.lengths = append(l.lengths, len(cmds))
-		}
-		return next(ctx, cmds)
-	}
-}
-
 type autoPipelining interface {
 	AutoPipelineWithOptions(*redis.AutoPipelineOptions) (*redis.AutoPipeliner, error)
+	AsyncAutoPipeline() (*redis.AutoPipeliner, error)
 }
 
 func TestHooks(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	ctx := t.Context()
 	for mode, seed := range map[string]string{"gateway": cluster.Gateway.Addr, "cluster": cluster.Nodes[0].Addr} {
+		proxies := proxy.Start(t, append(cluster.Seeds(), cluster.Gateway.Addr))
 		dial := func(t *testing.T) redis.UniversalClient {
-			c := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{seed}, IsClusterMode: mode == "cluster"})
+			c := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{seed}, IsClusterMode: mode == "cluster", Dialer: proxy.Dialer(proxies.Addresses)})
 			t.Cleanup(func() { _ = c.Close() })
 			return c
 		}
@@ -93,10 +81,9 @@ func TestHooks(t *testing.T) {
 				}
 			}
 		})
-		t.Run("a pipeline's messages keep their order, and go to a gateway together/"+mode, func(t *testing.T) {
+		t.Run("a pipeline's messages keep their order, and go together/"+mode, func(t *testing.T) {
 			const count = 50
-			c, sent := Adapt(dial(t)), new(pipelineLog)
-			c.AddHook(sent)
+			c := Adapt(dial(t))
 			subscription := dial(t).Subscribe(ctx, mode)
 			defer subscription.Close()
 			_, confirmation := subscription.Receive(ctx)
@@ -105,9 +92,9 @@ func TestHooks(t *testing.T) {
 				pipeline.Publish(ctx, mode, i)
 			}
 			pipeline.Incr(ctx, t.Name())
-			want := map[string][]int{"gateway": {count}, "cluster": slices.Repeat([]int{1}, count)}[mode]
-			if _, err := pipeline.Exec(ctx); errors.Join(confirmation, err) != nil || !slices.Equal(sent.lengths, want) {
-				t.Fatalf("sent pipelines of %v: %v, %v", sent.lengths, confirmation, err)
+			_, err := pipeline.Exec(ctx)
+			if sent := proxies.TakeRequests(); errors.Join(confirmation, err) != nil || !strings.Contains(sent, "PIPELINE\r\n$2\r\n50\r\n") {
+				t.Fatalf("sent %q: %v, %v", sent, confirmation, err)
 			}
 			for i := range count {
 				if message, err := subscription.ReceiveMessage(ctx); err != nil || message.Payload != strconv.Itoa(i) {
@@ -120,12 +107,49 @@ func TestHooks(t *testing.T) {
 				t.Errorf("one event, handled twice, gave %d, %v", count, err)
 			}
 		})
-		t.Run("a full-duplex AutoPipeliner sends a write once/"+mode, func(t *testing.T) {
-			if count, err := countTwice(ctx, t, true); count != 2 || err != nil {
-				t.Errorf("two increments gave %d, %v", count, err)
+		t.Run("an AutoPipeliner's callers keep their own errors/"+mode, func(t *testing.T) {
+			auto, err := Adapt(dial(t)).(autoPipelining).AsyncAutoPipeline()
+			if err != nil {
+				t.Fatal(err)
 			}
-			if _, err := countTwice(event, t, true); !errors.Is(err, errFullDuplex) {
-				t.Errorf("a write under the caller's ID gave %v", err)
+			var counts []*redis.IntCmd
+			for i := range 200 {
+				auto.Get(ctx, "absent")
+				counts = append(counts, auto.Incr(ctx, t.Name()+strconv.Itoa(i)))
+			}
+			for _, count := range counts {
+				if count.Val() != 1 || count.Err() != nil {
+					t.Fatal(count)
+				}
+			}
+		})
+		t.Run("a full-duplex AutoPipeliner sends nothing/"+mode, func(t *testing.T) {
+			for _, scope := range []context.Context{ctx, event} {
+				if _, err := countTwice(scope, t, true); !errors.Is(err, errFullDuplex) {
+					t.Errorf("a write gave %v", err)
+				}
+			}
+			if count := dial(t).Get(ctx, t.Name()); !errors.Is(count.Err(), redis.Nil) {
+				t.Error(count)
+			}
+		})
+		t.Run("a block that is spelled out in a pipeline/"+mode, func(t *testing.T) {
+			c := Adapt(dial(t))
+			run := func() *redis.Cmd {
+				pipeline := c.Pipeline()
+				pipeline.Do(ctx, "watch", t.Name())
+				pipeline.Do(ctx, "multi")
+				pipeline.Do(ctx, "incrby", t.Name(), 10)
+				exec := pipeline.Do(ctx, "exec")
+				_, _ = pipeline.Exec(ctx) // its commands have the errors
+				return exec
+			}
+			proxies.Inject(proxy.Fault{Marker: "WATCHTOKEN", Reply: "-NOPERM not this key\r\n", Times: 1})
+			if exec := run(); !errors.Is(exec.Err(), errNoWatch) {
+				t.Errorf("behind a WATCH that failed: %v", exec)
+			}
+			if counts, err := run().Int64Slice(); err != nil || len(counts) != 1 || counts[0] != 10 {
+				t.Errorf("EXEC gave %v, %v", counts, err)
 			}
 		})
 	}

@@ -2,10 +2,12 @@ package goredis
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -37,13 +39,44 @@ func queuedID(cmd redis.Cmder) (id string, found bool) {
 	return id, found
 }
 
-// isFullDuplex reports whether a full-duplex AutoPipeliner is building the chain of hooks. It has sent its command already.
-func isFullDuplex() bool {
-	var callers [4]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
+// setReadTimeout does for a command what go-redis does for its own blocking ones.
+func setReadTimeout(cmd redis.Cmder, timeout time.Duration) {
+	*(**time.Duration)(reflect.ValueOf(cmd).Elem().FieldByName("_readTimeout").Addr().UnsafePointer()) = &timeout
+}
+
+var errFullDuplex = errors.New("goredis: a full-duplex AutoPipeliner would send commands without their IDs; turn FullDuplex off")
+
+// refuseFullDuplex stops a full-duplex AutoPipeliner. That sends a command before any hook sees it, and asks only the Limiter.
+func refuseFullDuplex(client *redis.Client) {
+	client.Options().Limiter = halfDuplex{client.Options().Limiter}
+}
+
+// halfDuplex holds the program's own Limiter, or nil.
+type halfDuplex struct{ own redis.Limiter }
+
+func (l halfDuplex) Allow() error {
+	switch {
+	case isCalledBy(".fdAllow"):
+		return errFullDuplex
+	case l.own != nil:
+		return l.own.Allow()
+	}
+	return nil
+}
+
+func (l halfDuplex) ReportResult(result error) {
+	if l.own != nil {
+		l.own.ReportResult(result)
+	}
+}
+
+// isCalledBy reports whether a function of go-redis is among the two that have led to the caller.
+func isCalledBy(function string) bool {
+	var callers [2]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(3, callers[:])])
 	for {
 		frame, more := frames.Next()
-		if found := strings.HasSuffix(frame.Function, "(*fdEngine).hostHook"); found || !more {
+		if found := strings.HasSuffix(frame.Function, function); found || !more {
 			return found
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 
@@ -15,86 +16,128 @@ import (
 type request struct {
 	// result takes the reply. For a block it is the EXEC.
 	result redis.Cmder
-	block  *block
-	// slots has that of each key. The first routes the request, and without one any server will do.
-	slots []clustermap.Slot
+	// sent takes the latest attempt's reply, which may not be the caller's.
+	sent redis.Cmder
+	// commands has the arguments as they were at the call.
+	commands [][]any
+	block    *block
+	wait     *wait
+	// begin is called once all before it have their results, and may settle it.
+	begin func()
 
-	writes bool
+	// slots has that of each key. The first key routes the request, and its ID belongs to that.
+	slots []clustermap.Slot
+	key   any
+	// route serves a request without keys. If it is nil, any server will do.
+	route *clustermap.Slot
+
+	// Publishing counts as writing, but only changesData needs a caller's ID.
+	writes, changesData, isMessage bool
+	// grows says that it only adds data, so a refusal for its size has withheld none.
+	grows bool
 	// brief marks a read whose reply is cheap to store under an ID.
 	brief bool
 
-	id string
+	number int
+	id     string
 	// carriesID says that the caller has wrapped the command in ONCE.
-	carriesID        bool
-	callersID        bool
-	inDoubt, settled bool
+	carriesID, callersID bool
+	inDoubt              bool
+	// A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt.
+	isFencing, wasFenced bool
+	// ifNotRun is what it ends with if the fence shows that it has not run. Without this it starts afresh.
+	ifNotRun error
+
+	settled, answered bool
+	stops             reach
 }
 
 type block struct {
 	guards [][]any
 	queued []redis.Cmder
-	// opener goes first if the first command has no key, and so could not carry the ID.
-	opener []any
+	// hasOpener says that an EXISTS goes first, since the first command has no key and so could not carry the ID.
+	hasOpener bool
 	// sent has the commands of the latest attempt that stand for those of queued.
 	sent []redis.Cmder
 }
 
-// newRequest returns nil for a command without a key.
-func newRequest(ctx context.Context, table *table, cmd redis.Cmder) *request {
-	r := &request{result: cmd, brief: true}
-	if r.include(table, cmd) == nil {
-		return nil
-	}
+func newRequest(ctx context.Context, table *table, cmd redis.Cmder, args []any, number int) *request {
+	r := &request{result: cmd, commands: [][]any{args}, number: number}
+	r.classify(table)
 	r.takeID(ctx, cmd)
 	return r
 }
 
-func newBlock(ctx context.Context, table *table, guards [][]any, queued []redis.Cmder) *request {
-	r := &request{result: redis.NewRawCmd(ctx, "EXEC"), block: &block{guards: guards, queued: queued}}
-	for i, cmd := range queued {
-		isFirstWithKey := len(r.slots) == 0
-		if key := r.include(table, cmd); key != nil && isFirstWithKey && i > 0 {
-			r.block.opener = []any{"EXISTS", key}
-		}
-	}
-	for _, guard := range guards {
-		r.slots = append(r.slots, slotOf(guard[1]))
-	}
-	if len(queued) > 0 {
-		r.takeID(ctx, queued...)
-	}
+// newOwn returns a request of the adapter's own, with a raw result.
+func newOwn(ctx context.Context, args ...any) *request {
+	return &request{result: redis.NewRawCmd(ctx, args...), commands: [][]any{args}}
+}
+
+func newBlock(ctx context.Context, table *table, queued []redis.Cmder, commands [][]any, number int) *request {
+	r := &request{result: redis.NewRawCmd(ctx, "EXEC"), commands: commands, block: &block{queued: queued}, number: number}
+	r.classify(table)
 	return r
 }
 
-// include takes note of what a command does, and returns its first key, or nil.
-func (r *request) include(table *table, cmd redis.Cmder) any {
-	spec, args := table.lookup(cmd.Args())
-	if spec == nil {
-		return nil
+// guard gives a block its guards, and then its ID, which may belong to one of their keys.
+func (r *request) guard(ctx context.Context, guards [][]any) {
+	r.block.guards = guards
+	for _, guard := range guards {
+		r.addKey(guard[1], false)
 	}
-	keys := spec.keys(args)
-	if len(keys) == 0 {
-		return nil
+	if len(r.commands) > 0 {
+		r.takeID(ctx, r.block.queued...)
 	}
-	for _, key := range keys {
-		r.slots = append(r.slots, slotOf(key))
+}
+
+func (r *request) addKey(key any, isOfFirstCommand bool) {
+	if len(r.slots) == 0 {
+		if r.key = key; !isOfFirstCommand {
+			r.block.hasOpener = true
+		}
 	}
-	r.writes, r.brief = r.writes || !spec.readOnly, r.brief && spec.fast && len(keys) == 1
-	return keys[0]
+	r.slots = append(r.slots, slotOf(key))
+}
+
+// classify takes note of what the commands do.
+func (r *request) classify(table *table) {
+	r.grows = true
+	for i, whole := range r.commands {
+		spec, args := table.lookup(whole)
+		if spec == nil {
+			continue
+		}
+		keys := spec.keys(args)
+		for _, key := range keys {
+			r.addKey(key, i == 0)
+		}
+		r.changesData = r.changesData || spec.writes || len(keys) > 0 && !spec.readOnly
+		r.grows, r.brief = r.grows && spec.grows && !spec.blocks, r.block == nil && spec.fast && len(keys) == 1
+		if r.block == nil && spec.blocks && len(keys) > 0 {
+			r.wait = newWait(args)
+		}
+		if spec.publishes && len(args) > 1 {
+			r.writes, r.isMessage, r.route = true, r.block == nil, new(slotOf(args[1]))
+		}
+	}
+	r.writes = r.writes || r.changesData
 }
 
 // takeID takes the caller's own ID, if there is one: that of a command, or else that of the whole call.
+// The server refuses one for a script without keys, which it could not keep from running twice.
 func (r *request) takeID(ctx context.Context, cmds ...redis.Cmder) {
-	first := cmds[0]
-	if args := first.Args(); first.Name() == "once" && len(args) > 2 {
+	if args := r.commands[0]; len(r.slots) > 0 && len(args) > 2 && strings.EqualFold(text(args[0]), "once") {
 		r.id, r.callersID, r.carriesID, r.writes = text(args[1]), true, true, true
-	} else if r.writes {
+	} else if r.changesData || r.writes && len(r.slots) > 0 {
+		r.id, r.callersID = ctx.Value(requestIDKey{}).(string)
 		for _, cmd := range cmds {
-			if r.id, r.callersID = queuedID(cmd); r.callersID {
-				return
+			if id, found := queuedID(cmd); found {
+				r.id, r.callersID = id, true
 			}
 		}
-		r.id, r.callersID = ctx.Value(requestIDKey{}).(string)
+		if r.callersID {
+			r.id = idOfCommand(r.id, r.number)
+		}
 	}
 }
 
@@ -127,21 +170,34 @@ func newStatus(ctx context.Context, args ...any) redis.Cmder {
 // appendAttempt appends the commands that go on the wire.
 func (r *request) appendAttempt(ctx context.Context, wire []redis.Cmder) []redis.Cmder {
 	r.result.SetErr(nil)
-	b := r.block
-	if b == nil {
-		return append(wire, attempt{r.result, r.underID(r.result.Args())})
+	if r.sent = r.result; r.wait != nil {
+		r.wait.hadPulse = false
 	}
+	switch {
+	case r.isFencing:
+		r.sent = redis.NewRawCmd(ctx, "EXISTS", r.key)
+	case r.wait != nil:
+		r.sent = redis.NewRawCmd(ctx, r.wait.apply(r.commands[0])...)
+	case r.block != nil:
+		return r.appendBlock(ctx, wire)
+	default:
+		return append(wire, attempt{r.result, r.underID(r.commands[0])})
+	}
+	return append(wire, attempt{r.sent, r.underID(r.sent.Args())})
+}
+
+func (r *request) appendBlock(ctx context.Context, wire []redis.Cmder) []redis.Cmder {
+	b := r.block
 	wire = append(wire, newStatus(ctx, "MULTI"))
 	for _, guard := range b.guards {
 		wire = append(wire, newStatus(ctx, guard...))
 	}
-	if b.opener != nil {
-		wire = append(wire, newStatus(ctx, r.underID(b.opener)...))
+	if b.hasOpener {
+		wire = append(wire, newStatus(ctx, r.underID([]any{"EXISTS", r.key})...))
 	}
 	b.sent = nil
-	for i, cmd := range b.queued {
-		args := cmd.Args()
-		if i == 0 && b.opener == nil {
+	for i, args := range r.commands {
+		if i == 0 && !b.hasOpener {
 			args = r.underID(args)
 		}
 		b.sent = append(b.sent, newStatus(ctx, args...))
@@ -159,47 +215,52 @@ func (r *request) underID(args []any) []any {
 // failure returns what went wrong with the latest attempt, if anything did. A block that
 // was aborted because a command had to go elsewhere, or come later, fails with that.
 func (r *request) failure() error {
-	err := r.result.Err()
-	if raw, isRaw := r.result.(*redis.RawCmd); isRaw && err == nil && bytes.HasPrefix(raw.Val(), []byte("-")) {
-		parsed := redis.NewCmd(context.Background())
-		replay(raw.Val(), parsed)
-		err = parsed.Err()
+	err := r.sent.Err()
+	if raw, isRaw := r.sent.(*redis.RawCmd); isRaw && err == nil && bytes.HasPrefix(raw.Val(), []byte("-")) {
+		err = asReply(raw.Val())
 	}
 	if errors.Is(err, redis.Nil) {
 		return nil
 	}
-	if r.block != nil && err != nil {
-		if cause := firstError(r.block.sent); isTransient(cause) {
+	if r.block != nil && err != nil && !r.isFencing {
+		if cause := firstError(r.block.sent); verdictOf(cause).isTransient() {
 			return cause
 		}
 	}
 	return err
 }
 
+func (r *request) rawReply() []byte { return r.sent.(*redis.RawCmd).Val() }
+
+func isNull(reply []byte) bool {
+	return len(reply) <= 5 && slices.Contains([]string{"_\r\n", "*-1\r\n", "$-1\r\n"}, string(reply))
+}
+
+// fence has the next attempt end the doubt, if it can. A caller's ID must stay usable.
+func (r *request) fence() bool {
+	r.isFencing = r.inDoubt && r.writes && r.id != "" && !r.callersID && !r.wasFenced
+	return r.isFencing
+}
+
 func (r *request) shares(slots map[clustermap.Slot]bool) bool {
 	return len(slots) > 0 && slices.ContainsFunc(r.slots, func(slot clustermap.Slot) bool { return slots[slot] })
 }
 
-// mayBePassedBy reports whether a later write to its slot has an ID with another's date, and so may have run without it.
-func (r *request) mayBePassedBy(later []*request) bool {
+// mayRedate reports whether it can take a new ID, and still be in its place.
+// A later write under the caller's ID has another date, and so may have run without it.
+func (r *request) mayRedate(later []*request) bool {
+	if r.id == "" || r.callersID || r.inDoubt {
+		return false
+	}
 	own := map[clustermap.Slot]bool{}
 	r.mark(own)
-	return slices.ContainsFunc(later, func(other *request) bool { return other.callersID && other.shares(own) })
+	return !slices.ContainsFunc(later, func(other *request) bool { return other.callersID && other.shares(own) })
 }
 
 func (r *request) mark(slots map[clustermap.Slot]bool) {
 	for _, slot := range r.slots {
 		slots[slot] = true
 	}
-}
-
-// giveUp ends the request with an error that says nothing of its earlier attempts.
-func (r *request) giveUp(err error) {
-	if r.inDoubt && r.writes {
-		err = &UnknownError{RequestID: r.id, Cause: err}
-	}
-	r.result.SetErr(err)
-	r.settled = true
 }
 
 // blockReplies returns the elements of EXEC's reply in wire form, or redis.Nil if a watched key had changed.
@@ -213,11 +274,11 @@ func (r *request) blockReplies() ([]byte, error) {
 		}
 		return nil, err
 	}
-	header, replies, _ := bytes.Cut(exec.Val(), []byte("\r\n"))
-	if string(header) == "_" || string(header) == "*-1" {
+	if isNull(exec.Val()) {
 		return nil, redis.Nil
 	}
-	if b.opener != nil {
+	_, replies, _ := bytes.Cut(exec.Val(), []byte("\r\n"))
+	if b.hasOpener {
 		_, replies, _ = bytes.Cut(replies, []byte("\r\n"))
 	}
 	return replies, nil

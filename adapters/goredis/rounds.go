@@ -3,10 +3,7 @@ package goredis
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,8 +12,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 const (
@@ -29,13 +24,14 @@ const (
 
 // A link sends commands to one server.
 type link struct {
+	options *redis.Options
 	sendOne redis.ProcessHook
 	// sendAll sends a pipeline, and gives each command its own error.
 	sendAll redis.ProcessPipelineHook
 }
 
 func linkTo(server *redis.Client) link {
-	return link{server.Process, func(ctx context.Context, cmds []redis.Cmder) error {
+	return link{server.Options(), server.Process, func(ctx context.Context, cmds []redis.Cmder) error {
 		pipeline := server.Pipeline()
 		_ = pipeline.BatchProcess(ctx, cmds...) // it only queues them
 		_, err := pipeline.Exec(ctx)
@@ -48,22 +44,58 @@ type ownKey struct{}
 
 func isOwn(ctx context.Context) bool { return ctx.Value(ownKey{}) != nil }
 
-// settle sends requests in rounds until each has its result.
+// A call is a command, block or pipeline while it is under way.
+type call struct {
+	*adapter
+	stem stem
+	// hasBegun says that some of it has had a connection.
+	hasBegun bool
+}
+
+// settle gives each request of a call its result.
 func (a *adapter) settle(ctx context.Context, requests []*request) {
-	if len(requests) == 0 {
-		return
-	}
 	ctx = context.WithValue(ctx, ownKey{}, true)
+	c, earlier := &call{adapter: a}, failures{adapter: a}
+	for len(requests) > 0 {
+		stage := requests[:stageLength(requests)]
+		requests = requests[len(stage):]
+		pending := earlier.sweep(stage)
+		if len(pending) > 0 && pending[0].begin != nil {
+			pending[0].begin()
+			pending = earlier.sweep(pending)
+		}
+		c.settleStage(ctx, pending)
+		earlier.sweep(stage)
+	}
+}
+
+// stageLength counts the first requests that may share rounds. What has no key can't be repeated,
+// so it goes once those before it have their answers. A wait would hold theirs up.
+func stageLength(requests []*request) int {
+	isPlain := func(r *request) bool { return len(r.slots) > 0 && r.wait == nil && r.begin == nil }
+	for i, r := range requests[1:] {
+		if isAlike := isPlain(r) && isPlain(requests[0]) || r.isMessage && requests[0].isMessage; !isAlike {
+			return i + 1
+		}
+	}
+	return len(requests)
+}
+
+// settleStage sends requests in rounds until each has its result.
+func (c *call) settleStage(ctx context.Context, requests []*request) {
 	deadline, hasDeadline := ctx.Deadline()
 	var failingSince time.Time
 	for pause := firstPause; len(requests) > 0; {
-		cause := ctx.Err()
+		first, cause := requests[0], ctx.Err()
+		wasFencing := first.isFencing
 		if cause == nil {
-			cause = a.sendRounds(ctx, requests)
+			cause = c.sendRounds(ctx, requests)
 		}
-		requests = slices.DeleteFunc(requests, func(r *request) bool { return r.settled })
-		if cause == nil {
+		requests = (&failures{adapter: c.adapter}).sweep(requests)
+		if cause == nil && !wasFencing || first.wait.hasWaited() {
 			failingSince, pause = time.Time{}, firstPause
+		}
+		if cause == nil {
 			continue
 		}
 		if failingSince.IsZero() {
@@ -72,8 +104,8 @@ func (a *adapter) settle(ctx context.Context, requests []*request) {
 		if !hasDeadline {
 			deadline = failingSince.Add(defaultTimeout)
 		}
-		if a.cluster != nil {
-			a.cluster.ReloadState(ctx) // by itself go-redis keeps to a silent primary for up to a minute
+		if c.cluster != nil {
+			c.cluster.ReloadState(ctx) // by itself go-redis keeps to a silent primary for up to a minute
 		}
 		select {
 		case <-time.After(pause/2 + rand.N(pause/2)):
@@ -88,43 +120,72 @@ func (a *adapter) settle(ctx context.Context, requests []*request) {
 	}
 }
 
+// A round is as much of one server's queue as can safely be repeated.
+type round struct {
+	server   link
+	requests []*request
+}
+
 // sendRounds sends one round to each server that the requests need. It returns a reason if some must be repeated.
-func (a *adapter) sendRounds(ctx context.Context, requests []*request) error {
-	if a.cluster == nil {
-		return a.sendRound(ctx, *a.gateway, requests)
+// Only the caller's goroutine may look at the results: elsewhere an AutoPipeliner's command would wait for its own batch.
+func (c *call) sendRounds(ctx context.Context, requests []*request) (cause error) {
+	rounds, err := c.route(ctx, requests)
+	if err != nil {
+		return giveUpUnlessTransient(requests, err)
 	}
-	queues, routes := map[*redis.Client][]*request{}, map[clustermap.Slot]*redis.Client{}
+	c.stem.refresh(&c.clock)
+	var running sync.WaitGroup
+	for i := range rounds {
+		if rounds[i].requests = c.planRound(rounds[i].requests); i > 0 {
+			running.Go(func() { c.sendRound(ctx, rounds[i]) })
+		}
+	}
+	c.sendRound(ctx, rounds[0])
+	running.Wait()
+	for _, round := range rounds {
+		for _, r := range round.requests {
+			verdict := verdictOf(r.failure())
+			c.hasBegun = c.hasBegun || verdict != barred
+			c.stem.isFixed = c.stem.isFixed || r.id != "" && (verdict == answer || verdict.leavesDoubt())
+		}
+	}
+	for _, round := range rounds {
+		cause = cmp.Or(cause, c.judgeRound(round.requests))
+	}
+	return cause
+}
+
+// route returns each server's queue.
+func (a *adapter) route(ctx context.Context, requests []*request) (queues []round, err error) {
+	if a.cluster == nil {
+		return []round{{*a.gateway, requests}}, nil
+	}
+	places, routes := map[*redis.Client]int{}, map[clustermap.PartitionID]*redis.Client{}
+	// Messages go to one node, which keeps their order.
+	slot := *cmp.Or(requests[0].route, new(clustermap.Slot(rand.N(clustermap.SlotCount))))
+	count := cmp.Or(int(a.partitionTotal.Load()), clustermap.SlotCount)
 	for _, r := range requests {
-		slot := clustermap.Slot(rand.N(clustermap.SlotCount))
 		if len(r.slots) > 0 {
 			slot = r.slots[0]
 		}
-		node, routed := routes[slot] // or a reload meanwhile could send one slot's requests two ways
+		node, routed := routes[slot.Partition(count)] // or a reload meanwhile could send one partition's requests two ways
 		if !routed {
-			var err error
 			if node, err = a.cluster.MasterForKey(ctx, keysOfSlots()[slot]); err != nil {
-				return giveUpUnlessTransient(requests, err)
+				return nil, err
 			}
-			routes[slot] = node
+			routes[slot.Partition(count)] = node
 		}
-		queues[node] = append(queues[node], r)
-	}
-	causes := make([]error, 0, len(queues))
-	var running sync.WaitGroup
-	for node, queue := range queues {
-		if len(queues) == 1 {
-			return a.sendRound(ctx, linkTo(node), queue)
+		place, hasQueue := places[node]
+		if !hasQueue {
+			place, places[node], queues = len(queues), len(queues), append(queues, round{server: linkTo(node)})
 		}
-		causes = append(causes, nil)
-		cause := &causes[len(causes)-1]
-		running.Go(func() { *cause = a.sendRound(ctx, linkTo(node), queue) })
+		queues[place].requests = append(queues[place].requests, r)
 	}
-	running.Wait()
-	return cmp.Or(causes...)
+	return queues, nil
 }
 
 func giveUpUnlessTransient(requests []*request, err error) error {
-	if isTransient(err) {
+	if verdictOf(err).isTransient() {
 		return err
 	}
 	for _, r := range requests {
@@ -146,28 +207,27 @@ var keysOfSlots = sync.OnceValue(func() *[clustermap.SlotCount]string {
 	return &keys
 })
 
-// sendRound sends as much of one server's queue as can safely be repeated, and judges the replies.
-func (a *adapter) sendRound(ctx context.Context, server link, queue []*request) error {
-	round := a.planRound(queue)
+func (a *adapter) sendRound(ctx context.Context, round round) {
 	wire := []redis.Cmder{nil}
-	for _, r := range round {
+	for _, r := range round.requests {
 		wire = r.appendAttempt(ctx, wire)
 	}
-	switch {
+	switch server, first := round.server, round.requests[0]; {
+	case first.wait != nil && !first.isFencing:
+		a.await(ctx, server, first, wire[1])
 	case len(wire) == 2:
-		wire[1].SetErr(server.sendOne(ctx, wire[1])) // only this way does a blocking one get its own timeout
-	case len(round) == 1:
+		wire[1].SetErr(server.sendOne(ctx, wire[1]))
+	case len(round.requests) == 1:
 		_ = server.sendAll(ctx, wire[1:])
 	default:
 		wire[0] = newStatus(ctx, "TALLOW", "PIPELINE", len(wire)-1)
 		_ = server.sendAll(ctx, wire)
 	}
-	return a.judgeRound(round, queue[len(round):])
 }
 
 // planRound returns the requests that go next, with their IDs. A read that is repeated must
 // not see a write that was sent behind it. So a brief one gets an ID, and a longer one ends the round there.
-func (a *adapter) planRound(queue []*request) []*request {
+func (c *call) planRound(queue []*request) []*request {
 	round := queue[:min(len(queue), longestRound)]
 	longReads, written := map[clustermap.Slot]bool{}, map[clustermap.Slot]bool{}
 	for i, r := range round {
@@ -181,11 +241,11 @@ func (a *adapter) planRound(queue []*request) []*request {
 	}
 	for i, r := range slices.Backward(round) {
 		switch {
+		case r.callersID && r.wait != nil:
+			r.wait.resume(r.id)
 		case r.callersID, r.inDoubt && r.id != "": // it keeps the one that it has
-		case !r.writes && !r.shares(written):
-			r.id = ""
 		default:
-			r.id = string(a.ids.Append(make([]byte, 0, 48), a.clock.dating(r.slots[0])))
+			c.identify(r, r.writes && len(r.slots) > 0 || r.shares(written))
 		}
 		if r.writes && i > 0 {
 			r.mark(written)
@@ -194,89 +254,15 @@ func (a *adapter) planRound(queue []*request) []*request {
 	return round
 }
 
-// judgeRound settles the requests that have their answer. It returns a reason if others must be repeated.
-func (a *adapter) judgeRound(round, unsent []*request) (cause error) {
-	repeated, withheld := map[clustermap.Slot]bool{}, map[clustermap.Slot]bool{}
-	var outOfTurn error
-	for i, r := range round {
-		err := r.failure()
-		if err == nil {
-			r.settled = r.id != "" || !r.shares(repeated) // a read must see the writes that were sent before it
-			continue
-		}
-		message := err.Error()
-		r.inDoubt = r.inDoubt || leavesDoubt(err)
-		told, misdated := requestid.ParseRefusal(message)
-		if misdated {
-			a.clock.correct(r.slots[0], told)
-		}
-		followsFinalRefusal := message == command.ErrOutOfTurn.Error() && outOfTurn != nil
-		// go-redis closes the client of a node that has lost its slots.
-		mayRepeat := isTransient(err) || a.cluster != nil && errors.Is(err, redis.ErrClosed) && !a.isClosed()
-		mayRedate := misdated && !r.callersID && !r.inDoubt && !r.mayBePassedBy(round[i+1:])
-		switch {
-		case mayRepeat && !followsFinalRefusal && !r.shares(withheld), mayRedate:
-			cause = cmp.Or(cause, err)
-			r.mark(repeated)
-		case isStored(err) && !misdated:
-			r.result.SetErr(err)
-			r.settled = true
-		default:
-			r.giveUp(err)
-		}
-		isWithheld := command.Error(message).Refusal() == command.Withheld
-		if isWithheld {
-			outOfTurn = command.ErrOutOfTurn
-		}
-		if followsFinalRefusal || isWithheld && !r.writes {
-			r.mark(withheld)
-		}
+func (c *call) identify(r *request, needsID bool) {
+	longest, ending := forever, ""
+	if needsID {
+		longest = cmp.Or(time.Duration(c.retention.Load()), defaultRetention) / roundsPerRetention
 	}
-	// The caller lacks what it meant to read, so the commands behind that must not destroy it.
-	for _, r := range unsent {
-		if r.shares(withheld) {
-			r.giveUp(outOfTurn)
-		}
+	if r.wait != nil {
+		ending = r.wait.beginRound(longest)
 	}
-	return cause
-}
-
-func (a *adapter) isClosed() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), longestPause)
-	defer cancel()
-	return errors.Is(a.cluster.Ping(ctx).Err(), redis.ErrClosed)
-}
-
-func isReply(err error) bool {
-	_, isReply := errors.AsType[redis.Error](err)
-	return isReply
-}
-
-func hasCode(err error, codes ...string) bool {
-	return slices.ContainsFunc(codes, func(code string) bool { return redis.HasErrorPrefix(err, code) })
-}
-
-// isTransient reports whether the same request may fare better later.
-func isTransient(err error) bool {
-	if err == nil || errors.Is(err, context.Canceled) {
-		return false
+	if r.id = ""; needsID {
+		r.id = c.stem.id(c.clock.dating(r.slots[0]).Era, r.number) + ending
 	}
-	_, isNetwork := errors.AsType[net.Error](err)
-	return isNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, redis.ErrPoolTimeout) ||
-		hasCode(err, "UNKNOWN", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "MOVED", "max number of clients")
-}
-
-// leavesDoubt reports whether an attempt that ended so may have run.
-func leavesDoubt(err error) bool {
-	if isReply(err) {
-		return hasCode(err, "UNKNOWN")
-	}
-	failure, isNetwork := errors.AsType[*net.OpError](err)
-	neverSent := isNetwork && failure.Op == "dial" || errors.Is(err, redis.ErrPoolTimeout) || errors.Is(err, redis.ErrClosed)
-	return !neverSent
-}
-
-// isStored reports whether an error is a request's answer, and not merely one attempt's.
-func isStored(err error) bool {
-	return isReply(err) && !isTransient(err) && !hasCode(err, "OOM", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,7 @@ import (
 
 var (
 	errOpenBlock = errors.New("goredis: a MULTI needs its EXEC in the same pipeline; use TxPipeline")
+	errNoWatch   = errors.New("goredis: the block was not run, since the WATCH before it has failed")
 	errMixedIDs  = errors.New("goredis: a block has one request ID, but its commands have several")
 )
 
@@ -39,72 +41,98 @@ func (s *session) noteSelect(cmd redis.Cmder, err error) {
 	}
 }
 
-func (s *session) table(ctx context.Context, cmds []redis.Cmder) (*table, error) {
+// prepare returns the server's commands, and the arguments of the caller's.
+func (s *session) prepare(ctx context.Context, cmds []redis.Cmder) (*table, [][]any, error) {
 	if err := s.refusedSelect.Load(); err != nil {
-		return nil, *err
+		return nil, nil, *err
 	}
-	return s.adapter.table(ctx, cmds)
+	commands, err := fixedArgs(cmds)
+	if err != nil {
+		return nil, nil, err
+	}
+	table, err := s.adapter.table(ctx, cmds)
+	return table, commands, err
 }
 
-// run sends the commands that have keys, and leaves the others to passOn, in their order.
+// run sends the commands that have keys or effects, and leaves the others to passOn, in their order.
 func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.ProcessPipelineHook) error {
-	table, err := s.table(ctx, cmds)
+	table, commands, err := s.prepare(ctx, cmds)
 	if err != nil {
 		return failAll(cmds, err)
 	}
-	var requests []*request
-	flush := func() {
-		s.adapter.settle(ctx, requests)
-		requests = nil
-	}
+	requests, lacksWatch := make([]*request, 0, len(cmds)), false
 	for i := 0; i < len(cmds); i++ {
-		switch cmd := cmds[i]; cmd.Name() {
-		case "watch":
-			flush()
-			cmd.SetErr(s.watch(ctx, table, cmd))
-		case "unwatch":
-			s.takeGuards()
-			replay([]byte("+OK\r\n"), cmd)
-		case "multi":
-			flush()
-			i += s.runSpelledBlock(ctx, table, cmds[i:]) - 1
-		default:
-			if r := newRequest(ctx, table, cmd); r != nil {
-				requests = append(requests, r)
-				continue
+		cmd := cmds[i]
+		r := newRequest(ctx, table, cmd, commands[i], i)
+		switch name := cmd.Name(); {
+		case name == "watch":
+			r.runApart(func() error {
+				err := s.watch(ctx, table, cmd, r.commands[0][1:])
+				lacksWatch = lacksWatch || err != nil
+				return err
+			})
+		case name == "unwatch":
+			r.runApart(func() error {
+				_, lacksWatch = s.takeGuards(), false
+				replay([]byte("+OK\r\n"), cmd)
+				return nil
+			})
+		case name == "multi":
+			length := slices.IndexFunc(cmds[i:], func(cmd redis.Cmder) bool { return cmd.Name() == "exec" })
+			if length < 0 {
+				return failAll(cmds, errOpenBlock)
 			}
-			flush()
-			if cmd.Name() == "publish" && s.adapter.cluster == nil {
-				i += publishTogether(ctx, cmds[i:], passOn) - 1
-			} else if !s.walks || !s.adapter.walk(ctx, cmd) {
-				cmd.SetErr(cmp.Or(passOn(ctx, cmds[i:i+1]), cmd.Err()))
-				if s.noteSelect(cmd, cmd.Err()); cmd.Name() == "select" && cmd.Err() != nil {
-					return failAll(cmds[i:], cmd.Err())
+			r = newBlock(ctx, table, cmds[i+1:i+length], commands[i+1:i+length], i)
+			r.begin = func() {
+				if s.beginBlock(ctx, r); lacksWatch {
+					r.refuse(errNoWatch)
 				}
+				lacksWatch = false
 			}
+			i += length
+		case len(r.slots) == 0 && (!r.writes || strings.HasPrefix(name, "flush")):
+			r.runApart(func() error { return s.runKeyless(ctx, cmd, passOn) })
+		}
+		requests = append(requests, r)
+	}
+	s.adapter.settle(ctx, requests)
+	for _, r := range requests {
+		if r.block != nil {
+			r.answerSpelledBlock(cmds[r.number], cmds[r.number+len(r.commands)+1])
 		}
 	}
-	flush()
-	return firstError(cmds)
+	return cmp.Or(doubtOfCall(requests), firstError(cmds))
 }
 
-// publishTogether passes on the PUBLISHes at the start of cmds in one round trip, and returns how many those are.
-// A cluster client would scatter them over the nodes, and so lose their order.
-func publishTogether(ctx context.Context, cmds []redis.Cmder, passOn redis.ProcessPipelineHook) int {
-	if end := slices.IndexFunc(cmds, func(cmd redis.Cmder) bool { return cmd.Name() != "publish" }); end >= 0 {
-		cmds = cmds[:end]
+// runApart has a request go in no round.
+func (r *request) runApart(run func() error) {
+	r.id, r.writes = "", r.writes && len(r.slots) == 0
+	r.begin = func() {
+		err := run()
+		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+			r.inDoubt, err = true, unknown.Cause
+		}
+		verdict := verdictOf(err)
+		r.answered, r.inDoubt = err == nil, r.inDoubt || verdict == lost
+		if r.giveUp(err); err != nil && r.result.Name() == "select" {
+			r.stops = everything
+		}
 	}
-	if err := passOn(ctx, cmds); firstError(cmds) == nil {
-		_ = failAll(cmds, err)
-	}
-	return len(cmds)
 }
 
-func (s *session) watch(ctx context.Context, table *table, cmd redis.Cmder) error {
-	keys := cmd.Args()[1:]
+func (s *session) runKeyless(ctx context.Context, cmd redis.Cmder, passOn redis.ProcessPipelineHook) error {
+	if s.walks && s.adapter.walk(ctx, cmd) {
+		return cmd.Err()
+	}
+	err := cmp.Or(passOn(ctx, []redis.Cmder{cmd}), cmd.Err())
+	s.noteSelect(cmd, err)
+	return err
+}
+
+func (s *session) watch(ctx context.Context, table *table, cmd redis.Cmder, keys []any) error {
 	tokens := redis.NewIntSliceCmd(ctx, append([]any{"WATCHTOKEN"}, keys...)...)
-	r := newRequest(ctx, table, tokens)
-	if r == nil {
+	r := newRequest(ctx, table, tokens, tokens.Args(), 0)
+	if len(r.slots) == 0 {
 		return errors.New("goredis: WATCH needs a key, and a Tallow server")
 	}
 	if s.adapter.settle(ctx, []*request{r}); tokens.Err() != nil {
@@ -128,12 +156,15 @@ func (s *session) takeGuards() (guards [][]any) {
 
 // runBlock runs a TxPipeline, whose commands each take their own part of EXEC's reply.
 func (s *session) runBlock(ctx context.Context, cmds []redis.Cmder) error {
-	table, err := s.table(ctx, cmds)
+	table, commands, err := s.prepare(ctx, cmds)
 	if err != nil {
 		return failAll(cmds, err)
 	}
 	queued := cmds[1 : len(cmds)-1]
-	replies, err := s.exec(ctx, table, queued)
+	r := newBlock(ctx, table, queued, commands[1:len(cmds)-1], 0)
+	s.beginBlock(ctx, r)
+	s.adapter.settle(ctx, []*request{r})
+	replies, err := r.blockReplies()
 	if errors.Is(err, redis.Nil) {
 		err = redis.TxFailedErr
 	} else if s.adapter.cluster != nil && redis.IsExecAbortError(err) {
@@ -146,38 +177,38 @@ func (s *session) runBlock(ctx context.Context, cmds []redis.Cmder) error {
 	return firstError(queued)
 }
 
-// runSpelledBlock runs a block whose MULTI and EXEC are commands of a plain pipeline. It returns how many commands that took.
-func (s *session) runSpelledBlock(ctx context.Context, table *table, cmds []redis.Cmder) int {
-	end := slices.IndexFunc(cmds, func(cmd redis.Cmder) bool { return cmd.Name() == "exec" })
-	if end < 0 {
-		_ = failAll(cmds, errOpenBlock)
-		return len(cmds)
+// answerSpelledBlock is for a block whose MULTI and EXEC are commands of a plain pipeline.
+func (r *request) answerSpelledBlock(multi, exec redis.Cmder) {
+	replies, err := r.blockReplies()
+	if r.stops > nothing {
+		_ = failAll(append([]redis.Cmder{multi, exec}, r.block.queued...), err)
+		return
 	}
-	queued := cmds[1:end]
-	replies, err := s.exec(ctx, table, queued)
-	replay([]byte("+OK\r\n"), cmds[0])
-	for _, cmd := range queued {
+	replay([]byte("+OK\r\n"), multi)
+	for _, cmd := range r.block.queued {
 		if cmd.Err() == nil {
 			replay([]byte("+QUEUED\r\n"), cmd)
 		}
 	}
-	if cmds[end].SetErr(err); err == nil {
-		replay(append(resp.AppendArray(nil, len(queued)), replies...), cmds[end])
+	if exec.SetErr(err); err == nil {
+		replay(append(resp.AppendCommandHeader(nil, len(r.commands)), replies...), exec)
 	}
-	return end + 1
 }
 
-// exec runs a block, and returns its commands' replies in wire form. A command that could not be queued gets its error.
-func (s *session) exec(ctx context.Context, table *table, queued []redis.Cmder) ([]byte, error) {
-	r := newBlock(ctx, table, s.takeGuards(), queued)
-	if mixesIDs(queued) {
-		return nil, errMixedIDs
+// beginBlock gives a block the session's guards, and refuses one that can't run.
+func (s *session) beginBlock(ctx context.Context, r *request) {
+	r.guard(ctx, s.takeGuards())
+	if mixesIDs(r.block.queued) {
+		r.refuse(errMixedIDs)
+	} else if s.adapter.cluster != nil && len(slices.Compact(slices.Clone(r.slots))) > 1 {
+		r.refuse(redis.ErrCrossSlot) // a node would redirect some of its commands, and so would the next
 	}
-	if s.adapter.cluster != nil && len(slices.Compact(slices.Clone(r.slots))) > 1 {
-		return nil, redis.ErrCrossSlot // a node would redirect some of its commands, and so would the next
-	}
-	s.adapter.settle(ctx, []*request{r})
-	return r.blockReplies()
+}
+
+// refuse ends a request for a mistake of its own, which stops nothing behind it.
+func (r *request) refuse(err error) {
+	r.result.SetErr(err)
+	r.settled = true
 }
 
 // failAll gives err to the commands that have no error of their own, and returns it.

@@ -43,6 +43,22 @@ func TestSessions(t *testing.T) {
 		})
 	}
 
+	t.Run("a full pool fails all of a pipeline or none", func(t *testing.T) {
+		pool := new(fullPool)
+		c := Adapt(redis.NewClient(&redis.Options{Addr: cluster.Gateway.Addr, Limiter: pool}))
+		defer c.Close()
+		c.RPush(ctx, "mail", "letter")
+		for round, want := range []error{redis.ErrPoolExhausted, nil} {
+			pool.countdown = round + 1
+			pipeline := c.Pipeline()
+			read, deleted := pipeline.LRange(ctx, "mail", 0, -1), pipeline.Del(ctx, "mail")
+			_, _ = pipeline.Exec(ctx) // its commands have the errors
+			if !errors.Is(read.Err(), want) || !errors.Is(deleted.Err(), want) || len(read.Val()) != round {
+				t.Errorf("with no connection for round %d: %v; %v", round+1, read, deleted)
+			}
+		}
+	})
+
 	t.Run("a refused SELECT keeps a Conn from the data", func(t *testing.T) {
 		conn := Adapt(gateway).Conn()
 		defer conn.Close()
@@ -70,3 +86,15 @@ func increment(t *testing.T, client redis.UniversalClient, key string) error {
 		}
 	}
 }
+
+// A fullPool denies one connection.
+type fullPool struct{ countdown int }
+
+func (p *fullPool) Allow() error {
+	if p.countdown--; p.countdown == 0 {
+		return redis.ErrPoolExhausted
+	}
+	return nil
+}
+
+func (*fullPool) ReportResult(error) {}

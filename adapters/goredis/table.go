@@ -2,8 +2,7 @@ package goredis
 
 import (
 	"context"
-	"encoding"
-	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -31,6 +29,7 @@ type table struct {
 type spec struct {
 	first, last, step                       int
 	movable, readOnly, fast, hasSubcommands bool
+	writes, grows, blocks, publishes        bool
 }
 
 func (t *table) add(entries []resp.Value) {
@@ -43,6 +42,7 @@ func (t *table) add(entries []resp.Value) {
 			return slices.ContainsFunc(fields[2].Elements, func(v resp.Value) bool { return v.Text() == flag })
 		}
 		s := &spec{readOnly: has("readonly"), fast: has("fast"), hasSubcommands: len(fields[9].Elements) > 0}
+		s.writes, s.grows, s.blocks, s.publishes = has("write"), has("denyoom"), has("blocking"), strings.HasSuffix(fields[0].Text(), "publish")
 		if !has("pubsub") { // a channel is no key
 			s.first, s.last, s.step, s.movable = int(fields[3].Int), int(fields[4].Int), int(fields[5].Int), has("movablekeys")
 		}
@@ -93,7 +93,7 @@ func movableKeyPositions(args []any) (first, last, step int) {
 	name, countAt, step := strings.ToLower(text(args[0])), 1, 1
 	switch {
 	case strings.HasPrefix(name, "xread"):
-		first = streamsAt(args) + 1
+		first = optionAt(args, "streams") + 1
 		return first, (first+len(args))/2 - 1, step
 	case strings.HasPrefix(name, "eval"), strings.HasPrefix(name, "fcall"), strings.HasPrefix(name, "b"):
 		countAt = 2 // behind a script or a timeout
@@ -107,38 +107,15 @@ func movableKeyPositions(args []any) (first, last, step int) {
 	return countAt + 1, countAt + count*step, step
 }
 
-// streamsAt returns the position of the option STREAMS. A group or a consumer may have that name too.
-func streamsAt(args []any) (at int) {
-	for at = 1; at < len(args) && !strings.EqualFold(text(args[at]), "streams"); at++ {
+// optionAt returns the position of an option of XREAD or XREADGROUP, or else the end. A group or a consumer may have its name too.
+func optionAt(args []any, option string) (at int) {
+	for at = 1; at < len(args) && !strings.EqualFold(text(args[at]), option); at++ {
 		if strings.EqualFold(text(args[at]), "group") {
 			at += 2
 		}
 	}
 	return at
 }
-
-// text returns an argument as go-redis sends it.
-func text(arg any) string {
-	switch arg := arg.(type) {
-	case string:
-		return arg
-	case []byte:
-		return string(arg)
-	case *string:
-		if arg == nil {
-			return ""
-		}
-		return *arg
-	case float64:
-		return strconv.FormatFloat(arg, 'f', -1, 64)
-	case encoding.BinaryMarshaler:
-		data, _ := arg.MarshalBinary() // go-redis reports the error as it sends the command
-		return string(data)
-	}
-	return fmt.Sprint(arg)
-}
-
-func slotOf(key any) clustermap.Slot { return clustermap.SlotOf([]byte(text(key))) }
 
 // table returns the server's commands. It waits for them only if it has none, or none with one of these names.
 func (a *adapter) table(ctx context.Context, cmds []redis.Cmder) (*table, error) {
@@ -157,7 +134,7 @@ func (a *adapter) table(ctx context.Context, cmds []redis.Cmder) (*table, error)
 	for {
 		select {
 		case learned := <-a.learning.DoChan("", learn):
-			if _, hasDeadline := ctx.Deadline(); hasDeadline && isTransient(learned.Err) {
+			if _, hasDeadline := ctx.Deadline(); hasDeadline && verdictOf(learned.Err).isTransient() {
 				continue
 			}
 			return learned.Val.(*table), learned.Err
@@ -167,7 +144,7 @@ func (a *adapter) table(ctx context.Context, cmds []redis.Cmder) (*table, error)
 	}
 }
 
-// learn asks any server for its commands and the cluster's time.
+// learn asks any server for its commands, and for what the user may know of the cluster.
 func (a *adapter) learn(ctx context.Context) (*table, error) {
 	commands, err := a.askAny(ctx, "COMMAND")
 	if err != nil {
@@ -176,8 +153,27 @@ func (a *adapter) learn(ctx context.Context) (*table, error) {
 	if now, err := a.askAny(ctx, "TALLOW", "TIME"); err == nil && now.Int > 0 {
 		a.clock.set(now.Int)
 	}
+	if info, err := a.askAny(ctx, "INFO", "tallow", "gateway"); err == nil {
+		a.takeInfo(info.Text())
+	}
+	if a.cluster != nil {
+		_, _ = a.partitionCount(ctx) // a walk reports the error
+	}
 	t := &table{specs: map[string]*spec{}, learnedAt: time.Now()}
 	t.add(commands.Elements)
 	a.commands.Store(t)
 	return t, nil
+}
+
+var infoField = regexp.MustCompile(`(?m)^cluster_(id_retention_milliseconds|partitions):([1-9]\d{0,11})\r`)
+
+func (a *adapter) takeInfo(info string) {
+	for _, field := range infoField.FindAllStringSubmatch(info, -1) {
+		value, _ := strconv.ParseInt(field[2], 10, 64) // it has few digits
+		if field[1] == "partitions" {
+			a.partitionTotal.Store(value)
+		} else {
+			a.retention.Store(value * int64(time.Millisecond))
+		}
+	}
 }

@@ -3,7 +3,6 @@ package goredis
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/redis/go-redis/v9"
 
@@ -51,7 +50,8 @@ func (a *adapter) partitions(ctx context.Context) (all keyspace.Partitions, err 
 				args = append(args, word)
 			}
 			slot, _ := id.Slots(count)
-			requests[i] = &request{result: redis.NewRawCmd(ctx, args...), slots: []clustermap.Slot{slot}}
+			requests[i] = newOwn(ctx, args...)
+			requests[i].slots = []clustermap.Slot{slot}
 		}
 		return a.ask(ctx, requests...)
 	}
@@ -77,7 +77,7 @@ func (a *adapter) partitionCount(ctx context.Context) (int, error) {
 
 // askAny sends a command of the adapter's own to any server.
 func (a *adapter) askAny(ctx context.Context, args ...any) (resp.Value, error) {
-	replies, err := a.ask(ctx, &request{result: redis.NewRawCmd(ctx, args...)})
+	replies, err := a.ask(ctx, newOwn(ctx, args...))
 	if err != nil {
 		return resp.Value{}, err
 	}
@@ -86,7 +86,7 @@ func (a *adapter) askAny(ctx context.Context, args ...any) (resp.Value, error) {
 
 // ask settles requests whose results are raw, and returns their replies.
 func (a *adapter) ask(ctx context.Context, requests ...*request) (replies []resp.Value, err error) {
-	a.settle(ctx, slices.Clone(requests))
+	a.settle(ctx, requests)
 	replies = make([]resp.Value, len(requests))
 	for i, r := range requests {
 		raw, err := r.result.(*redis.RawCmd).Result()

@@ -38,6 +38,12 @@ const queueAll = (commands, queue) =>
 /** @type {(on: object, key: string) => unknown} */
 const runOwnScript = (on, key) => /** @type {{own(key: string): unknown}} */ (on).own(key);
 
+/** @type {(push: (value: Buffer) => Promise<unknown>) => Promise<unknown[]>} */
+function pushLetters(push) {
+  const scratch = Buffer.alloc(1);
+  return Promise.all(["A", "B", "C"].map((letter) => push(scratch.fill(letter))));
+}
+
 /** @type {(options?: import("ioredis").RedisOptions) => Redis} */
 function connectIoredis(options = {}) {
   const { keyPrefix, enableAutoPipelining, lazyConnect, ...redisOptions } = options;
@@ -97,6 +103,30 @@ function ioredis() {
       return [new Set(scanned).size, (await client.keys("*")).length, await client.dbsize()];
     },
     flush: async () => [await client.flushall()],
+    delete: async (_, [keys = []]) => [await client.del(...keys)],
+    race: async (_, commands) => [await Promise.race(commands.map((command) => client.call(...command)))],
+    reuse: (key) => pushLetters((value) => client.call("RPUSH", key, value)),
+    async derived(key) {
+      const derived = isCluster ? /** @type {Cluster} */ (/** @type {unknown} */ (client)).nodes("master") : [client.duplicate()];
+      return Promise.all(derived.map((each) => each.incr(key)));
+    },
+    async disconnect(key) {
+      const other = client.duplicate().on("error", logError);
+      await other.ping();
+      const counted = other.incr(key);
+      other.disconnect();
+      return [await counted];
+    },
+    async script(key, commands) {
+      client.defineCommand("own", { numberOfKeys: 1, lua: commands[0]?.[1] ?? "" });
+      return [await runOwnScript(client, key)];
+    },
+    scriptInBlock(key, commands) {
+      if (!("own" in client)) client.defineCommand("own", { numberOfKeys: 1, lua: commands[0]?.[1] ?? "" });
+      const block = client.multi();
+      runOwnScript(block, key);
+      return run(block, []);
+    },
     async scripts(key, commands) {
       client.defineCommand("own", { numberOfKeys: 1, lua: commands[0]?.[1] ?? "" });
       const [alone, pipeline] = [await runOwnScript(client, key), client.pipeline()];
@@ -173,9 +203,20 @@ async function nodeRedis() {
   };
   /** @type {(error: Error) => unknown[]} */
   const stopped = (error) => [error instanceof WatchError ? "conflict" : error];
+  /** @type {(commands: Command[]) => Promise<NodeRedis>} */
+  const withScript = async (commands) => {
+    const own = defineScript({
+      SCRIPT: commands[0]?.[1] ?? "",
+      NUMBER_OF_KEYS: 1,
+      parseCommand: (/** @type {import("redis").CommandParser} */ parser, /** @type {string} */ name) => parser.pushKey(name),
+      transformReply: String,
+    });
+    return forNodeRedis.adapt(await connectNodeRedis({ scripts: { own } }), { timeout });
+  };
   return {
     calls: (_, commands) => Promise.all(commands.map((command) => call(command).catch((/** @type {Error} */ error) => error))),
     pipeline: (_, commands) => batch(commands).execAsPipeline(),
+    wholePipeline: (_, commands) => batch(commands).execAsPipeline(),
     block: (_, commands) => batch(commands).exec(),
     async watched(key, [between, ...commands]) {
       await (isCluster ? call(["WATCH", key]) : client.watch(key));
@@ -187,6 +228,27 @@ async function nodeRedis() {
       await node.watch(key);
       if (between) await call(between);
       return batch(commands, node).exec().catch(stopped);
+    },
+    async watchedAtNodeOnly(key, [between, ...commands]) {
+      await (await cluster.getNodeClientForKey(key)).watch(key);
+      if (between) await call(between);
+      return batch(commands).exec().catch(stopped);
+    },
+    delete: async (_, [keys = []]) => [await client.del(keys)],
+    race: async (_, commands) => [await Promise.race(commands.map(call))],
+    reuse: (key) => pushLetters((value) => client.rPush(key, value)),
+    async derived(key) {
+      if (isCluster) return [await (await cluster.getNodeClientForKey(key)).incr(key)];
+      const pool = client.createPool({ maximum: 1, acquireTimeout: 0 }).on("error", logError);
+      await pool.connect();
+      const other = forIoredis.withRequestId("malformed", () => pool.get(key)); // the next waits for its client
+      return (await Promise.all([other, pool.incr(key), pool.multi().incr(`${key}block`).exec()])).slice(1);
+    },
+    script: async (key, commands) => [await runOwnScript(await withScript(commands), key)],
+    async scriptInBlock(key, commands) {
+      const block = (await withScript(commands)).multi();
+      runOwnScript(block, key);
+      return block.exec();
     },
     async blocksAtNode(key, [between, ...commands]) {
       const node = /** @type {NodeRedis} */ (await cluster.getNodeClientForKey(key));
@@ -203,13 +265,7 @@ async function nodeRedis() {
     },
     flush: async () => [await client.flushAll()],
     async scripts(key, commands) {
-      const own = defineScript({
-        SCRIPT: commands[0]?.[1] ?? "",
-        NUMBER_OF_KEYS: 1,
-        parseCommand: (/** @type {import("redis").CommandParser} */ parser, /** @type {string} */ name) => parser.pushKey(name),
-        transformReply: String,
-      });
-      const scripted = forNodeRedis.adapt(await connectNodeRedis({ scripts: { own } }), { timeout });
+      const scripted = await withScript(commands);
       const [alone, multi] = [await runOwnScript(scripted, key), scripted.multi()];
       queueAll([...commands, ...commands], () => runOwnScript(multi, key));
       return [alone, ...(await multi.execAsPipeline())];

@@ -67,6 +67,12 @@ async def tour(client: Any, key: str) -> str:
     replies += await done(piped.lrange(items, 0, -1).lpop(items).execute(False))
     bad = client.pipeline(transaction=False).incr(count).lrange(items, 0, -1)
     replies.append(await caught(bad.set(text, None).execute))
+    if MODE == "cluster":
+        crossed = await caught(client.rename, "spread:a", "spread:b")
+        replies.append(isinstance(crossed, redis.exceptions.RedisClusterException))
+    if MODE == "cluster" and LIBRARY.endswith("asyncio"):
+        split = client.pipeline().mset_nonatomic({"spread:a": 1, "spread:b": 2})
+        replies += await split.delete("spread:a", "spread:b").execute()
     block = client.pipeline(transaction=True)
     if MODE == "cluster":
         await done(block.incr(count).discard())
@@ -82,6 +88,22 @@ async def queued(pipeline: Any, commands: list[list[str]], ids: list[str]) -> An
     for command in commands[len(ids) :]:
         pipeline.execute_command(*command)
     return await done(pipeline.execute(raise_on_error=False))
+
+
+async def cancel_worker(client: Any, key: str) -> list[Any]:
+    """Return what a worker has popped, once it has been cancelled."""
+    jobs = []
+
+    async def work() -> None:
+        while True:
+            jobs.append(await client.blpop(key))
+
+    worker = asyncio.create_task(work())
+    while await client.exists(key):
+        await asyncio.sleep(0.01)
+    worker.cancel()
+    await asyncio.wait([worker])
+    return jobs
 
 
 async def obey(client: Any, order: dict[str, Any]) -> Any:
@@ -112,6 +134,27 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
             alone, pipeline = await done(script([key])), client.pipeline(False)
             twice = [["EVALSHA", script.sha, "1", key]] * 2
             return [alone, *await queued(pipeline, twice, order["IDs"])]
+        case "script":
+            return [await done(client.register_script(commands[0][1])([key]))]
+        case "scriptInBlock":
+            block = client.pipeline(transaction=True)
+            await done(client.register_script(commands[0][1])([key], client=block))
+            return await done(block.execute())
+        case "wholePipeline":
+            pipeline = client.pipeline(transaction=False)
+            for command in commands:
+                pipeline.execute_command(*command)
+            return await done(pipeline.execute())
+        case "delete":
+            return [await done(client.delete(*commands[0]))]
+        case "derived":
+            derived = (
+                client.client() if MODE == "gateway" else client.get_node_from_key(key)
+            )
+            derived = getattr(derived, "redis_connection", derived)
+            return [await done(derived.execute_command("INCR", key))]
+        case "cancel":
+            return await cancel_worker(client, key)
         case "flush":
             flushed = await done(client.flushall())
             return list(flushed.values()) if MODE == "cluster" else [flushed]

@@ -9,8 +9,10 @@ export function adapt<Client extends object>(client: Client, options?: Options):
 /** Has the writes that `work` makes carry `id`, for an event that may be handled twice. An ID serves one write or block for each key. */
 export function withRequestId<Result>(id: string, work: () => Result): Result;
 
-/** A write may have taken effect, or may yet. Repeat it under `withRequestId` to learn which. */
+/** A write may have taken effect, or may yet. Repeat the call under `withRequestId` to learn which. */
 export class UnknownError extends Error {
-  /** A FLUSHALL has none, and is simply repeated. */
+  /** There is none if no ID makes a repeat safe. */
   requestId: string | undefined;
+  /** The error of a whole pipeline has each command's untransformed reply, or its error. */
+  results: unknown[] | undefined;
 }

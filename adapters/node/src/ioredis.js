@@ -1,16 +1,19 @@
 // The adapter for ioredis. It takes each command once the library has applied its options, such as keyPrefix.
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { Command, Redis, ReplyError } from "ioredis";
-import { callersId, noteId, queuedIds } from "./request.js";
+import { callersId, noteId, queuedIds } from "./ids.js";
+import { Batch } from "./request.js";
 import { Session } from "./session.js";
 
-export { UnknownError, withRequestId } from "./request.js";
+export { withRequestId } from "./ids.js";
+export { UnknownError } from "./verdict.js";
 
 /** @import {Cluster} from "ioredis" */
 /** @import {Address, Library, Link} from "./servers.js" */
 /** @import {Args} from "./table.js" */
 
-/** @typedef {(command: Command, stream?: unknown) => unknown} Send */
+/** @typedef {(command: Command, stream?: object) => unknown} Send */
 /** @typedef {Record<"pipeline" | "multi" | "duplicate", (...args: unknown[]) => object> & {sendCommand: Send}} Methods */
 /** @typedef {{isCluster: boolean, _queue: Command[], sendCommand: Send}} Pipeline */
 /** @typedef {{manuallyClosing: boolean, natMapper(address: Address): Address}} ClusterInternals */
@@ -22,6 +25,13 @@ const ErrorReply = ReplyError; // eslint-disable-line @typescript-eslint/no-unsa
 const adapted = new WeakSet();
 /** @type {WeakSet<Command>} The commands that have been left to the library. */
 const passedOn = new WeakSet();
+/** @type {WeakMap<object, Batch>} A pipeline gives all its commands one stream. */
+const batches = new WeakMap();
+
+/** How long a disconnection waits for the writes before it. */
+const longestFlush = 2000;
+/** The options of a connection that the adapter opens. */
+const ownOptions = { retryStrategy: null, enableOfflineQueue: true, enableReadyCheck: false, lazyConnect: false, disconnectTimeout: 0 };
 
 /**
  * @template {Redis | Cluster} Client
@@ -31,11 +41,58 @@ const passedOn = new WeakSet();
  */
 export function adapt(client, options) {
   if (adapted.has(client)) return client;
-  adapted.add(client);
-  const methods = /** @type {Methods} */ (/** @type {unknown} */ (client));
-  const sendCommand = methods.sendCommand.bind(client);
-  const library = client.isCluster ? clusterLibrary(/** @type {Cluster} */ (client)) : gatewayLibrary(/** @type {Redis} */ (client), sendCommand);
+  const library = client.isCluster ? clusterLibrary(/** @type {Cluster} */ (client)) : gatewayLibrary(/** @type {Redis} */ (client));
   const session = new Session(library, options);
+  takeCalls(client, session, (duplicate) => adapt(/** @type {Client} */ (duplicate), options));
+  flushBeforeDisconnect(client, session);
+  if (client.isCluster) adaptCluster(/** @type {Cluster} */ (client), session);
+  return client;
+}
+
+/** @type {(cluster: Cluster, session: Session) => void} */
+function adaptCluster(cluster, session) {
+  const quit = /** @type {(callback: unknown) => Promise<"OK">} */ (cluster.quit.bind(cluster));
+  cluster.quit = (/** @type {unknown} */ callback = undefined) => session.drain().then(() => quit(callback));
+  cluster.on("end", () => session.close());
+
+  /** @type {(node: object) => Redis} */
+  const adaptNode = (node) => {
+    if (!adapted.has(node)) takeCalls(/** @type {Redis} */ (node), new Session(session.library, undefined, session), adaptNode);
+    return /** @type {Redis} */ (node);
+  };
+  const nodes = cluster.nodes.bind(cluster);
+  cluster.nodes = (role) => nodes(role).map(adaptNode);
+}
+
+/**
+ * The library has written a command by the time that the next line disconnects, and the server then runs it.
+ * @type {(client: Redis | Cluster, session: Session) => void}
+ */
+function flushBeforeDisconnect(client, session) {
+  const methods = methodsOf(client);
+  const [disconnect, sendCommand] = [client.disconnect.bind(client), methods.sendCommand];
+  client.disconnect = (reconnect) => {
+    const flushed = !reconnect && client.status === "ready" ? session.flush() : undefined;
+    if (!flushed) return disconnect(reconnect);
+    methods.sendCommand = (command) => {
+      command.reject(session.library.closed());
+      return command.promise;
+    };
+    void Promise.race([flushed, sleep(longestFlush, undefined, { ref: false })]).then(() => {
+      methods.sendCommand = sendCommand;
+      disconnect();
+    });
+  };
+}
+
+/** @type {(client: object) => Methods} */
+const methodsOf = (client) => /** @type {Methods} */ (client);
+
+/** @type {(client: Redis | Cluster, session: Session, adaptDuplicate: (duplicate: object) => object) => void} */
+function takeCalls(client, session, adaptDuplicate) {
+  adapted.add(client);
+  const methods = methodsOf(client);
+  const sendCommand = methods.sendCommand.bind(client);
 
   // The adapter batches commands itself. The library's batches would all take the first caller's request ID.
   client.options.enableAutoPipelining = false;
@@ -44,8 +101,9 @@ export function adapt(client, options) {
     // The library brings a command here again when it empties its offline queue.
     const isBack = command instanceof SingleAttempt || passedOn.has(command);
     if (isBack || (client.status === "connect" && !stream && isHandshake(command))) return sendCommand(command);
-    // A defined script chooses between EVAL and EVALSHA as it is written.
-    if (command.name === "evalsha") command.toWritable(client);
+    // A defined script takes its text if it is written to a socket that is new to it. Without that it could fail in a block, or lose its turn.
+    if (command.name === "evalsha") command.toWritable({});
+    if (stream && !batches.has(stream)) batches.set(stream, new Batch(true));
     const passOn = () => {
       passedOn.add(command);
       sendCommand(command);
@@ -53,7 +111,7 @@ export function adapt(client, options) {
     };
     const args = [command.name, .../** @type {Args} */ (command.args)];
     noteId(args, queuedIds.get(command));
-    session.send(args, undefined, passOn, stream !== undefined).then(
+    session.send(args, undefined, passOn, stream && batches.get(stream)).then(
       (reply) => {
         if (passedOn.has(command)) return;
         command.setReplyContext(replyContextOf(client));
@@ -74,14 +132,7 @@ export function adapt(client, options) {
   }
 
   const duplicate = methods.duplicate.bind(client);
-  methods.duplicate = (...args) => adapt(/** @type {Client} */ (duplicate(...args)), options);
-
-  if (client.isCluster) {
-    const quit = /** @type {(callback: unknown) => Promise<"OK">} */ (client.quit.bind(client));
-    client.quit = (/** @type {unknown} */ callback = undefined) => session.drain().then(() => quit(callback));
-    client.on("end", () => session.close());
-  }
-  return client;
+  methods.duplicate = (...args) => adaptDuplicate(duplicate(...args));
 }
 
 /** @param {Pipeline} pipeline */
@@ -111,42 +162,52 @@ const replies = {
   isDeclined: (/** @type {Error} */ error) => /enableOfflineQueue|subscriber mode/.test(error.message),
   status: (/** @type {string} */ text) => Buffer.from(text),
   error: (/** @type {string} */ text) => new ErrorReply(text),
+  closed: () => new Error("Connection is closed."),
+  aborted: () => new Error("The command was aborted"),
 };
 
-/** @type {(client: Redis, sendCommand: Send) => Library} */
-function gatewayLibrary(client, sendCommand) {
-  const gateway = linkOver(client, sendCommand, (isSilent) => {
-    if (isSilent && client.status === "ready") client.stream.destroy();
-  });
-  return { ...replies, gateway, isClosed: () => client.status === "end" };
+/** @type {(client: Redis) => Library} */
+function gatewayLibrary(client) {
+  const duplicate = client.duplicate.bind(client);
+  // A reply that is still due would hold up the next round.
+  const link = linkOver(client, (socket) => socket === client.stream && client.status === "ready" && client.stream.destroy());
+  const another = () => ownLink(duplicate(ownOptions).on("error", () => undefined));
+  return { ...replies, gateway: { ...link, another }, isClosed: () => client.status === "end" };
 }
 
 /** @type {(client: Cluster) => Library} */
 function clusterLibrary(client) {
   const internals = /** @type {ClusterInternals} */ (/** @type {unknown} */ (client));
+  const nodes = client.nodes.bind(client);
   return {
     ...replies,
     isClosed: () => client.status === "end" || client.status === "disconnecting" && internals.manuallyClosing,
     cluster: {
       seeds() {
         if (client.status === "wait") client.connect().catch(() => undefined); // it reports that as an event
-        return client.nodes().map(({ options: { host = "localhost", port = 6379 } }) => ({ host, port }));
+        return nodes().map(({ options: { host = "localhost", port = 6379 } }) => ({ host, port }));
       },
       map: (address) => internals.natMapper(address),
       connect(address) {
         // A seed's URL may have brought a password.
-        const { username, password } = client.nodes().find(({ options }) => options.password)?.options ?? {};
-        const own = { retryStrategy: null, enableOfflineQueue: true, enableReadyCheck: false, lazyConnect: false, disconnectTimeout: 0 };
-        const node = new Redis({ username, password, ...client.options.redisOptions, ...address, ...own });
+        const { username, password } = nodes().find(({ options }) => options.password)?.options ?? {};
+        const node = new Redis({ username, password, ...client.options.redisOptions, ...address, ...ownOptions });
         node.on("error", (error) => client.emit("node error", error, `${address.host}:${String(address.port)}`));
-        return linkOver(node, (command) => node.sendCommand(command), () => node.disconnect());
+        return ownLink(node);
       },
     },
   };
 }
 
-/** @type {(connection: Redis, sendCommand: Send, drop: Link["drop"]) => Link} */
-function linkOver(connection, sendCommand, drop) {
+/** @type {(connection: Redis) => Link} */
+const ownLink = (connection) => linkOver(connection, () => connection.disconnect());
+
+/** @typedef {{isDropped: boolean, socket?: object}} Round It has a socket once some of it has been written. */
+
+/** @type {(connection: Redis, drop: (socket: object | undefined) => unknown) => Link} */
+function linkOver(connection, drop) {
+  const sendCommand = methodsOf(connection).sendCommand.bind(connection);
+  /** @type {Round} */
   let round = { isDropped: false };
   return {
     send(commands) {
@@ -161,9 +222,10 @@ function linkOver(connection, sendCommand, drop) {
       socket?.uncork();
       return replies;
     },
-    drop(isSilent) {
+    wasSent: () => round.socket !== undefined,
+    drop() {
       round.isDropped = true;
-      drop(isSilent);
+      drop(round.socket);
     },
   };
 }
@@ -174,7 +236,7 @@ class SingleAttempt extends Command {
 
   /**
    * @param {Args} args
-   * @param {{isDropped: boolean}} round
+   * @param {Round} round
    */
   constructor(args, round) {
     // The library transforms the arguments of a name in lower case, and these have been through that.
@@ -185,10 +247,10 @@ class SingleAttempt extends Command {
   /** @param {object} socket */
   toWritable(socket) {
     if (this.#isWritten || this.round.isDropped) {
-      this.reject(new Error("Connection is closed."));
+      this.reject(replies.closed());
       return "*1\r\n$4\r\nPING\r\n";
     }
-    this.#isWritten = true;
+    [this.#isWritten, this.round.socket] = [true, socket];
     return super.toWritable(socket);
   }
 

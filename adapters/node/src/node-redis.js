@@ -1,11 +1,15 @@
 // The adapter for node-redis. It takes each command once the library has applied its options, such as keyPrefix.
 
-import { ClientClosedError, ClientOfflineError, createClient, ErrorReply, RESP_TYPES, SimpleError, WatchError } from "redis";
-import { callersId, noteId, UnknownError } from "./request.js";
+import { errorMonitor } from "node:events";
+import { AbortError, ClientClosedError, ClientOfflineError, createClient, ErrorReply, RESP_TYPES, SimpleError, WatchError } from "redis";
+import { doubtOfCall } from "./failures.js";
+import { callersId, noteId } from "./ids.js";
+import { Batch } from "./request.js";
 import { Session } from "./session.js";
-import { slotOf } from "./table.js";
+import { split } from "./split.js";
 
-export { UnknownError, withRequestId } from "./request.js";
+export { withRequestId } from "./ids.js";
+export { UnknownError } from "./verdict.js";
 
 /** @import {CallOptions} from "./request.js" */
 /** @import {Address, Library, Link} from "./servers.js" */
@@ -18,24 +22,28 @@ export { UnknownError, withRequestId } from "./request.js";
  * @typedef {(reply: unknown, preserve: unknown, typeMapping: unknown) => unknown} Transform
  * @typedef {(client: object, options: CallOptions | undefined) => Promise<unknown>} Run
  * @typedef {(...params: unknown[]) => unknown} Method
- * @typedef {{addCommand: Method} & Record<string, Method>} Batch
+ * @typedef {{addCommand: Method} & Record<string, Method>} Multi
+ * @typedef {Record<string, {SHA1: string, SCRIPT: string}>} Scripts
  * @typedef {{args: Args}[]} Queue
  * @typedef {Record<"close" | "quit" | "QUIT" | "destroy" | "disconnect", (() => unknown) | undefined>} Closers
  * @typedef {Closers & {isOpen: boolean, _commandOptions?: CallOptions, _keyPrefix: unknown, duplicate: (this: object, overrides?: object) => object}} Common
  * @typedef {Common & {
- *   options: {commandsQueueMaxLength?: number, scripts?: object}, isReady: boolean, isWatching: boolean, UNWATCH(): Promise<unknown>, sendCommand: Send,
+ *   options: {commandsQueueMaxLength?: number, disableOfflineQueue?: boolean, scripts?: Scripts, socket?: object}, createPool(options: unknown): {_self: Pool},
+ *   isReady: boolean, isWatching: boolean, UNWATCH(): Promise<unknown>, sendCommand: Send,
  *   _executeMulti(this: Common, commands: {args: Args}[]): Promise<unknown>,
  *   _executePipeline(this: Common, commands: {args: Args}[]): Promise<unknown>,
- *   _resetDesyncedConnection(error: Error): void, MULTI(this: Common): Batch, multi: Client["MULTI"],
+ *   _resetDesyncedConnection(error: Error): void, MULTI(this: Common): Multi, multi: Client["MULTI"],
  * }} Client
  * @typedef {Common & {
- *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts"> & {scripts?: object}, masters: (Address & {address: string})[],
- *   Multi: new (...args: unknown[]) => Batch, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
+ *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts"> & {scripts?: Scripts}, masters: (Address & {address: string})[],
+ *   Multi: new (...args: unknown[]) => Multi, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
  *   nodeClient(node: unknown): Promise<{_self: Client}>, getNodeClientForKey(...args: unknown[]): Promise<{_self: Client}>,
  *   emit(event: string, ...args: unknown[]): void,
  *   _execute(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, run: Run, ...rest: unknown[]): Promise<unknown>,
  *   _executeWithPolicies(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, makeRun: (parser: Parser) => Run): Promise<unknown>,
  * }} Cluster
+ * @typedef {{execute(work: (client: object) => unknown): Promise<unknown>, MULTI(this: object): Multi, multi: Pool["MULTI"], Multi: Cluster["Multi"]}} Pool
+ * @typedef {import("redis").RedisClientType} Connection
  */
 
 /** @type {WeakSet<object>} */
@@ -73,13 +81,43 @@ export function adapt(client, options) {
 /** @type {(self: Client, options?: import("./index.js").Options) => Session} */
 function adaptClient(self, adapterOptions) {
   if (self.options.commandsQueueMaxLength) throw new TypeError("commandsQueueMaxLength could cut a block short, so the adapter can't work with it");
-  const sendCommand = self.sendCommand.bind(self);
-  const gateway = linkOver(sendCommand, (isSilent) => {
+  const connection = /** @type {Connection} */ (/** @type {unknown} */ (self));
+  const link = linkOver(connection, (isSilent) => {
     if (isSilent && self.isReady) self._resetDesyncedConnection(new Error("the server is silent"));
   });
-  const session = new Session({ ...replies, gateway, isClosed: () => !self.isOpen }, adapterOptions);
+  const another = () => ownLink(self.options, () => undefined);
+  const session = new Session({ ...replies, gateway: { ...link, another }, isClosed: () => !self.isOpen }, adapterOptions);
   takeCalls(self, session);
+  const createPool = self.createPool.bind(self);
+  self.createPool = (options) => {
+    const pool = createPool(options);
+    adaptPool(pool._self, self.options.scripts, adapterOptions);
+    return pool;
+  };
   return session;
+}
+
+/** @type {(self: Pool, scripts: Scripts | undefined, options?: import("./index.js").Options) => void} */
+function adaptPool(self, scripts, adapterOptions) {
+  const [execute, multi] = [self.execute.bind(self), self.multi];
+  self.execute = (work) => {
+    const id = callersId.getStore(); // work that has waited for a client starts in the scope of another's
+    return callersId.run(undefined, () => execute((client) => callersId.run(id, () => work(adapt(client, adapterOptions)))));
+  };
+  self.multi = self.MULTI = function () {
+    return keepingIds(scripts, (prepare) => {
+      /** @typedef {(queue: Queue) => unknown} Execute */
+      const Multi = class extends self.Multi {
+        /** @param {[Execute, Execute, ...unknown[]]} params */
+        constructor(...[asBlock, asPipeline, ...rest]) {
+          super((/** @type {Queue} */ queue) => asBlock(prepare(queue)), (/** @type {Queue} */ queue) => asPipeline(prepare(queue)), ...rest);
+        }
+      };
+      const maker = { Multi };
+      Object.setPrototypeOf(maker, this);
+      return multi.call(maker);
+    });
+  };
 }
 
 /** @type {(self: Client, session: Session) => void} */
@@ -105,7 +143,8 @@ function takeCalls(self, session) {
     return send(session, args, merged, () => sendCommand(args, merged));
   };
   self._executePipeline = function (commands) {
-    return repliesOf(commands.map(({ args }) => self.sendCommand.call(this, args)));
+    const options = { ...this._commandOptions };
+    return sendAll(session, commands.map(({ args }) => args), options, (args) => sendCommand(args, options));
   };
   self._executeMulti = function (commands) {
     const replies = runBlock(session, commands, this._commandOptions);
@@ -118,7 +157,8 @@ function takeCalls(self, session) {
 
 /**
  * Makes a batch that notes the ID in whose scope each command is queued. `make` gets what gives the queue those IDs.
- * @type {(scripts: object | undefined, make: (withIds: (queue: Queue) => Queue) => Batch) => Batch}
+ * Its defined scripts go with their text, so that none can be missing in its turn.
+ * @type {(scripts: Scripts | undefined, make: (withIds: (queue: Queue) => Queue) => Multi) => Multi}
  */
 function keepingIds(scripts, make) {
   /** @type {(string | undefined)[]} */
@@ -126,6 +166,8 @@ function keepingIds(scripts, make) {
   const batch = make((queue) =>
     queue.map(({ args }, i) => {
       const own = [...args]; // the caller may use its array again under another ID
+      const script = Object.values(scripts ?? {}).find(({ SHA1 }) => SHA1 === own[1] && /^EVALSHA/.test(String(own[0])));
+      if (script) own.splice(0, 2, String(own[0]).replace("SHA", ""), script.SCRIPT);
       noteId(own, ids[i]);
       return { args: own };
     }),
@@ -143,25 +185,38 @@ function keepingIds(scripts, make) {
 }
 
 /**
- * A pipeline has only one error, which must not hide a write that is in doubt.
- * @type {(calls: Promise<unknown>[]) => Promise<unknown[]>}
+ * Runs the commands of one call. That has only one error, which must not hide a write that has or may have run.
+ * @type {(session: Session, commands: Args[], options: CallOptions | undefined, passOn?: (args: Args) => unknown) => Promise<unknown[]>}
  */
-function repliesOf(calls) {
-  return Promise.all(calls).catch(async (/** @type {unknown} */ first) => {
-    const outcomes = await Promise.all(calls.map((call) => call.catch((/** @type {unknown} */ error) => error)));
-    throw outcomes.find((outcome) => outcome instanceof UnknownError) ?? first;
-  });
+async function sendAll(session, commands, options, passOn) {
+  refuseBad(session, commands);
+  const batch = new Batch();
+  const calls = commands.map((args) => session.send(args, options, passOn && (() => passOn(args)), batch));
+  const results = await Promise.all(calls.map((call) => call.catch((/** @type {unknown} */ error) => error)));
+  const error = results.find((result) => result instanceof Error);
+  if (!error) return results;
+  const doubt = doubtOfCall(batch.requests);
+  throw doubt ? Object.assign(doubt, { results }) : error;
 }
 
-/** Is thrown through the library's code for a command that the library must route itself. */
-const keyless = new Error("the command has no key");
+/** Its reason is thrown through the library's code for a command that the library must route itself. */
+const keyless = { reason: new Error("the command has no key") };
+
+/** @param {unknown} reply */
+function unlessKeyless(reply) {
+  if (reply === keyless) throw keyless.reason;
+  return reply;
+}
 
 /** @type {(self: Cluster, options?: import("./index.js").Options) => Session} */
 function adaptCluster(self, adapterOptions) {
   const session = new Session({ ...replies, cluster: nodesOf(self), isClosed: () => !self.isOpen }, adapterOptions);
 
   /** @type {Send} */
-  const sendCommand = (args, options) => send(session, args, options, () => Promise.reject(keyless));
+  const sendCommand = (args, options) => {
+    const { parts = [], merge } = refusalOf(session, args) ? {} : (split(args) ?? {});
+    return parts.length > 1 ? sendAll(session, parts, options).then(merge) : send(session, args, options, () => keyless).then(unlessKeyless);
+  };
   /** It stands in for the client of a node. */
   const node = {
     sendCommand,
@@ -181,17 +236,13 @@ function adaptCluster(self, adapterOptions) {
   /** @type {(run: Run, options: CallOptions | undefined, otherwise: () => Promise<unknown>) => Promise<unknown>} */
   const runHere = (run, options, otherwise) =>
     run(node, options).catch((/** @type {unknown} */ error) => {
-      if (error !== keyless) throw error;
+      if (error !== keyless.reason) throw error;
       return otherwise();
     });
 
-  // The library splits a command with keys in several slots, and gives each part to _execute.
   const [execute, executeWithPolicies] = [self._execute.bind(self), self._executeWithPolicies.bind(self)];
-  self._executeWithPolicies = (parser, isReadonly, options, makeRun) => {
-    const byLibrary = () => executeWithPolicies(parser, isReadonly, options, makeRun);
-    const spansSlots = parser.keys.length > 1 && new Set(parser.keys.map(slotOf)).size > 1;
-    return spansSlots ? byLibrary() : runHere(makeRun(parser), options, byLibrary);
-  };
+  self._executeWithPolicies = (parser, isReadonly, options, makeRun) =>
+    runHere(makeRun(parser), options, () => executeWithPolicies(parser, isReadonly, options, makeRun));
   self._execute = (parser, isReadonly, options, run, ...rest) => {
     const byLibrary = () => execute(parser, isReadonly, options, run, ...rest);
     return parser.keys.length === 0 ? byLibrary() : runHere(run, options, byLibrary);
@@ -204,7 +255,7 @@ function adaptCluster(self, adapterOptions) {
       /** @type {Execute} */
       const asBlock = (_key, _isReadonly, queue) => runBlock(session, withIds(queue), options);
       /** @type {Execute} */
-      const asPipeline = (_key, _isReadonly, queue) => repliesOf(withIds(queue).map(({ args }) => send(session, args, options)));
+      const asPipeline = (_key, _isReadonly, queue) => sendAll(session, withIds(queue).map(({ args }) => args), options);
       return new this.Multi(asBlock, asPipeline, routing, options?.typeMapping, self._keyPrefix);
     });
   };
@@ -238,22 +289,21 @@ function nodesOf(self) {
   return {
     seeds: () => [...rootNodes.map(addressOf), ...self.masters.map(map)],
     map,
-    connect({ host, port }) {
-      const socket = { ...defaults?.socket, host, port, reconnectStrategy: false };
-      const own = { RESP, socket, disableOfflineQueue: false, commandsQueueMaxLength: undefined };
-      const node = createClient(/** @type {object} */ ({ ...defaults, ...own }));
-      node.on("error", (error) => self.emit("node-error", error, { host, port }));
-      const connecting = node.connect().catch(() => undefined); // its commands get the error
-      const close = () => void (node.isOpen && node.destroy());
-      return linkOver(
-        (args, options) => node.sendCommand(args, options),
-        () => {
-          close();
-          void connecting.then(close);
-        },
-      );
-    },
+    connect: ({ host, port }) =>
+      ownLink({ ...defaults, RESP, socket: { ...defaults?.socket, host, port } }, (error) => self.emit("node-error", error, { host, port })),
   };
+}
+
+/** @type {(options: {socket?: object, RESP?: unknown}, onError: (error: unknown) => void) => Link} */
+function ownLink(options, onError) {
+  const own = { socket: { ...options.socket, reconnectStrategy: false }, disableOfflineQueue: false, commandsQueueMaxLength: undefined };
+  const connection = /** @type {Connection} */ (createClient(/** @type {object} */ ({ ...options, ...own })).on("error", onError));
+  const connecting = connection.connect().catch(() => undefined); // its commands get the error
+  const close = () => void (connection.isOpen && connection.destroy());
+  return linkOver(connection, () => {
+    close();
+    void connecting.then(close);
+  });
 }
 
 /** @type {(session: Session, args: Args, options: CallOptions | undefined, passOn?: () => unknown) => Promise<unknown>} */
@@ -264,16 +314,21 @@ function send(session, args, options, passOn) {
 
 /** @type {(session: Session, commands: {args: Args}[], options: CallOptions | undefined) => Promise<unknown>} */
 async function runBlock(session, commands, options) {
-  for (const { args } of commands) {
-    const refusal = refusalOf(session, args);
-    if (refusal) throw refusal;
-  }
+  refuseBad(session, commands.map(({ args }) => args));
   const request = session.block(commands.map(({ args }) => args), options);
   const replies = await request.promise.catch((/** @type {Error} */ error) => {
     throw (error.message.startsWith("EXECABORT") && request.queueReplies.find((reply) => reply instanceof Error)) || error;
   });
   if (replies === null) throw new WatchError();
   return replies;
+}
+
+/** @type {(session: Session, commands: Args[]) => void} */
+function refuseBad(session, commands) {
+  for (const args of commands) {
+    const refusal = refusalOf(session, args);
+    if (refusal) throw refusal;
+  }
 }
 
 /**
@@ -291,20 +346,46 @@ const replies = {
   isDeclined: (/** @type {Error} */ error) => error instanceof ClientOfflineError,
   status: (/** @type {string} */ text) => text,
   error: (/** @type {string} */ text) => new SimpleError(text),
+  closed: () => new ClientClosedError(),
+  aborted: () => new AbortError(),
 };
 
 const asBytes = { [RESP_TYPES.BLOB_STRING]: Buffer, [RESP_TYPES.NUMBER]: String };
 
-/** @type {(sendCommand: Send, drop: Link["drop"]) => Link} */
-function linkOver(sendCommand, drop) {
+/**
+ * A round waits for the connection here. In the library's queue it would be sent even after its callers had given up.
+ * @type {(connection: Connection, drop: Link["drop"]) => Link}
+ */
+function linkOver(connection, drop) {
+  const sendCommand = /** @type {Send} */ (connection.sendCommand.bind(connection));
+  let wasSent = false;
+  /** @type {{start: () => void, fail: (error: unknown) => void} | undefined} */
+  let waiting;
+  connection.on("ready", () => waiting?.start());
+  connection.on("end", () => waiting?.fail(new ClientClosedError()));
+  connection.on(errorMonitor, (error) => connection.isOpen || waiting?.fail(error));
+  /** @type {Link["send"]} */
+  const sendNow = (commands) => {
+    [wasSent, waiting] = [connection.isReady, undefined];
+    // When a connection fails, the library drops the rest of a chain. Nothing else may take a command out of it.
+    const chainId = Symbol("round");
+    return commands.map(([args, options]) =>
+      sendCommand(args, { chainId, typeMapping: options?.bytes ? asBytes : options?.typeMapping, timeout: undefined, abortSignal: undefined, asap: false }),
+    );
+  };
   return {
     send(commands) {
-      // When a connection fails, the library drops the rest of a chain. Nothing else may take a command out of it.
-      const chainId = Symbol("round");
-      return commands.map(([args, options]) =>
-        sendCommand(args, { chainId, typeMapping: options?.bytes ? asBytes : options?.typeMapping, timeout: undefined, abortSignal: undefined, asap: false }),
-      );
+      if (connection.isReady || !connection.isOpen || connection.options.disableOfflineQueue) return sendNow(commands);
+      wasSent = false;
+      /** @type {Promise<Promise<unknown>[]>} */
+      const sent = new Promise((resolve, fail) => (waiting = { start: () => resolve(sendNow(commands)), fail }));
+      return commands.map((_, i) => sent.then((replies) => replies[i]));
     },
-    drop,
+    wasSent: () => wasSent,
+    drop(isSilent) {
+      waiting?.fail(new ClientClosedError());
+      waiting = undefined;
+      drop(isSilent);
+    },
   };
 }

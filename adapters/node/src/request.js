@@ -1,57 +1,81 @@
 // A command or block on its way.
 
-import { AsyncLocalStorage } from "node:async_hooks";
+import { reach } from "./failures.js";
+import { idOfCommand } from "./ids.js";
 import { lower, slotOf } from "./table.js";
+import { UnknownError } from "./verdict.js";
+import { Wait } from "./wait.js";
 
+/** @import {Stem} from "./ids.js" */
 /** @import {Args, Table} from "./table.js" */
+/** @import {Verdict} from "./verdict.js" */
 
 /**
  * How the caller wants a reply. An adapter's own requests have bytes.
  * @typedef {{typeMapping?: unknown, abortSignal?: AbortSignal, bytes?: true}} CallOptions
  */
 
-/** @type {AsyncLocalStorage<string | undefined>} */
-export const callersId = new AsyncLocalStorage();
+/** @type {(args: Args) => Args} Returns what every attempt sends, whatever the caller then does with its Buffers. */
+export const fixed = (args) => args.map((arg) => (Buffer.isBuffer(arg) ? Buffer.from(arg) : arg));
 
-/** @type {<Result>(id: string, work: () => Result) => Result} */
-export const withRequestId = (id, work) => callersId.run(id, work);
+/** The requests of one call: a pipeline, or the parts of a command with keys in several slots. */
+export class Batch {
+  /** @type {Request[]} */
+  requests = [];
+  /** @type {Stem} */
+  stem = {};
 
-/** @type {WeakMap<object, string>} The ID in whose scope a command was queued. Its batch may be sent from another. */
-export const queuedIds = new WeakMap();
-
-/** @type {(command: object, id: string | undefined) => void} */
-export function noteId(command, id) {
-  if (id !== undefined) queuedIds.set(command, id);
-}
-
-export class UnknownError extends Error {
-  /**
-   * @param {string | undefined} requestId
-   * @param {Error} cause
-   */
-  constructor(requestId, cause) {
-    super(`UNKNOWN the write with request ID ${String(requestId)} may have run: ${cause.message}`, { cause });
-    this.name = "UnknownError";
-    this.requestId = requestId;
+  /** @param {boolean} [endsBlocks] Whether each MULTI in it has its EXEC there too. */
+  constructor(endsBlocks = false) {
+    this.endsBlocks = endsBlocks;
   }
 }
 
 /** A command or a block, which is sent and repeated as a whole. */
 export class Request {
-  /** @type {number[]} The first routes the request. Without one, any server will do. */
+  /** @type {number[]} Those of its keys. The first key routes the request, and its ID belongs to that. */
   slots = [];
+  /** @type {string | Buffer} */
+  #key = "";
+  /** @type {number | undefined} The slot whose primary gets a request without keys. Without this, any server will do. */
+  route;
+  /** @type {number[]} Those in which it keeps its order. */
+  partitions = [];
+  /** Publishing counts as writing. */
   writes = false;
-  blocking = false;
+  isMessage = false;
+  /** It only adds data, so a refusal for its size has withheld none. */
+  #grows = false;
   /** A brief read has a reply that is cheap to store under an ID. */
   brief = false;
+  /** @type {Wait | undefined} */
+  wait;
+  /** @type {(() => unknown) | undefined} This runs it in place of any round. */
+  run;
+  /** It concerns all keys, so it waits for all earlier calls, and the later ones for it. */
+  isBarrier = false;
+  /** The adapter's own requests keep no order with the caller's. */
+  isOwn = false;
+  /** A block waits for its guards. */
+  isReady = true;
+  isUnderWay = false;
 
   /** @type {string | undefined} */
   id;
   hasCallersId = false;
   inDoubt = false;
+  /** A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt. */
+  isFencing = false;
+  mayFence = true;
+  /** @type {Error | undefined} What it ends with if the fence shows that it has not run. Without this it starts afresh. */
+  ifNotRun;
   /** When to stop repeating it. It is set at the first failure. */
   deadline = Infinity;
+
   settled = false;
+  /** @type {Error | undefined} Why it was given up. */
+  cause;
+  stops = reach.nothing;
   /** @type {unknown[]} The latest attempt's replies to the commands of a block. */
   queueReplies = [];
 
@@ -65,12 +89,17 @@ export class Request {
   /**
    * @param {Args[]} commands
    * @param {CallOptions | undefined} options
+   * @param {Batch} [batch]
    * @param {Args[]} [guards] A block has these: an IFUNCHANGED for each watched key.
    */
-  constructor(commands, options, guards) {
-    this.commands = commands;
+  constructor(commands, options, batch, guards) {
+    this.commands = commands.map(fixed);
     this.options = options;
+    this.batch = batch;
     this.guards = guards;
+    /** @type {Stem} */
+    this.stem = batch?.stem ?? {};
+    this.number = batch ? batch.requests.push(this) - 1 : 0;
     /** @type {Promise<unknown>} */
     this.promise = new Promise((resolve, reject) => {
       this.#resolve = resolve;
@@ -82,36 +111,45 @@ export class Request {
    * Takes note of what the commands do.
    * @param {Table} table
    * @param {string | undefined} id The caller's own.
+   * @param {Args} watchedKeys
    */
-  classify(table, id) {
+  classify(table, id, watchedKeys) {
+    let changesData = false;
+    this.#grows = true;
     for (const [i, command] of this.commands.entries()) {
-      const { flags, keys = [], waits = false } = table.lookup(command) ?? {};
-      if (!flags || keys[0] === undefined) continue;
-      if (i > 0 && this.slots.length === 0) this.#opener = [["EXISTS", keys[0]]];
-      for (const key of keys) this.slots.push(slotOf(key));
-      this.writes ||= !flags.has("readonly");
-      this.blocking = !this.guards && waits;
+      const { flags, keys = [], args = [] } = table.lookup(command) ?? {};
+      if (!flags) continue;
+      for (const key of keys) this.#addKey(key, i === 0);
+      changesData ||= flags.has("write") || (keys.length > 0 && !flags.has("readonly"));
+      this.#grows &&= flags.has("denyoom") && !flags.has("blocking");
       this.brief = !this.guards && flags.has("fast") && keys.length === 1;
+      if (!this.guards && flags.has("blocking") && keys.length > 0) this.wait = Wait.of(args);
+      if (flags.has("pubsub") && lower(args[0]).endsWith("publish") && args[1] !== undefined) {
+        [this.writes, this.isMessage, this.route] = [true, !this.guards, slotOf(args[1])];
+      }
     }
+    for (const key of watchedKeys) this.#addKey(key, false);
+    this.writes ||= changesData;
     const [first = []] = this.commands;
     if (this.slots.length > 0 && lower(first[0]) === "once") {
       [this.id, this.writes, this.commands[0]] = [String(first[1]), true, first.slice(2)];
-    } else if (this.writes) {
-      this.id = id;
+    } else if (id !== undefined && (changesData || (this.writes && this.slots.length > 0))) {
+      // The server refuses an ID for a script without keys, which it could not keep from running twice.
+      this.id = idOfCommand(id, this.number);
     }
     this.hasCallersId = this.id !== undefined;
-    for (const [, key = ""] of this.guards ?? []) this.slots.push(slotOf(key));
   }
 
-  /** @param {Args[]} kept A block takes those that are on its slot. */
-  takeGuards(kept) {
-    if (!this.guards) return;
-    for (const guard of kept.splice(0)) (slotOf(guard[1] ?? "") === this.slots[0] ? this.guards : kept).push(guard);
+  /** @type {(key: string | Buffer, isOfFirstCommand: boolean) => void} */
+  #addKey(key, isOfFirstCommand) {
+    if (this.slots.length === 0) [this.#key, this.#opener] = [key, isOfFirstCommand ? [] : [["EXISTS", key]]];
+    this.slots.push(slotOf(key));
   }
 
   /** @returns {Args[]} The commands that go on the wire. */
   attempt() {
-    const commands = this.#opener.concat(this.commands);
+    if (this.isFencing) return [["ONCE", String(this.id), "EXISTS", this.#key]];
+    const commands = this.wait ? [this.wait.apply(this.commands[0] ?? [])] : this.#opener.concat(this.commands);
     if (this.id !== undefined) commands[0] = ["ONCE", this.id, ...(commands[0] ?? [])];
     return this.guards ? [["MULTI"], ...this.guards, ...commands, ["EXEC"]] : commands;
   }
@@ -121,18 +159,19 @@ export class Request {
     return slots.size > 0 && this.slots.some((slot) => slots.has(slot));
   }
 
-  /**
-   * Reports whether a later write to its slot has an ID with another's date, and so may have run without it.
-   * @param {Request[]} later
-   */
-  mayBePassedBy(later) {
-    const own = new Set(this.slots);
-    return later.some((other) => other.hasCallersId && other.shares(own));
-  }
-
   /** @param {Set<number>} slots */
   mark(slots) {
     for (const slot of this.slots) slots.add(slot);
+  }
+
+  /** Has the next attempt end the doubt, if it can. A caller's ID must stay usable. */
+  fence() {
+    return (this.isFencing = this.inDoubt && this.writes && this.id !== undefined && !this.hasCallersId && this.mayFence);
+  }
+
+  /** Has it go on under a new ID, since nothing has changed or can change under this one. */
+  startAfresh() {
+    [this.inDoubt, this.isFencing, this.mayFence, this.stem.name] = [false, false, true, undefined];
   }
 
   /** @param {unknown} reply The request's answer, which may be an error. */
@@ -142,8 +181,16 @@ export class Request {
     else this.#resolve(this.#opener.length > 0 && Array.isArray(reply) ? reply.slice(1) : reply);
   }
 
-  /** @param {Error} error It says nothing of earlier attempts. */
-  giveUp(error) {
-    this.settle(this.inDoubt && this.writes ? new UnknownError(this.id, error) : error);
+  /**
+   * @param {Error} error It says nothing of earlier attempts.
+   * @param {Verdict | "follows"} verdict The latter is for a request that only follows a failure.
+   */
+  giveUp(error, verdict) {
+    const isDoubtful = this.inDoubt && this.writes;
+    if (verdict === "follows") this.stops = reach.partitions;
+    else if (isDoubtful || ["lost", "busy", "barred"].includes(verdict)) this.stops = reach.everything;
+    else if (verdict === "tooLarge") this.stops = this.#grows ? reach.messages : reach.partitions;
+    this.cause = error;
+    this.settle(isDoubtful && !(error instanceof UnknownError) ? new UnknownError(this.id, error) : error);
   }
 }

@@ -1,39 +1,35 @@
-// Sends requests in rounds until each has a definite answer. A server has one round at a time, and so has a slot.
+// Sends a client's requests in rounds until each has a definite answer.
 
-import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { followersOfFailures, reach } from "./failures.js";
+import { Ids } from "./ids.js";
+import { Judge } from "./judge.js";
 import { Request } from "./request.js";
 import { Servers, silenceLimit } from "./servers.js";
+import { slotCount } from "./table.js";
+import { roundOf, takeTurns } from "./turns.js";
+import { outOfTurn } from "./verdict.js";
 
 /** @import {Library, Outgoing} from "./servers.js" */
 /** @import {Args} from "./table.js" */
 
-/** This keeps a round within the commands that a server takes before it has answered any. */
-const longestRound = 4000;
-
-const outOfTurn = "TRYAGAIN an earlier request was refused, so this one was not run";
-const transient = /^(UNKNOWN|TRYAGAIN|CLUSTERDOWN|LOADING|MOVED|ERR max number of clients)/;
-/** These are about one attempt, and say nothing of an earlier one. */
-const notStored = /^(OOM|IDEXPIRED|NOAUTH|WRONGPASS|NOPERM|NOSCRIPT)/;
-/** These refuse a sound command for its size. */
-const tooLarge = /^(OOM |ERR (the reply would exceed|.* can build))/;
-const misdated = /^(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$/;
+/** A wait's ID must outlast its round and an outage. */
+const roundsPerRetention = 4;
 
 export class Rounds {
   /** @type {Request[]} Those that are not settled, in their order. */
   #requests = [];
-  /** @type {Map<string, Request[]>} The round that each server has, or that waits to be repeated. */
-  #busy = new Map();
+  /** @type {Set<string>} The servers that have a round, or one that waits to be repeated. */
+  #busy = new Set();
   /** @type {Map<string, number>} The rounds that have failed in a row. */
   #failures = new Map();
   #isScheduled = false;
+  #ids = new Ids();
 
-  #name = randomBytes(10).toString("hex");
-  #count = 0;
-  /** The cluster's time less the monotonic clock. */
-  #offset = Date.now() - performance.now();
-  /** @type {Map<number | undefined, string>} */
-  #eras = new Map();
+  /** It is 0 until a server has told it. */
+  partitionCount = 0;
+  /** That of request IDs, in milliseconds. */
+  retention = 600_000;
 
   /**
    * @param {Library} library
@@ -41,19 +37,30 @@ export class Rounds {
    */
   constructor(library, timeout) {
     this.library = library;
-    this.timeout = timeout;
     this.servers = new Servers(library);
+    this.judge = new Judge(library, this.#ids, timeout);
   }
 
   /** @param {number} unixMilliseconds */
   setTime(unixMilliseconds) {
-    this.#offset = unixMilliseconds - performance.now();
+    this.#ids.setTime(unixMilliseconds);
   }
 
   /** @param {Request} request */
   add(request) {
+    // While the count is unknown, any two keys at a gateway may share a partition.
+    const count = this.partitionCount || (this.library.gateway ? 1 : slotCount);
+    const slots = request.isMessage ? [request.route ?? 0] : request.slots;
+    request.partitions = slots.map((slot) => Math.floor((slot * count) / slotCount));
     this.#requests.push(request);
-    this.#schedule();
+    this.schedule();
+  }
+
+  /** @param {Request} request */
+  addOwn(request) {
+    request.isOwn = true;
+    this.#requests.unshift(request);
+    this.schedule();
     return request.promise;
   }
 
@@ -62,11 +69,18 @@ export class Rounds {
    * @param {Args} args
    */
   ask(...args) {
-    return this.add(new Request([args], { bytes: true }));
+    return this.addOwn(new Request([args], { bytes: true }));
+  }
+
+  /** Returns the outcomes of the writes that no wait holds up. */
+  promptWrites() {
+    const pending = this.#requests.filter((request) => !request.settled);
+    const end = pending.findIndex((request) => request.wait);
+    return (end < 0 ? pending : pending.slice(0, end)).filter((request) => request.writes).map((request) => request.promise);
   }
 
   /** The next tick comes after the callers that a round has just answered have made their next calls. */
-  #schedule() {
+  schedule() {
     if (this.#isScheduled) return;
     this.#isScheduled = true;
     process.nextTick(() => {
@@ -76,50 +90,53 @@ export class Rounds {
   }
 
   #startRounds() {
-    if (this.library.gateway && this.#busy.size > 0) return;
-    this.#requests = this.#requests.filter((request) => !request.settled);
-    const underWay = new Set([...this.#busy.values()].flat());
-    /** @type {Set<number>} A slot that has moved waits for its round at the old node. */
-    const heldSlots = new Set();
-    /** @type {Map<string, Request[]>} */
-    const queues = new Map();
+    const atGateway = this.library.gateway !== undefined;
+    if (atGateway && this.#busy.size > 0) return;
     for (const request of this.#requests) {
-      const server = this.servers.primary(request.slots[0]);
-      if (underWay.has(request)) request.mark(heldSlots);
-      else if (!this.#busy.has(server) && !request.shares(heldSlots)) {
-        const queue = queues.get(server) ?? [];
-        if (queue.length < longestRound) queue.push(request);
-        queues.set(server, queue);
-      }
+      if (request.options?.abortSignal?.aborted && !request.isUnderWay && !request.settled) request.giveUp(this.library.aborted(), "refused");
     }
-    for (const [server, queue] of queues) void this.#runRound(server, this.#plan(queue));
+    this.#dropSettled();
+    const { queues, apart } = takeTurns(this.#requests, atGateway, (request) => this.servers.idle(request.slots[0] ?? request.route, this.#busy));
+    for (const request of apart) void this.#runApart(request);
+    for (const [server, queue] of queues) void this.#runRound(server, roundOf(queue));
   }
 
-  /**
-   * Returns the requests that go next, with their IDs. A read that is repeated must not
-   * see a write that was sent behind it. So a brief one gets an ID, and a longer one ends the round there.
-   * @param {Request[]} queue
-   */
-  #plan(queue) {
-    /** @type {[Set<number>, Set<number>, Request[]]} */
-    const [longReads, written, round] = [new Set(), new Set(), []];
-    for (const request of queue) {
-      if (request.writes && request.shares(longReads)) break;
-      if (request.options?.abortSignal?.aborted) {
-        request.giveUp(new Error("The command was aborted"));
-        continue;
+  /** Whatever has been sent keeps its own verdict. */
+  #dropSettled() {
+    if (this.#requests.some((request) => request.stops > reach.nothing)) {
+      for (const request of followersOfFailures(this.#requests, this.library.gateway !== undefined)) {
+        if (!request.isUnderWay) request.giveUp(this.library.isClosed() ? this.library.closed() : this.library.error(outOfTurn), "follows");
       }
-      if (!request.writes && !request.brief) request.mark(longReads);
-      round.push(request);
     }
-    const date = String(Math.floor(performance.now() + this.#offset));
+    this.#requests = this.#requests.filter((request) => !request.settled);
+  }
+
+  /** @param {Request} request */
+  async #runApart(request) {
+    request.isUnderWay = true;
+    try {
+      request.settle(await request.run?.());
+    } catch (thrown) {
+      const error = /** @type {Error} */ (thrown);
+      const verdict = this.judge.verdictOf(error, true);
+      request.inDoubt = verdict === "lost";
+      request.giveUp(error, verdict);
+    }
+    this.schedule();
+  }
+
+  /** @param {Request[]} round */
+  #identify(round) {
+    /** @type {Set<number>} */
+    const written = new Set();
     for (const request of [...round].reverse()) {
       if (request.writes) request.mark(written);
+      if (request.hasCallersId) request.wait?.resume(String(request.id));
       if (request.hasCallersId || (request.inDoubt && request.id !== undefined)) continue;
-      const era = this.#eras.get(request.slots[0]) ?? "0";
-      request.id = request.shares(written) ? `${date}-~${era}~${this.#name}${(this.#count++).toString(32)}` : undefined;
+      const needsId = request.shares(written);
+      const ending = request.wait?.beginRound(needsId ? this.retention / roundsPerRetention : Infinity) ?? "";
+      request.id = needsId ? this.#ids.make(request.stem, request.slots[0], request.number) + ending : undefined;
     }
-    return round;
   }
 
   /**
@@ -127,23 +144,23 @@ export class Rounds {
    * @param {Request[]} round
    */
   async #runRound(server, round) {
-    if (round.length === 0) return;
-    this.#busy.set(server, round);
+    this.#busy.add(server);
+    this.#identify(round);
+    for (const request of round) request.isUnderWay = true;
     const attempts = round.map((request) => request.attempt());
     /** @type {Outgoing[]} */
     const wire = attempts.flatMap((commands, i) => commands.map((args) => /** @type {Outgoing} */ ([args, round[i]?.options])));
     if (round.length > 1) wire.unshift([["TALLOW", "PIPELINE", String(wire.length)], undefined]);
 
     const failures = this.#failures.get(server) ?? 0;
-    // A command may be slow by nature, so each repeat of a round waits longer, while its callers have time.
-    const timeLeft = Math.min(...round.map(({ deadline }) => deadline)) - performance.now();
-    const longestWait = Math.min(silenceLimit * Math.min(1 + failures, 3), Math.max(timeLeft, silenceLimit));
-    const patience = round.some((request) => request.blocking) ? Infinity : longestWait;
-    const replies = await this.servers.exchange(server, wire, patience);
+    const { replies, wasSent } = await this.#exchange(server, round, wire, failures);
     let at = round.length > 1 ? 1 : 0;
     const results = attempts.map(({ length }) => replies.slice(at, (at += length)));
 
-    if (this.#judge(round, results, server !== "" || !this.library.cluster)) {
+    const mustRepeat = this.judge.round(round, results, wasSent);
+    for (const request of round) request.isUnderWay = false;
+    this.#dropSettled();
+    if (mustRepeat) {
       this.#failures.set(server, failures + 1);
       await sleep(Math.min(10 * 2 ** failures, 500) * (0.5 + Math.random() / 2));
       await this.servers.fetchRoutes(server);
@@ -151,57 +168,23 @@ export class Rounds {
       this.#failures.delete(server);
     }
     this.#busy.delete(server);
-    this.#schedule();
+    this.schedule();
   }
 
-  /**
-   * Settles the requests that have their answer, and reports whether others must be repeated.
-   * @param {Request[]} round
-   * @param {unknown[][]} results Each request's replies.
-   * @param {boolean} wasSent
-   */
-  #judge(round, results, wasSent) {
-    /** @type {[Set<number>, Set<number>]} The requests to a stopped slot fail with the one that stopped it. */
-    const [repeated, stopped] = [new Set(), new Set()];
-    let [mustRepeat, hasFinalRefusal] = [false, false];
-    for (const [i, request] of round.entries()) {
-      const replies = results[i] ?? [];
-      const reply = replies.at(-1);
-      if (request.guards) request.queueReplies = replies.slice(-1 - request.commands.length, -1);
-      if (!(reply instanceof Error)) {
-        // A read must see the writes that were sent before it.
-        if (request.id !== undefined || !request.shares(repeated)) request.settle(reply);
-        continue;
-      }
-      // A block is aborted if a command must go elsewhere, or come later.
-      const errors = replies.filter((each) => each instanceof Error);
-      const error = (reply.message.startsWith("EXECABORT") && errors.find(({ message }) => transient.test(message))) || reply;
-      const [isReply, isDeclined] = [this.library.isReply(error), this.library.isDeclined(error)];
-      request.inDoubt ||= isReply ? error.message.startsWith("UNKNOWN") : wasSent && !isDeclined;
-      const [, time, era] = misdated.exec(error.message) ?? [];
-      if (era !== undefined) {
-        this.setTime(Number(time));
-        this.#eras.set(request.slots[0], era);
-      }
-      const mayRedate = era !== undefined && !request.hasCallersId && !request.inDoubt && !request.mayBePassedBy(round.slice(i + 1));
-      const isTransient = isReply ? transient.test(error.message) : !isDeclined;
-      const followsFinal = (hasFinalRefusal && error.message === outOfTurn) || request.shares(stopped);
-      request.deadline = Math.min(request.deadline, performance.now() + this.timeout);
-      const hasTime = performance.now() < request.deadline && !this.library.isClosed();
-
-      if ((isTransient || mayRedate) && hasTime && !followsFinal) {
-        mustRepeat = true;
-        request.mark(repeated);
-        continue;
-      }
-      if (isReply && !isTransient && era === undefined && !notStored.test(error.message)) request.settle(error);
-      else request.giveUp(error);
-      hasFinalRefusal ||= tooLarge.test(error.message);
-      if (isTransient || (tooLarge.test(error.message) && !request.writes)) request.mark(stopped);
+  /** @type {(server: string, round: Request[], wire: Outgoing[], failures: number) => ReturnType<Servers["exchange"]>} */
+  #exchange(server, round, wire, failures) {
+    const [first] = round;
+    if (first?.wait && !first.isFencing) {
+      return this.servers.exchange(server, wire, first.wait.roundTime + silenceLimit, () => {
+        if (first.wait?.hasTime) first.deadline = Infinity; // its failures have ended
+      });
     }
-    for (const request of stopped.size > 0 ? this.#requests : []) {
-      if (!request.settled && request.shares(stopped) && !round.includes(request)) request.giveUp(this.library.error(outOfTurn));
+    // A command may be slow by nature, so each repeat of a round waits longer, while its callers have time.
+    const timeLeft = Math.min(...round.map(({ deadline }) => deadline)) - performance.now();
+    // What has no ID can't be repeated, so it waits for a server that is alive.
+    if (round.some((request) => request.writes && request.id === undefined)) {
+      return this.servers.exchange(server, wire, Math.max(Math.min(timeLeft, this.judge.timeout), silenceLimit), () => undefined);
     }
-    return mustRepeat;
+    return this.servers.exchange(server, wire, Math.min(silenceLimit * Math.min(1 + failures, 3), Math.max(timeLeft, silenceLimit)));
   }
 }

@@ -12,19 +12,22 @@ import { slotCount } from "./table.js";
  * A connection that the library has made. It never sends a part of a round without what came before it.
  * @typedef {object} Link
  * @property {(round: Outgoing[]) => Promise<unknown>[]} send
+ * @property {() => boolean} wasSent Whether any of the latest round may have left. None does after drop.
  * @property {(isSilent: boolean) => void} drop Is called after a failure. A node's link is not used again.
  */
 
 /**
  * What the shared logic needs of a library's client. It has either a gateway or a cluster.
  * @typedef {object} Library
- * @property {Link} [gateway]
+ * @property {Link & {another(): Link}} [gateway]
  * @property {{seeds(): Address[], map(address: Address): Address, connect(address: Address): Link}} [cluster]
  * @property {() => boolean} isClosed
  * @property {(error: Error) => boolean} isReply
  * @property {(error: Error) => boolean} isDeclined Whether the library would not send a command, as its options say.
  * @property {(text: string) => unknown} status Makes a status reply.
  * @property {(text: string) => Error} error Makes an error reply.
+ * @property {() => Error} closed Makes the error of a client that is closed.
+ * @property {() => Error} aborted
  */
 
 /** A node holds a request for 4 s at most. */
@@ -55,8 +58,18 @@ export class Servers {
    * Returns the name of a slot's server, or "" for the gateway and while there are no routes.
    * @param {number} slot
    */
-  primary(slot = Math.floor(Math.random() * slotCount)) {
+  primary(slot) {
     return this.#primaries[slot] ?? "";
+  }
+
+  /**
+   * Returns a slot's server, or any without a slot, unless that is busy.
+   * @type {(slot: number | undefined, busy: Set<string>) => string | undefined}
+   */
+  idle(slot, busy) {
+    const server = this.primary(slot ?? Math.floor(Math.random() * slotCount));
+    if (!busy.has(server)) return server;
+    return slot === undefined ? this.#primaries.find((other) => !busy.has(other)) : undefined;
   }
 
   /**
@@ -64,31 +77,38 @@ export class Servers {
    * @param {string} server
    * @param {Outgoing[]} round
    * @param {number} patience For how long the server may be silent.
-   * @returns {Promise<unknown[]>}
+   * @param {() => void} [onPulse] With this the server must meanwhile show that it is alive. It is called each time.
+   * @returns {Promise<{replies: unknown[], wasSent: boolean}>}
    */
-  exchange(server, round, patience) {
+  exchange(server, round, patience, onPulse) {
     const link = this.#link(server);
-    if (!link) return Promise.resolve(round.map(() => new Error("no node has told where the slots are")));
+    if (!link) {
+      const error = this.library.isClosed() ? this.library.closed() : new Error("no node has told where the slots are");
+      return Promise.resolve({ replies: round.map(() => error), wasSent: false });
+    }
     return new Promise((resolve) => {
       /** @type {unknown[]} */
       const replies = new Array(round.length);
       let [missing, heardAt] = [round.length, performance.now()];
       /** @type {(error: Error, isSilent: boolean) => void} */
       const fail = (error, isSilent) => {
+        if (missing === 0) return;
         missing = 0;
         clearTimeout(timer);
         if (this.#links.get(server) === link) this.#links.delete(server);
         link.drop(isSilent);
-        resolve(Array.from(replies, (reply) => (reply === undefined ? error : reply)));
+        resolve({ replies: Array.from(replies, (reply) => (reply === undefined ? error : reply)), wasSent: link.wasSent() });
       };
       const checkSilence = () => {
+        if (missing === 0) return;
         const left = heardAt + patience - performance.now();
-        if (missing > 0 && left > 0) timer = setTimeout(checkSoon, left);
-        else if (missing > 0) fail(new Error(`no reply within ${String(patience)} ms`), true);
+        if (left <= 0) return fail(new Error(`no reply within ${String(patience)} ms`), true);
+        timer = setTimeout(checkSoon, Math.min(left, silenceLimit));
+        if (onPulse) void this.#isAlive(server).then((isAlive) => (isAlive ? missing > 0 && onPulse() : fail(new Error("the server is silent"), true)));
       };
       // Replies that came while the program was busy are read first.
       const checkSoon = () => setImmediate(checkSilence);
-      let timer = patience < Infinity ? setTimeout(checkSoon, patience) : undefined;
+      let timer = setTimeout(checkSoon, Math.min(patience, silenceLimit));
       for (const [i, promise] of link.send(round).entries()) {
         /** @type {(reply: unknown) => void} */
         const take = (reply) => {
@@ -97,10 +117,32 @@ export class Servers {
           replies[i] = reply;
           if (--missing > 0) return void (heardAt = performance.now());
           clearTimeout(timer);
-          resolve(replies);
+          resolve({ replies, wasSent: true });
         };
         promise.then(take, take);
       }
+    });
+  }
+
+  /**
+   * Asks on a connection of its own. Any reply will do.
+   * @type {(server: string) => Promise<boolean>}
+   */
+  #isAlive(server) {
+    const address = this.#known.get(server);
+    const link = address ? this.library.cluster?.connect(address) : this.library.gateway?.another();
+    return new Promise((resolve) => {
+      /** @type {(isAlive: boolean) => void} */
+      const end = (isAlive) => {
+        clearTimeout(timer);
+        link?.drop(true);
+        resolve(isAlive);
+      };
+      const timer = setTimeout(end, silenceLimit, false);
+      link?.send([[["PING"], undefined]])[0]?.then(
+        () => end(true),
+        (/** @type {Error} */ error) => end(this.library.isReply(error)),
+      );
     });
   }
 
@@ -108,7 +150,8 @@ export class Servers {
   #link(server) {
     const { gateway, cluster } = this.library;
     const address = this.#known.get(server);
-    if (!cluster || !address || this.library.isClosed()) return gateway;
+    if (this.library.isClosed()) return undefined;
+    if (!cluster || !address) return gateway;
     const link = this.#links.get(server) ?? cluster.connect(address);
     this.#links.set(server, link);
     return link;

@@ -1,47 +1,33 @@
 // Takes a client's calls in their order. It keeps what a connection would: the watched keys and an open block.
 
-import { callersId, noteId, queuedIds, Request } from "./request.js";
+import { Catalog } from "./catalog.js";
+import { callersId, noteId, queuedIds } from "./ids.js";
+import { fixed, Request } from "./request.js";
 import { Rounds } from "./rounds.js";
-import { lower, Table } from "./table.js";
+import { lower, slotOf } from "./table.js";
 import { Walker, walkNames } from "./walk.js";
+import { concerns, Watches } from "./watches.js";
 
-/** @import {CallOptions} from "./request.js" */
+/** @import {Batch, CallOptions} from "./request.js" */
 /** @import {Library} from "./servers.js" */
-/** @import {Args} from "./table.js" */
+/** @import {Args, Table} from "./table.js" */
+/** @import {Watch} from "./watches.js" */
 
 /**
- * A call that waits for its turn. passOn has the library run a command without a key in its own way.
- * @typedef {{request: Request, id: string | undefined, passOn?: () => unknown, watches?: Promise<Args[]>[], kept?: Args[]}} Call
+ * A call that waits for the server's commands. passOn has the library run a command without a key in its own way.
+ * @typedef {{request: Request, id?: string, passOn?: () => unknown, watches?: readonly Watch[]}} Call
  */
 
-/** How often a busy client asks again for the commands and the time. */
-const tableLife = 60_000;
-/** How soon it does so for a name that it lacks, which an upgrade may have brought. */
-const unknownNameDelay = 1000;
 /** These are sent before the server's commands are known, as a server may demand. */
 const handshake = new Set(["auth", "hello", "ping", "select", "client", "info", "cluster", "quit"]);
 
 const crossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
 
-const ignore = () => undefined;
-
 export class Session {
   /** @type {Call[]} */
   #calls = [];
-  #isAdmitting = false;
-  /** @type {Set<Promise<unknown>>} The calls that have been admitted, and have no answer. */
-  #unanswered = new Set();
-
-  /** @type {Table | undefined} */
-  #table;
-  #learnedAt = -Infinity;
-  /** @type {Error | undefined} It fails the calls that were waiting too, which would each wait as long again. */
-  #learningFailure;
-
-  /** @type {Promise<Args[]>[]} The guards of each WATCH. They travel in the block, so it can be repeated on any connection. */
-  #watches = [];
-  /** @type {Args[]} The guards of refused blocks. Each awaits the next block on its own slot. UNWATCH replaces the array. */
-  #kept = [];
+  /** @type {Promise<void> | undefined} */
+  #admitting;
   /** @type {{commands: Args[], takers: ((reply: unknown) => void)[]} | undefined} */
   #openBlock;
 
@@ -54,7 +40,11 @@ export class Session {
     this.library = library;
     /** @type {Rounds} */
     this.rounds = cluster?.rounds ?? new Rounds(library, timeout);
-    this.walker = library.cluster && !cluster ? new Walker(this.rounds) : undefined;
+    /** @type {Catalog} */
+    this.catalog = cluster?.catalog ?? new Catalog(this.rounds);
+    /** @type {Watches} */
+    this.watches = cluster?.watches ?? new Watches();
+    this.walker = library.cluster && !cluster ? new Walker(this.catalog) : undefined;
   }
 
   /**
@@ -62,36 +52,38 @@ export class Session {
    * @param {Args} args
    * @param {CallOptions | undefined} options
    * @param {(() => unknown) | undefined} passOn
-   * @param {boolean} [isPipelined] Whether an EXEC will come without a wait for this reply.
+   * @param {Batch} [batch]
    * @returns {Promise<unknown>}
    */
-  send(args, options, passOn, isPipelined = false) {
-    const [name, block] = [lower(args[0]), this.#openBlock];
+  send(args, options, passOn, batch) {
+    const [name, block, id] = [lower(args[0]), this.#openBlock, queuedIds.get(args) ?? callersId.getStore()];
     if (name === "exec" && block) {
       this.#openBlock = undefined;
-      const request = this.block(block.commands, options);
+      const request = this.block(block.commands, options, batch);
       const tell = () => block.takers.forEach((take, i) => take(request.queueReplies[i] ?? this.library.status("QUEUED")));
       return request.promise.finally(tell);
     } else if (name === "discard" && block) {
       for (const take of block.takers) take(this.library.status("QUEUED"));
-      [this.#openBlock, this.#watches, this.#kept] = [undefined, [], []];
-    } else if (block) {
+      this.#openBlock = undefined;
+      this.#unwatch();
+    } else if (block && batch?.endsBlocks) {
       block.commands.push(args);
-      if (!isPipelined) {
-        noteId(args, callersId.getStore());
-        return Promise.resolve(this.library.status("QUEUED"));
-      }
       return new Promise((resolve, reject) => {
         block.takers[block.commands.length - 1] = (reply) => (reply instanceof Error ? reject(reply) : resolve(reply));
       });
+    } else if (block) {
+      const queued = fixed(args);
+      noteId(queued, id);
+      block.commands.push(queued);
+      return Promise.resolve(this.library.status("QUEUED"));
     } else if (name === "watch") {
-      return this.#watch(args.slice(1));
+      return this.#watch(fixed(args.slice(1)), batch);
     } else if (name === "multi") {
       this.#openBlock = { commands: [], takers: [] };
     } else if (name === "unwatch") {
-      [this.#watches, this.#kept] = [[], []];
+      this.#unwatch();
     } else {
-      return this.#enqueue({ request: new Request([args], options), id: queuedIds.get(args) ?? callersId.getStore(), passOn });
+      return this.#enqueue({ request: new Request([args], options, batch), id, passOn });
     }
     return Promise.resolve(this.library.status("OK"));
   }
@@ -100,32 +92,42 @@ export class Session {
    * Runs a MULTI block. Its reply is null if a watched key has changed.
    * @param {Args[]} commands
    * @param {CallOptions | undefined} options
+   * @param {Batch} [batch]
    */
-  block(commands, options) {
-    const request = new Request(commands, options, []);
+  block(commands, options, batch) {
+    const request = new Request(commands, options, batch, []);
     const [id = callersId.getStore(), otherId] = new Set(commands.flatMap((args) => queuedIds.get(args) ?? []));
-    if (otherId === undefined) void this.#enqueue({ request, id, watches: this.#watches, kept: this.#kept });
-    else request.settle(new Error("a block has one request ID, but its commands have several"));
-    this.#watches = [];
+    if (otherId === undefined) void this.#enqueue({ request, id, watches: this.watches.current });
+    else request.giveUp(new Error("a block has one request ID, but its commands have several"), "refused");
     return request;
   }
 
-  /** @param {Args} keys */
-  async #watch(keys) {
-    const asked = this.#enqueue({ request: new Request([["WATCHTOKEN", ...keys]], { bytes: true }), id: undefined });
+  /** @type {(keys: Args, batch: Batch | undefined) => Promise<unknown>} */
+  async #watch(keys, batch) {
+    const asked = this.#enqueue({ request: new Request([["WATCHTOKEN", ...keys]], { bytes: true }, batch) });
     const guards = asked.then((tokens) => /** @type {unknown[]} */ (tokens).map((token, i) => ["IFUNCHANGED", keys[i] ?? "", String(token)]));
-    this.#watches.push(guards);
+    this.watches.add({ keys, guards, owner: this });
     // If it fails, so does a block that was sent behind it, but not one that comes once its caller knows.
     await guards.catch((/** @type {Error} */ error) => {
-      this.#watches = this.#watches.filter((each) => each !== guards);
+      this.watches.drop((watch) => watch.guards === guards);
       throw error;
     });
     return this.library.status("OK");
   }
 
+  #unwatch() {
+    this.watches.drop((watch) => watch.owner === this);
+  }
+
   /** Waits until the calls so far have their answers, as a QUIT does. */
   drain() {
-    return this.#enqueue({ request: new Request([["QUIT"]], undefined), id: undefined });
+    return this.#enqueue({ request: new Request([["QUIT"]], undefined), passOn: () => undefined });
+  }
+
+  /** Returns what to wait for so that the writes so far are sent, or nothing if there are none. */
+  flush() {
+    if (!this.#admitting && this.rounds.promptWrites().length === 0) return undefined;
+    return Promise.resolve(this.#admitting).then(() => Promise.allSettled(this.rounds.promptWrites()));
   }
 
   close() {
@@ -136,81 +138,74 @@ export class Session {
   #enqueue(call) {
     this.#calls.push(call);
     // A connection that is made in the scope of a caller's ID would hand it on to the program's event handlers.
-    if (!this.#isAdmitting) void callersId.run(undefined, () => this.#admitAll());
+    this.#admitting ??= callersId.run(undefined, () => this.#admitAll());
     return call.request.promise;
   }
 
+  /** The calls of a pipeline are admitted together, so that none can miss the failure of an earlier one. */
   async #admitAll() {
-    this.#isAdmitting = true;
+    await Promise.resolve();
     while (this.#calls.length > 0) {
-      this.#learningFailure = undefined;
-      for (const call of this.#calls.splice(0)) {
-        try {
-          const waiting = this.#admit(call);
-          if (waiting) await waiting;
-        } catch (error) {
-          call.request.settle(error);
-        }
+      const calls = this.#calls.splice(0);
+      const first = calls.findIndex(({ request }) => needsTable(request));
+      for (const call of calls.splice(0, first < 0 ? calls.length : first)) this.#admit(call);
+      if (calls.length === 0) continue;
+      try {
+        const table = await this.catalog.table(calls.flatMap(({ request }) => request.commands));
+        for (const call of calls) this.#classify(call, table);
+      } catch (error) {
+        // The calls that have come meanwhile follow these, and would each wait as long again.
+        calls.push(...this.#calls.splice(0));
+        for (const { request } of calls) if (needsTable(request)) request.giveUp(/** @type {Error} */ (error), "refused");
       }
+      for (const call of calls) this.#admit(call);
     }
-    this.#isAdmitting = false;
+    this.#admitting = undefined;
   }
 
-  /** @type {(call: Call) => Promise<unknown> | undefined} Returns what later calls must wait for. */
-  #admit(call) {
-    const { request, watches = [], kept = [] } = call;
-    const [args = []] = request.commands;
-    if (!request.guards && handshake.has(lower(args[0]))) return this.#runKeyless(call, args);
-
-    const [table, age] = [this.#table, performance.now() - this.#learnedAt];
-    if (!table || (age > unknownNameDelay && !request.commands.every((command) => table.lookup(command)))) {
-      if (this.#learningFailure) throw this.#learningFailure;
-      return this.#learn().then(
-        () => this.#admit(call),
-        (/** @type {Error} */ error) => request.settle((this.#learningFailure = error)),
-      );
-    }
-    if (age > tableLife) this.#learn().catch(ignore);
-    if (watches.length > 0) {
-      return Promise.all(watches).then((guards) => {
-        request.guards = guards.flat();
-        return this.#admit({ request, id: call.id, kept });
-      });
-    }
-    request.classify(table, call.id);
-    const isWalk = !request.guards && this.walker && walkNames.has(lower(args[0]));
-    if (request.slots.length === 0 && (call.passOn || isWalk)) return this.#runKeyless(call, args);
+  /** @type {(call: Call, table: Table) => void} */
+  #classify({ request, id, watches = [] }, table) {
+    if (watches.length === 0 && !request.guards) return request.classify(table, id, []);
+    const [key] = request.commands.flatMap((command) => table.lookup(command)?.keys ?? []);
+    const slot = key === undefined ? undefined : slotOf(key);
+    const taken = watches.filter((watch) => !watch.hasEnded && concerns(watch, this, slot, (each) => this.rounds.servers.primary(each)));
+    request.classify(table, id, taken.flatMap((watch) => watch.keys));
     // A node would redirect some of its commands, and so would the next.
-    if (request.guards && this.library.cluster && new Set(request.slots).size > 1) {
+    if (this.library.cluster && new Set(request.slots).size > 1) {
       // Such a block may be another caller's, and the watcher's own must not then run unguarded.
-      kept.push(...request.guards);
-      throw this.library.error(crossSlot);
+      for (const watch of taken) watch.isKept = true;
+      return request.giveUp(this.library.error(crossSlot), "refused");
     }
-    request.takeGuards(kept);
-    const answer = this.rounds.add(request);
-    const forget = () => this.#unanswered.delete(answer);
-    this.#unanswered.add(answer);
-    answer.then(forget, forget);
-    return undefined;
+    if (taken.length === 0) return;
+    for (const watch of taken) watch.hasEnded = true;
+    request.isReady = false;
+    void Promise.all(taken.map((watch) => watch.guards))
+      .then(
+        (guards) => Object.assign(request, { guards: guards.flat(), isReady: true }),
+        (/** @type {Error} */ error) => request.settled || request.giveUp(error, "refused"),
+      )
+      .then(() => this.rounds.schedule());
   }
 
-  /**
-   * A command without a key waits for the earlier ones if it could tell that it had not. Later ones wait for a walk.
-   * @type {(call: Call, args: Args) => Promise<void>}
-   */
-  async #runKeyless({ request, passOn }, args) {
-    const name = lower(args[0]);
-    const walker = walkNames.has(name) ? this.walker : undefined;
-    if (walker || this.library.gateway || name === "quit") await Promise.allSettled(this.#unanswered);
-    request.settle(walker ? walker.walk(args, request.options) : passOn?.());
-    if (walkNames.has(name)) await request.promise.catch(ignore);
-  }
-
-  async #learn() {
-    this.#learnedAt = performance.now(); // so that no other call starts the same
-    await this.rounds.servers.fetchRoutes();
-    const [commands, time] = await Promise.all([this.rounds.ask("COMMAND"), this.rounds.ask("TALLOW", "TIME").catch(() => 0)]);
-    if (Number(time) > 0) this.rounds.setTime(Number(time));
-    [this.#table, this.#learnedAt] = [new Table(commands), performance.now()];
+  /** @param {Call} call */
+  #admit({ request, passOn }) {
+    if (request.settled) return;
+    if (!request.guards && request.slots.length === 0) {
+      const [{ walker }, name] = [this, nameOf(request)];
+      const isWalk = walkNames.has(name);
+      if (isWalk || !request.writes) {
+        request.id = undefined;
+        request.run = isWalk && walker ? () => walker.walk(request.commands[0] ?? [], request.options) : passOn;
+      }
+      // The client of one node leaves its cluster's other calls alone.
+      request.isBarrier = (isWalk || name === "quit") && (walker ?? this.library.gateway) !== undefined;
+    }
+    this.rounds.add(request);
   }
 }
+
+/** @type {(request: Request) => string} */
+const nameOf = (request) => lower(request.commands[0]?.[0]);
+
+/** @type {(request: Request) => boolean} */
+const needsTable = (request) => request.guards !== undefined || !handshake.has(nameOf(request));

@@ -35,9 +35,9 @@ export class Table {
   }
 
   /**
-   * Returns a command's flags and keys. If only some keys are movable, the fixed ones stand for them.
+   * Returns a command's flags and keys, and its arguments without the wrappers. If only some keys are movable, the fixed ones stand for them.
    * @param {Args} args
-   * @returns {{flags: Set<string>, keys: Args, waits: boolean} | undefined}
+   * @returns {{flags: Set<string>, keys: Args, args: Args} | undefined}
    */
   lookup(args) {
     const name = lower(args[0]);
@@ -45,18 +45,15 @@ export class Table {
     if (width && width < args.length) return this.lookup(args.slice(width));
     let spec = this.#specs.get(name);
     if (spec?.hasSubcommands && args.length > 1) spec = this.#specs.get(`${name}|${lower(args[1])}`);
-    return spec && { flags: spec.flags, keys: keysOf(spec, name, args), waits: waits(spec, name, args) };
+    return spec && { flags: spec.flags, keys: keysOf(spec, name, args), args };
   }
 }
-
-/** @type {(spec: Spec, name: string, args: Args) => boolean} */
-const waits = ({ flags }, name, args) => flags.has("blocking") && (!name.startsWith("xread") || optionAt(args, "block") < optionAt(args, "streams"));
 
 /**
  * Returns the position of an option of XREAD or XREADGROUP, or else the end. A group or a consumer may have its name too.
  * @type {(args: Args, option: string) => number}
  */
-function optionAt(args, option) {
+export function optionAt(args, option) {
   let at = 1;
   while (at < args.length && lower(args[at]) !== option) at += lower(args[at]) === "group" ? 3 : 1;
   return at;

@@ -1,10 +1,12 @@
 // SCAN and its kin, partition by partition, so that a move can't hide one.
 
-import { Request, UnknownError } from "./request.js";
+import { Request } from "./request.js";
+import { sumOf } from "./split.js";
 import { lower, slotCount } from "./table.js";
+import { UnknownError } from "./verdict.js";
 
+/** @import {Catalog} from "./catalog.js" */
 /** @import {CallOptions} from "./request.js" */
-/** @import {Rounds} from "./rounds.js" */
 /** @import {Args} from "./table.js" */
 
 export const walkNames = new Set(["scan", "keys", "dbsize", "flushall", "flushdb"]);
@@ -16,9 +18,10 @@ const longestScanBatch = 256;
 export class Walker {
   #count = 0;
 
-  /** @param {Rounds} rounds */
-  constructor(rounds) {
-    this.rounds = rounds;
+  /** @param {Catalog} catalog */
+  constructor(catalog) {
+    this.catalog = catalog;
+    this.rounds = catalog.rounds;
   }
 
   /**
@@ -27,17 +30,14 @@ export class Walker {
    * @param {CallOptions | undefined} options
    */
   async walk(args, options) {
-    this.#count ||= partitionCountIn(/** @type {Buffer} */ (await this.rounds.ask("TALLOW", "ROUTES", "0")));
+    this.#count = await this.catalog.partitionCount();
     switch (lower(args[0])) {
       case "scan":
         return this.#scan(Number(args[1]), args.slice(2), options);
       case "keys":
         return this.#keys(args.slice(1), options);
-      case "dbsize": {
-        const sizes = await this.#ask(0, this.#count, args, options);
-        const total = sizes.map(Number).reduce((sum, size) => sum + size);
-        return typeof sizes[0] === "string" ? String(total) : total;
-      }
+      case "dbsize":
+        return sumOf(await this.#ask(0, this.#count, args, options));
     }
     // Counting first finds a partition that is down while nothing has changed.
     await this.#ask(0, this.#count, ["DBSIZE"], options);
@@ -87,21 +87,8 @@ export class Walker {
     const replies = Array.from({ length }, (_, i) => {
       const request = new Request([["TALLOW", "PARTITION", String(first + i), ...args]], options);
       request.slots = [Math.ceil(((first + i) * slotCount) / this.#count)];
-      return this.rounds.add(request);
+      return this.rounds.addOwn(request);
     });
     return Promise.all(replies);
   }
-}
-
-/**
- * The count is the fifth varint of the reply to TALLOW ROUTES, and has three bytes at most.
- * @type {(routes: Buffer) => number}
- */
-function partitionCountIn(routes) {
-  let [ended, count, shift] = [0, 0, 0];
-  for (const byte of routes) {
-    if (ended === 4) [count, shift] = [count | ((byte & 0x7f) << shift), shift + 7];
-    if (byte < 0x80 && ++ended === 5) break;
-  }
-  return count;
 }

@@ -11,7 +11,8 @@ import redis
 import redis.asyncio
 
 from . import _asyncio, _sync
-from ._request import UnknownError, request_id, timeout
+from ._request import request_id, timeout
+from ._verdict import UnknownError
 
 __all__ = ["UnknownError", "adapt", "request_id", "timeout"]
 

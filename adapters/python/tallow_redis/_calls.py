@@ -1,15 +1,22 @@
 """Turns redis-py's calls into requests, and replies into what redis-py would return."""
 
+from asyncio import CancelledError
 from collections.abc import Mapping, Sequence
-from typing import Any
+from copy import copy
+from functools import partial
+from typing import Any, Self
 
 from redis import exceptions
 from redis.client import EMPTY_RESPONSE, NEVER_DECODE
 from redis.crc import key_slot
 
-from ._engine import Engine, PassOn, Routes, Steps
-from ._request import Request, UnknownError, callers_id
+from ._engine import Engine
+from ._ids import Stem, id_of_command
+from ._request import Request, callers_id, doubt_of_call, ids_of_call
+from ._routes import Routes
+from ._steps import PassOn, Steps
 from ._table import Args, Table, text
+from ._wait import SILENCE_LIMIT, Wait
 from ._walk import WALKS, walk
 
 # A call's arguments, and the options for its reply.
@@ -18,9 +25,10 @@ Call = tuple[Args, dict[str, Any]]
 # A cluster client's SCAN and FLUSHALL return a value for each node. The adapter's have one, under this name.
 NODE_NAME = "cluster"
 # These are sent before the server's commands are known, as a server may demand.
-HANDSHAKE = frozenset({"auth", "hello", "ping", "select"})
-# redis-py waits for a silent node for ever by default. A node holds a request for 4 s at most.
-NODE_TIMEOUTS = {"socket_timeout": 5, "socket_connect_timeout": 2}
+HANDSHAKE = frozenset({"auth", "hello", "ping", "select", "cluster", "command"})
+PUBLISHING = frozenset({"publish", "spublish"})
+# redis-py waits for a silent node for ever by default.
+NODE_TIMEOUTS = {"socket_timeout": SILENCE_LIMIT, "socket_connect_timeout": 2}
 LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
 # The option that holds the ID in whose scope a call was made.
 QUEUED_ID = "tallow_request_id"
@@ -49,6 +57,17 @@ def words(args: Args) -> Args:
     return (*name.split(), *args[1:]) if " " in name else args
 
 
+def is_walk(command: Args) -> bool:
+    """Tell whether a command covers all keys."""
+    return text(command[0]).lower() in WALKS
+
+
+class CrossSlotError(
+    exceptions.RedisClusterException, exceptions.ClusterCrossSlotError
+):
+    """A command's keys span slots. redis-py raises the first kind, and a node's refusal is of the second."""
+
+
 class Calls:
     """The part of an adapter that does no I/O."""
 
@@ -58,6 +77,7 @@ class Calls:
         self.callbacks = self.block_callbacks = callbacks
         self.encoder = client.get_encoder()
         self.is_cluster = hasattr(client, "nodes_manager")
+        self.walks = self.is_cluster
         if self.is_cluster:
             manager = client.nodes_manager
             nodes = [*manager.startup_nodes.values(), *client.get_nodes()]
@@ -68,56 +88,64 @@ class Calls:
             shared = vars(client.connection_pool)
             self.engine = shared.setdefault("_tallow_engine", Engine(None))
 
-    def node_options(self, blocking: bool) -> dict[str, Any]:
+    def for_node(self, pass_on: Any, callbacks: Mapping[str, Any]) -> Self:
+        """Return the adapter for the client of one node, which gets only the commands without a key."""
+        node = copy(self)
+        node.pass_on, node.walks = pass_on, False
+        node.callbacks = node.block_callbacks = callbacks
+        return node
+
+    def node_options(self) -> dict[str, Any]:
         """Return the client's options for a connection to a node, with timeouts."""
         options = dict(self.client.nodes_manager.connection_kwargs)
         for name, seconds in NODE_TIMEOUTS.items():
-            if not (blocking and name == "socket_timeout"):
-                options[name] = options.get(name) or seconds
+            options[name] = options.get(name) or seconds
         return options
+
+    @staticmethod
+    def spare_connection(pool: Any) -> Any:
+        """Return a connection that takes no place in a pool, and makes one attempt."""
+        once: dict[str, Any] = {
+            "retry": None,
+            "retry_on_error": [],
+            "retry_on_timeout": False,
+        }
+        timeouts = dict.fromkeys(NODE_TIMEOUTS, SILENCE_LIMIT)
+        return pool.connection_class(**pool.connection_kwargs | timeouts | once)
 
     def command(self, call: Call) -> Steps[Any]:
         """Run one command."""
-        if text(call[0][0]).lower() in HANDSHAKE:
+        if text(words(call[0])[0]).lower() in HANDSHAKE:
             return (yield from self._keyless(call))
-        [result] = yield from self.pipeline([call])
+        [result], _ = yield from self.pipeline([call])
         if isinstance(result, Exception):
             raise result
         return result
 
-    def pipeline(self, calls: Sequence[Call]) -> Steps[list[Any]]:
-        """Run commands in their order. Each result is a value or an exception."""
-        commands = [words(args) for args, _ in calls]
+    def pipeline(self, calls: Sequence[Call]) -> Steps[tuple[list[Any], list[Request]]]:
+        """Run commands in their order. Return a value or an exception for each, and their requests."""
+        commands = [self._fixed(args) for args, _ in calls]
         if any(text(command[0]).lower() in ("multi", "watch") for command in commands):
             raise exceptions.RedisError("MULTI and WATCH need a pipeline's own methods")
-        # As with bare redis-py, a bad argument fails a pipeline before any of it is sent.
-        for arg in (a for c in commands for a in c if type(a) not in PLAIN_TYPES):
-            self.encoder.encode(arg)
         table = yield from self.engine.table(commands)
-        results: list[Any] = []
-        waiting: list[Request] = []
-
-        def flush() -> Steps[None]:
-            yield from self.engine.settle(waiting)
-            for request in waiting:
-                results.append(
-                    self._convert(calls[len(results)], request.result, self.callbacks)
+        requests, stem = [], Stem()
+        for number, (call, command) in enumerate(zip(calls, commands, strict=True)):
+            request = Request([command], stem=stem, number=number)
+            request.undecoded = NEVER_DECODE in call[1]
+            self._classify(table, request, id_of([call]))
+            if self.walks and len(set(request.slots)) > 1:
+                raise CrossSlotError(  # type: ignore[no-untyped-call]
+                    f"{call[0][0]} - all keys must map to the same key slot"
                 )
-            waiting.clear()
-
-        for call, command in zip(calls, commands, strict=True):
-            request = self._request(table, [command], id_of([call]))
-            if request.slots:
-                request.undecoded = NEVER_DECODE in call[1]
-                waiting.append(request)
-                continue
-            yield from flush()
-            try:
-                results.append((yield from self._keyless(call)))
-            except exceptions.ResponseError as error:
-                results.append(error)
-        yield from flush()
-        return results
+            if not request.slots and (not request.writes or is_walk(command)):
+                request.id, request.run = None, partial(self._keyless, call)
+            requests.append(request)
+        yield from self._settle(requests)
+        pairs = zip(calls, requests, strict=True)
+        return [
+            r.result if r.run else self._convert(call, r.result, self.callbacks)
+            for call, r in pairs
+        ], requests
 
     def watch(self, keys: Args) -> Steps[list[Args]]:
         """Return guards for a block. They travel in it, so it can be repeated on any connection."""
@@ -126,20 +154,23 @@ class Calls:
 
     def block(self, calls: Sequence[Call], guards: Sequence[Args]) -> Steps[list[Any]]:
         """Run commands in a MULTI block. Each result is a value or an exception."""
-        commands = [words(a) for a, options in calls if EMPTY_RESPONSE not in options]
+        commands = [
+            self._fixed(a) for a, options in calls if EMPTY_RESPONSE not in options
+        ]
         table = yield from self.engine.table(commands)
         # Only a first command with a key can carry the ID.
         keys = [self._keys(table, command) for command in commands]
+        keys += [guard[1:2] for guard in guards]
         opener = (
             [("EXISTS", k[0]) for k in keys if k][:1] if keys and not keys[0] else []
         )
-        request = self._request(table, [*opener, *commands], id_of(calls))
-        request.guards, request.brief, request.blocking = guards, False, False
+        request = Request([*opener, *commands], guards=guards)
+        self._classify(table, request, id_of(calls))
         request.slots += [self._slot(key) for _, key, _ in guards]
         # A node would redirect some of its commands, and so would the next.
         if self.is_cluster and len(set(request.slots)) > 1:
             raise exceptions.CrossSlotTransactionError("a block's keys need one slot")  # type: ignore[no-untyped-call]
-        yield from self.engine.settle([request])
+        yield from self._settle([request])
         if isinstance(request.result, Exception):
             raise request.result
         if request.result is None:
@@ -152,6 +183,24 @@ class Calls:
             for args, options in calls
         ]
 
+    def _settle(self, requests: Sequence[Request]) -> Steps[None]:
+        """A call that is cancelled still returns an element that it has taken. Any other interruption gets the call's ID."""
+        try:
+            try:
+                yield from self.engine.settle(requests)
+            except CancelledError:
+                if not (yield from self.engine.withdraw(requests)):
+                    raise
+        except BaseException as interruption:
+            if len(ids := ids_of_call(requests)) == 1:
+                vars(interruption)["request_id"] = ids.pop()
+            raise
+
+    def _fixed(self, args: Args) -> Args:
+        """Return what every attempt sends. As with bare redis-py, a bad argument fails a call before any of it is sent."""
+        encode = self.encoder.encode
+        return [a if type(a) in PLAIN_TYPES else bytes(encode(a)) for a in words(args)]
+
     def _slot(self, key: Any) -> int:
         return key_slot(bytes(self.encoder.encode(key)))
 
@@ -160,30 +209,41 @@ class Calls:
         spec, args = table.lookup(command)
         return spec.keys(args) if spec else ()
 
-    def _request(
-        self, table: Table, commands: list[Args], own_id: str | None
-    ) -> Request:
-        request = Request(commands)
-        for command in commands:
+    def _classify(self, table: Table, request: Request, own_id: str | None) -> None:
+        """Take note of what a request's commands do."""
+        is_block, has_write, request.grows = request.guards is not None, False, True
+        for command in request.commands:
             spec, args = table.lookup(command)
-            if spec and (keys := spec.keys(args)):
+            if not spec:
+                continue
+            request.grows &= "denyoom" in spec.flags and "blocking" not in spec.flags
+            if keys := spec.keys(args):
+                request.key = request.key if request.slots else keys[0]
                 request.slots += map(self._slot, keys)
-                request.writes |= "readonly" not in spec.flags
-                request.blocking = spec.waits(args)
-                request.brief = "fast" in spec.flags and len(keys) == 1
-        if request.slots and text(commands[0][0]).lower() == "once":
-            request.id, request.writes = commands[0][1], True
-            commands[0] = commands[0][2:]
-        elif request.writes:
-            request.id = own_id
+                has_write |= "readonly" not in spec.flags
+                request.brief = not is_block and "fast" in spec.flags and len(keys) == 1
+                if not is_block and "blocking" in spec.flags:
+                    request.wait = Wait.of(args)
+            elif text(args[0]).lower() in PUBLISHING and len(args) > 1:
+                request.writes, request.is_message = True, not is_block
+                request.route = self._slot(args[1])
+            else:
+                has_write |= "write" in spec.flags
+        request.writes |= has_write
+        first, *rest = request.commands or [("",)]
+        if request.slots and text(first[0]).lower() == "once":
+            request.id, request.writes = text(first[1]), True
+            request.commands = [first[2:], *rest]
+        # The server refuses an ID for a script without keys, which it could not keep from running twice.
+        elif own_id is not None and (has_write or (request.writes and request.slots)):
+            request.id = id_of_command(text(own_id), request.number)
         request.has_callers_id = request.id is not None
-        return request
 
     def _keyless(self, call: Call) -> Steps[Any]:
         args, options = call
         name, targets = text(args[0]).lower(), options.get("target_nodes")
         names_nodes = targets is not None and not isinstance(targets, str)
-        if not self.is_cluster or name not in WALKS or names_nodes:
+        if not self.walks or name not in WALKS or names_nodes:
             step = PassOn(args, {k: v for k, v in options.items() if k != QUEUED_ID})
             yield step
             return step.result
@@ -216,6 +276,7 @@ class PipelineCalls:
     command_stack: Any
     explicit_transaction: bool
     watching: bool
+    scripts: Any
     raise_first_error: Any
 
     def pipeline_execute_command(self, *args: Any, **options: Any) -> Any:
@@ -239,20 +300,33 @@ class PipelineCalls:
         return True
 
     def _execute(self, raise_on_error: bool) -> Steps[list[Any]]:
-        stack = self.command_stack
+        stack = self._with_texts()
         if not stack and not self.watching:
             return []
         if self.atomic or self.explicit_transaction:
             results = yield from self.calls.block(stack, self.guards)
         else:
-            results = yield from self.calls.pipeline(stack)
-        # Bare redis-py always raises these. Here that must not hide the outcome of another command.
-        if results and all(isinstance(result, LOST) for result in results):
-            raise results[0]
+            results, requests = yield from self.calls.pipeline(stack)
+            if raise_on_error and (doubt := doubt_of_call(requests)):
+                doubt.results = results
+                raise doubt
+            # Bare redis-py always raises these. Here that must not hide the outcome of another command.
+            lost = [result for result in results if isinstance(result, LOST)]
+            if lost and (
+                raise_on_error
+                or not any(r.answered or (r.writes and r.in_doubt) for r in requests)
+            ):
+                raise lost[0]
         if raise_on_error:
-            for kind in UnknownError, LOST:
-                for result in results:
-                    if isinstance(result, kind):
-                        raise result
-            self.raise_first_error(stack, results)
+            self.raise_first_error(self.command_stack, results)
         return results
+
+    def _with_texts(self) -> list[Call]:
+        """Return the queued commands. Scripts go with their text, so that none can be missing in its turn."""
+        texts = {script.sha: script.script for script in self.scripts}
+        return [
+            (("EVAL", texts[args[1]], *args[2:]), options)
+            if args[0] == "EVALSHA" and args[1] in texts
+            else (args, options)
+            for args, options in self.command_stack
+        ]

@@ -1,104 +1,33 @@
-"""Sends requests in rounds until each has a definite answer.
+"""Sends a call's requests in rounds until each has a definite answer. It does no I/O."""
 
-It does no I/O. Its generators yield steps, which a blocking or an asyncio adapter carries out.
-"""
-
-import os
+import math
 import random
+import re
 import time
-from collections.abc import Callable, Generator, Iterable, Sequence
-from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from itertools import groupby
+from typing import Any
 
 from redis import exceptions
 
-from ._request import (
-    MISDATED,
-    NOT_STORED,
-    OUT_OF_TURN,
-    WITHHELD,
-    Request,
-    is_transient,
-    patience,
-    wire_text,
-)
+from ._ids import Clock
+from ._judge import Judge
+from ._request import Failures, Request, Stops, patience
+from ._routes import Routes, partition_count_in
+from ._steps import SLOT_COUNT, Address, Exchange, Steps
 from ._table import Args, Table, text
+from ._verdict import UnknownError, Verdict, verdict_of
+from ._wait import SILENCE_LIMIT, Pulses
 
-SLOT_COUNT = 16384
 # This keeps a round within the commands that a server takes before it has answered any.
 LONGEST_ROUND = 4000
 # How often a busy client asks again for the commands and the time, in seconds.
 TABLE_LIFE = 60
 # How soon it does so for a name that it lacks, which an upgrade may have brought.
 UNKNOWN_NAME_DELAY = 1
-
-# None stands for the gateway.
-Address = tuple[str, int] | None
-
-
-@dataclass(slots=True)
-class Exchange:
-    """Commands for one server, each with whether its reply stays undecoded."""
-
-    address: Address
-    commands: list[tuple[Args, bool]]
-    blocking: bool = False
-    replies: list[Any] = field(default_factory=list)
-    sent: bool = False
-
-    def fail(self, error: Exception) -> None:
-        """Give an error to the commands that have no reply."""
-        self.replies += [error] * (len(self.commands) - len(self.replies))
-
-
-@dataclass(slots=True)
-class PassOn:
-    """A command for the library to run in its own way."""
-
-    args: Args
-    options: dict[str, Any]
-    result: Any = None
-
-
-T = TypeVar("T")
-# A number is a pause, in seconds.
-Steps = Generator[list[Exchange] | PassOn | float, None, T]
-
-
-class Routes:
-    """Where each slot is served. redis-py's own routes forget nodes, and wait for silent ones."""
-
-    def __init__(
-        self, seeds: Iterable[Address], remap: Callable[[str, int], Address]
-    ) -> None:
-        self._known = dict.fromkeys(seeds)
-        self._remap = remap
-        self._primaries: list[Address] = []
-        self._fetched_at = 0.0
-
-    def primary(self, slots: Sequence[int]) -> Address:
-        """Return the node for a request with these slots."""
-        if not self._primaries:
-            return random.choice(list(self._known))
-        return self._primaries[slots[0] if slots else random.randrange(SLOT_COUNT)]
-
-    def fetch(self, stale_at: float, suspects: set[Address]) -> Steps[None]:
-        """Ask one node after another, the suspects last, unless another thread has since stale_at."""
-        known = list(self._known)
-        for address in sorted(known, key=lambda a: (a in suspects, random.random())):
-            if self._primaries and self._fetched_at >= stale_at:
-                return
-            asked_at = time.monotonic()
-            exchange = Exchange(address, [(("CLUSTER", "SLOTS"), False)])
-            yield [exchange]
-            if not isinstance(ranges := exchange.replies[0], Exception):
-                primaries = [address] * SLOT_COUNT
-                for first, last, (host, port, *_), *_ in ranges:
-                    primary = self._remap(text(host), port)
-                    primaries[first : last + 1] = [primary] * (last + 1 - first)
-                self._known = self._known | dict.fromkeys(primaries)
-                self._primaries, self._fetched_at = primaries, asked_at
-                return
+# A wait's ID must outlast its round and an outage.
+ROUNDS_PER_RETENTION = 4
 
 
 class Engine:
@@ -106,12 +35,12 @@ class Engine:
 
     def __init__(self, routes: Routes | None) -> None:
         self.routes = routes
+        self.pulses = Pulses()
         self.partition_count = 0
+        self._retention = 600.0
         self._table: Table | None = None
         self._learned_at = 0.0
-        # The cluster's time less the monotonic clock, in seconds.
-        self._offset = time.time() - time.monotonic()
-        self._eras: dict[int, int] = {}
+        self._clock = Clock()
 
     def table(self, commands: Iterable[Args]) -> Steps[Table]:
         """Return the server's commands. Ask for them and the time if they are old."""
@@ -124,12 +53,30 @@ class Engine:
         self._learned_at = now
         if self.routes:
             yield from self.routes.fetch(now, set())
-        self._table = table = Table((yield from self.ask("COMMAND")))
-        clock = Request([("TALLOW", "TIME")])
-        yield from self.settle([clock])
-        if isinstance(clock.result, int) and clock.result > 0:
-            self._offset = clock.result / 1000 - time.monotonic()
+        table = Table((yield from self.ask("COMMAND")))
+        # A user may lack the right to ask these.
+        with suppress(exceptions.RedisError):
+            if told := (yield from self.ask("TALLOW", "TIME")):
+                self._clock.set(told)
+        with suppress(exceptions.RedisError):
+            self._take_info(text((yield from self.ask("INFO", "tallow", "gateway"))))
+        if self.routes:
+            with suppress(exceptions.RedisError):
+                yield from self.count_partitions()
+        self._table = table
         return table
+
+    def _take_info(self, info: str) -> None:
+        if found := re.search(r"cluster_id_retention_milliseconds:([1-9]\d*)", info):
+            self._retention = int(found[1]) / 1000
+        if found := re.search(r"cluster_partitions:([1-9]\d*)", info):
+            self.partition_count = int(found[1])
+
+    def count_partitions(self) -> Steps[None]:
+        """Ask a node once, since the count never changes."""
+        if not self.partition_count:
+            routes = yield from self.ask("TALLOW", "ROUTES", 0)
+            self.partition_count = partition_count_in(routes)
 
     def ask(self, *args: Any) -> Steps[Any]:
         """Return any server's undecoded reply to a command."""
@@ -139,62 +86,99 @@ class Engine:
             raise request.result
         return request.result
 
-    def settle(self, requests: list[Request]) -> Steps[None]:
-        """Give each request its result."""
+    def settle(self, requests: Sequence[Request]) -> Steps[None]:
+        """Give each request of a call its result."""
+        failures, judge = self._failures(), Judge(self._clock)
+        for stage in stages(requests):
+            pending = failures.sweep(stage)
+            if pending and pending[0].run:
+                yield from run_apart(pending[0], pending[0].run())
+            else:
+                yield from self._settle_stage(pending, judge, patience.get())
+            failures.sweep(stage)
+
+    def withdraw(self, requests: Sequence[Request]) -> Steps[bool]:
+        """End a call that was cancelled. Tell whether it has taken an element by a wait."""
+        error = exceptions.ConnectionError("the call was cancelled")
+        for request in requests:
+            if request.wait and not request.settled and request.fence():
+                request.if_not_run = error
+                judge = Judge(self._clock, has_begun=True)
+                yield from self._settle_stage([request], judge, SILENCE_LIMIT)
+            if not request.settled:
+                request.give_up(error)
+        results = (r.result for r in requests if r.wait and r.writes)
+        return any(r is not None and not isinstance(r, Exception) for r in results)
+
+    def _failures(self) -> Failures:
+        """While the partitions are unknown, any two keys may share one."""
+        return Failures(self.partition_count or 1, at_gateway=not self.routes)
+
+    def _settle_stage(
+        self, pending: list[Request], judge: Judge, timeout: float
+    ) -> Steps[None]:
         deadline, pause = None, 0.01
-        while requests:
-            causes = yield from self._send_rounds(requests)
-            requests = [r for r in requests if not r.settled]
+        while pending:
+            causes = yield from self._send_rounds(pending, judge)
+            pending = self._failures().sweep(pending)
             now = time.monotonic()
-            if not causes:
+            if judge.made_progress:
                 deadline, pause = None, 0.01
-            elif now > (deadline := deadline or now + patience.get()):
-                for request in requests:
+            if not causes:
+                continue
+            if now > (deadline := deadline or now + timeout):
+                for request in pending:
                     request.give_up(next(iter(causes.values())))
                 return
-            else:
-                yield random.uniform(pause / 2, pause)
-                pause = min(2 * pause, 0.5)
-                if self.routes:
-                    yield from self.routes.fetch(now, set(causes))
+            yield random.uniform(pause / 2, pause)
+            pause = min(2 * pause, 0.5)
+            if self.routes:
+                yield from self.routes.fetch(now, set(causes))
 
-    def _send_rounds(self, requests: list[Request]) -> Steps[dict[Address, Exception]]:
-        """Send a round to each server. Return why some requests must be repeated."""
+    def _queues(self, requests: list[Request]) -> dict[Address, list[Request]]:
+        if not self.routes:
+            return {None: requests}
+        primaries, route = self.routes.primaries(), requests[0].route
+        # Messages go to one node, which keeps their order.
+        route = random.randrange(SLOT_COUNT) if route is None else route
         queues: dict[Address, list[Request]] = {}
-        # Another thread's fetch must not send one slot's requests two ways.
-        by_slot: dict[int | None, Address] = {}
         for request in requests:
-            slot = request.slots[0] if request.slots else None
-            if slot not in by_slot:
-                by_slot[slot] = (
-                    self.routes.primary(request.slots) if self.routes else None
-                )
-            queues.setdefault(by_slot[slot], []).append(request)
+            address = primaries[request.slots[0] if request.slots else route]
+            queues.setdefault(address, []).append(request)
+        return queues
 
+    def _send_rounds(
+        self, requests: list[Request], judge: Judge
+    ) -> Steps[dict[Address, Exception]]:
+        """Send a round to each server. Return why some requests must be repeated."""
+        requests[0].stem.refresh(self._clock)
         rounds = []
-        for address, queue in queues.items():
+        for address, queue in self._queues(requests).items():
             batch = self._plan(queue)
             exchange, spans = Exchange(address, []), []
             for request in batch:
                 attempt = request.attempt()
                 exchange.commands += [(args, request.undecoded) for args in attempt]
-                exchange.blocking |= request.blocking
+                if request.wait and not request.is_fencing:
+                    exchange.patience = request.wait.patience()
                 spans.append(len(attempt))
             if len(batch) > 1:
                 declaration = ("TALLOW", "PIPELINE", len(exchange.commands))
                 exchange.commands.insert(0, (declaration, False))
             rounds.append((exchange, batch, spans))
-        yield [exchange for exchange, _, _ in rounds]
-
-        causes = {}
-        for exchange, batch, spans in rounds:
-            at = int(len(batch) > 1)
-            for request, span in zip(batch, spans, strict=True):
-                request.take(exchange.replies[at : at + span])
-                at += span
-            unsent = queues[exchange.address][len(batch) :]
-            if cause := self._judge(batch, unsent, exchange.sent):
-                causes[exchange.address] = cause
+        try:
+            yield [exchange for exchange, _, _ in rounds]
+        except BaseException:
+            for exchange, _, _ in rounds:
+                exchange.fail(exceptions.ConnectionError("the call was interrupted"))
+            raise
+        finally:
+            for exchange, batch, spans in rounds:
+                at = int(len(batch) > 1)
+                for request, span in zip(batch, spans, strict=True):
+                    request.take(exchange.replies[at : at + span])
+                    at += span
+            causes = judge.rounds([(exchange, batch) for exchange, batch, _ in rounds])
         return causes
 
     def _plan(self, queue: list[Request]) -> list[Request]:
@@ -211,53 +195,47 @@ class Engine:
                 break
             if not request.writes and not request.brief:
                 long_reads.update(request.slots)
-        # The name is drawn for each round, so that forked processes share none.
-        name, written = os.urandom(10).hex(), set[int]()
-        date = int((time.monotonic() + self._offset) * 1000)
-        for i, request in enumerate(reversed(batch)):
+        written: set[int] = set()
+        for request in reversed(batch):
             if request.writes:
                 written.update(request.slots)
-            if request.has_callers_id or (request.in_doubt and request.id):
-                continue
-            request.id = None
-            if not written.isdisjoint(request.slots):
-                request.id = f"{date}-~{self._eras.get(request.slots[0], 0)}~{name}{i}"
+            if request.has_callers_id:
+                if request.wait:
+                    request.wait.resume(request.id or "")
+            elif not (request.in_doubt and request.id):
+                self._identify(request, needs_id=not written.isdisjoint(request.slots))
         return batch
 
-    def _judge(
-        self, batch: list[Request], unsent: list[Request], was_sent: bool
-    ) -> Exception | None:
-        """Settle the requests that have their answer. Return why others must be repeated."""
-        cause, has_final_refusal = None, False
-        repeated, withheld = set[int](), set[int]()
-        for i, request in enumerate(batch):
-            error = request.result
-            if not isinstance(error, Exception):
-                # A read must see the writes that were sent before it.
-                request.settled = bool(request.id) or repeated.isdisjoint(request.slots)
-                continue
-            message = wire_text(error)
-            is_reply = isinstance(error, exceptions.ResponseError)
-            request.in_doubt |= message.startswith("UNKNOWN") if is_reply else was_sent
-            if misdated := MISDATED.match(message):
-                self._offset = int(misdated[1]) / 1000 - time.monotonic()
-                self._eras[request.slots[0]] = int(misdated[2])
-            may_redate = misdated and request.may_redate(batch[i + 1 :])
-            follows_final = has_final_refusal and message.endswith(OUT_OF_TURN)
-            may_repeat = not follows_final and withheld.isdisjoint(request.slots)
-            if (may_repeat and is_transient(error)) or may_redate:
-                cause = cause or error
-                repeated.update(request.slots)
-            elif is_reply and not misdated and not message.startswith(NOT_STORED):
-                request.settled = True
-            else:
-                request.give_up(error)
-            too_large = bool(WITHHELD.match(message))
-            has_final_refusal |= too_large
-            if follows_final or (too_large and not request.writes):
-                withheld.update(request.slots)
-        # The caller lacks what it meant to read, so the commands behind that must not destroy it.
-        for request in unsent:
-            if not withheld.isdisjoint(request.slots):
-                request.give_up(exceptions.TryAgainError(OUT_OF_TURN))
-        return cause
+    def _identify(self, request: Request, needs_id: bool) -> None:
+        longest = self._retention / ROUNDS_PER_RETENTION if needs_id else math.inf
+        ending = request.wait.begin_round(longest) if request.wait else ""
+        request.id = None
+        if needs_id:
+            era = self._clock.eras.get(request.slots[0], 0)
+            request.id = request.stem.id(era, request.number) + ending
+
+
+def stages(requests: Sequence[Request]) -> Iterator[list[Request]]:
+    """Divide a call into runs of requests that may share rounds.
+
+    What has no key can't be repeated, so it goes once those before it have their answers. A wait would hold theirs up.
+    """
+
+    def kind(request: Request) -> object:
+        if request.slots and not request.wait:
+            return "keys"
+        return "messages" if request.is_message else request
+
+    return (list(stage) for _, stage in groupby(requests, kind))
+
+
+def run_apart(request: Request, steps: Steps[Any]) -> Steps[None]:
+    """Settle a request that goes in no round."""
+    try:
+        request.answer((yield from steps))
+    except UnknownError as error:
+        request.answer(error)
+        request.stops = Stops.EVERYTHING
+    except (exceptions.RedisError, exceptions.RedisClusterException) as error:
+        request.in_doubt = verdict_of(error) is Verdict.IN_DOUBT
+        request.give_up(error)

@@ -1,23 +1,19 @@
-"""A command or block on its way, and what its errors mean."""
+"""A command or block on its way, and what its failure means for those behind it."""
 
-import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from enum import IntEnum
 from typing import Any
 
 from redis import exceptions
 
+from ._ids import Stem, id_of_call
+from ._steps import SLOT_COUNT, Steps
 from ._table import Args
-
-OUT_OF_TURN = "an earlier request was refused, so this one was not run"
-MISDATED = re.compile(r"(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$")
-# These refuse a sound command for its size.
-WITHHELD = re.compile(r"OOM |ERR (the reply would exceed|.* can build)")
-TRANSIENT = ("UNKNOWN", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "MOVED")
-# These are about one attempt, and say nothing of an earlier one.
-NOT_STORED = (*TRANSIENT, "OOM", "IDEXPIRED", "NOPERM", "NOSCRIPT")
+from ._verdict import FAULTS, OUT_OF_TURN, UnknownError, Verdict, verdict_of
+from ._wait import Wait
 
 callers_id: ContextVar[str | None] = ContextVar("callers_id", default=None)
 patience: ContextVar[float] = ContextVar("patience", default=30)
@@ -46,32 +42,15 @@ def timeout(seconds: float) -> Iterator[None]:
         patience.reset(token)
 
 
-class UnknownError(exceptions.ResponseError):
-    """A write may have taken effect, or may yet. Repeat it under request_id to learn which."""
+class Stops(IntEnum):
+    """What must not run behind a request, since its caller may send that again. Each includes the one before."""
 
-    def __init__(self, request_id: str | None, cause: BaseException) -> None:
-        message = f"the write with request ID {request_id} may have run: {cause}"
-        super().__init__(f"UNKNOWN {message}")
-        self.request_id = request_id
-        self.__cause__ = cause
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """Let it pass between processes, as the result of a task does."""
-        return UnknownError, (self.request_id, self.__cause__)
-
-
-def wire_text(error: Exception) -> str:
-    """Return an error reply as it was sent. redis-py takes off the codes that it knows."""
-    code = getattr(error, "status_code", None)
-    return f"{code} {error}" if code else str(error)
-
-
-def is_transient(error: Exception) -> bool:
-    """Report whether the same request may fare better later."""
-    if isinstance(error, exceptions.ResponseError):
-        return wire_text(error).startswith(TRANSIENT)
-    lasting = exceptions.AuthenticationError | exceptions.MaxConnectionsError
-    return not isinstance(error, lasting)
+    NOTHING = 0
+    MESSAGES = 1
+    # Its partitions, and the commands without a key.
+    PARTITIONS = 2
+    # At a gateway, which keeps some order across partitions, or if it has no key.
+    EVERYTHING = 3
 
 
 @dataclass(eq=False, slots=True)
@@ -79,26 +58,47 @@ class Request:
     """A command or a block, which is sent and repeated as a whole."""
 
     commands: Sequence[Args]
-    # The first slot routes the request. Without one, any server will do.
+    # The slots of its keys, and the first key, to which its ID belongs.
     slots: list[int] = field(default_factory=list)
+    key: Any = None
+    # The slot whose primary gets a request without keys. None stands for any server.
+    route: int | None = None
     # A block has a list here, with an IFUNCHANGED for each watched key.
     guards: Sequence[Args] | None = None
+    # Publishing counts as writing.
     writes: bool = False
-    blocking: bool = False
+    is_message: bool = False
+    # It only adds data, so a refusal for its size has withheld none.
+    grows: bool = False
     # A brief read has a reply that is cheap to store under an ID.
     brief: bool = False
     undecoded: bool = False
+    wait: Wait | None = None
+    # This runs it in place of any round.
+    run: Callable[[], Steps[Any]] | None = None
 
+    stem: Stem = field(default_factory=Stem)
+    number: int = 0
     id: str | None = None
     has_callers_id: bool = False
     in_doubt: bool = False
+    # A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt.
+    is_fencing: bool = False
+    may_fence: bool = True
+    # What it ends with if the fence shows that it has not run. Without this it starts afresh.
+    if_not_run: Exception | None = None
+
     settled: bool = False
+    answered: bool = False
+    stops: Stops = Stops.NOTHING
     # The reply, or an exception.
     result: Any = None
 
     def attempt(self) -> Sequence[Args]:
         """Return the commands that go on the wire."""
-        commands = self.commands
+        if self.is_fencing:
+            return [("ONCE", self.id, "EXISTS", self.key)]
+        commands = [self.wait.apply(self.commands[0])] if self.wait else self.commands
         if self.id is not None:
             commands = [("ONCE", self.id, *commands[0]), *commands[1:]]
         if self.guards is None:
@@ -116,12 +116,96 @@ class Request:
 
         A later write under the caller's ID has another date, and so may have run without it.
         """
+        if self.id is None or self.has_callers_id or self.in_doubt:
+            return False
         own = set(self.slots)
-        passed = any(r.has_callers_id and not own.isdisjoint(r.slots) for r in later)
-        return not (self.has_callers_id or self.in_doubt or passed)
+        return not any(r.has_callers_id and not own.isdisjoint(r.slots) for r in later)
 
-    def give_up(self, error: Exception) -> None:
+    def fence(self) -> bool:
+        """Have the next attempt end the doubt, if it can. A caller's ID must stay usable."""
+        is_own = self.writes and self.id is not None and not self.has_callers_id
+        self.is_fencing = self.in_doubt and is_own and self.may_fence
+        return self.is_fencing
+
+    def start_afresh(self) -> None:
+        """Go on under a new ID, since nothing has changed or can change under this one."""
+        self.in_doubt = self.is_fencing = self.stem.is_fixed = False
+        self.may_fence = True
+
+    def answer(self, result: Any) -> None:
+        """End with what every attempt would get."""
+        self.result, self.settled, self.answered = result, True, True
+
+    def give_up(self, error: Exception, stops: Stops | None = None) -> None:
         """End with an error that says nothing of earlier attempts."""
-        doubtful = self.in_doubt and self.writes
+        doubtful, verdict = self.in_doubt and self.writes, verdict_of(error)
         self.result = UnknownError(self.id, error) if doubtful else error
         self.settled = True
+        if stops is not None:
+            self.stops = stops
+        elif doubtful or verdict in FAULTS:
+            self.stops = Stops.EVERYTHING
+        elif verdict is Verdict.TOO_LARGE:
+            self.stops = Stops.MESSAGES if self.grows else Stops.PARTITIONS
+
+
+class Failures:
+    """The requests that were given up, as seen by those behind them."""
+
+    def __init__(self, partition_count: int, at_gateway: bool) -> None:
+        self._count, self._at_gateway = partition_count, at_gateway
+        self._stops = Stops.NOTHING
+        self._partitions: set[int] = set()
+
+    def sweep(self, requests: Sequence[Request]) -> list[Request]:
+        """Fail the requests that follow a failure, and return those that go on."""
+        remaining = []
+        for request in requests:
+            if self._stops and not request.settled and self._precede(request):
+                error = exceptions.TryAgainError(OUT_OF_TURN, status_code="TRYAGAIN")
+                request.give_up(error, Stops.PARTITIONS)
+            if request.stops:
+                self._add(request)
+            elif not request.settled:
+                remaining.append(request)
+        return remaining
+
+    def _partitions_of(self, request: Request) -> set[int]:
+        return {slot * self._count // SLOT_COUNT for slot in request.slots}
+
+    def _add(self, request: Request) -> None:
+        stops = request.stops
+        if request.slots and not self._at_gateway:
+            stops = min(stops, Stops.PARTITIONS)
+        self._stops = max(self._stops, stops)
+        if stops >= Stops.PARTITIONS:
+            self._partitions |= self._partitions_of(request)
+
+    def _precede(self, request: Request) -> bool:
+        if self._stops is Stops.EVERYTHING or request.is_message:
+            return True
+        if not request.slots:
+            return bool(self._partitions)
+        return not self._partitions.isdisjoint(self._partitions_of(request))
+
+
+def ids_of_call(requests: Sequence[Request]) -> set[str | None]:
+    """Return, for each write that has or may have run, the ID under which a repeat of its call would not run it again."""
+    return {
+        id_of_call(r.id, r.number)
+        for r in requests
+        if r.writes and (r.answered or r.in_doubt)
+    }
+
+
+def doubt_of_call(requests: Sequence[Request]) -> UnknownError | None:
+    """Return the error of a whole call that a fault has cut short, unless it has changed nothing."""
+    failed = [
+        r.result
+        for r in requests
+        if r.stops is Stops.EVERYTHING or isinstance(r.result, UnknownError)
+    ]
+    if not failed or not (ids := ids_of_call(requests)):
+        return None
+    cause = failed[0].__cause__ if isinstance(failed[0], UnknownError) else None
+    return UnknownError(ids.pop() if len(ids) == 1 else None, cause or failed[0])

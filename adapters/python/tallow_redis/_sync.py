@@ -1,5 +1,6 @@
 """The adapter for redis.Redis and redis.RedisCluster."""
 
+import math
 import time
 from collections import ChainMap
 from collections.abc import Iterator
@@ -10,7 +11,9 @@ import redis
 from redis import exceptions
 
 from ._calls import LOST, Calls, PipelineCalls
-from ._engine import Address, Exchange, PassOn, Steps
+from ._steps import Address, Exchange, PassOn, Steps
+from ._verdict import is_reply
+from ._wait import SILENCE_LIMIT
 
 T = TypeVar("T")
 
@@ -29,10 +32,11 @@ class Adapter(Calls):
         super().__init__(client, callbacks)
         if self.is_cluster:  # redis-py leaves most replies in such a block unconverted
             self.block_callbacks = client.cluster_response_callbacks
-        self._nodes: dict[tuple[Address, bool], Any] = {}
+            self._make_node = client.nodes_manager.create_redis_node
+        self._nodes: dict[Address, Any] = {}
 
     def install(self) -> None:
-        """Put the adapter in the way of the client's calls."""
+        """Put the adapter in the way of the client's calls, and those of the clients that it makes."""
         client, close = self.client, self.client.close
 
         def close_all() -> None:
@@ -40,15 +44,36 @@ class Adapter(Calls):
             for node in list(self._nodes.values()):
                 node.connection_pool.disconnect()
 
-        def pipeline(
-            transaction: Any = not self.is_cluster, shard_hint: Any = None
-        ) -> Any:
+        self._take_calls(client)
+        client.close = close_all
+        if self.is_cluster:
+            client.nodes_manager.create_redis_node = lambda *args, **options: (
+                self._derive(self._make_node(*args, **options))
+            )
+            for node in client.get_nodes():
+                if node.redis_connection:
+                    self._derive(node.redis_connection)
+
+    def _take_calls(self, client: Any) -> None:
+        def pipeline(transaction: Any = not self.walks, shard_hint: Any = None) -> Any:
             return Pipeline(self, transaction, shard_hint)
 
-        client._tallow, client.pipeline, client.close = self, pipeline, close_all
+        client._tallow, client.pipeline = self, pipeline
         client.execute_command = lambda *args, **options: self.run(
             self.command((args, options))
         )
+        if isinstance(client, redis.Redis):
+            make: Any = client.client
+            vars(client)["client"] = lambda: self._derive(make())
+
+    def _derive(self, client: Any) -> Any:
+        if self.is_cluster:
+            self.for_node(
+                client.execute_command, client.response_callbacks
+            )._take_calls(client)
+        else:
+            Adapter(client).install()
+        return client
 
     def run(self, steps: Steps[T]) -> T:
         """Carry out steps, and return their result."""
@@ -62,7 +87,7 @@ class Adapter(Calls):
                         step.result = self.pass_on(*step.args, **step.options)
                     else:
                         time.sleep(step)
-                except exceptions.ResponseError as error:
+                except BaseException as error:  # noqa: BLE001 - the steps raise it again
                     step = steps.throw(error)
                 else:
                     step = next(steps)
@@ -86,12 +111,40 @@ class Adapter(Calls):
             for exchange, connection in sent:
                 for _, undecoded in exchange.commands:
                     try:
+                        if exchange.patience or not connection.socket_timeout:
+                            self._await_reply(exchange, connection)
                         exchange.replies.append(connection.read_response(undecoded))
                     except exceptions.ResponseError as error:
                         exchange.replies.append(error)
                     except LOST as error:
+                        connection.disconnect()
                         exchange.fail(error)
                         break
+
+    def _await_reply(self, exchange: Exchange, connection: Any) -> None:
+        """Wait for as long as the server is alive, and the reply not overdue."""
+        pulses, server, since = self.engine.pulses, exchange.address, time.monotonic()
+        pause = SILENCE_LIMIT
+        while not connection.can_read(pause):
+            if pulses.is_due(server):
+                pulses.note(server, self._ping(exchange))
+            pause, is_alive = 1, pulses.is_alive(server, since + SILENCE_LIMIT / 2)
+            exchange.had_pulse |= bool(is_alive)
+            if is_alive is False or time.monotonic() - since > (
+                exchange.patience or math.inf
+            ):
+                raise exceptions.TimeoutError("the server is silent")
+
+    def _ping(self, exchange: Exchange) -> bool:
+        connection = self.spare_connection(self._server(exchange).connection_pool)
+        try:
+            connection.send_command("PING")
+            connection.read_response()
+        except exceptions.RedisError as error:
+            return is_reply(error)
+        finally:
+            connection.disconnect()
+        return True
 
     @contextmanager
     def _connection(self, exchange: Exchange) -> Iterator[Any]:
@@ -114,13 +167,10 @@ class Adapter(Calls):
     def _server(self, exchange: Exchange) -> Any:
         if exchange.address is None:
             return self.client
-        key = (exchange.address, exchange.blocking)
-        if key not in self._nodes:
-            node = self.client.nodes_manager.create_redis_node(
-                *exchange.address, **self.node_options(exchange.blocking)
-            )
-            self._nodes.setdefault(key, node)
-        return self._nodes[key]
+        if exchange.address not in self._nodes:
+            node = self._make_node(*exchange.address, **self.node_options())
+            self._nodes.setdefault(exchange.address, node)
+        return self._nodes[exchange.address]
 
 
 class Pipeline(PipelineCalls, redis.client.Pipeline):
@@ -141,8 +191,6 @@ class Pipeline(PipelineCalls, redis.client.Pipeline):
 
     def execute(self, raise_on_error: bool = True) -> list[Any]:
         try:
-            if self.scripts:
-                self.load_scripts()  # type: ignore[no-untyped-call]
             return self.calls.run(self._execute(raise_on_error))
         finally:
             self.reset()

@@ -33,12 +33,6 @@ class Spec:
             return args[self.first : end : self.step]
         return movable_keys(args) if "movablekeys" in self.flags else ()
 
-    def waits(self, args: Args) -> bool:
-        """Tell whether the command may wait for its keys."""
-        if text(args[0]).lower().startswith("xread"):
-            return option_at(args, "block") < option_at(args, "streams")
-        return "blocking" in self.flags
-
 
 def option_at(args: Args, option: str) -> int:
     """Find an option of XREAD or XREADGROUP, or else the end. A group or a consumer may have its name too."""

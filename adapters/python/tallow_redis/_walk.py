@@ -5,9 +5,11 @@ from typing import Any
 
 from redis import exceptions
 
-from ._engine import SLOT_COUNT, Engine, Steps
-from ._request import Request, UnknownError
+from ._engine import Engine
+from ._request import Request
+from ._steps import SLOT_COUNT, Steps
 from ._table import Args, text
+from ._verdict import UnknownError
 
 WALKS = frozenset({"scan", "keys", "dbsize", "flushall", "flushdb"})
 # A cursor holds a partition's number above that partition's own cursor, as at the gateway.
@@ -17,9 +19,7 @@ LONGEST_SCAN_BATCH = 256
 
 def walk(engine: Engine, args: Args) -> Steps[Any]:
     """Return the reply that one server with all the keys would give."""
-    if not engine.partition_count:
-        routes = yield from engine.ask("TALLOW", "ROUTES", 0)
-        engine.partition_count = read_varints(routes, 5)[-1]
+    yield from engine.count_partitions()
     everywhere = range(engine.partition_count)
     match text(args[0]).lower():
         case "scan":
@@ -78,17 +78,3 @@ def ask(engine: Engine, partitions: Sequence[int], args: Args) -> Steps[list[Any
         if isinstance(request.result, Exception):
             raise request.result
     return [request.result for request in requests]
-
-
-def read_varints(data: bytes, count: int) -> list[int]:
-    """Return the first numbers of the reply to TALLOW ROUTES."""
-    numbers, shift = [0], 0
-    for byte in data:
-        numbers[-1] |= (byte & 0x7F) << shift
-        shift += 7
-        if byte < 0x80:
-            if len(numbers) == count:
-                break
-            numbers.append(0)
-            shift = 0
-    return numbers

@@ -22,6 +22,13 @@ type Set struct {
 	mu       sync.Mutex
 	fault    Fault
 	requests bytes.Buffer
+	clients  []net.Conn
+	held     []heldRequest
+}
+
+type heldRequest struct {
+	server string
+	bytes  []byte
 }
 
 // A Fault strikes requests that hold its marker. They reach the server, but the client gets Reply
@@ -29,6 +36,10 @@ type Set struct {
 type Fault struct {
 	Marker string
 	Reply  string
+	// Holds cuts the connection instead, and keeps the request from the server until Release.
+	Holds bool
+	// Mutes drops all the replies from then on, and leaves the connection open.
+	Mutes bool
 	// Times is how many requests it strikes.
 	Times int
 }
@@ -78,8 +89,38 @@ func (s *Set) TakeRequests() string {
 	return s.requests.String()
 }
 
+// Cut closes the client's connections.
+func (s *Set) Cut() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, client := range s.clients {
+		_ = client.Close()
+	}
+	s.clients = nil
+}
+
+// Release delivers the requests that are held, as a slow network would, and waits for the start of each reply.
+func (s *Set) Release(t *testing.T) {
+	s.mu.Lock()
+	held := s.held
+	s.held = nil
+	s.mu.Unlock()
+	for _, request := range held {
+		server, err := net.Dial("tcp", request.server)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err = server.Write(request.bytes); err == nil {
+			_, err = server.Read(make([]byte, 1))
+		}
+		if err := cmp.Or(err, server.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // note records a request, and returns the fault that strikes it, or nil.
-func (s *Set) note(request []byte) *Fault {
+func (s *Set) note(request []byte, server string) *Fault {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.requests.Write(request)
@@ -88,6 +129,9 @@ func (s *Set) note(request []byte) *Fault {
 	}
 	s.fault.Times--
 	s.Spoiled.Add(1)
+	if s.fault.Holds {
+		s.held = append(s.held, heldRequest{server, bytes.Clone(request)})
+	}
 	return new(s.fault)
 }
 
@@ -97,10 +141,17 @@ func (s *Set) relay(client net.Conn, address string) {
 	if err != nil {
 		return
 	}
+	s.mu.Lock()
+	s.clients = append(s.clients, client)
+	s.mu.Unlock()
 	var struck atomic.Pointer[Fault]
 	go forward(server, client, func(request []byte) []byte {
 		if struck.Load() == nil {
-			struck.Store(s.note(request))
+			struck.Store(s.note(request, address))
+		}
+		if fault := struck.Load(); fault != nil && fault.Holds {
+			_ = client.Close()
+			return nil
 		}
 		return request
 	})
@@ -109,6 +160,8 @@ func (s *Set) relay(client net.Conn, address string) {
 		switch fault := struck.Load(); {
 		case fault == nil:
 			return reply
+		case fault.Mutes:
+			return nil
 		case fault.Reply != "":
 			struck.Store(nil)
 			return []byte(fault.Reply)

@@ -1,0 +1,84 @@
+"""What an error says about the attempt that drew it."""
+
+import re
+from enum import Enum, auto
+from typing import Any
+
+from redis import exceptions
+
+OUT_OF_TURN = "an earlier request was refused, so this one was not run"
+MISDATED = re.compile(r"(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$")
+
+
+class UnknownError(exceptions.ResponseError):
+    """A write may have taken effect, or may yet. Repeat the call under request_id to learn which.
+
+    That is None if no ID makes a repeat safe. The error of a whole pipeline has each command's outcome in results.
+    """
+
+    def __init__(self, request_id: str | None, cause: BaseException) -> None:
+        message = f"the write with request ID {request_id} may have run: {cause}"
+        super().__init__(f"UNKNOWN {message}")
+        self.request_id = request_id
+        self.results: list[Any] | None = None
+        self.__cause__ = cause
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Let it pass between processes, as the result of a task does."""
+        state = {"results": self.results}
+        return UnknownError, (self.request_id, self.__cause__), state
+
+
+class Verdict(Enum):
+    """Only an answer says anything about earlier attempts."""
+
+    ANSWER = auto()
+    IN_DOUBT = auto()
+    # The others did not run. This one may fare better later.
+    BUSY = auto()
+    MISDATED = auto()
+    TOO_LARGE = auto()
+    NO_SCRIPT = auto()
+    REFUSED = auto()
+    # The client has no connection that it may use.
+    BARRED = auto()
+
+
+REPLIES = [
+    (re.compile(pattern), verdict)
+    for pattern, verdict in {
+        r"UNKNOWN( |$)": Verdict.IN_DOUBT,
+        r"(TRYAGAIN|CLUSTERDOWN|LOADING|MOVED)( |$)|ERR max number of clients": Verdict.BUSY,
+        rf"IDEXPIRED |{MISDATED.pattern}": Verdict.MISDATED,
+        r"OOM |ERR (the reply would exceed|(this command|one command or block) can build|too many keys for one reply"
+        r"|the strings are too long for LCS|internal error|command or MULTI block exceeds)": Verdict.TOO_LARGE,
+        r"NOSCRIPT ": Verdict.NO_SCRIPT,
+        r"(NOPERM|EXECABORT) ": Verdict.REFUSED,
+        r"(NOAUTH|WRONGPASS) ": Verdict.BARRED,
+    }.items()
+]
+FAULTS = (Verdict.IN_DOUBT, Verdict.BUSY, Verdict.BARRED)
+
+
+def is_reply(error: Exception) -> bool:
+    """Tell whether a server has sent the error. redis-py makes a ConnectionError of some."""
+    has_code = getattr(error, "status_code", None) is not None
+    return has_code or isinstance(error, exceptions.ResponseError)
+
+
+def wire_text(error: Exception) -> str:
+    """Return an error reply as it was sent. redis-py takes off the codes that it knows."""
+    code = getattr(error, "status_code", None)
+    return f"{code} {error}" if code else str(error)
+
+
+def verdict_of(error: Exception, was_sent: bool = True) -> Verdict:
+    """Classify an error."""
+    if is_reply(error):
+        message = wire_text(error)
+        return next((v for start, v in REPLIES if start.match(message)), Verdict.ANSWER)
+    if isinstance(
+        error, exceptions.AuthenticationError | exceptions.MaxConnectionsError
+    ):
+        return Verdict.BARRED
+    return Verdict.IN_DOUBT if was_sent else Verdict.BUSY

@@ -1,0 +1,298 @@
+package adapters
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/testing/proxy"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// A scene shows one of the rules that the Go client and all the adapters share.
+type scene struct {
+	name string
+	// only and except are patterns for the targets, where some lack what the scene needs.
+	only, except string
+	play         func(bench)
+}
+
+func (s scene) suits(to target) bool {
+	matches := func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(to.String()) }
+	return matches(s.only) && (s.except == "" || !matches(s.except))
+}
+
+// playAll plays a scene with all targets at once, since many of them mostly wait.
+func (s scene) playAll(t *testing.T, cluster *testcluster.Cluster) {
+	seed, witness := cluster.Nodes[0].Addr, dialWitness(t, cluster)
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, to := range append(targets(cluster, seed), target{"go-client", "cluster", seed, nil, testcluster.Patience}) {
+		if !s.suits(to) {
+			continue
+		}
+		running.Go(func() {
+			t.Run(to.String(), func(t *testing.T) {
+				proxies := proxy.Start(t, append(cluster.Seeds(), cluster.Gateway.Addr))
+				to.proxies = proxies.Addresses
+				s.play(bench{t, to, to.connect(t), proxies, witness})
+			})
+		})
+	}
+}
+
+func TestRules(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	for rule, scenes := range map[string][]scene{"one ID": oneID, "true errors": trueErrors, "as bare": asBare, "waits": waits} {
+		for _, s := range scenes {
+			t.Run(rule+"/"+s.name, func(t *testing.T) { s.playAll(t, cluster) })
+		}
+	}
+}
+
+const (
+	countKey      = "return(redis.call('INCR',KEYS[1]))--@"
+	countArgument = "EVAL return(redis.call('INCR',ARGV[1])) 0 "
+	always        = 1 << 30
+)
+
+// oneID: a call has one request ID for its whole life, and what has none is never repeated.
+var oneID = []scene{
+	{name: "a script whose first attempt comes late", play: func(b bench) {
+		b.expectDespite(proxy.Fault{Marker: b.expand("@"), Holds: true}, b.order("script", "DEFINE "+countKey), "1")
+		b.proxies.Release(b.T)
+		b.expectStored("@", "1")
+	}},
+	{name: "a script that is reported missing never runs", except: "go-client", play: func(b bench) {
+		digest := command.DigestOf([]byte(b.expand(countKey)))
+		b.expectDespite(proxy.Fault{Marker: "EVALSHA", Holds: true}, b.order("calls", "EVALSHA "+string(digest[:])+" 1 @"), "-NOSCRIPT.*")
+		b.expect(b.order("calls", "EVAL "+countKey+" 1 @"), "1")
+		b.proxies.Release(b.T)
+		b.expectStored("@", "1")
+	}},
+	{name: "a script without keys", except: "go-client", play: func(b bench) {
+		b.expectDespite(lostWrite, b.order("block", "STRLEN @absent", countArgument+"@keyed"), "0 1")
+		b.expectStored("@keyed", "1")
+		for _, kind := range []string{"calls", "pipeline", "block"} {
+			b.expect(b.order(kind, countArgument+"@"+kind), "1")
+			b.expectSentOnce("INCR", b.order(kind, countArgument+"@"+kind))
+		}
+	}},
+	{name: "a message", play: func(b bench) {
+		b.expectSentOnce("PUBLISH", b.order("calls", "PUBLISH @ news"))
+		if b.to.library != "go-client" {
+			b.expectSentOnce("PUBLISH", b.order("block", "PUBLISH @ news"))
+		}
+	}},
+	{name: "a command in several slots", except: "go-.*/cluster", play: func(b bench) {
+		b.expect(b.order("calls", "SET @a old", "SET "+b.Name()+" old"), "OK OK")
+		again := b.leaveInDoubt(b.Name(), b.order("delete", "@a "+b.Name()))
+		b.expect(again, "2")
+		b.expect(b.order("calls", "SET @a new", "SET "+b.Name()+" new"), "OK OK")
+		b.expect(again, "2")
+		b.expectStored("@a", "new")
+		b.expectStored(b.Name(), "new")
+	}},
+	{name: "a whole pipeline", except: "go-client|ioredis", play: func(b bench) {
+		again := b.leaveInDoubt("INCR", b.order("wholePipeline", "INCR @n", "INCR "+b.Name(), "INCR @n"))
+		b.expect(again, "1 1 2")
+		b.expect(again, "1 1 2")
+	}},
+	{name: "a blocking pop", play: func(b bench) {
+		empty := "@empty"
+		if b.to.mode == "gateway" || b.to.library == "go-client" {
+			empty = "empty"
+		}
+		b.expect(b.order("calls", "RPUSH @jobs job1 job2"), "2")
+		b.expect(b.leaveInDoubt("BLPOP", b.order("calls", "BLPOP "+empty+" @jobs 0")), ".*job1.*")
+		b.expect(b.order("calls", "LLEN @jobs"), "1")
+	}},
+	{name: "a client that the adapted one makes", except: "go-client", play: func(b bench) {
+		event := b.order("derived")
+		event.ID = client.NewRequestID(time.Now(), "event")
+		b.expect(b.order("calls", "EXISTS @"), "0")
+		b.expect(event, "1( 1)*")
+		b.expect(event, "1( 1)*")
+	}},
+}
+
+// trueErrors: an error says whether the write may have run, and a result that was received is never dropped.
+var trueErrors = []scene{
+	{name: "a script's own error", play: func(b bench) {
+		for _, code := range []string{"UNKNOWN_PLAYER", "LOADING_LEVEL", "MOVED_AWAY"} {
+			b.expect(b.order("calls", "EVAL return(redis.error_reply('"+code+"\\32bo')) 1 @"), "-"+code+" bo")
+		}
+	}},
+	{name: "a pipeline that fails after a write", except: "go-client|ioredis", play: func(b bench) {
+		again := b.leaveInDoubt("LLEN", b.order("wholePipeline", "INCR @n", "PING", "LLEN @l"))
+		b.expect(again, "1 .* 0")
+	}},
+	{name: "a cancelled pop", only: "asyncio", play: func(b bench) {
+		b.expect(b.order("calls", "RPUSH @ job"), "1")
+		b.expectDespite(proxy.Fault{Marker: "BLPOP", Mutes: true}, b.order("cancel"), ".*'job'.*")
+	}},
+	{name: "a pop before another that waits", only: "ioredis|node-redis", play: func(b bench) {
+		b.expect(b.order("calls", "RPUSH @ job"), "1")
+		b.expect(b.order("race", "BLPOP @ 0", "BLPOP @ 0"), ".*,job")
+	}},
+}
+
+// asBare: calls keep the order, the arguments and the independence that the bare library gives them.
+var asBare = []scene{
+	{name: "nothing runs behind a request that was given up", play: func(b bench) {
+		impatient, neighbour := b.impatient(), b.neighbour()
+		b.proxies.Inject(proxy.Fault{Marker: "doomed", Holds: true, Times: always})
+		for _, failing := range []string{"RPUSH @doomed a", "XREAD BLOCK 1 STREAMS @doomed 0"} {
+			impatient.expect(b.order("pipeline", failing, "LRANGE @l 0 -1", "INCR @n", "PUBLISH @ news", "INCR "+neighbour), "(-|unknown).*")
+			b.expect(b.order("calls", "EXISTS @n", "EXISTS "+neighbour), "0 0")
+		}
+		if strings.Contains(b.proxies.TakeRequests(), "PUBLISH") {
+			b.Error("the message was sent")
+		}
+	}},
+	{name: "nothing runs behind a read that could not be made", except: "go-client", play: func(b bench) {
+		b.expect(b.order("calls", "RPUSH @mail a"), "1")
+		for _, refusal := range []string{"NOAUTH Authentication required.", "ERR internal error", "ERR too many keys for one reply"} {
+			b.expectDespite(proxy.Fault{Marker: "LRANGE", Reply: "-" + refusal + "\r\n"}, b.order("pipeline", "LRANGE @mail 0 -1", "DEL @mail"), "-"+refusal+".*")
+			b.expect(b.order("calls", "LLEN @mail"), "1")
+		}
+	}},
+	{name: "a message waits for the write before it", except: "go-client", play: func(b bench) {
+		b.expectDespite(proxy.Fault{Marker: "INCR", Holds: true}, b.order("pipeline", "INCR @n", "PUBLISH news written"), "1 0")
+		if sent := b.proxies.TakeRequests(); strings.Index(sent, "PUBLISH") < strings.LastIndex(sent, "INCR") {
+			b.Errorf("the client sent %q", sent)
+		}
+	}},
+	{name: "a write waits for a read of several slots", only: "gateway|go-client", except: "node-redis", play: func(b bench) {
+		o := b.order("pipeline", "XADD @s * gift 1", "XREAD STREAMS @s absent 0 0", "DEL @s")
+		if b.to.library == "go-client" {
+			o.Kind = "stream"
+		}
+		for range 10 {
+			b.expect(o, ".*gift.* 1")
+		}
+	}},
+	{name: "arguments are fixed at the call", except: "redis-py", play: func(b bench) {
+		b.expectDespite(proxy.Fault{Marker: "RPUSH"}, b.order("reuse"), `\d \d \d`)
+		b.expect(b.order("calls", "LRANGE @ 0 -1"), `\W*A\W+B\W+C\W*`)
+	}},
+	{name: "a block has the text of its script", play: func(b bench) {
+		b.expect(b.order("scriptInBlock", "DEFINE "+countKey), "1")
+		if _, err := b.witness.Do(b.Context(), "SCRIPT", "FLUSH"); err != nil {
+			b.Fatal(err)
+		}
+		b.expect(b.order("scriptInBlock", "DEFINE "+countKey), "2")
+	}},
+	{name: "a cluster's block has the watch of its node's client", only: "node-redis/cluster", play: func(b bench) {
+		b.expect(b.order("watchedAtNodeOnly", "SET @ 10", "INCR @"), "conflict")
+		b.expect(b.order("watchedAtNodeOnly", "EXISTS @", "INCR @"), "11")
+	}},
+	{name: "a write just before a disconnection", only: "ioredis", play: func(b bench) {
+		b.obey(b.order("disconnect")) // its reply may come too late
+		testcluster.Eventually(b.T, func() error {
+			_, err := b.witness.Get(b.Context(), b.expand("@"))
+			return err
+		})
+	}},
+}
+
+// waits: every wait notices a silent server.
+var waits = []scene{
+	{name: "without a timeout", except: "go-client", play: func(b bench) {
+		b.expect(b.order("calls", "RPUSH @ job"), "1")
+		b.proxies.Inject(proxy.Fault{Marker: "BLPOP", Mutes: true, Times: 1})
+		popped := b.startWaiting("BLPOP @ 0")
+		b.proxies.Inject(proxy.Fault{Marker: "PING", Mutes: true, Times: 1})
+		popped(".*job.*")
+	}},
+	{name: "with a timeout", except: "go-client", play: func(b bench) {
+		b.expect(b.order("calls", "RPUSH @ job"), "1")
+		b.expectDespite(proxy.Fault{Marker: "BLPOP", Mutes: true}, b.order("calls", "BLPOP @ 0.1"), ".*job.*")
+	}},
+}
+
+func TestAWaitOutlastsRequestIDsAndFaults(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_ID_RETENTION=20s"}})
+	scene{play: func(b bench) {
+		if !strings.HasPrefix(b.to.library, "go-") { // in Go the timeout bounds the whole call
+			b = b.impatient()
+		}
+		popped := b.startWaiting("BLPOP @ 0")
+		b.proxies.Cut()
+		b.awaitRequest("BLPOP")
+		younger := b.witness.Once(client.NewRequestID(time.Now(), "younger"))
+		testcluster.Eventually(b.T, func() error {
+			if _, err := younger.Do(b.Context(), "SET", b.expand("@other"), 1); !errors.Is(err, client.ErrIDExpired) {
+				return errors.New("the wait's first IDs may still be remembered")
+			}
+			return nil
+		})
+		b.proxies.Cut()
+		if _, err := b.witness.RPush(b.Context(), b.expand("@"), "job"); err != nil {
+			b.Fatal(err)
+		}
+		popped(".*job.*")
+	}}.playAll(t, cluster)
+}
+
+// expectSentOnce loses the reply to a request that can have no ID.
+func (b bench) expectSentOnce(marker string, o order) {
+	b.Helper()
+	b.proxies.TakeRequests()
+	b.expectDespite(proxy.Fault{Marker: marker}, o, "unknown (|None|undefined)")
+	if count := strings.Count(b.proxies.TakeRequests(), marker); count != 1 {
+		b.Errorf("%v was sent %d times", o, count)
+	}
+}
+
+// leaveInDoubt loses the replies to an order until it fails, and returns it with the error's ID.
+func (b bench) leaveInDoubt(marker string, o order) order {
+	b.Helper()
+	impatient := b.impatient()
+	b.proxies.Inject(proxy.Fault{Marker: marker, Times: always})
+	defer b.proxies.Inject(proxy.Fault{})
+	o.ID = impatient.expect(o, `unknown (\d.*)`)
+	return o
+}
+
+// neighbour returns a key in the partition of @, but in another slot.
+func (b bench) neighbour() string {
+	own, count := clustermap.SlotOf(b.expand("@")), b.witness.PartitionCount()
+	for n := 0; ; n++ {
+		key := fmt.Sprint(b.Name(), n)
+		if slot := clustermap.SlotOf(key); slot != own && slot.Partition(count) == own.Partition(count) {
+			return key
+		}
+	}
+}
+
+// startWaiting returns once a BLPOP has been sent. Its result checks the reply.
+func (b bench) startWaiting(pop string) (expect func(pattern string)) {
+	replies := make(chan []string, 1)
+	go func() { replies <- b.obey(b.order("calls", pop)) }()
+	b.awaitRequest("BLPOP")
+	return func(pattern string) {
+		b.Helper()
+		ended := b
+		ended.obey = func(order) []string { return <-replies }
+		ended.expect(b.order("calls", pop), pattern)
+	}
+}
+
+func (b bench) awaitRequest(marker string) {
+	testcluster.Eventually(b.T, func() error {
+		if !strings.Contains(b.proxies.TakeRequests(), marker) {
+			return errors.New("the client has not sent " + marker)
+		}
+		return nil
+	})
+}
