@@ -113,6 +113,8 @@ func TestUsers(t *testing.T) {
 	t.Run("backups", c.checkUsersAtBackups)
 	t.Run("across slots", c.checkUsersAcrossSlots)
 	t.Run("Go client", c.checkUsersOfGoClient)
+	t.Run("stored replies", c.checkOnlyWritersDropReplies)
+	t.Run("listed rules", c.checkListedRulesRecreateUsers)
 	t.Run("restricted gateway", c.checkGatewayThatMayNotReadUsers)
 }
 
@@ -245,6 +247,9 @@ func (c usersCluster) checkUsersOfGoClient(t *testing.T) {
 	if err := game.FlushAll(ctx); !errors.Is(err, client.ErrNoPermission) {
 		t.Errorf("FlushAll: %v", err)
 	}
+	if count, err := game.DBSize(ctx); !errors.Is(err, client.ErrNoPermission) {
+		t.Errorf("DBSize: %d, %v", count, err)
+	}
 	expect(":1")(game.Do(ctx, "RPUSH", "game:list", "x"))
 	expect(`"x"`)(game.Do(ctx, "BLPOP", "game:list", 0))
 	expect("NOPERM")(game.Do(ctx, "BLPOP", "list", 0))
@@ -258,6 +263,36 @@ func (c usersCluster) checkUsersOfGoClient(t *testing.T) {
 	relay.want(`sub "" game 1`, "hubs")
 	c.setUser(t, "game resetchannels")
 	wantText(t, "a relay that lost its channel", relay.read()+relay.read()+relay.read(), "closed")
+}
+
+func (c usersCluster) checkOnlyWritersDropReplies(t *testing.T) {
+	id, node := fmt.Sprintf("%d-pop", time.Now().UnixMilli()), c.Primary("jobs")
+	pop, drop := "ONCE "+id+" LPOP jobs", "DROPREPLY jobs "+id
+	c.setUser(t, "worker on >pw ~jobs +lpop +rpush")
+	worker := visit(t, node, "worker pw")
+	worker.want("RPUSH jobs job", ":1", pop, `"job"`)
+	for _, rules := range []string{"~* +@read", "%R~* +@all", "%R~* +@read (~other +@all)"} {
+		c.setUser(t, "onlooker reset on >pw "+rules)
+		visit(t, node, "onlooker pw").want(drop, "-NOPERM")
+	}
+	worker.want(pop, `"job"`)
+	if reply := worker.ask(drop); strings.HasPrefix(reply, "-") {
+		t.Errorf("the worker's own %s: %s", drop, reply)
+	}
+}
+
+func (c usersCluster) checkListedRulesRecreateUsers(t *testing.T) {
+	c.setUser(t, "root on >pw ~* &* +@all")
+	root := visit(t, c.Nodes[0], "root pw")
+	for _, rules := range []string{"~player:* +@all -@dangerous >" + testPassword, "+@read >another"} {
+		root.want("ACL SETUSER default reset on "+rules, "+OK")
+		list := root.ask("ACL LIST")
+		_, line, _ := strings.Cut(list, `"user default `)
+		line, _, _ = strings.Cut(line, `"`)
+		c.MustRun("reset-default-user")
+		root.want("ACL SETUSER default reset "+line, "+OK", "ACL LIST", list)
+	}
+	c.MustRun("reset-default-user")
 }
 
 func (c usersCluster) checkGatewayThatMayNotReadUsers(t *testing.T) {

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"errors"
 
 	"lanternfall.example/tallow/internal/front/session"
@@ -73,10 +74,22 @@ func checkExtension(user *acl.User, args [][]byte) *acl.Denial {
 		return nil
 	}
 	cmd, err := command.Parse(inner)
-	if isProbe := cmd.Spec == dbSizeSpec; err != nil || isProbe { // its handler refuses what is invalid
+	if isProbe := cmd.Spec == dbSizeSpec; err != nil || isProbe { // its handler refuses what is invalid, and calls AuthorizeProbe
 		return nil
 	}
 	return user.Check(&cmd)
+}
+
+// AuthorizeProbe keeps the result of a command in TALLOW PARTITION from a user who may not run it.
+// Tallow's own client finds primaries by DBSIZE, so that is routed for anyone, and its refusal is not logged.
+func (c *Conn) AuthorizeProbe(op *Call, parsed *command.Command) {
+	user := c.restrictedUser()
+	if user == nil {
+		return
+	}
+	if denial := user.Check(parsed); denial != nil {
+		op.Then = func(*Call) { op.Refuse(cmp.Or[error](op.Err(), denial.Reply()).Error()) }
+	}
 }
 
 // restrictScript has a script carry its user's permissions.

@@ -226,6 +226,7 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
 	case !parsed.Spec.Is(command.PerPartition):
 		op.Refuse("ERR TALLOW PARTITION cannot run '" + parsed.Spec.Name + "'")
 	default:
+		h.conn.AuthorizeProbe(op, &parsed)
 		h.routeToPartition(op, clustermap.PartitionID(partition))
 		op.SubmitCommand(&parsed)
 	}

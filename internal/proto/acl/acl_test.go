@@ -45,7 +45,7 @@ func TestTallowsOwnCommands(t *testing.T) {
 	for line, allowed := range map[string]bool{
 		"zaround r m 1": true, "zaround x m 1": false, "version r": true, "freeze w": false, "watchtoken r": true, "watchtoken x": false,
 		"once 1700000000000-a zincrby w 1 m": true, "once 1700000000000-a zincrby r 1 m": false, "once 1700000000000-a strict ifversion 1 set w v": false,
-		"dropreply r id": true, "dropreply x id": false, "shelve w CLEAR": false, "shelved w x": false,
+		"dropreply w id": true, "dropreply r id": false, "dropreply x id": false, "shelve w CLEAR": false, "shelved w x": false,
 		"sort_ro r BY nosort": true, "sort_ro r BY x*": false, "sort_ro r LIMIT 0 1 GET # GET x*": false,
 	} {
 		if got := verdictOf(user, strings.Fields(line)); (got == "OK") != allowed {

@@ -85,14 +85,15 @@ func (p *Permissions) ReadsAllKeys() bool {
 func (p *Permissions) check(cmd *command.Command, granted bool, visit func(int)) *Denial {
 	judged := cmd
 	if cmd.Spec.Is(command.Extension) {
-		if granted = granted || isCarrier(cmd.Spec); standIns[cmd.Spec] != nil {
+		if granted = granted || isCarrier(cmd.Spec) && cmd.Spec != dropReplySpec; standIns[cmd.Spec] != nil {
 			judged = standIns[cmd.Spec]
 		}
 	}
 	granted = granted || cmd.Spec.Is(command.BeforeAuth)
 	closest, object := ForCommand, []byte(nil)
 	for i := range p.selectors {
-		if s := &p.selectors[i]; granted || s.allowsCommand(cmd.Spec, cmd.Args) || s.allowsCommand(judged.Spec, judged.Args) {
+		s := &p.selectors[i]
+		if mayDrop := cmd.Spec == dropReplySpec && s.allowsSomeWrite(); granted || mayDrop || s.allowsCommand(cmd.Spec, cmd.Args) || s.allowsCommand(judged.Spec, judged.Args) {
 			reason, operand := s.checkOperands(cmd, visit)
 			if reason == notDenied {
 				return nil

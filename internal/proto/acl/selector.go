@@ -90,6 +90,11 @@ func (s *selector) checkOperands(cmd *command.Command, visit func(int)) (Reason,
 	return notDenied, nil
 }
 
+// allowsSomeWrite reports whether s allows a command whose reply could be stored under a request ID.
+func (s *selector) allowsSomeWrite() bool {
+	return slices.ContainsFunc(Commands(), func(spec *command.Spec) bool { return spec.Is(command.Write) && s.allowsCommand(spec, nil) })
+}
+
 func (s *selector) setCommand(spec *command.Spec, allowed bool) {
 	delete(s.exceptions, spec)
 	switch bit := byte(1) << (spec.Opcode % 8); {
