@@ -29,17 +29,21 @@ func (controllerCommand) Help() string {
 }
 
 func (c controllerCommand) Run(ctx context.Context, logger *slog.Logger) error {
-	credentials, err := c.Cluster.credentials()
-	if err != nil {
-		return err
-	}
 	if c.RepairAfter <= 0 {
 		return fmt.Errorf("--repair-after must be above zero, not %s", c.RepairAfter)
 	}
 	policy := failover.DefaultPolicy()
 	policy.RepairAfter = c.RepairAfter
-	return controller.Serve(ctx, controller.Config{
-		Dir: string(c.Dir), Listen: string(c.Listen), Advertise: string(c.Advertise), Controllers: c.Controllers, Credentials: credentials,
+	config := controller.Config{
+		Dir: string(c.Dir), Listen: string(c.Listen), Advertise: string(c.Advertise), Controllers: c.Controllers,
 		Host: c.Host.identity(), Marks: c.Host.marks(), Policy: policy, Logger: logger,
-	})
+	}
+	host, err := controller.OwnHost(ctx, config)
+	if err != nil {
+		return err
+	}
+	if config.Credentials, err = c.Cluster.memberCredentials(host); err != nil {
+		return err
+	}
+	return controller.Serve(ctx, config)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -139,12 +138,10 @@ func (c *nodeCommand) secure(config *node.Config, hostname string) (err error) {
 	} else if public != nil {
 		config.Certificates = append(config.Certificates, public)
 	}
-	member := func(mutual *tls.Config) peer.Presented {
-		return peer.Presented{Setting: "--cluster-tls-cert", Certificate: mutual.Certificates[0], Host: c.advertisedHost(c.PeerListen, hostname), Mutual: true}
-	}
-	credentials, err := c.Cluster.checkedCredentials(func(mutual *tls.Config) error { return member(mutual).Check(time.Now()) })
+	host := c.advertisedHost(c.PeerListen, hostname)
+	credentials, err := c.Cluster.memberCredentials(host)
 	if config.Credentials = credentials; credentials.TLS != nil {
-		config.Certificates = append(config.Certificates, func() peer.Presented { return member(credentials.Current().TLS) })
+		config.Certificates = append(config.Certificates, func() peer.Presented { return peer.MemberCertificate(credentials.Current().TLS, host) })
 	}
 	return err
 }

@@ -70,12 +70,22 @@ type clusterFlags struct {
 	ClusterTLSCA      localPath `group:"Security" name:"cluster-tls-ca" placeholder:"FILE" and:"cluster-tls" help:"PEM authority that signed every member's certificate."`
 }
 
+// credentials are those of an admin command, which learns of a bad certificate from the other end.
 func (f clusterFlags) credentials() (peer.Credentials, error) {
-	return f.checkedCredentials(func(*tls.Config) error { return nil })
+	return f.checkedCredentials(func(*peer.Credentials) error { return nil })
+}
+
+// memberCredentials are those of a node or controller that others dial at the given host. It takes no certificate that they would refuse.
+func (f clusterFlags) memberCredentials(host string) (peer.Credentials, error) {
+	return f.checkedCredentials(func(credentials *peer.Credentials) error {
+		shown, now := peer.MemberCertificate(credentials.TLS, host), time.Now()
+		credentials.Expires = shown.Expiry(now).Unix()
+		return shown.Check(now)
+	})
 }
 
 // checkedCredentials follows the files, and takes only a certificate that passes the check.
-func (f clusterFlags) checkedCredentials(check func(*tls.Config) error) (peer.Credentials, error) {
+func (f clusterFlags) checkedCredentials(check func(*peer.Credentials) error) (peer.Credentials, error) {
 	if f.ClusterSecret != "" && f.ClusterSecretFile != "" {
 		return peer.Credentials{}, errors.New("give either --cluster-secret or --cluster-secret-file, not both")
 	}
@@ -89,7 +99,7 @@ func (f clusterFlags) checkedCredentials(check func(*tls.Config) error) (peer.Cr
 	return credentials, nil
 }
 
-func (f clusterFlags) load(check func(*tls.Config) error) (credentials peer.Credentials, err error) {
+func (f clusterFlags) load(check func(*peer.Credentials) error) (credentials peer.Credentials, err error) {
 	credentials = peer.Credentials{Secret: f.ClusterSecret, Password: string(f.Password)}
 	if f.ClusterSecretFile != "" {
 		secrets, err := readSecrets(f.ClusterSecretFile, 2)
@@ -104,7 +114,8 @@ func (f clusterFlags) load(check func(*tls.Config) error) (credentials peer.Cred
 	if credentials.TLS, err = peer.LoadMutualTLS(string(f.ClusterTLSCert), string(f.ClusterTLSKey), string(f.ClusterTLSCA)); err != nil {
 		return credentials, err
 	}
-	return credentials, check(credentials.TLS)
+	err = check(&credentials)
+	return credentials, err
 }
 
 // serveTLSFlags turn on TLS on a port that clients use.

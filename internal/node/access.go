@@ -37,12 +37,12 @@ func (c *Config) otherPasswordDigests() (digests []uint64) {
 func (c *Config) checkCertificates(usage *control.Usage, now time.Time) {
 	for _, latest := range c.Certificates {
 		presented := latest()
-		expiry := presented.Certificate.Leaf.NotAfter
+		expiry := presented.Expiry(now)
 		if err := presented.Check(now); err != nil {
 			usage.BadCertificate = true
 			usage.Findings.Problem("%v; replace its files", err)
 		} else if expiry.Sub(now) < peer.ExpiryNotice {
-			usage.Findings.Notice("the certificate in %s expires at %s", presented.Setting, expiry.UTC().Format(time.RFC3339))
+			usage.Findings.Notice("the certificate in %s expires at %s, by its own date or its authority's", presented.Setting, expiry.UTC().Format(time.RFC3339))
 		}
 	}
 }

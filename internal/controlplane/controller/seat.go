@@ -39,6 +39,16 @@ func seating(ctx context.Context, config Config) ([]string, Seat, error) {
 	return addresses, Seat(slices.Index(addresses, mine[0])), nil
 }
 
+// OwnHost returns the host by which others dial a controller with the given settings.
+func OwnHost(ctx context.Context, config Config) (string, error) {
+	addresses, seat, err := seating(ctx, config)
+	if err != nil {
+		return "", err
+	}
+	host, _, err := net.SplitHostPort(addresses[seat])
+	return host, err
+}
+
 // lookUp returns nothing for a host that cannot be looked up.
 func lookUp(ctx context.Context, host string) []net.IP {
 	ips, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)

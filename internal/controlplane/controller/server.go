@@ -99,7 +99,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	s.core, err = NewCore(CoreConfig{
 		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Reached: reached, Disk: &markedDisk{disk, stored, mark}, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
-		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Expires(),
+		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Current().Expires,
 	}, time.Now())
 	if err != nil {
 		return fmt.Errorf("%q: %w", config.Dir, err)
@@ -127,7 +127,7 @@ func (s *server) run(ctx context.Context, listener *peer.Listener) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			s.core.config.CertificateExpires = s.config.Credentials.Expires()
+			s.core.config.CertificateExpires = s.config.Credentials.Current().Expires
 		case event := <-s.events:
 			event(time.Now())
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,10 @@ type Conn struct {
 	stream net.Conn // socket, or TLS over it
 	remote Hello
 
+	admission admission
+	review    atomic.Pointer[time.Timer]
+	closed    atomic.Bool
+
 	frames frameReader
 	batch  [][]byte
 	unread []byte // what Read has yet to return of the last frame
@@ -30,7 +35,7 @@ type Conn struct {
 }
 
 func newConn(tcp net.Conn, config *tls.Config, secure func(net.Conn, *tls.Config) *tls.Conn) *Conn {
-	conn := &Conn{socket: newSocket(tcp)}
+	conn := &Conn{socket: newSocket(tcp), admission: admission{tls: config, at: time.Now()}}
 	conn.stream = conn.socket
 	if config != nil {
 		conn.stream = secure(conn.socket, config)
@@ -107,7 +112,13 @@ func (c *Conn) Write(data []byte) (count int, err error) {
 
 // Close ends the link and wakes its readers and writers. It never waits for the
 // other end, so it skips TLS's closing alert, and drops what a [Queue] still holds.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	c.closed.Store(true)
+	if review := c.review.Load(); review != nil {
+		review.Stop()
+	}
+	return c.socket.Close()
+}
 
 // LocalAddr implements net.Conn.
 func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }

@@ -23,6 +23,8 @@ type Credentials struct {
 	Password string
 	// TLS, if set, wraps every link. [LoadMutualTLS] makes one that serves both ends.
 	TLS *tls.Config
+	// Expires is the [Presented.Expiry] of its certificate, in Unix seconds, or 0 without TLS.
+	Expires int64
 	// Renew, if set, returns the credentials that have replaced these. It must not wait.
 	Renew func() Credentials
 }
@@ -37,14 +39,6 @@ func (c Credentials) Current() Credentials {
 
 // ExpiryNotice is how long before a certificate expires `tallow status` begins to say so.
 const ExpiryNotice = 7 * 24 * time.Hour
-
-// Expires returns when the certificate does, in Unix seconds, or 0 without TLS.
-func (c Credentials) Expires() int64 {
-	if c = c.Current(); c.TLS == nil {
-		return 0
-	}
-	return c.TLS.Certificates[0].Leaf.NotAfter.Unix()
-}
 
 // Secrets returns those that are valid. Without any it returns the empty one.
 func (c Credentials) Secrets() []string {

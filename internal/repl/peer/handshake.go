@@ -204,6 +204,7 @@ func (c *Conn) readHello(session *session, role byte, secrets ...string) error {
 	for _, secret := range secrets {
 		session.secret = secret
 		if len(frame) >= sha256.Size && hmac.Equal(frame[:sha256.Size], session.proof(role, frame[sha256.Size:])) {
+			c.admission.key = secret
 			return json.Unmarshal(frame[sha256.Size:], &c.remote)
 		}
 	}

@@ -105,6 +105,7 @@ func (l *Listener) serveConn(ctx context.Context, conn *Conn, hello func() Hello
 		return
 	}
 	defer l.links.Release(1)
+	conn.endWithAdmission(l.credentials)
 	handle(conn)
 }
 
@@ -115,11 +116,14 @@ func (l *Listener) complain(message string, attributes ...any) {
 
 // Dial connects to a member and shakes hands. ctx bounds only that, not the link's life.
 func Dial(ctx context.Context, address string, credentials Credentials, hello Hello) (conn *Conn, err error) {
-	credentials = credentials.Current()
-	for _, key := range credentials.proofKeys() {
-		if conn, err = dialWith(ctx, address, credentials.TLS, key, hello); !errors.Is(err, ErrWrongSecret) {
+	current := credentials.Current()
+	for _, key := range current.proofKeys() {
+		if conn, err = dialWith(ctx, address, current.TLS, key, hello); !errors.Is(err, ErrWrongSecret) {
 			break
 		}
+	}
+	if err == nil {
+		conn.endWithAdmission(credentials)
 	}
 	return conn, err
 }

@@ -1,9 +1,11 @@
 package testcluster
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -21,6 +23,12 @@ type Certificate struct{ Cert, Key, CA string }
 // Each change is made to it before it is signed.
 func NewCertificate(t testing.TB, changes ...func(*x509.Certificate)) Certificate {
 	t.Helper()
+	return Certificate{}.Issue(t, changes...)
+}
+
+// Issue is NewCertificate for one that c signs, unless c is zero.
+func (c Certificate) Issue(t testing.TB, changes ...func(*x509.Certificate)) Certificate {
+	t.Helper()
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		t.Fatal(err)
@@ -34,11 +42,18 @@ func NewCertificate(t testing.TB, changes ...func(*x509.Certificate)) Certificat
 	for _, change := range changes {
 		change(template)
 	}
-	certBytes, certErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	issuer := tls.Certificate{Leaf: template, PrivateKey: key}
+	if c.Cert != "" {
+		template.Subject.CommonName = "Tallow test member"
+		if issuer, err = tls.LoadX509KeyPair(c.Cert, c.Key); err != nil {
+			t.Fatal(err)
+		}
+	}
+	certBytes, certErr := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	keyBytes, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	dir := t.TempDir()
 	files := Certificate{Cert: filepath.Join(dir, "cert.pem"), Key: filepath.Join(dir, "key.pem")}
-	files.CA = files.Cert
+	files.CA = cmp.Or(c.CA, files.Cert)
 	if err := errors.Join(certErr, keyErr, writePEM(files.Cert, "CERTIFICATE", certBytes), writePEM(files.Key, "PRIVATE KEY", keyBytes)); err != nil {
 		t.Fatal(err)
 	}

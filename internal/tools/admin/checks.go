@@ -65,9 +65,9 @@ func checkControllerCertificates(c *Cluster, found *control.Findings) {
 		switch expiry := time.Unix(seat.CertificateExpires, 0).UTC(); {
 		case seat.CertificateExpires == 0 || seat.Role == controller.Absent:
 		case time.Until(expiry) <= 0:
-			found.Problem("the certificate of controller %s has expired; replace its files", seat.Address)
+			found.Problem("the certificate of controller %s has expired, or its authority's has; replace their files", seat.Address)
 		case time.Until(expiry) < peer.ExpiryNotice:
-			found.Notice("the certificate of controller %s expires at %s", seat.Address, expiry.Format(time.RFC3339))
+			found.Notice("the certificate of controller %s expires at %s, by its own date or its authority's", seat.Address, expiry.Format(time.RFC3339))
 		}
 	}
 }
