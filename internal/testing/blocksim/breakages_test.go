@@ -46,6 +46,7 @@ var breakages = map[string][]mutate.Patch{
 	},
 	"T3 a later round brings an expired key back": {
 		mutate.Before(participantFile, "for name := range x.call.Keys()", "return"),
+		mutate.Before("exec/engine/instant.go", "return x.span(x.tx.Time())", "return x.span(lock.Time())"), // or T14 would catch it
 	},
 	"T4 a late Prepare locks again": {
 		mutate.Either(participantFile, "x.isNewAttempt(); ", "!isNew", "false"),
