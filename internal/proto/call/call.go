@@ -106,6 +106,8 @@ type Call struct {
 
 	// LockedKey is the key at which the call last met a lock as it ran, which it need not name.
 	LockedKey []byte
+	// FoundLocks is its twophase.Visitor.Found.
+	FoundLocks *twophase.Records
 	// Hot says, while a step is admitted, that its partition is hot.
 	Hot bool
 
@@ -144,7 +146,7 @@ func New(payload []byte) *Call {
 // Reset makes c the call in another payload, and keeps its memory.
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
-	c.Step, c.LockedKey = nil, nil
+	c.Step, c.LockedKey, c.FoundLocks = nil, nil, nil
 	c.DiskNeed, c.Stops, c.Grant, c.IDDigest = 0, 0, nil, [16]byte{}
 	c.Level, c.NamesTooMuch, c.OpensTooMuch = 0, false, false
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false

@@ -35,6 +35,8 @@ type Visitor struct {
 	Step *Step // nil for any other call
 	// Met is a key at which the call has met a lock, and which it need not name.
 	Met []byte
+	// Found is set by Judge when a call on all keys first comes to the gate. Pass it again for as long as the call waits.
+	Found *Records
 	// Logged says that the call goes through the log.
 	Logged bool
 	// Arrived and Now are in Unix milliseconds.
@@ -204,16 +206,16 @@ func isOnAllKeys(c *command.Call) bool {
 	return len(c.Commands) == 1 && c.Commands[0].Spec.Is(command.PerPartition)
 }
 
-// stuckMilliseconds is the age at which a lock is taken to wait for a pivot that is down.
-const stuckMilliseconds = 1000
-
-// holdsKeyless has FLUSHALL wait for all locks. A scan is not isolated, but waits for the
-// locks that it found, so that it shows the keys of a block that has been acknowledged.
+// holdsKeyless has FLUSHALL wait for all locks. A scan is not isolated, but waits for the locks
+// that it found, however old. Any of them may be that of a block which has been acknowledged.
 func (g *Gate) holdsKeyless(records *Records, v *Visitor) bool {
 	if v.Call.Writes {
 		return len(g.logged) > 0 || records.HasLocks()
 	}
-	return slices.ContainsFunc(records.Locks(), func(lock *Lock) bool {
-		return lock.Writes && v.Now-stuckMilliseconds < lock.Time() && lock.Time() <= v.Arrived
+	if v.Found == nil {
+		v.Found = records
+	}
+	return slices.ContainsFunc(v.Found.Locks(), func(lock *Lock) bool {
+		return lock.Writes && records.LockOf(&Step{Slot: lock.Slot, Attempt: lock.Attempt}) != nil
 	})
 }

@@ -16,27 +16,34 @@ func TestCallsOnAllKeysWaitForTheLocksThatTheyFind(t *testing.T) {
 		}
 		return payload, c
 	}
-	payload, share := decode("SET wallet 1")
-	records := new(Records).WithLock(NewLock(payload, share, &Step{}, Terms{OwnTime: 100}))
+	lockOf := func(attempt string) *Lock {
+		payload, share := decode("SET " + attempt + " 1")
+		return NewLock(payload, share, &Step{Attempt: share.Commands[0].Key}, Terms{OwnTime: 100})
+	}
+	found := lockOf("found")
+	records := new(Records).WithLock(found)
+	later := records.WithLock(lockOf("later"))
 	var gate Gate
-	for _, c := range []struct {
-		line         string
-		step         *Step
-		arrived, now int64
-		want         Verdict
-	}{
-		{"KEYS *", nil, 101, 101, Hold},
-		{"KEYS *", nil, 99, 101, Pass},
-		{"KEYS *", nil, 101, 100 + stuckMilliseconds, Pass},
-		{"SET other 1", &Step{Kind: Prepare, Wait: true}, 0, 0, Pass},
-		{"FLUSHALL", nil, 99, 100 + stuckMilliseconds, Hold},
-		{"SET other 1", &Step{Kind: Prepare, Wait: true}, 0, 0, Refuse},
-	} {
-		_, visiting := decode(c.line)
-		if got := gate.Judge(records, &Visitor{Call: visiting, Step: c.step, Logged: visiting.Writes, Arrived: c.arrived, Now: c.now}); got != c.want {
-			t.Errorf("%+v: the verdict is %d", c, got)
+	expect := func(records *Records, v *Visitor, want Verdict) {
+		t.Helper()
+		if got := gate.Judge(records, v); got != want {
+			t.Errorf("%s at %d: the verdict is %d, want %d", v.Call.Commands[0].Args, v.Now, got, want)
 		}
 	}
+	visitor := func(line string, step *Step, now int64) *Visitor {
+		_, c := decode(line)
+		return &Visitor{Call: c, Step: step, Logged: c.Writes, Arrived: now, Now: now}
+	}
+	for _, now := range []int64{99, 101, 60_000} { // a new primary's clock may be behind the lock's time
+		scan := visitor("KEYS *", nil, now)
+		expect(records, scan, Hold)
+		expect(later.WithoutLock(found).WithLock(lockOf("found")), scan, Hold)
+		expect(later.WithoutLock(found), scan, Pass)
+	}
+	prepare := visitor("SET other 1", &Step{Kind: Prepare, Wait: true}, 0)
+	expect(records, prepare, Pass)
+	expect(records, visitor("FLUSHALL", nil, 60_000), Hold)
+	expect(records, prepare, Refuse)
 }
 
 func TestSweepTurnsAwayTheWaitersOfItsCoordinator(t *testing.T) {

@@ -82,7 +82,7 @@ func (a *admission) currentGate() *twophase.Gate {
 func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 	h, c := a.replica.host, p.Call
 	now := h.Now()
-	return twophase.Visitor{Call: &c.Call, Step: c.Step, Met: c.LockedKey, Logged: logged, Arrived: now - (h.now - p.arrived).Milliseconds(), Now: now}
+	return twophase.Visitor{Call: &c.Call, Step: c.Step, Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: now - (h.now - p.arrived).Milliseconds(), Now: now}
 }
 
 func isCommand(c *call.Call) bool {
@@ -96,7 +96,9 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 		return twophase.Pass
 	}
 	visitor := a.visitor(p, logged)
-	return gate.Judge(records, &visitor)
+	verdict := gate.Judge(records, &visitor)
+	p.Call.FoundLocks = visitor.Found
+	return verdict
 }
 
 // start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.

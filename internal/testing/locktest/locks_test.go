@@ -100,6 +100,30 @@ func TestPipelineKeepsItsOrderAroundAKeyThatItDoesNotName(t *testing.T) {
 	r.expect("0", "EXISTS", "{p}gold")
 }
 
+// Only a sweep frees these locks. A scan may be refused until then, but must not pass them, however old they are.
+func TestScanShowsACommittedBlock(t *testing.T) {
+	r := startRig(t, testcluster.Options{Gateway: true})
+	gateway := redis.NewClient(&redis.Options{Addr: r.Gateway.Addr, ReadTimeout: -1})
+	defer gateway.Close()
+	r.abandon(true, "board", "{p}new")
+	keys, err := gateway.Keys(t.Context(), "{p}ne*").Result()
+	if err != nil || len(keys) != 1 {
+		t.Errorf("KEYS = %v, %v", keys, err)
+	}
+
+	r.abandon(true, "board", "{p}old")
+	r.KillAll()
+	time.Sleep(time.Second)
+	r.StartAll()
+	testcluster.Eventually(t, func() (err error) {
+		keys, err = gateway.Keys(t.Context(), "{p}ol*").Result()
+		return err
+	})
+	if len(keys) != 1 {
+		t.Errorf("after an outage, KEYS = %v", keys)
+	}
+}
+
 func TestMisusedStepsAreRefused(t *testing.T) {
 	r := startRig(t, testcluster.Options{Gateway: true})
 	node := r.pools[r.Primary("wallet")]
