@@ -79,6 +79,7 @@ func (r *replica) endEntry(c *runningCall) {
 	if c.call.Step != nil {
 		r.admission.wakeAfter(c.call.Step)
 	}
+	r.admission.endRoaming()
 	r.dropNextCall()
 	r.window.noteEntryCost(c.ran)
 	if c.Request != nil {

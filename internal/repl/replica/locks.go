@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -16,6 +17,36 @@ import (
 type lockGate struct {
 	twophase.Gate
 	epoch clustermap.Epoch
+	// roaming has the logged reads that may meet a lock on a key that they don't name, oldest first. Such a
+	// read starts again, so what follows it on its connection stays out of the log until it has been applied.
+	roaming []roamingRead
+}
+
+type roamingRead struct {
+	seq          clustermap.Seq
+	conn, number uint64
+}
+
+// noteLoggedRead follows the logging of a request that does not write.
+func (a *admission) noteLoggedRead(p *pending) {
+	if slices.ContainsFunc(p.Call.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.FollowsPatterns) }) {
+		a.currentGate()
+		a.gate.roaming = append(a.gate.roaming, roamingRead{p.at.Seq, p.Conn, p.Number})
+	}
+}
+
+// endRoaming follows the applying of an entry.
+func (a *admission) endRoaming() {
+	for a.gate != nil && len(a.gate.roaming) > 0 && a.gate.roaming[0].seq <= a.replica.applied {
+		a.gate.roaming, a.retryHeld = a.gate.roaming[1:], true
+	}
+}
+
+func (a *admission) followsRoamingRead(p *pending) bool {
+	if a.gate == nil || a.gate.epoch != a.replica.config.Epoch {
+		return false
+	}
+	return slices.ContainsFunc(a.gate.roaming, func(read roamingRead) bool { return read.conn == p.Conn && p.Follows(read.number) })
 }
 
 // unorder takes a step or a waiter out of its connection's order, so that it does not hold up the request that it waits for.
@@ -106,6 +137,9 @@ func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
 	if a.followsLockedRun(&p) {
 		return lockedKey
+	}
+	if a.followsRoamingRead(&p) {
+		return awaitsEarlier
 	}
 	a.summonGathered(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
@@ -209,7 +243,8 @@ func (a *admission) holdLockedRead(c *runningCall, atOnce bool) {
 		key := c.call.LockedKey
 		c.Request = nil
 		r.endEntry(c)
-		if c.inDoubt || r.inflight.mayHaveWrite(p.Conn) { // it can no longer run before those
+		follows := func(later pending) bool { return later.Conn == p.Conn && later.Follows(p.Number) }
+		if c.inDoubt || slices.ContainsFunc(r.inflight.writes.items(), follows) { // it can no longer run before those
 			r.inflight.giveUp(p)
 			return
 		}

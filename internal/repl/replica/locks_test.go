@@ -177,3 +177,32 @@ func TestOnlyFinishesTravelWithoutNewsOfCommits(t *testing.T) {
 		}
 	}
 }
+
+// In a scriptingPrimary's Machine every script reads the wallet without naming it.
+type scriptingPrimary struct{ *lockingPrimary }
+
+func (*scriptingPrimary) LoadAhead(call.Upcoming) bool { return true }
+
+func (p *scriptingPrimary) Apply(id clustermap.PartitionID, e *call.Entry, c *call.Call, reply *call.Reply, s *call.Slice) (call.Progress, error) {
+	if c.Step == nil && c.Commands[0].Spec.Is(command.RunsScript) && p.records.HasLocks() {
+		c.LockedKey = []byte("wallet")
+		return call.Locked, nil
+	}
+	return p.lockingPrimary.Apply(id, e, c, reply, s)
+}
+
+func TestLoggedReadWaitsForALockAheadOfItsPipeline(t *testing.T) {
+	p := &scriptingPrimary{newLockingPrimary()}
+	p.r.host.Machine = p
+	p.expectEnded(t, p.lockWallet("a", 1))
+	first := p.do("INCR other", nil)
+	script, last, stranger := p.do("EVAL_RO script 1 other", first), p.do("INCR other", first), p.do("INCR board", nil)
+	p.run(20*stepTime, func() {})
+	p.expectEnded(t, first, stranger)
+	finish := p.unlock("a")
+	p.run(20*stepTime, func() {})
+	p.expectEnded(t, finish, script, last)
+	if script.Outcome != call.Done {
+		t.Errorf("the script's outcome is %v", script.Outcome)
+	}
+}

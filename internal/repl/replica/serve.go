@@ -201,6 +201,8 @@ func (a *admission) logRequest(p pending) {
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
 	if p.Call.Step != nil {
 		a.noteStep(&p)
+	} else if !p.Write {
+		a.noteLoggedRead(&p)
 	}
 	fed := a.noteLogged(&p)
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
