@@ -36,6 +36,7 @@ type Tx struct {
 	byName          map[string]*Key // the keys after the first searchedKeys
 	// Messages are those that the call has published. A rollback drops them.
 	Messages []command.Message
+	dropped  []idtable.Request // see DropReply
 
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
@@ -179,7 +180,7 @@ func (tx *Tx) Abandon() {
 // RollBack takes back the entry's changes, and invalidates every Key. The Tx stays open.
 // It costs what the changes did, and evicts nothing.
 func (tx *Tx) RollBack() {
-	tx.Messages = nil
+	tx.Messages, tx.dropped = nil, nil
 	position := tx.records.Applied
 	tx.releaseKeys()
 	tx.records.RollBack()
@@ -240,9 +241,24 @@ func (tx *Tx) PrepareEnd(replyBytes int) {
 		tx.saveKeys()
 		tx.releaseKeys()
 		tx.records.PrepareCommit(replyBytes)
-		return
+	} else {
+		tx.saveKeysForGood()
 	}
-	tx.saveKeysForGood()
+	tx.dropReplies()
+}
+
+// DropReply frees the room of a long stored reply. No rollback could undo that, so from clustermap.Level5 it waits for PrepareEnd.
+func (tx *Tx) DropReply(request idtable.Request) {
+	if tx.dropped = append(tx.dropped, request); tx.Settings().Level < clustermap.Level5 {
+		tx.dropReplies()
+	}
+}
+
+func (tx *Tx) dropReplies() {
+	for _, request := range tx.dropped {
+		tx.RequestIDs().ReplaceLongReply(request, idtable.DroppedReply)
+	}
+	tx.dropped = nil
 }
 
 // saveKeysForGood follows a writer's last change.
@@ -263,7 +279,7 @@ func (tx *Tx) releaseKeys() {
 }
 
 func (tx *Tx) retire() {
-	tx.Messages = nil
+	tx.Messages, tx.dropped = nil, nil
 	s := tx.partition.store
 	if p := tx.partition; p.sharedIsStale {
 		p.sharedIsStale = false

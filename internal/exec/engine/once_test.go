@@ -166,3 +166,20 @@ func TestOnlyAnAppliedWriteIsRecalled(t *testing.T) {
 		})
 	}
 }
+
+func TestUndoneBlockDropsNoReply(t *testing.T) {
+	n := newSteppingNode(t)
+	job := strings.Repeat("j", 2000)
+	n.do("SET {q}name bo; RPUSH {q}jobs " + job)
+	pop, drop := fmt.Sprintf("ONCE %d-a LPOP {q}jobs", n.now), fmt.Sprintf("DROPREPLY {q}jobs %d-a", n.now)
+	popped := n.do(pop).String()
+	n.expect(drop+"; STRICT INCR {q}name", "-ERR")
+	n.expect(pop, popped)
+	a := n.attempt("match", drop+"; STRICT INCR wallet")
+	a.step.Refusal = resp.AppendError(nil, "ERR in another slot")
+	a.decide(drop, "aborted -ERR in another slot")
+	n.expect(pop, popped)
+	n.expect(drop+"; STRICT STRLEN {q}name", "*[+OK :2]")
+	n.expect(pop, "-DROPPED")
+	n.expectSameOnBackup()
+}

@@ -74,7 +74,7 @@ func dropReply(c *run) {
 		return
 	}
 	if c.require(!c.Tx.IsUnderLock(), "ERR DROPREPLY must be in the first slot of its block") {
-		c.Tx.RequestIDs().ReplaceLongReply(idtable.NewRequest(id, c.args[1], 0, nil), idtable.DroppedReply)
+		c.Tx.DropReply(idtable.NewRequest(id, c.args[1], 0, nil))
 		c.okay()
 	}
 }
