@@ -49,13 +49,10 @@ func (c archiveCommand) Run(ctx context.Context) error {
 }
 
 func (c archiveCommand) archiveOnce(ctx context.Context, options backup.Options) error {
-	archiving, stop := context.WithCancel(ctx)
-	defer stop()
 	var stored bool
-	err := backup.Archive(archiving, backup.ArchiveOptions{Options: options, Keep: c.Keep, Ready: func(instant int64) {
+	err := backup.Archive(ctx, backup.ArchiveOptions{Options: options, Keep: c.Keep, Once: true, Ready: func(instant int64) {
 		fmt.Printf("ready: %q can be restored as of %s\n", c.Folder, control.FormatInstant(instant))
 		stored = true
-		stop()
 	}})
 	if !stored {
 		return cmp.Or(err, errors.New("it was stopped before its instant; run it again within 10 minutes, and it goes on"))

@@ -132,7 +132,7 @@ func (e *Engine) Flushed(id clustermap.PartitionID) clustermap.Seq {
 
 // decodeOrRefuse decodes a client's call, or else puts an error in reply.
 func (e *Engine) decodeOrRefuse(c *call.Call, reply *call.Reply) bool {
-	if e.restore.UnderWay() {
+	if e.restore.UnderWay() && !loadsScript(c) {
 		refuse(reply, errRestoring)
 		return false
 	}

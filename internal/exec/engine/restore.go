@@ -22,8 +22,17 @@ const (
 )
 
 // SetRestore says which restore is under way, if any. Meanwhile the engine admits
-// that one's batches and no client's call. Applying an entry does not depend on it.
+// that one's batches and scripts, and no other call. Applying an entry does not depend on it.
 func (e *Engine) SetRestore(restore clustermap.Restore) { e.restore = restore }
+
+// loadsScript reports whether a call only keeps a script. A restore does that before it opens the cluster.
+func loadsScript(c *call.Call) bool {
+	if c.Decode() != nil || c.IsBlock || c.Step != nil || len(c.Commands) != 1 {
+		return false
+	}
+	only := &c.Commands[0]
+	return only.Spec.Name == "shelve" && command.IsWord(only.Args[2], "keep")
+}
 
 // While a partition is being filled its metadata says which batch comes next, so that
 // one sent again after a failover counts once. No client can write meanwhile, and

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -93,6 +94,18 @@ func (a *archiver) isDue(base *storedBase, logged int64) bool {
 	return outgrown || old
 }
 
+// hasOverdueBase reports whether the last segment rests on a base of an earlier run that is due.
+func (a *archiver) hasOverdueBase() bool {
+	_, chains := a.durable()
+	return slices.ContainsFunc(chains, func(c chain) bool {
+		if !a.isDue(c.Base, c.Logged) {
+			return false
+		}
+		begun, _, _ := parseBaseName(c.Base.Name)
+		return begun <= a.resumedAfter
+	})
+}
+
 // A baseTaker is one worker's means of archiving bases.
 type baseTaker struct {
 	*archiver
@@ -110,7 +123,7 @@ func (t *baseTaker) take(ctx context.Context, p int) error {
 	segment := t.lastHeader().Number + 1
 	renewal, stored := t.tracks[p].renew(segment), &storedBase{Name: baseName(segment, p), Taken: t.clock.now()}
 	made := base{path: filepath.Join(t.work, stored.file())}
-	if err := os.MkdirAll(filepath.Dir(made.path), 0o700); err != nil {
+	if err := folder(t.work).makeWayTo(stored.file()); err != nil {
 		return err
 	}
 	request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: t.follower.reader}

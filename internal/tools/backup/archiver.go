@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,14 +39,17 @@ type ArchiveOptions struct {
 	Options
 	// Keep is how far back instants can be restored.
 	Keep time.Duration
-	// Ready is called when this run has stored its first cut, with that one's label in Unix milliseconds.
+	// Ready is called when this run has stored a cut, and has read back the earlier files that it needs. It gets the cut's label in Unix milliseconds.
 	Ready func(instant int64)
+	// Once ends the run there. It first renews the bases that are due, or a series of such runs would never do so.
+	Once bool
 }
 
 // An archiver writes an archive.
 type archiver struct {
 	*archive
 	keep    time.Duration
+	once    bool
 	ready   func(instant int64)
 	cluster *cluster
 	clock   clusterClock
@@ -58,12 +62,18 @@ type archiver struct {
 	cutter         cutter
 	links          cutLinks
 	checkpointedAt time.Time
+	// resumedAfter is the last segment of earlier runs.
+	resumedAfter segmentNumber
 
 	// The rest says what is durable.
 	mutex  sync.Mutex
 	last   *header
 	stored []chain
-	oldest int64
+	// soundFrom is the first segment whose cut is not known to need a lost file. oldest is the first instant from there on, or 0.
+	soundFrom segmentNumber
+	oldest    int64
+	// verified says that the newest chains have been read back.
+	verified bool
 	// cutAt is when the last cut was taken, or else when the command began.
 	cutAt time.Time
 }
@@ -80,7 +90,7 @@ func Archive(ctx context.Context, options ArchiveOptions) error {
 	if err := c.requireLevel4("an archive"); err != nil {
 		return err
 	}
-	a := &archiver{keep: options.Keep, ready: options.Ready, cluster: c, links: cutLinks{}}
+	a := &archiver{keep: options.Keep, once: options.Once, ready: options.Ready, cluster: c, links: cutLinks{}}
 	defer a.links.close()
 	if a.archive, err = c.openOrCreateArchive(ctx); err != nil {
 		return err
@@ -91,17 +101,29 @@ func Archive(ctx context.Context, options ArchiveOptions) error {
 	}
 	defer clearWork()
 	a.work = work
+	if err := a.run(ctx); ctx.Err() == nil && !errors.Is(err, errDone) {
+		return cmp.Or(a.withdrawIfGone(ctx), err)
+	}
+	return nil
+}
+
+var errDone = errors.New("the one instant is stored")
+
+func (a *archiver) run(ctx context.Context) error {
 	if err := a.resume(ctx); err != nil {
 		return err
 	}
+	// Pruning may be what makes room for the first write, and no instant is added to a chain that has lost a file.
+	for _, first := range []func(context.Context) error{a.prune, a.checkNewestPresent} {
+		if err := first(ctx); err != nil {
+			return err
+		}
+	}
 	jobs, working := errgroup.WithContext(ctx)
-	for _, job := range []func(context.Context) error{a.follower.run, a.report, a.takeMissingBases, a.renewBases, a.takeCuts, a.prune} {
+	for _, job := range []func(context.Context) error{a.follower.run, a.report, a.takeMissingBases, a.renewBases, a.takeCuts, a.keepPruning, a.keepChecking} {
 		jobs.Go(func() error { return job(working) })
 	}
-	if err := jobs.Wait(); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return jobs.Wait()
 }
 
 func (c *cluster) requireLevel4(what string) error {
@@ -140,8 +162,10 @@ func (a *archiver) resume(ctx context.Context) (err error) {
 	if a.oldest, err = a.oldestInstant(ctx, a.last.Number); err != nil {
 		return err
 	}
-	if a.cutAt = time.Now(); a.last.Cut != 0 {
-		a.cutAt = a.cutAt.Add(-max(time.Since(time.UnixMilli(a.last.Instant)), 0))
+	asked := time.Now()
+	a.clock.hear(a.cluster.askTime(ctx), asked)
+	if a.cutAt, a.resumedAfter = time.Now(), a.last.Number; a.last.Cut != 0 {
+		a.cutAt = a.cutAt.Add(-time.Duration(max(a.clock.now()-a.last.Instant, 0)) * time.Millisecond)
 	}
 	a.tracks, a.cutter = make([]track, a.Partitions), cutter{partitions: a.Partitions, hold: usualHold}
 	a.follower = a.cluster.newFollower(func(p int) sink { return &a.tracks[p] })
@@ -153,10 +177,16 @@ func (a *archiver) resume(ctx context.Context) (err error) {
 	return nil
 }
 
-func (a *archiver) lastHeader() *header {
+// durable returns the last segment's header, and the chains as of that. Neither changes later.
+func (a *archiver) durable() (*header, []chain) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.last
+	return a.last, a.stored
+}
+
+func (a *archiver) lastHeader() *header {
+	last, _ := a.durable()
+	return last
 }
 
 // takeCuts writes a segment about every cutInterval. One without a cut still lets the nodes trim their logs.
@@ -244,7 +274,7 @@ func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	h, m := *a.last, a.cluster.currentMap()
 	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.reader, nil
 	h.NodeMemory, h.IDRetention = roomiestPartition(m), m.IDRetention
-	if time.Since(a.checkpointedAt) >= a.checkpointInterval() {
+	if time.Since(a.checkpointedAt) >= a.checkpointInterval() || h.Checkpoint < a.firstSound() {
 		h.Checkpoint, a.checkpointedAt = h.Number, time.Now()
 	}
 	var entries [][]byte
@@ -262,7 +292,13 @@ func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	if err := a.createSegment(ctx, &h, entries); err != nil {
 		return err
 	}
-	a.noteStored(&h, taken)
+	if !a.noteStored(&h, taken) || a.ready == nil || a.once && a.hasOverdueBase() {
+		return nil
+	}
+	a.ready(h.Instant)
+	if a.ready = nil; a.once {
+		return errDone
+	}
 	return nil
 }
 
@@ -296,34 +332,24 @@ var errTakenOver = errors.New("another run of `tallow archive` is writing to thi
 // createSegment is what fences a second archiver: only one can create each number.
 func (a *archiver) createSegment(ctx context.Context, h *header, entries [][]byte) error {
 	err := a.location.create(ctx, h.Number.file(), encodeSegment(h, entries))
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	// It may be this run's own, from a request whose answer was lost.
-	found, err := a.readHeader(ctx, h.Number)
-	if err == nil && found.Writer != h.Writer {
+	if errors.Is(err, fs.ErrExist) {
 		return errTakenOver
 	}
 	return err
 }
 
-func (a *archiver) noteStored(h *header, taken takenCut) {
+// noteStored reports whether the segment has a cut that is known to be restorable.
+func (a *archiver) noteStored(h *header, taken takenCut) bool {
 	if h.Gaps > a.last.Gaps {
 		a.Progress(fmt.Sprintf("WARNING the archive has a gap, with no instant to restore, from %v", h.LastGap))
 	}
-	hasCut := h.Cut == h.Number
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.last, a.stored = h, slices.Clone(a.stored)
 	h.advance(a.stored)
-	if hasCut {
-		a.cutAt = taken.began
-		if a.oldest == 0 {
-			a.oldest = h.Instant
-		}
+	if h.Cut != h.Number || h.Checkpoint < a.soundFrom {
+		return false
 	}
-	a.mutex.Unlock()
-	if hasCut && a.ready != nil {
-		a.ready(h.Instant)
-		a.ready = nil
-	}
+	a.cutAt, a.oldest = taken.began, cmp.Or(a.oldest, h.Instant)
+	return a.verified
 }

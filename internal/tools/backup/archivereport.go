@@ -40,7 +40,9 @@ func (a *archiver) reportFor(m *clustermap.Map, id clustermap.NodeID) transfer.R
 	a.mutex.Lock()
 	stored, report := a.stored, &control.ArchiveReport{
 		ID: a.ID, Location: a.Dir, Lag: time.Since(a.cutAt), Gaps: a.last.Gaps, LastGap: a.last.LastGap,
-		Restorable: control.Period{From: a.oldest, To: a.last.Instant},
+	}
+	if a.oldest != 0 {
+		report.Restorable = control.Period{From: a.oldest, To: a.last.Instant}
 	}
 	a.mutex.Unlock()
 	after := positionsOn(m, id, func(p int) (clustermap.Position, bool) { return stored[p].End, stored[p].Base != nil })
@@ -63,6 +65,13 @@ func Forget(ctx context.Context, options Options) error {
 
 // forgetReader ends a reader's leases on the logs.
 func (c *cluster) forgetReader(ctx context.Context, id uint64) error {
+	return c.tellEveryNode(ctx, func(m *clustermap.Map, node clustermap.NodeID) transfer.Request {
+		all := positionsOn(m, node, func(int) (clustermap.Position, bool) { return clustermap.Position{}, true })
+		return transfer.Request{Verb: transfer.VerbArchived, Reader: id, After: all}
+	})
+}
+
+func (c *cluster) tellEveryNode(ctx context.Context, request func(*clustermap.Map, clustermap.NodeID) transfer.Request) error {
 	var nodes errgroup.Group
 	m := c.currentMap()
 	for _, node := range m.Nodes {
@@ -72,8 +81,7 @@ func (c *cluster) forgetReader(ctx context.Context, id uint64) error {
 		nodes.Go(func() error {
 			link := primaryClient{cluster: c}
 			defer link.close()
-			all := positionsOn(m, node.ID, func(int) (clustermap.Position, bool) { return clustermap.Position{}, true })
-			if _, err := link.exchange(ctx, m.Cluster, node.PeerAddr, transfer.Request{Verb: transfer.VerbArchived, Reader: id, After: all}, nil); err != nil {
+			if _, err := link.exchange(ctx, m.Cluster, node.PeerAddr, request(m, node.ID), nil); err != nil {
 				return fmt.Errorf("%s: %w", node.Name, err)
 			}
 			return nil

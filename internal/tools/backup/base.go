@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -37,7 +39,11 @@ func (b *base) fetch(ctx context.Context, primaries *primaryClient, request tran
 	_, err := primaries.deliver(ctx, request, func(stream io.Reader) (err error) {
 		content, sum := baseReader{begin: begin}, sha256.New()
 		b.bytes, err = file.compress(sum, func(into io.Writer) error {
-			return snapshot.Read(io.TeeReader(meter.reader(ctx, stream), into), &content)
+			content.out = snapshot.NewWriter(into)
+			if err := snapshot.Read(meter.reader(ctx, stream), &content); err != nil {
+				return err
+			}
+			return content.out.Close()
 		})
 		b.position, b.sortedSetBytes, b.sha256 = content.position, content.sortedSetBytes, sum.Sum(nil)
 		return err
@@ -49,8 +55,10 @@ func (b *base) note(p int) note {
 	return note{Partition: p, Stage: copied, File: File{Bytes: b.bytes, SHA256: hex.EncodeToString(b.sha256)}, Position: b.position, SortedSetBytes: b.sortedSetBytes}
 }
 
-// baseReader is the values.Visitor that takes note of a base as it passes.
+// baseReader is the values.Visitor that takes note of a base, and writes it out without the replies that may hold deleted data.
 type baseReader struct {
+	out            *snapshot.Writer
+	redactor       idtable.Redactor
 	begin          func(clustermap.Position) error
 	position       clustermap.Position
 	elementMemory  int64
@@ -59,19 +67,25 @@ type baseReader struct {
 
 func (r *baseReader) Begin(partition values.PartitionInfo) error {
 	r.position = partition.Applied
-	return r.begin(r.position)
+	return cmp.Or(r.begin(r.position), r.out.Begin(partition))
 }
 
 func (r *baseReader) Key(key values.KeyInfo) error {
 	r.elementMemory = key.Type.Traits().ElementMemory
-	return nil
+	return r.out.Key(key)
 }
 
 func (r *baseReader) Element(element values.Element) error {
 	if r.elementMemory > 0 {
 		r.sortedSetBytes += int64(len(element.Member)) + r.elementMemory
 	}
-	return nil
+	return r.out.Element(element)
 }
 
-func (*baseReader) RequestIDs(_, _ []byte) error { return nil }
+func (r *baseReader) RequestIDs(key, value []byte) error {
+	value, kept, err := r.redactor.Redact(key, value)
+	if err != nil || !kept {
+		return err
+	}
+	return r.out.RequestIDs(key, value)
+}

@@ -191,5 +191,6 @@ func (o Options) clearBoard(ctx context.Context) {
 		names[i] = onBoard(names[i])
 	}
 	_ = o.removeAll(ctx, names)
+	_ = o.location.removeUnfinished(ctx, partitionPrefix)
 	_ = o.removeAll(ctx, []string{boardDir, claimFile})
 }

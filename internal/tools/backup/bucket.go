@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,9 +34,11 @@ type bucket struct {
 	options      Options
 	client       minio.Core
 	name, prefix string // the prefix is empty, or ends in a slash
-	// reached says that the server has answered. Until then its address is more likely wrong than it is down.
+	// reached says that the server has taken a connection. Until then its address is more likely wrong than it is down.
 	reached    atomic.Bool
 	complaints rate.Sometimes
+	// sending has the keys of the uploads under way.
+	sending sync.Map
 }
 
 // openBucket takes its settings from the AWS_ variables alone, and asks no other service for credentials.
@@ -58,7 +63,8 @@ func openBucket(options Options) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.DialContext = dialBucket
+	b := &bucket{options: options, name: name, prefix: prefix, complaints: rate.Sometimes{Interval: progressInterval}}
+	transport.DialContext = b.dial
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Transport: transport,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: 3,
@@ -66,7 +72,8 @@ func openBucket(options Options) (*bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %w", err)
 	}
-	return &bucket{options: options, client: *client, name: name, prefix: prefix, complaints: rate.Sometimes{Interval: progressInterval}}, nil
+	b.client = *client
+	return b, nil
 }
 
 func (b *bucket) path(name string) string { return BucketScheme + b.name + "/" + b.prefix + name }
@@ -77,15 +84,11 @@ func (b *bucket) persist(ctx context.Context, name string, request func() error)
 	for {
 		err := request()
 		if err == nil {
-			b.reached.Store(true)
 			return nil
 		}
 		failingSince = cmp.Or(failingSince, time.Now())
-		refusal := minio.ToErrorResponse(err)
-		refused := refusal.StatusCode >= http.StatusMultipleChoices && refusal.StatusCode < http.StatusInternalServerError &&
-			refusal.StatusCode != http.StatusTooManyRequests && refusal.Code != "RequestTimeout"
 		err = fmt.Errorf("%q: %w", b.path(name), err)
-		if isLocal(err) || refused || !b.reached.Load() || time.Since(failingSince) >= b.options.Patience {
+		if isLocal(err) || isRefusal(err) || !b.reached.Load() || time.Since(failingSince) >= b.options.Patience {
 			return err
 		}
 		if !sleep(ctx, time.Second) {
@@ -93,6 +96,20 @@ func (b *bucket) persist(ctx context.Context, name string, request func() error)
 		}
 		b.complaints.Do(func() { b.options.Progress(err.Error() + "; still trying") })
 	}
+}
+
+// isRefusal reports whether the same request would fail again.
+func isRefusal(err error) bool {
+	if errors.Is(err, http.ErrSchemeMismatch) || errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError)) {
+		return true
+	}
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	switch answer.Code {
+	case "RequestTimeout", "ConditionalRequestConflict", "OperationAborted", minio.NoSuchUpload: // the last follows a lost answer to an upload's end
+		return false
+	}
+	status := answer.StatusCode
+	return status >= http.StatusMultipleChoices && status < http.StatusInternalServerError && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
 }
 
 func hasCode(err error, code string) bool {
@@ -143,11 +160,23 @@ func (b *bucket) put(ctx context.Context, name string, data []byte, options mini
 	})
 }
 
+// create knows by its content an object of its own, from a request whose answer was lost. So it gives an empty one a random text.
 func (b *bucket) create(ctx context.Context, name string, data []byte) error {
+	if len(data) == 0 {
+		data = []byte(rand.Text())
+	}
 	options := minio.PutObjectOptions{DisableMultipart: true}
 	options.SetMatchETagExcept("*")
-	err := b.put(ctx, name, data, options)
-	if hasCode(err, minio.PreconditionFailed) || hasCode(err, "ConditionalRequestConflict") {
+	if err := b.put(ctx, name, data, options); !hasCode(err, minio.PreconditionFailed) {
+		return err
+	}
+	object, _, err := b.open(ctx, name)
+	if err != nil {
+		return cmp.Or(ignore(err, fs.ErrNotExist), fs.ErrExist)
+	}
+	defer object.Close()
+	found, err := io.ReadAll(io.LimitReader(object, int64(len(data))+1))
+	if err == nil && !bytes.Equal(found, data) {
 		return fs.ErrExist
 	}
 	return err
@@ -161,6 +190,19 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
 }
 
+// removeUnfinished ends multipart uploads, whose parts no listing of objects shows. If one is another run's after all, that sends its file again.
+func (b *bucket) removeUnfinished(ctx context.Context, start string) (err error) {
+	for upload := range b.client.ListIncompleteUploads(ctx, b.name, b.prefix+start, true) {
+		if _, isOwn := b.sending.Load(upload.Key); upload.Err == nil && !isOwn {
+			upload.Err = b.client.AbortMultipartUpload(ctx, b.name, upload.Key, upload.UploadID)
+		}
+		if upload.Err != nil && !hasCode(upload.Err, minio.NoSuchUpload) {
+			err = fmt.Errorf("unfinished uploads of %q: %w", b.path(start), upload.Err)
+		}
+	}
+	return err
+}
+
 func (b *bucket) workFolder(key string) (string, func(), error) {
 	if key == "" {
 		return b.options.temporaryFolder()
@@ -169,6 +211,8 @@ func (b *bucket) workFolder(key string) (string, func(), error) {
 }
 
 func (b *bucket) keep(ctx context.Context, name, path string) error {
+	b.sending.Store(b.prefix+name, true)
+	defer b.sending.Delete(b.prefix + name)
 	err := b.persist(ctx, name, func() error {
 		_, err := b.client.FPutObject(ctx, b.name, b.prefix+name, path, minio.PutObjectOptions{})
 		return err
@@ -261,12 +305,13 @@ func (d *download) Close() error {
 // bucketSilence is how long a connection may carry nothing before its request is made again.
 const bucketSilence = 30 * time.Second
 
-// dialBucket makes connections that notice a server that hangs, which HTTP's own timeouts do not within a body.
-func dialBucket(ctx context.Context, network, address string) (net.Conn, error) {
+// dial makes connections that notice a server that hangs, which HTTP's own timeouts do not within a body.
+func (b *bucket) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
+	b.reached.Store(true)
 	return watchedConn{conn}, nil
 }
 

@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -33,12 +35,26 @@ func TestBackupHoldsNoDeletedValueInAStoredReply(t *testing.T) {
 	if _, err := c.Multi(t.Context(), client.Command{"SORT", "{a}list", "ALPHA"}, client.Command{"DEL", "{a}list"}); err != nil {
 		t.Fatal(err)
 	}
-	packed, err := os.ReadFile(filepath.Join(takeBackup(t, cluster), "partition-00000.zst"))
-	if err != nil {
-		t.Fatal(err)
+	sample.Do(t, c, "SET", "{a}long", strings.Repeat(secret, 100))
+	sample.Do(t, c, "GETDEL", "{a}long")
+	own, reply := []any{"ONCE", client.NewRequestID(time.Now(), "own"), "GETDEL", "{a}own"}, strings.Repeat("reply", 1000)
+	sample.Do(t, c, "SET", "{a}own", reply)
+	sample.Do(t, c, own...)
+	archive := t.TempDir()
+	cluster.MustRun("archive", archive, "--once")
+	for _, path := range []string{filepath.Join(takeBackup(t, cluster), "partition-00000.zst"), filesIn(t, archive, "bases", "*")[0]} {
+		packed, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		content, err := zstd.DecodeTo(nil, packed)
+		if err != nil || !bytes.Contains(content, []byte(kept)) || bytes.Contains(content, []byte(secret)) {
+			t.Errorf("%s should hold %s, and not %s: %.2000q, %v", path, kept, secret, content, err)
+		}
 	}
-	content, err := zstd.DecodeTo(nil, packed)
-	if err != nil || !bytes.Contains(content, []byte(kept)) || bytes.Contains(content, []byte(secret)) {
-		t.Errorf("the backup should hold %s, and not %s: %q, %v", kept, secret, content, err)
+	sample.Do(t, c, "DEL", "{a}kept")
+	cluster.MustRun("restore", archive)
+	if again, _ := sample.Do(t, c, own...).Text(); again != reply {
+		t.Errorf("a retry under the caller's own ID got %.80q", again)
 	}
 }

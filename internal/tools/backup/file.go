@@ -18,7 +18,11 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-func partitionFile(p clustermap.PartitionID) string { return fmt.Sprintf("partition-%05d.zst", p) }
+const partitionPrefix = "partition-"
+
+func partitionFile(p clustermap.PartitionID) string {
+	return fmt.Sprintf("%s%05d.zst", partitionPrefix, p)
+}
 
 // workPath is where a partition's file is made.
 func (o Options) workPath(p clustermap.PartitionID) string {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -36,7 +38,7 @@ func (f folder) list(_ context.Context, dir string) (names []string, err error) 
 
 func (f folder) create(_ context.Context, name string, data []byte) error {
 	path := f.path(name)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := f.makeWayTo(name); err != nil {
 		return err
 	}
 	if len(data) == 0 { // which needs no link, so a backup can go to a file system that has none
@@ -61,6 +63,35 @@ func (f folder) create(_ context.Context, name string, data []byte) error {
 	return f.syncFoldersOf(name)
 }
 
+// makeWayTo makes the folders that a file is in. Only one at the top begins a backup or an archive. Any
+// other needs the folder to be there still, or it would be written where the rest of its kind are not.
+func (f folder) makeWayTo(name string) error {
+	dir := filepath.Dir(name)
+	if dir == "." {
+		return makeDurably(filepath.Clean(string(f)))
+	}
+	path := string(f)
+	for part := range strings.SplitSeq(dir, "/") {
+		path = filepath.Join(path, part)
+		if err := ignore(os.Mkdir(path, 0o700), fs.ErrExist); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeDurably is os.MkdirAll for folders that must outlast a power cut.
+func makeDurably(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDurably(parent); err != nil {
+		return err
+	}
+	return cmp.Or(ignore(os.Mkdir(dir, 0o700), fs.ErrExist), folders.Sync(parent))
+}
+
 func (f folder) createOwn(_ context.Context, name string, data []byte) error {
 	path := f.path(name)
 	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
@@ -80,6 +111,8 @@ func (f folder) syncFoldersOf(name string) error {
 }
 
 func (f folder) remove(_ context.Context, name string) error { return os.Remove(f.path(name)) }
+
+func (folder) removeUnfinished(context.Context, string) error { return nil }
 
 func (f folder) workFolder(string) (string, func(), error) { return string(f), func() {}, nil }
 

@@ -27,6 +27,8 @@ type location interface {
 	// createOwn is create for a name of one share. In a folder that share's lock keeps rivals out, so it needs no hard link.
 	createOwn(ctx context.Context, name string, data []byte) error
 	remove(ctx context.Context, name string) error
+	// removeUnfinished deletes what killed runs have left, outside any listing, of files whose names have some start.
+	removeUnfinished(ctx context.Context, start string) error
 	// workFolder returns the local folder in which files are made, and what clears it up. A later run finds it again by its key, if it has one.
 	workFolder(key string) (dir string, clear func(), err error)
 	// keep takes over a finished file of that folder, and makes it durable.

@@ -10,7 +10,7 @@
 // Several runs can share one (share.go): they agree on the cut (agree.go) through the location (board.go), and each resumes from its journal.go.
 //
 // An archive (archive.go, segment.go) is the same parts, with a cut every second. archiver.go writes it, from a
-// track for each partition, and unpack.go makes a backup of any of its cuts.
+// track for each partition, archivecheck.go watches its files, and unpack.go makes a backup of any of its cuts.
 package backup
 
 import (

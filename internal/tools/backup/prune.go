@@ -1,22 +1,31 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 )
+
+func (a *archiver) keepPruning(ctx context.Context) error {
+	for sleep(ctx, max(a.checkpointInterval(), cutInterval)) {
+		if err := a.prune(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // prune deletes what no instant within the archive's age needs. A failure only costs space, until the next try.
 func (a *archiver) prune(ctx context.Context) error {
-	for sleep(ctx, max(a.checkpointInterval(), cutInterval)) {
-		if !a.clock.isSet() {
-			continue
-		}
-		if err := a.pruneOnce(ctx); errors.Is(err, errTakenOver) {
-			return err
-		} else if err != nil && ctx.Err() == nil {
-			a.Progress(fmt.Sprintf("WARNING cannot prune the archive: %v", err))
-		}
+	if !a.clock.isSet() {
+		return nil
+	}
+	if err := cmp.Or(a.pruneOnce(ctx), a.location.removeUnfinished(ctx, basesDir+"/")); errors.Is(err, errTakenOver) {
+		return err
+	} else if err != nil && ctx.Err() == nil {
+		a.Progress(fmt.Sprintf("WARNING cannot prune the archive: %v", err))
 	}
 	return nil
 }
@@ -35,20 +44,21 @@ func (a *archiver) pruneOnce(ctx context.Context) error {
 		return err
 	}
 	if kept.Checkpoint > current.First {
-		// The label goes first, so that no restore begins on what is being deleted.
-		current.First = kept.Checkpoint
-		if err := a.location.finish(ctx, labelFile, current.encode()); err != nil {
+		if err := current.moveStart(ctx, kept.Checkpoint); err != nil {
 			return err
 		}
 	}
-	oldest, err := current.oldestInstant(ctx, newest)
-	if err != nil {
-		return err
+	return cmp.Or(a.findOldest(ctx, *current), current.removeUnneeded(ctx))
+}
+
+// moveStart writes the label before anything is deleted, so that no restore begins on that. A full disk must make room first.
+func (a *archive) moveStart(ctx context.Context, first segmentNumber) error {
+	a.First = first
+	err := a.location.finish(ctx, labelFile, a.encode())
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return errors.Join(a.removeUnneeded(ctx), a.location.finish(ctx, labelFile, a.encode()))
 	}
-	a.mutex.Lock()
-	a.oldest = oldest
-	a.mutex.Unlock()
-	return current.removeUnneeded(ctx)
+	return err
 }
 
 // removeUnneeded goes by the chains at the first checkpoint. No later chain reaches further back than they do.
@@ -57,14 +67,9 @@ func (a *archive) removeUnneeded(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	chains, needed := make([]chain, a.Partitions), a.First
+	chains := make([]chain, a.Partitions)
 	checkpoint.advance(chains)
-	for _, c := range chains {
-		if !c.idle() {
-			needed = min(needed, c.From)
-		}
-	}
-	return errors.Join(a.removeBases(ctx, chains), a.removeSegments(ctx, needed))
+	return errors.Join(a.removeBases(ctx, chains), a.removeSegments(ctx, firstNeeded(a.First, chains)))
 }
 
 // removeBases deletes those that were begun before their partition's base, whether or not they were ever finished.

@@ -15,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
@@ -80,6 +81,9 @@ type restorer struct {
 	homes []failover.Retarget
 	// inRounds says that other runs can join its attempt.
 	inRounds bool
+	// newestOf is set for a share of an archive's newest instant, which the others may not have seen as the newest.
+	newestOf *archive
+	shelves  [][]byte
 }
 
 // Restore fills a cluster that has no keys, or whose restore was interrupted, from a backup or an archive.
@@ -92,6 +96,9 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 	r := &restorer{cluster: c, manifest: source.Manifest, inRounds: c.currentMap().Level >= clustermap.Level4}
 	if options.Share.Of > 0 && !r.inRounds {
 		return nil, c.requireLevel4("--share")
+	}
+	if options.Share.Of > 1 && options.Until.IsZero() {
+		r.newestOf = source.archive
 	}
 	files, err := r.chooseFiles(ctx)
 	if err != nil {
@@ -110,19 +117,39 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 		return nil, err
 	}
 	result := &Restored{Manifest: r.manifest, InPart: len(files) < len(r.manifest.Partitions)}
-	if result.Left, err = r.restore(ctx); err != nil || result.Left > 0 {
-		return result, err
-	}
-	return result, c.loadScripts(ctx, found.shelves)
+	r.shelves = found.shelves
+	result.Left, err = r.restore(ctx)
+	return result, err
 }
 
 // chooseFiles refuses a cluster that is in use before any time goes into them.
 func (r *restorer) chooseFiles(ctx context.Context) (files []int, err error) {
-	if err := r.checkUnusedOrClosed(ctx); err != nil {
+	if err := cmp.Or(r.checkUnusedOrClosed(ctx), r.checkNoRival(ctx, r.currentMap())); err != nil {
 		return nil, err
 	}
 	r.spans, err = r.spansLeft(ctx, r.manifest)
 	return filesOf(r.spans, r.manifest), err
+}
+
+// checkNoRival keeps a share from undoing the work of others that began a second sooner or later.
+func (r *restorer) checkNoRival(ctx context.Context, m *clustermap.Map) error {
+	a := r.newestOf
+	if a == nil || !m.Restore.UnderWay() || isSourceOf(m.Restore, r.manifest.Checksum) {
+		return nil
+	}
+	number, err := a.lastNumber(ctx)
+	for number >= a.First && !isSourceOf(m.Restore, a.nameOfCut(number)) {
+		number--
+	}
+	if number < a.First {
+		return err
+	}
+	rival, err := a.readHeader(ctx, number)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("this share would undo an unfinished restore of another instant; to join that, give --until %s, or to start over, give all shares --until %s",
+		control.FormatInstant(rival.Instant), control.FormatInstant(r.manifest.Instant.UnixMilli()))
 }
 
 // checkUnusedOrClosed also brings the map up to date.
@@ -168,13 +195,16 @@ func (r *restorer) restore(ctx context.Context) (left int, err error) {
 	}
 	for {
 		before := r.currentMap()
+		if err := r.checkNoRival(ctx, before); err != nil {
+			return 0, err
+		}
 		restore, err := r.closeCluster(ctx, before)
 		if err == nil {
 			return r.fillAndOpen(ctx, restore)
 		}
 		now := r.currentMap()
 		if overtakenByAlly := now.Restore != before.Restore && r.manifest.canJoin(now); !overtakenByAlly || !errors.Is(err, failover.ErrSuperseded) {
-			return 0, err
+			return 0, cmp.Or(r.checkNoRival(ctx, now), err)
 		}
 	}
 }
@@ -229,8 +259,24 @@ func (r *restorer) fillAndOpen(ctx context.Context, restore clustermap.Restore) 
 	case left > 0:
 		return left, nil
 	default:
-		return 0, r.open(ctx, now)
+		return 0, r.loadScriptsAndOpen(ctx, now)
 	}
+}
+
+func (r *restorer) loadScriptsAndOpen(ctx context.Context, restore clustermap.Restore) error {
+	if r.currentMap().Level >= clustermap.Level5 {
+		if err := r.loadScripts(ctx, r.shelves); err != nil {
+			return r.unfinished(restore, err)
+		}
+		return r.open(ctx, restore)
+	}
+	if err := r.open(ctx, restore); err != nil {
+		return err
+	}
+	if err := r.loadScripts(ctx, r.shelves); err != nil {
+		return fmt.Errorf("%w; the keys are restored, and the cluster serves", err)
+	}
+	return nil
 }
 
 // unfinished adds the ways out to an error that leaves the cluster closed by this run.

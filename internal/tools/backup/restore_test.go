@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -194,4 +195,25 @@ func TestRestoreLeavesOutAStoredReplyThatItsNodesCannotHold(t *testing.T) {
 	if left, _ := sample.Do(t, c, "LLEN", "jobs").Int(); left != 1 {
 		t.Errorf("%d jobs are left", left)
 	}
+}
+
+func TestRestoreDoesNotOpenWithoutItsScripts(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	fillShelf := func() { // more than half
+		var script strings.Builder
+		for script.WriteString("return 1 --"); script.Len() < 450_000; {
+			script.WriteString(rand.Text())
+		}
+		for _, args := range [][]string{{"SCRIPT", "FLUSH"}, {"SCRIPT", "LOAD", script.String()}} {
+			if reply := askNode(t, cluster.Nodes[0], args...); strings.HasPrefix(reply, "-") {
+				t.Fatal(reply)
+			}
+		}
+	}
+	fillShelf()
+	dir := takeBackup(t, cluster)
+	fillShelf()
+	wantRefusal(t, cluster, "too many scripts", "restore", dir)
+	wantRefusal(t, cluster, "a restore has not finished", "status")
 }

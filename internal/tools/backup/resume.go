@@ -18,17 +18,20 @@ import (
 // An attempt's upper bits name its source, and so many below them are random.
 const randomAttemptBits = 24
 
-func (m *Manifest) sourceBits() uint64 { return xxhash.Sum64String(m.Checksum) >> randomAttemptBits }
+func sourceBits(checksum string) uint64 { return xxhash.Sum64String(checksum) >> randomAttemptBits }
 
 func (m *Manifest) newAttempt() uint64 {
-	return m.sourceBits()<<randomAttemptBits | rand.Uint64N(1<<randomAttemptBits) | 1
+	return sourceBits(m.Checksum)<<randomAttemptBits | rand.Uint64N(1<<randomAttemptBits) | 1
+}
+
+// isSourceOf takes the Checksum of a Manifest.
+func isSourceOf(restore clustermap.Restore, checksum string) bool {
+	return restore.UnderWay() && checksum != "" && restore.Attempt>>randomAttemptBits == sourceBits(checksum)
 }
 
 // canJoin reports whether the cluster is being restored from the manifest's source, and has lost nothing of that.
 func (m *Manifest) canJoin(cluster *clustermap.Map) bool {
-	restore := cluster.Restore
-	sameSource := restore.UnderWay() && m.Checksum != "" && restore.Attempt>>randomAttemptBits == m.sourceBits()
-	return sameSource && cluster.Level >= clustermap.Level4 && cluster.Generation() <= restore.Generation
+	return isSourceOf(cluster.Restore, m.Checksum) && cluster.Level >= clustermap.Level4 && cluster.Generation() <= cluster.Restore.Generation
 }
 
 // filledPartitions says of each whether the present attempt has completed it.

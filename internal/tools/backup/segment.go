@@ -69,6 +69,17 @@ type chain struct {
 // idle reports whether the base is all that there is.
 func (c chain) idle() bool { return c.Base != nil && c.Base.Position == c.End }
 
+// firstNeeded returns the first segment that is read to restore some chains, which go on from a checkpoint.
+func firstNeeded(checkpoint segmentNumber, chains []chain) segmentNumber {
+	first := checkpoint
+	for _, c := range chains {
+		if c.From > 0 && !c.idle() {
+			first = min(first, c.From)
+		}
+	}
+	return first
+}
+
 // storedBase describes a base's file.
 type storedBase struct {
 	_        struct{} `cbor:",toarray"`
@@ -149,9 +160,13 @@ func (a *archive) readSegment(ctx context.Context, number segmentNumber, wanted 
 func (a *archive) openFile(ctx context.Context, name string) (io.ReadSeekCloser, int64, error) {
 	file, size, err := a.location.open(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = damageError{fmt.Errorf("the archive is incomplete: %q is missing", a.location.path(name))}
+		err = a.missing(name)
 	}
 	return file, size, err
+}
+
+func (a *archive) missing(name string) error {
+	return damageError{fmt.Errorf("the archive is incomplete: %q is missing", a.location.path(name))}
 }
 
 // damaged blames a file for an error in reading it, unless that says nothing of its content.

@@ -18,14 +18,14 @@ func shelfFiles(manifest *Manifest) []bool {
 	return has
 }
 
-// loadScripts puts back the loaded scripts of a backup's shelves. The cluster must be open.
+// loadScripts puts back the loaded scripts of a backup's shelves. Below Level5 the cluster must be open.
 func (c *cluster) loadScripts(ctx context.Context, shelves [][]byte) error {
 	commander, shelve := c.newCommander(), command.Lookup([]byte("shelve"))
 	defer commander.close()
 	for _, shelf := range shelves {
 		for _, packed := range handler.LoadedScripts(shelf) {
 			if _, err := commander.run(ctx, newCommand(shelve, command.Digest(packed).ShelfKey(), []byte("keep"), packed)); err != nil {
-				return fmt.Errorf("the keys are restored, and the cluster serves, but its scripts must be loaded again: %w", err)
+				return fmt.Errorf("load the scripts: %w", err)
 			}
 		}
 	}

@@ -123,7 +123,9 @@ func (b *board) conclude(ctx context.Context) (*Taken, error) {
 	if err := b.refresh(ctx); err != nil {
 		return nil, err
 	}
-	if left := b.lacking(filesNotice, b.everyone()); len(left) > 0 {
+	if left := b.lacking(filesNotice, b.everyone()); slices.Contains(left, b.Share.Number) {
+		return nil, fmt.Errorf("%q is missing, though it was just written", b.location.path(onBoard(noticeName(b.Share.Number, filesNotice))))
+	} else if len(left) > 0 {
 		return &Taken{Left: left}, nil
 	}
 	var whole *Manifest

@@ -51,6 +51,17 @@ func (t *track) add(chunk transfer.Chunk) error {
 	return nil
 }
 
+// abandon gives up the chain if it still rests on a base, so that no cut has this partition until it has been copied again.
+func (t *track) abandon(base *storedBase) (did bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if did = t.Base != nil && t.Base == base; did {
+		t.open, t.Base, t.next, t.baseChanged = false, nil, chain{}, true
+		t.restarts++
+	}
+	return did
+}
+
 // A renewal is a base on its way into a track.
 type renewal struct {
 	track *track

@@ -49,9 +49,11 @@ func (a *archive) manifestOf(h *header) *Manifest {
 	instant := time.UnixMilli(h.Instant).UTC()
 	return &Manifest{
 		Kind: manifestKind, Format: folderFormat, Cluster: a.Cluster, Started: instant, Finished: instant, Instant: instant,
-		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions), Checksum: fmt.Sprint(a.ID, "/", h.Number),
+		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions), Checksum: a.nameOfCut(h.Number),
 	}
 }
+
+func (a *archive) nameOfCut(number segmentNumber) string { return fmt.Sprint(a.ID, "/", number) }
 
 // unpack makes some files of a backup of one cut, in the work folder, and enters them in its manifest.
 func (a *archive) unpack(ctx context.Context, h *header, manifest *Manifest, files []int, export exporter) error {
@@ -93,22 +95,33 @@ func (a *archive) fetchBases(ctx context.Context, chains []chain, partitions []i
 }
 
 func (a *archive) fetchBase(ctx context.Context, stored *storedBase, into *base, meter *meter) error {
+	file, err := createNew(into.path)
+	if err != nil {
+		return err
+	}
+	into.bytes, into.sortedSetBytes = stored.Bytes, stored.SortedSetBytes
+	return errors.Join(a.readBase(ctx, stored, meter.writer(ctx, file)), file.Close())
+}
+
+// readBase copies a base's file, which is sound only if the result is nil.
+func (a *archive) readBase(ctx context.Context, stored *storedBase, into io.Writer) error {
 	source, _, err := a.openFile(ctx, stored.file())
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	file, err := createNew(into.path)
-	if err != nil {
-		return err
-	}
 	sum := sha256.New()
-	into.sortedSetBytes = stored.SortedSetBytes
-	into.bytes, err = io.Copy(io.MultiWriter(file, sum), meter.reader(ctx, source))
+	_, err = io.Copy(io.MultiWriter(into, sum), readerFunc(func(buffer []byte) (int, error) {
+		count, err := source.Read(buffer)
+		if ignore(err, io.EOF) != nil {
+			err = a.damaged(stored.file(), err)
+		}
+		return count, err
+	}))
 	if err == nil && !bytes.Equal(sum.Sum(nil), stored.SHA256) {
 		err = a.damaged(stored.file(), errChecksum)
 	}
-	return errors.Join(err, file.Close())
+	return err
 }
 
 // fetchEntries fills the partitions' spools, perhaps from a little before their bases.
