@@ -113,3 +113,19 @@ func TestImportFromATallow(t *testing.T) {
 		runImport(t, cluster, append(interruptedAt(t, source, "EXISTS", 1, earn), "--replace"), false, "is being written to")
 	})
 }
+
+func TestFollowTheLatestExpiry(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	expiries := map[string]int64{"last": math.MaxInt64, "nearly": math.MaxInt64 - 5}
+	for field, at := range expiries {
+		do(t, source, client.Command{"HSETEX", "h", "PXAT", at, "FIELDS", 1, field, 1})
+	}
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	follow(t, source.Options().Addr, c).cutOver()
+	for field, want := range expiries {
+		if at := fieldExpiry(t, c, "h", field); at != want {
+			t.Errorf("a field expires at %d, and not %d", at, want)
+		}
+	}
+}

@@ -103,7 +103,7 @@ func (d *deadlines) same(inTallow, atSource int64) bool {
 		return inTallow == atSource
 	}
 	late := inTallow - atSource
-	if late == 0 || d.following && late == heldFor.Milliseconds() {
+	if late == 0 || d.following && inTallow == putOff(atSource, heldFor) {
 		return true
 	}
 	return (!d.exact || d.skewed.Load()) && max(late, -late) <= expirySlack.Milliseconds()

@@ -127,7 +127,7 @@ func (h *holds) releaseFields(ctx context.Context, im *importer, lead time.Durat
 				defer turn.Unlock()
 				for i, at := range held {
 					if at > 0 && err == nil {
-						err = h.to.add(ctx, "HPEXPIREAT", key, decimal(putOff(at, -heldFor-lead)), "FIELDS", "1", fields[i])
+						err = h.to.add(ctx, "HPEXPIREAT", key, decimal(putOff(unheld(at, noted[fields[i]]), -lead)), "FIELDS", "1", fields[i])
 					}
 				}
 				return err
@@ -135,6 +135,17 @@ func (h *holds) releaseFields(ctx context.Context, im *importer, lead time.Durat
 		}
 	}
 	return cmp.Or(pieces.Wait(), h.to.flush(ctx))
+}
+
+// unheld returns a field's true expiry. One in the last year that can be written was put off by less than the others.
+func unheld(held, earliest int64) int64 {
+	switch {
+	case held == putOff(earliest, heldFor):
+		return earliest
+	case held == math.MaxInt64:
+		return held
+	}
+	return putOff(held, -heldFor)
 }
 
 // inPieces gathers texts into pieces of about pieceBytes.

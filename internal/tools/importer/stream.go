@@ -64,7 +64,7 @@ func (r *streamReader) partsAfterEntries(yield func(streamPart) bool) {
 			return
 		}
 	}
-	info := r.ask("XINFO", "STREAM", r.name)
+	info := r.ask("XINFO", "STREAM", r.name, "FULL", "COUNT", 1) // the short form has two entries, which may be too long together
 	yield(streamPart{
 		[]string{"STATE", info.Field("last-generated-id").Text()},
 		[]string{cmp.Or(info.Field("max-deleted-entry-id").Text(), "0"), decimal(info.Field("entries-added").Int)},

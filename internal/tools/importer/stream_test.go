@@ -45,3 +45,25 @@ func TestImportOfStreams(t *testing.T) {
 	runImport(t, cluster, append(flags, "--verify-only"), false, "verified 1 key", `"events"`)
 	runImport(t, cluster, append(flags, "--replace"), true, "copied 1 key", "verified 2 keys")
 }
+
+func TestImportOfAStreamWithOneLongEntry(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{ReadTimeout: testcluster.Patience})
+	do(t, source, client.Command{"XADD", "x", 1, "replay", strings.Repeat("x", 30<<20)})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=512MiB"}})
+	runImport(t, cluster, []string{"--from", source.Options().Addr}, true, "verified 1 key")
+}
+
+func TestExportKeepsATrimmedStreamsCounters(t *testing.T) {
+	t.Parallel()
+	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	for line := range strings.SplitSeq("XADD x 1 a 1,XADD x 2 a 1,XADD x 3 a 1,XGROUP CREATE x g 0,XREADGROUP GROUP g ann STREAMS x >,XTRIM x MAXLEN 1", ",") {
+		sample.Do(t, c, words(line)...)
+	}
+	cluster.MustRun("export", "--seeds", cluster.Seeds()[0], "--to", valkey.Options().Addr)
+	if info, err := valkey.XInfoStream(t.Context(), "x").Result(); err != nil || info.MaxDeletedEntryID != "0-0" || info.EntriesAdded != 3 {
+		t.Errorf("the stream is %+v: %v", info, err)
+	}
+}

@@ -119,6 +119,7 @@ type streamFiller struct {
 	pending []string
 	last    [][]string
 	state   []string
+	entries int64
 }
 
 // compareIDs orders numbers without leading zeros by their length first.
@@ -146,6 +147,7 @@ func (f *streamFiller) add(ctx context.Context, part []string) error {
 		if err := f.addStandIns(ctx, part[1]); err != nil {
 			return err
 		}
+		f.entries++
 		return f.to.add(ctx, append([]string{"XADD", f.name, part[1]}, part[3:]...)...)
 	}
 	return nil
@@ -155,7 +157,9 @@ func (f *streamFiller) add(ctx context.Context, part []string) error {
 func (f *streamFiller) addStandIns(ctx context.Context, next string) error {
 	for ; len(f.pending) > 0 && (next == "" || compareIDs(f.pending[0], next) <= 0); f.pending = f.pending[1:] {
 		if id := f.pending[0]; id != next {
-			f.last = append(f.last, []string{"XDEL", f.name, id})
+			if f.entries > 0 { // the others are trimmed, since XDEL leaves a mark that XSETID cannot clear
+				f.last = append(f.last, []string{"XDEL", f.name, id})
+			}
 			if err := f.to.add(ctx, "XADD", f.name, id, "", ""); err != nil {
 				return err
 			}
@@ -169,5 +173,8 @@ func (f *streamFiller) flush(ctx context.Context) error {
 	if f.state == nil { // the key has gone
 		return nil
 	}
-	return cmp.Or(f.addStandIns(ctx, ""), f.to.addAll(ctx, slices.Concat([][]string{f.state}, f.last, [][]string{f.state})))
+	if err := f.addStandIns(ctx, ""); err != nil {
+		return err
+	}
+	return f.to.addAll(ctx, slices.Concat([][]string{f.state}, f.last, [][]string{{"XTRIM", f.name, "MAXLEN", decimal(f.entries)}, f.state}))
 }
