@@ -31,7 +31,7 @@ func loadsScript(c *call.Call) bool {
 		return false
 	}
 	only := &c.Commands[0]
-	return only.Spec.Name == "shelve" && command.IsWord(only.Args[2], "keep")
+	return only.Spec.Is(command.ChangesShelf) && command.IsWord(only.Args[2], "keep")
 }
 
 // While a partition is being filled its metadata says which batch comes next, so that

@@ -110,6 +110,8 @@ const (
 	// RunsScript marks a command whose first argument is a script, and NamesScript one of those that takes its digest.
 	RunsScript
 	NamesScript
+	// ChangesShelf marks a write to a shelf of scripts. Its second argument says how.
+	ChangesShelf
 	// NotInScripts marks a command that a block may hold, and a script may not call.
 	NotInScripts
 

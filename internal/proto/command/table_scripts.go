@@ -28,7 +28,7 @@ var scriptFamily = family{
 			"sha1" + scriptInput, "that of the script", "EVAL_RO for a script that has been loaded or run before."},
 		{0, "script", clustermap.Level4, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"LOAD script|EXISTS sha1 [sha1 ...]|SHOW sha1|FLUSH [ASYNC|SYNC]|KILL", "O(1) per script", "Loads, finds or forgets the scripts of the whole cluster."},
-		{260, "shelve", clustermap.Level4, -3, grow | Extension | NotInScripts, oneKey, NoElements, LoadHeader, NoMerge,
+		{260, "shelve", clustermap.Level4, -3, grow | Extension | NotInScripts | ChangesShelf, oneKey, NoElements, LoadHeader, NoMerge,
 			"key KEEP packed|CACHE packed|CLEAR", "O(shelf)", "For nodes and gateways: changes one of the shelves behind SCRIPT."},
 		{261, "shelved", clustermap.Level4, 3, Read | Extension | NotInScripts, oneKey, FoundElements, LoadHeader, NoMerge,
 			"key sha1", "O(shelf)", "For nodes and gateways: returns a script from its shelf."},
