@@ -47,6 +47,8 @@ type order struct {
 	// IDs has those under which the first commands of a pipeline or block are queued. One may be empty.
 	IDs      []string
 	Commands [][]string
+	// isPatient lifts the target's timeout in Go, where that bounds even a call that has not failed.
+	isPatient bool
 }
 
 func newOrder(kind string, commands ...string) order {
@@ -143,7 +145,11 @@ func newGoDriver(t *testing.T, to target) driver {
 	d := goDriver{t: t, to: to}
 	d.client = goredis.Adapt(d.dial(3))
 	return func(o order) []string {
-		ctx, cancel := context.WithTimeout(t.Context(), to.timeout)
+		timeout := to.timeout
+		if o.isPatient {
+			timeout = testcluster.Patience
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		if o.ID != "" {
 			ctx = goredis.WithRequestID(ctx, o.ID)

@@ -92,17 +92,37 @@ var oneID = []scene{
 			b.expectSentOnce("PUBLISH", b.order("block", "PUBLISH @ news"))
 		}
 	}},
-	{name: "a command in several slots", except: "go-.*/cluster", play: func(b bench) {
-		b.expect(b.order("calls", "SET @a old", "SET "+b.Name()+" old"), "OK OK")
-		again := b.leaveInDoubt(b.Name(), b.order("delete", "@a "+b.Name()))
+	{name: "a flush", play: func(b bench) {
+		o := b.order("flush")
+		if b.to.library == "go-client" {
+			o = b.order("calls", "SCRIPT FLUSH")
+		}
+		marker := "FLUSH"
+		if to := b.to.String(); to == "go-redis/gateway" || to == "ioredis/cluster" {
+			marker = "flush"
+		}
+		b.expectDespite(proxy.Fault{Marker: marker, Holds: true}, o, "unknown (|None|undefined)")
+	}},
+	{name: "a watched block keeps its watch", except: "go-client", play: func(b bench) {
+		impatient, again := b.impatient(), b.order("block", "DECRBY @ 100")
+		b.proxies.Inject(proxy.Fault{Marker: "DECRBY", Holds: true, Times: always})
+		again.ID = impatient.expect(b.order("watched", "EXISTS @", "DECRBY @ 100"), `unknown (\d.*)`)
+		b.proxies.Inject(proxy.Fault{})
+		b.expect(b.order("calls", "SET @ 0"), "OK")
+		again.isPatient = true
+		impatient.expect(again, "conflict|-.*watched keys has been changed")
+	}},
+	{name: "a command in several slots", except: "(go-.*|ioredis)/cluster", play: func(b bench) {
+		b.expect(b.order("calls", "SET @a old", "SET "+b.neighbour()+" old"), "OK OK")
+		again := b.leaveInDoubt(b.neighbour(), b.order("delete", "@a "+b.neighbour()))
 		b.expect(again, "2")
-		b.expect(b.order("calls", "SET @a new", "SET "+b.Name()+" new"), "OK OK")
+		b.expect(b.order("calls", "SET @a new", "SET "+b.neighbour()+" new"), "OK OK")
 		b.expect(again, "2")
 		b.expectStored("@a", "new")
-		b.expectStored(b.Name(), "new")
+		b.expectStored(b.neighbour(), "new")
 	}},
 	{name: "a whole pipeline", except: "go-client|ioredis", play: func(b bench) {
-		again := b.leaveInDoubt("INCR", b.order("wholePipeline", "INCR @n", "INCR "+b.Name(), "INCR @n"))
+		again := b.leaveInDoubt("INCR", b.order("wholePipeline", "INCR @n", "INCR "+b.neighbour(), "INCR @n"))
 		b.expect(again, "1 1 2")
 		b.expect(again, "1 1 2")
 	}},
@@ -134,6 +154,19 @@ var trueErrors = []scene{
 	{name: "a pipeline that fails after a write", except: "go-client|ioredis", play: func(b bench) {
 		again := b.leaveInDoubt("LLEN", b.order("wholePipeline", "INCR @n", "PING", "LLEN @l"))
 		b.expect(again, "1 .* 0")
+	}},
+	{name: "a command that can run only in part", only: "gateway", play: func(b bench) {
+		b.expect(b.order("calls", "SET @ 1", "FREEZE @"), "OK .*")
+		b.expect(b.order("calls", "UNLINK @ "+b.neighbour()), `unknown \d.*`)
+		if count := strings.Count(b.proxies.TakeRequests(), "UNLINK"); count != 1 {
+			b.Errorf("it was sent %d times", count)
+		}
+		b.expect(b.order("calls", "THAW @"), "[^-].*")
+	}},
+	{name: "a block that is aborted at its repeat", except: "go-client", play: func(b bench) {
+		const aborted = "+OK\r\n-NOPERM not this key\r\n-EXECABORT Transaction discarded because of previous errors.\r\n"
+		b.proxies.Inject(proxy.Fault{Marker: "INCR", Times: 1, Next: &proxy.Fault{Marker: "INCR", Holds: true, Reply: aborted, Times: 1}})
+		b.expect(b.order("block", "INCR @"), `unknown \d.*`)
 	}},
 	{name: "a cancelled pop", only: "asyncio", play: func(b bench) {
 		b.expect(b.order("calls", "RPUSH @ job"), "1")
@@ -213,6 +246,16 @@ var waits = []scene{
 		b.proxies.Inject(proxy.Fault{Marker: "PING", Mutes: true, Times: 1})
 		popped(".*job.*")
 	}},
+	{name: "for entries from now on", except: "go-client", play: func(b bench) {
+		b.expect(b.order("calls", "XADD @ 1-1 old 1"), "1-1")
+		b.proxies.Inject(proxy.Fault{Marker: "BLOCK", Mutes: true, Times: 1})
+		read := b.startWaiting("XREAD BLOCK 0 STREAMS @ $")
+		if _, err := b.witness.Do(b.Context(), "XADD", b.expand("@"), "2-1", "new", 1); err != nil {
+			b.Fatal(err)
+		}
+		b.proxies.Cut()
+		read(`(.*2-1.*|\[object Object\])`)
+	}},
 	{name: "with a timeout", except: "go-client", play: func(b bench) {
 		b.expect(b.order("calls", "RPUSH @ job"), "1")
 		b.expectDespite(proxy.Fault{Marker: "BLPOP", Mutes: true}, b.order("calls", "BLPOP @ 0.1"), ".*job.*")
@@ -275,11 +318,11 @@ func (b bench) neighbour() string {
 	}
 }
 
-// startWaiting returns once a BLPOP has been sent. Its result checks the reply.
+// startWaiting returns once a blocking command has been sent. Its result checks the reply.
 func (b bench) startWaiting(pop string) (expect func(pattern string)) {
 	replies := make(chan []string, 1)
 	go func() { replies <- b.obey(b.order("calls", pop)) }()
-	b.awaitRequest("BLPOP")
+	b.awaitRequest(strings.Fields(pop)[0])
 	return func(pattern string) {
 		b.Helper()
 		ended := b

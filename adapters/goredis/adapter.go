@@ -8,12 +8,14 @@
 package goredis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"github.com/redis/go-redis/v9"
@@ -84,6 +86,12 @@ type adapter struct {
 	partitionTotal, retention atomic.Int64
 	// pulses has a *pulse for each address.
 	pulses sync.Map
+	// keptGuards has those of each blockName.
+	keptGuards sync.Map
+}
+
+func (a *adapter) idRetention() time.Duration {
+	return cmp.Or(time.Duration(a.retention.Load()), defaultRetention)
 }
 
 func newAdapter(gateway *link, cluster *redis.ClusterClient) *adapter {

@@ -133,6 +133,14 @@ func TestHooks(t *testing.T) {
 				t.Error(count)
 			}
 		})
+		t.Run("a writer gets one whole reply/"+mode, func(t *testing.T) {
+			c, written := Adapt(dial(t)), new(strings.Builder)
+			c.Set(ctx, t.Name(), "whole", 0)
+			proxies.Inject(proxy.Fault{Marker: "GETEX", Reply: "-TRYAGAIN not now\r\n", Times: 1})
+			if err := c.Process(ctx, redis.NewRawWriteToCmd(ctx, written, "GETEX", t.Name())); err != nil || written.String() != "$5\r\nwhole\r\n" {
+				t.Errorf("it got %q, %v", written, err)
+			}
+		})
 		t.Run("a block that is spelled out in a pipeline/"+mode, func(t *testing.T) {
 			c := Adapt(dial(t))
 			run := func() *redis.Cmd {

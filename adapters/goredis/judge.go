@@ -37,15 +37,15 @@ func (c *call) judgeRound(round []*request) (cause error) {
 // takeReply takes one that is no error.
 func (c *call) takeReply(r *request) {
 	switch {
+	case r.pins != nil:
+		r.takePins()
 	case r.isFencing || r.wait != nil && !r.wait.isLast && isNull(r.rawReply()):
 		if c.startAfresh(r); r.ifNotRun != nil {
 			r.giveUp(r.ifNotRun)
 		}
-		return
-	case r.wait != nil:
-		replay(r.rawReply(), r.result)
+	default:
+		r.answer(nil)
 	}
-	r.settled, r.answered = true, true
 }
 
 // startAfresh has a request go on under a new ID, since nothing has changed or can change under its own.
@@ -73,8 +73,7 @@ func (c *call) mustRepeat(r *request, err error, later []*request) bool {
 			return false
 		}
 	case verdict == answer:
-		r.result.SetErr(err)
-		r.settled, r.answered = true, true
+		r.answer(err)
 		return false
 	case verdict == misdated && r.mayRedate(later):
 		c.startAfresh(r)

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -15,27 +14,45 @@ import (
 
 // go-redis parses a reply only from a connection. So a reply that the adapter has
 // taken apart, or put together, is read from memory by a client that has no server.
-var replayer struct {
-	sync.Mutex
+type replayer struct {
 	client  *redis.Client
 	replies bytes.Reader
 }
 
+// Each is used by one call at a time, since a command may pass its reply to a slow writer.
+var idleReplayers = make(chan *replayer, 64)
+
+func takeReplayer() *replayer {
+	select {
+	case idle := <-idleReplayers:
+		return idle
+	default:
+	}
+	r := new(replayer)
+	r.client = redis.NewClient(&redis.Options{
+		Addr: "memory", Protocol: 2, DisableIdentity: true, MaxRetries: -1, PoolSize: 1,
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+		Dialer: func(context.Context, string, string) (net.Conn, error) {
+			return &memoryConn{greeting: *strings.NewReader("-ERR unknown command 'hello'\r\n"), replies: &r.replies}, nil
+		},
+	})
+	return r
+}
+
+func (r *replayer) release() {
+	r.replies.Reset(nil)
+	select {
+	case idleReplayers <- r:
+	default:
+		_ = r.client.Close()
+	}
+}
+
 // replay gives commands their replies, which are in wire form.
 func replay(replies []byte, cmds ...redis.Cmder) {
-	replayer.Lock()
-	defer replayer.Unlock()
-	if replayer.client == nil {
-		replayer.client = redis.NewClient(&redis.Options{
-			Addr: "memory", Protocol: 2, DisableIdentity: true, MaxRetries: -1, PoolSize: 1,
-			MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-			Dialer: func(context.Context, string, string) (net.Conn, error) {
-				return &memoryConn{greeting: *strings.NewReader("-ERR unknown command 'hello'\r\n"), replies: &replayer.replies}, nil
-			},
-		})
-	}
+	replayer := takeReplayer()
+	defer replayer.release()
 	replayer.replies.Reset(replies)
-	defer replayer.replies.Reset(nil)
 	attempts := make([]redis.Cmder, len(cmds))
 	for i, cmd := range cmds {
 		cmd.SetErr(nil)

@@ -2,6 +2,7 @@ package goredis
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,6 +23,7 @@ type request struct {
 	commands [][]any
 	block    *block
 	wait     *wait
+	pins     []pin
 	// begin is called once all before it have their results, and may settle it.
 	begin func()
 
@@ -42,6 +44,7 @@ type request struct {
 	id     string
 	// carriesID says that the caller has wrapped the command in ONCE.
 	carriesID, callersID bool
+	takesNoID            bool
 	inDoubt              bool
 	// A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt.
 	isFencing, wasFenced bool
@@ -111,10 +114,13 @@ func (r *request) classify(table *table) {
 		for _, key := range keys {
 			r.addKey(key, i == 0)
 		}
-		r.changesData = r.changesData || spec.writes || len(keys) > 0 && !spec.readOnly
+		r.writes = r.writes || spec.writes
+		r.changesData = r.changesData || spec.writes && !isFlush(text(args[0])) || len(keys) > 0 && !spec.readOnly
 		r.grows, r.brief = r.grows && spec.grows && !spec.blocks, r.block == nil && spec.fast && len(keys) == 1
 		if r.block == nil && spec.blocks && len(keys) > 0 {
-			r.wait = newWait(args)
+			if r.wait = newWait(args); r.wait != nil {
+				r.pins = pinsOf(args, keys)
+			}
 		}
 		if spec.publishes && len(args) > 1 {
 			r.writes, r.isMessage, r.route = true, r.block == nil, new(slotOf(args[1]))
@@ -174,12 +180,16 @@ func (r *request) appendAttempt(ctx context.Context, wire []redis.Cmder) []redis
 		r.wait.hadPulse = false
 	}
 	switch {
+	case r.pins != nil:
+		return r.appendPins(ctx, wire)
 	case r.isFencing:
 		r.sent = redis.NewRawCmd(ctx, "EXISTS", r.key)
 	case r.wait != nil:
 		r.sent = redis.NewRawCmd(ctx, r.wait.apply(r.commands[0])...)
 	case r.block != nil:
 		return r.appendBlock(ctx, wire)
+	case r.result.NoRetry(): // it passes its reply on as that arrives, so it must see only a whole one
+		r.sent = redis.NewRawCmd(ctx, r.commands[0]...)
 	default:
 		return append(wire, attempt{r.result, r.underID(r.commands[0])})
 	}
@@ -215,10 +225,10 @@ func (r *request) underID(args []any) []any {
 // failure returns what went wrong with the latest attempt, if anything did. A block that
 // was aborted because a command had to go elsewhere, or come later, fails with that.
 func (r *request) failure() error {
-	err := r.sent.Err()
-	if raw, isRaw := r.sent.(*redis.RawCmd); isRaw && err == nil && bytes.HasPrefix(raw.Val(), []byte("-")) {
-		err = asReply(raw.Val())
+	if r.pins != nil {
+		return r.pinsFailure()
 	}
+	err := errorOf(r.sent)
 	if errors.Is(err, redis.Nil) {
 		return nil
 	}
@@ -228,6 +238,22 @@ func (r *request) failure() error {
 		}
 	}
 	return err
+}
+
+func errorOf(cmd redis.Cmder) error {
+	if raw, isRaw := cmd.(*redis.RawCmd); isRaw && raw.Err() == nil && bytes.HasPrefix(raw.Val(), []byte("-")) {
+		return asReply(raw.Val())
+	}
+	return cmd.Err()
+}
+
+// answer ends the request with the latest attempt's reply.
+func (r *request) answer(err error) {
+	if r.settled, r.answered = true, true; r.sent == r.result {
+		r.result.SetErr(cmp.Or(err, r.result.Err()))
+	} else {
+		replay(r.rawReply(), r.result)
+	}
 }
 
 func (r *request) rawReply() []byte { return r.sent.(*redis.RawCmd).Val() }

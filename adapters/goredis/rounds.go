@@ -213,7 +213,7 @@ func (a *adapter) sendRound(ctx context.Context, round round) {
 		wire = r.appendAttempt(ctx, wire)
 	}
 	switch server, first := round.server, round.requests[0]; {
-	case first.wait != nil && !first.isFencing:
+	case first.wait != nil && !first.isFencing && first.pins == nil:
 		a.await(ctx, server, first, wire[1])
 	case len(wire) == 2:
 		wire[1].SetErr(server.sendOne(ctx, wire[1]))
@@ -245,7 +245,7 @@ func (c *call) planRound(queue []*request) []*request {
 			r.wait.resume(r.id)
 		case r.callersID, r.inDoubt && r.id != "": // it keeps the one that it has
 		default:
-			c.identify(r, r.writes && len(r.slots) > 0 || r.shares(written))
+			c.identify(r, !r.takesNoID && (r.writes && len(r.slots) > 0 || r.shares(written)))
 		}
 		if r.writes && i > 0 {
 			r.mark(written)
@@ -257,7 +257,7 @@ func (c *call) planRound(queue []*request) []*request {
 func (c *call) identify(r *request, needsID bool) {
 	longest, ending := forever, ""
 	if needsID {
-		longest = cmp.Or(time.Duration(c.retention.Load()), defaultRetention) / roundsPerRetention
+		longest = c.idRetention() / roundsPerRetention
 	}
 	if r.wait != nil {
 		ending = r.wait.beginRound(longest)

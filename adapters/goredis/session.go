@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -90,7 +89,7 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 				lacksWatch = false
 			}
 			i += length
-		case len(r.slots) == 0 && (!r.writes || strings.HasPrefix(name, "flush")):
+		case len(r.slots) == 0 && (!r.writes || isFlush(name) && s.adapter.cluster != nil):
 			r.runApart(func() error { return s.runKeyless(ctx, cmd, passOn) })
 		}
 		requests = append(requests, r)
@@ -98,6 +97,7 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 	s.adapter.settle(ctx, requests)
 	for _, r := range requests {
 		if r.block != nil {
+			s.adapter.keepGuards(r)
 			r.answerSpelledBlock(cmds[r.number], cmds[r.number+len(r.commands)+1])
 		}
 	}
@@ -164,6 +164,7 @@ func (s *session) runBlock(ctx context.Context, cmds []redis.Cmder) error {
 	r := newBlock(ctx, table, queued, commands[1:len(cmds)-1], 0)
 	s.beginBlock(ctx, r)
 	s.adapter.settle(ctx, []*request{r})
+	s.adapter.keepGuards(r)
 	replies, err := r.blockReplies()
 	if errors.Is(err, redis.Nil) {
 		err = redis.TxFailedErr
@@ -197,7 +198,9 @@ func (r *request) answerSpelledBlock(multi, exec redis.Cmder) {
 
 // beginBlock gives a block the session's guards, and refuses one that can't run.
 func (s *session) beginBlock(ctx context.Context, r *request) {
-	r.guard(ctx, s.takeGuards())
+	if r.guard(ctx, s.takeGuards()); r.callersID && len(r.block.guards) == 0 {
+		r.guard(ctx, s.adapter.guardsKeptFor(r))
+	}
 	if mixesIDs(r.block.queued) {
 		r.refuse(errMixedIDs)
 	} else if s.adapter.cluster != nil && len(slices.Compact(slices.Clone(r.slots))) > 1 {

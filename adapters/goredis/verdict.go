@@ -60,9 +60,15 @@ func verdictOf(err error) verdict {
 	return broken
 }
 
+// partlyApplied begins a gateway's reply to a command that it has split. The error of a part follows.
+const partlyApplied = "UNKNOWN the command was applied to only some of its slots: "
+
 func verdictOfReply(message string) verdict {
 	if _, isMisdated := requestid.ParseRefusal(message); isMisdated {
 		return misdated
+	}
+	if cause, isPartial := strings.CutPrefix(message, partlyApplied); isPartial && !verdictOfReply(cause).isTransient() {
+		return broken
 	}
 	switch refusal := command.Error(message).Refusal(); {
 	case refusal == command.InDoubt:

@@ -3,6 +3,7 @@ package goredis
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 
@@ -36,6 +37,8 @@ func (a *adapter) walk(ctx context.Context, cmd redis.Cmder) bool {
 	return true
 }
 
+func isFlush(name string) bool { return strings.HasPrefix(strings.ToLower(name), "flush") }
+
 func (a *adapter) partitions(ctx context.Context) (all keyspace.Partitions, err error) {
 	count, err := a.partitionCount(ctx)
 	all.IDs = make([]clustermap.PartitionID, count)
@@ -52,6 +55,7 @@ func (a *adapter) partitions(ctx context.Context) (all keyspace.Partitions, err 
 			slot, _ := id.Slots(count)
 			requests[i] = newOwn(ctx, args...)
 			requests[i].slots = []clustermap.Slot{slot}
+			requests[i].writes, requests[i].takesNoID = isFlush(words[0]), true
 		}
 		return a.ask(ctx, requests...)
 	}

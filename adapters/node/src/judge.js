@@ -1,7 +1,7 @@
 // Decides what becomes of each request after a round.
 
 import { reach } from "./failures.js";
-import { misdated, outOfTurn, verdictOfReply } from "./verdict.js";
+import { isFault, misdated, outOfTurn, verdictOfReply } from "./verdict.js";
 
 /** @import {Ids} from "./ids.js" */
 /** @import {Request} from "./request.js" */
@@ -56,7 +56,7 @@ export class Judge {
 
   /** @type {(request: Request, replies: unknown[], wasSent: boolean) => Outcome} */
   #outcome(request, replies, wasSent) {
-    const reply = replies.at(-1);
+    const reply = request.pins.length > 0 ? (replies.find((each) => each instanceof Error && isFault(this.verdictOf(each, wasSent))) ?? replies) : replies.at(-1);
     if (request.guards) request.queueReplies = replies.slice(-1 - request.commands.length, -1);
     if (!(reply instanceof Error)) return { request, reply, verdict: "answer" };
     // A block is aborted if a command must go elsewhere, or come later.
@@ -73,6 +73,8 @@ export class Judge {
       request.inDoubt = true;
       if (request.wait) request.fence();
       mayRepeat = request.id !== undefined || !request.writes;
+    } else if (verdict === "partial") {
+      request.inDoubt = true;
     } else if (request.isFencing && !mayRepeat) {
       [request.isFencing, request.mayFence] = [false, false];
       // Sending it again fetches its reply if it has run, and otherwise runs it.
@@ -107,6 +109,7 @@ export class Judge {
 
 /** @type {(request: Request, reply: unknown) => void} Takes one that is no error. */
 function takeReply(request, reply) {
+  if (request.pins.length > 0) return request.pin(/** @type {unknown[]} */ (reply));
   const waitsOn = reply === null && request.wait?.isLast === false;
   if (!request.isFencing && !waitsOn) return request.settle(reply);
   request.startAfresh();

@@ -3,8 +3,8 @@
 import { reach } from "./failures.js";
 import { idOfCommand } from "./ids.js";
 import { lower, slotOf } from "./table.js";
-import { UnknownError } from "./verdict.js";
-import { Wait } from "./wait.js";
+import { isFault, UnknownError } from "./verdict.js";
+import { pinsOf, Wait } from "./wait.js";
 
 /** @import {Stem} from "./ids.js" */
 /** @import {Args, Table} from "./table.js" */
@@ -50,6 +50,8 @@ export class Request {
   brief = false;
   /** @type {Wait | undefined} */
   wait;
+  /** @type {ReturnType<typeof pinsOf>} */
+  pins = [];
   /** @type {(() => unknown) | undefined} This runs it in place of any round. */
   run;
   /** It concerns all keys, so it waits for all earlier calls, and the later ones for it. */
@@ -120,10 +122,12 @@ export class Request {
       const { flags, keys = [], args = [] } = table.lookup(command) ?? {};
       if (!flags) continue;
       for (const key of keys) this.#addKey(key, i === 0);
-      changesData ||= flags.has("write") || (keys.length > 0 && !flags.has("readonly"));
+      this.writes ||= flags.has("write");
+      changesData ||= (flags.has("write") && !lower(args[0]).startsWith("flush")) || (keys.length > 0 && !flags.has("readonly"));
       this.#grows &&= flags.has("denyoom") && !flags.has("blocking");
       this.brief = !this.guards && flags.has("fast") && keys.length === 1;
       if (!this.guards && flags.has("blocking") && keys.length > 0) this.wait = Wait.of(args);
+      if (this.wait) this.pins = pinsOf(args, keys);
       if (flags.has("pubsub") && lower(args[0]).endsWith("publish") && args[1] !== undefined) {
         [this.writes, this.isMessage, this.route] = [true, !this.guards, slotOf(args[1])];
       }
@@ -148,6 +152,7 @@ export class Request {
 
   /** @returns {Args[]} The commands that go on the wire. */
   attempt() {
+    if (this.pins.length > 0) return this.pins.map(({ key }) => ["XREVRANGE", key, "+", "-", "COUNT", "1"]);
     if (this.isFencing) return [["ONCE", String(this.id), "EXISTS", this.#key]];
     const commands = this.wait ? [this.wait.apply(this.commands[0] ?? [])] : this.#opener.concat(this.commands);
     if (this.id !== undefined) commands[0] = ["ONCE", this.id, ...(commands[0] ?? [])];
@@ -162,6 +167,15 @@ export class Request {
   /** @param {Set<number>} slots */
   mark(slots) {
     for (const slot of this.slots) slots.add(slot);
+  }
+
+  /** @param {unknown[]} replies Each pinned stream's newest entry. An error leaves its $ for the XREAD itself to judge. */
+  pin(replies) {
+    const args = [...(this.commands[0] ?? [])];
+    for (const [i, { fromEnd }] of this.pins.splice(0).entries()) {
+      if (Array.isArray(replies[i])) args[args.length - fromEnd] = /** @type {Args[]} */ (replies[i])[0]?.[0] ?? "0";
+    }
+    this.commands[0] = args;
   }
 
   /** Has the next attempt end the doubt, if it can. A caller's ID must stay usable. */
@@ -188,7 +202,7 @@ export class Request {
   giveUp(error, verdict) {
     const isDoubtful = this.inDoubt && this.writes;
     if (verdict === "follows") this.stops = reach.partitions;
-    else if (isDoubtful || ["lost", "busy", "barred"].includes(verdict)) this.stops = reach.everything;
+    else if (isDoubtful || isFault(verdict)) this.stops = reach.everything;
     else if (verdict === "tooLarge") this.stops = this.#grows ? reach.messages : reach.partitions;
     this.cause = error;
     this.settle(isDoubtful && !(error instanceof UnknownError) ? new UnknownError(this.id, error) : error);

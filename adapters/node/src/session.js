@@ -1,10 +1,11 @@
 // Takes a client's calls in their order. It keeps what a connection would: the watched keys and an open block.
 
 import { Catalog } from "./catalog.js";
-import { callersId, noteId, queuedIds } from "./ids.js";
+import { callersId, idOfCommand, noteId, queuedIds } from "./ids.js";
 import { fixed, Request } from "./request.js";
 import { Rounds } from "./rounds.js";
 import { lower, slotOf } from "./table.js";
+import { UnknownError } from "./verdict.js";
 import { Walker, walkNames } from "./walk.js";
 import { concerns, Watches } from "./watches.js";
 
@@ -165,10 +166,13 @@ export class Session {
 
   /** @type {(call: Call, table: Table) => void} */
   #classify({ request, id, watches = [] }, table) {
-    if (watches.length === 0 && !request.guards) return request.classify(table, id, []);
+    if (!request.guards) return request.classify(table, id, []);
     const [key] = request.commands.flatMap((command) => table.lookup(command)?.keys ?? []);
     const slot = key === undefined ? undefined : slotOf(key);
     const taken = watches.filter((watch) => !watch.hasEnded && concerns(watch, this, slot, (each) => this.rounds.servers.primary(each)));
+    const [first = []] = request.commands;
+    const repeated = lower(first[0]) === "once" ? String(first[1]) : id && idOfCommand(id, request.number);
+    if (taken.length === 0 && repeated) taken.push(...this.watches.ofBlockInDoubt(repeated, first));
     request.classify(table, id, taken.flatMap((watch) => watch.keys));
     // A node would redirect some of its commands, and so would the next.
     if (this.library.cluster && new Set(request.slots).size > 1) {
@@ -179,6 +183,9 @@ export class Session {
     if (taken.length === 0) return;
     for (const watch of taken) watch.hasEnded = true;
     request.isReady = false;
+    request.promise.catch((/** @type {unknown} */ error) => {
+      if (error instanceof UnknownError && error.requestId) this.watches.noteDoubt(error.requestId, first, taken, 2 * this.rounds.retention);
+    });
     void Promise.all(taken.map((watch) => watch.guards))
       .then(
         (guards) => Object.assign(request, { guards: guards.flat(), isReady: true }),
@@ -193,12 +200,11 @@ export class Session {
     if (!request.guards && request.slots.length === 0) {
       const [{ walker }, name] = [this, nameOf(request)];
       const isWalk = walkNames.has(name);
-      if (isWalk || !request.writes) {
-        request.id = undefined;
+      if (!request.writes || (isWalk && this.library.cluster)) {
         request.run = isWalk && walker ? () => walker.walk(request.commands[0] ?? [], request.options) : passOn;
       }
       // The client of one node leaves its cluster's other calls alone.
-      request.isBarrier = (isWalk || name === "quit") && (walker ?? this.library.gateway) !== undefined;
+      request.isBarrier = request.run !== undefined && (isWalk || name === "quit") && (walker ?? this.library.gateway) !== undefined;
     }
     this.rounds.add(request);
   }

@@ -1,9 +1,9 @@
 // What an error says about the attempt that drew it.
 
 /**
- * Only an answer says anything about earlier attempts, and only one that was lost may have run. One that met a busy
+ * Only an answer says anything about earlier attempts, and only one that was lost or is partial may have run. One that met a busy
  * server may fare better later. A barred client has no connection that it may use.
- * @typedef {"answer" | "lost" | "busy" | "misdated" | "tooLarge" | "noScript" | "refused" | "barred"} Verdict
+ * @typedef {"answer" | "lost" | "partial" | "busy" | "misdated" | "tooLarge" | "noScript" | "refused" | "barred"} Verdict
  */
 
 export const outOfTurn = "TRYAGAIN an earlier request was refused, so this one was not run";
@@ -23,7 +23,15 @@ const verdicts = [
 ];
 
 /** @type {(message: string) => Verdict} */
-export const verdictOfReply = (message) => verdicts.find(([start]) => start.test(message))?.[1] ?? "answer";
+export function verdictOfReply(message) {
+  // A gateway has split the command, and another attempt would fail in the same part.
+  const [, cause] = /^UNKNOWN the command was applied to only some of its slots: (.*)/.exec(message) ?? [];
+  if (cause && !isFault(verdictOfReply(cause))) return "partial";
+  return verdicts.find(([start]) => start.test(message))?.[1] ?? "answer";
+}
+
+/** @type {(verdict: string) => boolean} */
+export const isFault = (verdict) => ["lost", "busy", "barred"].includes(verdict);
 
 export class UnknownError extends Error {
   /** @type {unknown[] | undefined} The error of a whole pipeline has each command's reply or error. */

@@ -73,3 +73,10 @@ export class Wait {
     return performance.now() < (this.#endsAt ?? 0);
   }
 }
+
+/**
+ * Finds each $ of an XREAD. A repeat of that would skip the entries that came meanwhile, so it is first replaced with its stream's newest ID.
+ * @type {(args: Args, keys: Args) => {key: string | Buffer, fromEnd: number}[]}
+ */
+export const pinsOf = (args, keys) =>
+  keys.map((key, i) => ({ key, fromEnd: keys.length - i })).filter(({ fromEnd }) => lower(args[0]) === "xread" && String(args.at(-fromEnd)) === "$");

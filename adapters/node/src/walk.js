@@ -42,7 +42,7 @@ export class Walker {
     // Counting first finds a partition that is down while nothing has changed.
     await this.#ask(0, this.#count, ["DBSIZE"], options);
     const flushed = await this.#ask(0, this.#count, args, options).catch((/** @type {Error} */ error) => {
-      throw new UnknownError(undefined, error);
+      throw error instanceof UnknownError ? error : new UnknownError(undefined, error);
     });
     return flushed[0];
   }
@@ -87,6 +87,7 @@ export class Walker {
     const replies = Array.from({ length }, (_, i) => {
       const request = new Request([["TALLOW", "PARTITION", String(first + i), ...args]], options);
       request.slots = [Math.ceil(((first + i) * slotCount) / this.#count)];
+      request.writes = lower(args[0]).startsWith("flush");
       return this.rounds.addOwn(request);
     });
     return Promise.all(replies);

@@ -9,10 +9,31 @@ import { slotOf } from "./table.js";
  * @typedef {{keys: Args, guards: Promise<Args[]>, owner: object, isKept?: boolean, hasEnded?: boolean}} Watch
  */
 
+/** @type {(id: string, firstCommand: Args) => string} One ID may serve blocks on several keys. */
+const blockName = (id, firstCommand) => `${id} ${String(firstCommand[1])}`;
+
 /** The watches of a client, and of its nodes' clients, which are their owners. */
 export class Watches {
   /** @type {readonly Watch[]} The array is replaced and never changed, so a block can hold those that came before it. */
   current = [];
+
+  /** @type {Map<string, Watch[]>} */
+  #inDoubt = new Map();
+
+  /**
+   * Keeps the watches of a block in doubt for as long as its ID may be accepted. Its caller repeats it without the WATCH.
+   * @type {(id: string, firstCommand: Args, watches: Watch[], milliseconds: number) => void}
+   */
+  noteDoubt(id, firstCommand, watches, milliseconds) {
+    const name = blockName(id, firstCommand);
+    this.#inDoubt.set(name, watches);
+    setTimeout(() => this.#inDoubt.delete(name), Math.min(milliseconds, 2 ** 31 - 1)).unref();
+  }
+
+  /** @type {(id: string, firstCommand: Args) => Watch[]} */
+  ofBlockInDoubt(id, firstCommand) {
+    return this.#inDoubt.get(blockName(id, firstCommand)) ?? [];
+  }
 
   /** @param {Watch} watch */
   add(watch) {

@@ -16,7 +16,7 @@ from ._request import Request, callers_id, doubt_of_call, ids_of_call
 from ._routes import Routes
 from ._steps import PassOn, Steps
 from ._table import Args, Table, text
-from ._wait import SILENCE_LIMIT, Wait
+from ._wait import SILENCE_LIMIT, Wait, pins_of
 from ._walk import WALKS, walk
 
 # A call's arguments, and the options for its reply.
@@ -137,8 +137,10 @@ class Calls:
                 raise CrossSlotError(  # type: ignore[no-untyped-call]
                     f"{call[0][0]} - all keys must map to the same key slot"
                 )
-            if not request.slots and (not request.writes or is_walk(command)):
-                request.id, request.run = None, partial(self._keyless, call)
+            if not request.slots and (
+                not request.writes or (self.is_cluster and is_walk(command))
+            ):
+                request.run = partial(self._keyless, call)
             requests.append(request)
         yield from self._settle(requests)
         pairs = zip(calls, requests, strict=True)
@@ -158,6 +160,15 @@ class Calls:
             self._fixed(a) for a, options in calls if EMPTY_RESPONSE not in options
         ]
         table = yield from self.engine.table(commands)
+        own_id = id_of(calls)
+        first = tuple(map(text, commands[0][:2])) if commands else ("",)
+        if not guards:
+            repeated = (
+                first[-1]
+                if first[0].lower() == "once"
+                else id_of_command(text(own_id), 0)
+            )
+            guards = self.engine.guards_kept_for((repeated, first))
         # Only a first command with a key can carry the ID.
         keys = [self._keys(table, command) for command in commands]
         keys += [guard[1:2] for guard in guards]
@@ -165,12 +176,16 @@ class Calls:
             [("EXISTS", k[0]) for k in keys if k][:1] if keys and not keys[0] else []
         )
         request = Request([*opener, *commands], guards=guards)
-        self._classify(table, request, id_of(calls))
+        self._classify(table, request, own_id)
         request.slots += [self._slot(key) for _, key, _ in guards]
         # A node would redirect some of its commands, and so would the next.
         if self.is_cluster and len(set(request.slots)) > 1:
             raise exceptions.CrossSlotTransactionError("a block's keys need one slot")  # type: ignore[no-untyped-call]
-        yield from self._settle([request])
+        try:
+            yield from self._settle([request])
+        finally:
+            if guards and request.id and request.in_doubt and not request.answered:
+                self.engine.keep_guards((request.id, first), guards)
         if isinstance(request.result, Exception):
             raise request.result
         if request.result is None:
@@ -224,11 +239,13 @@ class Calls:
                 request.brief = not is_block and "fast" in spec.flags and len(keys) == 1
                 if not is_block and "blocking" in spec.flags:
                     request.wait = Wait.of(args)
+                    request.pins = pins_of(args, keys) if request.wait else None
             elif text(args[0]).lower() in PUBLISHING and len(args) > 1:
                 request.writes, request.is_message = True, not is_block
                 request.route = self._slot(args[1])
-            else:
-                has_write |= "write" in spec.flags
+            elif "write" in spec.flags:
+                request.writes = True
+                has_write |= not is_walk(args)
         request.writes |= has_write
         first, *rest = request.commands or [("",)]
         if request.slots and text(first[0]).lower() == "once":

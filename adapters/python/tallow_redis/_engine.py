@@ -4,7 +4,7 @@ import math
 import random
 import re
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import groupby
 from typing import Any
@@ -41,6 +41,7 @@ class Engine:
         self._table: Table | None = None
         self._learned_at = 0.0
         self._clock = Clock()
+        self._kept_guards: dict[Hashable, tuple[float, Sequence[Args]]] = {}
 
     def table(self, commands: Iterable[Args]) -> Steps[Table]:
         """Return the server's commands. Ask for them and the time if they are old."""
@@ -77,6 +78,18 @@ class Engine:
         if not self.partition_count:
             routes = yield from self.ask("TALLOW", "ROUTES", 0)
             self.partition_count = partition_count_in(routes)
+
+    def keep_guards(self, block: Hashable, guards: Sequence[Args]) -> None:
+        """Keep those of a block in doubt for as long as its ID may be accepted. Its caller repeats it without the WATCH."""
+        now = time.monotonic()
+        for name, (expiry, _) in list(self._kept_guards.items()):
+            if expiry < now:
+                self._kept_guards.pop(name, None)
+        self._kept_guards[block] = now + 2 * self._retention, guards
+
+    def guards_kept_for(self, block: Hashable) -> Sequence[Args]:
+        """Return the guards that keep_guards was given, if any."""
+        return self._kept_guards.get(block, (0, ()))[1]
 
     def ask(self, *args: Any) -> Steps[Any]:
         """Return any server's undecoded reply to a command."""
@@ -158,8 +171,10 @@ class Engine:
             exchange, spans = Exchange(address, []), []
             for request in batch:
                 attempt = request.attempt()
-                exchange.commands += [(args, request.undecoded) for args in attempt]
-                if request.wait and not request.is_fencing:
+                exchange.commands += [
+                    (args, request.undecoded or bool(request.pins)) for args in attempt
+                ]
+                if request.wait and not (request.is_fencing or request.pins):
                     exchange.patience = request.wait.patience()
                 spans.append(len(attempt))
             if len(batch) > 1:
@@ -197,7 +212,7 @@ class Engine:
                 long_reads.update(request.slots)
         written: set[int] = set()
         for request in reversed(batch):
-            if request.writes:
+            if request.writes and not request.takes_no_id:
                 written.update(request.slots)
             if request.has_callers_id:
                 if request.wait:

@@ -73,6 +73,8 @@ class Judge:
                     request.fence()
                 if request.id or not request.writes:
                     return True
+            case Verdict.PARTLY_APPLIED:
+                request.in_doubt = True
             case _ if request.is_fencing:
                 request.is_fencing = request.may_fence = False
                 # Sending it again fetches its reply if it has run, and otherwise runs it.
@@ -102,7 +104,9 @@ def may_have_run(request: Request, was_sent: bool) -> bool:
 def take_reply(request: Request) -> None:
     """Take a reply that is no error."""
     waits_on = request.wait and request.result is None and not request.wait.is_last
-    if request.is_fencing or waits_on:
+    if request.pins:
+        request.pin()
+    elif request.is_fencing or waits_on:
         request.start_afresh()
         if request.if_not_run:
             request.give_up(request.if_not_run)

@@ -74,12 +74,15 @@ class Request:
     brief: bool = False
     undecoded: bool = False
     wait: Wait | None = None
+    # A repeat of a $ would skip the entries that came meanwhile. So each is first replaced with its stream's newest ID.
+    pins: dict[int, Any] | None = None
     # This runs it in place of any round.
     run: Callable[[], Steps[Any]] | None = None
 
     stem: Stem = field(default_factory=Stem)
     number: int = 0
     id: str | None = None
+    takes_no_id: bool = False
     has_callers_id: bool = False
     in_doubt: bool = False
     # A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt.
@@ -96,6 +99,10 @@ class Request:
 
     def attempt(self) -> Sequence[Args]:
         """Return the commands that go on the wire."""
+        if self.pins:
+            return [
+                ("XREVRANGE", key, "+", "-", "COUNT", 1) for key in self.pins.values()
+            ]
         if self.is_fencing:
             return [("ONCE", self.id, "EXISTS", self.key)]
         commands = [self.wait.apply(self.commands[0])] if self.wait else self.commands
@@ -108,8 +115,19 @@ class Request:
     def take(self, replies: Sequence[Any]) -> None:
         """Take an attempt's replies. A block that was aborted fails with the reason."""
         self.result = replies[-1]
-        if isinstance(self.result, exceptions.ExecAbortError):
+        if self.pins:
+            errors = (r for r in replies if isinstance(r, Exception))
+            self.result = next((e for e in errors if verdict_of(e) in FAULTS), replies)
+        elif isinstance(self.result, exceptions.ExecAbortError):
             self.result = next(r for r in replies if isinstance(r, Exception))
+
+    def pin(self) -> None:
+        """Take the newest entries. An error leaves its $ for the XREAD itself to judge."""
+        args = list(self.commands[0])
+        for at, newest in zip(self.pins or (), self.result, strict=True):
+            if not isinstance(newest, Exception):
+                args[at] = newest[0][0] if newest else "0"
+        self.commands, self.pins = [args], None
 
     def may_redate(self, later: Sequence["Request"]) -> bool:
         """Report whether it can take a new ID, and still be in its place.

@@ -7,6 +7,7 @@ from typing import Any
 from redis import exceptions
 
 OUT_OF_TURN = "an earlier request was refused, so this one was not run"
+PARTLY_APPLIED = "UNKNOWN the command was applied to only some of its slots: "
 MISDATED = re.compile(r"(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$")
 
 
@@ -34,6 +35,8 @@ class Verdict(Enum):
 
     ANSWER = auto()
     IN_DOUBT = auto()
+    # A gateway has split the command, and another attempt would fail in the same part.
+    PARTLY_APPLIED = auto()
     # The others did not run. This one may fare better later.
     BUSY = auto()
     MISDATED = auto()
@@ -76,6 +79,12 @@ def verdict_of(error: Exception, was_sent: bool = True) -> Verdict:
     """Classify an error."""
     if is_reply(error):
         message = wire_text(error)
+        cause = message.removeprefix(PARTLY_APPLIED)
+        if (
+            cause != message
+            and verdict_of(exceptions.ResponseError(cause)) not in FAULTS
+        ):
+            return Verdict.PARTLY_APPLIED
         return next((v for start, v in REPLIES if start.match(message)), Verdict.ANSWER)
     if isinstance(
         error, exceptions.AuthenticationError | exceptions.MaxConnectionsError

@@ -5,6 +5,7 @@ import re
 import time
 from collections.abc import Hashable
 from dataclasses import dataclass
+from typing import Any
 
 from ._table import Args, option_at, text
 
@@ -77,6 +78,13 @@ class Wait:
     def has_time(self) -> bool:
         """Tell whether the caller still means to wait."""
         return time.monotonic() < (self.ends_at or 0)
+
+
+def pins_of(args: Args, keys: Args) -> dict[int, Any]:
+    """Return the key for each $ of an XREAD, by its position from the end."""
+    if text(args[0]).lower() != "xread":
+        return {}
+    return {at: keys[at] for at in range(-len(keys), 0) if text(args[at]) == "$"}
 
 
 class Pulses:

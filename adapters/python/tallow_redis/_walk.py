@@ -38,6 +38,8 @@ def walk(engine: Engine, args: Args) -> Steps[Any]:
     yield from ask(engine, everywhere, ("DBSIZE",))
     try:
         return (yield from ask(engine, everywhere, args))[0]
+    except UnknownError:
+        raise
     except exceptions.RedisError as error:
         raise UnknownError(None, error) from error
 
@@ -70,6 +72,8 @@ def ask(engine: Engine, partitions: Sequence[int], args: Args) -> Steps[list[Any
         Request(
             [("TALLOW", "PARTITION", partition, *args)],
             slots=[-(-partition * SLOT_COUNT // engine.partition_count)],
+            writes=text(args[0]).lower().startswith("flush"),
+            takes_no_id=True,
         )
         for partition in partitions
     ]

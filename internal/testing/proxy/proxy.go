@@ -36,12 +36,14 @@ type heldRequest struct {
 type Fault struct {
 	Marker string
 	Reply  string
-	// Holds cuts the connection instead, and keeps the request from the server until Release.
+	// Holds keeps the request from the server until Release. The client gets Reply, or is cut, at once.
 	Holds bool
 	// Mutes drops all the replies from then on, and leaves the connection open.
 	Mutes bool
 	// Times is how many requests it strikes.
 	Times int
+	// Next then takes its place.
+	Next *Fault
 }
 
 // Start starts the proxies, which last as long as the test.
@@ -132,7 +134,11 @@ func (s *Set) note(request []byte, server string) *Fault {
 	if s.fault.Holds {
 		s.held = append(s.held, heldRequest{server, bytes.Clone(request)})
 	}
-	return new(s.fault)
+	struck := s.fault
+	if struck.Times == 0 && struck.Next != nil {
+		s.fault = *struck.Next
+	}
+	return &struck
 }
 
 func (s *Set) relay(client net.Conn, address string) {
@@ -150,7 +156,9 @@ func (s *Set) relay(client net.Conn, address string) {
 			struck.Store(s.note(request, address))
 		}
 		if fault := struck.Load(); fault != nil && fault.Holds {
-			_ = client.Close()
+			if _, err := client.Write([]byte(fault.Reply)); err != nil || fault.Reply == "" {
+				_ = client.Close()
+			}
 			return nil
 		}
 		return request
