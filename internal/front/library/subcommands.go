@@ -3,6 +3,7 @@ package library
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -114,26 +115,54 @@ func (l *Library) show(ctx context.Context, args [][]byte) ([]byte, error) {
 	return resp.AppendBulk(nil, source.Text), nil
 }
 
+// onlyCaches is the option of SCRIPT FLUSH by which a gateway has a node empty every node's cache, and no shelf.
+const onlyCaches = "caches"
+
+const (
+	errBadFlushOption command.Error = "ERR SCRIPT FLUSH only support SYNC|ASYNC option"
+	errFlushInDoubt   command.Error = "UNKNOWN a partition that keeps scripts is unavailable; some or all may have been forgotten"
+)
+
+// flush clears the shelves itself, at a gateway too. Left to a node that then pauses, it would erase the scripts loaded meanwhile.
 func (l *Library) flush(ctx context.Context, args [][]byte) ([]byte, error) {
-	if len(args) > 0 && !command.IsWord(args[0], "sync") && !command.IsWord(args[0], "async") {
-		return nil, command.Error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+	var err error
+	switch {
+	case len(args) == 0 || command.IsWord(args[0], "sync") || command.IsWord(args[0], "async"):
+		err = l.clearShelves(ctx)
+	case !command.IsWord(args[0], onlyCaches):
+		return nil, errBadFlushOption
 	}
-	defer l.Cache.Clear()
-	if l.atGateway() {
-		_, err := l.Do(ctx, []byte("SCRIPT"), []byte("FLUSH"))
-		return resp.AppendOK(nil), asReply(err)
+	if err = asReply(cmp.Or(err, l.clearCaches(ctx))); errors.Is(err, ErrShelfUnavailable) {
+		err = errFlushInDoubt
 	}
+	return resp.AppendOK(nil), err
+}
+
+func (l *Library) clearShelves(ctx context.Context) error {
 	var shelves errgroup.Group
-	shelves.SetLimit(4)
+	if !l.atGateway() { // each takes a link of its own
+		shelves.SetLimit(4)
+	}
 	for shelf := range command.ShelfCount {
 		shelves.Go(func() error {
 			_, err := l.Do(ctx, []byte("SHELVE"), command.ShelfKey(shelf), []byte("CLEAR"))
 			return err
 		})
 	}
-	err := shelves.Wait()
-	l.Announce(ctx, nil)
-	return resp.AppendOK(nil), asReply(err)
+	return shelves.Wait()
+}
+
+func (l *Library) clearCaches(ctx context.Context) error {
+	defer l.Cache.Clear()
+	if !l.atGateway() {
+		l.Announce(ctx, nil)
+		return nil
+	}
+	_, err := l.Do(ctx, []byte("SCRIPT"), []byte("FLUSH"), []byte(onlyCaches))
+	if errors.Is(asReply(err), errBadFlushOption) { // from a node of release 0.3
+		_, err = l.Do(ctx, []byte("SCRIPT"), []byte("FLUSH"))
+	}
+	return err
 }
 
 func (l *Library) help(context.Context, [][]byte) ([]byte, error) {
