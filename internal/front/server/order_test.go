@@ -135,6 +135,24 @@ func TestDeclaredPipelineFollowsARefusalThatHasLeft(t *testing.T) {
 }
 
 // go-redis resends a refused block on the same connection, without its WATCH.
+func TestResentBlockKeepsItsWatchesPastOtherBlocks(t *testing.T) {
+	f, c := startPlain(t)
+	block := func(value, reply string) {
+		t.Helper()
+		c.send("MULTI", "SET b "+value, "EXEC")
+		c.expect("+OK", "+QUEUED", reply)
+	}
+	for _, value := range []string{"first", "second"} {
+		c.converse("WATCH b", "+OK")
+		f.backend.refuseNext()
+		block(value, "-CLUSTERDOWN")
+	}
+	block("unrelated", "*[+OK]")
+	block("first", "_")
+	block("second", "_")
+	block("first", "*[+OK]")
+}
+
 func TestResentBlockKeepsItsWatches(t *testing.T) {
 	f, c := startPlain(t)
 	full := &f.backend.full[partitionOf("b")]

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/command"
@@ -29,8 +30,8 @@ type Transaction struct {
 	revoked command.Error
 	// unguarded says that a WATCH has failed, and that its client may not know yet.
 	unguarded bool
-	// refused is the guard of the last block, if its client has been told to send that again.
-	refused *command.Guard
+	// refused has the guards of the blocks that the client has been told to send again.
+	refused []*command.Guard
 	// selects says that the block has a SELECT, which takes effect at EXEC.
 	selects bool
 	// labels are those that the block's CLIENT commands give to session at EXEC.
@@ -54,10 +55,11 @@ func (t *Transaction) Open() bool { return t.open }
 
 // Bytes returns about how much memory the transaction holds, and will take once a node has decoded it.
 func (t *Transaction) Bytes() int {
-	if t.refused != nil {
-		return t.bytes + t.refused.Bytes()
+	bytes := t.bytes
+	for _, guard := range t.refused {
+		bytes += guard.Bytes()
 	}
-	return t.bytes
+	return bytes
 }
 
 // Queues reports whether a command is to be passed to Queue rather than run.
@@ -133,7 +135,7 @@ var discardSpec = command.Lookup([]byte("discard"))
 
 // RefuseExec is Refuse for an EXEC, which ends the block all the same.
 func (t *Transaction) RefuseExec(dst []byte, err error) []byte {
-	t.Reset()
+	t.endBlock()
 	return resp.AppendError(dst, "EXECABORT Transaction discarded because of: "+strings.TrimPrefix(err.Error(), "ERR "))
 }
 
@@ -147,7 +149,7 @@ func (t *Transaction) HasFailedWatch() bool { return t.unguarded }
 func (t *Transaction) ForgetFailedWatch() { t.unguarded = false }
 
 // Empty reports whether the transaction has neither a block nor a watched key.
-func (t *Transaction) Empty() bool { return !t.open && t.block == nil && t.refused == nil }
+func (t *Transaction) Empty() bool { return !t.open && t.block == nil && len(t.refused) == 0 }
 
 // Watch makes the next block depend on a key's state at the time of its token.
 func (t *Transaction) Watch(key []byte, token command.WatchToken) error {
@@ -169,7 +171,7 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	if !t.open {
 		return nil, errExecWithoutMulti
 	}
-	defer t.Reset()
+	defer t.endBlock()
 	if t.doomed {
 		return nil, cmp.Or(t.revoked, ErrAborted)
 	}
@@ -177,15 +179,26 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	for label, text := range t.labels {
 		t.session.relabel(label, text)
 	}
-	if t.refused != nil {
-		t.ensureBlock().Inherit(t.refused)
+	if len(t.refused) > 0 {
+		t.refused = t.ensureBlock().Inherit(t.refused)
 	}
 	return t.ensureBlock(), nil
 }
 
-// KeepGuard has the next block watch what a refused one did, if it has the same commands and no watches of
+const maxKeptGuards = 16
+
+// KeepGuard has a later block watch what a refused one did, if it has the same commands and no watches of
 // its own. Some clients resend a block without its WATCH, and one that is meant for other work is unharmed.
-func (t *Transaction) KeepGuard(guard *command.Guard) { t.refused = guard }
+func (t *Transaction) KeepGuard(guard *command.Guard) {
+	t.refused = append(slices.Delete(t.refused, 0, max(len(t.refused)+1-maxKeptGuards, 0)), guard)
+}
+
+// endBlock is Reset, but keeps the guards of other blocks.
+func (t *Transaction) endBlock() {
+	refused := t.refused
+	t.Reset()
+	t.refused = refused
+}
 
 // Reset forgets the block and the watched keys. Outside a block, this is UNWATCH.
 func (t *Transaction) Reset() { *t = Transaction{session: t.session, maySpanSlots: t.maySpanSlots} }
