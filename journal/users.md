@@ -16,9 +16,35 @@ The price is that a change needs the controllers, and rewrites all users: 19 ms 
 Backups carry no users, so no hash lies in a bucket, and a restore revives no login.
 
 A gateway has no cluster secret, and shares its connections to nodes among its clients. A connection for each user would multiply sockets and shrink batches.
-So it checks its clients itself, and polls one node for the users. Its next question is its acknowledgement, which lets `ACL SETUSER` wait for gateways too:
-of 600 logins made at two gateways and another node right after an `OK`, none met old users.
-If it may not read the users, it drops all but its own. Keeping the last copy would have let `ACL SETUSER default -@admin` freeze every later revocation.
+So it checks its clients itself, and polls the nodes for the users. Its next question is its acknowledgement, which lets `ACL SETUSER` wait for gateways too.
+If it may not read the users, it gets only its own. Keeping the last copy would have let `ACL SETUSER default -@admin` freeze every later revocation.
+
+## What `OK` means
+
+In 0.3 it meant "saved, and a second has passed" ([S7](bugs/S7.md)). It now means that no process accepts what the change forbids.
+
+| option | verdict |
+| --- | --- |
+| Every process holds a lease from the controllers | Logins and commands would stop with the controllers, which are on no data path |
+| A node holds a lease from most nodes | A dead machine would cost only a wait. But a minority whose partitions still have their quorums would stop serving, and the leases of nodes and gateways would add up |
+| Nodes remember silent gateways, and the reply names them | A gateway whose connections were reset, or whose nodes all restarted, is on no list |
+| **Each node confirms or is named, and gateways hold leases from nodes** | A gateway that reaches no node has no data to serve anyway. A dead machine makes every change `UNCONFIRMED` until its nodes are removed |
+
+A gateway follows every node. With one, each pause of that node would have used up the lease before the gateway had found another.
+The lease is checked between reading a command and judging it, since after a pause a timer races the event loops. That is one atomic load for each read of a socket, and one reading of the clock where there is something to guard.
+A session's end does not end its lease, and a node that starts waits out the leases of its last process.
+
+The change travels in the announcement as well as in the map, so that it reaches a node that hears only its peers. Such a node also asks three peers twice a second.
+
+**Wrong guesses.** A refused `EXEC` first got `EXECABORT`, which a client that is retrying a doubtful block takes as final. It gets `CLUSTERDOWN`.
+A gateway that has yet to read the users admits its own password, so that clients can connect. That login would have outlived a revocation of the password, so it is checked again against the first table.
+
+**What remains.**
+
+- A firewall that rejects both the controllers' and the announcer's calls makes a node look stopped. Cut off from all, it refuses after 3 s, but only if users had been set before.
+- A wait that a paused gateway has already placed at a node can still take an element for a revoked user.
+- A client that gives up on a paused node and goes to another leaves its first copy there. No server can tell that from a new change.
+- Below level 5, users have no origins, and a change that alters nothing fences nothing.
 
 ## The default user
 
@@ -58,4 +84,4 @@ A restricted user's check of `ZINCRBY` against two patterns takes 100 ns.
 Rolling restarts with two valid secrets would do, but each reloads a large board, and a gateway's restart drops its clients. So credentials come from files that are polled.
 SIGHUP was rejected since Kubernetes sends none. A change is taken once it has been seen twice, and only if it passes the checks of a start.
 A caller tries its second secret when the first is refused, so the handshake is unchanged and a change takes two steps, not three.
-Open links are not closed when their secret is dropped: closing them all at once would look like a network failure.
+A link ends when its secret or its peer's authority is dropped. Each looks at a random time, every 1 to 3 s: closing them all at once would look like a network failure.

@@ -72,17 +72,21 @@ func TestPausedGatewayGrantsNothingThatWasRevokedMeanwhile(t *testing.T) {
 	c := startWithUsers(t)
 	admin := visit(t, c.Nodes[0], testPassword)
 	for _, name := range []string{"remade", "narrowed", "kept"} {
-		c.setUser(t, name+" on >leaked ~* +@all")
+		c.setUser(t, name+" on >leaked ~* &* +@all")
 	}
 	remade, narrowed, kept := visit(t, c.Gateway, "remade leaked"), visit(t, c.Gateway, "narrowed leaked"), visit(t, c.Gateway, "kept leaked")
 	stranger := visit(t, c.Gateway, "")
+	spy := visit(t, c.Gateway, "remade leaked")
+	spy.want("SUBSCRIBE news", "subscribe")
 	freeze(t, c.Gateway)
 	admin.want("ACL DELUSER remade", ":1", "ACL SETUSER remade on >leaked ~* +@all", "+OK", "ACL SETUSER narrowed -set <leaked", "+OK")
 	stranger.send("AUTH narrowed leaked")
 	for _, v := range []visitor{remade, narrowed} {
 		v.send("SET vault taken")
 	}
+	admin.want("PUBLISH news secret", ":")
 	c.Gateway.Resume()
+	wantText(t, "the deleted user's subscription", spy.read(), "closed")
 	for name, v := range map[string]visitor{"deleted user": remade, "narrowed user": narrowed, "revoked password": stranger} {
 		if reply := v.read(); reply != "closed" && !strings.HasPrefix(reply, "-") {
 			t.Errorf("the %s got %s", name, reply)

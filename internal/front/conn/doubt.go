@@ -38,6 +38,12 @@ func (c *Conn) awaitSureUsers(parsed *command.Command) (ready bool, refusal erro
 	return false, nil
 }
 
+// hasSureUser reports whether the connection has been reviewed under users that are not in doubt.
+func (c *Conn) hasSureUser() bool {
+	c.worker.server.config.Users.CheckLease()
+	return !c.session.LagsUsers() && c.session.Doubt() == nil
+}
+
 var clientSpec = specOf("client")
 
 // onlyTendsConnection extends [command.TendsConnection] to the subcommands that clients send by themselves.

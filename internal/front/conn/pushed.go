@@ -58,6 +58,9 @@ func (c *Conn) sendPushes() {
 	if head := c.replies.head; head != nil && (head.answered || head.Number <= p.heldBehind) {
 		return
 	}
+	if !c.hasSureUser() { // reviewUser comes back to them
+		return
+	}
 	frames := p.inbox.TakeAll()
 	unread := c.unreadBytes()
 	if len(frames) > 0 && (unread > p.inbox.Limit() || unread > 0 && c.account.Strained(c.backlog.bytes+p.sharedCost)) {

@@ -118,6 +118,9 @@ func (s *Server) enforceUsers(ctx context.Context) {
 func (c *Conn) reviewUser() {
 	before := c.session.User()
 	exists := c.session.FollowUsers()
+	if c.pushes != nil && c.state != closed {
+		c.touch()
+	}
 	switch user := c.restrictedUser(); {
 	case c.state == closed:
 	case !exists && (len(c.parked) > 0 || c.pushes != nil):
