@@ -27,6 +27,8 @@ type sweeps struct {
 	couriers map[clustermap.Member]chan twophase.Errand
 	// freed counts the locks whose pivots have answered a sweep.
 	freed int64
+	// orphans counts the provisional takes that had no verdict in time.
+	orphans int64
 }
 
 // sweepBlocks runs at each tick.
@@ -38,10 +40,11 @@ func (n *Node) sweepBlocks() {
 	var errands []twophase.Errand
 	for id, records := range n.engine.AllBlocks() {
 		errands = s.Visit(errands, records, func() bool { return m.Partitions[id].Leader == n.self }, now)
+		n.sweepTakes(id)
 	}
 	s.last = now
 	s.EndRound()
-	n.sendErrands(errands)
+	n.sendErrands(s.Insistent(errands))
 }
 
 func (n *Node) sendErrands(errands []twophase.Errand) {
@@ -147,12 +150,13 @@ func (n *Node) blockFigures() []figure {
 		}
 	}
 	return []figure{
-		{"block_locks", int64(locks), "Shares of blocks across slots that hold locks in the partitions led here."},
+		{"block_locks", int64(locks), "Shares of blocks across slots, and provisional pops, that hold locks in the partitions led here."},
 		{"block_oldest_lock_milliseconds", oldest, "Age of the oldest of those locks."},
 		{"block_commit_records", int64(commits), "Blocks decided here whose other slots are not yet known to have finished."},
 		{"block_shares_prepared_total", int64(stats.Prepared), "Votes for a block across slots."},
 		{"blocks_committed_total", int64(stats.Committed), "Answers that such a block has committed."},
 		{"blocks_aborted_total", int64(stats.Aborted), "Answers that an attempt at one has not."},
+		{"takes_swept_total", n.sweeps.orphans, "Pops that were made final here with no word from their gateway or node, whose clients may lack the replies."},
 		{"block_locks_swept_total", n.sweeps.freed, "Locks that this node has settled, since their gateway or client was too slow or had died."},
 	}
 }

@@ -24,8 +24,10 @@ type Transaction struct {
 	takes bool
 	// isPlain says that it is a gateway's, and that its client has given it no request ID.
 	isPlain bool
-	place   streamPlace
-	seat    seat
+	// isAwaited says that it takes data, and that its caller can wait out an outage for that.
+	isAwaited bool
+	place     streamPlace
+	seat      seat
 
 	// mu guards the rest, and comes before Client.mu.
 	mu       sync.Mutex
@@ -48,7 +50,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	if call.RequestID != nil {
 		call.Commands[0].RequestID = call.RequestID
 	}
-	t.takes = taking.Takes
+	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.take.isPatient())
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns,
 		Crossings: &c.client.identity.crossings, Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain,
@@ -70,7 +72,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 
 func (t *Transaction) timeOut() {
 	grace := wordGrace
-	if t.takes && !t.isPlain { // only this client can fetch the reply, and nobody is about to repeat the block blindly
+	if t.isAwaited { // only this client can fetch the reply, and nobody is about to repeat the block blindly
 		grace = longestRun
 	}
 	t.stop(ErrUnavailable+Error(" the block's partitions did not serve it, or other blocks kept its keys locked, for "+t.caller.client.options.Timeout.String()), grace)

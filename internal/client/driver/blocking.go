@@ -37,8 +37,10 @@ type blockingPop struct {
 	// grace is how long it may go on finding out what it has taken, once its context has ended.
 	grace time.Duration
 
-	id       []byte
-	doubtful bool // a round under id may have popped
+	take         *Take // may be nil
+	id           []byte
+	isFirstRound bool
+	doubtful     bool // a round under id may have popped
 }
 
 // Block runs a blocking command, whose keys may span slots, and keeps it. If ctx ends while the
@@ -55,7 +57,7 @@ func (c Caller) Poll(ctx context.Context, cmd *command.Command) (Reply, error) {
 
 func (c Caller) block(ctx context.Context, cmd *command.Command, began time.Time, timeout time.Duration) (Reply, error) {
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
-	b.deadline = b.began + timeout
+	b.deadline, b.take = b.began+timeout, c.take
 	if c.takesTurns { // nobody waits for the outcome
 		b.grace = longestRun
 	}
@@ -100,9 +102,9 @@ func (b *blockingPop) hasCallersID() bool { return b.RequestID != nil }
 func (b *blockingPop) isOver() bool { return now() >= b.deadline }
 
 func (b *blockingPop) run(ctx context.Context) (Reply, error) {
-	for ctx.Err() == nil {
+	for b.isFirstRound = true; ctx.Err() == nil; b.isFirstRound = false {
 		if !b.doubtful && !b.hasCallersID() {
-			b.id = b.client.newID(b.Key)
+			b.id = b.take.name(b.Key, b.client.newID(b.Key))
 		}
 		reply, err := b.round(ctx, turns.WaitOneRound, b.Key, b.wrapped(b.id, b.Args))
 		b.doubtful = b.doubtful || leavesDoubt(err)
@@ -166,7 +168,11 @@ func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
 func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
 	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
 	limit := min(b.deadline-now()+time.Microsecond, longestRound)
-	header := []string{"TALLOW", "PARK", string(mode), microseconds(now() - b.began), microseconds(limit)}
+	age := now() - b.began
+	if b.isFirstRound {
+		age = min(age, turns.MostFirstAge)
+	}
+	header := []string{"TALLOW", "PARK", string(mode), microseconds(age), microseconds(limit)}
 	wire := resp.AppendCommandHeader(nil, len(header)+len(args))
 	for _, word := range header {
 		wire = resp.AppendArgument(wire, word)
@@ -184,6 +190,9 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 // withdraw keeps the rounds in doubt from ever running, and then returns a null. If one has run, it returns
 // that one's reply. It must not send the command before it knows, or that would take what has been pushed since.
 func (b *blockingPop) withdraw(ctx context.Context) (Reply, error) {
+	if errors.Is(context.Cause(ctx), ErrHungUp) { // the partition will not wait for the fence
+		b.client.Conclude(b.take, false)
+	}
 	ctx, stop := context.WithTimeoutCause(context.WithoutCancel(ctx), b.grace, ErrHungUp)
 	defer stop()
 	fence := settlement{client: b.client, key: b.Key, id: b.id, ownID: true}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -33,8 +34,8 @@ func (b *blockingPop) readStreams(ctx context.Context) (Reply, error) {
 }
 
 func (b *blockingPop) readRound(ctx context.Context) (Reply, error) {
-	if err := b.pin(ctx); err != nil {
-		return nil, err
+	if reply, err := b.pin(ctx); !errors.Is(err, errNothingYet) {
+		return reply, err
 	}
 	sources := b.sources()
 	sources[0].args = b.wrapped(nil, sources[0].args)
@@ -50,29 +51,44 @@ func (b *blockingPop) readRound(ctx context.Context) (Reply, error) {
 	return reply, err
 }
 
-// pin replaces each $ with its stream's newest ID, so that no entry is missed between two rounds.
-func (b *blockingPop) pin(ctx context.Context) error {
+// slowPin is how long a wait may take to find its streams' ends, before it asks what was added meanwhile.
+const slowPin = 10 * time.Millisecond
+
+// pin replaces each $ with its stream's newest ID, so that no entry is missed between two rounds. It returns errNothingYet if that is all.
+func (b *blockingPop) pin(ctx context.Context) (Reply, error) {
 	if !slices.ContainsFunc(b.StreamIDs(), command.IsFromNow) {
-		return nil
+		return nil, errNothingYet
 	}
 	var reads group
-	pinned := b.Pinned(func([]byte) []byte { return []byte("0") })
+	unpinned, pinned := *b, b.Clone()
 	for i, id := range b.StreamIDs() {
 		if !command.IsFromNow(id) {
 			continue
 		}
 		b.client.Send(ctx, reads.add(func(reply Reply) (err error) {
-			if reply.Len() > 0 {
+			if pinned.StreamIDs()[i] = []byte("0"); reply.Len() > 0 {
 				pinned.StreamIDs()[i], err = firstOf(firstOf(reply)).Clone().Bytes()
 			}
 			return err
 		}), "XREVRANGE", b.KeyAt(i), "+", "-", "COUNT", 1)
 	}
 	err := reads.wait()
-	if err == nil {
-		b.Command = pinned
+	if b.Command = pinned; err != nil || now()-b.began < slowPin {
+		return nil, cmp.Or(err, errNothingYet)
 	}
-	return err
+	return unpinned.readOvertaking(ctx)
+}
+
+// readOvertaking returns the entries that a new primary took after the wait began, and before its $ was pinned.
+// Only that primary knows them, by the age of a round.
+func (b *blockingPop) readOvertaking(ctx context.Context) (Reply, error) {
+	b.deadline = now()
+	for _, from := range b.sources() {
+		if reply, err := b.round(ctx, turns.WaitOneRound, from.key(), from.args); err == nil && reply.Len() > 0 && !b.HasVersion {
+			return reply, nil
+		}
+	}
+	return nil, errNothingYet
 }
 
 func firstOf(aggregate Reply) (first Reply) {

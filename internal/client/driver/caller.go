@@ -40,6 +40,7 @@ type Caller struct {
 	inPieces   bool
 	turn       turns.Turn
 	takesTurns bool
+	take       *Take
 	neverWaits bool      // its blocking commands run as they would in a block
 	popsAgain  bool      // see coordinator.Request
 	watches    []Command // an IFUNCHANGED for each watched key

@@ -157,6 +157,7 @@ func (c *Caller) identify(r *request, first *command.Command) {
 		r.id = append(r.id, c.id...)
 		first.RequestID = []byte(c.id)
 	case first.HasKey && !c.client.options.NoRequestIDs:
+		r.key, r.take = append(r.key[:0], first.Key...), c.take
 		r.makeID(c.client.ids, c.client.clock.estimate(r.submitted))
 		first.RequestID = r.id
 	}

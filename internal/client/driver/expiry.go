@@ -103,9 +103,9 @@ func (q *partitionQueue) isAwaited(r *request, now instant) bool {
 }
 
 // mayOutlastTimeout reports whether a request may still be sent when it is overdue. In an outage,
-// a gateway's client must learn of the doubt before it repeats the write.
+// a gateway's client must learn of the doubt before it repeats the write, unless all that it would repeat are takes.
 func (q *partitionQueue) mayOutlastTimeout(r *request, now instant) bool {
-	return now-r.submitted <= q.client.options.Timeout+longestRun && !r.mayBeRepeatedBlindly()
+	return now-r.submitted <= q.client.options.Timeout+longestRun && (!r.mayBeRepeatedBlindly() || r.take.isPatient())
 }
 
 // cancelOverdue asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports

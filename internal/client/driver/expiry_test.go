@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,12 +103,23 @@ func TestGatewayTellsOfAPopInDoubtBeforeItsClientSendsItAgain(t *testing.T) {
 	_ = popped.wantError(t, "UNKNOWN")
 }
 
+func TestGatewayAsksForATakeInDoubtWhileItsClientCanWait(t *testing.T) {
+	f := newFakeCluster(t)
+	c, take := f.client(Options{QuietAfter: time.Hour}), &Take{Impatient: new(atomic.Bool)}
+	popped := send(t, c.Stream().InTurn(firstTurn()).Taking(take), "LPOP", "k")
+	pop := f.nodes[0].expect("LPOP k")
+	age(c, 2*patience)
+	pop.reply("-UNKNOWN")
+	f.nodes[0].expect(pop.String()).reply("+job")
+	popped.wantReply(t, "+job")
+}
+
 // The outage ends just after the gateway has answered.
-func TestOpenBugGatewayLosesAPopThatAnOutageOutlasts(t *testing.T) {
+func TestOpenBugGatewayLosesAScriptsPopThatAnOutageOutlasts(t *testing.T) {
 	f := newFakeCluster(t)
 	c := f.client(Options{QuietAfter: time.Hour})
-	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
-	pop := f.nodes[0].expect("LPOP k")
+	popped := send(t, c.Stream().InTurn(firstTurn()), "EVAL", "return redis.call('lpop', KEYS[1])", 1, "k")
+	pop := f.nodes[0].expect("1 k")
 	f.setHandler(func(again call) {
 		age(c, 2*patience)
 		again.reply("-CLUSTERDOWN")

@@ -44,6 +44,7 @@ type request struct {
 
 	turn       turns.Turn
 	takesTurns bool
+	take       *Take // may be nil
 	staging    command.Staging
 	brief      bool // it is a stream's read, whose reply is a few bytes
 	isCheck    bool // the client has put it before a pop

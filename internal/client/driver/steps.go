@@ -73,7 +73,7 @@ func (c *Client) seemsToServe(slot clustermap.Slot) bool {
 func (h *host) Send(m *coordinator.Message) {
 	r := newStep(m.Slot, m.Key, m.Payload)
 	r.sender = h.caller.sender
-	if mayHoldData := m.Kind == twophase.Decide || m.Kind == twophase.GiveUp; mayHoldData && h.takes && !h.isPlain {
+	if mayHoldData := m.Kind == twophase.Decide || m.Kind == twophase.GiveUp; mayHoldData && h.isAwaited {
 		r.taking.Takes, r.lengthy = true, true
 	}
 	if m.Kind == twophase.Peek { // it may wait for a lock, so it keeps out of the queue of the steps that free those

@@ -85,6 +85,9 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		}
 	}
 	if outcome == idtable.New {
+		if refused, err := x.refusesWithdrawn(c); refused || err != nil {
+			return err
+		}
 		return x.executeNew(c, p, requests, now)
 	}
 	return x.answerKnown(outcome, stored)

@@ -41,11 +41,20 @@ func replyIfAbsent(p *values.Partition, cmd *command.Command) []byte {
 
 // Stock returns what a key holds.
 func (e *Engine) Stock(id clustermap.PartitionID, name []byte) call.Stock {
-	key, known := e.store.Partition(id).Summarize(name)
+	p := e.store.Partition(id)
+	key, known := p.Summarize(name)
 	if !known {
 		return call.Stock{}
 	}
-	return call.Stock{Type: key.Type.String(), Elements: key.Elements}
+	stock := call.Stock{Type: key.Type.String(), Elements: key.Elements}
+	switch key.Type {
+	case values.TypeNone:
+		stock.End = "0"
+	case values.TypeStream:
+		stock.End = handler.PeekEndOfStream(p, name)
+	default:
+	}
+	return stock
 }
 
 // Unread counts what a stream has for a reader that waits, as far as some number. See handler.Unread.

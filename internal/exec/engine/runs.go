@@ -72,7 +72,7 @@ func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 
 // isShort reports whether a call is an ordinary one that is likely to end at once.
 func isShort(c *call.Call) bool {
-	return decodesQuickly(c) && c.Step == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
+	return decodesQuickly(c) && c.Step == nil && c.Take == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
 }
 
 // applyEntries is the coroutine's body. It takes back an entry that does not simply end, and leaves that to Apply.

@@ -144,6 +144,12 @@ func EndOfStream(key *values.Key) []byte {
 	return end.Append(nil)
 }
 
+// PeekEndOfStream is EndOfStream outside a call. It is empty if only the disk could tell.
+func PeekEndOfStream(p *values.Partition, name []byte) (end string) {
+	p.PeekStream(name, func(s *stream.Stream) { end = string(startOfRead(s, []byte("$")).Append(nil)) })
+	return end
+}
+
 var caughtUpReply = resp.AppendNullArray(nil)
 
 // ReplyIfCaughtUp returns the reply of an XREADGROUP that would find nothing and change nothing.

@@ -34,6 +34,9 @@ type Call struct {
 	Slot clustermap.Slot
 	// Then, if set, takes the call's next answer in place of the client. It must answer or release the call.
 	Then func(*Call)
+	// Provisional asks the handler to make the call a provisional take. If it does, it sets Verdict.
+	Provisional bool
+	Verdict     func(delivered bool)
 	// Resume sends on a call that has not been let Pass, or finishes it with the refusal. Submit needs none.
 	Resume func(refusal error)
 
@@ -299,6 +302,9 @@ func (op *Call) Refuse(message string) { op.Answer(resp.AppendError(op.Reply.Bod
 func (op *Call) conclude() {
 	c := op.conn
 	c.touch()
+	if op.Removes {
+		op.giveVerdict()
+	}
 	op.leaveStage()
 	if c.blocker == op {
 		c.blocker = nil

@@ -25,6 +25,8 @@ type socket interface {
 	drained() bool
 	// hasInput reports whether bytes have arrived that the conn has not been given.
 	hasInput() bool
+	// lookForHangUp calls noteHangUp if the kernel knows of one that the transport has yet to report.
+	lookForHangUp()
 	// unsentBytes counts what the kernel has yet to send, as when the client does not read.
 	unsentBytes() int
 	// await says whether the conn wants more input, and whether it has more to send.
@@ -66,6 +68,7 @@ type Conn struct {
 	hasWritten bool
 	inputEnded bool
 	hungUp     bool
+	gaveUp     bool // abandon has been called
 	// waiting is made when Waiting is first called.
 	waiting     context.Context
 	stopWaiting context.CancelFunc
@@ -75,6 +78,8 @@ type Conn struct {
 	// parked has the blocking commands that wait.
 	parked       map[*Call]*parkedCall
 	gaveUpParked bool
+	// removals counts the unanswered calls that have Removes set.
+	removals int
 	// pushes is nil unless the client has used subscriptions.
 	pushes      *pushes
 	unpublished []publication

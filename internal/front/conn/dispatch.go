@@ -71,6 +71,9 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData, op.isScript = parsed.Takes(), parsed.MayOutgrow(), parsed.IsWritingScript()
 		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && !op.isScript)
+		if op.Takes && parsed.IsRevocable() {
+			op.noteRemoval()
+		}
 		op.increments = parsed.Spec.Is(command.IncrementsScore)
 		if parsed.Spec.Is(command.ReturnsRange) {
 			op.pageBytes = parsed.MostPageBytes()
@@ -110,8 +113,8 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
 	case errors.Is(err, command.ErrCrossSlot) && c.isSubscriber() && c.answerSubscriber(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && c.addAcrossSlots(op, parsed):
-	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.handler.RunAcrossSlots(op, parsed):
-		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, false)
+	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.runAcrossSlots(op, parsed):
+		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, parsed.IsRevocable())
 	default:
 		c.refuseCommand(op, parsed.Spec, err)
 		c.session.NoteRefusal(parsed.Spec, args)
@@ -122,6 +125,13 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 func (op *Call) barFollowers() {
 	op.Write, op.spans = true, true // it was never counted as a spanning read
 	op.conn.noteDropped()
+}
+
+func (c *Conn) runAcrossSlots(op *Call, parsed *command.Command) bool {
+	if parsed.IsRevocable() {
+		op.noteRemoval()
+	}
+	return c.handler.RunAcrossSlots(op, parsed)
 }
 
 // refuseCommand answers a command that will not be run or queued. Spec is nil if the command is unknown.

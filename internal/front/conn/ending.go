@@ -66,6 +66,7 @@ func (c *Conn) Waiting() context.Context {
 
 // abandon keeps every request that has not begun to take effect from doing so.
 func (c *Conn) abandon() {
+	c.gaveUp = true
 	c.stopReading()
 	for op := c.started.first; op != nil; op = op.nextStarted {
 		op.Abandoned.Store(true)

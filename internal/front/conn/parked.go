@@ -28,8 +28,6 @@ type Parker struct {
 	GiveUp func()
 	// TimeOut ends the wait as its timeout would, with a null only if there is nothing to take. It may be called again.
 	TimeOut func()
-	// PutBack runs a command that returns what was popped for a client that has hung up.
-	PutBack func(*command.Command)
 }
 
 type parkedCall struct {
@@ -75,7 +73,7 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 	}
 	c.parked[op], c.hasWritten = &parkedCall{command: kept, giveUp: parker.GiveUp, timeOut: parker.TimeOut}, true
 	c.worker.server.parked.Add(1)
-	op.Then = func(*Call) { op.unpark(kept, parker.PutBack) }
+	op.Then = (*Call).unpark
 	return true
 }
 
@@ -96,8 +94,7 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 		op.Abandoned.Store(true)
 		timeOut()
 	}
-	putBack := func(undo *command.Command) { c.handler.Run(c.NewPart((*Call).Release), undo) }
-	if !op.Park(parsed.Clone(), Parker{giveUp, timeOut, putBack}) {
+	if !op.Park(parsed.Clone(), Parker{giveUp, timeOut}) {
 		return false
 	}
 	timer, unpark := time.AfterFunc(timeout, timeOut), op.Then
@@ -138,8 +135,8 @@ func (c *Conn) reviewParked() {
 	}
 }
 
-// unpark takes the answer of a parked call. Under a request ID, what a client has missed can be fetched again, and so stays popped.
-func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
+// unpark takes the answer of a parked call.
+func (op *Call) unpark() {
 	c := op.conn
 	denied := c.parked[op].denied
 	delete(c.parked, op)
@@ -157,13 +154,7 @@ func (op *Call) unpark(kept *command.Command, putBack func(*command.Command)) {
 	}
 	c.restartPipelineClock()
 	foundNothing := c.gaveUpParked && op.refusal() == command.Unavailable
-	if c.gaveUpParked = false; c.IsDeserted() && kept.RequestID == nil && !op.hasMore() {
-		popped, _ := op.Decode() // an error has taken nothing
-		if undo, err := command.Parse(kept.PutBack(popped)); err == nil {
-			putBack(&undo)
-			foundNothing = true
-		}
-	}
+	c.gaveUpParked = false
 	if foundNothing || op.isNull() {
 		op.Answer(resp.AppendNullArray(op.Reply.Body[:0]))
 		return

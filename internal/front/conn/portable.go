@@ -135,6 +135,8 @@ func (s *portableSocket) drained() bool { return len(s.unsent) == 0 && !s.writin
 // hasInput cannot look into the kernel, but the reader passes input on as soon as it arrives.
 func (s *portableSocket) hasInput() bool { return false }
 
+func (s *portableSocket) lookForHangUp() {}
+
 func (s *portableSocket) unsentBytes() int { return 0 }
 
 func (s *portableSocket) await(input, _ bool) {

@@ -22,11 +22,15 @@ type loopSocket struct {
 	hungUp   bool // the client's FIN or reset has been seen, perhaps ahead of unread input
 }
 
-func (s *loopSocket) handle(events uint32) {
+func (s *loopSocket) noteHangUp(events uint32) {
 	if events&unix.EPOLLRDHUP != 0 && !s.hungUp {
 		s.hungUp = true
 		s.conn.noteHangUp(s.timeHangUp(events))
 	}
+}
+
+func (s *loopSocket) handle(events uint32) {
+	s.noteHangUp(events)
 	if events&unix.EPOLLOUT != 0 {
 		if !s.drained() {
 			s.conn.noteProgress()
@@ -63,6 +67,13 @@ func (s *loopSocket) timeHangUp(events uint32) hangUp {
 	}
 	ago := time.Duration(info.Last_ack_recv) * time.Millisecond
 	return hangUp{ago: ago, silence: time.Duration(info.Last_data_recv)*time.Millisecond - ago}
+}
+
+func (s *loopSocket) lookForHangUp() {
+	polled := []unix.PollFd{{Fd: s.fd, Events: unix.POLLRDHUP}}
+	if _, err := unix.Poll(polled, 0); err == nil {
+		s.noteHangUp(uint32(polled[0].Revents)) // poll and epoll share their bits
+	}
 }
 
 func (s *loopSocket) hasInput() bool {

@@ -63,6 +63,9 @@ func (c *Conn) exec(op *Call) {
 	}
 	op.Takes, op.returnsData, op.hasID = block.Takes(), block.MayOutgrow(), block.HasRequestID()
 	c.noteWrite(block.Writes() && !op.hasID, op.Takes && !block.Updates())
+	if block.IsRevocable() {
+		op.noteRemoval()
+	}
 	if block.MayBreakOff() {
 		op.noteFragile(block.Writes())
 	}

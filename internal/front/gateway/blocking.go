@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
@@ -12,15 +10,12 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// putBackPatience is how long an element whose client has hung up is offered to a partition that refuses it.
-const putBackPatience = 5 * time.Minute
-
 // runBlocking has a goroutine wait for a blocking command. That is no request under way, and so no sign of overload.
 func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	if !op.Span(true) {
 		return
 	}
-	kept, began, client := parsed.Clone(), time.Now(), h.client
+	kept, began, caller := parsed.Clone(), time.Now(), h.client.InTurn(call.Turn{}).Taking(h.takeOf(op))
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
 		if h.conn.IsDeserted() {
@@ -29,14 +24,12 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		end(nil)
 	}
 	waiting, timeOut := context.WithCancel(ctx)
-	putBack := func(undo *command.Command) { go putBack(client, undo) }
-	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, TimeOut: timeOut, PutBack: putBack}) {
+	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, TimeOut: timeOut}) {
 		end(nil)
 		return
 	}
 	go func() {
 		defer end(nil)
-		caller := client.InTurn(call.Turn{})
 		reply, err := caller.Block(waiting, kept, began)
 		timedOutEarly := waiting.Err() != nil && ctx.Err() == nil
 		if timedOutEarly && err != nil && asReply(err).Refusal() == command.Unavailable {
@@ -50,22 +43,4 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 			op.AnswerRendered(reply)
 		})
 	}()
-}
-
-func putBack(client *driver.Client, undo *command.Command) {
-	caller := client.Caller
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		_, err := caller.Do(context.Background(), undo.Args)
-		if err == nil {
-			return
-		}
-		var unknown *driver.UnknownError
-		if errors.As(err, &unknown) {
-			caller = caller.Once(unknown.RequestID)
-		}
-		if asReply(err).Refusal() == command.NotRefused || errors.Is(err, driver.ErrClosed) || time.Since(began) > putBackPatience {
-			slog.Warn("cannot put back what was popped for a client that has hung up", "error", err)
-			return
-		}
-	}
 }

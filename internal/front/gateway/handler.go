@@ -128,11 +128,23 @@ func (h *handler) Expire(op *conn.Call, expiry call.Expiry) bool {
 }
 
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done driver.Receiver) {
-	stream := h.stream.InTurn(op.Turn)
+	stream := h.stream.InTurn(op.Turn).Taking(h.takeOf(op))
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
 	stream.Forward(h.conn.Waiting(), done, parsed, op.Slot)
+}
+
+// takeOf returns nil unless a call removes data for a client without a request ID.
+func (h *handler) takeOf(op *conn.Call) *driver.Take {
+	if !op.Removes {
+		return nil
+	}
+	take, client := &driver.Take{Provisional: op.Provisional, Impatient: &op.Impatient}, h.client
+	if op.Provisional {
+		op.Verdict = func(delivered bool) { client.Conclude(take, delivered) }
+	}
+	return take
 }
 
 // Urge implements conn.Urger.
@@ -172,7 +184,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done driver.Receiver) {
-		h.stream.InTurn(op.Turn).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.stream.InTurn(op.Turn).Taking(h.takeOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

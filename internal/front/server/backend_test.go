@@ -16,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 const (
@@ -78,6 +79,8 @@ func (b *fakeBackend) Map() *clustermap.Map { return b.layout.Load() }
 func (b *fakeBackend) Time() int64          { return 1_799_145_600_000 }
 
 func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].Load() }
+
+func (*fakeBackend) Conclude(twophase.Step) {}
 
 func (*fakeBackend) IsShared(clustermap.PartitionID) bool { return false }
 

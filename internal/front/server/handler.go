@@ -33,6 +33,9 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	case h.conn.MayPark(parsed):
 		h.runBlocking(op, parsed)
 	case parsed.HasKey && h.routeToKey(op, parsed.Key), !parsed.HasKey && h.routeAnywhere(op):
+		if op.Takes && parsed.IsRevocable() {
+			h.nameTake(op, parsed.RequestID)
+		}
 		op.SubmitCommand(parsed)
 	}
 }
@@ -75,6 +78,9 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	key, hasKey := block.Key()
 	if hasKey && h.routeToKey(op, key) || !hasKey && h.routeAnywhere(op) {
 		h.conn.WithholdBlockReplies(op)
+		if block.IsRevocable() {
+			h.nameTake(op, block.RequestID())
+		}
 		op.SubmitBlock(block)
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/topology"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Backend is the node behind a Server. Its methods are called from many
@@ -23,6 +25,8 @@ type Backend interface {
 	IsShared(partition clustermap.PartitionID) bool
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
+	// Conclude takes the verdict on a provisional take to the primary of its slot, whichever node that is. It never waits.
+	Conclude(verdict twophase.Step)
 	// Map returns the newest map, or nil before the first. It is called for every
 	// request, so it must take no lock.
 	Map() *clustermap.Map
@@ -44,6 +48,8 @@ type Server struct {
 	news    news
 	walks   walks
 	usesTLS bool
+	// takeNames names the provisional takes of the node's own clients.
+	takeNames *requestid.Generator
 
 	moved, unavailable, overloaded, unknown atomic.Uint64
 }
@@ -58,6 +64,7 @@ type Stats struct {
 // New returns a server that does nothing until Serve is called.
 func New(config conn.Config, backend Backend) *Server {
 	s := &Server{backend: backend, usesTLS: config.TLS != nil, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
+	s.takeNames = requestid.NewGenerator()
 	s.Server = conn.NewServer(config, conn.Service{
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },
 		Info:    s.infoSections,

@@ -19,6 +19,9 @@ type Request struct {
 	Write     bool
 	// Takes says that the reply may be the only copy of what the write removes.
 	Takes bool
+	// Removes says that the data is then nowhere else, and that the client has no request ID by which to ask again.
+	// Such a write ends as Unknown only if it is Impatient or Abandoned, or after minutes.
+	Removes bool
 	// Behind says that earlier requests of the same connection are unanswered, so
 	// this one must not overtake them.
 	Behind bool
@@ -32,6 +35,8 @@ type Request struct {
 	Payload []byte
 	// Call is the core's decoding of Payload. It is nil outside the core.
 	Call *Call
+	// Take, if set, names the request as a provisional take, which needs a verdict. The core clears it if it makes the request final.
+	Take []byte
 	// Wait is nil unless the request may be parked.
 	Wait *Wait
 	// Owner is for the submitter's use.

@@ -17,6 +17,9 @@ type Wait struct {
 	Waiter interface{ Review() }
 }
 
+// MostFirstAge bounds the Age of a command's first round, so that a primary can tell the waiters that are coming back.
+const MostFirstAge = 25 * time.Millisecond
+
 // Review has the core look at a request whose wait has ended.
 func (w *Wait) Review() {
 	if w.Waiter != nil {
@@ -41,6 +44,8 @@ const (
 type Stock struct {
 	Type     string
 	Elements int
+	// End is the ID that $ stands for, if the key is absent or a stream that is in memory.
+	End string
 }
 
 // A Cursor is where a reader waits in a stream: after an ID, or else after whatever its group has been given.

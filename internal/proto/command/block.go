@@ -124,6 +124,12 @@ func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
 
+// IsRevocable is [Taking.IsRevocable] for the block.
+func (b *Block) IsRevocable() bool { return b.taking.IsRevocable() }
+
+// RequestID returns nil unless the block is under ONCE.
+func (b *Block) RequestID() []byte { return b.requestID }
+
 // Updates reports whether a command of the block may add data, and takes none itself.
 func (b *Block) Updates() bool { return b.updates }
 

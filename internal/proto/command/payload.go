@@ -13,7 +13,8 @@ import (
 // A payload is one call, a command or a MULTI block, as the log carries it.
 // Numbers are varints, and "bytes" is a length followed by that many bytes.
 //
-//	payload  | version (1) | flags (1) | request ID: bytes, if flagged | step header: bytes, if flagged | command or block |
+//	payload  | version (1) | flags (1) | take: bytes, if flagged | request ID: bytes, if flagged |
+//	         | step header: bytes, if flagged | command or block |
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
 //	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
@@ -42,10 +43,16 @@ const (
 	flagResent
 	flagStep
 	flagMayWait
+	flagTake
 )
 
 // MarkResent sets [Call.Resent] in a payload.
 func MarkResent(payload []byte) { payload[1] |= byte(flagResent) }
+
+// NameTake returns a copy of a payload in which [Call.Take] is set.
+func NameTake(payload, name []byte) []byte {
+	return append(wire.AppendBytes([]byte{payload[0], payload[1] | byte(flagTake)}, name), payload[2:]...)
+}
 
 // ErrBadPayload reports a payload that this release did not write.
 var ErrBadPayload = errors.New("command payload is damaged or from a newer release")
@@ -122,6 +129,8 @@ type Call struct {
 	Streaming []int32
 	// MayWait says that a blocking pop has time left. If it finds nothing, no reply is stored.
 	MayWait bool
+	// Take is the name of a provisional take, and nil for any other call.
+	Take []byte
 	// Level is the highest that its commands need.
 	Level clustermap.Level
 	// Identity is equal for two calls exactly when they ask for the same thing.
@@ -178,7 +187,11 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
-	c.runsScripts = false
+	c.runsScripts, c.Take = false, nil
+	if flags&flagTake != 0 {
+		name := wire.NewReader(payload[2:])
+		c.Take = name.Bytes()
+	}
 	if flags&flagStep != 0 {
 		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()
 	}
@@ -246,10 +259,13 @@ func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, rest wi
 		return 0, nil, rest, false
 	}
 	flags, rest = payloadFlags(payload[1]), wire.NewReader(payload[2:])
+	if flags&flagTake != 0 {
+		rest.Bytes()
+	}
 	if flags&flagRequestID != 0 {
 		requestID = rest.Bytes()
 	}
-	return flags, requestID, rest, true
+	return flags, requestID, rest, flags&flagTake == 0 || flags&flagStep == 0
 }
 
 // decodeStart reads what precedes a command's arguments, and returns their number.

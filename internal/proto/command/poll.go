@@ -16,31 +16,29 @@ type poll struct {
 	takesFrom string
 	// ifAbsent returns that reply, given the arguments after the keys but for a timeout. It returns nil if those are wrong.
 	ifAbsent func(options [][]byte) []byte
-	// putBack, for a blocking pop, returns the command that undoes it.
-	putBack func(options [][]byte, popped []resp.Value) [][]byte
 }
 
 var (
 	nullReply      = resp.AppendNull(nil)
 	nullArrayReply = resp.AppendNullArray(nil)
 
-	listPoll   = poll{"list", withCount(nullReply, nullArrayReply), nil}
-	scoredPoll = poll{"zset", withCount(resp.AppendArray(nil, 0), resp.AppendPairs(nil, 0)), nil}
-	movePoll   = poll{"list", withEnds, nil}
+	listPoll   = poll{"list", withCount(nullReply, nullArrayReply)}
+	scoredPoll = poll{"zset", withCount(resp.AppendArray(nil, 0), resp.AppendPairs(nil, 0))}
+	movePoll   = poll{"list", withEnds}
 )
 
 var polls = indexPolls(map[string]poll{
 	"lpop": listPoll, "rpop": listPoll, "zpopmin": scoredPoll, "zpopmax": scoredPoll,
 	"lmove": movePoll, "rpoplpush": movePoll, "blmove": movePoll, "brpoplpush": movePoll,
-	"spop":     {"set", withCount(nullReply, resp.AppendSet(nil, 0)), nil},
-	"lmpop":    {"list", withSide("left", "right"), nil},
-	"zmpop":    {"zset", withSide("min", "max"), nil},
-	"blmpop":   {"list", withSide("left", "right"), pushSeveralBack},
-	"bzmpop":   {"zset", withSide("min", "max"), addSeveralBack},
-	"blpop":    {"list", withoutOptions, pushBack("LPUSH")},
-	"brpop":    {"list", withoutOptions, pushBack("RPUSH")},
-	"bzpopmin": {"zset", withoutOptions, addBack},
-	"bzpopmax": {"zset", withoutOptions, addBack},
+	"spop":     {"set", withCount(nullReply, resp.AppendSet(nil, 0))},
+	"lmpop":    {"list", withSide("left", "right")},
+	"zmpop":    {"zset", withSide("min", "max")},
+	"blmpop":   {"list", withSide("left", "right")},
+	"bzmpop":   {"zset", withSide("min", "max")},
+	"blpop":    {"list", withoutOptions},
+	"brpop":    {"list", withoutOptions},
+	"bzpopmin": {"zset", withoutOptions},
+	"bzpopmax": {"zset", withoutOptions},
 })
 
 func indexPolls(named map[string]poll) *[OpcodeLimit]*poll {
@@ -130,44 +128,6 @@ func withSide(one, other string) func([][]byte) []byte {
 		}
 		return nil
 	}
-}
-
-// PutBack returns the command that gives back what a blocking pop has replied with, or nil if its keys have lost nothing.
-func (c *Command) PutBack(reply resp.Value) [][]byte {
-	if p := polls[c.Spec.Opcode]; p != nil && p.putBack != nil && len(reply.Elements) >= 2 {
-		return p.putBack(c.pollOptions(), reply.Elements)
-	}
-	return nil
-}
-
-func pushBack(push string) func([][]byte, []resp.Value) [][]byte {
-	return func(_ [][]byte, popped []resp.Value) [][]byte {
-		return [][]byte{[]byte(push), popped[0].Bytes, popped[1].Bytes}
-	}
-}
-
-func pushSeveralBack(options [][]byte, popped []resp.Value) [][]byte {
-	args := [][]byte{[]byte("RPUSH"), popped[0].Bytes}
-	if IsWord(options[0], "left") {
-		args[0] = []byte("LPUSH")
-	}
-	for _, element := range slices.Backward(popped[1].Elements) {
-		args = append(args, element.Bytes)
-	}
-	return args
-}
-
-// addBack leaves a member that has been added again with its newer score.
-func addBack(_ [][]byte, popped []resp.Value) [][]byte {
-	return [][]byte{[]byte("ZADD"), popped[0].Bytes, []byte("NX"), popped[2].Bytes, popped[1].Bytes}
-}
-
-func addSeveralBack(_ [][]byte, popped []resp.Value) [][]byte {
-	args := [][]byte{[]byte("ZADD"), popped[0].Bytes, []byte("NX")}
-	for _, pair := range popped[1].Elements {
-		args = append(args, pair.Elements[1].Bytes, pair.Elements[0].Bytes)
-	}
-	return args
 }
 
 // Forever is the timeout of a command that waits without end. It can be added to any time.

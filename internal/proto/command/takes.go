@@ -31,15 +31,35 @@ type Taking struct {
 	// IsScript says that the call is one script that may write. Such calls do not wait for each other's replies, though
 	// each MayOutgrow: a pipeline of them would take a commit for each, and as in Valkey it goes on behind one that fails.
 	IsScript bool
+	// removes says that the data is then nowhere else, and reachesOut that the call may do more than a lock on its keys can hold back.
+	removes, reachesOut bool
 }
 
 // Add notes the call's next command.
 func (t *Taking) Add(c *Command) {
 	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Changes()
+	t.removes = t.removes || t.Takes && (c.IsRevocable() || t.hasRead && c.Changes() && !c.Spec.Is(MayGrow|SetsExpiry))
+	t.reachesOut = t.reachesOut || c.Spec.Is(FollowsPatterns|Publishes|NotInScripts)
 	t.hasRead = t.hasRead || c.ReadsData() || c.OnlyReads()
 	t.MayOutgrow = t.MayOutgrow || t.hasRead || t.Takes && (t.begun || !c.popsOne()) || c.Spec.Is(Brief) && c.KeyCount() > mostBriefKeys
 	t.IsScript = !t.begun && c.IsWritingScript()
 	t.begun = true
+}
+
+// IsRevocable reports whether the call removes what it returns, and can be a provisional take.
+func (t *Taking) IsRevocable() bool { return t.removes && !t.reachesOut }
+
+// IsRevocable is [Taking.IsRevocable] for the command by itself.
+// It is false for a move, and for a delivery that stays pending. Of a script nothing is known.
+func (c *Command) IsRevocable() bool {
+	switch spec := c.Spec; {
+	case !c.Takes(), spec.Is(KeepsReturned | RunsScript):
+		return false
+	case spec.Is(ReadsStreams):
+		return c.StreamRead().NoAck
+	default:
+		return !spec.Is(MayGrow) || spec.Selects == AllElements
+	}
 }
 
 // IsWritingScript is [Taking.IsScript] for the command by itself.

@@ -52,3 +52,19 @@ func ProcessOf(text []byte) []byte {
 	name := text[bytes.LastIndexByte(text, eraMark)+1:]
 	return name[:min(len(name), generatorNameLength/2)]
 }
+
+// provisionalMark ends the ID of a gateway's provisional take. A node that knows of none runs that as any other write.
+const provisionalMark = "?take"
+
+// MarkProvisional appends to a generated ID.
+func MarkProvisional(id []byte) []byte { return append(id, provisionalMark...) }
+
+// IsProvisional reports whether text is a result of MarkProvisional.
+func IsProvisional(text []byte) bool {
+	if !bytes.HasSuffix(text, []byte(provisionalMark)) {
+		return false
+	}
+	id, err := Parse(text)
+	_, generated := id.Era()
+	return err == nil && generated
+}

@@ -49,6 +49,17 @@
 // If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. A write that meets a lock on
 // a key that it does not name, as a script may, stops its partition's log for one commit, so that its connection keeps its order.
 //
+// # Provisional takes
+//
+// A call of one slot that removes what it returns, for a client without a request ID, uses the same locks from Level5 on.
+// Its entry acts as a Prepare, and the process that has the client's socket, its owner, stands in for the pivot.
+//
+//   - P1: The entry gives the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing (exec/engine/take.go).
+//   - P2: The owner passes the reply on and sends a Finish that runs the call, or else drops the reply and sends one that
+//     does not. That verdict is repeated until it is answered, and bars a take that it has overtaken (front/conn/takes.go).
+//   - P3: A take without a verdict runs, since its reply may have been delivered. Only time in which the partition
+//     serves counts towards that (repl/replica/takes.go).
+//
 // # Convoys
 //
 // A coordinator runs blocks that want the same keys as one, a convoy, which nodes can't tell from any other block.

@@ -33,6 +33,8 @@ type loggedStep struct {
 type Visitor struct {
 	Call *command.Call
 	Step *Step // nil for any other call
+	// Take is its name, if it is to be logged as a provisional take.
+	Take []byte
 	// Met is a key at which the call has met a lock, and which it need not name.
 	Met []byte
 	// Found is set by Judge when a call on all keys first comes to the gate. Pass it again for as long as the call waits.
@@ -65,6 +67,29 @@ func (v *Visitor) keys(yield func(lockedKey) bool) {
 	}
 }
 
+// hashes returns those of its keys, sorted.
+func (v *Visitor) hashes() []uint64 {
+	keys := make([]uint64, 0, len(v.Call.Commands))
+	for key := range v.keys {
+		keys = append(keys, key.hash)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// holder is zero for a call that has no lock of its own.
+func (v *Visitor) holder() holder {
+	switch {
+	case v.Take != nil:
+		return holderOf(v.Take, slotOf(v.Call))
+	case v.TakesLock():
+		return holderOf(v.Step.Attempt, v.Step.Slot)
+	case v.Step == nil && requestid.IsProvisional(v.Call.RequestID): // if that has the lock, it has a stored reply too
+		return holderOf(v.Call.RequestID, slotOf(v.Call))
+	}
+	return 0
+}
+
 // Verdict says what becomes of a Visitor.
 type Verdict uint8
 
@@ -82,6 +107,10 @@ const (
 
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
+	if v.Take != nil {
+		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes()})
+		return
+	}
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
 		return
 	}
@@ -90,11 +119,7 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	}
 	var keys []uint64
 	if v.TakesLock() {
-		keys = make([]uint64, 0, len(v.Call.Commands))
-		for key := range v.keys {
-			keys = append(keys, key.hash)
-		}
-		slices.Sort(keys)
+		keys = v.hashes()
 	}
 	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys})
 }
@@ -136,7 +161,7 @@ func (g *Gate) Reserve(v *Visitor) {
 // Judge decides whether a call may start.
 func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 	verdict := g.judgeKeys(records, v)
-	if isOnAllKeys(v.Call) && g.holdsKeyless(records, v) {
+	if isOnAllKeys(v.Call) && g.holdsKeyless(records, v) || g.flushWaits && v.isNewTake(records) {
 		verdict = Hold
 	}
 	switch {
@@ -156,10 +181,7 @@ func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 }
 
 func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
-	var self holder
-	if v.TakesLock() {
-		self = holderOf(v.Step.Attempt, v.Step.Slot)
-	}
+	self := v.holder()
 	// A later round has a lock already, for which the waiters may be waiting.
 	queues := v.TakesLock() && v.Step.Round == 0
 	for key := range v.keys {
@@ -177,6 +199,16 @@ func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 		}
 	}
 	return Pass
+}
+
+// IsWanted reports whether some call waits for one of the visitor's keys.
+func (g *Gate) IsWanted(v *Visitor) bool {
+	for key := range v.keys {
+		if g.isWantedBefore(key.hash, math.MaxInt64) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Gate) isWantedBefore(hash uint64, rank int64) bool {

@@ -38,6 +38,8 @@ type Lock struct {
 	Writes      bool
 	// Clock is what the share's commands read as the time.
 	Clock int64
+	// IsTake says that it is a provisional take, which has no pivot to ask.
+	IsTake bool
 
 	holder holder
 	keys   []lockedKey
@@ -86,7 +88,7 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	}
 	lock := &Lock{
 		Terms: terms, Payload: kept, Attempt: moved(s.Attempt), Slot: s.Slot, Pivot: s.Pivot, Round: s.Round, Writes: share.HasEffect(),
-		holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
+		IsTake: share.Take != nil, holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
 	}
 	lock.Clock = cmp.Or(s.Time, lock.Time())
 	for i := range lock.keys {
@@ -234,7 +236,7 @@ func (r *Records) HasCommitted(s *Step) bool {
 
 // Confirms reports whether the records, which are those of a lock's pivot, say that its share must run.
 func (r *Records) Confirms(lock *Lock) bool {
-	return r.HasCommitted(&Step{Slot: lock.Pivot, Attempt: lock.Attempt})
+	return lock.IsTake || r.HasCommitted(&Step{Slot: lock.Pivot, Attempt: lock.Attempt})
 }
 
 // AdmitsCommit reports whether there is room for another commit record.
@@ -301,7 +303,10 @@ func readLock(in *wire.Reader) (_ *Lock, err error) {
 	terms.Settings, err = clustermap.ParseSettings(in.Bytes())
 	var share command.Call
 	var step Step
-	if err := errors.Join(err, share.Decode(payload), step.Decode(&share)); err != nil {
+	if err = errors.Join(err, share.Decode(payload)); err == nil && share.Take != nil {
+		return NewLock(payload, &share, StepOfTake(&share), terms), nil
+	}
+	if err := errors.Join(err, step.Decode(&share)); err != nil {
 		return nil, err
 	}
 	return NewLock(payload, &share, &step, terms), nil

@@ -25,6 +25,7 @@ type Sweeper struct {
 	chores       map[any]*chore          // by *Lock or *Commit
 	coordinators map[string]*coordinator // by the process in their attempts' names
 	round        int
+	verdicts     []Errand // see Insist
 }
 
 type coordinator struct {
@@ -42,6 +43,8 @@ type chore struct {
 	coordinator      *coordinator
 	since, notBefore time.Duration
 	round            int // in which the record was last seen
+	// isAnswered says that one of its errands has had an answer.
+	isAnswered bool
 }
 
 // An Errand is a step for the primary of its slot. It may be lost.
@@ -59,6 +62,9 @@ func (c *chore) errand(step Step) Errand {
 // the records' ages, so that it need not wait again if it takes over.
 func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, now time.Duration) []Errand {
 	for _, lock := range records.Locks() {
+		if lock.IsTake {
+			continue
+		}
 		if c := s.choreFor(lock, lock.Attempt, leads, now); c.comesDue(now, lockPatience) && leads() {
 			c.lock = lock
 			errands = append(errands, c.errand(Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}))
@@ -125,6 +131,7 @@ func (e *Errand) IsFor(other Errand) bool { return e.chore == other.chore }
 
 // Next returns the errands that follow from an answer.
 func (e *Errand) Next(outcome Outcome) []Errand {
+	e.chore.isAnswered = true
 	switch c := e.chore; {
 	case e.Kind == GiveUp:
 		return []Errand{c.errand(Step{Kind: Finish, Slot: c.lock.Slot, Attempt: e.Attempt, Commit: outcome == Committed})}

@@ -78,6 +78,8 @@ func (r *replica) endEntry(c *runningCall) {
 	}
 	if c.call.Step != nil {
 		r.admission.wakeAfter(c.call.Step)
+	} else if r.admission.held.locked.len() > 0 && isCommand(c.call) && c.call.Take != nil {
+		r.admission.retry() // it may have locked nothing
 	}
 	r.admission.endRoaming()
 	r.dropNextCall()

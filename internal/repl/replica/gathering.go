@@ -9,29 +9,41 @@ import (
 
 // The waiters of the last primary come to the next one by one, each as its gateway hears of the change, and nobody knows
 // how many there are. So a new primary first only gathers blocking pops, and then serves them by their ages.
+// Any primary does so with waiters that come back to an element, as after their gateway was cut off.
 
 // gatheringTime is twice what the news of a failover takes to reach a gateway.
 const gatheringTime = 600 * time.Millisecond
 
-// gathersWaiters is false for a partition's first primary, which has no predecessor.
-func (a *admission) gathersWaiters() bool {
-	l := a.replica.lead
-	return l != nil && l.marker > 1 && (l.servesSince == 0 || a.replica.host.now-l.servesSince < gatheringTime)
+// returningAge tells a waiter that has lost a round. Tallow's own client gives a first round no such age.
+const returningAge = 2 * call.MostFirstAge
+
+// hasJustTakenOver reports whether the replica has served for less than some time. A partition's first primary has taken over from nobody.
+func (r *replica) hasJustTakenOver(within time.Duration) bool {
+	l := r.lead
+	return l != nil && l.marker > 1 && (l.servesSince == 0 || r.host.now-l.servesSince < within)
 }
 
 func (a *admission) hasGathered() bool { return a.waiters != nil && len(a.waiters.gathered) > 0 }
 
-func (a *admission) mustGather(request *call.Request) bool {
-	if !mayWait(request) || !a.gathersWaiters() && !a.hasGathered() {
+func (a *admission) mustGather(request *call.Request, mayFindSome bool) bool {
+	if !mayWait(request) {
 		return false
 	}
 	w, isListed := request.Wait.Waiter.(*waiter)
-	return !isListed || !w.isSummoned
+	if isListed && (w.isGathered || w.isSummoned) {
+		return !w.isSummoned
+	}
+	return a.replica.hasJustTakenOver(gatheringTime) || mayFindSome && isReturning(request)
 }
 
-// summonGathered precedes a write that can't wait, and may remove elements. Those who have come for them already go first.
+func isReturning(request *call.Request) bool {
+	wait := request.Wait
+	return wait.Waiter == nil && wait.Mode == call.WaitOneRound && wait.Age >= returningAge
+}
+
+// summonGathered precedes a write that is not gathered itself, and may remove elements. Those who have come for them already go first.
 func (a *admission) summonGathered(p *pending) {
-	if !a.hasGathered() || !p.Write || mayWait(p.Request) || !isCommand(p.Call) || p.Call.MayGrow && !p.Takes {
+	if !a.hasGathered() || !p.Write || a.mustGather(p.Request, true) || !isCommand(p.Call) || p.Call.MayGrow && !p.Takes {
 		return
 	}
 	for key := range p.Call.Keys() {
@@ -52,20 +64,26 @@ func (a *admission) summonGathered(p *pending) {
 }
 
 func (a *admission) gather(request *call.Request) {
-	if w := a.park(request); !w.isGathered {
+	r, w := a.replica, a.park(request)
+	if !a.hasGathered() {
+		a.waiters.gatheredUntil = r.host.now + gatheringTime
+		if r.hasJustTakenOver(gatheringTime) && r.lead.servesSince != 0 {
+			a.waiters.gatheredUntil = r.lead.servesSince + gatheringTime
+		}
+	}
+	if !w.isGathered {
 		w.isGathered, a.waiters.gathered = true, append(a.waiters.gathered, w)
 	}
-	a.replica.touch()
-	a.replica.watch()
+	r.watch()
 }
 
 // tickGathered reports whether any are left.
 func (a *admission) tickGathered() bool {
 	ws := a.waiters
-	if len(ws.gathered) > 0 && !a.gathersWaiters() {
+	if len(ws.gathered) > 0 && a.replica.host.now >= ws.gatheredUntil {
 		slices.SortFunc(ws.gathered, bySeniority)
 		for _, w := range ws.gathered {
-			w.isGathered = false
+			w.isGathered, w.isSummoned = false, true
 			w.Review()
 		}
 		ws.gathered = nil

@@ -55,3 +55,11 @@ func TestPopThatCannotWaitDoesNotPassGatheredWaiters(t *testing.T) {
 	young, old := p.pop("BLPOP q 0", &call.Wait{Age: time.Second}), p.pop("BLPOP q 0", &call.Wait{Age: time.Minute})
 	p.expectEnded(t, old, young, p.pop("LPOP q", nil))
 }
+
+func TestWaitersThatComeBackToAnElementAreServedByAgeAndDelayNoNewOne(t *testing.T) {
+	p := newSuccessor()
+	p.r.host.now += gatheringTime
+	young, old := p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: time.Second}), p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: time.Hour})
+	p.expectEnded(t)
+	p.expectEnded(t, old, young, p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: call.MostFirstAge}))
+}

@@ -73,6 +73,7 @@ type Host struct {
 	pressure      overload.Gauge
 	spareFlows    queue[*flow]
 	tickets       uint64 // numbers requests in order of arrival
+	streamEnds    streamEnds
 	calls         call.Pool
 	run           [previewCalls]call.Committed // working memory of applyRun
 	incoming      message

@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // leader is the state of a candidate or primary, for one epoch.
@@ -41,6 +42,8 @@ type leader struct {
 	witnessRoom [clustermap.MostCopies]*peer
 
 	indexQuestions queue[indexQuestion]
+	// takeAges is how long each provisional take has waited for its verdict.
+	takeAges map[*twophase.Lock]time.Duration
 }
 
 // leadEpoch starts to lead, or adjusts to a change within the epoch.

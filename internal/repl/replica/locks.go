@@ -20,6 +20,8 @@ type lockGate struct {
 	// roaming has the logged reads that may meet a lock on a key that they don't name, oldest first. Such a
 	// read starts again, so what follows it on its connection stays out of the log until it has been applied.
 	roaming []roamingRead
+	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
+	isReviewDue bool
 }
 
 type roamingRead struct {
@@ -113,7 +115,8 @@ func (a *admission) currentGate() *twophase.Gate {
 func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 	h, c := a.replica.host, p.Call
 	now := h.Now()
-	return twophase.Visitor{Call: &c.Call, Step: c.Step, Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: now - (h.now - p.arrived).Milliseconds(), Now: now}
+	arrived := now - (h.now - p.arrived).Milliseconds()
+	return twophase.Visitor{Call: &c.Call, Step: c.Step, Take: p.Take, Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now}
 }
 
 func isCommand(c *call.Call) bool {
@@ -127,6 +130,9 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 		return twophase.Pass
 	}
 	visitor := a.visitor(p, logged)
+	if a.gate.isReviewDue && logged && p.Call.Step == nil && gate.IsWanted(&visitor) {
+		return twophase.Hold // or it would pass those who have waited
+	}
 	verdict := gate.Judge(records, &visitor)
 	p.Call.FoundLocks = visitor.Found
 	return verdict
@@ -142,6 +148,7 @@ func (a *admission) start(p pending, logged bool) obstacle {
 		return awaitsEarlier
 	}
 	a.summonGathered(&p)
+	a.judgeTake(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
 		return lockedKey
@@ -168,6 +175,9 @@ func (a *admission) noteStep(p *pending) {
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
 	if kind := visitor.Step.Kind; kind == twophase.Prepare || kind == twophase.Finish {
 		a.replica.lead.heat.locking++
+	}
+	if visitor.Step.Kind == twophase.Finish {
+		a.lastFinish, a.gate.isReviewDue = p.at.Seq, a.held.locked.len() > 0
 	}
 	a.wakeAfter(visitor.Step)
 }
@@ -207,17 +217,23 @@ func (a *admission) reviewLocked() {
 	gate, records := a.currentGate(), r.host.Machine.Blocks(r.id)
 	gate.Review()
 	gate.IsOpen(records, r.applied)
-	slices.SortStableFunc(q.locked.items(), func(f, g *flow) int { return cmp.Compare(f.rank(), g.rank()) })
+	rank := a.rankOfLocked()
+	slices.SortStableFunc(q.locked.items(), func(f, g *flow) int { return cmp.Compare(rank(f), rank(g)) })
+	lines := a.countTakes()
+	a.gate.isReviewDue = false
 	for range q.locked.len() {
 		f := q.locked.pop()
 		if p := f.requests.front(); r.serving() && isCommand(p.Call) {
 			visitor := a.visitor(p, p.Write)
-			if gate.Judge(records, &visitor) == twophase.Hold {
+			line := lines[string(firstKey(p.Call))]
+			if line != nil && line.isTaken || gate.Judge(records, &visitor) == twophase.Hold {
 				q.locked.push(f)
 				continue
 			}
 			if visitor.TakesLock() {
 				gate.Reserve(&visitor)
+			} else if p.Take != nil {
+				a.letTake(f, line)
 			}
 		}
 		q.ready.push(f)

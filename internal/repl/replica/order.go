@@ -62,7 +62,11 @@ func (in *inflight) expire(by time.Duration) {
 // It still waits for one that takes data and has committed.
 func (in *inflight) expireOverdue(by time.Duration) {
 	r := in.replica
-	if in.writes.len() == 0 || !r.serving() || in.writes.front().arrived > by && r.hasWorkingQuorum() {
+	switch {
+	case !r.serving() && slices.ContainsFunc(in.writes.items(), in.isPatient):
+		in.giveUpWhere(in.isPatient, func(p pending) bool { return p.arrived <= by })
+		return
+	case in.writes.len() == 0 || !r.serving() || in.writes.front().arrived > by && r.hasWorkingQuorum():
 		in.expire(by)
 		return
 	}
@@ -76,7 +80,9 @@ func (in *inflight) expireOverdue(by time.Duration) {
 		}
 		return p.arrived <= by || p.Abandoned.Load()
 	}
-	willDeliver := func(p pending) bool { return p.Takes && p.at.Seq <= r.commit && (p.InRuns || !p.Abandoned.Load()) }
+	willDeliver := func(p pending) bool {
+		return in.isPatient(p) || p.Takes && p.at.Seq <= r.commit && (p.InRuns || !p.Abandoned.Load())
+	}
 	in.giveUpWhere(willDeliver, isLate)
 }
 

@@ -31,7 +31,7 @@ func (a *admission) startPoll(p pending) (handled bool) {
 		mode = p.Wait.Mode
 	}
 	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd; {
-	case a.mustGather(p.Request):
+	case a.mustGather(p.Request, empty == nil):
 		a.gather(p.Request)
 	case empty != nil && mayWait(p.Request):
 		a.park(p.Request)
@@ -53,12 +53,16 @@ func (a *admission) startPoll(p pending) (handled bool) {
 
 func mayWait(request *call.Request) bool { return request.Wait != nil && !request.Wait.Ended.Load() }
 
-// payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing.
+// payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing, and whether a take is provisional.
 func payloadToLog(request *call.Request) []byte {
+	payload := request.Payload
 	if mayWait(request) || request.Wait != nil && request.Wait.Mode == call.WaitOneRound {
-		return command.AllowWait(request.Payload)
+		payload = command.AllowWait(payload)
 	}
-	return request.Payload
+	if request.Take != nil {
+		payload = command.NameTake(payload, request.Take)
+	}
+	return payload
 }
 
 // mayFollowPush reports whether an unapplied entry may fill a poll's key, and must come before it:
@@ -167,18 +171,11 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 			continue
 		}
 		push := likelyPush(cmd, k)
-		isGuess := cmd.Spec.Is(command.RunsScript) && !l.waiters[0].peeks()
-		if isGuess { // the scripts of job queues add one element
-			push = call.Stock{Type: l.waiters[0].sourceType, Elements: 1}
-		}
 		if push.Type != l.waiters[0].sourceType {
 			l.unsureUntil = a.lastPush
 		}
 		if l.unsureUntil > r.applied {
 			continue
-		}
-		if isGuess {
-			l.unsureUntil = a.lastPush + 1
 		}
 		stock := r.host.Machine.Stock(r.id, cmd.KeyAt(k))
 		if wouldFail := stock.Elements > 0 && stock.Type != push.Type; wouldFail {
@@ -231,7 +228,11 @@ func (a *admission) serveWaiters() {
 		ws.due = nil
 		var readers []*waiter
 		for _, l := range due {
-			if l.isDue = false; len(l.waiters) > l.awake {
+			switch l.isDue = false; {
+			case len(l.waiters) == l.awake:
+			case r.host.Machine.Blocks(r.id).LockOn([]byte(l.key)) != nil: // only the Finish will show what it has
+				ws.markDue(l)
+			default:
 				a.offerStock(l)
 				readers = append(readers, a.readersToWake(l)...)
 			}

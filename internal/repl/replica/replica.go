@@ -237,6 +237,7 @@ func (r *replica) step() {
 func (r *replica) tick() bool {
 	running := r.admission.tick()
 	running = r.admission.tickWaiters() || running
+	running = r.tickTakes() || running
 	running = r.tickIndexWaits() || running
 	running = r.reviewReadiness() || running
 	switch h := r.host; {
@@ -256,6 +257,7 @@ func (r *replica) tick() bool {
 func (r *replica) sweep() {
 	r.watchForStall()
 	r.admission.sweepWaiters()
+	r.host.streamEnds.expire(r.host.now)
 	r.reviewReadiness()
 	if r.busy {
 		return

@@ -20,6 +20,8 @@ type admission struct {
 	waiters *waiters  // nil unless a request has been parked lately
 	// lastPush is the latest entry of a request that may do more than pop.
 	lastPush clustermap.Seq
+	// lastFinish is the latest entry that frees a lock.
+	lastFinish clustermap.Seq
 	// readMetLock says that the read that has just been started must wait after all.
 	readMetLock bool
 
@@ -94,6 +96,9 @@ func (a *admission) dispatch(p pending) obstacle {
 	r, h := a.replica, a.replica.host
 	// A read behind its connection's write goes through the log, to keep their order.
 	logged := p.Write || p.SeesEarlier() && r.inflight.mayHaveWrite(p.Conn)
+	if p.Wait != nil && r.lead != nil {
+		a.pinToStreamEnds(&p)
+	}
 	switch {
 	case p.Abandoned.Load():
 		h.finish(p.Request, call.Unavailable) // its client may already have sent it again
@@ -166,6 +171,7 @@ func (a *admission) startWrite(p pending) {
 	case p.Write && h.Machine.Recall(r.id, p.Call, h.Now(), &p.Reply):
 		a.chargeRecall()
 		a.endRead(p, call.Finished)
+	case p.Call.Step != nil && a.skipsVerdict(p):
 	case p.Takes && a.startPoll(p):
 	case h.Machine.Admit(r.id, p.Call, h.Now(), &p.Reply):
 		if p.Call.Grant != nil {
@@ -203,7 +209,10 @@ func (a *admission) logRequest(p pending) {
 		a.noteStep(&p)
 	} else if !p.Write {
 		a.noteLoggedRead(&p)
+	} else if p.Take != nil {
+		a.noteTake(&p)
 	}
+	a.noteStreamEnds(&p)
 	fed := a.noteLogged(&p)
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
 	r.inflight.writes.push(p)

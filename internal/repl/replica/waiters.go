@@ -28,7 +28,7 @@ type waiter struct {
 	appetite int
 	// awake says that it is held or under way, like any other request.
 	awake bool
-	// isGathered says that it is among the gathered, and isSummoned that it has left them early.
+	// isGathered says that it is among the gathered, and isSummoned that it has left them.
 	isGathered, isSummoned bool
 }
 
@@ -59,8 +59,8 @@ type line struct {
 	readers int // of streams
 	// promised counts the peeking waiters that have been told of a push which is still in the log.
 	promised int
-	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error,
-	// or a pop that may well find nothing, whose waiter the next must not pass. Until it is applied, none is woken ahead.
+	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error.
+	// Until it is applied, none is woken ahead.
 	unsureUntil clustermap.Seq
 	isDue       bool
 	// offer is what the key has, or is about to have, for waiters that are asleep. It lasts until allot.
@@ -76,8 +76,9 @@ type waiters struct {
 	// The next step looks at the lines that are due, and wakes the waiters that are ready.
 	due   []*line
 	ready []*waiter
-	// gathered have been parked by a new primary, whatever their keys hold.
-	gathered []*waiter
+	// gathered have been parked whatever their keys hold, and are served at gatheredUntil.
+	gathered      []*waiter
+	gatheredUntil time.Duration
 	// rechecks has the keys of which a peeking waiter has been told. It may never come to pop.
 	rechecks queue[recheck]
 }

@@ -120,3 +120,27 @@ func TestWaitersFollowTheirPartitionUnlessTheyHaveHungUp(t *testing.T) {
 		})
 	}
 }
+
+// The gateway is frozen until the next primary has taken the entry.
+func TestReadFromNowThatBeginsInAFailoverSkipsNoEntry(t *testing.T) {
+	for _, name := range []string{"kill", "pause", "cut"} {
+		t.Run(name, func(t *testing.T) {
+			r := startQueueRig(t)
+			r.startWorker(r.Gateway, "XADD q 1-1 job old").expect("1-1")
+			primary := r.Primary("q")
+			for _, seat := range r.Controllers {
+				seat.Pause()
+			}
+			changesOfPrimary[name](r, primary)
+			reader := r.startWorker(r.Gateway, "XREAD BLOCK 0 COUNT 1 STREAMS q $")
+			r.await("the wait has begun", func() bool { return r.infoField(r.Gateway, "blocked_clients") == 1 })
+			r.Gateway.Pause()
+			for _, seat := range r.Controllers {
+				seat.Resume()
+			}
+			r.expect(`"1-2"`, "XADD", "q", "1-2", "job", "first")
+			r.Gateway.Resume()
+			reader.expect("first")
+		})
+	}
+}

@@ -72,6 +72,16 @@ func TestBlockingPops(t *testing.T) {
 			reader.expect(`*[*["q" *[*["1-1"`)
 		}
 	})
+	check("a script wakes only the waiters of what it has pushed", func(t *testing.T, open func() *plain) {
+		first := open().send("BLPOP q 0")
+		awaitWaiters(t, cluster, 1)
+		second := open().send("BLPOP q {q}b 0")
+		awaitWaiters(t, cluster, 2)
+		open().send("EVAL redis.call('set','{q}b',1);redis.call('rpush','q','x') 2 q {q}b").expect("_")
+		first.expect(`*["q" "x"]`)
+		open().send("DEL {q}b", "RPUSH q y").expect(":1", ":1")
+		second.expect(`*["q" "y"]`)
+	})
 	check("moves follow each other", func(t *testing.T, open func() *plain) {
 		first, second := open().send("BLMOVE q {q}b LEFT RIGHT 0"), open().send("BRPOPLPUSH {q}b {q}c 0")
 		awaitWaiters(t, cluster, 2)
@@ -115,7 +125,7 @@ func TestBlockingPops(t *testing.T) {
 	})
 }
 
-func TestAnElementIsPutBackIfItsClientLeavesBeforeTheCommit(t *testing.T) {
+func TestAnElementStaysIfItsClientLeavesBeforeTheCommit(t *testing.T) {
 	cluster := startCluster(t)
 	primary := cluster.Primary("q")
 	others := slices.DeleteFunc(slices.Concat(cluster.Controllers, cluster.Nodes), func(p *testcluster.Process) bool { return p == primary })
@@ -135,6 +145,31 @@ func TestAnElementIsPutBackIfItsClientLeavesBeforeTheCommit(t *testing.T) {
 	}
 	pusher.expect("+OK")
 	connect(t, cluster.Gateway).send("BLPOP q 0", "BZPOPMIN {q}z 0").expect(`*["q" "a"]`, `*["{q}z" "m" "1.5"]`)
+}
+
+func TestAHangUpNeitherRevivesAListNorDropsItsExpiry(t *testing.T) {
+	cluster := startCluster(t)
+	primary := cluster.Primary("q")
+	var leavers []*plain
+	var writes []string
+	for i, door := range []*testcluster.Process{primary, cluster.Gateway} {
+		deleted, expiring := fmt.Sprint("{q}deleted", i), fmt.Sprint("{q}expiring", i)
+		leavers = append(leavers, connect(t, door).send("BLPOP "+deleted+" 0"), connect(t, door).send("BLPOP "+expiring+" 0"))
+		writes = append(writes, "RPUSH "+deleted+" a", "RPUSH "+expiring+" a", "EXPIREAT "+expiring+" 9999999999")
+	}
+	awaitWaiters(t, cluster, len(leavers))
+	pusher := connect(t, primary)
+	withoutCommits(cluster, primary, func() {
+		pusher.send(slices.Concat([]string{"MULTI", once("SET q 1")}, writes, []string{"EXEC", once("DEL {q}deleted0 {q}deleted1")})...)
+		figure(t, "blocked_clients", primary) // the core has had a turn
+		for _, leaver := range leavers {
+			_ = leaver.Close()
+		}
+	})
+	pusher.expect(make([]string, len(writes)+2)...).expect("*[", ":")
+	awaitWaiters(t, cluster, 0)
+	connect(t, cluster.Gateway).send("BLPOP {q}deleted0 {q}deleted1 0.2", "EXPIRETIME {q}expiring0", "EXPIRETIME {q}expiring1").
+		expect("_", ":9999999999", ":9999999999")
 }
 
 func TestBlockingAcrossSlots(t *testing.T) {

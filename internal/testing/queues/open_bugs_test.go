@@ -43,26 +43,3 @@ func TestOpenBugABlocksMessageIsUncountedAndOvertaken(t *testing.T) {
 	knownbug.Expect(t, "Q1", uncounted)
 	knownbug.ExpectSometimes(t, "Q1", overtaken)
 }
-
-func TestOpenBugADeposedPrimaryCannotPutAnElementBack(t *testing.T) {
-	cluster := startCluster(t)
-	primary, c := cluster.Primary("q"), dialClient(t, cluster)
-	leaver := connect(t, primary).send(once("RPUSH q a")).expect(":1")
-	withoutCommits(cluster, primary, func() {
-		leaver.send("BLPOP q 0")
-		time.Sleep(sendingTime)
-		_ = leaver.Close()
-		primary.Pause()
-	})
-	cluster.Primary("q", primary)
-	primary.Resume()
-	var symptom error
-	testcluster.Eventually(t, func() error {
-		reply, err := c.Do(t.Context(), "BLPOP", "q", 2)
-		if err == nil && reply.IsNull() {
-			symptom = errors.New("the element was popped for a client that had hung up, and is gone")
-		}
-		return err
-	})
-	knownbug.ExpectSometimes(t, "Q2", symptom)
-}

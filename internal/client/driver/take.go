@@ -1,0 +1,61 @@
+package driver
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A Take follows a gateway's command or block that removes data for a client without a request ID.
+type Take struct {
+	// Provisional says that the gateway will call [Client.Conclude].
+	Provisional bool
+	// Impatient is set once that client can't be kept waiting. Until then, a write in doubt is asked for beyond its timeout.
+	Impatient *atomic.Bool
+
+	// key and id are those of the latest attempt. An ID is replaced only when it is known to have taken nothing.
+	key, id []byte
+}
+
+// Taking returns a Caller for the command or block of a Take.
+func (c Caller) Taking(t *Take) Caller {
+	c.take = t
+	return c
+}
+
+// name takes an ID that the client has just made for the take, which may be nil, and returns the one to send.
+func (t *Take) name(key, id []byte) []byte {
+	if t == nil || !t.Provisional {
+		return id
+	}
+	id = requestid.MarkProvisional(id)
+	t.key, t.id = append(t.key[:0], key...), append(t.id[:0], id...)
+	return id
+}
+
+func (t *Take) isPatient() bool { return t != nil && !t.Impatient.Load() }
+
+// Conclude tells the partition of a provisional take whether its reply has a receiver. Only the first call counts.
+func (c *Client) Conclude(t *Take, delivered bool) {
+	if t == nil || t.id == nil {
+		return
+	}
+	verdict := twophase.FinishOfTake(t.id, clustermap.SlotOf(t.key), delivered)
+	c.sendVerdict(verdict.Slot, t.key, verdict.AppendPayload(nil, nil))
+	t.key, t.id = nil, nil
+}
+
+// sendVerdict outlasts any outage, since the partition's patience does too.
+func (c *Client) sendVerdict(slot clustermap.Slot, key, payload []byte) {
+	c.finishing.Add(1)
+	c.submit(context.Background(), newStep(slot, key, payload), Callback(func(_ Reply, err error) {
+		c.finishing.Add(-1)
+		if mayPass(err) {
+			time.AfterFunc(jitter(roundPause), func() { c.sendVerdict(slot, key, payload) })
+		}
+	}))
+}

@@ -1,0 +1,92 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+func (n *node) newTakeName() []byte {
+	return requestid.MarkProvisional(attemptNames.Append(nil, requestid.Dating{Time: n.now}))
+}
+
+// take runs a command or a block, as a provisional take if it has a name.
+func (n *node) take(name []byte, line string) string {
+	payload := n.block(splitBlock(line)...).AppendPayload(nil)
+	if !strings.Contains(line, ";") {
+		cmd, err := parse(strings.Fields(line))
+		n.check(err)
+		payload = cmd.AppendPayload(nil)
+	}
+	if name != nil {
+		payload = command.NameTake(payload, name)
+	}
+	return n.finish(n.submit(payload, true)).String()
+}
+
+func (n *node) conclude(name []byte, delivered bool) {
+	n.t.Helper()
+	(&attempt{node: n}).send(twophase.FinishOfTake(name, clustermap.SlotOf("q"), delivered), nil, "done")
+}
+
+func TestProvisionalTakeRemovesWhatItRepliedOrLeavesNoTrace(t *testing.T) {
+	for _, c := range []struct{ fill, take, look string }{
+		{"RPUSH q a b c", "LPOP q", "LRANGE q 0 -1"},
+		{"RPUSH q a b c", "BLMPOP 0 2 {q}none q RIGHT COUNT 3", "LRANGE q 0 -1"},
+		{"RPUSH q a b c", "LRANGE q 0 1; LTRIM q 2 -1", "LRANGE q 0 -1"},
+		{"SADD q a b c", "SPOP q", "SORT_RO q ALPHA"},
+		{"ZADD q 1 a 2 b 3 c", "ZPOPMAX q 2", "ZRANGE q 0 -1"},
+		{"HSET q 1 a 2 b 3 c", "HGETDEL q FIELDS 1 2", "HMGET q 1 2 3"},
+	} {
+		for _, delivered := range []bool{false, true} {
+			n := newSteppingNode(t)
+			n.take(nil, c.fill+"; EXPIRE q 100")
+			look, name := c.look+"; PEXPIRETIME q; VERSION q", n.newTakeName()
+			before, reply := n.take(nil, look), n.take(name, c.take)
+			if n.progressOf("EXISTS q") != call.Locked {
+				t.Fatalf("%s has not locked its key", c.take)
+			}
+			n.conclude(name, delivered)
+			after := n.take(nil, look)
+			for _, job := range []string{`"a"`, `"b"`, `"c"`} {
+				if wasTaken := delivered && strings.Contains(reply, job); wasTaken == strings.Contains(after, job) || delivered == (after == before) {
+					t.Errorf("%s replied %s (delivered: %t), and made %s of %s", c.take, reply, delivered, after, before)
+				}
+			}
+			n.expectSameOnBackup()
+		}
+	}
+}
+
+func TestTakeThatFindsNothingOrIsOvertakenByItsVerdictLocksNothing(t *testing.T) {
+	n := newSteppingNode(t)
+	late := n.newTakeName()
+	n.conclude(late, false)
+	got := fmt.Sprint(n.take(n.newTakeName(), "LPOP q"), n.take(nil, "RPUSH q a"), n.take(n.newTakeName(), "SPOP q")[:10],
+		n.take(late, "ONCE "+string(late)+" LPOP q")[:9], n.take(nil, "LPOP q"))
+	if want := `_:1-WRONGTYPE-TRYAGAIN"a"`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	n.expectSameOnBackup()
+}
+
+// A backup of the cluster must not bring back a job whose reply may have been delivered.
+func TestLockOfATakeIsStoredAndCountsAsCommitted(t *testing.T) {
+	n := newSteppingNode(t)
+	n.take(nil, "RPUSH q a")
+	name := n.newTakeName()
+	n.take(name, "LPOP q")
+	var stored []byte
+	n.onCore(func() { stored = n.engine.Blocks(testPartition).Append(nil) })
+	records, err := twophase.ParseRecords(stored)
+	n.check(err)
+	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !records.Confirms(lock) {
+		t.Errorf("the lock was read as %+v", lock)
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// Conclude implements server.Backend.
+func (n *Node) Conclude(verdict twophase.Step) {
+	n.Post(func() {
+		n.logVerdict(verdict, func() { n.sendErrands([]twophase.Errand{n.sweeps.Insist(verdict)}) })
+	})
+}
+
+// sweepTakes ends the provisional takes of a partition that their owners have not.
+func (n *Node) sweepTakes(id clustermap.PartitionID) {
+	for _, verdict := range n.host.OrphanedTakes(id) {
+		verdict.Swept = true
+		n.sweeps.orphans++
+		n.logVerdict(verdict, func() {}) // if it fails, the lock is found again
+	}
+}
+
+func (n *Node) logVerdict(verdict twophase.Step, failed func()) {
+	request := &call.Request{Partition: verdict.Slot.Partition(len(n.Map().Partitions)), Write: true, Payload: verdict.AppendPayload(nil, nil)}
+	request.Owner = ownRequest(func() {
+		if request.Outcome != call.Done || resp.IsError(request.Reply.Body) {
+			failed()
+		}
+	})
+	n.host.Submit(request)
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+func (p *lockingPrimary) take() *call.Request { return p.takeFrom("wallet") }
+
+func (p *lockingPrimary) takeFrom(key string) *call.Request {
+	cmd, _ := command.Parse(bytes.Fields([]byte("GETDEL " + key)))
+	p.number++
+	turn := call.Turn{Refusals: new(call.Refusals), Number: p.number, Since: p.number}
+	request := &call.Request{Write: true, Takes: true, Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Take: fmt.Append(nil, "1-", p.number)}
+	p.r.host.Submit(request)
+	return request
+}
+
+func (p *lockingPrimary) deliver(take *call.Request) *call.Request {
+	verdict := twophase.FinishOfTake(take.Take, clustermap.SlotOf("wallet"), true)
+	return p.send(verdict.AppendPayload(nil, nil), true, nil)
+}
+
+func TestTakesAndBlocksGetAKeyInTheOrderInWhichTheyCame(t *testing.T) {
+	p := newSuccessor()
+	first, second, block, third, write := p.take(), p.take(), p.lockWallet("block", 1), p.take(), p.do("DEL wallet", nil)
+	p.expectEnded(t, first)
+	verdict, newcomer := p.deliver(first), p.take()
+	p.expectEnded(t, verdict, second)
+	p.expectEnded(t, p.deliver(second), block)
+	p.expectEnded(t, p.unlock("block"), third)
+	p.expectEnded(t, p.deliver(third), write, newcomer)
+}
+
+func TestTakesDoNotKeepAFlushWaitingForEver(t *testing.T) {
+	p := newSuccessor()
+	first := p.take()
+	flush, later := p.pop("FLUSHALL", nil), p.takeFrom("other")
+	p.expectEnded(t, first)
+	p.expectEnded(t, p.deliver(first), flush, later)
+}
+
+func TestTakeIsFinalBelowLevel5(t *testing.T) {
+	p := newSuccessor()
+	p.r.lead.settings.Level = clustermap.Level4
+	p.expectEnded(t, p.take(), p.take())
+}
+
+func TestLongLineOfTakesIsShortenedBeforeItTimesOut(t *testing.T) {
+	p := newSuccessor()
+	var line []*call.Request
+	for range crowdSize + 4 {
+		line = append(line, p.take())
+	}
+	p.expectEnded(t, line[0])
+	p.expectEnded(t, p.deliver(line[0]), line[1])
+	p.r.host.now += crowdWait
+	p.expectEnded(t, p.deliver(line[1]), line[2], line[3], line[4])
+}
+
+func TestTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {
+	p := newSuccessor()
+	expectOrphans := func(after time.Duration, want int) {
+		t.Helper()
+		for range after / p.r.host.tuning.Tick {
+			p.r.tickTakes()
+		}
+		if got := p.r.host.OrphanedTakes(0); len(got) != want || want > 0 && !got[0].Commit {
+			t.Fatalf("the verdicts are %v", got)
+		}
+	}
+	p.expectEnded(t, p.take())
+	expectOrphans(idlePatience/2, 0)
+	expectOrphans(idlePatience/2, 1)
+	p.do("GET wallet", nil)
+	p.r.config.Phase = clustermap.Levelling
+	expectOrphans(idlePatience, 0)
+	p.r.config.Phase = clustermap.Active
+	expectOrphans(wantedPatience/2, 0)
+	expectOrphans(wantedPatience/2, 1)
+}

@@ -1,0 +1,178 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// takes has, for each way to take a job, the command that stores one and then those that take it. K is its key.
+var takes = [][]string{
+	{"RPUSH K job", "LPOP K"},
+	{"RPUSH K job", "RPOP K 2"},
+	{"RPUSH K job", "LMPOP 2 {q}none K LEFT"},
+	{"RPUSH K job", "BRPOP K 0"},
+	{"RPUSH K job", "BLMPOP 0 1 K LEFT COUNT 2"},
+	{"RPUSH K job", "MULTI", "LRANGE K 0 -1", "DEL K", "EXEC"},
+	{"SADD K job", "SPOP K"},
+	{"ZADD K 1 job", "ZPOPMIN K"},
+	{"ZADD K 1 job", "ZMPOP 1 K MAX"},
+	{"ZADD K 1 job", "BZPOPMAX K 0"},
+	{"ZADD K 1 job", "BZMPOP 0 1 K MIN"},
+	{"SET K job", "GETDEL K"},
+	{"SET K job", "GETSET K none"},
+	{"SET K job", "SET K none GET"},
+	{"HSET K f job", "HGETDEL K FIELDS 1 f"},
+	{"XGROUP CREATE K g $ MKSTREAM;XADD K * f job", "XREADGROUP GROUP g me NOACK STREAMS K >"},
+	{"RPUSH K job", "BLPOP far K 0"},
+}
+
+const jobsForTaker = 200
+
+// A taker takes one job after the other, each from a key of its own, and notes which it has received.
+type taker struct {
+	*worker
+	door     *process
+	name     string
+	way      []string
+	hangsUp  bool
+	replies  atomic.Int64
+	received []bool
+}
+
+func (k *taker) commandsFor(job int) (commands [][]string) {
+	key := fmt.Sprint(k.name, job)
+	for _, line := range k.way[1:] {
+		commands = append(commands, strings.Fields(strings.NewReplacer(" K", " "+key, "{q}none", key+"none").Replace(line)))
+	}
+	return commands
+}
+
+func (k *taker) run(stop *atomic.Bool) {
+	for reader := resp.NewReader(k); len(k.received) < jobsForTaker && !stop.Load(); k.replies.Add(1) {
+		replies, err := exchange(k, reader, 2*testcluster.Patience, k.commandsFor(len(k.received)))
+		if k.received = append(k.received, strings.Contains(fmt.Sprint(replies), `"job"`)); err != nil {
+			return
+		}
+	}
+}
+
+// hireTakers fills the keys of a taker for each way, at each door, that hangs up and that does not.
+func (r *rig) hireTakers(doors ...*process) (takers []*taker) {
+	const fill = `for job = 0, ARGV[1] - 1 do for line in ARGV[2]:gmatch('[^;]+') do
+		local words = {}
+		for word in line:gmatch('%S+') do words[#words + 1] = word == 'K' and KEYS[1] .. job or word end
+		redis.call(unpack(words))
+	end end`
+	for _, door := range doors {
+		for _, way := range takes {
+			if door != r.Gateway && strings.Contains(way[1], "far") {
+				continue
+			}
+			for _, hangsUp := range []bool{false, true} {
+				name := fmt.Sprintf("{q}%d.", len(takers))
+				r.expect("_", "EVAL", fill, 1, name, jobsForTaker, way[0])
+				takers = append(takers, &taker{worker: r.startWorker(door), door: door, name: name, way: way, hangsUp: hangsUp})
+			}
+		}
+	}
+	return takers
+}
+
+// audit takes each of a taker's jobs again. It must be there exactly if the taker has not received it.
+func (r *rig) audit(k *taker) {
+	for job, received := range k.received {
+		if received && job < len(k.received)-3 && k.received[job+1] {
+			continue
+		}
+		var block []client.Command
+		for _, words := range k.commandsFor(job) {
+			if len(words) > 1 {
+				block = append(block, client.Command{words})
+			}
+		}
+		reply, err := r.client.Multi(r.t.Context(), block...)
+		if remains := strings.Contains(reply.String(), `"job"`); err != nil || remains == received {
+			r.t.Errorf("%s at %s (hangs up: %t): job %d was received: %t, and remains: %t (%v)", k.way[1:], k.door.Name, k.hangsUp, job, received, remains, err)
+		}
+	}
+}
+
+// The backups get the primary's entries, and it hears nothing of that. So the takes under way commit only after half of their clients have left.
+func TestEachJobIsReceivedOrRemains(t *testing.T) {
+	for name, end := range map[string]func(r *rig, primary *process){
+		"outage": func(r *rig, _ *process) { r.network.heal() },
+		"kill":   changesOfPrimary["kill"], "pause": changesOfPrimary["pause"], "cut": changesOfPrimary["cut"],
+		"move": func(r *rig, primary *process) {
+			r.endFaults()
+			changesOfPrimary["move"](r, primary)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startQueueRig(t)
+			primary := r.Primary("q")
+			doors := []*process{r.Gateway, primary}
+			if name == "kill" { // nobody can tell what a dead node has sent
+				doors = doors[:1]
+			}
+			takers := r.hireTakers(doors...)
+			var running sync.WaitGroup
+			var stop atomic.Bool
+			for _, seat := range r.Controllers {
+				seat.Pause()
+			}
+			for _, k := range takers {
+				running.Go(func() { k.run(&stop) })
+			}
+			r.await("all are taking", func() bool { return !slices.ContainsFunc(takers, func(k *taker) bool { return k.replies.Load() == 0 }) })
+			r.network.cutOneWay(r.peers(primary), []string{primary.Name})
+			r.startWorker(r.Gateway, "GET q").reply() // which outlasts every timeout, and every reply that was on its way
+			stop.Store(true)
+			for _, k := range takers {
+				if k.hangsUp {
+					_ = k.Close()
+				}
+			}
+			r.startWorker(r.Gateway, "INCR q").reply()
+
+			end(r, primary)
+			for _, seat := range r.Controllers {
+				seat.Resume()
+			}
+			if name != "outage" {
+				r.Primary("q", primary)
+			}
+			r.undoFaults()
+			running.Wait()
+			r.expect("+OK", "SET", "q", 1)
+			r.await("every take has had its verdict", func() bool { return r.infoField(r.Primary("q"), "block_locks") == 0 })
+			for _, k := range takers {
+				r.audit(k)
+			}
+		})
+	}
+}
+
+func TestQueueGoesOnPastAFrozenGatewayWhichThenDeliversItsJob(t *testing.T) {
+	r := startQueueRig(t)
+	var workers []*worker
+	for i := range 3 {
+		workers = append(workers, r.startWorker(r.Gateway, "BLPOP q 0"))
+		r.awaitWaiters(i + 1)
+	}
+	r.Gateway.Pause()
+	r.expect(":3", "RPUSH", "q", "a", "b", "c")
+	r.expect(`*["b" "c"]`, "LRANGE", "q", 0, -1)
+	r.Gateway.Resume()
+	workers[0].expect(`"a"`)
+	if rest := workers[1].reply() + workers[2].reply(); !strings.Contains(rest, `"b"`) || !strings.Contains(rest, `"c"`) {
+		t.Errorf("the other workers got %s", rest)
+	}
+}
