@@ -35,11 +35,20 @@ func (n *Node) newErrandDesk() *errandDesk {
 	return &errandDesk{node: n, running: map[string]bool{}}
 }
 
-func (n *Node) serveErrands(conn *peer.Conn) error {
-	for desk := n.newErrandDesk(); ; {
+// exchangeOn sends a frame on a link for sweeps, and returns the answer.
+func exchangeOn(conn *peer.Conn, frame []byte) ([]byte, error) {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(errandSilence)), conn.WriteFrame(frame)); err != nil {
+		return nil, err
+	}
+	return conn.ReadFrame()
+}
+
+// serveExchanges is the other end.
+func (n *Node) serveExchanges(conn *peer.Conn, exchange func([]byte) ([]byte, error)) error {
+	for {
 		frame, err := conn.ReadFrame()
 		if err == nil {
-			frame, err = desk.exchange(bytes.Clone(frame)) // the log keeps the payloads
+			frame, err = exchange(bytes.Clone(frame)) // the log keeps the payloads
 		}
 		if err == nil {
 			err = errors.Join(conn.SetDeadline(time.Now().Add(2*errandIdle)), conn.WriteFrame(frame))

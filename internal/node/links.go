@@ -89,7 +89,9 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = n.receiveUsers(conn)
 	case err != nil, purpose == purposeProbe:
 	case purpose == purposeSweep:
-		err = n.serveErrands(conn)
+		err = n.serveExchanges(conn, n.newErrandDesk().exchange)
+	case purpose == purposeSweepDetour:
+		err = n.serveDetour(conn)
 	case purpose == purposeReplicate:
 		n.runLink(from, conn)
 	case purpose == purposeSnapshot:

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -77,18 +76,13 @@ func (n *Node) sendErrands(errands []twophase.Errand) {
 func (n *Node) carryErrands(primary clustermap.Member, queue <-chan twophase.Errand) error {
 	exchange := n.newErrandDesk().exchange
 	if primary != n.self {
-		conn, err := n.dial(n.life, primary, purposeSweep)
+		conn, err := n.dialForSweeps(primary)
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
 		defer context.AfterFunc(n.life, func() { _ = conn.Close() })()
-		exchange = func(steps []byte) ([]byte, error) {
-			if err := errors.Join(conn.SetDeadline(time.Now().Add(errandSilence)), conn.WriteFrame(steps)); err != nil {
-				return nil, err
-			}
-			return conn.ReadFrame()
-		}
+		exchange = func(steps []byte) ([]byte, error) { return exchangeOn(conn, steps) }
 	}
 	for sent := map[string][]twophase.Errand{}; ; {
 		steps := n.gatherErrands(queue, sent)
