@@ -87,7 +87,7 @@ func (e *Engine) crowdsBackup(c *call.Call, p *values.Partition) (crowds bool) {
 
 // shortage returns the reason why there is no room for a call, or "".
 func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
-	if refusal := e.refusesGrowth(c); refusal != "" && (c.MayGrow || onlyStoresItsReply(c) || e.isRunningOut(c) && storesACopy(c, p)) {
+	if refusal := e.refusesGrowth(c); refusal != "" && (needsGrowth(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
 	var rewritten rewrite

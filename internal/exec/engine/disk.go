@@ -7,6 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 const (
@@ -51,10 +52,21 @@ func hasBriefReply(c *call.Call) bool {
 
 // onlyStoresItsReply reports whether a logged call is all reads, as under a request ID. It adds data, and can free none.
 func onlyStoresItsReply(c *call.Call) bool {
-	if c.RequestID == nil || hasBriefReply(c) {
+	if c.RequestID == nil || hasBriefReply(c) || c.Step != nil && c.Step.IsTimed() && len(c.Step.Writers) > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })
+}
+
+// needsGrowth reports whether a full disk refuses a call. A step of a block across slots counts as its whole block would within one slot.
+func needsGrowth(c *call.Call) bool {
+	switch s := c.Step; {
+	case s != nil && s.Kind == twophase.Prepare: // it stores no reply, and without a request ID it fills only scratch keys, for its vote
+		return c.MayGrow && c.RequestID != nil
+	case s != nil && len(s.Writers) > 0:
+		return c.MayGrow
+	}
+	return c.MayGrow || onlyStoresItsReply(c)
 }
 
 // briefReplyBytes is about what a request ID takes by itself.
@@ -62,7 +74,9 @@ const briefReplyBytes = 128
 
 // storesACopy reports whether a call's stored reply may hold data that stays in its key too. A pop only moves it.
 func storesACopy(c *call.Call, p *values.Partition) bool {
-	return c.RequestID != nil && handler.MostCopiedToReply(p, &c.Call) > briefReplyBytes
+	const longestBriefDecision = 1024
+	hasOthersData := c.Step != nil && c.Step.HoldsData && len(c.StepHeader) > longestBriefDecision
+	return c.RequestID != nil && (hasOthersData || handler.MostCopiedToReply(p, &c.Call) > briefReplyBytes)
 }
 
 // isRunningOut reports whether a replica has used up half of the space that it keeps for deleting.

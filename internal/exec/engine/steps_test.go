@@ -439,3 +439,29 @@ func TestShareDoesWhatItVotedAfterTheLimitsHaveChanged(t *testing.T) {
 		n.expect("SISMEMBER cards "+string(member.Bytes), ":0")
 	}
 }
+
+func TestFullDiskAdmitsTheStepsOfABlockThatAddsNothing(t *testing.T) {
+	n := newSteppingNode(t)
+	identity, writers := n.attempt("match", "GET board; DEL wallet").step.Identity, []clustermap.Slot{1}
+	for _, c := range []struct {
+		step     twophase.Step
+		share    string
+		admitted bool
+	}{
+		{twophase.Step{Kind: twophase.Prepare, Identity: identity}, "GET wallet", true},
+		{twophase.Step{Kind: twophase.Prepare}, "SADD scratch 1", true},
+		{twophase.Step{Kind: twophase.Prepare, Identity: identity}, "SADD guild 1", false},
+		{twophase.Step{Kind: twophase.Decide, Identity: identity, Writers: writers}, "GET board", true},
+		{twophase.Step{Kind: twophase.Decide, Identity: identity, Writers: writers}, "SET board 1", false},
+		{twophase.Step{Kind: twophase.Decide, Identity: identity}, "GET board", false},
+	} {
+		c.step.Attempt = attemptNames.Append(nil, requestid.Dating{Time: n.now})
+		prepared := n.prepare(c.step.AppendPayload(nil, n.block(strings.Fields(c.share))))
+		prepared.Backups = &call.Capacity{Growth: -1, Spare: 1 << 20}
+		n.onCore(func() {
+			if admitted := n.engine.Admit(testPartition, prepared, n.now, &call.Reply{}); admitted != c.admitted {
+				t.Errorf("step of kind %d with %s: admitted is %t", c.step.Kind, c.share, admitted)
+			}
+		})
+	}
+}
