@@ -49,7 +49,7 @@ func (a *attempt) revote() (needed bool) {
 	}
 	var lag time.Duration
 	for _, s := range a.shares {
-		if s.span.Suits(a.time) {
+		if s.span.Suits(a.time) && !s.needsTime {
 			continue
 		}
 		if s.isStale, needed = true, true; s.knowsTime { // no key expires before its own partition's time says so

@@ -69,7 +69,7 @@ func (a *attempt) prepare(s *share, wait bool) {
 		a.refusal = s.withCure(errorReply(twophase.ErrShareTooLarge))
 		return
 	}
-	s.isStale, s.mayHoldLock, s.knowsTime = false, true, a.time != 0
+	s.isStale, s.mayHoldLock, s.knowsTime, s.needsTime = false, true, a.time != 0, false
 	s.rounds++
 	a.votesDue++
 	a.host.Send(m)
@@ -88,7 +88,14 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	case twophase.Agreed, twophase.Failed:
 		a.count(s, vote)
 	case twophase.Refused:
-		a.noteRefusal(s.withCure(vote.Reply))
+		if s.mayLackKey(vote) {
+			a.span = a.span.Meet(twophase.Span{From: vote.Span.From})
+			s.needsTime = true
+		} else {
+			a.noteRefusal(s.withCure(vote.Reply))
+		}
+	case twophase.LacksKey:
+		a.addUnnamed(s, vote.Reply)
 	case twophase.Hot:
 		a.meetHotBoard(s, vote.Reply)
 	case twophase.Locked, twophase.Ended:
@@ -124,7 +131,9 @@ func (a *attempt) count(s *share, vote twophase.Answer) {
 	case vote.Outcome == twophase.Agreed:
 		calls := s.calls
 		for reply := range vote.Replies() {
-			a.calls[calls[0]].reply, calls = reply, calls[1:]
+			if len(calls) > 0 { // or it is that for the unnamed keys
+				a.calls[calls[0]].reply, calls = reply, calls[1:]
+			}
 		}
 	case vote.FailedAt == twophase.AtGuard:
 		s.failure, s.failedAt = vote.Reply, twophase.AtGuard

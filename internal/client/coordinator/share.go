@@ -76,9 +76,9 @@ type share struct {
 	rounds      int
 	mayHoldLock bool
 	voteBytes   int
-	// span is that of the latest vote, and knowsTime says that its Prepare had the block's time.
-	span      twophase.Span
-	knowsTime bool
+	// span is that of the latest vote, and knowsTime says that its Prepare had the block's time. needsTime says that it must.
+	span                 twophase.Span
+	knowsTime, needsTime bool
 	// failure is that vote's reply if it has Failed, at the call failedAt or at a guard.
 	failure  []byte
 	failedAt int
@@ -179,6 +179,9 @@ func (s *share) encode(block *command.Block) error {
 		if err := block.Add(cmd); err != nil {
 			return err
 		}
+	}
+	if keys := s.attempt.unnamed[s.slot]; len(keys) > 0 && !s.isDeferred {
+		return block.Add(*holding(keys...))
 	}
 	return nil
 }

@@ -101,6 +101,8 @@ type Transaction struct {
 
 	contention
 	timing
+	// unnamed has the keys that its scripts within one slot have used without declaring them.
+	unnamed map[clustermap.Slot][][]byte
 	// line is set while the transaction waits in one, or rides in its convoy. goesAlone says that such a convoy has failed.
 	line      *line
 	goesAlone bool

@@ -51,6 +51,8 @@ type task struct {
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span
+	// lackingKey is where it has metLock.
+	lackingKey []byte
 	// remembered says that it has begun to record its request ID, which no rollback undoes.
 	remembered bool
 	// spilled, if set, has the reply in place of the output.

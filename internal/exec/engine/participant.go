@@ -3,9 +3,11 @@ package engine
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -117,6 +119,9 @@ func (x *execution) runShare(lock *twophase.Lock, replyBytes int) twophase.Outco
 	})
 	x.overGrant = false
 	switch {
+	case x.metLock && x.call.Step != nil && x.call.Step.IsTimed() && runsScript(x.call):
+		x.out.Body = append(x.out.Body[:0], x.lackingKey...)
+		return twophase.LacksKey
 	case x.metLock:
 		x.refuse(string(errUnnamedKey))
 	case x.tx.ExceedsDiskLimit():
@@ -127,6 +132,10 @@ func (x *execution) runShare(lock *twophase.Lock, replyBytes int) twophase.Outco
 		return twophase.Agreed
 	}
 	return twophase.Refused
+}
+
+func runsScript(c *call.Call) bool {
+	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) })
 }
 
 func (x *execution) finishShare() error {

@@ -223,7 +223,7 @@ func (s *BlockStats) count(outcome twophase.Outcome) {
 // as if it had exceeded the grant, so that the primary holds it again with all that is behind it.
 func (x *execution) meetLock(key []byte) {
 	x.out.Discard()
-	x.metLock = true
+	x.metLock, x.lackingKey = true, key
 	if x.logged {
 		x.tx.RollBack()
 	}

@@ -73,10 +73,12 @@ func testScriptSeesOnlyFinalVersions(t *testing.T, u *user) {
 	}
 }
 
-// Only a pivot that is not locked may use a key that the block does not name.
+// Only a pivot that is not locked may follow a pattern.
 func testScriptLeavesThePivotUnlocked(t *testing.T, u *user) {
-	got := u.last(inBlock("EVAL return(redis.call('incr','{carol}undeclared')) 1 carol", "EVAL return(#redis.call('time')) 2 alice bob")...)
-	if want := "*[:1 :2]"; got.String() != want {
+	u.script("RPUSH {carol}list 1 => :1")
+	got := u.last(inBlock("EVAL return(redis.call('incr','{carol}undeclared')) 1 carol", "SORT {carol}list BY {carol}*",
+		"EVAL return(#redis.call('time')) 2 alice bob")...)
+	if want := `*[:1 *["1"] :2]`; got.String() != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -128,4 +130,15 @@ func testCureOfAShareThatIsAlwaysLocked(t *testing.T, u *user) {
 		}
 	}
 	u.script("DBSIZE => :1")
+}
+
+func testScriptInAShareUsesUndeclaredKeys(t *testing.T, u *user) {
+	const enqueue = "EVAL redis.call('set',KEYS[1]..redis.call('incr',KEYS[1]),'job')return(redis.call('rpush',KEYS[1]..'list',1)) 1 "
+	for i, last := range []string{"EXISTS {b}1", "COPY {b}list copy"} {
+		got := u.last(inBlock(enqueue+"{a}", enqueue+"{b}", last)...).String()
+		if want := fmt.Sprintf("*[:%d :%[1]d :1]", i+1); got != want {
+			t.Errorf("with %s: got %s, want %s", last, got, want)
+		}
+	}
+	u.script("EXISTS {a}1 {a}2 {b}1 {b}2 => :4", "LLEN copy => :2")
 }

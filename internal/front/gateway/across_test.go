@@ -105,6 +105,7 @@ func TestAcrossSlots(t *testing.T) {
 		"final versions":             testScriptSeesOnlyFinalVersions,
 		"commands without a key":     testScriptLeavesThePivotUnlocked,
 		"versions in a share":        testScriptInAShareSeesOnlyFinalVersions,
+		"undeclared keys":            testScriptInAShareUsesUndeclaredKeys,
 		"publish":                    testShareThatOnlyPublishes,
 		"contended pivot":            testContendedPivotKeepsItsRights,
 	} {

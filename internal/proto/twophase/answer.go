@@ -31,9 +31,11 @@ const (
 	Done
 	// Mistimed is Aborted for a Decide whose share has no instant in common with its Span.
 	Mistimed
+	// LacksKey is the vote of a timed Prepare whose script has come to a key that the share does not name. The reply is that key.
+	LacksKey
 )
 
-var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed"}
+var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed", "lacks a key"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
