@@ -34,6 +34,14 @@ A block in which nothing is about to expire, and whose locked slots don't read t
 | `TTL`, `PTTL` or `TIME`, if the slots don't answer within one millisecond | Another attempt, which locks the pivot too. A block that only reads then takes locks |
 | Something expires while it runs | The same |
 
+Mean milliseconds for a block on three slots, in three alternating runs of 40. Both gateways used the same three nodes of this build, on a crowded machine, so the noise is as large as the differences.
+
+| block | gateway of c65b260 | this one |
+| --- | --- | --- |
+| Three `SET` | 5.7, 4.6, 4.8 | 4.5, 4.7, 5.9 |
+| Three `SET ... EX` | 4.4, 4.5, 4.0 | 4.2, 5.0, 6.1 |
+| `GET` and two `PTTL` | 2.6, 3.3, 3.2 | 3.3, 4.5, 13.1 |
+
 ## What remains
 
 - A pivot that can't be locked may act as of the votes' time, if it holds only keys that exist and are no hashes. Otherwise a block with an expiry inside every attempt gets `TRYAGAIN`.
