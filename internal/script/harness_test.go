@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
@@ -55,6 +56,10 @@ func (h *host) Compute(_ int, work func()) { work() }
 
 // run returns a script's reply in RESP3, or its refusal, or the host's panic.
 func (h *host) run(source string) (wire string, cause any) {
+	return runAt(h, clustermap.NewestLevel, source)
+}
+
+func runAt(h script.Host, _ clustermap.Level, source string) (wire string, cause any) {
 	defer func() { cause = recover() }()
 	program, failure := script.Compile(source)
 	if failure == "" {

@@ -66,13 +66,13 @@ func (g generator) expand(form string, depth int) string {
 }
 
 // randomScripts reads a grammar whose lines have a symbol and some of its forms, with " | " between those.
-func randomScripts(t *testing.T, file string, depth int) (scripts []string) {
-	g := generator{rand.New(rand.NewPCG(*seedFlag, 0)), map[string][]string{}}
+func randomScripts(t *testing.T, file string, depth int, seed uint64, count int) (scripts []string) {
+	g := generator{rand.New(rand.NewPCG(seed, 0)), map[string][]string{}}
 	for _, line := range scriptsIn(t, file) {
 		name, forms, _ := strings.Cut(line, " ")
 		g.grammar[name] = append(g.grammar[name], strings.Split(forms, " | ")...)
 	}
-	for range *countFlag {
+	for range count {
 		scripts = append(scripts, strings.ReplaceAll(g.expand("<SCRIPT>", depth), "∅", ""))
 	}
 	return scripts
@@ -82,7 +82,7 @@ func TestRandomScriptsMatchValkey(t *testing.T) {
 	t.Parallel()
 	for _, file := range []string{"grammar_language.txt", "grammar_libraries.txt"} {
 		for _, depth := range []int{4, 6} {
-			t.Run(fmt.Sprint(file, "/", depth), func(t *testing.T) { compare(t, randomScripts(t, file, depth)) })
+			t.Run(fmt.Sprint(file, "/", depth), func(t *testing.T) { compare(t, randomScripts(t, file, depth, *seedFlag, *countFlag)) })
 		}
 	}
 }
