@@ -88,6 +88,7 @@ func (m *machine) parseCommand() (refusal string) {
 }
 
 func (m *machine) gatherWords() (refusal string) {
+	clear(m.words)
 	m.words, m.wordBytes = m.words[:0], m.wordBytes[:0]
 	for i := range m.L.GetTop() {
 		m.spend(2)

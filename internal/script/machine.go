@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"slices"
 
 	lua "github.com/yuin/gopher-lua"
 
@@ -130,6 +131,10 @@ const keptBytes = 16 << 10
 
 func (m *machine) end() {
 	m.stopCoroutines()
+	m.idleThreads = slices.Delete(m.idleThreads, min(len(m.idleThreads), maxIdleThreads), len(m.idleThreads))
+	if m.charged > leastGarbage { // their returned frames may hold that much
+		m.main, m.idleThreads = nil, nil
+	}
 	for _, t := range [...]*table{m.keys, m.args} {
 		*t = table{handle: t.handle, array: emptied(t.array, keptBytes/slotBytes)}
 	}

@@ -176,6 +176,7 @@ type census struct {
 // takeCensus must be called from a builtin that holds nothing but its arguments.
 func (m *machine) takeCensus() {
 	m.captured = slices.DeleteFunc(m.captured, (*lua.Upvalue).IsClosed)
+	m.releaseUnreachable()
 	c := census{machine: m, total: m.pinned + m.lasting + m.deepest*threadBytes, seen: map[unsafe.Pointer]struct{}{}}
 	c.add(m.keys.value())
 	c.add(m.args.value())

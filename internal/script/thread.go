@@ -26,7 +26,8 @@ const (
 	threadBytes, threadCost = 256 << 10, 1000
 	mainThreadBytes         = 2 << 20
 	maxNesting              = 200
-	maxIdleThreads          = 2
+	// maxIdleThreads outlive a run.
+	maxIdleThreads = 2
 )
 
 // stackBottom is in the first slot of every thread.
@@ -39,6 +40,7 @@ func (m *machine) newThread(size threadSize) *lua.LState {
 	}
 	thread, _ := m.root.NewThread()
 	thread.SetContext(m)
+	shrinkNumberBlocks(thread)
 	thread.Panic = func(l *lua.LState) {
 		m.raise(text(machineErrors.Replace(l.Get(-1).String())))
 	}
@@ -103,7 +105,7 @@ func (m *machine) callOn(thread *lua.LState, argumentCount int) *failure {
 	failed := m.attempt(func() { thread.Call(argumentCount, lua.MultRet) })
 	if failed != nil {
 		m.spend(threadCost + innerThread.frames*m.drag)
-		// Closures that outlive the thread must not hold on to its stack. Raising an error frees them from it.
+		// Closures that outlive the thread must take their variables off its stack. Raising an error has them do so.
 		thread.Panic = func(*lua.LState) {}
 		thread.Error(text(""), 0)
 	}
@@ -149,14 +151,13 @@ func (m *machine) protect(count int) (results int, failed *failure) {
 	failed = m.callOn(thread, count)
 	m.leave()
 	if failed != nil {
+		discard(thread)
 		return 0, failed
 	}
 	results = thread.GetTop()
 	m.L.Push(lua.LTrue)
 	thread.XMoveTo(m.L, results-1)
-	if len(m.idleThreads) < maxIdleThreads {
-		m.idleThreads = append(m.idleThreads, thread)
-	}
+	m.idleThreads = append(m.idleThreads, thread) // which m.deepest pays for
 	return results, nil
 }
 
