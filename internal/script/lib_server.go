@@ -79,7 +79,7 @@ func (m *machine) parseCommand() (refusal string) {
 		return "ERR Wrong number of args calling command from script"
 	case !spec.RunsInScripts() || len(m.command.Args) != len(m.words):
 		return "ERR This Valkey command is not allowed from script"
-	case m.readOnly && spec.Is(command.Write):
+	case spec.Is(m.forbidden):
 		return "ERR Write commands are not allowed from read-only scripts."
 	case err != nil && !errors.Is(err, command.ErrCrossSlot): // slots are the host's concern
 		return err.Error()

@@ -45,14 +45,16 @@ type session struct {
 	threads []*lua.LState
 	host    Host
 	// inHost says that a panic is the host's.
-	inHost         bool
-	program        *Program
-	input          [2][][]byte // KEYS and ARGV
-	readOnly, logs bool
-	guard          guard
-	protocol       resp.Protocol
-	random         rand48
-	json           jsonSettings
+	inHost  bool
+	program *Program
+	input   [2][][]byte // KEYS and ARGV
+	// forbidden marks the commands that a read-only script is refused.
+	forbidden command.Flags
+	logs      bool
+	guard     guard
+	protocol  resp.Protocol
+	random    rand48
+	json      jsonSettings
 	// builtin names the library function that was entered last.
 	builtin string
 	// nesting counts the calls of Lua from Go that are under way.
@@ -82,7 +84,7 @@ func (m *machine) begin(host Host, p *Program, request *Request) {
 	}
 	m.L, m.threads = m.main, append(m.threads, m.main)
 	m.host, m.program, m.protocol = host, p, resp.RESP2
-	m.readOnly, m.logs = request.ReadOnly || p.readOnly, request.Logs
+	m.forbidden, m.logs = p.forbidden(request), request.Logs
 	m.guard = guard{encoded: request.Restrictions, onDenial: request.OnDenial}
 	m.meter, m.json = freshMeter, defaultJSON
 	m.random.seed(int32(request.Seed>>32 ^ request.Seed*0x9e3779b1))

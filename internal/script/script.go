@@ -31,11 +31,24 @@ type Request struct {
 	// Seed settles math.random.
 	Seed     uint64
 	ReadOnly bool
+	// ReadsMayPublish lets a read-only script publish, as those of entries below level 5 could.
+	ReadsMayPublish bool
 	// Logs lets redis.log write to the process's log.
 	Logs bool
 	// Restrictions are those of the command. OnDenial, unless nil, is told of what they refuse, if Logs is set.
 	Restrictions []byte
 	OnDenial     func(*acl.Denial)
+}
+
+// forbidden counts a message as a write, since a read may be run twice, or dropped with its block.
+func (p *Program) forbidden(request *Request) command.Flags {
+	switch {
+	case !request.ReadOnly && !p.readOnly:
+		return 0
+	case request.ReadsMayPublish:
+		return command.Write
+	}
+	return command.Write | command.Publishes
 }
 
 var idleMachines = sync.Pool{New: func() any { return newMachine() }}

@@ -46,6 +46,7 @@ func (x *execution) runScript(cmd *command.Command) {
 	h := &x.scriptHost
 	h.x, h.outer = x, cmd
 	h.request = script.Request{Seed: x.scope.Seed, ReadOnly: !cmd.Spec.Is(command.Write), Logs: x.reply != nil}
+	h.request.ReadsMayPublish = x.call.Writes && x.scope.Level() < clustermap.Level5
 	h.request.Keys, h.request.Args = cmd.ScriptInput()
 	h.request.Restrictions, h.request.OnDenial = cmd.Restrictions(), x.OnDenial
 	defer func() { *h = scriptHost{replies: buffers.Reuse(h.replies, maxIdleReplyBytes)} }()
