@@ -160,12 +160,19 @@ func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
 		}
 		u.send(pops...)
 		for _, pop := range pops {
-			if got := u.read(); len(got.Elements) != count {
-				if slices.ContainsFunc(keys, func(key string) bool { return cluster.Primary(key) != node }) {
-					t.Skip("the machine is so busy that a partition has failed over")
-				}
-				t.Errorf("at %s, %s returned %.100s", name, pop, got)
+			got := u.read()
+			if len(got.Elements) == count {
+				continue
 			}
+			// A busy machine may move a partition. Its node then redirects the pop, which must have taken nothing.
+			if address == gateway || !strings.HasPrefix(got.Text(), "MOVED") {
+				t.Fatalf("at %s, %s returned %.100s", name, pop, got)
+			}
+			defer func() {
+				if pusher.send(pop); len(pusher.read().Elements) != count {
+					t.Errorf("%s was redirected, and its elements are gone", pop)
+				}
+			}()
 		}
 	}
 }

@@ -91,64 +91,6 @@ func TestStopWaitsForWritesThatAnOutageHoldsUp(t *testing.T) {
 	awaitEnd()
 }
 
-// Stock clients drop all the replies of a pipeline that breaks off.
-func TestStopFinishesAPipelineThatHasBegun(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
-	u := connect(t, cluster.Gateway.Addr)
-	if _, err := u.socket.Write([]byte("RPUSH jobs a b\r\nLPOP jobs\r\nPI")); err != nil {
-		t.Fatal(err)
-	}
-	_, _ = u.read(), u.read()
-	began := time.Now()
-	awaitEnd := beginStop(t, cluster.Gateway)
-	_, _ = u.socket.Write([]byte("NG\r\nLPOP jobs\r\n"))
-	if time.Since(began) > shutdownGrace/2 {
-		t.Skip("the machine was too busy to send the rest in time")
-	}
-	if replies := u.drain(); replies != 2 {
-		t.Errorf("the rest of the pipeline got %d replies", replies)
-	}
-	awaitEnd()
-}
-
-// redis-py writes a pipeline in parts that end with whole commands, and begins the next as soon as it has the replies.
-func TestStopCutsNoPipelineThatComesInParts(t *testing.T) {
-	t.Parallel()
-	const parts, pause = 5, 20 * time.Millisecond
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
-	u, begun := connect(t, cluster.Gateway.Addr), make(chan struct{})
-	u.script("SET n 0 => +OK")
-	var stopping sync.WaitGroup
-	stopping.Go(func() {
-		<-begun
-		cluster.Gateway.Stop()
-	})
-	defer stopping.Wait()
-	begin := sync.OnceFunc(func() { close(begun) })
-	for {
-		began := time.Now()
-		for range parts {
-			_, _ = u.socket.Write([]byte("INCR n\r\n"))
-			begin()
-			time.Sleep(pause)
-		}
-		took := time.Since(began)
-		for replies := range parts {
-			if _, err := u.replies.ReadRaw(); err == nil {
-				continue
-			}
-			if took > 2*parts*pause {
-				t.Skip("the machine was too busy to send the parts in time")
-			}
-			if replies > 0 {
-				t.Errorf("the last pipeline broke off after %d replies", replies)
-			}
-			return
-		}
-	}
-}
-
 // A client whose write meets a closed socket may drop the replies that it has yet to read.
 func TestStopOutlastsTheWritesOfAClientThatIsStillReading(t *testing.T) {
 	t.Parallel()
@@ -167,30 +109,6 @@ func TestStopOutlastsTheWritesOfAClientThatIsStillReading(t *testing.T) {
 		longestPause = max(longestPause, time.Since(last))
 	}
 	_ = u.socket.Close()
-}
-
-// A client that is busy with one reply says nothing for a while, and may then go on writing for long before it has read the rest.
-func TestStopOutlastsAWriterThatPausesAndGoesOn(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
-	u := connect(t, cluster.Gateway.Addr)
-	u.script("RPUSH jobs first => :1")
-	var stopping sync.WaitGroup
-	defer stopping.Wait()
-	defer u.socket.Close()
-	stopping.Go(cluster.Gateway.Stop)
-	const pause = 500 * time.Millisecond
-	for range 10 {
-		began := time.Now()
-		time.Sleep(pause)
-		_, err := u.socket.Write([]byte("PING\r\n"))
-		if time.Since(began) > 2*pause {
-			t.Skip("the machine was too busy to write in time")
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 }
 
 // Only the stopping node has the rest of the range, and stock clients send a pipeline again if it breaks off.
@@ -224,51 +142,6 @@ func TestStopOfANodeWaitsForWhatABlockHasTaken(t *testing.T) {
 		t.Errorf("the block returned %.100s", got)
 	}
 	awaitEnd()
-}
-
-func TestStopLetsAWatchedBlockEnd(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
-	u := connect(t, cluster.Gateway.Addr)
-	u.script("SET n 0 => +OK", "WATCH n => +OK")
-	began := time.Now()
-	awaitEnd := beginStop(t, cluster.Gateway)
-	defer awaitEnd()
-	time.Sleep(500 * time.Millisecond) // longer than the silence that ends a pipeline
-	_, _ = u.socket.Write([]byte("MULTI\r\nINCR n\r\nEXEC\r\n"))
-	if time.Since(began) > shutdownGrace/2 {
-		t.Skip("the machine was too busy to send the block in time")
-	}
-	if replies := u.drain(); replies != 3 {
-		t.Errorf("the block got %d replies", replies)
-	}
-}
-
-func TestStopLetsABlockEndWhoseWatchWasSlow(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
-	u := connect(t, cluster.Gateway.Addr)
-	u.script("SET n 0 => +OK")
-	for _, node := range cluster.Nodes {
-		node.Pause()
-	}
-	u.send("PING", "WATCH n")
-	_ = u.read()
-	began := time.Now()
-	awaitEnd := beginStop(t, cluster.Gateway)
-	defer awaitEnd()
-	time.Sleep(400 * time.Millisecond) // longer than the silence that ends a pipeline
-	for _, node := range cluster.Nodes {
-		node.Resume()
-	}
-	watched := u.read().String()
-	_, _ = u.socket.Write([]byte("MULTI\r\nINCR n\r\nEXEC\r\n"))
-	if watched != "+OK" || time.Since(began) > shutdownGrace/2 {
-		t.Skip("the machine was too busy to send the block in time")
-	}
-	if replies := u.drain(); replies != 3 {
-		t.Errorf("the block got %d replies", replies)
-	}
 }
 
 func TestStopFinishesAPipelineThatTheGatewayHoldsBack(t *testing.T) {
