@@ -117,6 +117,25 @@ func (b *blockingPop) popNext(ctx context.Context, sources []source) (Reply, err
 	if err != nil {
 		return nil, err
 	}
+	// The same block may have filled an earlier key. In the same slot, it may not have been applied yet.
+	var earlier []source
+	for i := range sources {
+		if &sources[i] == from && !b.Spec.Is(command.ReadsStreams) {
+			earlier = sources[:i]
+		}
+	}
+	stocked, err := b.stocked(ctx, earlier)
+	if err != nil {
+		return nil, err
+	}
+	for i := range earlier {
+		if stocked[i] == nil && !command.SameSlot(earlier[i].key(), from.key()) {
+			continue
+		}
+		if reply, err := b.popFrom(ctx, &earlier[i]); !errors.Is(err, errNothingYet) {
+			return reply, err
+		}
+	}
 	return b.popFrom(ctx, from)
 }
 

@@ -150,14 +150,14 @@ func (g *gateway) clients(yield func(*driver.Client) bool) {
 	}
 }
 
-// socketsOfShard returns how many connections one loop may need: in each protocol, three to each node and one for news.
+// socketsOfShard returns how many connections one loop may need: in each protocol, three to each node, and one more to each and one besides for news.
 func (g *gateway) socketsOfShard() int {
 	const protocols = 2
 	nodes := 0
 	for c := range g.clients {
 		nodes = max(nodes, c.Nodes())
 	}
-	return protocols * (3*nodes + 1)
+	return protocols * (4*nodes + 1)
 }
 
 func (g *gateway) closeClients() {

@@ -115,12 +115,12 @@ func TestFailedWatchSparesTheConnectionsNextUser(t *testing.T) {
 
 func TestSocketsAreKeptForEveryNode(t *testing.T) {
 	t.Parallel()
-	const sockets, loops = 100, 4
+	const sockets, loops = 200, 4
 	cluster := testcluster.Start(t, testcluster.Options{})
 	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{Loops: loops}, Sockets: sockets}))
 	u.script("SET k v => +OK")
 	u.send("INFO clients")
-	want := fmt.Sprintf("maxclients:%d\r", sockets-loops*2*(3*len(cluster.Seeds())+1))
+	want := fmt.Sprintf("maxclients:%d\r", sockets-loops*2*(4*len(cluster.Seeds())+1))
 	if info := u.read().Text(); !strings.Contains(info, want) {
 		t.Errorf("INFO lacks %q:\n%s", want, info)
 	}

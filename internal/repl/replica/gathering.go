@@ -17,10 +17,10 @@ const gatheringTime = 600 * time.Millisecond
 // returningAge tells a waiter that has lost a round. Tallow's own client gives a first round no such age.
 const returningAge = 2 * call.MostFirstAge
 
-// hasJustTakenOver reports whether the replica has served for less than some time. A partition's first primary has taken over from nobody.
+// hasJustTakenOver reports whether the replica has served for less than some time, since a change of primary or an outage.
 func (r *replica) hasJustTakenOver(within time.Duration) bool {
 	l := r.lead
-	return l != nil && l.marker > 1 && (l.servesSince == 0 || r.host.now-l.servesSince < within)
+	return l != nil && (l.marker > 1 || l.hasDismissed) && (l.servesSince == 0 || r.host.now-l.servesSince < within)
 }
 
 func (a *admission) hasGathered() bool { return a.waiters != nil && len(a.waiters.gathered) > 0 }

@@ -63,3 +63,13 @@ func TestWaitersThatComeBackToAnElementAreServedByAgeAndDelayNoNewOne(t *testing
 	p.expectEnded(t)
 	p.expectEnded(t, old, young, p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: call.MostFirstAge}))
 }
+
+func TestPrimaryThatHasSentItsWaitersAwayGathersThemAgain(t *testing.T) {
+	p := newSuccessor()
+	dismissed := p.pop("BLPOP q 0", new(call.Wait))
+	p.r.host.now, p.backup.counts = time.Minute, false
+	p.r.admission.sweepWaiters()
+	p.backup.counts = true
+	p.pop("BLPOP q 0", new(call.Wait))
+	p.expectEnded(t, dismissed)
+}

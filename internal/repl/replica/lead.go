@@ -19,8 +19,9 @@ type leader struct {
 	// marker is the epoch's first entry. Once it is applied, so is every write that
 	// an earlier primary acknowledged.
 	marker clustermap.Seq
-	// servesSince is when it first took requests, or zero until then.
-	servesSince time.Duration
+	// servesSince is when it first took requests, or zero until then. It starts anew if it hasDismissed its waiters for want of backups.
+	servesSince  time.Duration
+	hasDismissed bool
 	// settings are the last that it has logged.
 	settings clustermap.Settings
 	// sortedSetBytes is what the partition's smallest replica can hold.
@@ -162,7 +163,7 @@ func (r *replica) durable(quorum int, counts func(*follower) bool) clustermap.Se
 
 func (r *replica) stepLeader() {
 	l := r.lead
-	if l.servesSince == 0 && r.serving() {
+	if l.servesSince == 0 && r.serving() && r.hasWorkingQuorum() {
 		l.servesSince = r.host.now
 	}
 	if l.settings != r.wantedSettings() && !l.handover.draining {

@@ -336,6 +336,7 @@ func (a *admission) sweepWaiters() {
 		a.waiters = nil
 		r.host.Machine.ReportChanges(r.id, nil)
 	case r.lead != nil && !r.hasWorkingQuorum():
+		r.lead.servesSince, r.lead.hasDismissed = 0, true
 		for _, w := range ws.asleep() {
 			r.host.finish(w.Request, call.Unavailable)
 		}

@@ -197,6 +197,17 @@ func TestBlockingAcrossSlots(t *testing.T) {
 	mover.expect(`"4"`).send("LRANGE b 0 -1", "EXISTS a").expect(`*["4"]`, ":0")
 }
 
+func TestWaiterAcrossSlotsPrefersItsEarlierKeys(t *testing.T) {
+	cluster := startCluster(t)
+	for _, normal := range slices.Repeat([]string{"b", "{a}c"}, 3) {
+		waiter := connect(t, cluster.Gateway).send("BLPOP a b {a}c 0")
+		awaitWaiters(t, cluster, 3)
+		connect(t, cluster.Gateway).send("MULTI", once("RPUSH "+normal+" normal"), "RPUSH a urgent", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "*[:1 :1]")
+		waiter.expect(`*["a" "urgent"]`).send(once("DEL " + normal)).expect(":1")
+		awaitWaiters(t, cluster, 0)
+	}
+}
+
 func TestWaitersKeepTheirOrderThroughAMoveAndAFailover(t *testing.T) {
 	cluster := startCluster(t)
 	var waiters []*plain
