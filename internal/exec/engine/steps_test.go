@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // An attempt sends steps to a node, whose one partition has all slots.
@@ -464,4 +465,20 @@ func TestFullDiskAdmitsTheStepsOfABlockThatAddsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This is the share of a union across slots, in a block that also deletes.
+func TestOpenBugFullDiskRefusesScratchKeysBesideADelete(t *testing.T) {
+	n := newSteppingNode(t)
+	step := n.attempt("match", "SUNION {p}guild; DEL wallet").step
+	step.Kind = twophase.Prepare
+	prepared := n.prepare(step.AppendPayload(nil, n.block(splitBlock("SADD {p}scratch 1; SUNION {p}guild {p}scratch; DEL {p}scratch")...)))
+	prepared.Backups = &call.Capacity{Growth: -1, Spare: 1 << 20}
+	var symptom error
+	n.onCore(func() {
+		if reply := new(call.Reply); !n.engine.Admit(testPartition, prepared, n.now, reply) {
+			symptom = command.Error(resp.ErrorMessage(reply.Body))
+		}
+	})
+	knownbug.Expect(t, "U9", symptom)
 }
