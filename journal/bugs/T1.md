@@ -12,4 +12,4 @@ I weighed a way that needs no level: finish the draft, and move it with a second
 
 **Cost.** Below level 5 the command refuses to overwrite a live key with a value that expires. `--prefix` still works there.
 
-**Tests.** `TestKeyWhoseOldValueExpiresAtTheQuestionIsKept`.
+**Tests.** `TestKeyWhoseOldValueExpiresAtTheQuestionIsKept`, `TestExpiringValueReplacesNoKeyBelowLevel5`.

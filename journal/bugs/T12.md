@@ -8,6 +8,6 @@
 
 **Fix.** If that is refused, the key's block takes the stream's length and last ID, and the entries up to there follow in pages. Entries never change, so the right number of them is the stream of that instant, however many are added meanwhile.
 
-**Cost.** Deletions among the unread entries start the key again, and fail the export the fifth time. `--jsonl` would not notice a stream that is replaced between two pages by one with the same last ID and as many entries left. `--to` does, by its version.
+**Cost.** Deletions among the unread entries start the key again, and fail the export the fifth time. `--jsonl` would not notice a stream that is replaced between two pages by one with the same last entry and as many entries left. `--to` does, by its version.
 
 **Tests.** `TestExportOfAStreamThatNoReplyHolds`.

@@ -19,11 +19,12 @@ import (
 // keepChecking gives each check a small share of the time, so that those of a large archive come less often.
 func (a *archiver) keepChecking(ctx context.Context) error {
 	checks, ctx := errgroup.WithContext(ctx)
-	repeat := func(check func(context.Context) error, rest time.Duration) {
+	repeat := func(check func(context.Context) error, rest int64) {
 		checks.Go(func() error {
 			for {
 				began := time.Now()
-				if err := check(ctx); err != nil || !sleep(ctx, min(max(rest*time.Since(began), cutInterval), rest*longestCheck)) {
+				err := check(ctx)
+				if took := min(time.Since(began), longestCheck); err != nil || !sleep(ctx, max(time.Duration(rest)*took, cutInterval)) {
 					return err
 				}
 			}

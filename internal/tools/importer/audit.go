@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/data/values"
 )
 
 // An audit compares every key while the source is being written to, so that the cutover need not.
@@ -24,6 +27,13 @@ type audit struct {
 	scanned      bool
 	// together holds the keys that share the next round, and alone those that get their own, the last first.
 	together, alone []*sourceKey
+	// expiries has the round's questions about hashes' fields.
+	expiries map[*sourceKey]fieldQuestion
+}
+
+type fieldQuestion struct {
+	fields []string
+	answer *redis.IntSliceCmd
 }
 
 // errDiffers is the end of an import: something was replayed wrongly, or a client writes to Tallow.
@@ -103,6 +113,9 @@ func (a *audit) read(ctx context.Context) (keys []*sourceKey, err error) {
 	for _, key := range wanted {
 		asked = append(asked, answers{key, key.askPage(ctx, pipe, key.nextRead()), pipe.Do(ctx, key.kind.length, key.name), pipe.Do(ctx, "PEXPIRETIME", key.name)})
 	}
+	if err := a.askFieldExpiries(ctx, server, pipe, wanted); err != nil {
+		return nil, err
+	}
 	state := pipe.Info(ctx, "server", "replication")
 	_, _ = pipe.Exec(ctx) // each answer carries its own error
 	info := parseInfo(state.Val())
@@ -129,6 +142,45 @@ func (a *audit) read(ctx context.Context) (keys []*sourceKey, err error) {
 		}
 	}
 	return keys, nil
+}
+
+// askFieldExpiries adds to a round the expiries of the fields on each hash's next page. It reads those pages ahead for their names.
+func (a *audit) askFieldExpiries(ctx context.Context, server *redis.Client, round redis.Pipeliner, keys []*sourceKey) error {
+	a.expiries = map[*sourceKey]fieldQuestion{}
+	pipe, reads := server.Pipeline(), map[*sourceKey]*pageRead{}
+	for _, key := range keys {
+		if ahead := *key; key.fieldsMayExpire() || key.kind.Type == values.TypeHash && a.holds.fields[key.name] != nil {
+			reads[key] = ahead.askPage(ctx, pipe, ahead.nextRead())
+		}
+	}
+	_, _ = pipe.Exec(ctx) // each answer carries its own error
+	for key, read := range reads {
+		page, err := read.result()
+		if err != nil && !errors.Is(err, errVanished) && !errors.Is(err, errLongPage) { // the round meets those too
+			return err
+		}
+		if scan := appendStrings(nil, page); len(scan) > 1 {
+			fields := fieldsOf(scan[1:])
+			a.expiries[key] = fieldQuestion{fields, round.HPExpireTime(ctx, key.name, fields...)}
+		}
+	}
+	return nil
+}
+
+// sameFieldExpiries passes over fields that have expired at the source, which Tallow keeps until it is told.
+func (a *audit) sameFieldExpiries(ctx context.Context, key *sourceKey) (bool, error) {
+	question, asked := a.expiries[key]
+	if !asked {
+		return true, nil
+	}
+	wanted, err := question.answer.Result()
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", errUnread, err)
+	}
+	held, err := numbers(a.do(ctx, askFieldExpiries(key.name, question.fields)))
+	return slices.EqualFunc(held, wanted, func(held, want int64) bool {
+		return want == absentExpiry || a.source.deadlines.same(deadlineOf(held), deadlineOf(want))
+	}), err
 }
 
 func (a *audit) scan(ctx context.Context, server *redis.Client) error {
@@ -165,6 +217,9 @@ func (a *audit) check(ctx context.Context, key *sourceKey) error {
 	}
 	if same {
 		same, err = a.comparePiece(ctx, key, key.name, key.page, key.read-count)
+	}
+	if same && err == nil {
+		same, err = a.sameFieldExpiries(ctx, key)
 	}
 	if a.compared.Add(int64(len(key.page) / key.kind.width())); err == nil && !same {
 		return errDiffers

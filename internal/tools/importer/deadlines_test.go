@@ -130,3 +130,15 @@ func TestFollowTheLatestExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowComparesFieldExpiriesBeforeTheCutover(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, words("HSETEX h PXAT 9000000000000 FIELDS 1 banned 1"))
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	r := startRelay(t, source.Options().Addr, func([]byte) {})
+	r.edit.Store(func(reply []byte, _ io.Writer) { // the snapshot has that moment in binary
+		copy(reply, bytes.ReplaceAll(reply, []byte(":9000000000000"), []byte(":8000000000000")))
+	})
+	follow(t, r.address, c).awaitFailure(`key "h": it differs`)
+}

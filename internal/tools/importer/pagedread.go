@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lanternfall.example/tallow/client"
 )
@@ -54,13 +55,13 @@ func (r *keyRead) readHashInPages(ctx context.Context, key *exportedKey, visit f
 // readStreamInPages goes up to the entry that was the last. Entries never change, and none is added before that one,
 // so they are those of the block's instant if their number is. Writers may go on adding to the stream, and reading in groups.
 func (r *keyRead) readStreamInPages(ctx context.Context, visit visitor) error {
-	var lastID string
+	var last, read []string
 	left, err := r.in.integer()
-	if err := cmp.Or(err, readEntries(ctx, r.in, func(entry []string) error { lastID = entry[1]; return nil })); err != nil {
+	if err := cmp.Or(err, readEntries(ctx, r.in, func(entry []string) error { last = entry; return nil })); err != nil {
 		return err
 	}
 	for from, count := "-", 1; left > 0; {
-		question := client.Command{"XRANGE", r.name, from, lastID, "COUNT", count}
+		question := client.Command{"XRANGE", r.name, from, last[1], "COUNT", count}
 		page, err := r.target.Do(ctx, question...)
 		if isTooLong(err) {
 			question[len(question)-1], count = 1, 1
@@ -73,12 +74,12 @@ func (r *keyRead) readStreamInPages(ctx context.Context, visit visitor) error {
 			return err
 		}
 		if err := readEntries(ctx, newWireReader(bytes.NewReader(page), 0), func(entry []string) error {
-			from, left = "("+entry[1], left-1
+			read, from, left = entry, "("+entry[1], left-1
 			return visit(entry)
 		}); err != nil {
 			return err
 		}
-		if left < 0 || (left == 0) != (from == "("+lastID) {
+		if left < 0 || (left == 0) != slices.Equal(read, last) {
 			return errChanged
 		}
 		count = min(max(count*pageBytes/len(page), 1), pageLeeway*count, maxPageElements)
