@@ -18,10 +18,9 @@ import (
 
 // A node that does not hear the controllers sends a few peers an edition with no users, to name its own.
 // Each answers with its edition, likewise without the users unless they are news.
-const (
-	purposeUsersCheck  peer.Purpose = "users-check"
-	peersAskedForUsers              = 3
-)
+const purposeUsersCheck peer.Purpose = "users-check"
+
+const peersAskedForUsers = 3
 
 // userStore implements users.Store.
 type userStore struct {

@@ -229,7 +229,7 @@ func (c *Client) askBackup(partition int, quiet, backup string, unanswered func(
 		}
 		if isReply && code.verdict() == moved {
 			primary = code.movedTo()
-		} else if err != nil && !(isReply && code.Is(ErrNoPermission)) { // only a primary withholds the count
+		} else if err != nil && !code.Is(ErrNoPermission) { // only a primary withholds the count
 			return
 		}
 		if primary != quiet {
