@@ -106,6 +106,7 @@ func TestUsers(t *testing.T) {
 	t.Run("changes", c.checkChangesHoldEverywhere)
 	for name, check := range map[string]func(*testing.T, *testcluster.Process){
 		"commands": c.checkCommandsOfUsers, "scripts": c.checkScriptsOfUsers, "open connections": c.checkOpenConnections,
+		"resent blocks": c.checkAbortedBlockKeepsItsWatch,
 	} {
 		t.Run(name+" at a node", func(t *testing.T) { check(t, c.Primary("{k}")) })
 		t.Run(name+" at the gateway", func(t *testing.T) { check(t, c.Gateway) })
@@ -173,6 +174,15 @@ func (c usersCluster) checkScriptsOfUsers(t *testing.T, server *testcluster.Proc
 	for _, backup := range c.Locate("{k}").Backups {
 		visit(t, c.Node(backup), testPassword).want("READONLY", "+OK", "GET {k}w", `"1"`)
 	}
+}
+
+func (c usersCluster) checkAbortedBlockKeepsItsWatch(t *testing.T, server *testcluster.Process) {
+	const spend = `EVAL "return redis.call('DECRBY', KEYS[1], 100)" 1 {k}wallet`
+	c.setUser(t, "shop reset on >pw ~{k}* +@all -eval")
+	shop := visit(t, server, "shop pw")
+	shop.want("WATCH {k}wallet", "+OK", "MULTI", "+OK", spend, "-NOPERM", "EXEC", "-EXECABORT", "MULTI", "+OK", "SET {k}wallet 0", "+QUEUED", "EXEC", "+OK")
+	c.setUser(t, "shop +eval ~other")
+	shop.want("MULTI", "+OK", spend, "+QUEUED", "EXEC", "_", "GET {k}wallet", `"0"`)
 }
 
 func (c usersCluster) checkOpenConnections(t *testing.T, server *testcluster.Process) {

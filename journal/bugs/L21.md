@@ -4,8 +4,6 @@
 
 **Cause.** The guard recognised a block by its bytes, which hold the user's permissions. And a connection kept one guard, until its next `EXEC`.
 
-**Fix.** A script counts by its identity, as under a request ID. A connection keeps the guards of its last 16 refused blocks, each until that block comes again, or until `UNWATCH`, `DISCARD` or `RESET`.
+**Fix.** A block is recognised by its commands as the client sent them. [L22](L22.md) has the rule, and its cost.
 
-**Cost.** A later block with the very same commands may get one nil that it did not ask for.
-
-**Test.** `TestResentBlockKeepsItsWatchesPastOtherBlocks`, `TestGuardKnowsAScriptWhateverItsPermissions`.
+**Test.** `TestUsers/resent_blocks`, `TestResentBlockKeepsItsWatchesPastOtherBlocks`.

@@ -20,6 +20,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if c.order.tagged && (c.declareOrder(args) || c.declareSender(args)) {
 		return true
 	}
+	c.session.Transaction.NoteSent(c.commands+1, args)
 	if c.ahead.overflow != nil {
 		c.ahead.overflow.add(command.Lookup(args[0]), args)
 		return true

@@ -129,6 +129,7 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 	}
 	c.parser, c.skipper = resp.Parser{}, skipper
 	spec := command.Lookup(resp.RequestName(data))
+	c.session.Transaction.NoteSent(c.commands+1, nil)
 	if c.ahead.overflow != nil {
 		c.ahead.overflow.add(spec, nil)
 		return

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/command"
@@ -30,8 +29,7 @@ type Transaction struct {
 	revoked command.Error
 	// unguarded says that a WATCH has failed, and that its client may not know yet.
 	unguarded bool
-	// refused has the guards of the blocks that the client has been told to send again.
-	refused []*command.Guard
+	guards    guards
 	// selects says that the block has a SELECT, which takes effect at EXEC.
 	selects bool
 	// labels are those that the block's CLIENT commands give to session at EXEC.
@@ -55,11 +53,7 @@ func (t *Transaction) Open() bool { return t.open }
 
 // Bytes returns about how much memory the transaction holds, and will take once a node has decoded it.
 func (t *Transaction) Bytes() int {
-	bytes := t.bytes
-	for _, guard := range t.refused {
-		bytes += guard.Bytes()
-	}
-	return bytes
+	return t.bytes + t.guards.bytes()
 }
 
 // Queues reports whether a command is to be passed to Queue rather than run.
@@ -77,7 +71,10 @@ func (t *Transaction) Begin(dst []byte) []byte {
 }
 
 // beginDoomed opens a block that can only abort.
-func (t *Transaction) beginDoomed() { t.open, t.doomed, t.block, t.bytes = true, true, nil, 0 }
+func (t *Transaction) beginDoomed() {
+	t.guards.ofDoomed = cmp.Or(t.guards.ofDoomed, t.block.Guard())
+	t.open, t.doomed, t.block, t.bytes = true, true, nil, 0
+}
 
 // replyOK takes the place in a block of a command that concerns only the session.
 var replyOK, _ = command.Parse([][]byte{[]byte("SELECT"), []byte("0")})
@@ -124,8 +121,10 @@ func (t *Transaction) Refuse(dst []byte, err error) []byte {
 // Skip is told of a command that is neither run nor queued, whose spec may be nil. An open block ends with it, or else will abort.
 func (t *Transaction) Skip(spec *command.Spec) {
 	switch {
-	case spec != nil && (spec.Is(command.RunsBlock) || spec == discardSpec):
-		t.Reset()
+	case spec != nil && spec.Is(command.RunsBlock):
+		t.abort()
+	case spec == discardSpec:
+		t.endBlock()
 	case t.open:
 		t.beginDoomed()
 	}
@@ -135,7 +134,7 @@ var discardSpec = command.Lookup([]byte("discard"))
 
 // RefuseExec is Refuse for an EXEC, which ends the block all the same.
 func (t *Transaction) RefuseExec(dst []byte, err error) []byte {
-	t.endBlock()
+	t.abort()
 	return resp.AppendError(dst, "EXECABORT Transaction discarded because of: "+strings.TrimPrefix(err.Error(), "ERR "))
 }
 
@@ -149,7 +148,7 @@ func (t *Transaction) HasFailedWatch() bool { return t.unguarded }
 func (t *Transaction) ForgetFailedWatch() { t.unguarded = false }
 
 // Empty reports whether the transaction has neither a block nor a watched key.
-func (t *Transaction) Empty() bool { return !t.open && t.block == nil && len(t.refused) == 0 }
+func (t *Transaction) Empty() bool { return !t.open && t.block == nil && !t.guards.awaitsResend }
 
 // Watch makes the next block depend on a key's state at the time of its token.
 func (t *Transaction) Watch(key []byte, token command.WatchToken) error {
@@ -162,7 +161,7 @@ func (t *Transaction) Discard(dst []byte) []byte {
 	if !t.open {
 		return resp.AppendError(dst, errDiscardWithoutMulti.Error())
 	}
-	t.Reset()
+	t.endBlock()
 	return resp.AppendOK(dst)
 }
 
@@ -171,33 +170,19 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	if !t.open {
 		return nil, errExecWithoutMulti
 	}
-	defer t.endBlock()
 	if t.doomed {
+		defer t.abort()
 		return nil, cmp.Or(t.revoked, ErrAborted)
 	}
+	defer t.endBlock()
 	t.session.refused.database = t.session.refused.database && !t.selects
 	for label, text := range t.labels {
 		t.session.relabel(label, text)
 	}
-	if len(t.refused) > 0 {
-		t.refused = t.ensureBlock().Inherit(t.refused)
-	}
-	return t.ensureBlock(), nil
-}
-
-const maxKeptGuards = 16
-
-// KeepGuard has a later block watch what a refused one did, if it has the same commands and no watches of
-// its own. Some clients resend a block without its WATCH, and one that is meant for other work is unharmed.
-func (t *Transaction) KeepGuard(guard *command.Guard) {
-	t.refused = append(slices.Delete(t.refused, 0, max(len(t.refused)+1-maxKeptGuards, 0)), guard)
-}
-
-// endBlock is Reset, but keeps the guards of other blocks.
-func (t *Transaction) endBlock() {
-	refused := t.refused
-	t.Reset()
-	t.refused = refused
+	block := t.ensureBlock()
+	block.Wording = t.guards.wording
+	t.guards.kept = block.Inherit(t.guards.kept)
+	return block, nil
 }
 
 // Reset forgets the block and the watched keys. Outside a block, this is UNWATCH.

@@ -2,11 +2,8 @@ package command
 
 import (
 	"encoding/binary"
-	"slices"
 	"strconv"
 	"unsafe"
-
-	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/base/wire"
@@ -21,6 +18,8 @@ type WatchToken int64
 type Block struct {
 	// MaySpanSlots admits keys of any slot. No node takes the payload of a block that SpansSlots.
 	MaySpanSlots bool
+	// Wording is set by a connection that needs the block's Guard, or has one for it.
+	Wording Wording
 
 	spans     bool
 	key       []byte
@@ -36,9 +35,6 @@ type Block struct {
 	// hasRange says that a command is marked ReturnsRange, and startsKeyless that the first has no key, and so no request ID.
 	hasRange, startsKeyless bool
 	updates                 bool
-	// digest stands for the first digested bytes of body, which end with the last script.
-	digest   xxh3.Uint128
-	digested int
 }
 
 // Watch makes the block do nothing, and reply nil, if key has changed since
@@ -70,9 +66,6 @@ func (b *Block) Add(c Command) error {
 	body := c.appendBody(b.body)
 	if err := b.admit(c.Key, c.HasKey, len(body)-len(b.body)); err != nil {
 		return err
-	}
-	if c.Spec.Is(RunsScript) {
-		b.digest, b.digested = xxh3.Hash128(c.appendIdentity(new(b.identity())[:])), len(body)
 	}
 	b.body = body
 	b.count++
@@ -144,43 +137,6 @@ func (b *Block) HasRequestID() bool { return len(b.requestID) > 0 }
 
 // MayOutgrow is [Taking.MayOutgrow] for the block.
 func (b *Block) MayOutgrow() bool { return b.taking.MayOutgrow }
-
-// A Guard is the watches of a block, with a digest of its commands.
-type Guard struct {
-	key, watches []byte
-	identity     [32]byte
-	spans        bool
-}
-
-// identity is equal for blocks that ask for the same things, whatever permissions their scripts carry.
-func (b *Block) identity() [32]byte {
-	upToScripts, rest := b.digest.Bytes(), xxh3.Hash128(b.body[b.digested:]).Bytes()
-	return [32]byte(append(upToScripts[:], rest[:]...))
-}
-
-// Guard returns nil if the block has no watches.
-func (b *Block) Guard() *Guard {
-	if len(b.watches) == 0 {
-		return nil
-	}
-	return &Guard{b.key, b.watches, b.identity(), b.spans}
-}
-
-// Bytes is about the memory that the guard takes.
-func (g *Guard) Bytes() int { return len(g.key) + len(g.watches) }
-
-// Inherit gives a block without watches those of an earlier one that had the same commands. It returns the other guards.
-func (b *Block) Inherit(guards []*Guard) (others []*Guard) {
-	identity := b.identity()
-	i := slices.IndexFunc(guards, func(g *Guard) bool { return g.identity == identity })
-	if i < 0 {
-		return guards
-	}
-	if g := guards[i]; len(b.watches) == 0 {
-		b.key, b.hasKey, b.watches, b.spans = g.key, true, g.watches, g.spans
-	}
-	return slices.Delete(guards, i, i+1)
-}
 
 // Reset drops the commands and the watches, and keeps the room for commands.
 func (b *Block) Reset() { *b = Block{body: buffers.Reuse(b.body, maxKeptBlockBytes)} }

@@ -1,0 +1,69 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Wording identifies a block by its commands as the client sent them, whether or not they were queued.
+// So it has nothing that the server adds, such as a script's text or its user's permissions.
+type Wording struct {
+	hash     uint64
+	commands int
+	// hasGap says that a command was too large to read.
+	hasGap bool
+}
+
+// Add takes the next command. Spec is nil if that is unknown, and args if they are too large to read.
+func (w *Wording) Add(spec *Spec, args [][]byte) {
+	w.commands++
+	w.hasGap = w.hasGap || args == nil
+	if spec != nil && spec.Is(CarriesID) && len(args) > 2 { // a block that was refused may get another ID
+		spec, args = Lookup(args[2]), args[2:]
+	}
+	if spec != nil && spec.Is(RunsScript) && len(args) > 1 { // a client may go from EVALSHA to EVAL
+		digest := (&Command{Spec: spec, Args: args}).ScriptDigest()
+		w.hash, args = xxh3.HashSeed(digest[:], w.hash), args[2:]
+	}
+	for _, arg := range args {
+		w.hash = xxh3.HashSeed(arg, w.hash)
+	}
+}
+
+// A Guard is the watches of a block that may be sent again without them.
+type Guard struct {
+	Wording Wording
+
+	key, watches []byte
+	spans        bool
+}
+
+// Guard returns nil if the block, which may be nil, has no watches.
+func (b *Block) Guard() *Guard {
+	if b == nil || len(b.watches) == 0 {
+		return nil
+	}
+	return &Guard{b.Wording, b.key, b.watches, b.spans}
+}
+
+// Bytes is about the memory that the guard takes.
+func (g *Guard) Bytes() int { return len(g.key) + len(g.watches) }
+
+// Inherit gives a block without watches those of an earlier one that may have had its wording. It returns the other guards.
+func (b *Block) Inherit(guards []*Guard) (others []*Guard) {
+	i := slices.IndexFunc(guards, func(g *Guard) bool {
+		return g.Wording == b.Wording || g.Wording.hasGap && g.Wording.commands == b.Wording.commands
+	})
+	if i < 0 {
+		return guards
+	}
+	if g := guards[i]; len(b.watches) == 0 {
+		spans := g.spans || b.spans || b.hasKey && !SameSlot(b.key, g.key)
+		if spans && !b.MaySpanSlots { // so it is another block, or one that can never run with these watches
+			return guards
+		}
+		b.key, b.hasKey, b.watches, b.spans = g.key, true, g.watches, spans
+	}
+	return slices.Delete(guards, i, i+1)
+}
