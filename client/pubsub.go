@@ -13,6 +13,10 @@ import (
 // ErrTooSlow ends a Subscription that has left 32 MiB of messages unread.
 var ErrTooSlow = errors.New("tallow: the subscription fell too far behind, and was closed")
 
+// ErrInterrupted ends a Subscription that may have missed messages, as when most of a channel's nodes are out of reach.
+// Subscribe again, and then read whatever the messages would have announced.
+var ErrInterrupted = errors.New("tallow: the subscription may have missed messages, and was closed")
+
 // Publish sends a message to a channel's subscribers, and returns their number. It is never sent twice, so a failover may end it with ErrUnknown.
 func (c Caller) Publish(ctx context.Context, channel string, message any) (int64, error) {
 	return asInt(c.Do(ctx, "PUBLISH", channel, message))
@@ -52,7 +56,7 @@ type Subscription struct {
 func (c *Client) Subscribe(ctx context.Context, topics ...Topic) (*Subscription, error) {
 	s := &Subscription{relay: c.driver.Relay(), arrived: make(chan struct{}, 1), topics: map[pubsub.Topic]bool{}}
 	s.life, s.end = context.WithCancelCause(s.relay.Life())
-	s.inbox = pubsub.NewInbox(s.wake, func() { s.end(ErrTooSlow) })
+	s.inbox = pubsub.NewInbox(s.wake, s.fail)
 	context.AfterFunc(s.life, s.leaveAll)
 	if err := s.Add(ctx, topics...); err != nil {
 		s.Close()
@@ -96,7 +100,8 @@ func (s *Subscription) Remove(topics ...Topic) {
 	}
 }
 
-// Receive waits for the next message.
+// Receive waits for the next message. Any error but that of ctx has ended the Subscription:
+// ErrTooSlow, ErrInterrupted, ErrClosed, or an Error if a node has dropped one of its topics, as for a change of the user.
 func (s *Subscription) Receive(ctx context.Context) (Message, error) {
 	for s.life.Err() == nil {
 		if frame, found := s.inbox.Next(); found {
@@ -120,6 +125,16 @@ func (s *Subscription) Receive(ctx context.Context) (Message, error) {
 
 // Close ends the subscription. Receive then returns ErrClosed.
 func (s *Subscription) Close() { s.end(ErrClosed) }
+
+func (s *Subscription) fail(cause error) {
+	if refusal, isRefusal := errors.AsType[command.Error](cause); isRefusal {
+		s.end(Error(refusal))
+	} else if errors.Is(cause, pubsub.ErrFellBehind) {
+		s.end(ErrTooSlow)
+	} else {
+		s.end(ErrInterrupted)
+	}
+}
 
 func (s *Subscription) wake() {
 	select {

@@ -272,7 +272,9 @@ func (c usersCluster) checkUsersOfGoClient(t *testing.T) {
 	wantText(t, "a relay's message", relay.read(), "-NOPERM")
 	relay.want(`sub "" game 1`, "hubs")
 	c.setUser(t, "game resetchannels")
-	wantText(t, "a relay that lost its channel", relay.read()+relay.read()+relay.read(), "closed")
+	wantText(t, "a relay that lost its channel", relay.read()+relay.read()+relay.read(), `"revoked" "" "game" "NOPERM`)
+	c.setUser(t, "game &game")
+	expect(":0")(game.Do(ctx, "PUBLISH", "game", "m"))
 }
 
 func (c usersCluster) checkOnlyWritersDropReplies(t *testing.T) {

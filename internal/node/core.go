@@ -119,12 +119,16 @@ func (n *Node) takeTurn() (more bool) {
 }
 
 func (n *Node) admit(requests []*call.Request) {
-	previewed := 0
+	if len(requests) == 0 {
+		return
+	}
+	previewed, now := 0, time.Since(n.started)
 	for i, request := range requests {
 		if i == previewed {
 			previewed += n.host.PreviewRequests(requests[i:])
 		}
 		n.noteKey(request)
+		request.AdmittedAt = now
 		n.host.Submit(request)
 	}
 }
@@ -151,9 +155,14 @@ func (n *Node) deliver() {
 type corePorts struct{ *Node }
 
 func (p corePorts) Finish(request *call.Request) {
-	if messages := request.Reply.Messages; messages != nil {
-		p.messenger.publish(messages)
+	if len(request.Reply.Messages) > 0 {
+		p.messenger.publish(request, func() { p.Post(func() { p.release(request) }) })
+		return
 	}
+	p.release(request)
+}
+
+func (p corePorts) release(request *call.Request) {
 	if ended, own := request.Owner.(ownRequest); own {
 		ended()
 		return

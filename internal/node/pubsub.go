@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/pubsub"
@@ -14,133 +17,132 @@ import (
 
 const purposeRelay peer.Purpose = "relay"
 
-// mostUnsentCalls bounds the blocks and scripts whose messages the core has left to be sent. Those of any more are dropped.
-const mostUnsentCalls = 16 << 10
+// longestReplyHold bounds how long a call's reply waits for its messages. It outlasts one late hub, and is well within a plain write's deadline.
+const longestReplyHold = 750 * time.Millisecond
 
 // A messenger is a node's part in pub/sub. It implements pubsub.Cluster, over the peer ports.
 type messenger struct {
 	node  *Node
 	hub   *pubsub.Hub
 	relay *pubsub.Relay
-	// The core leaves its work in these, since it must not wait for a mutex.
-	committed chan publication
-	newMap    chan struct{}
 
-	// Only run uses these.
-	standby pubsub.Standby
-	layout  *clustermap.Map
-	heard   hearing
-}
+	// The core leaves its work in these, since it must not wait for the hub or the relay.
+	mu              sync.Mutex
+	committed       []publication
+	hasWork, hasMap chan struct{}
 
-// A hearing changes whenever the controllers or a peer send anything.
-type hearing struct {
-	updatedAt *time.Time
-	peerBytes uint64
+	// Only sendMessages uses these. The standby has nothing of the partitions that the node leads in released.
+	standby  pubsub.Standby
+	released *clustermap.Map
 }
 
 // A publication has the messages of one call.
 type publication struct {
 	messages []command.Message
-	// isOthers says that another primary logged the call, in some partition and at some time.
-	isOthers  bool
-	partition clustermap.PartitionID
-	at        time.Time
+	pubsub.Origin
+	// These are set if this node logged the call.
+	admittedAt time.Time
+	sent       func()
 }
 
 func newMessenger(n *Node) *messenger {
-	m := &messenger{node: n, committed: make(chan publication, mostUnsentCalls), newMap: make(chan struct{}, 1)}
-	m.hub, m.relay = pubsub.NewHub(n.self.Node, n.Map, n.budget.clients/2), pubsub.NewRelay(n.life, m)
-	m.hub.NoteContact()
+	m := &messenger{node: n, hasWork: make(chan struct{}, 1), hasMap: make(chan struct{}, 1)}
+	m.relay = pubsub.NewRelay(n.life, m)
+	m.hub = pubsub.NewHub(n.self.Node, n.Map, m.relay, n.budget.clients/2)
 	n.OnCore(func() { n.engine.OnUnsent = m.standBy })
-	n.tasks.Go(m.run)
+	n.tasks.Go(func() { m.upon(m.hasWork, m.sendMessages) })
+	n.tasks.Go(func() { m.upon(m.hasMap, m.hub.NoteMap) })
 	return m
 }
 
-func (m *messenger) run() {
-	contacts := time.NewTicker(pubsub.ContactInterval)
-	defer contacts.Stop()
+func (m *messenger) upon(signal <-chan struct{}, work func()) {
 	for {
 		select {
 		case <-m.node.life.Done():
 			return
-		case <-contacts.C:
-			m.checkContact()
-		case <-m.newMap:
-			m.hub.NoteMap()
-			m.takeOver()
-		case p := <-m.committed:
-			m.takeOver() // so that the last primary's messages go first
-			m.send(p)
+		case <-signal:
+			work()
 		}
 	}
 }
 
-func (m *messenger) checkContact() {
-	heard := hearing{updatedAt: m.node.updatedAt.Load()}
-	if links := m.node.allLinks.Load(); links != nil {
-		for _, l := range *links {
-			heard.peerBytes += l.conn.BytesRead()
-		}
-	}
-	// The bytes fall when a link ends, which is no contact.
-	if heard.updatedAt != m.heard.updatedAt || heard.peerBytes > m.heard.peerBytes {
-		m.hub.NoteContact()
-	}
-	m.heard = heard
-}
-
-func (m *messenger) takeOver() {
-	if layout := m.node.Map(); layout != m.layout {
-		m.layout = layout
-		m.standby.Release(m.relay, m.leads)
-	}
-}
-
-func (m *messenger) leads(id clustermap.PartitionID) bool {
-	return m.layout != nil && int(id) < len(m.layout.Partitions) && m.layout.Partitions[id].Leader == m.node.self
-}
-
-func (m *messenger) send(p publication) {
-	for _, message := range p.messages {
-		switch {
-		case !p.isOthers:
-			m.relay.Publish(message, func(int64, error) {})
-		case m.leads(p.partition):
-			m.relay.Repeat(message, p.at)
-		default:
-			m.standby.Keep(p.partition, message, p.at)
-		}
+func raise(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }
 
 func (m *messenger) noteMap() {
-	select {
-	case m.newMap <- struct{}{}:
-	default:
-	}
+	raise(m.hasMap)
+	raise(m.hasWork)
 }
 
-func (m *messenger) publish(messages []command.Message) { m.enqueue(publication{messages: messages}) }
+// publish sends the messages of a request that has ended, and then calls release, on any goroutine.
+// Its client's next message therefore can't pass them.
+func (m *messenger) publish(request *call.Request, release func()) {
+	release = sync.OnceFunc(release)
+	overdue, unsent := time.AfterFunc(longestReplyHold, release), new(atomic.Int64)
+	unsent.Store(int64(len(request.Reply.Messages)))
+	sent := func() {
+		if unsent.Add(-1) == 0 {
+			overdue.Stop()
+			release()
+		}
+	}
+	m.enqueue(publication{request.Reply.Messages, pubsub.Origin{AppliedAt: time.Now()}, m.node.started.Add(request.AdmittedAt), sent})
+}
 
 func (m *messenger) standBy(id clustermap.PartitionID, entryTime int64, messages []command.Message) {
-	// A repeat that seemed older than it is would skip the newest subscribers.
-	const clockError = 50 * time.Millisecond
-	age := time.Duration(m.node.Time()-entryTime)*time.Millisecond - clockError
-	m.enqueue(publication{messages, true, id, time.Now().Add(-age)})
+	m.enqueue(publication{messages: messages, Origin: pubsub.Origin{Partition: id, Time: entryTime, AppliedAt: time.Now()}})
 }
 
 func (m *messenger) enqueue(p publication) {
-	select {
-	case m.committed <- p:
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.committed = append(m.committed, p)
+	raise(m.hasWork)
+}
+
+func (m *messenger) sendMessages() {
+	m.mu.Lock()
+	committed := m.committed
+	m.committed = nil
+	m.mu.Unlock()
+	for _, p := range committed {
+		if p.sent != nil {
+			m.takeOver() // so that the last primary's messages go first
+		} else if m.leads(p.Partition) {
+			m.released = nil
+		}
+		for _, message := range p.messages {
+			if p.sent != nil {
+				m.relay.PublishLogged(message, p.admittedAt, p.AppliedAt, p.sent)
+			} else {
+				m.standby.Keep(message, p.Origin)
+			}
+		}
+	}
+	m.takeOver()
+}
+
+// takeOver waits until the node knows the time, without which it can't tell a message's age.
+func (m *messenger) takeOver() {
+	switch n, layout := m.node, m.node.Map(); {
+	case layout == m.released:
+	case n.Time() == 0:
+		time.AfterFunc(n.config.Tuning.Tick, func() { raise(m.hasWork) })
 	default:
+		m.released = layout
+		m.standby.Release(m.relay, time.UnixMilli(n.timeAtStart.Load()).Add(time.Since(n.started)), m.leads)
 	}
 }
 
-func (m *messenger) Owner(slot clustermap.Slot) string { return pubsub.OwnerIn(m.node.Map(), slot) }
-
-func (m *messenger) Replicas(slot clustermap.Slot) []string {
-	return pubsub.ReplicasIn(m.node.Map(), slot)
+func (m *messenger) leads(id clustermap.PartitionID) bool {
+	return m.released != nil && int(id) < len(m.released.Partitions) && m.released.Partitions[id].Leader == m.node.self
 }
+
+func (m *messenger) Hubs(slot clustermap.Slot) []string { return pubsub.HubsIn(m.node.Map(), slot) }
 
 // Locate has nothing to do, since the controllers send each map.
 func (m *messenger) Locate(context.Context, string) {}

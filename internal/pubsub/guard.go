@@ -1,10 +1,5 @@
 package pubsub
 
-import (
-	"maps"
-	"slices"
-)
-
 // checkGuard asks the link's guard about the command that a request stands for.
 func (l *Link) checkGuard(request string, topic Topic) error {
 	if l.Guard == nil {
@@ -17,7 +12,7 @@ func (l *Link) checkGuard(request string, topic Topic) error {
 	switch {
 	case request == askSubscribe:
 		return l.Guard(string(topic.Kind)+"subscribe", topic.Name)
-	case request == askPublish, request == askPublishNext:
+	case request == askPost, request == askPublish, request == askPublishNext:
 		return l.Guard(publish, topic.Name)
 	case request == askCount:
 		return l.Guard("pubsub", prefix+"numsub")
@@ -29,9 +24,13 @@ func (l *Link) checkGuard(request string, topic Topic) error {
 	return nil
 }
 
-// Topics returns those to which the link's relay has subscribed.
-func (l *Link) Topics() []Topic {
+// Review revokes the link's subscriptions that its guard no longer allows, and leaves the rest undisturbed.
+func (l *Link) Review() {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
-	return slices.Collect(maps.Keys(l.topics))
+	for topic := range l.topics {
+		if err := l.checkGuard(askSubscribe, topic); err != nil {
+			l.hub.revoke(l, topic, err)
+		}
+	}
 }

@@ -5,12 +5,9 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
-	"lanternfall.example/tallow/internal/base/glob"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/topology"
 )
 
@@ -24,26 +21,28 @@ const ErrTooManySubscriptions command.Error = "OOM there is no memory for more s
 type Hub struct {
 	self       clustermap.NodeID
 	currentMap func() *clustermap.Map
+	// own is the relay of the same node.
+	own *Relay
+	clock
 
 	mu        sync.Mutex
 	freeBytes int64
 	// audiences has, by kind and name, how many subscribers each link stands for.
 	audiences map[Kind]map[string]map[*Link]int64
 	followers map[groupID]*followers
-	// The node last heard from its cluster at contactAt, and has done so steadily since returnedAt.
-	contactAt, returnedAt time.Time
+	taken     ledger
 }
 
-// followers are the links that must hear when a group's hubs change.
+// followers are the links that must hear when a group's view changes.
 type followers struct {
-	hubs   []string
+	view   view
 	topics map[*Link]int
 }
 
 // NewHub returns the hub of a node, whose subscriptions may take some memory.
-func NewHub(self clustermap.NodeID, currentMap func() *clustermap.Map, bytes int64) *Hub {
+func NewHub(self clustermap.NodeID, currentMap func() *clustermap.Map, own *Relay, bytes int64) *Hub {
 	return &Hub{
-		self: self, currentMap: currentMap, freeBytes: bytes,
+		self: self, currentMap: currentMap, own: own, clock: newClock(), freeBytes: bytes,
 		audiences: map[Kind]map[string]map[*Link]int64{Channel: {}, Pattern: {}, Shard: {}},
 		followers: map[groupID]*followers{},
 	}
@@ -60,79 +59,33 @@ func (h *Hub) Check() error {
 	return nil
 }
 
-func partitionOf(m *clustermap.Map, slot clustermap.Slot) *clustermap.Partition {
-	return m.Partitions[slot.Partition(len(m.Partitions))]
-}
-
-// OwnerIn returns the address of the node to which a slot's messages should go.
-func OwnerIn(m *clustermap.Map, slot clustermap.Slot) string {
-	if m == nil || !m.Created() {
-		return ""
-	}
-	return m.Node(topology.Owner(m, partitionOf(m, slot))).ClientAddr
-}
-
-// ReplicasIn returns the addresses of a slot's hubs.
-func ReplicasIn(m *clustermap.Map, slot clustermap.Slot) []string {
-	if m == nil || !m.Created() {
-		return nil
-	}
-	return hubsIn(m, groupID(slot))
-}
-
-// hubsIn returns the addresses of a group's hubs, a slot's owner first. The target of a move is among them long before it takes messages.
-func hubsIn(m *clustermap.Map, group groupID) (hubs []string) {
-	add := func(node *clustermap.Node) {
-		if !node.Down && !node.Removed && !slices.Contains(hubs, node.ClientAddr) {
-			hubs = append(hubs, node.ClientAddr)
-		}
-	}
-	if group == allPatterns {
-		for _, node := range m.Nodes {
-			add(node)
-		}
-		return hubs
-	}
-	hubs = append(hubs, OwnerIn(m, clustermap.Slot(group)))
-	for _, replica := range partitionOf(m, clustermap.Slot(group)).Replicas {
-		add(m.Node(replica.Node))
-	}
-	return hubs
-}
-
-// takesMessages reports whether the node knows the slot's subscribers. All of its set do, so that a publisher need not wait for a failover.
-func (h *Hub) takesMessages(slot clustermap.Slot) bool {
-	p := partitionOf(h.currentMap(), slot)
-	isSelf := func(member clustermap.Member) bool { return member.Node == h.self }
-	isInSet := isSelf(p.Leader) || isSelf(p.Primary()) || slices.ContainsFunc(p.Backups(), isSelf)
-	return isInSet && !h.mayBeDeserted()
-}
-
-// NoteMap tells the relays of the groups whose hubs have changed. It may take milliseconds.
+// NoteMap tells the relays of the groups whose views have changed. It may take milliseconds.
 func (h *Hub) NoteMap() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	m := h.currentMap()
 	for group, f := range h.followers {
-		f.update(m, group)
+		h.updateView(m, group, f)
 	}
 }
 
-func (f *followers) update(m *clustermap.Map, group groupID) {
-	if hubs := hubsIn(m, group); !slices.Equal(hubs, f.hubs) {
-		f.hubs = hubs
-		news := f.news(m, group)
-		for l := range f.topics {
-			l.out.put(news)
-		}
+func (h *Hub) updateView(m *clustermap.Map, group groupID, f *followers) {
+	v := viewIn(m, h.self, group)
+	if slices.Equal(v.hubs, f.view.hubs) && slices.EqualFunc(v.sets, f.view.sets, slices.Equal) {
+		return
+	}
+	f.view = v
+	for l := range f.topics {
+		l.tell(m.Version, group, v)
 	}
 }
 
-func (f *followers) news(m *clustermap.Map, group groupID) Frame {
-	words := []string{newsWord, strconv.Itoa(int(group)), strconv.FormatUint(uint64(m.Version), 10)}
-	wire := resp.AppendCommand(nil, append(words, f.hubs...)...)
-	wire[0] = byte(resp.Push)
-	return ownFrame(wire)
+func (l *Link) tell(version clustermap.Version, group groupID, v view) {
+	if id := strconv.Itoa(int(group)); l.isOld {
+		l.out.put(pushOf(append([]string{oldViewWord, id, strconv.FormatUint(uint64(version), 10)}, v.hubs...)...))
+	} else {
+		l.out.put(pushOf(append([]string{viewWord, id}, v.words()...)...))
+	}
 }
 
 func (h *Hub) subscribe(l *Link, topic Topic, count int64) error {
@@ -160,8 +113,8 @@ func (h *Hub) follow(l *Link, group groupID) {
 	}
 	if f.topics[l] == 0 {
 		m := h.currentMap()
-		f.update(m, group)
-		l.out.put(f.news(m, group))
+		h.updateView(m, group, f)
+		l.tell(m.Version, group, f.view)
 	}
 	f.topics[l]++
 }
@@ -184,31 +137,61 @@ func (h *Hub) unsubscribe(l *Link, topic Topic) {
 	}
 }
 
-// publish sends a message once to each link that wants it, or else to none, and then returns what to wait for.
-func (h *Hub) publish(topic Topic, channel, payload, stamp []byte) (subscribers int64, obstacle *crowding) {
-	patterns := map[*Link][]string{}
+// revoke ends a link's subscription, and says why. A relay of release 0.3 can't be told.
+func (h *Hub) revoke(l *Link, topic Topic, cause error) {
+	h.unsubscribe(l, topic)
+	l.out.put(pushOf(revokedWord, string(topic.Kind), topic.Name, cause.Error()))
+}
+
+// reach returns the links that want a topic's messages, each with its patterns that match. It revokes those that take too long.
+func (h *Hub) reach(topic Topic) (patterns map[*Link][]string, subscribers int64) {
+	patterns = map[*Link][]string{}
 	for l, count := range h.audiences[topic.Kind][topic.Name] {
 		patterns[l], subscribers = nil, subscribers+count
 	}
+	if topic.Kind != Channel {
+		return patterns, subscribers
+	}
+	m, channel := new(matcher), []byte(topic.Name)
 	for pattern, audience := range h.audiences[Pattern] {
-		if topic.Kind != Channel {
-			break
+		matches, err := m.match([]byte(pattern), channel)
+		if !matches && err == nil {
+			continue
 		}
-		if glob.Match([]byte(pattern), channel, nil) {
-			for l, count := range audience {
+		for l, count := range audience {
+			if err != nil {
+				h.revoke(l, Topic{Pattern, pattern}, err)
+			} else {
 				patterns[l], subscribers = append(patterns[l], pattern), subscribers+count
+			}
+		}
+	}
+	return patterns, subscribers
+}
+
+// publish sends a message once to each link that wants it, or else to none, and then returns what to wait for.
+func (h *Hub) publish(topic Topic, payload []byte, s stamp) (subscribers int64, obstacle *crowding) {
+	patterns, subscribers := h.reach(topic)
+	for _, group := range []groupID{topic.group(), allPatterns} {
+		if s.role == slotNotice && h.followers[group] != nil {
+			for l := range h.followers[group].topics {
+				patterns[l] = nil
 			}
 		}
 	}
 	for l := range patterns {
 		obstacle = cmp.Or(l.out.obstacle(), obstacle)
 	}
-	if obstacle != nil || subscribers == 0 {
+	if obstacle != nil || len(patterns) == 0 {
 		return 0, obstacle
 	}
-	body := messageBody(channel, payload)
+	body, wire := messageBody([]byte(topic.Name), payload), s.encode()
 	for l, matched := range patterns {
-		l.out.put(Frame{deliveryHead(topic.Kind, stamp, matched), body, len(patterns)})
+		if !l.isOld {
+			l.out.put(Frame{deliveryHead(topic.Kind, wire, matched), body, len(patterns)})
+		} else if s.role < notice {
+			l.out.put(Frame{deliveryHead(topic.Kind, s.encodeOld(h.now()), matched), body, len(patterns)})
+		}
 	}
 	return subscribers, nil
 }
@@ -220,11 +203,11 @@ func (h *Hub) count(topic Topic) (subscribers int64) {
 	return subscribers
 }
 
-// Shares returns the node's part of each topic's subscribers, given its own relay. Cluster clients add those of all nodes up.
+// Shares returns the node's part of each topic's subscribers. Cluster clients add those of all nodes up.
 // So a node counts its own clients, and a slot's owner also those of gateways and Go clients.
-func (h *Hub) Shares(own *Relay, topics []Topic) (counts []int64) {
+func (h *Hub) Shares(topics []Topic) (counts []int64) {
 	for _, topic := range topics {
-		counts = append(counts, own.audienceSize(topic)+h.countGuests(topic))
+		counts = append(counts, h.own.audienceSize(topic)+h.countGuests(topic))
 	}
 	return counts
 }
@@ -240,11 +223,14 @@ func (h *Hub) countGuests(topic Topic) (subscribers int64) {
 	return subscribers
 }
 
-func (h *Hub) names(kind Kind, pattern []byte) (names []string) {
+func (h *Hub) names(kind Kind, pattern []byte) (names []string, err error) {
+	m := new(matcher)
 	for name := range h.audiences[kind] {
-		if glob.Match(pattern, []byte(name), nil) {
+		if matches, err := m.match(pattern, []byte(name)); err != nil {
+			return nil, err
+		} else if matches {
 			names = append(names, name)
 		}
 	}
-	return names
+	return names, nil
 }

@@ -17,15 +17,15 @@ func startBurst() (inbox *Inbox, overflowed *atomic.Bool, published chan struct{
 		Nodes:      []*clustermap.Node{{ID: 1}},
 		Partitions: []*clustermap.Partition{{Leader: clustermap.Member{Node: 1}}},
 	}
-	hub, overflowed, published := NewHub(1, func() *clustermap.Map { return m }, 1<<20), new(atomic.Bool), make(chan struct{})
-	inbox = NewInbox(func() {}, func() { overflowed.Store(true) })
+	hub, overflowed, published := NewHub(1, func() *clustermap.Map { return m }, nil, 1<<20), new(atomic.Bool), make(chan struct{})
+	inbox = NewInbox(func() {}, func(error) { overflowed.Store(true) })
 	hub.Open(inbox).Handle([][]byte{[]byte(askSubscribe), []byte(Pattern), []byte("*"), []byte("1")})
 	inbox.TakeAll()
 	go func() {
 		defer close(published)
-		publisher, payload := hub.Open(NewInbox(func() {}, func() {})), make([]byte, 1<<20)
+		publisher, payload := hub.Open(NewInbox(func() {}, nil)), make([]byte, 1<<20)
 		for range burstMessages {
-			publisher.Handle([][]byte{[]byte(askPublish), []byte(Channel), []byte("news"), payload, make([]byte, stampBytes)})
+			publisher.Handle([][]byte{[]byte(askPost), []byte(Channel), []byte("news"), payload, make([]byte, stampBytes)})
 		}
 	}()
 	return inbox, overflowed, published

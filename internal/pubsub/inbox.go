@@ -1,6 +1,7 @@
 package pubsub
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 	crowdedBytes    = 8 << 20
 	mostCrowdedTime = patience / 2
 )
+
+// ErrFellBehind ends an inbox that is too full.
+var ErrFellBehind = errors.New("it fell too far behind in reading its messages")
 
 // A Frame is output in RESP3 that never changes: a Head, which may be empty, and a Body, which other frames may share.
 type Frame struct {
@@ -27,7 +31,8 @@ func (f Frame) bytes() int { return len(f.Head) + len(f.Body) }
 
 // An Inbox holds the frames that a subscriber has yet to take. It is safe for concurrent use.
 type Inbox struct {
-	arrived, overflowed func()
+	arrived func()
+	ended   func(cause error)
 
 	mu     sync.Mutex
 	frames []Frame
@@ -45,10 +50,19 @@ type crowding struct {
 	ended     chan struct{}
 }
 
-// NewInbox returns an inbox that calls arrived when it stops being empty. If it grows too full, it
-// calls overflowed and drops everything from then on. Neither may block, or use a Hub or a Relay.
-func NewInbox(arrived, overflowed func()) *Inbox {
-	return &Inbox{arrived: arrived, overflowed: overflowed, limit: mostUnreadBytes}
+// NewInbox returns an inbox that calls arrived when it stops being empty. If it can't be given all of its messages,
+// it calls ended, once, and takes no more. Neither may block, or use a Hub or a Relay.
+func NewInbox(arrived func(), ended func(cause error)) *Inbox {
+	return &Inbox{arrived: arrived, ended: ended, limit: mostUnreadBytes}
+}
+
+func (in *Inbox) end(cause error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.closed {
+		in.closed = true
+		in.ended(cause)
+	}
 }
 
 func (in *Inbox) put(frame Frame) {
@@ -58,7 +72,7 @@ func (in *Inbox) put(frame Frame) {
 	case in.closed:
 	case in.bytes > in.limit && len(in.frames) > 1:
 		in.frames, in.closed = nil, true
-		in.overflowed()
+		in.ended(ErrFellBehind)
 	default:
 		in.frames, in.bytes = append(in.frames, frame), in.bytes+frame.bytes()
 		if len(in.frames) == 1 {

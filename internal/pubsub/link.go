@@ -2,19 +2,19 @@ package pubsub
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"strconv"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 const (
 	errBadRequest command.Error = "ERR this connection takes only the requests of a relay"
-	errNotHere    command.Error = "TRYAGAIN this node takes no messages for the channel; this one was not sent"
+	errNotHere    command.Error = "TRYAGAIN this node does not serve the channel"
 )
 
 // A Link is a hub's end of its connection to a relay.
@@ -29,15 +29,16 @@ type Link struct {
 
 	// The hub's mutex guards the rest.
 	topics   map[Topic]bool
-	refused  map[clustermap.Slot]bool // the slots whose last message was
 	requests int64
 	closed   bool
+	// isOld holds until the relay shows that it is not of release 0.3.
+	isOld bool
 }
 
 // Open returns a link whose replies and pushes go to out. Check must have succeeded.
 func (h *Hub) Open(out *Inbox) *Link {
 	out.widen()
-	return &Link{hub: h, out: out, topics: map[Topic]bool{}, refused: map[clustermap.Slot]bool{}}
+	return &Link{hub: h, out: out, topics: map[Topic]bool{}, isOld: true}
 }
 
 // Close ends the link's subscriptions.
@@ -57,19 +58,29 @@ func (l *Link) Handle(args [][]byte) {
 	if l.closed {
 		return
 	}
-	tag := resp.AppendWireInt(make([]byte, 0, 24), l.requests)
+	tag := resp.AppendWireInt(make([]byte, 0, 96), l.requests)
 	l.requests++
-	wire, err := l.answer(tag, args)
+	if wire, err := l.answer(tag, args); wire != nil || err != nil {
+		l.reply(tag, wire, err)
+	}
+}
+
+func (l *Link) reply(tag, wire []byte, err error) {
 	if err != nil {
 		wire = resp.Render(tag, resp.AppendError(nil, err.Error()), resp.RESP3)
 	}
 	l.out.put(ownFrame(wire))
 }
 
+// answer returns nothing if the reply will follow.
 func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	h := l.hub
 	if len(args) == 1 && command.IsWord(args[0], "ping") {
 		return resp.AppendWireInt(dst, 0), nil
+	}
+	if len(args) == 1 && string(args[0]) == askClock {
+		l.isOld = false
+		return resp.AppendWireInt(dst, int64(h.now())), nil
 	}
 	if len(args) < 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > command.MaxChannelBytes {
 		return nil, errBadRequest
@@ -88,40 +99,55 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	switch request {
 	case askSubscribe:
 		return resp.AppendWireInt(dst, count), h.subscribe(l, topic, count)
-	case askPublish, askPublishNext:
-		if len(args) != 5 || len(args[4]) != stampBytes {
+	case askPost, askPublish, askPublishNext:
+		s, ok := decodeStamp(args[len(args)-1], h.now())
+		switch {
+		case len(args) != 5 || !ok || (s.role >= notice || s.doubt != 0) && !l.isNodes:
 			return nil, errBadRequest
+		case request == askPost:
+			return l.post(dst, topic, args[3], s)
 		}
-		subscribers, err := l.publish(topic, args[2], args[3], args[4], request == askPublishNext)
-		return resp.AppendWireInt(dst, subscribers), err
+		l.forward(dst, topic, args[3], s)
+		return nil, nil
 	case askCount:
-		if !h.takesMessages(topic.slot()) {
+		if !isInSet(partitionOf(h.currentMap(), topic.slot()), h.self) {
 			return nil, errNotHere
 		}
 		return resp.AppendWireInt(dst, h.count(topic)), nil
+	case askTaken:
+		source, _ := strconv.ParseUint(string(args[3]), 10, 64)
+		return resp.AppendWireInt(dst, int64(h.taken.highest(lane{source, topic.slot()}))), nil
 	case askNames:
-		return resp.AppendCommand(dst, h.names(topic.Kind, args[2])...), nil
+		names, err := h.names(topic.Kind, args[2])
+		return resp.AppendCommand(dst, names...), err
 	case askHubs:
 		return resp.AppendCommand(dst, hubsIn(h.currentMap(), topic.group())...), nil
 	}
 	return nil, errBadRequest
 }
 
-// publish gives the hub's mutex up while it waits.
-func (l *Link) publish(topic Topic, channel, payload, stamp []byte, followsAnother bool) (int64, error) {
-	h, slot := l.hub, topic.slot()
-	for followsRefusal := followsAnother && l.refused[slot]; !followsRefusal && !l.closed && h.takesMessages(slot); {
-		subscribers, obstacle := h.publish(topic, channel, payload, stamp)
+// post gives the hub's mutex up while it waits.
+func (l *Link) post(dst []byte, topic Topic, payload []byte, s stamp) ([]byte, error) {
+	for h := l.hub; !l.closed; h.mu.Lock() {
+		subscribers, obstacle := h.publish(topic, payload, s)
 		if obstacle == nil {
-			delete(l.refused, slot)
-			return subscribers, nil
+			h.taken.note(lane{s.id.Source, topic.slot()}, s.id.Number)
+			m := h.currentMap()
+			dst = resp.AppendWireInt(resp.AppendWireInt(resp.AppendCommandHeader(dst, 3), subscribers), int64(h.now()))
+			return resp.AppendArgument(dst, setIn(m, partitionOf(m, topic.slot())).String()), nil
 		}
 		h.mu.Unlock()
 		obstacle.wait()
-		h.mu.Lock()
 	}
-	l.refused[slot] = true
-	return 0, errNotHere
+	return nil, errNotHere
+}
+
+// forward has the node's relay publish for one of release 0.3, which sends a message to this hub alone.
+func (l *Link) forward(tag []byte, topic Topic, payload []byte, s stamp) {
+	r, age := l.hub.own, l.hub.now()-s.at
+	message := command.Message{Channel: topic.Name, Payload: bytes.Clone(payload), Sharded: topic.Kind == Shard, ID: s.id}
+	done := func(subscribers int64, err error) { l.reply(tag, resp.AppendWireInt(tag, subscribers), err) }
+	r.locked(func() { r.post(&letter{Message: message, at: r.now() - age, role: s.role, done: done}) })
 }
 
 // Serve answers a node's relay until the connection fails or ctx ends, and closes it.
@@ -133,7 +159,7 @@ func (h *Hub) Serve(ctx context.Context, socket net.Conn) {
 		return
 	}
 	arrived := make(chan struct{}, 1)
-	out := NewInbox(func() { arrived <- struct{}{} }, end) // it arrives only once between two takes
+	out := NewInbox(func() { arrived <- struct{}{} }, func(error) { end() }) // it arrives only once between two takes
 	go func() {
 		defer end()
 		writeFrames(ctx, socket, out, arrived)

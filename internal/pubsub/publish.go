@@ -1,7 +1,7 @@
 package pubsub
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -11,145 +11,266 @@ import (
 	"lanternfall.example/tallow/internal/proto/duplex"
 )
 
-// mostUnsentBytes bounds the messages that a relay has not had answered.
-const mostUnsentBytes = 64 << 20
+const (
+	// mostUnsentBytes bounds the messages that a relay has not had answered.
+	mostUnsentBytes = 64 << 20
+	// doubtTime is how long a message that some hub may have taken is sent again. It outlasts a failover.
+	doubtTime = 10 * time.Second
+)
 
 const (
 	errTooMuchUnsent command.Error = "TRYAGAIN too many messages are on their way; this one was not sent"
 	errMayBeSent     command.Error = "UNKNOWN the message may or may not have been sent"
 )
 
-// An outbox keeps the order of the messages to one slot. Those under way are all on one link, where a refusal
-// also refuses what follows. It then sends nothing until all have been answered, and starts again from the oldest.
+// An outbox has a slot's messages that are not published yet. Each goes to all of its hubs, in order.
 type outbox struct {
-	slot     clustermap.Slot
-	link     *uplink
-	underWay int
-	// isStalled lasts from a refusal until then. Meanwhile new messages wait behind the refused ones.
-	isStalled        bool
-	refused, waiting []*letter
+	slot    clustermap.Slot
+	letters []*letter
+	routes  []*route
+	// reviews runs Relay.review for as long as there are letters.
+	reviews *time.Timer
+	// lost stands for the logged messages that found no room. It is sent once the rest have been.
+	lost *letter
+}
+
+// A route is an outbox's dealings with one hub.
+type route struct {
+	address string
+	// owed counts the copies that have no answer yet.
+	owed int
+	// set is the one that the hub named last.
+	set set
+	// isSpoilt says that the hub has missed a letter, or named another set, since it was sent all of them.
+	isSpoilt bool
 }
 
 type letter struct {
 	command.Message
-	postedAt time.Time
-	// mayBeSent makes each further attempt a repeat.
+	at    instant
+	doubt time.Duration
+	role  role
+	// A logged letter is never given up, since its call has committed.
+	isLogged bool
+	postedAt instant
+	// done is nil once it has been called.
+	done func(subscribers int64, err error)
+
+	receipts    []receipt
+	subscribers int64
+	// awaited has a link for each copy that has no answer yet.
+	awaited []*uplink
+	// onWire counts those of them that have left, and mayBeSent says that one was lost with its link.
+	onWire    int
 	mayBeSent bool
-	// wasHeld says that an attempt has waited out a hub's absence.
-	wasHeld bool
-	done    func(subscribers int64, err error)
+	refusal   error
+	// hasFailed keeps the copies that are still queued from leaving.
+	hasFailed bool
 }
 
-func (m *letter) bytes() int { return 256 + len(m.Channel) + len(m.Payload) }
+// A receipt says that a hub has passed a message on, and which is the slot's set by its map. One of release 0.3 names none.
+type receipt struct {
+	address string
+	set     set
+}
 
-func (m *letter) stamp() stamp {
-	if m.mayBeSent {
-		return stamp{m.ID, max(time.Since(m.postedAt), 1)}
+func bytesOf(m command.Message) int { return 256 + len(m.Channel) + len(m.Payload) }
+
+func (m *letter) bytes() int { return bytesOf(m.Message) }
+
+func (m *letter) isTakenBy(address string) bool {
+	return slices.ContainsFunc(m.receipts, func(r receipt) bool { return r.address == address })
+}
+
+// isPublished is the rule for that: most of a set have taken the message, and have named that set.
+// The word of a hub of release 0.3 is enough, as it was then.
+func (m *letter) isPublished() (by set, is bool) {
+	for _, first := range m.receipts {
+		agrees := func(address string) bool {
+			return slices.ContainsFunc(m.receipts, func(r receipt) bool { return r.address == address && slices.Equal(r.set, first.set) })
+		}
+		if first.set == nil || first.set.count(agrees) >= first.set.majority() {
+			return first.set, true
+		}
 	}
-	return stamp{id: m.ID}
+	return nil, false
 }
 
-// deadline leaves a message time to outlast a silent hub.
-func (m *letter) deadline() time.Time {
-	if m.mayBeSent || m.wasHeld {
-		return m.postedAt.Add(standbyTime)
-	}
-	return m.postedAt.Add(patience)
-}
+func (m *letter) isInDoubt() bool { return m.mayBeSent || m.onWire > 0 || len(m.receipts) > 0 }
 
 // Publish sends a message, which it keeps. No subscriber gets it twice. Done must neither block nor use the relay, and may be called at once.
 func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) {
-	r.post(&letter{Message: message, postedAt: time.Now(), done: done})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.post(&letter{Message: message, at: r.now(), done: done})
 }
 
 func (r *Relay) post(m *letter) {
 	slot := clustermap.SlotOf(m.Channel)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.unsentBytes > mostUnsentBytes {
-		m.done(0, errTooMuchUnsent)
+	if r.unsentBytes > mostUnsentBytes && m.role != slotNotice {
+		if m.done(0, errTooMuchUnsent); m.isLogged {
+			r.reportLoss(slot, m.Channel)
+		}
 		return
 	}
 	if m.ID.Number == 0 {
 		r.lastID.Number++
 		m.ID = r.lastID
 	}
+	m.postedAt = r.now()
 	r.unsentBytes += m.bytes()
 	box := r.outboxes[slot]
 	if box == nil {
-		box = &outbox{slot: slot}
-		r.outboxes[slot] = box
+		box = r.openOutbox(slot)
 	}
-	if box.isStalled {
-		box.waiting = append(box.waiting, m)
+	box.letters = append(box.letters, m)
+	for _, to := range box.routes {
+		r.send(box, to, m)
+	}
+	if len(box.routes) == 0 {
+		r.locate(m.Channel)
+	}
+}
+
+// reportLoss has the subscribers of a slot closed. It takes one letter, however many messages are lost.
+func (r *Relay) reportLoss(slot clustermap.Slot, channel string) {
+	m := &letter{Message: command.Message{Channel: channel}, at: r.now(), role: slotNotice, isLogged: true, done: func(int64, error) {}}
+	if box := r.outboxes[slot]; box != nil {
+		box.lost = m
+	} else {
+		r.post(m)
+	}
+}
+
+func (r *Relay) openOutbox(slot clustermap.Slot) *outbox {
+	box, hubs := &outbox{slot: slot}, r.lastSets[slot]
+	if hubs == nil {
+		hubs = r.guess(slot)
+	}
+	r.outboxes[slot] = box
+	r.addRoutes(box, hubs)
+	box.reviews = time.AfterFunc(retryPause, func() { r.review(box) })
+	return box
+}
+
+func (r *Relay) addRoutes(box *outbox, hubs set) {
+	for _, address := range hubs {
+		if !slices.ContainsFunc(box.routes, func(to *route) bool { return to.address == address }) {
+			to := &route{address: address}
+			box.routes = append(box.routes, to)
+			r.send(box, to, box.letters...)
+		}
+	}
+}
+
+func (r *Relay) send(box *outbox, to *route, letters ...*letter) {
+	l := r.uplinkTo(to.address)
+	if !l.isLive() {
+		to.isSpoilt = true
 		return
 	}
-	r.send(box, m)
+	for _, m := range letters {
+		if m.done != nil {
+			to.owed++
+			m.awaited = append(m.awaited, l)
+			l.enqueue(parcel{m, box, to, r.now()})
+		}
+	}
 }
 
-func (r *Relay) send(box *outbox, m *letter) {
-	name, topic := askPublishNext, Topic{Channel, m.Channel}
-	if box.underWay++; box.underWay == 1 {
-		name, box.link = askPublish, r.uplinkTo(r.cluster.Owner(box.slot))
+// settle takes the outcome of one copy.
+func (r *Relay) settle(l *uplink, p parcel, subscribers int64, named set, err error) {
+	m, to := p.letter, p.to
+	to.owed--
+	i := slices.Index(m.awaited, l)
+	m.awaited = slices.Delete(m.awaited, i, i+1)
+	if m.done == nil {
+		return
 	}
-	if m.Sharded {
-		topic.Kind = Shard
-	}
-	stamp, sentAt := m.stamp().encode(), time.Now()
-	box.link.Send(request(name, topic, m.Payload, stamp[:]), func(reply []byte, err error) {
-		subscribers, err := valueOf(reply, err)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		m.wasHeld = m.wasHeld || time.Since(sentAt) >= leastAbsence
-		r.settle(box, m, subscribers.Int, err)
-	})
-}
-
-func (r *Relay) settle(box *outbox, m *letter, subscribers int64, err error) {
-	lost, _ := errors.AsType[duplex.LostError](err)
-	// A hub that was replaced while it hung still takes its backlog, though its subscribers have left it.
-	isDoubtful := err == nil && r.cluster.Owner(box.slot) != box.link.address
-	m.mayBeSent = m.mayBeSent || lost.MayHaveArrived || isDoubtful
-	if isSent := err == nil && !isDoubtful; isSent || lastingRefusal(err) != nil {
-		r.finish(m, subscribers, lastingRefusal(err))
+	if err != nil {
+		lost, _ := errors.AsType[duplex.LostError](err)
+		to.isSpoilt, m.mayBeSent, m.refusal = true, m.mayBeSent || lost.MayHaveArrived, cmp.Or(m.refusal, lastingRefusal(err))
 	} else {
-		box.isStalled, box.refused = true, append(box.refused, m)
+		to.set, to.isSpoilt = named, to.isSpoilt || to.set != nil && !slices.Equal(to.set, named)
+		m.receipts = slices.DeleteFunc(m.receipts, func(r receipt) bool { return r.address == to.address })
+		m.receipts, m.subscribers = append(m.receipts, receipt{to.address, named}), max(m.subscribers, subscribers)
+		r.addRoutes(p.box, named)
 	}
-	switch box.underWay--; {
-	case box.underWay > 0:
-	case box.isStalled:
-		go r.resend(box, box.refused[0])
-	default:
-		delete(r.outboxes, box.slot)
+	r.judge(p.box, m)
+	r.dropFinished(p.box)
+}
+
+// judge finishes a letter whose outcome is known. One that is published still waits for the prompt hubs,
+// or a message that it has caused could pass it at one of those.
+func (r *Relay) judge(box *outbox, m *letter) {
+	by, isPublished := m.isPublished()
+	waited, isOver := r.now()-m.postedAt, r.life.Err() != nil
+	switch {
+	case isPublished:
+		if !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {
+			r.lastSets[box.slot] = by
+			r.finish(m, m.subscribers, nil)
+		}
+	case m.isLogged && !isOver:
+	case m.isInDoubt():
+		if waited >= doubtTime || isOver {
+			r.finish(m, 0, errMayBeSent)
+		}
+	case m.refusal != nil && !slices.ContainsFunc(m.awaited, (*uplink).isPrompt), waited >= patience, isOver:
+		r.finish(m, 0, cmp.Or(m.refusal, error(errNoHub)))
 	}
 }
 
 func (r *Relay) finish(m *letter, subscribers int64, err error) {
 	r.unsentBytes -= m.bytes()
-	if err != nil && m.mayBeSent {
-		err = errMayBeSent
-	}
+	m.hasFailed = err != nil
 	m.done(subscribers, err)
+	m.done = nil
 }
 
-func (r *Relay) resend(box *outbox, oldest *letter) {
-	ctx, cancel := context.WithDeadline(r.life, oldest.deadline())
-	defer cancel()
-	if r.cluster.Locate(ctx, oldest.Channel); r.cluster.Owner(box.slot) == box.link.address {
-		time.Sleep(retryPause)
+func (r *Relay) dropFinished(box *outbox) {
+	for len(box.letters) > 0 && box.letters[0].done == nil {
+		box.letters[0], box.letters = nil, box.letters[1:]
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	letters := slices.Concat(box.refused, box.waiting)
-	box.isStalled, box.refused, box.waiting = false, nil, nil
-	for _, m := range letters {
-		if hasTimeLeft := r.life.Err() == nil && time.Now().Before(m.deadline()); hasTimeLeft || ctx.Err() == nil {
-			r.send(box, m)
-		} else {
-			r.finish(m, 0, errNoHub)
+	if len(box.letters) == 0 {
+		box.reviews.Stop()
+		if delete(r.outboxes, box.slot); box.lost != nil {
+			r.post(box.lost)
 		}
 	}
-	if box.underWay == 0 {
-		delete(r.outboxes, box.slot)
+}
+
+// review ends the waits that are over. If the oldest letter is stuck, it tries again at each hub that owes no answer.
+func (r *Relay) review(box *outbox) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(box.letters) == 0 {
+		return
 	}
+	for _, m := range box.letters {
+		if m.done != nil {
+			r.judge(box, m)
+		}
+	}
+	box.letters = slices.DeleteFunc(box.letters, func(m *letter) bool { return m.done == nil })
+	if r.dropFinished(box); len(box.letters) == 0 {
+		return
+	}
+	box.reviews.Reset(retryPause)
+	oldest := box.letters[0]
+	if _, isPublished := oldest.isPublished(); isPublished || r.now()-oldest.postedAt < retryPause {
+		return
+	}
+	for _, to := range box.routes {
+		switch {
+		case to.owed > 0:
+		case to.isSpoilt:
+			to.isSpoilt = false
+			r.send(box, to, box.letters...)
+		default:
+			r.send(box, to, oldest) // to learn whether the set has changed
+		}
+	}
+	r.addRoutes(box, r.guess(box.slot))
+	r.locate(oldest.Channel)
 }

@@ -1,92 +1,170 @@
 package pubsub
 
 import (
-	"context"
-	"net"
-	"slices"
-	"sync/atomic"
+	"errors"
+	"fmt"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// loneHubs is a Cluster whose hubs each think that they have every slot.
-type loneHubs struct {
-	life  context.Context
-	hubs  map[string]*Hub
-	owner atomic.Pointer[string]
+// eachFault has the steps by which a slot comes to do without hub a.
+var eachFault = map[string][]func(*world){
+	"kill":  {func(w *world) { w.fail(dead, "a") }, dropA, func(w *world) { w.fail(none, "a") }, restoreA},
+	"pause": {func(w *world) { w.fail(silent, "a") }, dropA, func(w *world) { w.fail(none, "a") }, restoreA},
+	"cut":   {func(w *world) { w.fail(silent, "subscriber>a", "publisher>b") }, func(w *world) { w.fail(none, "subscriber>a", "publisher>b") }},
+	"move": {
+		func(w *world) { w.assign("a b c d e", "a b c", "a b c d e") },
+		func(w *world) { w.assign("a b c d e", "a b c d e", "a b c d e") },
+		func(w *world) { w.assign("c d e", "c d e", "b c d e") },
+	},
 }
 
-func (c *loneHubs) Owner(clustermap.Slot) string      { return *c.owner.Load() }
-func (c *loneHubs) Replicas(clustermap.Slot) []string { return nil }
-func (c *loneHubs) Locate(context.Context, string)    {}
+func dropA(w *world)    { w.assign("a b c", "b c", "b c d e") }
+func restoreA(w *world) { w.assign("a b c", "a b c", "a b c d e") }
 
-func (c *loneHubs) Dial(_ context.Context, address string) (net.Conn, error) {
-	if c.hubs[address] == nil {
-		return nil, net.ErrClosed
-	}
-	ours, theirs := net.Pipe()
-	go c.hubs[address].Serve(c.life, theirs)
-	return ours, nil
-}
-
-func loneMap() *clustermap.Map {
-	return &clustermap.Map{
-		Level: clustermap.Level4, Nodes: []*clustermap.Node{{ID: 1}},
-		Partitions: []*clustermap.Partition{{Leader: clustermap.Member{Node: 1}}},
-	}
-}
-
-func TestAMessageIsNotGivenUpWithAnOlderOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := &loneHubs{life: t.Context(), hubs: map[string]*Hub{"new": NewHub(1, loneMap, 1<<20)}}
-		cluster.owner.Store(new("dead"))
-		r, outcome := NewRelay(t.Context(), cluster), make(chan error, 1)
-		r.Repeat(command.Message{Channel: "news"}, time.Now().Add(patience/4-standbyTime))
-		r.Publish(command.Message{Channel: "news"}, func(_ int64, err error) { outcome <- err })
-		time.Sleep(patience / 2)
-		cluster.owner.Store(new("new"))
-		if err := <-outcome; err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-func TestTheBacklogOfAHubThatWasReplacedIsSentAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		woken := make(chan struct{})
-		cluster := &loneHubs{life: t.Context(), hubs: map[string]*Hub{
-			"old": NewHub(1, func() *clustermap.Map { <-woken; return loneMap() }, 1<<20),
-			"new": NewHub(1, loneMap, 1<<20),
-		}}
-		inbox := NewInbox(func() {}, nil)
-		cluster.hubs["new"].Open(inbox).Handle([][]byte{[]byte(askSubscribe), []byte(Channel), []byte("news"), []byte("1")})
-		inbox.TakeAll()
-
-		cluster.owner.Store(new("old"))
-		r := NewRelay(t.Context(), cluster)
-		var want, got []string
-		for _, payload := range []string{"first", "second"} {
-			want = append(want, string(messageBody([]byte("news"), []byte(payload))))
-			r.Publish(command.Message{Channel: "news", Payload: []byte(payload)}, func(subscribers int64, err error) {
-				if subscribers != 1 || err != nil {
-					t.Errorf("the %s message reached %d subscribers: %v", payload, subscribers, err)
+func TestEachMessageComesOnceInOrderAndSoonThroughEachFault(t *testing.T) {
+	for name, steps := range eachFault {
+		for _, pace := range []time.Duration{10 * time.Millisecond, 300 * time.Millisecond} {
+			inWorld(t, fmt.Sprint(name, " ", pace), func(w *world) {
+				subscriber, publisher := w.relay("subscriber"), w.relay("publisher")
+				listeners, wanted := []listener{w.listen(subscriber, news), w.listen(subscriber, Topic{Pattern, "n*"})}, [][]string{nil, nil}
+				for _, step := range steps {
+					step(w)
+					for range 20 {
+						payload, began := strconv.Itoa(len(wanted[0])), time.Now()
+						for i := range wanted {
+							wanted[i] = append(wanted[i], payload)
+						}
+						publisher.Publish(command.Message{Channel: news.Name, Payload: []byte(payload)}, func(_ int64, err error) {
+							if err != nil || time.Since(began) > lateAfter+retryPause {
+								w.Errorf("message %s took %v: %v", payload, time.Since(began), err)
+							}
+						})
+						time.Sleep(pace)
+					}
+					began := time.Now()
+					listeners, wanted = append(listeners, w.listen(subscriber, news), w.listen(subscriber, Topic{Pattern, "*"})), append(wanted, nil, nil)
+					if time.Since(began) > 2*(lateAfter+retryPause) {
+						w.Errorf("two subscriptions took %v", time.Since(began))
+					}
+				}
+				for i, l := range listeners {
+					l.expect(nil, wanted[i]...)
 				}
 			})
 		}
-		time.Sleep(patience / 2)
-		cluster.owner.Store(new("new"))
-		close(woken)
-		synctest.Wait()
+	}
+}
 
-		for _, frame := range inbox.TakeAll() {
-			got = append(got, string(frame.Body))
+func TestQuestionsAreAnsweredThroughEachFault(t *testing.T) {
+	for name, steps := range eachFault {
+		inWorld(t, name, func(w *world) {
+			asker := w.relay("publisher")
+			w.listen(w.relay("subscriber"), news)
+			for _, step := range steps {
+				step(w)
+				began := time.Now()
+				counts, countErr := asker.Counts(w.Context(), []Topic{news})
+				names, namesErr := asker.Names(w.Context(), Channel, "*")
+				if got := fmt.Sprint(counts, countErr, names, namesErr); got != "[1] <nil> [news] <nil>" || time.Since(began) > lateAfter {
+					w.Errorf("got %s after %v", got, time.Since(began))
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestAMessageThatAMinorityHasTakenIsNotPublished(t *testing.T) {
+	for name, how := range map[string]fault{"dead": dead, "silent": silent} {
+		inWorld(t, name, func(w *world) {
+			w.fail(how, "a>b", "a>c")
+			if _, err := w.publish(w.hubs["a"].own, "news", "m"); !errors.Is(err, errMayBeSent) {
+				w.Errorf("with one hub, got %v", err)
+			}
+			w.fail(how, "a", "b", "c")
+			if _, err := w.publish(w.relay("publisher"), "news", "m"); !errors.Is(err, errNoHub) {
+				w.Errorf("with none, got %v", err)
+			}
+		})
+	}
+}
+
+func TestARefusedMessageNeverLeaves(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l, publisher := w.listen(w.relay("subscriber"), news), w.relay("publisher")
+		w.mustPublish(publisher, "first", 1)
+		time.Sleep(staleAfter)
+		w.fail(silent, "publisher>a", "publisher>b", "publisher>c")
+		if _, err := w.publish(publisher, "news", "refused"); !errors.Is(err, errNoHub) {
+			w.Errorf("got %v", err)
 		}
-		if !slices.Equal(got, want) {
-			t.Errorf("the subscriber got %q, want %q", got, want)
+		w.fail(none, "publisher>a", "publisher>b", "publisher>c")
+		l.expect(nil, "first")
+	})
+}
+
+func TestAHubWithAnOldMapPublishesToThoseWhoHaveNeverHeardOfIt(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		w.assign("b c d", "b c d", "b c d e")
+		w.fail(dead, "subscriber>a")
+		l := w.listen(w.relay("subscriber"), news)
+		w.mustPublish(w.hubs["a"].own, "m", 1)
+		l.expect(nil, "m")
+	})
+}
+
+func TestAMessageIsNotPassedByOneThatItHasCaused(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l, first := w.listen(w.relay("subscriber"), news), w.relay("first")
+		w.mustPublish(first, "0", 1)
+		time.Sleep(lateAfter)
+		w.fail(silent, "first>c", "subscriber>a", "subscriber>b")
+		time.AfterFunc(lateAfter/2, func() { w.fail(none, "first>c") })
+		w.mustPublish(first, "1", 1)
+		w.mustPublish(w.relay("second"), "2", 1)
+		synctest.Wait()
+		w.fail(none, "subscriber>a", "subscriber>b")
+		l.expect(nil, "0", "1", "2")
+	})
+}
+
+func TestAFrozenHubIsOwedLittle(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		publisher, payload := w.relay("publisher"), string(make([]byte, 1<<20))
+		w.mustPublish(publisher, "", 0)
+		w.fail(silent, "a")
+		for range 64 {
+			w.mustPublish(publisher, payload, 0)
+		}
+		publisher.locked(func() {
+			if l := publisher.uplinks["a"]; l.queuedBytes+l.sentBytes > 3*windowBytes {
+				w.Errorf("its link holds %d bytes", l.queuedBytes+l.sentBytes)
+			}
+		})
+	})
+}
+
+func TestARelayOfTheLastReleaseIsServed(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		w.fail(dead, "subscriber>a")
+		l, out := w.listen(w.relay("subscriber"), news), NewInbox(func() {}, nil)
+		old, id := w.hubs["a"].Open(out), stamp{id: logged(1).ID}
+		old.Handle([][]byte{[]byte("sub"), nil, []byte("news"), []byte("1")})
+		old.Handle([][]byte{[]byte("pub"), nil, []byte("news"), []byte("m"), id.encode()[:24]})
+		l.expect(nil, "m")
+		var got string
+		for _, frame := range out.TakeAll() {
+			got += string(frame.Head) + string(frame.Body)
+		}
+		want := string(pushOf("hubs", fmt.Sprint(news.group()), "0", "a", "b", "c").Body) + ":0\r\n:1\r\n" +
+			string(pushOf("deliver", "", string(id.encodeOld(0)), "news", "m").Body) + ":1\r\n:1\r\n"
+		if got != want {
+			w.Errorf("it got %q, want %q", got, want)
 		}
 	})
 }

@@ -2,8 +2,12 @@
 //
 // Each node has a [Hub]. Each process with subscribers or publishers, be it a node, a gateway or a Go client, has a [Relay].
 // A relay subscribes once for all of its subscribers: to a channel at every replica of that channel's slot, and to a
-// pattern at every node. A message goes to one of those replicas, which sends it to the relays that want it.
-// So its cost does not depend on the size of the cluster, and a new primary knows the subscribers already.
+// pattern at every node. A message goes to every hub in its slot's in-sync set, and each sends it to the relays that want it.
+// So its cost does not depend on the size of the cluster, and no one hub or link is needed.
+//
+//   - A message is published once most of the set have taken it (letter.isPublished). A subscription is confirmed once most
+//     have it (Relay.confirm), and is ended as soon as most may have gone unheard (group.mayHaveMissed).
+//   - A relay delivers only the first copy of a message, and only to subscriptions that are older than it (Relay.deliver).
 package pubsub
 
 import (
@@ -11,6 +15,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -47,14 +52,43 @@ func (t Topic) group() groupID {
 	return groupID(t.slot())
 }
 
+// guide returns a name whose slot has hubs that know the topic's. For patterns any will do.
+func (t Topic) guide() string {
+	if t.Kind == Pattern {
+		return ""
+	}
+	return t.Name
+}
+
+// guideSlot is the slot of the guides of the group's topics.
+func (id groupID) guideSlot() clustermap.Slot {
+	if id == allPatterns {
+		return clustermap.SlotOf("")
+	}
+	return clustermap.Slot(id)
+}
+
+func topicOf(m command.Message) Topic {
+	if m.Sharded {
+		return Topic{Shard, m.Channel}
+	}
+	return Topic{Channel, m.Channel}
+}
+
 // A relay's requests are commands, whose first two arguments are a kind and a name. Each reply follows its request's number.
 const (
 	// askSubscribe has the relay's number of subscribers.
 	askSubscribe = "sub"
-	// askPublish has a message and its stamp, and is answered with the number of subscribers. So is askPublishNext, which is refused if the slot's last one was.
+	// askClock has no arguments, and is answered with the hub's time. It is a link's first request. Release 0.3 neither sends nor takes it.
+	askClock = "clock"
+	// askPost has a message and its stamp. It is answered with the number of subscribers, the hub's time and the slot's set.
+	askPost = "post"
+	// askPublish and askPublishNext are its forms in release 0.3, which go to one hub, and are answered with the number alone.
 	askPublish     = "pub"
 	askPublishNext = "next"
 	askCount       = "count"
+	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
+	askTaken = "taken"
 	// askNames lists the topics whose names match a pattern, and askHubs the hubs of a topic.
 	askNames = "names"
 	askHubs  = "hubs"
@@ -64,8 +98,11 @@ const (
 const (
 	// deliveryWord is followed by a kind, a stamp, the relay's patterns that match, a channel and a payload.
 	deliveryWord = "deliver"
-	// newsWord is followed by a group, a version of the map, and the group's hubs.
-	newsWord = "hubs"
+	// viewWord is followed by a group, its hubs and its sets, and oldViewWord by a group, a version of the map and each hub.
+	viewWord    = "view"
+	oldViewWord = "hubs"
+	// revokedWord is followed by the kind and name of a topic that the hub has dropped, and by an error.
+	revokedWord = "revoked"
 )
 
 var errBadFrame = errors.New("a pub/sub frame is damaged")
@@ -78,6 +115,12 @@ func pushHead(words ...string) []byte {
 		head = resp.AppendArgument(head, word)
 	}
 	return head
+}
+
+func pushOf(words ...string) Frame {
+	wire := resp.AppendCommand(nil, words...)
+	wire[0] = byte(resp.Push)
+	return ownFrame(wire)
 }
 
 func deliveryHead(kind Kind, stamp []byte, patterns []string) []byte {

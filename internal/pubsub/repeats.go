@@ -1,105 +1,77 @@
 package pubsub
 
 import (
-	"encoding/binary"
-	"time"
+	"hash/maphash"
+	"math"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A message that may have died with its hub or its primary is sent again. The relays of its subscribers drop what they have had.
+// A relay remembers between one and two generations of messages, and of lanes.
+const messageGeneration, laneGeneration = 1 << 15, 1 << 16
 
-// A stamp travels with each message. Hubs pass it on unread.
-type stamp struct {
-	id command.MessageID
-	// age is zero in a first attempt, and in a repeat the time since that.
-	age time.Duration
-}
-
-const stampBytes = 24
-
-func (s stamp) isRepeat() bool { return s.age != 0 }
-
-func (s stamp) encode() (wire [stampBytes]byte) {
-	binary.LittleEndian.PutUint64(wire[:], s.id.Source)
-	binary.LittleEndian.PutUint64(wire[8:], s.id.Number)
-	binary.LittleEndian.PutUint64(wire[16:], uint64(s.age))
-	return wire
-}
-
-func decodeStamp(wire []byte) stamp {
-	word := binary.LittleEndian.Uint64
-	return stamp{command.MessageID{Source: word(wire), Number: word(wire[8:])}, time.Duration(word(wire[16:]))}
-}
-
-const (
-	// A relay remembers between one and two generations of messages.
-	generationSize = 1 << 15
-	mostSources    = 1 << 16
-)
-
-// A duplicateFilter lets each message pass once. Where it has forgotten, it errs towards dropping.
-type duplicateFilter struct {
-	// These say of each message whether it came as a repeat.
-	recent, older map[command.MessageID]bool
-	forgotten     map[uint64]highestForgotten // by source
-}
-
-type highestForgotten struct{ ofAll, ofRepeats uint64 }
-
-func (f *duplicateFilter) admit(s stamp) bool {
-	// Only a repeat can have come ahead of a first attempt, so without failures nothing is dropped.
-	floor := f.forgotten[s.id.Source].ofRepeats
-	if s.isRepeat() {
-		floor = f.forgotten[s.id.Source].ofAll
-	}
-	_, isRecent := f.recent[s.id]
-	if _, isOlder := f.older[s.id]; isRecent || isOlder || s.id.Number <= floor {
-		return false
-	}
-	if f.recent == nil || len(f.recent) == generationSize {
-		f.forgetOlder()
-	}
-	f.recent[s.id] = s.isRepeat()
-	return true
-}
-
-func (f *duplicateFilter) forgetOlder() {
-	if f.forgotten == nil || len(f.forgotten) > mostSources { // nearly all are long gone
-		f.forgotten = map[uint64]highestForgotten{}
-	}
-	for id, wasRepeat := range f.older {
-		highest := f.forgotten[id.Source]
-		if highest.ofAll = max(highest.ofAll, id.Number); wasRepeat {
-			highest.ofRepeats = max(highest.ofRepeats, id.Number)
-		}
-		f.forgotten[id.Source] = highest
-	}
-	f.recent, f.older = map[command.MessageID]bool{}, f.recent
-}
-
-// An orderFilter drops a repeat that a later message has passed. A relay has not seen what was published before
-// it had a subscriber, and a repeat's age is too rough to tell those messages from the first ones after.
-type orderFilter struct {
-	// These have the highest number that has passed in each lane.
-	recent, older map[lane]uint64
-}
-
-// A lane's messages are sent in order.
+// A lane's messages are numbered and sent in order.
 type lane struct {
 	source uint64
 	slot   clustermap.Slot
 }
 
-func (f *orderFilter) admit(s stamp, channel []byte) bool {
-	l := lane{s.id.Source, clustermap.SlotOf(channel)}
-	if s.id.Number < max(f.recent[l], f.older[l]) {
-		return !s.isRepeat()
+// A duplicateFilter lets each message pass once for each topic. Where it has forgotten, it drops.
+type duplicateFilter struct {
+	seed          maphash.Seed
+	recent, older map[sighting]bool
+	// What those have forgotten is summed up by lane, and what these have forgotten is older than horizon.
+	lanes, olderLanes     map[lane]progress
+	horizon, lanesBeganAt instant
+}
+
+type sighting struct {
+	id    command.MessageID
+	topic uint64 // a hash
+	slot  clustermap.Slot
+}
+
+// progress has the highest numbers of a lane's messages.
+type progress struct{ seen, forgotten uint64 }
+
+func newDuplicateFilter() duplicateFilter {
+	return duplicateFilter{
+		seed: maphash.MakeSeed(), recent: map[sighting]bool{}, lanes: map[lane]progress{},
+		horizon: math.MinInt64, lanesBeganAt: math.MinInt64,
 	}
-	if f.recent == nil || len(f.recent) == generationSize {
-		f.recent, f.older = map[lane]uint64{}, f.recent
+}
+
+// admit reports whether a message is new to a topic, and if so whether a later one of its lane has come first.
+func (f *duplicateFilter) admit(s stamp, slot clustermap.Slot, topic Topic) (isNew, isOvertaken bool) {
+	l, key := lane{s.id.Source, slot}, sighting{s.id, maphash.Comparable(f.seed, topic), slot}
+	p := f.progressOf(l)
+	if f.recent[key] || f.older[key] || s.id.Number <= p.forgotten || s.at <= f.horizon {
+		return false, false
 	}
-	f.recent[l] = s.id.Number
-	return true
+	f.recent[key], f.lanes[l] = true, progress{max(p.seen, s.id.Number), p.forgotten}
+	return true, s.id.Number < p.seen
+}
+
+func (f *duplicateFilter) progressOf(l lane) progress {
+	if p, isRecent := f.lanes[l]; isRecent {
+		return p
+	}
+	return f.olderLanes[l]
+}
+
+// trim must be called between messages, or the first topics of one could make it a duplicate for the rest.
+func (f *duplicateFilter) trim(now instant) {
+	if len(f.recent) < messageGeneration {
+		return
+	}
+	for key := range f.older {
+		l := lane{key.id.Source, key.slot}
+		p := f.progressOf(l)
+		f.lanes[l] = progress{p.seen, max(p.forgotten, key.id.Number)}
+	}
+	f.recent, f.older = map[sighting]bool{}, f.recent
+	if len(f.lanes) >= laneGeneration {
+		f.lanes, f.olderLanes, f.horizon, f.lanesBeganAt = map[lane]progress{}, f.lanes, f.lanesBeganAt, now
+	}
 }

@@ -8,52 +8,65 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-const (
-	// standbyTime outlasts a failover.
-	standbyTime  = 10 * time.Second
-	standbyBytes = 4 << 20
-)
+// standbyBytes bounds the messages that a Standby keeps whole, and also the older ones that it keeps without their payloads.
+const standbyBytes = 4 << 20
 
 // A Standby keeps the latest messages of the entries that a node has applied as a backup, since their primary may die before it sends them.
-type Standby struct {
+type Standby struct{ whole, bare shelf }
+
+type shelf struct {
 	kept  []keptMessage
 	bytes int
 }
 
 type keptMessage struct {
-	*letter
-	partition clustermap.PartitionID
+	command.Message
+	Origin
 }
 
-// Keep takes a message that was published at some time, and drops the oldest if need be.
-func (s *Standby) Keep(partition clustermap.PartitionID, message command.Message, published time.Time) {
-	m := keptMessage{repeatOf(message, published), partition}
-	s.kept, s.bytes = append(s.kept, m), s.bytes+m.bytes()
-	for s.bytes > standbyBytes {
-		s.bytes -= s.kept[0].bytes()
-		s.kept[0], s.kept = keptMessage{}, s.kept[1:]
+// An Origin is the entry that has published a message.
+type Origin struct {
+	Partition clustermap.PartitionID
+	// Time is the entry's, in the cluster's Unix milliseconds.
+	Time      int64
+	AppliedAt time.Time
+}
+
+func (s *shelf) add(m keptMessage) { s.kept, s.bytes = append(s.kept, m), s.bytes+bytesOf(m.Message) }
+
+func (s *shelf) takeOldest() keptMessage {
+	m := s.kept[0]
+	s.kept[0], s.kept, s.bytes = keptMessage{}, s.kept[1:], s.bytes-bytesOf(m.Message)
+	return m
+}
+
+// Keep takes a message, and makes room by the oldest.
+func (s *Standby) Keep(message command.Message, origin Origin) {
+	for s.whole.add(keptMessage{message, origin}); s.whole.bytes > standbyBytes; {
+		m := s.whole.takeOldest()
+		m.Payload = nil
+		s.bare.add(m)
+	}
+	for s.bare.bytes > standbyBytes {
+		s.bare.takeOldest()
 	}
 }
 
-// Release repeats the messages of the partitions that the node now leads.
-func (s *Standby) Release(r *Relay, leads func(clustermap.PartitionID) bool) {
-	s.kept = slices.DeleteFunc(s.kept, func(m keptMessage) bool {
-		if !leads(m.partition) {
-			return false
-		}
-		s.bytes -= m.bytes()
-		r.Repeat(m.Message, m.postedAt)
-		return true
-	})
-}
-
-// Repeat sends a message that another relay may have sent at some time, unless that is long ago.
-func (r *Relay) Repeat(message command.Message, published time.Time) {
-	if time.Since(published) < standbyTime {
-		r.post(repeatOf(message, published))
+// Release repeats the messages of the partitions that the node now leads. Now is the cluster's time, which must be known.
+func (s *Standby) Release(r *Relay, now time.Time, leads func(clustermap.PartitionID) bool) {
+	local := time.Now()
+	for _, from := range []*shelf{&s.bare, &s.whole} {
+		from.kept = slices.DeleteFunc(from.kept, func(m keptMessage) bool {
+			if !leads(m.Partition) {
+				return false
+			}
+			from.bytes -= bytesOf(m.Message)
+			age, role := max(now.Sub(time.UnixMilli(m.Time)), local.Sub(m.AppliedAt)), repeat
+			if from == &s.bare || age > doubtTime {
+				m.Payload, role = nil, notice
+			}
+			r.postLogged(m.Message, role, local.Add(-age), m.AppliedAt, func() {})
+			return true
+		})
 	}
-}
-
-func repeatOf(message command.Message, published time.Time) *letter {
-	return &letter{Message: message, postedAt: published, mayBeSent: true, done: func(int64, error) {}}
 }

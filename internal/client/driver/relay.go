@@ -23,23 +23,15 @@ func (c *Client) Relay() *pubsub.Relay {
 // hubs implements pubsub.Cluster.
 type hubs struct{ *Client }
 
-func (h hubs) Owner(slot clustermap.Slot) string {
-	h.mu.Lock()
-	defer h.unlock()
-	if h.router.routes == nil {
-		return ""
-	}
-	return h.router.primary(h.router.routes.partition(slot))
-}
-
-func (h hubs) Replicas(slot clustermap.Slot) []string {
+func (h hubs) Hubs(slot clustermap.Slot) []string {
 	h.mu.Lock()
 	defer h.unlock()
 	if h.router.routes == nil {
 		return nil
 	}
-	replicas := h.router.routes.replicas(h.router.routes.partition(slot))
-	return replicas[:]
+	partition := h.router.routes.partition(slot)
+	replicas := h.router.routes.replicas(partition)
+	return append(replicas[:], h.router.primary(partition))
 }
 
 func (h hubs) Locate(ctx context.Context, name string) { _, _ = h.Do(ctx, "EXISTS", name) }

@@ -7,8 +7,6 @@ import (
 
 // A pushed frame answers no command. It is sent between two replies, and counts against the connection's buffers.
 
-const fellBehind = "it fell too far behind in reading its messages"
-
 // pushes is what a connection has once it may be pushed frames.
 type pushes struct {
 	inbox *pubsub.Inbox
@@ -26,14 +24,16 @@ type pushes struct {
 func (c *Conn) openPushes() *pushes {
 	if c.pushes == nil {
 		touch := c.touch
-		c.pushes = &pushes{inbox: pubsub.NewInbox(func() { c.Post(touch) }, func() { c.Post(c.evictSlowReader) })}
+		ended := func(cause error) { c.Post(func() { c.evictSubscriber(cause) }) }
+		c.pushes = &pushes{inbox: pubsub.NewInbox(func() { c.Post(touch) }, ended)}
 	}
 	return c.pushes
 }
 
-func (c *Conn) evictSlowReader() {
+// evictSubscriber is how a client learns that it lacks messages. Stock clients subscribe again only on a new connection.
+func (c *Conn) evictSubscriber(cause error) {
 	if c.state < orphaned {
-		c.evict(fellBehind)
+		c.evict(cause.Error())
 	}
 }
 
@@ -64,7 +64,7 @@ func (c *Conn) sendPushes() {
 	frames := p.inbox.TakeAll()
 	unread := c.unreadBytes()
 	if len(frames) > 0 && (unread > p.inbox.Limit() || unread > 0 && c.account.Strained(c.backlog.bytes+p.sharedCost)) {
-		c.evictSlowReader()
+		c.evictSubscriber(pubsub.ErrFellBehind)
 		return
 	}
 	var err error

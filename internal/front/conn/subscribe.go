@@ -2,6 +2,7 @@ package conn
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -118,7 +119,7 @@ func (c *Conn) subscribe(op *Call, commandName string, topics []pubsub.Topic) {
 		bytes += bytesOfTopic(topic.Name)
 	}
 	if !c.hasMemory(bytes) {
-		op.Refuse(pubsub.ErrTooManySubscriptions.Error())
+		c.refuseSubscription(op, pubsub.ErrTooManySubscriptions)
 		return
 	}
 	p, ctx, relay := c.openPushes(), c.Waiting(), c.relay()
@@ -139,12 +140,22 @@ func (c *Conn) subscribe(op *Call, commandName string, topics []pubsub.Topic) {
 				c.leave(added...)
 			}
 			if err != nil {
-				op.Refuse(asErrorReply(err))
+				c.refuseSubscription(op, err)
 				return
 			}
 			op.AnswerRendered(reply)
 		})
 	}()
+}
+
+// refuseSubscription also closes the connection, unless the refusal is for good. Stock clients take no notice
+// of the error, since a plain server never gives it, and would wait for messages for ever.
+func (c *Conn) refuseSubscription(op *Call, err error) {
+	reply := asErrorReply(err)
+	if command.Error(reply).Refusal().InvitesRetry() || errors.Is(err, pubsub.ErrTooManySubscriptions) {
+		c.stopReading()
+	}
+	op.Refuse(reply)
 }
 
 func (c *Conn) leave(topics ...pubsub.Topic) {
@@ -186,7 +197,7 @@ func (c *Conn) unsubscribe(op *Call, commandName string, kind pubsub.Kind, topic
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), unsubscribePatience)
 		defer cancel()
-		_ = relay.Sync(ctx, topics) // the subscriptions have ended all the same
+		_ = relay.Sync(ctx) // the subscriptions have ended all the same
 		c.Post(func() { op.AnswerRendered(append(reply, confirmations...)) })
 	}()
 }
@@ -197,7 +208,7 @@ func (c *Conn) subscriberCounter() func(context.Context, []pubsub.Topic) ([]int6
 	if hub == nil || c.order.tagged {
 		return relay.Counts
 	}
-	return func(_ context.Context, topics []pubsub.Topic) ([]int64, error) { return hub.Shares(relay, topics), nil }
+	return func(_ context.Context, topics []pubsub.Topic) ([]int64, error) { return hub.Shares(topics), nil }
 }
 
 // describeSubscriptions answers PUBSUB.

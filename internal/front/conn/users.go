@@ -157,11 +157,7 @@ func (c *Conn) reviewSubscriptions(user *acl.User) {
 		return
 	}
 	if link := c.pushes.hubLink; link != nil {
-		go func() { // the hub may be busy, and this worker may be the core
-			if !allowsTopics(user, link.Topics()) {
-				c.Post(c.abort)
-			}
-		}()
+		go link.Review() // the hub may be busy, and this worker may be the core
 	}
 	for kind := range c.pushes.names {
 		if !allowsTopics(user, c.pushes.all(kind)) {

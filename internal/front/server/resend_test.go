@@ -74,20 +74,19 @@ func TestGoRedisMayRetryAPipelineThatIsSafeToRepeat(t *testing.T) {
 // newsOnly is a cluster in which only the channel "news" has a hub.
 type newsOnly struct{ life context.Context }
 
-func (newsOnly) Replicas(clustermap.Slot) []string { return nil }
-func (newsOnly) Locate(context.Context, string)    {}
-func (newsOnly) Owner(slot clustermap.Slot) string { return fmt.Sprint(slot) }
+func (newsOnly) Locate(context.Context, string)     {}
+func (newsOnly) Hubs(slot clustermap.Slot) []string { return []string{fmt.Sprint(slot)} }
 
 func (c newsOnly) Dial(_ context.Context, address string) (net.Conn, error) {
-	if address != c.Owner(clustermap.SlotOf("news")) {
+	if address != c.Hubs(clustermap.SlotOf("news"))[0] {
 		return nil, net.ErrClosed
 	}
 	layout := &clustermap.Map{
-		Level: clustermap.Level4, Nodes: []*clustermap.Node{{ID: 1}},
-		Partitions: []*clustermap.Partition{{Leader: clustermap.Member{Node: 1}}},
+		Level: clustermap.Level4, Nodes: []*clustermap.Node{{ID: 1, ClientAddr: address}},
+		Partitions: []*clustermap.Partition{{InSync: []clustermap.Member{{Node: 1}}}},
 	}
 	ours, theirs := net.Pipe()
-	go pubsub.NewHub(1, func() *clustermap.Map { return layout }, 1<<20).Serve(c.life, theirs)
+	go pubsub.NewHub(1, func() *clustermap.Map { return layout }, nil, 1<<20).Serve(c.life, theirs)
 	return ours, nil
 }
 

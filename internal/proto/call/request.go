@@ -52,6 +52,8 @@ type Request struct {
 	assurance atomic.Uint32
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
+	// AdmittedAt is when the core took it, counted from the node's start.
+	AdmittedAt time.Duration
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.

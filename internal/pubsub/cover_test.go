@@ -1,0 +1,120 @@
+package pubsub
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+func TestASubscriberThatMayHaveMissedAMessageIsEnded(t *testing.T) {
+	for name, harm := range map[string]func(*world){
+		"two links end":        func(w *world) { w.fail(dead, "subscriber>a", "subscriber>b") },
+		"two links are silent": func(w *world) { w.fail(silent, "subscriber>a", "subscriber>b") },
+		"one is back before the other is found dead": func(w *world) {
+			w.fail(dead, "subscriber>a")
+			w.fail(silent, "subscriber>b")
+			time.Sleep(patience / 2)
+			w.fail(none, "subscriber>a")
+		},
+		"the slot moves out of reach": func(w *world) {
+			w.fail(silent, "subscriber>d", "subscriber>e")
+			time.Sleep(2 * patience)
+			w.assign("c d e", "c d e", "a b c d e")
+		},
+		"it is cut off with half of the set": func(w *world) {
+			w.assign("a b c", "a b", "a b c d e")
+			w.fail(silent, "b", "c", "d", "e")
+		},
+	} {
+		inWorld(t, name, func(w *world) {
+			r := w.relay("subscriber")
+			byChannel, byPattern := w.listen(r, news), w.listen(r, Topic{Pattern, "*"})
+			time.Sleep(time.Second)
+			harm(w)
+			byChannel.expect(ErrMayHaveMissed)
+			byPattern.expect(ErrMayHaveMissed)
+		})
+	}
+}
+
+func TestASubscriberOutlastsEachHubInTurn(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l, publisher := w.listen(w.relay("subscriber"), news), w.relay("publisher")
+		for _, hub := range parseSet("a b c") {
+			w.fail(dead, hub)
+			w.mustPublish(publisher, hub, 1)
+			w.fail(none, hub)
+			time.Sleep(3 * retryPause)
+		}
+		l.expect(nil, "a", "b", "c")
+	})
+}
+
+func TestARelayFindsHubsThatHaveComeBackElsewhere(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		r := w.relay("subscriber")
+		before := w.listen(r, news)
+		w.mustPublish(r, "before", 1)
+		for _, hub := range parseSet("a b c") {
+			time.Sleep(time.Second)
+			w.fail(silent, hub)
+		}
+		w.assign("d e", "d e", "d e")
+		w.mu.Lock()
+		w.routes = []string{"d", "e"}
+		w.mu.Unlock()
+		before.expect(ErrMayHaveMissed, "before")
+		after := w.listen(r, news)
+		w.mustPublish(r, "after", 1)
+		after.expect(nil, "after")
+	})
+}
+
+func TestARevokedTopicEndsOnlyItsOwnSubscribers(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		const denial command.Error = "NOPERM no"
+		r := w.relay("subscriber")
+		kept, revoked := w.listen(r, news), w.listen(r, Topic{Channel, "chat"})
+		for l := range w.hubs["a"].audiences[Channel]["news"] {
+			l.Guard = func(_, channel string) error {
+				if channel == "chat" {
+					return denial
+				}
+				return nil
+			}
+			l.Review()
+		}
+		w.mustPublish(r, "m", 1)
+		kept.expect(nil, "m")
+		revoked.expect(denial)
+	})
+}
+
+func TestPatternsThatTakeTooLongTogetherAreRevoked(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		r, channel, revoked := w.relay("subscriber"), strings.Repeat("a", command.MaxChannelBytes), new(atomic.Int64)
+		const costly = 200
+		for i := range costly {
+			inbox := NewInbox(func() {}, func(cause error) {
+				if errors.Is(cause, errCostlyPattern) {
+					revoked.Add(1)
+				}
+			})
+			if err := r.Subscribe(w.Context(), inbox, []Topic{{Pattern, "*" + channel[:len(channel)/2] + strconv.Itoa(i)}}); err != nil {
+				w.Fatal(err)
+			}
+		}
+		plain := w.listen(r, Topic{Pattern, "a*aa"})
+		if subscribers, err := w.publish(r, channel, "m"); subscribers != 1 || err != nil {
+			w.Errorf("it counted %d subscribers: %v", subscribers, err)
+		}
+		if plain.expect(nil, "m"); revoked.Load() < costly-4 {
+			w.Errorf("%d of %d patterns were revoked", revoked.Load(), costly)
+		}
+	})
+}

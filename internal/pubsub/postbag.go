@@ -1,0 +1,100 @@
+package pubsub
+
+import (
+	"context"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// windowBytes bounds a link's unanswered copies, and also those that it has yet to send of messages that are published already.
+const windowBytes = 4 << 20
+
+// A parcel is one copy of a letter.
+type parcel struct {
+	*letter
+	box      *outbox
+	to       *route
+	queuedAt instant
+}
+
+// A postbag holds a link's copies until its hub's clock is known, and there is room in its window.
+type postbag struct {
+	queue                  []parcel
+	queuedBytes, sentBytes int
+	// keptBytes is what was left of the queue when it was last weeded.
+	keptBytes int
+}
+
+func (l *uplink) enqueue(p parcel) {
+	if l.queuedBytes > 2*l.keptBytes+windowBytes {
+		l.weed()
+	}
+	l.queue, l.queuedBytes = append(l.queue, p), l.queuedBytes+p.bytes()
+	l.sendQueued()
+}
+
+// weed drops the copies that nobody waits for, from the queue of a hub that has fallen behind.
+func (l *uplink) weed() {
+	l.queue = slices.DeleteFunc(l.queue, func(p parcel) bool {
+		if p.done == nil {
+			l.queuedBytes -= p.bytes()
+			p.to.owed--
+		}
+		return p.done == nil
+	})
+	l.keptBytes = l.queuedBytes
+}
+
+func (l *uplink) dequeue() parcel {
+	p := l.queue[0]
+	l.queue[0], l.queue, l.queuedBytes = parcel{}, l.queue[1:], l.queuedBytes-p.bytes()
+	l.keptBytes = min(l.keptBytes, l.queuedBytes)
+	return p
+}
+
+func (l *uplink) sendQueued() {
+	for len(l.queue) > 0 && l.sentBytes < windowBytes && l.isLive() {
+		if !l.isOld && !l.offset.isFresh(l.relay.now()) {
+			if l.probes == 0 {
+				l.probe(nil)
+			}
+			return
+		}
+		if p := l.dequeue(); p.hasFailed {
+			p.to.owed--
+		} else {
+			l.transmit(p)
+		}
+	}
+}
+
+// failQueued follows the end of the link.
+func (l *uplink) failQueued() {
+	for len(l.queue) > 0 {
+		l.relay.settle(l, l.dequeue(), 0, nil, context.Cause(l.Life()))
+	}
+}
+
+func (l *uplink) transmit(p parcel) {
+	name, wire := askPost, stamp{p.ID, l.offset.toHub(p.at), p.doubt, p.role}.encode()
+	if l.isOld {
+		name, wire = askPublish, stamp{id: p.ID, at: p.at}.encodeOld(l.relay.now())
+		if p.role >= notice { // which release 0.3 would deliver as an empty message
+			name = askCount
+		}
+	}
+	l.sentBytes += p.bytes()
+	p.onWire++
+	l.ask(request(name, topicOf(p.Message), p.Payload, wire), func(asked instant, answer resp.Value, err error) {
+		l.sentBytes -= p.bytes()
+		p.onWire--
+		var named set
+		if parts := answer.Elements; len(parts) == 3 {
+			answer, named = parts[0], parseSet(parts[2].Text())
+			l.offset.note(asked, instant(parts[1].Int), l.relay.now())
+		}
+		l.relay.settle(l, p, answer.Int, named, err)
+		l.sendQueued()
+	})
+}

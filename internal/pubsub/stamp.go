@@ -1,0 +1,64 @@
+package pubsub
+
+import (
+	"encoding/binary"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// A stamp travels with each copy of a message.
+type stamp struct {
+	id command.MessageID
+	// at is when the message was published, by the clock of the process that has the stamp. On the wire it is by the hub's.
+	at instant
+	// doubt is how much later that may have been. A subscription from that span can neither get the message nor do without it.
+	doubt time.Duration
+	role  role
+}
+
+// A role says what a subscriber's relay is to do with a message that it has not had.
+type role uint8
+
+const (
+	original role = iota
+	// A repeat comes from a new primary, in case the last one had not sent it.
+	repeat
+	// A notice stands for a message whose payload is gone. Those who should have had it are closed.
+	notice
+	// A slotNotice stands for any number of a slot's messages, of which even the channels are gone.
+	slotNotice
+)
+
+// A stamp of release 0.3 ends with an age in place of the time. The age is zero if no other copy exists.
+const stampBytes, oldStampBytes = 33, 24
+
+func (s stamp) encode() []byte {
+	wire := make([]byte, 0, stampBytes)
+	for _, word := range [...]uint64{s.id.Source, s.id.Number, uint64(s.at), uint64(s.doubt)} {
+		wire = binary.LittleEndian.AppendUint64(wire, word)
+	}
+	return append(wire, byte(s.role))
+}
+
+func (s stamp) encodeOld(now instant) []byte {
+	return stamp{id: s.id, at: max(now-s.at, 1)}.encode()[:oldStampBytes]
+}
+
+// decodeStamp reads both forms.
+func decodeStamp(wire []byte, now instant) (s stamp, ok bool) {
+	if len(wire) != stampBytes && len(wire) != oldStampBytes {
+		return s, false
+	}
+	word := binary.LittleEndian.Uint64
+	s.id, s.at = command.MessageID{Source: word(wire), Number: word(wire[8:])}, instant(word(wire[16:]))
+	if len(wire) == stampBytes {
+		s.doubt, s.role = time.Duration(word(wire[24:])), role(wire[32])
+		return s, s.role <= slotNotice
+	}
+	if s.at != 0 {
+		s.role = repeat
+	}
+	s.at = now - s.at
+	return s, true
+}
