@@ -72,6 +72,7 @@ function flushBeforeDisconnect(client, session) {
   const methods = methodsOf(client);
   const [disconnect, sendCommand] = [client.disconnect.bind(client), methods.sendCommand];
   client.disconnect = (reconnect) => {
+    if (!reconnect) session.rounds.endWaits();
     const flushed = !reconnect && client.status === "ready" ? session.flush() : undefined;
     if (!flushed) return disconnect(reconnect);
     methods.sendCommand = (command) => {
@@ -199,12 +200,17 @@ function clusterLibrary(client) {
   };
 }
 
-/** @type {(connection: Redis) => Link} */
-const ownLink = (connection) => linkOver(connection, () => connection.disconnect());
+/** @type {(connection: Redis) => Link} As with the library's own connections, replies that are due may still come after the end. */
+const ownLink = (connection) =>
+  linkOver(connection, (_, isSilent) => {
+    if (isSilent || connection.status !== "ready") return connection.disconnect();
+    const { stream } = connection;
+    stream.end().setTimeout(longestFlush, () => stream.destroy());
+  });
 
 /** @typedef {{isDropped: boolean, socket?: object}} Round It has a socket once some of it has been written. */
 
-/** @type {(connection: Redis, drop: (socket: object | undefined) => unknown) => Link} */
+/** @type {(connection: Redis, drop: (socket: object | undefined, isSilent: boolean) => unknown) => Link} */
 function linkOver(connection, drop) {
   const sendCommand = methodsOf(connection).sendCommand.bind(connection);
   /** @type {Round} */
@@ -223,9 +229,9 @@ function linkOver(connection, drop) {
       return replies;
     },
     wasSent: () => round.socket !== undefined,
-    drop() {
+    drop(isSilent) {
       round.isDropped = true;
-      drop(round.socket);
+      drop(round.socket, isSilent);
     },
   };
 }

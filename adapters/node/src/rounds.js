@@ -79,6 +79,11 @@ export class Rounds {
     return (end < 0 ? pending : pending.slice(0, end)).filter((request) => request.writes).map((request) => request.promise);
   }
 
+  /** A server answers a wait with a null once its client has hung up. That must then end the call, and not just a round. */
+  endWaits() {
+    for (const { wait } of this.#requests) if (wait) wait.isLast = true;
+  }
+
   /** The next tick comes after the callers that a round has just answered have made their next calls. */
   schedule() {
     if (this.#isScheduled) return;
