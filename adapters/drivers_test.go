@@ -47,8 +47,15 @@ type order struct {
 	// IDs has those under which the first commands of a pipeline or block are queued. One may be empty.
 	IDs      []string
 	Commands [][]string
-	// isPatient lifts the target's timeout in Go, where that bounds even a call that has not failed.
-	isPatient bool
+	// ctx replaces the target's timeout in Go, where that bounds even a call that has not failed.
+	ctx context.Context
+}
+
+func (o order) context(t *testing.T, to target) (context.Context, context.CancelFunc) {
+	if o.ctx != nil {
+		return context.WithCancel(o.ctx)
+	}
+	return context.WithTimeout(t.Context(), to.timeout)
 }
 
 func newOrder(kind string, commands ...string) order {
@@ -145,11 +152,7 @@ func newGoDriver(t *testing.T, to target) driver {
 	d := goDriver{t: t, to: to}
 	d.client = goredis.Adapt(d.dial(3))
 	return func(o order) []string {
-		timeout := to.timeout
-		if o.isPatient {
-			timeout = testcluster.Patience
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		ctx, cancel := o.context(t, to)
 		defer cancel()
 		if o.ID != "" {
 			ctx = goredis.WithRequestID(ctx, o.ID)

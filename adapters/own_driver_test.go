@@ -1,7 +1,6 @@
 package adapters
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -29,7 +28,7 @@ func newOwnDriver(t *testing.T, to target) driver {
 		}
 		switch o.Kind {
 		case "calls":
-			ctx, cancel := context.WithTimeout(ctx, to.timeout) // or a pop in doubt goes on for minutes
+			ctx, cancel := o.context(t, to) // or a pop in doubt goes on for minutes
 			defer cancel()
 			for _, command := range commands {
 				replies = append(replies, showOwn(caller.Do(ctx, command...)))

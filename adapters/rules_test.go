@@ -1,6 +1,7 @@
 package adapters
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -93,23 +95,23 @@ var oneID = []scene{
 		}
 	}},
 	{name: "a flush", play: func(b bench) {
-		o := b.order("flush")
+		b.expectSentOnce("FLUSH", b.order("calls", "SCRIPT FLUSH"))
 		if b.to.library == "go-client" {
-			o = b.order("calls", "SCRIPT FLUSH")
+			return
 		}
 		marker := "FLUSH"
 		if to := b.to.String(); to == "go-redis/gateway" || to == "ioredis/cluster" {
 			marker = "flush"
 		}
-		b.expectDespite(proxy.Fault{Marker: marker, Holds: true}, o, "unknown (|None|undefined)")
+		b.expectDespite(proxy.Fault{Marker: marker, Holds: true}, b.order("flush"), "unknown (|None|undefined)")
 	}},
 	{name: "a watched block keeps its watch", except: "go-client", play: func(b bench) {
 		impatient, again := b.impatient(), b.order("block", "DECRBY @ 100")
 		b.proxies.Inject(proxy.Fault{Marker: "DECRBY", Holds: true, Times: always})
-		again.ID = impatient.expect(b.order("watched", "EXISTS @", "DECRBY @ 100"), `unknown (\d.*)`)
+		again.ID = impatient.expect(b.untilStruck(b.order("watched", "EXISTS @", "DECRBY @ 100")), `unknown (\d.*)`)
 		b.proxies.Inject(proxy.Fault{})
 		b.expect(b.order("calls", "SET @ 0"), "OK")
-		again.isPatient = true
+		again.ctx = b.Context()
 		impatient.expect(again, "conflict|-.*watched keys has been changed")
 	}},
 	{name: "a command in several slots", except: "(go-.*|ioredis)/cluster", play: func(b bench) {
@@ -198,6 +200,19 @@ var asBare = []scene{
 			b.expect(b.order("calls", "LLEN @mail"), "1")
 		}
 	}},
+	{name: "a write whose refusal is lost never runs behind a later one", except: "go-client", play: func(b bench) {
+		b.expect(b.order("calls", "EXISTS @l"), "0")
+		b.proxies.Inject(proxy.Fault{Marker: "RPUSH", Garbles: true, Mutes: true, Times: 1})
+		replies := make(chan []string, 1)
+		go func() { replies <- b.obey(b.order("pipeline", "RPUSH @l first", "LPUSH @l second")) }()
+		b.awaitKey("@l")
+		b.proxies.Cut()
+		if got := <-replies; !strings.Contains(got[0], "a later one has run") {
+			b.Errorf("the pipeline gave %q", got)
+		}
+		b.expect(b.order("calls", "LRANGE @l 0 -1"), "second")
+		b.expectDespite(proxy.Fault{Marker: "LPOP"}, b.order("pipeline", "LPOP @empty", "RPUSH @empty a"), "(-redis: nil|null|None) 1")
+	}},
 	{name: "a message waits for the write before it", except: "go-client", play: func(b bench) {
 		b.expectDespite(proxy.Fault{Marker: "INCR", Holds: true}, b.order("pipeline", "INCR @n", "PUBLISH news written"), "1 0")
 		if sent := b.proxies.TakeRequests(); strings.Index(sent, "PUBLISH") < strings.LastIndex(sent, "INCR") {
@@ -230,10 +245,7 @@ var asBare = []scene{
 	}},
 	{name: "a write just before a disconnection", only: "ioredis", play: func(b bench) {
 		b.obey(b.order("disconnect")) // its reply may come too late
-		testcluster.Eventually(b.T, func() error {
-			_, err := b.witness.Get(b.Context(), b.expand("@"))
-			return err
-		})
+		b.awaitKey("@")
 	}},
 }
 
@@ -244,6 +256,15 @@ var waits = []scene{
 		b.proxies.Inject(proxy.Fault{Marker: "BLPOP", Mutes: true, Times: 1})
 		popped := b.startWaiting("BLPOP @ 0")
 		b.proxies.Inject(proxy.Fault{Marker: "PING", Mutes: true, Times: 1})
+		popped(".*job.*")
+	}},
+	{name: "with two faults that are further apart than the timeout", except: "go-", play: func(b bench) {
+		impatient, second := b.impatient(), proxy.Fault{Marker: "BLPOP", Reply: "-UNKNOWN it may have run\r\n", Times: 1}
+		b.proxies.Inject(proxy.Fault{Marker: "BLPOP", Holds: true, Reply: "-TRYAGAIN not now\r\n", Times: 1, Next: &second})
+		popped := impatient.startWaiting("BLPOP @ 0")
+		b.awaitRequest("PING")
+		b.awaitRequest("PING") // so the first has had its reply
+		b.expect(b.order("calls", "RPUSH @ job"), "1")
 		popped(".*job.*")
 	}},
 	{name: "for entries from now on", except: "go-client", play: func(b bench) {
@@ -264,11 +285,8 @@ var waits = []scene{
 
 func TestAWaitOutlastsRequestIDsAndFaults(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_ID_RETENTION=20s"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_ID_RETENTION=30s"}})
 	scene{play: func(b bench) {
-		if !strings.HasPrefix(b.to.library, "go-") { // in Go the timeout bounds the whole call
-			b = b.impatient()
-		}
 		popped := b.startWaiting("BLPOP @ 0")
 		b.proxies.Cut()
 		b.awaitRequest("BLPOP")
@@ -287,6 +305,34 @@ func TestAWaitOutlastsRequestIDsAndFaults(t *testing.T) {
 	}}.playAll(t, cluster)
 }
 
+// The witness stands in for a first attempt that arrives after the adapter's look-up, and whose first write is refused.
+func TestOpenBugALateRefusalLetsAWriteRunOutOfTurn(t *testing.T) {
+	t.Parallel()
+	scene{only: "go-redis/gateway", play: func(b bench) {
+		const pair = "PIPELINE\r\n$1\r\n2\r\n"
+		retries := proxy.Fault{Marker: pair, Holds: true, Reply: "+OK\r\n-TRYAGAIN not now\r\n-TRYAGAIN not now\r\n", Times: always}
+		b.proxies.Inject(proxy.Fault{Marker: pair, Holds: true, Times: 1, Next: &retries})
+		pushes, replies := b.order("pipeline", "RPUSH @ first", "RPUSH @ second"), make(chan []string, 1)
+		pushes.IDs = []string{"", client.NewRequestID(time.Now(), "second")}
+		go func() { replies <- b.obey(pushes) }()
+		testcluster.Eventually(b.T, func() error {
+			if b.proxies.Spoiled.Load() < 2 {
+				return errors.New("the adapter has not retried yet")
+			}
+			return nil
+		})
+		if _, err := b.witness.Once(pushes.IDs[1]).RPush(b.Context(), b.expand("@"), "second"); err != nil {
+			b.Fatal(err)
+		}
+		b.proxies.Inject(proxy.Fault{})
+		var symptom error
+		if lengths := <-replies; lengths[0] == "2" {
+			symptom = fmt.Errorf("the pushes gave the lengths %v", lengths)
+		}
+		knownbug.Expect(b.T, "N2", symptom)
+	}}.playAll(t, testcluster.Start(t, testcluster.Options{Gateway: true}))
+}
+
 // expectSentOnce loses the reply to a request that can have no ID.
 func (b bench) expectSentOnce(marker string, o order) {
 	b.Helper()
@@ -303,7 +349,20 @@ func (b bench) leaveInDoubt(marker string, o order) order {
 	impatient := b.impatient()
 	b.proxies.Inject(proxy.Fault{Marker: marker, Times: always})
 	defer b.proxies.Inject(proxy.Fault{})
-	o.ID = impatient.expect(o, `unknown (\d.*)`)
+	o.ID = impatient.expect(b.untilStruck(o), `unknown (\d.*)`)
+	return o
+}
+
+// untilStruck has a Go client give an order up once a fault has struck, however long that takes.
+func (b bench) untilStruck(o order) order {
+	ctx, cancel := context.WithCancel(b.Context())
+	go func(before int64) {
+		defer cancel()
+		for b.proxies.Spoiled.Load() == before && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}(b.proxies.Spoiled.Load())
+	o.ctx = ctx
 	return o
 }
 
@@ -329,6 +388,15 @@ func (b bench) startWaiting(pop string) (expect func(pattern string)) {
 		ended.obey = func(order) []string { return <-replies }
 		ended.expect(b.order("calls", pop), pattern)
 	}
+}
+
+func (b bench) awaitKey(key string) {
+	testcluster.Eventually(b.T, func() error {
+		if count := showOwn(b.witness.Do(b.Context(), "EXISTS", b.expand(key))); count != "1" {
+			return errors.New("EXISTS gave " + count)
+		}
+		return nil
+	})
 }
 
 func (b bench) awaitRequest(marker string) {

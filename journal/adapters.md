@@ -4,7 +4,7 @@
 The recipes covered one command. They also built it by hand, so the Node ones ignored `keyPrefix` and put scores on another key.
 
 **Decision.** An adapter takes each command after the library has applied its options, and hands the raw reply back for the library to convert. So no option that changes keys, arguments or replies needs code of its own.
-Between the two it sends rounds: a prefix of one server's queue, judged and repeated as a whole. The logic exists once for each language.
+Between the two it sends rounds: a prefix of one server's queue, judged and repeated as a whole. The logic exists once for each language. [A later page](adapter-calls.md) has the rules for whole calls, failures and waits.
 
 | question | chosen | rejected |
 | --- | --- | --- |
@@ -23,7 +23,7 @@ Between the two it sends rounds: a prefix of one server's queue, judged and repe
 - npm 10 ignores `::path:` in a git URL, hence the `package.json` at the root.
 - The ioredis adapter made a system call for each command, which was the largest item in its profile. Corking the socket took pipelines from about 29,000 to 40,000 a second.
 - An ID was read when a batch was sent, so one that was given to a queued command was ignored, and a batch of events that came twice counted twice. go-redis keeps a command's context private, so the adapter reads it by reflection.
-- go-redis's full-duplex `AutoPipeliner` sends a command before its hooks run, so every write ran twice. No hook can stop that sending, so the adapter stands aside.
+- go-redis's full-duplex `AutoPipeliner` sends a command before its hooks run, so every write ran twice. No hook can stop that sending, so the adapter stood aside, and now [refuses it](bugs/N11.md).
 - Rounds to a gateway passed the program's hooks a second time, and one that added a key prefix added two.
 - A refusal of an ID's date stops no later command. So a write that was given a new date ran behind one under the caller's ID. It now fails. Ending the round at each such pair would cost a commit for each event.
 
@@ -54,11 +54,11 @@ The load average was above 150, so these show only the rough size. In Node, a ca
 | --- | --- | --- |
 | A42 | The pop is repeated under its ID until it is delivered | An outage that outlasts the caller's timeout ends in `UnknownError`. Its ID fetches the job for as long as IDs are kept. A process that dies with that ID loses the job, as it would just after receiving it |
 | B35 | A pipeline that outlasts the library's timeout is repeated under the same IDs | Nothing counts twice |
-| F1 | No command passes a refusal in its round, and the next round waits | Servers of release 0.2 lack `TALLOW PIPELINE`. An `OOM` is not stored, so if that reply is lost the write may run on its retry, after those behind it. The Go client's `TALLOW AGAIN` covers that, but the gateway has none |
+| F1 | No command passes a refusal in its round, and the next round waits | Servers of release 0.2 lack `TALLOW PIPELINE`. A lost `OOM` leaves [one narrow gap](bugs/N2.md) |
 | F2 | Walks go by partition | A walk that the program sends to each node itself, since nothing marks those calls as one walk |
 
 A second reader found this table and the four pages' arguments sound, once the order behind a refused date had been mended. The argument for A42 shows that no server can close the gap, not that it can't be narrower.
 
-The adapters do not send `DROPREPLY`. Scripts, blocking pops and streams follow from `COMMAND`, and are untested until the server has them.
+The adapters do not send `DROPREPLY`.
 
 **Tests.** `adapters/*_test.go`, `TestSessions`, `TestDeclaredPipelineFollowsARefusalThatHasLeft`, `TestNodeRecipesKeepToTheKeyPrefix`.

@@ -19,6 +19,8 @@ func (c *call) judgeRound(round []*request) (cause error) {
 	repeated, hasFailure := map[clustermap.Slot]bool{}, false
 	for i, r := range round {
 		switch err := r.failure(); {
+		case r.lookup == lookupDue && !verdictOf(err).isFault():
+			r.takeLookup(err)
 		case err == nil:
 			if r.id != "" || !r.shares(repeated) { // a read must see the writes that were sent before it
 				c.takeReply(r)
@@ -31,6 +33,7 @@ func (c *call) judgeRound(round []*request) (cause error) {
 		}
 		hasFailure = hasFailure || r.stops > nothing
 	}
+	c.orderLookups(round)
 	return cause
 }
 

@@ -19,6 +19,8 @@ type request struct {
 	result redis.Cmder
 	// sent takes the latest attempt's reply, which may not be the caller's.
 	sent redis.Cmder
+	// queueing has the commands that the latest attempt has queued in a block.
+	queueing []redis.Cmder
 	// commands has the arguments as they were at the call.
 	commands [][]any
 	block    *block
@@ -50,6 +52,7 @@ type request struct {
 	isFencing, wasFenced bool
 	// ifNotRun is what it ends with if the fence shows that it has not run. Without this it starts afresh.
 	ifNotRun error
+	lookup   lookup
 
 	settled, answered bool
 	stops             reach
@@ -60,8 +63,6 @@ type block struct {
 	queued []redis.Cmder
 	// hasOpener says that an EXISTS goes first, since the first command has no key and so could not carry the ID.
 	hasOpener bool
-	// sent has the commands of the latest attempt that stand for those of queued.
-	sent []redis.Cmder
 }
 
 func newRequest(ctx context.Context, table *table, cmd redis.Cmder, args []any, number int) *request {
@@ -114,7 +115,7 @@ func (r *request) classify(table *table) {
 		for _, key := range keys {
 			r.addKey(key, i == 0)
 		}
-		r.writes = r.writes || spec.writes
+		r.writes = r.writes || spec.writes || len(keys) == 0 && changesSettings(args)
 		r.changesData = r.changesData || spec.writes && !isFlush(text(args[0])) || len(keys) > 0 && !spec.readOnly
 		r.grows, r.brief = r.grows && spec.grows && !spec.blocks, r.block == nil && spec.fast && len(keys) == 1
 		if r.block == nil && spec.blocks && len(keys) > 0 {
@@ -176,10 +177,12 @@ func newStatus(ctx context.Context, args ...any) redis.Cmder {
 // appendAttempt appends the commands that go on the wire.
 func (r *request) appendAttempt(ctx context.Context, wire []redis.Cmder) []redis.Cmder {
 	r.result.SetErr(nil)
-	if r.sent = r.result; r.wait != nil {
+	if r.sent, r.queueing = r.result, nil; r.wait != nil {
 		r.wait.hadPulse = false
 	}
 	switch {
+	case r.lookup == lookupDue:
+		return r.appendLookup(ctx, wire)
 	case r.pins != nil:
 		return r.appendPins(ctx, wire)
 	case r.isFencing:
@@ -202,17 +205,23 @@ func (r *request) appendBlock(ctx context.Context, wire []redis.Cmder) []redis.C
 	for _, guard := range b.guards {
 		wire = append(wire, newStatus(ctx, guard...))
 	}
-	if b.hasOpener {
-		wire = append(wire, newStatus(ctx, r.underID([]any{"EXISTS", r.key})...))
+	wire = r.appendCommands(ctx, wire)
+	r.queueing = wire[len(wire)-len(r.commands):]
+	return append(wire, attempt{r.result, r.result.Args()})
+}
+
+func (r *request) appendCommands(ctx context.Context, wire []redis.Cmder) []redis.Cmder {
+	commands := r.commands
+	if r.block != nil && r.block.hasOpener {
+		commands = append([][]any{{"EXISTS", r.key}}, commands...)
 	}
-	b.sent = nil
-	for i, args := range r.commands {
-		if i == 0 && !b.hasOpener {
+	for i, args := range commands {
+		if i == 0 {
 			args = r.underID(args)
 		}
-		b.sent = append(b.sent, newStatus(ctx, args...))
+		wire = append(wire, newStatus(ctx, args...))
 	}
-	return append(append(wire, b.sent...), attempt{r.result, r.result.Args()})
+	return wire
 }
 
 func (r *request) underID(args []any) []any {
@@ -232,8 +241,8 @@ func (r *request) failure() error {
 	if errors.Is(err, redis.Nil) {
 		return nil
 	}
-	if r.block != nil && err != nil && !r.isFencing {
-		if cause := firstError(r.block.sent); verdictOf(cause).isTransient() {
+	if isReply(err) {
+		if cause := firstError(r.queueing); verdictOf(cause).isTransient() {
 			return cause
 		}
 	}
@@ -294,7 +303,7 @@ func (r *request) blockReplies() ([]byte, error) {
 	b, exec := r.block, r.result.(*redis.RawCmd)
 	if err := exec.Err(); err != nil {
 		if redis.IsExecAbortError(err) {
-			for i, sent := range b.sent {
+			for i, sent := range r.queueing {
 				b.queued[i].SetErr(sent.Err())
 			}
 		}

@@ -87,12 +87,12 @@ func (c *call) settleStage(ctx context.Context, requests []*request) {
 	var failingSince time.Time
 	for pause := firstPause; len(requests) > 0; {
 		first, cause := requests[0], ctx.Err()
-		wasFencing := first.isFencing
+		onlyAsks := slices.ContainsFunc(requests, func(r *request) bool { return r.isFencing || r.lookup == lookupDue })
 		if cause == nil {
 			cause = c.sendRounds(ctx, requests)
 		}
 		requests = (&failures{adapter: c.adapter}).sweep(requests)
-		if cause == nil && !wasFencing || first.wait.hasWaited() {
+		if cause == nil && !onlyAsks || first.wait.hasWaited() {
 			failingSince, pause = time.Time{}, firstPause
 		}
 		if cause == nil {
@@ -228,7 +228,13 @@ func (a *adapter) sendRound(ctx context.Context, round round) {
 // planRound returns the requests that go next, with their IDs. A read that is repeated must
 // not see a write that was sent behind it. So a brief one gets an ID, and a longer one ends the round there.
 func (c *call) planRound(queue []*request) []*request {
+	if due := c.dueLookups(queue); due != nil {
+		return due
+	}
 	round := queue[:min(len(queue), longestRound)]
+	if slices.ContainsFunc(round, isSettled) {
+		round = slices.DeleteFunc(slices.Clone(round), isSettled)
+	}
 	longReads, written := map[clustermap.Slot]bool{}, map[clustermap.Slot]bool{}
 	for i, r := range round {
 		if r.writes && r.shares(longReads) {
@@ -253,6 +259,8 @@ func (c *call) planRound(queue []*request) []*request {
 	}
 	return round
 }
+
+func isSettled(r *request) bool { return r.settled }
 
 func (c *call) identify(r *request, needsID bool) {
 	longest, ending := forever, ""

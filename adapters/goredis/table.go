@@ -68,6 +68,11 @@ func (t *table) lookup(args []any) (*spec, []any) {
 	return nil, nil
 }
 
+// changesSettings finds the commands that could undo a later one, although no flag says that they write.
+func changesSettings(args []any) bool {
+	return len(args) > 1 && slices.Contains([]string{"acl setuser", "acl deluser", "script flush"}, strings.ToLower(text(args[0])+" "+text(args[1])))
+}
+
 var wrapperWidths = map[string]int{"once": 2, "ifversion": 2, "strict": 1}
 
 // keys returns a command's keys. Where some are fixed and others movable the fixed ones stand for them.

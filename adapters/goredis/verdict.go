@@ -50,6 +50,8 @@ func verdictOf(err error) verdict {
 	failure, isOperation := errors.AsType[*net.OpError](err)
 	_, isNetwork := errors.AsType[net.Error](err)
 	switch {
+	case errors.Is(err, errPassed):
+		return refused
 	case errors.Is(err, redis.ErrPoolExhausted), errors.Is(err, redis.ErrClosed):
 		return barred
 	case isOperation && failure.Op == "dial", errors.Is(err, redis.ErrPoolTimeout):

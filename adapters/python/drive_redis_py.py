@@ -174,6 +174,7 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
 def show(reply: Any) -> str:
     """Return a reply as the Go tests expect it."""
     if isinstance(reply, tallow_redis.UnknownError):
+        print(reply, file=sys.stderr)
         return f"unknown {pickle.loads(pickle.dumps(reply)).request_id}"
     if isinstance(reply, redis.WatchError):
         return "conflict"

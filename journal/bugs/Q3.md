@@ -1,8 +1,11 @@
-# Q3: an adapter's blocking pop can end in doubt though it has taken nothing
+# Q3: an adapter's blocking pop ends in doubt though it has taken nothing
 
-**Open.** After a lost connection, an adapter repeats a blocking pop under the same request ID, since the first attempt may have taken an element.
-If it then waits for longer than `--id-retention`, it gets `IDEXPIRED`, and reports `UNKNOWN`. The element that woke it stays in its key.
+**Found by** reading, before release 0.3. A pop lost its connection, waited for longer than `--id-retention`, and got `IDEXPIRED`.
 
-**A fix, not built.** The Go client [waits in rounds](../blocking-pops.md), and ends a doubt by having a reply stored before it takes a new ID. Each adapter would have to do the same.
+**Cause.** It kept one ID for the whole wait, since the first attempt might have taken an element.
 
-**Test.** `TestOpenBugAWaitInDoubtOutlastsItsRequestID`.
+**Fix.** A fence ends the doubt at once, and a wait [goes in rounds](../adapter-calls.md) of a quarter of the retention. A gateway of 0.3 does not tell the retention, so behind one the adapters assume the default.
+
+**Cost.** A waiter loses its place in line every 150 s by default, and each round stores a null.
+
+**Test.** `TestAWaitOutlastsRequestIDsAndFaults`.

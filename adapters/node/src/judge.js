@@ -1,6 +1,7 @@
 // Decides what becomes of each request after a round.
 
 import { reach } from "./failures.js";
+import { takeLookup } from "./lookups.js";
 import { isFault, misdated, outOfTurn, verdictOfReply } from "./verdict.js";
 
 /** @import {Ids} from "./ids.js" */
@@ -40,7 +41,9 @@ export class Judge {
     const repeated = new Set();
     let [mustRepeat, hasFailure] = [false, false];
     for (const [i, { request, reply, verdict }] of outcomes.entries()) {
-      if (!(reply instanceof Error)) {
+      if (request.lookup === "due" && !isFault(verdict)) {
+        takeLookup(request, reply);
+      } else if (!(reply instanceof Error)) {
         // A read must see the writes that were sent before it.
         if (request.id !== undefined || !request.shares(repeated)) takeReply(request, reply);
       } else if (hasFailure && reply.message === outOfTurn) {
@@ -112,6 +115,7 @@ function takeReply(request, reply) {
   if (request.pins.length > 0) return request.pin(/** @type {unknown[]} */ (reply));
   const waitsOn = reply === null && request.wait?.isLast === false;
   if (!request.isFencing && !waitsOn) return request.settle(reply);
+  if (waitsOn) request.deadline = Infinity; // its failures have ended
   request.startAfresh();
   if (request.ifNotRun) request.giveUp(request.ifNotRun, "refused");
 }

@@ -2,7 +2,7 @@
 
 import { reach } from "./failures.js";
 import { idOfCommand } from "./ids.js";
-import { lower, slotOf } from "./table.js";
+import { changesSettings, lower, slotOf } from "./table.js";
 import { isFault, UnknownError } from "./verdict.js";
 import { pinsOf, Wait } from "./wait.js";
 
@@ -71,6 +71,8 @@ export class Request {
   mayFence = true;
   /** @type {Error | undefined} What it ends with if the fence shows that it has not run. Without this it starts afresh. */
   ifNotRun;
+  /** @type {"due" | "run" | "notRun" | undefined} What is known of it since its reply was lost. */
+  lookup;
   /** When to stop repeating it. It is set at the first failure. */
   deadline = Infinity;
 
@@ -122,7 +124,7 @@ export class Request {
       const { flags, keys = [], args = [] } = table.lookup(command) ?? {};
       if (!flags) continue;
       for (const key of keys) this.#addKey(key, i === 0);
-      this.writes ||= flags.has("write");
+      this.writes ||= flags.has("write") || (keys.length === 0 && changesSettings(args));
       changesData ||= (flags.has("write") && !lower(args[0]).startsWith("flush")) || (keys.length > 0 && !flags.has("readonly"));
       this.#grows &&= flags.has("denyoom") && !flags.has("blocking");
       this.brief = !this.guards && flags.has("fast") && keys.length === 1;
@@ -156,6 +158,7 @@ export class Request {
     if (this.isFencing) return [["ONCE", String(this.id), "EXISTS", this.#key]];
     const commands = this.wait ? [this.wait.apply(this.commands[0] ?? [])] : this.#opener.concat(this.commands);
     if (this.id !== undefined) commands[0] = ["ONCE", this.id, ...(commands[0] ?? [])];
+    if (this.lookup === "due") return [["MULTI"], ["IFUNCHANGED", this.#key, String(2n ** 63n - 1n)], ...commands, ["EXEC"]];
     return this.guards ? [["MULTI"], ...this.guards, ...commands, ["EXEC"]] : commands;
   }
 

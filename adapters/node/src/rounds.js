@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { followersOfFailures, reach } from "./failures.js";
 import { Ids } from "./ids.js";
 import { Judge } from "./judge.js";
+import { dueLookups, orderLookups } from "./lookups.js";
 import { Request } from "./request.js";
 import { Servers, silenceLimit } from "./servers.js";
 import { slotCount } from "./table.js";
@@ -103,7 +104,9 @@ export class Rounds {
     this.#dropSettled();
     const { queues, apart } = takeTurns(this.#requests, atGateway, (request) => this.servers.idle(request.slots[0] ?? request.route, this.#busy));
     for (const request of apart) void this.#runApart(request);
-    for (const [server, queue] of queues) void this.#runRound(server, roundOf(queue));
+    for (const [server, queue] of queues) {
+      void this.#runRound(server, dueLookups(queue, this.partitionCount) ?? roundOf(queue.filter((request) => !request.settled)));
+    }
   }
 
   /** Whatever has been sent keeps its own verdict. */
@@ -166,6 +169,9 @@ export class Rounds {
     for (const request of round) request.isUnderWay = false;
     this.#dropSettled();
     if (mustRepeat) {
+      /** @type {(reply: unknown) => boolean} */
+      const isLost = (reply) => wasSent && reply instanceof Error && !this.library.isReply(reply);
+      orderLookups(round.filter((request, i) => !request.settled && !request.isFencing && isLost(results[i]?.at(-1))), this.partitionCount);
       this.#failures.set(server, failures + 1);
       await sleep(Math.min(10 * 2 ** failures, 500) * (0.5 + Math.random() / 2));
       await this.servers.fetchRoutes(server);

@@ -15,7 +15,7 @@ from ._ids import Stem, id_of_command
 from ._request import Request, callers_id, doubt_of_call, ids_of_call
 from ._routes import Routes
 from ._steps import PassOn, Steps
-from ._table import Args, Table, text
+from ._table import Args, Table, changes_settings, text
 from ._wait import SILENCE_LIMIT, Wait, pins_of
 from ._walk import WALKS, walk
 
@@ -243,6 +243,8 @@ class Calls:
             elif text(args[0]).lower() in PUBLISHING and len(args) > 1:
                 request.writes, request.is_message = True, not is_block
                 request.route = self._slot(args[1])
+            elif changes_settings(args):
+                request.writes = True
             elif "write" in spec.flags:
                 request.writes = True
                 has_write |= not is_walk(args)

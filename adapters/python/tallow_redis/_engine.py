@@ -13,6 +13,7 @@ from redis import exceptions
 
 from ._ids import Clock
 from ._judge import Judge
+from ._lookups import due_lookups, order_lookups
 from ._request import Failures, Request, Stops, patience
 from ._routes import Routes, partition_count_in
 from ._steps import SLOT_COUNT, Address, Exchange, Steps
@@ -194,6 +195,9 @@ class Engine:
                     request.take(exchange.replies[at : at + span])
                     at += span
             causes = judge.rounds([(exchange, batch) for exchange, batch, _ in rounds])
+        for exchange, batch, _ in rounds:
+            if exchange.sent and causes:
+                order_lookups(batch, self.partition_count)
         return causes
 
     def _plan(self, queue: list[Request]) -> list[Request]:
@@ -202,7 +206,9 @@ class Engine:
         A read that is repeated must not see a write that was sent behind it.
         So a brief one gets an ID, and a longer one ends the round there.
         """
-        batch = queue[:LONGEST_ROUND]
+        if due := due_lookups(queue, self.partition_count):
+            return due[: LONGEST_ROUND // 4]
+        batch = [request for request in queue[:LONGEST_ROUND] if not request.settled]
         long_reads: set[int] = set()
         for i, request in enumerate(batch):
             if request.writes and not long_reads.isdisjoint(request.slots):

@@ -5,9 +5,10 @@ from collections.abc import Sequence
 from redis import exceptions
 
 from ._ids import Clock
-from ._request import Request, Stops
+from ._lookups import take_lookup
+from ._request import Lookup, Request, Stops
 from ._steps import Address, Exchange
-from ._verdict import MISDATED, OUT_OF_TURN, Verdict, verdict_of, wire_text
+from ._verdict import FAULTS, MISDATED, OUT_OF_TURN, Verdict, verdict_of, wire_text
 
 
 class Judge:
@@ -23,7 +24,8 @@ class Judge:
     ) -> dict[Address, Exception]:
         """Settle the requests that have their answer. Return why others must be repeated."""
         first = rounds[0][1][0]
-        was_fencing, causes = first.is_fencing, {}
+        only_asked = any(b[0].is_fencing or b[0].lookup for _, b in rounds)
+        causes = {}
         for exchange, batch in rounds:
             self._has_begun |= exchange.sent
             if not first.stem.is_fixed:
@@ -32,7 +34,7 @@ class Judge:
             if cause := self._round(batch, exchange.sent):
                 causes[exchange.address] = cause
         has_waited = first.wait and first.wait.has_time() and rounds[0][0].had_pulse
-        self.made_progress = bool(has_waited) or not (causes or was_fencing)
+        self.made_progress = bool(has_waited) or not (causes or only_asked)
         return causes
 
     def _round(self, batch: list[Request], was_sent: bool) -> Exception | None:
@@ -40,7 +42,10 @@ class Judge:
         repeated: set[int] = set()
         for i, request in enumerate(batch):
             error = request.result
-            if not isinstance(error, Exception):
+            is_fault = isinstance(error, Exception) and verdict_of(error) in FAULTS
+            if request.lookup is Lookup.DUE and not is_fault:
+                take_lookup(request)
+            elif not isinstance(error, Exception):
                 # A read must see the writes that were sent before it.
                 if request.id or repeated.isdisjoint(request.slots):
                     take_reply(request)

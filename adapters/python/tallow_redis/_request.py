@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from enum import IntEnum
+from enum import Enum, IntEnum, auto
 from typing import Any
 
 from redis import exceptions
@@ -53,6 +53,14 @@ class Stops(IntEnum):
     EVERYTHING = 3
 
 
+class Lookup(Enum):
+    """What is known of a write whose reply was lost."""
+
+    DUE = auto()
+    RUN = auto()
+    NOT_RUN = auto()
+
+
 @dataclass(eq=False, slots=True)
 class Request:
     """A command or a block, which is sent and repeated as a whole."""
@@ -90,6 +98,7 @@ class Request:
     may_fence: bool = True
     # What it ends with if the fence shows that it has not run. Without this it starts afresh.
     if_not_run: Exception | None = None
+    lookup: Lookup | None = None
 
     settled: bool = False
     answered: bool = False
@@ -108,6 +117,13 @@ class Request:
         commands = [self.wait.apply(self.commands[0])] if self.wait else self.commands
         if self.id is not None:
             commands = [("ONCE", self.id, *commands[0]), *commands[1:]]
+        if self.lookup is Lookup.DUE:
+            return [
+                ("MULTI",),
+                ("IFUNCHANGED", self.key, 2**63 - 1),
+                *commands,
+                ("EXEC",),
+            ]
         if self.guards is None:
             return commands
         return [("MULTI",), *self.guards, *commands, ("EXEC",)]

@@ -34,6 +34,12 @@ class Spec:
         return movable_keys(args) if "movablekeys" in self.flags else ()
 
 
+def changes_settings(args: Args) -> bool:
+    """Find the commands that could undo a later one, although no flag says that they write."""
+    name = " ".join(map(text, args[:2])).lower()
+    return name in ("acl setuser", "acl deluser", "script flush")
+
+
 def option_at(args: Args, option: str) -> int:
     """Find an option of XREAD or XREADGROUP, or else the end. A group or a consumer may have its name too."""
     at = 1

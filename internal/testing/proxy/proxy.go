@@ -40,6 +40,8 @@ type Fault struct {
 	Holds bool
 	// Mutes drops all the replies from then on, and leaves the connection open.
 	Mutes bool
+	// Garbles changes the marker on its way, so that the server refuses that command and runs the others.
+	Garbles bool
 	// Times is how many requests it strikes.
 	Times int
 	// Next then takes its place.
@@ -155,9 +157,15 @@ func (s *Set) relay(client net.Conn, address string) {
 		if struck.Load() == nil {
 			struck.Store(s.note(request, address))
 		}
-		if fault := struck.Load(); fault != nil && fault.Holds {
+		fault := struck.Load()
+		if fault != nil && fault.Garbles {
+			return bytes.ReplaceAll(request, []byte(fault.Marker), bytes.Repeat([]byte("?"), len(fault.Marker)))
+		}
+		if fault != nil && fault.Holds {
 			if _, err := client.Write([]byte(fault.Reply)); err != nil || fault.Reply == "" {
 				_ = client.Close()
+			} else {
+				struck.Store(nil)
 			}
 			return nil
 		}

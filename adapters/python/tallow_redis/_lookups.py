@@ -1,0 +1,62 @@
+"""Keeps a write whose refusal was lost from running out of turn.
+
+A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
+the write behind those. So the writes of one partition that have lost their replies are first looked up, by a block
+whose guard never holds. That gets a null if the ID is unused, and leaves it so.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from redis import exceptions
+
+from ._request import Lookup, Request, Stops
+from ._steps import SLOT_COUNT
+from ._verdict import is_reply, wire_text
+
+
+def lanes(requests: Iterable[Request], count: int) -> Iterable[list[Request]]:
+    """Group the writes that a server keeps in order. The count of partitions may be unknown."""
+    groups: dict[int, list[Request]] = {}
+    for request in requests:
+        if request.writes and request.id and len(set(request.slots)) == 1:
+            lane = request.slots[0] * (count or SLOT_COUNT) // SLOT_COUNT
+            groups.setdefault(lane, []).append(request)
+    return groups.values()
+
+
+def order_lookups(batch: Sequence[Request], count: int) -> None:
+    """Follow a round that was sent."""
+    failed = (r for r in batch if not r.settled and isinstance(r.result, Exception))
+    lost = (r for r in failed if not r.is_fencing and not is_reply(r.result))
+    for lane in lanes(lost, count):
+        for request in lane if len(lane) > 1 else ():
+            request.lookup = Lookup.DUE
+
+
+def take_lookup(request: Request) -> None:
+    """Take a reply that is no fault. Most errors tell nothing."""
+    reply = request.result
+    if not isinstance(reply, Exception):
+        request.lookup = Lookup.NOT_RUN if reply is None else Lookup.RUN
+    else:
+        request.lookup = (
+            Lookup.RUN if wire_text(reply).startswith("IDREUSED ") else None
+        )
+
+
+def due_lookups(queue: Sequence[Request], count: int) -> list[Request]:
+    """Return those that go before anything else. Once there are none, withdraw the writes that have been passed."""
+    if due := [r for r in queue if r.lookup is Lookup.DUE]:
+        return due
+    for lane in lanes((r for r in queue if r.lookup), count):
+        is_passed = False
+        for request in reversed(lane):
+            if is_passed and request.lookup is Lookup.NOT_RUN:
+                request.if_not_run = exceptions.ResponseError(
+                    "the write was refused, and a later one has run"
+                )
+                if not request.fence():
+                    request.give_up(request.if_not_run, Stops.NOTHING)
+            is_passed |= request.lookup is Lookup.RUN
+            request.lookup = None
+    return []

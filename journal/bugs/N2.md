@@ -1,0 +1,14 @@
+# N2: writes run behind one that has failed
+
+**Found by** the review of c65b260. They passed it behind a `PUBLISH`, in another slot of its partition, and in the Go client behind a blocking pop.
+
+**Cause.** A command without a key cut a pipeline into calls that knew nothing of each other. The Node adapters stopped only a slot. The Go client ran a blocking command outside its pipeline's turns.
+
+**Fix.** Keyless commands are requests of the same call, and failures [stop partitions](../adapter-calls.md). The Go client gives a blocking command a turn, and notes its failure there.
+
+A write whose `OOM` was lost could also run on its retry, behind later ones. After a lost connection the adapters now look up the IDs of a partition's writes, and withdraw one that a later write has passed.
+One way remains: the first attempt is delayed in the network, and is refused after the look-up but before the retry. Closing that needs servers that store the refusal, or stop a declared pipeline at it.
+
+**Cost.** After a lost connection, one more round, with a block for each write that shares its partition with another.
+
+**Test.** `TestRules`: "nothing runs behind a request that was given up", "a write whose refusal is lost never runs behind a later one". `TestOpenBugALateRefusalLetsAWriteRunOutOfTurn` shows what remains.
