@@ -79,21 +79,13 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	if r.write {
 		c.identify(r, &parsed)
 	}
-	r.write = r.write || changesSettings(&parsed)
+	r.write = r.write || parsed.ChangesSettings()
 	if r.taking.Takes && parsed.SourceCount() == 1 {
 		r.ifAbsent = parsed.ReplyIfAbsent()
 	}
 	r.brief = c.stream != noStream && !c.client.options.NoRequestIDs && parsed.Spec.Is(command.Brief)
 	r.appendCommand(&parsed)
 	return nil
-}
-
-// changesSettings reports whether a command without a key could undo a later one. It has no ID, so it must not be resent in doubt.
-func changesSettings(c *command.Command) bool {
-	isAny := func(name string, subcommands ...string) bool {
-		return c.Spec.Name == name && slices.ContainsFunc(subcommands, func(word string) bool { return command.IsWord(c.Args[1], word) })
-	}
-	return isAny("acl", "setuser", "deluser") || isAny("script", "flush")
 }
 
 // encodeBlock makes r a MULTI block, or else returns the commands of one that spans slots. Whether it needs

@@ -59,6 +59,14 @@ var subcommands = map[string]string{
 	"slowlog":  "get help len reset",
 }
 
+// changesSettings is a flag of subcommands, which have no rows.
+var changesSettings = setOf("acl|setuser acl|deluser script|flush")
+
+// ChangesSettings reports whether a command without a key could undo a later one. It takes no ID, so it must not be resent in doubt.
+func (c *Command) ChangesSettings() bool {
+	return c.Spec.Is(Local) && len(c.Args) > 1 && changesSettings[c.Spec.Name+"|"+strings.ToLower(string(c.Args[1]))]
+}
+
 // Subcommands returns those that a user's rules can name.
 func (s *Spec) Subcommands() []string {
 	return append(strings.Fields(subcommands[s.Name]), slices.Sorted(maps.Keys(subcommandArities[s.Name]))...)
