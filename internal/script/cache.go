@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -27,12 +28,8 @@ type Source struct {
 	Text   string
 	Packed []byte
 
-	compiled atomic.Pointer[compiled]
-}
-
-type compiled struct {
-	program *Program
-	failure command.Error
+	compiling sync.Mutex
+	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]
 }
 
 // Neither can fail with these options.
@@ -83,19 +80,20 @@ func Unpack(packed []byte) *Source {
 	return &Source{Digest: digest, Text: string(text), Packed: bytes.Clone(packed)}
 }
 
-// Compiled returns what Cache.Compile will, or neither a program nor a failure if that has yet to be done.
-func (s *Source) Compiled() (*Program, command.Error) {
-	if c := s.compiled.Load(); c != nil {
-		return c.program, c.failure
-	}
-	return nil, ""
+func (s *Source) compiledFor(level clustermap.Level) *atomic.Pointer[Compilation] {
+	return &s.compiled[max(level, clustermap.Level4)-clustermap.Level4]
 }
+
+// Compiled returns nil until Cache.Compile has been called for the level.
+func (s *Source) Compiled(level clustermap.Level) *Compilation { return s.compiledFor(level).Load() }
 
 func (s *Source) size() int {
 	const overhead = 512
-	size := overhead + len(s.Text) + len(s.Packed)
-	if program, _ := s.Compiled(); program != nil {
-		size += program.size
+	size := overhead + len(s.Text) + cap(s.Packed)
+	for i := range s.compiled {
+		if done := s.compiled[i].Load(); done != nil && done.Program != nil {
+			size += done.Program.size + entryBytes*len(done.Program.callees)
+		}
 	}
 	return size
 }
@@ -157,28 +155,29 @@ func (c *Cache) grow(bytes int, kept *Source) {
 	}
 }
 
-// compilations bounds the memory of those under way.
-var compilations = make(chan struct{}, 2)
+// Compile compiles a script for calls of some feature level. The first call may take seconds.
+func (c *Cache) Compile(s *Source, level clustermap.Level) (*Program, command.Error) {
+	if s.Compiled(level) == nil {
+		c.compile(s, level)
+	}
+	done := s.Compiled(level)
+	return done.Program, done.Failure
+}
 
-// Compile returns a script's program, or else the error reply for it. The first call may take a second.
-func (c *Cache) Compile(s *Source) (*Program, command.Error) {
-	if s.compiled.Load() != nil {
-		return s.Compiled()
+func (c *Cache) compile(s *Source, level clustermap.Level) {
+	s.compiling.Lock()
+	defer s.compiling.Unlock()
+	if s.Compiled(level) != nil {
+		return
 	}
-	compilations <- struct{}{}
-	defer func() { <-compilations }()
-	if s.compiled.Load() != nil {
-		return s.Compiled()
-	}
-	program, failure := Compile(s.Text)
+	done := compileScript(s.Text, level)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := s.size()
-	s.compiled.Store(&compiled{program, failure})
+	s.compiledFor(level).Store(done)
 	if c.byDigest[s.Digest] == s {
 		c.grow(s.size()-before, s)
 	}
-	return program, failure
 }
 
 // Clear forgets every script.

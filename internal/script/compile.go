@@ -9,6 +9,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 	"github.com/yuin/gopher-lua/parse"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -26,9 +27,12 @@ const (
 
 // A Program is a compiled script. Any number of goroutines may run it at once.
 type Program struct {
-	proto    *lua.FunctionProto
+	proto *lua.FunctionProto
+	// level is the feature level whose rules and prices it follows.
+	level    clustermap.Level
 	readOnly bool
 	tokens   int
+	looks    int // that the compiler took at names and constants
 	size     int // about the memory that it takes
 	// callees says what kind of thing each name is that the script calls, for errors.
 	callees map[string]string
@@ -37,18 +41,35 @@ type Program struct {
 // CompileSteps is about the microseconds that a script of some length takes to compile.
 func CompileSteps(length int) int { return 20 + length/2 }
 
-// Compile returns a script's program, or else the error reply for it.
-func Compile(source string) (*Program, command.Error) {
+// looksPerStep prices the part of compiling that grows faster than the text.
+const looksPerStep = 4
+
+// Compile returns a script's program for calls of some feature level, or else the error reply for it.
+func Compile(source string, level clustermap.Level) (*Program, command.Error) {
+	c := compileScript(source, level)
+	return c.Program, c.Failure
+}
+
+// A Compilation has a script's program, or else the error reply for it.
+type Compilation struct {
+	Program *Program
+	Failure command.Error
+	// Steps is about the microseconds that it took. All replicas agree on it.
+	Steps int
+}
+
+func compileScript(source string, level clustermap.Level) *Compilation {
 	body, readOnly, failure := cutShebang(source)
 	if failure != "" {
-		return nil, failure
+		return &Compilation{Failure: failure, Steps: len(source) / bytesPerStep}
 	}
-	p, err := compile(body, chunkName)
+	p, err := compile(body, chunkName, level)
+	steps := len(source)/bytesPerStep + p.tokens/2 + p.looks/looksPerStep/stepsPerHostStep
 	if err != nil {
-		return nil, command.Error("ERR Error compiling script (new function): " + err.Error())
+		return &Compilation{Failure: command.Error("ERR Error compiling script (new function): " + err.Error()), Steps: steps}
 	}
 	p.readOnly = readOnly
-	return p, ""
+	return &Compilation{Program: p, Steps: steps}
 }
 
 // cutShebang takes off a first line such as "#!lua flags=no-writes", but leaves its line break.
@@ -85,17 +106,39 @@ func cutShebang(source string) (body string, readOnly bool, failure command.Erro
 // brief returns as much of a script's text as an error should show.
 func brief(s string) string { return s[:min(len(s), 128)] }
 
-func compile(source, name string) (p *Program, err error) {
+// lanes bound the memory of the compilations under way. A text waits only for others of about its length, and a short one for none.
+var lanes = [...]struct {
+	leastBytes int
+	places     chan struct{}
+}{{64 << 10, make(chan struct{}, 2)}, {16 << 10, make(chan struct{}, 2)}, {2 << 10, make(chan struct{}, 2)}}
+
+func enterLane(length int) (leave func()) {
+	for _, lane := range lanes {
+		if length >= lane.leastBytes {
+			lane.places <- struct{}{}
+			return func() { <-lane.places }
+		}
+	}
+	return func() {}
+}
+
+// compile may block. With an error too, it returns a program that tells how much work was done.
+func compile(source, name string, level clustermap.Level) (p *Program, err error) {
+	defer enterLane(len(source))()
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case syntaxError:
-			p, err = nil, fmt.Errorf("%s:%d: %s", name, cause.line, cause.message)
+			err = fmt.Errorf("%s:%d: %s", name, cause.line, cause.message)
 		default: // every replica meets it, so it must not end the process
-			p, err = nil, fmt.Errorf("%s: the compiler cannot handle this script", name)
+			err = fmt.Errorf("%s: the compiler cannot handle this script", name)
 		}
 	}()
-	p = &Program{tokens: countTokens(source), callees: map[string]string{}}
+	if level >= clustermap.Level5 {
+		source = mendComments(source)
+	}
+	p = &Program{level: max(level, clustermap.Level4), callees: map[string]string{}}
+	p.countTokens(source)
 	tree, err := parse.Parse(strings.NewReader(source), name)
 	if mistake, ok := errors.AsType[*parse.Error](err); ok {
 		if mistake.Pos.Line == parse.EOF {
@@ -103,13 +146,16 @@ func compile(source, name string) (p *Program, err error) {
 		}
 		panic(syntaxError{mistake.Pos.Line, fmt.Sprintf("%s near '%s'", mistake.Message, brief(mistake.Token))})
 	} else if err != nil {
-		return nil, err
+		return p, err
 	}
-	p.proto, err = lua.Compile(rewrite(tree, p.callees), name)
+	p.proto, err = lua.Compile(rewrite(tree, p), name)
 	if mistake, ok := errors.AsType[*lua.CompileError](err); ok {
 		panic(syntaxError{mistake.Line, mistake.Message})
 	}
 	p.size = len(source) + trim(p.proto)
+	if level >= clustermap.Level5 {
+		splitMoves(p.proto)
+	}
 	return p, err
 }
 
@@ -120,14 +166,14 @@ type syntaxError struct {
 }
 
 // countTokens leaves mistakes to the parser.
-func countTokens(source string) (count int) {
+func (p *Program) countTokens(source string) {
 	scanner, lexer := parse.NewScanner(strings.NewReader(source), ""), new(parse.Lexer)
-	for ; ; count++ {
+	for ; ; p.tokens++ {
 		token, err := scanner.Scan(lexer)
 		if err != nil || token.Type == parse.EOF {
-			return count
+			return
 		}
-		if count == maxTokens {
+		if p.tokens == maxTokens {
 			panic(syntaxError{token.Pos.Line, fmt.Sprintf("script has more than %d tokens", maxTokens)})
 		}
 	}
@@ -146,4 +192,17 @@ func trim(proto *lua.FunctionProto) (size int) {
 		size += trim(inner)
 	}
 	return size
+}
+
+// splitMoves undoes the compiler's fusing of hundreds of moves into one instruction, which would cost one step.
+func splitMoves(proto *lua.FunctionProto) {
+	const opcodeShift, countShift, countMask, mostFused = 26, 9, 0x1ff, 8
+	for i, instruction := range proto.Code {
+		if int(instruction>>opcodeShift) == lua.OP_MOVEN && instruction>>countShift&countMask >= mostFused {
+			proto.Code[i] = instruction&(1<<opcodeShift-1) | uint32(lua.OP_MOVE)<<opcodeShift // the others still follow it
+		}
+	}
+	for _, inner := range proto.FunctionPrototypes {
+		splitMoves(inner)
+	}
 }

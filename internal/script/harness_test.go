@@ -54,14 +54,16 @@ func (h *host) Charge(bytes int64) {
 
 func (h *host) Compute(_ int, work func()) { work() }
 
+func (h *host) Detach() {}
+
 // run returns a script's reply in RESP3, or its refusal, or the host's panic.
 func (h *host) run(source string) (wire string, cause any) {
 	return runAt(h, clustermap.NewestLevel, source)
 }
 
-func runAt(h script.Host, _ clustermap.Level, source string) (wire string, cause any) {
+func runAt(h script.Host, level clustermap.Level, source string) (wire string, cause any) {
 	defer func() { cause = recover() }()
-	program, failure := script.Compile(source)
+	program, failure := script.Compile(source, level)
 	if failure == "" {
 		request := script.Request{Keys: [][]byte{[]byte("key")}, Args: [][]byte{[]byte("3"), []byte("text")}}
 		failure = program.Run(h, &request, func(reply []byte) { wire = string(resp.Render(nil, reply, resp.RESP3)) })

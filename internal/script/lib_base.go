@@ -7,6 +7,7 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -309,7 +310,9 @@ func (m *machine) compileChunk(source, name string) int {
 	m.spend(4 * steps * stepsPerHostStep)
 	var p *Program
 	var err error
-	m.compute(steps, func() { p, err = compile(source, name) })
+	level := m.program.level
+	m.compute(steps, func() { p, err = compile(source, name, level) })
+	m.spendFrom(clustermap.Level5, p.looks/looksPerStep)
 	if err != nil {
 		return m.give(lua.LNil, m.join(err.Error()))
 	}

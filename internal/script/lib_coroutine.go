@@ -98,7 +98,7 @@ func (m *machine) switchTo(co *coroutine, count int) (problem value) {
 	m.leave()
 	thread, results := co.thread, co.thread.GetTop()
 	if !suspended {
-		defer discard(thread)
+		defer m.discard(thread)
 		failed := co.failed
 		m.forget(co)
 		*co = coroutine{handle: co.handle, status: "dead"}

@@ -41,24 +41,14 @@ func (m *machine) search(positions bool) int {
 func (m *machine) searchPlainly(subject, wanted string, from int) int {
 	for piece := max(pieceBytes, len(wanted)); from+len(wanted) <= len(subject); from += piece {
 		window := subject[from:min(from+piece+len(wanted), len(subject))]
-		if i := m.indexIn(window, wanted); i >= 0 {
+		m.expectWork(len(window) / 4)
+		if i, _ := indexText(window, wanted); i >= 0 {
 			m.spend(i / 8)
 			return m.give(number(from+i+1), number(from+i+len(wanted)))
 		}
 		m.spend(len(window) / 8)
 	}
 	return m.give(lua.LNil)
-}
-
-// indexIn leaves a long needle to the host. Its length, which has been paid for, is at least half the window's.
-func (m *machine) indexIn(window, needle string) int {
-	if len(needle) <= pieceBytes {
-		at, _ := indexText(window, needle)
-		return at
-	}
-	var at int
-	m.compute(len(window)>>8, func() { at, _ = indexText(window, needle) })
-	return at
 }
 
 // matches is string.gmatch.
@@ -125,7 +115,7 @@ func (x *matcher) appendReplacement(buffer []byte, whole string, with value) []b
 
 func (x *matcher) expand(buffer []byte, whole, template string) []byte {
 	for {
-		plain, rest, found := strings.Cut(template, "%")
+		plain, rest, found := x.m.cut(template, "%")
 		buffer = write(x.m, buffer, plain)
 		x.m.spend(2)
 		switch {

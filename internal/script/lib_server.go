@@ -11,6 +11,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 	"golang.org/x/time/rate"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -53,8 +54,11 @@ func (m *machine) callCommand(raises bool) int {
 	var reply []byte
 	if refusal := m.parseCommand(); refusal != "" {
 		reply = resp.AppendError(nil, refusal)
+	} else if m.asksForSlot() {
+		m.spend(len(m.words[2]) / 8)
+		reply = resp.AppendInt(nil, int64(clustermap.SlotOf(m.words[2])))
 	} else {
-		m.inHost = true
+		m.inHost, m.detached = true, false
 		reply = m.host.Call(&m.command)
 		m.inHost = false
 	}
@@ -77,7 +81,7 @@ func (m *machine) parseCommand() (refusal string) {
 		return "ERR Unknown command called from script"
 	case !spec.AcceptsCount(len(m.command.Args)):
 		return "ERR Wrong number of args calling command from script"
-	case !spec.RunsInScripts() || len(m.command.Args) != len(m.words):
+	case !spec.RunsInScripts() && !m.asksForSlot() || len(m.command.Args) != len(m.words):
 		return "ERR This Valkey command is not allowed from script"
 	case spec.Is(m.forbidden):
 		return "ERR Write commands are not allowed from read-only scripts."
@@ -85,6 +89,11 @@ func (m *machine) parseCommand() (refusal string) {
 		return err.Error()
 	}
 	return m.authorize()
+}
+
+// asksForSlot reports whether the command is CLUSTER KEYSLOT, which needs no host.
+func (m *machine) asksForSlot() bool {
+	return m.command.Spec.Name == "cluster" && m.program.level >= clustermap.Level5 && len(m.words) == 3 && command.IsWord(m.words[1], "keyslot")
 }
 
 func (m *machine) gatherWords() (refusal string) {
@@ -98,7 +107,8 @@ func (m *machine) gatherWords() (refusal string) {
 			m.words = append(m.words, bytesOf(string(argument)))
 		case number:
 			start := len(m.wordBytes)
-			m.wordBytes = resp.FormatDouble(m.wordBytes, float64(argument)+0) // the sum drops the sign of a zero
+			m.out = resp.FormatDouble(m.out[:0], float64(argument)+0) // the sum drops the sign of a zero
+			m.wordBytes = append(m.wordBytes, m.out...)
 			m.words = append(m.words, m.wordBytes[start:len(m.wordBytes):len(m.wordBytes)])
 		default:
 			return "ERR Command arguments must be strings or integers"

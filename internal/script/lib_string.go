@@ -100,7 +100,7 @@ const formatCost = 24
 func (m *machine) format() int {
 	var buffer []byte
 	for rest, argument := m.textArg(1), 1; ; {
-		plain, after, found := strings.Cut(rest, "%")
+		plain, after, found := m.cut(rest, "%")
 		if buffer = write(m, buffer, plain); !found {
 			return m.give(m.finish(buffer))
 		}
@@ -126,6 +126,9 @@ type directive struct {
 
 func (m *machine) cutDirective(format string) (d directive, rest string) {
 	const flags = "-+ #0"
+	if len(format) > len(flags) && strings.TrimLeft(format[:len(flags)+1], flags) == "" {
+		m.expectWork(len(format) / 8)
+	}
 	rest = strings.TrimLeft(format, flags)
 	if d.flags = format[:len(format)-len(rest)]; len(d.flags) > len(flags) {
 		m.spend(len(d.flags))

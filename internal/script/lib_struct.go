@@ -3,7 +3,6 @@ package script
 import (
 	"fmt"
 	"math"
-	"strings"
 )
 
 func (m *machine) structLibrary() *table {
@@ -171,7 +170,7 @@ func (m *machine) unpackStruct() int {
 		case 'c':
 			m.give(m.join(data[offset : offset+l.size]))
 		case 's':
-			s, _, ends := strings.Cut(data[offset:], "\x00")
+			s, _, ends := m.cut(data[offset:], "\x00")
 			if m.give(m.join(s)); !ends {
 				m.fail("unfinished string in data")
 			}

@@ -1,6 +1,10 @@
 package script
 
-import lua "github.com/yuin/gopher-lua"
+import (
+	lua "github.com/yuin/gopher-lua"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 func (m *machine) tableLibrary() *table {
 	return m.library(builtins{
@@ -46,12 +50,17 @@ func (m *machine) insert() int {
 		m.spend(builtinCost)
 		m.put(t, number(end), t.at(end-1))
 		if place >= 1 {
-			m.spend(copy(t.array[place:end-1], t.array[place-1:]) / 8)
+			m.move(t.array[place:end-1], t.array[place-1:])
 			break
 		}
 	}
 	m.put(t, number(place), m.arg(-1))
 	return 0
+}
+
+func (m *machine) move(to, from []value) {
+	m.spend(min(len(to), len(from)) / 8)
+	copy(to, from)
 }
 
 func (m *machine) remove() int {
@@ -62,7 +71,7 @@ func (m *machine) remove() int {
 		return 0
 	}
 	removed := t.array[place-1]
-	m.spend(copy(t.array[place-1:], t.array[place:last]) / 8)
+	m.move(t.array[place-1:], t.array[place:last])
 	t.array[last-1] = lua.LNil
 	return m.give(removed)
 }
@@ -102,9 +111,15 @@ func (m *machine) sort() int {
 	if m.has(2) {
 		s.order = m.functionArg(2)
 	}
+	if m.program.level >= clustermap.Level5 {
+		m.L.SetTop(pivotSlot)
+	}
 	s.sortRange(1, s.list.length())
 	return 0
 }
+
+// pivotSlot is where a census finds the pivot, which the order function may take out of the table.
+const pivotSlot = 3
 
 // A sorter is a quicksort on the median of three, which leaves ties as Lua does. Go's sort may change them with any release.
 type sorter struct {
@@ -160,6 +175,9 @@ func (s *sorter) sortRange(low, high int) {
 
 func (s *sorter) partition(low, middle, high int) (split int) {
 	pivot := s.list.at(middle)
+	if s.program.level >= clustermap.Level5 {
+		s.L.Replace(pivotSlot, pivot)
+	}
 	s.swap(middle, high-1)
 	for up, down := low+1, high-2; ; up, down = up+1, down-1 {
 		for up <= high+1 && s.before(s.list.at(up), pivot) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/script"
 )
 
@@ -144,7 +145,7 @@ func TestScriptsThatAreCostlyToCompileAreRefused(t *testing.T) {
 		"return {" + constants.String() + "}":                             "constants in a function",
 		"::a:: goto a":                                                    "no goto",
 	} {
-		if _, failure := script.Compile(source); !strings.HasSuffix(string(failure), want) {
+		if _, failure := script.Compile(source, clustermap.NewestLevel); !strings.HasSuffix(string(failure), want) {
 			t.Errorf("%.40s: got %q, want %s", source, failure, want)
 		}
 	}
@@ -173,7 +174,7 @@ func BenchmarkScripts(b *testing.B) {
 		"tables": "local t={} for i=1,1000 do t[i]={id=i,name='p'..i} end local n=0 for _,p in ipairs(t) do n=n+p.id end return n",
 	} {
 		b.Run(name, func(b *testing.B) {
-			program, _ := script.Compile(source)
+			program, _ := script.Compile(source, clustermap.NewestLevel)
 			h, request := new(host), script.Request{Keys: [][]byte{[]byte("season:7")}, Args: [][]byte{[]byte("25"), []byte("alice")}}
 			b.ReportAllocs()
 			for b.Loop() {

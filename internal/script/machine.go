@@ -6,6 +6,7 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -26,6 +27,7 @@ type machine struct {
 	root           *lua.LState
 	main           *lua.LState
 	idleThreads    []*lua.LState
+	threadLevel    clustermap.Level // that main and idleThreads were made for
 	entry          *lua.LFunction
 	operators      *lua.LTable
 	keys, args     *table
@@ -79,6 +81,9 @@ func newMachine() *machine {
 }
 
 func (m *machine) begin(host Host, p *Program, request *Request) {
+	if m.threadLevel != p.level {
+		m.main, m.idleThreads, m.threadLevel = nil, nil, p.level
+	}
 	if m.main == nil {
 		m.main = m.newThread(mainThread)
 	}
@@ -134,7 +139,7 @@ const keptBytes = 16 << 10
 func (m *machine) end() {
 	m.stopCoroutines()
 	m.idleThreads = slices.Delete(m.idleThreads, min(len(m.idleThreads), maxIdleThreads), len(m.idleThreads))
-	if m.charged > leastGarbage { // their returned frames may hold that much
+	if m.charged > leastGarbage || len(m.extraSlots) > 0 { // their stacks or their returned frames may hold much
 		m.main, m.idleThreads = nil, nil
 	}
 	for _, t := range [...]*table{m.keys, m.args} {

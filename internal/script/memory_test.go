@@ -13,6 +13,7 @@ func TestNoScriptHidesMemory(t *testing.T) {
 		"nested pcalls":      "local s=big() pcall(pcall,pcall,pcall,function() end) pcall(function() local n=#s k[i]=function() return n end pcall(pcall,type,1) end)",
 		"returned frames":    "k[i]=coroutine.wrap(function() (function() local s=big() local function f() return s end (function() (function() f() end)() end)() end)() coroutine.yield() end) k[i]()",
 		"earlier commands":   "local t={} for j=1,100-i do t[j]='a' end t[#t+1]=big() t[#t+1]='a' redis.pcall('none',unpack(t)) ",
+		"deep stacks":        "if i<20 then k[i]=coroutine.wrap(function() local function f(n,...) if n==0 then return coroutine.yield() end f(n-1,...) end f(8,unpack({},1,7000)) end) k[i]() end",
 		"blocks of numbers":  "k[i]=coroutine.wrap(function(...) local function f(n,a,b,c,d,e,g,h,j,l,m,o,p) if n==0 then coroutine.yield() else f(n-1,N(),N(),N(),N(),N(),N(),N(),N(),N(),N(),N(),N()) end end f(150) end) k[i]()",
 	} {
 		var held int64
@@ -23,5 +24,13 @@ func TestNoScriptHidesMemory(t *testing.T) {
 		if wire != "_\r\n" || held > h.charged*3/2 {
 			t.Errorf("with %s it holds %d bytes, is charged %d, and ends with %q, %v", name, held, h.charged, wire, cause)
 		}
+	}
+}
+
+func TestPivotsOfNestedSortsAreCharged(t *testing.T) {
+	wire, cause := new(host).run(`local function f(n) local t,calls={1,('x'):rep(2e6),3,4},0
+		table.sort(t,function(a,b) calls=calls+1 if calls==4 then a,b,t[3]=0,0,0 if n>0 then f(n-1) end end end) end f(60) return 1`)
+	if cause != (outOfMemory{}) {
+		t.Errorf("it held 120 MB, and ended with %q, %v", wire, cause)
 	}
 }

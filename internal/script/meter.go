@@ -9,6 +9,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // MaxSteps bounds a script's own work. A step is one instruction, or about as much time in a builtin.
@@ -22,6 +23,8 @@ const (
 	builtinCost                     = 4
 	// Copying, hashing or comparing so many bytes is a step.
 	bytesPerStep = 32
+	// longSteps take about a millisecond. Under drag, so may the making of one closure.
+	longSteps = 1 << 15
 )
 
 // These are about the memory that each thing takes, beside its own bytes.
@@ -43,6 +46,8 @@ type meter struct {
 	drag     int
 	captured []*lua.Upvalue
 	distinct int
+	// detached says that the rest of the batch runs where it holds up nobody else.
+	detached bool
 
 	// held is what the last census found, and all that has been allocated since.
 	held, charged, nextCensus int
@@ -53,6 +58,8 @@ type meter struct {
 	hasLargeStack bool
 	// deepest is the most threads that have been under way.
 	deepest int
+	// extraSlots has the threads whose stacks have outgrown what each is charged anyway.
+	extraSlots map[*lua.LState]int
 }
 
 var freshMeter = meter{fuel: stepsPerBatch, charged: hostGranule, nextCensus: leastGarbage}
@@ -64,6 +71,7 @@ func (m *machine) Done() <-chan struct{} {
 	return nil
 }
 
+// spend precedes the work that it pays for. If that is much, it need not pause.
 func (m *machine) spend(steps int) {
 	if m.fuel -= steps; m.fuel < 0 {
 		m.refuel()
@@ -72,16 +80,60 @@ func (m *machine) spend(steps int) {
 
 func (m *machine) spendOn(bytes int) { m.spend(bytes / bytesPerStep) }
 
+// spendFrom is for a price that came with a feature level.
+func (m *machine) spendFrom(level clustermap.Level, steps int) {
+	if m.program.level >= level {
+		m.spend(steps)
+	}
+}
+
 func (m *machine) refuel() {
 	batch := stepsPerBatch - m.fuel
 	m.fuel, m.spent = stepsPerBatch, m.spent+batch
 	if m.spent > MaxSteps {
 		panic(errTooLong)
 	}
-	m.inHost = true
+	m.inHost, m.detached = true, batch > longSteps || m.drag > 0
 	m.host.Step(batch / stepsPerHostStep)
-	m.inHost = false
+	m.leaveHost()
 	m.noteLargeStack()
+	if m.program.level >= clustermap.Level5 {
+		m.noteExtraSlots()
+	}
+}
+
+// leaveHost follows each call of the host, which ends a detachment.
+func (m *machine) leaveHost() {
+	if m.detached {
+		m.host.Detach()
+	}
+	m.inHost = false
+}
+
+// expectWork precedes work that can't pause, and is paid for at another time.
+func (m *machine) expectWork(steps int) {
+	if steps > longSteps && !m.detached {
+		m.inHost, m.detached = true, true
+		m.leaveHost()
+	}
+}
+
+func (m *machine) noteExtraSlots() {
+	size := innerThread
+	if len(m.threads) == 1 {
+		size = mainThread
+	}
+	more := usedSlots(m.L) - size.slots - m.extraSlots[m.L]
+	if more <= 0 {
+		return
+	}
+	if m.extraSlots == nil {
+		m.extraSlots = map[*lua.LState]int{}
+	}
+	m.extraSlots[m.L] += more
+	growStackBy(m.L, size.slots)
+	m.lasting, m.fuel = m.lasting+more*slotBytes, m.fuel-more*builtinCost
+	m.charge(more * slotBytes)
 }
 
 // noteLargeStack charges for all that the main thread may take, once that may be more than a little.
@@ -108,7 +160,7 @@ func (m *machine) charge(bytes int) {
 		more := m.held - m.charged + hostGranule
 		m.charged, m.inHost = m.charged+more, true
 		m.host.Charge(int64(more))
-		m.inHost = false
+		m.leaveHost()
 	}
 }
 
@@ -116,7 +168,7 @@ func (m *machine) charge(bytes int) {
 func (m *machine) compute(microseconds int, work func()) {
 	m.inHost = true
 	m.host.Compute(microseconds, work)
-	m.inHost = false
+	m.leaveHost()
 }
 
 // grown is slices.Grow that leaves a long copy to the host.
@@ -148,6 +200,7 @@ func copied[T any](list []T, capacity int) []T {
 func (m *machine) noteClosure(f *lua.LFunction) {
 	const leastCounted, variablesPerStep = 256, 32
 	m.allocate(closureBytes + upvalueBytes*len(f.Upvalues))
+	m.spendFrom(clustermap.Level5, len(f.Upvalues)*m.drag*builtinCost) // each was looked for among all
 	if m.captured = append(m.captured, f.Upvalues...); len(m.captured) < leastCounted+2*m.distinct {
 		return
 	}

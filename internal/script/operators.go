@@ -19,6 +19,7 @@ const (
 	helperRecord  = "(record)"
 	helperMerge   = "(merge)"
 	helperVarargs = "(varargs)"
+	helperSpread  = "(spread)"
 	globalsName   = "(globals)"
 )
 
@@ -58,6 +59,7 @@ func (m *machine) openOperators() {
 		helperRecord:  (*machine).recordOfArguments,
 		helperMerge:   (*machine).merge,
 		helperVarargs: (*machine).varargs,
+		helperSpread:  (*machine).spread,
 	}) {
 		m.root.Env.RawSetString(name, m.function(name, helper))
 	}
@@ -318,4 +320,11 @@ func (m *machine) varargs() int {
 	t := m.listOfArguments()
 	m.put(t, text("n"), number(len(t.array)))
 	return m.give(t.value())
+}
+
+// spread returns all the values of a constructor, with any nils at its end.
+func (m *machine) spread() int {
+	values := asTable(m.arg(1)).array
+	m.spend(len(values))
+	return m.give(values...)
 }

@@ -2,6 +2,7 @@ package script
 
 import (
 	"reflect"
+	"slices"
 
 	lua "github.com/yuin/gopher-lua"
 
@@ -18,9 +19,28 @@ func unexported(pointer reflect.Value, name string) reflect.Value {
 }
 
 // discard frees a thread that has ended. Each variable that a closure took from it still points to its stack.
-func discard(thread *lua.LState) {
+func (m *machine) discard(thread *lua.LState) {
+	m.lasting -= slotBytes * m.extraSlots[thread]
+	delete(m.extraSlots, thread)
 	unexported(reflect.ValueOf(thread), "reg").Elem().SetZero()
 	*thread = lua.LState{}
+}
+
+// topField is the way from a thread to the top of its stack.
+var topField = func() []int {
+	stack, _ := reflect.TypeFor[lua.LState]().FieldByName("reg")
+	top, _ := stack.Type.Elem().FieldByName("top")
+	return slices.Concat(stack.Index, top.Index)
+}()
+
+// usedSlots counts the values in all of a thread's frames.
+func usedSlots(thread *lua.LState) int {
+	return int(reflect.ValueOf(thread).Elem().FieldByIndex(topField).Int())
+}
+
+// growStackBy sets what a thread adds each time that it copies its stack.
+func growStackBy(thread *lua.LState, slots int) {
+	unexported(unexported(reflect.ValueOf(thread), "reg"), "growBy").SetInt(int64(slots))
 }
 
 // clearReturnedFrames frees the functions that have returned, and all that their variables hold.

@@ -11,20 +11,21 @@ import (
 // A rewriter turns a syntax tree into one that gopher-lua compiles rightly, and in which all that
 // allocates or may take long is a call of a helper in operators.go. This file has the statements.
 type rewriter struct {
-	callees map[string]string
-	// locals are the names in scope, and declared counts each.
+	program *Program
+	inside  *function
+	// locals are the names in scope, and declared has the places of each.
 	locals   []string
-	declared map[string]int
-	// constants are those of the function being rewritten. wantsArg says that it has mentioned arg, and hasDots "...".
-	constants         map[string]bool
+	declared map[string][]int
+	// wantsArg says that the function being rewritten has mentioned arg, and hasDots "...".
 	wantsArg, hasDots bool
 	depth, functions  int
 	// line is given to new nodes.
 	line int
 }
 
-func rewrite(chunk []ast.Stmt, callees map[string]string) []ast.Stmt {
-	r := rewriter{callees: callees, declared: map[string]int{}, constants: map[string]bool{}}
+func rewrite(chunk []ast.Stmt, p *Program) []ast.Stmt {
+	r := rewriter{program: p, declared: map[string][]int{}}
+	r.enterFunction()
 	return r.block(chunk)
 }
 
@@ -52,9 +53,8 @@ func placed[Node ast.PositionHolder](r *rewriter, node Node) Node {
 }
 
 func (r *rewriter) declare(names ...string) {
-	r.locals = append(r.locals, names...)
 	for _, name := range names {
-		r.declared[name]++
+		r.declared[name], r.locals = append(r.declared[name], len(r.locals)), append(r.locals, name)
 	}
 }
 
@@ -64,7 +64,7 @@ func (r *rewriter) scope(names ...string) (end func()) {
 	r.declare(names...)
 	return func() {
 		for _, name := range r.locals[outer:] {
-			r.declared[name]--
+			r.declared[name] = r.declared[name][:len(r.declared[name])-1]
 		}
 		r.locals = r.locals[:outer]
 	}
@@ -107,7 +107,7 @@ func (r *rewriter) statement(statement ast.Stmt) ast.Stmt {
 		s.Condition = r.expression(s.Condition)
 		s.Then, s.Else = r.block(s.Then), r.block(s.Else)
 	case *ast.ReturnStmt:
-		r.expressions(s.Exprs)
+		s.Exprs = r.values(s.Exprs)
 	case *ast.BreakStmt:
 	default:
 		return r.loop(statement)
@@ -215,7 +215,8 @@ func (r *rewriter) destination(target ast.Expr) []ast.Expr {
 	if field, ok := target.(*ast.AttrGetExpr); ok {
 		return []ast.Expr{r.expression(field.Object), single(r.expression(field.Key))}
 	}
-	if name := target.(*ast.IdentExpr).Value; r.declared[name] == 0 {
+	name := target.(*ast.IdentExpr).Value
+	if r.noteName(name); len(r.declared[name]) == 0 {
 		return []ast.Expr{r.name(globalsName), r.expression(r.literal(name))}
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // maxHelperArguments keeps a long constructor or concatenation within a function's 200 registers.
@@ -25,12 +27,13 @@ func (r *rewriter) expression(expression ast.Expr) ast.Expr {
 		if !ok {
 			panic(syntaxError{r.line, "malformed number near '" + brief(e.Value) + "'"})
 		}
-		e.Value = strconv.FormatFloat(n, 'e', -1, 64)
-		r.noteConstant(e.Value)
+		r.noteConstant(strconv.FormatFloat(n, 'e', -1, 64))
+		e.Value = strconv.FormatFloat(n, 'x', -1, 64) // which is quick to parse again
 	case *ast.StringExpr:
 		r.noteConstant(e.Value)
 	case *ast.IdentExpr:
 		r.wantsArg = r.wantsArg || e.Value == "arg"
+		r.noteName(e.Value)
 		r.noteConstant(e.Value)
 	case *ast.Comma3Expr:
 		r.hasDots = true
@@ -64,6 +67,8 @@ func (r *rewriter) operation(expression ast.Expr) ast.Expr {
 		case "^":
 			return r.helper(helperPower, e.Lhs, single(e.Rhs))
 		}
+		e.Lhs, e.Rhs = folded(e.Lhs), folded(e.Rhs)
+		r.noteResult(e)
 	case *ast.StringConcatOpExpr:
 		return r.concatenation(e)
 	case *ast.UnaryMinusOpExpr:
@@ -74,11 +79,6 @@ func (r *rewriter) operation(expression ast.Expr) ast.Expr {
 		e.Expr = r.expression(e.Expr)
 	}
 	return expression
-}
-
-func (r *rewriter) noteConstant(constant string) {
-	r.constants[constant] = true
-	r.limit(len(r.constants), maxConstants, "constants in a function")
 }
 
 // isNumber reports whether a rewritten expression is sure to give a number.
@@ -112,7 +112,11 @@ func single(expression ast.Expr) ast.Expr {
 	return expression
 }
 
-func (r *rewriter) name(name string) ast.Expr { return placed(r, &ast.IdentExpr{Value: name}) }
+func (r *rewriter) name(name string) ast.Expr {
+	r.noteName(name)
+	return placed(r, &ast.IdentExpr{Value: name})
+}
+
 func (r *rewriter) literal(s string) ast.Expr { return placed(r, &ast.StringExpr{Value: s}) }
 
 func (r *rewriter) helper(name string, args ...ast.Expr) ast.Expr {
@@ -125,7 +129,7 @@ var shortcuts = []string{"redis.call", "redis.pcall", "server.call", "server.pca
 func (r *rewriter) field(e *ast.AttrGetExpr) ast.Expr {
 	library, isName := e.Object.(*ast.IdentExpr)
 	key, isLiteral := e.Key.(*ast.StringExpr)
-	if isName && isLiteral && r.declared[library.Value] == 0 && slices.Contains(shortcuts, library.Value+"."+key.Value) {
+	if isName && isLiteral && len(r.declared[library.Value]) == 0 && slices.Contains(shortcuts, library.Value+"."+key.Value) {
 		return r.name(library.Value + "." + key.Value)
 	}
 	e.Object, e.Key = r.expression(e.Object), r.expression(e.Key)
@@ -135,20 +139,34 @@ func (r *rewriter) field(e *ast.AttrGetExpr) ast.Expr {
 func (r *rewriter) call(e *ast.FuncCallExpr) {
 	switch callee := e.Func.(type) {
 	case nil:
-		r.callees[e.Method] = "method"
+		r.program.callees[e.Method] = "method"
 		r.noteConstant(e.Method)
 		e.Receiver = r.expression(e.Receiver)
 	case *ast.IdentExpr:
-		r.callees[callee.Value] = "local"
+		r.program.callees[callee.Value] = "local"
 	case *ast.AttrGetExpr:
 		if key, ok := callee.Key.(*ast.StringExpr); ok {
-			r.callees[key.Value] = "field"
+			r.program.callees[key.Value] = "field"
 		}
 	}
 	if e.Func != nil {
 		e.Func = r.expression(e.Func)
 	}
-	r.expressions(e.Args)
+	e.Args = r.values(e.Args)
+}
+
+// values takes arguments or results. If they might not fit in the function's registers, they go by way of a table.
+func (r *rewriter) values(list []ast.Expr) []ast.Expr {
+	const surelyFreeRegisters = 100
+	fits := len(list) <= max(maxHelperArguments, surelyFreeRegisters-len(r.locals[r.inside.firstLocal:]))
+	if fits || r.program.level < clustermap.Level5 {
+		return r.expressions(list)
+	}
+	fields := make([]*ast.Field, len(list))
+	for i, e := range list {
+		fields[i] = &ast.Field{Value: e}
+	}
+	return []ast.Expr{placed(r, &ast.FuncCallExpr{Func: r.name(helperSpread), Args: []ast.Expr{r.constructor(fields)}})}
 }
 
 func (r *rewriter) function(e *ast.FunctionExpr) {
@@ -156,7 +174,8 @@ func (r *rewriter) function(e *ast.FunctionExpr) {
 	r.functions++
 	r.limit(r.functions, maxFunctions, "functions")
 	outer := *r
-	r.constants, r.wantsArg, r.hasDots = map[string]bool{}, false, false
+	defer r.enterFunction()()
+	r.wantsArg, r.hasDots = false, false
 	names := e.ParList.Names
 	if e.ParList.HasVargs {
 		names = append(slices.Clip(names), "arg")
@@ -167,7 +186,7 @@ func (r *rewriter) function(e *ast.FunctionExpr) {
 		declaration := placed(r, &ast.LocalAssignStmt{Names: []string{"arg"}, Exprs: []ast.Expr{source}})
 		e.Stmts = slices.Insert(e.Stmts, 0, ast.Stmt(declaration))
 	}
-	r.constants, r.wantsArg, r.hasDots = outer.constants, outer.wantsArg || r.wantsArg, outer.hasDots
+	r.wantsArg, r.hasDots = outer.wantsArg || r.wantsArg, outer.hasDots
 }
 
 func (r *rewriter) concatenation(e *ast.StringConcatOpExpr) ast.Expr {

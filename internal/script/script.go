@@ -23,6 +23,8 @@ type Host interface {
 	Charge(bytes int64)
 	// Compute runs work that takes about so many steps, and cannot pause.
 	Compute(steps int, work func())
+	// Detach says that the script may not call again for long. Until it does, or delivers its reply, it uses only what is its own.
+	Detach()
 }
 
 // A Request is one use of a Program.

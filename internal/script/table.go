@@ -18,6 +18,8 @@ type table struct {
 	deleted  int
 	meta     *table
 	readOnly bool
+	// keyKiB is about the size of the long keys, all of which a new one may have hashed again.
+	keyKiB int32
 }
 
 type entry struct{ key, value value }
@@ -131,9 +133,14 @@ func (m *machine) put(t *table, key, v value) {
 		m.allocate(entryBytes)
 		m.compact(t)
 		m.spend(builtinCost * min(len(t.entries), 4))
-		t.entries = grown(m, t.entries, 1)
-		t.add(detached(key), v)
+		m.addEntry(t, detached(key), v)
 	}
+}
+
+func (m *machine) addEntry(t *table, key, v value) {
+	t.entries = grown(m, t.entries, 1)
+	m.expectWork(int(t.keyKiB) << 10 / (8 * bytesPerStep))
+	t.add(key, v)
 }
 
 // detached copies a number out of the block in which the virtual machine allocates many, so that it can't keep them all.
@@ -182,6 +189,9 @@ func (t *table) replace(i int, v value) {
 
 func (t *table) add(key, v value) {
 	t.entries = append(t.entries, entry{key, v})
+	if s, ok := key.(text); ok {
+		t.keyKiB += int32(len(s) >> 10)
+	}
 	if t.places != nil {
 		t.places[key] = int32(len(t.entries))
 	} else if len(t.entries) > searchedEntries {
@@ -198,12 +208,12 @@ func (m *machine) compact(t *table) {
 		return
 	}
 	old := t.entries
-	t.entries, t.places, t.deleted = nil, nil, 0
+	t.entries, t.places, t.deleted, t.keyKiB = nil, nil, 0, 0
 	for _, e := range old {
 		m.spend(builtinCost)
 		if e.value != lua.LNil {
 			m.weigh(e.key)
-			t.add(e.key, e.value)
+			m.addEntry(t, e.key, e.value)
 		}
 	}
 }

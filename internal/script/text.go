@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -88,8 +89,29 @@ func (m *machine) parseNumber(s string) (float64, bool) {
 	isTiny := math.Abs(n) < 1e-300 && strings.ContainsAny(s, "eE")
 	if ok && (len(s) > shortDigits+len("-.e+00") || isTiny || math.Abs(n) > 1e300) {
 		m.spend(slowCost)
+	} else if ok && len(s) > shortDigits && countDigits(s) > shortDigits && (math.Abs(n) < 1e-30 || math.Abs(n) > 1e30) {
+		m.spendFrom(clustermap.Level5, slowCost)
 	}
 	return n, ok
+}
+
+// countDigits counts those before the exponent.
+func countDigits(s string) (count int) {
+	for i := 0; i < len(s) && s[i]|0x20 != 'e'; i++ {
+		if isDigit(s[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// cut is strings.Cut at one byte, for a caller that goes on to pay for the first part.
+func (m *machine) cut(s, separator string) (before, after string, found bool) {
+	if at := strings.Index(s[:min(len(s), pieceBytes)], separator); at >= 0 {
+		return s[:at], s[at+1:], true
+	}
+	m.expectWork(len(s) / bytesPerStep)
+	return strings.Cut(s, separator)
 }
 
 const spaces = " \t\n\v\f\r"

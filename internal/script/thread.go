@@ -8,17 +8,19 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // gopher-lua's own protected call swallows every panic, and detaches the closures of the frames outside it from their
 // variables. So each protected call and each coroutine gets a thread, which is thrown away if it fails.
 
-type threadSize struct{ frames, slots int }
+// A threadSize bounds a stack. From Level5 it may grow past slots to mostSlots, and is charged for that.
+type threadSize struct{ frames, slots, mostSlots int }
 
 var (
-	mainThread  = threadSize{frames: 16384, slots: 1 << 16}
-	innerThread = threadSize{frames: 512, slots: 1 << 14}
+	mainThread  = threadSize{frames: 16384, slots: 1 << 16, mostSlots: 1 << 19}
+	innerThread = threadSize{frames: 512, slots: 1 << 14, mostSlots: 1 << 16}
 )
 
 const (
@@ -37,6 +39,9 @@ func (m *machine) newThread(size threadSize) *lua.LState {
 	m.root.Options = lua.Options{
 		CallStackSize: size.frames, MinimizeStackMemory: true,
 		RegistrySize: 128, RegistryMaxSize: size.slots, RegistryGrowStep: size.slots / 32,
+	}
+	if m.threadLevel >= clustermap.Level5 {
+		m.root.Options.RegistryMaxSize, m.root.Options.RegistryGrowStep = size.mostSlots, size.slots/16
 	}
 	thread, _ := m.root.NewThread()
 	thread.SetContext(m)
@@ -151,7 +156,7 @@ func (m *machine) protect(count int) (results int, failed *failure) {
 	failed = m.callOn(thread, count)
 	m.leave()
 	if failed != nil {
-		discard(thread)
+		m.discard(thread)
 		return 0, failed
 	}
 	results = thread.GetTop()

@@ -16,6 +16,8 @@ const (
 	Paused
 	// Waiting means that it can go on once it has been woken.
 	Waiting
+	// detaching means that it is to go on elsewhere. Run reports it as Waiting.
+	detaching
 )
 
 const (
@@ -48,6 +50,10 @@ type Coroutine struct {
 	// trying says that the body runs on its caller's stack, and gaveUp that it could not finish there.
 	trying, gaveUp bool
 	checks         int
+	// carry is the body's own, from Detach until Attach.
+	carry Carrier
+	// away is the running goroutine's own, from then until it has heard of the Attach. That closes it.
+	away chan struct{}
 }
 
 var origin = time.Now()
@@ -72,7 +78,14 @@ func (c *Coroutine) Run(slice time.Duration, wake func()) (_ State, used time.Du
 	began := now()
 	c.until, c.wake = began+slice, wake
 	c.startCredit(slice)
-	state, _ := c.next()
+	state := Waiting
+	if c.away == nil {
+		state, _ = c.next()
+	}
+	if state == detaching {
+		state = Waiting
+		c.sendAway()
+	}
 	return state, now() - began
 }
 
@@ -107,9 +120,12 @@ func (c *Coroutine) LeaveTry() {
 	}
 }
 
-// Stop ends the coroutine for good. An unfinished body panics with Stopped where it is.
+// Stop ends the coroutine for good. An unfinished body panics with Stopped where it is. A detached one is first waited for.
 func (c *Coroutine) Stop() {
 	c.wake = nil
+	if c.away != nil {
+		<-c.away
+	}
 	c.stop()
 }
 

@@ -40,6 +40,20 @@ func (tx *Tx) OffCore(job func(ctx context.Context)) {
 	tx.leaveTo(s.background.Go, func() { job(ctx) })
 }
 
+// Detach has the call itself go on off the core. Until Attach it may use only what belongs to it, which the Tx does not.
+func (tx *Tx) Detach() {
+	s := tx.partition.store
+	tx.coroutine.Detach(func(work, done func()) {
+		s.background.Go(func() {
+			work()
+			s.post(done)
+		})
+	})
+}
+
+// Attach brings the call back to the core, if it has left.
+func (tx *Tx) Attach() { tx.coroutine.Attach() }
+
 // leaveTo has start run work off the core, and waits for it. A panic in work becomes the call's own.
 func (tx *Tx) leaveTo(start func(func()), work func()) {
 	if tx.coroutine == nil {

@@ -101,6 +101,12 @@ func (tx *Tx) Await(start func(done func())) { tx.records.Await(start) }
 // OffCore runs a job in the background, and waits for it. See records.Tx.OffCore.
 func (tx *Tx) OffCore(job func(ctx context.Context)) { tx.records.OffCore(job) }
 
+// Detach has the call go on off the core. See records.Tx.Detach.
+func (tx *Tx) Detach() { tx.records.Detach() }
+
+// Attach brings the call back to the core, if it has left.
+func (tx *Tx) Attach() { tx.records.Attach() }
+
 // Compute runs work that takes about so many steps, cannot pause, and uses only what belongs to its call.
 // It leaves long work to another goroutine.
 func (tx *Tx) Compute(steps int, work func()) {

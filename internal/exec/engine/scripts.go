@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -33,7 +34,9 @@ type scriptHost struct {
 
 // runScript leaves a script's writes in place after its own error, as Valkey does. Only a limit undoes them.
 func (x *execution) runScript(cmd *command.Command) {
-	program, failure := x.programOf(cmd)
+	compilation := x.compilationOf(cmd)
+	x.visitForScript(compilation.Steps)
+	program, failure := compilation.Program, compilation.Failure
 	if failure == command.ErrNoScript && !x.call.IsBlock {
 		panic(scriptStopped(failure))
 	} else if failure != "" {
@@ -50,67 +53,104 @@ func (x *execution) runScript(cmd *command.Command) {
 	h.request.Keys, h.request.Args = cmd.ScriptInput()
 	h.request.Restrictions, h.request.OnDenial = cmd.Restrictions(), x.OnDenial
 	defer func() { *h = scriptHost{replies: buffers.Reuse(h.replies, maxIdleReplyBytes)} }()
-	if refusal := program.Run(h, &h.request, x.out.Stored); refusal != "" {
+	defer x.tx.Attach()
+	if refusal := program.Run(h, &h.request, h.deliver); refusal != "" {
 		panic(scriptStopped(refusal))
 	}
 }
 
-// programOf goes by what the command carries. The cache only saves time, since replicas differ in it.
-func (x *execution) programOf(cmd *command.Command) (*script.Program, command.Error) {
+// visitForScript bounds the work of all of a block's scripts together, as that of its commands is.
+func (x *execution) visitForScript(steps int) {
+	const visitsPerStep = 2
+	if x.scope.Level() >= clustermap.Level5 {
+		x.tx.Visit(visitsPerStep * steps)
+	}
+}
+
+var unknownScript = &script.Compilation{Failure: command.ErrNoScript}
+
+// compilationOf goes by what the command carries. The cache only saves time, since replicas differ in it.
+func (x *execution) compilationOf(cmd *command.Command) *script.Compilation {
 	cache, carried, isPacked := &x.scripts, cmd.Args[1], cmd.Spec.Is(command.NamesScript)
 	var cached *script.Source
 	if !isPacked {
 		cached = cache.ByText(carried)
 	} else if len(carried) <= len(command.Digest{}) {
-		return nil, command.ErrNoScript
+		return unknownScript
 	} else if s := cache.ByDigest(command.Digest(carried)); s != nil && bytes.Equal(s.Packed, carried) {
 		cached = s
 	}
 	if cached != nil {
-		if program, failure := cached.Compiled(); program != nil || failure != "" {
-			return program, failure
+		if compilation := cached.Compiled(x.scope.Level()); compilation != nil {
+			return compilation
 		}
 	}
 	return x.compile(cached, carried, isPacked)
 }
 
-func (x *execution) compile(source *script.Source, carried []byte, isPacked bool) (program *script.Program, failure command.Error) {
-	cache := &x.scripts
+func (x *execution) compile(source *script.Source, carried []byte, isPacked bool) *script.Compilation {
+	cache, level, compilation := &x.scripts, x.scope.Level(), unknownScript
 	x.tx.OffCore(func(context.Context) {
 		if source == nil && isPacked {
 			source = script.Unpack(carried)
 		} else if source == nil {
 			source = script.NewSource(carried)
 		}
-		if failure = command.ErrNoScript; source != nil {
+		if source != nil {
 			cache.Add(source)
-			program, failure = cache.Compile(source)
+			_, _ = cache.Compile(source, level)
+			compilation = source.Compiled(level)
 		}
 	})
-	return program, failure
+	return compilation
 }
 
-func (h *scriptHost) Step(count int)                 { h.x.tx.Step(count) }
-func (h *scriptHost) Charge(bytes int64)             { h.x.tx.Charge(bytes) }
-func (h *scriptHost) Compute(steps int, work func()) { h.x.tx.Compute(steps, work) }
+// onCore is the way to the execution for all that the script calls.
+func (h *scriptHost) onCore() *execution {
+	h.x.tx.Attach()
+	return h.x
+}
+
+func (h *scriptHost) Step(count int) {
+	x := h.onCore()
+	x.visitForScript(count)
+	x.tx.Step(count)
+}
+
+func (h *scriptHost) Charge(bytes int64)             { h.onCore().tx.Charge(bytes) }
+func (h *scriptHost) Compute(steps int, work func()) { h.onCore().tx.Compute(steps, work) }
+func (h *scriptHost) Detach()                        { h.x.tx.Detach() }
+func (h *scriptHost) deliver(reply []byte)           { h.onCore().out.Stored(reply) }
 
 // Call builds the whole reply on every replica, since the script depends on it.
 func (h *scriptHost) Call(cmd *command.Command) []byte {
-	x, outer := h.x, h.x.out
+	x := h.onCore()
+	outer := x.out
 	defer func() { x.out, x.scope.InScript = outer, false }()
 	x.scope.InScript = true
-	x.out = handler.Output{Mode: handler.Whole, Body: h.replies[:0], Owner: x.tx}
+	x.out = handler.Output{Mode: handler.Whole, Body: h.replies[:0], Owner: x.tx, Limit: x.scriptReplyLimit()}
 	if refusal := h.check(cmd); refusal != "" {
 		x.out.Error(refusal)
 	} else {
 		x.habits.note(h.outer, cmd)
 		x.dispatch(cmd)
 	}
+	if x.out.OverLimit() {
+		panic(values.Refusal{Limit: values.CallLimit, Value: int64(x.out.Limit)})
+	}
 	if x.out.Withheld != "" {
 		panic(scriptStopped(x.out.Withheld))
 	}
 	h.replies = x.out.Body
 	return h.replies
+}
+
+// scriptReplyLimit stops the building of a reply that the script could not be charged for. Zero leaves it to MaxReplyBytes.
+func (x *execution) scriptReplyLimit() int {
+	if limit := x.tx.Settings().CallBytes; x.scope.Level() >= clustermap.Level5 && limit < handler.MaxReplyBytes {
+		return int(limit)
+	}
+	return 0
 }
 
 // check does for a script's command what routing and admission do for a client's.

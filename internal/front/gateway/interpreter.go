@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lanternfall.example/tallow/internal/base/budget"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
@@ -36,7 +37,7 @@ func (g *gateway) interpret(cmd *command.Command, seed uint64, call func(*comman
 	if source == nil {
 		source = script.NewSource(cmd.Args[1])
 	}
-	program, failure := g.scripts.Compile(source)
+	program, failure := g.scripts.Compile(source, clustermap.NewestLevel)
 	if failure != "" {
 		return resp.AppendError(nil, failure.Error()), nil
 	}
@@ -81,6 +82,9 @@ func (r *scriptRun) Compute(steps int, work func()) {
 	r.Step(steps)
 	work()
 }
+
+// Detach has nothing to do, since the script has a goroutine of its own.
+func (r *scriptRun) Detach() {}
 
 func (r *scriptRun) require(condition bool, refusal command.Error) {
 	if !condition {

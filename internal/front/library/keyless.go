@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
@@ -29,7 +30,7 @@ type rehearsal struct {
 
 // firstKey returns nil if the script has used no key by the end of its rehearsal.
 func (l *Library) firstKey(source *script.Source, args [][]byte) (key []byte) {
-	program, _ := l.Cache.Compile(source)
+	program, _ := l.Cache.Compile(source, clustermap.NewestLevel)
 	if program == nil {
 		return nil
 	}
@@ -73,3 +74,5 @@ func (r *rehearsal) Charge(bytes int64) {
 }
 
 func (r *rehearsal) Compute(_ int, work func()) { work() }
+
+func (r *rehearsal) Detach() {}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
@@ -140,7 +141,7 @@ func (l *Library) find(ctx context.Context, cmd *command.Command, use Use) (sour
 // share shelves a script that is about to run, since its client may take it to be known for all keys.
 // If that fails, the client gets NOSCRIPT once from each other node, and sends the text again.
 func (l *Library) share(ctx context.Context, source *script.Source) {
-	if _, failure := l.Cache.Compile(source); failure == "" {
+	if _, failure := l.Cache.Compile(source, clustermap.NewestLevel); failure == "" {
 		ctx, cancel := context.WithTimeout(ctx, patience/3)
 		defer cancel()
 		_, _ = l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("CACHE"), source.Packed)

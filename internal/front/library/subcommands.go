@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
@@ -73,7 +74,7 @@ func (l *Library) keep(ctx context.Context, source *script.Source) error {
 		_, err := l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), []byte(source.Text))
 		return err
 	}
-	if _, failure := l.Cache.Compile(source); failure != "" {
+	if _, failure := l.Cache.Compile(source, clustermap.NewestLevel); failure != "" {
 		return failure
 	}
 	isNew, err := l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("KEEP"), source.Packed)

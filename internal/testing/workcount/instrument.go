@@ -18,17 +18,17 @@ import (
 var fastPackages = []string{"internal/bytealg", "internal/stringslite", "hash/crc32", "hash/maphash", "github.com/zeebo/xxh3"}
 
 // freePackages look at a few bytes, however many they are handed.
-var freePackages = []string{"unicode/utf8", "internal/byteorder"}
+var freePackages = []string{"unicode/utf8", "internal/byteorder", "github.com/tinylib/msgp/msgp"}
 
 const storagePackage = "github.com/cockroachdb/pebble"
 
-// instrumentPackages returns the files of countedPackages with calls of the counter in them.
-func instrumentPackages() (overlay, error) {
-	exports, err := table(`{{.Export}}`, append([]string{"-export", "-deps"}, countedPackages...)...)
+// instrumentPackages returns the files of some packages with calls of the counter in them.
+func instrumentPackages(packages []string) (overlay, error) {
+	exports, err := table(`{{.Export}}`, append([]string{"-export", "-deps"}, packages...)...)
 	if err != nil {
 		return nil, err
 	}
-	counted, err := table(`{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\t"}}{{end}}{{range .CgoFiles}}{{$.Dir}}/{{.}}{{"\t"}}{{end}}`, countedPackages...)
+	counted, err := table(`{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\t"}}{{end}}{{range .CgoFiles}}{{$.Dir}}/{{.}}{{"\t"}}{{end}}`, packages...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (e *editor) countForeignCall(callee *types.Func, call *ast.CallExpr) {
 	switch {
 	case slices.Contains(freePackages, path):
 		return
-	case path == "internal/bytealg" && strings.HasPrefix(callee.Name(), "Compare"):
+	case path == "internal/bytealg" && strings.HasPrefix(callee.Name(), "Compare"), path == "internal/stringslite" && strings.HasSuffix(callee.Name(), "Prefix"):
 		e.insert(call.Lparen+1, "counter.CountShorter(")
 		e.insert(call.Rparen, ")")
 		return

@@ -93,8 +93,8 @@ func init() { measure = func(work func()) time.Duration { return time.Duration(r
 type overlay map[string]string
 
 // writeOverlay returns the file to give to the go command's -overlay.
-func writeOverlay(dir string) (string, error) {
-	sources, err := countingSources()
+func writeOverlay(dir string, packages []string) (string, error) {
+	sources, err := countingSources(packages)
 	if err != nil {
 		return "", err
 	}
@@ -113,8 +113,8 @@ func writeOverlay(dir string) (string, error) {
 	return name, os.WriteFile(name, index, 0o600)
 }
 
-func countingSources() (overlay, error) {
-	sources, err := instrumentPackages()
+func countingSources(packages []string) (overlay, error) {
+	sources, err := instrumentPackages(packages)
 	if err != nil {
 		return nil, err
 	}

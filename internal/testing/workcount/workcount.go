@@ -6,8 +6,11 @@ package workcount
 
 import (
 	"flag"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,12 +20,13 @@ import (
 var measure func(work func()) time.Duration
 
 // Rerun runs the calling test in the counting build, and reports true. In that build it reports false at once.
-func Rerun(t *testing.T) (done bool) {
+// The packages named count too, beside those that run commands.
+func Rerun(t *testing.T, packages ...string) (done bool) {
 	t.Helper()
 	if measure != nil {
 		return false
 	}
-	overlay, err := writeOverlay(t.TempDir())
+	overlay, err := writeOverlay(t.TempDir(), slices.Concat(countedPackages, packages))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,6 +41,39 @@ func Rerun(t *testing.T) (done bool) {
 	}
 	t.Logf("%s", output)
 	return true
+}
+
+// RerunWithModule is Rerun for packages of which some are in a module that the project depends on.
+// Overlays don't apply to the module cache, so the counting build has a go.mod that replaces the module with a copy.
+func RerunWithModule(t *testing.T, module string, packages ...string) (done bool) {
+	t.Helper()
+	if measure != nil {
+		return false
+	}
+	modfile, err := replaceWithCopy(module, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -modfile="+modfile)
+	return Rerun(t, packages...)
+}
+
+func replaceWithCopy(module, dir string) (modfile string, err error) {
+	dirs, err := list("{{.Dir}}", "-m", strings.TrimSuffix(internal, "/internal/"), module)
+	if err != nil {
+		return "", err
+	}
+	copied := filepath.Join(dir, "module")
+	for name, addition := range map[string]string{"go.mod": "replace " + module + " => " + copied + "\n", "go.sum": ""} {
+		content, err := os.ReadFile(filepath.Join(dirs[0], name))
+		if err != nil {
+			return "", err
+		}
+		if err := os.WriteFile(filepath.Join(dir, name), append(content, addition...), 0o600); err != nil {
+			return "", err
+		}
+	}
+	return filepath.Join(dir, "go.mod"), os.CopyFS(copied, os.DirFS(dirs[1]))
 }
 
 // Of returns the time that work would take at a fixed price for each thing counted. It leaves out other threads, so the

@@ -1,0 +1,41 @@
+package script_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/testing/knownbug"
+)
+
+func TestWideAndDeepScriptsMatchValkey(t *testing.T) {
+	t.Parallel()
+	compare(t, []string{
+		"return select('#'," + strings.Repeat("1,nil,", 120) + "nil)",
+		"local n=0 local function f() n=n+1 return n,0 end return {select(200," + strings.Repeat("f(),", 210) + "f())}",
+		"local function f(...) return " + strings.Repeat("2,", 230) + "... end return {select('#',f(nil,nil)),(f())}",
+		"local t={f=function(self,...) return select('#',...) end} return t:f(" + strings.Repeat("1,", 220) + "(unpack{1,2}))",
+		"local a" + strings.Repeat(",a", 149) + " return select('#'," + strings.Repeat("a,", 80) + "a)",
+		"return redis.call('echo',(select(240," + strings.Repeat("'a',", 239) + "'b')))",
+		"local function f(...) return select('#',...) end local function g(...) local r=f(...) return r end return {pcall(g,unpack({},1,7000))}",
+		"local function f(n,t) if n==0 then return 0 end local a,b=n,t return 1+f(n-1,b) end return f(15900,{})",
+		"--[== title\nreturn 1",
+		"return 1 --[=",
+		"--[=\r--[==]\nreturn {'--[= a',\"\\\"--[= b\",[[--[= c]],[=[]]--[= d]=]} --[==[ --[= ]] ]==] --[= it's\n--[=",
+		"--[==[ title\nreturn 1",
+	})
+}
+
+func TestScriptsMayAskForASlot(t *testing.T) {
+	if wire := run(t, "return redis.call('CLUSTER','KEYSLOT','{a}b')"); wire != ":15495\r\n" {
+		t.Errorf("it replied %q", wire)
+	}
+}
+
+func TestOpenBugScriptsCannotCountSubscribers(t *testing.T) {
+	var symptom error
+	if wire := run(t, "return redis.call('PUBSUB','NUMSUB','a')"); wire[0] == '-' {
+		symptom = errors.New(wire)
+	}
+	knownbug.Expect(t, "L15", symptom)
+}
