@@ -111,7 +111,7 @@ func (s *source) joinCluster(ctx context.Context, options *redis.UniversalOption
 	cluster := redis.NewClusterClient(options.Cluster())
 	s.UniversalClient, s.masters, s.isCluster = cluster, nil, true
 	ranges, err := cluster.ClusterSlots(ctx).Result() //nolint:staticcheck // Redis 6 lacks CLUSTER SHARDS.
-	for _, slots := range ranges { // a master without slots has no keys, and may be dead
+	for _, slots := range ranges {                    // a master without slots has no keys, and may be dead
 		master, err := cluster.MasterForKey(ctx, clustermap.Slot(slots.Start).Tag())
 		if err != nil {
 			return err
