@@ -17,6 +17,9 @@ func init() { byOpcode[command.FillKey.Opcode] = fillKey }
 // fillKey replies whether the draft has taken the key's place. The key is kept if the draft has gone, or its value has expired by
 // the entry's time. Each piece of a large key leaves it under another name, so a piece that comes twice, or before its turn, does nothing.
 func fillKey(c *run) {
+	if c.Level() >= clustermap.Level5 {
+		c.Tx.AllowOvershoot()
+	}
 	key, _ := c.key(1, anyType)
 	draft, _ := c.key(2, anyType)
 	batch := transfer.OpenBatch(c.args[4])

@@ -25,13 +25,13 @@ func (b Batch) FillKey(tx *values.Tx, key *values.Key) (complete bool, err error
 	err = b.Walk(&f)
 	f.addScores()
 	if !f.complete && f.kind == values.TypeHash {
-		key.Hash().Put(unfinishedField, nil)
+		key.Hash().Put(UnfinishedField, nil)
 	}
 	return f.complete, err
 }
 
-// unfinishedField keeps a hash's draft from one batch to the next, even if all its own fields so far expire.
-var unfinishedField = []byte("tallow-restore:\x00unfinished")
+// UnfinishedField keeps a hash's draft from one batch to the next, even if all its own fields so far expire.
+var UnfinishedField = []byte("tallow-restore:\x00unfinished")
 
 type keyFiller struct {
 	filler
@@ -42,7 +42,7 @@ func (f *keyFiller) Key(_ []byte, kind values.Type) { f.kind = kind }
 
 func (f *keyFiller) EndKey(expiresAt int64, frozen bool) {
 	if f.kind == values.TypeHash {
-		f.key.Hash().Remove(unfinishedField)
+		f.key.Hash().Remove(UnfinishedField)
 	}
 	f.filler.EndKey(expiresAt, frozen)
 	f.complete = true

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// draftPrefix starts the names under which a key is built.
+	// draftPrefix starts the names under which a key is built. Package importer knows their form.
 	draftPrefix = "tallow-restore:"
 	// These bound what a partition's clients may have to wait behind.
 	commandsAtOnce, piecesAtOnce = 256, 2
@@ -27,6 +28,13 @@ type keysOnly struct{ *packer }
 
 func (keysOnly) Request(idtable.Record) error { return nil }
 func (keysOnly) Forgotten(idtable.Span) error { return nil }
+
+func (k keysOnly) Element(element values.Element) error {
+	if k.batch != nil && k.key.Type == values.TypeHash && bytes.Equal(element.Member, transfer.UnfinishedField) {
+		return finalError{fmt.Errorf("%.80q has the field %q, which --match needs for itself; restore the whole backup instead", k.key.Name, element.Member)}
+	}
+	return k.packer.Element(element)
+}
 
 func (r *keyRestore) writeKeys(ctx context.Context) error {
 	meter := r.newMeter("restoring", len(r.files))

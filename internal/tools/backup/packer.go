@@ -98,7 +98,7 @@ func (p *packer) endKey() error {
 
 // makeRoom ends a batch that is full. The next one goes on with the key.
 func (p *packer) makeRoom() error {
-	if !isFull(p.batch) {
+	if len(p.batch.Payload()) < batchBytes+len(p.key.Name) { // the name alone may be longer than a batch
 		return nil
 	}
 	err := p.to.packed(false)

@@ -43,20 +43,7 @@ func TestFullBoardFitsItsTwinAndIsRefusedEarlyElsewhere(t *testing.T) {
 	}
 	source := testcluster.Start(t, withMemory("160MiB"))
 	c := sample.Connect(t, source)
-	// The write that passes the limit is admitted, and takes the board megabytes beyond it.
-	var members int64
-	for full := false; !full; {
-		add := client.Command{"ZADD", "board"}
-		for i := range int64(1000) {
-			add = append(add, i, fmt.Sprintf("%08000d", members+i))
-		}
-		_, err := c.Do(t.Context(), add...)
-		full = errors.Is(err, client.ErrOutOfMemory)
-		if err != nil && !full {
-			t.Fatal(err)
-		}
-		members = integer(t, c, "ZCARD", "board")
-	}
+	members := fillBoard(t, c)
 	dir := takeBackup(t, source)
 	source.KillAll()
 
@@ -216,4 +203,22 @@ func TestRestoreDoesNotOpenWithoutItsScripts(t *testing.T) {
 	fillShelf()
 	wantRefusal(t, cluster, "too many scripts", "restore", dir)
 	wantRefusal(t, cluster, "a restore has not finished", "status")
+}
+
+// fillBoard ends with a write that passes the limit. That is admitted, and takes the board megabytes beyond it.
+func fillBoard(t *testing.T, c *client.Client) (members int64) {
+	t.Helper()
+	for full := false; !full; {
+		add := client.Command{"ZADD", "board"}
+		for i := range int64(1000) {
+			add = append(add, i, fmt.Sprintf("%08000d", members+i))
+		}
+		_, err := c.Do(t.Context(), add...)
+		full = errors.Is(err, client.ErrOutOfMemory)
+		if err != nil && !full {
+			t.Fatal(err)
+		}
+		members = integer(t, c, "ZCARD", "board")
+	}
+	return members
 }

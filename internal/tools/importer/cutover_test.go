@@ -3,6 +3,7 @@ package importer_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,5 +100,24 @@ func TestHashWithMoreExpiriesThanOneReplyHolds(t *testing.T) {
 	cluster.MustRun("export", "--seeds", cluster.Seeds()[0], "--to", valkey.Options().Addr)
 	if back := valkey.HPExpireTime(t.Context(), "h", "399"+padding).Val(); back[0] != at {
 		t.Errorf("a field expires at %d, and not %d", back[0], at)
+	}
+}
+
+func TestFollowStoresTheSourcesOwnRanges(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	for i := range 200 {
+		do(t, source, []any{"GEOADD", "{g}", 10 + i%2, 10, fmt.Sprint("p", i)})
+	}
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	do(t, source, words("GEOSEARCHSTORE {g}near {g} FROMLONLAT 10 10 BYRADIUS 500 km ASC COUNT 5"), words("ZRANGESTORE {g}last {g} -inf +inf BYSCORE LIMIT -3 2"))
+	f.cutOver()
+	for _, key := range []string{"{g}near", "{g}last"} {
+		got, _ := sample.Do(t, c, "ZRANGE", key, 0, -1).Strings()
+		if want := source.ZRange(t.Context(), key, 0, -1).Val(); !slices.Equal(got, want) {
+			t.Errorf("%s holds %q, and not %q", key, got, want)
+		}
 	}
 }

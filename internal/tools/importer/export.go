@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -61,7 +62,7 @@ func (im *importer) eachPageOfKeys(ctx context.Context, work func(context.Contex
 		if err != nil {
 			return cmp.Or(pages.Wait(), err)
 		}
-		pages.Go(func() error { return work(ctx, names) })
+		pages.Go(func() error { return work(ctx, slices.DeleteFunc(names, isDraft)) })
 	}
 	return pages.Wait()
 }

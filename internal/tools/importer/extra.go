@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +21,7 @@ func (im *importer) findExtraKeys(ctx context.Context) error {
 		}
 		var checks errgroup.Group
 		for i, name := range names {
-			if !atSource[i] && !strings.HasPrefix(name, draftPrefix) {
+			if !atSource[i] && !isDraft(name) {
 				checks.Go(func() error { return im.noteExtra(ctx, name) })
 			}
 		}

@@ -3,6 +3,7 @@ package importer_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 	"lanternfall.example/tallow/internal/tools/importer"
@@ -121,5 +123,19 @@ func TestExportOfAStreamThatNoReplyHolds(t *testing.T) {
 	})
 	if err == nil || !strings.Contains(err.Error(), "keeps changing") {
 		t.Errorf("beside deletions, the export got %v", err)
+	}
+}
+
+func TestExportLeavesOutDrafts(t *testing.T) {
+	t.Parallel()
+	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c, stem := sample.Connect(t, cluster), clustermap.SlotOf("x").Tag()+rand.Text()
+	for _, name := range []string{"tallow-restore:" + stem + ":12", "tallow-import:" + stem, "tallow-restore:notes"} {
+		sample.Do(t, c, "SET", name, 1)
+	}
+	cluster.MustRun("export", "--seeds", cluster.Seeds()[0], "--to", valkey.Options().Addr)
+	if names := valkey.Keys(t.Context(), "*").Val(); len(names) != 1 || names[0] != "tallow-restore:notes" {
+		t.Errorf("the export has %q", names)
 	}
 }

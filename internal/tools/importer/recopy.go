@@ -13,7 +13,7 @@ import (
 )
 
 // Some commands don't tell a replica all that decides their result. Valkey 9.1's COPY leaves out a hash's expired fields,
-// SORT puts ties in an order of its own, and the last digits of a distance depend on how it is worked out.
+// SORT and geo searches put ties in an order of their own, and the last digits of a distance depend on how it is worked out.
 // Such a result is in doubt until it has been fetched whole, together with the offset at which to put it in place.
 
 // spreadDoubt takes a command with its keys, before holds is told of it. What is made from a doubted key is in doubt too.
@@ -31,6 +31,9 @@ func (s *shard) mayDiffer(args []string) bool {
 	switch args[0] {
 	case "COPY":
 		return slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue)
+	case "ZRANGESTORE": // a large set of Valkey's counts a negative offset from the end
+		limit := optionAt(args, 5, "LIMIT")
+		return limit > 0 && number(args[limit+1]) < 0
 	case "SORT", "GEOSEARCHSTORE", "GEORADIUS", "GEORADIUSBYMEMBER":
 		return true
 	}

@@ -194,6 +194,9 @@ func (s *source) scan(ctx context.Context, master int, visit func(names []string
 			return fmt.Errorf("scan source %s: %w", server.Options().Addr, err)
 		}
 		names, next := step.Val()
+		if s.isTallow {
+			names = slices.DeleteFunc(names, isDraft)
+		}
 		visit(names)
 		if next == 0 {
 			return nil
