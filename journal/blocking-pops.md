@@ -2,6 +2,8 @@
 
 **Problem.** No job queue ran, since they all wait with `BRPOP` or its kin. Workers that polled instead had each empty `RPOP` synced on three disks, with a request ID kept for it.
 
+The rates below are from before pops without a request ID became [provisional](provisional-pops.md).
+
 ## Where a pop waits
 
 | option | verdict |

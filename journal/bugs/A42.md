@@ -18,17 +18,11 @@ If no reply is at hand, a read goes first. A pop that comes during an outage rea
 
 **Cost.** One more read for a pop, or for a pipeline of them: a lone pop took 1.5 ms instead of 1.2, on a busy machine. Under a request ID there is no such read, and a pop that may have run waits out an outage.
 
-**Still open** (`TestOpenBugGatewayLosesAPopThatAnOutageOutlasts`). A pop that is on its way when the outage begins gets `UNKNOWN`, and what it removes is lost.
+**What that left.** A pop that was on its way when the outage began got `UNKNOWN`, and what it removed was lost. This page argued that no server could close that, since some last message must make the pop take effect.
+The argument missed that the reply can go out before that message, while a lock hides the list.
 
-**Why no server can close that.** Let a pop commit, and let its reply be cut off until its client's own timeout has passed. Other clients have meanwhile seen the list without the job.
-Putting the job back, or giving it to the next pop, would show them a job that nobody pushed, which is not linearizable. Only a repeat of that very pop may have it, and without an ID a repeat looks like any other pop.
-A further round of asking only moves the moment, since some last message must make the pop take effect. Valkey loses the job too, without an error: paused for 7 s, it gave a client that resent after 5 s the second job, and the first was gone.
+**Second fix.** Pops are [provisional](../provisional-pops.md), and a client that only takes is kept waiting until the outcome is known. That page has the cost. Eight clients that pop through a pause of 7 s now lose nothing.
 
-**Rejected.**
+**Still open** (`TestOpenBugGatewayLosesAScriptsPopThatAnOutageOutlasts`). A script without a request ID still gets `UNKNOWN`, and loses what it pops. The other takes that the page lists as final lose theirs only if the client hangs up, or has pipelined a plain update with them.
 
-- Fencing the ID at the timeout. A fence needs the partition, and when that works a resend gets the reply itself.
-- Having a primary void an entry that has not committed. It would cover paused backups, but not a cut link or a paused primary. And replicas could no longer apply an entry without knowing the ones behind it.
-
-An [adapter](../adapters.md) gives the pop an ID, and so delivers it.
-
-**Tests.** `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `client/check_test.go`.
+**Tests.** `TestEachJobIsReceivedOrRemains`, `TestGatewayAsksForATakeInDoubtWhileItsClientCanWait`, `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `driver/check_test.go`.

@@ -1,8 +1,13 @@
-# Q2: an element that was popped for a client that has hung up can be lost
+# Q2: an element that was popped for a client that had hung up was lost
 
-**Open.** A client without a request ID hangs up while its blocking pop commits. The node or gateway then pushes the element back, by an ordinary write that only it knows of.
-A node tries once, and a gateway for five minutes. The element is lost if the write is refused, as by a primary that has been deposed meanwhile, or if that process dies first.
+Found by the developers of blocking pops.
 
-**Why a retry is not enough.** A deposed primary does not learn whether the pop has committed. That needs a stored reply, which is what `ONCE` gives. `BLMOVE` is safe too.
+**How it showed.** A client hung up while its blocking pop committed, and the primary was replaced. The element was gone.
 
-**Test.** `TestOpenBugADeposedPrimaryCannotPutAnElementBack`.
+**Cause.** Only that node knew that the element was to be pushed back, and it could no longer write.
+
+**Fix.** The pop is [provisional](../provisional-pops.md). A deposed node takes its verdict to the next primary (`node/verdicts.go`). That page shows why the element is still lost if the node dies, or stays away for over a second while others want the key.
+
+**Cost.** See that page.
+
+**Tests.** `TestEachJobIsReceivedOrRemains`, whose pause and cut replace the test of the open bug.

@@ -1,0 +1,13 @@
+# M12: the longest waiter was passed over
+
+Found by the review of c65b260.
+
+**How it showed.** A job that was pushed during a failover went to any of three waiters. And a block that pushed to two lists gave the first one to a later waiter.
+
+**Cause.** Each waiter came back after a pause of its own, and the first to arrive took what was there. A block chose waiters key by key, without regard to what each would pop.
+
+**Fix.** For 600 ms after a change of primary or an outage, the primary only gathers blocking pops, and then serves them by age (`replica/gathering.go`). No message can say that all have come, since nobody knows how many gateways have waiters. A pop that cannot wait has the gathered ones go first. And `allot` shares out all the keys of a block together, the longest waiter choosing first.
+
+**Cost.** Jobs reach waiters up to 600 ms later after a failover or a move. A waiter that takes longer than that to return, as over a link that is still cut, can be passed.
+
+**Tests.** `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".

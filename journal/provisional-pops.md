@@ -1,0 +1,74 @@
+# Provisional pops
+
+**Problem.** A pop was final when its entry committed, before anyone knew whether its reply could be delivered. A client with a request ID can ask again, and a stock client can't.
+So an outage lost the jobs that were on their way ([A42](bugs/A42.md)). After a hang-up a push tried to undo the pop, which failed in a failover ([Q2](bugs/Q2.md)) and was wrong when it worked ([M2](bugs/M2.md)).
+
+A *take* here is a command or block of one slot that removes what it returns: the pops, `GETDEL`, `HGETDEL`, `GETSET`, `SET ... GET`, `XREADGROUP ... NOACK`, and a block that has one of them or deletes after it has read.
+
+| option | verdict |
+| --- | --- |
+| A better put-back: replicated, with the expiry, and refused after a `DEL` | No. A read between the two still sees a job vanish and return, and reads are not logged. Each type would need an inverse |
+| Give an undelivered reply to the next pop | No, for the same reads |
+| Reply from a reservation in the primary's memory, and log afterwards | No. A failover delivers the job twice |
+| Only stop answering `UNKNOWN` to a client that is still there | Built too. Alone it leaves every client that times out, and would weaken what blocking pops promised |
+| Let the primary void an entry that has not committed | Free when nothing fails, and it would cover scripts. But the next primary commits whatever the last one sent, so a hang-up during a failover loses the job. Every replay would have to look ahead |
+| Lock the keys, and let the socket's owner decide | Chosen |
+| The same, with many takes stacked on one key | Not built. The second reply may leave only after the first is decided, or it would hold the wrong element. That saves the commit and keeps the round trip, and a withdrawal must void stored replies |
+
+## The design
+
+The rules are P1 to P3 in `proto/twophase/doc.go`. The entry runs the take, keeps its reply, undoes it and locks its keys, as a `Prepare` does.
+The node or gateway that has the client's socket asks the kernel for a hang-up. It then passes the reply on and sends a committing `Finish`, or drops the reply and sends an aborting one.
+Nobody sees the keys in between, so a withdrawn take leaves no trace in the value, its expiry or its version.
+
+- A gateway marks such a take in the request ID that it makes. A node of 0.3 then runs it as any write, so no handshake is needed.
+- The primary decides whether the entry is provisional, and says so in the payload. Below level 5 none is.
+- A take without a verdict is committed. Its reply may have been delivered, and a reward must not be paid twice.
+- That waits for a second if a request wants the key, and otherwise for a minute. Only ticks in which the partition serves count. The second is below the 1.5 s for which a plain push may wait.
+- After such a sweep the primary sends away that gateway's other waiters. A frozen gateway would otherwise take one job a second.
+- A backup of the cluster counts a locked take as committed.
+- A client whose pipeline only takes gets no `UNKNOWN` for five minutes. That covers an owner that is cut off while the sweep commits: it delivers the reply once it is back.
+
+## What no server can prevent
+
+1. **The reply dies in the socket.** In one run a client reads the reply, pays the reward and dies. In another it dies just before reading. Its kernel may have acknowledged the bytes in both, and the protocol has no receipt, so the server sees the same. It must not return the job in the first run, and so loses it in the second.
+2. **The owner fails together with its client's connection.** In one run the owner writes the reply and is killed before its verdict leaves. In another it is killed just before the write. The partition sees the same, and must commit. An owner that is frozen or cut off looks killed for as long as that lasts. Waiting for it would let one process stop the queue.
+
+`ONCE` closes both, since the retry is the receipt. So does `BLMOVE`.
+
+## What is still final at once
+
+These can lose what they took if their client hangs up between the logging and the reply.
+
+| case | why |
+| --- | --- |
+| A script | It may use keys that it does not declare, so no lock holds its outcome. Every plain script would also take a commit of its own. An outage still gives it `UNKNOWN`, since a client that waits longer resends it |
+| `LMPOP`, `ZMPOP` or a block across slots, and a wait across slots that runs as such a block | The pivot's entry is the commit. The pivot would have to lock as well. Not tried |
+| A block that publishes or sorts | A lock holds back neither the message nor the keys of a pattern |
+| A reply over 4 MiB, or a request over 256 KiB | The limits of a vote and of a lock's memory. A partition also holds only 4,096 locks |
+| A take behind 16 unanswered ones of its connection | 10,000 pipelined pops would take 15 s. A client that times out drops all the replies of its pipeline, so that loses more |
+| A take that has waited 500 ms in a line of over 64 | See below |
+
+## Cost
+
+A take is two entries, and one key passes one take in each commit. Pops under a request ID, and moves, are as before. Score updates are not affected, unless plain pops take from their board.
+
+Through the gateway, on one list, with the machine's load between 60 and 140. The old build ran twice, and the new rows are from the last run.
+
+| | 0.3.0 | now |
+| --- | --- | --- |
+| `LPOP`s a second, 1 client | 543, 975 | 342 |
+| 32 clients | 6,652, 4,886 | 520 |
+| 500 clients | 24,631, 15,060 | 819 |
+| 2,000 clients | 18,957 | 2,813 |
+| 50 clients with pipelines of 16 | 50,314 | 1,358 |
+| One pipeline of 10,000 | 0.16 s, 0.21 s | 0.22 s |
+| One push to 3,000 waiters | 0.13 s, 0.18 s | 0.75 s |
+
+**Wrong guesses.**
+
+- A long line would only be slow. But 500 clients got `TRYAGAIN`, and 3,000 waiters took 31 s, with nothing wrong. Hence the last row of the table of final takes.
+- A gateway could send a verdict for a final take at no cost. Each was logged and had the whole line looked at, so a fifth or more of 2,000 clients' pops timed out. The primary now answers those at once.
+- Takes could rank like plain calls at the gate. They would then starve every block across slots, and `FLUSHALL` too.
+
+**Tests.** `faults/takes_test.go` checks that each job was received or remains, for 17 ways to take, at a node and at the gateway, with and without a hang-up, through an outage, a kill, a pause, a cut and a move. `engine/take_test.go` and `replica/takes_test.go` have the parts.
