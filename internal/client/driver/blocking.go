@@ -25,6 +25,9 @@ var ErrHungUp = errors.New("the client has hung up")
 const (
 	// longestRound bounds a round, which its node may end sooner.
 	longestRound = 2 * time.Minute
+	// A round that fails is followed by the next at once, unless two in a row have ended within heldRound. That adds
+	// little traffic to an outage, and the waiter is at its node when that ends, so that no later one passes it.
+	heldRound = 500 * time.Millisecond
 	// roundPause is the least time between two rounds that fail.
 	roundPause = 20 * time.Millisecond
 )
@@ -102,11 +105,16 @@ func (b *blockingPop) hasCallersID() bool { return b.RequestID != nil }
 func (b *blockingPop) isOver() bool { return now() >= b.deadline }
 
 func (b *blockingPop) run(ctx context.Context) (Reply, error) {
+	quickRounds := 0
 	for b.isFirstRound = true; ctx.Err() == nil; b.isFirstRound = false {
 		if !b.doubtful && !b.hasCallersID() {
 			b.id = b.take.name(b.Key, b.client.newID(b.Key))
 		}
+		sentAt := now()
 		reply, err := b.round(ctx, turns.WaitOneRound, b.Key, b.wrapped(b.id, b.Args))
+		if quickRounds++; now()-sentAt >= heldRound {
+			quickRounds = 0
+		}
 		b.doubtful = b.doubtful || leavesDoubt(err)
 		isStored := err == nil && reply.item().Kind != resp.Status
 		switch {
@@ -117,6 +125,9 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 		case err != nil && !mayPass(err):
 			return nil, b.failure(err)
 		case ctx.Err() != nil:
+			continue
+		case err != nil && !b.isOver() && quickRounds < 2:
+			b.client.Send(ctx, Callback(ignoreReply), "EXISTS", b.Key) // if that changes the routes, the next round follows
 			continue
 		case err != nil && !b.isOver():
 			b.client.findPrimary(ctx, b.Key, err)
@@ -170,7 +181,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	limit := min(b.deadline-now()+time.Microsecond, longestRound)
 	age := now() - b.began
 	if b.isFirstRound {
-		age = min(age, turns.MostFirstAge)
+		age = 0 // so that a primary can tell the waiters that are coming back
 	}
 	header := []string{"TALLOW", "PARK", string(mode), microseconds(age), microseconds(limit)}
 	wire := resp.AppendCommandHeader(nil, len(header)+len(args))

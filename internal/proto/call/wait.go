@@ -17,9 +17,6 @@ type Wait struct {
 	Waiter interface{ Review() }
 }
 
-// MostFirstAge bounds the Age of a command's first round, so that a primary can tell the waiters that are coming back.
-const MostFirstAge = 25 * time.Millisecond
-
 // Review has the core look at a request whose wait has ended.
 func (w *Wait) Review() {
 	if w.Waiter != nil {

@@ -14,12 +14,18 @@ import (
 // gatheringTime is twice what the news of a failover takes to reach a gateway.
 const gatheringTime = 600 * time.Millisecond
 
-// returningAge tells a waiter that has lost a round. Tallow's own client gives a first round no such age.
-const returningAge = 2 * call.MostFirstAge
+// desertingPause is a pause of this process after which gateways may have taken their waiters away.
+const desertingPause = time.Second
 
-// hasJustTakenOver reports whether the replica has served for less than some time, since a change of primary or an outage.
+// returningAge tells a waiter that has lost a round. A first round has no age, or in release 0.3 a small one.
+const returningAge = 50 * time.Millisecond
+
+// hasJustTakenOver reports whether the replica has served for less than some time, since a change of primary, an outage or a pause.
 func (r *replica) hasJustTakenOver(within time.Duration) bool {
-	l := r.lead
+	l, h := r.lead, r.host
+	if h.resumedAt != 0 && h.now-h.resumedAt < within {
+		return true
+	}
 	return l != nil && (l.marker > 1 || l.hasDismissed) && (l.servesSince == 0 || r.host.now-l.servesSince < within)
 }
 
@@ -68,7 +74,7 @@ func (a *admission) gather(request *call.Request) {
 	if !a.hasGathered() {
 		a.waiters.gatheredUntil = r.host.now + gatheringTime
 		if r.hasJustTakenOver(gatheringTime) && r.lead.servesSince != 0 {
-			a.waiters.gatheredUntil = r.lead.servesSince + gatheringTime
+			a.waiters.gatheredUntil = max(r.lead.servesSince, r.host.resumedAt) + gatheringTime
 		}
 	}
 	if !w.isGathered {

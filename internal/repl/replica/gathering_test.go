@@ -61,7 +61,7 @@ func TestWaitersThatComeBackToAnElementAreServedByAgeAndDelayNoNewOne(t *testing
 	p.r.host.now += gatheringTime
 	young, old := p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: time.Second}), p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: time.Hour})
 	p.expectEnded(t)
-	p.expectEnded(t, old, young, p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound, Age: call.MostFirstAge}))
+	p.expectEnded(t, old, young, p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitOneRound}))
 }
 
 func TestPrimaryThatHasSentItsWaitersAwayGathersThemAgain(t *testing.T) {
@@ -72,4 +72,11 @@ func TestPrimaryThatHasSentItsWaitersAwayGathersThemAgain(t *testing.T) {
 	p.backup.counts = true
 	p.pop("BLPOP q 0", new(call.Wait))
 	p.expectEnded(t, dismissed)
+}
+
+func TestPrimaryThatWasPausedGathersItsWaitersAgain(t *testing.T) {
+	p := newSuccessor()
+	p.r.host.SetTime(time.Minute)
+	p.pop("BLPOP q 0", new(call.Wait))
+	p.expectEnded(t)
 }

@@ -67,12 +67,14 @@ type Host struct {
 	reportEchoed int64
 	usageAt      time.Duration // when usage was last reported
 
-	period        period
-	tailBytes     int
-	held          int
-	pressure      overload.Gauge
-	spareFlows    queue[*flow]
-	tickets       uint64 // numbers requests in order of arrival
+	period     period
+	tailBytes  int
+	held       int
+	pressure   overload.Gauge
+	spareFlows queue[*flow]
+	tickets    uint64 // numbers requests in order of arrival
+	// resumedAt is when the latest desertingPause ended, or zero.
+	resumedAt     time.Duration
 	streamEnds    streamEnds
 	calls         call.Pool
 	run           [previewCalls]call.Committed // working memory of applyRun
@@ -98,7 +100,12 @@ func New(config Config) *Host {
 }
 
 // SetTime gives the monotonic time since New. Call it before each batch of events.
-func (h *Host) SetTime(now time.Duration) { h.now = now }
+func (h *Host) SetTime(now time.Duration) {
+	if h.now != 0 && now-h.now >= desertingPause {
+		h.resumedAt = now
+	}
+	h.now = now
+}
 
 // SetMap adopts a newer map, in which this incarnation must be current.
 func (h *Host) SetMap(next *clustermap.Map) {
