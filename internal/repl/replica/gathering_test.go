@@ -80,3 +80,26 @@ func TestPrimaryThatWasPausedGathersItsWaitersAgain(t *testing.T) {
 	p.pop("BLPOP q 0", new(call.Wait))
 	p.expectEnded(t)
 }
+
+// In a fillingPrimary's Machine the keys are empty until the whole log has been applied.
+type fillingPrimary struct{ stockedPrimary }
+
+func (p fillingPrimary) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte {
+	if p.r.applied == p.r.end().Seq {
+		return nil
+	}
+	return roundOver
+}
+
+func TestGatheredPeekerIsToldOfAPushThatOutlastsTheGathering(t *testing.T) {
+	p := fillingPrimary{newSuccessor()}
+	p.r.host.Machine = p
+	a := &p.r.admission
+	peeker, push := p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitToPeek}), p.do("RPUSH q c", nil)
+	p.r.host.now += gatheringTime
+	a.tickWaiters()
+	p.expectEnded(t, push)
+	a.waiters.noteChange([]byte("q"))
+	a.serveWaiters()
+	p.expectEnded(t, peeker)
+}

@@ -84,6 +84,11 @@ func (a *admission) park(request *call.Request) *waiter {
 		w = a.addWaiter(request)
 	}
 	w.setAwake(false)
+	for _, l := range w.lines {
+		if isListed && w.peeks() { // it may have been woken for a push, and has not been told of it
+			l.promised = 0
+		}
+	}
 	h.closeCall(request)
 	request.DiscardReply()
 	return w
