@@ -19,6 +19,17 @@ import (
 // commandCost is the steps of a command, beside the limits that the host puts on its work.
 const commandCost = 50
 
+// seekCost is added for a command that must find a place among a collection's records, however few it then looks at.
+const seekCost = 500
+
+func seeks(spec *command.Spec) bool {
+	switch spec.Name {
+	case "hscan", "sscan", "zscan", "hrandfield", "srandmember":
+		return true
+	}
+	return false
+}
+
 const errNoCommand = "ERR Please specify at least one argument for this call"
 
 // serverLibrary is what scripts know as both redis and server.
@@ -58,6 +69,9 @@ func (m *machine) callCommand(raises bool) int {
 		m.spend(len(m.words[2]) / 8)
 		reply = resp.AppendInt(nil, int64(clustermap.SlotOf(m.words[2])))
 	} else {
+		if seeks(m.command.Spec) {
+			m.spendFrom(clustermap.Level5, seekCost)
+		}
 		m.inHost, m.detached = true, false
 		reply = m.host.Call(&m.command)
 		m.inHost = false

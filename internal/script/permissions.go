@@ -4,6 +4,7 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -26,7 +27,11 @@ func (m *machine) denialOf(cmd *command.Command) *acl.Denial {
 	if g.decoded == nil {
 		g.decoded = acl.ReadRestrictions(g.encoded)
 	}
-	return g.decoded.Check(cmd, m.spend)
+	return g.decoded.Check(cmd, func(visits int) {
+		const stepsPerVisit = 16
+		m.spend(visits)
+		m.spendFrom(clustermap.Level5, visits*(stepsPerVisit-1))
+	})
 }
 
 // authorize returns the error for m.command, if the script's user may not run it.

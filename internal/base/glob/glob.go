@@ -1,7 +1,10 @@
 // Package glob matches Redis's patterns.
 package glob
 
-import "bytes"
+import (
+	"bytes"
+	"math"
+)
 
 // comparedPerVisit is how many bytes of a pattern cost as much as a look at one element.
 const comparedPerVisit = 128
@@ -13,9 +16,20 @@ const comparedPerVisit = 128
 // Only the latest star is ever retried, so no pattern takes exponential time.
 // Visit, unless it is nil, is told of the work as it is done.
 func Match(pattern, text []byte, visit func(count int)) bool {
+	matched, _ := match(pattern, text, visit, math.MaxInt)
+	return matched
+}
+
+// MatchWithin is Match that counts its comparisons, and gives up once they are more than most.
+func MatchWithin(pattern, text []byte, most int) (matched bool, compared int) {
+	return match(pattern, text, nil, most)
+}
+
+// match returns the comparisons that visit has not been told of.
+func match(pattern, text []byte, visit func(count int), most int) (matched bool, compared int) {
 	var afterStar, retryText []byte
 	starred := false
-	for compared := 0; len(text) > 0; compared++ {
+	for ; len(text) > 0 && compared <= most; compared++ {
 		if compared >= comparedPerVisit && visit != nil {
 			visit(compared / comparedPerVisit)
 			compared = 0
@@ -34,16 +48,19 @@ func Match(pattern, text []byte, visit func(count int)) bool {
 			continue
 		}
 		if !starred {
-			return false
+			return false, compared
 		}
 		retryText = retryText[1:]
 		pattern, text = afterStar, retryText
+	}
+	if compared > most {
+		return false, compared
 	}
 	rest := bytes.TrimLeft(pattern, "*")
 	if visit != nil {
 		visit((len(pattern) - len(rest)) / comparedPerVisit)
 	}
-	return len(rest) == 0
+	return len(rest) == 0, compared + len(pattern) - len(rest)
 }
 
 // matchByte matches the pattern's first item, which is not a star, against one byte.

@@ -31,16 +31,32 @@ func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 	var denial *acl.Denial
 	switch {
 	case parsed.Spec == tallowSpec:
-		denial = checkExtension(user, parsed.Args)
+		denial = c.checkExtension(user, parsed.Args)
 	case c.order.tagged && ownClientNeeds[parsed.Spec], parsed.Spec == discardSpec && c.session.Transaction.Open():
-		denial = user.CheckOperands(parsed)
+		denial = c.check(user, parsed, true)
 	default:
-		denial = user.Check(parsed)
+		denial = c.check(user, parsed, false)
 	}
 	if denial != nil {
 		return c.deny(denial)
 	}
 	return invalid
+}
+
+func (c *Conn) check(user *acl.User, cmd *command.Command, onlyOperands bool) *acl.Denial {
+	var meter acl.Meter
+	defer c.giveWayAfter(&meter)
+	return user.CheckWith(&meter, cmd, onlyOperands)
+}
+
+// giveWayAfter lets other connections have a turn before this one's next command, if matching the user's patterns took long.
+func (c *Conn) giveWayAfter(meter *acl.Meter) {
+	const manyComparisons = 1 << 13
+	if meter.Compared() > manyComparisons && c.blocker == nil {
+		pause := c.NewPart((*Call).Release)
+		pause.HoldBackLaterCommands()
+		c.Post(func() { pause.Answer(nil) })
+	}
 }
 
 // restrictedUser returns nil for a user who may do anything, and for a stranger.
@@ -57,7 +73,7 @@ func (c *Conn) deny(denial *acl.Denial) error {
 }
 
 // checkExtension judges a subcommand of TALLOW by the command that it runs or stands for. The others only concern the connection and its routes.
-func checkExtension(user *acl.User, args [][]byte) *acl.Denial {
+func (c *Conn) checkExtension(user *acl.User, args [][]byte) *acl.Denial {
 	var inner [][]byte
 	switch session.Subcommand(args) {
 	case "users":
@@ -77,7 +93,7 @@ func checkExtension(user *acl.User, args [][]byte) *acl.Denial {
 	if isProbe := cmd.Spec == dbSizeSpec; err != nil || isProbe { // its handler refuses what is invalid, and calls AuthorizeProbe
 		return nil
 	}
-	return user.Check(&cmd)
+	return c.check(user, &cmd, false)
 }
 
 // AuthorizeProbe keeps the result of a command in TALLOW PARTITION from a user who may not run it.
@@ -105,6 +121,8 @@ func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, idKey []byte) 
 	if user == nil {
 		return payload, nil
 	}
+	var meter acl.Meter
+	defer c.giveWayAfter(&meter)
 	var named [][]byte
 	if share.RequestID != nil {
 		named = append(named, idKey)
@@ -117,16 +135,13 @@ func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, idKey []byte) 
 		if err != nil {
 			return nil, err
 		}
-		if denial := user.CheckOperands(&lock); denial != nil {
+		if denial := user.CheckWith(&meter, &lock, true); denial != nil {
 			return nil, c.deny(denial)
 		}
 	}
 	for i := range share.Commands {
-		check := user.Check
-		if onlyLocks := share.Commands[i].Spec == existsSpec; onlyLocks {
-			check = user.CheckOperands
-		}
-		if denial := check(&share.Commands[i]); denial != nil {
+		onlyLocks := share.Commands[i].Spec == existsSpec
+		if denial := user.CheckWith(&meter, &share.Commands[i], onlyLocks); denial != nil {
 			return nil, c.deny(denial)
 		}
 	}

@@ -2,7 +2,6 @@ package conn
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"time"
 
@@ -51,6 +50,7 @@ type Call struct {
 	sentAt, dispatchedAt, startedAt time.Duration
 	bytes                           int // counted in the conn's callBytes
 	requestBytes                    int // the part of those that its request takes
+	asideBytes                      int // see chargeAside
 	pageBytes                       int // see command.Command.MostPageBytes
 	increments, publishes           bool
 	answered                        bool
@@ -208,21 +208,6 @@ func (op *Call) start(size int, write bool) {
 	op.holdRequest(size)
 }
 
-// Go answers the call with the neutral reply or the error reply of work, which runs on a goroutine
-// of its own and may block. The connection's later commands wait for it.
-func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
-	ctx := op.conn.Waiting()
-	op.HoldBackLaterCommands()
-	op.Start(0, write)
-	go func() {
-		reply, err := work(ctx)
-		if err != nil {
-			reply = resp.AppendError(nil, err.Error())
-		}
-		op.Finish(reply)
-	}()
-}
-
 // Finish takes back submitted requests whose Outcome is set, and does not keep the slice.
 // It never blocks and may be called from any goroutine.
 // Each call may wake a goroutine, so pass a whole batch at once.
@@ -257,6 +242,9 @@ func (op *Call) FinishRendered(wire []byte) {
 func (op *Call) returned() {
 	c := op.conn
 	w := c.worker
+	if op.asideBytes != 0 {
+		op.chargeAside(-op.asideBytes)
+	}
 	c.started.remove(op)
 	op.endStuck()
 	op.noteReturn()

@@ -52,5 +52,5 @@ func (c *Conn) script(op *Call, parsed *command.Command) {
 		c.handler.Run(op, parsed)
 		return
 	}
-	c.answerAside(op, scripts.Answerer(parsed.Args))
+	c.answerAside(op, scripts.Answerer(parsed.Args, op.reserveAside))
 }

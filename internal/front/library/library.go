@@ -151,6 +151,9 @@ func (l *Library) share(ctx context.Context, source *script.Source) {
 // fetch returns nil for a script that is not on its shelf.
 func (l *Library) fetch(ctx context.Context, digest command.Digest) (*script.Source, error) {
 	packed, err := l.Do(ctx, []byte("SHELVED"), digest.ShelfKey(), digest[:])
+	if cached := l.Cache.ByDigest(digest); cached != nil && bytes.Equal(cached.Packed, packed.Bytes) {
+		return cached, nil // so that each of many callers need not hold a copy
+	}
 	return script.Unpack(packed.Bytes), asReply(err)
 }
 

@@ -17,25 +17,31 @@ import (
 // A subcommand takes between least and most arguments, and returns its neutral reply.
 type subcommand struct {
 	least, most int
-	run         func(l *Library, ctx context.Context, args [][]byte) ([]byte, error)
+	run         func(a answerer, ctx context.Context, args [][]byte) ([]byte, error)
+}
+
+type answerer struct {
+	*Library
+	reserve func(bytes int) error
 }
 
 var subcommands = map[string]subcommand{
-	"load":   {1, 1, (*Library).load},
-	"exists": {1, resp.MaxArguments, (*Library).exists},
-	"show":   {1, 1, (*Library).show},
-	"flush":  {0, 1, (*Library).flush},
+	"load":   {1, 1, answerer.load},
+	"exists": {1, resp.MaxArguments, answerer.exists},
+	"show":   {1, 1, answerer.show},
+	"flush":  {0, 1, answerer.flush},
 	"kill":   {0, 0, refusal("NOTBUSY No scripts in execution right now.")},
 	"debug":  {1, 2, refusal("ERR Tallow has no debugger for scripts")},
-	"help":   {0, 0, (*Library).help},
+	"help":   {0, 0, answerer.help},
 }
 
-func refusal(reply command.Error) func(*Library, context.Context, [][]byte) ([]byte, error) {
-	return func(*Library, context.Context, [][]byte) ([]byte, error) { return nil, reply }
+func refusal(reply command.Error) func(answerer, context.Context, [][]byte) ([]byte, error) {
+	return func(answerer, context.Context, [][]byte) ([]byte, error) { return nil, reply }
 }
 
 // Answerer returns what answers SCRIPT, which may block. It has copied the arguments.
-func (l *Library) Answerer(args [][]byte) func(context.Context) ([]byte, error) {
+// Reserve is asked for the memory of a long reply, before that is built.
+func (l *Library) Answerer(args [][]byte, reserve func(bytes int) error) func(context.Context) ([]byte, error) {
 	args = cloneAll(args)
 	return func(ctx context.Context) ([]byte, error) {
 		name := strings.ToLower(string(args[1]))
@@ -48,7 +54,7 @@ func (l *Library) Answerer(args [][]byte) func(context.Context) ([]byte, error) 
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		return sub.run(l, ctx, args[2:])
+		return sub.run(answerer{l, reserve}, ctx, args[2:])
 	}
 }
 
@@ -108,10 +114,13 @@ func (l *Library) exists(ctx context.Context, names [][]byte) ([]byte, error) {
 	return reply, nil
 }
 
-func (l *Library) show(ctx context.Context, args [][]byte) ([]byte, error) {
-	source, err := l.known(ctx, args[0])
+func (a answerer) show(ctx context.Context, args [][]byte) ([]byte, error) {
+	source, err := a.known(ctx, args[0])
 	if source == nil {
 		return nil, cmp.Or[error](err, command.ErrNoScript)
+	}
+	if err := a.reserve(len(source.Text)); err != nil {
+		return nil, err
 	}
 	return resp.AppendBulk(nil, source.Text), nil
 }

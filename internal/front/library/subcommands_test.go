@@ -3,6 +3,7 @@ package library
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -21,7 +22,7 @@ func flushAtGateway(t *testing.T, failure error) (sent []string, err error) {
 		sent = append(sent, string(bytes.Join(args, []byte(" "))))
 		return resp.Value{}, failure
 	}}
-	_, err = l.Answerer(bytes.Fields([]byte("SCRIPT FLUSH")))(t.Context())
+	_, err = l.Answerer(bytes.Fields([]byte("SCRIPT FLUSH")), nil)(t.Context())
 	return sent, err
 }
 
@@ -39,5 +40,19 @@ func TestGatewayLeavesNoNodeAFlushThatItCouldRunLate(t *testing.T) {
 func TestFlushThatTimesOutIsInDoubt(t *testing.T) {
 	if _, err := flushAtGateway(t, context.DeadlineExceeded); err == nil || command.Error(err.Error()).Refusal() != command.InDoubt {
 		t.Error(err)
+	}
+}
+
+func TestShowBuildsNoReplyThatItHasNoMemoryFor(t *testing.T) {
+	l := Library{Cache: new(script.Cache), Announce: func(context.Context, []byte) {}}
+	source := script.NewSource([]byte("return 1"))
+	l.Cache.Add(source)
+	var asked int
+	reply, err := l.Answerer([][]byte{[]byte("SCRIPT"), []byte("SHOW"), source.Digest[:]}, func(bytes int) error {
+		asked += bytes
+		return command.ErrNoMemoryForReply
+	})(t.Context())
+	if reply != nil || !errors.Is(err, command.ErrNoMemoryForReply) || asked != len(source.Text) {
+		t.Errorf("it asked for %d bytes, and replied %q, %v", asked, reply, err)
 	}
 }

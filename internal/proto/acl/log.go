@@ -31,7 +31,7 @@ type Log struct {
 	mu      sync.Mutex
 	entries []*logEntry // the latest first
 	nextID  int64
-	totals  [ForChannel + 1]int64
+	totals  [ForCost + 1]int64
 }
 
 type logEntry struct {

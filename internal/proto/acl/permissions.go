@@ -66,14 +66,22 @@ func CategoriesOf(spec *command.Spec) []string {
 }
 
 // Check returns nil if the user may run a command.
-func (p *Permissions) Check(cmd *command.Command) *Denial { return p.check(cmd, false, nil) }
+func (p *Permissions) Check(cmd *command.Command) *Denial { return p.check(cmd, false, new(Meter)) }
 
 // CheckOperands is Check for a command that any user may run on its own keys and channels.
-func (p *Permissions) CheckOperands(cmd *command.Command) *Denial { return p.check(cmd, true, nil) }
+func (p *Permissions) CheckOperands(cmd *command.Command) *Denial {
+	return p.check(cmd, true, new(Meter))
+}
+
+// CheckWith is Check, or CheckOperands, for one of several commands that share a limit.
+func (p *Permissions) CheckWith(m *Meter, cmd *command.Command, onlyOperands bool) *Denial {
+	return p.check(cmd, onlyOperands, m)
+}
 
 // Reads reports whether some pattern lets the user read a key.
 func (p *Permissions) Reads(key []byte) bool {
-	return slices.ContainsFunc(p.selectors, func(s selector) bool { return s.allowsKey(key, command.ReadAccess, nil) })
+	var m Meter
+	return slices.ContainsFunc(p.selectors, func(s selector) bool { return s.allowsKey(key, command.ReadAccess, &m) })
 }
 
 // ReadsAllKeys reports whether one lets it read any.
@@ -81,8 +89,8 @@ func (p *Permissions) ReadsAllKeys() bool {
 	return slices.ContainsFunc(p.selectors, func(s selector) bool { return s.readsAllKeys() })
 }
 
-// check gives the reason of the selector that came closest. Visit, unless nil, is told of long comparisons.
-func (p *Permissions) check(cmd *command.Command, granted bool, visit func(int)) *Denial {
+// check gives the reason of the selector that came closest.
+func (p *Permissions) check(cmd *command.Command, granted bool, m *Meter) *Denial {
 	judged := cmd
 	if cmd.Spec.Is(command.Extension) {
 		if granted = granted || isCarrier(cmd.Spec) && cmd.Spec != dropReplySpec; standIns[cmd.Spec] != nil {
@@ -90,14 +98,17 @@ func (p *Permissions) check(cmd *command.Command, granted bool, visit func(int))
 		}
 	}
 	granted = granted || cmd.Spec.Is(command.BeforeAuth)
-	closest, object := ForCommand, []byte(nil)
+	closest, object, allowance := ForCommand, []byte(nil), m.allowance
 	for i := range p.selectors {
 		s := &p.selectors[i]
 		if mayDrop := cmd.Spec == dropReplySpec && s.allowsSomeWrite(); granted || mayDrop || s.allowsCommand(cmd.Spec, cmd.Args) || s.allowsCommand(judged.Spec, judged.Args) {
-			reason, operand := s.checkOperands(cmd, visit)
-			if reason == notDenied {
+			m.allowance = allowance // a name earns it once, however many selectors try it
+			switch reason, operand := s.checkOperands(cmd, m); {
+			case reason == notDenied:
 				return nil
-			} else if reason >= closest {
+			case m.left() < 0:
+				return &Denial{ForCost, p.Name, string(operand), fullName(cmd)}
+			case reason >= closest:
 				closest, object = reason, operand
 			}
 		}
@@ -128,6 +139,8 @@ const (
 	ForKey
 	ForOption
 	ForChannel
+	// ForCost says that the check was given up.
+	ForCost
 )
 
 // A Denial is the refusal of a command or a login.
@@ -160,6 +173,8 @@ func (d *Denial) Explain() string {
 	switch d.Reason {
 	case ForCommand:
 		return "User " + d.User + " has no permissions to run the '" + d.Object + "' command"
+	case ForCost:
+		return "Matching this command against the patterns of user " + d.User + " takes too long; use fewer or shorter names or patterns"
 	case ForOption:
 		return d.Object + " option of SORT denied due to insufficient ACL permissions."
 	default:
@@ -168,5 +183,5 @@ func (d *Denial) Explain() string {
 }
 
 func (r Reason) String() string {
-	return [...]string{ForLogin: "auth", ForCommand: "command", ForKey: "key", ForOption: "key", ForChannel: "channel"}[r]
+	return [...]string{ForLogin: "auth", ForCommand: "command", ForKey: "key", ForOption: "key", ForChannel: "channel", ForCost: "key"}[r]
 }

@@ -103,7 +103,7 @@ func ReadRestrictions(encoded []byte) (all Restrictions) {
 // Check returns nil if all of them allow a command. Visit is told of long comparisons.
 func (r Restrictions) Check(cmd *command.Command, visit func(count int)) *Denial {
 	for i := range r {
-		if denial := r[i].check(cmd, false, visit); denial != nil {
+		if denial := r[i].check(cmd, false, &Meter{visit: visit}); denial != nil {
 			return denial
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"lanternfall.example/tallow/internal/base/glob"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -49,9 +48,9 @@ func (s *selector) allowsCommand(spec *command.Spec, args [][]byte) bool {
 	return s.opcodes[spec.Opcode/8]&(1<<(spec.Opcode%8)) != 0
 }
 
-func (s *selector) allowsKey(key []byte, needs command.Access, visit func(int)) bool {
+func (s *selector) allowsKey(key []byte, needs command.Access, m *Meter) bool {
 	return s.allKeys || slices.ContainsFunc(s.keys, func(p keyPattern) bool {
-		return p.grants&needs == needs && glob.Match(p.glob, key, visit)
+		return p.grants&needs == needs && m.matches(p.glob, key)
 	})
 }
 
@@ -62,19 +61,20 @@ func (s *selector) readsAllKeys() bool {
 }
 
 // allowsChannel admits a subscriber's pattern only if the rules have the very same.
-func (s *selector) allowsChannel(name []byte, isPattern bool, visit func(int)) bool {
+func (s *selector) allowsChannel(name []byte, isPattern bool, m *Meter) bool {
 	return s.allChannels || slices.ContainsFunc(s.channels, func(allowed []byte) bool {
 		if isPattern {
-			return bytes.Equal(allowed, name)
+			m.compared++
+			return m.left() >= 0 && bytes.Equal(allowed, name)
 		}
-		return glob.Match(allowed, name, visit)
+		return m.matches(allowed, name)
 	})
 }
 
 // checkOperands returns the first key or channel that the selector does not allow, with the reason.
-func (s *selector) checkOperands(cmd *command.Command, visit func(int)) (Reason, []byte) {
+func (s *selector) checkOperands(cmd *command.Command, m *Meter) (Reason, []byte) {
 	for i := range cmd.KeyCount() {
-		if !s.allowsKey(cmd.KeyAt(i), cmd.AccessAt(i), visit) {
+		if m.allowFor(cmd.KeyAt(i)); !s.allowsKey(cmd.KeyAt(i), cmd.AccessAt(i), m) {
 			return ForKey, cmd.KeyAt(i)
 		}
 	}
@@ -83,7 +83,7 @@ func (s *selector) checkOperands(cmd *command.Command, visit func(int)) (Reason,
 	}
 	names, arePatterns := cmd.Channels()
 	for _, name := range names {
-		if !s.allowsChannel(name, arePatterns, visit) {
+		if m.allowFor(name); !s.allowsChannel(name, arePatterns, m) {
 			return ForChannel, name
 		}
 	}

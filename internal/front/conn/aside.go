@@ -1,0 +1,45 @@
+package conn
+
+import (
+	"context"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// Go answers the call with the neutral reply or the error reply of work, which runs on a goroutine
+// of its own and may block. The connection's later commands wait for it.
+func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
+	ctx := op.conn.Waiting()
+	op.HoldBackLaterCommands()
+	op.Start(0, write)
+	go func() {
+		reply, err := work(ctx)
+		if more := len(reply) - op.asideBytes; err == nil && more > 0 {
+			if op.mayRefuseReply(more) && op.worker.server.budget.Overrun() {
+				err = command.ErrNoMemoryForReply
+			} else {
+				op.chargeAside(more)
+			}
+		}
+		if err != nil {
+			reply = resp.AppendError(nil, err.Error())
+		}
+		op.Finish(reply)
+	}()
+}
+
+// reserveAside is for the work of Go, before it builds a reply whose size it knows.
+func (op *Call) reserveAside(size int) error {
+	if op.mayRefuseReply(size) && !op.worker.server.budget.Fits(size) {
+		return command.ErrNoMemoryForReply
+	}
+	op.chargeAside(size)
+	return nil
+}
+
+// chargeAside counts a reply until its connection does, when the call has returned.
+func (op *Call) chargeAside(size int) {
+	op.asideBytes += size
+	op.worker.server.budget.Add(int64(size))
+}
