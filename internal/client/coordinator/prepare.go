@@ -84,6 +84,9 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	if tookNoLock := d.Err != nil || vote.Outcome == twophase.Locked || vote.Outcome == twophase.Hot; tookNoLock {
 		s.mayHoldLock = d.Repeated || s.rounds > 1
 	}
+	if s.isUntimed && vote.Span.From != 0 { // the level has risen, and earlier replies may not hold at the block's time
+		vote.Outcome = twophase.Ended
+	}
 	switch vote.Outcome {
 	case twophase.Agreed, twophase.Failed:
 		a.count(s, vote)
@@ -124,7 +127,7 @@ func (a *attempt) count(s *share, vote twophase.Answer) {
 		a.restores, a.hasVote = vote.Restores, true
 	}
 	a.voteBytes += len(vote.Reply) - s.voteBytes
-	s.voteBytes, s.span, s.failure = len(vote.Reply), vote.Span, nil
+	s.voteBytes, s.span, s.isUntimed, s.failure = len(vote.Reply), vote.Span, vote.Span.From == 0, nil
 	switch {
 	case a.voteBytes > maxReplyBytes:
 		a.refuse(errorReply(errVotesTooLarge))

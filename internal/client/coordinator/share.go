@@ -79,6 +79,8 @@ type share struct {
 	// span is that of the latest vote, and knowsTime says that its Prepare had the block's time. needsTime says that it must.
 	span                 twophase.Span
 	knowsTime, needsTime bool
+	// isUntimed says that the vote had no span.
+	isUntimed bool
 	// failure is that vote's reply if it has Failed, at the call failedAt or at a guard.
 	failure  []byte
 	failedAt int

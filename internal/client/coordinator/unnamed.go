@@ -12,6 +12,9 @@ import (
 // A script within one slot may use keys that it does not declare, and a share may use only those that it has locked.
 // So the vote names the first key that is lacking, and the share votes again with that one too.
 
+// mostUnnamedInPivot bounds those rounds for a pivot, which needs none if it is left unlocked.
+const mostUnnamedInPivot = 4
+
 func (s *share) runsScript() bool {
 	return slices.ContainsFunc(s.calls, func(i int) bool { return s.attempt.calls[i].Spec.Is(command.RunsScript) })
 }
@@ -24,6 +27,10 @@ func (s *share) mayLackKey(vote twophase.Answer) bool {
 
 // addUnnamed has this and later attempts lock the key that a vote lacks.
 func (a *attempt) addUnnamed(s *share, key []byte) {
+	if s == a.pivot() && !s.mustLock && len(a.unnamed[s.slot]) >= mostUnnamedInPivot {
+		a.retrySparingPivot()
+		return
+	}
 	if a.waits++; a.waits > maxWaits {
 		a.noteRefusal(errorReply(errTooManyWaits))
 		return

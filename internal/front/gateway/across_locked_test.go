@@ -38,7 +38,11 @@ func testShareThatOnlyPublishes(t *testing.T, u *user) {
 func testContendedPivotKeepsItsRights(t *testing.T, u *user) {
 	const rounds, pairs = 20, 4
 	const script = "EVAL return(redis.call('incr','{'..KEYS[1]..'}undeclared')) 1 "
-	blocks := [][]string{inBlock("INCR alice", script+"alice", "INCR bob"), inBlock("INCR bob", script+"bob", "INCR alice")}
+	u.script("RPUSH {alice}list 1 => :1", "RPUSH {bob}list 1 => :1")
+	blocks := [][]string{
+		inBlock("INCR alice", script+"alice", "SORT {alice}list BY {alice}*", "INCR bob"),
+		inBlock("INCR bob", script+"bob", "SORT {bob}list BY {bob}*", "INCR alice"),
+	}
 	users := make([]*user, pairs*len(blocks))
 	for i := range users {
 		users[i] = connect(t, u.socket.RemoteAddr().String())

@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A hastyHost makes no pauses.
+type hastyHost struct{ queueHost }
+
+func (*hastyHost) After(_ time.Duration, run func()) { run() }
+
+// decideBlock answers a block's Prepares, and returns the attempt that goes on to its decision. amend is given a vote in favour.
+func decideBlock(amend func(*share, *twophase.Answer), lines ...string) *attempt {
+	var request Request
+	for _, line := range lines {
+		request.Commands = append(request.Commands, *parse(bytes.Fields([]byte(line))))
+	}
+	host := new(hastyHost)
+	New(host, request).Start()
+	for ; ; host.sent = host.sent[1:] {
+		switch s := host.sent[0].share; host.sent[0].Kind {
+		case twophase.Decide:
+			return s.attempt
+		case twophase.Prepare:
+			vote := twophase.Answer{Outcome: twophase.Agreed, Reply: resp.AppendArray(nil, len(s.calls))}
+			for range s.calls {
+				vote.Reply = resp.AppendInt(vote.Reply, 0)
+			}
+			amend(s, &vote)
+			s.attempt.takeVote(s, vote, Delivery{})
+		default:
+		}
+	}
+}
+
+func TestAttemptStartsAgainIfItsVotesGainATime(t *testing.T) {
+	var first *attempt
+	decided := decideBlock(func(s *share, vote *twophase.Answer) {
+		if first == nil {
+			first = s.attempt
+		}
+		if s.attempt != first || s.rounds > 1 {
+			vote.Span.From = 100
+		}
+	}, "XADD a * f v", "MSETNX {a}x 1 b 1")
+	if decided == first {
+		t.Error("the attempt has acted on replies from before it had a time")
+	}
+}
+
+func TestPivotWithManyUndeclaredKeysIsLeftUnlocked(t *testing.T) {
+	var lacked int
+	decided := decideBlock(func(s *share, vote *twophase.Answer) {
+		vote.Span.From = 100
+		switch a := s.attempt; {
+		case s == a.pivot():
+			lacked++
+			vote.Outcome, vote.Reply = twophase.LacksKey, fmt.Append(nil, "{a}", lacked)
+		case a.mistimed == 0 && s.rounds > 1:
+			vote.Span = twophase.Span{From: 102, Until: 101}
+		}
+	}, "EVAL script 1 a", "MSETNX b 1 c 1")
+	if lacked == 0 || lacked > 10 || !decided.pivot().isDeferred {
+		t.Errorf("after %d rounds for its keys, the pivot is unlocked: %t", lacked, decided.pivot().isDeferred)
+	}
+}
