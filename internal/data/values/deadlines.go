@@ -4,13 +4,21 @@ package values
 type Deadlines struct {
 	// First is no later than any expiry to come of the keys that the Tx has opened or of their fields, or any that it has set. It is 0 for none.
 	First int64
-	// MayHavePassed says that a key was absent, or a hash, so that an earlier Tx could have found more of it.
+	// FirstUsed is First without those fields of locked hashes that no command has depended on.
+	FirstUsed int64
+	// MayHavePassed says that an earlier Tx could have found or kept more: a key was absent, or a hash, or a new expiry had passed already.
 	MayHavePassed bool
 }
 
 type deadlineWatch struct {
 	Deadlines
 	clock, exactThrough int64
+	// unused has the next expiry of each hash whose fields FirstUsed has left out.
+	unused map[string]int64
+}
+
+func (w *deadlineWatch) note(unixMilli int64) {
+	w.First, w.FirstUsed = earlier(w.First, unixMilli), earlier(w.FirstUsed, unixMilli)
 }
 
 // Deadlines returns those that the Tx has met so far.
@@ -25,22 +33,54 @@ func (tx *Tx) AgreeOnDeadlines(through int64) { tx.watch.exactThrough = tx.recor
 // noteNewDeadline precedes the setting of an expiry.
 func (tx *Tx) noteNewDeadline(unixMilli int64) {
 	if w := &tx.watch; unixMilli > earlier(w.clock, tx.Time()) {
-		w.First = earlier(w.First, unixMilli)
+		w.note(unixMilli)
+		w.MayHavePassed = w.MayHavePassed || unixMilli <= tx.Time()
 	}
 }
 
 // noteDeadlines follows the opening of a key.
 func (k *Key) noteDeadlines() {
-	w, first := &k.tx.watch, k.expiresAt
+	w := &k.tx.watch
 	w.MayHavePassed = w.MayHavePassed || k.kind == TypeNone || k.kind == TypeHash
-	if k.ExpiringFields() > 0 {
-		next := k.fields.next
-		if k.spread() && next <= w.exactThrough { // it is only a bound, in which replicas differ
-			next = k.fields.findOverdue(k.records.Scan, k.records.Area, k.records.OwnTime, w.exactThrough+1).next
-		}
-		first = earlier(first, next)
+	if k.expiresAt != 0 {
+		w.note(k.ExpiresAt())
 	}
-	if first != 0 {
-		w.First = earlier(w.First, k.records.ToUnixTime(first))
+	if k.ExpiringFields() == 0 {
+		return
+	}
+	next := k.fields.next
+	if k.spread() && next <= w.exactThrough { // it is only a bound, in which replicas differ
+		next = k.fields.findOverdue(k.records.Scan, k.records.Area, k.records.OwnTime, w.exactThrough+1).next
+	}
+	next = k.records.ToUnixTime(next)
+	if k.tx.lock == nil || k.expiresAt != 0 || k.frozen { // an expiry and a freeze end with the last field
+		w.note(next)
+		return
+	}
+	if w.unused == nil {
+		w.unused = map[string]int64{}
+	}
+	w.First, w.unused[string(k.name())] = earlier(w.First, next), next
+}
+
+// UseFields precedes a command that depends on no other fields of the key than these.
+func (k *Key) UseFields(names [][]byte) {
+	if k.ExpiringFields() == 0 {
+		return
+	}
+	for _, name := range names {
+		k.tx.Step(1)
+		if moment := k.storedExpiry(name); moment != 0 && !k.fields.isLapsed(moment) {
+			k.tx.watch.note(k.records.ToUnixTime(moment))
+		}
 	}
 }
+
+// HasUnusedFields reports whether Deadlines.FirstUsed needs to be told what each command uses.
+func (tx *Tx) HasUnusedFields() bool { return tx.watch.unused != nil }
+
+// UseWhole follows a command that may depend on any field of a key.
+func (tx *Tx) UseWhole(name []byte) { tx.watch.note(tx.watch.unused[string(name)]) }
+
+// UseAll is UseWhole for every key that is open.
+func (tx *Tx) UseAll() { tx.watch.FirstUsed = tx.watch.First }

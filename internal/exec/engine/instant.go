@@ -11,7 +11,7 @@ import (
 
 // span is that of the commands that have just run, on keys that they took at some time.
 func (x *execution) span(from int64) twophase.Span {
-	span := twophase.Span{From: from, Until: x.tx.Deadlines().First, ShowsClock: x.scope.ShowsClock}
+	span := twophase.Span{From: from, Until: x.tx.Deadlines().FirstUsed, ShowsClock: x.scope.ShowsClock}
 	if x.scope.ReadsClock {
 		span.Clock = x.scope.Now
 	}
@@ -20,6 +20,7 @@ func (x *execution) span(from int64) twophase.Span {
 
 // spanOfVote follows the vote for a lock, which may replace an earlier round's, or be the same if the Prepare is a repeat.
 func (x *execution) spanOfVote(lock, earlier *twophase.Lock) twophase.Span {
+	x.useGuardedKeys()
 	switch {
 	case x.partition.Settings().Level < clustermap.Level5 || x.entry.Time == 0:
 		return twophase.Span{}
@@ -27,6 +28,18 @@ func (x *execution) spanOfVote(lock, earlier *twophase.Lock) twophase.Span {
 		return x.span(lock.Time())
 	}
 	return x.span(x.tx.Time())
+}
+
+// useGuardedKeys heeds all their fields, since a hash loses its version with the last.
+func (x *execution) useGuardedKeys() {
+	for _, watch := range x.call.Watches {
+		x.tx.UseWhole(watch.Key)
+	}
+	for i := range x.call.Commands {
+		if cmd := &x.call.Commands[i]; cmd.HasVersion {
+			x.tx.UseWhole(cmd.Key)
+		}
+	}
 }
 
 // keepsKeysOf reports whether the Prepare has its block's time, and takes no key beyond those of an earlier round's lock.

@@ -2,11 +2,13 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestVoteSaysWhenItHolds(t *testing.T) {
@@ -89,4 +91,75 @@ func TestStepsHaveNoTimesBelowLevel5(t *testing.T) {
 	}
 	a.step.Span.From = n.now
 	a.decide("INCR board", "-TRYAGAIN...")
+}
+
+func TestLaggingPivotLosesNothingToAnExpiryThatItSets(t *testing.T) {
+	n := newSteppingNode(t)
+	n.do("SET ticket 1")
+	a := n.attempt("match", "PEXPIRE ticket 2; INCR wallet")
+	a.step.Span.From, a.step.Time, a.step.MayLag = n.now-2, n.now-2, true
+	a.decide("EVAL redis.call('pexpire',KEYS[1],2)return(redis.call('persist',KEYS[1])) 1 ticket", "mistimed")
+	n.expect("PTTL ticket", ":-1")
+	n.expectSameOnBackup()
+}
+
+func TestVoteHeedsOnlyTheFieldsThatItUses(t *testing.T) {
+	for _, size := range []int{1, 2000} {
+		n := newSteppingNode(t)
+		n.fill("HSET", "{p}online", size, func(i int) []string { return []string{playerName(i), "1"} })
+		n.do("HSETEX {p}online PX 2 FIELDS 1 al 1; HSETEX {p}online PX 50 FIELDS 1 bo 1; RPUSH {p}list online")
+		n.do("HSETEX {p}party PX 3 FIELDS 1 al 1; PEXPIRE {p}party 90")
+		for share, life := range map[string]int64{
+			"HGET {p}online bo":                    50,
+			"HINCRBY {p}online bo 1":               50,
+			"HSETEX {p}online PX 70 FIELDS 1 cy 1": 70,
+			"HSET {p}online bo 2 al 2":             2,
+			"HSETEX {p}online XX FIELDS 1 bo 1":    2,
+			"HGET {p}online bo; HLEN {p}online":    2,
+			"HGET {p}online bo; DEL {p}online":     2,
+			"IFVERSION 0 HGET {p}online bo":        2,
+			"HSET {p}party bo 1":                   3,
+
+			"EVAL return(redis.call('hdel',KEYS[1],'bo')) 1 {p}online": 50,
+			"EVAL return(redis.call('hlen',KEYS[1])) 1 {p}online":      2,
+			"HGET {p}online bo; SORT {p}list BY {p}*->al":              2,
+		} {
+			a := n.attempt("match", "INCR board; "+share)
+			if got := a.prepare(share, "...").Span.Until - n.now; got != life {
+				t.Errorf("%s, among %d fields: the vote holds for %d ms, want %d", share, size, got, life)
+			}
+			a.finish(false)
+		}
+	}
+}
+
+func TestOpenBugHotPivotFindsNoInstantBesideAHashThatKeepsExpiring(t *testing.T) {
+	n := newSteppingNode(t)
+	n.do("HSET online bo 1; HSETEX online PX 1 FIELDS 1 al 1")
+	a := n.attempt("match", "INCR absent; HLEN online")
+	span := a.prepare("HLEN online", "agreed *[:2]").Span
+	n.now++
+	step := a.step
+	step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 2), resp.AppendInt(nil, 2)}
+	step.Span, step.Time, step.MayLag = span, span.From, true
+	var symptom error
+	if outcome := a.send(step, n.block(splitBlock("INCR absent")...), "...").Outcome; outcome != twophase.Committed {
+		symptom = fmt.Errorf("the block is %v", outcome)
+	}
+	knownbug.Expect(t, "U20", symptom)
+}
+
+func TestLockedShareDropsAReplyOnlyIfItCommits(t *testing.T) {
+	n := newSteppingNode(t)
+	n.do("RPUSH jobs " + strings.Repeat("j", 2000))
+	pop, drop := fmt.Sprintf("ONCE %d-a LPOP jobs", n.now), fmt.Sprintf("DROPREPLY jobs %d-a", n.now)
+	popped := n.do(pop).String()
+	for _, commits := range []bool{false, true} {
+		n.expect(pop, popped)
+		a := n.attempt("match", drop+"; PTTL session")
+		a.prepare(drop, "agreed *[+OK]")
+		a.finish(commits)
+	}
+	n.expect(pop, "-DROPPED")
+	n.expectSameOnBackup()
 }

@@ -5,6 +5,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
@@ -73,7 +74,8 @@ func dropReply(c *run) {
 		c.Error(command.Error("ERR " + err.Error()))
 		return
 	}
-	if c.require(!c.Tx.IsUnderLock(), "ERR DROPREPLY must be in the first slot of its block") {
+	isUndoneWithVote := c.Level() >= clustermap.Level5
+	if c.require(isUndoneWithVote || !c.Tx.IsUnderLock(), "ERR DROPREPLY must be in the first slot of its block") {
 		c.Tx.DropReply(idtable.NewRequest(id, c.args[1], 0, nil))
 		c.okay()
 	}

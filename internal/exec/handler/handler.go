@@ -90,6 +90,9 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 		c.built = scope.builtByWrites
 	}
 	byOpcode[cmd.Spec.Opcode](c)
+	if c.Tx.HasUnusedFields() {
+		c.useOtherFields(cmd)
+	}
 	if writes {
 		scope.builtByWrites = c.built
 	}
@@ -151,6 +154,9 @@ const anyType = values.TypeNone
 // source returns the key at position i for reading. It must be absent or of the given type.
 func (c *run) source(i int, kind values.Type) (*values.Key, bool) {
 	key := c.Tx.Key(c.args[i])
+	if c.Tx.HasUnusedFields() {
+		c.useNamedFields(key)
+	}
 	actual := key.Type()
 	return key, c.require(kind == anyType || actual == kind || actual == values.TypeNone, errWrongType)
 }

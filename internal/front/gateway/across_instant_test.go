@@ -62,6 +62,7 @@ func testKeysWithOneDeadlineExpireTogether(t *testing.T, u *user) {
 		inBlock("EXISTS a", "EXISTS b"),
 		inBlock("EXISTS a", "EXISTS b", "INCR visits"),
 		inBlock("EXISTS a", "HLEN c", "INCR visits"),
+		inBlock("EXISTS a", "HEXISTS c f", "INCR visits"),
 		{"EVAL return{redis.call('exists',KEYS[1]),redis.call('hlen','c')} 2 a b"},
 	} {
 		for life := range 10 {
