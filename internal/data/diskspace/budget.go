@@ -25,6 +25,8 @@ const (
 	kibibyte, mebibyte = 1 << 10, 1 << 20
 
 	leastFloor = 4 * mebibyte
+	// KeptForFreeing lets a compaction and the rewrite of a blob file run side by side.
+	KeptForFreeing = 16 * mebibyte
 	// With less than lastBytes free, and the ballast gone, the store will soon fail whatever is refused.
 	lastBytes = 256 * kibibyte
 	// largestCompaction is about where Pebble stops adding tables to one.
@@ -86,6 +88,9 @@ func (b *Budget) JobBytes() int64 { return b.jobBytes.Load() }
 // NoteCut counts a layer that is on its way to Pebble.
 func (b *Budget) NoteCut(bytes int64) { b.cut.Add(bytes) }
 
+// Cut is their sum.
+func (b *Budget) Cut() int64 { return b.cut.Load() }
+
 // NoteCommitted counts one that Pebble has been given.
 func (b *Budget) NoteCommitted(bytes int64) { b.committed.Add(bytes) }
 
@@ -118,6 +123,9 @@ func (b *Budget) AboveFloor() int64 {
 	free, _ := b.Usage()
 	return free - b.floor()
 }
+
+// Unclaimed is AboveFloor without the layers that are on their way to Pebble.
+func (b *Budget) Unclaimed() int64 { return b.committed.Load() - b.cut.Load() + b.AboveFloor() }
 
 func (b *Budget) floor() int64 { return leastFloor + b.options.Inflow() - b.flushed.Load() }
 

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -23,6 +24,9 @@ func (d *disk) newSpaceBudget() *diskspace.Budget {
 
 // DiskSpace is diskspace.Budget.Left.
 func (d *disk) DiskSpace() (growth, spare int64) { return d.space.Left() }
+
+// WrittenBytes counts the changes in memory that have been sent on their way to the disk.
+func (d *disk) WrittenBytes() int64 { return d.space.Cut() }
 
 // watchDiskSpace runs until the store closes.
 func (s *Store) watchDiskSpace() {
@@ -69,8 +73,26 @@ func (j *Job) awaitSpaceToStart() {
 		case <-j.ctx.Done():
 		}
 	}
+	s.awaitFreeing(j.ctx, space, j.size)
+}
+
+// AwaitSpaceToRewrite precedes the commit of so many bytes that replace others. It matters to a replica that is catching up, or
+// whose log is from before rewrites were charged: that gets them faster than it frees the old copies, and a flush cannot wait.
+func (tx *Tx) AwaitSpaceToRewrite(bytes int64) {
+	s := tx.partition.store
+	space := func() int64 { return s.space.Unclaimed() - diskspace.KeptForFreeing }
+	if _, spare := s.space.Left(); spare-diskspace.KeptForFreeing >= bytes || tx.coroutine == nil {
+		return
+	}
+	s.reclaimer.uncounted = true
+	signal(s.writeback.urgent)
+	tx.OffCore(func(ctx context.Context) { s.awaitFreeing(ctx, space, bytes) })
+}
+
+// awaitFreeing waits until there is so much space, for as long as some keeps coming free.
+func (s *Store) awaitFreeing(ctx context.Context, space func() int64, wanted int64) {
 	failed := s.space.FailedCompactions()
-	for most, since := space(), time.Now(); most < j.size && time.Since(since) < diskspace.Patience && j.ctx.Err() == nil && !s.Closing(); {
+	for most, since := space(), time.Now(); most < wanted && time.Since(since) < diskspace.Patience && ctx.Err() == nil && !s.Closing(); {
 		time.Sleep(spacePoll)
 		if now := space(); now > most || s.pacer.reclaiming.Load() && s.space.FailedCompactions() == failed {
 			most, since = now, time.Now()

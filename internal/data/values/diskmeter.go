@@ -12,18 +12,22 @@ type diskMeter struct {
 	buffered, streamed int64
 	// carried is the part of buffered that is free, since the call's entry is as large.
 	carried int64
-	// rewritten is the most that the call's edits within lists have jobs write, on average. Edits that cannot add up to
+	// rewritten is the bytes of existing records that are written anew, and removed those of tombstones. See diskmeter_rewrites.go.
+	rewritten, removed int64
+	// hasChanged says that the call has changed a key, and chargesRewrites that its level counts those two.
+	hasChanged, chargesRewrites bool
+	// rebuilt is the most that the call's edits within lists have jobs write, on average. Edits that cannot add up to
 	// a rewrite of the longest of those lists are left to the primary, which admits them only if that fits.
-	rewritten, longestList int64
+	rebuilt, longestList int64
 
 	limited bool
 	limit   int64
 }
 
 func (d *diskMeter) charge() int64 {
-	charge := bufferedWeight*max(d.buffered-d.carried, 0) + d.streamed
-	if d.rewritten >= d.longestList {
-		charge += d.rewritten
+	charge := bufferedWeight*max(d.buffered-d.carried, 0) + d.streamed + d.rewriteCharge()
+	if d.rebuilt >= d.longestList {
+		charge += d.rebuilt
 	}
 	return charge
 }
@@ -65,6 +69,7 @@ func (k *Key) chargeStreamed(result Size) {
 func (k *Key) chargeName() {
 	if !k.nameCharged && !k.exists() {
 		k.tx.meter.disk.buffered += int64(len(k.name()))
+		k.rewrites.hasRecord = true // all of it is added data
 	}
 	k.nameCharged = true
 }

@@ -50,7 +50,7 @@ func (h Hash) Put(field, value []byte) (added bool) {
 
 // Remove deletes a field, and reports whether there was one.
 func (h Hash) Remove(field []byte) bool {
-	h.key.chargeChange(len(field))
+	h.key.chargeRemoval(len(field))
 	h.key.clearExpiry(field)
 	return h.key.members().remove(field)
 }

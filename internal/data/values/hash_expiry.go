@@ -119,8 +119,9 @@ func (k *Key) settle() {
 	}
 }
 
+// endSettling leaves the rewriting of a packed hash to the sweep, since no charge can count it.
 func (k *Key) endSettling() {
-	k.changed = k.tx.Logged()
+	k.changed = k.tx.Logged() && (k.spread() || k.count == 0)
 	if k.count == 0 {
 		k.lapsed = k.spread()
 		k.forget()

@@ -35,6 +35,8 @@ type Key struct {
 	// opened says that the call has been charged for a sorted set, and wasFull that this took no more members then.
 	opened, wasFull bool
 	nameCharged     bool
+	nameRewritten   bool
+	rewrites        keyRewrites
 	measured        bool // see mendedSize
 	// sorted is a sorted set that has been opened. A small one works in the memory of packed, and supersedes it.
 	sorted *zset.SortedSet
@@ -65,9 +67,12 @@ func (k *Key) release() { *k = Key{recordKey: reusable(k.recordKey), buffer: reu
 
 func (k *Key) name() []byte { return records.NameOfHeaderKey(k.recordKey) }
 
-// touch precedes every change.
+// touch precedes every change, so it is where the key's record is charged.
 func (k *Key) touch() {
 	k.tx.mustBeWritable()
+	if !k.rewrites.hasRecord {
+		k.chargeRecord()
+	}
 	k.changed, k.version = true, k.tx.Version()
 }
 
@@ -226,7 +231,8 @@ func (k *Key) Delete() bool {
 
 func (k *Key) forget() {
 	k.header, k.packed, k.owned, k.sorted, k.opened, k.wasFull = header{}, nil, false, nil, false, false
-	k.measured = false
+	k.tx.meter.disk.rewritten -= k.rewrites.bytes
+	k.measured, k.rewrites = false, keyRewrites{hasRecord: true} // whatever takes its place is charged as added data
 }
 
 // MoveTo renames the key over another, with its expiry and frozen mark. A spread
@@ -244,6 +250,8 @@ func (k *Key) MoveTo(destination *Key) {
 		destination.header, destination.sorted, destination.committedCount = k.header, k.sorted, k.committedCount
 		destination.opened, destination.wasFull = k.opened, k.wasFull
 		destination.setPacked(k.packed)
+		destination.rewrites, k.rewrites = k.rewrites, keyRewrites{}
+		destination.chargeRewrittenName()
 		destination.touch()
 		k.forget()
 		k.buffer = reusable(k.buffer) // or a chain of renames in one Tx would keep a copy for each
@@ -264,6 +272,9 @@ func (k *Key) CopyTo(destination *Key) {
 	}
 	k.chargeCopy()
 	k.chargeDiskForCopy(destination)
+	if k.hidesFields() && !k.StreamsCopy() && !k.tx.partition.Streams(k.lapsedFields()) {
+		k.reclaimFrom(0) // or each copy would write them, and no charge can count them
+	}
 	destination.header, destination.frozen = k.header, false
 	destination.touch()
 	destination.setPacked(k.packed)

@@ -66,6 +66,7 @@ func (l List) Get(index int) []byte { return l.encoding().get(index) }
 func (l List) Put(index int, element []byte) {
 	l.key.chargeChange(listCost + len(element))
 	l.key.chargeBuffered(Size{1, int64(len(element))})
+	l.key.chargePiece(uint64(index), listCost)
 	if start := l.key.standIn(element); start != nil {
 		l.encoding().put(index, start)
 	}

@@ -34,6 +34,10 @@ func (k *Key) chargeEdit(elements, start, stop int) {
 	}
 	if distance > max(elements, nearEnd) {
 		k.chargeDiskForRewrite(shares)
+	} else if distance == stop {
+		k.chargeMove(0, stop)
+	} else {
+		k.chargeMove(start, k.count)
 	}
 }
 
@@ -67,7 +71,7 @@ func (k *Key) chargeDiskForRewrite(shares int) {
 		return
 	}
 	disk := &k.tx.meter.disk
-	disk.rewritten += size.DiskBytes() * int64(shares) / editsPerRewrite
+	disk.rebuilt += size.DiskBytes() * int64(shares) / editsPerRewrite
 	disk.longestList = max(disk.longestList, size.DiskBytes())
 	k.chargeStreamed(Size{})
 }

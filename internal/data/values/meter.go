@@ -76,7 +76,7 @@ func (tx *Tx) LiftLimits() {
 // Charged returns the meter's reading, which is the same on every replica.
 func (tx *Tx) Charged() int64 {
 	m := &tx.meter
-	return m.used + m.opened.bytes + m.visits + m.disk.buffered + m.disk.streamed + m.disk.rewritten
+	return m.used + m.opened.bytes + m.visits + m.disk.buffered + m.disk.streamed + m.disk.rebuilt + m.disk.rewriteCharge()
 }
 
 // Charge counts memory that the call is about to hold, and may pause or refuse it.

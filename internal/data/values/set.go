@@ -104,13 +104,13 @@ func (s Set) AddAll(members [][]byte) (added int) {
 
 // Remove deletes a member, and reports whether there was one.
 func (s Set) Remove(member []byte) bool {
-	s.key.chargeChange(len(member))
+	s.key.chargeRemoval(len(member))
 	return s.key.members().remove(member)
 }
 
 // RemovePresent is a faster Remove for a member that is known to be in the set.
 func (s Set) RemovePresent(member []byte) {
-	s.key.chargeChange(len(member))
+	s.key.chargeRemoval(len(member))
 	s.key.members().removePresent(member)
 }
 

@@ -223,7 +223,7 @@ func buildSortedSet(elements []Element) *zset.SortedSet {
 
 // Remove deletes a member, and reports whether there was one.
 func (s SortedSet) Remove(member []byte) (existed bool) {
-	s.key.chargeChange(len(member))
+	s.key.chargeRemoval(len(member))
 	if s.keepsScoresOnDisk() {
 		existed = s.removeOnDisk(member)
 	} else {

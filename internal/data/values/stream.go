@@ -79,6 +79,7 @@ func (k *streamPages) Read(number uint64) []byte {
 }
 
 func (k *streamPages) Write(number uint64, content []byte, oldSize int) {
+	k.chargePiece(number, int64(min(oldSize, len(content))))
 	k.writePage(pageName(number), content, oldSize)
 }
 

@@ -3,6 +3,7 @@ package values
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 )
 
@@ -34,6 +35,8 @@ type sweep struct {
 	// hashes are those that the running step has looked into, by their byTime. leftFields says that it could not take all.
 	hashes     map[records.Generation]*hashSweep
 	leftFields bool
+	// resumeAt is where in the list the next step starts, if the steps before it have put off hashes for want of disk space.
+	resumeAt []byte
 }
 
 // sweepQueue has partitions take turns, so that a mass expiry does not flood the disk.
@@ -98,13 +101,17 @@ func (p *Partition) startSweepStep() {
 // findExpired reads the first names off the list by expiry, and then their headers, both off the core.
 func (p *Partition) findExpired() {
 	s, area, now := p.store, p.State().Area, p.State().OwnTime
+	listed := area.ExpiriesFrom(p.State().NextExpiry)
+	if p.sweep.resumeAt != nil && p.sweep.area == area {
+		listed.From = p.sweep.resumeAt
+	}
 	p.sweep.area, p.sweep.notBefore, p.sweep.earliestSet = area, now+sweepMillis, 0
-	list := p.Capture(area.ExpiriesFrom(p.State().NextExpiry))
+	list := p.Capture(listed)
 	s.AddSlowLoad(func() {
-		names, next := readExpired(list, now)
+		names, next, nextKey := readExpired(list, now)
 		finish := func() {
 			s.counters.SweepSteps++
-			p.WhenIdle(func() { p.findExpiredFields(names, func() { p.finishSweepStep(names, next) }) })
+			p.WhenIdle(func() { p.findExpiredFields(names, func() { p.finishSweepStep(names, next, nextKey) }) })
 		}
 		s.OnCore(func() { p.LoadHeaders(names, records.Slow, finish) })
 	})
@@ -124,28 +131,29 @@ func (p *Partition) LoadHeaders(names [][]byte, priority records.Priority, done 
 }
 
 // readExpired consumes a snapshot of the list by expiry. It returns the first keys that
-// are due, and the expiry of the one after them.
-func readExpired(list *records.RangeSnapshot, now int64) (names [][]byte, next int64) {
+// are due, and the expiry and the listing of the one after them.
+func readExpired(list *records.RangeSnapshot, now int64) (names [][]byte, next int64, nextKey []byte) {
 	defer list.Close()
 	list.Read(func(key, _ []byte) bool {
 		expiresAt, name := records.ParseExpiryKey(key)
 		if expiresAt > now || len(names) == sweepKeys {
-			next = expiresAt
+			next, nextKey = expiresAt, slices.Clone(key)
 			return false
 		}
 		names = append(names, slices.Clone(name))
 		return true
 	})
-	return names, next
+	return names, next, nextKey
 }
 
-func (p *Partition) finishSweepStep(names [][]byte, next int64) {
+func (p *Partition) finishSweepStep(names [][]byte, next int64, nextKey []byte) {
 	s, sweep := p.store, &p.sweep
 	if s.Closing() {
 		return
 	}
-	if sweep.area == p.State().Area {
-		p.deleteExpired(names, next)
+	putOff := sweep.area == p.State().Area && p.deleteExpired(names, next)
+	if sweep.resumeAt = nil; putOff && len(names) == sweepKeys {
+		sweep.resumeAt = nextKey
 	}
 	isFree := func(name []byte) bool { return p.Blocks().LockOn(name) == nil } // or the next step would find the same keys
 	hasMore := sweep.leftFields || len(names) == sweepKeys && slices.ContainsFunc(names, isFree)
@@ -165,7 +173,11 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64) {
 }
 
 // deleteExpired cannot wait for the disk, so it leaves a key whose header has been evicted again to a later step, like one that is locked.
-func (p *Partition) deleteExpired(names [][]byte, next int64) {
+// A packed hash loses its fields by being written anew, which is put off while the disk has used half of what it keeps for deleting.
+func (p *Partition) deleteExpired(names [][]byte, next int64) (putOff bool) {
+	growth, spare := p.store.DiskSpace()
+	isRunningOut := growth < 0 && spare < max(-growth, diskspace.KeptForFreeing)
+	putOff = p.sweep.resumeAt != nil
 	tx := p.write()
 	tx.leavesUnsettled = true // settling may wait for the disk
 	for _, name := range names {
@@ -173,22 +185,33 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) {
 			next = p.State().NextExpiry
 			continue
 		}
+		k := tx.Key(name)
+		if isRunningOut && k.hasUnsavedSettling() && k.size > freeRewriteBytes {
+			putOff = true
+			continue
+		}
 		if tx.DropIfExpired(name) {
 			p.store.counters.ExpiredKeys++
 		}
-		k := tx.Key(name)
 		p.sweep.debt -= k.sweepFields()
 		next = earlier(next, k.sweepAt())
 	}
-	tx.leavesUnsettled = false
+	if tx.leavesUnsettled = false; putOff {
+		next = p.State().NextExpiry
+	}
 	tx.records.NextExpiry = earlier(next, p.sweep.earliestSet)
 	tx.End()
+	return putOff
+}
+
+func (k *Key) hasUnsavedSettling() bool {
+	return !k.stored.spread() && k.stored.isUnsettledAt(k.records.OwnTime)
 }
 
 // DropIfExpired deletes the records of a key that has expired, and reports whether it had any. It settles a hash.
 func (tx *Tx) DropIfExpired(name []byte) bool {
 	k := tx.Key(name)
 	expired := k.stored.expiredAt(tx.records.OwnTime)
-	k.changed = k.changed || expired // it is absent already, so saving it does that
+	k.changed = k.changed || expired || k.hasUnsavedSettling() // it is absent or settled already, so saving it does that
 	return expired
 }

@@ -91,6 +91,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		store:      opened,
+		ledger:     ledger{store: opened},
 		retention:  DefaultIDRetention,
 		reindexing: map[idPage][]func(){},
 		executions: executions{unfinished: map[clustermap.PartitionID]*execution{}},

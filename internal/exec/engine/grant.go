@@ -64,7 +64,10 @@ func (x *execution) drawGrant(replyBytes int) (covered bool) {
 		x.setGrant(grant)
 		return false
 	}
-	x.ledger.noteDraw(charge)
+	rewritten := x.tx.RewriteCharge()
+	if x.ledger.noteDraw(charge, rewritten); rewritten > 0 {
+		x.ledger.notePace(x.partition, x.entry.Seq, rewritten)
+	}
 	grant.Growth, grant.Spare = max(grant.Growth-charge, 0), max(grant.Spare-charge, 0)
 	x.setGrant(grant)
 	return true

@@ -25,10 +25,34 @@ const (
 
 // A ledger has the disk space that a node has granted, and that its peers' reports may not show yet.
 type ledger struct {
-	pending []pendingGrant
+	store    *values.Store
+	pending  []pendingGrant
+	renewals []renewal
+	// paces has what an entry has lately been charged for rewrites, in each partition.
+	paces map[*values.Partition]pace
 	// drawn is what entries have been charged since drawnSince, and drawnBefore what in the drawDelay before.
-	drawn, drawnBefore int64
+	drawn, drawnBefore draws
 	drawnSince         time.Time
+}
+
+// draws are the charges of a period.
+type draws struct {
+	added, rewritten int64
+	// writtenBefore is the store's WrittenBytes at its start.
+	writtenBefore int64
+}
+
+// A pace is a charge for rewrites, spread over the entries since the one before.
+type pace struct {
+	at    clustermap.Seq
+	bytes int64
+}
+
+// A renewal is a standing grant that was logged while the writes before it had yet to use up the last.
+type renewal struct {
+	partition *values.Partition
+	at        clustermap.Position
+	bytes     int64
 }
 
 // A pendingGrant is a partition's latest grant, until the write behind it has been applied.
@@ -41,30 +65,57 @@ type pendingGrant struct {
 	raisedUntil clustermap.Seq
 }
 
-func (l *ledger) noteDraw(bytes int64) {
+// noteDraw takes a charge, and the part of it that may never be written.
+func (l *ledger) noteDraw(charge, rewritten int64) {
 	l.forgetOldDraws()
-	l.drawn += bytes
+	l.drawn.added += charge - rewritten
+	l.drawn.rewritten += rewritten
+}
+
+func (l *ledger) notePace(p *values.Partition, at clustermap.Seq, rewritten int64) {
+	if l.paces == nil {
+		l.paces = map[*values.Partition]pace{}
+	}
+	l.paces[p] = pace{at, rewritten / max(int64(at-l.paces[p].at), 1)}
+}
+
+// expected is what so many of a partition's entries are likely to draw.
+func (l *ledger) expected(p *values.Partition, entries clustermap.Seq) int64 {
+	const remembered = 64
+	if last := l.paces[p]; p.Applied().Seq-last.at < remembered {
+		return last.bytes * int64(entries)
+	}
+	return 0
+}
+
+func hasPassed(p *values.Partition, position clustermap.Position) bool {
+	applied := p.Applied()
+	return applied.Epoch != position.Epoch || applied.Seq >= position.Seq
 }
 
 func (l *ledger) forgetOldDraws() {
+	fresh := draws{writtenBefore: l.store.WrittenBytes()}
 	switch age := time.Since(l.drawnSince); {
 	case age >= 2*drawDelay:
-		l.drawn, l.drawnBefore, l.drawnSince = 0, 0, time.Now()
+		l.drawn, l.drawnBefore, l.drawnSince = fresh, fresh, time.Now()
 	case age >= drawDelay:
-		l.drawn, l.drawnBefore, l.drawnSince = 0, l.drawn, l.drawnSince.Add(drawDelay)
+		l.drawn, l.drawnBefore, l.drawnSince = fresh, l.drawn, l.drawnSince.Add(drawDelay)
 	}
 }
 
 // outstanding first forgets the grants that have been used, or that a failover has ended.
 func (l *ledger) outstanding() int64 {
-	if l.drawn+l.drawnBefore > 0 {
+	var total int64
+	if now, before := &l.drawn, &l.drawnBefore; now.added+now.rewritten+before.added+before.rewritten > 0 {
 		l.forgetOldDraws()
+		// Busy keys are charged for each rewrite and written far less often. That must not use up a disk that has room.
+		total = now.added + before.added + min(now.rewritten+before.rewritten, l.store.WrittenBytes()-before.writtenBefore)
 	}
-	total := l.drawn + l.drawnBefore
-	l.pending = slices.DeleteFunc(l.pending, func(g pendingGrant) bool {
-		applied := g.partition.Applied()
-		return applied.Epoch != g.until.Epoch || applied.Seq >= g.until.Seq
-	})
+	l.renewals = slices.DeleteFunc(l.renewals, func(r renewal) bool { return hasPassed(r.partition, r.at) })
+	for _, r := range l.renewals {
+		total += r.bytes
+	}
+	l.pending = slices.DeleteFunc(l.pending, func(g pendingGrant) bool { return hasPassed(g.partition, g.until) })
 	for i := range l.pending {
 		g := &l.pending[i]
 		if g.partition.Applied().Seq >= g.raisedUntil {
@@ -149,11 +200,26 @@ func (e *Engine) grantFor(c *call.Call, p *values.Partition) {
 		}
 	}
 	if raise == 0 && e.grantServes(p, grant) {
-		return
+		standing := free.forCall(c) / shares
+		if !e.grantRunsLow(c, p, standing) || outstanding+standing > free.forCall(c)/forecastShare {
+			return
+		}
+		at := clustermap.Position{Epoch: p.Applied().Epoch, Seq: seq}
+		e.ledger.renewals = append(e.ledger.renewals, renewal{p, at, standing})
 	}
 	grant.Growth, grant.Spare = max(grant.Growth, min(raise, free.growth)), max(grant.Spare, raise)
 	c.Grant = call.GrantPayload(grant)
 	e.ledger.noteGrant(p, seq+1, raise)
+}
+
+// grantRunsLow reports whether the writes in the log since the partition's latest grant are
+// likely to draw half of a standing one. Renewing it then spares a pipeline of rewrites its stops.
+func (e *Engine) grantRunsLow(c *call.Call, p *values.Partition, standing int64) bool {
+	entries := c.Unapplied
+	if pending := e.ledger.pendingIn(p); pending != nil {
+		entries = min(entries, p.Applied().Seq+c.Unapplied+1-pending.until.Seq)
+	}
+	return entries > 0 && e.ledger.expected(p, 1) <= standing && e.ledger.expected(p, entries+1) > standing/2
 }
 
 // raiseAfterStop returns the grant for a write that has exceeded one, or 0. Its need is nearly always the whole, unless that

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -81,6 +82,9 @@ func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 	}
 	// A standing grant is this small a part of the fullest replica's free space, at most.
 	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions
+	if terms.Settings.Level >= clustermap.Level5 { // the writes just before it may have used the grant up
+		terms.DiskBytes = max(terms.DiskBytes, values.SmallRewriteBytes)
+	}
 	return twophase.NewLock(c.Payload, &c.Call, c.Step, terms)
 }
 
@@ -100,7 +104,7 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 	}
 	vote := x.runShare(lock, twophase.MaxVoteBytes)
 	if charge := x.tx.DiskCharge(); charge > 0 && vote == twophase.Agreed {
-		x.ledger.noteDraw(charge) // so that nothing else is granted the space
+		x.ledger.noteDraw(charge, min(x.tx.RewriteCharge(), values.SmallRewriteBytes)) // so that nothing else is granted the space
 	}
 	x.tx.RollBack()
 	return vote, nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -17,8 +18,6 @@ import (
 const errRewriteQuota command.Error = "OOM a disk of the partition is nearly full, and has yet to free the old copies of changed keys; try again, or change less at once; DEL still works"
 
 const (
-	// keptForFreeing lets a compaction and the rewrite of a blob file run side by side.
-	keptForFreeing = 16 << 20
 	// largestRewriteShare bounds one call, which may be larger than a quota.
 	largestRewriteShare = 4
 	// Trims of long lists have a smaller quota of their own, so that small rewrites cannot shut them out.
@@ -42,11 +41,11 @@ type rewrites struct{ full, runningOut, last tally }
 // quota returns the tally for some space, how long that remembers, and the most that it may hold.
 // Each share leaves some for the other primaries that write to the disk.
 func (r *rewrites) quota(space diskSpace) (_ *tally, memory time.Duration, most int64) {
-	kept := max((space.spare-space.growth)/2, keptForFreeing) // the first is where a disk is running out
+	kept := max((space.spare-space.growth)/2, diskspace.KeptForFreeing) // the first is where a disk is running out
 	if most = (space.spare - kept) / 4; most >= leastQuota {
 		return &r.full, 2 * time.Second, most // by then the writes show in every replica's space
 	}
-	if most = (space.spare - keptForFreeing) / 8; most >= leastQuota {
+	if most = (space.spare - diskspace.KeptForFreeing) / 8; most >= leastQuota {
 		return &r.runningOut, time.Minute, most
 	}
 	return &r.last, time.Hour, max(space.spare/8, leastQuota)
