@@ -33,10 +33,10 @@ A small hash keeps its expiries in its header. A hash with none has a nil pointe
 ## What was harder than it looked
 
 - **The last field.** The store has no backward scan, so the header's latest expiry is only a bound once that field is deleted. `SCAN` and `KEYS` then probe the index.
-  `RANDOMKEY`'s search after a mass expiry does not, and may name such a hash until it is swept.
+  `RANDOMKEY`'s search after a mass expiry did not, until [L11](bugs/L11.md).
 - **Random picks** go by rank, and the index of ranks counts hidden records. Drawing again would differ between replicas, so each rank is moved up past the hidden ones. If they are many, the hash is walked.
 - **A lock stops time.** A later round of a block across slots runs at the first round's time, and may set an expiry below the one to which the hash was settled. That would bring hidden fields back, so it reclaims those first.
-- **Versions.** An expiry is no entry, and any version made up for it could be that of the next write. So `VERSION` stays, and `WATCH` mixes in the count of fields that have an expiry, which only falls between writes.
+- **Versions.** An expiry is no entry, and any version made up for it could be that of the next write. So `VERSION` at first stayed, and `WATCH` mixes in the count of fields that have an expiry, which only falls between writes. [L11](bugs/L11.md) sets versions aside instead.
 - **`restore --match`** builds a large key under a draft name, and takes a missing draft for a repeated batch. A draft whose fields had all expired would vanish, so it holds one lasting field until it is complete.
 
 Snapshots had general "sections" in reserve for this. One number for each element was enough, so they are gone.

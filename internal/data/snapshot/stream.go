@@ -18,7 +18,7 @@ import (
 //	epoch seq time versionBase metadata settings setBack   version 1 has neither of the last two
 //	3 blocks                                               if there are locks or commit records
 //	4 scripts                                              if any are loaded
-//	1 name flags version expiry count ([expiry] element)*count   for each key
+//	1 name flags version expiry count [final] ([expiry] element)*count   for each key
 //	2 key value                                            for each request-ID record
 //	0
 //
@@ -78,6 +78,9 @@ func (w *Writer) Key(key values.KeyInfo) error {
 	w.putUints(itemKey)
 	w.putString(key.Name)
 	w.putUints(key.Flags(), key.Version, uint64(key.ExpiresAt), uint64(key.Elements))
+	if key.FinalVersion != 0 {
+		w.putUints(key.FinalVersion)
+	}
 	return w.frames.sendFullFrames()
 }
 
@@ -218,6 +221,9 @@ func (r *reader) readKey() {
 	key := values.KeyInfo{Name: r.readInOrder(&r.names, canonicalOrder)}
 	flags := r.Uint()
 	key.Version, key.ExpiresAt, key.Elements = r.Uint(), r.readInt(), int(r.readInt())
+	if flags&values.FinalVersionFlag != 0 {
+		key.FinalVersion = r.Uint()
+	}
 	valid := key.SetFlags(flags)
 	if !valid {
 		r.fail("a key has an impossible type or length")

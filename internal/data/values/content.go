@@ -33,6 +33,8 @@ type KeyInfo struct {
 	Ordered bool
 	// FieldsExpire marks a hash of which some elements have an ExpiresAt.
 	FieldsExpire bool
+	// FinalVersion, unless it is 0, is the version that clients see once no field is left to expire.
+	FinalVersion uint64
 }
 
 // Flags returns the type and the marks as one number, as snapshots hold them.
@@ -42,13 +44,16 @@ func (k *KeyInfo) Flags() uint64 {
 	if k.FieldsExpire {
 		flags |= fieldsFlag
 	}
+	if k.FinalVersion != 0 {
+		flags |= FinalVersionFlag
+	}
 	return flags
 }
 
 // SetFlags is the inverse of Flags. It reports whether they agree with each other, and with the number of elements.
 func (k *KeyInfo) SetFlags(flags uint64) (valid bool) {
 	var h header
-	valid = h.setFlags(flags &^ fieldsFlag)
+	valid = h.setFlags(flags &^ (fieldsFlag | FinalVersionFlag))
 	k.Type, k.Frozen, k.Ordered, k.FieldsExpire = h.kind, h.frozen, h.ordered, flags&fieldsFlag != 0
 	switch {
 	case k.FieldsExpire && k.Type != TypeHash:
@@ -62,13 +67,13 @@ func (k *KeyInfo) SetFlags(flags uint64) (valid bool) {
 }
 
 func (k *KeyInfo) header() header {
-	return header{kind: k.Type, frozen: k.Frozen, ordered: k.Ordered, version: k.Version, expiresAt: k.ExpiresAt, count: k.Elements}
+	return header{kind: k.Type, frozen: k.Frozen, ordered: k.Ordered, version: k.Version, finalVersion: k.FinalVersion, expiresAt: k.ExpiresAt, count: k.Elements}
 }
 
 func (h *header) info(name []byte) KeyInfo {
 	return KeyInfo{
 		Name: name, Type: h.kind, Frozen: h.frozen, Version: h.version, ExpiresAt: h.expiresAt,
-		Elements: h.count, Ordered: h.ordered, FieldsExpire: h.ExpiringFields() > 0,
+		Elements: h.count, Ordered: h.ordered, FieldsExpire: h.ExpiringFields() > 0, FinalVersion: h.finalVersion,
 	}
 }
 

@@ -10,22 +10,23 @@ import (
 // A header starts a key's record. Its fields are varints, and the packed value
 // fills the rest of the record if there is no generation. A spread list has its exceptions there.
 //
-//	type | frozen<<3 | ordered<<4 | shift<<5 | loose<<8 | fields<<9, version, expiry, count, size, generation, head, [fields,] packed value
+//	type | frozen<<3 | ordered<<4 | shift<<5 | loose<<8 | fields<<9 | final<<10, version, expiry, count, size, generation, head, [final version,] [fields,] packed value
 //
 // The zero header is an absent key.
 type header struct {
-	kind       Type
-	frozen     bool
-	ordered    bool // a hash whose fields are in the order of insertion
-	version    uint64
-	expiresAt  int64
-	count      int   // elements; 1 for a string
-	size       int64 // bytes of names and values
-	generation records.Generation
-	head       int64          // a spread list's first slot
-	exceptions string         // and its holes and extras; see places.go
-	bundling                  // and its bundles; see bundles.go
-	fields     *fieldExpiries // nil unless it is a hash with some
+	kind         Type
+	frozen       bool
+	ordered      bool   // a hash whose fields are in the order of insertion
+	version      uint64 // of the entry that last wrote the key
+	finalVersion uint64 // what Key.Version will be once every expiring field has gone, or 0 if it is version throughout
+	expiresAt    int64
+	count        int   // elements; 1 for a string
+	size         int64 // bytes of names and values
+	generation   records.Generation
+	head         int64          // a spread list's first slot
+	exceptions   string         // and its holes and extras; see places.go
+	bundling                    // and its bundles; see bundles.go
+	fields       *fieldExpiries // nil unless it is a hash with some
 }
 
 const (
@@ -37,6 +38,8 @@ const (
 	looseFlag = 1 << 8
 	// fieldsFlag says that some of a hash's fields have an expiry. Snapshots have it too.
 	fieldsFlag = 1 << 9
+	// FinalVersionFlag says that the key has a finalVersion. Snapshots have it too.
+	FinalVersionFlag = 1 << 10
 	// bigKeyBytes is the size from which a key is indexed, to be reported and warmed.
 	bigKeyBytes = 256 * kibibyte
 	// sortedMemberOverhead is the memory that a sorted set spends on a member beside its name and score.
@@ -84,8 +87,14 @@ func (h *header) appendRecord(dst, packed []byte) []byte {
 	if h.fields != nil {
 		flags |= fieldsFlag
 	}
+	if h.finalVersion != 0 {
+		flags |= FinalVersionFlag
+	}
 	dst = wire.AppendUint(dst, flags, h.version, uint64(h.expiresAt), uint64(h.count), uint64(h.size),
 		uint64(h.generation), head)
+	if h.finalVersion != 0 {
+		dst = wire.AppendUint(dst, h.finalVersion)
+	}
 	if h.fields != nil {
 		dst = h.fields.appendTo(dst)
 	}
@@ -96,7 +105,12 @@ func (h *header) appendRecord(dst, packed []byte) []byte {
 func (s *Store) parseRecord(record []byte) (h header, packed []byte) {
 	var fields [7]uint64
 	packed, ok := wire.CutUints(record, fields[:])
-	valid := h.setFlags(fields[0] &^ (shiftMask<<shiftBit | looseFlag | fieldsFlag))
+	valid := h.setFlags(fields[0] &^ (shiftMask<<shiftBit | looseFlag | fieldsFlag | FinalVersionFlag))
+	if ok && fields[0]&FinalVersionFlag != 0 {
+		var final [1]uint64
+		packed, ok = wire.CutUints(packed, final[:])
+		h.finalVersion = final[0]
+	}
 	if ok && fields[0]&fieldsFlag != 0 {
 		h.fields, packed, ok = cutFieldExpiries(packed)
 	}

@@ -38,6 +38,8 @@ type Key struct {
 	nameRewritten   bool
 	rewrites        keyRewrites
 	measured        bool // see mendedSize
+	// newVersion is the Version that the call gives the key, from clustermap.Level5.
+	newVersion uint64
 	// sorted is a sorted set that has been opened. A small one works in the memory of packed, and supersedes it.
 	sorted *zset.SortedSet
 }
@@ -73,7 +75,8 @@ func (k *Key) touch() {
 	if !k.rewrites.hasRecord {
 		k.chargeRecord()
 	}
-	k.changed, k.version = true, k.tx.Version()
+	k.changed = true
+	k.advanceVersion()
 }
 
 func (k *Key) setPacked(packed []byte) {
@@ -96,6 +99,7 @@ func (k *Key) save(last bool) {
 	if k.lapsed {
 		k.stored.clearRecords(k.records)
 	}
+	k.reserveVersions()
 	k.saveExpiryListing()
 	if k.kind == TypeString && (k.size > longestUncut || !k.owned && k.size > longestWhole) {
 		k.cutIntoChunks()
@@ -158,14 +162,6 @@ func (k *Key) saveExpiryListing() {
 
 // Type is TypeNone if the key is absent.
 func (k *Key) Type() Type { return k.kind }
-
-// Version is that of the entry that last changed the key, or 0 if it is absent.
-func (k *Key) Version() uint64 {
-	if !k.exists() {
-		return 0
-	}
-	return k.version
-}
 
 // ExpiresAt is the partition time from which the key is absent, or 0 for never.
 func (k *Key) ExpiresAt() int64 { return k.records.ToUnixTime(k.expiresAt) }
@@ -247,6 +243,7 @@ func (k *Key) MoveTo(destination *Key) {
 		if k.sorted != nil {
 			k.saveSortedSet()
 		}
+		destination.touch() // its version follows its own last, and not that of the value
 		destination.header, destination.sorted, destination.committedCount = k.header, k.sorted, k.committedCount
 		destination.opened, destination.wasFull = k.opened, k.wasFull
 		destination.setPacked(k.packed)
@@ -275,6 +272,7 @@ func (k *Key) CopyTo(destination *Key) {
 	if k.hidesFields() && !k.StreamsCopy() && !k.tx.partition.Streams(k.lapsedFields()) {
 		k.reclaimFrom(0) // or each copy would write them, and no charge can count them
 	}
+	destination.touch() // as in MoveTo
 	destination.header, destination.frozen = k.header, false
 	destination.touch()
 	destination.setPacked(k.packed)

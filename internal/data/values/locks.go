@@ -122,7 +122,7 @@ func (tx *Tx) AbsenceVersion() uint64 {
 
 // MayRenumber reports whether a share of several rounds has changed the key. Each round that takes more keys gives it another version.
 func (tx *Tx) MayRenumber(key *Key) bool {
-	return tx.lock != nil && tx.lock.Version != tx.lock.SeedVersion && key.Version() == tx.Version()
+	return tx.lock != nil && tx.lock.Version != tx.lock.SeedVersion && key.WriteVersion() == tx.Version()
 }
 
 // timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).

@@ -67,14 +67,15 @@ func (tx *Tx) LiveKey(random *rand.Rand) *View {
 	if tx.KeyRanks() > enough {
 		enough = 256
 	}
-	s, now, all := tx.partition.store, tx.records.OwnTime, tx.records.Area.Headers()
+	p, area := tx.partition, tx.records.Area
+	s, now, all := p.store, tx.records.OwnTime, area.Headers()
 	source, start := tx.records.Capture(all), all.StartingAt(Cursor(random.Uint32()))
 	refill := func(buffer *elementBuffer) error {
 		var picked Element
 		seen := 0
 		for _, keys := range [...]records.Span{start, {From: all.From, To: start.From}} {
 			source.Scan(keys, func(key, record []byte) bool {
-				if h, _ := s.parseRecord(record); !h.expiredAt(now) {
+				if h, _ := s.parseRecord(record); !h.expiredAt(now) && (!h.spread() || !h.mayHaveEmptied(now) || p.keepsField(area, h, now)) {
 					seen++
 					if random.IntN(seen) == 0 {
 						picked.Member = append([]byte{}, records.NameOfHeaderKey(key)...)
@@ -87,6 +88,22 @@ func (tx *Tx) LiveKey(random *rand.Rand) *View {
 		return nil
 	}
 	return &View{length: 1, refill: refill, release: source.Close, store: s, readsDisk: always}
+}
+
+// keepsField reports, off the core, whether some field of a spread hash expires after a time.
+func (p *Partition) keepsField(area records.Area, h header, ownTime int64) bool {
+	keys := h.fields.timeSpan(area, timePlace{moment: ownTime + 1}, never)
+	var later *records.RangeSnapshot
+	p.store.OnCore(func() {
+		if p.State().Area == area && p.isWritten(new(records.Needs), &h) {
+			later = p.Capture(keys)
+		}
+	})
+	if later == nil {
+		return true // as its header has it
+	}
+	defer later.Close()
+	return len(scanner(later.Scan).copies(keys, 1)) > 0
 }
 
 // PickByCursor returns a copy of the field or member that 64 random bits chose in release 0.1, whose log entries

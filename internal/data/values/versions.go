@@ -31,3 +31,53 @@ func (tx *Tx) limitLeap(lastVersion uint64, lastTime int64) {
 		state.VersionBase -= tx.Version() - min(tx.Version(), versionAt(state.OwnTime))
 	}
 }
+
+// A field's expiry changes a hash, and is no entry. So from clustermap.Level5 a write sets a version aside for each
+// field that may expire. The hash's version is the last of those, less the fields that are still to go.
+
+// Version rises with each write to the key, and as its fields expire. It is 0 if the key is absent.
+func (k *Key) Version() uint64 {
+	switch {
+	case !k.exists():
+		return 0
+	case k.newVersion != 0:
+		return k.newVersion
+	case k.finalVersion != 0:
+		return k.finalVersion - k.versionsToCome()
+	}
+	return k.version
+}
+
+// WriteVersion is that of the entry that last wrote the key, or 0 if it is absent.
+func (k *Key) WriteVersion() uint64 {
+	if !k.exists() {
+		return 0
+	}
+	return k.version
+}
+
+func (h *header) versionsToCome() uint64 { return uint64(max(h.ExpiringFields(), 0)) }
+
+// advanceVersion precedes a change. A hash goes on within the versions that it has set aside, or each write would need them all again.
+func (k *Key) advanceVersion() {
+	entry := k.tx.Version()
+	switch {
+	case k.newVersion != 0 || k.tx.Settings().Level < clustermap.Level5:
+	case k.fields == nil:
+		k.newVersion = entry
+	default:
+		k.newVersion = max(entry-min(k.versionsToCome(), entry), k.Version()+1)
+	}
+	k.version, k.finalVersion = entry, 0
+}
+
+// reserveVersions precedes the saving of a key. No later entry gives out a version that its expiries may reach.
+func (k *Key) reserveVersions() {
+	if k.newVersion == 0 || !k.exists() {
+		return
+	}
+	if toCome := k.versionsToCome(); toCome > 0 || k.newVersion != k.version {
+		k.finalVersion = k.newVersion + toCome
+		k.tx.RaiseVersions(k.finalVersion)
+	}
+}

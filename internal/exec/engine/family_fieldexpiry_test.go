@@ -32,6 +32,7 @@ func init() {
 		"hgetex":       "{t}hash EX 100 FIELDS SIZE NAMES | {t}hugehash EX 100 FIELDS 1 f",
 		"hsetex":       "{t}new EX 100 FIELDS SIZE PAIRS | {t}hash EX 100 FIELDS 1 f HUGE",
 		"hexpiries":    "{t}hash",
+		"writeversion": "{t}hash",
 	})
 	for _, word := range words("seconds", "milliseconds") {
 		placeholders[groupWord{"hash", word}] = fieldLifetime

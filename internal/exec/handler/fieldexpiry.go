@@ -18,6 +18,7 @@ func init() {
 		"hgetex":       getAndExpireFields,
 		"hsetex":       putExpiringFields,
 		"hexpiries":    listExpiries,
+		"writeversion": func(c *run) { key := c.Tx.Key(c.args[1]); c.version(key, key.WriteVersion()) },
 	})
 }
 

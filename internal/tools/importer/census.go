@@ -20,6 +20,20 @@ type census struct {
 	mortal map[uint64]int64
 }
 
+// versionCommand returns the one that shows writes, and not the expiry of fields, given the outcome of a try of WRITEVERSION.
+// Below feature level 5 that is VERSION. Above it, VERSION misses no write either.
+func versionCommand(tried error) string {
+	if tried != nil {
+		return "VERSION"
+	}
+	return "WRITEVERSION"
+}
+
+func versionCommandOf(ctx context.Context, cluster *client.Client) string {
+	_, err := cluster.Do(ctx, "WRITEVERSION", "any key")
+	return versionCommand(err)
+}
+
 func newCensus() *census { return &census{mortal: map[uint64]int64{}} }
 
 func (c *census) note(name string, version, goneAt int64) {
@@ -59,7 +73,7 @@ func (im *importer) recountTarget(ctx context.Context, c *census) error {
 	return im.eachPageOfKeys(ctx, func(ctx context.Context, names []string) error {
 		var questions []client.Command
 		for _, name := range names {
-			questions = append(questions, client.Command{"VERSION", name})
+			questions = append(questions, client.Command{im.askVersion, name})
 		}
 		for i, result := range im.target.Pipeline(ctx, questions...) {
 			if result.Err != nil {
@@ -74,7 +88,7 @@ func (im *importer) recountTarget(ctx context.Context, c *census) error {
 
 func (s *source) recount(ctx context.Context, c *census) error {
 	return s.eachGroup(ctx, func(ctx context.Context, names []string) error {
-		for i, answers := range askEach(ctx, s, names, func(name string) [][]any { return [][]any{{"VERSION", name}} }) {
+		for i, answers := range askEach(ctx, s, names, func(name string) [][]any { return [][]any{{s.askVersion, name}} }) {
 			version, err := answers[0].Int64()
 			if err != nil {
 				return fmt.Errorf("read key %.80q at the source: %w", names[i], err)

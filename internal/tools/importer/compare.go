@@ -22,7 +22,7 @@ type header struct {
 
 func (im *importer) readHeader(ctx context.Context, key *sourceKey) (held header, err error) {
 	var questions []client.Command
-	for _, name := range []string{"TYPE", "VERSION", key.kind.length, "PEXPIRETIME", "FROZEN"} {
+	for _, name := range []string{"TYPE", im.askVersion, key.kind.length, "PEXPIRETIME", "FROZEN"} {
 		questions = append(questions, client.Command{name, key.name})
 	}
 	replies, err := im.block(ctx, questions...)

@@ -54,6 +54,8 @@ type importer struct {
 	progress func(line string)
 	report   *Report
 	large    *semaphore.Weighted
+	// askVersion is the target's versionCommand.
+	askVersion string
 	// expected is about how many keys there are. keys and elements count those of this pass.
 	expected       int64
 	keys, elements atomic.Int64
@@ -72,7 +74,7 @@ func start(ctx context.Context, options Options) (*importer, error) {
 	}
 	im := &importer{
 		source: source, target: options.Target, replace: options.Replace, progress: options.Progress,
-		report: new(Report), large: semaphore.NewWeighted(largeBytes),
+		report: new(Report), large: semaphore.NewWeighted(largeBytes), askVersion: versionCommandOf(ctx, options.Target),
 	}
 	if source.first, err = source.inspectAll(ctx, nil); err == nil {
 		im.expected, err = source.survey(ctx, im.report)

@@ -61,7 +61,7 @@ func ExportLines(ctx context.Context, from *client.Client, path string, progress
 	}
 	defer func() { _ = file.Cleanup() }()
 	to := &lineSink{file: file, buffer: bufio.NewWriterSize(file, pageBytes)}
-	im := &importer{target: from, progress: progress}
+	im := &importer{target: from, progress: progress, askVersion: versionCommandOf(ctx, from)}
 	if err := im.export(ctx, to); err != nil {
 		return 0, err
 	}

@@ -71,7 +71,7 @@ func (r *keyRead) lookAhead(ctx context.Context) error {
 }
 
 func (r *keyRead) askBlock(ctx context.Context) (client.Reply, error) {
-	block := []client.Command{{"TYPE", r.name}, {"PEXPIRETIME", r.name}, {"FROZEN", r.name}, {"VERSION", r.name}}
+	block := []client.Command{{"TYPE", r.name}, {"PEXPIRETIME", r.name}, {"FROZEN", r.name}, {r.askVersion, r.name}}
 	for _, k := range r.kinds {
 		block = append(block, r.questions(k)...)
 	}

@@ -25,7 +25,7 @@ func (r *keyRead) readHashInPages(ctx context.Context, key *exportedKey, visit f
 		if piece, size = nil, 0; pairs == nil {
 			return nil
 		}
-		replies, err := r.block(ctx, client.Command{"VERSION", r.name}, askFieldExpiries(r.name, fieldsOf(pairs)))
+		replies, err := r.block(ctx, client.Command{r.askVersion, r.name}, askFieldExpiries(r.name, fieldsOf(pairs)))
 		if err != nil {
 			return err
 		}

@@ -54,11 +54,29 @@ func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) (
 	if key.frozen {
 		commands = append(commands, client.Command{"FREEZE", key.name})
 	}
-	replies, err := im.block(ctx, commands...)
+	replies, err := im.blockUnlessWritten(ctx, key.name, version, commands)
 	if err != nil {
 		return err
 	}
 	return firstError(replies[:3+len(fieldExpiries)]) // FREEZE fails only if the key has just expired
+}
+
+// blockUnlessWritten runs a block that starts with IFVERSION, and follows the key's version as its fields expire.
+func (im *importer) blockUnlessWritten(ctx context.Context, name string, version uint64, commands []client.Command) ([]client.Reply, error) {
+	for {
+		replies, err := im.block(ctx, commands...)
+		if !errors.Is(err, client.ErrConflict) || version == 0 {
+			return replies, err
+		}
+		now, readErr := im.block(ctx, client.Command{im.askVersion, name}, client.Command{"VERSION", name})
+		if readErr != nil {
+			return nil, readErr
+		}
+		if written, _ := now[0].Int(); uint64(written) != version {
+			return nil, err
+		}
+		commands[0][1], _ = now[1].Int()
+	}
 }
 
 // writeDraft builds the value under another name in the key's slot.

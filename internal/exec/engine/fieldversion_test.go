@@ -1,0 +1,85 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+func (n *node) number(line string) (number int64) {
+	_, err := fmt.Sscanf(n.do(line).String(), ":%d", &number)
+	n.check(err)
+	return number
+}
+
+func TestFieldThatExpiresFailsIfVersion(t *testing.T) {
+	for _, fields := range []int{2, 1000} {
+		n := newNode(t, engine.Options{})
+		n.fill("HSET", "h", fields, func(i int) []string { return words(fmt.Sprint(i), "1") })
+		n.do("HPEXPIRE h 100 FIELDS 1 0")
+		version, written := n.number("VERSION h"), n.do("WRITEVERSION h").String()
+		n.now += 100
+		n.expect(fmt.Sprint("IFVERSION ", version, " HSET h 1 2"), "-CONFLICT")
+		n.expect("WRITEVERSION h", written)
+		n.expect(fmt.Sprint("IFVERSION ", n.number("VERSION h"), " HSET h 1 2"), ":0")
+	}
+}
+
+func TestVersionsRiseWithEveryChangeToHashesWhoseFieldsExpire(t *testing.T) {
+	changes := []string{
+		"HSET K F N", "HSETEX K PX T FIELDS 3 a N b N F N", "HPEXPIRE K T FIELDS 2 F c", "HPERSIST K FIELDS 1 F", "HDEL K F",
+		"RENAME K L", "COPY K L REPLACE", "RENAME K L; RENAME L K", "DEL K", "HLEN K", "HLEN K", "HLEN K", "HSET K long " + strings.Repeat("x", 9000),
+	}
+	n, random, keys := newBlankNode(t, engine.Options{}), rand.New(rand.NewPCG(1, 2)), words("{t}a", "{t}b")
+	n.changeSettings(func(s *clustermap.Settings) { *s = newestSettings; s.Level = clustermap.Level4 })
+	n.do("HSETEX {t}a EX 99 FIELDS 3 a 1 b 1 c 1")
+	n.expect("VERSION {t}a", fmt.Sprint(":", len(n.log)))
+	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level5 })
+	highest, contents := map[string]int64{}, map[string]string{}
+	for step := range 1500 {
+		for _, key := range keys {
+			version, content := n.number("VERSION "+key), n.do("HGETALL "+key+"; HEXPIRIES "+key).String()
+			if version != 0 && (version < highest[key] || version == highest[key] && content != contents[key]) {
+				t.Fatalf("at step %d, %s goes from version %d to %d, and from %.80s to %.80s", step, key, highest[key], version, contents[key], content)
+			}
+			highest[key], contents[key] = max(highest[key], version), content
+		}
+		first := random.IntN(2)
+		line := strings.NewReplacer(" K", " "+keys[first], " L", " "+keys[1-first], " F ", fmt.Sprintf(" %c ", 'a'+random.IntN(5)),
+			" N", fmt.Sprint(" ", step), " T ", fmt.Sprint(" ", 1+random.IntN(60), " ")).Replace(changes[random.IntN(len(changes))] + " ")
+		replies := n.do(line + "; VERSION " + keys[first]).Elements
+		n.expect("VERSION "+keys[first], replies[len(replies)-1].String())
+		n.now += 5
+	}
+	n.apply(n.nextEntry(nil), nil)
+	follower := newBlankNode(t, engine.Options{Packing: streamingPacking})
+	for i, entry := range n.log {
+		if follower.apply(entry, nil); i%200 == 199 {
+			copied := newBlankNode(t, engine.Options{})
+			copied.installFrom(follower)
+			copied.reopen()
+			follower = copied
+		}
+	}
+	if follower.digest() != n.digest() {
+		t.Error("a replica that was copied and restarted differs from its primary")
+	}
+}
+
+func TestRandomKeyPassesOverAHashWhoseLastFieldsHaveExpired(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	long := strings.Repeat("x", 9000)
+	n.do("HSETEX {t}h PX 100 FIELDS 1 a " + long + "; HSETEX {t}h EX 999 FIELDS 1 late 1; HDEL {t}h late")
+	n.do("HSETEX {t}live PX 100 FIELDS 1 a " + long + "; HSETEX {t}live EX 999 FIELDS 1 late 1")
+	n.do(lines("SET {t}# 1 PX 100", 200))
+	n.putOffSweep()
+	n.now += 200
+	n.apply(n.nextEntry(nil), nil)
+	for range 40 {
+		n.expect("RANDOMKEY", `"{t}live"`)
+	}
+}
