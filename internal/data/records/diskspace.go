@@ -78,15 +78,28 @@ func (j *Job) awaitSpaceToStart() {
 
 // AwaitSpaceToRewrite precedes the commit of so many bytes that replace others. It matters to a replica that is catching up, or
 // whose log is from before rewrites were charged: that gets them faster than it frees the old copies, and a flush cannot wait.
+// What is kept for freeing is used only once no more space comes, and what does not fit at all waits like a job.
 func (tx *Tx) AwaitSpaceToRewrite(bytes int64) {
 	s := tx.partition.store
 	space := func() int64 { return s.space.Unclaimed() - diskspace.KeptForFreeing }
 	if _, spare := s.space.Left(); spare-diskspace.KeptForFreeing >= bytes || tx.coroutine == nil {
 		return
 	}
-	s.reclaimer.uncounted = true
+	tx.OffCore(func(ctx context.Context) {
+		for {
+			s.askToReclaim()
+			s.awaitFreeing(ctx, space, bytes)
+			if s.space.Unclaimed() >= bytes || ctx.Err() != nil || s.Closing() {
+				return
+			}
+			s.space.DropBallast()
+		}
+	})
+}
+
+func (s *Store) askToReclaim() {
+	s.post(func() { s.reclaimer.uncounted = true })
 	signal(s.writeback.urgent)
-	tx.OffCore(func(ctx context.Context) { s.awaitFreeing(ctx, space, bytes) })
 }
 
 // awaitFreeing waits until there is so much space, for as long as some keeps coming free.
@@ -128,8 +141,7 @@ func (j *Job) awaitSpace() {
 		if time.Since(askedAt) > diskspace.Patience { // a compaction that failed beside the job may fit by now
 			askedAt = time.Now()
 			s.space.DropBallast()
-			s.post(func() { s.reclaimer.uncounted = true })
-			signal(s.writeback.urgent)
+			s.askToReclaim()
 		}
 	}
 }

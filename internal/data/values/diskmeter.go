@@ -12,9 +12,10 @@ type diskMeter struct {
 	buffered, streamed int64
 	// carried is the part of buffered that is free, since the call's entry is as large.
 	carried int64
-	// rewritten is the bytes of existing records that are written anew, and removed those of tombstones. See diskmeter_rewrites.go.
-	rewritten, removed int64
-	// hasChanged says that the call has changed a key, and chargesRewrites that its level counts those two.
+	// rewritten is the bytes of values that are written anew, named those of their keys, and removed those of members' tombstones.
+	// See diskmeter_rewrites.go.
+	rewritten, named, removed int64
+	// hasChanged says that the call has changed a key, and chargesRewrites that its level counts those three.
 	hasChanged, chargesRewrites bool
 	// rebuilt is the most that the call's edits within lists have jobs write, on average. Edits that cannot add up to
 	// a rewrite of the longest of those lists are left to the primary, which admits them only if that fits.

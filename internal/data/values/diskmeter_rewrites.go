@@ -14,14 +14,14 @@ const (
 	freeRewriteBytes, freeRemovalBytes = 512, 4 * kibibyte
 	// SmallRewriteBytes is too little to matter if several primaries give it away, so it counts once and not at bufferedWeight.
 	SmallRewriteBytes = 64 * kibibyte
-	// A key is hot if one of its partition's last hotEntries has changed it. A flush writes only the latest copy of its record.
+	// A key is hot if one of its partition's last hotEntries has changed it. A flush writes only the latest copy of its record, and of a string's end.
 	hotEntries = 8
 )
 
 // keyRewrites is what one key has added to the meter. It is taken off again if the call deletes the key.
 type keyRewrites struct {
-	bytes     int64
-	hasRecord bool
+	bytes            int64
+	hasRecord, isHot bool
 	// pieces has the numbers, plus one, of the latest that were counted.
 	next   uint8
 	pieces [8]uint32
@@ -32,7 +32,7 @@ func (d *diskMeter) rewriteCharge() int64 {
 	if !d.chargesRewrites {
 		return 0
 	}
-	bytes := d.rewritten + max(d.removed-freeRemovalBytes, 0) - max(d.carried-d.buffered, 0) - freeRewriteBytes
+	bytes := d.rewritten + d.named + max(d.removed-freeRemovalBytes, 0) - max(d.carried-d.buffered, 0) - freeRewriteBytes
 	return max(bytes, 0) + (bufferedWeight-1)*max(bytes-SmallRewriteBytes, 0)
 }
 
@@ -54,7 +54,8 @@ func (k *Key) chargeRecord() {
 	}
 	k.chargeRewrittenName()
 	bytes := k.largestRecord()
-	if isHot := isFirst && k.tx.Version()-k.version <= hotEntries && !k.tx.IsUnderLock(); !isHot || bytes > longestUncut {
+	k.rewrites.isHot = isFirst && k.tx.Version()-k.version <= hotEntries && !k.tx.IsUnderLock()
+	if !k.rewrites.isHot || bytes > longestUncut {
 		k.chargeRewrite(bytes)
 	}
 }
@@ -63,7 +64,7 @@ func (k *Key) chargeRecord() {
 func (k *Key) chargeRewrittenName() {
 	if !k.nameRewritten {
 		k.nameRewritten = true
-		k.tx.meter.disk.rewritten += int64(len(k.name()))
+		k.tx.meter.disk.named += int64(len(k.name()))
 	}
 }
 
@@ -99,6 +100,9 @@ func (k *Key) chargePiece(number uint64, bytes int64) {
 func (k *Key) chargeChunks(start, stop int) {
 	for _, offset := range [...]int{min(start, k.Len()), max(stop-1, 0)} {
 		number := offset / longestUncut
+		if k.rewrites.isHot && number == k.Len()/longestUncut {
+			continue
+		}
 		k.chargePiece(uint64(number), int64(min(max(k.Len()-number*longestUncut, 0), longestUncut)))
 	}
 }

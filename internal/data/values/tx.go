@@ -244,10 +244,10 @@ func (tx *Tx) PutReply(request idtable.Request, reply []byte) (parts [][]byte) {
 // chance to pause, so a request ID is recorded after it, with a reply of the given size.
 func (tx *Tx) PrepareEnd(replyBytes int) {
 	if len(tx.keys) > searchedKeys || tx.meter.used > keptBufferBytes || tx.records.HasLargeChanges() {
-		if rewritten := tx.meter.disk.rewritten; rewritten > SmallRewriteBytes && len(tx.keys) > 0 {
+		tx.saveKeys()
+		if rewritten := min(tx.meter.disk.rewritten, tx.records.ChangedBytes()); rewritten > SmallRewriteBytes && len(tx.keys) > 0 {
 			tx.records.AwaitSpaceToRewrite(rewritten)
 		}
-		tx.saveKeys()
 		tx.releaseKeys()
 		tx.records.PrepareCommit(replyBytes)
 	} else {

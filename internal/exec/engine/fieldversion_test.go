@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func (n *node) number(line string) (number int64) {
@@ -82,4 +83,20 @@ func TestRandomKeyPassesOverAHashWhoseLastFieldsHaveExpired(t *testing.T) {
 	for range 40 {
 		n.expect("RANDOMKEY", `"{t}live"`)
 	}
+}
+
+// At level 0 a forced recovery takes a restored cluster's versions past the time.
+func TestOpenBugRestoreStartsBelowVersionsThatWereAheadOfTheTime(t *testing.T) {
+	n, next := newBlankNode(t, engine.Options{}), newNode(t, engine.Options{})
+	n.restoreList()
+	write := n.nextEntry(payloadOf(n, "RPUSH list b"))
+	write.Epoch = write.Epoch.NextGeneration()
+	n.apply(write, nil)
+	next.now = n.now + 1000
+	next.restoreList()
+	var symptom error
+	if before, after := n.listVersion(), next.listVersion(); after <= before {
+		symptom = fmt.Errorf("the version fell from %d to %d", before, after)
+	}
+	knownbug.Expect(t, "L11", symptom)
 }

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -163,4 +166,23 @@ func TestFieldsThatExpireTogetherRewriteNothingOnADiskThatIsRunningOut(t *testin
 	if written = n.writtenBy(n.sweepAll); written < hashes*int64(len(value)) {
 		t.Errorf("with room again, the sweep wrote only %d bytes", written)
 	}
+}
+
+func TestReplicaGetsThroughUnchargedRewritesOfMoreThanItHasFree(t *testing.T) {
+	t.Parallel()
+	const keys, scripts = 2800, 28
+	disk := &smallDisk{FS: vfs.NewMem(), size: 256 << 20}
+	n := newBlankNode(t, engine.Options{Store: records.Options{FS: disk, Memory: 64 << 20, DiskReserve: 8 << 20}})
+	n.changeSettings(func(s *clustermap.Settings) { *s = newestSettings; s.Level = clustermap.Level4 })
+	if stored := n.store(30_000, keys); stored != keys {
+		t.Fatalf("the disk took %d values", stored)
+	}
+	n.flush()
+	disk.foreign.Store(disk.free() - 40<<20)
+	for i := range scripts {
+		script := words("EVAL", expireEach, "1", "{t}", fmt.Sprint(i), fmt.Sprint(keys-1), fmt.Sprint(scripts))
+		n.apply(n.nextEntry(n.block(script).AppendPayload(nil)), nil)
+	}
+	n.flush()
+	n.expect(fmt.Sprint("TTL {t}0; TTL {t}", keys-1), "*[:999 :999]")
 }
