@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // A lockstep handler passes calls on as a gateway does, and answers all that it has passed on in one commit.
@@ -173,4 +174,12 @@ func TestManyJobsTakeOneMoreCommit(t *testing.T) {
 	if commits := commitsOf(t, strings.Join(pipeline, ";")); len(commits) != 2 {
 		t.Errorf("they took %d commits", len(commits))
 	}
+}
+
+func TestOpenBugPushRunsBehindAWriteThatALimitStopsInItsPartition(t *testing.T) {
+	var symptom error
+	if commits := commitsOf(t, "HSET q1!OOM f v; LPUSH q 1"); !slices.Equal(commits, []string{"q1!OOM"}) {
+		symptom = fmt.Errorf("the commits were %q", commits)
+	}
+	knownbug.Expect(t, "L12", symptom)
 }
