@@ -33,7 +33,10 @@ A disk that 0.3.0 has already filled has about 8 MiB left, which is too little t
 | The ledger holds back no more for rewrites than the store has written | Or a busy bitmap would use up a roomy disk on paper |
 | A standing grant is renewed ahead of a pipeline, by its recent draws | Or such a pipeline would be stopped at the end of each grant |
 
-**Cost.** A large rewrite needs three times its size free, so the scripts above get `OOM`. A slot of a block across slots can rewrite about 21 MiB. Long pipelines of rewrites are slower on a nearly full disk, and may get `TRYAGAIN`.
+The same 7,500 `EXPIRE` in a plain pipeline at first got `TRYAGAIN` after about a thousand. A stop queues the held requests anew, and they lost the time at which their pipeline had last moved.
+`TestPipelineThatKeepsMovingThroughStopsDoesNotTimeOut` shows that.
+
+**Cost.** A large rewrite needs three times its size free, so the scripts above get `OOM`. A slot of a block across slots can rewrite about 21 MiB. Long pipelines of rewrites are slower on a nearly full disk.
 A string of 8 to 32 KiB is charged whole even once it is in chunks.
 
 **Not covered.** An edit deep within a list is still charged its average share of a rewrite; see [disk-grants.md](../disk-grants.md).

@@ -73,6 +73,8 @@ func (k *Key) largestRecord() int64 {
 	switch {
 	case k.kind == TypeString:
 		return k.textRecordCost()
+	case k.kind == TypeList && k.count > fewMembers: // see chargePush
+		return 0
 	case k.kind == TypeList: // even a short one may end in a bundle that is full of popped elements
 		return listCost
 	case k.size <= packedCost, k.kind == TypeSet && k.size <= 2*packedCost: // see fitsUnchanged
@@ -104,6 +106,13 @@ func (k *Key) chargeChunks(start, stop int) {
 			continue
 		}
 		k.chargePiece(uint64(number), int64(min(max(k.Len()-number*longestUncut, 0), longestUncut)))
+	}
+}
+
+// chargePush precedes the adding of an element to a list. A long one rewrites a bundle then, and none as it shrinks.
+func (k *Key) chargePush() {
+	if k.touch(); k.count > fewMembers && !k.rewrites.isHot {
+		k.chargePiece(0, listCost)
 	}
 }
 

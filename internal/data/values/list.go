@@ -76,6 +76,7 @@ func (l List) Put(index int, element []byte) {
 // Insert adds an element before an index, or at the tail if the index is Len.
 func (l List) Insert(index int, element []byte) {
 	l.key.chargeWrite(len(element))
+	l.key.chargePush()
 	l.key.chargeEdit(1, index, index)
 	if start := l.key.standIn(element); start != nil {
 		l.encoding().insert(index, start)

@@ -104,8 +104,8 @@ func (k *Key) Patch(offset int, patch []byte) {
 	written := max(offset-k.Len(), 0) + len(patch)
 	k.chargeChange(written + min(size, longestUncut))
 	k.chargeBuffered(Size{1, int64(written)})
-	k.chargeChunks(offset, offset+len(patch))
 	k.touch()
+	k.chargeChunks(offset, offset+len(patch))
 	k.kind, k.count = TypeString, 1
 	if !k.spread() && size <= longestWhole {
 		k.ownPacked()

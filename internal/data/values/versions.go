@@ -78,6 +78,6 @@ func (k *Key) reserveVersions() {
 	}
 	if toCome := k.versionsToCome(); toCome > 0 || k.newVersion != k.version {
 		k.finalVersion = k.newVersion + toCome
-		k.tx.RaiseVersions(k.finalVersion)
+		k.records.VersionBase += max(k.finalVersion, k.version) - k.version
 	}
 }

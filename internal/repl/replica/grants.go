@@ -40,6 +40,10 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	for i := range skipped {
 		skipped[i].arrived = r.host.now
 	}
+	for f := range a.held.all { // a flow that is held anew would otherwise forget that it has been moving
+		first := f.requests.front()
+		first.arrived = max(first.arrived, f.movedAt)
+	}
 	a.noteSkippedSteps(skipped)
 	if r.lead != nil {
 		r.lead.restartedAt = r.end().Seq

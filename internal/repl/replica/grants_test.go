@@ -124,3 +124,16 @@ func TestPipelineOfWritesThatAllExceedTheGrantIsLoggedOnlyAFewTimes(t *testing.T
 		t.Errorf("%d ran, in %d entries", len(p.ran), p.r.end().Seq)
 	}
 }
+
+func TestPipelineThatKeepsMovingThroughStopsDoesNotTimeOut(t *testing.T) {
+	p := newGrantingPrimary()
+	writes := []string{"a", "b", "c", "large", "behind"}
+	p.waits = true // so each starts alone, after half of the hold
+	for _, payload := range writes {
+		p.send(payload, &call.Request{})
+	}
+	p.run(6*p.r.host.tuning.Hold, func() { p.r.admission.tick() })
+	if !slices.Equal(p.ran, writes) {
+		t.Errorf("only %q ran", p.ran)
+	}
+}
