@@ -39,3 +39,13 @@ func TestOpenBugScriptsCannotCountSubscribers(t *testing.T) {
 	}
 	knownbug.Expect(t, "L15", symptom)
 }
+
+func TestScansCostMoreThanOtherCommands(t *testing.T) {
+	var steps [2]host
+	for i, call := range []string{"'hget','k',0", "'hscan','k',0"} {
+		_, _ = steps[i].run("for i=1,1000 do redis.call(" + call + ") end")
+	}
+	if steps[1].steps < 5*steps[0].steps {
+		t.Errorf("scans took %d steps, and gets %d", steps[1].steps, steps[0].steps)
+	}
+}

@@ -151,6 +151,28 @@ func TestScriptsThatAreCostlyToCompileAreRefused(t *testing.T) {
 	}
 }
 
+// A search that compared the whole needle at each period would take hours over these.
+func TestSearchOfATextThatRepeatsEnds(t *testing.T) {
+	const source = "local r='player:000000001,17;' local s,p=r:rep(8e5),r:rep(4e5)..'!' for i=1,20 do assert(not s:find(p,1,true)) end return 1"
+	if wire, cause := runAt(new(host), clustermap.Level4, source); wire != ":1\r\n" {
+		t.Errorf("it ended with %q, %v", wire, cause)
+	}
+}
+
+func TestNumbersAreParsedOnceHoweverDeepTheyLie(t *testing.T) {
+	sum := "5e-324"
+	for range 10 {
+		sum = "(" + sum + "+" + sum + ")"
+	}
+	allocationsAt := func(depth int) float64 {
+		source := "local x return " + strings.Repeat("x+(", depth) + sum + strings.Repeat(")", depth)
+		return testing.AllocsPerRun(1, func() { _, _ = script.Compile(source, clustermap.Level4) })
+	}
+	if shallow, deep := allocationsAt(1), allocationsAt(400); deep > 2*shallow {
+		t.Errorf("compiling took %v allocations, and beneath 400 levels %v", shallow, deep)
+	}
+}
+
 // BenchmarkRunaways shows how long each keeps its partition, and how long its node at a time.
 func BenchmarkRunaways(b *testing.B) {
 	for _, source := range scriptsIn(b, "runaways.txt") {

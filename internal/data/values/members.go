@@ -257,6 +257,7 @@ func (m spreadMembers) put(kind Type, member, value []byte) (added bool) {
 	changes := m.countPut(kind, member, value, old)
 	if changes {
 		m.records.Put(key, records.Present(value))
+		m.noteListed(key, true)
 	}
 	if !old.Found {
 		m.noteAdded(key)
@@ -268,6 +269,7 @@ func (m spreadMembers) addNew(member []byte) {
 	key := m.keyOf(member)
 	m.resize(TypeSet, 1, len(member))
 	m.records.PutNew(key, nil)
+	m.noteListed(key, true)
 }
 
 func (m spreadMembers) noteAdded(key []byte) {
@@ -295,6 +297,8 @@ func (m spreadMembers) removePresent(member []byte) {
 
 func (m spreadMembers) noteRemoved(key []byte, size int) {
 	m.records.Tally(key, -1)
+	m.noteListed(key, false)
+	m.tx.live.removed++
 	m.resize(m.kind, -1, -size)
 }
 
@@ -305,6 +309,14 @@ func (m spreadMembers) inStepIsCheaper(gets int) bool {
 
 func (m spreadMembers) walk(cursor Cursor, visit func(member, value []byte) bool) {
 	keys := m.memberSpan(m.records.Area).StartingAt(cursor)
+	if list := m.listForWalk(); list != nil {
+		list.walk(m.Key, keys.From, visit)
+	} else {
+		m.walkRecords(keys, visit)
+	}
+}
+
+func (m spreadMembers) walkRecords(keys records.Span, visit func(member, value []byte) bool) {
 	if m.hidesFields() {
 		m.walkLive(keys, visit)
 		return

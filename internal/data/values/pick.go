@@ -16,7 +16,9 @@ func (k *Key) VisitRanks(ranks []int, visit func(i int, element Element)) {
 	if k.kind == TypeHash { // the search for a field passes the values of others
 		k.tx.VisitLong(int(min(k.size, k.size/int64(k.count)*int64(len(ranks))*fewMembers)))
 	}
-	switch {
+	switch list := k.listForWalk(); {
+	case list != nil:
+		list.visitRanks(k, ranks, visit)
 	case k.kind == TypeSortedSet:
 		for i, rank := range ranks {
 			member, score := SortedSet{k}.members().At(rank)

@@ -29,6 +29,7 @@ type Tx struct {
 	entryTime int64
 	meter     meter
 	watch     deadlineWatch
+	live      liveLists
 	// leavesUnsettled has spread hashes opened as they are stored.
 	leavesUnsettled bool
 	lock            *twophase.Lock  // see UnderLock
@@ -213,6 +214,7 @@ func (tx *Tx) Reset() {
 }
 
 func (tx *Tx) reopenKeys() {
+	tx.live = liveLists{}
 	for _, k := range tx.keys {
 		tx.Step(1)
 		name := bytes.Clone(k.name())
@@ -278,6 +280,7 @@ func (tx *Tx) saveKeysForGood() {
 }
 
 func (tx *Tx) releaseKeys() {
+	tx.live = liveLists{}
 	if len(tx.keys) > 16*searchedKeys {
 		tx.keys = nil
 	}

@@ -1,7 +1,9 @@
 package engine_test
 
 import (
-	"runtime"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,8 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestScriptsFollowTheLevelOfTheirEntry(t *testing.T) {
@@ -36,20 +40,18 @@ func TestScriptsOfOneBlockShareALimit(t *testing.T) {
 	}
 }
 
+// Each element counts as a visit as it is added, so a reply that were built whole would meet that limit first.
 func TestScriptsBuildNoReplyThatTheyCouldNotHold(t *testing.T) {
-	const limit = 1 << 20
-	n := newNode(t, engine.Options{})
-	n.call("set", "k", strings.Repeat("x", 10_000))
-	n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = limit })
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	reply := n.call("eval", "local t={} for i=1,7000 do t[i]='k' end redis.call('append','k','y') return #redis.pcall('mget',unpack(t))", "1", "k")
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; !strings.HasPrefix(string(reply.Bytes), "OOM") || allocated > 50*limit {
-		t.Errorf("it allocated %d bytes, and replied %.100v", allocated, reply)
-	}
-	if length := n.call("strlen", "k").Int; length != 10_000 {
-		t.Errorf("the string has %d bytes", length)
+	n := newBlankNode(t, engine.Options{})
+	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level4 })
+	n.call("eval", "for i=1,1000 do redis.call('rpush','k',('x'):rep(10240)) end", "1", "k")
+	for i, limit := range []string{"5000 elements", "1048576 bytes"} {
+		level := clustermap.Level4 + clustermap.Level(i)
+		n.changeSettings(func(s *clustermap.Settings) { s.Level, s.CallBytes, s.CallVisits = level, 1<<20, 5000 })
+		reply := n.call("eval", "redis.call('rpush','k','y') return #redis.pcall('lrange','k',0,-1)", "1", "k")
+		if length := n.call("llen", "k").Int; !strings.Contains(string(reply.Bytes), limit) || length != 1000 {
+			t.Errorf("at level %d it replied %v, and left %d elements", level, reply, length)
+		}
 	}
 }
 
@@ -80,4 +82,72 @@ func TestScriptMayBeCancelledAtAnyOfItsWaits(t *testing.T) {
 	if count := n.call("get", "k"); string(count.Bytes) != "2" {
 		t.Errorf("the count is %v", count)
 	}
+}
+
+// litteredNode has a hash most of whose fields have just expired, and a set.
+func litteredNode(t *testing.T) *node {
+	n := newNode(t, engine.Options{})
+	n.call("eval", `for i=1,3000 do redis.call('hset',KEYS[1],i,('v'):rep(i%300)) redis.call('sadd','{t}s',i%700)
+		if i%5>0 then redis.call('hpexpire',KEYS[1],1000,'fields',1,i) end end`, "1", "{t}h")
+	n.now += 2000
+	return n
+}
+
+func TestScriptPassesLapsedFieldsOnlyAFewTimes(t *testing.T) {
+	const turns = 500
+	for _, walk := range []string{"'hkeys',KEYS[1]", "'hscan',KEYS[1],0,'count',1", "'hrandfield',KEYS[1]"} {
+		n, waits := litteredNode(t), 0
+		n.slice.Time, n.betweenSlices = patience, func() { waits++ }
+		reply := n.call("eval", fmt.Sprintf("for i=1,%d do redis.call(%s) end return 1", turns, walk), "1", "{t}h")
+		if reply.Int != 1 || waits >= turns {
+			t.Errorf("with %s it waited for the disk %d times, and replied %v", walk, waits, reply)
+		}
+	}
+}
+
+func TestWalksInOneCallSeeWhatSeparateCallsDo(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	number := func(below int) string { return fmt.Sprint(random.IntN(below)) }
+	var commands [][]string
+	for range 150 {
+		hset, hdel, srem := []string{"hset", "{t}h"}, []string{"hdel", "{t}h"}, []string{"srem", "{t}s"}
+		for range 12 {
+			hset, hdel, srem = append(hset, number(9000), number(99)), append(hdel, number(3000)), append(srem, number(700))
+		}
+		commands = append(commands, hset, hdel, srem, []string{"sadd", "{t}s", number(900)},
+			[]string{"hpexpire", "{t}h", fmt.Sprint(1000 * random.IntN(2)), "fields", "2", number(3000), number(3000)},
+			[]string{"rename", "{t}h", "{t}other"}, []string{"hincrby", "{t}other", number(3000), "1"}, []string{"rename", "{t}other", "{t}h"},
+			[]string{"hgetall", "{t}h"}, []string{"hscan", "{t}h", number(1 << 32)},
+			[]string{"smembers", "{t}s"}, []string{"sscan", "{t}s", number(1 << 32)})
+	}
+	const source = `local replies={} for i,words in ipairs(cjson.decode(ARGV[1])) do
+		replies[i]=redis.sha1hex(cjson.encode(redis.pcall(unpack(words)))) end return replies`
+	run := func(n *node, commands [][]string) []resp.Value {
+		encoded, err := json.Marshal(commands)
+		n.check(err)
+		reply := n.call("eval", source, "1", "{t}h", string(encoded))
+		if len(reply.Elements) != len(commands) {
+			t.Fatal(reply)
+		}
+		return reply.Elements
+	}
+	separate := litteredNode(t)
+	for i, got := range run(litteredNode(t), commands) {
+		if want := run(separate, commands[i:i+1])[0]; got.String() != want.String() {
+			t.Fatalf("command %d, %q, has another reply", i, commands[i])
+		}
+	}
+}
+
+func TestOpenBugScriptPassesLapsedFieldsOfAHugeHashAtEachWalk(t *testing.T) {
+	const turns = 200
+	n, waits := litteredNode(t), 0
+	n.slice.Time, n.betweenSlices = patience, func() { waits++ }
+	n.call("eval", fmt.Sprintf(`for i=1,170 do redis.call('hset',KEYS[1],('n'):rep(2e5)..i,1) end
+		for i=1,%d do redis.call('hscan',KEYS[1],0,'count',1) end`, turns), "1", "{t}h")
+	var symptom error
+	if waits >= turns {
+		symptom = fmt.Errorf("%d walks waited for the disk %d times", turns, waits)
+	}
+	knownbug.Expect(t, "U22", symptom)
 }
