@@ -40,16 +40,16 @@ func TestScriptsOfOneBlockShareALimit(t *testing.T) {
 	}
 }
 
-// Each element counts as a visit as it is added, so a reply that were built whole would meet that limit first.
+// Each long value counts as visits as it is added, so a reply that were built whole would meet that limit first.
 func TestScriptsBuildNoReplyThatTheyCouldNotHold(t *testing.T) {
 	n := newBlankNode(t, engine.Options{})
 	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level4 })
-	n.call("eval", "for i=1,1000 do redis.call('rpush','k',('x'):rep(10240)) end", "1", "k")
+	n.call("eval", "for i=1,1000 do redis.call('hset','k',i,('x'):rep(10240)) end", "1", "k")
 	for i, limit := range []string{"5000 elements", "1048576 bytes"} {
 		level := clustermap.Level4 + clustermap.Level(i)
 		n.changeSettings(func(s *clustermap.Settings) { s.Level, s.CallBytes, s.CallVisits = level, 1<<20, 5000 })
-		reply := n.call("eval", "redis.call('rpush','k','y') return #redis.pcall('lrange','k',0,-1)", "1", "k")
-		if length := n.call("llen", "k").Int; !strings.Contains(string(reply.Bytes), limit) || length != 1000 {
+		reply := n.call("eval", "redis.call('hset','k','y',1) return #redis.pcall('hvals','k')", "1", "k")
+		if length := n.call("hlen", "k").Int; !strings.Contains(string(reply.Bytes), limit) || length != 1000 {
 			t.Errorf("at level %d it replied %v, and left %d elements", level, reply, length)
 		}
 	}
