@@ -1,5 +1,7 @@
 # Messages that outlive a node
 
+This is how release 0.3 did it. The IDs and repeats remain, and [message-majorities](message-majorities.md) replaces the rest.
+
 **The problem.** "At most once" let a failover drop messages, and two real libraries showed what that costs. socket.io's adapter never catches an error from `PUBLISH`, so one `UNKNOWN` ended the whole game server.
 Celery announces a result by `PUBLISH` in a block, and looks at the stored result again only after a lost connection. The gateway hides the failover, so its caller waited for ever. Each happened in the first run with a killed node.
 

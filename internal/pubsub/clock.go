@@ -44,5 +44,12 @@ func (o *offset) note(asked, hubs, answered instant) {
 // isFresh wants two readings, since the first includes the time that it took to connect.
 func (o *offset) isFresh(now instant) bool { return o.readings > 1 && now-o.readAt < staleAfter }
 
-func (o *offset) toHub(at instant) instant   { return at + o.most }
-func (o *offset) fromHub(at instant) instant { return at - o.least }
+func (o *offset) toHub(s stamp) stamp {
+	s.at, s.slack = s.at+o.most, s.slack+o.most-o.least
+	return s
+}
+
+func (o *offset) fromHub(s stamp) stamp {
+	s.at, s.slack = s.at-o.least, s.slack+o.most-o.least
+	return s
+}

@@ -20,6 +20,13 @@ type group struct {
 	coveredAt instant
 	// doubt runs while it hears only half of a set. That half may be cut off, and not know of the next set.
 	doubt *time.Timer
+	// former has the sets that have ended since some link was last proven.
+	former []formerSet
+}
+
+type formerSet struct {
+	members set
+	endedAt instant
 }
 
 // A seat is a group's place at one hub, to which all of its topics have been sent.
@@ -137,15 +144,41 @@ func (r *Relay) vacate(g *group, s *seat) {
 			}
 		}
 	}
+	for _, f := range g.former {
+		if f.endedAt > s.link.provenAt && slices.Contains(f.members, s.link.address) {
+			sets = append(sets, f.members)
+		}
+	}
 	s.view = view{}
 	r.checkCover(g, sets, s.link.provenAt)
 }
 
 func (r *Relay) takeView(from *uplink, id groupID, v view) {
 	if g := r.groups[id]; from.groups[g] && from.isLive() {
-		g.seats[from.address].view = v
+		g.replaceView(g.seats[from.address], v, r.now())
 		r.connect(g)
 		r.checkCover(g, v.sets, r.now())
+	}
+}
+
+func (g *group) replaceView(s *seat, v view, now instant) {
+	g.former = slices.DeleteFunc(g.former, func(f formerSet) bool {
+		return g.heard(f.members, func(s *seat) bool { return s.link.provenAt < f.endedAt }) == 0
+	})
+	for _, members := range s.sets {
+		if !slices.ContainsFunc(v.sets, func(other set) bool { return slices.Equal(other, members) }) {
+			g.former = append(g.former, formerSet{members, now})
+			g.prove(members)
+		}
+	}
+	s.view = v
+}
+
+func (g *group) prove(hubs set) {
+	for _, address := range hubs {
+		if s := g.seats[address]; s != nil {
+			s.link.probeSoon()
+		}
 	}
 }
 

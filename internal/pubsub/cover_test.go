@@ -21,6 +21,17 @@ func TestASubscriberThatMayHaveMissedAMessageIsEnded(t *testing.T) {
 			time.Sleep(patience / 2)
 			w.fail(none, "subscriber>a")
 		},
+		"a set comes and goes before its hub is found dead": func(w *world) {
+			w.assign("a b c", "a c", "a b c d e")
+			w.fail(dead, "subscriber>b")
+			time.Sleep(time.Second)
+			w.fail(silent, "subscriber>c")
+			w.assign("a b c", "b c", "a b c d e")
+			time.Sleep(time.Second)
+			w.assign("a d", "a d", "a b c d e")
+			time.Sleep(patience / 2)
+			w.fail(dead, "subscriber>c")
+		},
 		"the slot moves out of reach": func(w *world) {
 			w.fail(silent, "subscriber>d", "subscriber>e")
 			time.Sleep(2 * patience)
@@ -40,6 +51,20 @@ func TestASubscriberThatMayHaveMissedAMessageIsEnded(t *testing.T) {
 			byPattern.expect(ErrMayHaveMissed)
 		})
 	}
+}
+
+func TestAMessageWhoseMajorityIsSlowReachesASubscriberThatHasChangedLinks(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l := w.listen(w.relay("subscriber"), news)
+		w.fail(dead, "subscriber>a", "publisher>b", "publisher>c")
+		go w.mustPublish(w.relay("publisher"), "m", 1)
+		time.Sleep(time.Second)
+		w.fail(none, "subscriber>a")
+		time.Sleep(time.Second)
+		w.fail(dead, "subscriber>b")
+		w.fail(none, "publisher>b")
+		l.expect(nil, "m")
+	})
 }
 
 func TestASubscriberOutlastsEachHubInTurn(t *testing.T) {

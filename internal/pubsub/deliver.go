@@ -70,7 +70,7 @@ func (l *uplink) takeDelivery(kind Kind, wire []byte, patterns []resp.Value, cha
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(wire) == stampBytes {
-		c.at = l.offset.fromHub(c.at)
+		c.stamp = l.offset.fromHub(c.stamp)
 	}
 	if c.role == slotNotice {
 		topics = r.topicsOf(groupID(c.slot), allPatterns)
@@ -136,11 +136,14 @@ func (r *Relay) deliver(a *audience, c arrival) {
 		return
 	}
 	isNew, isOvertaken := r.delivered.admit(c.stamp, c.slot, a.topic)
-	if !isNew || isOvertaken && (c.role == repeat || c.role == notice) {
+	if !isNew {
 		return
 	}
+	if isOvertaken { // some hub has not sent it, most likely for want of the subscription
+		c.at, c.doubt = c.at-c.slack, 0
+	}
 	gets := func(t term) bool {
-		return c.role < notice && (t.confirmedAt <= c.at || t.askedAt <= c.at && c.role == original && !isOvertaken)
+		return c.role < notice && t.confirmedAt <= c.at || c.role == original && t.askedAt <= c.at && !isOvertaken
 	}
 	c.frame.Head = messageHead(a.topic)
 	for inbox, t := range a.terms {

@@ -12,7 +12,7 @@ func (l *Link) checkGuard(request string, topic Topic) error {
 	switch {
 	case request == askSubscribe:
 		return l.Guard(string(topic.Kind)+"subscribe", topic.Name)
-	case request == askPost, request == askPublish, request == askPublishNext:
+	case request == askPost, request == askReach, request == askTaken, request == askPublish, request == askPublishNext:
 		return l.Guard(publish, topic.Name)
 	case request == askCount:
 		return l.Guard("pubsub", prefix+"numsub")

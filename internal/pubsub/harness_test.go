@@ -157,10 +157,15 @@ type listener struct {
 	ended chan error
 }
 
-func (w *world) listen(r *Relay, topics ...Topic) listener {
-	w.Helper()
+func (w *world) newListener() listener {
 	l := listener{world: w, ended: make(chan error, 1)}
 	l.inbox = NewInbox(func() {}, func(cause error) { l.ended <- cause })
+	return l
+}
+
+func (w *world) listen(r *Relay, topics ...Topic) listener {
+	w.Helper()
+	l := w.newListener()
 	if err := r.Subscribe(w.Context(), l.inbox, topics); err != nil {
 		w.Fatal(err)
 	}

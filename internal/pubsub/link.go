@@ -114,6 +114,9 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 			return nil, errNotHere
 		}
 		return resp.AppendWireInt(dst, h.count(topic)), nil
+	case askReach:
+		_, subscribers := h.reach(topic)
+		return resp.AppendWireInt(dst, subscribers), nil
 	case askTaken:
 		source, _ := strconv.ParseUint(string(args[3]), 10, 64)
 		return resp.AppendWireInt(dst, int64(h.taken.highest(lane{source, topic.slot()}))), nil
@@ -147,7 +150,9 @@ func (l *Link) forward(tag []byte, topic Topic, payload []byte, s stamp) {
 	r, age := l.hub.own, l.hub.now()-s.at
 	message := command.Message{Channel: topic.Name, Payload: bytes.Clone(payload), Sharded: topic.Kind == Shard, ID: s.id}
 	done := func(subscribers int64, err error) { l.reply(tag, resp.AppendWireInt(tag, subscribers), err) }
-	r.locked(func() { r.post(&letter{Message: message, at: r.now() - age, role: s.role, done: done}) })
+	r.locked(func() {
+		r.post(&letter{Message: message, stamp: stamp{at: r.now() - age, slack: s.slack, role: s.role}, done: done})
+	})
 }
 
 // Serve answers a node's relay until the connection fails or ctx ends, and closes it.

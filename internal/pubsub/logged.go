@@ -35,7 +35,7 @@ func (r *Relay) postLogged(message command.Message, role role, logged, applied t
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m := loggedLetter{appliedAt: applied.Sub(r.start), letter: &letter{
-		Message: message, at: logged.Sub(r.start), role: role, isLogged: true, done: func(int64, error) { done() },
+		Message: message, stamp: stamp{at: logged.Sub(r.start), role: role}, isLogged: true, done: func(int64, error) { done() },
 	}}
 	slot := clustermap.SlotOf(m.Channel)
 	waiting, isAsking := r.undated[slot]
@@ -50,6 +50,9 @@ func (r *Relay) postLogged(message command.Message, role role, logged, applied t
 }
 
 func (r *Relay) postDated(m loggedLetter, wasSent bool) {
+	if m.role != original {
+		m.slack = repeatSlack
+	}
 	switch {
 	case wasSent:
 	case m.role == original:

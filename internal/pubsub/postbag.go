@@ -77,9 +77,9 @@ func (l *uplink) failQueued() {
 }
 
 func (l *uplink) transmit(p parcel) {
-	name, wire := askPost, stamp{p.ID, l.offset.toHub(p.at), p.doubt, p.role}.encode()
+	name, wire := askPost, l.offset.toHub(p.stamp).encode()
 	if l.isOld {
-		name, wire = askPublish, stamp{id: p.ID, at: p.at}.encodeOld(l.relay.now())
+		name, wire = askPublish, p.encodeOld(l.relay.now())
 		if p.role >= notice { // which release 0.3 would deliver as an empty message
 			name = askCount
 		}

@@ -37,19 +37,18 @@ type outbox struct {
 // A route is an outbox's dealings with one hub.
 type route struct {
 	address string
+	link    *uplink
 	// owed counts the copies that have no answer yet.
 	owed int
 	// set is the one that the hub named last.
 	set set
-	// isSpoilt says that the hub has missed a letter, or named another set, since it was sent all of them.
+	// isSpoilt says that the hub has refused a letter, or named another set, since it was sent all of them.
 	isSpoilt bool
 }
 
 type letter struct {
 	command.Message
-	at    instant
-	doubt time.Duration
-	role  role
+	stamp
 	// A logged letter is never given up, since its call has committed.
 	isLogged bool
 	postedAt instant
@@ -61,9 +60,10 @@ type letter struct {
 	// awaited has a link for each copy that has no answer yet.
 	awaited []*uplink
 	// onWire counts those of them that have left, and mayBeSent says that one was lost with its link.
-	onWire    int
-	mayBeSent bool
-	refusal   error
+	onWire     int
+	mayBeSent  bool
+	refusal    error
+	wasRenewed bool
 	// hasFailed keeps the copies that are still queued from leaving.
 	hasFailed bool
 }
@@ -72,6 +72,7 @@ type letter struct {
 type receipt struct {
 	address string
 	set     set
+	at      instant
 }
 
 func bytesOf(m command.Message) int { return 256 + len(m.Channel) + len(m.Payload) }
@@ -102,7 +103,7 @@ func (m *letter) isInDoubt() bool { return m.mayBeSent || m.onWire > 0 || len(m.
 func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.post(&letter{Message: message, at: r.now(), done: done})
+	r.post(&letter{Message: message, stamp: stamp{at: r.now()}, done: done})
 }
 
 func (r *Relay) post(m *letter) {
@@ -113,9 +114,9 @@ func (r *Relay) post(m *letter) {
 		}
 		return
 	}
-	if m.ID.Number == 0 {
+	if m.id = m.ID; m.id.Number == 0 {
 		r.lastID.Number++
-		m.ID = r.lastID
+		m.id = r.lastID
 	}
 	m.postedAt = r.now()
 	r.unsentBytes += m.bytes()
@@ -134,7 +135,7 @@ func (r *Relay) post(m *letter) {
 
 // reportLoss has the subscribers of a slot closed. It takes one letter, however many messages are lost.
 func (r *Relay) reportLoss(slot clustermap.Slot, channel string) {
-	m := &letter{Message: command.Message{Channel: channel}, at: r.now(), role: slotNotice, isLogged: true, done: func(int64, error) {}}
+	m := &letter{Message: command.Message{Channel: channel}, stamp: stamp{at: r.now(), role: slotNotice}, isLogged: true, done: func(int64, error) {}}
 	if box := r.outboxes[slot]; box != nil {
 		box.lost = m
 	} else {
@@ -163,11 +164,14 @@ func (r *Relay) addRoutes(box *outbox, hubs set) {
 	}
 }
 
+// send starts a new link with the oldest letter, so that no hub gets them out of order.
 func (r *Relay) send(box *outbox, to *route, letters ...*letter) {
 	l := r.uplinkTo(to.address)
 	if !l.isLive() {
-		to.isSpoilt = true
 		return
+	}
+	if to.link != l {
+		to.link, to.isSpoilt, letters = l, false, box.letters
 	}
 	for _, m := range letters {
 		if m.done != nil {
@@ -193,11 +197,29 @@ func (r *Relay) settle(l *uplink, p parcel, subscribers int64, named set, err er
 	} else {
 		to.set, to.isSpoilt = named, to.isSpoilt || to.set != nil && !slices.Equal(to.set, named)
 		m.receipts = slices.DeleteFunc(m.receipts, func(r receipt) bool { return r.address == to.address })
-		m.receipts, m.subscribers = append(m.receipts, receipt{to.address, named}), max(m.subscribers, subscribers)
+		m.receipts, m.subscribers = append(m.receipts, receipt{to.address, named, r.now()}), max(m.subscribers, subscribers)
 		r.addRoutes(p.box, named)
+		r.renew(p.box, m)
 	}
 	r.judge(p.box, m)
 	r.dropFinished(p.box)
+}
+
+// renew sends a letter once more to the hubs that took it well before its majority was complete.
+// In between, a subscriber may have regained those hubs and lost the last.
+func (r *Relay) renew(box *outbox, m *letter) {
+	isOld := func(c receipt) bool { return r.now()-c.at > retryPause }
+	if _, isPublished := m.isPublished(); m.wasRenewed || !isPublished {
+		return
+	}
+	if m.wasRenewed = true; slices.ContainsFunc(m.receipts, isOld) {
+		m.receipts, m.mayBeSent = slices.DeleteFunc(m.receipts, isOld), true
+		for _, to := range box.routes {
+			if !m.isTakenBy(to.address) && !slices.Contains(m.awaited, to.link) {
+				r.send(box, to, m)
+			}
+		}
+	}
 }
 
 // judge finishes a letter whose outcome is known. One that is published still waits for the prompt hubs,

@@ -87,6 +87,8 @@ const (
 	askPublish     = "pub"
 	askPublishNext = "next"
 	askCount       = "count"
+	// askReach is askCount with the subscribers of the patterns that match.
+	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
 	askTaken = "taken"
 	// askNames lists the topics whose names match a pattern, and askHubs the hubs of a topic.

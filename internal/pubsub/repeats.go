@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A relay remembers between one and two generations of messages, and of lanes.
@@ -22,14 +21,18 @@ type duplicateFilter struct {
 	seed          maphash.Seed
 	recent, older map[sighting]bool
 	// What those have forgotten is summed up by lane, and what these have forgotten is older than horizon.
-	lanes, olderLanes     map[lane]progress
+	lanes, olderLanes     map[topicLane]progress
 	horizon, lanesBeganAt instant
 }
 
-type sighting struct {
-	id    command.MessageID
+type topicLane struct {
+	lane
 	topic uint64 // a hash
-	slot  clustermap.Slot
+}
+
+type sighting struct {
+	topicLane
+	number uint64
 }
 
 // progress has the highest numbers of a lane's messages.
@@ -37,15 +40,15 @@ type progress struct{ seen, forgotten uint64 }
 
 func newDuplicateFilter() duplicateFilter {
 	return duplicateFilter{
-		seed: maphash.MakeSeed(), recent: map[sighting]bool{}, lanes: map[lane]progress{},
+		seed: maphash.MakeSeed(), recent: map[sighting]bool{}, lanes: map[topicLane]progress{},
 		horizon: math.MinInt64, lanesBeganAt: math.MinInt64,
 	}
 }
 
 // admit reports whether a message is new to a topic, and if so whether a later one of its lane has come first.
 func (f *duplicateFilter) admit(s stamp, slot clustermap.Slot, topic Topic) (isNew, isOvertaken bool) {
-	l, key := lane{s.id.Source, slot}, sighting{s.id, maphash.Comparable(f.seed, topic), slot}
-	p := f.progressOf(l)
+	l := topicLane{lane{s.id.Source, slot}, maphash.Comparable(f.seed, topic)}
+	p, key := f.progressOf(l), sighting{l, s.id.Number}
 	if f.recent[key] || f.older[key] || s.id.Number <= p.forgotten || s.at <= f.horizon {
 		return false, false
 	}
@@ -53,25 +56,23 @@ func (f *duplicateFilter) admit(s stamp, slot clustermap.Slot, topic Topic) (isN
 	return true, s.id.Number < p.seen
 }
 
-func (f *duplicateFilter) progressOf(l lane) progress {
+func (f *duplicateFilter) progressOf(l topicLane) progress {
 	if p, isRecent := f.lanes[l]; isRecent {
 		return p
 	}
 	return f.olderLanes[l]
 }
 
-// trim must be called between messages, or the first topics of one could make it a duplicate for the rest.
 func (f *duplicateFilter) trim(now instant) {
 	if len(f.recent) < messageGeneration {
 		return
 	}
 	for key := range f.older {
-		l := lane{key.id.Source, key.slot}
-		p := f.progressOf(l)
-		f.lanes[l] = progress{p.seen, max(p.forgotten, key.id.Number)}
+		p := f.progressOf(key.topicLane)
+		f.lanes[key.topicLane] = progress{p.seen, max(p.forgotten, key.number)}
 	}
 	f.recent, f.older = map[sighting]bool{}, f.recent
 	if len(f.lanes) >= laneGeneration {
-		f.lanes, f.olderLanes, f.horizon, f.lanesBeganAt = map[lane]progress{}, f.lanes, f.lanesBeganAt, now
+		f.lanes, f.olderLanes, f.horizon, f.lanesBeganAt = map[topicLane]progress{}, f.lanes, f.lanesBeganAt, now
 	}
 }

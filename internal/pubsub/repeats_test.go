@@ -38,14 +38,16 @@ func TestAMessagePassesOnceHoweverMuchIsForgotten(t *testing.T) {
 	}
 }
 
-func TestARepeatNeverFollowsALaterMessage(t *testing.T) {
+// A repeat is dated by the cluster's time, so it may seem younger than a subscription that followed it.
+func TestARepeatFollowsALaterMessageOnlyIfItIsSurelyOwed(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		r := w.relay("subscriber")
-		byChannel, byPattern := w.listen(r, news), w.listen(r, Topic{Pattern, "*"})
-		w.hubs["a"].own.PublishLogged(logged(2), time.Now(), time.Now(), func() {})
+		byChannel, byPattern, subscribedAt := w.listen(r, news), w.listen(r, Topic{Pattern, "*"}), time.Now()
+		w.hubs["a"].own.PublishLogged(logged(3), time.Now(), time.Now(), func() {})
 		time.Sleep(time.Second)
-		w.takeOver(time.Now(), 0, 1, 2, 3)
-		byChannel.expect(nil, "2", "3")
-		byPattern.expect(nil, "2", "3")
+		w.takeOver(subscribedAt.Add(repeatSlack/2), 0, 1)
+		w.takeOver(subscribedAt.Add(2*repeatSlack), 0, 2, 3, 4)
+		byChannel.expect(nil, "3", "2", "4")
+		byPattern.expect(nil, "3", "2", "4")
 	})
 }

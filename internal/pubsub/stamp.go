@@ -14,6 +14,8 @@ type stamp struct {
 	at instant
 	// doubt is how much later that may have been. A subscription from that span can neither get the message nor do without it.
 	doubt time.Duration
+	// slack is how much the conversions between clocks may have added to at.
+	slack time.Duration
 	role  role
 }
 
@@ -30,12 +32,15 @@ const (
 	slotNotice
 )
 
+// repeatSlack allows for the error of the cluster's time, by which a repeat is dated.
+const repeatSlack = 250 * time.Millisecond
+
 // A stamp of release 0.3 ends with an age in place of the time. The age is zero if no other copy exists.
-const stampBytes, oldStampBytes = 33, 24
+const stampBytes, oldStampBytes = 41, 24
 
 func (s stamp) encode() []byte {
 	wire := make([]byte, 0, stampBytes)
-	for _, word := range [...]uint64{s.id.Source, s.id.Number, uint64(s.at), uint64(s.doubt)} {
+	for _, word := range [...]uint64{s.id.Source, s.id.Number, uint64(s.at), uint64(s.doubt), uint64(s.slack)} {
 		wire = binary.LittleEndian.AppendUint64(wire, word)
 	}
 	return append(wire, byte(s.role))
@@ -53,11 +58,11 @@ func decodeStamp(wire []byte, now instant) (s stamp, ok bool) {
 	word := binary.LittleEndian.Uint64
 	s.id, s.at = command.MessageID{Source: word(wire), Number: word(wire[8:])}, instant(word(wire[16:]))
 	if len(wire) == stampBytes {
-		s.doubt, s.role = time.Duration(word(wire[24:])), role(wire[32])
+		s.doubt, s.slack, s.role = time.Duration(word(wire[24:])), time.Duration(word(wire[32:])), role(wire[40])
 		return s, s.role <= slotNotice
 	}
 	if s.at != 0 {
-		s.role = repeat
+		s.role, s.slack = repeat, repeatSlack
 	}
 	s.at = now - s.at
 	return s, true

@@ -39,7 +39,7 @@ func (s set) majority() int { return len(s)/2 + 1 }
 type view struct {
 	// hubs are those that are up. The target of a move is among them long before it is in a set.
 	hubs set
-	// sets has the slot's set or, for patterns, each set that this hub is in.
+	// sets has the slot's set or, for patterns, that of each partition of which this hub is a replica.
 	sets []set
 }
 
@@ -50,7 +50,7 @@ func viewIn(m *clustermap.Map, self clustermap.NodeID, group groupID) view {
 		return v
 	}
 	for _, p := range m.Partitions {
-		if isInSet(p, self) {
+		if _, isReplica := p.Replica(self); isReplica {
 			v.sets = append(v.sets, setIn(m, p))
 		}
 	}
