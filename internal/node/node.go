@@ -212,7 +212,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 		n.started, n.tickedAt = time.Now(), time.Now()
 		n.updatedAt.Store(new(time.Now()))
 		n.host = replica.New(replica.Config{Self: n.self, Seed: rand.Uint64(), Tuning: tuning, Ports: replica.Ports{
-			Log: n.log, Machine: n.auditor, Network: ports, Controllers: ports, Clients: ports, Copies: n.copier,
+			Log: n.log, Machine: n.auditor, Network: ports, Controllers: ports, Clients: ports, Copies: n.copier, Subscribers: n.messenger,
 		}})
 		n.host.NoteSleep(n.timeAsleep())
 		n.recallTime(note)

@@ -20,6 +20,9 @@ const purposeRelay peer.Purpose = "relay"
 // longestReplyHold bounds how long a call's reply waits for its messages. It outlasts one late hub, and is well within a plain write's deadline.
 const longestReplyHold = 750 * time.Millisecond
 
+// longestCensus bounds how long a block waits for silent hubs to count its subscribers. Its writes matter more.
+const longestCensus = time.Second
+
 // A messenger is a node's part in pub/sub. It implements pubsub.Cluster, over the peer ports.
 type messenger struct {
 	node  *Node
@@ -91,6 +94,16 @@ func (m *messenger) publish(request *call.Request, release func()) {
 		}
 	}
 	m.enqueue(publication{request.Reply.Messages, pubsub.Origin{AppliedAt: time.Now()}, m.node.started.Add(request.AdmittedAt), sent})
+}
+
+// CountSubscribers implements replica.Subscribers.
+func (m *messenger) CountSubscribers(messages []command.Message, done func([]int64)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(m.node.life, longestCensus)
+		defer cancel()
+		counts := m.relay.Reach(ctx, messages)
+		m.node.Post(func() { done(counts) })
+	}()
 }
 
 func (m *messenger) standBy(id clustermap.PartitionID, entryTime int64, messages []command.Message) {

@@ -1,12 +1,20 @@
 # Q1: a message from a block or a script is uncounted and out of order
 
-**Open.** `PUBLISH` in `MULTI` or a script only notes its message. The primary hands that to its own relay after the commit, and replies without waiting.
+**Fixed for blocks. A script's count is open.**
 
-- The reply is 0, since every replica must compute the same one, and only hubs know the subscribers.
-- A plain `PUBLISH` of the same connection takes another way, and can arrive first. Of 300 pairs at a node, 264 did in a pipeline and 54 without one. At a gateway 7 and 3 did.
+**How it showed.** `PUBLISH` in `MULTI` or a script replied 0. A plain `PUBLISH` of the same connection passed it in 264 of 300 pipelined pairs at a node. The review of c65b260 showed both again.
 
-It could also die with its primary. That part [is fixed](../message-repeats.md).
+**Cause.** Every replica must compute the same reply, and only hubs know the subscribers. The primary replied without waiting for its relay.
 
-**Options, none built.** Holding the block's reply until a hub has the message would keep later messages behind it, but a hung hub would then delay writes by seconds.
+**Fix of the order.** The reply waits until the messages are published, for 0.75 s at most. Across slots it waits likewise for the shares that may publish as they finish. A block or script waits for its connection's unanswered `PUBLISH` commands, and for blocks with one in other slots.
 
-**Test.** `TestOpenBugABlocksMessageIsUncountedAndOvertaken`.
+**Fix of the count.** From level 5 the primary asks the hubs before it logs a block, and the counts travel at the end of the entry, outside its identity. Patching the reply afterwards would have cost nothing, but a retry would have got another reply.
+
+**Cost.** Two trips to the hubs for a block that publishes. The first holds up its connection's later requests to that partition, for 1 s at most. If the hubs are silent that long, the count is that of those which answered. A script across slots replies one commit later. A pipeline that alternates `PUBLISH` with scripts, or publishes in blocks of different slots, takes a commit for each.
+
+**Open.**
+
+- A script's `PUBLISH` replies 0, since its channels are not known before it runs. It could be undone and logged again with the counts, as for a disk grant. That stops the partition and logs all writes behind it twice, at every such call, and it was not built.
+- Messages can change places in a pipeline if the first is a script's and the second is that of a script or block in another slot. Waiting there would run every pipeline of scripts one at a time. In the Go client's pipelines, a block or script can pass any earlier message that is not in its own slot's log, since a wait would hold up all callers.
+
+**Tests.** `TestMessagesOfBlocksAndScripts` and `TestOpenBugAScriptsMessageIsUncounted`.

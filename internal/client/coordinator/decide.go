@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -25,6 +26,8 @@ type decision struct {
 	setback error
 	// finishesDue counts the writers of a committed attempt that may still be locked.
 	finishesDue int
+	// withheld is the reply of a committed attempt while a writer has yet to send its messages.
+	withheld []byte
 }
 
 func (a *attempt) decide() {
@@ -111,6 +114,9 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	switch message := resp.ErrorMessage(word.Reply); {
 	case a.mayCommit && strings.HasPrefix(message, "IDEXPIRED"): // it may have committed and been forgotten
 		a.answer(Result{Err: command.Error(message), InDoubt: true})
+	case len(word.Reply) > 0 && a.finishesDue > 0 && slices.ContainsFunc(a.calls, publishesAtFinish):
+		a.withheld = word.Reply
+		a.host.After(messagePatience, a.release)
 	case len(word.Reply) > 0:
 		a.answer(Result{Reply: word.Reply})
 	case word.Outcome == twophase.Mistimed:
@@ -119,6 +125,18 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		a.retry(a.pauseUnless(a.meetLockedPivot()))
 	default:
 		a.endUncommitted()
+	}
+}
+
+// messagePatience bounds how long a reply waits for the block's messages, which the caller's next one would otherwise pass.
+const messagePatience = 750 * time.Millisecond
+
+func publishesAtFinish(c call) bool { return !c.share.isDeferred && c.MayPublish() }
+
+func (a *attempt) release() {
+	if reply := a.withheld; reply != nil {
+		a.withheld = nil
+		a.answer(Result{Reply: reply})
 	}
 }
 
@@ -178,5 +196,6 @@ func (a *attempt) takeFinish(s *share, answer twophase.Answer) {
 	}
 	if a.finishesDue--; a.finishesDue == 0 {
 		a.host.Forget(a.pivot().key, a.name)
+		a.release()
 	}
 }

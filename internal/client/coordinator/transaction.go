@@ -172,6 +172,8 @@ func (t *Transaction) Stop(cause error) {
 		t.leaveLine(riderPatience)
 	case a == nil:
 		t.answer(Result{Err: cause})
+	case a.withheld != nil:
+		a.release()
 	case a.mayCommit:
 		a.giveUp()
 	default:

@@ -106,11 +106,12 @@ func (c *Caller) encodeBlock(r *request, commands []Command) (acrossSlots []comm
 		return block, nil
 	}
 	if r.write {
-		first := &block[slices.IndexFunc(block, func(c command.Command) bool { return !isWatch(c.Spec) })]
-		if c.hasID && first.RequestID != nil {
+		first := slices.IndexFunc(block, func(c command.Command) bool { return !isWatch(c.Spec) })
+		if c.hasID && block[first].RequestID != nil {
 			return nil, errWrappedTwice
 		}
-		c.identify(r, first)
+		block = c.scopeBlock(r, block, first)
+		c.identify(r, &block[first])
 	}
 	r.appendWords("MULTI")
 	for i := range block {

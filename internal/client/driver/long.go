@@ -29,6 +29,8 @@ type LongReply struct {
 	write *storedWrite
 	// holds is the queue whose writes wait for the end of this read, or zero.
 	holds queueKey
+	// hasOpener holds until the first bytes have been handed over.
+	hasOpener bool
 	// heartbeat runs from when the caller has the reply until that ends.
 	heartbeat *time.Timer
 }
@@ -47,6 +49,9 @@ func (c Caller) InPieces() Caller {
 func (l *LongReply) Next(done func(piece []byte, more bool, err error)) {
 	l.conn.client.mu.Lock()
 	defer l.conn.client.unlock()
+	if l.hasOpener {
+		done = l.droppingOpener(done)
+	}
 	done = l.noting(done)
 	if l.write != nil {
 		done = l.resuming(done)

@@ -40,7 +40,8 @@ type request struct {
 	ownID  bool
 	dating dating
 	// scoped says that it has a request ID, whose scope is key.
-	scoped bool
+	scoped    bool
+	hasOpener bool
 
 	turn       turns.Turn
 	takesTurns bool
@@ -118,6 +119,9 @@ func (r *request) release() {
 }
 
 func (r *request) deliver() {
+	if r.hasOpener {
+		r.dropOpener()
+	}
 	if r.done == nil {
 		r.reply = r.reply.Clone()
 		r.wake <- struct{}{}

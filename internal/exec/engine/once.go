@@ -34,7 +34,7 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 		}
 		return derived
 	}
-	key := c.Commands[0].Key
+	key, _ := c.FirstKey()
 	b.requests[0] = idtable.RequestWithDigest(c.ID, digestOf(c), uint16(clustermap.SlotOf(key)), c.Identity)
 	if !c.IsBlock || level < clustermap.Level2 {
 		return b.requests[:1]
@@ -49,7 +49,8 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 // digestOf names a call's request ID within the scope of its first key.
 func digestOf(c *call.Call) idtable.Digest {
 	if c.IDDigest == (idtable.Digest{}) {
-		c.IDDigest = idtable.DigestOf(c.ID, c.Commands[0].Key)
+		key, _ := c.FirstKey()
+		c.IDDigest = idtable.DigestOf(c.ID, key)
 	}
 	return c.IDDigest
 }

@@ -34,7 +34,7 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	}
 	isCurrent := s.Round == 0
 	if earlier != nil {
-		isCurrent = s.Round > earlier.Round || bytes.Equal(x.call.Payload, earlier.Payload)
+		isCurrent = s.Round > earlier.Round || bytes.HasPrefix(earlier.Payload, x.call.WithoutCensus(x.call.Payload))
 	}
 	if !isCurrent {
 		return twophase.Ended, nil

@@ -84,7 +84,7 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 		return
 	}
 	c := &r.run
-	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, scratch: c.scratch[:0], sketches: c.sketches, increments: c.increments}
+	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, subscribers: cmd.Subscribers, scratch: c.scratch[:0], sketches: c.sketches, increments: c.increments}
 	start, exempt := len(out.Body), out.exempt
 	if writes {
 		c.built = scope.builtByWrites
@@ -130,6 +130,8 @@ type run struct {
 	sketches        *sketchMemory
 	increments      []zset.Increment
 	slab            []byte // see keep
+
+	subscribers uint32
 }
 
 func (c *run) fail(failure command.Error) {

@@ -294,6 +294,9 @@ func (op *Call) conclude() {
 		op.giveVerdict()
 	}
 	op.leaveStage()
+	if len(c.announcers) > 0 {
+		delete(c.announcers, op)
+	}
 	if c.blocker == op {
 		c.blocker = nil
 	}

@@ -83,6 +83,8 @@ type Conn struct {
 	// pushes is nil unless the client has used subscriptions.
 	pushes      *pushes
 	unpublished []publication
+	// announcers has the unanswered calls that publish: each PUBLISH, and each block with one.
+	announcers map[*Call]bool
 
 	commands uint64 // so far, which is the Number of the latest
 	latest   latestCommand

@@ -48,7 +48,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 			err = c.authorize(parsed, err)
 		}
 	}
-	if parsed.Spec != nil && c.waitsForEarlier(parsed, err) {
+	if parsed.Spec != nil && (c.waitsForEarlier(parsed, err) || c.waitsForMessages(parsed)) {
 		return false
 	}
 	if parsed.Spec != nil && parsed.Spec.Is(command.RunsScript) {

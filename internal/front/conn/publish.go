@@ -21,12 +21,16 @@ type publication struct {
 
 func (c *Conn) publish(op *Call, parsed *command.Command) {
 	message, err := command.MessageOf(parsed.Spec, parsed.Args, bytes.Clone)
+	if parsed.RequestID != nil {
+		err = command.ErrIDWithoutKey
+	}
 	if err != nil {
 		op.Refuse(err.Error())
 		return
 	}
 	op.Slot, op.publishes = clustermap.SlotOf(message.Channel), true
 	op.holdRequest(len(message.Channel) + 2*len(message.Payload))
+	op.noteAnnouncer()
 	followsNothing := op.Since == op.Number && c.order.tagged
 	if followsNothing || len(c.unpublished) == 0 && c.started.first == nil {
 		publication{op, message}.send()
@@ -34,6 +38,42 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 	}
 	c.unpublished = append(c.unpublished, publication{op, message})
 	c.touch()
+}
+
+// noteAnnouncer leaves out a connection that many callers share, since all of them would wait.
+func (op *Call) noteAnnouncer() {
+	c := op.conn
+	if c.order.tagged {
+		return
+	}
+	if c.announcers == nil {
+		c.announcers = map[*Call]bool{}
+	}
+	c.announcers[op] = true
+}
+
+// waitsForMessages holds back a block or script whose messages could pass earlier ones. Those of one slot's log keep their order by themselves.
+func (c *Conn) waitsForMessages(parsed *command.Command) bool {
+	if len(c.announcers) == 0 {
+		return false
+	}
+	key, mayPublish := parsed.Key, parsed.IsWritingScript()
+	if transaction := &c.session.Transaction; transaction.Open() {
+		key, _ = transaction.Block().Key()
+		_, mayPublish = transaction.Block().Publishes()
+		mayPublish = mayPublish && parsed.Spec.Is(command.RunsBlock)
+	}
+	if !mayPublish {
+		return false
+	}
+	slot := clustermap.SlotOf(key)
+	for earlier := range c.announcers {
+		if earlier.publishes || earlier.Slot != slot {
+			earlier.HoldBackLaterCommands()
+			return true
+		}
+	}
+	return false
 }
 
 // sendPublications sends the messages that have no more writes to wait for.

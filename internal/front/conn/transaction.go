@@ -75,6 +75,9 @@ func (c *Conn) exec(op *Call) {
 	if c.order.inRuns && c.order.since == 0 {
 		c.order.since = c.blockStart.number // by which the rest of its run names it
 	}
+	if publishes, _ := block.Publishes(); publishes {
+		op.noteAnnouncer()
+	}
 	key, _ := block.Key()
 	op.enterStage(block.Staging(), key)
 	if doubt := c.session.Doubt(); doubt != nil {

@@ -48,6 +48,9 @@ func (t *Transaction) MaySpanSlots() bool { return t.maySpanSlots }
 // SpansSlots reports whether the keys so far lie in more than one slot.
 func (t *Transaction) SpansSlots() bool { return t.block != nil && t.block.SpansSlots() }
 
+// Block returns what has been watched and queued so far.
+func (t *Transaction) Block() *command.Block { return t.ensureBlock() }
+
 // Open reports whether MULTI has been given, and neither EXEC nor DISCARD since.
 func (t *Transaction) Open() bool { return t.open }
 
@@ -175,6 +178,9 @@ func (t *Transaction) Exec() (*command.Block, error) {
 		return nil, cmp.Or(t.revoked, ErrAborted)
 	}
 	defer t.endBlock()
+	if err := t.ensureBlock().Check(); err != nil {
+		return nil, err
+	}
 	t.session.refused.database = t.session.refused.database && !t.selects
 	for label, text := range t.labels {
 		t.session.relabel(label, text)

@@ -54,6 +54,8 @@ type Request struct {
 	Waited time.Duration
 	// AdmittedAt is when the core took it, counted from the node's start.
 	AdmittedAt time.Duration
+	// Census is set once the primary has begun to count the subscribers of a block's messages.
+	Census *Census
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.
@@ -75,6 +77,9 @@ type Request struct {
 	// MovedTo is set when Outcome is Moved.
 	MovedTo clustermap.NodeID
 }
+
+// A Census has nil Counts until it has been taken. It is apart from the Request, which may have been reused by then.
+type Census struct{ Counts []int64 }
 
 // Outcome says how a request ended.
 type Outcome uint8

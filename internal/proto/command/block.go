@@ -21,20 +21,21 @@ type Block struct {
 	// Wording is set by a connection that needs the block's Guard, or has one for it.
 	Wording Wording
 
-	spans     bool
-	key       []byte
-	hasKey    bool
-	requestID []byte
-	flags     payloadFlags
-	watches   []byte
-	body      []byte
-	count     int
-	decoded   int
-	taking    Taking
-	staging   Staging
-	// hasRange says that a command is marked ReturnsRange, and startsKeyless that the first has no key, and so no request ID.
-	hasRange, startsKeyless bool
-	updates                 bool
+	spans                 bool
+	key                   []byte
+	hasKey                bool
+	requestID             []byte
+	flags                 payloadFlags
+	watches               []byte
+	body                  []byte
+	count                 int
+	decoded               int
+	taking                Taking
+	staging               Staging
+	publishes, mayPublish bool
+	// hasRange says that a command is marked ReturnsRange, and namesKey that one has a key, which a request ID needs.
+	hasRange, namesKey bool
+	updates            bool
 }
 
 // Watch makes the block do nothing, and reply nil, if key has changed since
@@ -71,7 +72,8 @@ func (b *Block) Add(c Command) error {
 	b.count++
 	b.spans = b.spans || b.MaySpanSlots && c.SpansSlots()
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
-	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
+	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes), b.mayPublish || c.MayPublish()
+	b.namesKey = b.namesKey || c.HasKey
 	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
 	b.taking.Add(&c)
 	b.staging.Add(&c)
@@ -97,6 +99,14 @@ func (b *Block) admit(key []byte, hasKey bool, size int) error {
 	return nil
 }
 
+// Check refuses a whole block for what no one command can show.
+func (b *Block) Check() error {
+	if len(b.requestID) > 0 && !b.namesKey {
+		return ErrIDWithoutKey
+	}
+	return nil
+}
+
 // Key returns a key that routes the block. A block without one touches no data,
 // and any partition can answer it.
 func (b *Block) Key() (key []byte, ok bool) { return b.key, b.hasKey }
@@ -114,6 +124,9 @@ func (b *Block) DecodedBytes() int { return b.decoded }
 // Writes reports whether the block must go through the log.
 func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 
+// Publishes reports whether the block does so by a command of its own, and whether it may, counting its scripts.
+func (b *Block) Publishes() (does, may bool) { return b.publishes, b.mayPublish }
+
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
 
@@ -130,7 +143,7 @@ func (b *Block) Updates() bool { return b.updates }
 func (b *Block) Staging() Staging { return b.staging }
 
 // MayBreakOff reports whether the block's reply may be streamed, with no stored copy to go on from, even through the gateway.
-func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || b.startsKeyless) }
+func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || !b.namesKey) }
 
 // HasRequestID reports whether the block is under ONCE.
 func (b *Block) HasRequestID() bool { return len(b.requestID) > 0 }

@@ -17,6 +17,8 @@ func (c *Call) TooNewFor(level clustermap.Level) Error {
 		newest = "'" + c.Commands[i].Spec.Name + "'"
 	} else if c.StepHeader != nil {
 		newest = "a block across slots"
+	} else if c.RequestID != nil && !c.Commands[0].HasKey {
+		newest = "ONCE around '" + c.Commands[0].Spec.Name + "'"
 	}
 	return tooNew(newest, c.Level, level)
 }

@@ -8,6 +8,9 @@ const MaxChannelBytes = 4096
 // ErrChannelTooLong refuses a name beyond that.
 const ErrChannelTooLong Error = "ERR a channel or a pattern may have 4096 bytes at most"
 
+// ErrIDWithoutKey refuses a message under ONCE, unless it leads a block that has a key to remember the ID by.
+const ErrIDWithoutKey Error = "ERR ONCE needs a command that acts on a key, or a block that has one"
+
 // A Message is what is published.
 type Message struct {
 	Channel string
@@ -26,6 +29,9 @@ func LoggedMessageID(partition clustermap.PartitionID, at clustermap.Position, i
 }
 
 var shardedPublishSpec = byName["spublish"]
+
+// MayPublish reports whether the command publishes, or runs a script that could.
+func (c *Command) MayPublish() bool { return c.Spec.Is(Publishes) || c.IsWritingScript() }
 
 // MessageOf returns a copy of what a command that is marked Publishes sends. clone copies the payload, which may be long.
 func MessageOf(spec *Spec, args [][]byte, clone func([]byte) []byte) (Message, error) {

@@ -40,6 +40,8 @@ type Command struct {
 	HasVersion bool
 	// Strict says that an error of the command undoes its whole call.
 	Strict bool
+	// Subscribers is the reply of a logged command that publishes.
+	Subscribers uint32
 
 	keys keyPlaces
 }
@@ -119,7 +121,8 @@ func (c *Command) unwrap(args [][]byte) error {
 		case !c.Spec.AcceptsCount(len(args)):
 			return WrongArity(c.Spec.Name)
 		case !c.Spec.Is(Wrapper):
-			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep) {
+			mayLeadBlock := c.Spec.Is(Publishes) && !c.HasVersion && !c.Strict
+			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep) && !mayLeadBlock {
 				return c.cannotWrap()
 			}
 			return nil

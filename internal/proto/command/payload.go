@@ -14,7 +14,7 @@ import (
 // Numbers are varints, and "bytes" is a length followed by that many bytes.
 //
 //	payload  | version (1) | flags (1) | take: bytes, if flagged | request ID: bytes, if flagged |
-//	         | step header: bytes, if flagged | command or block |
+//	         | step header: bytes, if flagged | command or block | census, if any |
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
 //	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
@@ -115,7 +115,7 @@ type Watch struct {
 // Call is a decoded payload. Decoding into the same Call again reuses its
 // memory, so the steady state allocates nothing.
 type Call struct {
-	// RequestID covers the whole call, and is scoped to the first command's key. It may be nil.
+	// RequestID covers the whole call, and is scoped to FirstKey. It may be nil.
 	RequestID []byte
 	// IsBlock tells a MULTI block, whose reply is an array, from a lone command.
 	IsBlock bool
@@ -143,10 +143,22 @@ type Call struct {
 	// identity is the memory of an Identity that is no part of the payload, as that of a call which runsScripts is not.
 	identity    []byte
 	runsScripts bool
+	publishes   bool
+	censusBytes int
 }
 
 // ArgumentCount counts the arguments of all commands, with their names.
 func (c *Call) ArgumentCount() int { return len(c.args) }
+
+// FirstKey returns the first key of the first command that has one.
+func (c *Call) FirstKey() (key []byte, found bool) {
+	for i := range c.Commands {
+		if c.Commands[i].HasKey {
+			return c.Commands[i].Key, true
+		}
+	}
+	return nil, false
+}
 
 // HasEffect reports whether one of the commands may have one.
 func (c *Call) HasEffect() bool {
@@ -187,7 +199,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
-	c.runsScripts, c.Take = false, nil
+	c.runsScripts, c.Take, c.publishes, c.censusBytes = false, nil, false, 0
 	if flags&flagTake != 0 {
 		name := wire.NewReader(payload[2:])
 		c.Take = name.Bytes()
@@ -214,9 +226,17 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 			return ErrLongPayload
 		}
 	}
-	lacksScope := c.RequestID != nil && c.StepHeader == nil && (len(c.Commands) == 0 || !c.Commands[0].HasKey)
-	if in.Err() != nil || in.Len() > 0 || lacksScope {
+	if c.publishes && in.Err() == nil && in.Len() > 0 {
+		c.decodeCensus(&in)
+	}
+	if in.Err() != nil || in.Len() > 0 {
 		return ErrBadPayload
+	}
+	if c.RequestID != nil && c.StepHeader == nil && (len(c.Commands) == 0 || !c.Commands[0].HasKey) {
+		if _, hasScope := c.FirstKey(); !hasScope {
+			return ErrBadPayload
+		}
+		c.Level = max(c.Level, clustermap.Level5)
 	}
 	if c.runsScripts && c.RequestID != nil {
 		c.identifyByDigests()
@@ -310,6 +330,7 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	next.findKeys()
 	c.Level = max(c.Level, next.Spec.Level)
 	c.runsScripts = c.runsScripts || next.Spec.Is(RunsScript)
+	c.publishes = c.publishes || next.Spec.Is(Publishes)
 	if next.Strict {
 		c.Level = max(c.Level, strictSpec.Level)
 	}

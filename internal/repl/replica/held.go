@@ -235,6 +235,9 @@ func (a *admission) giveTurn(list *queue[*flow]) (more bool) {
 func (a *admission) prepareAhead(f *flow) {
 	r := a.replica
 	requests := f.requests.items()
+	if end := min(len(requests), prepareAhead); requests[0].Census != nil {
+		a.countAhead(requests[min(f.prepared, end):end])
+	}
 	for f.prepared = max(f.prepared, 1); f.prepared < min(len(requests), prepareAhead); f.prepared++ {
 		if !r.host.Machine.LoadAhead(call.Upcoming{Partition: r.id, Payload: requests[f.prepared].Payload}) {
 			return

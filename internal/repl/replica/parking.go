@@ -53,11 +53,15 @@ func (a *admission) startPoll(p pending) (handled bool) {
 
 func mayWait(request *call.Request) bool { return request.Wait != nil && !request.Wait.Ended.Load() }
 
-// payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing, and whether a take is provisional.
+// payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing, whether a take
+// is provisional, and how many subscribers a block's messages have.
 func payloadToLog(request *call.Request) []byte {
 	payload := request.Payload
 	if mayWait(request) || request.Wait != nil && request.Wait.Mode == call.WaitOneRound {
 		payload = command.AllowWait(payload)
+	}
+	if request.Census != nil {
+		payload = command.WithCensus(payload, request.Census.Counts)
 	}
 	if request.Take != nil {
 		payload = command.NameTake(payload, request.Take)

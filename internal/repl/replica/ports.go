@@ -3,6 +3,7 @@ package replica
 import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -17,6 +18,13 @@ type Ports struct {
 	Controllers Controllers
 	Clients     Clients
 	Copies      Copies
+	Subscribers Subscribers
+}
+
+// Subscribers is what the replicas need of pub/sub.
+type Subscribers interface {
+	// CountSubscribers calls done in a later turn, with how many each message would reach.
+	CountSubscribers(messages []command.Message, done func(counts []int64))
 }
 
 // Log is the node's durable log, shared by its partitions. Changes take effect in

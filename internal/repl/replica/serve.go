@@ -124,7 +124,8 @@ func (a *admission) dispatch(p pending) obstacle {
 		return noTurn
 	case !p.HasReplyMemory(a.retry):
 		return noReplyMemory
-	case !h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p):
+	case p.Census != nil && p.Census.Counts == nil,
+		!h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p) || a.awaitsCensus(p.Request, p.Call):
 		return notLoaded
 	case p.Call.Level > r.lead.settings.Level:
 		a.refuseTooNew(p)

@@ -1,7 +1,6 @@
 package queues
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -26,20 +25,12 @@ func withoutCommits(cluster *testcluster.Cluster, primary *testcluster.Process, 
 // sendingTime is usually enough for an entry to reach the backups' sockets. If not, the bug does not show.
 const sendingTime = 100 * time.Millisecond
 
-func TestOpenBugABlocksMessageIsUncountedAndOvertaken(t *testing.T) {
+func TestOpenBugAScriptsMessageIsUncounted(t *testing.T) {
 	primary := startCluster(t).Primary("q")
-	subscriber, publisher := connect(t, primary).send("SUBSCRIBE news").expect("*"), connect(t, primary)
-	var uncounted, overtaken error
-	for range 20 {
-		publisher.send("MULTI", "SET q 1", "PUBLISH news first", "EXEC", "PUBLISH news second").expect("+OK", "+QUEUED", "+QUEUED")
-		if got := publisher.read(); got != "*[+OK :1]" {
-			uncounted = fmt.Errorf("with one subscriber, EXEC gave %s", got)
-		}
-		if publisher.expect(":1"); subscriber.read() == message("news", "second") {
-			overtaken = errors.New("the second message came first")
-		}
-		subscriber.expect(`*["message"`)
+	connect(t, primary).send("SUBSCRIBE news").expect("*")
+	var uncounted error
+	if got := connect(t, primary).send("EVAL return(redis.call('publish','news','m')) 1 q").read(); got != ":1" {
+		uncounted = fmt.Errorf("with one subscriber, the script got %s", got)
 	}
 	knownbug.Expect(t, "Q1", uncounted)
-	knownbug.ExpectSometimes(t, "Q1", overtaken)
 }

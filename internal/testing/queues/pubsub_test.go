@@ -69,7 +69,7 @@ func TestPubSub(t *testing.T) {
 	check("a block or a script publishes once, and only if it commits", func(_ *testing.T, open func() *plain) {
 		subscriber, incr := open().send("SUBSCRIBE news").expect("*"), once("INCR q")
 		for range 2 {
-			open().send("MULTI", incr, "PUBLISH news block", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "*[:1 :0]")
+			open().send("MULTI", incr, "PUBLISH news block", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "*[:1 :1]")
 		}
 		open().send("MULTI", "INCR q", "PUBLISH news undone", "STRICT LPOP q", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-WRONGTYPE")
 		open().send("EVAL redis.call('publish','news','script') 1 q").expect("_")
@@ -89,7 +89,7 @@ func TestPubSub(t *testing.T) {
 	t.Run("a block across slots publishes once", func(t *testing.T) {
 		subscriber, p := connect(t, cluster.Nodes[0]).send("SUBSCRIBE wins").expect("*"), connect(t, cluster.Gateway)
 		for _, text := range []string{"first", "second"} {
-			p.send("MULTI", "PUBLISH wins "+text, "INCR a", "INCR b", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*[:0")
+			p.send("MULTI", "PUBLISH wins "+text, "INCR a", "INCR b", "EXEC").expect("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*[:1")
 			subscriber.expect(message("wins", text))
 		}
 	})
