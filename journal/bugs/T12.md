@@ -10,4 +10,4 @@
 
 **Cost.** Deletions among the unread entries start the key again, and fail the export the fifth time. `--jsonl` would not notice a stream that is replaced between two pages by one with the same last entry and as many entries left. `--to` does, by its version.
 
-**Tests.** `TestExportOfAStreamThatNoReplyHolds`.
+**Tests.** `TestExportOfAStreamThatNoReplyHolds`. It forces the refusal, as does its twin for hashes. Both first passed with a real 40 MB, which was too slow on a crowded machine.

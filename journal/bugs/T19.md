@@ -10,4 +10,4 @@
 
 **Cost.** None. Below level 5 the refusal stays.
 
-**Tests.** `TestFullBoardIsRestoredAsAChosenKey`.
+**Tests.** `TestRestoredBoardMayBeAsLargeAsClientsMadeIt`. My first test restored 64 MB on real processes, and ran out of time on a crowded machine.

@@ -183,21 +183,6 @@ func overwriteExpiringKeys(t *testing.T, c *client.Client) (live []sample.Key) {
 	return append(live[1:], sample.Key{Name: "mixed", Type: "hash", Items: []string{"lasting", "1"}})
 }
 
-func TestFullBoardIsRestoredAsAChosenKey(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=160MiB"}})
-	c := sample.Connect(t, cluster)
-	members, dir := fillBoard(t, c), takeBackup(t, cluster)
-	sample.Do(t, c, "DEL", "board")
-	cluster.MustRun("restore", dir, "--match", "board", "--yes")
-	if restored := integer(t, c, "ZCARD", "board"); restored != members {
-		t.Errorf("%d of %d members were restored", restored, members)
-	}
-	if _, err := c.Do(t.Context(), "ZADD", "board", 1, "one more"); !errors.Is(err, client.ErrOutOfMemory) {
-		t.Errorf("a client's write to the full board got %v", err)
-	}
-}
-
 func TestChosenHashNeverLosesAFieldInSilence(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})

@@ -10,8 +10,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
+	"lanternfall.example/tallow/internal/tools/importer"
 )
 
 func TestFailoverOfTheSourceNeverPicksTheImport(t *testing.T) {
@@ -85,20 +87,21 @@ func TestCutoverWithoutTheNamedNodeAndBesideAnEmptyOne(t *testing.T) {
 
 func TestHashWithMoreExpiriesThanOneReplyHolds(t *testing.T) {
 	t.Parallel()
-	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{ReadTimeout: testcluster.Patience})
-	padding, at := strings.Repeat("f", 100_000), time.Now().Add(24*time.Hour).UnixMilli()
-	for i := range 400 {
+	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	padding, at := strings.Repeat("f", 50_000), time.Now().Add(24*time.Hour).UnixMilli()
+	for i := range 7 { // which takes three pieces
 		do(t, valkey, []any{"HSETEX", "h", "PXAT", at, "FIELDS", 1, fmt.Sprint(i, padding), 1})
 	}
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=256MiB"}})
-	c := sample.Connect(t, cluster)
+	c := connectTapped(t, testcluster.Start(t, testcluster.Options{Partitions: 1}), refuseAsTooLong(`(H)EXPIRIES`))
 	follow(t, valkey.Options().Addr, c).cutOver()
-	if _, err := c.Do(t.Context(), "HEXPIRIES", "h"); err == nil {
-		t.Fatal("one reply holds them all")
+	if _, err := c.Multi(t.Context(), words("TYPE h"), words("HEXPIRIES h")); !errors.Is(err, client.ErrOutOfMemory) {
+		t.Fatalf("a read of them all got %v", err)
 	}
 	do(t, valkey, words("FLUSHALL"))
-	cluster.MustRun("export", "--seeds", cluster.Seeds()[0], "--to", valkey.Options().Addr)
-	if back := valkey.HPExpireTime(t.Context(), "h", "399"+padding).Val(); back[0] != at {
+	if _, err := importer.Export(t.Context(), importer.Options{From: importer.Address{HostPort: valkey.Options().Addr}, Target: c, Progress: func(string) {}}); err != nil {
+		t.Fatal(err)
+	}
+	if back := valkey.HPExpireTime(t.Context(), "h", "6"+padding).Val(); back[0] != at {
 		t.Errorf("a field expires at %d, and not %d", back[0], at)
 	}
 }

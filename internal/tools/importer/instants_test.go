@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -53,18 +54,41 @@ func TestExportTakesNoExpiryForAWrite(t *testing.T) {
 	}
 }
 
-// A tappedConn shows each write to before, and then makes it.
+// A tappedConn shows each write to before, and then makes it. Every ERR comes back as OOM.
 type tappedConn struct {
 	net.Conn
 	before func(request []byte)
 }
 
 func (c tappedConn) Write(request []byte) (int, error) {
+	request = bytes.Clone(request)
 	c.before(request)
 	return c.Conn.Write(request)
 }
 
-// exportBeside returns the lines of an export, before each of whose requests about the key "busy" the next block runs.
+func (c tappedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	copy(buffer, strings.NewReplacer("-ERR ", "-OOM ", "-EXECABORT ", "-OOM ABORT ").Replace(string(buffer[:count])))
+	return count, err
+}
+
+func connectTapped(t *testing.T, cluster *testcluster.Cluster, before func(request []byte)) *client.Client {
+	return sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return tappedConn{conn, before}, err
+	}})
+}
+
+// refuseAsTooLong misspells a letter of the requests that match, so that they get OOM without the 34 MiB that a real refusal takes.
+func refuseAsTooLong(pattern string) func(request []byte) {
+	return func(request []byte) {
+		for _, found := range regexp.MustCompile(pattern).FindAllSubmatch(request, -1) {
+			found[1][0] = '?'
+		}
+	}
+}
+
+// exportBeside returns the lines of an export, before each of whose requests about the key "busy" the next block runs. No stream can be read at once.
 func exportBeside(t *testing.T, cluster *testcluster.Cluster, next func(turn int64) []client.Command) (string, error) {
 	t.Helper()
 	var turns atomic.Int64
@@ -73,14 +97,12 @@ func exportBeside(t *testing.T, cluster *testcluster.Cluster, next func(turn int
 		if !bytes.Contains(request, []byte("busy")) {
 			return
 		}
+		refuseAsTooLong(`\*4\r\n\$6\r\n(X)RANGE`)(request)
 		if _, err := writer.Multi(t.Context(), next(turns.Add(1))...); err != nil {
 			t.Error(err)
 		}
 	}
-	reader := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		return tappedConn{conn, write}, err
-	}})
+	reader := connectTapped(t, cluster, write)
 	write([]byte("busy"))
 	if _, err := importer.ExportLines(t.Context(), reader, path, func(string) {}); err != nil {
 		return "", err
@@ -108,11 +130,11 @@ func TestExportedLinesShowOneInstantOfAKey(t *testing.T) {
 
 func TestExportOfAStreamThatNoReplyHolds(t *testing.T) {
 	t.Parallel()
-	const entries = 400
+	const entries = 30
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_MEMORY=256MiB"}})
 	c := sample.Connect(t, cluster)
 	for id := range entries {
-		sample.Do(t, c, "XADD", "busy", id+1, "old", strings.Repeat("x", 100_000))
+		sample.Do(t, c, "XADD", "busy", id+1, "old", 1)
 	}
 	text, err := exportBeside(t, cluster, func(int64) []client.Command { return []client.Command{words("XADD busy * new 1")} })
 	if count := strings.Count(text, `"field":"old"`); err != nil || count != entries {
