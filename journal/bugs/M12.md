@@ -8,6 +8,8 @@ Found by the review of c65b260.
 
 **Fix.** For 600 ms after a change of primary or an outage, the primary only gathers blocking pops, and then serves them by age (`replica/gathering.go`). No message can say that all have come, since nobody knows how many gateways have waiters. A pop that cannot wait has the gathered ones go first. And `allot` shares out all the keys of a block together, the longest waiter choosing first.
 
+Waiters were still passed after long outages. An age stood still while its round lay in a paused node's socket, or was held there, so a later round now names the cluster's time at which its wait began. A waiter also goes straight back to a node that had held it, and a primary gathers after a pause of its own.
+
 **Cost.** Jobs reach waiters up to 600 ms later after a failover or a move. A waiter that takes longer than that to return, as over a link that is still cut, can be passed.
 
 **Tests.** `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".

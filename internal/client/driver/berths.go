@@ -73,3 +73,12 @@ func (c *Client) questionForLookout(address string, _ bool) []byte {
 	delete(c.lookouts, address)
 	return nil
 }
+
+// sharedOffset returns the cluster's time at the instant zero. Siblings share one estimate, so that their waiters' times compare exactly.
+func (c *Client) sharedOffset() time.Duration {
+	shared, own := &c.identity.waitersOffset, c.clock.offset.Load()
+	if drift := shared.Load() - own; max(drift, -drift) > dateTolerance {
+		shared.Store(own)
+	}
+	return time.Duration(shared.Load()) * time.Millisecond
+}

@@ -20,7 +20,8 @@ var errSeedsDisagree = errors.New("the seeds belong to different clusters")
 
 // An identity is the cluster of a client and its siblings, which is set once, and the newest routes that any of them has.
 type identity struct {
-	crossings coordinator.Crossings
+	waitersOffset atomic.Int64 // see sharedOffset
+	crossings     coordinator.Crossings
 
 	cluster atomic.Uint64
 	routes  atomic.Pointer[clustermap.Routes]

@@ -13,6 +13,9 @@ import (
 // roundsPerRetention keeps the ID of a request that waits young enough to be looked up after another round and an outage.
 const roundsPerRetention = 4
 
+// longestAge tells the age of a wait from a Unix time.
+const longestAge = 20 * 365 * 24 * time.Hour
+
 // runBlocking runs a plain client's blocking command. One with a bad timeout gets its error from the partition.
 func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	timeout, _ := parsed.Timeout()
@@ -29,6 +32,7 @@ func (h *handler) park(op *conn.Call, parsed *command.Command, wait *call.Wait, 
 }
 
 // parkForRound answers "TALLOW PARK POP|PEEK age limit command...", whose times are in microseconds.
+// In place of the age it may have the cluster's time at which the wait began, which no delay on the way can falsify.
 func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
 	mode := call.WaitMode(args[0])
 	age, ageErr := strconv.ParseUint(string(args[1]), 10, 52)
@@ -42,6 +46,10 @@ func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
 		op.Refuse("ERR TALLOW PARK needs POP or PEEK, two times and a blocking command")
 	default:
 		round := min(time.Duration(limit)*time.Microsecond, h.server.currentMap().IDRetention/roundsPerRetention)
-		h.park(op, &parsed, &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond}, round)
+		wait := &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond}
+		if wait.Age > longestAge {
+			wait.Age, wait.Since = 0, wait.Age
+		}
+		h.park(op, &parsed, wait, round)
 	}
 }

@@ -11,6 +11,10 @@ type Wait struct {
 	Mode WaitMode
 	// Age is how long its caller has waited already, which gives it its place in line.
 	Age time.Duration
+	// Since, if set, replaces Age. It is the cluster's time at which the wait began, from the Unix epoch.
+	Since time.Duration
+	// Began is that moment on the core's clock. The core sets it when the request arrives.
+	Began time.Duration
 	// Ended may be set at any time. Whoever sets it must then have Review called on the core.
 	Ended atomic.Bool
 	// Waiter belongs to the core. It is set from when the request first waits until it is finished.

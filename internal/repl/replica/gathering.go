@@ -17,7 +17,7 @@ const gatheringTime = 600 * time.Millisecond
 // desertingPause is a pause of this process after which gateways may have taken their waiters away.
 const desertingPause = time.Second
 
-// returningAge tells a waiter that has lost a round. A first round has no age, or in release 0.3 a small one.
+// returningAge tells a later round of a client of release 0.3 from its first.
 const returningAge = 50 * time.Millisecond
 
 // hasJustTakenOver reports whether the replica has served for less than some time, since a change of primary, an outage or a pause.
@@ -44,7 +44,18 @@ func (a *admission) mustGather(request *call.Request, mayFindSome bool) bool {
 
 func isReturning(request *call.Request) bool {
 	wait := request.Wait
-	return wait.Waiter == nil && wait.Mode == call.WaitOneRound && wait.Age >= returningAge
+	return wait.Waiter == nil && wait.Mode == call.WaitOneRound && (wait.Since != 0 || wait.Age >= returningAge)
+}
+
+// beginningOf converts every wait by the same offset, unless the cluster's time has moved, so that their order is exact.
+func (h *Host) beginningOf(wait *call.Wait) time.Duration {
+	if wait.Since == 0 {
+		return h.now - wait.Age
+	}
+	if offset := time.Duration(h.Now())*time.Millisecond - h.now; (offset - h.waitersOffset).Abs() > time.Second {
+		h.waitersOffset = offset
+	}
+	return min(wait.Since-h.waitersOffset, h.now)
 }
 
 // summonGathered precedes a write that is not gathered itself, and may remove elements. Those who have come for them already go first.

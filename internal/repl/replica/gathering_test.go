@@ -91,6 +91,10 @@ func (p fillingPrimary) EmptyReply(clustermap.PartitionID, *call.Call, int64) []
 	return roundOver
 }
 
+func (fillingPrimary) Stock(clustermap.PartitionID, []byte) call.Stock {
+	return call.Stock{Type: "list", Elements: 1}
+}
+
 func TestGatheredPeekerIsToldOfAPushThatOutlastsTheGathering(t *testing.T) {
 	p := fillingPrimary{newSuccessor()}
 	p.r.host.Machine = p
@@ -102,4 +106,26 @@ func TestGatheredPeekerIsToldOfAPushThatOutlastsTheGathering(t *testing.T) {
 	a.waiters.noteChange([]byte("q"))
 	a.serveWaiters()
 	p.expectEnded(t, peeker)
+}
+
+func TestWaiterKeepsItsAgeWhileItIsHeld(t *testing.T) {
+	p := newSuccessor()
+	p.backup.counts = false
+	old := p.pop("BLPOP q 0", &call.Wait{Age: time.Second})
+	p.r.host.now += gatheringTime / 2
+	young := p.pop("BLPOP q 0", &call.Wait{Age: time.Second + gatheringTime/4})
+	p.backup.counts = true
+	p.expectEnded(t)
+	p.r.host.now += gatheringTime
+	p.r.admission.tickWaiters()
+	p.expectEnded(t, old, young)
+}
+
+func TestWaiterThatNamesItsBeginningKeepsItsPlaceHoweverLateItComes(t *testing.T) {
+	p := newSuccessor()
+	p.r.host.waitersOffset = time.Second / 2
+	young, old := p.pop("BLPOP q 0", &call.Wait{Since: 2}), p.pop("BLPOP q 0", &call.Wait{Since: 1})
+	p.r.host.now += gatheringTime
+	p.r.admission.tickWaiters()
+	p.expectEnded(t, old, young)
 }

@@ -73,6 +73,8 @@ type Host struct {
 	pressure   overload.Gauge
 	spareFlows queue[*flow]
 	tickets    uint64 // numbers requests in order of arrival
+	// waitersOffset is the cluster's time less the Host's.
+	waitersOffset time.Duration
 	// resumedAt is when the latest desertingPause ended, or zero.
 	resumedAt     time.Duration
 	streamEnds    streamEnds

@@ -109,7 +109,7 @@ func (a *admission) addWaiter(request *call.Request) *waiter {
 	cmd := &c.Commands[0]
 	h.tickets++
 	w := &waiter{
-		Request: request, admission: a, since: h.now - request.Wait.Age, ticket: h.tickets,
+		Request: request, admission: a, since: request.Wait.Began, ticket: h.tickets,
 		sourceType: cmd.SourceType(), requestID: string(c.RequestID),
 	}
 	a.waiters.add(w, cmd)

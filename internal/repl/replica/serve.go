@@ -61,6 +61,9 @@ func (h *Host) Submit(request *call.Request) {
 		unorder(request, h.tickets)
 	}
 	p := pending{Request: request, ticket: h.tickets, arrived: h.now}
+	if request.Wait != nil {
+		request.Wait.Began = h.beginningOf(request.Wait)
+	}
 	if request.AsksIndex {
 		r.awaitIndex(p)
 		return

@@ -71,7 +71,7 @@ func (a *admission) pinToStreamEnds(p *pending) {
 	if len(ends) == 0 || p.Write || h.callOf(p.Request).Decode() != nil {
 		return
 	}
-	cmd, began := &p.Call.Commands[0], p.arrived-p.Wait.Age
+	cmd, began := &p.Call.Commands[0], p.Wait.Began
 	if !slices.ContainsFunc(cmd.StreamIDs(), command.IsFromNow) {
 		return
 	}

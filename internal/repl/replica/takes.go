@@ -114,10 +114,7 @@ func (a *admission) rankOfLocked() func(*flow) int64 {
 		case p.Wait == nil:
 			return int64(p.arrived)
 		}
-		if w, isListed := p.Wait.Waiter.(*waiter); isListed {
-			return int64(w.since)
-		}
-		return int64(p.arrived - p.Wait.Age)
+		return int64(p.Wait.Began)
 	}
 }
 

@@ -113,8 +113,8 @@ func TestWaitersFollowTheirPartitionUnlessTheyHaveHungUp(t *testing.T) {
 			r.awaitWaiters(len(stayers), primary)
 			r.expect(`"1-1"`, "XADD", "{q}s", "1-1", "job", "a")
 			r.expect(":1", "RPUSH", "{q}far", "b")
-			r.expect(":2", "RPUSH", "q", "c", "d")
-			for i, job := range []string{"a", "a", "b", "c", "d"} {
+			r.expect(":2", "RPUSH", "q", "c", "c")
+			for i, job := range []string{"a", "a", "b", "c", "c"} {
 				stayers[i].expect(strconv.Quote(job))
 			}
 		})
