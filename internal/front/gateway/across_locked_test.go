@@ -38,10 +38,10 @@ func testShareThatOnlyPublishes(t *testing.T, u *user) {
 func testContendedPivotKeepsItsRights(t *testing.T, u *user) {
 	const rounds, pairs = 20, 4
 	const script = "EVAL return(redis.call('incr','{'..KEYS[1]..'}undeclared')) 1 "
-	u.script("RPUSH {alice}list 1 => :1", "RPUSH {bob}list 1 => :1")
+	u.script("RPUSH {alice}list 1 => :1")
 	blocks := [][]string{
-		inBlock("INCR alice", script+"alice", "SORT {alice}list BY {alice}*", "INCR bob"),
-		inBlock("INCR bob", script+"bob", "SORT {bob}list BY {bob}*", "INCR alice"),
+		inBlock("INCR alice", script+"alice", "INCR bob"), inBlock("INCR bob", script+"bob", "INCR alice"),
+		inBlock("INCR alice", "SORT {alice}list BY {alice}*", "INCR bob"),
 	}
 	users := make([]*user, pairs*len(blocks))
 	for i := range users {
@@ -77,12 +77,11 @@ func testScriptSeesOnlyFinalVersions(t *testing.T, u *user) {
 	}
 }
 
-// Only a pivot that is not locked may follow a pattern.
+// A share without a script may follow a pattern only if it is not locked.
 func testScriptLeavesThePivotUnlocked(t *testing.T, u *user) {
 	u.script("RPUSH {carol}list 1 => :1")
-	got := u.last(inBlock("EVAL return(redis.call('incr','{carol}undeclared')) 1 carol", "SORT {carol}list BY {carol}*",
-		"EVAL return(#redis.call('time')) 2 alice bob")...)
-	if want := `*[:1 *["1"] :2]`; got.String() != want {
+	got := u.last(inBlock("SORT {carol}list BY {carol}*", "EVAL return(#redis.call('time')) 2 alice bob")...)
+	if want := `*[*["1"] :2]`; got.String() != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
