@@ -11,6 +11,10 @@ Also, the recipes that carry a value between slots ignored an error in filling t
 
 A committed share that fails all the same is now logged as an error. It does not stop the replica, as was proposed. Only the primary has voted, so no replica can tell a bug from a client that commits a share whose vote was against. Any user could then stop every copy of a partition.
 
+**A second trigger.** The tester of that fix tore a block in the engine. A later round opened its new keys before the meter had the partition's settings, so long strings of release 0.1 were free in the vote and passed the limit at the Finish. Both now charge alike.
+
+Logging is a choice, and not the only one. If every replica voted, each could tell the two cases apart, for a second run of every share. But a failure that is the same everywhere would then stop all copies for good. Keeping the lock would refuse where we now answer wrongly, but any writer could then stop its partition's scans. So what protects a block is that vote and Finish charge alike, and nothing enforces that.
+
 **Cost.** None.
 
-**Tests.** `TestShareDoesWhatItVotedAfterTheLimitsHaveChanged` in `internal/exec/engine`, and `TestValueThatCannotBeCarriedFailsItsCommand` in `internal/client/coordinator`.
+**Tests.** `TestShareDoesWhatItVotedAfterTheLimitsHaveChanged` and `TestLaterRoundChargesOldStringsAsItsFinishDoes` in `internal/exec/engine`, and `TestValueThatCannotBeCarriedFailsItsCommand` in `internal/client/coordinator`.

@@ -67,9 +67,10 @@ func (tx *Tx) EnforceLimits() {
 	}
 }
 
-// LiftLimits ends EnforceLimits, where nothing would catch a Refusal.
+// LiftLimits has the Tx charge as under EnforceLimits, but refuse nothing. It is for where nothing would catch a Refusal.
 func (tx *Tx) LiftLimits() {
 	limits := &tx.meter.limits
+	*limits = tx.records.Settings
 	limits.CallBytes, limits.CallVisits, limits.SortedSetBytes = 0, 0, 0
 }
 

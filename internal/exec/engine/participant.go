@@ -63,6 +63,7 @@ func (x *execution) dropExpiredSince(earlier *twophase.Lock) {
 	if earlier == nil || earlier.Round == x.call.Step.Round {
 		return
 	}
+	x.tx.LiftLimits() // the vote finds these keys open, so they must cost here what they will at the Finish
 	for name := range x.call.Keys() {
 		if !earlier.Covers(name) {
 			x.tx.DropIfExpired(name)

@@ -482,3 +482,20 @@ func TestOpenBugFullDiskRefusesScratchKeysBesideADelete(t *testing.T) {
 	})
 	knownbug.Expect(t, "U9", symptom)
 }
+
+// A later round opens its new keys before its vote. Long strings of release 0.1 must cost as much there as at the Finish.
+func TestLaterRoundChargesOldStringsAsItsFinishDoes(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.Level2-1)
+	for i := range 4 {
+		n.do(fmt.Sprintf("SET {p}%d %s", i, strings.Repeat("s", 4<<20)))
+	}
+	n.changeSettings(func(s *clustermap.Settings) { s.Level, s.CallBytes = clustermap.NewestLevel, 16<<20 })
+	a := n.attempt("match", "INCR board; INCR {p}wallet")
+	a.prepare("INCR {p}wallet", "agreed *[:1]")
+	a.step.Round++
+	a.prepare("INCR {p}wallet; EXISTS {p}0 {p}1 {p}2 {p}3", "refused -OOM one command or block...")
+	a.step.Round++
+	a.prepare("INCR {p}wallet; EXISTS {p}0 {p}1", "agreed *[:1 :2]")
+	a.finish(true)
+	n.expect("EXISTS {p}wallet", ":1")
+}
