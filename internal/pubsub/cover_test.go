@@ -53,17 +53,40 @@ func TestASubscriberThatMayHaveMissedAMessageIsEnded(t *testing.T) {
 	}
 }
 
-func TestAMessageWhoseMajorityIsSlowReachesASubscriberThatHasChangedLinks(t *testing.T) {
+func TestAMajorityThatASubscriberCouldHaveDodgedDoesNotCount(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		l := w.listen(w.relay("subscriber"), news)
 		w.fail(dead, "subscriber>a", "publisher>b", "publisher>c")
-		go w.mustPublish(w.relay("publisher"), "m", 1)
+		go func() {
+			time.Sleep(time.Second)
+			w.fail(dead, "publisher>a")
+			time.Sleep(time.Second)
+			w.fail(none, "subscriber>a")
+			time.Sleep(time.Second)
+			w.fail(dead, "subscriber>b")
+			w.fail(none, "publisher>b")
+		}()
+		if _, err := w.publish(w.relay("publisher"), "news", "m"); !errors.Is(err, errMayBeSent) {
+			w.Errorf("got %v", err)
+		}
+		l.expect(nil)
+	})
+}
+
+func TestAHubThatJoinsInMidstreamDoesNotPassTheOthers(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		w.fail(dead, "subscriber>c")
+		l, publisher := w.listen(w.relay("subscriber"), news), w.relay("publisher")
+		w.mustPublish(publisher, "0", 1)
 		time.Sleep(time.Second)
-		w.fail(none, "subscriber>a")
-		time.Sleep(time.Second)
-		w.fail(dead, "subscriber>b")
-		w.fail(none, "publisher>b")
-		l.expect(nil, "m")
+		w.fail(silent, "subscriber>a", "subscriber>b")
+		w.mustPublish(publisher, "1", 1)
+		w.fail(none, "subscriber>c")
+		time.Sleep(2 * retryPause)
+		w.mustPublish(publisher, "2", 1)
+		time.Sleep(retryPause)
+		w.fail(none, "subscriber>a", "subscriber>b")
+		l.expect(nil, "0", "1", "2")
 	})
 }
 
