@@ -7,21 +7,13 @@ import (
 
 // Some field of a large hash may expire in every millisecond. A vote that heeded them all would never last until its block's decision.
 
-// byField has the commands that depend only on fields among their arguments. To leave one out is safe.
-var byField = map[string]bool{
-	"hget": true, "hmget": true, "hexists": true, "hstrlen": true, "hset": true, "hmset": true, "hsetnx": true, "hdel": true,
-	"hincrby": true, "hincrbyfloat": true, "hgetdel": true, "hgetex": true, "hsetex": true, "hpersist": true,
-	"hexpire": true, "hpexpire": true, "hexpireat": true, "hpexpireat": true,
-	"httl": true, "hpttl": true, "hexpiretime": true, "hpexpiretime": true,
-}
-
 func (c *run) namesItsFields() bool {
-	for i := 2; c.spec.Name == "hsetex" && i < len(c.args) && !c.is(i, "fields"); i++ {
+	for i := 2; c.spec.Is(command.OptionsSetExpiry) && i < len(c.args) && !c.is(i, "fields"); i++ {
 		if c.is(i, "nx") || c.is(i, "xx") { // these ask whether any field is left
 			return false
 		}
 	}
-	return byField[c.spec.Name]
+	return c.spec.Is(command.NamesFields)
 }
 
 // useNamedFields follows the opening of a key.

@@ -93,6 +93,8 @@ const (
 	// and AddsFields one that may store every other one as a field. MaxMemberBytes bounds those.
 	AddsMembers
 	AddsFields
+	// NamesFields commands depend on no fields of a hash but those among their arguments.
+	NamesFields
 	// Stateless marks a Local command that leaves its connection as it was, so that callers can share one.
 	Stateless
 	// NeverQueued marks a Local command that runs at once, even after MULTI.
