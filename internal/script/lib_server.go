@@ -19,16 +19,8 @@ import (
 // commandCost is the steps of a command, beside the limits that the host puts on its work.
 const commandCost = 50
 
-// seekCost is added for a command that must find a place among a collection's records, however few it then looks at.
+// seekCost is added for one that has command.Seeks.
 const seekCost = 500
-
-func seeks(spec *command.Spec) bool {
-	switch spec.Name {
-	case "hscan", "sscan", "zscan", "hrandfield", "srandmember":
-		return true
-	}
-	return false
-}
 
 const errNoCommand = "ERR Please specify at least one argument for this call"
 
@@ -69,7 +61,7 @@ func (m *machine) callCommand(raises bool) int {
 		m.spend(len(m.words[2]) / 8)
 		reply = resp.AppendInt(nil, int64(clustermap.SlotOf(m.words[2])))
 	} else {
-		if seeks(m.command.Spec) {
+		if m.command.Spec.Is(command.Seeks) {
 			m.spendFrom(clustermap.Level5, seekCost)
 		}
 		m.inHost, m.detached = true, false
@@ -107,7 +99,7 @@ func (m *machine) parseCommand() (refusal string) {
 
 // asksForSlot reports whether the command is CLUSTER KEYSLOT, which needs no host.
 func (m *machine) asksForSlot() bool {
-	return m.command.Spec.Name == "cluster" && m.program.level >= clustermap.Level5 && len(m.words) == 3 && command.IsWord(m.words[1], "keyslot")
+	return m.command.Spec.Is(command.TellsSlots) && m.program.level >= clustermap.Level5 && len(m.words) == 3 && command.IsWord(m.words[1], "keyslot")
 }
 
 func (m *machine) gatherWords() (refusal string) {

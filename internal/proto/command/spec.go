@@ -116,6 +116,10 @@ const (
 	ChangesShelf
 	// NotInScripts marks a command that a block may hold, and a script may not call.
 	NotInScripts
+	// Seeks marks a command that must find a place among a collection's records, however few it then looks at. It costs a script more.
+	Seeks
+	// TellsSlots marks a command with the subcommand KEYSLOT, which a script may call.
+	TellsSlots
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

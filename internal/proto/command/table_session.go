@@ -65,7 +65,7 @@ var serverFamily = family{
 	rows: []row{
 		{0, "acl", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"SETUSER|GETUSER|DELUSER|LIST|USERS|WHOAMI|CAT|GENPASS|DRYRUN|LOG [arg ...]", "O(users + nodes)", "Changes or describes the users of the whole cluster."},
-		{0, "cluster", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
+		{0, "cluster", level0, -2, Local | Stateless | TellsSlots, noKeys, NoElements, LoadHeader, NoMerge,
 			"subcommand [arg ...]", "O(partitions)", "Describes the cluster and its slots."},
 		{0, "command", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"[subcommand [arg ...]]", "O(commands)", "Describes the commands."},

@@ -51,7 +51,7 @@ var sortedSetFamily = family{
 			"numkeys key [key ...] MIN|MAX [COUNT count]", "O(keys + M log N)", "Pops from the first sorted set that exists."},
 		{183, "zrandmember", level0, -2, Read, oneKey, RandomElements, LoadRanks, NoMerge,
 			"key [count [WITHSCORES]]", "O(M log N)", "Returns random members."},
-		{184, "zscan", level0, -3, Read, oneKey, FoundElements, LoadValue, NoMerge,
+		{184, "zscan", level0, -3, Read | Seeks, oneKey, FoundElements, LoadValue, NoMerge,
 			"key cursor [MATCH pattern] [COUNT count] [NOSCORES]", "O(count)", "Walks the members, a few at a time."},
 		{185, "zunion", level0, -3, Read, countedSources, FoundElements, LoadValue, NoMerge,
 			"numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX] [WITHSCORES]", "O(N + M log M)", "Returns the union of sorted sets or sets."},
