@@ -36,6 +36,7 @@ type order struct {
 	//   - derived: increments Key through each kind of client that the adapted one makes
 	//   - race: starts the commands at once, and returns the first reply
 	//   - cancel: waits in BLPOP on Key, and cancels that once the list is gone
+	//   - endDuringPing: has a BLPOP on Key end while the adapter checks its server, and counts the checks that go on
 	//   - disconnect: increments Key through a new client, and disconnects that without a wait
 	//   - walk: counts the keys by SCAN, KEYS and DBSIZE
 	//   - flush

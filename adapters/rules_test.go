@@ -267,6 +267,9 @@ var waits = []scene{
 		b.expect(b.order("calls", "RPUSH @ job"), "1")
 		popped(".*job.*")
 	}},
+	{name: "that has ended leaves its connection alone", only: "asyncio", play: func(b bench) {
+		b.expect(b.order("endDuringPing"), "0")
+	}},
 	{name: "for entries from now on", except: "go-client", play: func(b bench) {
 		b.expect(b.order("calls", "XADD @ 1-1 old 1"), "1-1")
 		b.proxies.Inject(proxy.Fault{Marker: "BLOCK", Mutes: true, Times: 1})

@@ -39,6 +39,7 @@ A round changes the command's timeout, which is part of what its ID stands for. 
 The `PING` has a connection of its own, since waits can fill a pool.
 
 **Wrong guesses.** It seemed enough to restart a wait's 30 s whenever a `PING` succeeded. With rounds of 5 s or less none is sent, and a Node waiter gave up at its second fault. The end of a round now counts too.
+It also seemed enough to cancel an asyncio wait's watcher. But redis-py sends under `asyncio.wait_for`, which can swallow that. A watcher that survived took its wait for overdue, and cut the reused connection every second. It now checks for itself whether it has been cancelled.
 The first scene for split commands used `{x}a` and `x`, which share a slot, and so showed nothing.
 
 ## Cost

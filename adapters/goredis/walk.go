@@ -29,7 +29,9 @@ func (a *adapter) walk(ctx context.Context, cmd redis.Cmder) bool {
 		reply, err = keyspace.NewRequest(&parsed).Run(ctx, all)
 	}
 	if partial, isPartial := errors.AsType[keyspace.PartialError](err); isPartial {
-		err = &UnknownError{Cause: partial.Cause}
+		if err = partial.Cause; !errors.As(err, new(*UnknownError)) {
+			err = &UnknownError{Cause: err}
+		}
 	}
 	if cmd.SetErr(err); err == nil {
 		replay(resp.Render(nil, reply, resp.RESP2), cmd)

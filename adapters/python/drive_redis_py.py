@@ -106,6 +106,23 @@ async def cancel_worker(client: Any, key: str) -> list[Any]:
     return jobs
 
 
+async def end_wait_during_ping(client: Any, key: str) -> list[int]:
+    """Count the tasks that outlive a wait, if its PING swallows a cancellation as asyncio.wait_for may."""
+    pingers = []
+
+    async def ping(_: Any) -> bool:
+        pingers.append(asyncio.current_task())
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.shield(client.rpush(key, "job"))
+            await asyncio.Event().wait()
+        return True
+
+    client._tallow._ping = ping
+    await client.blpop(key)
+    _, alive = await asyncio.wait(list(filter(None, pingers)), timeout=30)
+    return [len(alive)]
+
+
 async def obey(client: Any, order: dict[str, Any]) -> Any:
     """Carry out one order."""
     kind, key, commands = order["Kind"], order["Key"], order["Commands"]
@@ -153,6 +170,8 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
             )
             derived = getattr(derived, "redis_connection", derived)
             return [await done(derived.execute_command("INCR", key))]
+        case "endDuringPing":
+            return await end_wait_during_ping(client, key)
         case "cancel":
             return await cancel_worker(client, key)
         case "flush":

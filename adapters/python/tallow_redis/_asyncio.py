@@ -162,6 +162,9 @@ class Adapter(Calls):
         while True:
             if pulses.is_due(server):
                 pulses.note(server, await self._ping(server))
+            # redis-py sends under asyncio.wait_for, which can swallow a cancellation. The connection is then another call's.
+            if (task := asyncio.current_task()) and task.cancelling():
+                return
             is_alive = pulses.is_alive(server, since + SILENCE_LIMIT / 2)
             exchange.had_pulse |= bool(is_alive)
             is_overdue = time.monotonic() - since > (exchange.patience or math.inf)
