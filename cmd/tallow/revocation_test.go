@@ -16,7 +16,7 @@ func (c usersCluster) servers() []*testcluster.Process {
 	return append(slices.Clone(c.Nodes), c.Gateway)
 }
 
-// freeze pauses a process and waits until it has stopped. It runs on while the thread that has the signal waits for a disk.
+// freeze pauses a process and waits until it has stopped. It runs on while the thread that has the signal waits for a processor or a disk.
 func freeze(t *testing.T, process *testcluster.Process) {
 	process.Pause()
 	testcluster.Eventually(t, func() error {
@@ -211,4 +211,22 @@ func TestRebuildKeepsTheRevocationsOfBothHistories(t *testing.T) {
 	for _, node := range c.Nodes {
 		visit(t, node, testPassword).want("ACL USERS", `*["default" "kept"]`)
 	}
+}
+
+func TestPausedGatewayAdmitsNoStrangerAfterTheFirstPassword(t *testing.T) {
+	c := usersCluster{testcluster.Start(t, testcluster.Options{Gateway: true})}
+	for range 16 { // so that each of its loops has a connection that needs no login
+		visit(t, c.Gateway, "").await("SET vault kept", "+OK")
+	}
+	admin, regular := visit(t, c.Nodes[0], ""), visit(t, c.Gateway, "")
+	regular.want("PING", "+PONG")
+	freeze(t, c.Gateway)
+	admin.want("ACL SETUSER default >secret", "+OK")
+	stranger := visit(t, c.Gateway, "")
+	stranger.send("SET vault taken")
+	c.Gateway.Resume()
+	if reply := stranger.read(); reply != "closed" && !strings.HasPrefix(reply, "-") {
+		t.Errorf("the stranger got %s", reply)
+	}
+	regular.want("ACL WHOAMI", `"default"`)
 }

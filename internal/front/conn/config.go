@@ -47,6 +47,8 @@ type Config struct {
 	// PlainWriteTimeout is how long a pipeline may stand still if it has a write without a request ID. It must
 	// end before the client gives up and sends that again, which Jedis does after 2 s. The default is 1.5 s.
 	PlainWriteTimeout time.Duration
+	// RequestTimeout is how long any other request waits while the users are in doubt. The default is PlainWriteTimeout.
+	RequestTimeout time.Duration
 	// ShutdownGrace is how long clients get to finish their pipelines in [Server.Drain]. If it is set, Serve drains before it ends.
 	ShutdownGrace time.Duration
 	// Loops is the number of event loops. The default is half the usable cores, up to two.
@@ -77,6 +79,7 @@ func (c Config) withDefaults() Config {
 	c.MaxPipelineBytes = cmp.Or(c.MaxPipelineBytes, 16<<20)
 	c.StallTimeout = cmp.Or(c.StallTimeout, time.Minute)
 	c.PlainWriteTimeout = cmp.Or(c.PlainWriteTimeout, DefaultPlainWriteTimeout)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, c.PlainWriteTimeout)
 	c.Loops = cmp.Or(c.Loops, min(max(runtime.GOMAXPROCS(0)/2, 1), 2))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.Users == nil {

@@ -96,6 +96,8 @@ type Conn struct {
 	blockStart blockStart
 	// finding is for the script that has paused the connection.
 	finding *library.Finding
+	// doubtWait is nil unless users that were in doubt have held up the present pipeline.
+	doubtWait *doubtWait
 
 	replies   callQueue     // in the order of sending
 	headSince time.Duration // when the first of them became first

@@ -35,8 +35,10 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
-	if c.session.NeedsCheck() {
-		switch ready, doubt := c.awaitSureUsers(parsed); {
+	var doubt error
+	if c.session.NeedsCheck() || c.doubtWait != nil {
+		var ready bool
+		switch ready, doubt = c.awaitSureUsers(parsed, err); {
 		case !ready:
 			return false
 		case c.session.LagsUsers():
@@ -64,6 +66,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)
+	case doubt != nil && parsed.Spec.Is(command.RunsBlock): // EXECABORT would say that the block is at fault
+		c.exec(op, doubt)
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
 	case c.isSubscriber() && c.answerSubscriber(op, parsed):
@@ -175,7 +179,7 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 		transaction.Reset()
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case "exec":
-		c.exec(op)
+		c.exec(op, nil)
 	case "info":
 		c.info(op, args)
 	case "acl":

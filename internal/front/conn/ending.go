@@ -49,6 +49,10 @@ func (c *Conn) waitBefore(end hangUp) time.Duration {
 	switch head := c.replies.head; {
 	case head != nil && (!head.answered || c.place.pace == resting):
 		return c.worker.now - end.ago - c.headSince
+	case c.waitsInDoubt():
+		return c.worker.now - end.ago - c.doubtWait.began
+	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script
+		return c.worker.now - end.ago - c.blocker.dispatchedAt
 	case head == nil && !c.heldBack:
 		return end.silence // any request that it waited for is still unread
 	}

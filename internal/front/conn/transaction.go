@@ -47,7 +47,8 @@ func (c *Conn) addAcrossSlots(op *Call, parsed *command.Command) bool {
 	return true
 }
 
-func (c *Conn) exec(op *Call) {
+// exec ends the block, and runs it unless its user is in doubt.
+func (c *Conn) exec(op *Call, doubt error) {
 	block, err := c.session.Transaction.Exec()
 	if err != nil {
 		c.noteDropped()
@@ -80,7 +81,7 @@ func (c *Conn) exec(op *Call) {
 	}
 	key, _ := block.Key()
 	op.enterStage(block.Staging(), key)
-	if doubt := c.session.Doubt(); doubt != nil {
+	if doubt != nil {
 		op.barFollowers()
 		op.Refuse(doubt.Error())
 	} else if op.takeTurn() {

@@ -15,7 +15,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	if !op.Span(true) {
 		return
 	}
-	kept, began, caller := parsed.Clone(), time.Now(), h.client.InTurn(call.Turn{}).Taking(h.takeOf(op))
+	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).Taking(h.takeOf(op))
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
 		if h.conn.IsDeserted() {

@@ -97,7 +97,7 @@ func newGateway(config Config) (*gateway, error) {
 		return nil, err
 	}
 	clients := config.Clients
-	clients.Users = g.users.directory
+	clients.Users, clients.RequestTimeout = g.users.directory, model.Timeout()
 	clients.BufferBytes = cmp.Or(clients.BufferBytes, 1<<30)
 	sockets := cmp.Or(config.Sockets, math.MaxInt32)
 	clients.Loops = cmp.Or(clients.Loops, min(defaultLoops(runtime.GOMAXPROCS(0)), max(sockets/socketsForLoop, 1)))

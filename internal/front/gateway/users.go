@@ -41,13 +41,16 @@ type userFollower struct {
 
 	// mu is held from taking an edition until it is enforced, so that no node is told of it sooner.
 	mu sync.Mutex
-	// lastHeard is the address of the node that answered last.
-	lastHeard string
+	// lastInTouch is the address of the node that last said that it hears the controllers.
+	lastInTouch string
+	// turn is full while one of the gateway's changes is being saved.
+	turn chan struct{}
 }
 
 func newUserFollower(g *gateway, config Config) (*userFollower, error) {
 	f := &userFollower{
-		gateway: g, directory: users.NewDirectory(config.Clients.Password), logger: cmp.Or(config.Clients.Logger, slog.Default()), tried: make(chan struct{}),
+		gateway: g, directory: users.NewDirectory(config.Clients.Password), logger: cmp.Or(config.Clients.Logger, slog.Default()),
+		tried: make(chan struct{}), turn: make(chan struct{}, 1),
 	}
 	f.noteTried, f.directory.Forward = sync.OnceFunc(func() { close(f.tried) }), f.forward
 	name, _ := g.model.Login()
@@ -147,7 +150,10 @@ func (f *userFollower) take(ctx context.Context, from string, news usersNews, as
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	before := f.directory.Current().Edition
-	if f.lastHeard = from; news.edition != nil {
+	if news.inTouch {
+		f.lastInTouch = from
+	}
+	if news.edition != nil {
 		if has, err := f.directory.Adopt(*news.edition, news.inTouch); !has {
 			return before, false, err
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -151,6 +152,28 @@ func TestResentBlockKeepsItsWatchesPastOtherBlocks(t *testing.T) {
 	block("first", "_")
 	block("second", "_")
 	block("first", "*[+OK]")
+}
+
+func TestOpenBugBlockResentAfterManyOtherRefusalsIsUnguarded(t *testing.T) {
+	f, c := startPlain(t)
+	block := func(number int) string {
+		c.send("MULTI", fmt.Sprint("SET b ", number), "EXEC")
+		c.expect("+OK", "+QUEUED")
+		return c.read().String()
+	}
+	for number := range 17 {
+		c.converse("WATCH b", "+OK")
+		f.backend.refuseNext()
+		if reply := block(number); !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+			t.Fatal(reply)
+		}
+	}
+	c.converse("SET b newer", "+OK")
+	var symptom error
+	if reply := block(0); reply != "_" {
+		symptom = fmt.Errorf("the first block got %s, though its watched key had changed", reply)
+	}
+	knownbug.Expect(t, "L28", symptom)
 }
 
 func TestResentBlockKeepsItsWatches(t *testing.T) {

@@ -75,3 +75,8 @@ func (t *Transaction) endBlock() {
 	t.Reset()
 	t.guards.kept = kept
 }
+
+// IsPlainWrite reports whether the open block would count twice if it were run, and then resent.
+func (t *Transaction) IsPlainWrite() bool {
+	return t.block != nil && t.block.Writes() && !t.block.HasRequestID()
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -18,7 +19,16 @@ func (s *Session) UserName() string { return s.userName }
 func (s *Session) Login() acl.Login { return s.login }
 
 // Doubt returns that of the users by which the client has been checked.
-func (s *Session) Doubt() error { return s.users.Doubt }
+func (s *Session) Doubt() error { return s.DoubtIn(s.users) }
+
+// DoubtIn returns the doubt of a snapshot, if it concerns this client. Where anybody could log in, that is only a
+// client who has come since: an earlier one is the gateway's own user, whose commands the nodes check.
+func (s *Session) DoubtIn(snapshot *users.Snapshot) error {
+	if snapshot.Open && !s.loginInDoubt {
+		return nil
+	}
+	return snapshot.Doubt
+}
 
 // NeedsCheck reports whether the next command needs FollowUsers and a check of its user. For most connections it is all that users cost.
 func (s *Session) NeedsCheck() bool { return s.trustedIn != s.host.config.Users.Current() }
@@ -27,7 +37,7 @@ func (s *Session) NeedsCheck() bool { return s.trustedIn != s.host.config.Users.
 func (s *Session) become(user *acl.User) {
 	name := acl.Default
 	if s.user, s.trustedIn = user, nil; user != nil {
-		if name = user.Name; user.IsUnrestricted() && s.users.Doubt == nil {
+		if name = user.Name; user.IsUnrestricted() && s.Doubt() == nil {
 			s.trustedIn = s.users
 		}
 	}
@@ -36,6 +46,7 @@ func (s *Session) become(user *acl.User) {
 
 // logOut makes the client the default user, if that needs no password, or else a stranger.
 func (s *Session) logOut() {
+	s.host.config.Users.CheckLease()
 	s.users = s.host.config.Users.Current()
 	if user := s.users.Table[acl.Default]; user.IsOpen() {
 		s.login, _ = user.LogIn(nil)
@@ -51,7 +62,7 @@ func (s *Session) logIn(name string, password []byte) error {
 	current := s.host.config.Users.Current()
 	user := current.Table[name]
 	switch login, admitted := user.LogIn(password); {
-	case current.Doubt != nil && (!current.Presumed || user == nil):
+	case current.Doubt != nil && (!current.Presumed && !current.Open || user == nil):
 		return current.Doubt
 	case admitted:
 		s.users, s.login, s.loginInDoubt, s.refused.user = current, login, current.Doubt != nil, false

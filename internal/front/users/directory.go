@@ -35,6 +35,8 @@ type Snapshot struct {
 	Doubt error
 	// Presumed says that the process has yet to read any users.
 	Presumed bool
+	// Open says that the process is a gateway whose only user needs no password, and may do anything.
+	Open bool
 
 	needsLease bool
 	replaced   chan struct{}
@@ -108,7 +110,8 @@ func (d *Directory) Adopt(e Edition, isPresentEra bool) (has bool, err error) {
 	if user := next.Table[acl.Default]; user != nil {
 		next.Table[acl.Default] = user.GuardedBy(d.password)
 	}
-	next.needsLease = d.Store != nil && len(e.Table) > 0 || d.Forward != nil && !next.Table.GuardsNothing()
+	next.Open = d.Forward != nil && next.Table.GuardsNothing()
+	next.needsLease = d.Store != nil && len(e.Table) > 0 || d.Forward != nil
 	d.publish(next)
 	return true, nil
 }

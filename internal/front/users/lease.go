@@ -1,6 +1,7 @@
 package users
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -23,6 +24,8 @@ type lease struct {
 	// until is a time.Duration since began.
 	until  atomic.Int64
 	reason DoubtError
+	// explainedAt is when Explain last replaced the snapshot.
+	explainedAt time.Time
 }
 
 func (l *lease) hasLapsed() bool { return int64(time.Since(l.began)) > l.until.Load() }
@@ -38,12 +41,14 @@ func (d *Directory) Renew(asOf time.Time) {
 	}
 }
 
-// Explain says why the lease is not being renewed.
+// Explain says why the lease is not being renewed. Each node gives a reason of its own, and
+// every connection is reviewed under each snapshot, so the doubt takes up a new one only now and then.
 func (d *Directory) Explain(reason DoubtError) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	isNew := d.lease.reason != reason
-	if d.lease.reason = reason; isNew && d.Current().Doubt != nil {
+	l, doubt := &d.lease, d.Current().Doubt
+	if l.reason = reason; doubt != nil && !errors.Is(doubt, reason) && time.Since(l.explainedAt) >= LongestPoll {
+		l.explainedAt = time.Now()
 		d.setDoubt(reason)
 	}
 }

@@ -28,6 +28,7 @@ type network struct {
 	changed sync.Cond
 	cuts    map[route]bool
 	links   map[*link]bool
+	ports   map[route]net.Listener
 }
 
 type route struct{ from, to string }
@@ -38,7 +39,7 @@ type link struct {
 }
 
 func newNetwork(t testing.TB) *network {
-	n := &network{t: t, cuts: map[route]bool{}, links: map[*link]bool{}}
+	n := &network{t: t, cuts: map[route]bool{}, links: map[*link]bool{}, ports: map[route]net.Listener{}}
 	n.changed.L = &n.mutex
 	t.Cleanup(n.reset)
 	return n
@@ -66,6 +67,7 @@ func (n *network) listen(address, target string, r route) string {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(func() { _ = listener.Close() })
+	n.change(func() { n.ports[r] = listener })
 	go func() {
 		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
 			go n.relay(caller, target, r)
@@ -158,6 +160,11 @@ func (n *network) cutOneWay(from, to []string) {
 func (n *network) cut(one string, others ...string) {
 	n.cutOneWay([]string{one}, others)
 	n.cutOneWay(others, []string{one})
+}
+
+// rejectCallsTo has a node's peer port refuse connections, for good.
+func (n *network) rejectCallsTo(node string) {
+	n.change(func() { _ = n.ports[route{to: node}].Close() })
 }
 
 // heal ends all cuts, and delivers what they held back, late.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -131,4 +132,28 @@ func TestUsersBehaveAsARegisterUnderFaults(t *testing.T) {
 		fault.end()
 	}
 	r.writeEverywhere()
+}
+
+func TestUsersChangeAtAGatewayWhileANodeIsCutFromTheControllers(t *testing.T) {
+	r := startRig(t, testcluster.Options{})
+	gateway := r.AddGateway()
+	r.network.cut(r.Nodes[2].Name, controllers)
+	for i := range 16 {
+		if reply := askAsDefault(gateway.Addr, "ACL", "SETUSER", fmt.Sprint("user", i)); reply != "+OK" {
+			t.Fatalf("change %d got %q", i, reply)
+		}
+	}
+}
+
+func TestOpenBugNodeBehindARejectingFirewallCountsAsStopped(t *testing.T) {
+	r := startRig(t, testcluster.Options{})
+	hidden := r.Nodes[2]
+	r.isolate(hidden)
+	r.network.rejectCallsTo(hidden.Name)
+	changed := askAsDefault(r.Nodes[0].Addr, "ACL", "SETUSER", "default", ">secret")
+	var symptom error
+	if user := askAsDefault(hidden.Addr, "ACL", "WHOAMI"); changed == "+OK" && user == `"default"` {
+		symptom = errors.New("a node admits a client without the password that has been confirmed")
+	}
+	knownbug.Expect(t, "S13", symptom)
 }

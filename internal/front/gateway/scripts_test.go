@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+
+	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/testing/proxy"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+func TestOpenBugDelayedLoadBringsAFlushedScriptBack(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	proxies := proxy.Start(t, cluster.Seeds())
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses)}}))
+	proxies.Inject(proxy.Fault{Marker: "return(1)", Holds: true, Times: 1})
+	u.send("SCRIPT LOAD return(1)")
+	exists := "SCRIPT EXISTS " + u.read().Text()
+	u.script("SCRIPT FLUSH => +OK", exists+" => *[:0]")
+	proxies.Release(t)
+	var symptom error
+	if u.send(exists); u.read().String() == "*[:1]" {
+		symptom = errors.New("a script that was loaded once, and then flushed, is back")
+	}
+	knownbug.Expect(t, "L24", symptom)
+}

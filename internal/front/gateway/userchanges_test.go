@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// slowStore is a node that takes a while over each change, and has the gateway hear of those that it saves.
+type slowStore struct {
+	gateway *users.Directory
+	busy    chan struct{}
+}
+
+func (s slowStore) link() *nodeLink {
+	near, far := net.Pipe()
+	go func() {
+		for requests := resp.NewReader(far); ; {
+			request, err := requests.ReadValue()
+			if err != nil {
+				return
+			}
+			_, _ = far.Write([]byte(s.change(request.Elements[3].Text()) + "\r\n"))
+		}
+	}()
+	return &nodeLink{socket: near, replies: resp.NewReader(near), close: func() { _ = near.Close() }}
+}
+
+func (s slowStore) change(base string) (reply string) {
+	s.busy <- struct{}{}
+	defer func() { <-s.busy }()
+	time.Sleep(20 * time.Millisecond)
+	edition := s.gateway.Current().Edition
+	if base != fmt.Sprint(edition.Changed) {
+		return "-" + string(users.ErrOutdated)
+	}
+	edition.Changed++
+	_, _ = s.gateway.Adopt(edition, true)
+	return "+OK"
+}
+
+func TestChangesOfUsersDoNotCrowdEachOtherOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &userFollower{directory: users.NewDirectory(""), turn: make(chan struct{}, 1)}
+		store := slowStore{f.directory, make(chan struct{}, 1)}
+		ctx, cancel := context.WithTimeout(t.Context(), users.SettlePatience)
+		defer cancel()
+		var editors sync.WaitGroup
+		for range 100 {
+			editors.Go(func() {
+				node := store.link()
+				defer node.close()
+				if _, err := f.changeAt(ctx, node, []string{"ACL", "SETUSER", "game"}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		editors.Wait()
+	})
+}
