@@ -31,7 +31,7 @@ In 0.3 it meant "saved, and a second has passed" ([S7](bugs/S7.md)). It now mean
 | **Each node confirms or is named, and gateways hold leases from nodes** | A gateway that reaches no node has no data to serve anyway. A dead machine makes every change `UNCONFIRMED` until its nodes are removed |
 
 A gateway follows every node. With one, each pause of that node would have used up the lease before the gateway had found another.
-The lease is checked between reading a command and judging it, since after a pause a timer races the event loops. That is one atomic load for each read of a socket, and one reading of the clock where there is something to guard.
+The lease is checked between reading a command and judging it, since after a pause a timer races the event loops. That is one atomic load for each read of a socket, and one reading of the clock where there is a lease.
 A session's end does not end its lease, and a node that starts waits out the leases of its last process.
 
 The change travels in the announcement as well as in the map, so that it reaches a node that hears only its peers. Such a node also asks three peers twice a second.
@@ -41,9 +41,8 @@ A gateway that has yet to read the users admits its own password, so that client
 
 **What remains.**
 
-- A firewall that rejects both the controllers' and the announcer's calls makes a node look stopped. Cut off from all, it refuses after 3 s, but only if users had been set before.
-- A wait that a paused gateway has already placed at a node can still take an element for a revoked user.
-- A client that gives up on a paused node and goes to another leaves its first copy there. No server can tell that from a new change.
+- A firewall that rejects both the controllers' and the announcer's calls makes a node look stopped. Cut off from all, it refuses after 3 s, but only if users had been set before ([S13](bugs/S13.md)).
+- A change that its client gives up may be delayed on its way. No server can tell that from a new change ([S14](bugs/S14.md)).
 - Below level 5, users have no origins, and a change that alters nothing fences nothing.
 
 ## The default user

@@ -221,6 +221,7 @@ func TestPausedGatewayAdmitsNoStrangerAfterTheFirstPassword(t *testing.T) {
 	admin, regular := visit(t, c.Nodes[0], ""), visit(t, c.Gateway, "")
 	regular.want("PING", "+PONG")
 	freeze(t, c.Gateway)
+	time.Sleep(2 * users.LongestPoll) // so that no open question brings it the change
 	admin.want("ACL SETUSER default >secret", "+OK")
 	stranger := visit(t, c.Gateway, "")
 	stranger.send("SET vault taken")
@@ -229,4 +230,31 @@ func TestPausedGatewayAdmitsNoStrangerAfterTheFirstPassword(t *testing.T) {
 		t.Errorf("the stranger got %s", reply)
 	}
 	regular.want("ACL WHOAMI", `"default"`)
+}
+
+func TestWaitsOfAPausedGatewayGetNothingForARevokedUser(t *testing.T) {
+	c := startWithUsers(t)
+	waiters := map[string]visitor{}
+	for name, wait := range map[string]string{
+		"deleted": "BLPOP {q}a 0", "mover": "BLMOVE {q}b {q}taken LEFT LEFT 0", "reader": "XREAD BLOCK 0 STREAMS {q}log 0", "kept": "BLPOP {q}c 0",
+	} {
+		c.setUser(t, name+" on >pw ~* +@all")
+		waiters[name] = visit(t, c.Gateway, name+" pw")
+		waiters[name].send(wait)
+	}
+	admin := visit(t, c.Primary("{q}"), testPassword)
+	admin.await("INFO clients", fmt.Sprint("blocked_clients:", len(waiters)))
+	producer := c.dialAs(t, "kept")
+	freeze(t, c.Gateway)
+	admin.want("ACL DELUSER deleted", ":1", "ACL SETUSER mover resetkeys", "+OK", "ACL SETUSER reader resetkeys", "+OK")
+	for _, push := range [][]any{{"RPUSH", "{q}a", "job"}, {"RPUSH", "{q}b", "job"}, {"RPUSH", "{q}c", "job"}, {"XADD", "{q}log", "*", "new", "job"}} {
+		if _, err := producer.Do(t.Context(), push...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Gateway.Resume()
+	for name, reply := range map[string]string{"deleted": "closed", "mover": "-NOPERM", "reader": "-NOPERM", "kept": `"job"`} {
+		wantText(t, name, waiters[name].read(), reply)
+	}
+	waiters["kept"].await("EXISTS {q}a {q}b", ":2")
 }

@@ -9,4 +9,4 @@
 **Cost.** A change takes 3 s longer just after a process has started or stopped. Beside a paused node, `UNCONFIRMED` took 4 s. A gateway with a password refuses logins after 3 s without any node.
 
 **Test.** `TestUsersBehaveAsARegisterUnderFaults`, `TestLoginsNeedAControllerOrAPeer`, `TestLinkEndsOnlyWithTheCredentialThatAdmittedIt`, and those of S1 and S3.
-Once in 36 turns, on a crowded disk, a change got `OK` just after a node was sent `SIGSTOP`. That was not traced. A process runs on while the thread that has the signal waits for a disk, so the tests now wait until it has stopped.
+Once in 36 turns, on a crowded disk, a change got `OK` just after a node was sent `SIGSTOP`. A process runs on until the thread that has the signal gets to it: on crowded cores a node answered 10 of 300 `PING`s that were sent after the signal. So the tests wait until it has stopped.

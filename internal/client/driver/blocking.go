@@ -40,7 +40,8 @@ type blockingPop struct {
 	// grace is how long it may go on finding out what it has taken, once its context has ended.
 	grace time.Duration
 
-	take         *Take // may be nil
+	take         *Take  // may be nil
+	gate         func() // may be nil
 	id           []byte
 	isFirstRound bool
 	doubtful     bool // a round under id may have popped
@@ -60,7 +61,7 @@ func (c Caller) Poll(ctx context.Context, cmd *command.Command) (Reply, error) {
 
 func (c Caller) block(ctx context.Context, cmd *command.Command, began time.Time, timeout time.Duration) (Reply, error) {
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
-	b.deadline, b.take = b.began+timeout, c.take
+	b.deadline, b.take, b.gate = b.began+timeout, c.take, c.gate
 	if c.takesTurns { // nobody waits for the outcome
 		b.grace = longestRun
 	}
@@ -106,7 +107,7 @@ func (b *blockingPop) isOver() bool { return now() >= b.deadline }
 
 func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 	quickRounds := 0
-	for b.isFirstRound = true; ctx.Err() == nil; b.isFirstRound = false {
+	for b.isFirstRound = true; b.goesOn(ctx); b.isFirstRound = false {
 		if !b.doubtful && !b.hasCallersID() {
 			b.id = b.take.name(b.Key, b.client.newID(b.Key))
 		}
@@ -124,7 +125,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			continue
 		case err != nil && !mayPass(err):
 			return nil, b.failure(err)
-		case ctx.Err() != nil:
+		case !b.goesOn(ctx):
 			continue
 		case err != nil && !b.isOver() && quickRounds < 2:
 			b.client.Send(ctx, Callback(ignoreReply), "EXISTS", b.Key) // if that changes the routes, the next round follows

@@ -54,7 +54,7 @@ func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 	if reply, err := b.resumePart(ctx, sources); !errors.Is(err, errNothingYet) {
 		return reply, err
 	}
-	for ctx.Err() == nil {
+	for b.goesOn(ctx) {
 		reply, err := b.popFirst(ctx, sources)
 		if errors.Is(err, errNothingYet) && !b.isOver() {
 			reply, err = b.popNext(ctx, sources)

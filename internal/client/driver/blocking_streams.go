@@ -15,7 +15,7 @@ import (
 
 // readStreams runs an XREAD that waits or spans slots. It takes nothing, so any round can be repeated or dropped.
 func (b *blockingPop) readStreams(ctx context.Context) (Reply, error) {
-	for ctx.Err() == nil {
+	for b.goesOn(ctx) {
 		switch reply, err := b.readRound(ctx); {
 		case err == nil:
 			return reply, nil

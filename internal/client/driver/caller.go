@@ -41,6 +41,7 @@ type Caller struct {
 	turn       turns.Turn
 	takesTurns bool
 	take       *Take
+	gate       func()
 	neverWaits bool      // its blocking commands run as they would in a block
 	popsAgain  bool      // see coordinator.Request
 	watches    []Command // an IFUNCHANGED for each watched key

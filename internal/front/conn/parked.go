@@ -36,6 +36,8 @@ type parkedCall struct {
 	timeOut func()
 	// denied is the reply, if the wait has been given up because its user may no longer run the command.
 	denied error
+	// isEnding says that a change of users waits for the call to return.
+	isEnding bool
 }
 
 // MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
@@ -138,10 +140,10 @@ func (c *Conn) reviewParked() {
 // unpark takes the answer of a parked call.
 func (op *Call) unpark() {
 	c := op.conn
-	denied := c.parked[op].denied
+	denied, isEnding := c.parked[op].denied, c.parked[op].isEnding
 	delete(c.parked, op)
 	c.worker.server.parked.Add(-1)
-	if denied != nil {
+	if isEnding {
 		c.worker.server.deniedWaits.Add(-1)
 	}
 	if denied != nil && (op.refusal() == command.Unavailable || op.isNull()) {

@@ -78,6 +78,7 @@ func NewServer(config Config, service Service) *Server {
 	}
 	s.rates.Store(new(rates))
 	config.Users.Enforce = s.enforceUsers
+	config.Users.Recall = s.recallRounds
 	return s
 }
 

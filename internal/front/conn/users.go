@@ -87,7 +87,7 @@ func (s *Server) denialsSection() session.Section {
 func (s *Server) followUsers(ctx context.Context) {
 	for ctx.Err() == nil {
 		replaced := s.config.Users.Current().Replaced()
-		s.reviewAll()
+		s.visitAll((*Conn).reviewUser)
 		select {
 		case <-ctx.Done():
 		case <-replaced:
@@ -95,13 +95,13 @@ func (s *Server) followUsers(ctx context.Context) {
 	}
 }
 
-// reviewAll returns the count of the reviews that have yet to run.
-func (s *Server) reviewAll() *atomic.Int64 {
+// visitAll returns the count of the reviews that have yet to run.
+func (s *Server) visitAll(review func(*Conn)) *atomic.Int64 {
 	pending := new(atomic.Int64)
 	for _, c := range s.roster.all() {
 		pending.Add(1)
 		c.Post(func() {
-			c.reviewUser()
+			review(c)
 			pending.Add(-1)
 		})
 	}
@@ -109,7 +109,12 @@ func (s *Server) reviewAll() *atomic.Int64 {
 }
 
 func (s *Server) enforceUsers(ctx context.Context) {
-	for pending := s.reviewAll(); (pending.Load() > 0 || s.deniedWaits.Load() > 0) && ctx.Err() == nil; {
+	s.awaitReviews(ctx, s.visitAll((*Conn).reviewUser))
+}
+
+// awaitReviews also waits for the parked calls that they have ended.
+func (s *Server) awaitReviews(ctx context.Context, pending *atomic.Int64) {
+	for (pending.Load() > 0 || s.deniedWaits.Load() > 0) && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -146,7 +151,7 @@ func (c *Conn) reviewWaits(user *acl.User) {
 	for _, wait := range c.parked {
 		if denial := user.Check(wait.command); denial != nil && wait.denied == nil {
 			wait.denied = c.deny(denial)
-			c.worker.server.deniedWaits.Add(1)
+			c.noteEnding(wait)
 			wait.giveUp()
 		}
 	}

@@ -28,6 +28,15 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		end(nil)
 		return
 	}
+	isSure, patience := h.conn.RoundGate(), h.client.Timeout()
+	caller = caller.Gated(func() {
+		timeout, _ := kept.Timeout() // a node reports a bad one
+		patient, stop := context.WithTimeout(waiting, max(timeout-time.Since(began), patience))
+		defer stop()
+		if !isSure(patient) {
+			end(nil)
+		}
+	})
 	go func() {
 		defer end(nil)
 		reply, err := caller.Block(waiting, kept, began)

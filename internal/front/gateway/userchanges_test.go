@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -9,8 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/testing/proxy"
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // slowStore is a node that takes a while over each change, and has the gateway hear of those that it saves.
@@ -64,4 +69,28 @@ func TestChangesOfUsersDoNotCrowdEachOtherOut(t *testing.T) {
 		}
 		editors.Wait()
 	})
+}
+
+func TestChangeOfUsersPassesANodeThatReachesNoController(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	proxies := proxy.Start(t, cluster.Seeds())
+	proxies.Inject(proxy.Fault{Marker: "SETUSER", Holds: true, Reply: "-CLUSTERDOWN no leader\r\n", Times: 1})
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses)}}))
+	u.script("ACL SETUSER game => +OK", `ACL USERS => *["default" "game"]`)
+}
+
+func TestOpenBugChangeThatItsClientGaveUpRunsLate(t *testing.T) {
+	node := testcluster.Start(t, testcluster.Options{}).Nodes[0].Addr
+	proxies := proxy.Start(t, []string{node})
+	proxies.Inject(proxy.Fault{Marker: "SETUSER", Holds: true, Times: 1})
+	first, second := connect(t, proxies.Addresses[node]), connect(t, node)
+	first.send("ACL SETUSER guest")
+	first.drain()
+	second.script("ACL SETUSER guest => +OK", "ACL DELUSER guest => :1")
+	proxies.Release(t)
+	var symptom error
+	if second.send("ACL USERS"); second.read().String() == `*["default" "guest"]` {
+		symptom = errors.New("a deleted user is back")
+	}
+	knownbug.Expect(t, "S14", symptom)
 }

@@ -57,6 +57,17 @@ func TestOnlyPlainWritesAreRefusedEarlyInDoubt(t *testing.T) {
 	}
 }
 
+func TestLapseWithoutAPasswordHoldsUpANewConnection(t *testing.T) {
+	directory := users.NewDirectory("")
+	directory.Forward = func(context.Context, []string) ([]byte, error) { return nil, nil }
+	_, err := directory.Adopt(users.Edition{Era: 1}, true)
+	must(t, err)
+	c := start(t, variants[0], conn.Config{Users: directory, PlainWriteTimeout: longWait}, newFakeBackend()).dial()
+	c.converse("SET b 1", "-CLUSTERDOWN", "HELLO 3", "%")
+	directory.Renew(time.Now().Add(time.Hour))
+	c.converse("ACL WHOAMI", `"default"`)
+}
+
 func TestWriteHeldInDoubtIsDroppedIfItsClientGivesUp(t *testing.T) {
 	f, c, endDoubt := startInDoubt(t, conn.Config{PlainWriteTimeout: time.Hour})
 	c.sendAndLinger("SET b 1")

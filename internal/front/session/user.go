@@ -18,6 +18,9 @@ func (s *Session) UserName() string { return s.userName }
 // Login returns the client's claim to its user.
 func (s *Session) Login() acl.Login { return s.login }
 
+// Users returns those by which the client has been checked.
+func (s *Session) Users() *users.Snapshot { return s.users }
+
 // Doubt returns that of the users by which the client has been checked.
 func (s *Session) Doubt() error { return s.DoubtIn(s.users) }
 

@@ -61,7 +61,9 @@ type Directory struct {
 	Forward func(ctx context.Context, args []string) ([]byte, error)
 	// Enforce, if set, returns once no connection has a wait or a subscription that the current users forbid.
 	Enforce func(context.Context)
-	Log     acl.Log
+	// Recall, if set, ends the waits that gateways have placed at a node, which then place them again.
+	Recall func(context.Context)
+	Log    acl.Log
 
 	password string
 	current  atomic.Pointer[Snapshot]

@@ -70,6 +70,11 @@ func (d *Directory) Settle(ctx context.Context) error {
 	for d.followers.anyLacks(edition) && time.Now().Before(lapsed) && ctx.Err() == nil {
 		time.Sleep(settlePause)
 	}
+	if d.Recall != nil {
+		recalling, cancel := context.WithTimeout(ctx, Lease) // one in a partition that is down neither returns nor takes anything
+		defer cancel()
+		d.Recall(recalling)
+	}
 	return ctx.Err()
 }
 

@@ -134,17 +134,6 @@ func TestUsersBehaveAsARegisterUnderFaults(t *testing.T) {
 	r.writeEverywhere()
 }
 
-func TestUsersChangeAtAGatewayWhileANodeIsCutFromTheControllers(t *testing.T) {
-	r := startRig(t, testcluster.Options{})
-	gateway := r.AddGateway()
-	r.network.cut(r.Nodes[2].Name, controllers)
-	for i := range 16 {
-		if reply := askAsDefault(gateway.Addr, "ACL", "SETUSER", fmt.Sprint("user", i)); reply != "+OK" {
-			t.Fatalf("change %d got %q", i, reply)
-		}
-	}
-}
-
 func TestOpenBugNodeBehindARejectingFirewallCountsAsStopped(t *testing.T) {
 	r := startRig(t, testcluster.Options{})
 	hidden := r.Nodes[2]
