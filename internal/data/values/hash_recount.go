@@ -51,13 +51,30 @@ func (k *Key) surveyExpiries() (expiring int, lapsed Size, strays [][]byte) {
 	if f == nil {
 		return 0, Size{}, nil
 	}
-	scanner(k.records.Scan).fields(f.timeSpan(area, f.firstStored(), never), func(field listedField) bool {
-		byName, byTime := area.MemberKey(nil, f.byName, field.name), append(f.timeKey(nil, area, field.place()), field.name...)
+	// A read for each field would hold the partition for minutes. So scans first find the few parts
+	// of the hash that have more expiries by time than fields which expire.
+	const parts = 1 << 16
+	surplus, listed := make([]int32, parts), f.timeSpan(area, f.firstStored(), never)
+	scan := scanner(k.records.Scan)
+	scan.fields(listed, func(field listedField) bool {
+		surplus[records.CursorOf(field.name)%parts]++
+		return true
+	})
+	expiries := f.reader(scan, area)
+	scan(k.memberSpan(area), func(key, _ []byte) bool {
+		if expiries.expiryOf(key) != 0 {
+			surplus[records.CursorOfKey(key)%parts]--
+		}
+		return true
+	})
+	scan.fields(listed, func(field listedField) bool {
+		var stray [][]byte
+		if surplus[records.CursorOf(field.name)%parts] != 0 {
+			stray = k.strayRecords(field)
+		}
 		switch {
-		case !k.records.Get(area.MemberKey(nil, k.generation, field.name), records.Uncounted).Found:
-			strays = append(strays, byName, byTime)
-		case decodeNumber(k.records.Get(byName, records.Uncounted).Value) != field.moment:
-			strays = append(strays, byTime)
+		case stray != nil:
+			strays = append(strays, stray...)
 		case f.isLapsed(field.moment):
 			lapsed = lapsed.Plus(Size{1, field.size})
 		default:
@@ -66,4 +83,17 @@ func (k *Key) surveyExpiries() (expiring int, lapsed Size, strays [][]byte) {
 		return true
 	})
 	return expiring, lapsed, strays
+}
+
+// strayRecords returns the keys of an expiry's records, if its field is gone or has another.
+func (k *Key) strayRecords(field listedField) [][]byte {
+	f, area := k.fields, k.records.Area
+	byName, byTime := area.MemberKey(nil, f.byName, field.name), append(f.timeKey(nil, area, field.place()), field.name...)
+	switch {
+	case !k.records.Get(area.MemberKey(nil, k.generation, field.name), records.Uncounted).Found:
+		return [][]byte{byName, byTime}
+	case decodeNumber(k.records.Get(byName, records.Uncounted).Value) != field.moment:
+		return [][]byte{byTime}
+	}
+	return nil
 }
