@@ -184,7 +184,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	if b.isFirstRound {
 		age = 0 // so that a primary can tell the waiters that are coming back
 	} else if mode == turns.WaitOneRound && b.Writes() {
-		age = b.client.sharedOffset() + b.began // a round may lie for seconds in a paused node's socket
+		age = turns.FarFuture - b.client.sharedOffset() - b.began // a round may lie for seconds in a paused node's socket
 	}
 	header := []string{"TALLOW", "PARK", string(mode), microseconds(age), microseconds(limit)}
 	wire := resp.AppendCommandHeader(nil, len(header)+len(args))

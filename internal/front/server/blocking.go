@@ -13,7 +13,7 @@ import (
 // roundsPerRetention keeps the ID of a request that waits young enough to be looked up after another round and an outage.
 const roundsPerRetention = 4
 
-// longestAge tells the age of a wait from a Unix time.
+// longestAge tells the age of a wait from its age at call.FarFuture.
 const longestAge = 20 * 365 * 24 * time.Hour
 
 // runBlocking runs a plain client's blocking command. One with a bad timeout gets its error from the partition.
@@ -32,7 +32,7 @@ func (h *handler) park(op *conn.Call, parsed *command.Command, wait *call.Wait, 
 }
 
 // parkForRound answers "TALLOW PARK POP|PEEK age limit command...", whose times are in microseconds.
-// In place of the age it may have the cluster's time at which the wait began, which no delay on the way can falsify.
+// The age may be as of call.FarFuture, which no delay on the way can falsify.
 func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
 	mode := call.WaitMode(args[0])
 	age, ageErr := strconv.ParseUint(string(args[1]), 10, 52)
@@ -48,7 +48,7 @@ func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
 		round := min(time.Duration(limit)*time.Microsecond, h.server.currentMap().IDRetention/roundsPerRetention)
 		wait := &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond}
 		if wait.Age > longestAge {
-			wait.Age, wait.Since = 0, wait.Age
+			wait.Age, wait.Since = 0, call.FarFuture-wait.Age
 		}
 		h.park(op, &parsed, wait, round)
 	}

@@ -21,6 +21,9 @@ type Wait struct {
 	Waiter interface{ Review() }
 }
 
+// FarFuture is a Unix time. A round gives its Since as the age that it will have then, by which a node of release 0.3 orders it too.
+const FarFuture = 140 * 365 * 24 * time.Hour
+
 // Review has the core look at a request whose wait has ended.
 func (w *Wait) Review() {
 	if w.Waiter != nil {
