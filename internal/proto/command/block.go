@@ -35,7 +35,9 @@ type Block struct {
 	publishes, mayPublish bool
 	// hasRange says that a command is marked ReturnsRange, and namesKey that one has a key, which a request ID needs.
 	hasRange, namesKey bool
-	updates            bool
+	// startsKeyless says that the first has none.
+	startsKeyless bool
+	updates       bool
 }
 
 // Watch makes the block do nothing, and reply nil, if key has changed since
@@ -73,6 +75,7 @@ func (b *Block) Add(c Command) error {
 	b.spans = b.spans || b.MaySpanSlots && c.SpansSlots()
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
 	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes), b.mayPublish || c.MayPublish()
+	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.namesKey = b.namesKey || c.HasKey
 	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
 	b.taking.Add(&c)
@@ -143,7 +146,7 @@ func (b *Block) Updates() bool { return b.updates }
 func (b *Block) Staging() Staging { return b.staging }
 
 // MayBreakOff reports whether the block's reply may be streamed, with no stored copy to go on from, even through the gateway.
-func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || !b.namesKey) }
+func (b *Block) MayBreakOff() bool { return b.hasRange && (!b.Writes() || b.startsKeyless) }
 
 // HasRequestID reports whether the block is under ONCE.
 func (b *Block) HasRequestID() bool { return len(b.requestID) > 0 }
