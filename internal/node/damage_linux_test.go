@@ -20,7 +20,7 @@ func nodeOnANewFolder(t *testing.T) *Node {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = f.lock.Close() })
-	return &Node{folder: f, logger: slog.New(slog.DiscardHandler)}
+	return &Node{folder: f, saved: savedMap{onDisk: &clustermap.Map{}}, logger: slog.New(slog.DiscardHandler)}
 }
 
 func TestOnlyWhatFailsTwiceIsMended(t *testing.T) {
