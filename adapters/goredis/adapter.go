@@ -29,7 +29,7 @@ func Adapt[C redis.UniversalClient](client C) C {
 	case *redis.Client:
 		firstTime(client, func() {
 			refuseFullDuplex(client)
-			h := &hook{beneath: link{options: client.Options()}}
+			h := &hook{beneath: link{client: client}}
 			h.adapter = newAdapter(&h.beneath, nil)
 			h.addTo(client)
 		})

@@ -3,6 +3,7 @@ package goredis
 import (
 	"context"
 	"errors"
+	"net"
 	"reflect"
 	"runtime"
 	"strings"
@@ -42,6 +43,26 @@ func queuedID(cmd redis.Cmder) (id string, found bool) {
 // setReadTimeout does for a command what go-redis does for its own blocking ones.
 func setReadTimeout(cmd redis.Cmder, timeout time.Duration) {
 	*(**time.Duration)(reflect.ValueOf(cmd).Elem().FieldByName("_readTimeout").Addr().UnsafePointer()) = &timeout
+}
+
+// A pooled is a connection in a client's pool.
+type pooled interface {
+	IsUsed() bool
+	UsedAt() time.Time
+	GetNetConn() net.Conn
+}
+
+// interruptReads times out those of a client's commands that have waited so long for a reply, and go-redis then drops
+// their connections. It does not tell which connection a command has. Subscriptions are in another pool.
+func interruptReads(client *redis.Client, age time.Duration) {
+	field := reflect.ValueOf(client).Elem().FieldByName("connPool")
+	closeIf := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Elem().MethodByName("Filter")
+	closeIf.Call([]reflect.Value{reflect.MakeFunc(closeIf.Type().In(0), func(args []reflect.Value) []reflect.Value {
+		if conn := args[0].Interface().(pooled); conn.IsUsed() && time.Since(conn.UsedAt()) > age {
+			_ = conn.GetNetConn().SetReadDeadline(time.Now()) // it fails only once the connection has
+		}
+		return []reflect.Value{reflect.ValueOf(false)}
+	})})
 }
 
 var errFullDuplex = errors.New("goredis: a full-duplex AutoPipeliner would send commands without their IDs; turn FullDuplex off")

@@ -24,14 +24,14 @@ const (
 
 // A link sends commands to one server.
 type link struct {
-	options *redis.Options
+	client  *redis.Client
 	sendOne redis.ProcessHook
 	// sendAll sends a pipeline, and gives each command its own error.
 	sendAll redis.ProcessPipelineHook
 }
 
 func linkTo(server *redis.Client) link {
-	return link{server.Options(), server.Process, func(ctx context.Context, cmds []redis.Cmder) error {
+	return link{server, server.Process, func(ctx context.Context, cmds []redis.Cmder) error {
 		pipeline := server.Pipeline()
 		_ = pipeline.BatchProcess(ctx, cmds...) // it only queues them
 		_, err := pipeline.Exec(ctx)

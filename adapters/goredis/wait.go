@@ -99,13 +99,13 @@ func (w *wait) apply(args []any) []any {
 func (w *wait) hasWaited() bool { return w != nil && w.hadPulse && time.Now().Before(w.endsAt) }
 
 // await sends a blocking command, and waits for as long as its server is alive and the reply not overdue.
-// A read can't be interrupted, so one that is given up goes on by itself.
+// It leaves an overdue read to its own timeout, which follows soon.
 func (a *adapter) await(ctx context.Context, server link, r *request, cmd redis.Cmder) {
 	length := cmp.Or(r.wait.length, r.wait.timeout)
 	setReadTimeout(r.sent, length)
 	ended, pulses := make(chan error, 1), make(chan bool, 1)
 	go func() { ended <- server.sendOne(ctx, cmd) }()
-	check := time.AfterFunc(silenceLimit, func() { pulses <- a.isAlive(server.options) })
+	check := time.AfterFunc(silenceLimit, func() { pulses <- a.isAlive(server.client.Options()) })
 	defer check.Stop()
 	for overdue := time.After(length + silenceLimit); ; check.Reset(silenceLimit) {
 		select {
@@ -117,6 +117,7 @@ func (a *adapter) await(ctx context.Context, server link, r *request, cmd redis.
 				r.wait.hadPulse = true
 				continue
 			}
+			interruptReads(server.client, silenceLimit/2) // or waits that fill the pool would leave none for their retries
 		case <-overdue:
 		}
 		r.sent = redis.NewRawCmd(ctx)
