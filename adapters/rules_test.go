@@ -170,6 +170,11 @@ var trueErrors = []scene{
 		b.proxies.Inject(proxy.Fault{Marker: "INCR", Times: 1, Next: &proxy.Fault{Marker: "INCR", Holds: true, Reply: aborted, Times: 1}})
 		b.expect(b.order("block", "INCR @"), `unknown \d.*`)
 	}},
+	{name: "a conflict whose reply is lost", only: "ioredis|node-redis", play: func(b bench) {
+		b.expect(b.order("calls", "SET @ 1"), "OK")
+		o := b.order("pipeline", "WATCH @", "INCR @", "MULTI", "DECR @", "EXEC", "INCR @later")
+		b.expectDespite(proxy.Fault{Marker: "DECR"}, o, "OK 2 OK QUEUED null 1")
+	}},
 	{name: "a cancelled pop", only: "asyncio", play: func(b bench) {
 		b.expect(b.order("calls", "RPUSH @ job"), "1")
 		b.expectDespite(proxy.Fault{Marker: "BLPOP", Mutes: true}, b.order("cancel"), ".*'job'.*")
@@ -288,8 +293,11 @@ var waits = []scene{
 
 func TestAWaitOutlastsRequestIDsAndFaults(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_ID_RETENTION=30s"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_ID_RETENTION=20s"}})
 	scene{play: func(b bench) {
+		if !strings.HasPrefix(b.to.library, "go-") { // in Go the timeout bounds the whole call
+			b = b.impatient()
+		}
 		popped := b.startWaiting("BLPOP @ 0")
 		b.proxies.Cut()
 		b.awaitRequest("BLPOP")

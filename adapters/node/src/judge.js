@@ -117,7 +117,10 @@ function takeReply(request, reply) {
   if (!request.isFencing && !waitsOn) return request.settle(reply);
   if (waitsOn) request.deadline = Infinity; // its failures have ended
   request.startAfresh();
-  if (request.ifNotRun) request.giveUp(request.ifNotRun, "refused");
+  if (!request.ifNotRun) return;
+  // A conflict is not stored either. Whatever has stopped a watched block, a null has its caller start again.
+  if (request.guards?.length) request.settle(null);
+  else request.giveUp(request.ifNotRun, "refused");
 }
 
 /** @type {(request: Request, later: Outcome[]) => boolean} Reports whether a later write to its slot, with another date, may have run without it. */
