@@ -10,6 +10,6 @@
 
 I weighed a way that needs no level: finish the draft, and move it with a second, empty piece, which fails if the draft has gone. A kill between the two would leave a finished, perhaps frozen draft for as long as the value's own life, so I dropped it.
 
-**Cost.** Below level 5 the command refuses to overwrite a live key with a value that expires. `--prefix` still works there.
+**Cost.** Below level 5 the command restores a value that expires only with `--prefix` ([T22](T22.md)).
 
 **Tests.** `TestKeyWhoseOldValueExpiresAtTheQuestionIsKept`, `TestExpiringValueReplacesNoKeyBelowLevel5`.

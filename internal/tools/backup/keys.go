@@ -212,13 +212,13 @@ func (r *keyRestore) addToPlan(key PlannedKey, exists bool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case !exists:
-		r.plan.Created.add(key)
-	case key.expires && r.currentMap().Level < clustermap.Level5:
-		return finalError{fmt.Errorf("the old value of %.80q expires, and below feature level 5 the live one would be lost if it did so on the way; "+
+	case key.expires && (exists || len(r.prefix) == 0) && r.currentMap().Level < clustermap.Level5: // a client may yet create it
+		return finalError{fmt.Errorf("the old value of %.80q expires, and below feature level 5 a live one would be lost if it did so on the way; "+
 			"nothing was changed, so finish the upgrade, or restore a copy with --prefix and RENAME that", key.Name)}
-	default:
+	case exists:
 		r.plan.Overwritten.add(key)
+	default:
+		r.plan.Created.add(key)
 	}
 	return nil
 }
