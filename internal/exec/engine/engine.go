@@ -133,7 +133,7 @@ func (e *Engine) Flushed(id clustermap.PartitionID) clustermap.Seq {
 
 // decodeOrRefuse decodes a client's call, or else puts an error in reply.
 func (e *Engine) decodeOrRefuse(c *call.Call, reply *call.Reply) bool {
-	if e.restore.UnderWay() && !loadsScript(c) {
+	if e.restore.UnderWay() && !managesScripts(c) {
 		refuse(reply, errRestoring)
 		return false
 	}

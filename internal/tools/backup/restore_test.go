@@ -203,6 +203,12 @@ func TestRestoreDoesNotOpenWithoutItsScripts(t *testing.T) {
 	fillShelf()
 	wantRefusal(t, cluster, "too many scripts", "restore", dir)
 	wantRefusal(t, cluster, "a restore has not finished", "status")
+
+	// The refusal's advice works while the cluster is closed.
+	if reply := askNode(t, cluster.Nodes[0], "SCRIPT", "FLUSH"); strings.HasPrefix(reply, "-") {
+		t.Fatal(reply)
+	}
+	cluster.MustRun("restore", dir)
 }
 
 // fillBoard ends with a write that passes the limit. That is admitted, and takes the board megabytes beyond it.
