@@ -33,6 +33,7 @@ func (a *archiver) keepChecking(ctx context.Context) error {
 	repeat(a.checkNewestPresent, 20)
 	repeat(a.checkOlderPresent, 100)
 	repeat(a.checkNewestContent, 2000)
+	repeat(a.checkOlderContent, 2000)
 	return checks.Wait()
 }
 
@@ -122,13 +123,67 @@ func (a *archiver) checkNewestContent(ctx context.Context) error {
 	return err
 }
 
-// checkOlderPresent goes back from checkpoint to checkpoint, as far as the first whose instants lack a file.
+// A stretch is what the instants from one checkpoint to the next need.
+type stretch struct {
+	// chains are as of the checkpoint.
+	chains []chain
+	// first and last bound its segments. Later stretches have needed those from seenFrom on.
+	first, checkpoint, last, seenFrom segmentNumber
+}
+
 func (a *archiver) checkOlderPresent(ctx context.Context) error {
+	files := a.newInventory()
+	return a.checkOlder(ctx, func(s stretch) error {
+		lostBases := make([]error, len(s.chains))
+		if err := files.findBases(ctx, s.chains, lostBases); err != nil {
+			return err
+		}
+		return cmp.Or(files.findSegments(ctx, s.first, s.seenFrom-1), cmp.Or(lostBases...))
+	})
+}
+
+// checkOlderContent also finds the bases that came and went between two checkpoints. It reads the whole archive, so it rests as it goes.
+func (a *archiver) checkOlderContent(ctx context.Context) error {
+	const work, rest = 10 * time.Second, 20
+	isRead, rested := map[string]bool{}, time.Now()
+	pace := func() error {
+		if took := min(time.Since(rested), longestCheck); took >= work {
+			sleep(ctx, rest*took)
+			rested = time.Now()
+		}
+		return ctx.Err()
+	}
+	return a.checkOlder(ctx, func(s stretch) error {
+		for number := s.first; number <= s.last; number++ {
+			if s.seenFrom <= number && number < s.checkpoint {
+				continue
+			}
+			h, _, err := a.readSegment(ctx, number, func(row) bool { return number < s.seenFrom })
+			if err := cmp.Or(pace(), err); err != nil {
+				return err
+			}
+			for _, r := range h.Rows {
+				if number < s.checkpoint || r.Base == nil || isRead[r.Base.Name] {
+					continue
+				}
+				isRead[r.Base.Name] = true
+				err := a.readBase(ctx, r.Base, io.Discard)
+				if err := cmp.Or(pace(), err); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// checkOlder goes back from checkpoint to checkpoint, as far as the first whose instants have lost a file.
+func (a *archiver) checkOlder(ctx context.Context, check func(stretch) error) error {
 	current, err := a.reopen(ctx)
 	if err != nil {
 		return err
 	}
-	files, sound := a.newInventory(), a.lastHeader().Checkpoint
+	sound := a.lastHeader().Checkpoint
 	seenFrom := sound
 	stepBack := func() error {
 		before, err := a.readHeader(ctx, sound-1)
@@ -139,13 +194,10 @@ func (a *archiver) checkOlderPresent(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		chains, lostBases := make([]chain, a.Partitions), make([]error, a.Partitions)
+		chains := make([]chain, a.Partitions)
 		checkpoint.advance(chains)
 		first := min(firstNeeded(checkpoint.Number, chains), seenFrom)
-		if err = cmp.Or(files.findBases(ctx, chains, lostBases), files.findSegments(ctx, first, seenFrom-1)); err != nil {
-			return err
-		}
-		if err = cmp.Or(lostBases...); err == nil {
+		if err = check(stretch{chains: chains, first: first, checkpoint: checkpoint.Number, last: before.Number, seenFrom: seenFrom}); err == nil {
 			sound, seenFrom = checkpoint.Number, first
 		}
 		return err
