@@ -8,6 +8,6 @@
 
 **Fix.** If that is refused, the key's block takes the stream's length and last ID, and the entries up to there follow in pages. Entries never change, so the right number of them is the stream of that instant, however many are added meanwhile.
 
-**Cost.** Deletions among the unread entries start the key again, and fail the export the fifth time. `--jsonl` would not notice a stream that is replaced between two pages by one with the same last entry and as many entries left. `--to` does, by its version.
+**Cost.** A stream that is written to meanwhile is read twice, since it may have been replaced by one with the same last entry and length. Deletions or a new expiry start the key again, and fail the export the fifth time.
 
-**Tests.** `TestExportOfAStreamThatNoReplyHolds`. It forces the refusal, as does its twin for hashes. Both first passed with a real 40 MB, which was too slow on a crowded machine.
+**Tests.** `TestExportMixesNoTwoStreamsThatEndAlike`, and `TestExportOfAStreamThatNoReplyHolds`. It forces the refusal, as does its twin for hashes. Both first passed with a real 40 MB, which was too slow on a crowded machine.

@@ -148,6 +148,17 @@ func TestExportOfAStreamThatNoReplyHolds(t *testing.T) {
 	}
 }
 
+func TestExportMixesNoTwoStreamsThatEndAlike(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	text, err := exportBeside(t, cluster, func(turn int64) []client.Command {
+		return []client.Command{words("DEL busy"), {"XADD", "busy", 1, "turn", turn}, {"XADD", "busy", 2, "turn", turn}, words("XADD busy 3 same end")}
+	})
+	if err == nil || !strings.Contains(err.Error(), "keeps changing") {
+		t.Errorf("the export has %q: %v", text, err)
+	}
+}
+
 func TestExportLeavesOutDrafts(t *testing.T) {
 	t.Parallel()
 	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})

@@ -152,7 +152,7 @@ func (r *keyRead) readElements(ctx context.Context, key *exportedKey, visit visi
 	}
 	switch {
 	case key.kind == streamKind:
-		return r.readStream(ctx, visit)
+		return r.readStream(ctx, key, visit)
 	case key.kind.Type == values.TypeHash:
 		return r.readHash(ctx, key, visit)
 	case key.kind.is(values.Text):
@@ -191,7 +191,7 @@ func (r *keyRead) eachPair(ctx context.Context, visit visitor) error {
 }
 
 // readStream gives the groups first, since a Valkey must know of the pending entries before it gets the others.
-func (r *keyRead) readStream(ctx context.Context, visit visitor) error {
+func (r *keyRead) readStream(ctx context.Context, key *exportedKey, visit visitor) error {
 	groups := r.targetStream(ctx, &sourceKey{name: r.name}, r.name)
 	for part := range groups.partsAfterEntries {
 		if groups.err != nil {
@@ -205,7 +205,7 @@ func (r *keyRead) readStream(ctx context.Context, visit visitor) error {
 	case groups.err != nil && !errors.Is(groups.err, errVanished):
 		return groups.err
 	case r.inPages:
-		return r.readStreamInPages(ctx, visit)
+		return r.readStreamInPages(ctx, key, visit)
 	}
 	return readEntries(ctx, r.in, visit)
 }

@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/client"
 )
@@ -54,12 +57,36 @@ func (r *keyRead) readHashInPages(ctx context.Context, key *exportedKey, visit f
 
 // readStreamInPages goes up to the entry that was the last. Entries never change, and none is added before that one,
 // so they are those of the block's instant if their number is. Writers may go on adding to the stream, and reading in groups.
-func (r *keyRead) readStreamInPages(ctx context.Context, visit visitor) error {
-	var last, read []string
-	left, err := r.in.integer()
+// If any has, the whole stream may have been replaced, so a second reading must agree with the first.
+func (r *keyRead) readStreamInPages(ctx context.Context, key *exportedKey, visit visitor) error {
+	var last []string
+	length, err := r.in.integer()
 	if err := cmp.Or(err, readEntries(ctx, r.in, func(entry []string) error { last = entry; return nil })); err != nil {
 		return err
 	}
+	first, second := xxh3.New(), xxh3.New()
+	if err := r.readPages(ctx, length, last, first, visit); err != nil {
+		return err
+	}
+	now, err := r.block(ctx, client.Command{r.askVersion, r.name}, client.Command{"PEXPIRETIME", r.name})
+	if err != nil {
+		return err
+	}
+	if version, _ := now[0].Int(); version == key.version {
+		return nil
+	}
+	if expiresAt, _ := now[1].Int(); deadlineOf(expiresAt) != key.expiresAt {
+		return errChanged
+	}
+	if err = r.readPages(ctx, length, last, second, func([]string) error { return nil }); err == nil && first.Sum128() != second.Sum128() {
+		return errChanged
+	}
+	return err
+}
+
+// readPages expects so many entries, up to the last. It also writes them to sum.
+func (r *keyRead) readPages(ctx context.Context, left int64, last []string, sum io.Writer, visit visitor) error {
+	var read []string
 	for from, count := "-", 1; left > 0; {
 		question := client.Command{"XRANGE", r.name, from, last[1], "COUNT", count}
 		page, err := r.target.Do(ctx, question...)
@@ -79,6 +106,8 @@ func (r *keyRead) readStreamInPages(ctx context.Context, visit visitor) error {
 		}); err != nil {
 			return err
 		}
+		_, entries, _ := bytes.Cut(page, []byte("\n")) // without their number, since pages may be cut elsewhere next time
+		_, _ = sum.Write(entries)
 		if left < 0 || (left == 0) != slices.Equal(read, last) {
 			return errChanged
 		}
