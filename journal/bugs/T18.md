@@ -12,4 +12,4 @@ The tester also traced an import that ended with `RENAME: no such key`. A `BITFI
 
 **Cost.** A `DUMP` for each such result.
 
-**Tests.** `TestFollowStoresTheSourcesOwnRanges`.
+**Tests.** `TestFollowStoresTheSourcesOwnRanges`, `TestFullComparisonFindsWhatTheSourceNeverSent`.

@@ -1,10 +1,15 @@
 package importer_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,5 +127,84 @@ func TestFollowStoresTheSourcesOwnRanges(t *testing.T) {
 		if want := source.ZRange(t.Context(), key, 0, -1).Val(); !slices.Equal(got, want) {
 			t.Errorf("%s holds %q, and not %q", key, got, want)
 		}
+	}
+}
+
+func TestFollowTakesCommandsThatFitOnlyTheSourcesOwnResult(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, words("RPUSH {a}list z y a"))
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	const sort = "SORT {a}list BY {a}weight* ALPHA LIMIT 0 1 STORE {a}first" // z there, and a in Tallow
+	block := source.TxPipeline()
+	for _, line := range []string{
+		sort, "LREM {a}first 0 a", "LSET {a}first 0 b", "RENAME {a}first {a}kept",
+		sort, "LREM {a}first 0 z", "SADD {a}set m n", "SMOVE {a}set {a}first m",
+	} {
+		block.Do(t.Context(), words(line)...)
+	}
+	if _, err := block.Exec(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.cutOver()
+	if kept, _ := sample.Do(t, c, "LINDEX", "{a}kept", 0).Text(); kept != "b" {
+		t.Errorf("the renamed result holds %q", kept)
+	}
+}
+
+// A deafConn loses the answer to the first request that deletes anything.
+type deafConn struct {
+	net.Conn
+	hasLost *atomic.Bool
+	deaf    atomic.Bool
+}
+
+func (c *deafConn) Write(request []byte) (int, error) {
+	if deletes := bytes.Contains(request, []byte("FLUSHALL")) || bytes.Contains(request, []byte("\nDEL\r")); deletes && !c.hasLost.Swap(true) {
+		c.deaf.Store(true)
+	}
+	return c.Conn.Write(request)
+}
+
+func (c *deafConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if c.deaf.Load() {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+func TestFollowOutlastsALostAnswerAsItEmptiesTallow(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, words("SET before 1"))
+	var hasLost atomic.Bool
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return &deafConn{Conn: conn, hasLost: &hasLost}, err
+	}})
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	do(t, source, words("FLUSHALL"), words("SET after 1"))
+	f.cutOver()
+	if left, _ := sample.Do(t, c, "EXISTS", "before").Int(); left != 0 || !hasLost.Load() {
+		t.Errorf("%d old keys are left; an answer was lost: %v", left, hasLost.Load())
+	}
+}
+
+// Valkey tells no replica of the padding that a failed BITFIELD leaves.
+func TestFullComparisonFindsWhatTheSourceNeverSent(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, words("SET bits a"))
+	f := follow(t, source.Options().Addr, sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1})))
+	f.await(verified)
+	do(t, source, words("BITFIELD bits OVERFLOW FAIL INCRBY u2 80 9"))
+	close(f.finish)
+	if <-f.done; f.err == nil || f.report == nil || f.report.Differing.Count != 1 {
+		t.Errorf("the cutover got %v, with %+v", f.err, f.report)
 	}
 }

@@ -27,6 +27,20 @@ func (s *shard) spreadDoubt(args, keys []string) {
 	}
 }
 
+// dropDoubted deletes those of a command's keys that are in doubt, since a wrong value could make it fail.
+// If that is all of them, the command has nothing left to do.
+func (s *shard) dropDoubted(ctx context.Context, keys []string) (all bool, _ error) {
+	all = len(keys) > 0
+	for _, key := range keys {
+		if !s.doubted[key] {
+			all = false
+		} else if err := s.drop(ctx, key); err != nil {
+			return false, err
+		}
+	}
+	return all, nil
+}
+
 func (s *shard) mayDiffer(args []string) bool {
 	switch args[0] {
 	case "COPY":

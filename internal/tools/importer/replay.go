@@ -58,6 +58,9 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 		keys = append(keys, string(key))
 	}
 	s.spreadDoubt(args, keys)
+	if all, err := s.dropDoubted(ctx, keys); all || err != nil {
+		return err
+	}
 	switch {
 	case errors.Is(err, command.ErrCrossSlot):
 		return s.replayAcrossSlots(ctx, s.adapt(args))

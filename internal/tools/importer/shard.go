@@ -263,18 +263,15 @@ func (s *shard) step(ctx context.Context) error {
 	return nil
 }
 
-// clear deletes the shard's keys from Tallow.
+// clear deletes the shard's keys from Tallow. FLUSHALL has no request ID, so after a failover it could be neither repeated nor left.
 func (s *shard) clear(ctx context.Context) error {
 	if err := s.batch.flush(ctx); err != nil {
 		return err
 	}
 	s.holds, s.untouched = newHolds(s.batch, s.target.Now), nil
-	if !s.source.isCluster {
-		return s.target.FlushAll(ctx)
-	}
 	for names, err := range s.target.ScanAll(ctx, "COUNT", "1000") {
 		for _, name := range names {
-			if err == nil && s.owns[clustermap.SlotOf(name)] {
+			if err == nil && (!s.source.isCluster || s.owns[clustermap.SlotOf(name)]) {
 				err = s.batch.add(ctx, "DEL", name)
 			}
 		}
