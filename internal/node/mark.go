@@ -13,6 +13,7 @@ func (n *Node) openMark() (err error) {
 	durable, reached := uint64(n.log.Durable()), max(n.mark.Found, n.markAtLastPath())
 	if reached <= durable {
 		n.mark.Store(durable)
+		n.noteMove()
 		return nil
 	}
 	n.logger.Warn("the folder lacks writes that it once had, as if put back from an older copy; it counts as empty until it has caught up",
@@ -26,11 +27,21 @@ func (n *Node) openMark() (err error) {
 	return n.openMark()
 }
 
+// inSameCluster is false for a copy that is given other controllers. It and its original owe nothing to each other's later writes.
+func (s *savedMap) inSameCluster() bool {
+	return slices.ContainsFunc(s.dialed, func(address string) bool { return slices.Contains(s.dialedBefore, address) })
+}
+
+// noteMove exposes a copy that stays at the folder's last path. That has the disk ID of the saved map, even if this folder has taken another.
+func (n *Node) noteMove() {
+	if last := n.saved.onDisk.NodeNamed(n.config.Name); last != nil && n.saved.inSameCluster() {
+		n.mark.Succeed(n.saved.predecessor.Path, last.Disk, n.logger)
+	}
+}
+
 // markAtLastPath catches an old copy that is started at another path in its original's stead.
-// One that is given other controllers is part of another cluster, and owes nothing to the original's later writes.
 func (n *Node) markAtLastPath() uint64 {
-	sameCluster := slices.ContainsFunc(n.saved.dialed, func(address string) bool { return slices.Contains(n.saved.dialedBefore, address) })
-	if !sameCluster {
+	if !n.saved.inSameCluster() {
 		return 0
 	}
 	return n.config.Marks.LeftAt(n.saved.predecessor.Path, n.folder.Disk)

@@ -1,6 +1,11 @@
 package controller
 
-import "lanternfall.example/tallow/internal/sys/marks"
+import (
+	"log/slog"
+	"slices"
+
+	"lanternfall.example/tallow/internal/sys/marks"
+)
 
 // markIndexBits leaves room for 17 years of two thousand entries a second, and for 16 million terms.
 const markIndexBits = 40
@@ -22,5 +27,16 @@ func (d *markedDisk) Save(w Write) error {
 	}
 	d.stored.Apply(w)
 	d.mark.Store(d.stored.Mark())
+	return nil
+}
+
+// noteMove exposes a copy that stays where the folder was last seated. A folder among other addresses is part of another cluster.
+func noteMove(mark *marks.Mark, last Seating, addresses []string, logger *slog.Logger) error {
+	if len(last.Controllers) == 0 {
+		return mark.ForgetMoves()
+	}
+	if slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(last.Controllers, address) }) {
+		mark.Succeed(last.Site.Path, 0, logger)
+	}
 	return nil
 }

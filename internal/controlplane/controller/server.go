@@ -89,6 +89,9 @@ func Serve(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, mark.Close()) }()
 	reached := max(mark.Found, config.Marks.LeftAt(stored.Seating.Site.Path, 0))
+	if err := noteMove(mark, stored.Seating, addresses, config.Logger); err != nil {
+		return err
+	}
 
 	s := &server{
 		config: config, addresses: addresses, seat: seat, shown: openShowingNote(config.Dir, config.Logger),

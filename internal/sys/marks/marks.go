@@ -31,9 +31,12 @@ type Places struct {
 
 // Mark is one folder's.
 type Mark struct {
-	// Found is where the folder's last process left the mark, or zero.
+	// Found is where the folder's last process left the mark, here or at a path that it moved to, or zero.
 	Found uint64
 
+	places       Places
+	path         host.Path
+	id           uint64
 	value        *atomic.Uint64
 	memory, disk *file // nil if the place can't be used
 	stop         context.CancelFunc
@@ -42,15 +45,10 @@ type Mark struct {
 
 func fileName(path host.Path, id uint64) string { return fmt.Sprintf("%016x-%016x", path, id) }
 
-// LeftAt returns how far the log with this ID got at a path where it no longer is, or zero.
-func (p Places) LeftAt(path host.Path, id uint64) uint64 {
-	return max(readFile(p.Memory, fileName(path, id)), readFile(p.Disk, fileName(path, id)))
-}
-
 // Open returns the mark of the log with this ID in the folder at path. A copy at another path has its own, since it may
 // be part of another cluster. A place that can't be used is logged and left out: the folder is no worse for that.
 func (p Places) Open(path host.Path, id uint64, logger *slog.Logger) (_ *Mark, err error) {
-	m := &Mark{value: new(atomic.Uint64)}
+	m := &Mark{Found: p.LeftAt(path, id), places: p, path: path, id: id, value: new(atomic.Uint64)}
 	open := func(place string) *file {
 		if place == "" {
 			return nil

@@ -116,3 +116,30 @@ func TestMarksLongestOutOfUseMakeRoom(t *testing.T) {
 		t.Errorf("a recent mark is now %d", got)
 	}
 }
+
+func TestMarkFollowsItsFolder(t *testing.T) {
+	const third host.Path = 3
+	places := Places{t.TempDir(), t.TempDir()}
+	goOn := func(from host.Path, was uint64, to host.Path, id, reached uint64) {
+		m := open(t, places, to, id)
+		m.Succeed(from, was, slog.New(slog.DiscardHandler))
+		m.Store(reached)
+		check(t, m.Close())
+	}
+	goOn(here, 1, elsewhere, 1, 5)
+	goOn(elsewhere, 1, here, 1, 6)
+	if got := found(t, places, here, 1); got != 6 {
+		t.Errorf("a folder that has come back at 6 finds %d", got)
+	}
+	goOn(here, 1, third, 2, 9)
+	if got := found(t, Places{t.TempDir(), places.Disk}, elsewhere, 1); got != 9 {
+		t.Errorf("two moves, a new ID and a reboot later, the folder left behind finds %d", got)
+	}
+	m := open(t, places, here, 1)
+	check(t, m.ForgetMoves())
+	m.Store(1)
+	check(t, m.Close())
+	if got := found(t, places, here, 1); got != 1 {
+		t.Errorf("a new log at the old path finds %d", got)
+	}
+}
