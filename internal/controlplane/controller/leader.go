@@ -154,7 +154,7 @@ func (l *leader) next() *failover.Command {
 	}
 	if len(l.orders) > 0 {
 		command = cmp.Or(command, &failover.Command{})
-		command.Order = l.orders[0].request.Order
+		command.Order, command.OrderedAt = l.orders[0].request.Order, c.now.Unix()
 		command.Level = max(command.Level, l.director.LevelFor(command.Order))
 	}
 	return command

@@ -44,6 +44,8 @@ type Command struct {
 	// Clock sets the cluster's time anew.
 	Clock *clustermap.ClockChange `cbor:",omitempty"`
 	Order *Order                  `cbor:",omitempty"`
+	// OrderedAt is when the leader took up the order, in Unix seconds.
+	OrderedAt int64 `cbor:",omitempty"`
 }
 
 func (c *Command) empty() bool {

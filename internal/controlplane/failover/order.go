@@ -12,7 +12,7 @@ import (
 // ErrInitialised refuses a second Init.
 var ErrInitialised = errors.New("the cluster has already been created")
 
-func (e *edit) obey(order *Order) error {
+func (e *edit) obey(order *Order, unixSeconds int64) error {
 	if order.Init != nil {
 		return e.initialise(order.Init, cmp.Or(order.Copies, clustermap.LeastCopies))
 	}
@@ -37,7 +37,7 @@ func (e *edit) obey(order *Order) error {
 		e.setCopies(order.Copies)
 	}
 	each(order.Deposals, e.depose)
-	each(order.Recoveries, e.force)
+	each(order.Recoveries, func(r Recovery) { e.force(r, unixSeconds) })
 	return nil
 }
 

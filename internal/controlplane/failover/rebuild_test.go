@@ -1,11 +1,13 @@
 package failover
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // Controllers may rebuild the map, go back to an older folder before any node has taken it, and return to it later.
@@ -203,4 +205,16 @@ func TestRebuildFromAMapThatListsNoFoldersTakesNoIntactNodeForEmpty(t *testing.T
 			t.Errorf("%v counts as empty", answer.From)
 		}
 	}
+}
+
+func TestOpenBugTwoRebuildsFromOneMapRepeatAnEpoch(t *testing.T) {
+	base := newScript(t).state.Map
+	epochIn := func(era clustermap.EraID) clustermap.Epoch {
+		return rebuild(base, nil, 0, Founding{Era: era}).Map.Partitions[0].Epoch
+	}
+	var symptom error
+	if epoch := epochIn(3); epoch == epochIn(4) {
+		symptom = fmt.Errorf("both rebuilds chose epoch %d", epoch)
+	}
+	knownbug.Expect(t, "L6", symptom)
 }

@@ -57,13 +57,25 @@ func (s *State) checkRecovery(r Recovery) error {
 
 // force takes the best answer as the floor. History may change here, so the
 // generation rises, and the replicas are sealed again in its first epoch.
-func (e *edit) force(r Recovery) {
+func (e *edit) force(r Recovery, unixSeconds int64) {
 	f := *e.Failovers[r.Partition]
 	if best, ok := f.Best(e.Map); ok {
 		f.Floor = &best.End
 		e.release(r.Partition)
-		e.seal(r.Partition, r.Epoch.NextGeneration(), f)
+		e.seal(r.Partition, e.forcedEpoch(r.Epoch, unixSeconds), f)
 	}
+}
+
+// forcedEpoch returns the first epoch of the next generation. Old folders may have been forced into that generation
+// before, and know nothing of it. So from Level5 its epochs start at the time, above those that it has had.
+func (s *State) forcedEpoch(stuck clustermap.Epoch, unixSeconds int64) clustermap.Epoch {
+	// These span the years 2020 to 2088, and leave half of a generation for failovers and rebuilds.
+	const firstSecond, seconds = 1_600_000_000, 1 << 31
+	epoch := stuck.NextGeneration()
+	if s.Map.Level >= clustermap.Level5 {
+		epoch += clustermap.Epoch(max(unixSeconds-firstSecond, 0) % seconds)
+	}
+	return epoch
 }
 
 // Attendance is what a recovery must know of a node before it gives up on it, or relies on it.

@@ -69,3 +69,23 @@ func TestOnlyAFolderThatWasInSyncMakesALaggard(t *testing.T) {
 	s.record(a, b, spare)
 	expect("after its copy was given up")
 }
+
+func TestSecondRecoveryFromOneStatePassesTheEpochsOfTheFirst(t *testing.T) {
+	force := func(level clustermap.Level, at int64) clustermap.Epoch {
+		s := newScript(t)
+		s.restart(a, b)
+		s.kill(c)
+		s.answer(a, 7)
+		s.answer(b, 9)
+		s.state.Map.Level = level
+		s.apply(&Command{Order: &Order{Recoveries: []Recovery{{Epoch: 2}}}, OrderedAt: at})
+		return s.partition().Epoch
+	}
+	const now, failovers = 1_800_000_000, 30
+	if first, second := force(clustermap.Level5, now), force(clustermap.Level5, now+60); second <= first+failovers || second.Generation() != 1 {
+		t.Errorf("recoveries a minute apart chose epochs %d and %d", first, second)
+	}
+	if old := force(clustermap.Level4, now); old != clustermap.Epoch(2).NextGeneration() {
+		t.Errorf("at level 4 it chose epoch %d, which an older controller would not", old)
+	}
+}

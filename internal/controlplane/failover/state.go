@@ -115,7 +115,7 @@ func (s *State) Apply(command *Command) Outcome {
 	each(command.Moves, e.startMove)
 	each(command.Reachable, e.welcomeBack)
 	if command.Order != nil {
-		outcome.OrderErr = e.obey(command.Order)
+		outcome.OrderErr = e.obey(command.Order, command.OrderedAt)
 	}
 	e.reconcileChanged()
 	e.retire()

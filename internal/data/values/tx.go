@@ -83,7 +83,7 @@ func (tx *Tx) advanceTo(position records.Position) {
 	generation, version, reached := state.Applied.Epoch.Generation(), tx.Version(), state.OwnTime
 	state.Applied, state.OwnTime = position, max(state.OwnTime, state.ToOwnTime(tx.entryTime))
 	if position.Epoch.Generation() > generation {
-		tx.limitLeap(version, reached)
+		tx.beginGeneration(version, reached)
 	}
 }
 

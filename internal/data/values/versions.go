@@ -23,12 +23,21 @@ func (tx *Tx) RaiseVersions(floor uint64) {
 	tx.records.VersionBase += max(tx.Version(), floor) - tx.Version()
 }
 
-// limitLeap keeps a new generation from taking versions past the partition time. That is above all that the
-// lost entries gave out, if versions were not ahead of it before them, and it has run on since.
-func (tx *Tx) limitLeap(lastVersion uint64, lastTime int64) {
+// beginGeneration puts versions above all that lost entries gave out. The partition time is, if versions were not
+// ahead of it before those entries, and it has run on since. Otherwise the generation's own leap stays.
+//
+// Two recoveries from the same old disks have the same generation. So from Level5 versions always rise with the time.
+func (tx *Tx) beginGeneration(lastVersion uint64, lastTime int64) {
 	state := tx.records.State
-	if state.Settings.Level >= clustermap.Level2 && lastVersion < versionAt(lastTime+1) && lastTime < state.OwnTime {
-		state.VersionBase -= tx.Version() - min(tx.Version(), versionAt(state.OwnTime))
+	level, now := state.Settings.Level, versionAt(state.OwnTime)
+	timeSuffices := lastVersion < versionAt(lastTime+1) && lastTime < state.OwnTime
+	switch {
+	case level >= clustermap.Level5 && timeSuffices:
+		state.VersionBase += now - tx.Version()
+	case level >= clustermap.Level5:
+		state.VersionBase += now - versionAt(lastTime)
+	case level >= clustermap.Level2 && timeSuffices:
+		state.VersionBase -= tx.Version() - min(tx.Version(), now)
 	}
 }
 

@@ -1,14 +1,17 @@
 package faults
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
@@ -122,4 +125,81 @@ func rollEveryFolderBack(t *testing.T, place func(*rig, *process)) {
 	r.MustRun("recover", "--accept-data-loss")
 	r.awaitWhole()
 	r.expect(":1", "INCRBY", board, 0)
+}
+
+func TestFoldersLeftBehindByAMoveAreOld(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	r.expect(":1", "INCR", board)
+	all := slices.Concat(r.Controllers, r.Nodes)
+	startAt := func(suffix string) {
+		for _, p := range all {
+			p.Args = append(p.Args, "--dir", p.Dir+suffix)
+		}
+		r.StartAll()
+	}
+	for _, p := range all {
+		p.Stop()
+		r.must(os.CopyFS(p.Dir+".moved", os.DirFS(p.Dir)))
+	}
+	r.KillAll()
+	startAt(".moved")
+	r.awaitWhole()
+	r.expect(":2", "INCR", board)
+
+	r.KillAll()
+	startAt("")
+	r.awaitRecoveryAdvice()
+	r.expectNoService(r.Nodes[0], "GET", board)
+
+	r.KillAll()
+	startAt(".moved")
+	r.awaitWhole()
+	r.expect(":3", "INCR", board)
+}
+
+func TestTwoRecoveriesFromTheSameFoldersShareNoHistory(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	r.expect(":1", "INCR", board)
+	r.KillAll()
+	all, archive := slices.Concat(r.Controllers, r.Nodes), t.TempDir()
+	for _, p := range all {
+		r.must(os.CopyFS(p.Dir+".old", os.DirFS(p.Dir)))
+	}
+	r.StartAll()
+	r.awaitWhole()
+	r.expect(":2", "INCR", board)
+
+	recoverAndWrite := func(key string, writes int) (versions []uint64) {
+		r.KillAll()
+		for _, p := range all {
+			r.must(os.RemoveAll(p.Dir))
+			r.must(os.CopyFS(p.Dir, os.DirFS(p.Dir+".old")))
+		}
+		r.StartAll()
+		r.awaitRecoveryAdvice()
+		r.MustRun("recover", "--accept-data-loss")
+		r.awaitWhole()
+		for i := range writes {
+			r.expect(fmt.Sprint(":", i+1), "INCR", key)
+			version, err := strconv.ParseUint(strings.TrimPrefix(sample.Do(t, r.client, "VERSION", key).String(), ":"), 10, 64)
+			r.must(err)
+			versions = append(versions, version)
+		}
+		r.MustRun("archive", archive, "--once")
+		return versions
+	}
+	if undone, kept := recoverAndWrite("undone", 5), recoverAndWrite("kept", 50); slices.Min(kept) <= slices.Max(undone) {
+		t.Errorf("versions %v came after %v", kept, undone)
+	}
+	fresh := startRig(t, testcluster.Options{Partitions: 1})
+	fresh.client = fresh.newClient()
+	fresh.MustRun("restore", archive)
+	fresh.expect(":0", "EXISTS", "undone")
+	fresh.expect(":50", "INCRBY", "kept", 0)
 }

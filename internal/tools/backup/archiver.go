@@ -62,6 +62,8 @@ type archiver struct {
 	cutter         cutter
 	links          cutLinks
 	checkpointedAt time.Time
+	// followed is the newest map of the history that the tracks follow.
+	followed clustermap.Stamp
 	// resumedAfter is the last segment of earlier runs.
 	resumedAfter segmentNumber
 
@@ -174,7 +176,24 @@ func (a *archiver) resume(ctx context.Context) (err error) {
 		a.tracks[p].waitingBytes = &a.waitingBytes
 		a.tracks[p].resume(a.stored[p])
 	}
+	if a.followed = a.last.Map; a.last.Number == 0 {
+		a.followed = a.cluster.currentMap().Stamp()
+	}
+	a.checkHistory()
 	return nil
+}
+
+// checkHistory starts every chain over, unless the cluster is known to have gone on from the map that they follow.
+// One that went back to old folders may have other entries at the same positions, or never reach them.
+func (a *archiver) checkHistory() {
+	m := a.cluster.currentMap()
+	if a.followed == (clustermap.Stamp{}) || !m.History().Remembers(a.followed) {
+		a.Progress("the cluster's history may not be the one that was archived last, so every partition is copied again")
+		for p := range a.tracks {
+			a.tracks[p].startOver()
+		}
+	}
+	a.followed = m.Stamp()
 }
 
 // durable returns the last segment's header, and the chains as of that. Neither changes later.
@@ -193,6 +212,7 @@ func (a *archiver) lastHeader() *header {
 func (a *archiver) takeCuts(ctx context.Context) error {
 	for writtenAt := time.Now(); ctx.Err() == nil; {
 		next := time.Now().Add(cutInterval)
+		a.checkHistory()
 		taken, err := a.tryCut(ctx)
 		if err != nil {
 			a.follower.goal.Store(nil)
@@ -273,7 +293,7 @@ func (a *archiver) checkpointInterval() time.Duration {
 func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	h, m := *a.last, a.cluster.currentMap()
 	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.reader, nil
-	h.NodeMemory, h.IDRetention = roomiestPartition(m), m.IDRetention
+	h.NodeMemory, h.IDRetention, h.Map = roomiestPartition(m), m.IDRetention, a.followed
 	if time.Since(a.checkpointedAt) >= a.checkpointInterval() || h.Checkpoint < a.firstSound() {
 		h.Checkpoint, a.checkpointedAt = h.Number, time.Now()
 	}

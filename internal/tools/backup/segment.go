@@ -51,6 +51,8 @@ type header struct {
 	// These are the cluster's, which a replay needs.
 	NodeMemory  int64
 	IDRetention time.Duration
+	// Map names the history that the chains' positions belong to. Release 0.3 wrote none.
+	Map clustermap.Stamp
 	// Rows are the partitions that the segment changes.
 	Rows []row
 }

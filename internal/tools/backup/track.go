@@ -56,10 +56,21 @@ func (t *track) abandon(base *storedBase) (did bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if did = t.Base != nil && t.Base == base; did {
-		t.open, t.Base, t.next, t.baseChanged = false, nil, chain{}, true
-		t.restarts++
+		t.dropChain()
 	}
 	return did
+}
+
+// startOver gives up the chain, and any base that is on its way.
+func (t *track) startOver() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.dropChain()
+}
+
+func (t *track) dropChain() {
+	t.open, t.Base, t.next, t.baseChanged = false, nil, chain{}, true
+	t.restarts++
 }
 
 // A renewal is a base on its way into a track.
