@@ -34,6 +34,12 @@ func versionCommandOf(ctx context.Context, cluster *client.Client) string {
 	return versionCommand(err)
 }
 
+// askVersion makes its try with a real key, since the source's user may be allowed no other.
+func (s *source) askVersion(ctx context.Context, name string) []any {
+	s.versionChoice.Do(func() { s.versionCommand = versionCommand(s.Do(ctx, "WRITEVERSION", name).Err()) })
+	return []any{s.versionCommand, name}
+}
+
 func newCensus() *census { return &census{mortal: map[uint64]int64{}} }
 
 func (c *census) note(name string, version, goneAt int64) {
@@ -88,7 +94,7 @@ func (im *importer) recountTarget(ctx context.Context, c *census) error {
 
 func (s *source) recount(ctx context.Context, c *census) error {
 	return s.eachGroup(ctx, func(ctx context.Context, names []string) error {
-		for i, answers := range askEach(ctx, s, names, func(name string) [][]any { return [][]any{{s.askVersion, name}} }) {
+		for i, answers := range askEach(ctx, s, names, func(name string) [][]any { return [][]any{s.askVersion(ctx, name)} }) {
 			version, err := answers[0].Int64()
 			if err != nil {
 				return fmt.Errorf("read key %.80q at the source: %w", names[i], err)

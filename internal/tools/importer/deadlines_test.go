@@ -109,6 +109,16 @@ func TestImportFromATallow(t *testing.T) {
 		}
 		runImport(t, cluster, []string{"--from", "blind:secret@" + old.Gateway.Addr}, false, "NOPERM")
 	})
+	t.Run("as a limited user, while a field expires", func(t *testing.T) {
+		do(t, source, words("HSETEX game:bo EX 3 FIELDS 1 cooldown 1"))
+		flags := interruptedAt(t, source, "EXISTS", 1, func() error {
+			for source.HExists(t.Context(), "game:bo", "cooldown").Val() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		})
+		runImport(t, cluster, []string{"--from", "game:secret@" + flags[1], "--replace"}, true, "verified 3 keys")
+	})
 	t.Run("that is written to behind the comparison", func(t *testing.T) {
 		earn := func() error { return source.Incr(t.Context(), "game:gold").Err() }
 		runImport(t, cluster, append(interruptedAt(t, source, "EXISTS", 1, earn), "--replace"), false, "is being written to")

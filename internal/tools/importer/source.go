@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -39,8 +40,9 @@ type source struct {
 	// isTallow says that it has FROZEN and VERSION.
 	isTallow  bool
 	isCluster bool
-	// askVersion is its versionCommand.
-	askVersion string
+	// versionCommand is chosen once, by askVersion.
+	versionCommand string
+	versionChoice  sync.Once
 	// hasFieldExpiry says that it has HPEXPIRETIME, and fieldsExpire that some survey could not rule out a field with an expiry.
 	hasFieldExpiry, fieldsExpire bool
 	// primaryUnasked says that it is a replica, and that its primary could not be asked how far ahead it is.
@@ -68,9 +70,6 @@ func openSource(ctx context.Context, address Address, authority *x509.CertPool, 
 	}
 	if err == nil {
 		s.isTallow, err = s.offers(ctx, "FROZEN")
-	}
-	if s.isTallow {
-		s.askVersion = versionCommand(s.Do(ctx, "WRITEVERSION", "any key").Err())
 	}
 	if err == nil {
 		s.hasFieldExpiry, err = s.offers(ctx, "HPEXPIRETIME", "FIELDS", 1, "any field")
@@ -274,7 +273,7 @@ func (s *source) describe(ctx context.Context, names []string) (keys []*sourceKe
 	answers := askEach(ctx, s, names, func(name string) [][]any {
 		questions := [][]any{{"TYPE", name}, {"PTTL", name}, {askDeadline, name}}
 		if s.isTallow { // the version comes first, so that it vouches for all the rest
-			return append([][]any{{s.askVersion, name}, {"FROZEN", name}}, questions...)
+			return append([][]any{s.askVersion(ctx, name), {"FROZEN", name}}, questions...)
 		}
 		return questions
 	})
