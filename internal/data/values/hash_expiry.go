@@ -125,6 +125,7 @@ func (k *Key) endSettling() {
 	if k.count == 0 {
 		k.lapsed = k.spread()
 		k.forget()
+		k.rewrites = keyRewrites{} // it is charged as on a replica that has swept it
 	}
 }
 

@@ -186,3 +186,27 @@ func TestReplicaGetsThroughUnchargedRewritesOfMoreThanItHasFree(t *testing.T) {
 	n.flush()
 	n.expect(fmt.Sprint("TTL {t}0; TTL {t}", keys-1), "*[:999 :999]")
 }
+
+// The hash's header has too late an expiry, so only settling finds that it has gone.
+func TestChargeIsTheSameWhetherOrNotAnEmptiedHashHasBeenSwept(t *testing.T) {
+	const granted = 1 << 40
+	left := func(write string, swept bool) (spare int64) {
+		n := newNode(t, engine.Options{})
+		n.call("SET", "{t}busy", strings.Repeat("x", 20_000))
+		n.do("SADD {t}set a; HSETEX {t}h PX 100 FIELDS 1 a " + strings.Repeat("x", 9000) + "; HSETEX {t}h EX 99999 FIELDS 1 late 1; HDEL {t}h late")
+		if swept {
+			n.sweepAll()
+		}
+		n.do("APPEND {t}busy x")
+		n.grant(clustermap.DiskGrant{Growth: granted, Spare: granted})
+		n.now += 200
+		n.applyLine(write + "; APPEND {t}busy x")
+		n.onCore(func() { spare = n.engine.Store().Partition(testPartition).Settings().DiskGrant.Spare })
+		return spare
+	}
+	for _, write := range []string{"XADD {t}h * f 1", "XGROUP CREATE {t}h g 0 MKSTREAM", "HSET {t}h a 1", "RPUSH {t}h a", "COPY {t}set {t}h", "DEL {t}h"} {
+		if swept, unswept := left(write, true), left(write, false); swept != unswept {
+			t.Errorf("%s draws %d bytes where the hash has been swept, and %d elsewhere", write, granted-swept, granted-unswept)
+		}
+	}
+}
