@@ -20,9 +20,6 @@ const purposeRelay peer.Purpose = "relay"
 // longestReplyHold bounds how long a call's reply waits for its messages. It outlasts one late hub, and is well within a plain write's deadline.
 const longestReplyHold = 750 * time.Millisecond
 
-// longestCensus bounds how long a block waits for silent hubs to count its subscribers. Its writes matter more.
-const longestCensus = time.Second
-
 // A messenger is a node's part in pub/sub. It implements pubsub.Cluster, over the peer ports.
 type messenger struct {
 	node  *Node
@@ -99,9 +96,7 @@ func (m *messenger) publish(request *call.Request, release func()) {
 // CountSubscribers implements replica.Subscribers.
 func (m *messenger) CountSubscribers(messages []command.Message, done func([]int64)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(m.node.life, longestCensus)
-		defer cancel()
-		counts := m.relay.Reach(ctx, messages)
+		counts := m.relay.Reach(messages)
 		m.node.Post(func() { done(counts) })
 	}()
 }

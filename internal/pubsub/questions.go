@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -92,24 +91,6 @@ func (r *Relay) Counts(ctx context.Context, topics []Topic) (counts []int64, err
 		return r.ask(ctx, questions...)
 	})
 	return counts, err
-}
-
-// Reach returns how many subscribers each of some messages would find now, by the word of the hubs that answer before ctx ends.
-func (r *Relay) Reach(ctx context.Context, messages []command.Message) []int64 {
-	found, counts := map[Topic]int64{}, make([]int64, len(messages))
-	for _, m := range messages {
-		found[topicOf(m)] = 0
-	}
-	var questions []question
-	for topic := range found {
-		hubs, take := r.guess(topic.slot()), func(answer resp.Value) { found[topic] = max(found[topic], answer.Int) }
-		questions = append(questions, question{hubs, hubs.majority(), request(askReach, topic, nil), take})
-	}
-	_ = r.ask(ctx, questions...)
-	for i, m := range messages {
-		counts[i] = found[topicOf(m)]
-	}
-	return counts
 }
 
 // findHubs returns the hubs of each topic, by the word of the first node to answer.

@@ -30,6 +30,8 @@ type uplink struct {
 	// owed has when each unanswered request was made. A hub answers in order, and answered counts the rest.
 	owed     []instant
 	answered int
+	// isMute says that a census has given up on the hub since it last answered.
+	isMute bool
 	// Whatever the hub took before provenAt has arrived.
 	provenAt instant
 	// probes counts those that are unanswered, and wantsProbe asks for one more after them.
@@ -80,7 +82,7 @@ func (l *uplink) ask(wire []byte, done func(asked instant, answer resp.Value, er
 		l.relay.mu.Lock()
 		defer l.relay.mu.Unlock()
 		if lost == nil {
-			l.owed, l.answered, l.provenAt = l.owed[1:], l.answered+1, asked
+			l.owed, l.answered, l.provenAt, l.isMute = l.owed[1:], l.answered+1, asked, false
 		}
 		done(asked, answer, err)
 	})
