@@ -264,6 +264,7 @@ func (c usersCluster) checkUsersOfGoClient(t *testing.T) {
 	expect(`"x"`)(game.Do(ctx, "BLPOP", "game:list", 0))
 	expect("NOPERM")(game.Do(ctx, "BLPOP", "list", 0))
 	expect("NOPERM")(game.Do(ctx, "PUBLISH", "other", "m"))
+	expect("*[:0 :5]")(game.Multi(ctx, client.Command{"PUBLISH", "game", "m"}, first))
 
 	relay := visit(t, c.Primary("game"), "game pw")
 	relay.want("TALLOW RELAY", "+OK", `sub "" other 1`, ":0")

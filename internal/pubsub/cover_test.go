@@ -166,3 +166,17 @@ func TestPatternsThatTakeTooLongTogetherAreRevoked(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayLeavesAHubOnlyOnceThatKnowsOfItsReplacement(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l := w.listen(w.relay("subscriber"), news)
+		tell := func(hubs string) (subscribersAtOld int64) {
+			w.assign("b c d", "b c d", hubs)
+			return w.hubs["a"].count(news)
+		}
+		if before, after := tell("b c d e"), tell("a"); before != 1 || after != 0 {
+			w.Errorf("the old hub has %d subscribers before it knows, and %d after", before, after)
+		}
+		l.expect(nil)
+	})
+}

@@ -168,3 +168,15 @@ func TestARelayOfTheLastReleaseIsServed(t *testing.T) {
 		}
 	})
 }
+
+func TestAMessageIsNotGivenUpWithAnOlderOne(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l, publisher := w.listen(w.relay("subscriber"), news), w.relay("p")
+		w.fail(dead, "p>a", "p>b", "p>c")
+		publisher.Publish(command.Message{Channel: news.Name, Payload: []byte("older")}, func(int64, error) {})
+		time.Sleep(patience / 2)
+		time.AfterFunc(3*patience/4, func() { w.fail(none, "p>a", "p>b", "p>c") })
+		w.mustPublish(publisher, "newer", 1)
+		l.expect(nil, "newer")
+	})
+}

@@ -1,0 +1,111 @@
+package pubsub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+)
+
+// silentLoss returns an error if the listener has neither heard a message nor been ended, once all is quiet.
+func (l listener) silentLoss(payload string) error {
+	time.Sleep(3 * patience)
+	if slices.Contains(l.heard(), payload) || len(l.ended) > 0 {
+		return nil
+	}
+	return errors.New("a subscriber missed a published message, and was not told")
+}
+
+func TestOpenBugARepeatWithinTheSkewReachesANewerSubscriber(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		const skew = 20 * time.Millisecond
+		loggedAt := time.Now()
+		w.hubs["a"].own.PublishLogged(logged(1), loggedAt, loggedAt, func() {})
+		time.Sleep(skew / 2)
+		moved := w.listen(w.relay("subscriber"), news)
+		time.Sleep(time.Second)
+		w.takeOver(loggedAt.Add(skew), 0, 1)
+		time.Sleep(patience)
+		var repeated error
+		if len(moved.heard()) > 0 {
+			repeated = errors.New("a subscriber heard a message that had been sent before it came")
+		}
+		knownbug.Expect(w, "M21", repeated)
+	})
+}
+
+func TestOpenBugMostOfASetIsCutOffWithItsOldMap(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l := w.listen(w.relay("s"), news)
+		w.fail(silent, "s>c", "s>d", "s>e", "c>a", "c>b")
+		w.assign("c d e", "c d e", "c d e")
+		w.mustPublish(w.hubs["c"].own, "m", 1)
+		knownbug.Expect(w, "M21", l.silentLoss("m"))
+	})
+}
+
+func TestOpenBugABackupForgetsAnUnsentMessage(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l := w.listen(w.relay("subscriber"), news)
+		time.Sleep(time.Second)
+		var s Standby
+		s.Keep(logged(1), Origin{Time: time.Now().UnixMilli(), AppliedAt: time.Now()})
+		for number := range 3 * standbyBytes / bytesOf(logged(1)) {
+			s.Keep(logged(2+number), Origin{Partition: 1})
+		}
+		s.Release(w.hubs["b"].own, time.Now(), func(id clustermap.PartitionID) bool { return id == 0 })
+		knownbug.Expect(w, "M21", l.silentLoss("1"))
+	})
+}
+
+func TestOpenBugAFirstCopyThatManyHavePassedIsDropped(t *testing.T) {
+	f := newDuplicateFilter()
+	for number := range 3 * messageGeneration {
+		f.trim(0)
+		f.admit(stamp{id: logged(2 + number).ID}, 0, news)
+	}
+	var dropped error
+	if isNew, _ := f.admit(stamp{id: logged(1).ID}, 0, news); !isNew {
+		dropped = errors.New("a message's first copy was taken for a repeat")
+	}
+	knownbug.Expect(t, "M21", dropped)
+}
+
+// An oldSite reaches only hub a, which is of release 0.3 and has lost its subscribers.
+type oldSite struct{ site }
+
+func (oldSite) Dial(_ context.Context, hub string) (net.Conn, error) {
+	if hub != "a" {
+		return nil, net.ErrClosed
+	}
+	ours, theirs := net.Pipe()
+	go func() {
+		for tag, requests := 0, resp.NewReader(theirs); ; tag++ {
+			request, err := valueOf(requests.ReadRaw())
+			if err != nil {
+				return
+			}
+			reply := ":0"
+			if request.Elements[0].Text() == askClock {
+				reply = "-" + string(errBadRequest)
+			}
+			_, _ = fmt.Fprintf(theirs, ":%d\r\n%s\r\n", tag, reply)
+		}
+	}()
+	return ours, nil
+}
+
+func TestOpenBugTheWordOfOneHubOfTheLastReleaseIsEnough(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		l := w.listen(w.relay("subscriber"), news)
+		w.mustPublish(NewRelay(w.Context(), oldSite{site{w, "publisher"}}), "m", 0)
+		knownbug.Expect(w, "M21", l.silentLoss("m"))
+	})
+}
