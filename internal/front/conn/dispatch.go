@@ -3,6 +3,7 @@ package conn
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/users"
@@ -68,6 +69,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.answerStranger(op, parsed, args)
 	case doubt != nil && parsed.Spec.Is(command.RunsBlock): // EXECABORT would say that the block is at fault
 		c.exec(op, doubt)
+	case doubt != nil && slices.Contains(subscribeSpecs, parsed.Spec):
+		c.refuseSubscription(op, command.Error(doubt.Error()))
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
 	case c.isSubscriber() && c.answerSubscriber(op, parsed):

@@ -154,9 +154,15 @@ func (c *Conn) refuseSubscription(op *Call, err error) {
 	reply := asErrorReply(err)
 	if command.Error(reply).Refusal().InvitesRetry() || errors.Is(err, pubsub.ErrTooManySubscriptions) {
 		c.stopReading()
+		if c.session.ForgetsRefusedTopics() && !errors.Is(err, pubsub.ErrTooManySubscriptions) {
+			op.AnswerRendered(nil) // it does resend what has had no reply
+			return
+		}
 	}
 	op.Refuse(reply)
 }
+
+var subscribeSpecs = []*command.Spec{specOf("subscribe"), specOf("psubscribe"), specOf("ssubscribe")}
 
 func (c *Conn) leave(topics ...pubsub.Topic) {
 	for _, topic := range topics {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -91,4 +92,19 @@ func TestPipelineThatWaitsForItsScriptIsDroppedIfItsClientGivesUp(t *testing.T) 
 	close(answer)
 	f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 1 })
 	other.converse("GET b", "_")
+}
+
+// Clients ask again only on a new connection, and ioredis only if it has had no reply.
+func TestSubscriberRefusedInDoubtIsMadeToAskAgain(t *testing.T) {
+	for library, want := range map[string]string{"go-redis": "-CLUSTERDOWN", "ioredis": ""} {
+		for _, name := range []string{"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"} {
+			_, c, _ := startInDoubt(t, conn.Config{RequestTimeout: time.Millisecond})
+			c.converse("CLIENT SETINFO LIB-NAME "+library, "+OK")
+			c.send(name + " news")
+			rest, err := io.ReadAll(c)
+			if got, _, _ := strings.Cut(string(rest), " "); err != nil || got != want {
+				t.Fatalf("%s of %s got %q, and then %v", name, library, rest, err)
+			}
+		}
+	}
 }

@@ -17,3 +17,6 @@ func (s *Session) chooseReplicas(dst []byte, args [][]byte) []byte {
 // BearsMixedRoles reports whether the client may be shown one address as the primary of some slots and a replica of others.
 // Most libraries would then skip nodes in a scan. journal/backup-reads.md has the trials.
 func (s *Session) BearsMixedRoles() bool { return strings.HasPrefix(s.library, "go-redis") }
+
+// ForgetsRefusedTopics reports whether the client never asks again for a subscription that has got an error, even on a new connection.
+func (s *Session) ForgetsRefusedTopics() bool { return strings.HasPrefix(s.library, "ioredis") }

@@ -1,0 +1,13 @@
+# L29: subscribers stayed deaf after an outage
+
+**Found by** a tester of [U18](U18.md) and [S11](S11.md). With every node down for 20 s, an ioredis subscriber at a gateway never got another message. With release 0.3 it did.
+
+**Cause.** A subscriber that may miss messages is now closed ([M5](M5.md)), and its next `SUBSCRIBE` got `CLUSTERDOWN`. ioredis restores only the topics that its last connection had confirmed.
+And a `SUBSCRIBE` that was refused because the users were in doubt left its connection open, which was M5 again.
+
+**Fix.** That refusal closes the connection too. ioredis is closed without the error, since it does resend a command that has had no reply.
+
+**Cost.** ioredis sees only lost connections during the outage. It is known by `CLIENT SETINFO`, so `disableClientInfo` defeats this.
+redis-py's `listen()` raises the `CLUSTERDOWN`, as it raises an error when a plain server is down. In 0.3 it sat out the outage, and was not told of any lost messages.
+
+**Test.** `TestSubscriberRefusedInDoubtIsMadeToAskAgain` in `internal/front/server`.
