@@ -10,6 +10,20 @@
 
 **Cost.** Under a lock, a look-up for each argument, if the hash has expiring fields.
 
-**What remains.** `TRYAGAIN` still comes when something that the block does depend on expires within every attempt, as with `HLEN` of that hash, or a life of 1 ms. The pivot would have to know when an absent key went, and replicas sweep at different times. Locking all of the pivot's keys but the board would do, and has not been tried.
+**The rest.** `TRYAGAIN` still came when something that the block does depend on expired within every attempt, as with `HLEN` of that hash, or a life of 1 ms.
 
-**Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses` and `TestOpenBugHotPivotFindsNoInstantBesideAHashThatKeepsExpiring` in `internal/exec/engine`.
+| option | verdict |
+| --- | --- |
+| Sweep late, so that the pivot can see when a key went | Copies, backups and writes also drop what has expired, so replicas could decide differently |
+| Watch the pivot's absent keys from before the votes | The list of departures has 32 entries, and a hash has none |
+| **Hold all of the pivot's keys but the board** | Chosen |
+
+After an attempt without an instant, a further share locks those keys and only reads. A Hot answer says which key to leave out. The Decide passes its own attempt's lock, and runs at the block's time, as a Finish would. Any other key must exist and be no hash, so that it is the same at both times on every replica. If not, the block goes on without a hold.
+
+Such a block takes three attempts, and took 6 to 21 ms on a crowded machine. Others wait for its held keys as for any lock. They never wait for the board.
+
+**Wrong guesses.** A hold that only tried again after a pause starved 3 blocks of 160, so it queues like any lock. And it first came only after an attempt that lagged without one. The simulator showed, at seed 3532, that a key which exists may have expired and been written anew since the votes. So a pivot lags without a hold only if that has been of no use.
+
+**What remains.** A script's undeclared keys and those of a `SORT` pattern are not held, nor a pivot with over 4,096 keys. The Decide could name the key that it lacks, as a vote does.
+
+**Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestOpenBugHoldLacksTheUndeclaredKeysOfAHotPivot` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.

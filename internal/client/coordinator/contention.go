@@ -36,7 +36,7 @@ const (
 
 // noteContended reports whether the share's slot is a new one among the contended.
 func (a *attempt) noteContended(s *share) bool {
-	if a.sparesPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
+	if a.sparesPivot && s != a.hold && s.slot == clustermap.SlotOf(a.pivotKey) {
 		return false
 	}
 	_, known := a.contended[s.slot]
@@ -54,7 +54,7 @@ func (c *contention) addContended(slot clustermap.Slot, keys ...[]byte) {
 // nextToAwait returns the lowest contended share that needs a vote, if it may wait for that.
 func (a *attempt) nextToAwait() (lowest *share) {
 	for slot := range a.contended {
-		if s := a.bySlot[slot]; s != nil && s.needsVote() && (lowest == nil || slot < lowest.slot) {
+		if s := a.lockerOf(slot); s != nil && s.needsVote() && (lowest == nil || slot < lowest.slot) {
 			lowest = s
 		}
 	}
@@ -130,7 +130,7 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 // choosesToLockPivot reports whether contention or expiry gives the pivot a lock, and with it the limits of the other slots.
 func (t *Transaction) choosesToLockPivot() bool {
 	_, isContended := t.contended[clustermap.SlotOf(t.pivotKey)]
-	return isContended || t.locksPivotFirst()
+	return isContended && !t.sparesPivot || t.locksPivotFirst()
 }
 
 func (a *attempt) retrySparingPivot() {

@@ -121,6 +121,8 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		a.answer(Result{Reply: word.Reply})
 	case word.Outcome == twophase.Mistimed:
 		a.retryInTime()
+	case word.Outcome == twophase.Locked && a.hold != nil: // it needs a key that the hold lacks
+		a.retryWithoutHold()
 	case word.Outcome == twophase.Locked:
 		a.retry(a.pauseUnless(a.meetLockedPivot()))
 	default:

@@ -31,6 +31,9 @@ type timing struct {
 	mistimed int
 	// lockedFirst has their keys by slot. It is nil until one is needed.
 	lockedFirst map[clustermap.Slot][][]byte
+	// hotBoards are the pivot's keys that no hold may have. holdsNothing says that a hold has been of no use.
+	hotBoards    [][]byte
+	holdsNothing bool
 }
 
 // An instant is an attempt's search for one.
@@ -39,6 +42,8 @@ type instant struct {
 	time int64
 	// span is that of all the votes that the attempt has acted on.
 	span twophase.Span
+	// hold is nil unless a share keeps the keys of an unlocked pivot from expiring.
+	hold *share
 }
 
 // revote has those shares vote again whose votes do not suit the block's time, and reports whether there are any. If not, it accepts the votes.
@@ -101,7 +106,7 @@ func (a *attempt) timeDecision(step *twophase.Step) {
 	if a.time == 0 {
 		return
 	}
-	step.Span, step.MayLag = a.span, a.sparesPivot
+	step.Span, step.MayLag = a.span, a.letsPivotLag()
 	if a.span.Clock != 0 || step.MayLag {
 		step.Time = a.time
 	}

@@ -30,6 +30,8 @@ type ballot struct {
 func (a *attempt) advance() {
 	for a.phase == preparing && a.votesDue == 0 {
 		switch {
+		case a.hold != nil && (!a.pivot().isDeferred || len(a.shares) > twophase.MaxSlots): // an attempt has one lock in a slot
+			a.retryWithoutHold()
 		case len(a.shares) > twophase.MaxSlots:
 			a.refuse(errorReply(twophase.ErrTooManySlots))
 		case a.refusal != nil:
@@ -87,6 +89,10 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	if s.isUntimed && vote.Span.From != 0 { // the level has risen, and earlier replies may not hold at the block's time
 		vote.Outcome = twophase.Ended
 	}
+	if s == a.hold && isAgainstHold(vote.Outcome, d.Err) {
+		a.meetRefusedHold(vote)
+		return
+	}
 	switch vote.Outcome {
 	case twophase.Agreed, twophase.Failed:
 		a.count(s, vote)
@@ -100,6 +106,7 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	case twophase.LacksKey:
 		a.addUnnamed(s, vote.Reply)
 	case twophase.Hot:
+		a.noteHotBoard(s, vote.FailedAt)
 		a.meetHotBoard(s, vote.Reply)
 	case twophase.Locked, twophase.Ended:
 		a.abortAlone()

@@ -67,6 +67,8 @@ type share struct {
 	era     int64
 	watches []command.Watch
 	calls   []int
+	// held has the keys of a hold, which has no calls.
+	held [][]byte
 	// isDeferred marks the pivot's share while that is to run with the decision, and take no lock.
 	isDeferred bool
 	// mustLock says that a command across slots needs the share's vote, even if it is the pivot's.
@@ -119,6 +121,7 @@ func (a *attempt) begin() {
 		}
 		a.avoidCrossing()
 	}
+	a.holdPivot()
 	a.advance()
 }
 
@@ -156,6 +159,7 @@ func (s *share) isWriter() bool {
 }
 
 func (s *share) keys() (keys [][]byte) {
+	keys = slices.Clone(s.held)
 	for _, i := range s.calls {
 		keys = slices.AppendSeq(keys, s.attempt.calls[i].Keys())
 	}
@@ -170,6 +174,9 @@ func releaseBlock(block *command.Block) {
 }
 
 func (s *share) encode(block *command.Block) error {
+	if s.held != nil {
+		return block.Add(*holding(s.held...))
+	}
 	for _, watch := range s.watches {
 		if err := block.Watch(watch.Key, watch.Token); err != nil {
 			return err

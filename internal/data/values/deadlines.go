@@ -1,5 +1,7 @@
 package values
 
+import "lanternfall.example/tallow/internal/proto/twophase"
+
 // Deadlines is what a Tx has met that depends on the time. A block across slots needs it to act at one instant. A rollback keeps it.
 type Deadlines struct {
 	// First is no later than any expiry to come of the keys that the Tx has opened or of their fields, or any that it has set. It is 0 for none.
@@ -15,6 +17,9 @@ type deadlineWatch struct {
 	clock, exactThrough int64
 	// unused has the next expiry of each hash whose fields FirstUsed has left out.
 	unused map[string]int64
+	// hold is set within UnderHold, and present is then the time that the entry has reached, on the partition's own line.
+	hold    *twophase.Lock
+	present int64
 }
 
 func (w *deadlineWatch) note(unixMilli int64) {
@@ -41,7 +46,7 @@ func (tx *Tx) noteNewDeadline(unixMilli int64) {
 // noteDeadlines follows the opening of a key.
 func (k *Key) noteDeadlines() {
 	w := &k.tx.watch
-	w.MayHavePassed = w.MayHavePassed || k.kind == TypeNone || k.kind == TypeHash
+	w.MayHavePassed = w.MayHavePassed || w.hold == nil && (k.kind == TypeNone || k.kind == TypeHash)
 	if k.expiresAt != 0 {
 		w.note(k.ExpiresAt())
 	}

@@ -69,9 +69,30 @@ func (s *Store) AdmitsLock(size, limit int) bool {
 }
 
 func (tx *Tx) mustBeUnlocked(name []byte) {
+	if hold := tx.watch.hold; hold != nil && hold.Covers(name) {
+		return
+	} else if hold != nil && tx.mayHaveExpired(name) {
+		panic(Locked{bytes.Clone(name)})
+	}
 	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil {
 		panic(Locked{bytes.Clone(name)})
 	}
+}
+
+// mayHaveExpired reports whether a key that a hold lacks is absent by the entry's own time, or a hash. Replicas differ in what they have swept of it.
+func (tx *Tx) mayHaveExpired(name []byte) bool {
+	l := tx.getKey(name)
+	return !l.exists() || l.expiredAt(tx.watch.present) || l.kind == TypeHash
+}
+
+// UnderHold runs work at an earlier time, which is no earlier than a lock's, on the entry's own terms otherwise.
+// It may use the lock's keys, and any others of which nothing can have expired since. The Tx must have no key open.
+func (tx *Tx) UnderHold(hold *twophase.Lock, ownTime int64, work func()) {
+	state, w := tx.records.State, &tx.watch
+	setBack := state.SetBack
+	w.hold, w.present, state.OwnTime, state.SetBack = hold, state.OwnTime, ownTime, hold.SetBack
+	defer func() { w.hold, state.OwnTime, state.SetBack = nil, w.present, setBack }()
+	work()
 }
 
 // Terms returns those of the entry being applied, as far as the store knows them.
@@ -101,8 +122,8 @@ func (tx *Tx) Rules() *clustermap.Settings {
 	return tx.Settings()
 }
 
-// IsUnderLock reports whether UnderLock is running. One replica alone may then be trying the work, which must change nothing outside the Tx.
-func (tx *Tx) IsUnderLock() bool { return tx.lock != nil }
+// IsUnderLock reports whether UnderLock or UnderHold is running. One replica alone may be trying the former's work, which must change nothing outside the Tx.
+func (tx *Tx) IsUnderLock() bool { return tx.lock != nil || tx.watch.hold != nil }
 
 // SeedVersion returns the version that random picks mix into their seed. A share keeps it from round to round.
 func (tx *Tx) SeedVersion() uint64 {

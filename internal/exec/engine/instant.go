@@ -55,6 +55,27 @@ func (x *execution) keepsKeysOf(earlier *twophase.Lock) bool {
 	return true
 }
 
+// followBlock returns a lock's own time, moved on to its block's but no further than the partition's.
+func (x *execution) followBlock(lock *twophase.Lock) int64 {
+	return lock.OwnTime + max(min(x.call.Step.Time, x.tx.Time())-lock.Time(), 0)
+}
+
+// executePivot runs the pivot's share: at the block's time if the attempt holds its keys, and otherwise at the entry's.
+func (x *execution) executePivot() (settled bool) {
+	run := func() {
+		x.timePivot()
+		settled = x.executeInGrant(x.call)
+	}
+	if s := x.call.Step; s.MayLag {
+		if hold := x.partition.Blocks().LockOf(s); hold != nil && !hold.Writes {
+			x.tx.UnderHold(hold, x.followBlock(hold), run)
+			return settled
+		}
+	}
+	run()
+	return settled
+}
+
 // timePivot precedes the run of the pivot's share.
 func (x *execution) timePivot() {
 	s := x.call.Step

@@ -133,18 +133,62 @@ func TestVoteHeedsOnlyTheFieldsThatItUses(t *testing.T) {
 	}
 }
 
-func TestOpenBugHotPivotFindsNoInstantBesideAHashThatKeepsExpiring(t *testing.T) {
+// hold locks some keys of the pivot, and readies a decision whose votes last for that millisecond alone.
+func (a *attempt) hold(keys string) {
+	a.prepare("EXISTS "+keys, "agreed...")
+	a.step.Span, a.step.Time, a.step.MayLag = twophase.Span{From: a.now, Until: a.now + 1}, a.now, true
+}
+
+func TestPivotUsesItsHeldKeysAsOfTheBlocksTime(t *testing.T) {
+	for _, c := range []struct{ line, want, after, wantAfter string }{
+		{"INCR {p}absent", ":1", "GET {p}absent", `"1"`},
+		{"PERSIST {p}ticket", ":1", "GET {p}ticket", `"1"`},
+		{"INCR {p}ticket", ":2", "EXISTS {p}ticket", ":0"},
+		{"HLEN {p}online", ":2001", "HLEN {p}online", ":2000"},
+		{"HPERSIST {p}online FIELDS 1 al", "*[:1]", "HLEN {p}online", ":2001"},
+		{"HSETEX {p}online PX 1 FIELDS 1 bo 1", ":1", "HLEN {p}online", ":2000"},
+		{"ZADD {p}board 1 bo", ":1", "ZCARD {p}board", ":2"},
+		{"EVAL redis.call('pexpire',KEYS[1],1)return(redis.call('persist',KEYS[1])) 1 {p}ticket", ":1", "PTTL {p}ticket", ":-1"},
+	} {
+		n := newSteppingNode(t)
+		n.fill("HSET", "{p}online", 2000, func(i int) []string { return []string{playerName(i), "1"} })
+		n.do("HSETEX {p}online PX 2 FIELDS 1 al 1; SET {p}ticket 1 PX 2; ZADD {p}board 1 al")
+		a := n.attempt("match", c.line+"; INCR wallet")
+		a.hold("{p}absent {p}ticket {p}online")
+		n.now += 500
+		n.do("ZINCRBY {p}board 1 al")
+		n.reopen()
+		a.decide(c.line, "committed *["+c.want+" :7]")
+		a.finish(true)
+		n.expect(c.after, c.wantAfter)
+		n.expectSameOnBackup()
+	}
+}
+
+func TestHoldRevivesNoKeyThatItLacks(t *testing.T) {
 	n := newSteppingNode(t)
-	n.do("HSET online bo 1; HSETEX online PX 1 FIELDS 1 al 1")
-	a := n.attempt("match", "INCR absent; HLEN online")
-	span := a.prepare("HLEN online", "agreed *[:2]").Span
+	for i, line := range []string{"PERSIST {p}ticket", "HPERSIST {p}online FIELDS 1 al"} {
+		n.do("HSET {p}online bo 1; HSETEX {p}online PX 2 FIELDS 1 al 1; SET {p}ticket 1 PX 2")
+		a := n.attempt(fmt.Sprint("match", i), line+"; INCR wallet")
+		a.hold("{p}other")
+		n.now += 2
+		a.decide(line, "locked")
+		a.finish(false)
+	}
+	n.expectSameOnBackup()
+}
+
+func TestOpenBugHoldLacksTheUndeclaredKeysOfAHotPivot(t *testing.T) {
+	const line = "EVAL return(redis.call('incr','{p}undeclared')) 1 {p}declared"
+	n := newSteppingNode(t)
+	a := n.attempt("match", line+"; HLEN online")
+	a.hold("{p}declared")
 	n.now++
 	step := a.step
 	step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 2), resp.AppendInt(nil, 2)}
-	step.Span, step.Time, step.MayLag = span, span.From, true
 	var symptom error
-	if outcome := a.send(step, n.block(splitBlock("INCR absent")...), "...").Outcome; outcome != twophase.Committed {
-		symptom = fmt.Errorf("the block is %v", outcome)
+	if outcome := a.send(step, n.block(splitBlock(line)...), "...").Outcome; outcome != twophase.Committed && outcome != twophase.LacksKey {
+		symptom = fmt.Errorf("the block is %v, and its coordinator does not learn the key", outcome)
 	}
 	knownbug.Expect(t, "U20", symptom)
 }

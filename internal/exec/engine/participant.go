@@ -79,7 +79,7 @@ func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 		if !x.keepsKeysOf(earlier) {
 			terms.Version = x.tx.Version()
 		}
-		terms.OwnTime += max(min(c.Step.Time, x.tx.Time())-earlier.Time(), 0) // T14
+		terms.OwnTime = x.followBlock(earlier)
 	}
 	// A standing grant is this small a part of the fullest replica's free space, at most.
 	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions

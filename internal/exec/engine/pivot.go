@@ -47,8 +47,7 @@ func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err e
 // runPivot runs the pivot's share of a new attempt, and reports whether the block has committed.
 func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 	s := x.call.Step
-	x.timePivot()
-	if !x.executeInGrant(x.call) {
+	if !x.executePivot() {
 		return false
 	}
 	if x.mistimed = !x.pivotIsInTime(); x.mistimed {

@@ -61,8 +61,8 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		refuse(reply, errVotesVoid)
 	case s.Kind == twophase.Prepare && !e.store.AdmitsLock(len(c.Payload), lockMemory(p)):
 		refuse(reply, errLocksFull)
-	case s.Kind == twophase.Prepare && c.Hot && namesBoard(c, p):
-		answer := twophase.Answer{Outcome: twophase.Hot}
+	case s.Kind == twophase.Prepare && c.Hot && findBoard(c, p) >= 0:
+		answer := twophase.Answer{Outcome: twophase.Hot, FailedAt: findBoard(c, p)}
 		reply.Body = resp.AppendBulk(reply.Body, answer.AppendTrailer(resp.AppendError(nil, string(errHotBoard))))
 	default:
 		return false, false
@@ -78,13 +78,15 @@ func lockMemory(p *values.Partition) int {
 // restores changes with every restore, which drops all locks, and is never zero.
 func (e *Engine) restores() uint64 { return e.restore.Step + 1 }
 
-func namesBoard(c *call.Call, p *values.Partition) bool {
+// findBoard returns the place of the first board among a call's keys, or -1.
+func findBoard(c *call.Call, p *values.Partition) (place int) {
 	for name := range c.Keys() {
 		if key, _ := p.Summarize(name); key.Type == values.TypeSortedSet && key.Elements >= hotMembers {
-			return true
+			return place
 		}
+		place++
 	}
-	return false
+	return -1
 }
 
 func (e *Engine) isForgotten(s *twophase.Step, p *values.Partition, now int64) bool {

@@ -44,7 +44,7 @@ type Answer struct {
 	Outcome Outcome
 	// Reply is protocol-neutral.
 	Reply []byte
-	// FailedAt is, with Failed, the number of the command in its share, or AtGuard.
+	// FailedAt is, with Failed, the number of the command in its share, or AtGuard. With Hot, it is that of the board among its keys.
 	FailedAt int
 	// Restores stands, in a vote, for the restores that the cluster has had. Each voids all earlier votes.
 	Restores uint64

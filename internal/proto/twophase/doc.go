@@ -39,6 +39,7 @@
 //   - T13: It is answered only if, after that read, their keys prove unlocked and unchanged (client/coordinator/peek.go).
 //   - T14: A block acts at one instant. Its shares read one time, and it gets an outcome only if nothing that they found or set
 //     expires before the last of them has taken its keys (span.go, client/coordinator/instant.go, exec/engine/instant.go).
+//     A pivot that can't be locked may have all its keys but a hot board held at that instant (client/coordinator/hold.go).
 //
 // A restore drops all records, and the pivot refuses votes from before it.
 //

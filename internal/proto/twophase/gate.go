@@ -82,7 +82,7 @@ func (v *Visitor) holder() holder {
 	switch {
 	case v.Take != nil:
 		return holderOf(v.Take, slotOf(v.Call))
-	case v.TakesLock():
+	case v.TakesLock(), v.Step != nil && v.Step.MayLag:
 		return holderOf(v.Step.Attempt, v.Step.Slot)
 	case v.Step == nil && requestid.IsProvisional(v.Call.RequestID): // if that has the lock, it has a stored reply too
 		return holderOf(v.Call.RequestID, slotOf(v.Call))

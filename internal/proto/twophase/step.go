@@ -65,6 +65,7 @@ type Step struct {
 	// Span is, in a Decide, that of all the votes. The pivot's share must have an instant in common with it.
 	Span Span
 	// MayLag says that the pivot's keys can't be locked. The instant may then precede the Decide, if nothing of them can have expired since.
+	// If the attempt holds some of them with a share that only reads, the Decide uses those as they were at its Time.
 	MayLag bool
 
 	// Writers are, in a Decide, the prepared slots whose shares write.

@@ -83,6 +83,8 @@ type operation struct {
 	began    time.Duration
 	// twin has the same request ID and the opposite order, as after a careless retry.
 	twin *operation
+	// keepsOrder says that it gets no twin.
+	keepsOrder bool
 	// peeksFor is set, and nothing else, if this stands for the read at the pivot of a block that takes no locks.
 	peeksFor *operation
 	// replies are those that the serial history has given it.
@@ -236,7 +238,7 @@ func (w *world) perform(op *operation, done func()) {
 
 func (w *world) reverse(op *operation) *operation {
 	lines := slices.Clone(op.lines)
-	if slices.Reverse(lines); slices.Equal(lines, op.lines) || strings.Contains(op.lines[0], " PX ") { // which would leave an expiry behind
+	if slices.Reverse(lines); op.keepsOrder || slices.Equal(lines, op.lines) || strings.Contains(op.lines[0], " PX ") { // which would leave an expiry behind
 		return op
 	}
 	op.twin = w.newOperation(op.commands[0].RequestID, lines...)

@@ -84,6 +84,8 @@ func (p *partition) start(r *request) {
 		p.held = append(p.held, r)
 	case verdict == twophase.Refuse:
 		r.done(resp.AppendBulk(nil, (&twophase.Answer{Outcome: twophase.Locked}).AppendTrailer(nil)))
+	case p.refusalOfHotBoard(r) != nil:
+		r.done(p.refusalOfHotBoard(r))
 	case !r.Writes && verdict == twophase.Pass:
 		p.end(r, m.read(p.id, p.clock(), r.Call, reply), reply)
 	case !r.Writes || m.Admit(p.id, r.Call, p.clock(), reply):

@@ -58,13 +58,15 @@ func inCrowds(w *world) {
 }
 
 // amidExpiry has blocks meet keys as they expire, in partitions whose clocks may differ from the start.
-func amidExpiry(w *world) {
+func amidExpiry(w *world) { w.runAmidExpiry(w.drawOnTickets) }
+
+func (w *world) runAmidExpiry(draw func() *operation) {
 	w.faultsEnd, w.roughness, w.processes = w.upTo(time.Second), pick(w, 0, 0.2, 1), make([]*process, w.IntN(2))
 	for _, p := range w.partitions {
 		p.skew = pick(w, 0, w.Int64N(6))
 	}
 	for range 2 + w.IntN(3) {
-		w.startClient(6, w.drawOnTickets, func(*operation) { w.counts["operations"]++ })
+		w.startClient(6, draw, func(*operation) { w.counts["operations"]++ })
 	}
 	w.run(settling)
 }

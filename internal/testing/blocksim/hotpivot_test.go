@@ -1,0 +1,50 @@
+package blocksim
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// hotBoard can't be locked once it exists, and shares its slot with a ticket.
+const hotBoard = "{ana}board"
+
+var blocksBesideHotBoard = [][]string{
+	{"GET {ana}ticket", "GET {ben}ticket"},
+	{"INCRBY $w $n", "INCR {ben}ticket", "INCR {ana}ticket"},
+	{"SET {ana}ticket $n PX 1", "SET {ben}ticket $n PX 1", "PERSIST {ana}ticket", "PERSIST {ben}ticket"},
+	{"SET {ana}ticket $n PX 1", "COPY {ben}ticket max REPLACE", "PERSIST max", "PERSIST {ana}ticket"},
+}
+
+// refusalOfHotBoard returns the answer to a Prepare that names the board, or nil.
+func (p *partition) refusalOfHotBoard(r *request) []byte {
+	if r.Step == nil || r.Step.Kind != twophase.Prepare {
+		return nil
+	}
+	place := slices.IndexFunc(slices.Collect(r.Keys()), func(key []byte) bool { return string(key) == hotBoard })
+	if place < 0 || p.history.ask("EXISTS "+hotBoard).Int == 0 {
+		return nil
+	}
+	answer := twophase.Answer{Outcome: twophase.Hot, FailedAt: place}
+	return resp.AppendBulk(nil, answer.AppendTrailer(resp.AppendError(nil, "ERR hot")))
+}
+
+func (w *world) drawBesideHotBoard() *operation {
+	if w.IntN(2) == 0 {
+		return w.newOperation(nil, w.fill("SET $t $n PX ")+" "+strconv.Itoa(1+w.IntN(16)))
+	}
+	lines := []string{w.fill("ZINCRBY " + hotBoard + " $n ana")}
+	for _, form := range pick(w, blocksBesideHotBoard...) {
+		lines = append(lines, w.fill(form))
+	}
+	op := w.newOperation(pick(w, nil, w.newID()), lines...)
+	op.keepsOrder = true
+	return op
+}
+
+func TestHotPivot(t *testing.T) {
+	search(t, func(w *world) { w.runAmidExpiry(w.drawBesideHotBoard) })
+}
