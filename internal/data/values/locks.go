@@ -69,12 +69,11 @@ func (s *Store) AdmitsLock(size, limit int) bool {
 }
 
 func (tx *Tx) mustBeUnlocked(name []byte) {
-	if hold := tx.watch.hold; hold != nil && hold.Covers(name) {
+	hold := tx.watch.hold
+	if hold != nil && hold.Covers(name) {
 		return
-	} else if hold != nil && tx.mayHaveExpired(name) {
-		panic(Locked{bytes.Clone(name)})
 	}
-	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil {
+	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil || hold != nil && tx.mayHaveExpired(name) {
 		panic(Locked{bytes.Clone(name)})
 	}
 }
