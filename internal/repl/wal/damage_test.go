@@ -19,6 +19,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func must[T any](value T, err error) T {
@@ -152,6 +153,25 @@ func TestLaterWritesSpareSealedRecords(t *testing.T) {
 	if history, _ := mustOpen(t, smallOptions(crashed)).Recovered(0); history.End().Seq != 5 {
 		t.Fatalf("recovered %v", history)
 	}
+}
+
+func TestOpenBugGarbledBlockTakesSyncedEntriesUnnoticed(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := mustOpen(t, smallOptions(disk))
+	l.write(0, 1, 5, 100)
+	l.seal()
+	written := l.segments[0].size / blockSize * blockSize
+	l.write(0, 6, 6, 100)
+	l.write(0, 7, 7, 100) // the power fails while the block is written again for this one
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	overwrite(crashed, l.segments[0], written, bytes.Repeat([]byte{0x55}, blockSize))
+	var symptom error
+	if again, err := tryOpen(t, smallOptions(crashed)); err == nil {
+		if history, _ := again.Recovered(0); history.End().Seq < 6 {
+			symptom = errors.New("the log opens without an entry that it had synced")
+		}
+	}
+	knownbug.Expect(t, "L9", symptom)
 }
 
 func TestEntriesAreReadAcrossSealsOfEveryGap(t *testing.T) {

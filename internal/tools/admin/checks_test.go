@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // soundCluster has one partition on n1 to n3, an empty n4, and three controllers.
@@ -28,6 +30,16 @@ func soundCluster() *Cluster {
 		}
 	}
 	return c
+}
+
+func TestOpenBugTwoControllersPassForHealthy(t *testing.T) {
+	c := soundCluster()
+	c.Seats = c.Seats[:2]
+	var symptom error
+	if len(c.Status().Problems) == 0 {
+		symptom = errors.New("status finds no problem, though the loss of either controller stops failovers")
+	}
+	knownbug.Expect(t, "U11", symptom)
 }
 
 func TestStatusFindings(t *testing.T) {

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/testing/knownbug"
+)
+
+// expectOpenBug plays a script that must fail one check under some seed, and no other check under any.
+func expectOpenBug(t *testing.T, bug string, check Check, play func(script)) {
+	var symptom error
+	for seed := uint64(1); seed <= *scenarioSeeds; seed++ {
+		if violation := playScript(newWorld(seed, Coverage{}, nil), fourMachines, play); violation != nil && violation.Check == check {
+			symptom = violation
+		} else {
+			report(t, violation)
+		}
+	}
+	knownbug.Expect(t, bug, symptom)
+}
+
+func TestOpenBugControllersRolledBackWholeLoseWrites(t *testing.T) {
+	expectOpenBug(t, "L7", lostWrite, func(s script) { s.expectLastWriteOnceHealed(s.leaveBackupsBehind(oldStore)) })
+}
+
+func TestOpenBugStepOfTheClocksIsFollowedUnasked(t *testing.T) {
+	expectOpenBug(t, "L10", wrongTime, func(s script) {
+		const step = 20 * 24 * time.Hour
+		s.awaitNewestLevel()
+		s.setTimeServer(step)
+		if s.pass(2*s.maps.latest.IDRetention + time.Minute); s.keepsTime(s.a, step) {
+			s.fail(wrongTime, "every key has aged by %v", step)
+		}
+	})
+}
+
+func TestOpenBugRestoredControllersWaitForALostDisk(t *testing.T) {
+	expectOpenBug(t, "U8", noProgress, func(s script) {
+		s.awaitNewestLevel()
+		s.copyControllerDisks()
+		last := s.write(20)
+		s.swapControllerDisks(restoredStore)
+		s.a.node.crash()
+		s.startControllers()
+		s.wipe(s.a)
+		s.expectRead(last)
+	})
+}
+
+func TestOpenBugForcedRecoveryLeavesACutOffPairServing(t *testing.T) {
+	expectOpenBug(t, "L17", lostWrite, func(s script) {
+		s.awaitNewestLevel()
+		s.lasting(s.sever(s.border([]*instance{s.a, s.b})))
+		s.restart(s.c)
+		s.pass(5 * time.Second)
+		s.force()
+		write := s.a.node.submit(0, true, 0)
+		if s.pass(2 * s.plan.tuning.Hold); write.succeeded {
+			s.fail(lostWrite, "the old primary acknowledged a write")
+		}
+	})
+}
