@@ -93,16 +93,21 @@ Each page records a design decision: the problem, the options with their numbers
 - [whole-blocks](whole-blocks.md): A block that fails a guard or a limit is refused whole.
 - [locks](locks.md): Locks live in a partition's state, and are checked where a key is opened.
 - [block-coordinator](block-coordinator.md): A command across slots locks first, and then runs at a node on scratch keys.
+- [block-time](block-time.md): A block across slots acts at one instant.
 - [convoys](convoys.md): A gateway commits blocks that want the same keys together.
 - [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.
+- [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
+- [provisional-pops](provisional-pops.md): A plain pop locks its key until the owner of the socket commits or withdraws it.
 - [pubsub](pubsub.md): A subscription lives at every replica of its slot.
 - [message-repeats](message-repeats.md): Messages have IDs, so they can be resent and still arrive once.
+- [message-majorities](message-majorities.md): A message is published by most of its hubs, and goes only to older subscriptions.
 
 ## Clients and connections
 
 - [client](client.md): The Go client asks a backup about a quiet primary, and does not just resend.
 - [adapters](adapters.md): An adapter takes commands after the library's options, and sends them in rounds.
+- [adapter-calls](adapter-calls.md): ID, doubt and order belong to the caller's call, not to one attempt.
 - [connections](connections.md): Node and gateway share one implementation of a connection.
 - [shared-links](shared-links.md): Large requests get a second connection to the node.
 - [plain-write-deadline](plain-write-deadline.md): A pipeline with a plain write is answered before a stock client would resend it.

@@ -62,3 +62,16 @@ Four earlier turns gave a p99 of 8.7 to 12.7 for 0.1.0, and 2.6 to 3.4 for bffc7
 | Pipelined score updates, thousands a second | 153, 154, 162, 150 | 158, 166, 160, 162 |
 
 Neither differs by more than the runs do. The generator took 52 to 57 µs of CPU for each of the finale's operations. A world event on 10 cores leaves it 25, so it needs work of its own.
+
+## The first fixes of level 5
+
+c65b260 and a5b331e9 took turns four times on a quiet host, by `scripts/compare.sh tallow-plain finale --full --duration 20s`. The newer has the era in each echo ([D95](bugs/D95.md)), and the charge for rewritten records ([U3](bugs/U3.md)). Every run was exact.
+
+| turn | c65b260, p50 / p99 / p99.9 | a5b331e9 |
+| --- | --- | --- |
+| 1 | 1.19 / 3.81 / 7.04 | 1.14 / 3.31 / 6.08 |
+| 2 | 1.14 / 3.57 / 7.55 | 1.20 / 4.00 / 12.54 |
+| 3 | 1.09 / 3.42 / 11.33 | 1.27 / 3.46 / 5.89 |
+| 4 | 1.43 / 4.67 / 9.34 | 1.29 / 4.16 / 9.02 |
+
+They differ by less than the runs do. This path has no gateway, pop, message or block, so it says nothing of what those cost.

@@ -1,6 +1,6 @@
 # Known problems, and where to start on each
 
-None of these is known to lose a stored write or give a wrong answer. One open bug outside this table, [D95](bugs/D95.md), can give a stale read.
+Nothing in the first three tables is known to lose a stored write or give a wrong answer. Those that do are in [Known issues](../docs/known-issues.md), and in the last section.
 
 | problem | evidence | where to start |
 | --- | --- | --- |
@@ -50,7 +50,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | On 3 MB, `BITCOUNT` has a seventh of Valkey's rate, and `BITOP` half. A dense `PFMERGE` has a seventh. The first random picks from a large hash or set have a twentieth or less | [Timing runs](timing-runs.md) |
 | The gateway and the Go client run a pipeline of `XADD` and `XREADGROUP` at a third of a stock client's rate. The adapters for redis-py and go-redis's cluster client give each `PUBLISH` a round trip | `Command.GoesInRounds`, `adapters/goredis/session.go` |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
-| Writes through go-redis's `FullDuplex` pipeliner, and per-node clients of ioredis and redis-py, get no request ID | [Adapters](adapters.md) |
 | A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
 | With several nodes on one small disk, a few small writes timed out in 2 of 29 runs on a busy machine, and in none of 20 of release 0.2 | No cause is known. No write exceeded a grant in 16 traced runs |
 | The marks, the machine's identity and the new units have not run under systemd, in a container or across a real reboot | `deploy/systemd` |
@@ -60,7 +59,25 @@ Two rules that a change can break without any compiler error: every path that wr
 | A long `XRANGE` is built whole. A large `XTRIM` takes ten times as long as in Valkey. Streams are in no fault test's workload | [Streams](streams.md) |
 | After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
 | The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
-| A node answers `PUBLISH` for the first 2 s of a cut, and those messages are lost: 93 of 513 in a cut of 10 s. One that is cut only from the controllers misses subscribers who came after it was called down. The manual allows both, since a link has failed | [Messages that outlive a node](message-repeats.md) |
-| The check of the promises at 7f78f44 counted 38 messages that arrived twice, in one of its five runs, with five copies and mixed faults. The two that it printed were published in blocks 40 ms apart, and heard at one node | Not traced, and it has no test. Start with the window that drops [repeats](message-repeats.md) |
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
 | `COPY` and `RENAME` across slots take four commits within one timeout of 1.5 s. So syncs of a second get them refused. Two tests of their results give the gateway 30 s, and catch no stall | [A stalled COPY](block-coordinator.md#a-stalled-copy) |
+
+## Reported, and not yet worked on
+
+The review of c65b260 found these. Their causes come from reading.
+
+| bug | where to start | test |
+| --- | --- | --- |
+| L7: what Tallow cannot notice | Commit on the whole in-sync set, doubt at every founding, and sync a map before acting on it | `TestOpenBugControllersRolledBackWholeLoseWrites`, for the table's second row |
+| L8: a late newcomer is overwritten after a rebuild | [A50](bugs/A50.md), [A51](bugs/A51.md), [A53](bugs/A53.md) | None |
+| L9: a garbled last block of the log | [F6](bugs/F6-log.md) | `TestOpenBugGarbledBlockTakesSyncedEntriesUnnoticed` |
+| L10: a step of the clocks is followed | Wait for `tallow clock accept` | `TestOpenBugStepOfTheClocksIsFollowedUnasked` |
+| L17: a forced recovery past a firewall | Have the operator name each unreachable node as stopped | `TestOpenBugForcedRecoveryLeavesACutOffPairServing` |
+| L18: the simulator loses a write just after a rebuild | [A38](bugs/A38.md) | None |
+| T15: an older release's tools are not refused | Check the tool's level where a node takes its request | None |
+| U6: one long call stalls other partitions | `takeMemory` has one permit for the node | None |
+| U7, U17: a backup stays unready, and a new one reruns old unions | Nothing paces the primary. `follower.greeted` sends an empty replica the whole log | None |
+| U8: restored controllers wait for a lost disk | `testifies` | `TestOpenBugRestoredControllersWaitForALostDisk` |
+| U11: two controllers pass for healthy | `checkControllerHosts` | `TestOpenBugTwoControllersPassForHealthy` |
+| V1, V2, V5, V7: tests that were given longer timeouts or fewer faults | [The deadline](plain-write-deadline.md) | |
+| At a load of 400 to 800 on 32 cores, five older tests failed: `TestCrowdsAcrossSlots`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, `TestRequestsAreHeldDuringAFailover`, `TestNextPrimaryDiesBeforeTheLaggardCatchesUp` and `TestRestoreWaitsForTheControllers` | The middle three lost their links in the same two seconds, which suggests that the whole machine stalled. None was traced further | |
