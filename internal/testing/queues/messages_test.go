@@ -117,8 +117,15 @@ func TestSubscriptionsOutlastAFrozenNode(t *testing.T) {
 	cluster := startCluster(t)
 	hub, publisher := cluster.Primary("news"), connect(t, cluster.Gateway)
 	early := connect(t, cluster.Gateway).send("SUBSCRIBE news").expect("*")
+	atBackup := connect(t, cluster.Nodes[(slices.Index(cluster.Nodes, hub)+1)%len(cluster.Nodes)])
+	for _, controller := range cluster.Controllers { // so that no failover can help the first message
+		controller.Pause()
+	}
 	hub.Pause()
-	publisher.send("PUBLISH news 1").expect(":1")
+	atBackup.send("PUBLISH news 1").expect(":1")
+	for _, controller := range cluster.Controllers {
+		controller.Resume()
+	}
 	late := connect(t, cluster.Primary("news", hub)).send("PSUBSCRIBE n*").expect("*")
 	publisher.send("PUBLISH news 2").expect(":2")
 	hub.Resume()
