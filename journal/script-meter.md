@@ -12,7 +12,7 @@ Comparing, hashing or parsing one long string is linear and paid for, but took t
 | Run every script on a goroutine of its own | Each command of each script would wait for the core |
 | Let the call's coroutine leave the core after a large payment | Chosen |
 
-When one batch costs over 32,768 steps, the script's host detaches: another goroutine resumes the same coroutine, until the script next calls its host. So a function need only pay first. Short scripts never leave. Cancelling a detached call waits for the one operation under way.
+When one batch costs over 32,768 steps, the script's host detaches: another goroutine resumes the same coroutine, until the script needs its host or has done a turn's work ([U24](bugs/U24.md)). So a function need only pay first. Short scripts never leave. Cancelling a detached call waits for the one operation under way.
 
 ## The test
 

@@ -34,6 +34,8 @@ type Program struct {
 	tokens   int
 	looks    int // that the compiler took at names and constants
 	size     int // about the memory that it takes
+	// mostUpvalues is the most that one of its functions has.
+	mostUpvalues int
 	// callees says what kind of thing each name is that the script calls, for errors.
 	callees map[string]string
 }
@@ -152,7 +154,7 @@ func compile(source, name string, level clustermap.Level) (p *Program, err error
 	if mistake, ok := errors.AsType[*lua.CompileError](err); ok {
 		panic(syntaxError{mistake.Line, mistake.Message})
 	}
-	p.size = len(source) + trim(p.proto)
+	p.size = len(source) + p.trim(p.proto)
 	if level >= clustermap.Level5 {
 		splitMoves(p.proto)
 	}
@@ -180,16 +182,17 @@ func (p *Program) countTokens(source string) {
 }
 
 // trim frees the kilobytes of spare room that the compiler leaves in each function, and returns about what is left.
-func trim(proto *lua.FunctionProto) (size int) {
+func (p *Program) trim(proto *lua.FunctionProto) (size int) {
 	if len(proto.DbgUpvalues) > maxUpvalues {
 		panic(syntaxError{proto.LineDefined, fmt.Sprintf("function has more than %d upvalues", maxUpvalues)})
 	}
+	p.mostUpvalues = max(p.mostUpvalues, len(proto.DbgUpvalues))
 	proto.IsVarArg &^= lua.VarArgNeedsArg // or each call would put a table of the virtual machine's own kind in arg
 	proto.Code, proto.DbgSourcePositions = slices.Clone(proto.Code), slices.Clone(proto.DbgSourcePositions)
 	proto.DbgCalls, proto.DbgLocals = slices.Clone(proto.DbgCalls), nil
 	size = 1536 + 20*len(proto.Code) + 64*len(proto.Constants)
 	for _, inner := range proto.FunctionPrototypes {
-		size += trim(inner)
+		size += p.trim(inner)
 	}
 	return size
 }

@@ -318,5 +318,6 @@ func (m *machine) compileChunk(source, name string) int {
 	}
 	m.allocate(p.size)
 	m.lasting += p.size
+	m.mostUpvalues = max(m.mostUpvalues, p.mostUpvalues)
 	return m.give(m.root.NewFunctionFromProto(p.proto))
 }

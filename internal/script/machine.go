@@ -92,6 +92,7 @@ func (m *machine) begin(host Host, p *Program, request *Request) {
 	m.forbidden, m.logs = p.forbidden(request), request.Logs
 	m.guard = guard{encoded: request.Restrictions, onDenial: request.OnDenial}
 	m.meter, m.json = freshMeter, defaultJSON
+	m.mostUpvalues = p.mostUpvalues
 	m.random.seed(int32(request.Seed>>32 ^ request.Seed*0x9e3779b1))
 	m.input = [...][][]byte{request.Keys, request.Args}
 }

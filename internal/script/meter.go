@@ -23,7 +23,7 @@ const (
 	builtinCost                     = 4
 	// Copying, hashing or comparing so many bytes is a step.
 	bytesPerStep = 32
-	// longSteps take about a millisecond. Under drag, so may the making of one closure.
+	// longSteps take about a millisecond.
 	longSteps = 1 << 15
 )
 
@@ -46,6 +46,8 @@ type meter struct {
 	drag     int
 	captured []*lua.Upvalue
 	distinct int
+	// mostUpvalues is the most of any function that the script could make.
+	mostUpvalues int
 	// detached says that the rest of the batch runs where it holds up nobody else.
 	detached bool
 
@@ -93,7 +95,7 @@ func (m *machine) refuel() {
 	if m.spent > MaxSteps {
 		panic(errTooLong)
 	}
-	m.inHost, m.detached = true, batch > longSteps || m.drag > 0
+	m.inHost, m.detached = true, batch > longSteps || m.closureMayTakeLong()
 	m.host.Step(batch / stepsPerHostStep)
 	m.leaveHost()
 	m.noteLargeStack()
@@ -196,12 +198,23 @@ func copied[T any](list []T, capacity int) []T {
 	return larger
 }
 
+// leastCounted variables may be shared without any drag.
+const leastCounted = 256
+
+// nextRecount bounds the shared variables, since they are counted again once so many have been captured.
+func (m *machine) nextRecount() int { return leastCounted + 2*m.distinct }
+
+// closureMayTakeLong is asked beforehand, since a closure is paid for only once it has been made.
+func (m *machine) closureMayTakeLong() bool {
+	return m.mostUpvalues*m.nextRecount()/looksPerStep > longSteps
+}
+
 // noteClosure follows the making of a closure.
 func (m *machine) noteClosure(f *lua.LFunction) {
-	const leastCounted, variablesPerStep = 256, 32
+	const variablesPerStep = 32
 	m.allocate(closureBytes + upvalueBytes*len(f.Upvalues))
 	m.spendFrom(clustermap.Level5, len(f.Upvalues)*m.drag*builtinCost) // each was looked for among all
-	if m.captured = append(m.captured, f.Upvalues...); len(m.captured) < leastCounted+2*m.distinct {
+	if m.captured = append(m.captured, f.Upvalues...); len(m.captured) < m.nextRecount() {
 		return
 	}
 	m.spend(4 * len(m.captured))

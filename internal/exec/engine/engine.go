@@ -53,7 +53,7 @@ type Stats struct {
 
 // Engine implements replica.Machine.
 type Engine struct {
-	// OnDenial, if set, is told at a primary of each command that a script's user may not run.
+	// OnDenial, if set, is told at a primary of each command that a script's user may not run. It may be called off the core.
 	OnDenial func(*acl.Denial)
 	// OnUnsent, if set, is given the messages of each entry that has no reply to carry them, as at a backup, with the entry's time.
 	OnUnsent func(clustermap.PartitionID, int64, []command.Message)

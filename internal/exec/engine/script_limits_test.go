@@ -151,3 +151,33 @@ func TestOpenBugScriptPassesLapsedFieldsOfAHugeHashAtEachWalk(t *testing.T) {
 	}
 	knownbug.Expect(t, "U22", symptom)
 }
+
+// After each wait, a call queues behind the turns of all the others.
+func TestScriptLeavesTheCoreOnlyForMuchWork(t *testing.T) {
+	const beneathClosures = "local function f(n) local a,b=n,n local function g() return a,b end if n>0 then f(n-1) else %s end end f(450)"
+	n := newNode(t, engine.Options{})
+	for source, mostWaits := range map[string]int{
+		fmt.Sprintf(beneathClosures, "for i=1,1e5 do end"):                            10,
+		fmt.Sprintf(beneathClosures, "for i=1,5000 do redis.call('get',KEYS[1]) end"): 10,
+		"local t={[('x'):rep(9e6)]=1} for i=1,5e4 do t[-i]=1 end":                     500,
+	} {
+		cmd, err := parse([]string{"eval", source + " return 1", "1", "k"})
+		n.check(err)
+		entry := n.nextEntry(cmd.AppendPayload(nil))
+		c, reply, waits := n.prepare(entry.Payload), &call.Reply{}, 0
+		n.onCore(func() {
+			for {
+				progress, err := n.engine.Apply(testPartition, &entry, c, reply, &n.slice)
+				if n.check(err); !progress.Unfinished() {
+					return
+				} else if progress == call.Waiting {
+					waits++
+				}
+				n.leaveCore(progress)
+			}
+		})
+		if waits > mostWaits {
+			t.Errorf("%s\nwaited %d times", source, waits)
+		}
+	}
+}

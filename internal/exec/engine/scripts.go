@@ -30,6 +30,9 @@ type scriptHost struct {
 	request script.Request
 	// replies is the buffer for those of the script's commands.
 	replies []byte
+	// detached says that the script is off the core, and untold counts its steps that the Tx has yet to hear of.
+	detached bool
+	untold   int
 }
 
 // runScript leaves a script's writes in place after its own error, as Valkey does. Only a limit undoes them.
@@ -107,19 +110,30 @@ func (x *execution) compile(source *script.Source, carried []byte, isPacked bool
 
 // onCore is the way to the execution for all that the script calls.
 func (h *scriptHost) onCore() *execution {
-	h.x.tx.Attach()
-	return h.x
+	x, steps := h.x, h.untold
+	h.detached, h.untold = false, 0
+	if x.tx.Attach(); steps > 0 {
+		x.visitForScript(steps)
+		x.tx.Step(steps)
+	}
+	return x
 }
 
+// Step leaves a script off the core until it has done about a turn's work, since each return waits for the turns of others.
 func (h *scriptHost) Step(count int) {
-	x := h.onCore()
-	x.visitForScript(count)
-	x.tx.Step(count)
+	const mostUntold = 1024
+	if h.untold += count; !h.detached || h.untold > mostUntold {
+		h.onCore()
+	}
+}
+
+func (h *scriptHost) Detach() {
+	h.detached = true
+	h.x.tx.Detach()
 }
 
 func (h *scriptHost) Charge(bytes int64)             { h.onCore().tx.Charge(bytes) }
 func (h *scriptHost) Compute(steps int, work func()) { h.onCore().tx.Compute(steps, work) }
-func (h *scriptHost) Detach()                        { h.x.tx.Detach() }
 func (h *scriptHost) deliver(reply []byte)           { h.onCore().out.Stored(reply) }
 
 // Call builds the whole reply on every replica, since the script depends on it.

@@ -18,7 +18,10 @@ import (
 var fastPackages = []string{"internal/bytealg", "internal/stringslite", "hash/crc32", "hash/maphash", "github.com/zeebo/xxh3"}
 
 // freePackages look at a few bytes, however many they are handed.
-var freePackages = []string{"unicode/utf8", "internal/byteorder", "github.com/tinylib/msgp/msgp"}
+var freePackages = []string{"unicode/utf8", "internal/byteorder"}
+
+// packingPackage looks at a few bytes of its first argument, which is a buffer, and copies any other.
+const packingPackage = "github.com/tinylib/msgp/msgp"
 
 const storagePackage = "github.com/cockroachdb/pebble"
 
@@ -152,7 +155,7 @@ func (e *editor) countBuiltin(name string, call *ast.CallExpr) {
 
 // countForeignCall takes code that does not count to read all the text that it is handed.
 func (e *editor) countForeignCall(callee *types.Func, call *ast.CallExpr) {
-	path, count := callee.Pkg().Path(), "CountSlowText"
+	path, count, arguments := callee.Pkg().Path(), "CountSlowText", call.Args
 	switch {
 	case slices.Contains(freePackages, path):
 		return
@@ -160,12 +163,14 @@ func (e *editor) countForeignCall(callee *types.Func, call *ast.CallExpr) {
 		e.insert(call.Lparen+1, "counter.CountShorter(")
 		e.insert(call.Rparen, ")")
 		return
+	case path == packingPackage && len(arguments) > 0:
+		count, arguments = "CountFastText", arguments[1:]
 	case slices.Contains(fastPackages, path):
 		count = "CountFastText"
 	case strings.HasPrefix(path, storagePackage) && callee.Signature().TypeParams() == nil:
 		e.wrap("CountStorageCall", call.Fun)
 	}
-	for _, argument := range call.Args {
+	for _, argument := range arguments {
 		e.countText(count, argument)
 	}
 }
