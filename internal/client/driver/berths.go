@@ -54,6 +54,15 @@ func (c *Client) reviewBerth(partition int) {
 	}
 }
 
+// followRedirect is told of a round's error. A read would not correct the route in its place, since a backup may answer that.
+func (c *Client) followRedirect(b *berth, err error) {
+	c.mu.Lock()
+	defer c.unlock()
+	if code, _ := err.(Error); code.verdict() == moved && c.berths[b.partition] == b { //nolint:errorlint // Replies are never wrapped.
+		c.router.learn(b.partition, code.movedTo(), b.address)
+	}
+}
+
 // keepLookout takes routes from a node for as long as some berth depends on it.
 func (c *Client) keepLookout(address string) {
 	for c.watchNode(c.life, address, c.questionForLookout) != nil && c.questionForLookout(address, true) != nil {

@@ -34,6 +34,21 @@ func TestWaiterLeavesAPrimaryOnTheNewsOfItsBackup(t *testing.T) {
 	popped.wantReply(t, "*[+q +job]")
 }
 
+func TestWaiterFollowsARedirectThatNoReadWouldGet(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setHandler(func(c call) {
+		switch {
+		case c.args[0] != "TALLOW":
+			c.reply(":0")
+		case c.node != f.nodes[1]:
+			c.redirect(1)
+		default:
+			c.reply("*2\r\n+q\r\n+job")
+		}
+	})
+	block(t.Context(), f.client(Options{QuietAfter: time.Hour}).Caller, "BLPOP q 0").wantReply(t, "*[+q +job]")
+}
+
 func TestRoundInDoubtIsFencedOnceItsCallerHasLeft(t *testing.T) {
 	for _, hasRun := range []bool{false, true} {
 		f := newFakeCluster(t)

@@ -63,6 +63,7 @@ func (c *Client) park(ctx context.Context, key, wire []byte) (Reply, error) {
 		return nil, duplex.GiveUp(errReplaced)
 	case answer := <-answered:
 		if answer.reply.isError() {
+			c.followRedirect(b, answer.reply.Err())
 			return nil, answer.reply.Err()
 		}
 		return answer.reply, answer.err
