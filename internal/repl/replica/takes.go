@@ -22,6 +22,8 @@ const (
 	// A key passes one provisional take in each commit. One that has waited for crowdWait, in a line of
 	// more than crowdSize, is made final instead: the end of such a line would otherwise time out.
 	crowdWait, crowdSize = 500 * time.Millisecond, 64
+	// Nor is there time to wait that long in a line of more than floodSize.
+	floodSize = 2048
 	// longestDoubt is how long a patient request waits to learn the fate of its entry.
 	longestDoubt = 5 * time.Minute
 )
@@ -71,7 +73,7 @@ func (a *admission) countTakes() (lines map[string]*takeLine) {
 // so the rest stay behind it only if the applying of a Finish will bring another review.
 func (a *admission) letTake(f *flow, line *takeLine) {
 	r := a.replica
-	if line.length > crowdSize && r.host.now-f.requests.front().arrived >= crowdWait {
+	if line.length > floodSize || line.length > crowdSize && r.host.now-f.requests.front().arrived >= crowdWait {
 		for _, p := range f.requests.items() {
 			p.Take = nil
 		}
@@ -101,16 +103,24 @@ func (a *admission) skipsVerdict(p pending) (skipped bool) {
 
 // rankOfLocked returns how to order the flows that wait for locks. Each take makes all behind it wait again, so while there
 // are any, all go in the order in which they came. But a read or a push leaves a long line, since it takes nothing from those ahead.
+// So does any other call that needs no verdict and cannot wait, except that it leaves to woken waiters what was pushed for them.
 func (a *admission) rankOfLocked() func(*flow) int64 {
 	if !slices.ContainsFunc(a.held.locked.items(), func(f *flow) bool { return f.requests.front().Take != nil }) {
 		return (*flow).rank
 	}
-	now := a.replica.host.now
+	now, lastWoken := a.replica.host.now, int64(math.MinInt64)
+	for _, f := range a.held.locked.items() {
+		if wait := f.requests.front().Wait; wait != nil && wait.Waiter != nil {
+			lastWoken = max(lastWoken, int64(wait.Began))
+		}
+	}
 	return func(f *flow) int64 {
 		p := f.requests.front()
 		switch removesNothing := !p.Write || !p.Takes && p.Call != nil && p.Call.MayGrow; {
 		case removesNothing && now-p.arrived >= briefWait:
 			return math.MinInt64
+		case p.Wait == nil && p.Take == nil && now-p.arrived >= briefWait:
+			return min(int64(p.arrived), lastWoken+1)
 		case p.Wait == nil:
 			return int64(p.arrived)
 		}

@@ -65,6 +65,41 @@ func TestLongLineOfTakesIsShortenedBeforeItTimesOut(t *testing.T) {
 	p.expectEnded(t, p.deliver(line[1]), line[2], line[3], line[4])
 }
 
+func TestFloodOfTakesIsShortenedAtOnce(t *testing.T) {
+	p := newSuccessor()
+	var line []*call.Request
+	for range floodSize + 3 {
+		line = append(line, p.take())
+	}
+	p.expectEnded(t, line[0])
+	p.expectEnded(t, p.deliver(line[0]), line[1], line[2], line[3])
+}
+
+func TestWriteDoesNotWaitForAWholeLineOfTakes(t *testing.T) {
+	for _, line := range []string{"DEL wallet", "EVAL return 1 wallet", "LMOVE wallet {wallet}2 LEFT LEFT"} {
+		p := newSuccessor()
+		first, second, write := p.take(), p.take(), p.pop(line, nil)
+		p.expectEnded(t, first)
+		p.r.host.now += briefWait
+		p.expectEnded(t, p.deliver(first), write, second)
+	}
+}
+
+func TestWriteLeavesWokenWaitersTheirElements(t *testing.T) {
+	p := newSuccessor()
+	waiter := p.pop("BLPOP wallet 0", new(call.Wait))
+	waiter.Take = []byte("1-waiter")
+	later := p.pop("BLPOP wallet 0", new(call.Wait))
+	later.Take = []byte("1-later")
+	p.r.host.now += gatheringTime
+	p.r.admission.tickWaiters()
+	take, write := p.take(), p.pop("DEL wallet", nil)
+	p.expectEnded(t, waiter)
+	p.r.host.now += briefWait
+	p.expectEnded(t, p.deliver(waiter), later)
+	p.expectEnded(t, p.deliver(later), write, take)
+}
+
 func TestTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {
 	p := newSuccessor()
 	expectOrphans := func(after time.Duration, want int) {
