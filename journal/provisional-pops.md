@@ -34,6 +34,9 @@ Nobody sees the keys in between, so a withdrawn take leaves no trace in the valu
 1. **The reply dies in the socket.** In one run a client reads the reply, pays the reward and dies. In another it dies just before reading. Its kernel may have acknowledged the bytes in both, and the protocol has no receipt, so the server sees the same. It must not return the job in the first run, and so loses it in the second.
 2. **The owner fails together with its client's connection.** In one run the owner writes the reply and is killed before its verdict leaves. In another it is killed just before the write. The partition sees the same, and must commit. An owner that is frozen or cut off looks killed for as long as that lasts. Waiting for it would let one process stop the queue.
 
+The second argument shows that some window remains, and not how wide it must be. It does not excuse giving a job to an owner that had failed before the push.
+That window was a whole round, and is now 1.5 s ([M17](bugs/M17.md)). Asking the gateway before each take would shrink it to a round trip and a commit, and add that round trip to every job. That was not tried.
+
 `ONCE` closes both, since the retry is the receipt. So does `BLMOVE`.
 
 ## What is still final at once
@@ -47,7 +50,7 @@ These can lose what they took if their client hangs up between the logging and t
 | A block that publishes or sorts | A lock holds back neither the message nor the keys of a pattern |
 | A reply over 4 MiB, or a request over 256 KiB | The limits of a vote and of a lock's memory. A partition also holds only 4,096 locks |
 | A take behind 16 unanswered ones of its connection | 10,000 pipelined pops would take 15 s. A client that times out drops all the replies of its pipeline, so that loses more |
-| A take that has waited 500 ms in a line of over 64 | See below |
+| A take that has waited 500 ms in a line of over 64, or is in one of over 2,048 ([M19](bugs/M19.md)) | See below |
 
 ## Cost
 

@@ -23,6 +23,6 @@ The argument missed that the reply can go out before that message, while a lock 
 
 **Second fix.** Pops are [provisional](../provisional-pops.md), and a client that only takes is kept waiting until the outcome is known. That page has the cost. Eight clients that pop through a pause of 7 s now lose nothing.
 
-**Still open** (`TestOpenBugGatewayLosesAScriptsPopThatAnOutageOutlasts`). A script without a request ID still gets `UNKNOWN`, and loses what it pops. The other takes that the page lists as final lose theirs only if the client hangs up, or has pipelined a plain update with them.
+**Still open** (`TestOpenBugGatewayLosesAScriptsPopThatAnOutageOutlasts`). A script without a request ID still gets `UNKNOWN`, and loses what it pops. The other takes that the page lists as final lose theirs only if the client hangs up, or has pipelined a plain update with them (`TestOpenBugFinalTakeLosesItsJobAfterAHangUp`).
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestGatewayAsksForATakeInDoubtWhileItsClientCanWait`, `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `driver/check_test.go`.

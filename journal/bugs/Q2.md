@@ -8,6 +8,8 @@ Found by the developers of blocking pops.
 
 **Fix.** The pop is [provisional](../provisional-pops.md). A deposed node takes its verdict to the next primary (`node/verdicts.go`). That page shows why the element is still lost if the node dies, or stays away for over a second while others want the key.
 
+**Still open** (`TestOpenBugGatewayThatFreezesWithAJobLosesItIfItsWorkerLeaves`). Two runs of 100 s of overlapping faults lost 5 jobs. Each was pushed within 0.4 s before all nodes were killed, to a queue whose workers were connected to a node.
+
 **Cost.** See that page.
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, whose pause and cut replace the test of the open bug.

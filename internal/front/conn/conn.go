@@ -78,6 +78,8 @@ type Conn struct {
 	// parked has the blocking commands that wait.
 	parked       map[*Call]*parkedCall
 	gaveUpParked bool
+	// heardAt is receivedAt for other goroutines. It is kept only while calls are parked.
+	heardAt atomic.Int64
 	// removals counts the unanswered calls that have Removes set.
 	removals int
 	// pushes is nil unless the client has used subscriptions.

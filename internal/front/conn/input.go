@@ -19,6 +19,9 @@ func (c *Conn) receive(data []byte) {
 	c.touch()
 	c.received += uint64(len(data))
 	c.receivedAt, c.unlucky = c.worker.now, c.worker.strain.draw()
+	if len(c.parked) > 0 {
+		c.heardAt.Store(int64(c.receivedAt))
+	}
 	switch {
 	case c.heldBack && c.keepAhead(data):
 	case len(c.input) > 0:

@@ -17,6 +17,8 @@ const (
 	mostAwaitedKeys, awaitedKeyBytes = 1024, 192
 	// goroutineBytes is what a gateway needs for each slot in which a call waits.
 	goroutineBytes = 4 << 10
+	// linkSilence is three of the pings that Tallow's own client sends while it has a call parked.
+	linkSilence = 1500 * time.Millisecond
 
 	errTooManyAwaitedKeys command.Error = "ERR a blocking command may wait for 1024 keys at most"
 	errTooManyParked      command.Error = "OOM there is no memory for another blocking command; this one was not run"
@@ -99,6 +101,10 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 	if !op.Park(parsed.Clone(), Parker{giveUp, timeOut}) {
 		return false
 	}
+	if c.order.tagged {
+		c.heardAt.Store(int64(c.worker.now))
+		wait.IsSilent = c.isSilent
+	}
 	timer, unpark := time.AfterFunc(timeout, timeOut), op.Then
 	op.Wait, op.Takes, op.AtBackup = wait, parsed.Takes(), false
 	op.Then = func(*Call) {
@@ -106,6 +112,10 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 		unpark(op)
 	}
 	return true
+}
+
+func (c *Conn) isSilent() bool {
+	return time.Since(c.worker.server.started)-time.Duration(c.heardAt.Load()) > linkSilence
 }
 
 func (c *Conn) endWait(wait *call.Wait) {

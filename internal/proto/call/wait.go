@@ -17,6 +17,8 @@ type Wait struct {
 	Began time.Duration
 	// Ended may be set at any time. Whoever sets it must then have Review called on the core.
 	Ended atomic.Bool
+	// IsSilent, if set, reports whether the link that the request came on has stopped showing signs of life. The core calls it.
+	IsSilent func() bool
 	// Waiter belongs to the core. It is set from when the request first waits until it is finished.
 	Waiter interface{ Review() }
 }

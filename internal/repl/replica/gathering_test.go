@@ -2,12 +2,15 @@ package replica
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // In a stockedPrimary's Machine every key is a long list.
@@ -48,6 +51,20 @@ func TestNewPrimaryServesWaitersByAgeAndNotAsTheyCome(t *testing.T) {
 	p.r.admission.tickWaiters()
 	p.expectEnded(t, old, young, fresh)
 	p.expectEnded(t, p.pop("BLPOP q 0", new(call.Wait)))
+}
+
+func TestOpenBugWaiterThatReturnsLateIsPassed(t *testing.T) {
+	p := newSuccessor()
+	young := p.pop("BLPOP q 0", &call.Wait{Age: time.Second})
+	p.r.host.now += gatheringTime
+	p.r.admission.tickWaiters()
+	old := p.pop("BLPOP q 0", &call.Wait{Age: time.Minute})
+	p.run(8*stepTime, func() {})
+	var symptom error
+	if slices.Equal(p.ended, []*call.Request{young, old}) {
+		symptom = errors.New("a waiter of a second was served before one of a minute")
+	}
+	knownbug.Expect(t, "M12", symptom)
 }
 
 func TestPopThatCannotWaitDoesNotPassGatheredWaiters(t *testing.T) {

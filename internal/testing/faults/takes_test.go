@@ -1,15 +1,18 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -111,7 +114,7 @@ func TestEachJobIsReceivedOrRemains(t *testing.T) {
 		"outage": func(r *rig, _ *process) { r.network.heal() },
 		"kill":   changesOfPrimary["kill"], "pause": changesOfPrimary["pause"], "cut": changesOfPrimary["cut"],
 		"move": func(r *rig, primary *process) {
-			r.endFaults()
+			r.undoFaults()
 			changesOfPrimary["move"](r, primary)
 		},
 	} {
@@ -160,19 +163,85 @@ func TestEachJobIsReceivedOrRemains(t *testing.T) {
 	}
 }
 
-func TestQueueGoesOnPastAFrozenGatewayWhichThenDeliversItsJob(t *testing.T) {
-	r := startQueueRig(t)
-	var workers []*worker
-	for i := range 3 {
+// freezeWaiters pauses the gateway while so many of its clients wait for q.
+func (r *rig) freezeWaiters(count int) (workers []*worker) {
+	for i := range count {
 		workers = append(workers, r.startWorker(r.Gateway, "BLPOP q 0"))
 		r.awaitWaiters(i + 1)
 	}
 	r.Gateway.Pause()
-	r.expect(":3", "RPUSH", "q", "a", "b", "c")
+	return workers
+}
+
+// freezeWithJob leaves the gateway paused with three waiters, and the job "a" taken for the first.
+// That needs a push before the primary has noticed the pause, so one that comes too late is staged again.
+func (r *rig) freezeWithJob() (workers []*worker) {
+	r.await("a job is taken for the frozen gateway", func() bool {
+		workers = r.freezeWaiters(3)
+		r.expect(":3", "RPUSH", "q", "a", "b", "c")
+		if length, err := r.client.Do(r.t.Context(), "LLEN", "q"); err != nil || length.String() == ":2" {
+			return true
+		}
+		r.Gateway.Resume()
+		for _, w := range workers {
+			w.expect(`"q"`)
+		}
+		return false
+	})
 	r.expect(`*["b" "c"]`, "LRANGE", "q", 0, -1)
+	return workers
+}
+
+func TestQueueGoesOnPastAFrozenGatewayWhichThenDeliversItsJob(t *testing.T) {
+	r := startQueueRig(t)
+	workers := r.freezeWithJob()
 	r.Gateway.Resume()
 	workers[0].expect(`"a"`)
 	if rest := workers[1].reply() + workers[2].reply(); !strings.Contains(rest, `"b"`) || !strings.Contains(rest, `"c"`) {
 		t.Errorf("the other workers got %s", rest)
 	}
+}
+
+func TestGatewayThatHasFallenSilentTakesNoJob(t *testing.T) {
+	r := startQueueRig(t)
+	workers := r.freezeWaiters(2)
+	time.Sleep(3 * time.Second) // twice the silence that a node allows
+	_ = workers[0].Close()
+	r.expect(":1", "RPUSH", "q", "a")
+	r.expect(":1", "LLEN", "q")
+	r.Gateway.Resume()
+	workers[1].expect(`"a"`)
+}
+
+func TestOpenBugGatewayThatFreezesWithAJobLosesItIfItsWorkerLeaves(t *testing.T) {
+	r := startQueueRig(t)
+	for _, w := range r.freezeWithJob() {
+		_ = w.Close()
+	}
+	r.Gateway.Resume()
+	r.await("the gateway has seen them leave", func() bool { return r.infoField(r.Gateway, "blocked_clients") == 0 })
+	var symptom error
+	if r.startWorker(r.Gateway, "LINDEX q 0").reply() != `"a"` {
+		symptom = errors.New("no worker got the job, and it is gone")
+	}
+	knownbug.Expect(t, "Q2", symptom)
+}
+
+// A block that sorts stands for all the takes that are final at once.
+func TestOpenBugFinalTakeLosesItsJobAfterAHangUp(t *testing.T) {
+	r := startQueueRig(t)
+	r.expect(":1", "RPUSH", "q", "job")
+	var symptom error
+	for deadline := time.Now().Add(testcluster.Patience); symptom == nil && time.Now().Before(deadline); {
+		primary := r.Primary("q") // it logs the block only until it notices the cut
+		r.network.cutOneWay(r.peers(primary), []string{primary.Name})
+		w := r.startWorker(primary, "MULTI", "LPOP q", "SORT q", "EXEC")
+		r.startWorker(primary, "INCR {q}n").reply()
+		_ = w.Close()
+		r.undoFaults()
+		if r.startWorker(r.Gateway, "LLEN q").reply() == ":0" {
+			symptom = errors.New("the client had left before the block could be answered, and the job is gone")
+		}
+	}
+	knownbug.Expect(t, "A42", symptom)
 }
