@@ -22,6 +22,8 @@ type lockGate struct {
 	roaming []roamingRead
 	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
 	isReviewDue bool
+	// lastTake and lastPrepare are the latest of each in the log.
+	lastTake, lastPrepare clustermap.Seq
 }
 
 type roamingRead struct {
@@ -175,6 +177,9 @@ func (a *admission) noteStep(p *pending) {
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
 	if kind := visitor.Step.Kind; kind == twophase.Prepare || kind == twophase.Finish {
 		a.replica.lead.heat.locking++
+	}
+	if visitor.TakesLock() {
+		a.gate.lastPrepare = p.at.Seq
 	}
 	if visitor.Step.Kind == twophase.Finish {
 		a.lastFinish, a.gate.isReviewDue = p.at.Seq, a.held.locked.len() > 0

@@ -87,6 +87,7 @@ func (a *admission) letTake(f *flow, line *takeLine) {
 func (a *admission) noteTake(p *pending) {
 	visitor := a.visitor(p, true)
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
+	a.gate.lastTake = p.at.Seq
 	a.replica.lead.heat.locking++
 }
 
@@ -114,12 +115,14 @@ func (a *admission) rankOfLocked() func(*flow) int64 {
 			lastWoken = max(lastWoken, int64(wait.Began))
 		}
 	}
+	isBlocksTurn := a.gate.lastPrepare < a.gate.lastTake // they lock too, and would otherwise starve the takes
 	return func(f *flow) int64 {
 		p := f.requests.front()
+		mayPass := now-p.arrived >= briefWait && (isBlocksTurn || p.Call == nil || p.Call.Step == nil)
 		switch removesNothing := !p.Write || !p.Takes && p.Call != nil && p.Call.MayGrow; {
-		case removesNothing && now-p.arrived >= briefWait:
+		case removesNothing && mayPass:
 			return math.MinInt64
-		case p.Wait == nil && p.Take == nil && now-p.arrived >= briefWait:
+		case p.Wait == nil && p.Take == nil && mayPass:
 			return min(int64(p.arrived), lastWoken+1)
 		case p.Wait == nil:
 			return int64(p.arrived)

@@ -85,6 +85,18 @@ func TestWriteDoesNotWaitForAWholeLineOfTakes(t *testing.T) {
 	}
 }
 
+func TestBlocksPassALineOfTakesOnlyOneAtATime(t *testing.T) {
+	p := newSuccessor()
+	first, second := p.take(), p.take()
+	p.r.host.now += time.Millisecond
+	block, other := p.lockWallet("block", 1), p.lockWallet("other", 2)
+	p.expectEnded(t, first)
+	p.r.host.now += briefWait
+	p.expectEnded(t, p.deliver(first), block)
+	p.expectEnded(t, p.unlock("block"), second)
+	p.expectEnded(t, p.deliver(second), other)
+}
+
 func TestWriteLeavesWokenWaitersTheirElements(t *testing.T) {
 	p := newSuccessor()
 	waiter := p.pop("BLPOP wallet 0", new(call.Wait))
