@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -174,6 +175,11 @@ var trueErrors = []scene{
 		b.expect(b.order("calls", "SET @ 1"), "OK")
 		o := b.order("pipeline", "WATCH @", "INCR @", "MULTI", "DECR @", "EXEC", "INCR @later")
 		b.expectDespite(proxy.Fault{Marker: "DECR"}, o, "OK 2 OK QUEUED null 1")
+	}},
+	{name: "a round that never fits the read timeout", only: "go-redis/cluster", play: func(b bench) {
+		b.proxies.Inject(proxy.Fault{Marker: "PIPELINE\r\n$4\r\n4000\r\n", Mutes: true, Times: always})
+		b.expect(b.order("wholePipeline", slices.Repeat([]string{"INCR @"}, 4000)...), `1 2 [\d ]+ 3999 4000`)
+		b.expectStored("@", "4000")
 	}},
 	{name: "a cancelled pop", only: "asyncio", play: func(b bench) {
 		b.expect(b.order("calls", "RPUSH @ job"), "1")

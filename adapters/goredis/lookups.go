@@ -56,16 +56,16 @@ func (a *adapter) orderLookups(round []*request) {
 }
 
 // dueLookups returns those that go before anything else. Once there are none, it withdraws the writes that have been passed.
-func (a *adapter) dueLookups(queue []*request) (due []*request) {
+func (c *call) dueLookups(queue []*request) (due []*request) {
 	for _, r := range queue {
-		if r.lookup == lookupDue && len(due) < longestRound/4 {
+		if r.lookup == lookupDue && len(due) < c.roundLimit/4 {
 			due = append(due, r)
 		}
 	}
 	if len(due) > 0 {
 		return due
 	}
-	for _, lane := range a.lanesOf(queue, func(r *request) bool { return r.lookup != notLookedUp }) {
+	for _, lane := range c.lanesOf(queue, func(r *request) bool { return r.lookup != notLookedUp }) {
 		isPassed := false
 		for _, r := range slices.Backward(lane) {
 			if isPassed && r.lookup == foundNotRun {

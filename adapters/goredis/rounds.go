@@ -3,7 +3,9 @@ package goredis
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -19,7 +21,8 @@ const (
 	firstPause     = 10 * time.Millisecond
 	longestPause   = 500 * time.Millisecond
 	// longestRound keeps a round within the commands that a server takes before it has answered any.
-	longestRound = 4000
+	longestRound  = 4000
+	shortestRound = 16
 )
 
 // A link sends commands to one server.
@@ -50,12 +53,14 @@ type call struct {
 	stem stem
 	// hasBegun says that some of it has had a connection.
 	hasBegun bool
+	// roundLimit shrinks after a timeout. go-redis gives a whole round one, and then drops even the replies that it has read.
+	roundLimit int
 }
 
 // settle gives each request of a call its result.
 func (a *adapter) settle(ctx context.Context, requests []*request) {
 	ctx = context.WithValue(ctx, ownKey{}, true)
-	c, earlier := &call{adapter: a}, failures{adapter: a}
+	c, earlier := &call{adapter: a, roundLimit: longestRound}, failures{adapter: a}
 	for len(requests) > 0 {
 		stage := requests[:stageLength(requests)]
 		requests = requests[len(stage):]
@@ -94,6 +99,9 @@ func (c *call) settleStage(ctx context.Context, requests []*request) {
 		requests = (&failures{adapter: c.adapter}).sweep(requests)
 		if cause == nil && !onlyAsks || first.wait.hasWaited() {
 			failingSince, pause = time.Time{}, firstPause
+			c.roundLimit = min(c.roundLimit*5/4, longestRound)
+		} else if errors.Is(cause, os.ErrDeadlineExceeded) {
+			c.roundLimit = max(c.roundLimit/4, shortestRound)
 		}
 		if cause == nil {
 			continue
@@ -231,10 +239,10 @@ func (c *call) planRound(queue []*request) []*request {
 	if due := c.dueLookups(queue); due != nil {
 		return due
 	}
-	round := queue[:min(len(queue), longestRound)]
-	if slices.ContainsFunc(round, isSettled) {
-		round = slices.DeleteFunc(slices.Clone(round), isSettled)
+	if slices.ContainsFunc(queue, isSettled) {
+		queue = slices.DeleteFunc(slices.Clone(queue), isSettled)
 	}
+	round := queue[:min(len(queue), c.roundLimit)]
 	longReads, written := map[clustermap.Slot]bool{}, map[clustermap.Slot]bool{}
 	for i, r := range round {
 		if r.writes && r.shares(longReads) {
