@@ -42,6 +42,21 @@ func TestStreamEndsWithARequestThatTimesOut(t *testing.T) {
 	again.wantReply(t, ":1")
 }
 
+func TestReusedIDLeavesAStreamItsWindow(t *testing.T) {
+	f := newFakeCluster(t)
+	node, stream := f.nodes[0], f.client(Options{QuietAfter: time.Hour}).Stream()
+	reused, second := send(t, stream, "RPUSH", "k", "a"), send(t, stream, "RPUSH", "k", "b")
+	first, unanswered := node.expect("RPUSH k a"), node.expect("RPUSH k b")
+	first.reply("-IDREUSED")
+	_ = reused.wantError(t, "IDREUSED")
+	third := send(t, stream, "RPUSH", "k", "c")
+	behind := node.expect("RPUSH k c")
+	unanswered.reply(":1")
+	behind.reply(":2")
+	second.wantReply(t, ":1")
+	third.wantReply(t, ":2")
+}
+
 func TestStreamSendsNoWriteBehindAReadThatFoundNoRoom(t *testing.T) {
 	f := newFakeCluster(t)
 	stream := f.client(Options{}).Stream()

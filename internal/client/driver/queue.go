@@ -359,7 +359,7 @@ func (q *partitionQueue) mustRunAgain(r *request) bool {
 // But nothing may pass a request whose data is withheld, or a write in doubt, since its caller may send it again.
 func (q *partitionQueue) reject(r *request, cause error) {
 	q.noteServed()
-	if r.stream != noStream {
+	if r.stream != noStream && !errors.Is(cause, ErrIDReused) { // that stops nothing, and an adapter's look-ups draw it by the thousand
 		q.rejected, q.window = q.inFlight > 0, 1
 	}
 	if r.takesTurns && errors.Is(cause, ErrOutOfMemory) {
