@@ -1,12 +1,18 @@
 package node
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // openMark compares the log with its mark outside the folder. It must come before anything is logged, and after all else that changes the disk ID.
 func (n *Node) openMark() (err error) {
+	if err := n.leaveOriginal(); err != nil {
+		return err
+	}
 	if n.mark, err = n.config.Marks.Open(n.saved.process.Path, n.folder.Disk, n.logger); err != nil {
 		return err
 	}
@@ -21,10 +27,45 @@ func (n *Node) openMark() (err error) {
 	if err := n.mark.Close(); err != nil { // it stays, in case the same copy is put back again
 		return err
 	}
+	was := n.folder.Disk
 	if err := n.folder.disown(); err != nil {
 		return err
 	}
-	return n.openMark()
+	if n.mark, err = n.config.Marks.Open(n.saved.process.Path, n.folder.Disk, n.logger); err != nil {
+		return err
+	}
+	n.mark.Store(durable)
+	if n.saved.inSameCluster() {
+		n.mark.NoteRivals(n.saved.process.Path, was, n.logger)
+		n.mark.NoteRivals(n.saved.predecessor.Path, was, n.logger)
+	}
+	return nil
+}
+
+// leaveOriginal keeps a copy that is given other controllers from making its original count as old.
+func (n *Node) leaveOriginal() error {
+	switch path := n.saved.process.Path; {
+	case len(n.saved.dialedBefore) == 0 || n.saved.inSameCluster():
+		return nil
+	case path == n.saved.predecessor.Path:
+		return n.config.Marks.ForgetRivals(path, n.folder.Disk)
+	default:
+		return errors.Join(n.config.Marks.ForgetRivals(path, n.folder.Disk), n.config.Marks.ForgetMoves(path, n.folder.Disk))
+	}
+}
+
+// noteRecovery makes the folders that were ahead of this one count as old, once a recovery is forced without them.
+// A map of another era may only be bringing word of an earlier recovery.
+func (n *Node) noteRecovery(previous, next *clustermap.Map) {
+	if previous.Stamp().Era != next.Stamp().Era {
+		return
+	}
+	for i := range min(len(previous.Partitions), len(next.Partitions)) {
+		if next.Partitions[i].Epoch.Generation() > previous.Partitions[i].Epoch.Generation() {
+			n.mark.Prevail(n.logger)
+			return
+		}
+	}
 }
 
 // inSameCluster is false for a copy that is given other controllers. It and its original owe nothing to each other's later writes.

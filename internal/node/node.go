@@ -285,6 +285,7 @@ func (n *Node) follow(delta *clustermap.Delta) (*clustermap.Map, error) {
 	if err := n.checkCurrent(next); err != nil {
 		return nil, err
 	}
+	n.noteRecovery(previous, next)
 	return next, n.saved.saveIfVital(previous, next, n.self)
 }
 

@@ -14,6 +14,6 @@ Setting the old mark to "superseded" was rejected: it would condemn a folder tha
 **Cost.** A few directory listings at each start, and an empty file in each place for each move.
 
 **What remains.** A note ages out as the old path's mark does. A move to another machine, or to wholly other controllers' addresses, leaves none.
-After a forced recovery on the folders left behind, the moved ones still pass for whole: a mark is only a length, and can't rank two histories.
+[L33](L33.md) deals with a recovery on the folders left behind, and [U25](U25.md) with a drill at a former path.
 
 **Tests.** `TestFoldersLeftBehindByAMoveAreOld` and `TestMarkFollowsItsFolder`.

@@ -1,9 +1,9 @@
 package controller
 
 import (
-	"log/slog"
 	"slices"
 
+	"lanternfall.example/tallow/internal/sys/host"
 	"lanternfall.example/tallow/internal/sys/marks"
 )
 
@@ -31,12 +31,10 @@ func (d *markedDisk) Save(w Write) error {
 }
 
 // noteMove exposes a copy that stays where the folder was last seated. A folder among other addresses is part of another cluster.
-func noteMove(mark *marks.Mark, last Seating, addresses []string, logger *slog.Logger) error {
-	if len(last.Controllers) == 0 {
-		return mark.ForgetMoves()
+func noteMove(config Config, mark *marks.Mark, path host.Path, last Seating, addresses []string) error {
+	if !slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(last.Controllers, address) }) {
+		return config.Marks.ForgetMoves(path, 0)
 	}
-	if slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(last.Controllers, address) }) {
-		mark.Succeed(last.Site.Path, 0, logger)
-	}
+	mark.Succeed(last.Site.Path, 0, config.Logger)
 	return nil
 }

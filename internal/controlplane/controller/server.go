@@ -89,7 +89,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, mark.Close()) }()
 	reached := max(mark.Found, config.Marks.LeftAt(stored.Seating.Site.Path, 0))
-	if err := noteMove(mark, stored.Seating, addresses, config.Logger); err != nil {
+	if err := noteMove(config, mark, site.Path, stored.Seating, addresses); err != nil {
 		return err
 	}
 

@@ -136,10 +136,48 @@ func TestMarkFollowsItsFolder(t *testing.T) {
 		t.Errorf("two moves, a new ID and a reboot later, the folder left behind finds %d", got)
 	}
 	m := open(t, places, here, 1)
-	check(t, m.ForgetMoves())
+	check(t, places.ForgetMoves(here, 1))
 	m.Store(1)
 	check(t, m.Close())
 	if got := found(t, places, here, 1); got != 1 {
 		t.Errorf("a new log at the old path finds %d", got)
 	}
+}
+
+func TestStrangerAtAPathLeavesTheMovesThroughIt(t *testing.T) {
+	const third host.Path = 3
+	places := Places{t.TempDir(), t.TempDir()}
+	goOn := func(from, to host.Path, reached uint64) {
+		m := open(t, places, to, 1)
+		m.Succeed(from, 1, slog.New(slog.DiscardHandler))
+		m.Store(reached)
+		check(t, m.Close())
+	}
+	goOn(here, elsewhere, 5)
+	goOn(elsewhere, third, 7)
+	check(t, places.ForgetMoves(elsewhere, 1))
+	goOn(0, elsewhere, 100)
+	if got := found(t, places, here, 1); got != 7 {
+		t.Errorf("the folder left behind finds %d, and its log got to 7", got)
+	}
+}
+
+func TestRivalsAreOldOnceARecoveryIsForced(t *testing.T) {
+	places, quiet := Places{t.TempDir(), t.TempDir()}, slog.New(slog.DiscardHandler)
+	first, second := open(t, places, here, 3), open(t, places, here, 5)
+	first.NoteRivals(here, 1, quiet)
+	if got := places.LeftAt(here, 1); got != 0 {
+		t.Errorf("before any recovery, the good folder finds %d", got)
+	}
+	first.Prevail(quiet)
+	if places.LeftAt(here, 1) == 0 || places.LeftAt(here, 3) != 0 {
+		t.Error("the first recovery did not leave its own folder alone current")
+	}
+	second.NoteRivals(here, 1, quiet)
+	second.Prevail(quiet)
+	if places.LeftAt(here, 3) == 0 || places.LeftAt(here, 5) != 0 {
+		t.Error("the second recovery did not leave its own folder alone current")
+	}
+	check(t, first.Close())
+	check(t, second.Close())
 }

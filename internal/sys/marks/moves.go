@@ -1,9 +1,11 @@
 package marks
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,16 +45,34 @@ func (p Places) moves() (moves []move) {
 	return moves
 }
 
-// LeftAt returns how far the log with this ID got at a path, or wherever it went on from there, or zero.
-func (p Places) LeftAt(path host.Path, id uint64) (reached uint64) {
-	moves, names := p.moves(), []string{fileName(path, id)}
+// onwardFrom returns the name of a mark, and of all those that it leads to.
+func (p Places) onwardFrom(name string) []string {
+	moves, names := p.moves(), []string{name}
 	for i := 0; i < len(names); i++ {
-		reached = max(reached, readFile(p.Memory, names[i]), readFile(p.Disk, names[i]))
 		for _, m := range moves {
 			if m.from == names[i] && !slices.Contains(names, m.to) {
 				names = append(names, m.to)
 			}
 		}
+	}
+	return names
+}
+
+func (p Places) read(name string) uint64 {
+	return max(readFile(p.Memory, name), readFile(p.Disk, name))
+}
+
+func (p Places) write(name string, data []byte) (err error) {
+	for _, dir := range p.directories() {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	return err
+}
+
+// LeftAt returns how far the log with this ID got at a path, or wherever it went on from there, or zero.
+func (p Places) LeftAt(path host.Path, id uint64) (reached uint64) {
+	for _, name := range p.onwardFrom(fileName(path, id)) {
+		reached = max(reached, p.read(name))
 	}
 	return reached
 }
@@ -62,20 +82,23 @@ func (m *Mark) Succeed(path host.Path, id uint64, logger *slog.Logger) {
 	if path == 0 || path == m.path {
 		return
 	}
-	for _, dir := range m.places.directories() {
-		if err := os.WriteFile(filepath.Join(dir, fileName(path, id)+moveSeparator+fileName(m.path, m.id)), nil, 0o600); err != nil {
-			logger.Warn("cannot note that the folder has moved, so a copy at its old path may pass for current", "error", err)
-		}
+	if err := m.places.write(fileName(path, id)+moveSeparator+fileName(m.path, m.id), nil); err != nil {
+		logger.Warn("cannot note that the folder has moved, so a copy at its old path may pass for current", "error", err)
 	}
 }
 
-// ForgetMoves is for a new log that has the path and ID of an earlier one, and owes nothing to where that went on.
-func (m *Mark) ForgetMoves() error {
-	for _, move := range m.places.moves() {
-		if move.from != fileName(m.path, m.id) {
-			continue
-		}
-		if err := os.Remove(move.file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// ForgetMoves is for a log that has the path and ID of an earlier one, but is no part of its history.
+// The moves to and from there pass to a copy of the mark, which the new log does not raise.
+func (p Places) ForgetMoves(path host.Path, id uint64) error {
+	name, retired := fileName(path, id), fileName(path, rand.Uint64())
+	moves := slices.DeleteFunc(p.moves(), func(m move) bool { return m.from != name && m.to != name })
+	if len(moves) == 0 {
+		return nil
+	}
+	_ = p.write(retired, binary.NativeEndian.AppendUint64(nil, p.read(name))) // a mark that is lost shows nothing
+	for _, m := range moves {
+		dir, note := filepath.Split(m.file)
+		if err := os.Rename(m.file, dir+strings.Replace(note, name, retired, 1)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

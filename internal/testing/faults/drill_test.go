@@ -63,3 +63,40 @@ func TestCopyOfAClusterSendsNoClientToTheOriginal(t *testing.T) {
 func mentions(reply resp.Value, text string) bool {
 	return strings.Contains(reply.Text(), text) || slices.ContainsFunc(reply.Elements, func(part resp.Value) bool { return mentions(part, text) })
 }
+
+func TestDrillWhereTheFoldersOnceWereLeavesTheOriginalWhole(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{Partitions: 1}
+	live, drill := startRig(t, options), &rig{t: t, Cluster: testcluster.New(t, options)}
+	live.client = live.newClient()
+	live.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	originals, copies := slices.Concat(live.Controllers, live.Nodes), slices.Concat(drill.Controllers, drill.Nodes)
+	move := func(from, to string) {
+		live.KillAll()
+		for _, p := range originals {
+			live.must(os.Rename(p.Dir+from, p.Dir+to))
+			p.Args = append(p.Args, "--dir", p.Dir+to)
+		}
+		live.StartAll()
+		live.awaitWhole()
+	}
+	move("", ".spare")
+	live.expect(":1", "INCR", board)
+	move(".spare", "")
+	live.expect(":2", "INCR", board)
+
+	live.KillAll()
+	for i, p := range originals {
+		live.must(os.CopyFS(p.Dir+".spare", os.DirFS(p.Dir)))
+		copies[i].Args = append(copies[i].Args, "--dir", p.Dir+".spare")
+	}
+	drill.StartAll()
+	drill.awaitWhole()
+	drill.client = drill.newClient()
+	drill.expect(":12", "INCRBY", board, 10)
+	drill.KillAll()
+
+	live.StartAll()
+	live.awaitWhole()
+	live.expect(":3", "INCR", board)
+}

@@ -158,6 +158,18 @@ func TestFoldersLeftBehindByAMoveAreOld(t *testing.T) {
 	startAt(".moved")
 	r.awaitWhole()
 	r.expect(":3", "INCR", board)
+
+	// A recovery on the folders left behind gives up the moved ones.
+	r.KillAll()
+	startAt("")
+	r.awaitRecoveryAdvice()
+	r.MustRun("recover", "--accept-data-loss")
+	r.awaitWhole()
+	r.expect(":11", "INCRBY", board, 10)
+	r.KillAll()
+	startAt(".moved")
+	r.awaitRecoveryAdvice()
+	r.expectNoService(r.Nodes[0], "GET", board)
 }
 
 func TestTwoRecoveriesFromTheSameFoldersShareNoHistory(t *testing.T) {
