@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 	"lanternfall.example/tallow/internal/tools/admin"
@@ -214,4 +216,65 @@ func TestTwoRecoveriesFromTheSameFoldersShareNoHistory(t *testing.T) {
 	fresh.MustRun("restore", archive)
 	fresh.expect(":0", "EXISTS", "undone")
 	fresh.expect(":50", "INCRBY", "kept", 0)
+}
+
+func TestOpenBugFolderFromAnEarlierRecoveryUnseatsTheMap(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	r.expect(":1", "INCR", board)
+	r.KillAll()
+	all, stray := slices.Concat(r.Controllers, r.Nodes), r.Nodes[0]
+	replace := func(dir, with string) {
+		r.must(os.RemoveAll(dir))
+		r.must(os.CopyFS(dir, os.DirFS(with)))
+	}
+	for _, p := range all {
+		replace(p.Dir+".old", p.Dir)
+	}
+	r.StartAll()
+	r.awaitWhole()
+	r.expect(":2", "INCR", board)
+	r.KillAll()
+	recoverFromOld := func() {
+		for _, p := range all {
+			replace(p.Dir, p.Dir+".old")
+		}
+		r.StartAll()
+		r.awaitRecoveryAdvice()
+		r.MustRun("recover", "--accept-data-loss")
+		r.awaitWhole()
+	}
+	// A rebuild adds this to the map's version, which puts the first history's far ahead.
+	const rebuilt = 1_000_000
+	recoverFromOld()
+	r.KillAll()
+	for _, seat := range r.Controllers {
+		r.must(os.RemoveAll(seat.Dir))
+	}
+	r.StartAll()
+	r.awaitWhole()
+	r.KillAll()
+	replace(stray.Dir+".first", stray.Dir)
+
+	recoverFromOld()
+	stray.Kill()
+	replace(stray.Dir, stray.Dir+".first")
+	starts := strings.Count(stray.Log(), "msg=serving")
+	stray.Start()
+	testcluster.Eventually(t, func() error {
+		if strings.Count(stray.Log(), "msg=serving") == starts {
+			return errors.New("the node has not been admitted")
+		}
+		return nil
+	})
+	var symptom error
+	r.awaitStatus("showing a map", func(s *admin.Status) bool {
+		if s.MapVersion >= rebuilt {
+			symptom = errors.New("the controllers gave up a serving map for that of one old folder")
+		}
+		return s.MapVersion > 0
+	})
+	knownbug.Expect(t, "U26", symptom)
 }
