@@ -4,7 +4,6 @@ package script_test
 
 import (
 	"iter"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -107,8 +106,6 @@ func (s stepper) Compute(steps int, work func()) {
 }
 
 func measure(t *testing.T, program *script.Program) (perStep, longestTurn time.Duration) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	next, stop := iter.Pull(func(yield func(stretch) bool) {
 		defer func() { _ = recover().(stepper) }()
 		refusal := program.Run(stepper(yield), new(script.Request), func(reply []byte) { t.Errorf("it replied %.200q", reply) })

@@ -122,10 +122,7 @@ type trial struct {
 	waits int
 }
 
-// try runs a call on the calling goroutine's thread. The coroutines of its engine are made and ended there too.
 func (s *subject) try(t *testing.T, payload []byte, settings clustermap.Settings, run func(*trial)) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	// On a disk in memory, a streamed result or a compaction that many reads set off would count as heap.
 	disk := records.Options{FS: unsyncedFS{vfs.Default}, Dir: s.copy(t), Memory: 1 << 30}
 	n := openNode(t, engine.Options{Store: disk})
@@ -245,12 +242,7 @@ func (s *subject) measureTurns(t *testing.T, payload []byte) (measured turns) {
 	s.try(t, payload, newestSettings, func(r *trial) {
 		timed := func(work func()) { measured.longest = max(measured.longest, workcount.Of(work)) }
 		r.turn = func(work func()) { r.onCore(func() { timed(work) }) }
-		timedElsewhere := func(work func()) {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			timed(work)
-		}
-		r.onCore(func() { r.aroundPosted = timedElsewhere })
+		r.onCore(func() { r.aroundPosted = timed })
 		reply := r.run()
 		r.onCore(func() { r.aroundPosted, measured.waits = nil, r.waits })
 		expectSuccess(t, reply)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -75,8 +74,6 @@ func TestTickTakesNoLongerWithADeeperBacklog(t *testing.T) {
 	if workcount.Rerun(t) {
 		return
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	workOfTick := func(held int) time.Duration {
 		p, turn := newTestPrimary(), call.Turn{InRuns: true, Refusals: new(call.Refusals)}
 		p.r.running = &runningCall{}

@@ -18,7 +18,7 @@ var countedPackages = []string{
 	"bytes", "strings", "slices", "maps", "sort", "strconv", "container/...", "encoding/binary", "math/big", "regexp",
 }
 
-// counter joins package runtime, which alone can tell its thread at little cost. The prices are in picoseconds.
+// counter joins package runtime, which alone can tell its goroutine at little cost. The prices are in picoseconds.
 const counter = `package runtime
 
 import "unsafe"
@@ -31,11 +31,11 @@ const (
 	fastBytePrice, allocatedBytePrice, slowBytePrice, slowBlock = 125, 250, 2500, 64
 )
 
-var countedThread *m
+var countedGoroutine guintptr
 var counted int64
 
 func countWork(price int64) {
-	if getg().m == countedThread {
+	if countedGoroutine != 0 && getg().m.curg == countedGoroutine.ptr() {
 		counted += price
 	}
 }
@@ -72,9 +72,9 @@ func CountLookup[M ~map[K]V, K comparable, V any](table M) M {
 func CountedNanoseconds() int64 { return counted / 1000 }
 func CountDuring(work func()) (nanoseconds int64) {
 	before := counted
-	countedThread = getg().m
+	countedGoroutine.set(getg())
 	work()
-	countedThread = nil
+	countedGoroutine = 0
 	return (counted - before) / 1000
 }
 `
@@ -122,15 +122,20 @@ func countingSources(packages []string) (overlay, error) {
 	if err != nil {
 		return nil, err
 	}
-	allocator, clock := filepath.Join(dirs[0], "malloc.go"), filepath.Join(dirs[1], "coroutine.go")
-	source, err := os.ReadFile(allocator)
-	if err != nil {
-		return nil, err
+	allocator, switcher, clock := filepath.Join(dirs[0], "malloc.go"), filepath.Join(dirs[0], "coro.go"), filepath.Join(dirs[1], "coroutine.go")
+	for _, path := range []string{allocator, switcher} {
+		source, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		sources[path] = string(source)
 	}
-	sources[allocator] = string(source)
 	sources[filepath.Join(dirs[0], "count.go")], sources[filepath.Join(dirs[2], "measure.go")] = counter, measurer
 	const allocation = "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {"
+	const leaving, entering = "func coroswitch_m(gp *g) {", "setGNoWB(&mp.curg, gnext)"
 	return sources, cmp.Or(
+		sources.replace(switcher, leaving, leaving+" isCounted := gp == countedGoroutine.ptr();"),
+		sources.replace(switcher, entering, entering+"; if isCounted { countedGoroutine.set(gnext) }"),
 		sources.replace(allocator, allocation, allocation+" countWork(stepPrice + int64(size)*allocatedBytePrice);"),
 		sources.replace(clock, "time.Since(origin)", "time.Duration(counter.CountedNanoseconds())"),
 	)

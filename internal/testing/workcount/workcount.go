@@ -76,8 +76,8 @@ func replaceWithCopy(module, dir string) (modfile string, err error) {
 	return filepath.Join(dir, "go.mod"), os.CopyFS(copied, os.DirFS(dirs[1]))
 }
 
-// Of returns the time that work would take at a fixed price for each thing counted. It leaves out other threads, so the
-// goroutine must be locked to its own. Only one measurement may run at a time. Meanwhile coroutines pause by this count.
+// Of returns the time that work would take at a fixed price for each thing counted. It follows the goroutine into
+// coroutines, and leaves out all others. Only one measurement may run at a time. Meanwhile coroutines pause by this count.
 func Of(work func()) time.Duration { return measure(work) }
 
 var passes = regexp.MustCompile(`(?m)^\s*(=== |--- PASS).*\n`)

@@ -1,7 +1,6 @@
 package workcount_test
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -13,8 +12,6 @@ func TestLongWorkOfEveryKindIsCounted(t *testing.T) {
 	if workcount.Rerun(t) {
 		return
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	for name, work := range samples.LongWork() {
 		if counted := workcount.Of(func() { work() }); counted < 4*time.Millisecond {
 			t.Errorf("%s: counted only %v", name, counted)
