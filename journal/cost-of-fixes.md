@@ -74,4 +74,6 @@ c65b260 and a5b331e9 took turns four times on a quiet host, by `scripts/compare.
 | 3 | 1.09 / 3.42 / 11.33 | 1.27 / 3.46 / 5.89 |
 | 4 | 1.43 / 4.67 / 9.34 | 1.29 / 4.16 / 9.02 |
 
-They differ by less than the runs do. This path has no gateway, pop, message or block, so it says nothing of what those cost.
+Through one gateway, which now holds a lease on the users ([S7](bugs/S7.md)), three turns of 8 s gave a p99 of 7.29, 6.17 and 5.60 ms for c65b260, and 6.59, 6.33 and 5.63 for 55e95945.
+
+Both differ by less than the runs do. The finale has no pop, message or block, so it says nothing of what those cost.

@@ -81,3 +81,4 @@ The review of c65b260 found these. Their causes come from reading.
 | U11: two controllers pass for healthy | `checkControllerHosts` | `TestOpenBugTwoControllersPassForHealthy` |
 | V1, V2, V5, V7: tests that were given longer timeouts or fewer faults | [The deadline](plain-write-deadline.md) | |
 | At a load of 400 to 800 on 32 cores, five older tests failed: `TestCrowdsAcrossSlots`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, `TestRequestsAreHeldDuringAFailover`, `TestNextPrimaryDiesBeforeTheLaggardCatchesUp` and `TestRestoreWaitsForTheControllers` | The middle three lost their links in the same two seconds, which suggests that the whole machine stalled. None was traced further | |
+| At such a load `TestRollingRestartShowsAStockClientNoError` failed too | The stopping node gave up waiting for the controllers 0.2 s before they noted its stop, and so left with its primaries | |
