@@ -193,6 +193,24 @@ func TestOpenBugHoldLacksTheUndeclaredKeysOfAHotPivot(t *testing.T) {
 	knownbug.Expect(t, "U20", symptom)
 }
 
+// The votes have found a lease elsewhere that ends with the pivot's.
+func TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired(t *testing.T) {
+	const line = "EVAL return(redis.call('get','{p}lease')) 1 {p}declared"
+	n := newSteppingNode(t)
+	n.do("SET {p}lease first PX 1")
+	a := n.attempt("match", line+"; EXISTS lease")
+	a.hold("{p}declared")
+	n.now += 2
+	n.do("SET {p}lease second NX")
+	step := a.step
+	step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 2), resp.AppendInt(nil, 1)}
+	var symptom error
+	if reply := a.send(step, n.block(splitBlock(line)...), "...").Reply; strings.Contains(string(reply), "second") {
+		symptom = fmt.Errorf("the block replies %q, from both before and after the leases ended", reply)
+	}
+	knownbug.Expect(t, "L34", symptom)
+}
+
 func TestLockedShareDropsAReplyOnlyIfItCommits(t *testing.T) {
 	n := newSteppingNode(t)
 	n.do("RPUSH jobs " + strings.Repeat("j", 2000))
