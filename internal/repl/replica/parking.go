@@ -35,7 +35,7 @@ func (a *admission) startPoll(p pending) (handled bool) {
 		a.gather(p.Request)
 	case empty != nil && mayWait(p.Request):
 		a.park(p.Request)
-	case p.Take != nil && p.Wait != nil && p.Wait.IsSilent != nil && p.Wait.IsSilent():
+	case p.takesForSilentGateway():
 		h.finish(p.Request, call.Unavailable) // its gateway would give no verdict, and comes again if it lives
 	case mode == call.WaitToPeek && (empty == nil || a.mayFollowPush(p)):
 		p.Reply.Body = resp.AppendOK(p.Reply.Body)

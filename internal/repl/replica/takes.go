@@ -75,12 +75,19 @@ func (a *admission) letTake(f *flow, line *takeLine) {
 	r := a.replica
 	if line.length > floodSize || line.length > crowdSize && r.host.now-f.requests.front().arrived >= crowdWait {
 		for _, p := range f.requests.items() {
-			p.Take = nil
+			if !p.takesForSilentGateway() {
+				p.Take = nil
+			}
 		}
 	} else {
 		line.isTaken = r.applied < a.lastFinish
 	}
 	line.length -= f.requests.len()
+}
+
+// takesForSilentGateway reports whether a waiter is to be sent away instead of taking anything.
+func (p *pending) takesForSilentGateway() bool {
+	return p.Take != nil && p.Wait != nil && p.Wait.IsSilent != nil && p.Wait.IsSilent()
 }
 
 // noteTake follows the logging of a provisional take.

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,28 @@ func TestFloodOfTakesIsShortenedAtOnce(t *testing.T) {
 	}
 	p.expectEnded(t, line[0])
 	p.expectEnded(t, p.deliver(line[0]), line[1], line[2], line[3])
+}
+
+func TestLongLineMakesNoTakeFinalForASilentGateway(t *testing.T) {
+	for size, waited := range map[int]time.Duration{crowdSize: crowdWait, floodSize: 0} {
+		p := newSuccessor()
+		p.r.host.now += gatheringTime
+		first := p.take()
+		p.expectEnded(t, first)
+		var line []*call.Request
+		for i := range size + 4 {
+			waiter := p.pop("BLPOP wallet 0", &call.Wait{IsSilent: func() bool { return true }})
+			waiter.Take = fmt.Append(nil, "2-", i)
+			line = append(line, waiter)
+		}
+		p.r.host.now += waited
+		before := p.r.end().Seq
+		p.deliver(first)
+		p.run(8*stepTime, func() {})
+		if pops := p.r.end().Seq - before - 1; pops != 0 || !slices.Contains(p.ended, line[0]) {
+			t.Errorf("of %d silent waiters, %d were logged, and %d requests have ended", len(line), pops, len(p.ended))
+		}
+	}
 }
 
 func TestWriteDoesNotWaitForAWholeLineOfTakes(t *testing.T) {
