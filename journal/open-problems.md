@@ -82,3 +82,4 @@ The review of c65b260 found these. Their causes come from reading.
 | V1, V2, V5, V7: tests that were given longer timeouts or fewer faults | [The deadline](plain-write-deadline.md) | |
 | At a load of 400 to 800 on 32 cores, five older tests failed: `TestCrowdsAcrossSlots`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, `TestRequestsAreHeldDuringAFailover`, `TestNextPrimaryDiesBeforeTheLaggardCatchesUp` and `TestRestoreWaitsForTheControllers` | The middle three lost their links in the same two seconds, which suggests that the whole machine stalled. None was traced further | |
 | At such a load `TestRollingRestartShowsAStockClientNoError` failed too | The stopping node gave up waiting for the controllers 0.2 s before they noted its stop, and so left with its primaries | |
+| `TestHugeCommandsSetOffNoFailover` got `UNKNOWN` for its plain `SET` of 32 MiB in two runs of the whole suite, one on an otherwise idle machine | That write takes 0.4 to 0.6 s by itself, as at c65b260, and has 1.5 s. The test is unchanged, but CI now runs a quarter as many packages at once. That avoids the fault, which is V1's, and does not fix it | |
