@@ -23,7 +23,7 @@ Overwriting is what matters for latency. Direct I/O then saves a quarter of the 
 call and gained nothing, so durability rests on a plain fdatasync, and it doesn't matter if a file system declines direct I/O.
 
 Direct writes cover whole blocks. Padding each commit to 4 KiB would make the log grow by 40 MB/s at 10,000 small commits a second, so each write repeats the partial last
-block instead. That assumes, as any append through the page cache does, that a power cut doesn't garble a sector that is being rewritten.
+block instead. A copy of that block guards it against a power cut that garbles it ([F6](bugs/F6-log.md#the-rewritten-block-l9)).
 
 Naming a file needs a sync of the folder, so spares are named ahead of time too. Files sit behind Pebble's `vfs`, which costs one interface call and brings its crashable
 in-memory file system and its error injector.

@@ -103,7 +103,7 @@ func (l *Log) Sync() {
 	}
 }
 
-// capacity is the size that a segment's file is made with. A large record, or [Log.segmentRoom], makes it grow.
+// capacity is the room that a segment's file is made with. A large record, or [Log.segmentRoom], makes it grow.
 func (l *Log) capacity(number segmentNumber) int {
 	return roundUp(int(min(int64(firstSegmentSize)<<min(number-1, 16), l.options.SegmentSize)))
 }
@@ -126,11 +126,11 @@ func (l *Log) segmentRoom(number segmentNumber) int {
 // batchWithRoom returns the batch to which a record with a body of this size should go.
 func (l *Log) batchWithRoom(size int) *batch {
 	if len(l.segments) == 0 {
-		return l.startSegment(1)
+		return l.startSegment(1, size)
 	}
 	// A fence may come before the record, and a fence and the end after it.
 	last := l.lastSegment()
-	if !last.ended && last.size+size+4*headerSize <= l.segmentRoom(last.number) {
+	if !last.ended && last.size+size+4*headerSize <= last.room {
 		return l.openBatch()
 	}
 	if !last.ended {
@@ -138,7 +138,7 @@ func (l *Log) batchWithRoom(size int) *batch {
 		l.finish(b, b.begin(kindEnd, 0))
 		last.ended = true
 	}
-	return l.startSegment(last.number + 1)
+	return l.startSegment(last.number+1, size)
 }
 
 func (l *Log) lastSegment() *segment { return l.segments[len(l.segments)-1] }
@@ -165,7 +165,8 @@ func (l *Log) startBatch() *batch {
 	return b
 }
 
-func (l *Log) startSegment(number segmentNumber) *batch {
+// startSegment leaves room for a first record with a body of this size, however large.
+func (l *Log) startSegment(number segmentNumber, size int) *batch {
 	l.segments = append(l.segments, &segment{number: number})
 	b := l.startBatch()
 	start := b.begin(kindCheckpoint, 0)
@@ -177,6 +178,7 @@ func (l *Log) startSegment(number segmentNumber) *batch {
 	if l.store != (StoreStamp{}) {
 		l.addStoreStamp(b)
 	}
+	b.segment.room = max(l.segmentRoom(number), roundUp(b.segment.size+size+4*headerSize))
 	return b
 }
 

@@ -19,7 +19,6 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func must[T any](value T, err error) T {
@@ -73,6 +72,7 @@ func TestFlippedBitIsFoundAtRecovery(t *testing.T) {
 			size -= headerSize // the closing fence guards the rest, and holds nothing itself
 		}
 		offset := [...]int{random.IntN(size), random.IntN(20), size - 1 - random.IntN(20)}[random.IntN(3)]
+		eraseCopies(disk, s)
 		flipBit(disk, s, offset, random.IntN(8))
 		before := contents(disk)
 		if _, err := tryOpen(t, smallOptions(disk)); !errors.Is(err, ErrCorrupt) {
@@ -92,6 +92,7 @@ func TestFlippedBitInTheLastWriteIsNoTear(t *testing.T) {
 	l.write(0, 3, 3, 100)
 	for bit := start * 8; bit < l.segments[0].size*8; bit++ {
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		eraseCopies(crashed, l.segments[0])
 		flipBit(crashed, l.segments[0], bit/8, bit%8)
 		if _, err := tryOpen(t, smallOptions(crashed)); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("bit %d of the last write: %v", bit-start*8, err)
@@ -113,6 +114,7 @@ func TestWriteThatLacksASectorIsATear(t *testing.T) {
 		l.write(0, 1, 1, 10)
 		l.write(0, 2, 2, size)
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		eraseCopies(crashed, l.segments[0])
 		overwrite(crashed, l.segments[0], sectorSize, make([]byte, sectorSize))
 		again := mustOpen(t, smallOptions(crashed))
 		if history, _ := again.Recovered(0); (history.End().Seq == 2) != (l.segments[0].size <= sectorSize) && entry(2, size)[0].Payload[size-1] != 0 {
@@ -134,6 +136,7 @@ func TestLossOfASealedBlockIsNoTear(t *testing.T) {
 	l.write(0, 1, 15, 400)
 	l.seal()
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	eraseCopies(crashed, l.segments[0])
 	overwrite(crashed, l.segments[0], blockSize, make([]byte, blockSize))
 	if _, err := tryOpen(t, smallOptions(crashed)); !errors.Is(err, ErrCorrupt) {
 		t.Fatal(err)
@@ -149,29 +152,11 @@ func TestLaterWritesSpareSealedRecords(t *testing.T) {
 	written := l.segments[0].size / blockSize * blockSize
 	l.write(0, 6, 6, 100)
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	eraseCopies(crashed, l.segments[0])
 	overwrite(crashed, l.segments[0], written, bytes.Repeat([]byte{0x55}, blockSize))
 	if history, _ := mustOpen(t, smallOptions(crashed)).Recovered(0); history.End().Seq != 5 {
 		t.Fatalf("recovered %v", history)
 	}
-}
-
-func TestOpenBugGarbledBlockTakesSyncedEntriesUnnoticed(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	l := mustOpen(t, smallOptions(disk))
-	l.write(0, 1, 5, 100)
-	l.seal()
-	written := l.segments[0].size / blockSize * blockSize
-	l.write(0, 6, 6, 100)
-	l.write(0, 7, 7, 100) // the power fails while the block is written again for this one
-	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-	overwrite(crashed, l.segments[0], written, bytes.Repeat([]byte{0x55}, blockSize))
-	var symptom error
-	if again, err := tryOpen(t, smallOptions(crashed)); err == nil {
-		if history, _ := again.Recovered(0); history.End().Seq < 6 {
-			symptom = errors.New("the log opens without an entry that it had synced")
-		}
-	}
-	knownbug.Expect(t, "L9", symptom)
 }
 
 func TestEntriesAreReadAcrossSealsOfEveryGap(t *testing.T) {
@@ -243,10 +228,11 @@ func TestRecordBeyondATearNeverReturns(t *testing.T) {
 	l.Append(0, 1, twoRecords)
 	l.sync()
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	eraseCopies(disk, l.segments[0])
 	overwrite(disk, l.segments[0], torn, make([]byte, headerSize))
 
 	l = mustOpen(t, smallOptions(disk))
-	if end := l.segments[0]; slices.ContainsFunc(readFile(disk, end.file.name)[torn:], func(b byte) bool { return b != 0 }) {
+	if end := l.segments[0]; slices.ContainsFunc(readFile(disk, end.file.name)[torn:end.room], func(b byte) bool { return b != 0 }) {
 		t.Fatal("the torn write is still there")
 	}
 	l.write(0, 2, 2, 10)

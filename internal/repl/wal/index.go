@@ -20,6 +20,7 @@ type segment struct {
 	number  segmentNumber
 	file    *file // nil until the syncer first writes to it
 	size    int   // the end of its last record
+	room    int   // where its records must end, and its slots begin
 	ended   bool  // it has its end record
 	touched []*partition
 	// wasReleased says that no partition needed it when they were last asked.

@@ -8,8 +8,8 @@
 //   - The janitor trims old segments and readies the next ones, so that a commit
 //     only ever overwrites blocks that the file system has already placed (janitor.go).
 //
-// record.go has the bytes, files.go the file names, and recover.go the way back
-// from a crash. docs/formats.md describes the format.
+// record.go has the bytes, files.go the file names, and recover.go and tail.go the way
+// back from a crash. docs/formats.md describes the format.
 package wal
 
 import (

@@ -46,6 +46,8 @@ const (
 	kindStore
 	// kindSeal starts a block, and says at what offset the records before it end. See seal.go.
 	kindSeal
+	// kindCopy: the offset of a block, then the segment's bytes from there. It lies apart from the row. See tail.go.
+	kindCopy
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -21,7 +21,7 @@ func (l *Log) recover(syncer *syncer) (*janitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	lastData, err := l.replayChain(chain)
+	lastData, mends, err := l.replayChain(chain)
 	if err != nil {
 		return nil, err
 	}
@@ -34,10 +34,13 @@ func (l *Log) recover(syncer *syncer) (*janitor, error) {
 	if err := l.folder.handle.Sync(); err != nil {
 		return nil, err
 	}
+	if err := syncer.writeMends(mends); err != nil {
+		return nil, fmt.Errorf("mend the log: %w", err)
+	}
 	janitor := &janitor{log: l, next: 1}
 	if len(l.segments) > 0 {
 		last := l.lastSegment()
-		if err := syncer.resume(last.file, lastData, last.size); err != nil {
+		if err := syncer.resume(last, lastData); err != nil {
 			return nil, fmt.Errorf("resume log segment %d: %w", last.number, err)
 		}
 		l.mark = last.markAt(last.size)
@@ -82,33 +85,42 @@ func followChain(files []*file) ([]*file, error) {
 
 // replayChain indexes the files that hold records, which come before the spares,
 // and returns the contents of the last of them.
-func (l *Log) replayChain(chain []*file) (lastData []byte, err error) {
+func (l *Log) replayChain(chain []*file) (lastData []byte, mends []mend, err error) {
 	var data []byte
 	open := false // whether an earlier file stopped short of its end record
 	for _, f := range chain {
 		if data, err = readWhole(f, data); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		s := &segment{number: f.number, file: f}
 		if err := l.replaySegment(s, data); err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		var vouched int
+		if !s.ended {
+			var found []mend
+			found, vouched = applyCopies(f, data, s.size)
+			mends = append(mends, found...)
+			if err := l.replaySegment(s, data); err != nil {
+				return nil, nil, err
+			}
 		}
 		switch {
-		case !s.ended && hasFence(data, f.salt, s.size):
-			return nil, fmt.Errorf("%w: %q has a bad record at offset %d, before synced ones", ErrCorrupt, f.name, s.size)
+		case s.size < vouched || !s.ended && hasFence(data, f.salt, s.size):
+			return nil, nil, fmt.Errorf("%w: %q has a bad record at offset %d, before synced ones", ErrCorrupt, f.name, s.size)
 		case !s.ended && s.size > 0 && isNearMiss(data, f.salt, s.size): // a spare's old records would come near by chance
-			return nil, fmt.Errorf("%w: %q has a flipped bit or byte in the record at offset %d", ErrCorrupt, f.name, s.size)
+			return nil, nil, fmt.Errorf("%w: %q has a flipped bit or byte in the record at offset %d", ErrCorrupt, f.name, s.size)
 		case open && s.size > 0:
-			return nil, fmt.Errorf("%w: a segment before %q is cut short", ErrCorrupt, f.name)
+			return nil, nil, fmt.Errorf("%w: a segment before %q is cut short", ErrCorrupt, f.name)
 		case s.size == 0 && f.previous != f.number-1:
-			return nil, fmt.Errorf("%w: %q has lost its checkpoint", ErrCorrupt, f.name)
+			return nil, nil, fmt.Errorf("%w: %q has lost its checkpoint", ErrCorrupt, f.name)
 		case s.size > 0:
 			l.segments = append(l.segments, s)
 			lastData, data = data, lastData
 		}
 		open = open || !s.ended
 	}
-	return lastData, nil
+	return lastData, mends, nil
 }
 
 func readWhole(f *file, buffer []byte) ([]byte, error) {

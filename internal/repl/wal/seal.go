@@ -7,9 +7,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
-// The last write is weak in two ways. No fence follows it, so damage to it looks like a tear. And the next
-// write covers its last block again, which a disk might garble as it loses power. So a log that has
-// fallen quiet is sealed: it goes on in a new block, with a fence. Doing that at every write would take a block for each.
+// A log that has fallen quiet is sealed: it goes on in a new block, with a fence. Damage to its last write then shows
+// even if it takes that write's copy too (tail.go). Sealing every write would take a block for each.
 
 // sealAfter keeps the gaps that seals leave to 40 KiB a second.
 const sealAfter = 100 * time.Millisecond
@@ -39,7 +38,7 @@ func (l *Log) addSeal(now time.Time) (added bool) {
 	}
 	last := l.lastSegment()
 	end := last.size
-	if last.ended || roundUp(end)+blockSize > l.segmentRoom(last.number) {
+	if last.ended || roundUp(end)+blockSize > last.room {
 		l.batchWithRoom(2 * blockSize) // the next segment's checkpoint does as well
 	} else {
 		last.size = roundUp(end)

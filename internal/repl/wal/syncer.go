@@ -26,10 +26,13 @@ type syncer struct {
 	// staging starts with the bytes that the last block of the segment already
 	// holds. Direct writes cover whole blocks, so each one writes those again.
 	staging []byte
+	// slot is where a copy is put together, and nextSlot, 0 or 1, is where it goes.
+	slot     []byte
+	nextSlot int
 }
 
 func newSyncer(l *Log) *syncer {
-	return &syncer{log: l, stopped: make(chan struct{}), staging: alignedBuffer(writeSize)}
+	return &syncer{log: l, stopped: make(chan struct{}), staging: alignedBuffer(writeSize), slot: alignedBuffer(l.slotSize())}
 }
 
 func (s *syncer) run() error {
@@ -93,15 +96,12 @@ func (s *syncer) take() *batch {
 // commit makes one batch durable.
 func (s *syncer) commit(b *batch) error {
 	end := b.offset + len(b.data)
-	file, err := s.fileFor(b.segment, end)
+	file, err := s.fileFor(b.segment)
 	if err != nil {
 		return err
 	}
 	setChecksums(b.data, file.salt, b.offset)
-	if err := s.write(file, b.offset, b.data); err != nil {
-		return fmt.Errorf("write log segment %d: %w", b.segment.number, err)
-	}
-	if err := file.writer.SyncData(); err != nil {
+	if err := s.writeDurably(b.segment, file, b.offset, b.data); err != nil {
 		return fmt.Errorf("sync log segment %d: %w", b.segment.number, err)
 	}
 
@@ -125,9 +125,9 @@ func (s *syncer) commit(b *batch) error {
 	return nil
 }
 
-// fileFor returns the segment's file with space reserved up to end. On a full
+// fileFor returns the segment's file with all its space reserved. On a full
 // disk it waits, since running out in the middle of a write would be fatal.
-func (s *syncer) fileFor(segment *segment, end int) (*file, error) {
+func (s *syncer) fileFor(segment *segment) (*file, error) {
 	l, file := s.log, segment.file
 	for file == nil {
 		select {
@@ -139,7 +139,7 @@ func (s *syncer) fileFor(segment *segment, end int) (*file, error) {
 		}
 	}
 	for {
-		err := l.folder.reserve(file, roundUp(end))
+		err := l.folder.reserve(file, l.withSlots(segment.room))
 		if !isDiskFull(err) {
 			return file, err
 		}
@@ -162,7 +162,28 @@ func (s *syncer) reasonToGiveUp() error {
 	return l.failure
 }
 
-// write puts data at offset, which must be where the last write ended or zero.
+// writeDurably writes data and its copy, and syncs. Data that is too long for a slot is synced first, so that a copy of its last block can vouch for the rest.
+func (s *syncer) writeDurably(segment *segment, file *file, offset int, data []byte) error {
+	if copyOverhead+offset%blockSize+len(data) > len(s.slot) {
+		if err := s.writeAndSync(file, offset, data); err != nil {
+			return err
+		}
+		offset, data = offset+len(data), nil
+	}
+	if err := s.writeCopy(segment, file, offset, data); err != nil {
+		return err
+	}
+	return s.writeAndSync(file, offset, data)
+}
+
+func (s *syncer) writeAndSync(file *file, offset int, data []byte) error {
+	if err := s.write(file, offset, data); err != nil {
+		return err
+	}
+	return file.writer.SyncData()
+}
+
+// write puts data at offset, which must be where the last write ended, or at the start of a block.
 func (s *syncer) write(file *file, offset int, data []byte) error {
 	for len(data) > 0 {
 		kept := offset % blockSize
@@ -178,17 +199,25 @@ func (s *syncer) write(file *file, offset int, data []byte) error {
 	return nil
 }
 
-// resume prepares to go on writing after the first size bytes of a recovered
-// segment. It zeroes the rest, where a torn write may have left intact records
-// that a later crash would bring back, and syncs, because a killed process may
-// have written records without syncing them.
-func (s *syncer) resume(file *file, data []byte, size int) error {
-	lastBlock := data[size-size%blockSize : size]
-	copy(s.staging, lastBlock)
-	clear(data[size:])
-	if err := s.write(file, size, data[size:]); err != nil {
+// resume prepares to go on writing in a recovered segment, whose file holds data. It zeroes
+// the rest, where a torn write may have left intact records that a later crash would bring back.
+func (s *syncer) resume(segment *segment, data []byte) error {
+	file, size := segment.file, segment.size
+	segment.room = max(roundUp(size+2*headerSize), roundUp(len(data))-s.log.withSlots(0))
+	// A killed process may have written records without syncing them. They must be durable before any copy goes.
+	if err := file.writer.SyncData(); err != nil {
 		return err
 	}
+	clear(data[size:])
+	if err := s.write(file, roundUp(size), data[min(roundUp(size), len(data)):]); err != nil {
+		return err
+	}
+	lastBlock := data[size-size%blockSize : size]
 	copy(s.staging, lastBlock)
-	return file.writer.SyncData()
+	if err := s.writeDurably(segment, file, size, nil); err != nil {
+		return err
+	}
+	err := s.writeAndSync(file, size, make([]byte, roundUp(size)-size))
+	copy(s.staging, lastBlock)
+	return err
 }

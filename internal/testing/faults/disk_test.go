@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -207,6 +208,32 @@ func TestNodeStopsWhenASyncFails(t *testing.T) {
 	})
 }
 
+// logSlots is how much of a segment's file, at its end, holds copies of the last writes.
+const logSlots = 128 << 10
+
+func TestBothHoldersOfAWriteHaveItsBlockGarbled(t *testing.T) {
+	t.Parallel()
+	const value, blockSize = "written just before the power failed", 4 << 10
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.expect("+OK", "SET", board, "old")
+	primary, backup, absent := r.replicas(board)
+	for _, p := range append([]*process{absent}, r.Controllers...) {
+		p.Kill()
+	}
+	r.expect("+OK", "SET", board, value)
+	r.KillAll()
+	for _, p := range []*process{primary, backup} {
+		p.Args = append(p.Args, "--marks-in-memory", t.TempDir(), "--marks-on-disk", t.TempDir())
+		editFile(t, writtenSegments(t, p)[0], func(data []byte) {
+			copy(data[bytes.Index(data, []byte(value))/blockSize*blockSize:], bytes.Repeat([]byte{0x55}, blockSize))
+		})
+	}
+	r.StartAll()
+	r.awaitWhole()
+	r.expect(strconv.Quote(value), "GET", board)
+}
+
 func TestTornLogTailIsCutOff(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		r.update(1000)
@@ -214,6 +241,7 @@ func TestTornLogTailIsCutOff(t *testing.T) {
 		primary.Kill()
 		segments := writtenSegments(t, primary)
 		editFile(t, segments[len(segments)-1], func(data []byte) {
+			clear(data[len(data)-logSlots:])
 			end := len(bytes.TrimRight(data, "\x00"))
 			copy(data[end-5:], "half of a record that never reached the disk")
 		})
