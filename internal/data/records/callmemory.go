@@ -8,8 +8,8 @@ import (
 	"lanternfall.example/tallow/internal/base/buffers"
 )
 
-// Calls that run side by side share a small pool of memory. One at a time may grow beyond that, as far
-// as its limits allow, and the others wait for it. Were two to grow, each could wait for the other.
+// Calls that run side by side share a pool of memory, of which each may take as much as it leaves free. One at a time has
+// a permit to grow beyond that, as far as its limits allow. Were two to grow, each could wait for the other.
 
 // unaskedBytes is what any call may hold without asking.
 const unaskedBytes = 64 * kibibyte
@@ -29,8 +29,9 @@ type callMemory struct {
 }
 
 type memoryWait struct {
-	tx   *Tx
-	done func()
+	tx    *Tx
+	bytes int64
+	done  func()
 }
 
 // NeedMemory says that the call is about to hold so much memory in all, and waits if others hold too much.
@@ -42,52 +43,57 @@ func (tx *Tx) NeedMemory(bytes int64) {
 }
 
 func (tx *Tx) takeMemory(bytes int64) {
-	const callsPerPool = 8
 	memory := &tx.partition.store.memory
-	calls, pool, more := &memory.calls, memory.budget.callPool(), bytes-tx.heldMemory.bytes
-	if !tx.heldMemory.permitted && (bytes > pool/callsPerPool || calls.pooled+more > pool) {
-		tx.awaitPermit(calls)
-	}
-	tx.heldMemory.bytes, calls.bytes = bytes, calls.bytes+more
-	if !tx.heldMemory.permitted {
-		calls.pooled += more
-	}
-	memory.trimLater()
-}
-
-func (tx *Tx) awaitPermit(calls *callMemory) {
-	if !calls.permitTaken {
-		calls.permit(&tx.heldMemory)
+	if memory.grant(&tx.heldMemory, bytes) {
 		return
 	}
-	wait := &memoryWait{tx: tx}
+	calls, wait := &memory.calls, &memoryWait{tx: tx, bytes: bytes}
 	defer func() { // the call may have been cancelled
 		calls.waiting = slices.DeleteFunc(calls.waiting, func(other *memoryWait) bool { return other == wait })
 	}()
 	tx.Await(func(done func()) { wait.done, calls.waiting = done, append(calls.waiting, wait) })
 }
 
-func (m *callMemory) permit(r *heldMemory) {
-	m.permitTaken, r.permitted = true, true
-	m.pooled -= r.bytes
+// callPool is the memory that all calls share but the one with the permit. Cached records give way to it, and sorted sets do not.
+func (m *memory) callPool() int64 {
+	return max((m.limit-m.sortedSets.bytes)/8, m.budget.leastCallPool())
 }
 
-// release empties a memory, and lets the call that has waited longest grow.
-func (s *Store) release(r *heldMemory) {
-	m, released := &s.memory.calls, *r
-	*r = heldMemory{}
-	m.bytes -= released.bytes
-	if !released.permitted {
-		m.pooled -= released.bytes
-		return
+// grant lets a call hold so much in all, from the pool if it can and else by the permit, or reports that it must wait.
+func (m *memory) grant(held *heldMemory, bytes int64) bool {
+	calls, more := &m.calls, bytes-held.bytes
+	switch {
+	case held.permitted:
+	case bytes <= m.callPool()-calls.pooled-more:
+		calls.pooled += more
+	case calls.permitTaken:
+		return false
+	default:
+		calls.permitTaken, held.permitted = true, true
+		calls.pooled -= held.bytes
 	}
-	m.permitTaken = false
-	if len(m.waiting) > 0 {
-		next := m.waiting[0]
-		m.waiting = m.waiting[1:]
-		m.permit(&next.tx.heldMemory)
-		s.Later(next.done)
+	held.bytes, calls.bytes = bytes, calls.bytes+more
+	m.trimLater()
+	return true
+}
+
+// release empties a memory, and lets the calls go on that then have room. The permit goes to the oldest that needs it.
+func (s *Store) release(held *heldMemory) {
+	calls := &s.memory.calls
+	calls.bytes -= held.bytes
+	if held.permitted {
+		calls.permitTaken = false
+	} else {
+		calls.pooled -= held.bytes
 	}
+	*held = heldMemory{}
+	calls.waiting = slices.DeleteFunc(calls.waiting, func(wait *memoryWait) bool {
+		granted := s.memory.grant(&wait.tx.heldMemory, wait.bytes)
+		if granted {
+			s.Later(wait.done)
+		}
+		return granted
+	})
 }
 
 // Grow is slices.Grow that leaves the copying of a long list to another goroutine.

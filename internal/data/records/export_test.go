@@ -1,6 +1,7 @@
 package records
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -92,3 +93,10 @@ func (s *Store) HoldCommits() (release func()) {
 
 // CutLayer hands a partition's changes to the committer.
 func (p *Partition) CutLayer() { p.store.cut(p.stripe) }
+
+// StartJob runs one that writes nothing.
+func (p *Partition) StartJob(fill func(*Job)) {
+	j := &Job{store: p.store, written: make(chan struct{})}
+	j.ctx, j.cancel = context.WithCancel(context.Background())
+	p.store.background.Go(func() { j.run(p, nil, fill) })
+}

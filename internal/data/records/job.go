@@ -18,14 +18,8 @@ import (
 //   - A rollback clears the generation, and never gives it out again.
 //   - Open clears what a crash left above a partition's last generation.
 
-const (
-	// runningJobs is how many jobs of one store work at once.
-	runningJobs = 2
-	// A job works for twice as long as it has rested, which leaves the log's syncs and the core their turn.
-	jobRest, longestJobWork = time.Millisecond, 5 * time.Millisecond
-	// jobStepBytes is how much a job reads between looks at the clock.
-	jobStepBytes = 32 * kibibyte
-)
+// jobStepBytes is how much a job reads between looks at the clock.
+const jobStepBytes = 32 * kibibyte
 
 // A Job writes one generation. Its exported methods are for the function that fills it.
 type Job struct {
@@ -47,6 +41,8 @@ type Job struct {
 	stored     int64 // the bytes that it has been given, like size
 	unclocked  int
 	restAt     time.Time
+	rests      int
+	long       bool // it has handed its turn on
 	scans      int  // that are open
 	cramped    bool // disk space has been found short since the last of them began
 
@@ -118,13 +114,10 @@ func (j *Job) run(p *Partition, sources []*RangeSnapshot, fill func(*Job)) {
 	}()
 	j.sources, j.hadBallast = sources, s.space.LackingBallast() == 0
 	j.awaitSpaceToStart()
-	if !s.jobTurns.TryAcquire(1) {
-		j.unpin() // the jobs that have a turn may be waiting for space
-		if s.jobTurns.Acquire(j.ctx, 1) != nil {
-			return
-		}
+	if !j.takeTurn() {
+		return
 	}
-	defer s.jobTurns.Release(1)
+	defer j.endTurn()
 	j.restAt = time.Now().Add(2 * jobRest)
 	fill(j)
 	if j.err == nil {
@@ -205,13 +198,7 @@ func (j *Job) Step(bytes int) {
 	if j.err == nil {
 		j.err = j.ctx.Err()
 	}
-	began := time.Now()
-	if began.Before(j.restAt) || j.store.Closing() {
-		return
-	}
-	time.Sleep(jobRest)
-	rested := time.Since(began) // a sleep may take much longer than it was asked to
-	j.restAt = time.Now().Add(min(2*rested, longestJobWork))
+	j.restIfDue()
 }
 
 func (p *Partition) endJob(j *Job) {

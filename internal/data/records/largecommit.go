@@ -98,7 +98,7 @@ func (p *Partition) changesMuch() bool {
 func (s *Store) releaseLayer(l *layer) {
 	held := l.heldMemory
 	l.heldMemory = heldMemory{}
-	if !held.permitted || l.bytes()-int64(l.replyBytes) < s.budget.memtable/2 {
+	if held.bytes == 0 || l.bytes()-int64(l.replyBytes) < s.budget.memtable/2 {
 		s.release(&held)
 		return
 	}

@@ -109,8 +109,8 @@ func (b *budget) sortedSets() int64 { return b.setsCache - b.setsCache/4 }
 // leastRecords is the memory that records always have, so that a load is not evicted before its use.
 func (b *budget) leastRecords() int64 { return b.cache / 16 }
 
-// callPool is the memory that all calls share but the one that may grow.
-func (b *budget) callPool() int64 { return b.cache / 32 }
+// leastCallPool is the memory that calls share however little the cache can spare.
+func (b *budget) leastCallPool() int64 { return b.cache / 32 }
 
 // rankIndexes is the most of the cache that rank indexes take.
 func (b *budget) rankIndexes() int64 { return b.cache / 32 }

@@ -19,6 +19,7 @@ type Stats struct {
 	SortedSets     int
 	SortedSetBytes int64
 	RequestIDBytes int64
+	CallBytes      int64 // held by running calls, and by their large changes
 	BacklogBytes   int64 // changes waiting for Pebble to take them
 }
 
@@ -32,6 +33,7 @@ func (s *Store) Stats() Stats {
 		SortedSets:     s.memory.sortedSets.recent.Len(),
 		SortedSetBytes: s.memory.sortedSets.bytes,
 		RequestIDBytes: int64(s.requestIDs.Bytes()),
+		CallBytes:      s.memory.calls.bytes,
 		BacklogBytes:   s.writeback.backlog + s.memory.heldBack,
 	}
 }

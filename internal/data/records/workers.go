@@ -2,6 +2,7 @@ package records
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -23,6 +24,7 @@ type workers struct {
 	// background builds big sorted sets, runs jobs, and reclaims space.
 	background sync.WaitGroup
 	jobTurns   *semaphore.Weighted
+	longJobs   atomic.Int64
 }
 
 func startWorkers(post func(func())) *workers {

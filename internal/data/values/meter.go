@@ -96,6 +96,9 @@ func (tx *Tx) Hold(bytes int64) {
 	tx.records.NeedMemory(tx.meter.used + tx.meter.unmetered)
 }
 
+// release takes back a Hold whose memory is garbage, so that a long call does not add it up.
+func (tx *Tx) release(bytes int64) { tx.meter.unmetered -= bytes }
+
 // Visit counts elements that the call looks at, and may pause or refuse it.
 func (tx *Tx) Visit(count int) {
 	m := &tx.meter

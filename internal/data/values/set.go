@@ -26,7 +26,7 @@ func (s Set) Size() Size { return s.key.Size() }
 func (s Set) Contains(member []byte) bool { return s.key.members().get(member).Found }
 
 // Finder returns a faster Contains for about count members that come in canonical order, or nil if there is none.
-// Reading a large set in step costs far less than a disk lookup for each.
+// Reading a large set in step costs far less than a disk lookup for each. Follow its use with DropFinders.
 func (s Set) Finder(count int) (contains func(member []byte) bool) {
 	if !s.key.members().inStepIsCheaper(count) {
 		return nil
@@ -34,6 +34,9 @@ func (s Set) Finder(count int) (contains func(member []byte) bool) {
 	s.key.tx.Hold(finderBytes)
 	return (&finder{set: s}).contains
 }
+
+// DropFinders says that so many results of Set.Finder will not be used again.
+func (tx *Tx) DropFinders(count int) { tx.release(int64(count) * finderBytes) }
 
 // finderBytes is about the memory of a finder's page.
 const finderBytes = 128 * kibibyte

@@ -172,3 +172,16 @@ func TestRandomKeyAmongExpiredOnesDoesNotKeepItsPartition(t *testing.T) {
 	}
 	t.Error("RANDOMKEY walked the keys in its call")
 }
+
+func TestLongBlockHoldsTheMemoryOfOnlyOneIntersection(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	for _, key := range []string{"{t}a", "{t}b"} {
+		n.fill("SADD", key, 2000, func(i int) []string { return []string{fmt.Sprint(i)} })
+	}
+	var most int64
+	n.betweenSlices = func() { most = max(most, n.storeStats().CallBytes) }
+	n.finish(n.submitBlock(slices.Repeat([][]string{{"SINTERCARD", "2", "{t}a", "{t}b"}}, 100)...))
+	if most == 0 || most > 1<<20 {
+		t.Errorf("it was taken to hold %d bytes", most)
+	}
+}

@@ -113,7 +113,7 @@ func TestDifferenceLooksAtEachMemberAboutOnce(t *testing.T) {
 
 func TestOnlyOneCallAtATimeGrowsLarge(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	cmd, err := parse(strings.Fields("SETRANGE text 8000000 x"))
+	cmd, err := parse(strings.Fields("SETRANGE text 30000000 x"))
 	n.check(err)
 	entry := call.Entry{Position: clustermap.Position{Epoch: 1, Seq: 1}, Payload: cmd.AppendPayload(nil)}
 	calls := []*call.Call{call.New(entry.Payload), call.New(entry.Payload), call.New(entry.Payload)}

@@ -287,7 +287,8 @@ func (j *combination) filtered(c *run) iter.Seq[values.Element] {
 		if j.operation == difference {
 			excluded, others = c.excludeSmall(first.key, others)
 		}
-		c.addFinders(first.key, others)
+		finders := c.addFinders(first.key, others)
+		defer c.Tx.DropFinders(finders)
 		for element := range c.elementsToLookUp(first.key, others) {
 			element.Score = zeroIfNaN(first.weigh(element.Score))
 			kept := !excluded[string(element.Member)] && j.keeps(c, &element, others)
@@ -299,7 +300,7 @@ func (j *combination) filtered(c *run) iter.Seq[values.Element] {
 }
 
 // addFinders speeds up the search for a set's members in the first few other sets. Each finder holds a page, so there can't be many.
-func (c *run) addFinders(first *values.Key, others []operand) {
+func (c *run) addFinders(first *values.Key, others []operand) (count int) {
 	const mostFinders = 32
 	finders := map[*values.Key]func([]byte) bool{}
 	for i, other := range others {
@@ -314,6 +315,7 @@ func (c *run) addFinders(first *values.Key, others []operand) {
 		}
 		others[i].contains = finders[other.key]
 	}
+	return len(finders)
 }
 
 // elementsToLookUp is elementsOf for members that will be looked for in other operands, where it loads them ahead.
