@@ -59,7 +59,8 @@ A stop now ends the wait as a timeout would, with a last look (98189671). Under 
 Two earlier runs of the old build showed nothing, so one pass says little about this fault. `TestStopAnswersNoBlockingCommandBeforeItHasLooked` forces it, by pausing the nodes.
 
 **A runaway script that is retried keeps its partition busy.** The first five-copy run had a client that sent an endless loop, and retried it after 5 s of silence. On crowded cores the limit on steps took longer than that, and its `OOM` is not remembered, so the retries never ended.
-That partition's backups were not ready for 75 s, and the run was abandoned. The manual gives both rules, so nothing was changed. Later runs stop their script by the memory limit instead.
+That partition's backups were not ready for 75 s, and the run was abandoned. The manual gives both rules, so nothing was changed. Later runs stopped their script by the memory limit instead, which hid [a bug](bugs/U7.md).
+The endless loop is back, under a checked record, in `TestBackupCatchesUpWhileAnEndlessScriptIsRetried`.
 
 ### Can the checks fail?
 

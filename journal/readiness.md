@@ -54,9 +54,9 @@ Status must not pass in the moment between a set's recording and the newcomer's 
 
 Not covered: a board that only reads have brought into the primary's memory is not loaded on the backups.
 
-Nor does anything help a backup to become ready. Two clients that stored unions of 300,000 members without a pause kept one that had been away for 10 s unready for all of 150 s: it applied no faster than its primary.
+At first nothing helped a backup to become ready. Two clients that stored unions of 300,000 members without a pause kept one that had been away for 10 s unready for all of 150 s: it applied no faster than its primary.
 Status was right, where 0.2 passed after 2 s, but a rolling restart cannot go on. Under saturating score updates it caught up in 14 to 18 s, load included. Pacing the primary by such a backup, as `pace.go` does by the fastest,
-would end the wait, and let one slow machine slow its partitions. It has not been tried.
+would end the wait, and let one slow machine slow its partitions. [Costly writes now rest](bugs/U7.md) instead.
 
 Requiring readiness at the end of each simulated run found an older fault, in seed 15366 of 40,000. A backup that found its copy damaged said so once. If that hello was lost and nothing was written,
 the copy stayed damaged, under `HEALTHY`. It now repeats the hello each second.

@@ -23,8 +23,11 @@ Two boards of 1.1 million on nodes of 256 MiB, 100 clients for 20 s through the 
 **Guessed wrong.** The first version asked `displacesLive` whether a set fits as a guest. That allows 4 MiB for quick builds, so a set could seem to fit, be evicted on arrival, and be loaded again: 11 to 22 times in the test.
 The check is now strict, and uses what the tree took the last time if that was more than its estimate.
 
-**What it does not cover.** A rank or a range needs the tree, and so does a call with more than 128 scores. Those still take turns, and updates can time out beside them: 48 of 11,180 in a second run with rank reads.
-The likely cause is that a request that waits for a load holds up its connection's others in that partition, and a gateway's clients share connections. A flow for each run, as for locks, has not been tried.
+**A second cause,** from the review of c65b260. A rank read that waited for a load held up its connection's other requests in that partition, and a gateway's clients share connections.
+Its run now waits by itself, as for a lock (`longWait` in `replica/held.go`). With 10 clients reading ranks and 90 updating, 178 of 4,592 updates timed out before, and none of 11,319 after, in one run each.
+At most 1,024 runs of a partition wait so, since each is tried at every tick.
+
+**What it does not cover.** A rank or a range needs the tree, and so does a call with more than 128 scores. Those still take turns, and waited for up to 2.9 s in that run.
 A bucket is a 1,024th of its set, so updates on the disk get slower as the set grows.
 
-**Tests.** `exec/engine/opening_test.go`, where `TestOpenBugRankReadsOfRivalBoardsEachWaitForALoad` is expected to fail, and `TestTreeThatComesAmidChangesOnTheDiskHasThoseThatCommit`.
+**Tests.** `exec/engine/opening_test.go`, where `TestOpenBugRankReadsOfRivalBoardsEachWaitForALoad` is expected to fail, `TestOnlyItsOwnRunWaitsForABoardToBeLoaded` and `TestTreeThatComesAmidChangesOnTheDiskHasThoseThatCommit`.

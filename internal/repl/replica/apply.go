@@ -82,6 +82,7 @@ func (r *replica) endEntry(c *runningCall) {
 		r.admission.retry() // it may have locked nothing
 	}
 	r.admission.endRoaming()
+	r.noteEntryTime(c)
 	r.dropNextCall()
 	r.window.noteEntryCost(c.ran)
 	if c.Request != nil {

@@ -19,7 +19,7 @@ func (r *replica) acceptsDraft(p pending) bool {
 	draft := p.Draft
 	p.Draft = call.Draft{}
 	current := !p.AtBackup && r.isCurrent(draft) || p.AtBackup && r.isCurrentAtBackup(&p, draft)
-	if p.Abandoned.Load() || !current || p.SeesEarlier() && (r.overtakes(p.Conn, draft) || r.admission.followsLockedRun(&p)) {
+	if p.Abandoned.Load() || !current || p.SeesEarlier() && (r.overtakes(p.Conn, draft) || r.admission.followsHeldRun(&p)) {
 		p.Reply.Discard()
 		r.host.stats.DraftsDropped++
 		return false

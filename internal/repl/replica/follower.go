@@ -123,7 +123,7 @@ func (f *follower) greeted(m *message) {
 			return
 		}
 	}
-	if diverged || m.damaged {
+	if diverged || m.damaged || common.Seq == 0 && r.isSlowToReplay() {
 		f.copy()
 		return
 	}
@@ -132,6 +132,13 @@ func (f *follower) greeted(m *message) {
 		f.needs = f.sent + 1
 	}
 }
+
+// longReplay is well over what a snapshot adds to the sending of its data.
+const longReplay = time.Second
+
+// isSlowToReplay reports whether an empty replica should get a snapshot although the log is whole.
+// A snapshot costs by the size of the data, and the log by all that clients have ever had the partition do.
+func (r *replica) isSlowToReplay() bool { return r.applied > 0 && r.replayTime >= longReplay }
 
 func (f *follower) acknowledged(m *message) {
 	r := f.replica

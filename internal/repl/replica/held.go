@@ -45,19 +45,33 @@ const (
 	lockedKey
 	// noReadIndex lasts until a backup has a state that it may show.
 	noReadIndex
+	// longWait is for the load of a big sorted set, a sweep or a rest. The partition serves other requests meanwhile.
+	longWait
 )
 
-// heldRequests has each flow in one of four lists, by what its first request waits for.
+// holdsOnlyRun reports whether a connection's other runs may pass a request that waits for this.
+func (why obstacle) holdsOnlyRun() bool { return why == lockedKey || why == longWait }
+
+// longWaitIfRoom bounds the flows that are set aside, since each is tried at every tick. So many requests are an overload.
+func (q *heldRequests) longWaitIfRoom() obstacle {
+	const mostAside = 1024
+	if q.aside.len() < mostAside {
+		return longWait
+	}
+	return notLoaded
+}
+
+// heldRequests has each flow in one of five lists, by what its first request waits for.
 type heldRequests struct {
-	flows                           map[uint64]*flow
-	ready, writers, blocked, locked queue[*flow]
-	count                           int
+	flows                                  map[uint64]*flow
+	ready, writers, blocked, locked, aside queue[*flow]
+	count                                  int
 }
 
 func (q *heldRequests) len() int { return q.count }
 
-func (q *heldRequests) lists() [4]*queue[*flow] {
-	return [...]*queue[*flow]{&q.writers, &q.ready, &q.blocked, &q.locked}
+func (q *heldRequests) lists() [5]*queue[*flow] {
+	return [...]*queue[*flow]{&q.writers, &q.ready, &q.blocked, &q.locked, &q.aside}
 }
 
 func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
@@ -68,6 +82,8 @@ func (q *heldRequests) listFor(why obstacle) *queue[*flow] {
 		return &q.blocked
 	case lockedKey:
 		return &q.locked
+	case longWait:
+		return &q.aside
 	default:
 		return &q.ready
 	}
@@ -83,9 +99,9 @@ func (q *heldRequests) all(yield func(*flow) bool) {
 	}
 }
 
-// queued is all without the flows that wait for a lock. That is no sign of overload.
+// queued is all without the flows that wait for a lock or have been set aside. That is no sign of overload.
 func (q *heldRequests) queued(yield func(*flow) bool) {
-	left := len(q.flows) - q.locked.len()
+	left := len(q.flows) - q.locked.len() - q.aside.len()
 	for f := range q.all {
 		if left--; left < 0 || !yield(f) {
 			return
@@ -169,6 +185,9 @@ func (a *admission) dispatchHeld() {
 	if !a.redirects() && !r.serving() {
 		return
 	}
+	for retryBlocked && q.aside.len() > 0 {
+		q.ready.push(q.aside.pop())
+	}
 	for retryBlocked && q.blocked.len() > 0 {
 		q.ready.push(q.blocked.pop())
 	}
@@ -207,7 +226,7 @@ func (a *admission) giveTurn(list *queue[*flow]) (more bool) {
 			a.popHeld(f)
 			f.movedAt, started = h.now, true
 			r.shedder.noteMove(waited)
-		} else if why == lockedKey && flowKey(p.Request, why) != f.key {
+		} else if why.holdsOnlyRun() && flowKey(p.Request, why) != f.key {
 			a.hold(a.popHeld(f), why)
 			why = none
 		}

@@ -56,6 +56,7 @@ type Host struct {
 	onDisk   bool // the log has synced a map in which this incarnation is current
 
 	backlogs backlogs
+	rests    rests
 	rounds   rounds
 	hold     *Ends // of the cut that is being taken
 

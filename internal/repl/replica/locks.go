@@ -61,18 +61,18 @@ func unorder(request *call.Request, ticket uint64) {
 }
 
 // flowKey names the flow in which a request is held: that of its connection. But a run of Tallow's own client waits
-// for a lock by itself, since the connection has the requests of many other callers, perhaps for the hot board.
+// for a lock or in a longWait by itself, since the connection has the requests of many other callers, perhaps for the hot board.
 func flowKey(request *call.Request, why obstacle) uint64 {
 	const ofRun = 1 << 62
-	if why != lockedKey || !request.InRuns {
+	if !why.holdsOnlyRun() || !request.InRuns {
 		return request.Conn
 	}
 	return ofRun | (request.Conn<<32 + request.Since)
 }
 
-// followsLockedRun reports whether an earlier request of the same run waits for a lock.
-func (a *admission) followsLockedRun(p *pending) bool {
-	if a.gate == nil || !p.InRuns {
+// followsHeldRun reports whether an earlier request of the same run waits in a flow of its own.
+func (a *admission) followsHeldRun(p *pending) bool {
+	if a.held.len() == 0 || !p.InRuns {
 		return false
 	}
 	run := a.held.flows[flowKey(p.Request, lockedKey)]
@@ -143,7 +143,7 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 // start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.
 func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
-	if a.followsLockedRun(&p) {
+	if a.followsHeldRun(&p) {
 		return lockedKey
 	}
 	if a.followsRoamingRead(&p) {

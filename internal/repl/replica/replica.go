@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -19,6 +21,8 @@ type replica struct {
 	applied      clustermap.Seq
 	backlog      queue[call.Entry] // read back from the log, to be applied
 	backlogBytes int               // set aside for that
+	// replayTime is how long the entries up to applied took, or longReplay more if some ran before this replica was opened.
+	replayTime time.Duration
 	// awaitsBacklog holds from asking for a read until it ends, and readsBacklog from its start.
 	awaitsBacklog, readsBacklog bool
 	// waiting says that the Machine has yet to deliver what apply needs.
@@ -92,6 +96,9 @@ func (h *Host) open(id clustermap.PartitionID, starting bool) *replica {
 	applied := h.Machine.Applied(r.id)
 	r.commit, r.applied, r.damaged = applied.Seq, applied.Seq, h.Machine.Condemned(id)
 	r.history = History{Base: applied}
+	if applied.Seq > 0 {
+		r.replayTime = longReplay
+	}
 	if history, ok := h.Log.Recovered(r.id); ok && starting {
 		if history.Holds(applied) {
 			r.history = History{Base: history.Base, Ends: append([]clustermap.Position(nil), history.Ends...)}

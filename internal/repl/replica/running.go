@@ -15,10 +15,12 @@ type runningCall struct {
 	call  *call.Call
 	// pending has the request that waits for the call, if any. It is in no queue, so no deadline ends it.
 	pending
-	now     int64 // the time at which a read began
-	ran     time.Duration
-	keptAt  time.Duration // the Host's time at its first pause
-	waiting bool          // for Slice.Wake
+	now    int64 // the time at which a read began
+	ran    time.Duration
+	keptAt time.Duration // the Host's time at its first pause
+	// pausedFor is the time from then to its latest slice. It covers work off the core, which ran does not.
+	pausedFor time.Duration
+	waiting   bool // for Slice.Wake
 	// inDoubt says that a write behind its request has been given up, and may yet take effect.
 	inDoubt bool
 }
@@ -58,15 +60,17 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	return true
 }
 
-// noteRan brings Request.Ran up to date.
+// noteRan brings pausedFor and Request.Ran up to date.
 func (r *replica) noteRan(c *runningCall) {
-	if c.Request == nil {
-		return
+	if c == r.running {
+		c.pausedFor = r.host.now - c.keptAt
 	}
-	if c.Ran = c.ran; c == r.running {
-		c.Ran = max(c.ran, r.host.now-c.keptAt)
+	if c.Request != nil {
+		c.Ran = c.took()
 	}
 }
+
+func (c *runningCall) took() time.Duration { return max(c.ran, c.pausedFor) }
 
 func (c *runningCall) reply() *call.Reply {
 	if c.Request == nil {

@@ -129,9 +129,14 @@ func (a *admission) dispatch(p pending) obstacle {
 		return noReplyMemory
 	case p.Census != nil && p.Census.Counts == nil,
 		!h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p) || a.awaitsCensus(p.Request, p.Call):
+		if p.Call != nil && p.Call.Loads != nil && p.Call.Loads.Last {
+			return a.held.longWaitIfRoom()
+		}
 		return notLoaded
 	case p.Call.Level > r.lead.settings.Level:
 		a.refuseTooNew(p)
+	case p.Write && r.restsFrom(&p):
+		return a.held.longWaitIfRoom()
 	case p.Write && a.awaitsDiskSpace(p):
 		return noDiskSpace
 	default:

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// In a unitingPrimary's Machine a stored union takes some time, off the core. Its backup takes as long.
+type unitingPrimary struct {
+	*lockingPrimary
+	cost time.Duration
+	// done is the time that unions have taken so far.
+	done time.Duration
+}
+
+func newUnitingPrimary(cost time.Duration) *unitingPrimary {
+	p := &unitingPrimary{lockingPrimary: newLockingPrimary(), cost: cost}
+	p.r.host.Machine, p.r.readiness.ready = p, true
+	return p
+}
+
+func (p *unitingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
+	if !isCommand(c) || c.Commands[0].Spec.Name != "sunionstore" {
+		return call.Finished, nil
+	}
+	if p.r.running == nil || p.r.host.now-p.r.running.keptAt < p.cost {
+		return call.Paused, nil
+	}
+	p.done += p.cost
+	return call.Finished, nil
+}
+
+const union = "SUNIONSTORE {k}all {k}a {k}b"
+
+// sendSteadily has one client for each command repeat it whenever it is answered. It returns how many of each were served.
+func (p *unitingPrimary) sendSteadily(length time.Duration, lines ...string) (served []int) {
+	served, sent := make([]int, len(lines)), map[*call.Request]int{}
+	for i, line := range lines {
+		sent[p.do(line, nil)] = i
+	}
+	p.run(length, func() {
+		if p.r.running != nil {
+			p.r.resumeRunning()
+		}
+		ended := p.ended
+		p.ended = nil
+		for _, request := range ended {
+			if i, own := sent[request]; own {
+				if sent[p.do(lines[i], nil)] = i; request.Outcome == call.Done {
+					served[i]++
+				}
+			}
+		}
+	})
+	return served
+}
+
+func TestCostlyWritesLeaveAnUnreadyReplicaTimeToCatchUp(t *testing.T) {
+	const length = 2 * time.Minute
+	for _, cost := range []time.Duration{20 * time.Millisecond, 3 * time.Second} {
+		for name, c := range map[string]struct {
+			setUp func(*unitingPrimary)
+			rests bool
+		}{
+			"all ready":       {func(*unitingPrimary) {}, false},
+			"backup unready":  {func(p *unitingPrimary) { p.backup.unready = true }, true},
+			"primary unready": {func(p *unitingPrimary) { p.r.readiness.ready = false }, true},
+			"unready and silent": {func(p *unitingPrimary) {
+				p.r.lead.followers = append(p.r.lead.followers, &follower{replica: p.r, peer: &peer{silent: true}, state: streaming, unready: true})
+			}, false},
+		} {
+			p := newUnitingPrimary(cost)
+			c.setUp(p)
+			p.sendSteadily(length, union, union)
+			if rested := p.done < length/3; rested != c.rests || p.done < length/5 {
+				t.Errorf("%s: unions of %v ran for %v of %v", name, cost, p.done, length)
+			}
+		}
+	}
+}
+
+func TestCheapWritesOfTheSameConnectionGoOnDuringARest(t *testing.T) {
+	p := newUnitingPrimary(time.Second)
+	p.backup.unready = true
+	if served := p.sendSteadily(time.Minute, union, "INCR {k}count"); served[0] < 10 || served[1] < 500*served[0] {
+		t.Errorf("%d unions and %d increments were served", served[0], served[1])
+	}
+}
+
+func TestOneLongWriteBringsNoRest(t *testing.T) {
+	p := newUnitingPrimary(3 * time.Second)
+	p.backup.unready = true
+	if served := p.sendSteadily(7*time.Second, union); served[0] != 2 {
+		t.Errorf("%d unions were served", served[0])
+	}
+}
+
+type countedCopies struct {
+	Copy
+	sent int
+}
+
+func (c *countedCopies) Send(clustermap.PartitionID, clustermap.Epoch, clustermap.Member, bool, func()) Copy {
+	c.sent++
+	return c
+}
+
+func (*unitingPrimary) Flushed(clustermap.PartitionID) clustermap.Seq { return 0 }
+
+func TestEmptyReplicaGetsASnapshotIfTheLogIsSlowToReplay(t *testing.T) {
+	for line, want := range map[string]int{union: 1, "INCR {k}count": 0} {
+		p, copies := newUnitingPrimary(100*time.Millisecond), new(countedCopies)
+		p.sendSteadily(5*time.Second, line)
+		p.r.host.Copies, p.r.host.Log = copies, &tappedLog{oldest: 1}
+		(&follower{replica: p.r, peer: &peer{}}).greeted(&message{})
+		if copies.sent != want {
+			t.Errorf("after %s it was sent %d snapshots", line, copies.sent)
+		}
+	}
+}
+
+// In a boardlessPrimary's Machine a rank waits for its board.
+type boardlessPrimary struct {
+	*lockingPrimary
+	loaded bool
+}
+
+func (*boardlessPrimary) LoadAhead(call.Upcoming) bool { return true }
+
+func (p *boardlessPrimary) Prepare(_ clustermap.PartitionID, c *call.Call, _ func()) bool {
+	if c.Loads = nil; c.Decode() == nil && c.Commands[0].Spec.Name == "zrank" && !p.loaded {
+		c.Loads = &call.Loads{Left: 1, Last: true}
+	}
+	return c.Loads == nil
+}
+
+func TestOnlyItsOwnRunWaitsForABoardToBeLoaded(t *testing.T) {
+	p := &boardlessPrimary{lockingPrimary: newLockingPrimary()}
+	p.r.host.Machine = p
+	before, rank := p.do("ZINCRBY board 1 bob", nil), p.do("ZRANK board alice", nil)
+	behind, other := p.do("ZINCRBY board 1 alice", rank), p.do("ZINCRBY board 1 bob", nil)
+	p.expectEnded(t, before, other)
+	p.loaded = true
+	p.r.admission.retry()
+	p.expectEnded(t, p.do("ZINCRBY board 1 bob", nil), rank, behind)
+}
