@@ -204,7 +204,11 @@ func (r *expiryReader) readFrom(wanted []byte) {
 func (k *Key) walkLive(keys records.Span, visit func(field, value []byte) bool) {
 	expiries := k.fields.reader(k.records.Scan, k.records.Area)
 	k.records.Scan(keys, func(key, value []byte) bool {
-		return expiries.hides(key) || visit(records.NameOfMemberKey(key), value)
+		if !expiries.hides(key) {
+			return visit(records.NameOfMemberKey(key), value)
+		}
+		k.tx.notePassed(1)
+		return true
 	})
 }
 

@@ -9,6 +9,22 @@ import "lanternfall.example/tallow/internal/data/records"
 // manyLapsed fields take a few milliseconds to pass.
 const manyLapsed = 4096
 
+// slowLapsed fields take a tenth of a second.
+const slowLapsed = 1 << 16
+
+// IsSlowToWalk reports whether a key in memory is a hash with over slowLapsed fields that have yet to be swept.
+func (p *Partition) IsSlowToWalk(name []byte) bool {
+	l, known := p.peekKey(name)
+	return known && l.lapsedFields().Elements > slowLapsed
+}
+
+func (tx *Tx) notePassed(lapsed int) {
+	tx.partition.store.counters.LapsedPassed += uint64(lapsed)
+	if tx.live.passed += lapsed; tx.live.passed > slowLapsed {
+		tx.partition.sweep.heldUp = true
+	}
+}
+
 // IsLittered reports whether the key is a hash with many fields that have expired, and have yet to be swept.
 func (k *Key) IsLittered() bool { return k.lapsedFields().Elements > manyLapsed }
 

@@ -269,11 +269,13 @@ func (m spreadMembers) addNew(member []byte) {
 	key := m.keyOf(member)
 	m.resize(TypeSet, 1, len(member))
 	m.records.PutNew(key, nil)
+	m.noteCounted(key, +1)
 	m.noteListed(key, true)
 }
 
 func (m spreadMembers) noteAdded(key []byte) {
 	m.records.Tally(key, +1)
+	m.noteCounted(key, +1)
 	if m.count == records.ManyRecords {
 		m.records.PrepareRanks(m.memberSpan(m.records.Area))
 	}
@@ -297,6 +299,7 @@ func (m spreadMembers) removePresent(member []byte) {
 
 func (m spreadMembers) noteRemoved(key []byte, size int) {
 	m.records.Tally(key, -1)
+	m.noteCounted(key, -1)
 	m.noteListed(key, false)
 	m.tx.live.removed++
 	m.resize(m.kind, -1, -size)
@@ -308,11 +311,10 @@ func (m spreadMembers) inStepIsCheaper(gets int) bool {
 }
 
 func (m spreadMembers) walk(cursor Cursor, visit func(member, value []byte) bool) {
-	keys := m.memberSpan(m.records.Area).StartingAt(cursor)
 	if list := m.listForWalk(); list != nil {
-		list.walk(m.Key, keys.From, visit)
+		list.walk(m.Key, cursor, visit)
 	} else {
-		m.walkRecords(keys, visit)
+		m.walkRecords(m.memberSpan(m.records.Area).StartingAt(cursor), visit)
 	}
 }
 

@@ -25,7 +25,9 @@ type liveLists struct {
 	byGeneration map[records.Generation]*liveList
 	// removed counts the members that the call has taken out of any spread hash or set.
 	removed int
-	bytes   int64
+	// passed counts the lapsed fields that its walks have passed.
+	passed int
+	bytes  int64
 }
 
 // A liveList has a collection's members in the order of their records.
@@ -33,6 +35,8 @@ type liveList struct {
 	walks int
 	// chunks is nil until the members are listed. None of them is empty.
 	chunks [][]liveMember
+	// gaps is set instead if they are too many.
+	gaps *gapIndex
 }
 
 type liveMember struct {
@@ -58,8 +62,11 @@ func (k *Key) listForWalk() *liveList {
 	if list.walks++; list.walks == walksBeforeListing && lists.bytes+listedMemberBytes*int64(k.count) <= mostListedBytes {
 		list.chunks = k.listMembers()
 	}
-	if len(list.chunks) == 0 {
+	if list.walks < walksBeforeListing {
 		return nil
+	}
+	if len(list.chunks) == 0 && list.gaps == nil {
+		list.gaps = k.indexGaps()
 	}
 	return list
 }
@@ -128,7 +135,12 @@ func (k *Key) readListed(member liveMember) (name, value []byte) {
 	return records.NameOfMemberKey(member.key), value
 }
 
-func (l *liveList) walk(k *Key, from []byte, visit func(member, value []byte) bool) {
+func (l *liveList) walk(k *Key, cursor Cursor, visit func(member, value []byte) bool) {
+	if l.gaps != nil {
+		l.gaps.walk(k, cursor, visit)
+		return
+	}
+	from := k.memberSpan(k.records.Area).StartingAt(cursor).From
 	for chunk, at, _ := l.find(from); chunk < len(l.chunks); chunk, at = chunk+1, 0 {
 		for _, member := range l.chunks[chunk][at:] {
 			if !visit(k.readListed(member)) {
@@ -140,6 +152,10 @@ func (l *liveList) walk(k *Key, from []byte, visit func(member, value []byte) bo
 
 // visitRanks is Key.VisitRanks.
 func (l *liveList) visitRanks(k *Key, ranks []int, visit func(i int, element Element)) {
+	if l.gaps != nil {
+		l.gaps.visitRanks(k, ranks, visit)
+		return
+	}
 	chunks, passed := l.chunks, 0
 	for i, rank := range ranks {
 		for rank >= passed+len(chunks[0]) {

@@ -82,9 +82,10 @@ type Store struct {
 
 // Counters count events since the store was opened.
 type Counters struct {
-	Loads       uint64 // calls of Partition.Load
-	SweepSteps  uint64 // that have found their keys
-	ExpiredKeys uint64 // keys swept
+	Loads        uint64 // calls of Partition.Load
+	LapsedPassed uint64 // expired fields that calls have walked past
+	SweepSteps   uint64 // that have found their keys
+	ExpiredKeys  uint64 // keys swept
 }
 
 // Stats adds this package's counters to those of the records.

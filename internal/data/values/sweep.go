@@ -32,6 +32,8 @@ type sweep struct {
 	behind  bool
 	debt    int
 	waiting []func() // for the end of the running step
+	// heldUp says that a call has passed slowLapsed fields since it was last not behind.
+	heldUp bool
 	// hashes are those that the running step has looked into, by their byTime. leftFields says that it could not take all.
 	hashes     map[records.Generation]*hashSweep
 	leftFields bool
@@ -62,7 +64,15 @@ func (s *sweep) noteWork() {
 // SweepLags reports that keys expire faster than they are swept, so new writes should wait.
 func (p *Partition) SweepLags() bool { return p.sweep.running && p.sweep.debt >= mostDebt }
 
-// WhenSwept calls ready on the core after the step that SweepLags waits for.
+// SweepIsBehind reports that the last step left work, and that another is on its way.
+func (p *Partition) SweepIsBehind() bool {
+	return p.sweep.behind && (p.sweep.running || p.sweep.queued)
+}
+
+// SweepWasHeldUp reports that a call has lately kept the partition to walk a hash that IsSlowToWalk.
+func (p *Partition) SweepWasHeldUp() bool { return p.sweep.heldUp }
+
+// WhenSwept calls ready on the core after the step that SweepLags or SweepIsBehind waits for.
 func (p *Partition) WhenSwept(ready func()) { p.sweep.waiting = append(p.sweep.waiting, ready) }
 
 func (p *Partition) hasExpiredKeys() bool {
@@ -88,7 +98,17 @@ func (q *sweepQueue) startWaiting() {
 		q.waiting, p.sweep.queued = q.waiting[1:], false
 		if !p.sweep.running && p.hasExpiredKeys() {
 			p.startSweepStep()
+		} else if !p.sweep.running {
+			p.sweep.wake()
 		}
+	}
+}
+
+func (s *sweep) wake() {
+	waiting := s.waiting
+	s.waiting = nil
+	for _, ready := range waiting {
+		ready()
 	}
 }
 
@@ -160,16 +180,12 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64, nextKey []byte) 
 	sweep.running, sweep.behind, sweep.hashes = false, hasMore && p.hasExpiredKeys(), nil
 	sweep.debt = max(sweep.debt-len(names), 0)
 	if !sweep.behind {
-		sweep.debt = 0
+		sweep.debt, sweep.heldUp = 0, false
 	}
 	s.sweeps.running--
-	waiting := sweep.waiting
-	sweep.waiting = nil
 	p.sweepIfDue()
 	s.sweeps.startWaiting()
-	for _, ready := range waiting {
-		ready()
-	}
+	sweep.wake()
 }
 
 // deleteExpired cannot wait for the disk, so it leaves a key whose header has been evicted again to a later step, like one that is locked.

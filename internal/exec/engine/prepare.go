@@ -44,6 +44,11 @@ func (e *Engine) Prepare(id clustermap.PartitionID, c *call.Call, ready func()) 
 		p.WhenSwept(ready)
 		return false
 	}
+	if p := e.store.Partition(id); e.awaitsSweep(p, c) {
+		p.WhenSwept(e.await(c, ready))
+		c.Loads.Last = true
+		return false
+	}
 	// A call asks for each thing once. If its keys outweigh the cache, a second round would evict the first.
 	if ended := c.Loads; ended != nil {
 		c.Loads = nil

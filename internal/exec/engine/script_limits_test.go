@@ -12,7 +12,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestScriptsFollowTheLevelOfTheirEntry(t *testing.T) {
@@ -137,19 +136,27 @@ func TestWalksInOneCallSeeWhatSeparateCallsDo(t *testing.T) {
 			t.Fatalf("command %d, %q, has another reply", i, commands[i])
 		}
 	}
-}
 
-func TestOpenBugScriptPassesLapsedFieldsOfAHugeHashAtEachWalk(t *testing.T) {
-	const turns = 200
-	n, waits := litteredNode(t), 0
-	n.slice.Time, n.betweenSlices = patience, func() { waits++ }
-	n.call("eval", fmt.Sprintf(`for i=1,170 do redis.call('hset',KEYS[1],('n'):rep(2e5)..i,1) end
-		for i=1,%d do redis.call('hscan',KEYS[1],0,'count',1) end`, turns), "1", "{t}h")
-	var symptom error
-	if waits >= turns {
-		symptom = fmt.Errorf("%d walks waited for the disk %d times", turns, waits)
+	// Walks of a huge hash use up a call's memory for lists, and it indexes the gaps of the others.
+	var picking [][]string
+	for batch := range slices.Chunk(commands, 12) {
+		picking = append(append(picking, batch...), []string{"hrandfield", "{t}h", "-9"}, []string{"spop", "{t}s"})
 	}
-	knownbug.Expect(t, "U22", symptom)
+	const firstWalks = 4
+	afterWalksOf := func(key string) []resp.Value {
+		n := litteredNode(t)
+		n.now -= 2000
+		n.addLapsingFields("{t}huge", 1)
+		n.call("eval", hugeFields, "1", "{t}huge")
+		n.now += 2000
+		return run(n, append(slices.Repeat([][]string{{"hscan", key, "0", "count", "1"}}, firstWalks), picking...))[firstWalks:]
+	}
+	listed := afterWalksOf("{t}absent")
+	for i, got := range afterWalksOf("{t}huge") {
+		if got.String() != listed[i].String() {
+			t.Fatalf("command %d, %q, has another reply without a list", i, picking[i])
+		}
+	}
 }
 
 // After each wait, a call queues behind the turns of all the others.

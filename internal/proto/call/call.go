@@ -132,7 +132,7 @@ type Call struct {
 // Call because they may end after that has been reused.
 type Loads struct {
 	Left int
-	// Last says that these are the big sorted sets, which are asked for once the keys' headers are in.
+	// Last says that these are the big sorted sets, which are asked for once the keys' headers are in, or a sweep. Both may take seconds.
 	Last bool
 }
 
