@@ -10,7 +10,7 @@ The counter then got no error, and the sweep ended after 8 s.
 **Cost.** Such a request may be refused until the sweep is nearly done. The block got `TRYAGAIN` twice.
 
 **Left.** The call that first opens the hash, if it comes before the sweep, counts the expired fields and makes its own walk: 0.6 s a million for the count, and 1.2 s with the walk in that run.
-The hash's size in bytes decides outcomes, and only that count gives it. Counting ahead would need `Prepare` to know the time of an entry that is not yet logged.
+The hash's size in bytes decides outcomes, and only that count gives it. Counting ahead would need `Prepare` to know the time of an entry that is not yet logged. `TestOpenBugFirstWriteAfterAMassExpiryCountsTheFields` is expected to fail.
 The row's other half, a hot board whose network is full, has not been worked on.
 
 **Test.** `TestWalkThatWouldHoldThePartitionAfterAMassExpiryWaitsForTheSweep`.

@@ -20,7 +20,7 @@ The counters then waited 0.1 s at most, with no error.
 **Cost.** Calls may hold up to three 32nds of the cache more than before, which cached records give up.
 
 **Left.** Memory is finite. While one long call has the permit, another that needs more than it would leave of the pool waits for it: about a 32nd of `--memory` at best, and less beside large boards or other long calls.
-A node runs one long job for each 64 MiB of memory, and two others.
+A node runs one long job for each 64 MiB of memory, and two others. `TestOpenBugVeryLargeCallWaitsForALongOneThatHoldsAsMuch` is expected to fail.
 
 **Tests.** `TestCallsOfAFewMegabytesDoNotWaitForOneThatHoldsMuch`, `TestLongBlockHoldsTheMemoryOfOnlyOneIntersection` and `TestShortJobDoesNotWaitForTheEndOfLongOnes`.
 `TestOnlyOneCallAtATimeGrowsLarge` now has calls of 30 MB, since its calls of 8 MB fit in the pool.

@@ -1,11 +1,13 @@
 package records_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/coroutine"
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
@@ -79,4 +81,14 @@ func TestShortJobDoesNotWaitForTheEndOfLongOnes(t *testing.T) {
 			t.Fatalf("job %d has not begun", id)
 		}
 	}
+}
+
+func TestOpenBugVeryLargeCallWaitsForALongOneThatHoldsAsMuch(t *testing.T) {
+	core := openWithMemory(t, 360<<20)
+	startHolder(t, core, 0, 30<<20)
+	var symptom error
+	if !startHolder(t, core, 1, 30<<20).holds {
+		symptom = errors.New("it waits for another partition's call to end")
+	}
+	knownbug.Expect(t, "U6", symptom)
 }

@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // addLapsingFields gives a hash thousands of fields that expire in 50 ms.
@@ -67,4 +68,21 @@ func TestScriptPassesLapsedFieldsOfAHugeHashOnlyAFewTimes(t *testing.T) {
 			t.Errorf("with %s it passed %d of them, and replied %v", walk, passed, reply)
 		}
 	}
+}
+
+func TestOpenBugFirstWriteAfterAMassExpiryCountsTheFields(t *testing.T) {
+	waitsAfter := func(thousands int) (waits int) {
+		n := newNode(t, engine.Options{})
+		n.expect("HSET {t}h lasting 1", ":1")
+		n.addLapsingFields("{t}h", thousands)
+		n.now += 1000
+		n.slice.Time, n.betweenSlices = patience, func() { waits++ }
+		n.expect("HSET {t}h lasting 2", ":0")
+		return waits
+	}
+	var symptom error
+	if few, many := waitsAfter(1), waitsAfter(80); many > few+4 {
+		symptom = fmt.Errorf("it waited for the disk %d times, against %d after a small expiry", many, few)
+	}
+	knownbug.Expect(t, "U13", symptom)
 }
