@@ -37,7 +37,11 @@ func (n *Node) newErrandDesk() *errandDesk {
 
 // exchangeOn sends a frame on a link for sweeps, and returns the answer.
 func exchangeOn(conn *peer.Conn, frame []byte) ([]byte, error) {
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(errandSilence)), conn.WriteFrame(frame)); err != nil {
+	return exchangeWithin(errandSilence, conn, frame)
+}
+
+func exchangeWithin(limit time.Duration, conn *peer.Conn, frame []byte) ([]byte, error) {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(limit)), conn.WriteFrame(frame)); err != nil {
 		return nil, err
 	}
 	return conn.ReadFrame()

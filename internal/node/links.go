@@ -90,6 +90,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	case err != nil, purpose == purposeProbe:
 	case purpose == purposeSweep:
 		err = n.serveExchanges(conn, n.newErrandDesk().exchange)
+	case purpose == purposeScan:
+		err = n.serveExchanges(conn, n.answerScan)
 	case purpose == purposeSweepDetour:
 		err = n.serveDetour(conn)
 	case purpose == purposeReplicate:

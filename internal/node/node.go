@@ -87,6 +87,7 @@ type Node struct {
 	// As they then said:
 	absentControllers, controllersCanLose int
 	hotKeys                               hotKeys
+	scanLinks                             scanLinks
 	sweeps                                sweeps
 	archives                              archives
 }
@@ -216,6 +217,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 		}})
 		n.host.NoteSleep(n.timeAsleep())
 		n.recallTime(note)
+		n.server.NoteRestart(n.saved.atStart, first)
 		n.adoptMap(first)
 		n.noteFlush(n.store.Found())
 		n.tick()

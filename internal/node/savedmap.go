@@ -25,6 +25,8 @@ type savedMap struct {
 	// mutex is held during a save.
 	mutex  sync.Mutex
 	onDisk *clustermap.Map
+	// atStart is the map that the folder had.
+	atStart *clustermap.Map
 	// process is saved with each map, the first of which precedes any service. predecessor is the one that was found at the start.
 	process, predecessor host.Process
 	// dialed and dialedBefore are their lists of controllers.
@@ -37,7 +39,7 @@ func (n *Node) loadMap() error {
 	if err != nil {
 		return err
 	}
-	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, process: process, dialed: n.config.Controllers}
+	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, atStart: &clustermap.Map{}, process: process, dialed: n.config.Controllers}
 	data, err := os.ReadFile(n.folder.path(mapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -50,6 +52,7 @@ func (n *Node) loadMap() error {
 		return nil
 	}
 	n.saved.onDisk, n.saved.predecessor, n.saved.dialedBefore = &m.Map, m.SavedBy, m.Dialed
+	n.saved.atStart = &m.Map
 	return nil
 }
 

@@ -1,16 +1,19 @@
-# F2: a walk node by node can miss a partition that changes hands
+# F2: a walk node by node missed a partition that changed hands
 
-**Found by** a review of the manual, which admitted it. **Narrowed, and open.**
+**Found by** a review of the manual, and shown by the review of c65b260: one move hid 130 of 1,000 keys from a scan. **Fixed for walks of bounded length.**
 
-**Narrowed.** A node's `SCAN` cursor carries a tag for its set of partitions, and the scan fails once that set has changed. Either end of a move fails if it is in mid-scan.
-The tag is a counter of 7 bits, since some clients keep cursors in a float. `KEYS`, `DBSIZE` and `FLUSHALL` already failed if a partition left while they ran. [B21](B21.md) covers clients that lack a node.
+**Cause.** A client walks B, a partition moves from A to B, and the client walks A. A answered only for what it owned by then.
 
-**Why the rest can't be fixed.** A client walks B, a partition moves from A to B, and the client walks A. To A, that is the first step of a walk that began after the move: the commands carry no version,
-and come on a new connection. If A refused, it would have to refuse every walk for as long as one can last. If it covered the partition, `DBSIZE` would count it twice for everyone else. Redis Cluster has the same gap.
-The gateway and the Go client go by partition, and have none.
+**Fix** (`server/tenure.go`). A node notes at each map which partitions it has gained and lost, and takes every walk to have begun a while ago.
 
-**Cost.** A long scan at the nodes must start again after a failover or a move.
+- `SCAN` may repeat keys. So for 10 minutes it also reads the lost partitions, at their new primaries (`node/scans.go`, from level 5).
+- `KEYS` and `DBSIZE` may not, and a `FLUSHALL` should not empty another node. They get `ERR` for 15 s after any change. After `TRYAGAIN`, a client would repeat one node's turn and keep the others' stale answers.
+- A restart is compared with the folder's map. A node that led nothing by that map has handed over or lost its folder, and counts all its replicas as lost.
 
-A client with an [adapter](../adapters.md) walks by partition, and has no such gap.
+As before, a cursor carries a tag of 7 bits for the node's partitions, and fails once they have changed. [B21](B21.md) covers clients that lack a node.
 
-**Tests.** `TestScanFailsOnceAPartitionHasChangedHands`, and `TestOpenBugWalkMissesAPartitionThatMovesBetweenTwoNodesTurns`.
+**Cost.** Those refusals, which last throughout a rebalance, and repeated keys. A lost partition takes a round trip for each page.
+
+**What remains.** A longer walk. Its last turn can't be told from a new walk's first, since the commands carry no version and come on any connection. A restart also forgets what the node had lost before it.
+
+**Tests.** `TestWalkMissesNoPartitionThatMovesBetweenTwoNodesTurns`, `TestWalkNoticesAPartitionThatCameAndWent`, `TestWalkNoticesAPartitionThatLeftDuringARestart`, and on real processes `TestScanNodeByNodeFindsAPartitionThatMovesToANodeThatIsDone`.

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -34,18 +36,70 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 		op.Refuse(errStaleWalk.Error())
 		return
 	}
-	ids := view.OwnPartitions()
-	own := share{keyspace.Partitions{IDs: ids, Ask: h.askPartitions}, h.server.walks.tagOf(ids)}
+	h.server.updateTenure()
+	part := h.server.tenure.portionAt(time.Now())
+	own := share{keyspace.Partitions{IDs: part.own, Ask: h.askPartitions}, part.tag}
+	if parsed.Spec.Merge == command.MergePages && h.server.currentMap().Level >= clustermap.Level5 {
+		own.Partitions = h.withLost(part)
+	} else if request.BeginsWalk() && !part.settled {
+		op.Refuse(errUnsettled.Error())
+		return
+	}
 	op.Go(parsed.Writes(), func(ctx context.Context) ([]byte, error) { return request.Run(ctx, own) })
 }
 
-// askPartitions is keyspace.Partitions.Ask. It runs outside the connection's worker.
-func (h *handler) askPartitions(ctx context.Context, ids []clustermap.PartitionID, args ...string) ([]resp.Value, error) {
+// withLost returns the partitions that a SCAN covers.
+func (h *handler) withLost(part portion) keyspace.Partitions {
+	isLost := func(id clustermap.PartitionID) bool {
+		_, found := slices.BinarySearch(part.lost, id)
+		return found
+	}
+	ask := func(ctx context.Context, ids []clustermap.PartitionID, args ...string) ([]resp.Value, error) {
+		pages, err := h.askPartitions(ctx, slices.DeleteFunc(slices.Clone(ids), isLost), args...)
+		for i, room := 0, maxGatheredBytes; i < len(ids) && err == nil; i++ {
+			if isLost(ids[i]) {
+				var page resp.Value
+				page, err = h.server.scanElsewhere(ctx, ids[i], args, &room)
+				pages = slices.Insert(pages, i, page)
+			}
+		}
+		return pages, err
+	}
+	all := slices.Concat(part.own, part.lost)
+	slices.Sort(all)
+	return keyspace.Partitions{IDs: all, Ask: ask}
+}
+
+// scanElsewhere returns one page of a lost partition, and takes its bytes from room.
+func (s *Server) scanElsewhere(ctx context.Context, id clustermap.PartitionID, args []string, room *int) (page resp.Value, err error) {
+	parsed, err := parseWords(args)
+	if err != nil {
+		return page, err
+	}
+	reply, err := s.backend.ScanElsewhere(ctx, id, parsed.AppendPayload(nil))
+	if err != nil {
+		return page, errLostUnreachable
+	}
+	if *room -= len(reply); *room < 0 {
+		return page, errTooManyKeys
+	}
+	if resp.IsError(reply) {
+		return page, command.Error(resp.ErrorMessage(reply))
+	}
+	return resp.Decode(reply, resp.RESP2)
+}
+
+func parseWords(args []string) (command.Command, error) {
 	words := make([][]byte, len(args))
 	for i, arg := range args {
 		words[i] = []byte(arg)
 	}
-	parsed, err := command.Parse(words)
+	return command.Parse(words)
+}
+
+// askPartitions is keyspace.Partitions.Ask. It runs outside the connection's worker.
+func (h *handler) askPartitions(ctx context.Context, ids []clustermap.PartitionID, args ...string) ([]resp.Value, error) {
+	parsed, err := parseWords(args)
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}

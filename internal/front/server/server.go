@@ -3,6 +3,7 @@
 package server
 
 import (
+	"context"
 	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/front/conn"
@@ -27,6 +28,8 @@ type Backend interface {
 	Post(f func())
 	// Conclude takes the verdict on a provisional take to the primary of its slot, whichever node that is. It never waits.
 	Conclude(verdict twophase.Step)
+	// ScanElsewhere returns the neutral reply of a partition's primary, on another node, to the payload of a SCAN.
+	ScanElsewhere(ctx context.Context, partition clustermap.PartitionID, payload []byte) ([]byte, error)
 	// Map returns the newest map, or nil before the first. It is called for every
 	// request, so it must take no lock.
 	Map() *clustermap.Map
@@ -47,6 +50,7 @@ type Server struct {
 	view    atomic.Pointer[topology.View]
 	news    news
 	walks   walks
+	tenure  *tenure
 	usesTLS bool
 	// takeNames names the provisional takes of the node's own clients.
 	takeNames *requestid.Generator
@@ -64,7 +68,7 @@ type Stats struct {
 // New returns a server that does nothing until Serve is called.
 func New(config conn.Config, backend Backend) *Server {
 	s := &Server{backend: backend, usesTLS: config.TLS != nil, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
-	s.takeNames = requestid.NewGenerator()
+	s.takeNames, s.tenure = requestid.NewGenerator(), newTenure()
 	s.Server = conn.NewServer(config, conn.Service{
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },
 		Info:    s.infoSections,

@@ -2,24 +2,24 @@ package server
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/keyspace"
 	"lanternfall.example/tallow/internal/proto/topology"
 )
 
 // A stock client walks the cluster by sending SCAN, KEYS, DBSIZE or FLUSHALL to each node that it knows to have slots.
-// It would miss keys in silence if it lacked a node, or if partitions changed hands meanwhile. This file fails such walks.
+// It would miss keys in silence if it lacked a node, or if partitions changed hands meanwhile. This file and tenure.go prevent that.
 
 const (
 	// Stock clients fetch the slots again after CLUSTERDOWN, and start over.
 	errStaleWalk  command.Error = "CLUSTERDOWN a node that this client may not know has slots now; fetch CLUSTER SLOTS, and send the command again"
 	errBrokenScan command.Error = "ERR partitions have changed hands since this scan began; start again from cursor 0, or scan through the gateway"
+	// After TRYAGAIN, a client would repeat only this node's turn.
+	errUnsettled       command.Error = "ERR partitions have changed hands in the last 15 s; send the command to every node again later, or to the gateway"
+	errLostUnreachable command.Error = "TRYAGAIN a partition that has lately left this node did not answer; send the same cursor again"
 
 	// A node's cursor has a tag above the partition's number. It stays below 2^53, since some clients keep it in a float.
 	tagShift = command.ScanCursorBits + 14
@@ -34,9 +34,6 @@ const (
 // walks is what a server knows about its clients' walks.
 type walks struct {
 	mu sync.Mutex
-	// tag changes whenever a walk finds the node with other partitions than own.
-	own []clustermap.PartitionID
-	tag uint64
 	// Clients fetch the slots on one connection and walk on another, so they are known only by [session.Session.Origin].
 	byOrigin map[string]*shownOwners
 }
@@ -95,20 +92,7 @@ func (h *handler) mayLackOwner(view *topology.View) bool {
 	return false
 }
 
-// tagOf returns the tag of the scans that cover these partitions.
-func (w *walks) tagOf(own []clustermap.PartitionID) uint64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	switch {
-	case w.tag == 0:
-		w.own, w.tag = own, 1+rand.N[uint64](mostTag) // so that a cursor from before a restart is unlikely to match
-	case !slices.Equal(own, w.own):
-		w.own, w.tag = own, w.tag%mostTag+1
-	}
-	return w.tag
-}
-
-// share are a node's share of the keyspace, whose cursors carry a tag.
+// A share is a node's share of the keyspace, whose cursors carry a tag.
 type share struct {
 	keyspace.Partitions
 	tag uint64

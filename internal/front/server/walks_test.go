@@ -1,14 +1,15 @@
 package server
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // leadAll gives node 1 every partition, as while node 2 is down. The result gives them back.
@@ -40,6 +41,7 @@ func TestWalkFailsForAClientThatLacksANode(t *testing.T) {
 		f.dialAs(walk[:4]).converse("CLUSTER SLOTS", "*")
 	}
 	failBack()
+	f.letPass(longestRound)
 	for walk, reply := range walks {
 		f.dialAs("informed").converse(walk, reply)
 		f.dialAs(walk[:4]).converse(walk, "-CLUSTERDOWN", "CLUSTER SLOTS", "*", walk, reply)
@@ -49,6 +51,7 @@ func TestWalkFailsForAClientThatLacksANode(t *testing.T) {
 
 func TestScanFailsOnceAPartitionHasChangedHands(t *testing.T) {
 	f, c := startPlain(t)
+	f.backend.setLevel(clustermap.Level5)
 	for i := range 50 {
 		c.converse(fmt.Sprint("SET key", i, " v"), "+OK")
 	}
@@ -63,14 +66,62 @@ func TestScanFailsOnceAPartitionHasChangedHands(t *testing.T) {
 	c.converse("SCAN "+cursor, "-ERR partitions have changed hands", "SCAN 0", "*[")
 }
 
-// The client has walked node 2 already. Nothing tells node 1 that its walk began before the move.
-func TestOpenBugWalkMissesAPartitionThatMovesBetweenTwoNodesTurns(t *testing.T) {
-	f, c := startPlain(t)
-	c.converse("CLUSTER SLOTS", "*", "SET b v", "+OK")
-	f.backend.lead("b", false)
-	var symptom error
-	if c.send("KEYS *"); c.read().String() == "*[]" {
-		symptom = errors.New("KEYS on each node in turn missed a key whose partition had moved to a node that was done")
+// ScanElsewhere finds one key in each partition.
+func (*fakeBackend) ScanElsewhere(_ context.Context, id clustermap.PartitionID, _ []byte) ([]byte, error) {
+	return resp.AppendBulks(resp.AppendArray(resp.AppendBulk(resp.AppendArray(nil, 2), "0"), 1), fmt.Sprint("of", id)), nil
+}
+
+// letPass makes the changes of the node's partitions older.
+func (f *fixture) letPass(passed time.Duration) {
+	f.updateTenure()
+	f.tenure.mu.Lock()
+	defer f.tenure.mu.Unlock()
+	f.tenure.changedAt = f.tenure.changedAt.Add(-passed)
+	for id, at := range f.tenure.lostAt {
+		f.tenure.lostAt[id] = at.Add(-passed)
 	}
-	knownbug.Expect(t, "F2", symptom)
+}
+
+func (b *fakeBackend) setLevel(level clustermap.Level) {
+	layout := *b.Map()
+	layout.Level = level
+	b.layout.Store(&layout)
+}
+
+var unsettled = "-" + errUnsettled.Error()
+
+// The client has walked node 2 already. Nothing tells node 1 that its walk began before the move.
+func TestWalkMissesNoPartitionThatMovesBetweenTwoNodesTurns(t *testing.T) {
+	f, c := startPlain(t)
+	f.NoteMap(nil, f.backend.Map())
+	f.backend.lead("b", false)
+	c.converse("KEYS *", unsettled, "DBSIZE", unsettled, "FLUSHALL", unsettled, "SCAN 0", unsettled, "RANDOMKEY", "_")
+	f.backend.setLevel(clustermap.Level5)
+	withLost := fmt.Sprintf(`*["0" *["of%d"]]`, partitionOf("b"))
+	c.converse("SCAN 0", withLost)
+	f.letPass(longestRound)
+	c.converse("DBSIZE", ":0", "SCAN 0", withLost)
+	f.letPass(longestScan)
+	c.converse("SCAN 0", `*["0" *[]]`)
+	f.backend.lead("b", true) // node 2 may have counted it
+	c.converse("DBSIZE", unsettled)
+}
+
+func TestWalkNoticesAPartitionThatCameAndWent(t *testing.T) {
+	f, c := startPlain(t)
+	for _, own := range []bool{false, true, false} {
+		f.backend.lead("b", own)
+		f.NoteMap(nil, f.backend.Map())
+	}
+	c.converse("DBSIZE", unsettled)
+}
+
+func TestWalkNoticesAPartitionThatLeftDuringARestart(t *testing.T) {
+	for own, reply := range map[bool]string{true: ":0", false: unsettled} {
+		f, c := startPlain(t)
+		saved := f.backend.Map()
+		f.backend.lead("b", own)
+		f.NoteRestart(saved, f.backend.Map())
+		c.converse("DBSIZE", reply)
+	}
 }

@@ -33,6 +33,7 @@ type news struct {
 
 // NoteMap must be told of each map, by one goroutine, once the backend's Map returns it.
 func (s *Server) NoteMap(previous, next *clustermap.Map) {
+	s.updateTenure()
 	if previous == nil || len(previous.Partitions) == 0 || !s.news.follow(previous, next) {
 		return
 	}

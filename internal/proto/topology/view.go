@@ -119,11 +119,13 @@ func (v *View) Shows(layout *clustermap.Map, self clustermap.NodeID) bool {
 }
 
 // OwnPartitions returns, in order, the partitions that the view assigns to its own node.
-func (v *View) OwnPartitions() (own []clustermap.PartitionID) {
-	count := len(v.layout.Partitions)
-	for _, r := range v.ranges {
-		for p := r.first.Partition(count); r.owner == v.self && p <= r.last.Partition(count); p++ {
-			own = append(own, p)
+func (v *View) OwnPartitions() []clustermap.PartitionID { return PartitionsOf(v.layout, v.self) }
+
+// PartitionsOf is [View.OwnPartitions] without the cost of a view.
+func PartitionsOf(layout *clustermap.Map, self clustermap.NodeID) (own []clustermap.PartitionID) {
+	for _, partition := range layout.Partitions {
+		if owner := Owner(layout, partition); owner == self || layout.Hides(self, owner) {
+			own = append(own, partition.ID)
 		}
 	}
 	return own

@@ -35,9 +35,13 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 		}
 		return hasReadAsBackup(t, cluster.Nodes[0])
 	})
-	if count, err := c.DBSize(t.Context()).Result(); count != walkedKeys {
-		t.Errorf("go-redis counts %d keys (error: %v)", count, err)
-	}
+	testcluster.Eventually(t, func() error { // a walk fails if a partition changes hands
+		count, err := c.DBSize(t.Context()).Result()
+		if err == nil && count != walkedKeys {
+			t.Errorf("go-redis counts %d keys", count)
+		}
+		return err
+	})
 	if err := walkInRedisPy(t, cluster); err != nil {
 		t.Error(err)
 	}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/topology"
+)
+
+// A node can't tell whether its turn begins a client's walk or ends it. So it takes the walk to have begun some time
+// ago, when a partition that it has lost since was not yet at the nodes that the client has visited.
+const (
+	// longestScan is that time for SCAN, which may repeat keys, and so covers those partitions too.
+	longestScan = 10 * time.Minute
+	// longestRound is that time for KEYS, DBSIZE and FLUSHALL. They must cover each partition once, and so are refused.
+	longestRound = 15 * time.Second
+)
+
+// A tenure follows the partitions that CLUSTER SLOTS assigns to a node.
+type tenure struct {
+	mu        sync.Mutex
+	layout    *clustermap.Map
+	own       []clustermap.PartitionID
+	tag       uint64 // changes with own
+	changedAt time.Time
+	lostAt    map[clustermap.PartitionID]time.Time
+}
+
+// A portion is what a node answers for in a walk.
+type portion struct {
+	// own are its partitions, and lost those that it has had within longestScan. Both are in order.
+	own, lost []clustermap.PartitionID
+	tag       uint64
+	// settled says that own has not changed for longestRound.
+	settled bool
+}
+
+func newTenure() *tenure {
+	// A cursor from before a restart is unlikely to match a random tag.
+	return &tenure{tag: 1 + rand.N[uint64](mostTag), lostAt: map[clustermap.PartitionID]time.Time{}}
+}
+
+// NoteRestart must be told of the map that the node's folder had, and of the first that it follows, before any other.
+func (s *Server) NoteRestart(saved, first *clustermap.Map) {
+	t, self, now := s.tenure, s.backend.Self(), time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if saved.Cluster == first.Cluster && len(saved.Partitions) == len(first.Partitions) {
+		t.follow(saved, self, now)
+	}
+	if len(t.own) > 0 {
+		return
+	}
+	// It has handed its partitions over, or lost its folder. It may have led any that it holds.
+	for _, p := range first.Partitions {
+		if _, holds := p.Replica(self); holds {
+			t.lostAt[p.ID], t.changedAt = now, now
+		}
+	}
+}
+
+func (s *Server) updateTenure() {
+	s.tenure.mu.Lock()
+	defer s.tenure.mu.Unlock()
+	s.tenure.follow(s.currentMap(), s.backend.Self(), time.Now())
+}
+
+func (t *tenure) follow(layout *clustermap.Map, self clustermap.NodeID, now time.Time) {
+	if layout == t.layout || len(layout.Partitions) == 0 {
+		return
+	}
+	own := topology.PartitionsOf(layout, self)
+	if t.layout != nil && !slices.Equal(own, t.own) {
+		t.changedAt, t.tag = now, t.tag%mostTag+1
+		for _, id := range t.own {
+			if _, stays := slices.BinarySearch(own, id); !stays {
+				t.lostAt[id] = now
+			}
+		}
+	}
+	t.layout, t.own = layout, own
+}
+
+func (t *tenure) portionAt(now time.Time) portion {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := portion{own: t.own, tag: t.tag, settled: now.Sub(t.changedAt) >= longestRound}
+	for id, at := range t.lostAt {
+		if _, isBack := slices.BinarySearch(t.own, id); isBack || now.Sub(at) >= longestScan {
+			delete(t.lostAt, id)
+		} else {
+			p.lost = append(p.lost, id)
+		}
+	}
+	slices.Sort(p.lost)
+	return p
+}
