@@ -21,7 +21,7 @@ const defaultRequestTimeout = 4 * time.Second
 type gatewayCommand struct {
 	Listen         listenAddress `required:"" placeholder:"HOST:PORT" help:"Where clients connect."`
 	Seeds          addressList   `required:"" placeholder:"ADDRS" help:"Client addresses of some nodes, as host:port,host:port,..."`
-	RequestTimeout time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s, and 1.5s for a write without a request ID). If you set it, it holds for both: keep it a second below the timeout after which your clients resend."`
+	RequestTimeout time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s, and 1.5s for a write whose resend might count twice). If you set it, it holds for both."`
 	MaxConnections uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
 	Buffers        byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
 

@@ -3,10 +3,8 @@ package node
 import "time"
 
 const (
-	// A node that is asked to stop does so after retireLimit whatever is left, and
-	// after noticeLimit if the controllers have not taken notice.
+	// A node that is asked to stop does so after retireLimit whatever is left.
 	retireLimit = 8 * time.Second
-	noticeLimit = 1500 * time.Millisecond
 	// It then redirects clients until it has had none to redirect for lingerQuiet.
 	lingerQuiet = 300 * time.Millisecond
 	lingerLimit = 2 * time.Second
@@ -20,9 +18,8 @@ func (n *Node) retire() {
 	n.OnCore(n.host.Retire)
 	started := time.Now()
 	for retired := false; !retired; time.Sleep(retirePoll) {
-		noticed, waited := n.Map().Node(n.self.Node).Stopping, time.Since(started)
-		if !n.session.Connected() || !noticed && waited > noticeLimit || waited > retireLimit {
-			n.logger.Info("stopping without handing everything over", "controllers_noticed", noticed)
+		if !n.session.Connected() || time.Since(started) > retireLimit {
+			n.logger.Info("stopping without handing everything over", "controllers_noticed", n.Map().Node(n.self.Node).Stopping)
 			return
 		}
 		n.OnCore(func() { retired = n.host.Retired() })

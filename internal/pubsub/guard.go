@@ -1,5 +1,8 @@
 package pubsub
 
+// AllCommands is the name that a guard is given for a request that takes every permission.
+const AllCommands = "*"
+
 // checkGuard asks the link's guard about the command that a request stands for.
 func (l *Link) checkGuard(request string, topic Topic) error {
 	if l.Guard == nil {
@@ -10,6 +13,8 @@ func (l *Link) checkGuard(request string, topic Topic) error {
 		publish, prefix = "spublish", "shard"
 	}
 	switch {
+	case topic.Kind == Gateways:
+		return l.Guard(AllCommands, "")
 	case request == askSubscribe:
 		return l.Guard(string(topic.Kind)+"subscribe", topic.Name)
 	case request == askPost, request == askReach, request == askTaken, request == askPublish, request == askPublishNext:

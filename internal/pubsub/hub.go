@@ -43,7 +43,7 @@ type followers struct {
 func NewHub(self clustermap.NodeID, currentMap func() *clustermap.Map, own *Relay, bytes int64) *Hub {
 	return &Hub{
 		self: self, currentMap: currentMap, own: own, clock: newClock(), freeBytes: bytes,
-		audiences: map[Kind]map[string]map[*Link]int64{Channel: {}, Pattern: {}, Shard: {}},
+		audiences: map[Kind]map[string]map[*Link]int64{Channel: {}, Pattern: {}, Shard: {}, Gateways: {}},
 		followers: map[groupID]*followers{},
 	}
 }

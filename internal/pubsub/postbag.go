@@ -86,7 +86,7 @@ func (l *uplink) transmit(p parcel) {
 	}
 	l.sentBytes += p.bytes()
 	p.onWire++
-	l.ask(request(name, topicOf(p.Message), p.Payload, wire), func(asked instant, answer resp.Value, err error) {
+	l.ask(request(name, p.topic(), p.Payload, wire), func(asked instant, answer resp.Value, err error) {
 		l.sentBytes -= p.bytes()
 		p.onWire--
 		var named set

@@ -50,8 +50,9 @@ type letter struct {
 	command.Message
 	stamp
 	// A logged letter is never given up, since its call has committed.
-	isLogged bool
-	postedAt instant
+	isLogged      bool
+	isForGateways bool
+	postedAt      instant
 	// done is nil once it has been called.
 	done func(subscribers int64, err error)
 
@@ -79,6 +80,13 @@ func bytesOf(m command.Message) int { return 256 + len(m.Channel) + len(m.Payloa
 
 func (m *letter) bytes() int { return bytesOf(m.Message) }
 
+func (m *letter) topic() Topic {
+	if m.isForGateways {
+		return Topic{Gateways, m.Channel}
+	}
+	return topicOf(m.Message)
+}
+
 func (m *letter) isTakenBy(address string) bool {
 	return slices.ContainsFunc(m.receipts, func(r receipt) bool { return r.address == address })
 }
@@ -104,6 +112,14 @@ func (r *Relay) Publish(message command.Message, done func(subscribers int64, er
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.post(&letter{Message: message, stamp: stamp{at: r.now()}, done: done})
+}
+
+// TellGateways is Publish for a topic of the kind Gateways.
+func (r *Relay) TellGateways(name string, payload []byte, done func(error)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	message := command.Message{Channel: name, Payload: payload}
+	r.post(&letter{Message: message, stamp: stamp{at: r.now()}, isForGateways: true, done: func(_ int64, err error) { done(err) }})
 }
 
 func (r *Relay) post(m *letter) {
@@ -229,7 +245,7 @@ func (r *Relay) judge(box *outbox, m *letter) {
 	waited, isOver := r.now()-m.postedAt, r.life.Err() != nil
 	switch {
 	case isPublished:
-		if !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {
+		if m.isForGateways || !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {
 			r.lastSets[box.slot] = by
 			r.finish(m, m.subscribers, nil)
 		}

@@ -30,6 +30,8 @@ const (
 	Channel Kind = ""
 	Pattern Kind = "p"
 	Shard   Kind = "s"
+	// Gateways is for what they tell each other. No command names it, and hubs of release 0.3 refuse it.
+	Gateways Kind = "g"
 )
 
 // A Topic is something to subscribe to.
@@ -154,6 +156,8 @@ func ParseMessage(frame []byte) (topic Topic, channel, payload []byte, err error
 	case "message":
 	case "pmessage":
 		topic.Kind = Pattern
+	case "gmessage":
+		topic.Kind = Gateways
 	case "smessage":
 		topic.Kind = Shard
 	default:

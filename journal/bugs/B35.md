@@ -1,6 +1,6 @@
 # B35: a command that had waited unread got its time anew
 
-**Found by** a tester. **Narrowed, and open.** A pipeline had `INCR` in a partition that failed over in 1 s, and then an `MGET` that touched one in an outage. Its replies took over 5 s, so go-redis sent it again, and the `INCR` counted twice.
+**Found by** a tester. **Fixed for a resend of the same bytes.** A pipeline had `INCR` in a partition that failed over in 1 s, and then an `MGET` that touched one in an outage. Its replies took over 5 s, so go-redis sent it again, and the `INCR` counted twice.
 
 **Cause.** A command stays in the connection's input behind earlier writes if it spans partitions, behind a `WATCH` or such a command, and when the pipeline is full ([B36](B36.md)). Its 4 s began only when it was read. That is [B5](B5.md) in another form.
 
@@ -19,9 +19,9 @@ So the gateway charges only go-redis, which by default would resend such a pipel
 | Counting from each command's arrival | A full pipeline's socket is not read, so that is unknown. A bulk load on a healthy cluster would have no time left |
 | Counting every standstill | A pipeline of long commands, or one in an overload, would be refused with no fault |
 
-**Still open** (`TestOpenBugPipelineThatKeepsMovingOutlastsItsClient`). The deadline holds for a client with no `LIB-NAME` too, and in an outage it counts the time for which the pipeline has moved.
-But a pipeline that never stands still can outlast its client with no fault, as on any Redis server. Cutting it short would refuse every bulk load of a patient client, which looks the same. Request IDs cure it.
+**A pipeline that never stands still** could still outlast its client with no fault, as the review of c65b260 showed with one `INCR` before 12 s of unions. Cutting it short would refuse every bulk load.
+So its [resend is recognised](../resends.md), and gets `UNKNOWN`. That page has the costs, and the resends that are still missed (`TestOpenBugResendThatIsDividedAnewCountsTwice`).
 
 An [adapter](../adapters.md) gives each write an ID, so a pipeline that is sent again counts once.
 
-**Tests.** `conn/deadline_test.go`, `server/deadline_test.go`, `TestUnansweredProbeIsASignOfAnOutage`.
+**Tests.** `TestResentPipelineCountsOnce`, `TestResendToAnotherGatewayCountsOnce`, `TestHangUpRefusesOneResendAndNothingElse`, `conn/deadline_test.go`, `server/deadline_test.go`, `TestUnansweredProbeIsASignOfAnOutage`.

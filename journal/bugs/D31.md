@@ -17,7 +17,7 @@ Time in which the gateway itself was short of CPU does not count as the node's s
 
 **Cost.** If a node falls silent with a write, the gateway answers up to 750 ms later. A write that is logged late and then commits slowly can outlast the timeout by 4 s, and so a stock client's too.
 
-**Still open** (`TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`). The guess had been a node that is starved for 750 ms, and so looks paused. But on a machine with about eight times more work than cores,
+**What was left.** The guess had been a node that is starved for 750 ms, and so looks paused. But on a machine with about eight times more work than cores,
 six runs gave 80 `UNKNOWN`s among 36,000 updates, and none was a doubt. Each was the first reply of its pipeline, a refusal that is [renamed](B33.md) so that go-redis does not resend the writes behind it. Its text says so.
 
 | option | why it was not built |
@@ -26,4 +26,8 @@ six runs gave 80 `UNKNOWN`s among 36,000 updates, and none was a doubt. Each was
 | Hold a pipeline's writes until its first command has its reply | Every plain pipeline would take two commits |
 | Do that only after a recent refusal | In the test all pipelines have begun before the first refusal |
 
-**Tests.** `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.
+**Second fix.** The review of c65b260 found that the deadline of 1.5 s had brought real doubts back too. It [no longer applies](../resends.md) to a partition that is merely slow.
+And a refusal that would be renamed is not given: once a plain write to another partition has started behind a pipeline's first command, the gateway tries that command until it is served (`Refusals.Insist`).
+It gives up after 30 s, or at the usual timeout if the partition is out. That is one request a connection, so the rest is still shed, though its refusals wait behind the first reply. A node still renames a refusal for its own clients.
+
+**Tests.** `TestUpdatesOfManyColdBoardsAreServedOrRefused`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.

@@ -18,6 +18,9 @@ const searchPause = 10 * time.Microsecond
 // longestRun is how long an awaited request may outlast its timeout. It is well within the usual retention of request IDs.
 const longestRun = 5 * time.Minute
 
+// longestInsistence bounds the wait for a partition that answers, but never has time.
+const longestInsistence = 30 * time.Second
+
 // cancelGrace is how long a node may be silent about a cancelled write. Stock clients outwait a gateway by a second.
 const cancelGrace = 750 * time.Millisecond
 
@@ -84,7 +87,7 @@ func (q *partitionQueue) isOverdue(r *request, now instant) bool {
 	if r.expired {
 		return now >= q.sparedUntil-max(timeout-cancelGrace, 0)
 	}
-	return now-r.submitted > timeout && now >= q.sparedUntil
+	return now-r.submitted > timeout && now >= q.sparedUntil && (q.unavailable || !r.isInsisted(now))
 }
 
 // isAwaited reports whether a request goes on beyond its timeout: its reply is arriving, a node may be running it,
@@ -181,7 +184,11 @@ func (q *partitionQueue) dropCancelled(now instant) {
 	q.searchAt = now
 	for r := range q.requests.all {
 		q.searchAt += searchPause
-		if err := r.ctx.Err(); err != nil {
+		switch err := r.ctx.Err(); {
+		case err == nil:
+		case r.mayBeRepeatedBlindly() && r.take == nil && q.cancelOverdue(r, now): // if its node refuses it, a resend may run
+			q.doomFrom(r, errOutOfTurn, false)
+		default:
 			q.giveUp(r, err, errOutOfTurn)
 		}
 	}

@@ -49,7 +49,7 @@ func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 	c := q.client
 	c.stats.Overloads++
 	switch {
-	case r.doom != nil || !r.doubtful && !c.options.Patient && now >= c.patientUntil && !c.retries.spend():
+	case r.doom != nil || !r.doubtful && !c.options.Patient && now >= c.patientUntil && !r.isInsisted(now) && !c.retries.spend():
 		q.giveUp(r, refusal, refusal)
 	case r.stream == noStream && !q.key.backsOff():
 		q.remove(r)

@@ -416,7 +416,7 @@ func (q *partitionQueue) setBack(r *request, cause error, now instant) {
 			q.firstSetback = now
 		}
 	}
-	q.stalled, q.lastError = true, cause
+	q.stalled, q.lastError, r.metOutage = true, cause, r.metOutage || q.unavailable
 	if !r.mayResend() {
 		q.giveUp(r, cmp.Or(r.doom, cause), errOutOfTurn)
 	}

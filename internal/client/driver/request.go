@@ -79,6 +79,7 @@ type request struct {
 	sentLate    bool       // this attempt began after the timeout
 	urgent      bool       // see Urge
 	expired     bool       // see ExpireTurns
+	metOutage   bool       // an attempt has found no primary that serves
 	hasRun      bool       // a node has offered its long reply
 	cancelledAt instant    // when its node was asked to refuse this attempt
 	doubtful    bool       // it is a write, and an earlier attempt may take effect
@@ -141,6 +142,11 @@ func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len
 // and has no part of its own reply yet. If that client hears nothing for long, it may send the write again, and both would run.
 func (r *request) mayBeRepeatedBlindly() bool {
 	return (r.takesTurns && r.isPlainWrite() || r.expired) && !r.hasRun
+}
+
+// isInsisted reports whether it is tried on through an overload, beyond its timeout.
+func (r *request) isInsisted(now instant) bool {
+	return r.turn.IsInsisted() && !r.metOutage && now-r.submitted < longestInsistence
 }
 
 // isPlainWrite reports whether it is a write to which its caller has given no request ID.

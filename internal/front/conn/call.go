@@ -205,6 +205,7 @@ func (op *Call) start(size int, write bool) {
 	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
 	c.hasWritten = c.hasWritten || write
 	c.started.add(op)
+	op.insistOnOpening()
 	op.holdRequest(size)
 }
 
@@ -306,6 +307,7 @@ func (op *Call) conclude() {
 		return
 	}
 	op.count()
+	op.noteOutcome()
 	if c.state >= orphaned {
 		op.Release()
 		return

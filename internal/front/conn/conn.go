@@ -69,6 +69,8 @@ type Conn struct {
 	inputEnded bool
 	hungUp     bool
 	gaveUp     bool // abandon has been called
+	// leftAt is zero unless the client has hung up without the replies of a slow pipeline.
+	leftAt time.Duration
 	// waiting is made when Waiting is first called.
 	waiting     context.Context
 	stopWaiting context.CancelFunc
@@ -92,6 +94,10 @@ type Conn struct {
 	latest   latestCommand
 	order    order
 	deadline deadline
+	trace    trace
+	// traceDueAt is when the trace's timer fires.
+	traceDueAt time.Duration
+	twin       twin
 	// sender is the client for which a gateway sends the present commands.
 	sender string
 	// blockStart is that of the latest MULTI.
@@ -210,6 +216,7 @@ func (c *Conn) advance() {
 		c.watchDeadline()
 		c.lastActive = c.worker.now
 	}
+	c.reviewTrace()
 	if c.owesData && c.state < orphaned && c.calls == 0 && !c.congested() {
 		c.owesData, c.owesTaken = false, false
 	}

@@ -6,9 +6,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-// A stock client that waits too long hangs up, and sends its whole pipeline again. Any plain write in it, which is one
-// without a request ID, then counts twice. So while a pipeline may have one, the connection expires the calls that keep
-// its client waiting, whatever they are and whoever the client is. With T for Config.PlainWriteTimeout:
+// A stock client that waits too long hangs up, and sends its whole pipeline again. Any plain write in it, which is one without
+// a request ID, would count twice. Mostly the resend is recognised (trace.go), and the pipeline can take its time. Where it might
+// not be, the connection expires the calls that keep its client waiting, whoever that is. With T for Config.PlainWriteTimeout:
 //
 //	call                              expires when
 //	the one whose reply is next       nothing has moved for T
@@ -32,8 +32,6 @@ type Expirer interface {
 
 // A deadline is what a plain connection knows of its client's wait.
 type deadline struct {
-	// hasPlainWrite says that there has been one since the client was last owed nothing, and hasPlainUpdate one that does more than take data.
-	hasPlainWrite, hasPlainUpdate bool
 	// behindSince is when the unread input may have arrived, or zero if the connection has caught up.
 	behindSince time.Duration
 	// movedAt is when a part of the next reply last came, or the client last had output left to read.
@@ -57,19 +55,6 @@ func (c *Conn) sentAt() time.Duration {
 	}
 }
 
-// noteWrite is told whether the command or block being dispatched is a plain write, and whether it does no more than take data.
-func (c *Conn) noteWrite(isPlain, onlyTakes bool) {
-	d := &c.deadline
-	d.hasPlainWrite, d.hasPlainUpdate = d.hasPlainWrite || isPlain, d.hasPlainUpdate || isPlain && !onlyTakes
-}
-
-// beginPipeline is called when input comes from a client that is owed no reply.
-func (d *deadline) beginPipeline() {
-	if d.behindSince == 0 {
-		d.hasPlainWrite, d.hasPlainUpdate = false, false
-	}
-}
-
 // noteReturn is told of each call that returns. A command that has many parts moves with each.
 func (op *Call) noteReturn() {
 	if head := op.conn.replies.head; head != nil && head != op && op.command == head.command {
@@ -87,11 +72,8 @@ func (c *Conn) noteCatchingUp() {
 	}
 }
 
-// hasDeadline counts unread input as a plain write, since it may have one. Tallow's own client keeps time by itself.
 func (c *Conn) hasDeadline() bool {
-	mayRepeatWrite := c.deadline.hasPlainWrite || c.heldBack
-	isPatient := c.order.tagged || len(c.parked) > 0
-	return mayRepeatWrite && !isPatient && c.started.first != nil && c.replies.head != nil
+	return c.started.first != nil && c.replies.head != nil && c.mayResend()
 }
 
 // watchDeadline keeps one timer running while there is a deadline. It is not stopped, so most requests set none.
@@ -120,11 +102,14 @@ func (c *Conn) expireCalls() {
 	now, limit := c.worker.now, c.worker.server.config.PlainWriteTimeout
 	head, timedOutAt := c.replies.head, c.deadline.timedOutAt
 	expiry := c.expiryOfNextReply()
+	if expiry != call.Unexpired {
+		expiry = min(expiry, c.strongestExpiry())
+	}
 	if expiry == call.Unexpired && head.sentAt >= timedOutAt {
 		return
 	}
 	for op := c.started.first; op != nil; op = op.nextStarted {
-		op.Impatient.Store(c.deadline.hasPlainUpdate) // a pop that is awaited keeps its whole pipeline waiting
+		op.Impatient.Store(c.trace.hasPlainUpdate) // a pop that is awaited keeps its whole pipeline waiting
 		overdue := now-op.sentAt >= limit && now-op.startedAt >= limit/6
 		switch {
 		case overdue && op.sentAt < timedOutAt:
@@ -133,6 +118,32 @@ func (c *Conn) expireCalls() {
 			op.expire(expiry)
 		}
 	}
+}
+
+// strongestExpiry returns the one that leaves no resend to do harm.
+func (c *Conn) strongestExpiry() call.Expiry {
+	t := &c.trace
+	switch isGateway := c.worker.server.config.Resends.Exchange != nil; {
+	case t.mayContinue, t.hasTaken: // a client that hangs up drops the replies that it has read
+		return call.Expired
+	case !isGateway && c.onlyWritesToOnePartition():
+		return call.ExpiredInDoubt
+	case !isGateway: // a resend comes back here for as long as this node is the primary
+		return call.ExpiredInOutage
+	case t.slow == nil, t.slow.receipt.IsFresh(), c.worker.now-t.slow.firstPostedAt < c.noticePeriod()/2:
+		return call.Unexpired
+	}
+	return call.Expired
+}
+
+// onlyWritesToOnePartition reports whether nothing of the pipeline can have run unless its next write is in the log.
+func (c *Conn) onlyWritesToOnePartition() bool {
+	for op := c.started.first; op != nil; op = op.nextStarted {
+		if !op.Write || op.Partition != c.started.first.Partition {
+			return false
+		}
+	}
+	return !c.trace.hasRun
 }
 
 // expiryOfNextReply is the one place that decides how long a command may keep its connection waiting.

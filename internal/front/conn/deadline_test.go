@@ -1,24 +1,24 @@
 package conn
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // A timeline is a connection whose worker's clock is set by hand, in tenths of the timeout.
+// It is at a gateway whose notices reach no other.
 type timeline struct {
 	*Conn
 	ops []*Call
 }
 
 func newTimeline() *timeline {
-	server := &Server{config: Config{PlainWriteTimeout: 10 * time.Second}}
-	line := &timeline{Conn: &Conn{worker: &worker{server: server}}}
+	server := &Server{config: Config{PlainWriteTimeout: 10 * time.Second, Resends: &resends.Registry{Exchange: resends.NewExchange(nil)}}}
+	line := &timeline{Conn: &Conn{worker: &worker{server: server}, trace: trace{slow: new(slowPipeline)}}}
 	return line.at(0)
 }
 
@@ -107,17 +107,4 @@ func TestTimeoutSparesALaterCallerOnTheSameConnection(t *testing.T) {
 	line.answer().noteTimeout()
 	line.at(17).expect(t, call.Unexpired)
 	line.at(18).expect(t, call.Expired)
-}
-
-func TestOpenBugPipelineThatKeepsMovingOutlastsItsClient(t *testing.T) {
-	const clientTimeout = 20
-	line := newTimeline().receive().start()
-	symptom := errors.New("a pipeline that moves was still being run when its client would resend it")
-	for now := 2; now <= clientTimeout; now += 2 {
-		if line.at(now).expireCalls(); line.answer().Expiry() == call.Expired {
-			symptom = nil
-		}
-		line.start()
-	}
-	knownbug.Expect(t, "B35", symptom)
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // dispatch starts one command, or reports that it must wait for the calls under way.
-// Args are valid only until it returns.
-func (c *Conn) dispatch(args [][]byte) (started bool) {
+// Args are valid only until it returns. They are the first size bytes of the input at hand.
+func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 	if c.pushes != nil && c.pushes.hubLink != nil {
 		c.queueForHub(args)
 		return true
@@ -54,6 +54,11 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if parsed.Spec != nil && (c.waitsForEarlier(parsed, err) || c.waitsForMessages(parsed)) {
 		return false
 	}
+	isValid := err == nil || errors.Is(err, command.ErrCrossSlot)
+	endsLead := isValid && c.endsLead(parsed)
+	if endsLead && c.waitsAsTwin(input, size) {
+		return false
+	}
 	if parsed.Spec != nil && parsed.Spec.Is(command.RunsScript) {
 		var ready bool
 		if ready, err = c.readyScript(parsed, err); !ready {
@@ -61,6 +66,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		}
 		c.restrictScript(parsed, err)
 	}
+	c.trace.endsLead, c.twin.waitsSince, c.twin.wantsInput = endsLead, 0, false
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
 	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
@@ -71,6 +77,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.exec(op, doubt)
 	case doubt != nil && slices.Contains(subscribeSpecs, parsed.Spec):
 		c.refuseSubscription(op, command.Error(doubt.Error()))
+	case isValid && c.isResent(parsed):
+		c.refuseResent(op, parsed)
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
 	case c.isSubscriber() && c.answerSubscriber(op, parsed):

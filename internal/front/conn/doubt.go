@@ -49,7 +49,7 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 	}
 	config := &c.worker.server.config
 	since, limit := c.sentAt(), config.RequestTimeout
-	if c.deadline.hasPlainWrite || c.isPlainWrite(parsed) {
+	if c.trace.hasPlainWrite || c.isPlainWrite(parsed) {
 		limit = config.PlainWriteTimeout
 	} else if c.MayPark(parsed) && !c.worker.server.draining.Load() {
 		timeout, _ := parsed.Timeout() // a bad one is refused either way

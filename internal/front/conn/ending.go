@@ -27,6 +27,8 @@ func (c *Conn) stopReading() {
 type hangUp struct {
 	ago     time.Duration
 	silence time.Duration // between the client's last bytes and the end
+	// Either says that the client has not read all that was sent to it.
+	isReset, crossedOutput bool
 }
 
 // noteHangUp drops the connection's waiting requests if its client has given up on them.
@@ -36,6 +38,7 @@ func (c *Conn) noteHangUp(end hangUp) {
 	}
 	c.hungUp = true
 	c.touch()
+	defer c.noteLeaving(end, c.owesReplies())
 	// Tallow's own client closes a connection only when it wants nothing more of it.
 	// A late worker can't tell how long the client has waited in its socket.
 	if c.order.tagged || c.worker.strain.isLate() || c.waitBefore(end) >= shortestWait {
@@ -49,6 +52,8 @@ func (c *Conn) waitBefore(end hangUp) time.Duration {
 	switch head := c.replies.head; {
 	case head != nil && (!head.answered || c.place.pace == resting):
 		return c.worker.now - end.ago - c.headSince
+	case c.twin.waitsSince != 0:
+		return c.worker.now - end.ago - c.twin.waitsSince
 	case c.waitsInDoubt():
 		return c.worker.now - end.ago - c.doubtWait.began
 	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script
@@ -91,6 +96,7 @@ func (c *Conn) endInput() {
 func (c *Conn) disconnect() {
 	c.noteHangUp(hangUp{})
 	if c.state < orphaned {
+		c.noteLeaving(hangUp{isReset: true}, c.owesReplies())
 		c.closeSocket()
 		c.state, c.ahead.input = orphaned, backlog{} // like what lay in the socket
 	}
@@ -118,7 +124,9 @@ func (c *Conn) sendLast() bool { return c.socket.flush() != nil || !c.congested(
 // abort closes the connection against its client's will.
 func (c *Conn) abort() {
 	if c.state != closed {
+		wasOwed := c.state < orphaned && c.owesReplies()
 		c.abandon()
+		c.noteLeaving(hangUp{}, wasOwed)
 		c.close()
 	}
 }

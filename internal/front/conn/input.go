@@ -28,7 +28,7 @@ func (c *Conn) receive(data []byte) {
 		c.runBehindBuffered(data)
 	default:
 		if !c.skipper.Active() {
-			c.noteArrival()
+			c.noteArrival(len(data))
 		}
 		if rest := c.run(data); len(rest) > 0 {
 			c.input = bytes.Clone(rest)
@@ -93,6 +93,9 @@ func (c *Conn) run(data []byte) (rest []byte) {
 		case size == 0 && !c.stopped:
 			return data
 		}
+		if !c.order.tagged {
+			c.trace.noteConsumed(data[:size], size < len(data))
+		}
 		data = data[size:]
 		c.order.noteConsumed(size)
 	}
@@ -115,7 +118,7 @@ func (c *Conn) runFirst(data []byte) (size int, err error) {
 		c.worker.counters.protocolErrors.Add(1)
 		c.skipRequest(data, command.Error("ERR "+err.Error()))
 		return c.skipper.Skip(data)
-	case len(args) > 0 && !c.dispatch(args):
+	case len(args) > 0 && !c.dispatch(args, data, size):
 		c.heldBack = true
 		return 0, nil
 	}

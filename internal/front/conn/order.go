@@ -77,7 +77,7 @@ func (c *Conn) Turn() call.Turn {
 
 // noteArrival is called when bytes arrive and none wait before them. A plain client can't say what it has
 // read, but it has read no reply that is still here. That holds for all input until the node catches up again.
-func (c *Conn) noteArrival() {
+func (c *Conn) noteArrival(bytes int) {
 	o := &c.order
 	if o.tagged {
 		return
@@ -89,7 +89,7 @@ func (c *Conn) noteArrival() {
 	o.setSince(c.oldestUnsent())
 	if c.replies.head == nil {
 		o.opening = c.commands + 1
-		c.deadline.beginPipeline()
+		c.beginPipeline(bytes)
 	}
 	if o.lull.first == 0 && c.calls == 0 && !o.declared.has(c.commands+1) {
 		o.refusals = call.Refusals{} // nothing can follow them any more

@@ -38,7 +38,7 @@ func (c *Conn) hasMemoryAhead() bool {
 
 // wantsInput reports whether the socket should be read.
 func (c *Conn) wantsInput() bool {
-	if !c.heldBack || c.listensForLull() {
+	if !c.heldBack || c.listensForLull() || c.twin.wantsInput && !c.paused() {
 		return true
 	}
 	if !c.isJammed() {

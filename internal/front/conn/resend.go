@@ -3,7 +3,6 @@ package conn
 import (
 	"slices"
 
-	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -12,6 +11,15 @@ import (
 // It is so for all clients, since go-redis need not name itself.
 
 const partlyRunPrefix = "UNKNOWN this command was refused, but later writes of its pipeline may have run: "
+
+// insistOnOpening is told of each call that starts. It spares the pipeline's first command the refusals that would have to be so renamed.
+// A write to the same partition would be refused with it.
+func (op *Call) insistOnOpening() {
+	o, first := &op.conn.order, op.conn.replies.head
+	if op.Write && !op.hasID && o.opening != 0 && first != nil && first.Number == o.opening && first.Partition != op.Partition {
+		o.refusals.Insist(o.opening)
+	}
+}
 
 // preventResend is called for the first reply of a pipeline, as that is about to be sent.
 func (op *Call) preventResend() {
@@ -37,7 +45,7 @@ func (op *Call) precedesWrite() bool {
 		if !later.answered || later.pulling {
 			return true
 		}
-		if refusal := later.refusal(); !refusal.InvitesRetry() && refusal != command.Redirected {
+		if mayHaveRun(later.refusal()) {
 			return true
 		}
 	}

@@ -63,10 +63,10 @@ func (s *loopSocket) resume() bool {
 func (s *loopSocket) timeHangUp(events uint32) hangUp {
 	info, err := unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil || events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
-		return hangUp{}
+		return hangUp{isReset: true}
 	}
 	ago := time.Duration(info.Last_ack_recv) * time.Millisecond
-	return hangUp{ago: ago, silence: time.Duration(info.Last_data_recv)*time.Millisecond - ago}
+	return hangUp{ago: ago, silence: time.Duration(info.Last_data_recv)*time.Millisecond - ago, crossedOutput: info.Unacked > 0}
 }
 
 func (s *loopSocket) lookForHangUp() {

@@ -20,7 +20,7 @@ const (
 func (op *Call) noteRemoval() {
 	if c := op.conn; !op.hasID && !c.order.tagged {
 		op.Removes, op.Provisional = true, c.removals < mostProvisional
-		op.Impatient.Store(c.deadline.hasPlainUpdate)
+		op.Impatient.Store(c.trace.hasPlainUpdate)
 		c.removals++
 	}
 }

@@ -190,6 +190,8 @@ func (c *Conn) relayGuard() func(name, argument string) error {
 			return acl.ErrGone
 		} else if user.IsUnrestricted() {
 			return nil
+		} else if name == pubsub.AllCommands {
+			return command.Error("NOPERM this takes a user with all permissions")
 		}
 		denial := user.Check(acl.Named(name, argument))
 		if denial == nil {

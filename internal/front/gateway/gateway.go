@@ -19,6 +19,7 @@ import (
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -55,6 +56,7 @@ type gateway struct {
 	scripts    *script.Cache
 	users      *userFollower
 	census     census
+	resends    resends.Registry
 	surveySlot atomic.Uint32
 
 	mu sync.Mutex
@@ -84,6 +86,7 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) error {
 	defer stopFollowing()
 	go g.users.run(following)
 	g.users.awaitFirstTry()
+	go g.resends.Exchange.Run(g.model.Relay().Life(), &g.resends) // a stopping gateway still needs it
 	return g.server.Serve(ctx, listener)
 }
 
@@ -107,6 +110,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.Scripts = newLibrary(model)
 	g.scripts = clients.Scripts.Cache
 	clients.Relay, clients.Survey = model.Relay(), g.survey
+	clients.Resends, g.resends.Exchange = &g.resends, resends.NewExchange(clients.Relay)
 	g.census.ask = g.survey
 	g.pickSurveyor()
 	g.server = conn.NewServer(clients, conn.Service{

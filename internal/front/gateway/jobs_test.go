@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
-	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 func TestJobIsNotPushedBehindAWriteThatTimedOut(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 16})
-	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: time.Second}}))
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Second}}))
 	job := "job"
 	for i := 0; cluster.Primary(job) == cluster.Primary("queue"); i++ {
 		job = fmt.Sprint("job", i)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,14 +53,15 @@ func TestWriteOfTwoStepsHasOneTimeout(t *testing.T) {
 	}
 }
 
-// stall is a connection to a node that loses every write which holds the word "stuck", and all that follows it.
+// stall is a connection to a node that loses every write which holds one of some words, and all that follows it.
 type stall struct {
 	net.Conn
 	stuck *atomic.Bool
+	words []string
 }
 
 func (c stall) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte("stuck")) {
+	if slices.ContainsFunc(c.words, func(word string) bool { return bytes.Contains(data, []byte(word)) }) {
 		c.stuck.Store(true)
 	}
 	if c.stuck.Load() {
@@ -68,13 +70,13 @@ func (c stall) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// The gateway's own timeout is an hour, so only the pipeline's deadline can end these.
+// The gateway's own timeout is an hour, so only the pipeline's deadline can end these. That holds since its notices are lost too.
 func TestPipelineWithAPlainWriteEndsWhileItsNodeIsSilent(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return stall{socket, new(atomic.Bool)}, err
+		return stall{socket, new(atomic.Bool), []string{"stuck", "resends-"}}, err
 	}
 	id := client.NewRequestID(time.Now(), "event")
 	var pipelines sync.WaitGroup

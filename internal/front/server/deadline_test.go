@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,7 +111,7 @@ func TestPopIsImpatientOnlyIfAResendWouldRepeatAnUpdate(t *testing.T) {
 				f.backend.OnCore(func() {
 					held := f.backend.queue
 					isRight := func(r *call.Request) bool { return r.Takes && r.Impatient.Load() == test.impatient }
-					ok = len(held) > 0 && held[0].Expiry() == call.Expired && slices.ContainsFunc(held, isRight)
+					ok = len(held) > 0 && held[0].Expiry() != call.Unexpired && slices.ContainsFunc(held, isRight)
 				})
 				return ok
 			})
@@ -125,8 +126,41 @@ func TestOnlyTheNextReplyExpiresUntilOneHasTimedOut(t *testing.T) {
 	defer f.backend.hold("b")()
 	f.dial().send("SET b 1", "SET b 2")
 	f.eventually("only the first has expired", func() bool {
-		return slices.Equal(f.backend.expiries(), []call.Expiry{call.Expired, call.Unexpired})
+		return slices.Equal(f.backend.expiries(), []call.Expiry{call.ExpiredInDoubt, call.Unexpired})
 	})
+}
+
+// A resend comes back to a node that is still the primary, and is recognised there.
+func TestOnlyAnOutageOrTakenDataEndsAPipelineEarly(t *testing.T) {
+	for name, test := range map[string]struct {
+		commands []string
+		want     call.Expiry
+	}{
+		"lone write":        {[]string{"SET a 1"}, call.ExpiredInDoubt},
+		"behind a write":    {[]string{"SET b 1", "SET a 1"}, call.ExpiredInOutage},
+		"before a write":    {[]string{"STRLEN a", "SET a 1"}, call.ExpiredInOutage},
+		"behind taken data": {[]string{"SET b 1 GET", "SET a 1"}, call.Expired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+			f.backend.lead("a", true)
+			defer f.backend.hold("a")()
+			f.dial().send(test.commands...)
+			f.eventually("the first that is held has its expiry", func() bool { return slices.Index(f.backend.expiries(), test.want) == 0 })
+		})
+	}
+}
+
+func TestPipelineWhoseBeginningIsUnsureEndsEarly(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+	f.backend.lead("a", true)
+	defer f.backend.hold("a")()
+	c := f.dial()
+	c.converse("SET b "+strings.Repeat("x", 4067), "+OK") // 4 KiB in all
+	c.send("SET a 1")
+	f.eventually("the write has expired", func() bool { return slices.Equal(f.backend.expiries(), []call.Expiry{call.Expired}) })
 }
 
 func TestPipelineGetsOneMoreRoundAfterATimeout(t *testing.T) {

@@ -3,6 +3,7 @@ package session
 import (
 	"net"
 	"slices"
+	"strings"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -47,6 +48,12 @@ func (s *Session) Sender() string {
 		s.sender = survey.Sender(s.remoteAddr, s.name, s.userName)
 	}
 	return s.sender
+}
+
+// Pool returns what the connections of one client's pool have in common.
+func (s *Session) Pool() string {
+	host, _, _ := net.SplitHostPort(s.remoteAddr)
+	return strings.Join([]string{host, s.userName, s.name, s.library, s.libraryVersion}, " ")
 }
 
 func (s *Session) client(dst []byte, args [][]byte) []byte {

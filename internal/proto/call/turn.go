@@ -37,9 +37,20 @@ type Refusals struct {
 	latest map[clustermap.PartitionID]refusal
 	// writes has the latest write of each stage that was refused for good. Only the Go client notes those.
 	writes map[clustermap.PartitionID][command.LastStage + 1]uint64
-	// anyExpired is the exception: the submitter sets it when it expires a request.
+	// The rest is the exception. The submitter sets anyExpired when it expires a request.
 	anyExpired atomic.Bool
+	insisted   atomic.Uint64
 }
+
+// Insist asks that the request with a number be tried on for as long as its partition is merely busy.
+func (all *Refusals) Insist(number uint64) {
+	if all.insisted.Load() != number {
+		all.insisted.Store(number)
+	}
+}
+
+// IsInsisted reports whether Insist has been called for the request.
+func (t *Turn) IsInsisted() bool { return t.Refusals != nil && t.Refusals.insisted.Load() == t.Number }
 
 type refusal struct {
 	number  uint64

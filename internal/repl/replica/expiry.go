@@ -19,12 +19,11 @@ const (
 // endExpired ends the expired requests that wait for a commit or a confirmation.
 func (in *inflight) endExpired(inOutage bool) {
 	r := in.replica
-	isExpired := func(p pending) bool { return p.HasExpired(inOutage) }
+	isExpired := func(p pending) bool { return p.HasExpired(inOutage, false) }
 	if !slices.ContainsFunc(in.writes.items(), isExpired) && !slices.ContainsFunc(in.reads.items(), isExpired) {
 		return
 	}
-	willCommit := !inOutage && r.hearsQuorum()
-	isAwaited := func(p pending) bool { return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.commit || willCommit) }
+	isAwaited := func(p pending) bool { return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.commit || !inOutage) }
 	in.giveUpWhere(isAwaited, func(p pending) bool {
 		justLogged := p.Write && !inOutage && r.host.now-p.started < commitWait
 		return isExpired(p) && !justLogged

@@ -11,7 +11,7 @@ import (
 func (a *admission) tick() bool {
 	r, h := a.replica, a.replica.host
 	r.inflight.expireOverdue(h.now - h.tuning.Hold)
-	isOut := !r.serving() || !r.hasWorkingQuorum()
+	isOut := !r.serving() || !r.hasWorkingQuorum() || !r.hearsQuorum()
 	r.inflight.endExpired(isOut)
 	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() {
 		r.cancelRunningRead()
@@ -33,7 +33,7 @@ func (a *admission) tick() bool {
 		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
 	}
 	a.endExpiredInRuns(end)
-	a.endHeld(func(f *flow) bool { return h.now-f.movedAt >= patience || f.requests.front().HasExpired(isOut) }, end)
+	a.endHeld(func(f *flow) bool { return h.now-f.movedAt >= patience || f.requests.front().HasExpired(isOut, true) }, end)
 	r.shedder.updateFull()
 	a.retry()
 	return true

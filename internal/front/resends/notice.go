@@ -1,0 +1,67 @@
+// Package resends recognises a pipeline that a stock client sends again.
+//
+// Such a client gives up on slow replies, hangs up, and sends the same bytes on another connection. A plain write
+// among them would count twice. So a connection keeps a [Notice] of each slow pipeline in its process's [Registry],
+// and gateways pass their notices on to each other. A pipeline that matches a notice is that one's twin. It is a resend
+// if the first client has left without its replies, and runs as any other if that client stays.
+package resends
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// MostComparedBytes bounds what is compared behind a pipeline's first plain write.
+const MostComparedBytes = 256 << 10
+
+// A Fingerprint tells pipelines apart by their bytes and their origin.
+type Fingerprint struct {
+	// Lead hashes the origin, and the bytes up to the end of the first plain write. It is zero until there is one.
+	Lead uint64
+	// Rest hashes the RestBytes that follow.
+	Rest      uint64
+	RestBytes uint32
+	// IsJoined says that the lead is short and came in one piece with more, as it will in a resend.
+	IsJoined bool
+}
+
+// LeadOf returns a Fingerprint's Lead, given a hash of its bytes.
+func LeadOf(bytes xxhash.Digest, origin string) uint64 {
+	_, _ = bytes.WriteString(origin) // it never fails
+	return bytes.Sum64()
+}
+
+// A State is what is known of a slow pipeline's client.
+type State uint8
+
+const (
+	// Harmless says that it has its replies, or that none of its writes has run or ever will.
+	Harmless State = iota
+	// Waiting says that it is still connected.
+	Waiting
+	// Unsure says that it may have hung up, or that it has and its writes are being withdrawn.
+	Unsure
+	// Left says that it has hung up without its replies, and that a write may have run.
+	Left
+)
+
+// A Notice is the latest word on one slow pipeline. Gateways send its fields as they stand here, in little-endian order.
+type Notice struct {
+	ID    uint64
+	State State
+	Fingerprint
+	// Bytes is how much of the pipeline has been read. Nothing beyond that has run.
+	Bytes uint64
+}
+
+func encode(notices []Notice) []byte {
+	wire, _ := binary.Append(nil, binary.LittleEndian, notices) // a notice has a fixed size
+	return wire
+}
+
+func decode(wire []byte) []Notice {
+	notices := make([]Notice, len(wire)/binary.Size(Notice{}))
+	_, _ = binary.Decode(wire, binary.LittleEndian, notices) // wire is long enough
+	return notices
+}

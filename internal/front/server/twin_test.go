@@ -1,0 +1,141 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/resends"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+)
+
+const resentReply = "-UNKNOWN the same commands came"
+
+// A slowNode holds the requests for the key "a", and serves those for "b".
+type slowNode struct {
+	*fixture
+	notices *resends.Registry
+	release func()
+}
+
+func startSlowNode(t *testing.T, v variant) slowNode {
+	t.Parallel()
+	notices := new(resends.Registry)
+	f := start(t, v, conn.Config{PlainWriteTimeout: 3 * longWait, Resends: notices}, newFakeBackend())
+	f.backend.lead("a", true)
+	return slowNode{f, notices, f.backend.hold("a")}
+}
+
+// sendSlow returns once the node has taken notice of the pipeline.
+func (n slowNode) sendSlow(commands ...string) *testClient {
+	c := n.dial()
+	c.send(commands...)
+	n.eventually("the pipeline counts as slow", func() bool { return !n.notices.IsEmpty() && n.backend.waiting() > 0 })
+	return c
+}
+
+func (n slowNode) giveUp(c *testClient) {
+	time.Sleep(longWait)
+	must(c.t, c.Close())
+	n.eventually("the hang-up is seen", func() bool { return n.backend.abandoned() > 0 })
+}
+
+func TestResentPipelineCountsOnce(t *testing.T) {
+	long := []string{"SET b 1"}
+	for i := range 2000 { // more than is compared, or read at once
+		long = append(long, fmt.Sprint("STRLEN {a}", i, strings.Repeat("x", 200)))
+	}
+	for name, script := range map[string][2][]string{
+		"write": {{"SET b 1", "STRLEN a"}, {resentReply}},
+		"reads": {{"GET {b}c", "SET b 1", "SET a 1", "SET {b}d 1"}, {"_", resentReply, resentReply, resentReply}},
+		"block": {{"MULTI", "SET {b}c 1", "EXEC", "SET b 1", "STRLEN a"}, {"+OK", "+QUEUED", resentReply, resentReply}},
+		"long":  {long, {resentReply}},
+	} {
+		for _, v := range variants {
+			t.Run(name+" "+v.name, func(t *testing.T) {
+				n := startSlowNode(t, v)
+				n.giveUp(n.sendSlow(script[0]...))
+				n.release()
+				again := n.dial()
+				again.send(script[0]...)
+				again.expect(script[1]...)
+				if runs := n.backend.changesOf("b"); runs != 1 {
+					t.Errorf("the write ran %d times", runs)
+				}
+			})
+		}
+	}
+}
+
+func TestResendThatPassesItsHangUpCountsOnce(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	defer n.release()
+	again := n.dial()
+	first := n.sendSlow("SET b 1", "STRLEN a")
+	read := n.Stats().BytesIn
+	again.send("SET b 1", "STRLEN a")
+	n.eventually("the resend has been read", func() bool { return n.Stats().BytesIn > read })
+	must(t, first.Close())
+	again.expect(resentReply)
+}
+
+func TestHangUpRefusesOneResendAndNothingElse(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	n.giveUp(n.sendSlow("SET b 1", "SET a 1"))
+	n.release()
+	for _, commands := range [][]string{{"SET b 1"}, {"SET a 1"}, {"SET b 1", "SET a 2"}, {"SET a 1", "SET b 1"}, {"SET b 0", "SET b 1", "SET a 1"}} {
+		c := n.dial()
+		c.send(commands...)
+		c.expect(slices.Repeat([]string{"+OK"}, len(commands))...)
+	}
+	for _, test := range [][2]string{{"CLIENT SETNAME other", "+OK"}, {"SELECT 0", resentReply}, {"SELECT 0", "+OK"}} {
+		c := n.dial()
+		c.converse(test[0], "+OK")
+		c.send("SET b 1", "SET a 1")
+		c.expect(test[1], test[1])
+	}
+}
+
+func TestTwinOfAPipelineWhoseClientStaysRuns(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	first, twin := n.sendSlow("SET b 1", "SET a 1"), n.dial()
+	twin.send("SET b 1", "SET a 1")
+	twin.expect("+OK")
+	n.release()
+	first.expect("+OK", "+OK")
+	twin.expect("+OK")
+
+	must(t, first.Close()) // with all its replies
+	twin.send("SET b 1", "SET a 1")
+	twin.expect("+OK", "+OK")
+}
+
+func TestResendOfWithdrawnWritesRuns(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	n.giveUp(n.sendSlow("SET a 1"))
+	again := n.dial()
+	again.send("SET a 1")
+	n.release()
+	again.expect("+OK")
+	if runs := n.backend.changesOf("a"); runs != 1 {
+		t.Errorf("the write ran %d times", runs)
+	}
+}
+
+// A cluster client divides its pipeline among the nodes anew, by the routes that it has by then.
+func TestOpenBugResendThatIsDividedAnewCountsTwice(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	defer n.release()
+	n.giveUp(n.sendSlow("SET b 1", "SET a 1"))
+	again := n.dial()
+	again.send("SET b 1")
+	again.read()
+	var symptom error
+	if runs := n.backend.changesOf("b"); runs != 1 {
+		symptom = fmt.Errorf("the write ran %d times", runs)
+	}
+	knownbug.Expect(t, "B35", symptom)
+}
