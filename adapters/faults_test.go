@@ -129,8 +129,7 @@ func moveAround(cluster *testcluster.Cluster) {
 
 func TestWalksCoverAPartitionThatMoves(t *testing.T) {
 	t.Parallel()
-	// On a starved disk the controllers can take longer over a move than a gateway waits by default.
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	witness, workers := dialWitness(t, cluster), connectAll(t, cluster)
 	fill := func() {
 		var sets []client.Command

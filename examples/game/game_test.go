@@ -18,7 +18,7 @@ import (
 
 func start(t *testing.T) (*testcluster.Cluster, *client.Client) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	store, err := client.New(client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience, Patient: true}) // a starved node sheds load
+	store, err := client.New(client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience})
 	if err != nil {
 		t.Fatal(err)
 	}

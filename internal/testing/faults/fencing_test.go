@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,17 +79,11 @@ func (r *rig) stallFailover(key string) (first, second *process) {
 // Stock clients give up within a second of refusals, so a failover must look like a pause.
 func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
-		// By default a write without an ID is held for 1.5 s, which a failover on a starved machine can outlast.
-		patient := r.AddGateway("--request-timeout", "4s")
-		r.await("the second gateway serves", func() bool {
-			reply, err := ask(patient, testcluster.Patience, "GET", "key")
-			return err == nil && reply.Kind == resp.Null
-		})
 		first, second := r.stallFailover("key")
 
 		direct, directErr := send(first, "GET", "{key}other")
 		once, onceErr := send(r.Gateway, "ONCE", client.NewRequestID(time.Now(), "held"), "INCR", "key")
-		plain, plainErr := send(patient, "INCR", "{key}plain")
+		plain, plainErr := send(r.Gateway, "INCR", "{key}plain")
 		if err := errors.Join(directErr, onceErr, plainErr); err != nil {
 			t.Fatal(err)
 		}
@@ -105,40 +100,60 @@ func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 	})
 }
 
-// A write without an ID is held for 1.5 s, and must then be refused before Jedis resends it.
-// A starved machine can delay a refusal or turn it into a doubt, but not hasten it. So one try of several must be on time.
+// With two nodes of three gone, a gateway can warn no other of a resend. So it must answer each write before Jedis resends that.
 func TestPlainWriteIsRefusedInTimeDuringALongFailover(t *testing.T) {
-	const hold, resendAfter, tries = 1500 * time.Millisecond, 2 * time.Second, 8
+	const hold, resendAfter, writers, rounds = 1500 * time.Millisecond, 2 * time.Second, 8, 8
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		_, second := r.stallFailover("key")
 		second.Kill() // a write that went to a paused node would be in doubt
 
-		var refusedKeys []string
-		for try, wasOnTime := 0, false; !wasOnTime; try++ {
-			if try == tries {
-				t.Fatalf("no write was refused within %v", resendAfter)
+		refusedKeys := make(chan string, writers)
+		for round := 0; len(refusedKeys) == 0; round++ { // a write that the gateway takes back from a node is in doubt too
+			if round == rounds {
+				t.Fatal("no write was refused")
 			}
-			key, sent := fmt.Sprint("{key}", try), time.Now()
-			reply, err := ask(r.Gateway, testcluster.Patience, "INCR", key)
-			held := time.Since(sent)
-			t.Logf("after %v the gateway said %v (error: %v)", held, reply, err)
-			code, _, _ := strings.Cut(reply.Text(), " ")
-			switch {
-			case held < hold:
-				t.Fatalf("the write was not held for %v", hold)
-			case code == "CLUSTERDOWN" || code == "TRYAGAIN":
-				refusedKeys, wasOnTime = append(refusedKeys, key), held < resendAfter
-			case code != "UNKNOWN":
-				t.Fatal("the write did not time out")
+			var writes sync.WaitGroup
+			for writer := range writers {
+				writes.Go(func() {
+					key, sent, elapsed := fmt.Sprint("{key}", round, writer), time.Now(), startRunningClock()
+					reply, err := ask(r.Gateway, testcluster.Patience, "INCR", key)
+					held, heldRunning := time.Since(sent), elapsed()
+					code, _, _ := strings.Cut(reply.Text(), " ")
+					isRefused := code == "CLUSTERDOWN" || code == "TRYAGAIN"
+					if !isRefused && code != "UNKNOWN" || held < hold || heldRunning >= resendAfter {
+						t.Errorf("after %v the gateway said %v (error: %v)", held, reply, err)
+					}
+					if isRefused {
+						refusedKeys <- key
+					}
+				})
 			}
+			writes.Wait()
 		}
+		close(refusedKeys)
 		r.endFaults()
 		r.await("the gateway writes again", func() bool {
 			reply, err := ask(r.Gateway, testcluster.Patience, "SET", "key", "1")
 			return err == nil && reply.Kind != resp.Error
 		})
-		for _, key := range refusedKeys {
+		for key := range refusedKeys {
 			r.expect(":0", "EXISTS", key)
 		}
 	})
+}
+
+// startRunningClock measures only time in which the machine ran this process when it asked. Elapsed stops the clock.
+func startRunningClock() (elapsed func() time.Duration) {
+	const step = 5 * time.Millisecond
+	total := make(chan time.Duration)
+	go func() {
+		for sum, ticks := time.Duration(0), time.Tick(step); ; sum += step { // a late receiver loses ticks
+			select {
+			case <-ticks:
+			case total <- sum:
+				return
+			}
+		}
+	}()
+	return func() time.Duration { return <-total }
 }

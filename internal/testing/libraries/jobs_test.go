@@ -77,19 +77,19 @@ func expectEachJobOnce(t *testing.T, cluster *testcluster.Cluster, key string, q
 
 func TestBullMQThroughAFailover(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	expectEachJobOnce(t, cluster, "{jobs}", startProgram(t, hasNodeLibraries, "bullmq.mjs", "redis://"+cluster.Gateway.Addr))
 }
 
 func TestCeleryThroughAFailover(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	expectEachJobOnce(t, cluster, "celery", startProgram(t, []string{"python3", "-c", "import celery, redis"}, "celery_jobs.py", "redis://"+cluster.Gateway.Addr))
 }
 
 func TestAsynqThroughAFailover(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	gateway, arrived := plain(t, cluster.Gateway), make(chan string, 1000)
 	server := asynq.NewServerFromRedisClient(gateway, asynq.Config{Concurrency: 4, TaskCheckInterval: 10 * time.Millisecond, LogLevel: asynq.FatalLevel})
 	if err := server.Start(asynq.HandlerFunc(func(_ context.Context, task *asynq.Task) error {
@@ -122,7 +122,7 @@ func TestAsynqThroughAFailover(t *testing.T) {
 // Messages are not stored, so those sent during a failover may be missed.
 func TestSocketIOGoesOnAsEachNodeDies(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	_, port, _ := net.SplitHostPort(testcluster.Address(t))
 	chat := startProgram(t, hasNodeLibraries, "socketio.mjs", "redis://"+cluster.Gateway.Addr, port)
 	sent, heard := 0, map[string]bool{}

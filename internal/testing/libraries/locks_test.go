@@ -42,12 +42,10 @@ func throughFailover(t *testing.T, cluster *testcluster.Cluster, key string, tur
 	}
 }
 
-var patientGateway = testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=" + testcluster.Patience.String()}}
-
 func TestRedsyncLockHasOneHolderThroughAFailover(t *testing.T) {
 	t.Parallel()
 	const turns = 25
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	gateway, ctx := plain(t, cluster.Gateway), t.Context()
 	locks := redsync.New(goredis.NewPool(gateway))
 	expect(t, gateway, "OK", "SET", "gold", 0)
@@ -71,7 +69,7 @@ func TestRedsyncLockHasOneHolderThroughAFailover(t *testing.T) {
 func TestRateLimiterAllowsExactlyItsBurstThroughAFailover(t *testing.T) {
 	t.Parallel()
 	const turns, burst = 250, 1500
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	limiter := redis_rate.NewLimiter(plain(t, cluster.Gateway))
 	var allowed atomic.Int64
 	throughFailover(t, cluster, "rate:chat", turns, func() error {

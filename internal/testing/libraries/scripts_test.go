@@ -58,7 +58,7 @@ func counter(name string) (source, digest string) {
 
 func TestLoadedScriptIsKnownEverywhere(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, patientGateway)
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	source, digest := counter("loaded")
 	expect(t, plain(t, cluster.Nodes[0]), digest, "SCRIPT", "LOAD", source)
 	round := 0

@@ -71,7 +71,7 @@ func TestClientsAreListedAndKilledAsInValkey(t *testing.T) {
 	valkey.Binary, valkey.Args = testcluster.Program(t, "valkey-server"), []string{"--bind", host, "--port", port, "--dir", t.TempDir()}
 	valkey.Start()
 	want := clientsTranscript(t, valkey)
-	for _, server := range []*testcluster.Process{cluster.Primary("k"), patientGateway(cluster)} {
+	for _, server := range []*testcluster.Process{cluster.Primary("k"), cluster.AddGateway()} {
 		for i, got := range clientsTranscript(t, server) {
 			if got != want[i] {
 				t.Errorf("%s gave\n%s\nwant\n%s", server.Name, got, want[i])
@@ -96,7 +96,7 @@ func TestALeakedConnectionIsFoundByItsIdleTime(t *testing.T) {
 
 func TestAGatewayTellsTheSizesOfTheClusterAndOfKeys(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{"TALLOW_MEMORY=256MiB"}})
-	c := connect(t, patientGateway(cluster), "MSET a 1 b 2 c 3 d "+strings.Repeat("v", 1000))
+	c := connect(t, cluster.AddGateway(), "MSET a 1 b 2 c 3 d "+strings.Repeat("v", 1000))
 	for _, field := range []string{
 		`db0:keys=4\b`, `maxmemory:805306368\r`, `maxmemory_policy:noeviction`, `used_memory:[1-9]`, `run_id:[0-9a-f]{40}\r`,
 		`used_cpu_user:\d+\.\d{6}\r`, `instantaneous_ops_per_sec:[1-9]`, `server_mode:standalone`,

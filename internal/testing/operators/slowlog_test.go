@@ -67,10 +67,6 @@ func (c *client) await(line, pattern string) {
 	})
 }
 
-func patientGateway(cluster *testcluster.Cluster) *testcluster.Process {
-	return cluster.AddGateway("--request-timeout", "60s")
-}
-
 func flat(value resp.Value) string {
 	if value.Kind == resp.Int {
 		return fmt.Sprint(value.Int)
@@ -87,7 +83,7 @@ func flat(value resp.Value) string {
 func TestSlowLogAndTopNameTheSortThatHeldABoard(t *testing.T) {
 	const members, updates = 100_000, 3000
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{"TALLOW_SLOWLOG_LOG_SLOWER_THAN=2000", "TALLOW_SLOWLOG_MAX_LEN=1000"}})
-	gateway := patientGateway(cluster)
+	gateway := cluster.AddGateway()
 	operator := connect(t, gateway, "ACL SETUSER analyst on >hunter2 ~board +@read +@connection")
 	for first := 0; first < members; first += 2000 {
 		line := []byte("ZADD board")
@@ -127,7 +123,7 @@ func TestSlowLogAndTopNameTheSortThatHeldABoard(t *testing.T) {
 
 func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
-	gateway := patientGateway(cluster)
+	gateway := cluster.AddGateway()
 	operator := connect(t, gateway)
 	everywhere := func(line, question, want string) {
 		t.Helper()
@@ -190,7 +186,7 @@ func TestSlowLogNamesANodeThatItLeavesOut(t *testing.T) {
 
 func TestCommandsAndErrorsAreCounted(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
-	c := connect(t, patientGateway(cluster))
+	c := connect(t, cluster.AddGateway())
 	for _, line := range []string{"SET k v", "GET k", "GET k", "GET", "LPOP k", "NOSUCH", `EVAL "return {err='a:b,c=d x'}" 1 k`} {
 		c.do(line)
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestExpiriesOfFieldsGoWhereverTheirHashDoes(t *testing.T) {
-	cluster := startCluster(t, unhurried)
+	cluster := startCluster(t)
 	c, p := dialClient(t, cluster), connect(t, cluster.Gateway)
 	fill := func(key string, lifetime time.Duration) {
 		const script = "for i = 1, 600 do redis.call('hsetex', KEYS[1], 'px', ARGV[1] + i % 50, 'fields', 1, i, ('v'):rep(300)) end return 1"

@@ -2,11 +2,8 @@ package queues
 
 import "testing"
 
-// unhurried lets a command across slots, which takes several commits, outlast a stock client's patience on a busy machine.
-const unhurried = "TALLOW_REQUEST_TIMEOUT=30s"
-
 func TestBitsSketchesAndPlacesCombineAcrossSlots(t *testing.T) {
-	p := connect(t, startCluster(t, unhurried).Gateway)
+	p := connect(t, startCluster(t).Gateway)
 	flip := once("BITOP XOR q q b")
 	p.send("SETBIT q 1 1", "SETBIT b 900000 1", flip, flip, "BITCOUNT q").expect(":0", ":0", ":112501", ":112501", ":2")
 	p.send("PFADD {q}p a b", "PFADD {b}p b c", "PFCOUNT {q}p {b}p absent", "PFMERGE {q}p {b}p", "PFCOUNT {q}p", "PFMERGE {q}p b").
