@@ -33,7 +33,6 @@ import (
 //	salvage/   a store that is being made from a damaged one
 //	damaged/   each log and store that was found damaged, with the time
 const (
-	folderFormat = 2
 	identityFile = "node.json"
 	identityCopy = "node.copy"
 	mapFile      = "map"
@@ -45,6 +44,9 @@ const (
 	salvageDir   = "salvage"
 	damagedDir   = "damaged"
 )
+
+// Format 3 differs from format 2 only in that releases without feature level 5 refuse it, before they change anything.
+const plainFormat, folderFormat = 2, 3
 
 type folder struct {
 	dir  string
@@ -153,13 +155,16 @@ func (f *folder) recordCrashes() error {
 	return errors.Join(file.Sync(), debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
 }
 
-// join binds the folder to a cluster, unless that is zero, and raises its format. Until then an older release can still open it.
-func (f *folder) join(cluster clustermap.ClusterID) error {
-	cluster = cmp.Or(cluster, f.Cluster)
-	if f.Cluster == cluster && f.Format == folderFormat {
+// join binds the folder to a cluster, unless that is zero, and raises its format to that of the level. Until then an older release can still open it.
+func (f *folder) join(cluster clustermap.ClusterID, level clustermap.Level) error {
+	cluster, format := cmp.Or(cluster, f.Cluster), max(f.Format, plainFormat)
+	if level >= clustermap.Level5 {
+		format = folderFormat
+	}
+	if f.Cluster == cluster && f.Format == format {
 		return nil
 	}
-	f.Cluster, f.Format = cluster, folderFormat
+	f.Cluster, f.Format = cluster, format
 	return f.save()
 }
 

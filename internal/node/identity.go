@@ -53,7 +53,7 @@ func readIdentity(dir, name string) (identity, error) {
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return identity{Format: folderFormat, Name: name}, checkUnused(dir)
+		return identity{Format: plainFormat, Name: name}, checkUnused(dir)
 	case err != nil:
 		return id, err
 	case id.Format > folderFormat:
@@ -78,7 +78,7 @@ func (f *folder) mendIdentity() error {
 
 // identityFiles has no copy in format 1, since an older release would not keep it up to date.
 func (f *folder) identityFiles() []string {
-	if f.Format < folderFormat {
+	if f.Format < plainFormat {
 		return []string{identityFile}
 	}
 	return []string{identityFile, identityCopy}

@@ -187,7 +187,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 	if err := n.checkCurrent(first); err != nil {
 		return nil, err
 	}
-	return first, errors.Join(n.folder.join(0), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first, n.self))
+	return first, errors.Join(n.folder.join(0, first.Level), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first, n.self))
 }
 
 func (n *Node) start(life context.Context, first *clustermap.Map) {

@@ -78,7 +78,7 @@ func (s *savedMap) noteStop(m *clustermap.Map) error {
 }
 
 func (s *savedMap) write(m *clustermap.Map) error {
-	if err := s.folder.join(m.Cluster); err != nil {
+	if err := s.folder.join(m.Cluster, m.Level); err != nil {
 		return err
 	}
 	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed})); err != nil {

@@ -40,6 +40,9 @@ func (n *Node) serveTransfers(conn *peer.Conn) error {
 			return err
 		}
 		request, err := transfer.DecodeRequest(bytes.Clone(frame)) // the log keeps a batch
+		if err == nil {
+			err = n.Map().Level.CheckTool(conn.Remote().Level)
+		}
 		if err != nil {
 			return errors.Join(err, writeTransferReply(conn, transfer.Reply{Outcome: transfer.Refused, Reason: err.Error()}))
 		}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
 
@@ -21,7 +22,9 @@ func DialAdmin(ctx context.Context, address string, credentials peer.Credentials
 // Ask waits for the reply to a request. After an error the link is useless.
 func (l *AdminLink) Ask(ctx context.Context, request *AdminRequest) (*AdminReply, error) {
 	defer context.AfterFunc(ctx, l.Close)()
-	if err := l.conn.WriteFrame(encode(request)); err != nil {
+	stated := *request
+	stated.Level = clustermap.NewestLevel
+	if err := l.conn.WriteFrame(encode(stated)); err != nil {
 		return nil, err
 	}
 	return receive[AdminReply](l.conn)

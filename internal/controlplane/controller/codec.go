@@ -19,9 +19,11 @@ import (
 //
 // Readers skip fields that they don't know, so adding one needs no new format.
 // Format 2 only keeps out release 0.1, which knows nothing of feature levels.
+// Format 3 only keeps releases without level 5 out of a folder, whose term has it.
 const (
 	format       = 2
 	oldestFormat = 1
+	level5Format = 3
 )
 
 // The protocols spoken on a controller's one port.
@@ -45,8 +47,8 @@ func decode[T any](data []byte) (*T, error) {
 	if len(data) == 0 {
 		return nil, errors.New("controller data is empty")
 	}
-	if data[0] < oldestFormat || data[0] > format {
-		return nil, fmt.Errorf("controller data has format %d, and this version reads up to %d", data[0], format)
+	if data[0] < oldestFormat || data[0] > level5Format {
+		return nil, fmt.Errorf("controller data has format %d, and this version reads up to %d", data[0], level5Format)
 	}
 	value := new(T)
 	if err := cbor.Unmarshal(data[1:], value); err != nil {

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"lanternfall.example/tallow/internal/base/folders"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A controller's folder holds one bbolt file, with two buckets:
@@ -59,6 +60,8 @@ type boltDisk struct {
 	db   *bbolt.DB // nil after a fault
 	path string
 	lock io.Closer
+	// termFormat is level5Format once the file has had that level.
+	termFormat byte
 }
 
 // openDisk claims a folder and reads it. A damaged file is set aside: the controller then
@@ -68,7 +71,7 @@ func openDisk(dir string, logger *slog.Logger) (disk *boltDisk, stored Stored, e
 		return nil, stored, err
 	}
 	path := filepath.Join(dir, diskFile)
-	disk = &boltDisk{path: path}
+	disk = &boltDisk{path: path, termFormat: format}
 	if disk.lock, err = vfs.Default.Lock(filepath.Join(dir, lockFile)); err != nil {
 		if folders.IsLocked(err) {
 			err = fmt.Errorf("another controller is using %q: %w", dir, err)
@@ -257,13 +260,18 @@ func (d *boltDisk) write(w Write) error {
 			return err
 		}
 	}
+	if d.termFormat != level5Format && w.level() >= clustermap.Level5 {
+		d.termFormat = level5Format
+	}
+	term := encode(w.Term)
+	term[0] = d.termFormat
 	return d.db.Update(func(tx *bbolt.Tx) error {
 		head, headErr := tx.CreateBucketIfNotExists(headBucket)
 		entries, entriesErr := tx.CreateBucketIfNotExists(entriesBucket)
 		if err := errors.Join(headErr, entriesErr); err != nil {
 			return err
 		}
-		err := head.Put(termKey, seal(w.Term))
+		err := head.Put(termKey, appendChecksum(term))
 		if w.Seating != nil {
 			err = errors.Join(err, head.Put(seatingKey, seal(w.Seating)))
 		}
@@ -304,8 +312,9 @@ func deleteFrom(entries *bbolt.Bucket, index uint64) (err error) {
 	return err
 }
 
-func seal(value any) []byte {
-	data := encode(value)
+func seal(value any) []byte { return appendChecksum(encode(value)) }
+
+func appendChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 

@@ -1,6 +1,9 @@
 package controller
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // commonLevel returns the highest feature level that every controller is known to support.
 func (c *Core) commonLevel() clustermap.Level {
@@ -13,6 +16,31 @@ func (c *Core) commonLevel() clustermap.Level {
 			return 0 // it may return with an older build
 		}
 		level = min(level, c.seats[seat].Level)
+	}
+	return level
+}
+
+// refuseOlderTool returns nil if the asker may be served. A refusal comes with a view even from a follower, or the tool would wait for a leader.
+func (c *Core) refuseOlderTool(request *AdminRequest) *AdminReply {
+	err := c.state.Map.Level.CheckTool(request.Level)
+	if err == nil {
+		return nil
+	}
+	view := &View{Map: c.state.Map.Since(0)}
+	return &AdminReply{Seats: c.seatStatuses(), View: view, Refused: err.Error()}
+}
+
+// level returns the highest that a write names. What cannot be decoded names none, and stops the Core.
+func (w Write) level() (level clustermap.Level) {
+	if w.Snapshot != nil {
+		if state, err := decode[failover.State](w.Snapshot.State); err == nil && state.Map != nil {
+			level = state.Map.Level
+		}
+	}
+	for _, entry := range w.Entries {
+		if command, err := decode[failover.Command](entry.Command); err == nil {
+			level = max(level, command.Level)
+		}
 	}
 	return level
 }

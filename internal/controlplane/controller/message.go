@@ -81,6 +81,8 @@ type Invitation struct {
 type AdminRequest struct {
 	// Have is the version of the asker's map.
 	Have clustermap.Version
+	// Level is the highest that the asker's build supports. [AdminLink.Ask] sets it.
+	Level clustermap.Level `cbor:",omitempty"`
 	// Detail asks for the goals, the outlook and usage too.
 	Detail bool
 	Order  *failover.Order `cbor:",omitempty"`

@@ -230,6 +230,11 @@ func (s *server) serveAdmin(conn *peer.Conn) {
 		}
 		id, replies := LinkID(s.lastLink.Add(1)), make(chan *AdminReply, 1)
 		s.post(func(now time.Time) {
+			if refusal := s.core.refuseOlderTool(request); refusal != nil {
+				request.Shown = nil
+				replies <- refusal
+				return
+			}
 			s.admins[id] = replies
 			s.core.FromAdmin(now, id, request)
 		})

@@ -40,6 +40,15 @@ func (l Level) CheckSupported() error {
 	return nil
 }
 
+// CheckTool says why a cluster at level l must not serve a tool, which would misread what it does not know.
+// Tools state the level that they support from Level5 on.
+func (l Level) CheckTool(supported Level) error {
+	if l > max(supported, Level4) {
+		return fmt.Errorf("the cluster is at feature level %d, and this command is from an older release; run a newer Tallow", l)
+	}
+	return nil
+}
+
 // Settings are all that decides an entry's outcome, besides the entry and the partition's data.
 // They travel in each partition's log, and are part of its state.
 type Settings struct {

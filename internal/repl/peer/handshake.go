@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -14,6 +15,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // The handshake, version 2. All but the preambles are frames.
@@ -75,6 +78,8 @@ type Hello struct {
 	// Era and Version name the map with which a node was admitted.
 	Era     uint64 `json:"era,omitempty"`
 	Version uint64 `json:"version,omitempty"`
+	// Level is the highest feature level that a caller supports. Dial fills it in.
+	Level clustermap.Level `json:"level,omitempty"`
 }
 
 // handshake runs one side of the exchange under a deadline and a small frame limit.
@@ -108,6 +113,7 @@ func explainTLS(err error) error {
 
 // call is the caller's side.
 func (c *Conn) call(secret string, hello Hello) error {
+	hello.Level = cmp.Or(hello.Level, clustermap.NewestLevel)
 	ours, err := c.sendChallenge()
 	if err != nil {
 		return err

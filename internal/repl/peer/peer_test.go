@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -62,7 +63,7 @@ func plainAndTLS(t *testing.T, test func(t *testing.T, caller, listener *Conn)) 
 
 func TestHellosCross(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, caller, listener *Conn) {
-		if caller.Remote() != (Hello{Cluster: "a", Sender: "listener"}) || listener.Remote() != (Hello{Purpose: "test", Sender: "caller"}) {
+		if caller.Remote() != (Hello{Cluster: "a", Sender: "listener"}) || listener.Remote() != (Hello{Purpose: "test", Sender: "caller", Level: clustermap.NewestLevel}) {
 			t.Fatalf("got %+v and %+v", caller.Remote(), listener.Remote())
 		}
 	})

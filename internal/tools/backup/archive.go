@@ -21,11 +21,12 @@ import (
 //	bases/SEGMENT-PARTITION-RANDOM     a base, begun before that segment was written
 //	segments/GROUP/NUMBER              see segment.go
 const (
-	labelFile     = "archive.json"
-	basesDir      = "bases"
-	segmentsDir   = "segments"
-	archiveKind   = "tallow archive"
-	archiveFormat = 1
+	labelFile   = "archive.json"
+	basesDir    = "bases"
+	segmentsDir = "segments"
+	archiveKind = "tallow archive"
+	// An archive has format 2 from feature level 5, for the same reason as a backup has format 3.
+	plainArchiveFormat, archiveFormat = 1, 2
 )
 
 // A label is the content of labelFile.

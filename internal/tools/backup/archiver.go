@@ -136,11 +136,18 @@ func (c *cluster) requireLevel4(what string) error {
 	return level.CheckSupported()
 }
 
+func (c *cluster) archiveFormat() int {
+	if c.currentMap().Level >= clustermap.Level5 {
+		return archiveFormat
+	}
+	return plainArchiveFormat
+}
+
 func (c *cluster) openOrCreateArchive(ctx context.Context) (*archive, error) {
 	m := c.currentMap()
 	stranger, err := c.location.stranger(ctx)
 	if err == nil && stranger == "" {
-		made := label{Kind: archiveKind, Format: archiveFormat, ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
+		made := label{Kind: archiveKind, Format: c.archiveFormat(), ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
 		err = c.location.create(ctx, labelFile, made.encode())
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {

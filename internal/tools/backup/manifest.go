@@ -35,7 +35,8 @@ const (
 	scratchDir   = "scratch"
 	manifestFile = "manifest.json"
 	manifestKind = "tallow backup"
-	folderFormat = 2
+	// A backup has format 3 from feature level 5, whose snapshots an older release would take for damaged.
+	plainFormat, folderFormat = 2, 3
 )
 
 // Manifest describes a whole backup.

@@ -39,6 +39,12 @@ func (a *archiver) pruneOnce(ctx context.Context) error {
 	if current.ID != a.ID || current.First > max(newest, 1) { // this run has slept for so long that no segment was left to fence it
 		return errTakenOver
 	}
+	if format := a.cluster.archiveFormat(); format > current.Format { // here, since only pruning writes the label
+		current.Format = format
+		if err := current.moveStart(ctx, current.First); err != nil {
+			a.Progress(fmt.Sprintf("WARNING cannot raise the archive's format: %v", err))
+		}
+	}
 	kept, err := current.cutAt(ctx, newest, a.clock.now()-a.keep.Milliseconds())
 	if kept == nil {
 		return err

@@ -55,9 +55,12 @@ func Take(ctx context.Context, options Options) (*Taken, error) {
 }
 
 func (c *cluster) newManifest() *Manifest {
-	m := c.currentMap()
+	m, format := c.currentMap(), plainFormat
+	if m.Level >= clustermap.Level5 {
+		format = folderFormat
+	}
 	return &Manifest{
-		Kind: manifestKind, Format: folderFormat, Cluster: m.Cluster, Started: time.Now().UTC(),
+		Kind: manifestKind, Format: format, Cluster: m.Cluster, Started: time.Now().UTC(),
 		Generation: m.Generation(), NodeMemory: roomiestPartition(m), Partitions: make([]File, len(m.Partitions)),
 	}
 }

@@ -87,6 +87,12 @@ func Run(ctx context.Context, config Config) error {
 	if ctx.Err() != nil {
 		return nil
 	}
+	if settings.Version < settingsVersion { // its members are all of this release, so the level rises
+		settings.Version = settingsVersion
+		if err := settings.save(config.Dir); err != nil {
+			return err
+		}
+	}
 	return c.watch(ctx)
 }
 

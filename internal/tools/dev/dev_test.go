@@ -155,7 +155,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{dev.Config{Port: port, Partitions: 20000}, "", "--partitions"},
 		{dev.Config{Port: port, Nodes: 5}, made, "--nodes 3 --partitions 64"},
 		{dev.Config{Port: port, Partitions: 128}, made, "--nodes 3 --partitions 64"},
-		{dev.Config{Port: port}, `{"version":2}`, "another version"},
+		{dev.Config{Port: port}, `{"version":3}`, "another version"},
 		{dev.Config{Port: port, Binary: testcluster.Binary(t), Env: []string{"TALLOW_LOG_LEVEL=loud"}}, "", "tallow: error"},
 	} {
 		c.config.Dir = t.TempDir()

@@ -17,8 +17,9 @@ import (
 const DefaultPartitions = 4096
 
 const (
-	settingsFile    = "dev.json"
-	settingsVersion = 1
+	settingsFile = "dev.json"
+	// Version 2 only keeps out the releases without feature level 5.
+	settingsVersion = 2
 )
 
 // settings are fixed when a folder is made.
@@ -43,7 +44,7 @@ func loadSettings(config Config) (s settings, isNew bool, err error) {
 	if err != nil {
 		return s, false, err
 	}
-	if err := json.Unmarshal(text, &s); err != nil || s.Version != settingsVersion {
+	if err := json.Unmarshal(text, &s); err != nil || s.Version < 1 || s.Version > settingsVersion {
 		return s, false, fmt.Errorf("%q is damaged or was written by another version of tallow; use another --dir", path)
 	}
 	if cmp.Or(config.Nodes, s.Nodes) != s.Nodes || cmp.Or(config.Partitions, s.Partitions) != s.Partitions {
