@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -73,7 +74,7 @@ func decodeTimeNote(data []byte) (note timeNote, err error) {
 	return note, err
 }
 
-// loadTimeNote returns a zero note if the folder has no sound one. The other nodes have theirs.
+// loadTimeNote goes by the log if the folder has no sound note, as one of release 0.2 has not.
 func (n *Node) loadTimeNote() (note timeNote) {
 	data, err := os.ReadFile(n.folder.path(timeFile))
 	if err == nil {
@@ -82,6 +83,7 @@ func (n *Node) loadTimeNote() (note timeNote) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("ignoring the note of the time", "file", n.folder.path(timeFile), "error", err)
 	}
+	note.Time = cmp.Or(note.Time, n.log.RecoveredTime())
 	return note
 }
 

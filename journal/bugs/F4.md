@@ -36,14 +36,32 @@ No message or log entry changes its meaning. A leader of release 0.2 skips the n
 
 From killing three nodes and three controllers and starting them again to the first `SET ... EX`, on a very busy 32-core machine, in two alternating rounds of seven: release 0.2 took 0.34 and 0.41 s in the median, and at worst 0.70 s. With the notes and the [marks](A6.md) it took 0.31 and 0.26 s, and at worst 0.54 s.
 
-## What remains
-
-After a reboot of all machines, clocks that are ahead by under a day are taken, and keys age by that much. The disks and clocks are then exactly those of a power cut of that length, which must need no operator.
-Any lower limit only moves the line. The same holds with no note at all, as in the first start on folders of release 0.2, and on macOS every start counts as a reboot.
-
-A step forward of up to 30 days that lasts for `--id-retention` is followed, across a restart on the same kernels too. A pause of all virtual machines looks the same, and then the step is right.
-The price is in that case: nodes that restart after such a pause now run behind until it has been waited out or accepted, as running nodes always did.
-
-**A second reader** found this sound, except that with no note there is no limit of a day, which the fault model now says. Nine kinds of restart under wrong clocks, two with the controllers' folders lost, aged no key.
+**A second reader** found this sound, except that with no note there was no limit of a day. Nine kinds of restart under wrong clocks, two with the controllers' folders lost, aged no key.
 
 **Tests.** `clock.TestStartIsJudgedByWhatTheNodesRemember`, `faults.TestClocksLeapWhileAllNodesAreStopped`. The simulator fails any stamp that is a year ahead while every node has a note.
+
+## A step of up to 30 days expired keys (L10)
+
+**Found by** the review of c65b260. A step forward that lasted for `--id-retention` was followed, and every key aged by it. This page had argued that a pause of all virtual machines looks the same, and then the step is right.
+That is true, but the two mistakes are not alike: a key that expires late still expires.
+
+**Fix.** From level 5 a step that the kernels have measured moves the partition's offset, as a step back always did, and not its own time line (`records/time.go`). So the time follows, and keys keep the time that they had left.
+If the clocks return, each has its first expiry again. `tallow clock accept` says that the time has passed, and logs no step, so keys age as before. Below level 5 a step forward waits for that command.
+
+A folder with no note, as from release 0.2, now takes the time of its log's last entry in the note's stead. So the limit of a day holds for it too.
+
+| rejected | why |
+| --- | --- |
+| Wait for `tallow clock accept` at any step | After a correction of two seconds by NTP, or a laptop's virtual machine that slept, the time would be wrong until somebody noticed. Request IDs dated by the clocks would be kept for as long as the step, up to 4,000 times the retention |
+| Follow only small steps | A small step ends a short lock early |
+
+**Cost.** If the step was right and nobody accepts it within the retention, the keys that then exist live longer by the step, those with an `EXPIREAT` too.
+A cluster of 0.2 that is stopped for its upgrade, and took no write for a day, asks for `tallow clock accept`.
+
+**Tests.** `TestStepForwardAgesNoKey`, `TestOnlyAnAcceptedStepForwardAgesKeys`, and on real processes `TestStepForwardThatIsFollowedExpiresNothing` and `TestClocksLeapAtAStartWithoutNotes`.
+They replace a test in the simulator, which runs no engine, and so took following the step for ageing the keys.
+
+## What remains
+
+After a reboot of all machines, clocks that are ahead by under a day are taken, and keys age by that much. The disks and clocks are then exactly those of a power cut of that length, which must need no operator, and through which keys must age.
+Any lower limit only moves the line. On macOS, and on folders of 0.2, every start counts as a reboot.

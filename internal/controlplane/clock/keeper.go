@@ -19,7 +19,7 @@ const (
 	patience      = 2 * time.Second
 	countInterval = 100 * time.Millisecond
 	// maxStep is the most, in milliseconds, by which even a majority can move the time forward. More is likelier a
-	// bad time server than a long sleep, and would expire nearly every key. An operator can accept it.
+	// bad time server than a long sleep, and streams' IDs would stay that far ahead. An operator can accept it.
 	maxStep = 30 * 24 * 3600 * 1000
 )
 
@@ -97,6 +97,19 @@ func (k *Keeper) step() int64 {
 // isLeap reports whether a step is too large to follow. One that undoes a step back is not.
 func isLeap(step int64, m *clustermap.Map) bool { return step > maxStep+m.Clock.SetBack }
 
+// needsAcceptance also holds for a step that would age keys, as one forward does below Level5.
+func needsAcceptance(step int64, m *clustermap.Map) bool {
+	return isLeap(step, m) || m.Level < clustermap.Level5 && step > m.Clock.SetBack+control.ClockTolerance
+}
+
+// acceptedStep leaves out of a step forward the time that an operator says has truly passed, so that keys age by it.
+func acceptedStep(step int64, m *clustermap.Map) int64 {
+	if m.Level < clustermap.Level5 {
+		return step
+	}
+	return min(step, m.Clock.OpenSetBack())
+}
+
 // followAt returns when a step has lasted long enough for every request ID from before it to have had its time.
 func (k *Keeper) followAt(m *clustermap.Map) time.Time {
 	return k.dispute.since.Add(max(m.IDRetention, patience))
@@ -130,7 +143,9 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 	case !k.known:
 	case k.dispute.since.IsZero() || !control.ClocksAgree(walls, k.dispute.offset):
 		k.dispute = dispute{walls, now}
-	case k.accepted != nil || !now.Before(k.followAt(m)) && !isLeap(k.step(), m):
+	case k.accepted != nil:
+		return k.propose(walls, acceptedStep(walls-k.offset, m))
+	case !now.Before(k.followAt(m)) && !needsAcceptance(k.step(), m):
 		return k.propose(walls, walls-k.offset)
 	}
 	return nil

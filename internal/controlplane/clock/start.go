@@ -117,6 +117,9 @@ func (k *Keeper) checkAcceptance(now time.Time, poll poll) {
 func (k *Keeper) startAsAccepted(m *clustermap.Map, poll poll) *clustermap.ClockChange {
 	shown, _ := poll.shown()
 	v := judge(shown, poll, m.Clock)
+	if v.doubt == Stepped {
+		v.step = acceptedStep(v.step, m)
+	}
 	if stopped := k.accepted.StoppedFor; stopped != nil && len(poll.recalled) == 0 {
 		v.step = max(v.gap-stopped.Milliseconds(), min(v.gap, 0))
 	}

@@ -27,7 +27,7 @@ type Status struct {
 	// Outvoted lists the machines whose clocks differ from most, or else from the cluster's time.
 	Outvoted []Error `cbor:",omitempty"`
 	// Step is how many milliseconds most clocks are ahead of the cluster's time. It is
-	// followed in FollowsIn, unless it is a Leap.
+	// followed in FollowsIn, unless it is a Leap, which waits for an operator.
 	Step      int64         `cbor:",omitempty"`
 	FollowsIn time.Duration `cbor:",omitempty"`
 	Leap      bool          `cbor:",omitempty"`
@@ -56,7 +56,7 @@ func (k *Keeper) Status(now time.Time, m *clustermap.Map) Status {
 	}
 	step := k.step()
 	if step != 0 {
-		status.Step, status.FollowsIn, status.Leap = step, max(k.followAt(m).Sub(now), 0), isLeap(step, m)
+		status.Step, status.FollowsIn, status.Leap = step, max(k.followAt(m).Sub(now), 0), needsAcceptance(step, m)
 	}
 	for _, machine := range slices.Sorted(maps.Keys(poll.wallOf)) {
 		if wall := poll.wallOf[machine]; !control.ClocksAgree(wall, k.offset+step) {

@@ -161,7 +161,7 @@ func (r *reader) readPartition() values.PartitionInfo {
 	if err != nil {
 		r.fail("the settings are malformed")
 	}
-	partition.SetBack = r.readInt()
+	partition.SetBack = int64(r.Uint())
 	return partition
 }
 

@@ -15,7 +15,7 @@ type PartitionInfo struct {
 	VersionBase uint64
 	Metadata    []byte
 	Settings    clustermap.Settings
-	// SetBack is how far Time, and every ExpiresAt, is ahead of Unix time.
+	// SetBack is how far Time, and every ExpiresAt, is ahead of Unix time. It may be negative.
 	SetBack int64
 	Blocks  *twophase.Records
 	Scripts []byte
@@ -104,3 +104,6 @@ func (e *Element) StoredValue(kind Type, buffer *[records.ScoreBytes]byte) []byt
 	}
 	return e.Value
 }
+
+// ToUnixTime converts one of the partition's own times. It keeps 0, which means never.
+func (p *PartitionInfo) ToUnixTime(own int64) int64 { return records.UnixTime(own, p.SetBack) }

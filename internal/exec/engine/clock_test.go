@@ -37,7 +37,7 @@ func (n *node) dated(name, line string) string {
 func TestKeysKeepTheirTimeLeftWhenTheClockIsPutRight(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.expect("SET expired v EX 60", "+OK")
-	n.stepClock(year)
+	n.restartAfter(year)
 	n.expect("SET lock v EX 60", "+OK")
 	n.expect("ZADD board 1 a", ":1")
 	n.expect("EXPIRE board 100", ":1")
@@ -74,6 +74,35 @@ func TestClockThatWronglyWentBackAgesNoKeyByItsReturn(t *testing.T) {
 	n.stepClock(year)
 	n.expect("TTL before", ":3540")
 	n.expect("TTL during", ":3600")
+}
+
+func TestStepForwardAgesNoKey(t *testing.T) {
+	const step = 20 * 24 * time.Hour
+	n := newNode(t, engine.Options{})
+	n.stepClock(0)
+	moment := n.now + 3600_000
+	n.expect(fmt.Sprint("SET before v PXAT ", moment), "+OK")
+	n.expect("HSETEX hash EX 3600 FIELDS 1 f v", ":1")
+	n.wait(time.Minute)
+	n.stepClock(step)
+	n.expect("TTL before", ":3540")
+	n.expect(fmt.Sprint("SET during v PXAT ", n.now+600_000), "+OK")
+	n.restartAfter(time.Minute)
+	n.expect("TTL before", ":3480")
+	n.expect("TTL during", ":540")
+
+	n.expect("SET edge v PXAT 9223372036854775807", "+OK")
+	n.expect("PEXPIRETIME edge", ":9223372036854775807")
+	n.expect(fmt.Sprint("PEXPIREAT edge ", step.Milliseconds()), ":1")
+	n.expect("EXISTS edge", ":0")
+
+	n.stepClock(-step)
+	n.expect("PEXPIRETIME before", fmt.Sprint(":", moment))
+	n.expect("TTL during", ":540")
+	n.expect("HLEN hash", ":1")
+	n.wait(time.Hour)
+	n.tickIfDue(true)
+	n.expect("HLEN hash", ":0")
 }
 
 func TestIdlePartitionIsSetBackByTheWholeStep(t *testing.T) {
@@ -229,7 +258,7 @@ func TestClockThatReturnsInPartsAgesNoKey(t *testing.T) {
 	n.stepClock(20 * time.Minute)
 	n.expect("TTL k", ":600")
 	n.stepClock(41 * time.Minute)
-	n.expect("TTL k", ":540")
+	n.expect("TTL k", ":600")
 }
 
 func TestKeysAgeThroughARestartAfterACorrection(t *testing.T) {

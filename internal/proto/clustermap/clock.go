@@ -18,6 +18,7 @@ func (c Clock) OpenSetBack() int64 { return max(min(c.SetBack, -c.Stepped), 0) }
 // ClockChange starts a new epoch of the Clock, unless it Settles.
 type ClockChange struct {
 	// Step is how many milliseconds the time moves forward, or zero if no node had a time to compare with.
+	// From Level5 it leaves out what has truly passed, since keys do not age by it.
 	Step int64 `cbor:",omitempty"`
 	// Settles only takes the steps back so far for right. It needs Level4.
 	Settles bool `cbor:",omitempty"`

@@ -107,6 +107,7 @@ type Log struct {
 	failure       error
 
 	recovered map[clustermap.PartitionID]replica.History
+	lastTime  int64
 }
 
 var _ replica.Log = (*Log)(nil)
@@ -181,6 +182,9 @@ func (l *Log) Recovered(p clustermap.PartitionID) (replica.History, bool) {
 	history.Ends = append([]clustermap.Position(nil), history.Ends...)
 	return history, ok
 }
+
+// RecoveredTime returns the time of one of the last entries that Open found, or zero.
+func (l *Log) RecoveredTime() int64 { return l.lastTime }
 
 // Partitions lists the partitions that have entries in the log.
 func (l *Log) Partitions() []clustermap.PartitionID {

@@ -157,6 +157,7 @@ func (l *Log) replay(s *segment, r record) bool {
 	case kindEntries:
 		if span := readSpan(&body); body.Err() == nil {
 			l.index.of(r.partition()).add(span, s, s.size, end)
+			l.lastTime = cmp.Or(int64(body.Uint()), l.lastTime)
 		}
 	case kindReset:
 		l.index.of(r.partition()).reset(s, end)

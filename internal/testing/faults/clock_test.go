@@ -135,7 +135,12 @@ func TestClocksThatRanAheadArePutRight(t *testing.T) {
 		r.await("the cluster follows its clocks", func() bool { return (r.timeError("{k}probe") - offset).Abs() < time.Minute })
 	}
 	r.expect("+OK", "SET", "{k}expired", "x", "EX", 1800)
-	setClocks(step)
+	r.stopWithNotes(time.Time{})
+	r.rebootAll() // or the step would age no key
+	r.setClocks(step)
+	r.StartAll()
+	r.awaitWhole()
+	r.client = r.newClient()
 	r.expect("+OK", "SET", "{k}lasting", "x", "EX", 1800)
 	forgotten := []any{"ONCE", client.NewRequestID(time.Now().Add(step+5*time.Second), "ahead"), "INCR", "{k}count"}
 	r.expect(":1", forgotten...)

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/faults/inject"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 // startClockRig has no recorded load, since its checker knows the true time.
@@ -80,6 +82,50 @@ func TestClocksLeapWhileAllNodesAreStopped(t *testing.T) {
 			r.awaitWhole()
 		})
 	}
+}
+
+func TestClocksLeapAtAStartWithoutNotes(t *testing.T) {
+	t.Parallel()
+	r := startClockRig(t, testcluster.Options{})
+	r.expect("+OK", "SET", "{k}session", "x", "EX", 3600)
+	r.KillAll()
+	for _, node := range r.Nodes {
+		r.must(os.RemoveAll(filepath.Join(node.Dir, "time")))
+	}
+	r.setClocks(year)
+	r.StartAll()
+	r.awaitFinding(false, "if they are right run `tallow clock accept`")
+	r.setClocks(0)
+	r.awaitWhole()
+	r.expect(":1", "EXISTS", "{k}session")
+}
+
+func TestStepForwardThatIsFollowedExpiresNothing(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{Env: []string{"TALLOW_ID_RETENTION=3s"}}
+	r := startClockRig(t, options)
+	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	expectTimeLeft := func(r *rig) {
+		t.Helper()
+		reply, err := r.client.Do(t.Context(), "TTL", "{k}session")
+		if seconds, _ := reply.Int(); seconds < 3000 || seconds > 3600 {
+			t.Fatalf("a key that was given 3,600 s has %v left (error: %v)", reply, err)
+		}
+	}
+	follow := func(offset time.Duration) {
+		r.setClocks(offset)
+		r.await("the cluster follows its clocks", func() bool { return (r.timeError("{k}probe") - offset).Abs() < time.Minute })
+		expectTimeLeft(r)
+	}
+	r.expect("+OK", "SET", "{k}session", "x", "EX", 3600)
+	follow(20 * 24 * time.Hour)
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.MustRun("backup", backup)
+	follow(0)
+	r.KillAll()
+	restored := startClockRig(t, options)
+	restored.MustRun("restore", backup)
+	expectTimeLeft(restored)
 }
 
 func TestClocksReturnPartWayWhileAllNodesAreStopped(t *testing.T) {

@@ -27,6 +27,7 @@ func TestDataFoldersOpenWhole(t *testing.T) {
 			check(t, os.Rename(filepath.Join(dir, p.Name), p.Dir))
 		}
 		cluster.StartAll()
+		cluster.MustRun("clock", "accept") // the folders have been stopped for over a day
 		cluster.WaitHealthy()
 		c := sample.Connect(t, cluster)
 		want.checkUnbackedUp(t, c, cluster)

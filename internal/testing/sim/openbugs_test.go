@@ -24,17 +24,6 @@ func TestOpenBugControllersRolledBackWholeLoseWrites(t *testing.T) {
 	expectOpenBug(t, "L7", lostWrite, func(s script) { s.expectLastWriteOnceHealed(s.leaveBackupsBehind(oldStore)) })
 }
 
-func TestOpenBugStepOfTheClocksIsFollowedUnasked(t *testing.T) {
-	expectOpenBug(t, "L10", wrongTime, func(s script) {
-		const step = 20 * 24 * time.Hour
-		s.awaitNewestLevel()
-		s.setTimeServer(step)
-		if s.pass(2*s.maps.latest.IDRetention + time.Minute); s.keepsTime(s.a, step) {
-			s.fail(wrongTime, "every key has aged by %v", step)
-		}
-	})
-}
-
 func TestOpenBugRestoredControllersWaitForALostDisk(t *testing.T) {
 	expectOpenBug(t, "U8", noProgress, func(s script) {
 		s.awaitNewestLevel()

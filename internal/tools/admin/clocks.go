@@ -20,9 +20,12 @@ func checkClocks(c *Cluster, found *control.Findings) {
 		found.Problem("commands that involve expiry wait until %d of the %d machines agree on the time, and %d are heard within a second; "+
 			"set their clocks right, mend slow links to the controllers, and start or `tallow remove` the nodes that are down%s", clocks.Machines/2+1, clocks.Machines, clocks.Heard, c.offerAcceptance())
 	case clocks.Leap:
-		found.Notice("most machines' clocks are %s the cluster's time, which is too far to follow; "+
+		found.Notice("most machines' clocks are %s the cluster's time, which does not follow them unasked; "+
 			"set them right, or if they are right run `tallow clock accept`", describeLead(clocks.Step))
-	case clocks.Step != 0:
+	case clocks.Step > 0:
+		found.Notice("most machines' clocks are %s the cluster's time, which will follow them in %s and put off every expiry by as much; "+
+			"if that time has truly passed, run `tallow clock accept` before then", describeLead(clocks.Step), clocks.FollowsIn.Round(time.Second))
+	case clocks.Step < 0:
 		found.Notice("most machines' clocks are %s the cluster's time, which will follow them in %s, or at `tallow clock accept`",
 			describeLead(clocks.Step), clocks.FollowsIn.Round(time.Second))
 	case clock.MayAsk(c.Map) && c.Level >= clustermap.Level4:

@@ -26,8 +26,8 @@ type destination interface {
 
 // A packer is the part of a transfer.Visitor that turns a file's keys into the items of batches.
 type packer struct {
-	to      destination
-	setBack int64 // the file's
+	to     destination
+	source values.PartitionInfo
 	// key is being read, and goes to batch unless that is nil. Its Elements counts those to come.
 	key   values.KeyInfo
 	batch *transfer.Builder
@@ -39,15 +39,13 @@ type packer struct {
 func isFull(batch *transfer.Builder) bool { return len(batch.Payload()) >= batchBytes }
 
 func (p *packer) Begin(partition values.PartitionInfo) error {
-	p.setBack = partition.SetBack
+	p.source = partition
 	return nil
 }
 
 func (p *packer) Key(key values.KeyInfo) (err error) {
 	p.name = append(p.name[:0], key.Name...)
-	if key.Name = p.name; key.ExpiresAt != 0 {
-		key.ExpiresAt -= p.setBack
-	}
+	key.Name, key.ExpiresAt = p.name, p.source.ToUnixTime(key.ExpiresAt)
 	p.key, p.emptyAt = key, 0
 	if p.batch, err = p.to.batchFor(&p.key); p.batch != nil {
 		p.batch.Key(p.key.Name, key.Type)
@@ -59,9 +57,7 @@ func (p *packer) Element(element values.Element) error {
 	if p.batch == nil {
 		return nil
 	}
-	if element.ExpiresAt != 0 {
-		element.ExpiresAt -= p.setBack
-	}
+	element.ExpiresAt = p.source.ToUnixTime(element.ExpiresAt)
 	p.emptyAt = max(p.emptyAt, cmp.Or(element.ExpiresAt, math.MaxInt64))
 	var rest []byte
 	if p.key.Type.Traits().Shape == values.Text && len(element.Member) > pieceBytes {
