@@ -15,6 +15,7 @@ type hostFlags struct {
 	HardwareIDFile localPath `name:"hardware-id-file" group:"Machine" default:"/sys/class/dmi/id/product_uuid" placeholder:"FILE" help:"File whose text names the machine, and differs on a copy of its disks."`
 	MarksInMemory  localPath `group:"Machine" default:"/dev/shm" placeholder:"DIR" help:"Directory in memory that outlasts the process. A mark there shows if --dir is put back from an older copy."`
 	MarksOnDisk    localPath `group:"Machine" placeholder:"DIR" help:"Directory for a copy of that mark, best on another disk than --dir. Default: the unit's cache directory under systemd, or else /var/tmp."`
+	MarksApart     bool      `hidden:"" typed:"" help:"Take a copy of --dir at another path for part of another cluster, as tallow dev does."`
 }
 
 func (f hostFlags) identity() host.Identity {
@@ -27,5 +28,5 @@ func (f hostFlags) identity() host.Identity {
 }
 
 func (f hostFlags) marks() marks.Places {
-	return marks.Places{Memory: string(f.MarksInMemory), Disk: cmp.Or(string(f.MarksOnDisk), os.Getenv("CACHE_DIRECTORY"), "/var/tmp")}
+	return marks.Places{Memory: string(f.MarksInMemory), Disk: cmp.Or(string(f.MarksOnDisk), os.Getenv("CACHE_DIRECTORY"), "/var/tmp"), Apart: f.MarksApart}
 }

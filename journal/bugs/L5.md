@@ -17,3 +17,26 @@ Setting the old mark to "superseded" was rejected: it would condemn a folder tha
 [L33](L33.md) deals with a recovery on the folders left behind, and [U25](U25.md) with a drill at a former path.
 
 **Tests.** `TestFoldersLeftBehindByAMoveAreOld` and `TestMarkFollowsItsFolder`.
+
+## Copies of tallow dev's folder
+
+**Found by** the test of that fix. After `tallow dev` had run on a copy of its folder, at the same port, the original asked for a forced recovery. So did the copy once the original had run on, as in release 0.3.
+
+**Cause.** The same controllers' addresses were taken for the same cluster, and every `tallow dev` has the same.
+
+**Fix.** `tallow dev` tells its members that another path is another cluster. A folder that is put back in place is still noticed, which it would not be with the marks inside the folder.
+
+**Test.** `TestFolderAndItsCopyTakeTurnsAtOnePort`.
+
+## Moves that leave no trace: open
+
+If the nodes or the controllers stay, they notice the others' old folders. We know no fix for a move of both.
+
+| move | why it can't be noticed |
+| --- | --- |
+| Every folder, to other machines | No process runs on the former machines meanwhile, so nothing there changes. Their next start has the very inputs of a restart after the folders were only copied, which must serve |
+| On the same machines, to wholly other controllers' addresses | The marks do show that a copy has run. But that is also a drill, which must leave its original whole ([U25](U25.md)) |
+
+Having the moved controllers call their former addresses was rejected. It works only while both clusters run, and would let a drill stop the live one. Only the operator knows which copy is meant to go on.
+
+**Test.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole`.

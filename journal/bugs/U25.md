@@ -8,6 +8,6 @@
 
 **Cost.** A few directory listings at such a start.
 
-**What remains.** A copy with the same controllers' addresses can't be told from a move. So after `tallow dev` has run on a copy of its folder at the same port, the original asks for `tallow recover`.
+**What remains.** A copy with the same controllers' addresses can't be told from a move, except under `tallow dev` ([L5](L5.md#copies-of-tallow-devs-folder)).
 
 **Tests.** `TestDrillWhereTheFoldersOnceWereLeavesTheOriginalWhole` and `TestStrangerAtAPathLeavesTheMovesThroughIt`.

@@ -69,8 +69,15 @@ func (p Places) write(name string, data []byte) (err error) {
 	return err
 }
 
-// LeftAt returns how far the log with this ID got at a path, or wherever it went on from there, or zero.
-func (p Places) LeftAt(path host.Path, id uint64) (reached uint64) {
+// LeftAt returns how far the log with this ID got at a former path, or wherever it went on from there, or zero.
+func (p Places) LeftAt(path host.Path, id uint64) uint64 {
+	if p.Apart {
+		return 0
+	}
+	return p.reachedFrom(path, id)
+}
+
+func (p Places) reachedFrom(path host.Path, id uint64) (reached uint64) {
 	for _, name := range p.onwardFrom(fileName(path, id)) {
 		reached = max(reached, p.read(name))
 	}
@@ -79,7 +86,7 @@ func (p Places) LeftAt(path host.Path, id uint64) (reached uint64) {
 
 // Succeed notes that m's log goes on from the one with this ID at path. It must come before anything is logged.
 func (m *Mark) Succeed(path host.Path, id uint64, logger *slog.Logger) {
-	if path == 0 || path == m.path {
+	if path == 0 || path == m.path || m.places.Apart {
 		return
 	}
 	if err := m.places.write(fileName(path, id)+moveSeparator+fileName(m.path, m.id), nil); err != nil {

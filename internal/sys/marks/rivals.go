@@ -22,6 +22,9 @@ func verdictName(path host.Path, id uint64) string { return fileName(path, id) +
 
 // NoteRivals notes that m's log is an old copy of the one with this ID at path.
 func (m *Mark) NoteRivals(path host.Path, id uint64, logger *slog.Logger) {
+	if m.places.Apart && path != m.path {
+		return
+	}
 	var err error
 	for _, name := range m.places.onwardFrom(fileName(path, id)) {
 		if rival := strings.TrimSuffix(name, verdictSuffix); rival != fileName(m.path, m.id) {

@@ -224,7 +224,7 @@ func TestBothHoldersOfAWriteHaveItsBlockGarbled(t *testing.T) {
 	r.expect("+OK", "SET", board, value)
 	r.KillAll()
 	for _, p := range []*process{primary, backup} {
-		p.Args = append(p.Args, "--marks-in-memory", t.TempDir(), "--marks-on-disk", t.TempDir())
+		r.loseMarks(p)
 		editFile(t, writtenSegments(t, p)[0], func(data []byte) {
 			copy(data[bytes.Index(data, []byte(value))/blockSize*blockSize:], bytes.Repeat([]byte{0x55}, blockSize))
 		})

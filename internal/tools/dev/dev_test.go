@@ -71,25 +71,43 @@ func allPortsClosed(first int) error {
 	return nil
 }
 
+func countStart(t *testing.T, port int, want int64) {
+	t.Helper()
+	client := redis.NewClient(&redis.Options{Addr: address(port), MaxRetries: -1, ReadTimeout: testcluster.Patience})
+	defer client.Close()
+	if got, err := client.Incr(t.Context(), "starts").Result(); err != nil || got != want {
+		t.Fatalf("got %d, %v; want %d", got, err, want)
+	}
+}
+
+func TestFolderAndItsCopyTakeTurnsAtOnePort(t *testing.T) {
+	original, copied, port := t.TempDir(), t.TempDir(), testcluster.Ports(t, portCount)
+	run := func(dir string, starts int64) {
+		process := startDev(t, dir, port, "--partitions", "4")
+		countStart(t, port, starts)
+		process.Stop(testcluster.Patience)
+	}
+	run(original, 1)
+	if err := os.CopyFS(copied, os.DirFS(original)); err != nil {
+		t.Fatal(err)
+	}
+	run(original, 2)
+	run(copied, 2)
+	run(copied, 3)
+	run(original, 3)
+}
+
 func TestDataOutlivesAStopAndAKill(t *testing.T) {
 	dir, port := t.TempDir(), testcluster.Ports(t, portCount)
-	increment := func(want int64) {
-		t.Helper()
-		client := redis.NewClient(&redis.Options{Addr: address(port), MaxRetries: -1, ReadTimeout: testcluster.Patience})
-		defer client.Close()
-		if got, err := client.Incr(t.Context(), "starts").Result(); err != nil || got != want {
-			t.Fatalf("got %d, %v; want %d", got, err, want)
-		}
-	}
 	process := startDev(t, dir, port, "--partitions", "64")
-	increment(1)
+	countStart(t, port, 1)
 	process.Stop(testcluster.Patience)
 	if err := allPortsClosed(port); err != nil || !process.State().Success() {
 		t.Fatalf("after SIGTERM: %v, %v", process.State(), err)
 	}
 
 	process = startDev(t, dir, port)
-	increment(2)
+	countStart(t, port, 2)
 	if runtime.GOOS != "linux" {
 		return
 	}
@@ -97,7 +115,7 @@ func TestDataOutlivesAStopAndAKill(t *testing.T) {
 	testcluster.Eventually(t, func() error { return allPortsClosed(port) })
 	port = testcluster.Ports(t, portCount)
 	startDev(t, dir, port)
-	increment(3)
+	countStart(t, port, 3)
 }
 
 // backdateNote makes a stopped node's note of the time that of an earlier boot, so long ago.

@@ -14,6 +14,9 @@ import (
 // the controllers', and the nodes' for clients, for peers and for HTTP.
 func PortCount(controllerCount, nodes int) int { return 1 + controllerCount + 3*nodes }
 
+// apartFlag makes each folder a cluster of its own, though its copies run on the same ports.
+const apartFlag = "--marks-apart"
+
 // member is one process of the cluster.
 type member struct {
 	name        string
@@ -46,7 +49,7 @@ func newLayout(config Config, controllerCount, nodes int) *layout {
 	controllers := addresses(l.controllers)
 	for _, m := range l.controllers {
 		m.note = "controller"
-		m.arguments = []string{"controller", "--dir", filepath.Join(config.Dir, m.name), "--listen", m.address, "--controllers", controllers}
+		m.arguments = []string{"controller", "--dir", filepath.Join(config.Dir, m.name), "--listen", m.address, "--controllers", controllers, apartFlag}
 	}
 	for i := 1; i <= nodes; i++ {
 		port := config.Port + controllerCount + i
@@ -56,7 +59,7 @@ func newLayout(config Config, controllerCount, nodes int) *layout {
 		m.note = fmt.Sprintf("node: peers on %s, HTTP on %s", peers, m.httpAddress)
 		m.arguments = []string{
 			"node", "--name", m.name, "--machine", m.name, "--dir", filepath.Join(config.Dir, m.name),
-			"--listen", m.address, "--peer-listen", peers, "--controllers", controllers,
+			"--listen", m.address, "--peer-listen", peers, "--controllers", controllers, apartFlag,
 		}
 		l.nodes = append(l.nodes, m)
 	}
