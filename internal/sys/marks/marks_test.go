@@ -35,7 +35,7 @@ func found(t *testing.T, places Places, path host.Path, id uint64) uint64 {
 }
 
 func TestMarkIsKeptForOneLogAtOnePath(t *testing.T) {
-	places := Places{t.TempDir(), t.TempDir()}
+	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
 	m := open(t, places, here, 1)
 	m.Store(7)
 	if got := found(t, Places{Memory: places.Memory}, here, 1); got != 7 {
@@ -46,7 +46,7 @@ func TestMarkIsKeptForOneLogAtOnePath(t *testing.T) {
 	if got := found(t, places, elsewhere, 1) + found(t, places, here, 2); got != 0 {
 		t.Errorf("another folder or log has the mark %d", got)
 	}
-	rebooted := Places{t.TempDir(), places.Disk}
+	rebooted := Places{Memory: t.TempDir(), Disk: places.Disk}
 	if got := rebooted.LeftAt(here, 1); got != 8 {
 		t.Errorf("a folder that has moved left the mark %d", got)
 	}
@@ -66,7 +66,7 @@ func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
 		},
 		"missing": func(dir string) error { return os.RemoveAll(filepath.Dir(dir)) },
 	} {
-		places := Places{t.TempDir(), t.TempDir()}
+		places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
 		planted := open(t, Places{Memory: places.Memory}, here, 1)
 		planted.Store(100)
 		check(t, planted.Close())
@@ -85,7 +85,7 @@ func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
 
 func TestMarkWithNoPlaceSaysSo(t *testing.T) {
 	missing := filepath.Join(t.TempDir(), "missing")
-	for places, want := range map[Places]bool{{missing, missing}: false, {missing, t.TempDir()}: true} {
+	for places, want := range map[Places]bool{{Memory: missing, Disk: missing}: false, {Memory: missing, Disk: t.TempDir()}: true} {
 		m := open(t, places, here, 1)
 		if m.Store(1); m.Kept() != want {
 			t.Errorf("in %v, Kept is %v", places, !want)
@@ -119,7 +119,7 @@ func TestMarksLongestOutOfUseMakeRoom(t *testing.T) {
 
 func TestMarkFollowsItsFolder(t *testing.T) {
 	const third host.Path = 3
-	places := Places{t.TempDir(), t.TempDir()}
+	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
 	goOn := func(from host.Path, was uint64, to host.Path, id, reached uint64) {
 		m := open(t, places, to, id)
 		m.Succeed(from, was, slog.New(slog.DiscardHandler))
@@ -132,7 +132,7 @@ func TestMarkFollowsItsFolder(t *testing.T) {
 		t.Errorf("a folder that has come back at 6 finds %d", got)
 	}
 	goOn(here, 1, third, 2, 9)
-	if got := found(t, Places{t.TempDir(), places.Disk}, elsewhere, 1); got != 9 {
+	if got := found(t, Places{Memory: t.TempDir(), Disk: places.Disk}, elsewhere, 1); got != 9 {
 		t.Errorf("two moves, a new ID and a reboot later, the folder left behind finds %d", got)
 	}
 	m := open(t, places, here, 1)
@@ -146,7 +146,7 @@ func TestMarkFollowsItsFolder(t *testing.T) {
 
 func TestStrangerAtAPathLeavesTheMovesThroughIt(t *testing.T) {
 	const third host.Path = 3
-	places := Places{t.TempDir(), t.TempDir()}
+	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
 	goOn := func(from, to host.Path, reached uint64) {
 		m := open(t, places, to, 1)
 		m.Succeed(from, 1, slog.New(slog.DiscardHandler))
@@ -163,7 +163,7 @@ func TestStrangerAtAPathLeavesTheMovesThroughIt(t *testing.T) {
 }
 
 func TestRivalsAreOldOnceARecoveryIsForced(t *testing.T) {
-	places, quiet := Places{t.TempDir(), t.TempDir()}, slog.New(slog.DiscardHandler)
+	places, quiet := Places{Memory: t.TempDir(), Disk: t.TempDir()}, slog.New(slog.DiscardHandler)
 	first, second := open(t, places, here, 3), open(t, places, here, 5)
 	first.NoteRivals(here, 1, quiet)
 	if got := places.LeftAt(here, 1); got != 0 {

@@ -20,9 +20,9 @@ func (r *rig) awaitRefusalOfCopies() {
 }
 
 // The copies have the originals' host in their addresses.
-func TestCopiesDoNotAnswerForAPairThatIsCutOff(t *testing.T) {
-	t.Parallel()
-	r := startRig(t, testcluster.Options{Partitions: 1, Binary: faultyBinary(t)})
+// cutOffPairAndCopyIt returns twins that are yet to start. Their k is "before", and the pair's is "after".
+func (r *rig) cutOffPairAndCopyIt() (primary, third *process, twins []*process) {
+	t := r.t
 	primary, backup, third := r.replicas(board)
 	set := func(value string) {
 		testcluster.Eventually(t, func() error {
@@ -37,7 +37,6 @@ func TestCopiesDoNotAnswerForAPairThatIsCutOff(t *testing.T) {
 	r.network.cutOneWay([]string{primary.Name, backup.Name}, []string{controllers}) // first, so that no failover can follow the pauses
 	r.network.cutOneWay([]string{controllers}, []string{primary.Name, backup.Name})
 	r.network.cut(third.Name, primary.Name, backup.Name)
-	var twins []*process
 	for _, original := range []*process{primary, backup} {
 		twin := r.NewNode(original.Name)
 		twin.Args = append(twin.Args, "--advertise", publicHost, "--listen", strings.Replace(twin.Addr, "127.0.0.1", publicHost, 1))
@@ -47,6 +46,13 @@ func TestCopiesDoNotAnswerForAPairThatIsCutOff(t *testing.T) {
 		twins = append(twins, twin)
 	}
 	set("after")
+	return primary, third, twins
+}
+
+func TestCopiesDoNotAnswerForAPairThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1, Binary: faultyBinary(t)})
+	_, third, twins := r.cutOffPairAndCopyIt()
 	startAll(twins...)
 	r.awaitRefusalOfCopies()
 	for _, node := range append(twins, third) {

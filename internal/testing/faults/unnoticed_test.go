@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -47,4 +48,51 @@ func TestOpenBugFoldersLeftOnFormerMachinesPassForWhole(t *testing.T) {
 	}
 	r.StartAll()
 	knownbug.Expect(t, "L5", r.staleBoard())
+}
+
+// The write must be acknowledged, since one backup's death stops nothing even without the controllers.
+func TestOpenBugBothHoldersAreRolledBackWithTheirMarks(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.expect("+OK", "SET", board, "old")
+	primary, backup, absent := r.replicas(board)
+	for _, p := range append(slices.Clone(r.Controllers), absent) {
+		p.Kill()
+	}
+	rollBackPrimary, rollBackBackup := r.saveDiskInPlace(primary), r.saveDiskInPlace(backup)
+	r.expect("+OK", "SET", board, "new")
+	rollBackPrimary()
+	rollBackBackup()
+	r.loseMarks(primary)
+	r.loseMarks(backup)
+	r.StartAll()
+	knownbug.Expect(t, "L7", r.staleBoard())
+}
+
+func TestOpenBugCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1, Binary: faultyBinary(t)})
+	for _, node := range r.Nodes {
+		node.Stop()
+		node.PlaceOn(node.Name, "first boot")
+		node.Start()
+		r.awaitWhole()
+	}
+	primary, _, twins := r.cutOffPairAndCopyIt()
+	for _, twin := range twins {
+		twin.PlaceOn(twin.Name, "second boot")
+	}
+	startAll(twins...)
+	var symptom error
+	r.await("a copy or the third node serves", func() bool {
+		return slices.ContainsFunc(slices.Concat(twins, r.Nodes), func(node *process) bool {
+			reply, _ := ask(node, testcluster.Patience, "GET", "k")
+			if reply.Text() == "before" {
+				symptom = errors.New("a write that the pair acknowledged is lost")
+			}
+			return symptom != nil || node != primary && reply.Text() == "after"
+		})
+	})
+	knownbug.Expect(t, "L7", symptom)
 }
