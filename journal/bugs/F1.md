@@ -1,33 +1,34 @@
-# F1: a plain client's command can pass a refusal
+# F1: a plain client's write passed a refused command
 
-**Found by** a review of the manual, which admitted it. **Narrowed, and open.**
+**Found by** a review of the manual, and shown by the review of c65b260. **Fixed, but for the forms under "What remains".**
 
-**Cause.** A command that arrives after a refusal has left may have been sent before the client read that refusal, or may be its retry.
+**Cause.** A refusal stayed at the server until the client had paused for 50 ms (`conn/lull.go`), and whatever came later was taken for a retry. No pause shows that a client has read anything.
 
-**Narrowed.** A refusal now stays until the client has sent nothing for 50 ms, or 250 ms at most (`conn/lull.go`). Whatever arrives meanwhile is known to be behind it, so no retry is refused by mistake.
-That covers a pipeline in many writes, Nagle's delay and a full socket. It costs each `TRYAGAIN` up to 50 ms, and a connection that never pauses up to 250 ms of all its replies.
-`MOVED` waits only for input that has arrived, since every move causes it, and what follows it runs only if the partition returns in that instant.
+**Fix** (`conn/owed.go`). The connection keeps a hash of each command that got `TRYAGAIN`, `CLUSTERDOWN`, `LOADING` or `UNKNOWN`, by partition. Sent again in order, they run. Any other write there is refused, however late it comes.
+So is a `PUBLISH`, and at a gateway a push to any partition. A block under a later `WATCH` clears the list, since it was made from later replies.
 
-A pause also counts only once the kernel has sent the refusal, which it can't while a long reply before it is unread.
+A client that gives up on a command would be refused for good, so its connection is then closed (`conn/stranded.go`). go-redis and redis-py resend a pipeline that is cut short.
+So the connection refuses all writes, and ends behind its last reply: after 250 ms of silence, as when a gateway stops, or else once its last write is 6 s old. ioredis and node-redis resend nothing that was answered, and need not wait.
+One that holds watches stays for 60 s, since its block could come unguarded on the next.
 
-**Why the rest can't be fixed.** One client sends A, waits a second, sends B, and then reads. Another sends A, reads its refusal, drops it and sends B. The server sees the same bytes at the same times,
-and must run the second's B, or a stock client's connection is refused for good. In the same way a pipeline that is fed slowly looks like many callers that never pause ([D32](D32.md)).
-
-A tester showed another form: a command that comes after a refusal has left runs although one before it, which only followed that refusal, has yet to get its own.
-Counting each follower as a refusal would keep a connection that never pauses refused for good.
-
-| tried or considered | why it fails |
+| tried or considered | why not |
 | --- | --- |
-| Telling a read from TCP | The kernel acknowledges in both cases. Measured on Linux, the window that the client advertised was 65,536 whether or not it had read four refusals |
-| A refusal too long for the client's socket | It would prove a read, but takes megabytes for each refusal, most of all in an overload |
-| Refusing until the same command comes again | A client that gives up on it is refused for good, and so is the next user of a pooled connection |
-| Closing the connection | Stock clients then resend whole pipelines, which counts writes twice, and in an overload they all reconnect |
-| A longer pause | It moves the gap, and delays every refusal by as much. Stock clients resend after 5 s, of which a held request takes 4 |
+| Telling a read from TCP | The kernel acknowledges in both cases. On Linux, the client's window was 65,536 whether or not it had read four refusals |
+| A refusal too long for the client's socket | It takes megabytes for each refusal |
+| A longer pause | It only moves the gap |
+| Closing after every refusal, with no timer at all | The manual says to send the command again, and programs do so on the same connection. In an overload, each refusal would cost up to 6 s of writes and a new connection |
 
-`TALLOW AFTER` and the Go client have no gap.
+**Cost.** A hash for each plain command. A client that drops a refused command, or repeats it on another connection of its pool, gets one more `TRYAGAIN` at its next write to that partition, perhaps much later, and must connect again.
+If it never pauses, all its writes are refused for up to 6 s. A client that stalls twice within a pipeline, and resends all of it when the connection ends, can count its earlier writes twice.
 
-An [adapter](../adapters.md) closes the gap with `TALLOW PIPELINE`, which any plain client may send.
+**What remains.** In these forms only the pause protects a pipeline, so the timer stays. `TALLOW PIPELINE`, the adapters and the Go client have none of them.
 
-**Tests.** `TestRefusalWaitsForThePipelineToPause`, `TestPauseDoesNotLetAWritePassARefusalThatIsUndelivered`, and `TestOpenBugCommandPassesARefusalThatItsClientHasNotRead`.
+| what runs behind the refusal | why it is let |
+| --- | --- |
+| The very same command, and then its followers | It is the retry that the manual asks for, byte for byte |
+| `ZINCRBY` or `ZINCRTIE` behind others, or behind reads | The scores end the same, and a hot board's overload would otherwise close every connection |
+| A read | It changes nothing |
+| Anything behind `MOVED`, if the partition comes to that node within the pause | The retry goes to another node, so every partition that moved back would cost each client an error |
+| Anything behind a refusal for size | The command is never sent again as it was |
 
-A pause in the middle of a request never counts, except that it did while an oversized one was being read past. A busy machine showed that (`TestPauseWithinARefusedRequestLetsNoWritePassIt`).
+**Tests.** `server/owed_test.go`, and `TestOpenBugRepeatOfARefusedCommandPassesForItsRetry`.

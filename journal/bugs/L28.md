@@ -1,9 +1,11 @@
-# L28: a block that is resent after 16 other refusals runs unguarded (open)
+# L28: a block that was resent after 16 other refusals ran unguarded
 
-**Found by** reading the fix of [L22](L22.md), and shown by a tester. One connection has 17 different watched blocks refused, and then resends the first without its `WATCH`.
+**Found by** reading the fix of [L22](L22.md), and shown by a tester. One connection had 17 different watched blocks refused, and then resent the first without its `WATCH`.
 
-**Cause.** A connection keeps the guards of 16 blocks.
+**Cause.** A connection keeps the guards of 16 blocks, since a client that starts afresh never claims them. It forgot the others.
 
-**Why it is open.** A client that starts again with a new `WATCH` and new values never claims its guards, so they need a bound. Refusing all unwatched blocks past it would stop such a client's other work for as long as its connection lasts.
+**Fix.** The wording of a dropped guard goes into a Bloom filter of 8 KiB. A block without watches that matches it gets `EXECABORT`, until `UNWATCH` (`session/guards.go`). A full filter refuses more, never less.
 
-**Test.** `TestOpenBugBlockResentAfterManyOtherRefusalsIsUnguarded`.
+**Cost.** With 1,000 dropped guards, about one unrelated block in 80,000 is refused.
+
+**Test.** `TestBlockResentAfterManyOtherRefusalsDoesNotRunUnguarded`.

@@ -28,6 +28,7 @@ type Call struct {
 	worker *worker
 
 	staged
+	debt debt // what its client owes if it is refused
 
 	// Slot is for the handler's use.
 	Slot clustermap.Slot
@@ -321,6 +322,7 @@ func (op *Call) conclude() {
 	}
 	op.holdReply()
 	op.settleOrder()
+	op.settleDebt()
 	op.forgetRequestInLull()
 	if op.tag != untagged {
 		c.replies.push(op)

@@ -26,13 +26,14 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.ahead.overflow.add(command.Lookup(args[0]), args)
 		return true
 	}
-	if c.shedUnparsed(args[0]) {
+	if c.shedWithoutCall(args) {
 		return true
 	}
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
 	c.latest.note(parsed)
+	wording, mayBeOwed, spansSlots := c.wordingOf(parsed), c.mayBeOwed(parsed, err), err != nil
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
@@ -70,6 +71,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
 	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
+	c.blockStart.wording = wording
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)
@@ -79,6 +81,8 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.refuseSubscription(op, command.Error(doubt.Error()))
 	case isValid && c.isResent(parsed):
 		c.refuseResent(op, parsed)
+	case mayBeOwed && !op.payWithCommand(parsed, wording, spansSlots):
+		op.strand()
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
 	case c.isSubscriber() && c.answerSubscriber(op, parsed):

@@ -38,6 +38,8 @@ type order struct {
 	manyGates bool
 	lull      lull
 	stale     staleInput
+	debts     debts
+	stranded  stranded
 }
 
 // TagReplies numbers the later commands from 0, and sends each reply behind its number as soon as it is ready.
@@ -212,6 +214,7 @@ func (op *Call) noteError(refusal command.Refusal) {
 	}
 	if op.guard != nil {
 		op.conn.session.Transaction.KeepGuard(op.guard)
+		o.stranded.watchedAt = op.worker.now
 	}
 	if coversAll {
 		o.barrier = max(o.barrier, op.Number)
@@ -240,6 +243,7 @@ func (op *Call) releaseOrder() {
 // noteWithheld refuses what follows the command being dispatched, which was to return data and is too large to take.
 func (op *Call) noteWithheld() {
 	if o := &op.conn.order; !o.tagged { // or else noteDropped does
+		op.noteLimit()
 		op.noteRefusal()
 		o.barrier = max(o.barrier, op.Number)
 	}

@@ -28,6 +28,10 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 		op.Refuse(err.Error())
 		return
 	}
+	if op.makeDebtsDue(); c.isClosing() || c.order.debts.haveWrite(command.LastStage) {
+		op.strand()
+		return
+	}
 	op.Slot, op.publishes = clustermap.SlotOf(message.Channel), true
 	op.holdRequest(len(message.Channel) + 2*len(message.Payload))
 	op.noteAnnouncer()

@@ -126,6 +126,9 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 		}
 		o.call.AnswerRendered(o.call.Reply.Body)
 	}
+	if o.follows {
+		c.incurWithoutCall(args)
+	}
 	if isWatch(spec) {
 		o.call.noteFailedWatch()
 	}

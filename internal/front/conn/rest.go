@@ -42,6 +42,7 @@ func (op *Call) Shed() {
 	if c.order.tagged || c.worker.now-c.order.lull.causedAt < refusalMemory {
 		op.NoteOverload()
 	}
+	op.incurDebt()
 	switch run := c.spell.run; {
 	case op.Then != nil || op.guard != nil:
 		op.Refuse(command.ErrOverloaded.Error())
@@ -75,13 +76,13 @@ func (op *Call) ShedWithFollowers() {
 // FollowsShed reports whether the command being dispatched was sent behind one that ShedWithFollowers refused.
 func (c *Conn) FollowsShed() bool { return c.Turn().Since <= c.spell.barrier }
 
-// shedUnparsed refuses such a follower by its name alone, if it can join the run before it. It reports whether it did.
-func (c *Conn) shedUnparsed(name []byte) bool {
+// shedWithoutCall refuses such a follower without a call, if it can join the run before it. It reports whether it did.
+func (c *Conn) shedWithoutCall(args [][]byte) bool {
 	run := c.spell.run
 	if run == nil || run != c.replies.tail || !c.FollowsShed() || c.spell.lastAt != c.worker.now {
 		return false
 	}
-	spec := command.Lookup(name)
+	spec := command.Lookup(args[0])
 	if spec == nil || spec.Is(command.Local|command.PerPartition) || c.session.Transaction.Open() {
 		return false
 	}
@@ -89,6 +90,7 @@ func (c *Conn) shedUnparsed(name []byte) bool {
 	c.spell.lastError = c.commands
 	run.repeatRefusal()
 	c.worker.countShed(spec)
+	c.incurWithoutCall(args)
 	return true
 }
 

@@ -67,3 +67,5 @@ func TestFollowersOfAShedCommandAreRefusedInTheirPlaces(t *testing.T) {
 		}
 	}
 }
+
+func (sheddingHandler) PartitionCount() int { return 1 }

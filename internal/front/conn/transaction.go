@@ -81,7 +81,9 @@ func (c *Conn) exec(op *Call, doubt error) {
 	}
 	key, _ := block.Key()
 	op.enterStage(block.Staging(), key)
-	if doubt != nil {
+	if !op.payWithBlock(block) {
+		op.strand()
+	} else if doubt != nil {
 		op.barFollowers()
 		op.Refuse(doubt.Error())
 	} else if op.takeTurn() {
@@ -95,6 +97,7 @@ type blockStart struct {
 	number uint64
 	// These are about the commands that have been sent for the block.
 	returnsData, tooLarge bool
+	wording               command.Wording
 }
 
 func (b *blockStart) note(returnsData, tooLarge bool) {
@@ -144,7 +147,7 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		return
 	}
 	op.HoldBackLaterCommands()
-	op.isWatch = true
+	op.isWatch, c.order.debts.watched, c.order.stranded.watchedAt = true, op.Number, c.worker.now
 	op.Then = func(*Call) {
 		if err := c.recordWatches(op, args[1:]); err != nil {
 			op.Then = c.failWatch

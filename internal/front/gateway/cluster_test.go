@@ -35,9 +35,9 @@ func TestAsOnePlainServer(t *testing.T) {
 			"MSET x 1 y 2 => +OK", once + "DEL x y => :2", "SET x 3 => +OK", once + "DEL x y => :2", `GET x => "3"`,
 			once + "MSET n 5 other 6 => -IDREUSED...", "EXISTS other => :0",
 			"MSET y 4 z 5 => +OK", once + "DEL x y z => -IDREUSED...", once + "DEL z y => :2", once + "INCR y => :1",
+			once + "MGET other y => *[_ \"1\"]", "SET other 1 => +OK", once + "MGET other y => *[_ \"1\"]",
 			"FREEZE y => :1", once + "MSET fresh 1 y 2 => -UNKNOWN...", "SET fresh 2 => -TRYAGAIN...", "",
 			once + "MSET fresh 1 y 2 => -UNKNOWN...", "",
-			once + "MGET other y => *[_ \"1\"]", "SET other 1 => +OK", once + "MGET other y => *[_ \"1\"]",
 		},
 		"blocks": {
 			"MULTI => +OK", once + "INCR {t}a => +QUEUED", "PING => +QUEUED", "HLEN {t}a => +QUEUED", "EXEC => *[:1 +PONG -WRONGTYPE...",

@@ -49,10 +49,11 @@ func TestTLS(t *testing.T) {
 }
 
 func TestWithoutAClusterNothingIsInDoubt(t *testing.T) {
-	connect(t, start(t, Config{Cluster: noCluster(t)})).script(
-		"INCR k => -CLUSTERDOWN...", "INCR k => -TRYAGAIN...", "", "MSET a 1 b 2 => -CLUSTERDOWN...", "PING => +PONG", "",
-		"FLUSHALL => -CLUSTERDOWN...", "SET k 1 => -TRYAGAIN...", "",
-		"WATCH k => -CLUSTERDOWN...", "MULTI => +OK", "INCR k => +QUEUED", "EXEC => -EXECABORT...")
+	address := start(t, Config{Cluster: noCluster(t)})
+	connect(t, address).script("INCR k => -CLUSTERDOWN...", "INCR k => -TRYAGAIN...")
+	connect(t, address).script("MSET a 1 b 2 => -CLUSTERDOWN...", "PING => +PONG")
+	connect(t, address).script("FLUSHALL => -CLUSTERDOWN...", "SET k 1 => -TRYAGAIN...")
+	connect(t, address).script("WATCH k => -CLUSTERDOWN...", "MULTI => +OK", "INCR k => +QUEUED", "EXEC => -EXECABORT...")
 }
 
 func TestBadInputGetsAnErrorAndIsClosed(t *testing.T) {

@@ -29,7 +29,8 @@ func TestOutcomesBecomeErrors(t *testing.T) {
 		call.Unknown:     "-UNKNOWN",
 	} {
 		f.backend.endWith("a", outcome)
-		c.converse("SET a 1", want, "MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", want, "WATCH a", want)
+		c.converse("SET a 1", want)
+		f.dial().converse("MULTI", "+OK", "SET a 1", "+QUEUED", "EXEC", want, "WATCH a", want)
 	}
 	if s := f.Stats(); s.Moved != 3 || s.Unavailable != 3 || s.Overloaded != 6 || s.Unknown != 3 || s.Writes.Count != 10 {
 		t.Errorf("counted %+v", s)
@@ -142,7 +143,7 @@ func TestKeyspaceCommandsCoverOwnPartitions(t *testing.T) {
 func TestKeyspaceCommandsNeverSkipAPartition(t *testing.T) {
 	f, c := startPlain(t)
 	f.backend.endWith("b", call.Moved)
-	c.converse("DBSIZE", "-TRYAGAIN", "FLUSHALL", "-TRYAGAIN")
+	c.converse("FLUSHALL", "-TRYAGAIN", "DBSIZE", "-TRYAGAIN")
 	f.backend.endWith("b", call.Unavailable)
 	c.converse("KEYS *", "-CLUSTERDOWN")
 }

@@ -17,6 +17,8 @@ type handler struct {
 	shown    shownOwners
 }
 
+func (h *handler) PartitionCount() int { return h.server.partitionCount() }
+
 // MustWait is false, since the core keeps each partition's order.
 func (h *handler) MustWait(*command.Command) bool { return false }
 

@@ -18,12 +18,12 @@ import (
 var refusers = map[string]func(*fixture, *testClient){
 	"by the core": func(f *fixture, c *testClient) {
 		f.backend.refuseNext()
-		c.send("SET b 0")
+		c.send("SET b 1")
 	},
 	"for overload": func(f *fixture, c *testClient) {
 		full := &f.backend.full[partitionOf("b")]
 		full.Store(true)
-		c.send("SET b 0")
+		c.send("SET b 1")
 		f.eventually("the write is refused", func() bool { return f.Stats().Overloaded > 0 })
 		full.Store(false)
 	},
@@ -235,7 +235,7 @@ func TestPauseDoesNotLetAWritePassARefusalThatIsUndelivered(t *testing.T) {
 	c.send("SET b 2")
 	f.awaitCommands(3, 0)
 	c.expect(`"`+long, "-CLUSTERDOWN", outOfTurn)
-	c.converse("SET b 3", "+OK")
+	c.converse("SET b 1", "+OK")
 }
 
 // The client stops while its replies flow, so nothing but the last of them can show it that its retry will be taken for one.
@@ -253,7 +253,7 @@ func TestRetryRightAfterALongPipelineIsServed(t *testing.T) {
 			for range sent {
 				c.read()
 			}
-			c.converse("SET b 2", "+OK")
+			c.converse("SET b 1", "+OK")
 		})
 	}
 }

@@ -44,7 +44,7 @@ func TestAWriteThatLayUnreadDoesNotPassARefusal(t *testing.T) {
 		c = f.dial()
 		full, began := &f.backend.full[partitionOf("b")], time.Now()
 		full.Store(true)
-		c.converse("SET b 0", refusal, "SET b 0", refusal)
+		c.converse("SET b 1", refusal, "SET b 1", refusal)
 		release := f.backend.hold("c")
 		c.send("SET c 1", "SET b 1")
 		f.eventually("the write is refused", func() bool { return f.Stats().Overloaded == 3 })

@@ -178,8 +178,8 @@ func TestAFullPartitionRefusesAtOnceAndKeepsOrder(t *testing.T) {
 		release()
 		refusal := "-" + command.ErrOverloaded.Error()
 		c.expect("+OK", refusal, refusal)
-		c.send("SET b 3")
-		c.expect("+OK")
+		c.send("SET b 1", "SET b 2", "SET b 3")
+		c.expect("+OK", "+OK", "+OK")
 	})
 }
 

@@ -10,12 +10,18 @@ import (
 // Some clients resend a block without its WATCH. So a block's watches end only once it has run, or at DISCARD, UNWATCH or
 // RESET. If it is refused, aborted or left in doubt, they wait for the next block with its wording. Other blocks are unharmed.
 
-const maxKeptGuards = 16
+const (
+	maxKeptGuards = 16
+
+	errLostGuard command.Error = "EXECABORT this block was refused under a WATCH that has since been dropped; send WATCH or UNWATCH first"
+)
 
 var multiSpec = command.Lookup([]byte("multi"))
 
 type guards struct {
 	kept []*command.Guard
+	// dropped has the wordings of those that kept had no room for, and is nil if there are none.
+	dropped *command.WordingFilter
 	// awaitsResend says that the client has been told to send a block again, and has ended none since.
 	awaitsResend bool
 	// wording is that of the commands since MULTI, if isWorded. It is needed only where there are watches.
@@ -27,6 +33,9 @@ type guards struct {
 }
 
 func (g *guards) bytes() (bytes int) {
+	if g.dropped != nil {
+		bytes = command.WordingFilterBytes
+	}
 	for _, guard := range g.kept {
 		bytes += guard.Bytes()
 	}
@@ -37,7 +46,7 @@ func (g *guards) bytes() (bytes int) {
 // Args are nil if they are too large to read.
 func (t *Transaction) NoteSent(number uint64, args [][]byte) {
 	g := &t.guards
-	if hasWatches := !t.open && (t.block != nil || len(g.kept) > 0); !g.isWorded && !hasWatches || number == g.lastNoted {
+	if hasWatches := !t.open && (t.block != nil || len(g.kept) > 0 || g.dropped != nil); !g.isWorded && !hasWatches || number == g.lastNoted {
 		return
 	}
 	g.lastNoted = number
@@ -54,9 +63,23 @@ func (t *Transaction) NoteSent(number uint64, args [][]byte) {
 
 // KeepGuard keeps the watches of a block that has not surely run. Without a wording they came from its own commands, as they will again.
 func (t *Transaction) KeepGuard(guard *command.Guard) {
-	if kept := t.guards.kept; guard.Wording != (command.Wording{}) {
-		t.guards.kept = append(slices.Delete(kept, 0, max(len(kept)+1-maxKeptGuards, 0)), guard)
+	g := &t.guards
+	if guard.Wording == (command.Wording{}) {
+		return
 	}
+	if len(g.kept) == maxKeptGuards {
+		if g.dropped == nil {
+			g.dropped = new(command.WordingFilter)
+		}
+		g.dropped.Add(g.kept[0].Wording)
+		g.kept = slices.Delete(g.kept, 0, 1)
+	}
+	g.kept = append(g.kept, guard)
+}
+
+// HasWatches reports whether a block that is yet to come may depend on a WATCH of this connection.
+func (t *Transaction) HasWatches() bool {
+	return t.block.Guard() != nil || len(t.guards.kept) > 0 || t.guards.dropped != nil
 }
 
 // abort ends a block that will not run.
@@ -71,9 +94,9 @@ func (t *Transaction) abort() {
 
 // endBlock is Reset, but keeps the guards of other blocks.
 func (t *Transaction) endBlock() {
-	kept := t.guards.kept
+	kept, dropped := t.guards.kept, t.guards.dropped
 	t.Reset()
-	t.guards.kept = kept
+	t.guards.kept, t.guards.dropped = kept, dropped
 }
 
 // IsPlainWrite reports whether the open block would count twice if it were run, and then resent.

@@ -20,3 +20,8 @@ func (s *Session) BearsMixedRoles() bool { return strings.HasPrefix(s.library, "
 
 // ForgetsRefusedTopics reports whether the client never asks again for a subscription that has got an error, even on a new connection.
 func (s *Session) ForgetsRefusedTopics() bool { return strings.HasPrefix(s.library, "ioredis") }
+
+// ResendsOnlyUnanswered reports whether the client, when it loses its connection, sends no command again whose reply it has read.
+func (s *Session) ResendsOnlyUnanswered() bool {
+	return strings.HasPrefix(s.library, "ioredis") || strings.HasPrefix(s.library, "node-redis")
+}

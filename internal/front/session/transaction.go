@@ -188,6 +188,9 @@ func (t *Transaction) Exec() (*command.Block, error) {
 	block := t.ensureBlock()
 	block.Wording = t.guards.wording
 	t.guards.kept = block.Inherit(t.guards.kept)
+	if dropped := t.guards.dropped; dropped != nil && block.Guard() == nil && dropped.MayHave(block.Wording) {
+		return nil, errLostGuard
+	}
 	return block, nil
 }
 

@@ -31,6 +31,39 @@ func (w *Wording) Add(spec *Spec, args [][]byte) {
 	}
 }
 
+// Hash stands for the whole wording.
+func (w *Wording) Hash() uint64 { return w.hash }
+
+// WordingFilterBytes is the size of a WordingFilter. With 1,000 wordings, it mistakes one other in 80,000 for them.
+const WordingFilterBytes = 1 << 13
+
+// A WordingFilter is a Bloom filter. The zero value is empty.
+type WordingFilter struct{ bits [WordingFilterBytes]byte }
+
+// Add adds a wording. One with a gap stands for all of its length.
+func (f *WordingFilter) Add(w Wording) {
+	hash := w.hash
+	if w.hasGap {
+		hash = w.hashOfLength()
+	}
+	for _, bit := range filterBits(hash) {
+		f.bits[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+// MayHave is true of every wording that has been added, and of a few others.
+func (f *WordingFilter) MayHave(w Wording) bool { return f.has(w.hash) || f.has(w.hashOfLength()) }
+
+func (f *WordingFilter) has(hash uint64) bool {
+	return !slices.ContainsFunc(filterBits(hash), func(bit uint16) bool { return f.bits[bit/8]&(1<<(bit%8)) == 0 })
+}
+
+func filterBits(hash uint64) []uint16 {
+	return []uint16{uint16(hash), uint16(hash >> 16), uint16(hash >> 32), uint16(hash >> 48)}
+}
+
+func (w *Wording) hashOfLength() uint64 { return xxh3.HashSeed(nil, uint64(w.commands)) }
+
 // A Guard is the watches of a block that may be sent again without them.
 type Guard struct {
 	Wording Wording
