@@ -135,7 +135,7 @@ func TestARevokedTopicEndsOnlyItsOwnSubscribers(t *testing.T) {
 				}
 				return nil
 			}
-			l.Review()
+			l.Review(l.Guard)
 		}
 		w.mustPublish(r, "m", 1)
 		kept.expect(nil, "m")

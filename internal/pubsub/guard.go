@@ -3,9 +3,12 @@ package pubsub
 // AllCommands is the name that a guard is given for a request that takes every permission.
 const AllCommands = "*"
 
-// checkGuard asks the link's guard about the command that a request stands for.
-func (l *Link) checkGuard(request string, topic Topic) error {
-	if l.Guard == nil {
+// A Guard returns the refusal of a command with one argument, or nil. A nil Guard allows all.
+type Guard func(name, argument string) error
+
+// check asks about the command that a request stands for.
+func (guard Guard) check(request string, topic Topic) error {
+	if guard == nil {
 		return nil
 	}
 	publish, prefix := "publish", ""
@@ -14,27 +17,27 @@ func (l *Link) checkGuard(request string, topic Topic) error {
 	}
 	switch {
 	case topic.Kind == Gateways:
-		return l.Guard(AllCommands, "")
+		return guard(AllCommands, "")
 	case request == askSubscribe:
-		return l.Guard(string(topic.Kind)+"subscribe", topic.Name)
+		return guard(string(topic.Kind)+"subscribe", topic.Name)
 	case request == askPost, request == askReach, request == askTaken, request == askPublish, request == askPublishNext:
-		return l.Guard(publish, topic.Name)
+		return guard(publish, topic.Name)
 	case request == askCount:
-		return l.Guard("pubsub", prefix+"numsub")
+		return guard("pubsub", prefix+"numsub")
 	case request == askNames && topic.Kind == Pattern:
-		return l.Guard("pubsub", "numpat")
+		return guard("pubsub", "numpat")
 	case request == askNames:
-		return l.Guard("pubsub", prefix+"channels")
+		return guard("pubsub", prefix+"channels")
 	}
 	return nil
 }
 
-// Review revokes the link's subscriptions that its guard no longer allows, and leaves the rest undisturbed.
-func (l *Link) Review() {
+// Review revokes the link's subscriptions that a guard does not allow, and leaves the rest undisturbed.
+func (l *Link) Review(guard Guard) {
 	l.hub.mu.Lock()
 	defer l.hub.mu.Unlock()
 	for topic := range l.topics {
-		if err := l.checkGuard(askSubscribe, topic); err != nil {
+		if err := guard.check(askSubscribe, topic); err != nil {
 			l.hub.revoke(l, topic, err)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 // A Link is a hub's end of its connection to a relay.
 type Link struct {
 	// Guard, if set, may refuse a request. It is given the command that does the same, and its first argument.
-	Guard func(name, argument string) error
+	Guard Guard
 
 	hub *Hub
 	out *Inbox
@@ -93,7 +93,7 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 			return resp.AppendWireInt(dst, 0), nil
 		}
 	}
-	if err := l.checkGuard(request, topic); err != nil {
+	if err := l.Guard.check(request, topic); err != nil {
 		return nil, err
 	}
 	switch request {

@@ -8,6 +8,7 @@ Found by the review of c65b260. With a key pattern of 8 KB, one `GET` of a 60 KB
 
 **Cost.** A user with 2,000 patterns can name about 2,000 keys in one command, if each matches only the last.
 
-**Left.** When a user's rules change, its open block and its subscriptions are checked again with a limit for each command or channel, and none for their sum.
+**After a change of a user's rules,** its open block, waits and subscriptions were checked again with a limit for each command or channel, and none for their sum. At a hub that held the lock for all messages.
+Each of those reviews now has one meter. Past it, what is left counts as forbidden, even if the rules allow it. Checking outside the hub's lock was written first, but a revoked subscriber would have gone on hearing for as long as it made that take.
 
-**Tests.** `TestCostlyChecksAreRefused` and `TestPipelineWithCostlyChecksKeepsItsOrder`.
+**Tests.** `TestCostlyChecksAreRefused`, `TestChecksAfterAChangeOfRulesShareOneLimit` and `TestPipelineWithCostlyChecksKeepsItsOrder`.

@@ -26,7 +26,7 @@ func (c *Conn) ServeRelay(op *Call) {
 	}
 	p := c.openPushes()
 	p.hubLink, p.heldBehind = &hubLink{Link: hub.Open(p.inbox)}, op.Number
-	p.hubLink.Guard = c.relayGuard()
+	p.hubLink.Guard = c.relayGuard(nil)
 	op.Answer(resp.AppendOK(op.Reply.Body))
 }
 

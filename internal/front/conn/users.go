@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"sync/atomic"
@@ -133,8 +134,9 @@ func (c *Conn) reviewUser() {
 	case !exists:
 		c.stopReading()
 	case user != nil && user != before:
-		c.reviewWaits(user)
-		c.reviewSubscriptions(user)
+		var meter acl.Meter // they are checked in one go, so they share the limit of one request
+		c.reviewWaits(user, &meter)
+		c.reviewSubscriptions(user, &meter)
 	}
 }
 
@@ -147,9 +149,9 @@ func (c *Conn) reviewUserSoon() {
 	part.Go(false, func(context.Context) ([]byte, error) { return nil, nil })
 }
 
-func (c *Conn) reviewWaits(user *acl.User) {
+func (c *Conn) reviewWaits(user *acl.User, meter *acl.Meter) {
 	for _, wait := range c.parked {
-		if denial := user.Check(wait.command); denial != nil && wait.denied == nil {
+		if denial := user.CheckWith(meter, wait.command, false); denial != nil && wait.denied == nil {
 			wait.denied = c.deny(denial)
 			c.noteEnding(wait)
 			wait.giveUp()
@@ -157,32 +159,32 @@ func (c *Conn) reviewWaits(user *acl.User) {
 	}
 }
 
-func (c *Conn) reviewSubscriptions(user *acl.User) {
+func (c *Conn) reviewSubscriptions(user *acl.User, meter *acl.Meter) {
 	if c.pushes == nil {
 		return
 	}
 	if link := c.pushes.hubLink; link != nil {
-		go link.Review() // the hub may be busy, and this worker may be the core
+		go link.Review(c.relayGuard(new(acl.Meter))) // the hub may be busy, and this worker may be the core
 	}
 	for kind := range c.pushes.names {
-		if !allowsTopics(user, c.pushes.all(kind)) {
+		if !allowsTopics(user, meter, c.pushes.all(kind)) {
 			c.abort()
 			return
 		}
 	}
 }
 
-func allowsTopics(user *acl.User, topics []pubsub.Topic) bool {
+func allowsTopics(user *acl.User, meter *acl.Meter, topics []pubsub.Topic) bool {
 	for _, topic := range topics {
-		if user.CheckOperands(acl.Named(string(topic.Kind)+"subscribe", topic.Name)) != nil {
+		if user.CheckWith(meter, acl.Named(string(topic.Kind)+"subscribe", topic.Name), true) != nil {
 			return false
 		}
 	}
 	return true
 }
 
-// relayGuard returns a [pubsub.Link.Guard] for the connection's user, which any goroutine may call.
-func (c *Conn) relayGuard() func(name, argument string) error {
+// relayGuard returns a guard for the connection's user, which any goroutine may call. Its checks share a meter if one is given.
+func (c *Conn) relayGuard(shared *acl.Meter) pubsub.Guard {
 	directory, login := c.worker.server.config.Users, c.session.Login()
 	return func(name, argument string) error {
 		user := directory.Current().Table.Find(login)
@@ -193,7 +195,7 @@ func (c *Conn) relayGuard() func(name, argument string) error {
 		} else if name == pubsub.AllCommands {
 			return command.Error("NOPERM this takes a user with all permissions")
 		}
-		denial := user.Check(acl.Named(name, argument))
+		denial := user.CheckWith(cmp.Or(shared, new(acl.Meter)), acl.Named(name, argument), false)
 		if denial == nil {
 			return nil
 		}

@@ -108,15 +108,17 @@ func (s *Session) findUser() *acl.User {
 }
 
 // reviewBlock dooms the open block if its user may no longer run all of it. Its scripts carry the permissions that were.
+// The block is checked in one go, so it has the limit of one request.
 func (s *Session) reviewBlock(before *acl.User) {
 	t := &s.Transaction
 	var queued command.Call
 	if !t.open || t.block == nil || s.user.IsUnrestricted() || queued.Decode(t.block.AppendPayload(nil)) != nil {
 		return
 	}
+	var meter acl.Meter
 	for i := range queued.Commands {
 		cmd := &queued.Commands[i]
-		denial := s.user.Check(cmd)
+		denial := s.user.CheckWith(&meter, cmd, false)
 		if denial == nil && cmd.Spec.Is(command.RunsScript) && !bytes.Equal(before.ForScripts(), s.user.ForScripts()) {
 			denial = &acl.Denial{Reason: acl.ForCommand, User: s.userName, Object: cmd.Spec.Name}
 		}

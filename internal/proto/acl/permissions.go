@@ -68,12 +68,7 @@ func CategoriesOf(spec *command.Spec) []string {
 // Check returns nil if the user may run a command.
 func (p *Permissions) Check(cmd *command.Command) *Denial { return p.check(cmd, false, new(Meter)) }
 
-// CheckOperands is Check for a command that any user may run on its own keys and channels.
-func (p *Permissions) CheckOperands(cmd *command.Command) *Denial {
-	return p.check(cmd, true, new(Meter))
-}
-
-// CheckWith is Check, or CheckOperands, for one of several commands that share a limit.
+// CheckWith is Check for one of several commands that share a limit. With onlyOperands, any user may run it on its own keys and channels.
 func (p *Permissions) CheckWith(m *Meter, cmd *command.Command, onlyOperands bool) *Denial {
 	return p.check(cmd, onlyOperands, m)
 }

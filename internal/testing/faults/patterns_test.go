@@ -1,12 +1,14 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -35,5 +37,61 @@ func TestPipelineWithCostlyChecksKeepsItsOrder(t *testing.T) {
 		if reply, err := replies.ReadValue(); err != nil || !strings.HasPrefix(reply.String(), start) {
 			t.Fatalf("got %v, %v, want %s", reply, err, start)
 		}
+	}
+}
+
+func TestChecksAfterAChangeOfRulesShareOneLimit(t *testing.T) {
+	const names = 100
+	c := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + registerPassword}})
+	tail := strings.Repeat("a", 2000) + "b" // each name takes a million comparisons
+	setUser := func(rules ...string) {
+		if reply := askAsDefault(c.Gateway.Addr, append([]string{"ACL", "SETUSER", "u"}, rules...)...); reply != "+OK" {
+			t.Fatal(reply)
+		}
+	}
+	setUser("on", ">p", "+@all", "~*", "&*")
+	sendForEachName := func(first, repeated string) (ask func(command string) string) {
+		socket, err := net.Dial("tcp", c.Gateway.Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = socket.Close() })
+		commands, reader := [][]string{{"AUTH", "u", "p"}, {first}}, resp.NewReader(socket)
+		for i := range names {
+			commands = append(commands, []string{repeated, fmt.Sprint("{t}", i, tail)})
+		}
+		if _, err := exchange(socket, reader, testcluster.Patience, commands); err != nil {
+			t.Fatal(err)
+		}
+		return func(command string) string {
+			return fmt.Sprint(exchange(socket, reader, testcluster.Patience, [][]string{{command}}))
+		}
+	}
+	inBlock, subscribed := sendForEachName("MULTI", "INCR"), sendForEachName("PING", "SUBSCRIBE")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	defer cancel()
+	direct, err := client.Dial(ctx, client.Options{Seeds: c.Seeds(), User: "u", Password: "p"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer direct.Close()
+	var topics []client.Topic
+	for i := range names {
+		topics = append(topics, client.Channel(fmt.Sprint("{t}", i, tail)))
+	}
+	atHubs, err := direct.Subscribe(ctx, topics...)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	setUser("resetkeys", "resetchannels", "~*"+tail[1000:], "&*"+tail[1000:])
+	if reply := inBlock("EXEC"); !strings.Contains(reply, "EXECABORT") || !strings.Contains(reply, "too long") {
+		t.Errorf("the block got %.200s", reply)
+	}
+	if reply := subscribed("PING"); !strings.HasPrefix(reply, "[] ") {
+		t.Errorf("the subscriber got %.200s", reply)
+	}
+	if _, err := atHubs.Receive(ctx); !strings.Contains(fmt.Sprint(err), "too long") {
+		t.Errorf("the Go client's subscription got %.200v", err)
 	}
 }
