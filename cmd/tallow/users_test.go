@@ -347,6 +347,6 @@ func TestUsersOutliveEveryProcessAndTheControllersFolders(t *testing.T) {
 	c.WaitHealthy()
 	c.Gateway.Start()
 	for _, server := range append(slices.Clone(c.Nodes), c.Gateway) {
-		visit(t, server, "analyst "+password).want("SET k v", "-NOPERM", "EXISTS k", ":0")
+		visit(t, server, "analyst "+password).want("SET k v", "-NOPERM", "RANDOMKEY", "_")
 	}
 }
