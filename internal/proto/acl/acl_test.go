@@ -127,7 +127,7 @@ func TestLimits(t *testing.T) {
 	for i := range 1024 {
 		table[fmt.Sprint(i)] = newUser(t)
 	}
-	if _, err := table.ForMap(); err == nil {
+	if _, err := table.ForMap(clustermap.NewestLevel); err == nil {
 		t.Error("took 1,025 users")
 	}
 }
