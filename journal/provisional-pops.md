@@ -26,7 +26,7 @@ Nobody sees the keys in between, so a withdrawn take leaves no trace in the valu
 - A take without a verdict is committed. Its reply may have been delivered, and a reward must not be paid twice.
 - That waits for a second if a request wants the key, and otherwise for a minute. Only ticks in which the partition serves count. The second is below the 1.5 s for which a plain push may wait.
 - After such a sweep the primary sends away that gateway's other waiters. A frozen gateway would otherwise take one job a second.
-- A backup of the cluster counts a locked take as committed.
+- A backup of the cluster looks past its cut for the verdict on a locked take ([T29](bugs/T29.md)).
 - A client whose pipeline only takes gets no `UNKNOWN` for five minutes. That covers an owner that is cut off while the sweep commits: it delivers the reply once it is back.
 
 ## What no server can prevent

@@ -76,8 +76,7 @@ func TestTakeThatFindsNothingOrIsOvertakenByItsVerdictLocksNothing(t *testing.T)
 	n.expectSameOnBackup()
 }
 
-// A backup of the cluster must not bring back a job whose reply may have been delivered.
-func TestLockOfATakeIsStoredAndCountsAsCommitted(t *testing.T) {
+func TestLockOfATakeIsStored(t *testing.T) {
 	n := newSteppingNode(t)
 	n.take(nil, "RPUSH q a")
 	name := n.newTakeName()
@@ -86,7 +85,7 @@ func TestLockOfATakeIsStoredAndCountsAsCommitted(t *testing.T) {
 	n.onCore(func() { stored = n.engine.Blocks(testPartition).Append(nil) })
 	records, err := twophase.ParseRecords(stored)
 	n.check(err)
-	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !records.Confirms(lock) {
+	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !lock.IsTake || records.Confirms(lock) {
 		t.Errorf("the lock was read as %+v", lock)
 	}
 }

@@ -236,7 +236,7 @@ func (r *Records) HasCommitted(s *Step) bool {
 
 // Confirms reports whether the records, which are those of a lock's pivot, say that its share must run.
 func (r *Records) Confirms(lock *Lock) bool {
-	return lock.IsTake || r.HasCommitted(&Step{Slot: lock.Pivot, Attempt: lock.Attempt})
+	return r.HasCommitted(&Step{Slot: lock.Pivot, Attempt: lock.Attempt})
 }
 
 // AdmitsCommit reports whether there is room for another commit record.

@@ -84,6 +84,7 @@ func (c *capture) play(ctx context.Context, r round) error {
 	}
 	own, holds, err := c.reachCut(ctx, r)
 	if holds {
+		c.followPastCut(ctx)
 		own.Holder, err = c.journal.holder, c.makeDurable(ctx)
 	}
 	if err != nil {

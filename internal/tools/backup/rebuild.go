@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,6 +20,7 @@ import (
 	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/tools/replay"
 )
@@ -79,6 +81,8 @@ type rebuilder struct {
 	fetch func(ctx context.Context, partitions []int) error
 	// learnPivots gets the records of partitions that were not asked for.
 	learnPivots func(ctx context.Context, partitions []int) error
+	// laterEntries, if set, yields those that follow a partition's spool.
+	laterEntries func(context.Context, clustermap.PartitionID, *zstd.Decoder) iter.Seq2[[]call.Entry, error]
 	// announce, if set, is told of each file once it is durable, and before it replaces the last.
 	announce    func(note) error
 	export      exporter
@@ -193,8 +197,14 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 	draft := fileWriter{path: filepath.Join(r.scratch(), scratchDraft+partitionFile(p)), compressor: codecs.compressor}
 	err = store.Replay(ctx, job, func(result *snapshot.Snapshot) (err error) {
 		export := r.export
-		if waits := job.Committed == nil && r.verdicts.note(p, result.State.Blocks); waits {
-			made.Stage, export = locked, writeBase
+		if job.Committed == nil {
+			records, err := r.withVerdicts(ctx, p, result.State.Blocks, codecs.entries)
+			if err != nil {
+				return err
+			}
+			if waits := r.verdicts.note(p, records); waits {
+				made.Stage, export = locked, writeBase
+			}
 		}
 		made.File, err = draft.write(func(into io.Writer) error { return export(r.meter.writer(ctx, into), result) })
 		return errors.Join(err, draft.close())

@@ -138,8 +138,15 @@ func (s *spool) entries(decompressor *zstd.Decoder) iter.Seq2[[]call.Entry, erro
 			return
 		}
 		defer file.Close()
+		entriesIn(file, decompressor)(yield)
+	}
+}
+
+// entriesIn yields those of some frames, as a spool has them.
+func entriesIn(frames io.Reader, decompressor *zstd.Decoder) iter.Seq2[[]call.Entry, error] {
+	return func(yield func([]call.Entry, error) bool) {
 		var end bytes.Buffer
-		if err := errors.Join(decompressor.Reset(file), transfer.EndEntries(&end)); err != nil {
+		if err := errors.Join(decompressor.Reset(frames), transfer.EndEntries(&end)); err != nil {
 			yield(nil, err)
 			return
 		}

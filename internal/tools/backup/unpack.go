@@ -7,9 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
@@ -76,6 +81,9 @@ func (a *archive) unpack(ctx context.Context, h *header, manifest *Manifest, fil
 			return err
 		}
 		return a.fetchEntries(ctx, h, chains, partitions, m)
+	}
+	r.laterEntries = func(ctx context.Context, p clustermap.PartitionID, decompressor *zstd.Decoder) iter.Seq2[[]call.Entry, error] {
+		return a.entriesAfter(ctx, h.Number, p, decompressor)
 	}
 	r.export = export
 	return errors.Join(r.rebuild(ctx, files), m.clear())
