@@ -93,6 +93,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	defer im.source.Close()
 	if !options.VerifyOnly {
+		if err := im.checkGuards(ctx); err != nil {
+			return nil, err
+		}
 		if err := im.pass(ctx, "copying", im.copyKey); err != nil {
 			return nil, err
 		}

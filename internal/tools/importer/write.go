@@ -23,6 +23,17 @@ const (
 	longValueBytes = 4 << 20
 )
 
+var errOldCluster = errors.New("the Tallow cluster runs release 0.1, where this import could overwrite what clients write meanwhile: upgrade it first")
+
+// checkGuards makes sure that a failed IFVERSION stops its whole block, which write relies on.
+// Any other failure, such as a want of permission for this key, is left to the writes.
+func (im *importer) checkGuards(ctx context.Context) error {
+	if _, err := im.block(ctx, client.Command{"IFVERSION", 1, "DEL", draftName("")}); err == nil { // an absent key has version 0
+		return errOldCluster
+	}
+	return nil
+}
+
 // write replaces a key in Tallow in one step, so no reader sees part of a value. It
 // fails with client.ErrConflict if the key has left that version, since a client wrote it.
 func (im *importer) write(ctx context.Context, key *sourceKey, version uint64) (err error) {
