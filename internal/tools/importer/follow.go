@@ -86,6 +86,11 @@ func (f *follower) prepare(ctx context.Context) error {
 	if err := f.report.Verdict(f.options.Allow); err != nil {
 		return err
 	}
+	if !f.source.isCluster {
+		if f.source.relatives.learn(f.source.first[0]); f.source.first[0].isReplica() {
+			f.source.askRelatives(ctx) // its master names the other replicas
+		}
+	}
 	for i, master := range f.source.masters {
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet), batch: batchFor(f.target)}
 		s.holds, s.lag.heard = newHolds(s.batch, f.target.Now), time.Now()
@@ -162,6 +167,9 @@ func (f *follower) tryCutOver(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	report, err := f.compare(ctx)
+	if err == nil {
+		err = f.shards[0].checkSoleMaster(ctx, report)
+	}
 	if err := cmp.Or(f.checkSettled(writes), err); err != nil {
 		return nil, err
 	}

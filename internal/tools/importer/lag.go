@@ -52,6 +52,9 @@ func (s *shard) watch(ctx context.Context) error {
 		}
 		if text, err := server.Info(ctx, "server", "replication").Result(); err == nil {
 			info := parseInfo(text)
+			if !s.source.isCluster {
+				s.source.relatives.learn(info)
+			}
 			s.lag.note(info.offset(), time.Now())
 			s.shuttingDown.Store(info["shutdown_in_milliseconds"] != "")
 			_ = s.readClock(ctx, server) // the last reading stands

@@ -146,18 +146,21 @@ func (s *shard) dial(ctx context.Context, history string, offset int64) (*link, 
 	return l, nil
 }
 
-// redial is dial after a break. It accepts a snapshot only of the history that the shard has followed.
+// redial is dial after a break. It accepts a snapshot only of a history that has all the writes that the shard has followed.
 func (s *shard) redial(ctx context.Context, history string, offset int64) (*link, error) {
 	s.down.Store(true)
 	defer s.down.Store(false)
 	for deadline := time.Now().Add(linkPatience); ; time.Sleep(pollInterval) {
 		s.source.refreshRoutes(ctx)
+		s.source.findSuccessor(ctx, *s.history.Load())
 		switch l, err := s.dial(ctx, history, offset); {
-		case err == nil && l.full && l.history != *s.history.Load():
+		case err == nil && l.full && l.history != *s.history.Load() && !s.hasAllWrites(ctx, l.history):
 			l.close()
 			return nil, errOtherHistory
 		case err == nil:
-			s.history.Store(&l.history)
+			if !l.full { // a snapshot's history counts only once the spool has been applied
+				s.history.Store(&l.history)
+			}
 			return l, nil
 		case ctx.Err() != nil || time.Now().After(deadline):
 			return nil, fmt.Errorf("the link has been down for %s: %s", linkPatience, err.Error())

@@ -39,6 +39,7 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 	isExpiry := s.isExpiry(args)
 	if s.thinned = nil; !isExpiry {
 		s.writes.Add(1)
+		s.lastWrite.Store(s.in.offset)
 	} else if args[0] == "HDEL" {
 		s.thinned = args[1:2]
 	}

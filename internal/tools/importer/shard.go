@@ -55,9 +55,9 @@ type shard struct {
 	history atomic.Pointer[string]
 	// applied is the offset up to which Tallow has committed everything.
 	applied atomic.Int64
-	// writes counts the source's changes, apart from expiries.
-	writes atomic.Int64
-	down   atomic.Bool
+	// writes counts the source's changes, apart from expiries, and lastWrite is the offset at which the last one ended.
+	writes, lastWrite atomic.Int64
+	down              atomic.Bool
 	// shuttingDown says that the source waits for its replicas, and will then exit.
 	shuttingDown atomic.Bool
 	// audited says that every key has been compared since the last snapshot.
@@ -70,7 +70,7 @@ func (s *shard) server(ctx context.Context) (*redis.Client, error) {
 	if cluster, isCluster := s.source.UniversalClient.(*redis.ClusterClient); isCluster {
 		return cluster.MasterForKey(ctx, s.owns.first().Tag())
 	}
-	return s.source.masters[0], nil
+	return s.source.single(), nil
 }
 
 // run follows until stop ends. Writes to Tallow go by ctx, so that none is left in doubt.
@@ -109,6 +109,7 @@ func (s *shard) follow(ctx, stop context.Context, l *link, again bool) error {
 		return err
 	}
 	s.in.offset = l.offset
+	s.lastWrite.Store(l.offset)
 	err := s.audit(ctx)
 	for err == nil {
 		if err = s.catchUp(ctx, arrived); err == nil {

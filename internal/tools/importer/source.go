@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -47,6 +48,9 @@ type source struct {
 	hasFieldExpiry, fieldsExpire bool
 	// primaryUnasked says that it is a replica, and that its primary could not be asked how far ahead it is.
 	primaryUnasked bool
+	// Outside a cluster, an import that follows knows the source's relatives, and may turn to one as its successor.
+	relatives relatives
+	successor atomic.Pointer[redis.Client]
 }
 
 func openSource(ctx context.Context, address Address, authority *x509.CertPool, tallowTime func() time.Time) (*source, error) {

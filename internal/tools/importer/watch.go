@@ -201,12 +201,8 @@ func (i serverInfo) offset() int64 {
 // inspectPrimary asks the head of a replica's chain, with the replica's own credentials.
 func inspectPrimary(ctx context.Context, replica *redis.Client, info serverInfo) (serverInfo, error) {
 	const longestChain = 8
-	own := replica.Options()
 	for hops := 0; info.isReplica() && hops < longestChain; hops++ {
-		primary := redis.NewClient(&redis.Options{
-			Addr: net.JoinHostPort(info["master_host"], info["master_port"]), Username: own.Username, Password: own.Password, TLSConfig: own.TLSConfig,
-			Protocol: own.Protocol, DisableIdentity: true, MaintNotificationsConfig: own.MaintNotificationsConfig, MaxRetries: -1, DialerRetries: 1, ReadTimeout: replicaPatience,
-		})
+		primary := clientLike(replica, net.JoinHostPort(info["master_host"], info["master_port"]), replicaPatience)
 		text, err := primary.Info(ctx).Result()
 		_ = primary.Close()
 		if err != nil {

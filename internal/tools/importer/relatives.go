@@ -1,0 +1,161 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// Outside a cluster, a failover by Sentinel or by hand tells the old master nothing at first, and it goes on as if idle.
+// The replica that has been promoted does know, before it takes any write. So an import that follows asks the replicas.
+
+const relativePatience = 5 * time.Second
+
+// relatives are the servers that have replicated from the source, or it from them, at any time during the import.
+type relatives struct {
+	mutex     sync.Mutex
+	addresses map[string]bool
+}
+
+var replicaField = regexp.MustCompile(`^ip=([^,]+),port=([1-9]\d*),`) // an import's own link has port 0
+
+func (r *relatives) learn(info serverInfo) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.addresses == nil {
+		r.addresses = map[string]bool{}
+	}
+	if info.isReplica() {
+		r.addresses[net.JoinHostPort(info["master_host"], info["master_port"])] = true
+	}
+	for _, value := range info {
+		if replica := replicaField.FindStringSubmatch(value); replica != nil {
+			r.addresses[net.JoinHostPort(replica[1], replica[2])] = true
+		}
+	}
+}
+
+func (r *relatives) list() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Sorted(maps.Keys(r.addresses))
+}
+
+// A relative has no info if it could not be asked.
+type relative struct {
+	address string
+	info    serverInfo
+}
+
+// askRelatives includes the server that the import began with, once it has left that.
+func (s *source) askRelatives(ctx context.Context) []relative {
+	addresses := s.relatives.list()
+	if first := s.masters[0].Options().Addr; s.successor.Load() != nil && !slices.Contains(addresses, first) {
+		addresses = append(addresses, first)
+	}
+	all := make([]relative, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() { all[i] = relative{address, s.askReplication(ctx, address)} })
+	}
+	asking.Wait()
+	return all
+}
+
+func (s *source) askReplication(ctx context.Context, address string) serverInfo {
+	ctx, cancel := context.WithTimeout(ctx, relativePatience)
+	defer cancel()
+	server := clientLike(s.masters[0], address, relativePatience)
+	defer server.Close()
+	text, err := server.Info(ctx, "replication").Result()
+	if err != nil {
+		return nil
+	}
+	info := parseInfo(text)
+	s.relatives.learn(info)
+	return info
+}
+
+// clientLike reaches another server with the credentials and the database of one. It does not retry.
+func clientLike(known *redis.Client, address string, patience time.Duration) *redis.Client {
+	own := known.Options()
+	return redis.NewClient(&redis.Options{
+		Addr: address, Username: own.Username, Password: own.Password, TLSConfig: own.TLSConfig, DB: own.DB,
+		Protocol: own.Protocol, DisableIdentity: true, MaintNotificationsConfig: own.MaintNotificationsConfig,
+		MaxRetries: -1, DialerRetries: 1, ReadTimeout: patience,
+	})
+}
+
+// single returns the server that is read outside a cluster.
+func (s *source) single() *redis.Client {
+	if successor := s.successor.Load(); successor != nil {
+		return successor
+	}
+	return s.masters[0]
+}
+
+// Pipeline goes to the successor, once there is one.
+func (s *source) Pipeline() redis.Pipeliner {
+	if s.isCluster {
+		return s.UniversalClient.Pipeline()
+	}
+	return s.single().Pipeline()
+}
+
+// Close closes the successor's client too.
+func (s *source) Close() error {
+	s.setSuccessor(nil)
+	return s.UniversalClient.Close()
+}
+
+func (s *source) setSuccessor(next *redis.Client) {
+	if last := s.successor.Swap(next); last != nil {
+		_ = last.Close()
+	}
+}
+
+func (i serverInfo) isMaster() bool { return i["role"] == "master" }
+
+func (i serverInfo) continues(history string) bool {
+	return i["master_replid"] == history || i["master_replid2"] == history
+}
+
+// findSuccessor turns to the master that continues a history, if the server in use is gone or no longer does.
+func (s *source) findSuccessor(ctx context.Context, history string) {
+	if len(s.relatives.list()) == 0 || s.askReplication(ctx, s.single().Options().Addr).continues(history) {
+		return
+	}
+	for _, r := range s.askRelatives(ctx) {
+		if r.info.isMaster() && r.info.continues(history) {
+			s.setSuccessor(clientLike(s.masters[0], r.address, sourceTimeout))
+			return
+		}
+	}
+}
+
+// hasAllWrites reports whether another history is known to have branched off the shard's after the last write that Tallow has got.
+func (s *shard) hasAllWrites(ctx context.Context, history string) bool {
+	return slices.ContainsFunc(s.source.askRelatives(ctx), func(r relative) bool {
+		return r.info["master_replid"] == history && r.info.continues(*s.history.Load()) && s.lastWrite.Load() < number(r.info["second_repl_offset"])
+	})
+}
+
+// checkSoleMaster fails if the writers may have gone to a master that the shard does not follow.
+func (s *shard) checkSoleMaster(ctx context.Context, report *Report) error {
+	for _, r := range s.source.askRelatives(ctx) {
+		if r.info == nil {
+			report.warn(r.address + " could not be asked whether it is the source's master now; if it is, its writes are missing")
+		} else if r.info.isMaster() && r.info["master_replid"] != *s.history.Load() {
+			return fmt.Errorf("the source has two masters, %s and %s; wait for its failover to end, or stop the one that is not in use",
+				s.source.single().Options().Addr, r.address)
+		}
+	}
+	return nil
+}
