@@ -15,6 +15,7 @@ type controllerCommand struct {
 	Listen      listenAddress  `required:"" placeholder:"HOST:PORT" help:"The one port for controllers, nodes and admin commands."`
 	Controllers controllerList `required:"" placeholder:"ADDRS" help:"All the controllers, this one included. Give each the same list."`
 	Advertise   advertisedHost `placeholder:"HOST" help:"This controller's host in --controllers, if that is unclear from --listen."`
+	Zone        placeName      `help:"Where it runs, so that tallow status can tell whether the cluster survives a zone's loss."`
 	RepairAfter time.Duration  `default:"1m" help:"How long a node may be down, or out of its peers' reach, before its replicas are rebuilt elsewhere. Give each controller the same."`
 	Host        hostFlags      `embed:""`
 	Cluster     clusterFlags   `embed:""`
@@ -36,7 +37,7 @@ func (c controllerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	policy.RepairAfter = c.RepairAfter
 	config := controller.Config{
 		Dir: string(c.Dir), Listen: string(c.Listen), Advertise: string(c.Advertise), Controllers: c.Controllers,
-		Host: c.Host.identity(), Marks: c.Host.marks(), Policy: policy, Logger: logger,
+		Zone: string(c.Zone), Host: c.Host.identity(), Marks: c.Host.marks(), Policy: policy, Logger: logger,
 	}
 	host, err := controller.OwnHost(ctx, config)
 	if err != nil {

@@ -42,6 +42,8 @@ type CoreConfig struct {
 	Background func(work func())
 	// CertificateExpires is when this controller's certificate does, in Unix seconds, or 0 without TLS.
 	CertificateExpires int64
+	// Zone is only reported.
+	Zone string
 }
 
 // Core is one controller. Give it any number of events, then call Advance. It is
@@ -222,9 +224,9 @@ func (c *Core) answerAdmin(id LinkID, request *AdminRequest, refusal error) {
 }
 
 func (c *Core) statusOf(seat Seat) SeatStatus {
-	status := SeatStatus{Address: c.config.Addresses[seat], Role: c.roleOf(seat), CertificateExpires: c.seats[seat].CertificateExpires}
+	status := SeatStatus{Address: c.config.Addresses[seat], Role: c.roleOf(seat), Zone: c.seats[seat].Zone, CertificateExpires: c.seats[seat].CertificateExpires}
 	if seat == c.config.Seat {
-		status.CertificateExpires = c.config.CertificateExpires
+		status.Zone, status.CertificateExpires = c.config.Zone, c.config.CertificateExpires
 	}
 	// While a vote is being swapped, a majority of the old voters is needed too, and the newcomer is none of them.
 	if status.Role == Voter && c.leader != nil {

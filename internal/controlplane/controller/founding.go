@@ -116,7 +116,7 @@ func (c *Core) roleOf(seat Seat) Role {
 
 // announce tells the other seats of this one, at once if there is news.
 func (c *Core) announce() {
-	presence := Presence{Cluster: c.cluster(), Role: c.Role(), Level: clustermap.NewestLevel, Hears: c.heardDirectly(), CertificateExpires: c.config.CertificateExpires}
+	presence := Presence{Cluster: c.cluster(), Role: c.Role(), Level: clustermap.NewestLevel, Hears: c.heardDirectly(), Zone: c.config.Zone, CertificateExpires: c.config.CertificateExpires}
 	presence.Patience = c.pauses.patience()
 	if c.group == nil {
 		presence.Term, presence.Roster = c.stored.Term, c.roster()

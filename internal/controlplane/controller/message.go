@@ -35,8 +35,9 @@ type Presence struct {
 	Hears seatSet
 	// Patience is how long the sender may be silent and yet well, since it has lately been slow.
 	Patience time.Duration `cbor:",omitempty"`
-	// CertificateExpires is that of the sender's [CoreConfig].
-	CertificateExpires int64 `cbor:",omitempty"`
+	// Zone and CertificateExpires are those of the sender's [CoreConfig].
+	Zone               string `cbor:",omitempty"`
+	CertificateExpires int64  `cbor:",omitempty"`
 	// Term and Folder describe an outsider's disk.
 	Term   uint64
 	Folder *Folder `cbor:",omitempty"`
@@ -115,6 +116,7 @@ type AdminReply struct {
 type SeatStatus struct {
 	Address string `json:"address"`
 	Role    Role   `json:"role"`
+	Zone    string `json:"zone,omitempty"`
 	// CertificateExpires is that of its [CoreConfig].
 	CertificateExpires int64 `json:"-" cbor:"expires,omitempty"`
 }

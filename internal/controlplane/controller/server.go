@@ -34,6 +34,7 @@ type Config struct {
 	Credentials peer.Credentials
 	// Host is the machine that the process runs on.
 	Host host.Identity
+	Zone string
 	// Marks is where the log's mark is kept, outside Dir.
 	Marks  marks.Places
 	Policy failover.Policy
@@ -102,7 +103,7 @@ func Serve(ctx context.Context, config Config) (err error) {
 	s.core, err = NewCore(CoreConfig{
 		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Reached: reached, Disk: &markedDisk{disk, stored, mark}, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
-		Background: func(work func()) { go work() }, CertificateExpires: config.Credentials.Current().Expires,
+		Background: func(work func()) { go work() }, Zone: config.Zone, CertificateExpires: config.Credentials.Current().Expires,
 	}, time.Now())
 	if err != nil {
 		return fmt.Errorf("%q: %w", config.Dir, err)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -108,7 +109,7 @@ func (c *Cluster) bearsZoneLoss(p *clustermap.Partition) bool {
 	return c.Serving(p) && len(inZone[c.Node(p.Primary().Node).Zone]) <= p.Quorum()
 }
 
-// controllersZoneRisk knows a controller's zone only if a node has the same host.
+// controllersZoneRisk takes a controller without a zone to be in that of a node on its host.
 func (c *Cluster) controllersZoneRisk(zones int) string {
 	zoneOf := make(map[string]string)
 	for _, node := range c.usableNodes() {
@@ -119,10 +120,12 @@ func (c *Cluster) controllersZoneRisk(zones int) string {
 	voters := slices.DeleteFunc(slices.Clone(c.Seats), func(seat controller.SeatStatus) bool { return !seat.Votes() })
 	for _, seat := range voters {
 		host, _, _ := net.SplitHostPort(seat.Address)
-		zone := zoneOf[host]
+		zone := cmp.Or(seat.Zone, zoneOf[host])
 		seats[zone] = append(seats[zone], seat.Address)
 		switch lost := len(seats[zone]); {
-		case zone == "" || controller.IsLoopback(host):
+		case seat.Zone == "" && controller.IsLoopback(host):
+		case zone == "":
+			return "no --zone is given for the controller " + seat.Address
 		case 2*lost >= len(c.Seats):
 			return fmt.Sprintf("zone %s has half the controllers or more (%s)", zone, strings.Join(seats[zone], ", "))
 		case 2*(len(voters)-lost) <= len(c.Seats):

@@ -34,6 +34,13 @@ func zonedCluster(zones ...string) *Cluster {
 func TestStatusSaysWhetherAZoneMayBeLost(t *testing.T) {
 	crowdedControllers := zonedCluster("a", "b", "c", "a")
 	crowdedControllers.Seats[1].Address = "host4:2"
+	withControllersIn := func(zones ...string) *Cluster {
+		c := zonedCluster("a", "b", "c")
+		for i, zone := range zones {
+			c.Seats[i].Address, c.Seats[i].Zone = fmt.Sprint("pod", i, ":2"), zone
+		}
+		return c
+	}
 	for _, c := range []struct {
 		cluster *Cluster
 		healthy bool
@@ -45,6 +52,9 @@ func TestStatusSaysWhetherAZoneMayBeLost(t *testing.T) {
 		{zonedCluster("a", "b", "a"), true, "that takes working nodes in three zones"},
 		{zonedCluster(strings.Split("ababababac", "")...), true, "a zone has too few nodes"},
 		{zonedCluster("a", "b", "b", "c"), false, "1 partition lacks a replica in sync in each of three zones"},
+		{withControllersIn("a", "b", "c"), true, "the cluster survives"},
+		{withControllersIn("a", "a", "a"), true, "zone a has half the controllers or more"},
+		{withControllersIn("a", "b", ""), true, "no --zone is given for the controller pod2:2"},
 		{crowdedControllers, true, "zone a has half the controllers or more"},
 	} {
 		status := c.cluster.Status()
