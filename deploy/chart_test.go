@@ -40,7 +40,7 @@ type pod struct {
 // container fills in a pod's variables, as the kubelet would.
 func (p pod) container(t *testing.T) container {
 	c := container{host: fmt.Sprintf("%s.%s.default.svc.cluster.local", p.Metadata.Name, p.Spec.Subdomain), mounts: map[string]string{}}
-	sources := map[string]string{"metadata.name": p.Metadata.Name, "spec.nodeName": p.Spec.NodeName, "password": password}
+	sources := map[string]string{"metadata.name": p.Metadata.Name, "spec.nodeName": p.Spec.NodeName, "status.podIP": c.host, "password": password}
 	for label, value := range p.Metadata.Labels {
 		sources["metadata.labels['"+label+"']"] = value
 	}
@@ -117,7 +117,8 @@ func expectPlaces(t *testing.T, pods []pod, hasZones bool) {
 		containers, hosts[p.Metadata.Name] = append(containers, p.container(t)), p.Spec.NodeName
 	}
 	var status struct {
-		Nodes []struct{ Name, Machine, Zone string }
+		Nodes       []struct{ Name, Machine, Zone string }
+		Controllers []struct{ Zone string }
 	}
 	must(t, json.Unmarshal([]byte(standIn(t, containers)("status", "--json")), &status))
 	for _, node := range status.Nodes {
@@ -125,8 +126,8 @@ func expectPlaces(t *testing.T, pods []pod, hasZones bool) {
 			t.Errorf("%+v runs on %s", node, hosts[node.Name])
 		}
 	}
-	if len(status.Nodes) != 6 {
-		t.Errorf("the nodes are %+v", status.Nodes)
+	if len(status.Nodes) != 6 || hasZones != (status.Controllers[0].Zone != "") {
+		t.Errorf("the members are %+v", status)
 	}
 }
 
@@ -148,10 +149,19 @@ func TestChartRefusesBadValues(t *testing.T) {
 	}
 }
 
-func TestAnUpdateWaitsUntilAPodsNewAddressIsKnown(t *testing.T) {
-	for values, want := range map[string]string{"image=x": "minReadySeconds: 40\n", "image=x,dnsCacheSeconds=5": "minReadySeconds: 15\n"} {
-		if manifests, err := run(t, nil, "", "helm", "template", chart, "--set", values); strings.Count(manifests, want) != 2 {
-			t.Errorf("with %s, nodes and controllers do not both have %q: %v", values, want, err)
+func TestChartFollowsItsValues(t *testing.T) {
+	for values, counts := range map[string]map[string]int{
+		"":                                 {"minReadySeconds: 40\n": 1, "--advertise=$(POD_IP)": 1, "--await-upgrade": 1, "TALLOW_USER": 0},
+		",tls.clients=a,dnsCacheSeconds=5": {"minReadySeconds: 15\n": 2, "--advertise=$(POD_IP)": 0},
+		",tls.cluster=a":                   {"minReadySeconds: 40\n": 2, "--advertise=$(POD_IP)": 0},
+		",gateway.user=edge":               {`TALLOW_USER, value: "edge"`: 1, "key: gateway-password": 1, "key: password": 1},
+	} {
+		manifests, err := run(t, nil, "", "helm", "template", chart, "--set", "image=x"+values)
+		must(t, err)
+		for text, want := range counts {
+			if got := strings.Count(manifests, text); got != want {
+				t.Errorf("with %q, the manifests have %q %d times, want %d", values, text, got, want)
+			}
 		}
 	}
 }

@@ -8,9 +8,12 @@ import (
 	"runtime/debug"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/gateway"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/sys/memory"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
@@ -24,6 +27,7 @@ type gatewayCommand struct {
 	RequestTimeout time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s, and 1.5s for a write whose resend might count twice). If you set it, it holds for both."`
 	MaxConnections uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
 	Buffers        byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
+	AwaitUpgrade   bool          `help:"Listen only once every controller and node runs this release or a later one."`
 
 	loginFlags
 	PasswordFile localPath `group:"Security" placeholder:"FILE" help:"File with the password, which takes the place of --password. Changes to it need no restart."`
@@ -51,6 +55,14 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	c.Password = verbatim(cluster.Password)
+	if c.AwaitUpgrade {
+		logger.Info("waiting for the cluster's feature level", "wanted", clustermap.NewestLevel)
+		complaints := rate.Sometimes{Interval: time.Minute}
+		complain := func(err error) { complaints.Do(func() { logger.Warn("cannot ask a node", "error", err) }) }
+		if err := gateway.AwaitLevel(ctx, cluster, clustermap.NewestLevel, complain); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	files, err := openfiles.Divide(openfiles.ForGateway)
 	if err != nil {
 		return err

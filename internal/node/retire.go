@@ -1,9 +1,15 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 const (
-	// A node that is asked to stop does so after retireLimit whatever is left.
+	// A node that is asked to stop serves on for up to reachLimit, which outlasts the 30 s of a usual DNS cache.
+	reachLimit = 40 * time.Second
+	// It then hands over, and stops after retireLimit whatever is left.
 	retireLimit = 8 * time.Second
 	// It then redirects clients until it has had none to redirect for lingerQuiet.
 	lingerQuiet = 300 * time.Millisecond
@@ -15,6 +21,7 @@ const (
 // Stopping is safe at any time; this only spares them an error, a pause or a lost reply.
 func (n *Node) retire() {
 	defer n.server.Drain()
+	n.awaitGateways()
 	n.OnCore(n.host.Retire)
 	started := time.Now()
 	for retired := false; !retired; time.Sleep(retirePoll) {
@@ -26,6 +33,33 @@ func (n *Node) retire() {
 	}
 	n.linger()
 	n.logger.Info("ready to stop", "took", time.Since(started).Round(time.Millisecond))
+}
+
+// awaitGateways waits while a gateway could not follow a handover, as when a backup has just come back at another address.
+func (n *Node) awaitGateways() {
+	backup := n.unreachedBackup()
+	if backup == nil {
+		return
+	}
+	n.logger.Info("serving on, since a gateway cannot reach a node that would take over", "peer", backup.Name, "at_most", reachLimit)
+	for started := time.Now(); n.unreachedBackup() != nil && time.Since(started) < reachLimit; {
+		time.Sleep(retirePoll)
+	}
+}
+
+func (n *Node) unreachedBackup() *clustermap.Node {
+	m := n.Map()
+	if !n.session.Connected() || !n.heardControllersWithin(staleMap) { // nothing can be handed over
+		return nil
+	}
+	for _, p := range m.Partitions {
+		for _, member := range p.Backups() {
+			if backup := m.Node(member.Node); p.Primary() == n.self && m.Live(member) && !backup.Stopping && n.server.IsUnreached(backup.ID) {
+				return backup
+			}
+		}
+	}
+	return nil
 }
 
 // linger waits while clients keep being redirected. Some stock clients follow a

@@ -15,7 +15,7 @@ partitions: 4096
 copies: 3
 
 clusterDomain: cluster.local
-# How long the cluster's DNS may give a pod's old address. An update waits 10 s more after each pod.
+# How long the cluster's DNS may give a pod's old address. An update waits 10 s more after each controller, and under TLS after each node.
 dnsCacheSeconds: 30
 
 # Lets a pod tell its disk from an old copy, by marks on its machine and the machine's hardware ID.
@@ -51,6 +51,8 @@ node:
 gateway:
   replicas: 2
   serviceType: ClusterIP
+  # The user as whom gateways log in at the nodes, if not the default one. Make it first, and give the Secret its password as "gateway-password".
+  user: ""
   resources:
     requests: {cpu: "1", memory: 2Gi}
     limits: {memory: 2Gi}

@@ -26,10 +26,13 @@ func (op *Call) logIfSlow() {
 	}
 }
 
+// MayActAsGateway reports whether the connection's user has all permissions.
+func (c *Conn) MayActAsGateway() bool { return c.restrictedUser() == nil }
+
 // setSender says whose the later commands of a gateway's connection are, or with no text that they are its own.
 // It reports whether the connection is believed, which takes a user with all permissions.
 func (c *Conn) setSender(sender []byte) bool {
-	if c.sender = ""; c.restrictedUser() != nil || len(sender) > survey.MaxSenderBytes {
+	if c.sender = ""; !c.MayActAsGateway() || len(sender) > survey.MaxSenderBytes {
 		return false
 	}
 	c.sender = string(sender)

@@ -28,7 +28,7 @@ func (f *userFollower) forward(ctx context.Context, args []string) ([]byte, erro
 	defer cancel()
 	var refusal, unreached error
 	for addresses := f.candidates(); len(addresses) > 0 && sending.Err() == nil; addresses = addresses[1:] {
-		node, err := f.dial(ctx, addresses[0], users.CommitPatience/2)
+		node, err := dialNode(ctx, f.gateway.model, addresses[0], users.CommitPatience/2)
 		if unreached = err; err != nil {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -45,6 +46,8 @@ type userFollower struct {
 	lastInTouch string
 	// turn is full while one of the gateway's changes is being saved.
 	turn chan struct{}
+	// unreached has the addresses at which no link is open, as keys.
+	unreached sync.Map
 }
 
 func newUserFollower(g *gateway, config Config) (*userFollower, error) {
@@ -112,9 +115,12 @@ func (f *userFollower) addresses() []string {
 
 func (f *userFollower) keepFollowing(ctx context.Context, address string, failed func()) {
 	defer failed()
+	defer f.unreached.Delete(address)
 	for ctx.Err() == nil {
-		node, err := f.dial(ctx, address, users.Lease)
+		f.unreached.Store(address, true)
+		node, err := dialNode(ctx, f.gateway.model, address, users.Lease)
 		if err == nil {
+			f.unreached.Delete(address)
 			err = f.follow(ctx, node)
 			node.close()
 		}
@@ -129,6 +135,9 @@ func (f *userFollower) keepFollowing(ctx context.Context, address string, failed
 // follow returns nil if the gateway must log in again. A node tells it only of the password by which it did, unless it may list the users.
 func (f *userFollower) follow(ctx context.Context, node *nodeLink) error {
 	for have := (*clustermap.Stamp)(nil); ; {
+		if err := f.reportUnreached(node); err != nil {
+			return err
+		}
 		askedAt := time.Now()
 		news, err := node.askForUsers(have)
 		if err != nil {
@@ -143,6 +152,21 @@ func (f *userFollower) follow(ctx context.Context, node *nodeLink) error {
 		}
 		have = new(now.Stamp())
 	}
+}
+
+// reportUnreached keeps a node that is asked to stop from handing its partitions to one that the gateway cannot reach yet.
+func (f *userFollower) reportUnreached(to *nodeLink) error {
+	var addresses []string
+	for address := range f.unreached.Range {
+		addresses = append(addresses, fmt.Sprint(address))
+	}
+	if len(addresses) == 0 {
+		return nil
+	}
+	if reply, err := to.ask(users.Lease, append([]string{"TALLOW", "UNREACHED"}, addresses...)...); reply.Kind != resp.Error {
+		return err
+	}
+	return nil // an older node refuses it
 }
 
 // take acts on a node's answer, and returns the edition that the gateway then enforces.
@@ -179,12 +203,12 @@ type nodeLink struct {
 	close             func()
 }
 
-// dial returns a link that lasts until it is closed, or ctx ends.
-func (f *userFollower) dial(ctx context.Context, address string, patience time.Duration) (*nodeLink, error) {
+// dialNode returns a link that lasts until it is closed, or ctx ends.
+func dialNode(ctx context.Context, cluster *driver.Client, address string, patience time.Duration) (*nodeLink, error) {
 	dialing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, password := f.gateway.model.Login()
-	socket, err := f.gateway.model.DialNode(dialing, address)
+	_, password := cluster.Login()
+	socket, err := cluster.DialNode(dialing, address)
 	if err != nil {
 		return nil, err
 	}

@@ -120,6 +120,8 @@ func (h *handler) listBackups(view *topology.View, subcommand string) *topology.
 //   - SENDER text: replies 1 if the slow log will ascribe later commands to that address, name and user, which takes all
 //     permissions, or else 0. FROM text is the same without a reply or number, after TAGGED.
 //   - SURVEY question: replies with the sum of all nodes' reports, in CBOR (package survey). It takes all permissions.
+//   - LEVEL: replies with the cluster's feature level.
+//   - UNREACHED address...: the gateway cannot reach those nodes now. It counts only from a user with all permissions.
 //   - USERS [version]: replies with the users' version, their rules if those are newer, and whether the node hears the
 //     controllers. With a version, it waits up to a second for a change.
 func (h *handler) extension(op *conn.Call, args [][]byte) {
@@ -163,6 +165,10 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.conn.Survey(op, args[2])
 	case subcommand == "sender" && len(args) == 3:
 		h.conn.AcceptSender(op, args[2])
+	case subcommand == "unreached" && len(args) > 2:
+		h.noteUnreached(op, args[2:])
+	case subcommand == "level" && len(args) == 2:
+		op.Answer(resp.AppendInt(op.Reply.Body, int64(h.server.currentMap().Level)))
 	case subcommand == "relay" && len(args) == 2:
 		h.conn.ServeRelay(op)
 	case subcommand == "park" && len(args) >= 6:

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/front/conn"
@@ -54,6 +55,8 @@ type Server struct {
 	usesTLS bool
 	// takeNames names the provisional takes of the node's own clients.
 	takeNames *requestid.Generator
+	// unreachedAt maps a node's ID to the time at which a gateway last reported it as out of reach.
+	unreachedAt sync.Map
 
 	moved, unavailable, overloaded, unknown atomic.Uint64
 }

@@ -20,11 +20,12 @@
       {{- end }}
 {{- end }}
 
+{{/* This one takes a list: the root context, and the password's key in the Secret. */}}
 {{- define "tallow.clientsEnv" -}}
 - name: TALLOW_PASSWORD
   valueFrom:
-    secretKeyRef: {name: {{ quote .Values.secret }}, key: password}
-{{- if .Values.tls.clients }}
+    secretKeyRef: {name: {{ quote (first .).Values.secret }}, key: {{ last . }}}
+{{- if (first .).Values.tls.clients }}
 - {name: TALLOW_TLS_CERT, value: /etc/tallow/clients/tls.crt}
 - {name: TALLOW_TLS_KEY, value: /etc/tallow/clients/tls.key}
 - {name: TALLOW_TLS_CA, value: /etc/tallow/clients/ca.crt}

@@ -13,6 +13,8 @@ kind: Deployment
 metadata: {{- include "tallow.metadata" $part | nindent 2 }}
 spec:
   replicas: {{ .Values.gateway.replicas }}
+  strategy: {rollingUpdate: {maxUnavailable: 0}}
+  progressDeadlineSeconds: 86400
   selector:
     matchLabels: {{- include "tallow.labels" $part | nindent 6 }}
   template:
@@ -29,9 +31,14 @@ spec:
           args:
             - gateway
             - --listen=0.0.0.0:6379
+            # Kubernetes updates everything at once. This keeps the old gateways serving until the last node is new.
+            - --await-upgrade
             - --seeds={{ include "tallow.addresses" (list . "node") }}
           env:
-            {{- include "tallow.clientsEnv" . | nindent 12 }}
+            {{- include "tallow.clientsEnv" (list . (ternary "password" "gateway-password" (empty .Values.gateway.user))) | nindent 12 }}
+            {{- with .Values.gateway.user }}
+            - {name: TALLOW_USER, value: {{ quote . }}}
+            {{- end }}
             {{- include "tallow.ownEnv" $part | indent 12 }}
           ports:
             - {name: clients, containerPort: 6379}

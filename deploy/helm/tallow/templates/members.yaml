@@ -5,6 +5,8 @@
 {{- $part := list $ $component }}
 {{- $own := get $.Values $component }}
 {{- $isNode := eq $component "node" }}
+{{- /* A node's IP reaches everybody with the map, sooner than through DNS. But certificates have names. */}}
+{{- $goesByName := or (not $isNode) $.Values.tls.clients $.Values.tls.cluster }}
 {{- $ports := ternary (dict "clients" 6400 "peers" 7400 "http" 9400) (dict "control" 7000) $isNode }}
 ---
 apiVersion: v1
@@ -28,8 +30,10 @@ spec:
   replicas: {{ $own.replicas }}
   # No pod is ready alone, so they start together. An update still replaces one at a time.
   podManagementPolicy: Parallel
-  # The next pod to stop hands its work to the last one, whose new address all must know by then.
+  {{- if $goesByName }}
+  # Controllers and cluster clients must know the last pod's new address before the next one stops.
   minReadySeconds: {{ add $.Values.dnsCacheSeconds 10 }}
+  {{- end }}
   selector:
     matchLabels: {{- include "tallow.labels" $part | nindent 6 }}
   template:
@@ -41,6 +45,8 @@ spec:
     spec:
       {{- include "tallow.pod" $part | nindent 6 }}
       {{- include "tallow.placement" $part | nindent 6 }}
+      # A node first hands over its partitions and answers its clients, which usually takes a moment.
+      terminationGracePeriodSeconds: 420
       {{- if $.Values.hostAccess }}
       initContainers:
         - name: set-up
@@ -69,14 +75,14 @@ spec:
             - {{ $component }}
             # Marks belong to a folder's path, so no two pods of a machine may share one.
             - --dir=/data/{{ $.Release.Namespace }}.$(POD)
-            - --advertise=$(POD).{{ include "tallow.domain" $part }}
+            - --advertise={{ if $goesByName }}$(POD).{{ include "tallow.domain" $part }}{{ else }}$(POD_IP){{ end }}
+            - --zone=$(ZONE)
             - --marks-in-memory=/run/tallow
             - --marks-on-disk=/var/cache/tallow
             - --hardware-id-file=/run/machine/hardware-id
             {{- if $isNode }}
             - --name=$(POD)
             - --machine=$(MACHINE)
-            - --zone=$(ZONE)
             - --listen=0.0.0.0:6400
             - --peer-listen=0.0.0.0:7400
             - --http-listen=0.0.0.0:9400
@@ -85,11 +91,12 @@ spec:
             {{- end }}
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             {{- include "tallow.clusterEnv" $ | nindent 12 }}
             {{- if $isNode }}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
-            {{- include "tallow.clientsEnv" $ | nindent 12 }}
+            {{- include "tallow.clientsEnv" (list $ "password") | nindent 12 }}
             {{- end }}
             {{- include "tallow.ownEnv" $part | indent 12 }}
           ports:

@@ -1,0 +1,31 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// reportLife outlasts the wait for a gateway's next report, which comes with each of its questions about the users.
+const reportLife = 4 * users.LongestPoll
+
+// noteUnreached takes the addresses at which a gateway has no connection.
+func (h *handler) noteUnreached(op *conn.Call, addresses [][]byte) {
+	for _, node := range h.server.currentMap().Nodes {
+		if h.conn.MayActAsGateway() && slices.ContainsFunc(addresses, func(address []byte) bool { return string(address) == node.ClientAddr }) {
+			h.server.unreachedAt.Store(node.ID, time.Now())
+		}
+	}
+	op.Answer(resp.AppendOK(op.Reply.Body))
+}
+
+// IsUnreached reports whether one of this node's gateways has just said that it cannot reach another node.
+func (s *Server) IsUnreached(node clustermap.NodeID) bool {
+	at, _ := s.unreachedAt.Load(node)
+	reported, found := at.(time.Time)
+	return found && time.Since(reported) < reportLife
+}
