@@ -3,7 +3,6 @@ package importer
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"regexp"
 	"slices"
@@ -20,50 +19,54 @@ const relativePatience = 5 * time.Second
 
 // relatives are the servers that have replicated from the source, or it from them, at any time during the import.
 type relatives struct {
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// addresses says of each whether the import has left it for a successor.
 	addresses map[string]bool
 }
 
 var replicaField = regexp.MustCompile(`^ip=([^,]+),port=([1-9]\d*),`) // an import's own link has port 0
 
 func (r *relatives) learn(info serverInfo) {
+	if info.isReplica() {
+		r.note(net.JoinHostPort(info["master_host"], info["master_port"]), false)
+	}
+	for _, value := range info {
+		if replica := replicaField.FindStringSubmatch(value); replica != nil {
+			r.note(net.JoinHostPort(replica[1], replica[2]), false)
+		}
+	}
+}
+
+func (r *relatives) note(address string, isLeft bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.addresses == nil {
 		r.addresses = map[string]bool{}
 	}
-	if info.isReplica() {
-		r.addresses[net.JoinHostPort(info["master_host"], info["master_port"])] = true
-	}
-	for _, value := range info {
-		if replica := replicaField.FindStringSubmatch(value); replica != nil {
-			r.addresses[net.JoinHostPort(replica[1], replica[2])] = true
-		}
-	}
-}
-
-func (r *relatives) list() []string {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Sorted(maps.Keys(r.addresses))
+	r.addresses[address] = r.addresses[address] || isLeft
 }
 
 // A relative has no info if it could not be asked.
 type relative struct {
 	address string
+	isLeft  bool
 	info    serverInfo
 }
 
-// askRelatives includes the server that the import began with, once it has left that.
-func (s *source) askRelatives(ctx context.Context) []relative {
-	addresses := s.relatives.list()
-	if first := s.masters[0].Options().Addr; s.successor.Load() != nil && !slices.Contains(addresses, first) {
-		addresses = append(addresses, first)
+func (r *relatives) list() (all []relative) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for address, isLeft := range r.addresses {
+		all = append(all, relative{address: address, isLeft: isLeft})
 	}
-	all := make([]relative, len(addresses))
+	return all
+}
+
+func (s *source) askRelatives(ctx context.Context) []relative {
+	all := s.relatives.list()
 	var asking sync.WaitGroup
-	for i, address := range addresses {
-		asking.Go(func() { all[i] = relative{address, s.askReplication(ctx, address)} })
+	for i := range all {
+		asking.Go(func() { all[i].info = s.askReplication(ctx, all[i].address) })
 	}
 	asking.Wait()
 	return all
@@ -134,6 +137,7 @@ func (s *source) findSuccessor(ctx context.Context, history string) {
 	}
 	for _, r := range s.askRelatives(ctx) {
 		if r.info.isMaster() && r.info.continues(history) {
+			s.relatives.note(s.single().Options().Addr, true)
 			s.setSuccessor(clientLike(s.masters[0], r.address, sourceTimeout))
 			return
 		}
@@ -150,7 +154,7 @@ func (s *shard) hasAllWrites(ctx context.Context, history string) bool {
 // checkSoleMaster fails if the writers may have gone to a master that the shard does not follow.
 func (s *shard) checkSoleMaster(ctx context.Context, report *Report) error {
 	for _, r := range s.source.askRelatives(ctx) {
-		if r.info == nil {
+		if r.info == nil && !r.isLeft {
 			report.warn(r.address + " could not be asked whether it is the source's master now; if it is, its writes are missing")
 		} else if r.info.isMaster() && r.info["master_replid"] != *s.history.Load() {
 			return fmt.Errorf("the source has two masters, %s and %s; wait for its failover to end, or stop the one that is not in use",
