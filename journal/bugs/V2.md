@@ -8,4 +8,8 @@
 
 **Fix.** They have 4 s, since [a resend is recognised](../resends.md).
 
-**Tests.** `TestExpiriesOfFieldsGoWhereverTheirHashDoes` and `TestBitsSketchesAndPlacesCombineAcrossSlots`, on default settings.
+**A second cause** showed in `TestCrowdsAcrossSlots`, which got `TRYAGAIN` after 15 s. We logged each step. On a starved machine they took 0.4 s whatever the load, and the gateway's throttle took that for an overload of its own making.
+It cut its limit to one block, so 24 clients took turns at a second each. On default settings a block that queues for one second is refused, so three clients would do.
+Once a gateway's limit is down to four, a block now makes way after 100 ms. That adds at most 40 blocks a second for each event loop, which is too few to feed a real overload. The Go client's throttle is unchanged, since there may be thousands of those.
+
+**Tests.** `TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits`. `TestExpiriesOfFieldsGoWhereverTheirHashDoes` and `TestBitsSketchesAndPlacesCombineAcrossSlots`, on default settings.

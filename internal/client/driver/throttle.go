@@ -36,6 +36,8 @@ type seat struct {
 	// start is told whether the transaction's turn has come before its deadline.
 	start    func(inTime bool)
 	deadline instant
+	// isShared says that it is a gateway's, whose many clients must not be made to take turns by a node that is slow whatever its load.
+	isShared bool
 
 	taken, left bool
 	wasDelayed  bool // one of its steps has taken half as long as a slow one
@@ -69,7 +71,7 @@ func (t *throttle) leave(s *seat, served bool) {
 
 func (t *throttle) review(s *seat) {
 	t.mu.Lock()
-	staysSeated := s.taken && now() < t.slowUntil
+	staysSeated := s.taken && now() < t.slowUntil && (!s.isShared || t.limit > firstSeats)
 	if staysSeated {
 		s.timer.Reset(longestSeat)
 	}
@@ -126,7 +128,7 @@ func (t *throttle) noteStep(s *seat, began, ended instant) {
 // start leaves some of the transaction's time for its attempts.
 func (t *Transaction) start() {
 	options := &t.caller.client.options
-	t.seat.deadline = now() + options.Timeout/4
+	t.seat.deadline, t.seat.isShared = now()+options.Timeout/4, t.caller.takesTurns
 	if options.Patient {
 		t.seat.deadline += options.Timeout / 2
 	}

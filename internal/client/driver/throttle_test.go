@@ -49,3 +49,19 @@ func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &throttle{limit: leastSeats, slowUntil: now() + time.Hour}
+		started := make(chan *seat, 8)
+		for range cap(started) {
+			s := &seat{deadline: now() + time.Second, isShared: true}
+			s.start = func(bool) { started <- s }
+			gate.enter(s)
+			defer gate.leave(s, false)
+		}
+		if time.Sleep(8 * longestSeat); len(started) != cap(started) {
+			t.Errorf("%d blocks of %d have started", len(started), cap(started))
+		}
+	})
+}
