@@ -1,7 +1,7 @@
 # Recognising a resend, instead of outrunning it
 
 **Problem.** A stock client resends a plain write after its own timeout, so servers [gave up on one after 1.5 s](plain-write-deadline.md). That guess failed both ways.
-A pipeline that kept moving outlasted its client and counted twice ([B35](bugs/B35.md)). And a failover, an overload, a slow sync or a value of 32 MiB gave errors to clients that would have waited ([D31](bugs/D31.md)).
+A pipeline that kept moving outlasted its client and counted twice ([B35](bugs/B35.md)). And a failover, an overload, a slow sync or a value of 32 MiB gave errors to clients that would have waited ([V1](bugs/V1.md), [D31](bugs/D31.md)).
 
 A client must hang up before it resends. So the hang-up says when to withdraw a write, and which pipeline to look out for.
 
@@ -21,12 +21,15 @@ The old deadline stays for whatever a resend could still harm, and `strongestExp
 | pipeline | deadline |
 | --- | --- |
 | At a gateway, with its notice published | None but the 4 s |
-| At a gateway that has not reached the hubs, as with two of them out, or beside nodes of 0.3 | As before |
+| At a gateway whose notice is late, as in an overload or just after two hubs have failed | Only if it sees an outage |
+| At a gateway that does not hear the hubs, or beside nodes of 0.3 | As before |
 | At a node | Only in an outage, since a resend comes back to a primary that serves. Writes that are all still held stay, and are dropped at a hang-up |
 | With a reply that has taken data | As before, since a client that hangs up drops that reply |
 | After one whose length is a multiple of 4 KiB | As before. The two may be one, answered between two of its client's buffers |
 
 Nodes publish nothing: with 1,000 of them in an overload, each message would go to all.
+
+A message goes to the topic `resends-1` of the kind `g`, which no command can name. It has 8 bytes that name its sender, and then each `resends.Notice`. Hubs of 0.3 refuse the kind, so it needs no feature level.
 
 **Races.**
 

@@ -30,4 +30,6 @@ six runs gave 80 `UNKNOWN`s among 36,000 updates, and none was a doubt. Each was
 And a refusal that would be renamed is not given: once a plain write to another partition has started behind a pipeline's first command, the gateway tries that command until it is served (`Refusals.Insist`).
 It gives up after 30 s, or at the usual timeout if the partition is out. That is one request a connection, so the rest is still shed, though its refusals wait behind the first reply. A node still renames a refusal for its own clients.
 
-**Tests.** `TestUpdatesOfManyColdBoardsAreServedOrRefused`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.
+**Still open.** A node that gets no processor for 750 ms at a write's timeout looks paused, and the write is then in doubt. `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` has an eighth of the usual timeout. It passed seven runs at a load of about 100 on 32 cores, and failed five of seven at 200 to 1,600.
+
+**Tests.** `TestInsistedRequestOutlastsAnOverloadButNoOutage`, `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.

@@ -111,6 +111,26 @@ func TestDoubtfulAndPatientRequestsOutlastTheBudget(t *testing.T) {
 	}
 }
 
+func TestInsistedRequestOutlastsAnOverloadButNoOutage(t *testing.T) {
+	for _, last := range []string{":1", "-CLUSTERDOWN"} {
+		f := newFakeCluster(t)
+		c, turn := f.client(Options{QuietAfter: time.Hour}), firstTurn()
+		c.retries.owed, c.options.Timeout = savedRetries*retryPrice, time.Second
+		turn.Refusals.Insist(turn.Number)
+		result := send(t, c.Stream().InTurn(turn), "INCR", "hot")
+		for _, reply := range []string{shedReply, shedReply, last} {
+			attempt := f.nodes[0].expect("hot")
+			age(c, time.Second)
+			attempt.reply(reply)
+		}
+		if last == ":1" {
+			result.wantReply(t, last)
+		} else {
+			_ = result.wantError(t, "CLUSTERDOWN")
+		}
+	}
+}
+
 func TestAStreamFailsBehindAShedRequest(t *testing.T) {
 	f := newFakeCluster(t)
 	c := f.client(Options{})

@@ -122,8 +122,8 @@ func (c *Conn) expireCalls() {
 
 // strongestExpiry returns the one that leaves no resend to do harm.
 func (c *Conn) strongestExpiry() call.Expiry {
-	t := &c.trace
-	switch isGateway := c.worker.server.config.Resends.Exchange != nil; {
+	t, exchange := &c.trace, c.worker.server.config.Resends.Exchange
+	switch isGateway := exchange != nil; {
 	case t.mayContinue, t.hasTaken: // a client that hangs up drops the replies that it has read
 		return call.Expired
 	case !isGateway && c.onlyWritesToOnePartition():
@@ -132,6 +132,8 @@ func (c *Conn) strongestExpiry() call.Expiry {
 		return call.ExpiredInOutage
 	case t.slow == nil, t.slow.receipt.IsFresh(), c.worker.now-t.slow.firstPostedAt < c.noticePeriod()/2:
 		return call.Unexpired
+	case exchange.IsConnected():
+		return call.ExpiredInOutage
 	}
 	return call.Expired
 }

@@ -42,6 +42,7 @@ type Exchange struct {
 	carrier Carrier
 	name    [8]byte
 	pending chan struct{} // has an element once there is something to send
+	listens atomic.Bool
 
 	mu     sync.Mutex
 	unsent map[uint64]unsentNotice // by ID
@@ -64,6 +65,9 @@ func (x *Exchange) Run(ctx context.Context, registry *Registry) {
 	go repeat(ctx, sendPause, func() { x.send(ctx) })
 	repeat(ctx, listenPause, func() { x.listen(ctx, registry) })
 }
+
+// IsConnected reports whether the hubs are being heard. A notice without a receipt is then merely late, unless an outage has just begun.
+func (x *Exchange) IsConnected() bool { return x.listens.Load() }
 
 func repeat(ctx context.Context, pause time.Duration, work func()) {
 	for ctx.Err() == nil {
@@ -124,6 +128,8 @@ func (x *Exchange) listen(ctx context.Context, registry *Registry) {
 		return
 	}
 	defer x.carrier.Unsubscribe(inbox, topic)
+	x.listens.Store(true)
+	defer x.listens.Store(false)
 	for {
 		select {
 		case <-arrived:

@@ -58,6 +58,23 @@ func TestGoRedisRepeatsNoWriteBehindARefusedFirstCommand(t *testing.T) {
 	}
 }
 
+func TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed(t *testing.T) {
+	t.Parallel()
+	for second, want := range map[string]bool{"SET b 1": true, "SET a 2": false, "STRLEN b": false, once("SET b 1"): false} {
+		f := start(t, variants[0], conn.Config{}, newFakeBackend())
+		f.backend.lead("a", true)
+		t.Cleanup(f.backend.hold("a"))
+		t.Cleanup(f.backend.hold("b"))
+		f.dial().send("SET a 1", second)
+		f.eventually("both are held", func() bool { return f.backend.waiting() == 2 })
+		f.backend.OnCore(func() {
+			if held := f.backend.queue; held[0].IsInsisted() != want || held[1].IsInsisted() {
+				t.Errorf("before %s, the first is insisted on: %v", second, held[0].IsInsisted())
+			}
+		})
+	}
+}
+
 func TestGoRedisMayRetryAPipelineThatIsSafeToRepeat(t *testing.T) {
 	t.Parallel()
 	for code, refuse := range waysToRefuse {
