@@ -12,4 +12,14 @@
 It cut its limit to one block, so 24 clients took turns at a second each. On default settings a block that queues for one second is refused, so three clients would do.
 Once a gateway's limit is down to four, a block now makes way after 100 ms. That adds at most 40 blocks a second for each event loop, which is too few to feed a real overload. The Go client's throttle is unchanged, since there may be thousands of those.
 
+With 24 clients on two keys for 15 s, and each write to a node delayed, one run each:
+
+| delay | blocks served and refused, before | after | scripts, before | after |
+| --- | --- | --- | --- | --- |
+| 60 ms | 116, 88 | 310, 0 | 49, 147 | 121, 0 |
+| 150 ms | 54, 145 | 289, 0 | 13, 132 | 37, 59 |
+| 400 ms | 35, 136 | 114, 18 | 5, 139 | 3, 92, and one in doubt |
+
+So scripts across slots that contend for a key still starve when steps take 0.4 s, and the test failed that way once at a load of over 1,000 on 32 cores.
+
 **Tests.** `TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits`. `TestExpiriesOfFieldsGoWhereverTheirHashDoes` and `TestBitsSketchesAndPlacesCombineAcrossSlots`, on default settings.
