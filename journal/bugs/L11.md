@@ -32,10 +32,27 @@ Import and export must tell a write from an expiry, which the old `VERSION` did 
 
 **Test.** `TestRandomKeyPassesOverAHashWhoseLastFieldsHaveExpired`.
 
-## Versions can fall after a restore: open
+## Versions fell or repeated after a restore
 
-A restore starts from the time in microseconds, or from the backup's versions plus its age. A cluster that is ahead of the time and leaps after the backup, as at a forced recovery,
-passes both, and a new cluster has nothing that tells it so. Being ahead takes release 0.1 or a wrong clock. There is now a third way: a `COPY` or `RENAME` sets aside versions
-for all of a hash's expiring fields, so a restored cluster that moves over a million of those a second, on average, outruns the time.
+A restore starts from the time in microseconds, or from the backup's versions plus its age. So it passes all that the old cluster gave out, provided that the lead of that cluster's versions over the time has not grown since the backup.
+
+| how it showed | cause | fix, from level 5 |
+| --- | --- | --- |
+| Versions that release 0.1 had put ahead fell by 2⁴⁸ after a forced recovery and a restore | A recovery leapt whenever versions were ahead | The partition notes its lead in its settings. A recovery goes to the time plus that, and so does a restore |
+| After clocks that were a year ahead had been put right, they fell by a year | A recovery or restore went to the partition's own time, which keeps that year | They go to Unix time, and a recovery adds at least the time that has passed |
+| Two restores of a backup from a clock that was ahead gave out the very same versions | Both added the same margin | The margin includes the time, modulo 13 days |
+
+Leaving out the leap without noting the lead was rejected. Renames of hashes with expiring fields can outrun the time, and only the leap passes what lost ones set aside.
+
+**Cost.** One varint in the settings.
+
+**Tests.** `TestRestorePassesAForcedRecoveryOfVersionsThatWereAhead` and `TestTwoRestoresOfABackupFromAClockAheadShareNoVersion`.
+
+## A lead that grows after the backup: open
+
+The lead can still grow after the backup: by a recovery or restore below level 5, or under clocks that are ahead, or by such renames, at over a million fields a second on average.
+A later restore then starts below those versions. They repeat only if it goes on to use up the difference.
+
+We know no fix. The new cluster has only the backup and its clock, which are the same whether or not any of that happened. A margin at every restore is itself a growth of the lead, which a restore of an older backup then lacks.
 
 **Test.** `TestOpenBugRestoreStartsBelowVersionsThatWereAheadOfTheTime`.

@@ -8,11 +8,27 @@ import "lanternfall.example/tallow/internal/proto/clustermap"
 
 func versionAt(ownTime int64) uint64 { return uint64(ownTime) * 1000 }
 
+// withLead returns a partition's version, as if it had kept all its lead.
+func withLead(version uint64, ownTime int64, settings clustermap.Settings) uint64 {
+	if settings.VersionLead == 0 {
+		return version
+	}
+	return max(version, versionAt(ownTime)+settings.VersionLead)
+}
+
+// Versions returns a number that, with the snapshot's age in microseconds, is above all that the partition has given out since.
+func (p *PartitionInfo) Versions() uint64 {
+	return withLead(p.VersionBase+p.Applied.KeyVersion(), p.Time, p.Settings)
+}
+
 // OutrunVersions raises versions, from this entry on, to the partition time. Below Level2 the generation comes on top.
 func (tx *Tx) OutrunVersions() {
 	state, floor := tx.records.State, versionAt(tx.records.OwnTime)
-	if state.Settings.Level < clustermap.Level2 {
+	switch level := state.Settings.Level; {
+	case level < clustermap.Level2:
 		floor += state.Applied.KeyVersion() - uint64(state.Applied.Seq)
+	case level >= clustermap.Level5:
+		floor = versionAt(state.Time()) // another cluster knows nothing of this one's steps
 	}
 	tx.RaiseVersions(floor)
 }
@@ -21,21 +37,26 @@ func (tx *Tx) OutrunVersions() {
 func (tx *Tx) RaiseVersions(floor uint64) {
 	tx.mustBeWritable()
 	tx.records.VersionBase += max(tx.Version(), floor) - tx.Version()
+	if settings, now := &tx.records.Settings, versionAt(tx.records.OwnTime); settings.Level >= clustermap.Level5 {
+		settings.VersionLead = max(settings.VersionLead, max(floor, now)-now)
+	}
 }
 
 // beginGeneration puts versions above all that lost entries gave out. The partition time is, if versions were not
 // ahead of it before those entries, and it has run on since. Otherwise the generation's own leap stays.
 //
 // Two recoveries from the same old disks have the same generation. So from Level5 versions always rise with the time.
+// They also keep a lead that was given them, and don't add to it, since a restore adds only a backup's age to its versions.
 func (tx *Tx) beginGeneration(lastVersion uint64, lastTime int64) {
 	state := tx.records.State
 	level, now := state.Settings.Level, versionAt(state.OwnTime)
-	timeSuffices := lastVersion < versionAt(lastTime+1) && lastTime < state.OwnTime
+	timeSuffices := lastVersion < versionAt(lastTime+1)+state.Settings.VersionLead && lastTime < state.OwnTime
 	switch {
 	case level >= clustermap.Level5 && timeSuffices:
-		state.VersionBase += now - tx.Version()
+		state.VersionBase += lastVersion - tx.Version()
+		tx.RaiseVersions(max(versionAt(state.Time()), withLead(lastVersion, lastTime, state.Settings)+now-versionAt(lastTime)))
 	case level >= clustermap.Level5:
-		state.VersionBase += now - versionAt(lastTime)
+		tx.RaiseVersions(tx.Version() + now - versionAt(lastTime))
 	case level >= clustermap.Level2 && timeSuffices:
 		state.VersionBase -= tx.Version() - min(tx.Version(), now)
 	}

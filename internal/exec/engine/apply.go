@@ -63,7 +63,10 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if settings.ClockEpoch == 0 {
 		settings.ClockEpoch, settings.ClockStepped = last.ClockEpoch, last.ClockStepped
 	}
-	tx.SetSettings(settings)
+	settings.VersionLead = last.VersionLead
+	if tx.SetSettings(settings); last.Level < clustermap.Level5 {
+		tx.RaiseVersions(tx.Version()) // which notes their lead
+	}
 	switch {
 	case settings.ClockEpoch == last.ClockEpoch:
 	case last.ClockEpoch == 0:

@@ -34,7 +34,8 @@ type node struct {
 	engine   *engine.Engine
 	protocol resp.Protocol
 	now      int64
-	stepped  int64 // by stepClock
+	stepped  int64            // by stepClock
+	epoch    clustermap.Epoch // by forceRecovery
 	log      []call.Entry
 	slice    call.Slice
 	woken    chan struct{}
@@ -198,7 +199,7 @@ func (n *node) apply(entry call.Entry, reply *call.Reply) (diskNeed int64) {
 
 func (n *node) nextEntry(payload []byte) call.Entry {
 	seq := len(n.log) + 1
-	position := clustermap.Position{Epoch: 1, Seq: clustermap.Seq(seq)}
+	position := clustermap.Position{Epoch: max(n.epoch, 1), Seq: clustermap.Seq(seq)}
 	return call.Entry{Position: position, Time: n.now, Seed: uint32(seq), Payload: payload}
 }
 

@@ -74,6 +74,9 @@ type Settings struct {
 	// LeastSetBack is the smallest step back, in milliseconds, since the partition's time was last level with
 	// Unix time. The partition sets it, from Level3 on.
 	LeastSetBack int64
+	// VersionLead is the most by which a restore, a forced recovery or an earlier level has put versions ahead of the
+	// partition's own time in microseconds. The partition sets it, from Level5 on.
+	VersionLead uint64
 	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
 	DiskGrant DiskGrant
 }
@@ -111,11 +114,13 @@ func (m *Map) Settings() Settings {
 // The cache is a growing part of a large budget, since the node's other needs stop growing.
 func LargestSortedSet(memory int64) int64 { return max(memory*37/100, memory*7/16-145<<20) }
 
-// Append appends the fields as varints. A new field goes last, and comes with a new level.
+// Append appends the fields as varints. A new field goes last but for the grant, and comes with a new level.
 func (s Settings) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
-	if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
+	if s.Level >= Level5 {
+		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead)
+	} else if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
 	}
 	if s.DiskGrant.Given {
@@ -137,6 +142,9 @@ func ParseSettings(data []byte) (Settings, error) {
 		Level: Level(next()), StoredReplyBytes: int64(next()), ClockEpoch: Version(next()),
 		CallBytes: int64(next()), CallVisits: int64(next()), SortedSetBytes: int64(next()), LastOldVersion: next(),
 		ClockStepped: int64(next()), LeastSetBack: int64(next()),
+	}
+	if settings.Level >= Level5 {
+		settings.VersionLead = next()
 	}
 	if in.Len() > 0 {
 		settings.DiskGrant = ReadDiskGrant(&in)

@@ -199,7 +199,7 @@ func (d *dealer) endBatch(t *target, last bool) error {
 }
 
 func (d *dealer) Begin(partition values.PartitionInfo) error {
-	source := transfer.Source{Time: partition.Time - partition.SetBack, Versions: partition.VersionBase + partition.Applied.KeyVersion()}
+	source := transfer.Source{Time: partition.Time - partition.SetBack, Versions: partition.Versions()}
 	for t := range d.heirs {
 		t.batch.Source(source)
 	}

@@ -1,0 +1,76 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/exec/transfer"
+)
+
+func (n *node) forceRecovery() {
+	n.epoch = n.epoch.NextGeneration()
+	n.apply(n.nextEntry(payloadOf(n, "RPUSH list b")), nil)
+}
+
+// restoredVersion returns a key's, when a new cluster restores a backup at some time.
+func restoredVersion(t *testing.T, source transfer.Source, now int64) uint64 {
+	n := newNode(t, engine.Options{})
+	n.now = now
+	var b transfer.Builder
+	b.Start(transfer.Place{Attempt: 1})
+	b.Source(source)
+	b.Key([]byte("list"), values.TypeList)
+	b.Element(values.Element{Member: []byte("a")})
+	n.setRestore(1)
+	n.expectBatch(b.Payload(), "")
+	n.setRestore(0)
+	return n.listVersion()
+}
+
+func TestRestorePassesAForcedRecoveryOfVersionsThatWereAhead(t *testing.T) {
+	for name, putAhead := range map[string]func(*node){
+		"by release 0.1": func(n *node) {
+			n.restoreList()
+			n.forceRecovery()
+			n.stepClock(0) // which also brings the newest level
+		},
+		"by a wrong clock": func(n *node) {
+			n.stepClock(0)
+			n.expect("RPUSH list a", ":1")
+			n.restartAfter(year)
+			n.stepClock(-year)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newBlankNode(t, engine.Options{})
+			putAhead(n)
+			var source transfer.Source
+			n.onCore(func() {
+				state := n.engine.Store().Partition(testPartition).State()
+				backup := values.PartitionInfo{Applied: state.Applied, Time: state.OwnTime, VersionBase: state.VersionBase, Settings: state.Settings}
+				source = transfer.Source{Time: state.Time(), Versions: backup.Versions()}
+			})
+			for range 2 {
+				lost := n.listVersion() + 60*500_000
+				n.wait(time.Minute)
+				n.reopen()
+				n.forceRecovery()
+				if forced, restored := n.listVersion(), restoredVersion(t, source, n.now+1000); forced <= lost || restored <= forced {
+					t.Errorf("versions went from a lost %d to %d, and after a restore to %d", lost, forced, restored)
+				}
+			}
+		})
+	}
+}
+
+func TestTwoRestoresOfABackupFromAClockAheadShareNoVersion(t *testing.T) {
+	now := newNode(t, engine.Options{}).now
+	then := now + year.Milliseconds()
+	source := transfer.Source{Time: then, Versions: uint64(then) * 1000}
+	first, second := restoredVersion(t, source, now), restoredVersion(t, source, now+60_000)
+	if first <= second && second <= first+60*500_000 {
+		t.Errorf("restores a minute apart start at %d and %d", first, second)
+	}
+}
