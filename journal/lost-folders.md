@@ -65,7 +65,7 @@ To lose a write that way takes three bad disks, where two could already do it.
 | The leader's check of a report is enough. A node repeats its last report to a new leader, and may have taken another era's map since. The node now checks each change itself. | 1 seed of 60,000 |
 | Old controllers do no harm before they meet a witness. In one seed they finished a failover with nodes that had seen nothing newer, and an epoch got two leaders. | 1 seed of 60,000 |
 
-The last is not mended. Nobody present knows better, and the only cure is to have every founding wait for every node, which would stop failovers after an ordinary restart of the controllers.
+The last was not mended until [L6](bugs/L6.md). Nobody present knows better, and the only cure is to have every founding wait for every node, which would stop failovers after an ordinary restart of the controllers.
 `docs/guarantees.md` states the limit, and the simulator rolls all controllers back only when every node has the latest map. It empties them at any time.
 
 One more seed showed that an era and a version can name two maps after all. A controller's folder was copied while it held an entry that the next leader then replaced. Any later version gives that away,

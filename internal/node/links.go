@@ -40,7 +40,8 @@ func (n *Node) awaitCommonHistory(ctx context.Context, conn *peer.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	admitted := clustermap.Stamp{Era: clustermap.EraID(conn.Remote().Era), Version: clustermap.Version(conn.Remote().Version)}
-	for m := n.Map(); m.Stamp().Era != admitted.Era && !m.History().Contains(admitted); m = n.Map() {
+	member, _ := remoteMember(conn) // no map has the zero Member
+	for !n.Map().Admits(member, admitted) {
 		select {
 		case <-ctx.Done():
 			return errOtherHistory

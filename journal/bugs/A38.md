@@ -15,7 +15,7 @@ counts as empty unless its folder lists that member. This replaces A28's marks.
 before the loss, and was then emptied with the primary. Nobody asked it, since it was in no saved set and held nothing. Now a replica that is on another folder than the saved map has is asked too.
 
 **Left.** That search still loses writes in 5 seeds of 80,000. Each has two bad disks and no controller's folder, and the last set was unsaved, or saved only on the bad disks. That is [A6](A6.md).
-With cloned machines and restored controllers among the faults too, it is 7 seeds of 20,000, the same ones with and without the fix of [G5](G5.md). Each loses its write just after a rebuild; they were not traced further.
+With cloned machines and restored controllers among the faults too, it is 7 seeds of 20,000, the same ones with and without the fix of [G5](G5.md). Each loses its write just after a rebuild; [L18](L18.md) has since traced and fixed that.
 
 **Cost.** One sync of the map at each start of a node, and a few during a refill.
 

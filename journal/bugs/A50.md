@@ -9,6 +9,6 @@ The map was rebuilt from n3's, in which n2 was down and in no set, so nobody wai
 
 **Cost.** With a node that is long dead, controllers that lose their folders need `tallow recover`.
 
-**What is left.** A second tester added a node while all others but n1 were down. With n1 empty, no map names the newcomer, so nobody can wait for it, and it is overwritten if it comes late. That is [F6](F6.md).
+**What is left.** A second tester added a node while all others but n1 were down. With n1 empty, no map names the newcomer, so nobody can wait for it, and it is overwritten if it comes late. [L8](L8.md) has since fixed that.
 
 **Test.** `TestRebuildWaitsForANodeThatMayHaveReturnedUnseen`.

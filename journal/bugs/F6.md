@@ -33,7 +33,9 @@ A witness counts only on a folder that holds its incarnation, and only once it h
 **Cost.** Nothing at an ordinary founding. At a doubted one, a commit before the first failover. If a primary is then missing for good or has an empty disk, its partitions need `tallow recover`, which `status` says.
 The hold changes what a command does, so it starts at level 4. A folder from before the upgrade needs none: every node has restarted since, and so is a witness.
 
-## What remains
+## What remained
+
+[Doubting every founding](../census.md) has since closed most of this, and refutes the first argument.
 
 Most controllers' disks are put back whole, block for block, on their own hardware, and the machines reboot. One such disk does the same beside an empty one and one that was down. Every folder and every file outside it is then as it would be after a power cut at the time of the snapshot, and the loss of one folder at most.
 With the story above, every running process is in a state that the loss of one primary during that power cut also gives, and that must fail over. The same holds for copies on a file system that keeps no times of birth.

@@ -1,12 +1,15 @@
-# L6: two rebuilds repeat epochs, and one stamp can name two maps (open)
+# L6: two rebuilds repeated epochs, and one stamp could name two maps
 
 **Found by** the review of c65b260, in [lost-folders.md](../lost-folders.md) and [G3](G3.md).
 
-**Cause.** `rebuild` adds a fixed gap to the highest epoch on offer, so the same offers give the same epoch. Controllers on old folders likewise count on from an old epoch.
-And a folder that is copied with an uncommitted change gives a version a second meaning within its era.
+| cause | fix |
+| --- | --- |
+| A rebuild added a fixed gap, so the same offers gave the same epochs, and under two leaders of one era the same stamp | It also adds the seconds since the last leap, which the map records. A leader waits for a new second first |
+| Controllers on old folders counted on from an old epoch, which then had two leaders | [Every founding holds its partitions](../census.md). One that goes on without a witness leaps in the same way |
+| A founder's log can end in a change that its era never committed, and nodes were sent that map under the old era's name | No map is sent until the new era has begun |
 
-**Design, not tried.** Start a rebuild's epochs at the time, as [L4](L4.md) does for a recovery. The gap of a million must then shrink, since it puts epochs 11 days ahead of the clock.
-A gap drawn from the era, as for incarnations, does not fit: 32 bits allow few wide draws, and the later rebuild must get the higher epoch.
-The first epoch after a suspect founding needs the same rule, at level 5. For stamps, an era for each leader caused [D28](D28.md), so try a digest of the map in the stamp. Then widen the simulator's two faults that G3 narrowed.
+Starting epochs at the time was the first design. The gap then has to be small, and rebuilds in quick succession still repeat. A digest in the stamp tells two maps apart only while their versions are equal.
 
-**Test.** `TestOpenBugTwoRebuildsFromOneMapRepeatAnEpoch` is expected to fail. The stamp's half has no test.
+**Cost.** A rebuild starts up to a second later. Versions and epochs have nine digits after the first. It needs level 5, and a clock that is not rolled back with the disks.
+
+**Tests.** `TestLaterRebuildFromOneMapGoesFurther`. The simulator's two faults are wide again: it rolls all controllers back at any moment, and gives one an old folder after all were lost. It also checks that a node is sent only maps of the leader's own era.

@@ -38,8 +38,8 @@ import (
 // Nodes hear only what a leader has committed, so the map's version never goes back.
 //
 // If a majority of disks are old or empty after all, ranking.go keeps a good one from being
-// overwritten, and the leader rebuilds the map from the nodes if none is at hand. Where the disks
-// show that this may be so, the founder holds each partition until its nodes have had their say (R15).
+// overwritten, and the leader rebuilds the map from the nodes if none is at hand. The disks need
+// not show that this is so, so the founder holds each partition until its nodes have had their say (R15).
 const (
 	presenceInterval = 100 * time.Millisecond
 	absentAfter      = 5 * presenceInterval
@@ -218,10 +218,11 @@ func (c *Core) foundIfChosen() {
 	if last.Index == 0 { // Raft's log must start from a snapshot
 		last = LogPosition{Term: 1, Index: 1}
 	}
-	if c.state.Map.Created() && c.mayLackHistory(folders) {
+	suspect := c.state.Map.Created() && c.mayLackHistory(folders)
+	if suspect {
 		c.config.Logger.Warn("most controllers' folders are empty, copied or missing, so each partition is held until its nodes have confirmed the map")
-		c.state.Doubt()
 	}
+	c.state.Doubt(suspect)
 	c.config.Logger.Info("founding the controllers' group", "map_version", c.state.Map.Version)
 	if c.join(c.id, max(term, last.Term), raftSnapshot(last, members, encode(c.state))) {
 		for seat := range Seat(len(c.seats)) {

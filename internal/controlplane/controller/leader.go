@@ -57,6 +57,7 @@ func (l *leader) startWatching() {
 	l.director.Policy, l.director.Background = c.config.Policy, c.config.Background
 	l.keeper = clock.NewKeeper(c.now, c.state.Map)
 	l.forcedUntil = time.Time{}
+	l.nextRebuild = c.now.Add(time.Second - time.Duration(c.now.Nanosecond())) // each has a date of its own
 }
 
 func (l *leader) founding() failover.Founding {
@@ -212,7 +213,7 @@ func (l *leader) view(request *AdminRequest) *View {
 	state := l.core.state
 	view := &View{Map: state.Map.Since(request.Have), Health: l.director.Health(l.core.now), Failovers: maps.Clone(state.Failovers)}
 	view.Clocks, view.Attendance = l.keeper.Status(l.core.now, state.Map), l.director.Attendance(l.core.now)
-	view.Doubts = l.director.Doubts()
+	view.Doubts, view.Newcomers = l.director.Doubts(), state.NewNodes()
 	if request.Detail {
 		view.Laggards = state.Laggards()
 		view.Goals, view.Outlook = slices.Clone(state.Goals), l.director.Outlook()

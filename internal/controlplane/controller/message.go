@@ -134,6 +134,8 @@ type View struct {
 	Laggards map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
 	// Doubts are as [failover.Director.Doubts] has them.
 	Doubts map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
+	// Newcomers are as [failover.State.NewNodes] has them.
+	Newcomers []clustermap.NodeID `cbor:",omitempty"`
 	// Halted is why the controllers change nothing, if that is so.
 	Halted string `cbor:",omitempty"`
 }

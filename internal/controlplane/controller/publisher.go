@@ -107,11 +107,13 @@ func (p *publisher) publish() {
 	if everyone {
 		p.everyoneAt = time.Time{}
 	}
+	// The founder's log may end in a change that its era never committed. Only a map of the new era has a name of its own.
+	named := m.Stamp().Era == p.core.leader.founding().Era
 	var idle []*nodeLink
 	behind := make(map[clustermap.Version][]*nodeLink)
 	for _, link := range p.core.links {
 		switch quiet := now.Sub(link.lastNotice); {
-		case link.member.Node != 0 && link.sent < m.Version && (everyone || link.urgent):
+		case named && link.member.Node != 0 && link.sent < m.Version && (everyone || link.urgent):
 			behind[link.sent] = append(behind[link.sent], link)
 			link.sent = m.Version
 		case quiet >= lifeSignInterval, link.member.Node == 0 && quiet >= promptInterval:

@@ -24,7 +24,7 @@ func (c *Core) folder() Folder {
 // suspectsFolder reports whether this folder may be old: it is behind its mark, it is not where its seat
 // last used it, or a group in doubt has filled it.
 func (c *Core) suspectsFolder() bool {
-	return c.stored.Mark() < c.config.Reached || c.config.Site.Differs(c.stored.Seating.Site) || len(c.state.Doubts) > 0
+	return c.stored.Mark() < c.config.Reached || c.config.Site.Differs(c.stored.Seating.Site) || c.state.Suspect()
 }
 
 // mayLackHistory reports whether a majority of the last group could have committed something that none of these folders has.

@@ -33,7 +33,10 @@ type Command struct {
 	// Present lists nodes that have answered the roll call.
 	Present []clustermap.NodeID `cbor:",omitempty"`
 	// Vouched lists held partitions whose witnesses have been heard.
-	Vouched []clustermap.PartitionID `cbor:",omitempty"`
+	Vouched  []clustermap.PartitionID `cbor:",omitempty"`
+	Inquests []Inquest                `cbor:",omitempty"`
+	// Introduced lists newcomers that enough nodes now know of.
+	Introduced []clustermap.NodeID `cbor:",omitempty"`
 	// Handovers ask these partitions' primaries to yield to their successors.
 	Handovers []clustermap.PartitionID `cbor:",omitempty"`
 	// Moves start a part of the plan, and Balanced says that this round has been carried out.
@@ -50,7 +53,7 @@ type Command struct {
 
 func (c *Command) empty() bool {
 	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil &&
-		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+
+		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+len(c.Inquests)+len(c.Introduced)+
 			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Reachable) == 0
 }
 
@@ -110,6 +113,8 @@ type Order struct {
 	// Deposals start failovers that no backup is left to ask for.
 	Deposals   []Deposal  `cbor:",omitempty"`
 	Recoveries []Recovery `cbor:",omitempty"`
+	// Introductions let newcomers join sets although too few nodes know of them.
+	Introductions []clustermap.NodeID `cbor:",omitempty"`
 }
 
 // Init creates the partitions.

@@ -212,7 +212,8 @@ func (d *Director) review(command *Command) {
 			command.Stopping = append(command.Stopping, node.Member())
 		}
 	}
-	command.Barrings, command.Present, command.Vouched = d.newBars(), d.present(), d.vouched()
+	command.Barrings, command.Present, command.Introduced = d.newBars(), d.present(), d.introduced()
+	d.reviewDoubts(command)
 	for _, p := range d.partitionsToReview() {
 		d.reviewPartition(command, p)
 	}

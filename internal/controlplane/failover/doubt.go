@@ -6,8 +6,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// Controllers that start mostly on empty or replaced folders may have an old map, and can learn that only from a
-// node that has seen a later one. So they hold each partition as it is until they have heard the nodes that would know (R15).
+// Controllers that found their group may have an old map, and can learn that only from a node that has seen a
+// later one. So they hold each partition as it is until they have heard the nodes that would know (R15).
 
 // Witnesses are the processes of which one has seen a later map, if a partition has changed since the controllers' own.
 type Witnesses struct {
@@ -16,22 +16,50 @@ type Witnesses struct {
 	Any []clustermap.Member `cbor:"2,keyasint,omitempty"`
 	// ExtraQuorum is the partition's.
 	ExtraQuorum uint8 `cbor:"3,keyasint,omitempty"`
+	// Counted says that the [Census] is as old as the hold, as it is from Level5 on.
+	Counted bool `cbor:"4,keyasint,omitempty"`
+	// Replicas would together know of a forced recovery too. There are none if a rebuild has found one with a later map.
+	Replicas []clustermap.NodeID `cbor:"5,keyasint,omitempty"`
 }
 
-// Doubt holds every partition, and keeps to the witnesses of one that is held already.
-func (s *State) Doubt() {
-	if s.Map.Level < clustermap.Level4 || !s.Map.Created() {
+// Doubt holds every partition at a founding, and keeps to the witnesses of one that is held already. suspect says that
+// the controllers' folders show cause. Below Level5 it takes that, since no partition could then do without a witness.
+func (s *State) Doubt(suspect bool) {
+	counted := s.Map.Level >= clustermap.Level5
+	if s.Map.Level < clustermap.Level4 || !s.Map.Created() || !counted && !suspect {
 		return
 	}
+	if counted {
+		s.takeCensus(suspect)
+	}
+	for _, p := range s.Map.Partitions {
+		if s.doubts(p.ID) {
+			continue
+		}
+		w := witnessesOf(s.Map, p)
+		if w.Counted = counted; counted {
+			w.Replicas = replicaNodes(p)
+		}
+		s.hold(p.ID, w)
+	}
+}
+
+// Suspect reports whether partitions are held because the controllers' folders showed cause.
+func (s *State) Suspect() bool { return len(s.Doubts) > 0 && (s.Census == nil || s.Census.Suspect) }
+
+func (s *State) hold(id clustermap.PartitionID, w Witnesses) {
 	if s.Doubts == nil {
 		s.Doubts = make(map[clustermap.PartitionID]Witnesses)
 	}
-	for _, p := range s.Map.Partitions {
-		if !s.doubts(p.ID) {
-			s.Doubts[p.ID] = witnessesOf(s.Map, p)
-			s.noteDoubt(p.ID)
-		}
+	s.Doubts[id] = w
+	s.noteDoubt(id)
+}
+
+func replicaNodes(p *clustermap.Partition) (nodes []clustermap.NodeID) {
+	for _, replica := range p.Replicas {
+		nodes = append(nodes, replica.Node)
 	}
+	return nodes
 }
 
 // witnessesOf follows R6 and R11. An active partition changes only at its primary's request, or by a failover that the
@@ -60,26 +88,53 @@ func (s *State) noteDoubt(id clustermap.PartitionID) {
 }
 
 func (e *edit) release(id clustermap.PartitionID) {
+	counted := e.Doubts[id].Counted
 	if delete(e.Doubts, id); len(e.Doubts) == 0 {
 		e.Doubts = nil
+		e.endCensus()
 	}
-	e.noteDoubt(id)
+	if e.noteDoubt(id); counted {
+		e.reconcile(id)
+	}
 }
 
-// vouched returns the held partitions whose witnesses have been heard.
-func (d *Director) vouched() (ids []clustermap.PartitionID) {
+// reviewDoubts releases the held partitions whose witnesses have been heard, and holds inquests on those that can do without.
+func (d *Director) reviewDoubts(command *Command) {
 	if len(d.state.Doubts) == 0 {
-		return nil
+		return
 	}
+	absentees := d.absentees()
 	for _, p := range d.state.Map.Partitions {
-		if w, held := d.state.Doubts[p.ID]; held && len(d.awaited(w)) == 0 {
-			ids = append(ids, p.ID)
+		switch w, held := d.state.Doubts[p.ID]; {
+		case !held:
+		case len(d.awaited(w, absentees)) == 0:
+			command.Vouched = append(command.Vouched, p.ID)
+		case d.canDoWithout(absentees, p):
+			d.holdInquest(command, p)
 		}
 	}
-	return ids
 }
 
-func (d *Director) awaited(w Witnesses) (nodes []clustermap.NodeID) {
+// awaited returns the nodes that have yet to be heard. Witnesses that have all stopped may have been given up by a forced recovery.
+func (d *Director) awaited(w Witnesses, absentees []clustermap.NodeID) []clustermap.NodeID {
+	if !w.Counted {
+		return d.awaitedWitnesses(w)
+	}
+	if w.Replicas == nil {
+		return absentees
+	}
+	absent := slices.DeleteFunc(slices.Clone(w.Replicas), func(node clustermap.NodeID) bool { return !slices.Contains(absentees, node) })
+	if (slices.ContainsFunc(w.All, d.stillRuns) || slices.ContainsFunc(w.Any, d.stillRuns)) && len(d.awaitedWitnesses(w)) == 0 {
+		return nil
+	}
+	return absent
+}
+
+func (d *Director) stillRuns(member clustermap.Member) bool {
+	return d.state.Map.Current(member) && d.followsThisEra(member.Node)
+}
+
+func (d *Director) awaitedWitnesses(w Witnesses) (nodes []clustermap.NodeID) {
 	needed, heard := w.All, 0
 	for _, witness := range w.Any {
 		heard += demerit(d.testifies(witness))
@@ -107,11 +162,13 @@ func (d *Director) followsThisEra(node clustermap.NodeID) bool {
 	return w.reported && len(eras) > 0 && w.have >= eras[len(eras)-1].From
 }
 
-// Doubts returns the held partitions, each with the witnesses that it lacks. The result may be handed out.
+// Doubts returns the held partitions, each with the nodes that it cannot do without. The result may be handed out.
 func (d *Director) Doubts() map[clustermap.PartitionID][]clustermap.NodeID {
-	doubts := make(map[clustermap.PartitionID][]clustermap.NodeID, len(d.state.Doubts))
+	doubts, absentees := make(map[clustermap.PartitionID][]clustermap.NodeID, len(d.state.Doubts)), d.absentees()
 	for id, w := range d.state.Doubts {
-		doubts[id] = d.awaited(w)
+		if doubts[id] = nil; !d.canDoWithout(absentees, d.state.Map.Partitions[id]) {
+			doubts[id] = d.awaited(w, absentees)
+		}
 	}
 	return doubts
 }

@@ -54,7 +54,7 @@ func (e *edit) changeSet(c SetChange) {
 	if p == nil || p.Phase == clustermap.Sealing || p.Leader != c.From || p.Changed != c.Basis {
 		return
 	}
-	if e.doubts(p.ID) { // R15; the leader asks again
+	if e.mustWait(&c) {
 		return
 	}
 	p = e.changePartition(p.ID)

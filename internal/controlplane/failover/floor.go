@@ -30,6 +30,8 @@ type Failover struct {
 	Latest []Answer
 	// Floor is the lowest found so far; nil until the answers suffice.
 	Floor *clustermap.Position
+	// Least is the highest answer of an inquest. A replica may have joined the set unseen, so no floor is lower.
+	Least *Answer `cbor:",omitempty"`
 	// Successor is the node that the last leader recommended.
 	Successor clustermap.NodeID
 	// Tried lists the leaders of the latest epochs, which others now get to precede.
@@ -62,7 +64,26 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Recorded, f.Latest))
 	// A recorded answer may name an uncommitted tail that has since been lost with its disk.
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Latest, f.Recorded))
+	if f.Least != nil {
+		f.keepToInquest(p)
+	}
 	return &f
+}
+
+// keepToInquest raises the floor to Least. That may be an uncommitted tail that has since been lost with its disk,
+// so it gives way to the answers of all replicas, if no other member's copy is empty.
+func (f *Failover) keepToInquest(p *clustermap.Partition) {
+	alsoEmpty := func(member clustermap.Member) bool {
+		answer, _ := firstAnswer(member.Node, f.Latest)
+		return member.Node != f.Least.From.Node && answer.EmptyFor(member)
+	}
+	least := f.Least.End
+	if len(f.Latest) == len(p.Replicas) && !slices.ContainsFunc(p.InSync, alsoEmpty) && highest(f.Latest).End.Less(least) {
+		least = highest(f.Latest).End
+	}
+	if f.Floor != nil && f.Floor.Less(least) {
+		f.Floor = &least
+	}
 }
 
 func answerOf(node clustermap.NodeID) func(Answer) bool {

@@ -36,6 +36,7 @@ func (e *edit) obey(order *Order, unixSeconds int64) error {
 	if order.Copies != 0 {
 		e.setCopies(order.Copies)
 	}
+	each(order.Introductions, e.introduce)
 	each(order.Deposals, e.depose)
 	each(order.Recoveries, func(r Recovery) { e.force(r, unixSeconds) })
 	return nil

@@ -24,7 +24,7 @@ func incarnationGap(era clustermap.EraID, version clustermap.Version) clustermap
 }
 
 // rebuild returns a state for base's cluster. offers has one for each name at most.
-func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Version, founding Founding) *State {
+func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Version, founding Founding, unixSeconds int64) *State {
 	m := *base
 	m.Version = max(m.Version, after)
 	for _, offer := range offers {
@@ -33,7 +33,11 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	// The new map knows nothing of the versions that it skips. They get an era that no map has, so a
 	// node that has taken one from other controllers since its offer shows this state to be out of date.
 	skipped := clustermap.Era{ID: ^founding.Era, From: m.Version + 1}
-	m.Version += rebuildGap
+	var dated uint32
+	for _, p := range base.Partitions {
+		dated = max(dated, p.Dated)
+	}
+	m.Version, _ = leap(base, m.Version, dated, unixSeconds)
 	m.Eras, m.Controllers = []clustermap.Era{skipped, {ID: founding.Era, From: m.Version}}, founding.Controllers
 	m.Nodes, m.Partitions = nil, nil
 	if m.Level >= clustermap.Level4 { // they replace any that a node has from another history
@@ -65,11 +69,41 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 				holders[id] = append(holders[id], replica.Node)
 			}
 		}
-		s.rebuildPartition(p, holders[id], max(p.Epoch, epochs[id])+rebuildGap)
+		epoch, dated := leap(base, max(p.Epoch, epochs[id]), p.Dated, unixSeconds)
+		s.rebuildPartition(p, holders[id], epoch)
+		m.Partitions[id].Dated = dated
 		m.Partitions[id].ExtraQuorum = uint8(base.LeastQuorum(p) - 1) // it may have fallen since base was saved
 		s.Failovers[p.ID].Saved = savedSet(base, p)
 	}
+	if m.Level >= clustermap.Level5 {
+		s.doubtBase(base, offers)
+	}
 	return s
+}
+
+// doubtBase holds every partition (R15). Since base was saved, it may have gone on to nodes that have lost their folders too.
+func (s *State) doubtBase(base *clustermap.Map, offers []*control.Offer) {
+	s.Census = &Census{}
+	for _, node := range base.Nodes {
+		folder := CountedFolder{node.Member(), node.Disk}
+		if node.Forgot {
+			folder = CountedFolder{clustermap.Member{Node: node.ID}, node.LostDisk}
+		}
+		if !node.Removed {
+			s.Census.Folders = append(s.Census.Folders, folder)
+		}
+	}
+	sawNoMore := make(map[*clustermap.Node]bool)
+	for _, offer := range offers {
+		sawNoMore[base.NodeNamed(offer.Registration.Name)] = base.History().Contains(offer.Stamp)
+	}
+	for _, p := range base.Partitions {
+		w := Witnesses{Counted: true, Replicas: replicaNodes(p)}
+		if slices.ContainsFunc(w.Replicas, func(node clustermap.NodeID) bool { return !sawNoMore[base.Node(node)] }) {
+			w.Replicas = nil
+		}
+		s.hold(p.ID, w)
+	}
 }
 
 // rebuildNodes leaves LastIncarnation as the one that the sets are to name.
@@ -104,6 +138,9 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 			if offer.Running == node.Member() && !base.History().Contains(offer.Welcomed) {
 				// Controllers on old folders gave it a number that base gives to another process, so it must start again (R2).
 				node.Incarnation = s.LastIncarnation - 1
+			}
+			if offer.Running == node.Member() {
+				node.Admitted = offer.Welcomed.Era
 			}
 			disk.Run = Run{ID: offer.Registration.Disk, From: m.Version, Holds: []clustermap.Incarnation{node.Incarnation}}
 			if offer.Running == node.Member() && offer.Stamp.Version != 0 {

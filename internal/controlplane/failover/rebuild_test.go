@@ -1,20 +1,18 @@
 package failover
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // Controllers may rebuild the map, go back to an older folder before any node has taken it, and return to it later.
 func TestRebuiltMapDoesNotVouchForVersionsThatItSkipped(t *testing.T) {
 	base := &clustermap.Map{Cluster: 7, Version: 60, Eras: []clustermap.Era{{ID: 1, From: 1}}}
 	offered := clustermap.Stamp{Cluster: 7, Era: 2, Version: 62}
-	history := rebuild(base, []*control.Offer{{Stamp: offered}}, 0, Founding{Era: 3}).Map.History()
+	history := rebuild(base, []*control.Offer{{Stamp: offered}}, 0, Founding{Era: 3}, 0).Map.History()
 	if !history.Contains(base.Stamp()) || !history.Contains(offered) {
 		t.Error("the rebuilt map lacks one that it was built from")
 	}
@@ -29,7 +27,7 @@ func TestRebuildEndsAProcessThatSharesItsIncarnationWithAnother(t *testing.T) {
 	for era, goesOn := range map[clustermap.EraID]bool{1: true, 2: false} {
 		welcomed := clustermap.Stamp{Cluster: 7, Era: era, Version: 50}
 		offer := &control.Offer{Registration: control.Registration{Name: "n1"}, Running: node.Member(), Welcomed: welcomed, Stamp: welcomed}
-		rebuilt := rebuild(base, []*control.Offer{offer}, 0, Founding{Era: 3}).Map
+		rebuilt := rebuild(base, []*control.Offer{offer}, 0, Founding{Era: 3}, 0).Map
 		if rebuilt.Current(offer.Running) != goesOn {
 			t.Errorf("a process that was welcomed in era %d: current is %v, want %v", era, !goesOn, goesOn)
 		}
@@ -40,7 +38,7 @@ func TestTwoRebuildsFromOneMapIssueDifferentIncarnations(t *testing.T) {
 	base := &clustermap.Map{Cluster: 7, Version: 60, Nodes: []*clustermap.Node{{ID: 1, Name: "n1", Incarnation: 4}}}
 	admit := func(era clustermap.EraID, after clustermap.Version) clustermap.Member {
 		r := control.Registration{Level: clustermap.NewestLevel, Name: "n1", Boot: 1, Disk: 1}
-		return rebuild(base, nil, after, Founding{Era: era}).Apply(&Command{Registrations: []control.Registration{r}}).Admissions[0].Member
+		return rebuild(base, nil, after, Founding{Era: era}, 0).Apply(&Command{Registrations: []control.Registration{r}}).Admissions[0].Member
 	}
 	if first := admit(3, 0); first == admit(4, 0) || first == admit(3, 61+rebuildGap) {
 		t.Errorf("%v is issued twice", first)
@@ -49,7 +47,7 @@ func TestTwoRebuildsFromOneMapIssueDifferentIncarnations(t *testing.T) {
 
 func TestRemovedNodeStaysOutAfterARebuild(t *testing.T) {
 	base := &clustermap.Map{Cluster: 7, Version: 60, Nodes: []*clustermap.Node{{ID: 1, Name: "n1", Incarnation: 4, Removed: true}}}
-	state := rebuild(base, nil, 0, Founding{Era: 3})
+	state := rebuild(base, nil, 0, Founding{Era: 3}, 0)
 	admitted := func(boot, disk uint64, seen clustermap.Version) bool {
 		r := control.Registration{Level: clustermap.NewestLevel, Name: "n1", Boot: boot, Disk: disk, Seen: seen}
 		return state.Apply(&Command{Registrations: []control.Registration{r}}).Admissions[0].Err == nil
@@ -68,7 +66,7 @@ func (s *script) rebuild() {
 	for node := a; node <= spare; node++ {
 		offers = append(offers, control.Holdings{Map: s.state.Map, Running: s.member(node)}.Offer(s.registration(node), clustermap.Stamp{}))
 	}
-	s.state = rebuild(s.state.Map, offers, 0, Founding{Era: 3})
+	s.state = rebuild(s.state.Map, offers, 0, Founding{Era: 3}, 0)
 	s.director = NewDirector(s.state, s.now)
 }
 
@@ -101,7 +99,7 @@ func TestFolderFromAnotherHistoryIsNotTakenAtItsWord(t *testing.T) {
 	stray.Disk, stray.Holds = stray.Disk+100, []clustermap.Incarnation{s.member(b).Incarnation}
 	for saved, believed := range map[clustermap.Version]bool{base.Version: true, base.Version + 1: false} {
 		stray.Saved = clustermap.Stamp{Cluster: base.Cluster, Version: saved}
-		s.state = rebuild(base, []*control.Offer{{Registration: stray, Stamp: stray.Saved}}, 0, Founding{Era: 3})
+		s.state = rebuild(base, []*control.Offer{{Registration: stray, Stamp: stray.Saved}}, 0, Founding{Era: 3}, 0)
 		s.director = NewDirector(s.state, s.now)
 		s.startOn(b, stray)
 		if s.state.Disks[b-1].holds(stray.Holds[0]) != believed {
@@ -207,14 +205,29 @@ func TestRebuildFromAMapThatListsNoFoldersTakesNoIntactNodeForEmpty(t *testing.T
 	}
 }
 
-func TestOpenBugTwoRebuildsFromOneMapRepeatAnEpoch(t *testing.T) {
+func TestLaterRebuildFromOneMapGoesFurther(t *testing.T) {
+	const now = 1_800_000_000
 	base := newScript(t).state.Map
-	epochIn := func(era clustermap.EraID) clustermap.Epoch {
-		return rebuild(base, nil, 0, Founding{Era: era}).Map.Partitions[0].Epoch
+	base.Level = clustermap.Level5
+	first, second := rebuild(base, nil, 0, Founding{Era: 3}, now).Map, rebuild(base, nil, 0, Founding{Era: 3}, now+60).Map
+	if second.Version != first.Version+60 || second.Partitions[0].Epoch != first.Partitions[0].Epoch+60 {
+		t.Errorf("map %d with epoch %d follows map %d with epoch %d", second.Version, second.Partitions[0].Epoch, first.Version, first.Partitions[0].Epoch)
 	}
-	var symptom error
-	if epoch := epochIn(3); epoch == epochIn(4) {
-		symptom = fmt.Errorf("both rebuilds chose epoch %d", epoch)
+	if rise := rebuild(first, nil, 0, Founding{Era: 4}, now+60).Map.Partitions[0].Epoch - first.Partitions[0].Epoch; rise != rebuildGap+60 {
+		t.Errorf("a minute after one rebuild, the next uses up %d epochs", rise)
 	}
-	knownbug.Expect(t, "L6", symptom)
+}
+
+func TestRebuiltMapAdmitsNoProcessOfAnOlderCopy(t *testing.T) {
+	node := &clustermap.Node{ID: 1, Name: "n1", Incarnation: 4}
+	base := &clustermap.Map{Cluster: 7, Version: 60, Eras: []clustermap.Era{{ID: 1, From: 1}}, Nodes: []*clustermap.Node{node}}
+	live, copied := clustermap.Stamp{Era: 1, Version: 50}, clustermap.Stamp{Era: 2, Version: 50}
+	offer := &control.Offer{Registration: control.Registration{Name: "n1"}, Running: node.Member(), Welcomed: live, Stamp: base.Stamp()}
+	m := rebuild(base, []*control.Offer{offer}, 0, Founding{Era: 3}, 0).Map
+	if !m.Admits(node.Member(), live) {
+		t.Error("the running process is refused")
+	}
+	if m.Admits(node.Member(), copied) || m.Admits(clustermap.Member{Node: 1, Incarnation: 5}, copied) {
+		t.Error("a process of the copy is admitted")
+	}
 }

@@ -113,7 +113,7 @@ func (b *Rebuilder) Rebuild(now time.Time, forced bool) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, held := rebuild(base, offers, b.state.Map.Version, b.founding), []*control.HeldUsers{control.UsersHeldIn(b.state.Map)}
+	state, held := rebuild(base, offers, b.state.Map.Version, b.founding, now.Unix()), []*control.HeldUsers{control.UsersHeldIn(b.state.Map)}
 	for _, offer := range offers {
 		held = append(held, offer.Users)
 	}

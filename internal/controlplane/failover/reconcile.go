@@ -46,7 +46,7 @@ func (s *State) isGrowing(p *clustermap.Partition) bool {
 // leaving copy is given up only when the whole target is in sync without it.
 func (e *edit) replicasFor(p *clustermap.Partition) []clustermap.Replica {
 	target := e.Goals[p.ID].Target
-	settled := p.Phase == clustermap.Active
+	settled := p.Phase == clustermap.Active && !e.Doubts[p.ID].Counted // or it may have joined the set unseen
 	replicas := make([]clustermap.Replica, 0, len(target))
 	for _, node := range target {
 		replica, assigned := p.Replica(node)

@@ -60,22 +60,21 @@ func (s *State) checkRecovery(r Recovery) error {
 func (e *edit) force(r Recovery, unixSeconds int64) {
 	f := *e.Failovers[r.Partition]
 	if best, ok := f.Best(e.Map); ok {
-		f.Floor = &best.End
+		f.Floor, f.Least = &best.End, nil
 		e.release(r.Partition)
-		e.seal(r.Partition, e.forcedEpoch(r.Epoch, unixSeconds), f)
+		dated := e.forcedDate(unixSeconds)
+		e.seal(r.Partition, r.Epoch.NextGeneration()+clustermap.Epoch(dated), f)
+		e.changePartition(r.Partition).Dated = dated
 	}
 }
 
-// forcedEpoch returns the first epoch of the next generation. Old folders may have been forced into that generation
-// before, and know nothing of it. So from Level5 its epochs start at the time, above those that it has had.
-func (s *State) forcedEpoch(stuck clustermap.Epoch, unixSeconds int64) clustermap.Epoch {
-	// These span the years 2020 to 2088, and leave half of a generation for failovers and rebuilds.
-	const firstSecond, seconds = 1_600_000_000, 1 << 31
-	epoch := stuck.NextGeneration()
-	if s.Map.Level >= clustermap.Level5 {
-		epoch += clustermap.Epoch(max(unixSeconds-firstSecond, 0) % seconds)
+// forcedDate returns where the epochs of the next generation start. Old folders may have been forced into that generation
+// before, and know nothing of it. So from Level5 that is at the time, above the epochs that it has had.
+func (s *State) forcedDate(unixSeconds int64) uint32 {
+	if s.Map.Level < clustermap.Level5 {
+		return 0
 	}
-	return epoch
+	return date(unixSeconds)
 }
 
 // Attendance is what a recovery must know of a node before it gives up on it, or relies on it.

@@ -19,6 +19,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 		m := e.changeMap()
 		known = &clustermap.Node{ID: clustermap.NodeID(len(m.Nodes) + 1), Name: r.Name}
 		m.Nodes, e.Disks = append(m.Nodes, known), append(e.Disks, DiskRecord{})
+		e.noteNewcomer(known.ID)
 	}
 	disk := &e.Disks[known.ID-1]
 	switch age := slices.Index(disk.Boots, r.Boot); {
@@ -29,9 +30,11 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 	}
 	e.LastIncarnation++
 	node := e.changeNode(known.ID)
+	e.discount(node.ID, r)
 	e.noteStart(node, r)
 	e.markPresent(node.ID)
-	node.Incarnation, node.Down, node.Stopping = e.LastIncarnation, false, false
+	node.Incarnation, node.Down, node.Stopping, node.Admitted = e.LastIncarnation, false, false, 0
+	node.LostDisk, node.Forgot = e.lostFolder(node.ID)
 	node.Machine, node.Zone, node.Memory, node.Level = e.machineOf(r), r.Zone, r.Memory, r.Level
 	node.ClientAddr, node.PeerAddr, node.Build = r.ClientAddr, r.PeerAddr, r.Build
 	node.Cores, node.Access, node.Bar = r.Cores, r.Access, clustermap.NoBar

@@ -1,5 +1,5 @@
 // Package failover decides who holds and leads each partition. It has no I/O,
-// clock or goroutines. docs/failover.md states the rules, R1 to R17, that its
+// clock or goroutines. docs/failover.md states the rules, R1 to R18, that its
 // comments cite.
 //
 // [State] is what the controllers replicate: [State.Apply] takes a [Command] and
@@ -39,6 +39,9 @@ type State struct {
 	Lapses map[clustermap.PartitionID][]clustermap.Member `cbor:",omitempty"`
 	// Doubts holds the partitions that may have changed without these controllers knowing (R15).
 	Doubts map[clustermap.PartitionID]Witnesses `cbor:",omitempty"`
+	Census *Census                              `cbor:",omitempty"`
+	// Newcomers holds the nodes that too few others know of (R18), each with the version that added it.
+	Newcomers map[clustermap.NodeID]clustermap.Version `cbor:",omitempty"`
 	// Overtaken, if set, is a map version that a node held and the controllers
 	// lacked. They have lost history, so they change nothing more: they would
 	// reuse versions, epochs and incarnations that already mean something else.
@@ -108,9 +111,11 @@ func (s *State) Apply(command *Command) Outcome {
 		outcome.Admissions = append(outcome.Admissions, Admission{Boot: registration.Boot, Member: member, Err: err})
 	}
 	each(command.Vouched, e.release)
+	each(command.Introduced, e.introduce)
 	each(command.SetChanges, e.changeSet)
 	each(command.Deposals, e.depose)
 	each(command.Tallies, e.tally)
+	each(command.Inquests, e.closeInquest)
 	each(command.Handovers, e.handOver)
 	each(command.Moves, e.startMove)
 	each(command.Reachable, e.welcomeBack)

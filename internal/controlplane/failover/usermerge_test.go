@@ -63,7 +63,7 @@ func TestMergeOfUsersUndoesNoChange(t *testing.T) {
 	} {
 		one, other := withUsers(t, common, 12, test.one), withUsers(t, common, 13, test.other)
 		for _, base := range []*clustermap.Map{common, one, other} {
-			rebuilt := rebuild(base, nil, 0, Founding{Era: 14}).Map
+			rebuilt := rebuild(base, nil, 0, Founding{Era: 14}, 0).Map
 			mergeUsers(rebuilt, base, []*control.HeldUsers{control.UsersHeldIn(common), control.UsersHeldIn(one), nil, control.UsersHeldIn(other)})
 			if got := rulesByName(t, rebuilt); !maps.Equal(got, test.want) {
 				t.Errorf("%q and %q, from era %d: got %v, want %v", test.one, test.other, base.Stamp().Era, got, test.want)

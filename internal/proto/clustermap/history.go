@@ -60,3 +60,16 @@ func (h History) Contains(s Stamp) bool {
 func (h History) Remembers(s Stamp) bool {
 	return h.Contains(s) && (s.Era == 0 || h.StampAt(s.Version).Era != 0)
 }
+
+// Admits reports whether a process that was welcomed with the given map belongs to m's history, and not to
+// a copy of the cluster, where the same incarnations name other processes.
+func (m *Map) Admits(member Member, welcomed Stamp) bool {
+	switch history := m.History(); {
+	case m.Stamp().Era == welcomed.Era || history.Remembers(welcomed):
+		return true
+	case history.Contains(welcomed) && m.Current(member):
+		era := m.Node(member.Node).Admitted
+		return era == welcomed.Era || era == 0
+	}
+	return false
+}

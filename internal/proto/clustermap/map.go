@@ -62,6 +62,12 @@ type Node struct {
 	// are there, oldest first. The folder saves this, so it outlasts the controllers' records.
 	Disk  uint64        `cbor:",omitempty"`
 	Holds []Incarnation `cbor:",omitempty"`
+	// Forgot says that it has lost its folder while the controllers hold partitions, so that it can't vouch for their map.
+	// LostDisk is that folder's ID, unless it was rolled back.
+	Forgot   bool   `cbor:",omitempty"`
+	LostDisk uint64 `cbor:",omitempty"`
+	// Admitted is the era of its incarnation, where a rebuild has since dropped that era from the map's history.
+	Admitted EraID `cbor:",omitempty"`
 }
 
 // Member returns the node's newest incarnation.
@@ -108,6 +114,8 @@ type Partition struct {
 	Former []Member `cbor:"9,keyasint,omitempty"`
 	// ExtraQuorum is by how much [Partition.Quorum] exceeds one. It changes only as InSync does.
 	ExtraQuorum uint8 `cbor:"10,keyasint,omitempty"`
+	// Dated is how much of Epoch stands for time, which the controllers add where they may have forgotten epochs. It is zero below Level5.
+	Dated uint32 `cbor:"11,keyasint,omitempty"`
 }
 
 // Replica assigns a copy of a partition to a node.

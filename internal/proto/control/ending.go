@@ -16,6 +16,7 @@ const (
 	CannotCopy
 	Restoring
 	Recovering
+	Unwitnessed
 )
 
 func (r EndReason) String() string {
@@ -30,5 +31,6 @@ func (r EndReason) String() string {
 		CannotCopy:      "it is leaving, and cannot reach the node that is to replace it",
 		Restoring:       "a restore has begun",
 		Recovering:      "an operator ran `tallow recover`",
+		Unwitnessed:     "the controllers have all restarted, and hear too few of its backups to trust their map",
 	}[r]
 }

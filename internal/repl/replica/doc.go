@@ -4,7 +4,7 @@
 //
 // A Host holds all of one node's replicas. Its caller feeds it events, a batch at
 // a time, and then calls Flush, which turns everything that they caused into one
-// frame for each peer. The rules that comments name, R1 to R17, are set out in
+// frame for each peer. The rules that comments name, R1 to R18, are set out in
 // docs/failover.md.
 //
 // The protocol is in the types replica, leader and follower: read replica.go, lead.go,

@@ -222,9 +222,10 @@ func TestRebuildDoesNotTakeEmptyFoldersForIntact(t *testing.T) {
 // The folder that is left happens to be current, which the controllers cannot know.
 func TestControllersOnMostlyEmptyFoldersWaitForThePrimary(t *testing.T) {
 	t.Parallel()
-	for name, release := range map[string]func(*rig, *process){
-		"until it returns": func(_ *rig, primary *process) { primary.Start() },
-		"until an operator steps in": func(r *rig, primary *process) {
+	for name, release := range map[string]func(r *rig, primary, spare *process){
+		"until it returns":           func(_ *rig, primary, _ *process) { primary.Start() },
+		"until all others are heard": func(_ *rig, _, spare *process) { spare.Start() },
+		"until an operator steps in": func(r *rig, primary, _ *process) {
 			output, err := r.Run("recover")
 			if err == nil || !strings.Contains(string(output)+err.Error(), "that "+primary.Name+" took with other replicas") {
 				r.t.Fatalf("a dry run said %s (%v)", output, err)
@@ -233,17 +234,19 @@ func TestControllersOnMostlyEmptyFoldersWaitForThePrimary(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, testcluster.Options{}, func(r *rig) {
+			scenario(t, testcluster.Options{Nodes: 4, Partitions: 1}, func(r *rig) {
 				r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
 				r.update(1000)
 				keeper := r.leader()
-				primary, backup, _ := r.replicas(board)
+				primary, backup, other := r.replicas(board)
+				spare := r.Nodes[slices.IndexFunc(r.Nodes, func(p *process) bool { return p != primary && p != backup && p != other })]
 				for _, seat := range r.Controllers {
 					if seat.Kill(); seat != keeper {
 						seat.Wipe()
 					}
 				}
 				primary.Kill()
+				spare.Kill() // with which the primary may have gone on
 				startAll(r.Controllers...)
 				r.awaitStatus("waiting for the primary", func(s *admin.Status) bool {
 					return slices.ContainsFunc(s.Unavailable, func(p *admin.Problem) bool {
@@ -251,7 +254,7 @@ func TestControllersOnMostlyEmptyFoldersWaitForThePrimary(t *testing.T) {
 					})
 				})
 				r.expectNoService(backup, "ZCARD", board)
-				release(r, primary)
+				release(r, primary, spare)
 				r.update(1000)
 				r.expectBoard(2000)
 			})

@@ -14,6 +14,21 @@ import (
 // doubtForced is too rare for every search to meet, so a scenario has it.
 const doubtForced Event = "forced for want of a witness"
 
+// FirstRuinSeed begins the seeds in which all the controllers and any number of nodes lose their disks.
+const FirstRuinSeed = 2 * FirstBackupReadSeed
+
+func (p *plan) allowRuin() {
+	p.amnesia, p.disaster = true, true
+	p.faults = slices.DeleteFunc(p.faults, func(f fault) bool { return !f.suits(p) })
+	mild := *p
+	mild.amnesia, mild.disaster = false, false
+	for _, f := range faults {
+		if f.suits(p) && !f.suits(&mild) {
+			p.faults = append(p.faults, f)
+		}
+	}
+}
+
 // swapControllerDisks crashes every controller, and gives it the disk that next picks. It returns the disks that they had.
 func (w *world) swapControllerDisks(next func(*seat) controller.Stored) (own []controller.Stored) {
 	w.historyLost = true
@@ -21,6 +36,7 @@ func (w *world) swapControllerDisks(next func(*seat) controller.Stored) (own []c
 		s.member.crash()
 		own = append(own, s.stored)
 		s.stored = next(s)
+		w.oldLevelReturned = w.oldLevelReturned || s.oldLevel < clustermap.Level5
 	}
 	return own
 }
@@ -66,8 +82,11 @@ func oldStoreAt(one *seat, others func(*seat) controller.Stored) func(*seat) con
 // loseAllControllerDisks may take the nodes down too, as a power cut does. The controllers' own disks may return later.
 func (w *world) loseAllControllerDisks(*instance) func() {
 	next := emptyStore
-	switch canDoubt := !slices.ContainsFunc(w.seats, func(s *seat) bool { return s.oldLevel < clustermap.Level4 }); {
-	case w.chance(0.3) && w.makeWitnesses():
+	reach := func(level clustermap.Level) bool {
+		return !slices.ContainsFunc(w.seats, func(s *seat) bool { return s.oldLevel < level })
+	}
+	switch canDoubt := reach(clustermap.Level4); {
+	case w.chance(0.3) && (reach(clustermap.Level5) || w.makeWitnesses()):
 		next = oldStore
 	case w.chance(0.4) && canDoubt && len(w.seats) > 1:
 		next = oldStoreAt(w.someSeat(), pick(w.random, emptyStore, restoredStore))
@@ -88,8 +107,8 @@ func (w *world) loseAllControllerDisks(*instance) func() {
 	}
 }
 
-// makeWitnesses has every node save the latest map, if all have it. Controllers can tell that their disks
-// are old only from a node that has seen more, so nodes that have not could be led astray together.
+// makeWitnesses has every node save the latest map, if all have it. Below Level5, controllers whose disks
+// don't show their age hold nothing, so nodes that have seen no more could be led astray together.
 func (w *world) makeWitnesses() bool {
 	for _, inst := range w.instances {
 		if n := inst.node; n.dead || n.host == nil || n.clusterMap.Stamp() != w.maps.latest.Stamp() {
@@ -115,7 +134,12 @@ func (w *world) giveDisksBack(own []controller.Stored) {
 	}
 }
 
-// forceDoubtedPartitions does what an operator must when a witness has lost its disk. Every node has had long enough to be heard.
+// mayLackWitnesses reports whether a held partition may rightly wait for an operator. From Level5 on, that takes two losses.
+func (w *world) mayLackWitnesses() bool {
+	return w.oldLevelReturned || w.plan.disaster && w.plan.amnesia || slices.ContainsFunc(w.forgetful, func(inst *instance) bool { return !w.lostWith(w.forgetful[0])(inst) })
+}
+
+// forceDoubtedPartitions does what an operator must when witnesses have lost their disks. Every node has had long enough to be heard.
 func (w *world) forceDoubtedPartitions() {
 	w.ask(nil, func(view *controller.View) {
 		m, _ := new(clustermap.Map).Apply(view.Map)

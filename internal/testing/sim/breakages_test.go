@@ -32,11 +32,18 @@ var scripted = map[string]string{
 	"R7 a refilled folder stays empty through a second rebuild": "refilled_folder_counts_after",
 	"R7 a log of any epoch shows a folder to be refilled":       "half_refilled_folder_counts",
 	"R16 a clean stop is no proof":                              "all_disks_move_to_other_machines_after_a_stop",
-	"R15 empty folders are accounted for":                       "stale_controller_beside_empty_ones",
-	"R15 a restored folder passes for the seat's own":           "restored_controllers_meet_no_witness",
-	"R15 a folder behind its mark passes for current":           "controllers_behind_their_marks",
+	"R15 empty folders are accounted for":                       "emptied_controllers_forget",
+	"R15 a restored folder passes for the seat's own":           "restored_controllers_forget",
+	"R15 a folder behind its mark passes for current":           "marked_controllers_forget",
 	"R15 the backups alone are witnesses":                       "restored_controllers_meet_no_witness",
 	"R15 the primary alone is a witness":                        "deposed_primary_alone",
+	"R15 only a suspect founding holds partitions":              "controllers_rolled_back_whole",
+	"R15 an inquest does without one machine too many":          "controllers_rolled_back_whole",
+	"R15 an inquest asks only the set":                          "replica_that_joined_the_set_unseen",
+	"R15 witnesses that have all restarted suffice":             "forgotten_recovery_gave_up",
+	"R15 a rebuild holds nothing":                               "move_that_only_the_lost_disks",
+	"R15 a copied folder is the one that was counted":           "joined_unsaved_and_was_copied",
+	"R18 a new node counts at once":                             "new_node_that_one_machine",
 	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
 	"R15 a node on an empty disk is a witness":                  "primary_on_an_empty_disk",
 
@@ -89,6 +96,7 @@ const (
 	disksFile      = "controlplane/failover/disks.go"
 	rebuildFile    = "controlplane/failover/rebuild.go"
 	rankingFile    = "controlplane/controller/ranking.go"
+	censusFile     = "controlplane/failover/census.go"
 	doubtFile      = "controlplane/failover/doubt.go"
 	processFile    = "sys/host/process.go"
 	keeperFile     = "controlplane/clock/keeper.go"
@@ -224,6 +232,24 @@ var breakages = []breakage{
 	{"R15 a folder behind its mark passes for current", []patch{
 		either(rankingFile, "", "c.stored.Mark() < c.config.Reached", "false"),
 	}},
+	{"R15 only a suspect founding holds partitions", []patch{
+		either(doubtFile, "|| ", "!counted && !suspect", "!suspect"),
+	}},
+	{"R15 an inquest does without one machine too many", []patch{
+		either(censusFile, "len(machines) > ", "m.LeastQuorum(p)", "m.LeastQuorum(p)+1"),
+	}},
+	{"R15 an inquest asks only the set", []patch{
+		either(floorFile, "if ", "f.Least != nil", "false"),
+	}},
+	{"R15 witnesses that have all restarted suffice", []patch{
+		either(doubtFile, "return ", "d.state.Map.Current(member)", "true"),
+	}},
+	{"R15 a rebuild holds nothing", []patch{
+		rebuildHoldsNothing,
+	}},
+	{"R15 a copied folder is the one that was counted", []patch{
+		either(censusFile, "&& ", "disk.ID == folder.Disk", "true"),
+	}},
 	{"R15 the backups alone are witnesses", []patch{
 		either(doubtFile, "All: ", "p.InSync[:1]", "p.Backups()"),
 	}},
@@ -231,8 +257,8 @@ var breakages = []breakage{
 		either(doubtFile, "Any: ", "p.Backups()", "nil"),
 	}},
 	{"R15 a set changes while it is in doubt", []patch{
-		either(epochFile, "if ", "e.doubts(p.ID)", "false"),
-		either("controlplane/failover/watch.go", "&& !", "d.state.doubts(p.ID)", "false"),
+		either(epochFile, "if ", "e.mustWait(&c)", "false"),
+		either("controlplane/failover/watch.go", "&& !", "d.state.mustWait(w.setChange)", "false"),
 	}},
 	{"R15 a node on an empty disk is a witness", []patch{
 		either(doubtFile, "return ", "remembers", "true"),
@@ -244,6 +270,7 @@ var breakages = []breakage{
 		either(processFile, "sameBoot && ", "p.Lock == next.Lock", "true"),
 	}},
 	{"R7 a log of any epoch shows a folder to be refilled", []patch{
+		rebuildHoldsNothing,
 		either(rebuildFile, "&& ", "end.Epoch >= saved.Later", "true"),
 	}},
 	{"R7 a folder holds what was written to its copy", []patch{
@@ -254,6 +281,7 @@ var breakages = []breakage{
 		either(rebuildFile, "range ", "append(asked, holders...)", "asked"),
 	}},
 	{"R6 the first member of a rebuilt set passes for the primary", []patch{
+		rebuildHoldsNothing,
 		either(floorFile, "clustermap.Level2 && ", "!f.Rebuilt", "true"),
 	}},
 	{"controllers a rebuild does not wait for every node", []patch{
@@ -264,6 +292,9 @@ var breakages = []breakage{
 	}},
 	{"controllers two leaders use one version", []patch{
 		before("controlplane/failover/history.go", "m.Version++", "return"),
+	}},
+	{"controllers send a map of the last era", []patch{
+		either("controlplane/controller/publisher.go", "named := ", "m.Stamp().Era == p.core.leader.founding().Era", "true"),
 	}},
 	{"controllers any log may found the group", []patch{
 		either(foundingFile, "if ", "bestSeat(folders) != c.config.Seat", "c.config.Seat != 0"),
@@ -277,6 +308,9 @@ var breakages = []breakage{
 var stalls = []breakage{
 	{"R7 a refilled folder stays empty through a second rebuild", []patch{
 		either(disksFile, "&& !", "s.refilled(p, from.Node, end)", "false"),
+	}},
+	{"R18 a new node counts at once", []patch{
+		either("controlplane/failover/newcomers.go", "if ", "len(machines) > 1", "true"),
 	}},
 	{"R16 a clean stop is no proof", []patch{
 		either(processFile, "case ", "p.Stopped", "false"),
@@ -385,3 +419,6 @@ var stalls = []breakage{
 		before("controlplane/failover/steward.go", "planned := make(map[", "return nil"),
 	}},
 }
+
+// rebuildHoldsNothing leaves a rebuild with only the rules that it has below Level5.
+var rebuildHoldsNothing = before(rebuildFile, "s.Census = &Census{}", "return")

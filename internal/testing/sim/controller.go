@@ -40,6 +40,8 @@ type member struct {
 	role       controller.Role
 	clusterMap *clustermap.Map
 	hungUp     map[controller.LinkID]bool
+	// group is the one that it last named to another controller.
+	group controller.RaftID
 	// doomed makes the power fail during the next write to the disk.
 	doomed bool
 }
@@ -160,6 +162,9 @@ func (c *member) Save(write controller.Write) error {
 
 // ToMember implements controller.Network.
 func (c *member) ToMember(to controller.Seat, message *controller.Message) {
+	if message.Presence != nil && message.From&0xff == controller.RaftID(c.seat.index+1) { // and not one that it passes on
+		c.group = message.Group
+	}
 	if other := c.seats[to].member; !c.dead {
 		c.send(&c.process, &other.process, func() { other.core.FromMember(c.wallClock(), message) })
 	}
@@ -167,6 +172,9 @@ func (c *member) ToMember(to controller.Seat, message *controller.Message) {
 
 // ToNodes implements controller.Network.
 func (c *member) ToNodes(links []controller.LinkID, notice *controller.Notice) {
+	if notice.Map != nil && c.group != 0 && notice.Has.Era != clustermap.EraID(c.group) {
+		c.fail(mapForked, "controller %d sends map %d, which an earlier era may never have committed", c.seat.index, notice.Has.Version)
+	}
 	for _, link := range links {
 		if c.hungUp[link] {
 			c.fail(brokenContract, "controller %d sends on a link that has closed", c.seat.index)

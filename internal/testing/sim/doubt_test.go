@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -58,12 +59,75 @@ var doubtScenarios = []scenario{
 		s.restart(s.a)
 		s.write(1)
 	}},
-	{"operator_does_without_a_witness", func(s script) {
+	{"controllers_rolled_back_whole_meet_no_witness", func(s script) {
+		s.expectLastWriteOnceHealed(s.leaveBackupsBehind(oldStore))
+	}},
+	{"restored_controllers_do_without_the_primarys_disk", func(s script) {
+		s.awaitNewestLevel()
+		s.copyControllerDisks()
+		last := s.write(20)
+		s.swapControllerDisks(restoredStore)
+		s.a.node.crash()
+		s.startControllers()
+		s.wipe(s.a)
+		s.expectRead(last)
+	}},
+	{"primary_dies_while_the_controllers_are_down", func(s script) {
+		s.awaitNewestLevel()
+		s.crashControllers()
+		last := s.write(20)
+		s.a.node.crash()
+		s.startControllers()
+		s.expectRead(last)
+	}},
+	{"only_backup_dies_while_the_controllers_are_down", func(s script) {
+		mend := s.leaveCOutOfTheSet()
+		s.crashControllers()
+		last := s.write(20)
+		s.b.node.crash()
+		mend()
+		s.startControllers()
+		s.expectRead(last)
+	}},
+	{"replica_that_joined_the_set_unseen_is_asked", func(s script) {
+		mend := s.leaveCOutOfTheSet()
+		s.copyControllerDisks()
+		deafen := s.cut(s.controllerEndpoints(), slices.Concat(at(s.b), at(s.c), at(s.d)))
+		mend()
+		s.until("c is in the set", func() bool { return len(s.config().InSync) == 3 })
+		s.lasting(s.sever(at(s.a), at(s.b)))
+		last := s.write(1)
+		s.swapControllerDisks(oldStore)
+		s.a.node.crash()
+		s.pass(5 * time.Second)
+		deafen()
+		s.startControllers()
+		s.expectRead(last)
+	}},
+	{"nodes_that_a_forgotten_recovery_gave_up_are_no_witnesses", func(s script) { s.forgetRecovery(oldStore, s.d) }},
+	{"emptied_controllers_forget_a_recovery_with_a_new_node", func(s script) {
+		s.forgetRecovery(oldStoreAt(s.someSeat(), emptyStore), s.removeD())
+	}},
+	{"restored_controllers_forget_a_recovery_with_a_new_node", func(s script) { s.forgetRecovery(restoredStore, s.removeD()) }},
+	{"marked_controllers_forget_a_recovery_with_a_new_node", func(s script) { s.forgetRecovery(markedStore, s.removeD()) }},
+	{"new_node_that_one_machine_knows_of_joins_no_set", func(s script) {
+		s.removeD()
+		last := s.write(20)
+		s.strikeAll([]*instance{s.b, s.c}, (*world).crashNode)
+		s.restart(s.d)
+		s.until("d is a replica", func() bool { _, assigned := s.config().Replica(s.d.node.self.Node); return assigned })
+		s.pass(10 * time.Second)
+		s.expect(!slices.Contains(s.config().InSync, s.d.node.self), "d stays out of the set")
+		s.restart(s.b)
+		s.expectRead(last)
+		s.until("d is in the set", func() bool { return slices.Contains(s.config().InSync, s.d.node.self) })
+	}},
+	{"operator_does_without_the_witnesses", func(s script) {
 		s.awaitNewestLevel()
 		last := s.write(20)
 		s.copyControllerDisks()
 		s.swapControllerDisks(restoredStore)
-		s.a.node.crash()
+		s.strikeAll([]*instance{s.a, s.d}, (*world).crashNode)
 		s.startControllers()
 		s.pass(5 * time.Second)
 		s.expectRefusal()
@@ -75,6 +139,46 @@ func (s script) awaitNewestLevel() {
 	s.until("the level has risen", func() bool { return s.maps.latest.Level == clustermap.NewestLevel })
 	s.await(s.wrongAboutTime)
 	s.pass(time.Second)
+}
+
+// leaveCOutOfTheSet keeps c from the primary until mend is called.
+func (s script) leaveCOutOfTheSet() (mend func()) {
+	s.awaitNewestLevel()
+	mend = s.sever(at(s.a), at(s.c))
+	s.write(1)
+	s.until("c has left the set", func() bool { return len(s.config().InSync) == 2 })
+	s.pass(time.Second)
+	return mend
+}
+
+// removeD leaves d stopped on an empty folder, so that it will start as a new node.
+func (s script) removeD() *instance {
+	s.awaitNewestLevel()
+	s.d.node.crash()
+	s.order(failover.Order{Memberships: []failover.Membership{{Node: s.d.node.self.Node, Draining: true, Remove: true}}})
+	s.until("d is removed", func() bool { return s.maps.latest.NodeNamed(s.d.name()) == nil })
+	s.pass(time.Second)
+	s.d.folder = s.newDisk()
+	return s.d
+}
+
+// forgetRecovery gives up a and b, and goes on with c and spare. The controllers forget that, and hear only a and b.
+func (s script) forgetRecovery(disks func(*seat) controller.Stored, spare *instance) {
+	s.lasting(s.leaveCOutOfTheSet())
+	s.copyControllerDisks()
+	s.strikeAll([]*instance{s.a, s.b}, (*world).crashNode)
+	s.restart(spare)
+	s.force()
+	last := s.write(20)
+	s.swapControllerDisks(disks)
+	s.strikeAll([]*instance{s.c, spare}, (*world).crashNode)
+	s.pass(5 * time.Second)
+	s.startControllers()
+	s.restart(s.a, s.b)
+	if s.pass(10 * time.Second); s.config().Phase == clustermap.Active {
+		s.fail(lostWrite, "the partition goes on from before the recovery")
+	}
+	s.expectLastWriteOnceHealed(last)
 }
 
 // leaveBackupsBehind cuts b and c off while the partition moves on to a and d. They are then all that the controllers hear, on other disks.

@@ -143,9 +143,13 @@ var folderScenarios = []scenario{
 		for _, inst := range s.instances {
 			s.startNode(inst)
 		}
+		isReleased := func(m *clustermap.Map) bool { // from then on, nodes need not save
+			b := m.NodeNamed(s.b.name())
+			return m.Created() && b.Disk == s.b.folder.id && !b.Forgot
+		}
 		s.until("all have the rebuilt map", func() bool {
 			for _, inst := range s.instances {
-				if saved[inst] == nil && inst.node.host != nil && inst.node.clusterMap.Created() { // empty controllers may first admit b to a cluster of their own
+				if saved[inst] == nil && inst.node.host != nil && isReleased(inst.folder.saved) {
 					saved[inst] = inst.folder.saved
 				}
 			}
@@ -177,6 +181,33 @@ var folderScenarios = []scenario{
 		s.swapDisk(s.b, s.newDisk())
 		s.d.node.crash()
 		s.c.folder.saved, s.d.folder.saved = stale, stale
+		s.heal()
+		s.awaitRebuild()
+		s.expectRefusal()
+		s.force()
+	}},
+	{"move_that_only_the_lost_disks_knew_of_holds_up_a_rebuild", func(s script) {
+		s.leaveBackupsBehind(emptyStore)
+		s.swapDisk(s.a, s.newDisk())
+		s.swapDisk(s.d, s.newDisk())
+		s.heal()
+		s.awaitRebuild()
+		s.expectRefusal()
+		s.force()
+	}},
+	{"replica_that_joined_unsaved_and_was_copied_counts_after_a_rebuild", func(s script) {
+		mend := s.leaveCOutOfTheSet()
+		s.pass(2 * time.Second)
+		stale, copied := s.maps.latest, s.cloneMachine(s.c)
+		mend()
+		s.awaitWhole()
+		s.b.node.crash()
+		s.write(20)
+		s.swapControllerDisks(emptyStore)
+		s.swapDisk(s.a, s.newDisk())
+		s.swapDisk(s.c, copied)
+		s.d.node.crash()
+		s.b.folder.saved, s.d.folder.saved = stale, stale
 		s.heal()
 		s.awaitRebuild()
 		s.expectRefusal()

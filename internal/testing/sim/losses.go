@@ -13,16 +13,23 @@ import (
 type losses struct {
 	weakened     []*instance
 	weakenedSeat *seat
+	// forgetful has every instance that has lost data during the run, or has been removed.
+	forgetful []*instance
 	// promised is the lowest quorum that the operator may have asked for, and copiesOrders counts those orders.
 	promised, copiesOrders int
 	// ghosts are the processes that ran on when their twins started.
 	ghosts []*node
 	// historyLost says that all the controllers have forgotten at once, so that versions of the map may fall and fork.
 	historyLost bool
+	// oldLevelReturned says that they may then have been given a map from below Level5.
+	oldLevelReturned bool
 }
 
 // weaken reports whether inst may lose data now, and if so notes that it has.
 func (w *world) weaken(inst *instance) bool {
+	if w.plan.disaster && w.plan.amnesia && w.striking && inst.index == 0 { // or no copy of the map might be left
+		return false
+	}
 	elsewhere := slices.DeleteFunc(slices.Clone(w.weakened), w.lostWith(inst))
 	if w.unrestored(elsewhere) >= w.tolerance() && !w.plan.disaster {
 		return false
@@ -31,6 +38,7 @@ func (w *world) weaken(inst *instance) bool {
 		return slices.Contains(elsewhere, other) && (w.plan.disaster || w.restored(other))
 	}
 	w.weakened = append(slices.DeleteFunc(w.weakened, isOver), inst)
+	w.forgetful = append(w.forgetful, inst)
 	if !w.plan.disaster && w.unrestored(elsewhere) > 0 {
 		w.saw(twoDisksAtOnce)
 	}
@@ -182,7 +190,7 @@ func (w *world) loseControllerDisk(*instance) func() {
 	w.saw(controllerDiskLost)
 	s.member.crash()
 	w.weakenedSeat, s.stored = s, pick(w.random, controller.Stored{}, s.oldStored)
-	if w.historyLost { // an old disk could then be the best of all, with no witness to its age
+	if w.historyLost && s.oldLevel < clustermap.Level5 { // it could then be the best of all, and would hold no partition
 		s.stored = controller.Stored{}
 	}
 	return func() { w.startController(s) }

@@ -79,7 +79,10 @@ func (h *mapHistory) partitionChanged(old, p *clustermap.Partition) {
 	switch active := p.Phase == clustermap.Active; {
 	case p.Epoch.Generation() > old.Epoch.Generation():
 		h.saw(recoveryForced)
-		h.histories[p.ID].rewrite(p.Epoch.Generation())
+		// The controllers may forget a new generation before any node has acted on it.
+		if !h.plan.amnesia || p.Epoch.Generation() <= h.histories[p.ID].generation {
+			h.histories[p.ID].rewrite(p.Epoch.Generation())
+		}
 	case p.Epoch > old.Epoch && old.Phase == clustermap.Levelling:
 		h.saw(candidateFailed)
 	case p.Epoch > old.Epoch && old.Successor != 0:

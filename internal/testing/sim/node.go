@@ -161,6 +161,11 @@ func (n *node) adopt(next *clustermap.Map) {
 	n.clusterMap = next
 	if next.Current(n.self) {
 		n.saveMap(next)
+		for _, p := range next.Partitions {
+			if h := n.histories[p.ID]; p.Epoch.Generation() > h.generation {
+				h.rewrite(p.Epoch.Generation())
+			}
+		}
 		n.host.SetMap(next)
 		return
 	}

@@ -20,23 +20,6 @@ func expectOpenBug(t *testing.T, bug string, check Check, play func(script)) {
 	knownbug.Expect(t, bug, symptom)
 }
 
-func TestOpenBugControllersRolledBackWholeLoseWrites(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, func(s script) { s.expectLastWriteOnceHealed(s.leaveBackupsBehind(oldStore)) })
-}
-
-func TestOpenBugRestoredControllersWaitForALostDisk(t *testing.T) {
-	expectOpenBug(t, "U8", noProgress, func(s script) {
-		s.awaitNewestLevel()
-		s.copyControllerDisks()
-		last := s.write(20)
-		s.swapControllerDisks(restoredStore)
-		s.a.node.crash()
-		s.startControllers()
-		s.wipe(s.a)
-		s.expectRead(last)
-	})
-}
-
 func TestOpenBugForcedRecoveryLeavesACutOffPairServing(t *testing.T) {
 	expectOpenBug(t, "L17", lostWrite, func(s script) {
 		s.awaitNewestLevel()
@@ -49,4 +32,8 @@ func TestOpenBugForcedRecoveryLeavesACutOffPairServing(t *testing.T) {
 			s.fail(lostWrite, "the old primary acknowledged a write")
 		}
 	})
+}
+
+func TestOpenBugRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {
+	expectOpenBug(t, "L7", lostWrite, func(s script) { s.forgetRecovery(oldStore, s.removeD()) })
 }

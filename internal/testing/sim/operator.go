@@ -146,12 +146,15 @@ func (w *world) depose(p *clustermap.Partition) {
 // forceStuckPartitions gives up on missing answers, as `tallow recover` does.
 func (w *world) forceStuckPartitions() {
 	w.ask(nil, func(view *controller.View) {
-		m, _ := new(clustermap.Map).Apply(view.Map)
+		m, err := new(clustermap.Map).Apply(view.Map)
+		if err != nil { // controllers on empty disks have none yet
+			return
+		}
 		for _, p := range m.Partitions {
 			if p.Phase == clustermap.Active && m.Node(p.Leader.Node).Down {
 				w.depose(p)
 			} else if failover.NeedsForce(m, p, view.Failovers[p.ID]) {
-				w.order(failover.Order{Recoveries: []failover.Recovery{{Partition: p.ID, Epoch: p.Epoch}}})
+				w.order(failover.Order{Recoveries: []failover.Recovery{{Partition: p.ID, Epoch: p.Epoch}}, Introductions: view.Newcomers})
 			}
 		}
 	})

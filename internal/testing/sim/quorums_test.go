@@ -182,7 +182,7 @@ var (
 			before(floorFile, "if len(answers) < needed {", "needed = min(needed, 2)"),
 		}},
 		{"R6 three copies of five may be empty", []patch{before(floorFile, "if primaryIntact :=", "empty -= int(p.ExtraQuorum)")}},
-		{"a rebuild trusts the saved quorum", []patch{before(rebuildFile, "s.Failovers[p.ID].Saved = ", "m.Partitions[id].ExtraQuorum = p.ExtraQuorum")}},
+		{"a rebuild trusts the saved quorum", []patch{rebuildHoldsNothing, before(rebuildFile, "s.Failovers[p.ID].Saved = ", "m.Partitions[id].ExtraQuorum = p.ExtraQuorum")}},
 		{"R12 a drop waits for one backup that stays", []patch{
 			before(insyncFile, "if !change.sent && !covered {", "covered = covered || change.quorum == r.config.Quorum() && r.durable(1, inNewSet) >= max(r.commit, l.marker)"),
 		}},

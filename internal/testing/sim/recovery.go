@@ -132,7 +132,7 @@ func (w *world) unsettled() string {
 	if w.plan.disaster && w.chance(0.05) {
 		w.forceStuckPartitions()
 	}
-	if w.historyLost && w.healed && w.now-w.healedAt > patience/2 && w.chance(0.05) {
+	if w.healed && w.now-w.healedAt > patience/2 && w.mayLackWitnesses() && w.chance(0.05) {
 		w.forceDoubtedPartitions()
 	}
 	w.callOffHopelessDrains()

@@ -89,6 +89,11 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	w.errors = map[string]errorRange{}
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
+	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
+	if seed >= FirstRuinSeed {
+		w.plan.allowRuin()
+		return w
+	}
 	w.plan.smallGrants = seed >= FirstGrantSeed && seed < FirstFiveCopiesSeed
 	if seed >= FirstFiveCopiesSeed && (seed < FirstBackupReadSeed || seed%2 == 0) {
 		w.plan.allowFiveCopies(w.random)
@@ -96,7 +101,6 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	if seed >= FirstBackupReadSeed {
 		w.plan.allowBackupReads(w.random)
 	}
-	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
 	return w
 }
 

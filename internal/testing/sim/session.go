@@ -136,7 +136,7 @@ func (n *node) hearRefusal(from *member, refusal *controller.Refusal) {
 	case n.host == nil:
 		if strings.Contains(refusal.Reason, "was removed") { // it asks for an empty folder
 			n.saw(nodeRemoved)
-			n.instance.folder = n.newDisk()
+			n.instance.folder, n.forgetful = n.newDisk(), append(n.forgetful, n.instance)
 		}
 		n.exit()
 	case n.attachment.Disowned(from, refusal):

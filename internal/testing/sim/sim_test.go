@@ -101,3 +101,18 @@ func TestSeedsWithFiveCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsWithLostControllersAndDisks(t *testing.T) {
+	if *oneSeed != 0 {
+		report(t, Run(*oneSeed, Coverage{}, os.Stdout))
+		return
+	}
+	// The disks that knew of a forced recovery may be lost too, and the run then has no one history to converge on.
+	violations, coverage := Search(FirstRuinSeed+*firstSeed, *seedCount/2, *enough, func(v *Violation) bool { return v.Check != noProgress && counts(v) })
+	for _, violation := range violations {
+		report(t, violation)
+	}
+	if coverage[mapRebuilt] == 0 || coverage[recoveryForced] == 0 {
+		t.Errorf("%d maps were rebuilt, and %d recoveries forced", coverage[mapRebuilt], coverage[recoveryForced])
+	}
+}

@@ -43,6 +43,11 @@ func (c *Cluster) Serving(p *clustermap.Partition) bool {
 // doubted reports whether the controllers hold p for want of a node that would know if their map were old.
 func (c *Cluster) doubted(p *clustermap.Partition) bool { return len(c.View.Doubts[p.ID]) > 0 }
 
+// isNewcomer reports whether a node joins no set yet, since too few others know of it.
+func (c *Cluster) isNewcomer(node clustermap.NodeID) bool {
+	return slices.Contains(c.View.Newcomers, node)
+}
+
 func (c *Cluster) present(member clustermap.Member) bool {
 	return c.Current(member) && c.Heard(member.Node)
 }
@@ -93,9 +98,11 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 		}
 	}
 	switch witnesses, held := c.View.Doubts[p.ID]; {
-	case held && len(witnesses) > 0:
-		return "most controllers started on empty or copied folders, so their map may be old; " +
+	case held && len(witnesses) > 0 && len(c.emptyMembers(p)) <= p.Quorum():
+		return "the controllers have all restarted, so their map may be old; " +
 			"start the nodes that would know on their own disks, or see `tallow recover`", witnesses
+	case len(unheard) > 0 && slices.ContainsFunc(c.survivors(p), c.isNewcomer):
+		return "a new node counts only once nodes of two other machines know of it; start another, or see `tallow recover`", unheard
 	case p.Phase == clustermap.Sealing:
 		return c.sealingObstacle(p, c.View.Failovers[p.ID])
 	case p.Phase == clustermap.Levelling:
@@ -114,12 +121,10 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 }
 
 func (c *Cluster) sealingObstacle(p *clustermap.Partition, f *failover.Failover) (string, []clustermap.NodeID) {
-	var unanswered, empty, unheard []clustermap.NodeID
+	var unanswered, unheard []clustermap.NodeID
 	for _, member := range p.InSync {
-		if answer, ok := f.AnswerFor(member.Node); !ok {
+		if _, ok := f.AnswerFor(member.Node); !ok {
 			unanswered = append(unanswered, member.Node)
-		} else if answer.EmptyFor(member) {
-			empty = append(empty, member.Node)
 		}
 		if !c.Heard(member.Node) {
 			unheard = append(unheard, member.Node)
@@ -128,7 +133,7 @@ func (c *Cluster) sealingObstacle(p *clustermap.Partition, f *failover.Failover)
 	switch at, stopped := failover.StoppedEntry(c.Map, p, f); {
 	case stopped:
 		return panicObstacle(at), unheard
-	case f.Floor == nil && len(empty) > p.Quorum():
+	case f.Floor == nil && len(c.emptyMembers(p)) > p.Quorum():
 		return "too many replicas came back with an old or empty disk, or on another machine with no clean stop; only `tallow recover` can go on", unanswered
 	case f.Floor == nil:
 		return "too few replicas have said where their logs end", unanswered
@@ -136,6 +141,17 @@ func (c *Cluster) sealingObstacle(p *clustermap.Partition, f *failover.Failover)
 		return "no replica present is sure to hold every acknowledged write", unheard
 	}
 	return "a new primary is being chosen", unheard
+}
+
+// emptyMembers returns the members of p's set that have answered from an empty or old disk.
+func (c *Cluster) emptyMembers(p *clustermap.Partition) []clustermap.Member {
+	if p.Phase != clustermap.Sealing {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.InSync), func(member clustermap.Member) bool {
+		answer, _ := c.View.Failovers[p.ID].AnswerFor(member.Node)
+		return !answer.EmptyFor(member)
+	})
 }
 
 func panicObstacle(at clustermap.Position) string {

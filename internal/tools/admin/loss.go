@@ -50,7 +50,8 @@ func (c *Cluster) machinesOf(nodes []clustermap.NodeID) (machines []string) {
 func (c *Cluster) stuck(p *clustermap.Partition) bool {
 	f := c.View.Failovers[p.ID]
 	_, stopped := failover.StoppedEntry(c.Map, p, f)
-	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(c.survivors(p))) <= c.LeastQuorum(p) ||
+	known := slices.DeleteFunc(c.survivors(p), c.isNewcomer)
+	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(known)) <= c.LeastQuorum(p) ||
 		p.Phase == clustermap.Active && c.Node(p.Leader.Node).Down
 }
 

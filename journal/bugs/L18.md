@@ -1,0 +1,13 @@
+# L18: the simulator lost writes just after a rebuild
+
+**Found by** the review of c65b260, with `amnesia` and `disaster` both forced on. All three seeds were replayed on that commit.
+
+| seed | what happened | verdict |
+| --- | --- | --- |
+| 4063 | A replica joined the set after the last saved map. The primary was emptied, and that replica replaced by a copy. Only members of the saved set could count as empty, so one of two was counted | A bug: both disks had been noticed |
+| 5199 | The same, with a copy that was taken before its original caught up | The same bug |
+| 9857 | Two machines were replaced by copies, whose originals went on through a rebuild and a forced recovery. The controllers were rolled back, and rebuilt the map again, from the one intact node's. Its saved set had only one of the two | The same bug |
+
+**Fix.** A rebuild [counts every node](../census.md) that is not on its own folder, in the saved set or not.
+
+**Tests.** The scenario `replica_that_joined_unsaved_and_was_copied_counts_after_a_rebuild`. `TestSeedsWithLostControllersAndDisks` now searches that mix of faults.
