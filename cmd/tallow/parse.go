@@ -128,7 +128,7 @@ func checkFlag(flag *kong.Flag, times int) error {
 	switch {
 	case times > 1 && value.Kind() != reflect.Slice:
 		return fmt.Errorf("--%s is given %d times, and takes one value", flag.Name, times)
-	case times == 0 && flag.Tag.Has(typedTag) && value.Bool():
+	case times == 0 && flag.Tag.Has(typedTag) && isChosen(value):
 		return fmt.Errorf("%s is set, but that choice counts only on the command line; unset it, and give --%s if you mean it", flag.Envs[0], flag.Name)
 	case empty && flag.Required:
 		return fmt.Errorf("--%s (%s) is empty", flag.Name, flag.Envs[0])
@@ -138,6 +138,13 @@ func checkFlag(flag *kong.Flag, times int) error {
 		return fmt.Errorf("--%s (%s) starts or ends with a space or a line end; remove that", flag.Name, flag.Envs[0])
 	}
 	return nil
+}
+
+func isChosen(value reflect.Value) bool {
+	if value.Kind() == reflect.Slice {
+		return value.Len() > 0
+	}
+	return value.Bool()
 }
 
 // describeValue leaves the variable out of the help of a flag that must be typed.

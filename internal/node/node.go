@@ -162,12 +162,13 @@ func (n *Node) run(ctx context.Context) error {
 
 // register obtains an incarnation (R1) and the first map.
 func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clustermap.Map, error) {
-	c, saved := &n.config, n.saved.onDisk
+	c, saved, self := &n.config, n.saved.onDisk, n.saved.process
 	registration := control.Registration{
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
 		Access: c.access(), Cores: n.cores, Ended: ended,
+		Process: clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
 	}
 	registration.Recall(saved)
 	session, welcome, err := controller.Register(ctx, controller.SessionConfig{

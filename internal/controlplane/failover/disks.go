@@ -94,11 +94,27 @@ func (e *edit) noteStart(node *clustermap.Node, r control.Registration) {
 		disk.forgetRuns(named)
 	}
 	disk.Run = run
+	node.Processes = processesAfter(r, e.LastIncarnation, node.Processes, named)
 	node.Disk, node.Holds = r.Disk, run.Holds
 	if disk.IntactSince != 0 {
 		node.Holds = disk.heldOf(append(named, e.LastIncarnation))
 	}
 	disk.Boots = append([]uint64{r.Boot}, disk.Boots[:min(len(disk.Boots), rememberedBoots-1)]...)
+}
+
+// processesAfter keeps those that are named, and adds the one that has registered.
+func processesAfter(r control.Registration, incarnation clustermap.Incarnation, earlier []clustermap.Process, named []clustermap.Incarnation) (kept []clustermap.Process) {
+	for _, process := range earlier {
+		if slices.Contains(named, process.Incarnation) {
+			process.Ended = process.Ended || process.Incarnation == r.Ended
+			kept = append(kept, process)
+		}
+	}
+	if r.Process.PID == 0 {
+		return kept
+	}
+	r.Process.Incarnation = incarnation
+	return append(kept, r.Process)
 }
 
 // namedInSets returns the incarnations of node that an in-sync set names, or a former one, or a lapse.

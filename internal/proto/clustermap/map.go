@@ -62,6 +62,8 @@ type Node struct {
 	// are there, oldest first. The folder saves this, so it outlasts the controllers' records.
 	Disk  uint64        `cbor:",omitempty"`
 	Holds []Incarnation `cbor:",omitempty"`
+	// Processes are those of its incarnation, and of the earlier ones that sets name. Release 0.3 told of none.
+	Processes []Process `cbor:",omitempty"`
 	// Forgot says that it has lost its folder while the controllers hold partitions, so that it can't vouch for their map.
 	// LostDisk is that folder's ID, unless it was rolled back.
 	Forgot   bool   `cbor:",omitempty"`

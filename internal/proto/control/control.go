@@ -35,6 +35,8 @@ type Registration struct {
 	Holds []clustermap.Incarnation `cbor:",omitempty"`
 	// Ended is the incarnation that last ran on the folder, if the node has proof that it has ended.
 	Ended clustermap.Incarnation `cbor:",omitempty"`
+	// Process lacks its incarnation.
+	Process clustermap.Process `cbor:",omitzero"`
 	// Level is the highest that the node's build supports.
 	Level clustermap.Level
 	// Build is the version of the node's binary, for status.

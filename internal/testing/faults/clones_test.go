@@ -83,7 +83,10 @@ func TestOnlyACrashAndAnotherMachineTogetherNeedAnOperator(t *testing.T) {
 		r.mend()
 		restartOn(r.KillAll, "third", "boot4")
 		r.awaitRefusalOfCopies()
-		r.MustRun("recover", "--accept-data-loss")
+		if output, err := r.Run("recover", "--accept-data-loss"); err == nil || !strings.Contains(err.Error(), `--stopped "n1,n2,n3"`) {
+			t.Fatalf("with no word on the former machines, recover said %s (%v)", output, err)
+		}
+		r.MustRun("recover", "--accept-data-loss", "--stopped", "n1,n2,n3")
 		r.expectBoard(2000)
 	})
 }

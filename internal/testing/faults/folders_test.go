@@ -230,7 +230,7 @@ func TestControllersOnMostlyEmptyFoldersWaitForThePrimary(t *testing.T) {
 			if err == nil || !strings.Contains(string(output)+err.Error(), "that "+primary.Name+" took with other replicas") {
 				r.t.Fatalf("a dry run said %s (%v)", output, err)
 			}
-			r.MustRun("recover", "--accept-data-loss")
+			r.MustRun("recover", "--accept-data-loss", "--stopped", primary.Name)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
@@ -18,20 +17,6 @@ func expectOpenBug(t *testing.T, bug string, check Check, play func(script)) {
 		}
 	}
 	knownbug.Expect(t, bug, symptom)
-}
-
-func TestOpenBugForcedRecoveryLeavesACutOffPairServing(t *testing.T) {
-	expectOpenBug(t, "L17", lostWrite, func(s script) {
-		s.awaitNewestLevel()
-		s.lasting(s.sever(s.border([]*instance{s.a, s.b})))
-		s.restart(s.c)
-		s.pass(5 * time.Second)
-		s.force()
-		write := s.a.node.submit(0, true, 0)
-		if s.pass(2 * s.plan.tuning.Hold); write.succeeded {
-			s.fail(lostWrite, "the old primary acknowledged a write")
-		}
-	})
 }
 
 func TestOpenBugRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {

@@ -60,7 +60,7 @@ func TestRestartWithAMachineMissing(t *testing.T) {
 		t.Fatalf("status says %q", status.Verdict())
 	}
 	var said strings.Builder
-	if err := f.client.Recover(f.ctx, true, func(line string) { said.WriteString(line + "\n") }); err != nil {
+	if err := f.client.Recover(f.ctx, f.options(true), func(line string) { said.WriteString(line + "\n") }); err != nil {
 		t.Fatal(err)
 	}
 	cluster := must(f.client.Fetch(f.ctx))(t)
@@ -83,13 +83,13 @@ func TestRecoveryNeedsConfirmationAndFindsASecondCopy(t *testing.T) {
 	if err := status.WriteText(&text, false); err != nil || !strings.Contains(text.String(), "waiting for "+at.Primary+", "+at.Backups[0]) {
 		t.Errorf("status says, with error %v:\n%s", err, &text)
 	}
-	if err := f.client.Recover(f.ctx, false, f.log); !errors.Is(err, ErrUnconfirmed) {
+	if err := f.client.Recover(f.ctx, f.options(false), f.log); !errors.Is(err, ErrUnconfirmed) {
 		t.Fatalf("without confirmation: %v", err)
 	}
 	if p := must(f.client.Fetch(f.ctx))(t).Partitions[0]; p.Epoch != at.Epoch {
 		t.Fatalf("an unconfirmed recovery raised the epoch to %d", p.Epoch)
 	}
-	if err := f.client.Recover(f.ctx, true, f.log); err != nil {
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err != nil {
 		t.Fatal(err)
 	}
 	if cluster = must(f.client.Fetch(f.ctx))(t); cluster.Locate(cluster.Partitions[0]).Primary != at.Backups[1] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -182,4 +183,10 @@ func (f *fixture) await(what string, done func(*Status) bool) *Status {
 func (f *fixture) awaitHealthy() {
 	f.Helper()
 	f.await("health", func(s *Status) bool { return s.Healthy })
+}
+
+// options has the operator's word for every node, since these have no processes to look for.
+func (f *fixture) options(confirmed bool) RecoverOptions {
+	isController := func(name string) bool { return slices.Contains(f.addresses, name) }
+	return RecoverOptions{Confirmed: confirmed, Stopped: slices.DeleteFunc(slices.Collect(maps.Keys(f.stops)), isController)}
 }

@@ -26,7 +26,8 @@ var ErrUnconfirmed = errors.New("nothing was changed; bring the missing machines
 
 // Recover gets the controllers, and then every stuck partition, going again from
 // what is present. It first says what that could lose, and goes on only if confirmed.
-func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) error {
+func (c *Client) Recover(ctx context.Context, options RecoverOptions, say Progress) error {
+	confirmed := options.Confirmed
 	_, err := c.Glance(ctx) // which waits for controllers that are only just starting
 	// A run that ends before its plan, for whatever reason, has shown no loss.
 	notes := c.replaceNotes(ctx, &controller.Showing{Unfinished: true})
@@ -47,6 +48,9 @@ func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) erro
 	}
 	plan.show(say)
 	c.replaceNotes(ctx, plan.showing())
+	if err := options.checkNames(plan.cluster); err != nil {
+		return err
+	}
 	switch {
 	case refounded || rebuilt || len(notes) == 0: // a run without confirmation would have stopped before the plan
 		plan.holdBack("its loss could not be shown before the controllers ran", func(*loss) bool { return true })
@@ -55,7 +59,11 @@ func (c *Client) Recover(ctx context.Context, confirmed bool, say Progress) erro
 			return slices.ContainsFunc(notes, func(last controller.Showing) bool { return plan.cluster.exceeds(l, last) })
 		})
 	}
+	shown := len(plan.losses)
+	plan.requireStops(options)
 	switch {
+	case len(plan.losses) == 0 && shown > 0 && !confirmed:
+		return errors.Join(plan.unfinished(), ErrUnconfirmed)
 	case len(plan.losses) == 0 && plan.unfinished() == nil:
 		say("no partition needs force")
 		return nil

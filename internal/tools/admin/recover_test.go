@@ -73,7 +73,7 @@ func TestRecoveryNeverGoesOnFromTheCopyThatItBegan(t *testing.T) {
 	f.awaitHealthy()
 	f.slow.Store(true)
 	survivor := f.loseTwo()
-	err := f.client.Recover(f.ctx, true, func(line string) {
+	err := f.client.Recover(f.ctx, f.options(true), func(line string) {
 		if strings.Contains(line, "forced into") {
 			f.stops[survivor]()
 		}
@@ -81,7 +81,7 @@ func TestRecoveryNeverGoesOnFromTheCopyThatItBegan(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "a replica failed") || f.generation() != 1 {
 		t.Fatalf("the first run got %v, and left generation %d", err, f.generation())
 	}
-	if err := f.client.Recover(f.ctx, true, f.log); err == nil || !strings.Contains(err.Error(), survivor) || f.generation() != 1 {
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err == nil || !strings.Contains(err.Error(), survivor) || f.generation() != 1 {
 		t.Errorf("the second run got %v, and left generation %d", err, f.generation())
 	}
 }
@@ -166,10 +166,10 @@ func TestLossThatNoDryRunCouldShowTakesASecondRun(t *testing.T) {
 	}
 	f.startController(f.addresses[0])
 	f.startController(f.addresses[1])
-	if err := f.client.Recover(f.ctx, true, f.log); err == nil || !strings.Contains(err.Error(), "run this again") {
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err == nil || !strings.Contains(err.Error(), "run this again") {
 		t.Fatalf("the run that gave the controllers a leader got %v", err)
 	}
-	if err := f.client.Recover(f.ctx, true, f.log); err != nil {
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err != nil {
 		t.Error(err)
 	}
 }
@@ -193,16 +193,16 @@ func TestLossThatGrewSinceTheDryRunTakesASecondRun(t *testing.T) {
 	f.blind.Store(true) // so no failover starts
 	f.stops[at.Primary]()
 	f.await("the loss", func(s *Status) bool { return len(s.Unavailable) == 1 })
-	if err := f.client.Recover(f.ctx, false, f.log); !errors.Is(err, ErrUnconfirmed) {
+	if err := f.client.Recover(f.ctx, f.options(false), f.log); !errors.Is(err, ErrUnconfirmed) {
 		t.Fatalf("the dry run got %v", err)
 	}
 	f.stops[at.Backups[0]]()
 	f.await("the second loss", func(s *Status) bool { return len(s.Unavailable) == 1 && len(s.Unavailable[0].WaitsFor) == 2 })
 	f.blind.Store(false)
-	if err := f.client.Recover(f.ctx, true, f.log); err == nil || !strings.Contains(err.Error(), "showed a smaller loss") {
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err == nil || !strings.Contains(err.Error(), "showed a smaller loss") {
 		t.Fatalf("the run after the second loss got %v", err)
 	}
-	if err := f.client.Recover(f.ctx, true, f.log); err != nil {
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err != nil {
 		t.Error(err)
 	}
 }
@@ -261,7 +261,7 @@ func TestRecoveryFailsIfAPartitionGetsStuckMeanwhile(t *testing.T) {
 	f.init(4, 1)
 	f.awaitHealthy()
 	survivor := f.loseTwo()
-	err := f.client.Recover(f.ctx, true, func(line string) {
+	err := f.client.Recover(f.ctx, f.options(true), func(line string) {
 		if strings.HasSuffix(line, " recovered") {
 			f.stops[survivor]()
 			f.await("the next loss", func(s *Status) bool { return len(s.Unavailable) == 1 })
@@ -287,13 +287,13 @@ func TestRunThatFoundNoLeaderAcceptsNoLossForTheNext(t *testing.T) {
 		}
 	}
 	restart(f.addresses[:2]...)
-	if err := f.client.Recover(f.ctx, false, f.log); !errors.Is(err, ErrUnconfirmed) {
+	if err := f.client.Recover(f.ctx, f.options(false), f.log); !errors.Is(err, ErrUnconfirmed) {
 		t.Fatalf("the dry run got %v", err)
 	}
 	for _, want := range []string{"showed a smaller loss", "<nil>"} {
 		restart(f.addresses...)
 		f.await("a leader", func(s *Status) bool { return s.Trouble == "" })
-		if err := f.client.Recover(f.ctx, true, f.log); !strings.Contains(fmt.Sprint(err), want) {
+		if err := f.client.Recover(f.ctx, f.options(true), f.log); !strings.Contains(fmt.Sprint(err), want) {
 			t.Fatalf("got %v, want %s", err, want)
 		}
 	}
