@@ -72,15 +72,13 @@ func checkControllerCertificates(c *Cluster, found *control.Findings) {
 	}
 }
 
-// checkControllerHosts notes a layout in which one machine has half the controllers or more.
-// Controllers on loopback serve a cluster that has only one machine anyway.
+// checkControllerHosts finds a machine that has half the controllers or more.
 func checkControllerHosts(c *Cluster, found *control.Findings) {
 	seats := map[string]int{}
 	for _, seat := range c.Seats {
-		host, _, _ := net.SplitHostPort(seat.Address)
-		seats[host]++
-		if 2*seats[host] >= len(c.Seats) && !controller.IsLoopback(host) {
-			found.Notice("failovers stop if %s is lost; run three controllers or more, each on its own machine", host)
+		machine := seat.Machine()
+		if seats[machine]++; 2*seats[machine] >= len(c.Seats) {
+			found.Problem("failovers stop if %s is lost; run three controllers or more, each on its own machine", machine)
 			return
 		}
 	}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // soundCluster has one partition on n1 to n3, an empty n4, and three controllers.
@@ -32,16 +30,6 @@ func soundCluster() *Cluster {
 	return c
 }
 
-func TestOpenBugTwoControllersPassForHealthy(t *testing.T) {
-	c := soundCluster()
-	c.Seats = c.Seats[:2]
-	var symptom error
-	if len(c.Status().Problems) == 0 {
-		symptom = errors.New("status finds no problem, though the loss of either controller stops failovers")
-	}
-	knownbug.Expect(t, "U11", symptom)
-}
-
 func TestStatusFindings(t *testing.T) {
 	for _, test := range []struct {
 		text    string
@@ -60,8 +48,9 @@ func TestStatusFindings(t *testing.T) {
 		{"node n2: too hot", false, func(c *Cluster) { c.View.Health[1].Usage.Findings.Problem("too hot") }},
 		{"no hardware ID: n2;", true, func(c *Cluster) { c.View.Health[1].Usage.NoHardwareID = true }},
 		{"node n2: warm", true, func(c *Cluster) { c.View.Health[1].Usage.Findings.Notice("warm") }},
-		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats[2].Address = "c1:7001" }},
-		{"failovers stop if c1 is lost", true, func(c *Cluster) { c.Seats = c.Seats[:1] }},
+		{"failovers stop if c1 is lost", false, func(c *Cluster) { c.Seats[2].Address = "c1:7001" }},
+		{"failovers stop if c1 is lost", false, func(c *Cluster) { c.Seats = c.Seats[:1] }},
+		{"failovers stop if c1 is lost", false, func(c *Cluster) { c.Seats = c.Seats[:2] }},
 		{"UNHEALTHY: stopping: n2", false, func(c *Cluster) { c.Nodes[1].Stopping = true }},
 		{"stopping", true, func(c *Cluster) { c.Nodes[3].Stopping = true }},
 		{"down: n4", true, func(c *Cluster) { c.Nodes[3].Down = true }},
