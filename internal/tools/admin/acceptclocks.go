@@ -72,7 +72,7 @@ func (c *Client) hearClocks(ctx context.Context) (*Cluster, error) {
 		case cluster.View.Halted != "":
 			return nil, errors.New(cluster.View.Halted)
 		case !cluster.Created():
-			return nil, errors.New("the cluster has not been created; run `tallow init`")
+			return nil, ErrNotCreated
 		case cluster.View.Clocks.Heard == cluster.View.Clocks.Machines || time.Since(began) > votePatience:
 			return cluster, nil
 		}

@@ -82,3 +82,10 @@ func TestDeadControllerIsAProblemUntilItReturns(t *testing.T) {
 	f.startController(dead)
 	f.awaitHealthy()
 }
+
+func TestControllersThatLostTheirFoldersAdviseNoInit(t *testing.T) {
+	c := &Cluster{Map: &clustermap.Map{}, View: &controller.View{Halted: "the controllers have lost history"}}
+	if _, err := c.PartitionOf("k"); err == nil || err.Error() != c.View.Halted {
+		t.Errorf("got %v", err)
+	}
+}

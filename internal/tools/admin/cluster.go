@@ -13,13 +13,24 @@ import (
 )
 
 // ErrNotCreated refuses a command that needs partitions.
-var ErrNotCreated = errors.New("the cluster has not been created; run `tallow init`")
+var ErrNotCreated = errors.New("the cluster has not been created; run `tallow init`, or start its nodes if the controllers have only lost their folders")
 
 // Cluster is one look at a cluster.
 type Cluster struct {
 	*clustermap.Map
 	View  *controller.View
 	Seats []controller.SeatStatus
+}
+
+// CheckCreated says why the cluster has no partitions, if that is so. Controllers that have lost their folders have none either.
+func (c *Cluster) CheckCreated() error {
+	switch {
+	case c.Created():
+		return nil
+	case c.View.Halted != "":
+		return errors.New(c.View.Halted)
+	}
+	return ErrNotCreated
 }
 
 // Targets returns where each partition should be.
@@ -171,7 +182,7 @@ func (c *Cluster) Names(nodes []clustermap.NodeID) []string {
 // PartitionOf returns the partition that holds key.
 func (c *Cluster) PartitionOf(key string) (*clustermap.Partition, error) {
 	if len(c.Partitions) == 0 {
-		return nil, ErrNotCreated
+		return nil, c.CheckCreated()
 	}
 	return c.Partitions[clustermap.SlotOf(key).Partition(len(c.Partitions))], nil
 }

@@ -26,7 +26,7 @@ func (c *Client) SetCopies(ctx context.Context, copies int, progress Progress) (
 	case err != nil:
 		return nil, err
 	case len(cluster.Partitions) == 0:
-		return nil, ErrNotCreated
+		return nil, cluster.CheckCreated()
 	case cluster.Level < clustermap.Level4 && copies != cluster.Copies(): // an older controller would pass over the order
 		return nil, failover.ErrCopiesNeedLevel
 	}

@@ -92,7 +92,7 @@ func (c *Client) Rebalance(ctx context.Context, unpin bool, progress Progress) (
 	if err != nil {
 		return nil, err
 	} else if len(cluster.Partitions) == 0 {
-		return nil, ErrNotCreated
+		return nil, cluster.CheckCreated()
 	}
 	return c.Await(ctx, progress, watchRound(cluster.View.Outlook.Balancing.Asked))
 }

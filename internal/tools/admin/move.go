@@ -24,7 +24,7 @@ func (c *Client) Move(ctx context.Context, id clustermap.PartitionID, to string,
 	node := cluster.NodeNamed(to)
 	switch {
 	case len(cluster.Partitions) == 0:
-		return Location{}, ErrNotCreated
+		return Location{}, cluster.CheckCreated()
 	case int(id) >= len(cluster.Partitions):
 		return Location{}, fmt.Errorf("there is no partition %d; they run from 0 to %d", id, len(cluster.Partitions)-1)
 	case node == nil:

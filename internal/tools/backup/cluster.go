@@ -30,10 +30,13 @@ type cluster struct {
 
 func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 	c := &cluster{Options: o, controllers: admin.NewClient(o.Controllers, o.Credentials), complaints: rate.Sometimes{Interval: progressInterval}}
-	err := c.askControllers(ctx, c.controllers.Fetch)
-	if err == nil && len(c.known.Partitions) == 0 {
-		err = admin.ErrNotCreated
-	}
+	err := c.askControllers(ctx, func(ctx context.Context) (*admin.Cluster, error) {
+		found, err := c.controllers.Fetch(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return found, found.CheckCreated()
+	})
 	if err != nil {
 		c.close()
 		return nil, err
