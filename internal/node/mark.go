@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -66,6 +68,24 @@ func (n *Node) noteRecovery(previous, next *clustermap.Map) {
 			return
 		}
 	}
+}
+
+// wasGivenUp goes by the ID in the saved map, since a folder that is behind its mark has taken another.
+func (n *Node) wasGivenUp() bool {
+	last := n.saved.onDisk.NodeNamed(n.config.Name)
+	return last != nil && n.saved.inSameCluster() && n.config.Marks.GaveUp(n.saved.predecessor.Path, last.Disk)
+}
+
+// abandonHistory lets the node start again empty. The map goes last, since it leads to the proof that the rest was given up.
+func (n *Node) abandonHistory() error {
+	n.logger.Error("setting the folder's data aside, since a forced recovery gave up its history")
+	if err := errors.Join(n.log.Close(), n.engine.Close()); err != nil {
+		return err
+	}
+	if err := n.folder.startAfresh(); err != nil {
+		return err
+	}
+	return cmp.Or(n.folder.setAside(mapFile), controller.ErrDisowned)
 }
 
 // inSameCluster is false for a copy that is given other controllers. It and its original owe nothing to each other's later writes.

@@ -167,14 +167,16 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
-		Access: c.access(), Cores: n.cores, Ended: ended,
+		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(),
 		Process: clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
 	}
 	registration.Recall(saved)
 	session, welcome, err := controller.Register(ctx, controller.SessionConfig{
 		Controllers: c.Controllers, Credentials: c.Credentials, Registration: registration, Holdings: n.holdings(), Logger: n.logger,
 	})
-	if err != nil {
+	if refusal, ok := errors.AsType[*controller.Refusal](err); ok && refusal.GivenUp {
+		return nil, n.abandonHistory()
+	} else if err != nil {
 		return nil, err
 	}
 	first, err := (&clustermap.Map{Cluster: registration.Cluster}).Apply(welcome.Map)

@@ -231,7 +231,8 @@ func (l *leader) view(request *AdminRequest) *View {
 func refusalOf(err error) *Refusal {
 	return &Refusal{
 		Reason:    err.Error(),
-		Temporary: errors.Is(err, failover.ErrNameInUse) || errors.Is(err, failover.ErrLostHistory),
+		Temporary: errors.Is(err, failover.ErrNameInUse) || errors.Is(err, failover.ErrLostHistory) || errors.Is(err, failover.ErrUndecided),
+		GivenUp:   errors.Is(err, failover.ErrGivenUp),
 		Removed:   errors.Is(err, failover.ErrRemoved),
 	}
 }

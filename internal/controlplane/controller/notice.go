@@ -49,6 +49,8 @@ type Refusal struct {
 	Temporary bool
 	// Removed says that an operator has removed the node.
 	Removed bool `cbor:",omitempty"`
+	// GivenUp asks a node that has called its folder so to set the data aside, and start again.
+	GivenUp bool `cbor:",omitempty"`
 }
 
 func (r *Refusal) Error() string { return "the controllers refuse this node: " + r.Reason }

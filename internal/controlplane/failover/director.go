@@ -39,6 +39,8 @@ type Director struct {
 
 	registrations []control.Registration
 	nodeHas       clustermap.Stamp
+	// givenUp has the machines of the nodes that have come with a map that a forced recovery gave up.
+	givenUp map[string]bool
 
 	nextReview time.Time // zero when there is news
 	nextMarks  time.Time
@@ -72,7 +74,7 @@ type nodeWatch struct {
 
 // NewDirector returns a director for state, which the caller goes on applying commands to.
 func NewDirector(state *State, now time.Time) *Director {
-	d := &Director{Policy: DefaultPolicy(), steward: steward{since: now, outages: make(map[link]*outage)}, state: state}
+	d := &Director{Policy: DefaultPolicy(), steward: steward{since: now, outages: make(map[link]*outage)}, state: state, givenUp: make(map[string]bool)}
 	d.Observe(now)
 	return d
 }
@@ -102,6 +104,9 @@ func (d *Director) Register(now time.Time, r control.Registration) error {
 		return err
 	}
 	if errors.Is(d.state.vet(r), ErrLostHistory) {
+		if err := d.dismiss(r); err != nil {
+			return err
+		}
 		d.Overtaken(r.Stamp())
 		return nil
 	}

@@ -35,6 +35,8 @@ type Registration struct {
 	Holds []clustermap.Incarnation `cbor:",omitempty"`
 	// Ended is the incarnation that last ran on the folder, if the node has proof that it has ended.
 	Ended clustermap.Incarnation `cbor:",omitempty"`
+	// GivenUp says that the marks show a recovery to have been forced without this folder.
+	GivenUp bool `cbor:",omitempty"`
 	// Process lacks its incarnation.
 	Process clustermap.Process `cbor:",omitzero"`
 	// Level is the highest that the node's build supports.

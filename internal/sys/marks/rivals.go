@@ -42,6 +42,11 @@ func (m *Mark) Prevail(logger *slog.Logger) {
 	}
 }
 
+// GaveUp reports whether a recovery has been forced without the log with this ID at path.
+func (p Places) GaveUp(path host.Path, id uint64) bool {
+	return p.reachedFrom(path, id) == math.MaxUint64
+}
+
 func warnOfRivals(err error, logger *slog.Logger) {
 	if err != nil {
 		logger.Warn("cannot write beside the mark, so a folder that a forced recovery gives up may pass for current", "error", err)

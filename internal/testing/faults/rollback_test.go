@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 	"lanternfall.example/tallow/internal/tools/admin"
@@ -218,7 +217,7 @@ func TestTwoRecoveriesFromTheSameFoldersShareNoHistory(t *testing.T) {
 	fresh.expect(":50", "INCRBY", "kept", 0)
 }
 
-func TestOpenBugFolderFromAnEarlierRecoveryUnseatsTheMap(t *testing.T) {
+func TestFolderFromAnEarlierRecoveryLeavesTheMapAlone(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, testcluster.Options{Partitions: 1})
 	r.client = r.newClient()
@@ -259,6 +258,7 @@ func TestOpenBugFolderFromAnEarlierRecoveryUnseatsTheMap(t *testing.T) {
 	replace(stray.Dir+".first", stray.Dir)
 
 	recoverFromOld()
+	r.expect(":2", "INCR", board)
 	stray.Kill()
 	replace(stray.Dir, stray.Dir+".first")
 	starts := strings.Count(stray.Log(), "msg=serving")
@@ -269,12 +269,19 @@ func TestOpenBugFolderFromAnEarlierRecoveryUnseatsTheMap(t *testing.T) {
 		}
 		return nil
 	})
-	var symptom error
-	r.awaitStatus("showing a map", func(s *admin.Status) bool {
-		if s.MapVersion >= rebuilt {
-			symptom = errors.New("the controllers gave up a serving map for that of one old folder")
-		}
-		return s.MapVersion > 0
-	})
-	knownbug.Expect(t, "U26", symptom)
+	expectSecondHistory := func() {
+		r.awaitStatus("healthy", func(s *admin.Status) bool {
+			if s.MapVersion >= rebuilt {
+				t.Fatal("the controllers gave up a serving map for that of one old folder")
+			}
+			return s.Healthy
+		})
+		r.expect(":2", "INCRBY", board, "0")
+	}
+	expectSecondHistory()
+
+	r.KillAll()
+	replace(stray.Dir, stray.Dir+".first")
+	r.StartAll()
+	expectSecondHistory()
 }
