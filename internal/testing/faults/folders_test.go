@@ -225,12 +225,12 @@ func TestControllersOnMostlyEmptyFoldersWaitForThePrimary(t *testing.T) {
 	for name, release := range map[string]func(r *rig, primary, spare *process){
 		"until it returns":           func(_ *rig, primary, _ *process) { primary.Start() },
 		"until all others are heard": func(_ *rig, _, spare *process) { spare.Start() },
-		"until an operator steps in": func(r *rig, primary, _ *process) {
+		"until an operator steps in": func(r *rig, primary, spare *process) {
 			output, err := r.Run("recover")
 			if err == nil || !strings.Contains(string(output)+err.Error(), "that "+primary.Name+" took with other replicas") {
 				r.t.Fatalf("a dry run said %s (%v)", output, err)
 			}
-			r.MustRun("recover", "--accept-data-loss", "--stopped", primary.Name)
+			r.MustRun("recover", "--accept-data-loss", "--stopped", primary.Name+","+spare.Name)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -184,7 +184,7 @@ func TestForcedRecoveryOfTooFewMachinesKeepsVersionsBelowTheTime(t *testing.T) {
 		}
 	}
 	r.awaitFinding(false, "a long time to have been stopped")
-	if output, err := r.Run("recover", "--accept-data-loss"); err == nil || !strings.Contains(err.Error(), "nothing was forced") {
+	if output, err := r.Run("recover", "--accept-data-loss", "--stopped", "n1,n2"); err == nil || !strings.Contains(err.Error(), "nothing was forced") {
 		t.Fatalf("with the survivors' clocks a year ahead, it said %s (%v)", output, err)
 	}
 	r.setClocks(0)
@@ -192,7 +192,7 @@ func TestForcedRecoveryOfTooFewMachinesKeepsVersionsBelowTheTime(t *testing.T) {
 	if output, _ := r.Run("recover"); !strings.Contains(string(output), "taken from their clocks") {
 		t.Fatalf("a dry run said %s", output)
 	}
-	r.MustRun("recover", "--accept-data-loss")
+	r.MustRun("recover", "--accept-data-loss", "--stopped", "n1,n2")
 	if after := version(); after <= before || after > time.Now().UnixMicro() {
 		t.Errorf("versions went from %d to %d, at %d", before, after, time.Now().UnixMicro())
 	}

@@ -178,6 +178,9 @@ func TestTwoRecoveriesFromTheSameFoldersShareNoHistory(t *testing.T) {
 	r := startRig(t, testcluster.Options{Partitions: 1})
 	r.client = r.newClient()
 	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	r.KillAll() // the nodes may not have heard of that level yet
+	r.StartAll()
+	r.awaitWhole()
 	r.expect(":1", "INCR", board)
 	r.KillAll()
 	all, archive := slices.Concat(r.Controllers, r.Nodes), t.TempDir()

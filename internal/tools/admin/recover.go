@@ -59,22 +59,21 @@ func (c *Client) Recover(ctx context.Context, options RecoverOptions, say Progre
 			return slices.ContainsFunc(notes, func(last controller.Showing) bool { return plan.cluster.exceeds(l, last) })
 		})
 	}
-	shown := len(plan.losses)
-	plan.requireStops(options)
 	switch {
-	case len(plan.losses) == 0 && shown > 0 && !confirmed:
-		return errors.Join(plan.unfinished(), ErrUnconfirmed)
 	case len(plan.losses) == 0 && plan.unfinished() == nil:
 		say("no partition needs force")
 		return nil
 	case len(plan.losses) == 0:
 		return plan.unfinished()
 	}
+	plan.requireStops(options)
 	switch needsTime, err := plan.cluster.timeForRecovery(say); {
 	case err != nil:
 		return errors.Join(plan.unfinished(), err)
 	case !confirmed:
 		return errors.Join(plan.unfinished(), ErrUnconfirmed)
+	case len(plan.losses) == 0:
+		return plan.unfinished()
 	case needsTime:
 		if err := c.AcceptClocks(ctx, nil, say); err != nil {
 			return err
