@@ -114,17 +114,17 @@ func (a *attempt) letsDecisionWait() bool {
 
 // meetHotBoard makes the board's slot an unlocked pivot, if it may.
 func (a *attempt) meetHotBoard(s *share, refusal []byte) {
-	if s.isLockedInAnyOrder() {
+	switch mayBeRetried := a.writes && (a.givenID != nil || !a.HidesOwnID); {
+	case s.isLockedInAnyOrder():
 		a.noteRefusal(errorReply(errLocksHotBoard))
-		return
-	}
-	mayChangePivot := a.givenID == nil && (a.HidesOwnID || !a.writes)
-	if a.hasHotPivot || s != a.pivot() && !mayChangePivot {
+	case a.hasHotPivot:
 		a.noteRefusal(refusal)
-		return
+	case s != a.pivot() && mayBeRetried:
+		a.referTo(s)
+	default:
+		a.pivotKey, a.hasHotPivot = s.key, true
+		a.retrySparingPivot()
 	}
-	a.pivotKey, a.hasHotPivot = s.key, true
-	a.retrySparingPivot()
 }
 
 // choosesToLockPivot reports whether contention or expiry gives the pivot a lock, and with it the limits of the other slots.

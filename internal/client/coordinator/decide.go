@@ -114,6 +114,7 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	switch message := resp.ErrorMessage(word.Reply); {
 	case a.mayCommit && strings.HasPrefix(message, "IDEXPIRED"): // it may have committed and been forgotten
 		a.answer(Result{Err: command.Error(message), InDoubt: true})
+	case a.followReferral(message):
 	case len(word.Reply) > 0 && a.finishesDue > 0 && slices.ContainsFunc(a.calls, publishesAtFinish):
 		a.withheld = word.Reply
 		a.host.After(messagePatience, a.release)

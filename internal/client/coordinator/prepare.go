@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"strings"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -178,6 +179,10 @@ func (b *ballot) noteFailure(reply []byte, at int) {
 func (a *attempt) refuse(reply []byte) {
 	if resp.IsError(reply) && a.choosesToLockPivot() {
 		a.retrySparingPivot()
+		return
+	}
+	if a.Referral != "" && resp.IsError(reply) && !strings.HasPrefix(resp.ErrorMessage(reply), "IDREUSED") {
+		a.store(a.Referral)
 		return
 	}
 	a.refusal = reply

@@ -27,9 +27,8 @@ func (h *queueHost) Answer(result Result)                  { h.result = result }
 func TestAHotBoardsRefusalNamesACureThatWorks(t *testing.T) {
 	const reorder, split = "put the board first", "commands of one slot each"
 	for block, cure := range map[string]string{
-		"ZINCRBY board 1 m; DEL {board}tmp other":                   split,
-		"ONCE 1799145600000-a INCR p; ZUNIONSTORE other 1 board":    split,
-		"ONCE 1799145600000-a MSET alice 1 bo 2; ZINCRBY board 1 m": reorder,
+		"ZINCRBY board 1 m; DEL {board}tmp other":                split,
+		"ONCE 1799145600000-a INCR p; ZUNIONSTORE other 1 board": split,
 	} {
 		var request Request
 		for line := range strings.SplitSeq(block, ";") {

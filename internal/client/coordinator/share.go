@@ -107,6 +107,10 @@ func (t *Transaction) newAttempt() *attempt {
 }
 
 func (a *attempt) begin() {
+	if a.reuse != nil {
+		a.checkReuse()
+		return
+	}
 	for _, watch := range a.Watches {
 		s := a.shareOf(watch.Key)
 		s.watches, s.isStale = append(s.watches, watch), true

@@ -2,7 +2,8 @@
 // nothing: a Host carries its messages and keeps its time, so the Go client, the gateway and the simulator all run this code.
 //
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
-// asks the pivot to decide (decide.go). contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
+// asks the pivot to decide (decide.go), which a hot board may move (referral.go).
+// contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
 // Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
 package coordinator
@@ -24,10 +25,12 @@ type Request struct {
 	Commands []command.Command
 	// Bare says that the one command came without MULTI, so that its reply is in no array.
 	Bare bool
-	// HidesOwnID says that nobody will retry under Result.ID. A block without a request ID may then take any slot as its pivot.
+	// HidesOwnID says that nobody will retry under Result.ID. A block without a request ID then needs no referral to change its pivot.
 	HidesOwnID bool
 	// PopsAgain says that the one command is a blocking pop with time left. If it finds nothing, the block ends as if a watch had failed.
 	PopsAgain bool
+	// Referral, if set, is stored under the request ID and becomes the reply, if a limit keeps the block from running.
+	Referral command.Error
 	// Crossings and Lines are shared by a client's transactions, and may be nil.
 	Crossings *Crossings
 	Lines     *Lines
@@ -81,7 +84,7 @@ type Result struct {
 	Err   error
 	// InDoubt says that the block may take effect despite Err.
 	InDoubt bool
-	// ID is the request ID of the last attempt, if it had one, and Key its scope.
+	// ID is the request ID of the last attempt, if it had one, and Key its scope. A block in doubt has the ID to repeat it under.
 	ID, Key []byte
 }
 
@@ -100,6 +103,7 @@ type Transaction struct {
 	scratchName []byte
 
 	contention
+	referrals
 	timing
 	// unnamed has the keys that its scripts within one slot have used without declaring them.
 	unnamed map[clustermap.Slot][][]byte
@@ -233,6 +237,9 @@ func (t *Transaction) answer(result Result) {
 	}
 	if t.current != nil {
 		result.ID, result.Key = t.current.identity.ID, t.pivotKey
+	}
+	if result.InDoubt && t.referredID != nil {
+		result.ID = t.referredID
 	}
 	t.answered = true
 	t.host.Answer(result)

@@ -17,7 +17,8 @@ import (
 // errNothingYet says that a pop has taken nothing, and has left its caller's request ID unused.
 var errNothingYet = errors.New("there is nothing to pop")
 
-// errRoundBroke says that a node has not seen a round through, as in a failover. The keys must be looked at again, even if the time is over.
+// errRoundBroke says that a node has not seen a round through, as in a failover, or that a referral has led to nothing.
+// The keys must be looked at again, even if the time is over.
 var errRoundBroke = errors.New("the wait was interrupted")
 
 // A source is some keys that follow each other in a command and share a slot, with the command for them alone.
@@ -66,7 +67,9 @@ func (b *blockingPop) runAcrossSlots(ctx context.Context) (Reply, error) {
 			return reply, err
 		case ctx.Err() != nil, foundNothing && !b.isOver():
 		case foundNothing && b.hasCallersID():
-			return b.popAtomically(ctx, b.client.atOnce())
+			if reply, err := b.popAtomically(ctx, b.client.atOnce()); !errors.Is(err, errRoundBroke) {
+				return reply, err
+			}
 		case foundNothing:
 			return b.nullReply(), nil
 		case b.isOver():
@@ -198,11 +201,13 @@ func (b *blockingPop) awaitAny(ctx context.Context, mode turns.WaitMode, sources
 
 func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, err error) {
 	caller := b.client.atOnce()
-	switch {
+	switch needsBlock := b.Spec.Is(command.MovesElement) || b.HasVersion || from.isWhole; {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case b.Spec.Is(command.MovesElement) || b.HasVersion || b.hasCallersID() || from.isWhole:
-		caller.popsAgain = true
+	case needsBlock || b.hasCallersID():
+		if caller.popsAgain = true; !needsBlock {
+			caller.referral = b.referralTo(from)
+		}
 		reply, err = b.popAtomically(ctx, caller)
 		if errors.Is(err, errNothingYet) && b.Spec.Is(command.ReadsStreams) {
 			err = cmp.Or(b.joinGroups(ctx), err)
@@ -221,9 +226,12 @@ func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, e
 func (b *blockingPop) popAtomically(ctx context.Context, caller Caller) (Reply, error) {
 	ctx, stop := b.withGrace(ctx)
 	defer stop()
-	replies, err := caller.Multi(ctx, Command{b.wrapped(b.RequestID, b.Args)})
+	replies, err := caller.Multi(ctx, Command{b.wrapped(b.id, b.Args)})
 	if errors.Is(err, errWatchFailed) {
 		return nil, errNothingYet
+	}
+	if err != nil {
+		return b.followReferral(ctx, err)
 	}
 	for _, reply := range replies.All() {
 		if err = reply.Err(); err == nil {

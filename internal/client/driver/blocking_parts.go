@@ -20,8 +20,11 @@ func (b *blockingPop) namingSource(from *source, err error) error {
 	if !isDoubt || doubt.RequestID == "" {
 		return err
 	}
-	number := slices.IndexFunc(b.sources(), func(s source) bool { return slices.Equal(s.keys, from.keys) })
-	return &UnknownError{RequestID: doubt.RequestID + sourceMark + strconv.Itoa(number), Cause: doubt.Cause}
+	return &UnknownError{RequestID: doubt.RequestID + sourceMark + strconv.Itoa(b.numberOf(from)), Cause: doubt.Cause}
+}
+
+func (b *blockingPop) numberOf(from *source) int {
+	return slices.IndexFunc(b.sources(), func(s source) bool { return slices.Equal(s.keys, from.keys) })
 }
 
 // resumePart returns what the part that the caller's ID names has taken. If that is nothing, it

@@ -102,6 +102,9 @@ var breakages = map[string][]mutate.Patch{
 	"T14 peeks need no instant in common": {
 		mutate.Before(instantFile, "latest := a.spanOfShares().From", "return true"),
 	},
+	"T15 a block with a request ID changes its pivot without a referral": {
+		mutate.Either("client/coordinator/contention.go", "s != a.pivot() && ", "mayBeRetried", "false"),
+	},
 	"C1 the riders of a convoy in doubt go on alone": {
 		mutate.Either(convoyFile, "result.Err == nil || ", "result.InDoubt", "false"),
 	},
@@ -143,6 +146,8 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$"}[rule[0]], "^TestWorkers")
 			if strings.HasPrefix(rule, "T14") {
 				test = "^TestExpiry$"
+			} else if strings.HasPrefix(rule, "T15") {
+				test = "^TestReferralToAHotBoard$"
 			}
 			output := run(rule, "-test.run="+test, "-sim.seeds=50000")
 			isExpected := func(caught []string) bool { return (caught[1] == "no progress") == (stalls[rule] != nil) }

@@ -51,8 +51,11 @@ func (h *history) ask(line string) resp.Value {
 	return valueOf(h.runSerially(cmd.AppendPayload(nil)))
 }
 
-// isAboutID reports whether a reply only refuses a request ID.
-func isAboutID(reply []byte) bool { return strings.HasPrefix(resp.ErrorMessage(reply), "ID") }
+// isAboutID reports whether a reply only refuses a request ID, or refers it to another slot.
+func isAboutID(reply []byte) bool {
+	message := resp.ErrorMessage(reply)
+	return strings.HasPrefix(message, "ID") || strings.HasPrefix(message, "UNKNOWN this block is decided in slot")
+}
 
 // observe is shown each call as it ends.
 func (h *history) observe(r *request, reply []byte) {

@@ -45,6 +45,22 @@ func (w *world) drawBesideHotBoard() *operation {
 	return op
 }
 
+// drawBeforeHotBoard has the board come and go, so that the retries of one block find it both hot and cold.
+func (w *world) drawBeforeHotBoard() *operation {
+	if w.IntN(4) == 0 {
+		return w.newOperation(nil, "DEL "+hotBoard)
+	}
+	op := w.newOperation(w.newID(), w.fill("INCRBY $w $n"), w.fill("ZINCRBY "+hotBoard+" $n ana"), w.fill("INCRBY $w $n"))
+	if op.keepsOrder = true; w.IntN(4) == 0 {
+		w.addGuard(op)
+	}
+	return op
+}
+
+func TestReferralToAHotBoard(t *testing.T) {
+	search(t, func(w *world) { w.runAmidExpiry(w.drawBeforeHotBoard) })
+}
+
 func TestHotPivot(t *testing.T) {
 	search(t, func(w *world) { w.runAmidExpiry(w.drawBesideHotBoard) })
 }

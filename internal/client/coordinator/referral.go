@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"fmt"
+	"strings"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A retry looks for a block's reply under its request ID, in the slot of its first key. If another slot must be the pivot,
+// that one first stores a referral as the reply, which names the new pivot and an ID to use there. An ID has one reply, so the
+// block either ends in its first key's slot, or all its attempts follow the same referral, however busy the board then is (T15).
+
+// referralFormat starts with UNKNOWN, which is the truth for whoever can't follow it.
+const referralFormat = "UNKNOWN this block is decided in slot %d, under the request ID %s"
+
+// anyCommands is the fingerprint of a watched block's referral. If the watch fails, the caller may keep its ID for other commands.
+const anyCommands = 1
+
+// referrals is what a transaction knows of them.
+type referrals struct {
+	// referredID is the ID whose referral has given it its pivot and its givenID.
+	referredID []byte
+	// reuse is the pivot's IDREUSED, while that may only be because one of two attempts had anyCommands. reuser is the refused one's fingerprint.
+	reuse  []byte
+	reuser uint64
+}
+
+// referTo follows a vote against locking the share.
+func (a *attempt) referTo(s *share) {
+	id := requestid.Successor(a.identity.ID, a.host.NewID(s.slot))
+	if len(a.Watches) > 0 {
+		a.identity.Fingerprint = anyCommands
+	}
+	a.store(command.Error(fmt.Sprintf(referralFormat, s.slot, id)))
+}
+
+// store ends an attempt that has changed nothing, and has the pivot remember a reply unless its request ID has one.
+func (a *attempt) store(reply command.Error) {
+	a.abortAlone()
+	a.phase, a.refusal = asking, nil
+	a.wordsDue++
+	a.host.Send(a.pivot().message(twophase.Step{Kind: twophase.Decide, Identity: a.identity, Refusal: errorReply(reply)}, nil))
+}
+
+// followReferral takes the pivot's error, and reports whether that has led to another attempt.
+func (a *attempt) followReferral(message string) bool {
+	if message == "" || a.referredID != nil {
+		return false
+	}
+	if strings.HasPrefix(message, "IDREUSED") && a.reuse == nil {
+		a.reuse, a.reuser = errorReply(command.Error(message)), a.identity.Fingerprint
+		a.retry(0)
+		return true
+	}
+	var slot clustermap.Slot
+	var id []byte
+	if _, err := fmt.Sscanf(message, referralFormat, &slot, &id); err != nil {
+		return false
+	}
+	key, found := a.firstKeyIn(slot)
+	if _, err := requestid.Parse(id); err != nil || !found { // a retry may have lost the watch that named the slot
+		return false
+	}
+	a.referrals, a.givenID, a.pivotKey, a.hasHotPivot = referrals{referredID: a.identity.ID}, id, key, true
+	a.retrySparingPivot()
+	return true
+}
+
+// checkReuse is all of an attempt that follows an IDREUSED. It looks the ID up with the other fingerprint.
+func (a *attempt) checkReuse() {
+	if a.phase, a.refusal = asking, a.reuse; a.reuser != anyCommands {
+		a.identity.Fingerprint = anyCommands
+	}
+	a.giveUp()
+}
+
+// firstKeyIn prefers the commands' keys, which are the same for every retry.
+func (t *Transaction) firstKeyIn(slot clustermap.Slot) ([]byte, bool) {
+	for i := range t.Commands {
+		if cmd := &t.Commands[i]; cmd.HasKey && clustermap.SlotOf(cmd.Key) == slot {
+			return cmd.Key, true
+		}
+	}
+	for _, watch := range t.Watches {
+		if clustermap.SlotOf(watch.Key) == slot {
+			return watch.Key, true
+		}
+	}
+	return nil, false
+}
