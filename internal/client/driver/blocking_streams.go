@@ -79,6 +79,16 @@ func (b *blockingPop) pin(ctx context.Context) (Reply, error) {
 	return unpinned.readOvertaking(ctx)
 }
 
+// ReadOvertaking is readOvertaking for a gateway's client, which pins an XREAD by itself. Without such entries it returns a null.
+func (c Caller) ReadOvertaking(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
+	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart)}
+	reply, err := b.pin(ctx) // which finds the primaries
+	if errors.Is(err, errNothingYet) {
+		return b.nullReply(), nil
+	}
+	return reply, err
+}
+
 // readOvertaking returns the entries that a new primary took after the wait began, and before its $ was pinned.
 // Only that primary knows them, by the age of a round.
 func (b *blockingPop) readOvertaking(ctx context.Context) (Reply, error) {

@@ -32,7 +32,7 @@ func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 	switch {
 	case parsed.Spec == tallowSpec:
 		denial = c.checkExtension(user, parsed.Args)
-	case c.order.tagged && ownClientNeeds[parsed.Spec], parsed.Spec == discardSpec && c.session.Transaction.Open():
+	case c.order.tagged && ownClientNeeds[parsed.Spec], onlyCarriesID(parsed), parsed.Spec == discardSpec && c.session.Transaction.Open():
 		denial = c.check(user, parsed, true)
 	default:
 		denial = c.check(user, parsed, false)
@@ -41,6 +41,11 @@ func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 		return c.deny(denial)
 	}
 	return invalid
+}
+
+// onlyCarriesID finds the EXISTS with which an adapter, like Tallow's own client, opens a block or settles a write.
+func onlyCarriesID(cmd *command.Command) bool {
+	return cmd.Spec == existsSpec && cmd.RequestID != nil && cmd.KeyCount() == 1
 }
 
 func (c *Conn) check(user *acl.User, cmd *command.Command, onlyOperands bool) *acl.Denial {

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
@@ -44,12 +46,41 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		if timedOutEarly && err != nil && asReply(err).Refusal() == command.Unavailable {
 			reply, err = caller.Poll(ctx, kept) // it may not have looked at its keys, or for a reply under its request ID
 		}
-		h.conn.Post(func() {
-			if err != nil {
-				op.Refuse(asReply(err).Error())
-				return
-			}
-			op.AnswerRendered(reply)
-		})
+		h.postOutcome(op, reply, err)
 	}()
+}
+
+// readOvertaking answers "TALLOW PARK POP age 0 XREAD ...", and reports whether the arguments were that.
+// An adapter that was slow to pin a $ asks so for the entries that a new primary has taken meanwhile.
+func (h *handler) readOvertaking(op *conn.Call, args [][]byte) bool {
+	if len(args) < 6 || !command.IsWord(args[1], "park") || string(args[2]) != string(call.WaitOneRound) || string(args[4]) != "0" || !command.IsWord(args[5], "xread") {
+		return false
+	}
+	age, badAge := strconv.ParseUint(string(args[3]), 10, 52)
+	read, err := command.Parse(args[5:])
+	if badAge != nil || err != nil && !errors.Is(err, command.ErrCrossSlot) {
+		return false
+	}
+	kept, began, caller := read.Clone(), time.Now().Add(-time.Duration(age)*time.Microsecond), h.client.InTurn(call.Turn{})
+	ctx, end := context.WithCancel(context.Background())
+	if !op.Span(false) || !op.Park(kept, conn.Parker{GiveUp: end, TimeOut: end}) {
+		end()
+		return true
+	}
+	go func() {
+		defer end()
+		reply, err := caller.ReadOvertaking(ctx, kept, began)
+		h.postOutcome(op, reply, err)
+	}()
+	return true
+}
+
+func (h *handler) postOutcome(op *conn.Call, reply driver.Reply, err error) {
+	h.conn.Post(func() {
+		if err != nil {
+			op.Refuse(asReply(err).Error())
+			return
+		}
+		op.AnswerRendered(reply)
+	})
 }

@@ -50,6 +50,7 @@ func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
 		if wait.Age > longestAge {
 			wait.Age, wait.Since = 0, call.FarFuture-wait.Age
 		}
+		wait.Ended.Store(limit == 0) // or a $ could take an entry that comes just now
 		h.park(op, &parsed, wait, round)
 	}
 }
