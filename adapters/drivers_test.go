@@ -34,10 +34,16 @@ type order struct {
 	//   - script, scriptInBlock: run the first command's second word as a script on Key, by the library's own helper
 	//   - reuse: pushes A, B and C to Key, from one value that changes after each call or whenever it is encoded
 	//   - derived: increments Key through each kind of client that the adapted one makes
+	//   - worker: duplicates the client or a node's, with the first command as user and password. That tries to set Key,
+	//     pops a job that the first client pushes, and is disconnected during its next pop
 	//   - race: starts the commands at once, and returns the first reply
 	//   - cancel: waits in BLPOP on Key, and cancels that once the list is gone
 	//   - endDuringPing: has a BLPOP on Key end while the adapter checks its server, and counts the checks that go on
 	//   - disconnect: increments Key through a new client, and disconnects that without a wait
+	//   - blockAsSocketFails: runs a block while ioredis reconnects, and has the new socket fail after the block's first command
+	//   - blockBeforeReady: runs a block while ioredis checks that its new connection is ready
+	//   - subscribeBehind: increments Key in RESP2, and subscribes without a wait
+	//   - resubscribe: subscribes to Key and waits in BLPOP on it, and returns the next message
 	//   - walk: counts the keys by SCAN, KEYS and DBSIZE
 	//   - flush
 	//   - scripts: runs the first command's second word as a script on Key, by the library's own helper: by itself, and twice in a pipeline
@@ -76,6 +82,21 @@ type target struct {
 	seed    string
 	proxies map[string]string
 	timeout time.Duration
+	// user, if set, logs in with userPassword.
+	user string
+}
+
+const userPassword = "a-password-for-the-tests"
+
+func newTarget(library, mode, seed string) target {
+	return target{library: library, mode: mode, seed: seed, proxies: map[string]string{}, timeout: testcluster.Patience}
+}
+
+func (to target) password() string {
+	if to.user == "" {
+		return ""
+	}
+	return userPassword
 }
 
 func (to target) String() string { return to.library + "/" + to.mode }
@@ -83,9 +104,7 @@ func (to target) String() string { return to.library + "/" + to.mode }
 // targets returns each library in each mode.
 func targets(cluster *testcluster.Cluster, seed string) (all []target) {
 	for _, library := range []string{"go-redis", "ioredis", "node-redis", "redis-py", "redis-py-asyncio"} {
-		all = append(all,
-			target{library, "cluster", seed, map[string]string{}, testcluster.Patience},
-			target{library, "gateway", cluster.Gateway.Addr, map[string]string{}, testcluster.Patience})
+		all = append(all, newTarget(library, "cluster", seed), newTarget(library, "gateway", cluster.Gateway.Addr))
 	}
 	return all
 }
@@ -120,7 +139,7 @@ func startScript(t *testing.T, to target, interpreter, script string) driver {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.Patience)
 	process := exec.CommandContext(ctx, interpreter, script,
-		to.library, to.mode, cmp.Or(to.proxies[to.seed], to.seed), string(proxies), fmt.Sprint(to.timeout.Milliseconds()))
+		to.library, to.mode, cmp.Or(to.proxies[to.seed], to.seed), string(proxies), fmt.Sprint(to.timeout.Milliseconds()), to.user, to.password())
 	var log bytes.Buffer
 	process.Stderr = &log
 	stdin, inErr := process.StdinPipe()
@@ -165,6 +184,7 @@ func newGoDriver(t *testing.T, to target) driver {
 func (d goDriver) dial(protocol int) redis.UniversalClient {
 	client := redis.NewUniversalClient(&redis.UniversalOptions{
 		Addrs: []string{d.to.seed}, IsClusterMode: d.to.mode == "cluster", Dialer: proxy.Dialer(d.to.proxies), Protocol: protocol,
+		Username: d.to.user, Password: d.to.password(),
 	})
 	d.t.Cleanup(func() { _ = client.Close() })
 	return client

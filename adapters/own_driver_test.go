@@ -12,7 +12,7 @@ import (
 
 // newOwnDriver drives the Go client.
 func newOwnDriver(t *testing.T, to target) driver {
-	c, err := client.New(client.Options{Seeds: []string{to.seed}, Dial: proxy.Dialer(to.proxies), Timeout: to.timeout})
+	c, err := client.New(client.Options{Seeds: []string{to.seed}, Dial: proxy.Dialer(to.proxies), Timeout: to.timeout, User: to.user, Password: to.password()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -76,6 +76,14 @@ func (b bench) impatient() bench {
 	return b
 }
 
+// asUser returns the bench with another client, which logs in as gameUser.
+func (b bench) asUser() bench {
+	b.to.user = gameUser
+	b.obey = b.to.connect(b.T)
+	b.expect(b.order("calls", "STRLEN @absent"), "0")
+	return b
+}
+
 func dialWitness(t *testing.T, cluster *testcluster.Cluster) *client.Client {
 	c, err := client.Dial(t.Context(), client.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience})
 	if err != nil {

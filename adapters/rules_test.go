@@ -2,6 +2,7 @@ package adapters
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
@@ -14,6 +15,7 @@ import (
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -37,7 +39,7 @@ func (s scene) playAll(t *testing.T, cluster *testcluster.Cluster) {
 	seed, witness := cluster.Nodes[0].Addr, dialWitness(t, cluster)
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, to := range append(targets(cluster, seed), target{"go-client", "cluster", seed, nil, testcluster.Patience}) {
+	for _, to := range append(targets(cluster, seed), newTarget("go-client", "cluster", seed)) {
 		if !s.suits(to) {
 			continue
 		}
@@ -54,6 +56,9 @@ func (s scene) playAll(t *testing.T, cluster *testcluster.Cluster) {
 func TestRules(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	if _, err := dialWitness(t, cluster).Do(t.Context(), "ACL", "SETUSER", gameUser, "on", ">"+userPassword, "~*", "&*", "+@all", "-exists", "-set"); err != nil {
+		t.Fatal(err)
+	}
 	for rule, scenes := range map[string][]scene{"one ID": oneID, "true errors": trueErrors, "as bare": asBare, "waits": waits} {
 		for _, s := range scenes {
 			t.Run(rule+"/"+s.name, func(t *testing.T) { s.playAll(t, cluster) })
@@ -64,7 +69,9 @@ func TestRules(t *testing.T) {
 const (
 	countKey      = "return(redis.call('INCR',KEYS[1]))--@"
 	countArgument = "EVAL return(redis.call('INCR',ARGV[1])) 0 "
-	always        = 1 << 30
+	// gameUser may send anything but EXISTS and SET.
+	gameUser = "game"
+	always   = 1 << 30
 )
 
 // oneID: a call has one request ID for its whole life, and what has none is never repeated.
@@ -129,6 +136,17 @@ var oneID = []scene{
 		b.expect(again, "1 1 2")
 		b.expect(again, "1 1 2")
 	}},
+	{name: "the brief reads of a whole pipeline", except: "go-client|ioredis", play: func(b bench) {
+		b.expect(b.leaveInDoubt("RPUSH", b.order("wholePipeline", "LLEN @", "RPUSH @ a", "LLEN @", "RPUSH @ b", "LLEN @")), "0 1 1 2 2")
+	}},
+	{name: "a block that a message leads", play: func(b bench) {
+		message := "ONCE " + client.NewRequestID(time.Now(), "event") + " PUBLISH @ news"
+		b.expect(b.order("block", message, "INCR @"), `0\D+1`)
+		b.expect(b.order("block", message, "INCR @"), `0\D+1`)
+	}},
+	{name: "a user who may not send EXISTS", play: func(b bench) {
+		b.asUser().expectDespite(lostWrite, b.order("block", "PUBLISH @ news", "INCR @"), `0\D+1`)
+	}},
 	{name: "a blocking pop", play: func(b bench) {
 		empty := "@empty"
 		if b.to.mode == "gateway" || b.to.library == "go-client" {
@@ -137,6 +155,15 @@ var oneID = []scene{
 		b.expect(b.order("calls", "RPUSH @jobs job1 job2"), "2")
 		b.expect(b.leaveInDoubt("BLPOP", b.order("calls", "BLPOP "+empty+" @jobs 0")), ".*job1.*")
 		b.expect(b.order("calls", "LLEN @jobs"), "1")
+	}},
+	{name: "a block that meets a new connection stays whole", only: "ioredis/gateway", play: func(b bench) {
+		b.expect(b.order("blockAsSocketFails", "INCR @a", "INCR @b"), "1 1")
+		b.expect(b.order("blockBeforeReady", "INCR @a", "INCR @b"), "2 2")
+	}},
+	{name: "a block that is cut twice", except: "go-client", play: func(b bench) {
+		b.proxies.Inject(proxy.Fault{Marker: "MULTI", Holds: true, Times: 2})
+		b.expect(b.order("block", slices.Repeat([]string{"INCR @"}, 1000)...), `1 2 [\d ]+ 1000`)
+		b.expectStored("@", "1000")
 	}},
 	{name: "a client that the adapted one makes", except: "go-client", play: func(b bench) {
 		event := b.order("derived")
@@ -170,6 +197,21 @@ var trueErrors = []scene{
 		const aborted = "+OK\r\n-NOPERM not this key\r\n-EXECABORT Transaction discarded because of previous errors.\r\n"
 		b.proxies.Inject(proxy.Fault{Marker: "INCR", Times: 1, Next: &proxy.Fault{Marker: "INCR", Holds: true, Reply: aborted, Times: 1}})
 		b.expect(b.order("block", "INCR @"), `unknown \d.*`)
+	}},
+	{name: "a login that is refused at the repeat", except: "ioredis|node-redis", play: func(b bench) {
+		b = b.asUser()
+		refusal := proxy.Fault{Marker: userPassword, Holds: true, Reply: "-CLUSTERDOWN the users are not known\r\n", Times: 3}
+		b.expectDespiteBoth(lostWrite, refusal, b.order("calls", "INCR @"), "1")
+		b.expectDespiteBoth(lostWrite, refusal, b.order("pipeline", "INCR @", "INCR @"), "2 3")
+		b.expectDespiteBoth(lostWrite, refusal, b.order("block", "INCR @"), "4")
+		refusal.Reply = "-ERR not today\r\n"
+		b.expectDespiteBoth(lostWrite, refusal, b.order("calls", "INCR @"), `(5|unknown \d.*)`)
+		b.expectStored("@", "5")
+	}},
+	{name: "a password that is wrong at the repeat", play: func(b bench) {
+		wrong := proxy.Fault{Marker: userPassword, Garbles: true, Times: 3}
+		b.asUser().expectDespiteBoth(lostWrite, wrong, b.order("calls", "INCR @"), `(1|unknown \d.*)`)
+		b.expectStored("@", "1")
 	}},
 	{name: "a conflict whose reply is lost", only: "ioredis|node-redis", play: func(b bench) {
 		b.expect(b.order("calls", "SET @ 1"), "OK")
@@ -239,6 +281,13 @@ var asBare = []scene{
 			b.expect(o, ".*gift.* 1")
 		}
 	}},
+	{name: "a pop across slots takes a long element", only: "gateway|go-client", play: func(b bench) {
+		if _, err := b.witness.RPush(b.Context(), b.expand("@jobs"), strings.Repeat("x", twophase.MaxVoteBytes), "short"); err != nil {
+			b.Fatal(err)
+		}
+		b.expectPopsOnce("BLPOP none @jobs 0", ".*jobs.*xxx.*")
+		b.expect(b.order("calls", "LLEN @jobs"), "1")
+	}},
 	{name: "arguments are fixed at the call", except: "redis-py", play: func(b bench) {
 		b.expectDespite(proxy.Fault{Marker: "RPUSH"}, b.order("reuse"), `\d \d \d`)
 		b.expect(b.order("calls", "LRANGE @ 0 -1"), `\W*A\W+B\W+C\W*`)
@@ -253,6 +302,27 @@ var asBare = []scene{
 	{name: "a cluster's block has the watch of its node's client", only: "node-redis/cluster", play: func(b bench) {
 		b.expect(b.order("watchedAtNodeOnly", "SET @ 10", "INCR @"), "conflict")
 		b.expect(b.order("watchedAtNodeOnly", "EXISTS @", "INCR @"), "11")
+	}},
+	{name: "a duplicate has its own user and connection", only: "ioredis|node-redis", play: func(b bench) {
+		b.expect(b.order("worker", gameUser+" "+userPassword), "-NOPERM.* job null")
+	}},
+	{name: "a subscription waits for the calls before it", only: "ioredis|node-redis", play: func(b bench) {
+		b.expect(b.order("subscribeBehind"), "1")
+	}},
+	{name: "subscriptions are restored ahead of a wait", only: "ioredis|node-redis", play: func(b bench) {
+		heard := make(chan []string, 1)
+		go func() { heard <- b.obey(b.order("resubscribe")) }()
+		b.awaitRequest("BLPOP")
+		b.proxies.Cut()
+		testcluster.Eventually(b.T, func() error {
+			if _, err := b.witness.Do(b.Context(), "PUBLISH", b.expand("@"), "news"); len(heard) == 0 {
+				return errors.Join(errors.New("the subscriber has heard nothing"), err)
+			}
+			return nil
+		})
+		if got := <-heard; got[0] != "news" {
+			b.Errorf("it heard %q", got)
+		}
 	}},
 	{name: "a write just before a disconnection", only: "ioredis", play: func(b bench) {
 		b.obey(b.order("disconnect")) // its reply may come too late
@@ -322,6 +392,34 @@ func TestAWaitOutlastsRequestIDsAndFaults(t *testing.T) {
 	}}.playAll(t, cluster)
 }
 
+func TestAReadFromNowBeginsBeforeAFailover(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	witness := dialWitness(t, cluster)
+	var benches []bench
+	var reads []func(pattern string)
+	for _, to := range targets(cluster, cluster.Node(cluster.Locate(board).Backups[0]).Addr) {
+		proxies := proxy.Start(t, append(cluster.Seeds(), cluster.Gateway.Addr))
+		proxies.Inject(proxy.Fault{Marker: "XREVRANGE", Holds: true, Reply: "-TRYAGAIN not now\r\n", Times: always})
+		to.proxies = proxies.Addresses
+		b := bench{t, to, to.connect(t), proxies, witness}
+		benches, reads = append(benches, b), append(reads, b.start("XREAD BLOCK 0 STREAMS "+board+" $"))
+	}
+	for _, b := range benches {
+		b.awaitRequest("XREVRANGE")
+	}
+	cluster.Primary(board).Kill()
+	if _, err := witness.Do(t.Context(), "XADD", board, "2-1", "new", 1); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range benches {
+		b.proxies.Inject(proxy.Fault{})
+	}
+	for _, read := range reads {
+		read(`(.*2-1.*|\[object Object\])`)
+	}
+}
+
 // The witness stands in for a first attempt that arrives after the adapter's look-up, and whose first write is refused.
 func TestOpenBugALateRefusalLetsAWriteRunOutOfTurn(t *testing.T) {
 	t.Parallel()
@@ -357,6 +455,28 @@ func (b bench) expectSentOnce(marker string, o order) {
 	b.expectDespite(proxy.Fault{Marker: marker}, o, "unknown (|None|undefined)")
 	if count := strings.Count(b.proxies.TakeRequests(), marker); count != 1 {
 		b.Errorf("%v was sent %d times", o, count)
+	}
+}
+
+// expectDespiteBoth has one fault strike the order's first attempt, and another what follows.
+func (b bench) expectDespiteBoth(first, second proxy.Fault, o order, pattern string) {
+	b.Helper()
+	before := b.proxies.Spoiled.Load()
+	first.Times, first.Next = 1, &second
+	b.proxies.Inject(first)
+	if b.expect(o, pattern); b.proxies.Spoiled.Load() == before {
+		b.Fatalf("no request held %q", first.Marker)
+	}
+}
+
+// expectPopsOnce repeats a pop under one ID, and matches the start of its reply.
+func (b bench) expectPopsOnce(pop, pattern string) {
+	b.Helper()
+	o := b.order("calls", pop)
+	o.ID = client.NewRequestID(time.Now(), rand.Text())
+	first, second := b.obey(o)[0], b.obey(o)[0]
+	if start := fmt.Sprintf("%.300s", first); first != second || !regexp.MustCompile(pattern).MatchString(start) {
+		b.Errorf("%s gave %q, and then %.300q", pop, start, second)
 	}
 }
 
@@ -396,9 +516,13 @@ func (b bench) neighbour() string {
 
 // startWaiting returns once a blocking command has been sent. Its result checks the reply.
 func (b bench) startWaiting(pop string) (expect func(pattern string)) {
+	defer b.awaitRequest(strings.Fields(pop)[0])
+	return b.start(pop)
+}
+
+func (b bench) start(pop string) (expect func(pattern string)) {
 	replies := make(chan []string, 1)
 	go func() { replies <- b.obey(b.order("calls", pop)) }()
-	b.awaitRequest(strings.Fields(pop)[0])
 	return func(pattern string) {
 		b.Helper()
 		ended := b

@@ -57,6 +57,9 @@ func (h *hook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
 		if isOwn(ctx) || isHandshake(cmd) {
 			err := next(ctx, cmd)
 			s.noteSelect(cmd, err)
+			if isOwn(ctx) && cmd.Name() == "auth" && isReply(err) && !verdictOf(err).isFault() {
+				return loginError{err}
+			}
 			return err
 		}
 		return s.run(ctx, []redis.Cmder{cmd}, func(ctx context.Context, _ []redis.Cmder) error { return next(ctx, cmd) })

@@ -21,6 +21,8 @@ func (c *call) judgeRound(round []*request) (cause error) {
 		switch err := r.failure(); {
 		case r.lookup == lookupDue && !verdictOf(err).isFault():
 			r.takeLookup(err)
+		case r.unpinned != nil && !verdictOf(err).isFault():
+			r.takeOvertaking(err)
 		case err == nil:
 			if r.id != "" || !r.shares(repeated) { // a read must see the writes that were sent before it
 				c.takeReply(r)
@@ -53,7 +55,7 @@ func (c *call) takeReply(r *request) {
 
 // startAfresh has a request go on under a new ID, since nothing has changed or can change under its own.
 func (c *call) startAfresh(r *request) {
-	r.inDoubt, r.isFencing, r.wasFenced, c.stem.isFixed = false, false, false, false
+	r.inDoubt, r.isFencing, r.wasFenced, c.stem.isFixed, r.earlierID = false, false, false, false, ""
 }
 
 func (c *call) mustRepeat(r *request, err error, later []*request) bool {

@@ -1,9 +1,11 @@
 package goredis
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -28,6 +30,9 @@ func pinsOf(args, keys []any) (pins []pin) {
 }
 
 func (r *request) appendPins(ctx context.Context, wire []redis.Cmder) []redis.Cmder {
+	if r.began.IsZero() {
+		r.began = time.Now()
+	}
 	for i := range r.pins {
 		asked := redis.NewRawCmd(ctx, "XREVRANGE", r.pins[i].key, "+", "-", "COUNT", 1)
 		r.pins[i].asked, wire = asked, append(wire, attempt{asked, asked.Args()})
@@ -56,5 +61,23 @@ func (r *request) takePins() {
 			args[len(args)-pin.fromEnd] = "0"
 		}
 	}
+	if time.Since(r.began) >= slowPin {
+		r.unpinned = r.commands[0]
+	}
 	r.commands[0], r.pins = args, nil
+}
+
+// slowPin is how long pins may take. After that they may be a new primary's, and lie behind
+// entries that it has taken since the call began. Only it knows those, by the call's age.
+const slowPin = 10 * time.Millisecond
+
+func (r *request) askForOvertaking(ctx context.Context) *redis.RawCmd {
+	return redis.NewRawCmd(ctx, slices.Concat([]any{"TALLOW", "PARK", "POP", time.Since(r.began).Microseconds(), 0}, r.unpinned)...)
+}
+
+// takeOvertaking takes a reply that is no fault. Unless that has entries, the pinned read follows.
+func (r *request) takeOvertaking(err error) {
+	if r.unpinned = nil; err == nil && !isNull(r.rawReply()) && !bytes.HasPrefix(r.rawReply(), []byte("+")) {
+		r.answer(nil)
+	}
 }

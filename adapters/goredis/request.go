@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -26,6 +27,9 @@ type request struct {
 	block    *block
 	wait     *wait
 	pins     []pin
+	// began is when those were first asked for. unpinned is the command as it was, while it must look for what has overtaken them.
+	began    time.Time
+	unpinned []any
 	// begin is called once all before it have their results, and may settle it.
 	begin func()
 
@@ -44,10 +48,11 @@ type request struct {
 
 	number int
 	id     string
-	// carriesID says that the caller has wrapped the command in ONCE.
-	carriesID, callersID bool
-	takesNoID            bool
-	inDoubt              bool
+	// earlierID is what a brief read may have had when its pipeline, which its caller now repeats, was first sent.
+	earlierID string
+	callersID bool
+	takesNoID bool
+	inDoubt   bool
 	// A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt.
 	isFencing, wasFenced bool
 	// ifNotRun is what it ends with if the fence shows that it has not run. Without this it starts afresh.
@@ -89,7 +94,7 @@ func (r *request) guard(ctx context.Context, guards [][]any) {
 	for _, guard := range guards {
 		r.addKey(guard[1], false)
 	}
-	if len(r.commands) > 0 {
+	if len(r.commands) > 0 && !r.callersID {
 		r.takeID(ctx, r.block.queued...)
 	}
 }
@@ -134,7 +139,7 @@ func (r *request) classify(table *table) {
 // The server refuses one for a script without keys, which it could not keep from running twice.
 func (r *request) takeID(ctx context.Context, cmds ...redis.Cmder) {
 	if args := r.commands[0]; len(r.slots) > 0 && len(args) > 2 && strings.EqualFold(text(args[0]), "once") {
-		r.id, r.callersID, r.carriesID, r.writes = text(args[1]), true, true, true
+		r.id, r.callersID, r.writes, r.commands[0] = text(args[1]), true, true, args[2:]
 	} else if r.changesData || r.writes && len(r.slots) > 0 {
 		r.id, r.callersID = ctx.Value(requestIDKey{}).(string)
 		for _, cmd := range cmds {
@@ -145,6 +150,8 @@ func (r *request) takeID(ctx context.Context, cmds ...redis.Cmder) {
 		if r.callersID {
 			r.id = idOfCommand(r.id, r.number)
 		}
+	} else if id, _ := ctx.Value(requestIDKey{}).(string); r.brief && idOfCommand(id, r.number) != id {
+		r.earlierID = idOfCommand(id, r.number)
 	}
 }
 
@@ -185,6 +192,9 @@ func (r *request) appendAttempt(ctx context.Context, wire []redis.Cmder) []redis
 		return r.appendLookup(ctx, wire)
 	case r.pins != nil:
 		return r.appendPins(ctx, wire)
+	case r.unpinned != nil:
+		r.sent = r.askForOvertaking(ctx)
+		return append(wire, attempt{r.sent, r.sent.Args()})
 	case r.isFencing:
 		r.sent = redis.NewRawCmd(ctx, "EXISTS", r.key)
 	case r.wait != nil:
@@ -225,7 +235,7 @@ func (r *request) appendCommands(ctx context.Context, wire []redis.Cmder) []redi
 }
 
 func (r *request) underID(args []any) []any {
-	if r.carriesID || r.id == "" && !r.callersID {
+	if r.id == "" && !r.callersID {
 		return args
 	}
 	return slices.Concat([]any{"ONCE", r.id}, args)

@@ -221,7 +221,7 @@ func (a *adapter) sendRound(ctx context.Context, round round) {
 		wire = r.appendAttempt(ctx, wire)
 	}
 	switch server, first := round.server, round.requests[0]; {
-	case first.wait != nil && !first.isFencing && first.pins == nil:
+	case first.wait != nil && !first.isFencing && first.pins == nil && first.unpinned == nil:
 		a.await(ctx, server, first, wire[1])
 	case len(wire) == 2:
 		wire[1].SetErr(server.sendOne(ctx, wire[1]))
@@ -279,6 +279,6 @@ func (c *call) identify(r *request, needsID bool) {
 		ending = r.wait.beginRound(longest)
 	}
 	if r.id = ""; needsID {
-		r.id = c.stem.id(c.clock.dating(r.slots[0]).Era, r.number) + ending
+		r.id = cmp.Or(r.earlierID, c.stem.id(c.clock.dating(r.slots[0]).Era, r.number)+ending)
 	}
 }

@@ -40,9 +40,17 @@ func isReply(err error) bool {
 	return isReply
 }
 
+// A loginError is a reply to AUTH, which go-redis passes off as that of the command that needed the connection.
+type loginError struct{ error }
+
+func (e loginError) Unwrap() error { return e.error }
+
 func verdictOf(err error) verdict {
 	if err == nil {
 		return answer
+	}
+	if errors.As(err, new(loginError)) {
+		return barred
 	}
 	if reply, isReply := errors.AsType[redis.Error](err); isReply {
 		return verdictOfReply(reply.Error())

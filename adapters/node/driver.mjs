@@ -1,5 +1,6 @@
 // Lets the Go tests drive ioredis and node-redis. See order in ../drivers_test.go for the protocol.
 
+import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { inspect } from "node:util";
 import { Cluster, Redis } from "ioredis";
@@ -21,7 +22,8 @@ const logError = (error) => console.error(error.message);
 /** @type {(value: unknown) => string} */
 const show = (value) => (value instanceof Error ? `${value.constructor.name} ${value.message}` : inspect(value, { depth: 9 }).replace(/^ +at .*\n/gm, ""));
 
-const [library, mode, seedText = "", proxyJSON = "{}", timeoutText] = process.argv.slice(2);
+const [library, mode, seedText = "", proxyJSON = "{}", timeoutText, username, password] = process.argv.slice(2);
+const login = username ? { username, password } : {};
 const [isCluster, seed, timeout] = [mode === "cluster", split(seedText), Number(timeoutText)];
 const proxies = Object.fromEntries(Object.entries(/** @type {Record<string, string>} */ (parse(proxyJSON))).map(([node, proxy]) => [node, split(proxy)]));
 
@@ -46,8 +48,8 @@ function pushLetters(push) {
 
 /** @type {(options?: import("ioredis").RedisOptions) => Redis} */
 function connectIoredis(options = {}) {
-  const { keyPrefix, enableAutoPipelining, lazyConnect, ...redisOptions } = options;
-  const client = isCluster ? new Cluster([seed], { natMap: proxies, keyPrefix, enableAutoPipelining, lazyConnect, redisOptions }) : new Redis({ ...seed, ...options });
+  const { keyPrefix, enableAutoPipelining, lazyConnect, ...redisOptions } = { ...login, ...options };
+  const client = isCluster ? new Cluster([seed], { natMap: proxies, keyPrefix, enableAutoPipelining, lazyConnect, redisOptions }) : new Redis({ ...seed, ...login, ...options });
   return /** @type {Redis} */ (client).on("error", logError);
 }
 
@@ -108,7 +110,50 @@ function ioredis() {
     reuse: (key) => pushLetters((value) => client.call("RPUSH", key, value)),
     async derived(key) {
       const derived = isCluster ? /** @type {Cluster} */ (/** @type {unknown} */ (client)).nodes("master") : [client.duplicate()];
-      return Promise.all(derived.map((each) => each.incr(key)));
+      return Promise.all([...derived, ...derived.map((each) => each.duplicate())].map((each) => each.incr(key)));
+    },
+    async worker(key, commands) {
+      await client.ping();
+      const [own = client] = isCluster ? /** @type {Cluster} */ (/** @type {unknown} */ (client)).nodes("master") : [];
+      const worker = own.duplicate({ username: commands[0]?.[0], password: commands[0]?.[1] }).on("error", logError);
+      const refusal = await worker.set(key, 1).catch((/** @type {Error} */ error) => error);
+      const [job] = await Promise.all([worker.blpop(key, 0), client.rpush(key, "job")]);
+      const last = worker.blpop(key, 0).catch(() => null);
+      await client.exists(key);
+      worker.disconnect();
+      return [refusal, job?.[1], await last];
+    },
+    async blockAsSocketFails(key, commands) {
+      await client.exists(key);
+      client.disconnect(true);
+      await once(client, "reconnecting");
+      client.once("connect", () => {
+        const { stream } = client;
+        const write = stream.write.bind(stream);
+        stream.write = (bytes) => (String(bytes).includes("ONCE") ? !stream.destroy() : write(bytes));
+      });
+      return run(client.multi(), commands);
+    },
+    async blockBeforeReady(key, commands) {
+      await client.exists(key);
+      const info = client.info.bind(client);
+      return new Promise((resolve) => {
+        /** @type {(callback: () => void) => Promise<string>} */
+        const checkReady = (callback) => {
+          resolve(run(client.multi(), commands));
+          return info(callback);
+        };
+        Object.assign(client, { info: checkReady }).disconnect(true);
+      });
+    },
+    async subscribeBehind(key) {
+      const other = forIoredis.adapt(connectIoredis({ protocol: 2 }), { timeout });
+      return (await Promise.all([other.incr(key), other.subscribe(key)])).slice(0, 1);
+    },
+    async resubscribe(key) {
+      await client.subscribe(key);
+      client.call("BLPOP", key, 0).catch(logError);
+      return new Promise((resolve) => client.once("message", (_, message) => resolve([message])));
     },
     async disconnect(key) {
       const other = client.duplicate().on("error", logError);
@@ -158,7 +203,9 @@ function ioredis() {
 
 /** @type {(options?: object) => Promise<NodeRedis>} */
 function connectNodeRedis(options = {}) {
-  const client = isCluster ? createCluster({ ...options, rootNodes: [{ socket: seed }], nodeAddressMap: proxies }) : createClient({ ...options, socket: seed });
+  const client = isCluster
+    ? createCluster({ ...options, defaults: login, rootNodes: [{ socket: seed }], nodeAddressMap: proxies })
+    : createClient({ ...options, ...login, socket: seed });
   return /** @type {NodeRedis} */ (client).on("error", logError).connect();
 }
 
@@ -237,12 +284,29 @@ async function nodeRedis() {
     delete: async (_, [keys = []]) => [await client.del(keys)],
     race: async (_, commands) => [await Promise.race(commands.map(call))],
     reuse: (key) => pushLetters((value) => client.rPush(key, value)),
+    async subscribeBehind(key) {
+      const other = forNodeRedis.adapt(await connectNodeRedis({ RESP: 2 }), { timeout });
+      return (await Promise.all([other.incr(key), other.subscribe(key, () => undefined)])).slice(0, 1);
+    },
+    resubscribe: (key) => new Promise((resolve) => void client.subscribe(key, (message) => resolve([message])).then(() => client.blPop(key, 0)).catch(logError)),
     async derived(key) {
-      if (isCluster) return [await (await cluster.getNodeClientForKey(key)).incr(key)];
-      const pool = client.createPool({ maximum: 1, acquireTimeout: 0 }).on("error", logError);
+      const listed = isCluster ? await Promise.all(cluster.masters.map(async (master) => master.client?.incr(key))) : [];
+      const own = isCluster ? /** @type {NodeRedis} */ (await cluster.getNodeClientForKey(key)) : client;
+      const duplicate = await own.duplicate().on("error", logError).connect();
+      const pool = own.createPool({ maximum: 1, acquireTimeout: 0 }).on("error", logError);
       await pool.connect();
       const other = forIoredis.withRequestId("malformed", () => pool.get(key)); // the next waits for its client
-      return (await Promise.all([other, pool.incr(key), pool.multi().incr(`${key}block`).exec()])).slice(1);
+      return (await Promise.all([other, pool.incr(key), pool.multi().incr(`${key}block`).exec(), own.incr(key), duplicate.incr(key)])).slice(1).concat(listed.map(Number));
+    },
+    async worker(key, commands) {
+      const own = isCluster ? /** @type {NodeRedis} */ (await cluster.getNodeClientForKey("elsewhere")) : client;
+      const worker = await own.duplicate({ username: commands[0]?.[0], password: commands[0]?.[1] }).on("error", logError).connect();
+      const refusal = await worker.set(key, "1").catch((/** @type {Error} */ error) => error);
+      const [job] = await Promise.all([worker.blPop(key, 0), client.rPush(key, "job")]);
+      const last = worker.blPop(key, 0).catch(() => null);
+      await client.exists(key);
+      worker.destroy();
+      return [refusal, job?.element, await last];
     },
     script: async (key, commands) => [await runOwnScript(await withScript(commands), key)],
     async scriptInBlock(key, commands) {

@@ -13,7 +13,7 @@ import redis
 import redis.asyncio
 import tallow_redis
 
-LIBRARY, MODE, SEED, PROXIES, TIMEOUT = sys.argv[1:]
+LIBRARY, MODE, SEED, PROXIES, TIMEOUT, USER, PASSWORD = sys.argv[1:]
 
 
 def connect(**options: Any) -> Any:
@@ -26,6 +26,8 @@ def connect(**options: Any) -> Any:
 
     module: Any = redis.asyncio if LIBRARY.endswith("asyncio") else redis
     host, port = SEED.split(":")
+    if USER:
+        options |= {"username": USER, "password": PASSWORD}
     if MODE == "cluster":
         return module.RedisCluster(host, int(port), address_remap=remap, **options)
     return module.Redis(host=host, port=int(port), **options)

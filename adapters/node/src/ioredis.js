@@ -1,6 +1,7 @@
 // The adapter for ioredis. It takes each command once the library has applied its options, such as keyPrefix.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import { Command, Redis, ReplyError } from "ioredis";
 import { callersId, noteId, queuedIds } from "./ids.js";
 import { Batch } from "./request.js";
@@ -17,6 +18,7 @@ export { UnknownError } from "./verdict.js";
 /** @typedef {Record<"pipeline" | "multi" | "duplicate", (...args: unknown[]) => object> & {sendCommand: Send}} Methods */
 /** @typedef {{isCluster: boolean, _queue: Command[], sendCommand: Send}} Pipeline */
 /** @typedef {{manuallyClosing: boolean, natMapper(address: Address): Address}} ClusterInternals */
+/** @typedef {{setStatus(status: string, detail: unknown): void, prevCondition?: {subscriber: false | {channels(kind: string): string[]}} | null}} RedisInternals */
 
 /** @type {new (text: string) => Error} */
 const ErrorReply = ReplyError; // eslint-disable-line @typescript-eslint/no-unsafe-assignment -- ioredis gives it no type
@@ -43,22 +45,34 @@ export function adapt(client, options) {
   if (adapted.has(client)) return client;
   const library = client.isCluster ? clusterLibrary(/** @type {Cluster} */ (client)) : gatewayLibrary(/** @type {Redis} */ (client));
   const session = new Session(library, options);
-  takeCalls(client, session, (duplicate) => adapt(/** @type {Client} */ (duplicate), options));
-  flushBeforeDisconnect(client, session);
-  if (client.isCluster) adaptCluster(/** @type {Cluster} */ (client), session);
+  takeOver(client, session, (duplicate) => adapt(/** @type {Client} */ (duplicate), options));
+  if (client.isCluster) adaptCluster(/** @type {Cluster} */ (client), session, options);
   return client;
 }
 
-/** @type {(cluster: Cluster, session: Session) => void} */
-function adaptCluster(cluster, session) {
+/** @type {typeof takeCalls} This is for a client that owns its session. */
+function takeOver(client, session, adaptDuplicate) {
+  takeCalls(client, session, adaptDuplicate);
+  flushBeforeDisconnect(client, session);
+  client.on("end", () => session.close());
+}
+
+/** @type {(cluster: Cluster, session: Session, options?: import("./index.js").Options) => void} */
+function adaptCluster(cluster, session, options) {
   const quit = /** @type {(callback: unknown) => Promise<"OK">} */ (cluster.quit.bind(cluster));
   cluster.quit = (/** @type {unknown} */ callback = undefined) => session.drain().then(() => quit(callback));
-  cluster.on("end", () => session.close());
 
-  /** @type {(node: object) => Redis} */
+  /** @type {(node: Redis) => (duplicate: object) => Redis} A duplicate has its own options and connections, and may be given another server. */
+  const adaptDuplicateOf = (node) => (made) => {
+    const duplicate = /** @type {Redis} */ (made);
+    if (!isDeepStrictEqual(addressOf(duplicate), addressOf(node))) return adapt(duplicate, options);
+    takeOver(duplicate, new Session(nodeLibrary(duplicate, cluster), options), adaptDuplicateOf(duplicate));
+    return duplicate;
+  };
+  /** @type {(node: Redis) => Redis} */
   const adaptNode = (node) => {
-    if (!adapted.has(node)) takeCalls(/** @type {Redis} */ (node), new Session(session.library, undefined, session), adaptNode);
-    return /** @type {Redis} */ (node);
+    if (!adapted.has(node)) takeCalls(node, new Session(session.library, undefined, session), adaptDuplicateOf(node));
+    return node;
   };
   const nodes = cluster.nodes.bind(cluster);
   cluster.nodes = (role) => nodes(role).map(adaptNode);
@@ -98,10 +112,11 @@ function takeCalls(client, session, adaptDuplicate) {
   // The adapter batches commands itself. The library's batches would all take the first caller's request ID.
   client.options.enableAutoPipelining = false;
 
+  const isResubscription = watchResubscriptions(client);
   methods.sendCommand = (command, stream) => {
     // The library brings a command here again when it empties its offline queue.
     const isBack = command instanceof SingleAttempt || passedOn.has(command);
-    if (isBack || (client.status === "connect" && !stream && isHandshake(command))) return sendCommand(command);
+    if (isBack || isResubscription() || (client.status === "connect" && !stream && isHandshake(command))) return sendCommand(command);
     // A defined script takes its text if it is written to a socket that is new to it. Without that it could fail in a block, or lose its turn.
     if (command.name === "evalsha") command.toWritable({});
     if (stream && !batches.has(stream)) batches.set(stream, new Batch(true));
@@ -134,6 +149,24 @@ function takeCalls(client, session, adaptDuplicate) {
 
   const duplicate = methods.duplicate.bind(client);
   methods.duplicate = (...args) => adaptDuplicate(duplicate(...args));
+}
+
+/**
+ * As it gets ready, the library first restores its subscriptions, ahead of all calls. The result tells whether the next command is for that.
+ * @type {(client: Redis | Cluster) => () => boolean}
+ */
+function watchResubscriptions(client) {
+  if (!(client instanceof Redis)) return () => false;
+  const internals = /** @type {RedisInternals} */ (/** @type {unknown} */ (client));
+  const setStatus = internals.setStatus.bind(client);
+  let due = 0;
+  internals.setStatus = (status, detail) => {
+    const earlier = status === "ready" && client.options.autoResubscribe && internals.prevCondition?.subscriber;
+    // Only shard channels take a command each.
+    due = earlier ? Math.sign(earlier.channels("subscribe").length) + Math.sign(earlier.channels("psubscribe").length) + earlier.channels("ssubscribe").length : 0;
+    setStatus(status, detail);
+  };
+  return () => due > 0 && due-- > 0;
 }
 
 /** @param {Pipeline} pipeline */
@@ -176,9 +209,33 @@ function gatewayLibrary(client) {
   return { ...replies, gateway: { ...link, another }, isClosed: () => client.status === "end" };
 }
 
+/** @type {(client: Redis) => Address} */
+const addressOf = ({ options: { host = "localhost", port = 6379 } }) => ({ host, port });
+
+/** @type {(cluster: unknown) => ClusterInternals} */
+const internalsOf = (cluster) => /** @type {ClusterInternals} */ (cluster);
+
+/** @type {(client: Redis, cluster: Cluster) => Library} */
+function nodeLibrary(client, cluster) {
+  const duplicate = client.duplicate.bind(client);
+  return {
+    ...replies,
+    isNode: true,
+    isClosed: () => client.status === "end",
+    cluster: {
+      seeds() {
+        if (client.status === "wait") client.connect().catch(() => undefined); // it reports that as an event
+        return [addressOf(client)];
+      },
+      map: (address) => internalsOf(cluster).natMapper(address),
+      connect: (address) => ownLink(duplicate({ ...address, ...ownOptions, readOnly: false }).on("error", () => undefined)),
+    },
+  };
+}
+
 /** @type {(client: Cluster) => Library} */
 function clusterLibrary(client) {
-  const internals = /** @type {ClusterInternals} */ (/** @type {unknown} */ (client));
+  const internals = internalsOf(client);
   const nodes = client.nodes.bind(client);
   return {
     ...replies,
@@ -186,7 +243,7 @@ function clusterLibrary(client) {
     cluster: {
       seeds() {
         if (client.status === "wait") client.connect().catch(() => undefined); // it reports that as an event
-        return nodes().map(({ options: { host = "localhost", port = 6379 } }) => ({ host, port }));
+        return nodes().map(addressOf);
       },
       map: (address) => internals.natMapper(address),
       connect(address) {
@@ -215,6 +272,8 @@ function linkOver(connection, drop) {
   const sendCommand = methodsOf(connection).sendCommand.bind(connection);
   /** @type {Round} */
   let round = { isDropped: false };
+  // Until it is ready, the library lets single commands such as MULTI and EXEC pass those in its queue. It holds back a pipeline's.
+  const pipeline = { isPipeline: true, destination: { redis: connection }, write: (/** @type {string | Buffer} */ bytes) => connection.stream.write(bytes) };
   return {
     send(commands) {
       round = { isDropped: false };
@@ -222,7 +281,7 @@ function linkOver(connection, drop) {
       socket?.cork(); // or each command costs a system call
       const replies = commands.map(([args]) => {
         const command = new SingleAttempt(args, round);
-        sendCommand(command);
+        sendCommand(command, pipeline);
         return command.promise;
       });
       socket?.uncork();
@@ -236,7 +295,10 @@ function linkOver(connection, drop) {
   };
 }
 
-/** After a reconnection ioredis resends what had no reply, which may be the end of a round. This command goes only once. */
+/**
+ * After a reconnection ioredis sends what had no reply or was still queued, which may be the end of a round.
+ * This command goes only once, and only on the socket that had the start of its round.
+ */
 class SingleAttempt extends Command {
   #isWritten = false;
 
@@ -252,7 +314,7 @@ class SingleAttempt extends Command {
 
   /** @param {object} socket */
   toWritable(socket) {
-    if (this.#isWritten || this.round.isDropped) {
+    if (this.#isWritten || this.round.isDropped || (this.round.socket ?? socket) !== socket) {
       this.reject(replies.closed());
       return "*1\r\n$4\r\nPING\r\n";
     }

@@ -43,6 +43,8 @@ export class Judge {
     for (const [i, { request, reply, verdict }] of outcomes.entries()) {
       if (request.lookup === "due" && !isFault(verdict)) {
         takeLookup(request, reply);
+      } else if (request.unpinned && !isFault(verdict)) {
+        request.takeOvertaking(reply);
       } else if (!(reply instanceof Error)) {
         // A read must see the writes that were sent before it.
         if (request.id !== undefined || !request.shares(repeated)) takeReply(request, reply);

@@ -1,6 +1,7 @@
 // The adapter for node-redis. It takes each command once the library has applied its options, such as keyPrefix.
 
 import { errorMonitor } from "node:events";
+import { isDeepStrictEqual } from "node:util";
 import { AbortError, ClientClosedError, ClientOfflineError, createClient, ErrorReply, RESP_TYPES, SimpleError, WatchError } from "redis";
 import { doubtOfCall } from "./failures.js";
 import { callersId, noteId } from "./ids.js";
@@ -25,6 +26,7 @@ export { UnknownError } from "./verdict.js";
  * @typedef {{addCommand: Method} & Record<string, Method>} Multi
  * @typedef {Record<string, {SHA1: string, SCRIPT: string}>} Scripts
  * @typedef {{args: Args}[]} Queue
+ * @typedef {Address & {client?: {_self: Client}}} Node
  * @typedef {Record<"close" | "quit" | "QUIT" | "destroy" | "disconnect", (() => unknown) | undefined>} Closers
  * @typedef {Closers & {isOpen: boolean, _commandOptions?: CallOptions, _keyPrefix: unknown, duplicate: (this: object, overrides?: object) => object}} Common
  * @typedef {Common & {
@@ -35,10 +37,10 @@ export { UnknownError } from "./verdict.js";
  *   _resetDesyncedConnection(error: Error): void, MULTI(this: Common): Multi, multi: Client["MULTI"],
  * }} Client
  * @typedef {Common & {
- *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts"> & {scripts?: Scripts}, masters: (Address & {address: string})[],
+ *   _options: Omit<import("redis").RedisClusterOptions, "modules" | "functions" | "scripts"> & {scripts?: Scripts}, masters: Node[], replicas: Node[],
  *   Multi: new (...args: unknown[]) => Multi, MULTI(this: Cluster, routing: unknown): object, multi: Cluster["MULTI"],
  *   nodeClient(node: unknown): Promise<{_self: Client}>, getNodeClientForKey(...args: unknown[]): Promise<{_self: Client}>,
- *   emit(event: string, ...args: unknown[]): void,
+ *   emit(event: string, ...args: unknown[]): void, on(event: string, listener: () => void): void,
  *   _execute(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, run: Run, ...rest: unknown[]): Promise<unknown>,
  *   _executeWithPolicies(parser: Parser, isReadonly: unknown, options: CallOptions | undefined, makeRun: (parser: Parser) => Run): Promise<unknown>,
  * }} Cluster
@@ -55,18 +57,19 @@ const adapted = new WeakSet();
  * @param {import("./index.js").Options} [options]
  * @returns {Adapted}
  */
-export function adapt(client, options) {
+export const adapt = (client, options) => adaptWithin(undefined, client, options);
+
+/** @typedef {{address: Address, map: (address: Address) => Address}} Origin The node from whose client another has been made. */
+
+/** @type {<Adapted extends object>(origin: Origin | undefined, client: Adapted, options?: import("./index.js").Options) => Adapted} */
+function adaptWithin(origin, client, options) {
   // What withCommandOptions and its kin return inherits from this.
   const self = /** @type {{_self?: Client | Cluster}} */ (client)._self;
   if (!self || !("_executeMulti" in self || "masters" in self)) throw new TypeError("adapt takes what createClient or createCluster returns");
   if (adapted.has(self)) return client;
-  const session = "masters" in self ? adaptCluster(self, options) : adaptClient(self, options);
+  const session = "masters" in self ? adaptCluster(self, options) : adaptClient(self, origin, options);
   adapted.add(self);
-
-  const { duplicate } = self;
-  self.duplicate = function (overrides) {
-    return adapt(duplicate.call(this, overrides), options);
-  };
+  adaptOffspring(self, origin, options);
   for (const name of /** @type {const} */ (["close", "quit", "QUIT", "destroy", "disconnect"])) {
     const end = self[name]?.bind(self);
     const endAll = () => {
@@ -78,31 +81,71 @@ export function adapt(client, options) {
   return client;
 }
 
-/** @type {(self: Client, options?: import("./index.js").Options) => Session} */
-function adaptClient(self, adapterOptions) {
+/** @type {(self: Client | Cluster, origin: Origin | undefined, options?: import("./index.js").Options) => void} */
+function adaptOffspring(self, origin, adapterOptions) {
+  const { duplicate } = self;
+  self.duplicate = function (overrides) {
+    return adaptWithin(origin, duplicate.call(this, overrides), adapterOptions);
+  };
+  if ("masters" in self) return;
+  const createPool = self.createPool.bind(self);
+  self.createPool = (options) => {
+    const pool = createPool(options);
+    adaptPool(pool._self, self.options.scripts, (client) => adaptWithin(origin, client, adapterOptions));
+    return pool;
+  };
+}
+
+/** @type {(self: Client, origin: Origin | undefined, options?: import("./index.js").Options) => Session} */
+function adaptClient(self, origin, adapterOptions) {
   if (self.options.commandsQueueMaxLength) throw new TypeError("commandsQueueMaxLength could cut a block short, so the adapter can't work with it");
+  // A duplicate may have been given another server.
+  const isNode = origin && isDeepStrictEqual(addressOf(self.options), origin.address);
+  const servers = isNode ? { isNode, cluster: nodesFrom(origin, self) } : { gateway: gatewayOf(self) };
+  const session = new Session({ ...replies, ...servers, isClosed: () => !self.isOpen }, adapterOptions);
+  takeCalls(self, session);
+  takeSubscriptions(self, session);
+  return session;
+}
+
+/** @type {(self: object, session: Session) => void} The library queues these by another way than sendCommand, so they would pass earlier calls. */
+function takeSubscriptions(self, session) {
+  const methods = /** @type {Record<string, Method>} */ (self);
+  for (const name of ["subscribe", "unsubscribe", "pSubscribe", "pUnsubscribe", "sSubscribe", "sUnsubscribe"]) {
+    const change = methods[name]?.bind(self);
+    methods[name] = methods[name.toUpperCase()] = (...params) => session.send([name], undefined, () => change?.(...params));
+  }
+}
+
+/** @type {(origin: Origin, self: Client) => Library["cluster"]} */
+const nodesFrom = ({ address, map }, { options }) => ({
+  seeds: () => [address],
+  map,
+  connect: (node) => ownLink({ ...options, readonly: false, socket: { ...options.socket, ...node } }, () => undefined),
+});
+
+/** @type {(options: {url?: string, socket?: object}) => Address} */
+function addressOf({ url, socket }) {
+  const parsed = new URL(url ?? "redis://localhost");
+  const { host, port } = { host: parsed.hostname.replace(/^\[|\]$/g, ""), port: Number(parsed.port || 6379), ...socket };
+  return { host, port };
+}
+
+/** @type {(self: Client) => Library["gateway"]} */
+function gatewayOf(self) {
   const connection = /** @type {Connection} */ (/** @type {unknown} */ (self));
   const link = linkOver(connection, (isSilent) => {
     if (isSilent && self.isReady) self._resetDesyncedConnection(new Error("the server is silent"));
   });
-  const another = () => ownLink(self.options, () => undefined);
-  const session = new Session({ ...replies, gateway: { ...link, another }, isClosed: () => !self.isOpen }, adapterOptions);
-  takeCalls(self, session);
-  const createPool = self.createPool.bind(self);
-  self.createPool = (options) => {
-    const pool = createPool(options);
-    adaptPool(pool._self, self.options.scripts, adapterOptions);
-    return pool;
-  };
-  return session;
+  return { ...link, another: () => ownLink(self.options, () => undefined) };
 }
 
-/** @type {(self: Pool, scripts: Scripts | undefined, options?: import("./index.js").Options) => void} */
-function adaptPool(self, scripts, adapterOptions) {
+/** @type {(self: Pool, scripts: Scripts | undefined, adaptMember: (client: object) => object) => void} */
+function adaptPool(self, scripts, adaptMember) {
   const [execute, multi] = [self.execute.bind(self), self.multi];
   self.execute = (work) => {
     const id = callersId.getStore(); // work that has waited for a client starts in the scope of another's
-    return callersId.run(undefined, () => execute((client) => callersId.run(id, () => work(adapt(client, adapterOptions)))));
+    return callersId.run(undefined, () => execute((client) => callersId.run(id, () => work(adaptMember(client)))));
   };
   self.multi = self.MULTI = function () {
     return keepingIds(scripts, (prepare) => {
@@ -244,7 +287,9 @@ function adaptCluster(self, adapterOptions) {
   self._executeWithPolicies = (parser, isReadonly, options, makeRun) =>
     runHere(makeRun(parser), options, () => executeWithPolicies(parser, isReadonly, options, makeRun));
   self._execute = (parser, isReadonly, options, run, ...rest) => {
-    const byLibrary = () => execute(parser, isReadonly, options, run, ...rest);
+    /** @type {Run} */
+    const runBare = (client, ...params) => run(bareNodes.get(/** @type {{_self: object}} */ (client)._self) ?? client, ...params);
+    const byLibrary = () => execute(parser, isReadonly, options, runBare, ...rest);
     return parser.keys.length === 0 ? byLibrary() : runHere(run, options, byLibrary);
   };
 
@@ -260,31 +305,47 @@ function adaptCluster(self, adapterOptions) {
     });
   };
 
-  // A node's client is the library's way to WATCH in a cluster.
+  adaptNodes(self, session, adapterOptions);
+  return session;
+}
+
+/** @type {WeakMap<object, object>} Each node's client as it was. What the adapter leaves to a cluster has had its turn. */
+const bareNodes = new WeakMap();
+
+/** @type {(self: Cluster, session: Session, options?: import("./index.js").Options) => void} A node's client is the library's way to WATCH in a cluster. */
+function adaptNodes(self, session, adapterOptions) {
+  const nodes = nodesOf(self);
+  /** @type {(node: Client | undefined) => void} */
+  const adaptNode = (node) => {
+    if (!node || adapted.has(node)) return;
+    adapted.add(node);
+    const bare = { sendCommand: node.sendCommand.bind(node) };
+    Object.setPrototypeOf(bare, node);
+    bareNodes.set(node, bare);
+    takeCalls(node, new Session(session.library, adapterOptions, session));
+    adaptOffspring(node, { address: addressOf(node.options), map: (address) => nodes.map(address) }, adapterOptions);
+  };
+  // A program can also take the clients out of the library's tables.
+  const adaptAll = () => [...self.masters, ...self.replicas].forEach(({ client }) => adaptNode(client?._self));
+  adaptAll();
+  for (const event of ["node-connect", "node-error"]) self.on(event, adaptAll);
   for (const name of /** @type {const} */ (["getNodeClientForKey", "nodeClient"])) {
     const find = self[name].bind(self);
     self[name] = async (/** @type {[unknown]} */ ...args) => {
       const client = await find(...args);
-      if (!adapted.has(client._self)) takeCalls(client._self, new Session(session.library, adapterOptions, session));
-      adapted.add(client._self);
+      adaptNode(client._self);
       return client;
     };
   }
-  return session;
 }
 
-/** @type {(self: Cluster) => Library["cluster"]} */
+/** @type {(self: Cluster) => NonNullable<Library["cluster"]>} */
 function nodesOf(self) {
   const { nodeAddressMap = {}, defaults, RESP, rootNodes } = self._options;
   /** @type {(address: Address) => Address} */
   const map = (address) => {
     const name = `${address.host}:${String(address.port)}`;
     return (typeof nodeAddressMap === "function" ? nodeAddressMap(name) : nodeAddressMap[name]) ?? { host: address.host, port: address.port };
-  };
-  /** @type {(root: (typeof rootNodes)[number]) => Address} */
-  const addressOf = ({ url, socket }) => {
-    const { hostname, port } = new URL(url ?? "redis://localhost");
-    return { host: hostname.replace(/^\[|\]$/g, ""), port: Number(port || 6379), ...socket };
   };
   return {
     seeds: () => [...rootNodes.map(addressOf), ...self.masters.map(map)],
@@ -294,7 +355,7 @@ function nodesOf(self) {
   };
 }
 
-/** @type {(options: {socket?: object, RESP?: unknown}, onError: (error: unknown) => void) => Link} */
+/** @type {(options: {socket?: object, RESP?: unknown, readonly?: boolean}, onError: (error: unknown) => void) => Link} */
 function ownLink(options, onError) {
   const own = { socket: { ...options.socket, reconnectStrategy: false }, disableOfflineQueue: false, commandsQueueMaxLength: undefined };
   const connection = /** @type {Connection} */ (createClient(/** @type {object} */ ({ ...options, ...own })).on("error", onError));

@@ -4,7 +4,7 @@ import { reach } from "./failures.js";
 import { idOfCommand } from "./ids.js";
 import { changesSettings, lower, slotOf } from "./table.js";
 import { isFault, UnknownError } from "./verdict.js";
-import { pinsOf, Wait } from "./wait.js";
+import { pinsOf, slowPin, Wait } from "./wait.js";
 
 /** @import {Stem} from "./ids.js" */
 /** @import {Args, Table} from "./table.js" */
@@ -52,6 +52,10 @@ export class Request {
   wait;
   /** @type {ReturnType<typeof pinsOf>} */
   pins = [];
+  /** When those were first asked for. */
+  #began = 0;
+  /** @type {Args | undefined} The command as it was, while it must look for what has overtaken them. */
+  unpinned;
   /** @type {(() => unknown) | undefined} This runs it in place of any round. */
   run;
   /** It concerns all keys, so it waits for all earlier calls, and the later ones for it. */
@@ -64,6 +68,8 @@ export class Request {
 
   /** @type {string | undefined} */
   id;
+  /** @type {string | undefined} What a brief read may have had when its pipeline, which its caller now repeats, was first sent. */
+  earlierId;
   hasCallersId = false;
   inDoubt = false;
   /** A fence is another command under its ID. Only one of the two can run, so either's answer ends the doubt. */
@@ -142,6 +148,8 @@ export class Request {
     } else if (id !== undefined && (changesData || (this.writes && this.slots.length > 0))) {
       // The server refuses an ID for a script without keys, which it could not keep from running twice.
       this.id = idOfCommand(id, this.number);
+    } else if (id !== undefined && this.brief && this.batch && idOfCommand(id, this.number) !== id) {
+      this.earlierId = idOfCommand(id, this.number);
     }
     this.hasCallersId = this.id !== undefined;
   }
@@ -154,7 +162,11 @@ export class Request {
 
   /** @returns {Args[]} The commands that go on the wire. */
   attempt() {
-    if (this.pins.length > 0) return this.pins.map(({ key }) => ["XREVRANGE", key, "+", "-", "COUNT", "1"]);
+    if (this.pins.length > 0) {
+      this.#began ||= performance.now();
+      return this.pins.map(({ key }) => ["XREVRANGE", key, "+", "-", "COUNT", "1"]);
+    }
+    if (this.unpinned) return [["TALLOW", "PARK", "POP", String(Math.floor((performance.now() - this.#began) * 1000)), "0", ...this.unpinned]];
     if (this.isFencing) return [["ONCE", String(this.id), "EXISTS", this.#key]];
     const commands = this.wait ? [this.wait.apply(this.commands[0] ?? [])] : this.#opener.concat(this.commands);
     if (this.id !== undefined) commands[0] = ["ONCE", this.id, ...(commands[0] ?? [])];
@@ -178,7 +190,14 @@ export class Request {
     for (const [i, { fromEnd }] of this.pins.splice(0).entries()) {
       if (Array.isArray(replies[i])) args[args.length - fromEnd] = /** @type {Args[]} */ (replies[i])[0]?.[0] ?? "0";
     }
+    if (performance.now() - this.#began >= slowPin) this.unpinned = this.commands[0];
     this.commands[0] = args;
+  }
+
+  /** @param {unknown} reply One that is no fault. Unless it has entries, the pinned read follows. */
+  takeOvertaking(reply) {
+    this.unpinned = undefined;
+    if (reply && typeof reply === "object" && !Buffer.isBuffer(reply) && !(reply instanceof Error)) this.settle(reply);
   }
 
   /** Has the next attempt end the doubt, if it can. A caller's ID must stay usable. */
@@ -188,7 +207,7 @@ export class Request {
 
   /** Has it go on under a new ID, since nothing has changed or can change under this one. */
   startAfresh() {
-    [this.inDoubt, this.isFencing, this.mayFence, this.stem.name] = [false, false, true, undefined];
+    [this.inDoubt, this.isFencing, this.mayFence, this.stem.name, this.earlierId] = [false, false, true, undefined, undefined];
   }
 
   /** @param {unknown} reply The request's answer, which may be an error. */

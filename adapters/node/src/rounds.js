@@ -143,7 +143,7 @@ export class Rounds {
       if (request.hasCallersId || (request.inDoubt && request.id !== undefined)) continue;
       const needsId = !request.isOwn && request.shares(written);
       const ending = request.wait?.beginRound(needsId ? this.retention / roundsPerRetention : Infinity) ?? "";
-      request.id = needsId ? this.#ids.make(request.stem, request.slots[0], request.number) + ending : undefined;
+      request.id = needsId ? (request.earlierId ?? this.#ids.make(request.stem, request.slots[0], request.number) + ending) : undefined;
     }
   }
 
@@ -185,7 +185,7 @@ export class Rounds {
   /** @type {(server: string, round: Request[], wire: Outgoing[], failures: number) => ReturnType<Servers["exchange"]>} */
   #exchange(server, round, wire, failures) {
     const [first] = round;
-    if (first?.wait && !first.isFencing && first.pins.length === 0) {
+    if (first?.wait && !first.isFencing && first.pins.length === 0 && !first.unpinned) {
       return this.servers.exchange(server, wire, first.wait.roundTime + silenceLimit, () => {
         if (first.wait?.hasTime) first.deadline = Infinity; // its failures have ended
       });

@@ -21,6 +21,7 @@ import { slotCount } from "./table.js";
  * @typedef {object} Library
  * @property {Link & {another(): Link}} [gateway]
  * @property {{seeds(): Address[], map(address: Address): Address, connect(address: Address): Link}} [cluster]
+ * @property {boolean} [isNode] It is the client of one node of its cluster, and leaves walks to that.
  * @property {() => boolean} isClosed
  * @property {(error: Error) => boolean} isReply
  * @property {(error: Error) => boolean} isDeclined Whether the library would not send a command, as its options say.

@@ -19,8 +19,8 @@ import { concerns, Watches } from "./watches.js";
  * @typedef {{request: Request, id?: string, passOn?: () => unknown, watches?: readonly Watch[]}} Call
  */
 
-/** These are sent before the server's commands are known, as a server may demand. */
-const handshake = new Set(["auth", "hello", "ping", "select", "client", "info", "cluster", "quit"]);
+/** These are sent before the server's commands are known, as a server may demand. So are subscriptions, which may leave no way to ask. */
+const handshake = new Set(["auth", "hello", "ping", "select", "client", "info", "cluster", "quit", "reset"]);
 
 const crossSlot = "CROSSSLOT Keys in request don't hash to the same slot";
 
@@ -35,7 +35,7 @@ export class Session {
   /**
    * @param {Library} library
    * @param {import("./index.js").Options} [options]
-   * @param {Session} [cluster] The session of a node's client sends through its cluster's, and leaves walks to that node.
+   * @param {Session} [cluster] A node's client that belongs to a cluster's sends through the session of that.
    */
   constructor(library, { timeout = 30_000 } = {}, cluster) {
     this.library = library;
@@ -45,7 +45,8 @@ export class Session {
     this.catalog = cluster?.catalog ?? new Catalog(this.rounds);
     /** @type {Watches} */
     this.watches = cluster?.watches ?? new Watches();
-    this.walker = library.cluster && !cluster ? new Walker(this.catalog) : undefined;
+    this.sharesRounds = cluster !== undefined;
+    this.walker = library.cluster && !cluster && !library.isNode ? new Walker(this.catalog) : undefined;
   }
 
   /**
@@ -204,7 +205,7 @@ export class Session {
         request.run = isWalk && walker ? () => walker.walk(request.commands[0] ?? [], request.options) : passOn;
       }
       // The client of one node leaves its cluster's other calls alone.
-      request.isBarrier = request.run !== undefined && (isWalk || name === "quit") && (walker ?? this.library.gateway) !== undefined;
+      request.isBarrier = request.run !== undefined && (isWalk || name === "quit") && !this.sharesRounds;
     }
     this.rounds.add(request);
   }
@@ -214,4 +215,4 @@ export class Session {
 const nameOf = (request) => lower(request.commands[0]?.[0]);
 
 /** @type {(request: Request) => boolean} */
-const needsTable = (request) => request.guards !== undefined || !handshake.has(nameOf(request));
+const needsTable = (request) => request.guards !== undefined || !(handshake.has(nameOf(request)) || nameOf(request).endsWith("subscribe"));

@@ -7,6 +7,9 @@ import { lower, optionAt } from "./table.js";
 /** The ID of a round with a timeout of its own ends with that, so that a repeat of the call can send the same command. */
 const roundLength = /^\d+-~\d+~.*\.\d+w(\d+)$/;
 
+/** Pins that take longer may be a new primary's, and lie behind entries that it has taken since the call began. Only it knows those, by the call's age. */
+export const slowPin = 10;
+
 export class Wait {
   /** @type {number | undefined} */
   #endsAt;

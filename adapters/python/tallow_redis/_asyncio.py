@@ -12,9 +12,9 @@ import redis.asyncio
 from redis import exceptions
 from redis.asyncio.cluster import ClusterNode
 
-from ._calls import LOST, Calls, PipelineCalls, with_callers_id
+from ._calls import Calls, PipelineCalls, with_callers_id
 from ._steps import Address, Exchange, PassOn, Steps
-from ._verdict import is_reply
+from ._verdict import LOST, shows_outage
 from ._wait import SILENCE_LIMIT
 
 T = TypeVar("T")
@@ -132,7 +132,9 @@ class Adapter(Calls):
                     # It may have replies that are unread.
                     await connection.disconnect(nowait=True)
                     raise
-        except LOST as error:
+        except Exception as error:
+            if exchange.sent and not isinstance(error, LOST):
+                raise
             exchange.fail(error)
 
     @contextmanager
@@ -178,8 +180,8 @@ class Adapter(Calls):
         try:
             await connection.send_command("PING")
             await connection.read_response()
-        except exceptions.RedisError as error:
-            return is_reply(error)
+        except Exception as error:  # noqa: BLE001 - a credential provider's must not end the wait
+            return not shows_outage(error)
         finally:
             await connection.disconnect(nowait=True)
         return True
@@ -192,8 +194,9 @@ class Adapter(Calls):
             await connection.disconnect(nowait=True)
         if not connection.is_connected:
             await connection.connect()
+        await connection.check_health()
         exchange.sent = True
-        await connection.send_packed_command(packed)
+        await connection.send_packed_command(packed, check_health=False)
         for _, undecoded in exchange.commands:
             try:
                 exchange.replies.append(await connection.read_response(undecoded))

@@ -11,7 +11,7 @@ from redis.client import EMPTY_RESPONSE, NEVER_DECODE
 from redis.crc import key_slot
 
 from ._engine import Engine
-from ._ids import Stem, id_of_command
+from ._ids import Stem, id_of_command, names_call
 from ._request import Request, callers_id, doubt_of_call, ids_of_call
 from ._routes import Routes
 from ._steps import PassOn, Steps
@@ -29,7 +29,6 @@ HANDSHAKE = frozenset({"auth", "hello", "ping", "select", "cluster", "command"})
 PUBLISHING = frozenset({"publish", "spublish"})
 # redis-py waits for a silent node for ever by default.
 NODE_TIMEOUTS = {"socket_timeout": SILENCE_LIMIT, "socket_connect_timeout": 2}
-LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
 # The option that holds the ID in whose scope a call was made.
 QUEUED_ID = "tallow_request_id"
 PLAIN_TYPES = frozenset({str, bytes, int, float})
@@ -172,9 +171,11 @@ class Calls:
         # Only a first command with a key can carry the ID.
         keys = [self._keys(table, command) for command in commands]
         keys += [guard[1:2] for guard in guards]
-        opener = (
-            [("EXISTS", k[0]) for k in keys if k][:1] if keys and not keys[0] else []
-        )
+        opener: list[Args] = []
+        if keys and not keys[0]:
+            opener += [("EXISTS", k[0]) for k in keys if k][:1]
+        if opener and first[0].lower() == "once":
+            opener[0], commands[0] = (*first, *opener[0]), commands[0][2:]
         request = Request([*opener, *commands], guards=guards)
         self._classify(table, request, own_id)
         request.slots += [self._slot(key) for _, key, _ in guards]
@@ -256,6 +257,8 @@ class Calls:
         # The server refuses an ID for a script without keys, which it could not keep from running twice.
         elif own_id is not None and (has_write or (request.writes and request.slots)):
             request.id = id_of_command(text(own_id), request.number)
+        elif request.brief and names_call(text(own_id)):
+            request.earlier_id = id_of_command(text(own_id), request.number)
         request.has_callers_id = request.id is not None
 
     def _keyless(self, call: Call) -> Steps[Any]:
@@ -330,7 +333,8 @@ class PipelineCalls:
                 doubt.results = results
                 raise doubt
             # Bare redis-py always raises these. Here that must not hide the outcome of another command.
-            lost = [result for result in results if isinstance(result, LOST)]
+            errors = (result for result in results if isinstance(result, Exception))
+            lost = [e for e in errors if not isinstance(e, exceptions.ResponseError)]
             if lost and (
                 raise_on_error
                 or not any(r.answered or (r.writes and r.in_doubt) for r in requests)

@@ -175,7 +175,8 @@ class Engine:
                 exchange.commands += [
                     (args, request.undecoded or bool(request.pins)) for args in attempt
                 ]
-                if request.wait and not (request.is_fencing or request.pins):
+                only_asks = request.is_fencing or request.pins or request.unpinned
+                if request.wait and not only_asks:
                     exchange.patience = request.wait.patience()
                 spans.append(len(attempt))
             if len(batch) > 1:
@@ -233,7 +234,8 @@ class Engine:
         request.id = None
         if needs_id:
             era = self._clock.eras.get(request.slots[0], 0)
-            request.id = request.stem.id(era, request.number) + ending
+            fresh = request.stem.id(era, request.number) + ending
+            request.id = request.earlier_id or fresh
 
 
 def stages(requests: Sequence[Request]) -> Iterator[list[Request]]:

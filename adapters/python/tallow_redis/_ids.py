@@ -46,9 +46,14 @@ class Stem:
         return f"{self._date}-~{era}~{self._name}.{number}"
 
 
+def names_call(callers_id: str) -> bool:
+    """Tell whether an ID stands for all those of an earlier call."""
+    return callers_id.endswith(EVERY_NUMBER) and bool(GENERATED.match(callers_id))
+
+
 def id_of_command(callers_id: str, number: int) -> str:
     """Return what a caller's ID means for one command of its call."""
-    if callers_id.endswith(EVERY_NUMBER) and GENERATED.match(callers_id):
+    if names_call(callers_id):
         return f"{callers_id.removesuffix(EVERY_NUMBER)}.{number}"
     return callers_id
 

@@ -42,9 +42,13 @@ class Judge:
         repeated: set[int] = set()
         for i, request in enumerate(batch):
             error = request.result
-            is_fault = isinstance(error, Exception) and verdict_of(error) in FAULTS
+            is_fault = (
+                isinstance(error, Exception) and verdict_of(error, was_sent) in FAULTS
+            )
             if request.lookup is Lookup.DUE and not is_fault:
                 take_lookup(request)
+            elif request.unpinned and not is_fault:
+                request.take_overtaking()
             elif not isinstance(error, Exception):
                 # A read must see the writes that were sent before it.
                 if request.id or repeated.isdisjoint(request.slots):
@@ -95,7 +99,7 @@ class Judge:
             case Verdict.NO_SCRIPT if request.fence():
                 request.if_not_run = error
                 return True
-        request.give_up(error)
+        request.give_up(error, None if was_sent else Stops.EVERYTHING)
         return False
 
 

@@ -1,5 +1,6 @@
 """A command or block on its way, and what its failure means for those behind it."""
 
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -13,7 +14,7 @@ from ._ids import Stem, id_of_call
 from ._steps import SLOT_COUNT, Steps
 from ._table import Args
 from ._verdict import FAULTS, OUT_OF_TURN, UnknownError, Verdict, verdict_of
-from ._wait import Wait
+from ._wait import SLOW_PIN, Wait
 
 callers_id: ContextVar[str | None] = ContextVar("callers_id", default=None)
 patience: ContextVar[float] = ContextVar("patience", default=30)
@@ -84,12 +85,17 @@ class Request:
     wait: Wait | None = None
     # A repeat of a $ would skip the entries that came meanwhile. So each is first replaced with its stream's newest ID.
     pins: dict[int, Any] | None = None
+    # When those were first asked for, and the command as it was, while it must look for what has overtaken them.
+    began: float = 0
+    unpinned: Args | None = None
     # This runs it in place of any round.
     run: Callable[[], Steps[Any]] | None = None
 
     stem: Stem = field(default_factory=Stem)
     number: int = 0
     id: str | None = None
+    # What a brief read may have had when its pipeline, which its caller now repeats, was first sent.
+    earlier_id: str | None = None
     takes_no_id: bool = False
     has_callers_id: bool = False
     in_doubt: bool = False
@@ -108,7 +114,11 @@ class Request:
 
     def attempt(self) -> Sequence[Args]:
         """Return the commands that go on the wire."""
+        if self.unpinned:
+            age = int((time.monotonic() - self.began) * 1e6)
+            return [("TALLOW", "PARK", "POP", age, 0, *self.unpinned)]
         if self.pins:
+            self.began = self.began or time.monotonic()
             return [
                 ("XREVRANGE", key, "+", "-", "COUNT", 1) for key in self.pins.values()
             ]
@@ -143,7 +153,15 @@ class Request:
         for at, newest in zip(self.pins or (), self.result, strict=True):
             if not isinstance(newest, Exception):
                 args[at] = newest[0][0] if newest else "0"
+        if time.monotonic() - self.began >= SLOW_PIN:
+            self.unpinned = self.commands[0]
         self.commands, self.pins = [args], None
+
+    def take_overtaking(self) -> None:
+        """Take a reply that is no fault. Unless that has entries, the pinned read follows."""
+        self.unpinned = None
+        if isinstance(self.result, list | dict):
+            self.answer(self.result)
 
     def may_redate(self, later: Sequence["Request"]) -> bool:
         """Report whether it can take a new ID, and still be in its place.
@@ -164,7 +182,7 @@ class Request:
     def start_afresh(self) -> None:
         """Go on under a new ID, since nothing has changed or can change under this one."""
         self.in_doubt = self.is_fencing = self.stem.is_fixed = False
-        self.may_fence = True
+        self.may_fence, self.earlier_id = True, None
 
     def answer(self, result: Any) -> None:
         """End with what every attempt would get."""

@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 import redis
 from redis import exceptions
 
-from ._calls import LOST, Calls, PipelineCalls
+from ._calls import Calls, PipelineCalls
 from ._steps import Address, Exchange, PassOn, Steps
-from ._verdict import is_reply
+from ._verdict import LOST, shows_outage
 from ._wait import SILENCE_LIMIT
 
 T = TypeVar("T")
@@ -103,10 +103,14 @@ class Adapter(Calls):
                 try:
                     connection = stack.enter_context(self._connection(exchange))
                     packed = connection.pack_commands(a for a, _ in exchange.commands)
+                    connection.connect()
+                    connection.check_health()
                     exchange.sent = True
-                    connection.send_packed_command(packed)
+                    connection.send_packed_command(packed, check_health=False)
                     sent.append((exchange, connection))
-                except LOST as error:
+                except Exception as error:
+                    if exchange.sent and not isinstance(error, LOST):
+                        raise
                     exchange.fail(error)
             for exchange, connection in sent:
                 for _, undecoded in exchange.commands:
@@ -140,8 +144,8 @@ class Adapter(Calls):
         try:
             connection.send_command("PING")
             connection.read_response()
-        except exceptions.RedisError as error:
-            return is_reply(error)
+        except Exception as error:  # noqa: BLE001 - a credential provider's must not end the wait
+            return not shows_outage(error)
         finally:
             connection.disconnect()
         return True

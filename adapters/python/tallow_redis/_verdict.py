@@ -60,6 +60,7 @@ REPLIES = [
         r"(NOAUTH|WRONGPASS) ": Verdict.BARRED,
     }.items()
 ]
+LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
 FAULTS = (Verdict.IN_DOUBT, Verdict.BUSY, Verdict.BARRED)
 
 
@@ -69,6 +70,11 @@ def is_reply(error: Exception) -> bool:
     return has_code or isinstance(error, exceptions.ResponseError)
 
 
+def shows_outage(error: Exception) -> bool:
+    """Tell whether a server has failed to answer."""
+    return isinstance(error, LOST) and not is_reply(error)
+
+
 def wire_text(error: Exception) -> str:
     """Return an error reply as it was sent. redis-py takes off the codes that it knows."""
     code = getattr(error, "status_code", None)
@@ -76,7 +82,11 @@ def wire_text(error: Exception) -> str:
 
 
 def verdict_of(error: Exception, was_sent: bool = True) -> Verdict:
-    """Classify an error."""
+    """Classify an error. If nothing was sent it comes from connecting, and even a reply is then the login's."""
+    if not was_sent:
+        verdict = verdict_of(error)
+        is_outage = isinstance(error, LOST) and verdict is Verdict.IN_DOUBT
+        return Verdict.BUSY if is_outage or verdict is Verdict.BUSY else Verdict.BARRED
     if is_reply(error):
         message = wire_text(error)
         cause = message.removeprefix(PARTLY_APPLIED)
@@ -90,4 +100,4 @@ def verdict_of(error: Exception, was_sent: bool = True) -> Verdict:
         error, exceptions.AuthenticationError | exceptions.MaxConnectionsError
     ):
         return Verdict.BARRED
-    return Verdict.IN_DOUBT if was_sent else Verdict.BUSY
+    return Verdict.IN_DOUBT

@@ -11,6 +11,9 @@ from ._table import Args, option_at, text
 
 # A server holds any other request for 4 s at most.
 SILENCE_LIMIT = 5
+# Pins that take longer may be a new primary's, and lie behind entries that it has taken since the call began.
+# Only it knows those, by the call's age.
+SLOW_PIN = 0.01
 # The ID of a round with a timeout of its own ends with that, so that a repeat of the call can send the same command.
 ROUND_LENGTH = re.compile(r"\d+-~\d+~.*\.\d+w(\d+)")
 
