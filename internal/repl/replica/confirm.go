@@ -60,7 +60,7 @@ func (h *Host) askOtherWitnesses(late *peer) {
 
 // askQuorum asks the best witnesses, but for one that has been asked already.
 func (r *replica) askQuorum(asked *peer) {
-	for _, p := range r.lead.chooseWitnesses() {
+	for _, p := range r.lead.witnesses {
 		if p != nil && p != asked {
 			r.ask(p)
 		}
@@ -104,7 +104,13 @@ func (l *leader) echoed() uint64 {
 	for _, p := range l.witnesses {
 		rounds.add(p.echoed)
 	}
-	return rounds.reachedBy(l.quorum())
+	echoed := rounds.reachedBy(l.quorum())
+	for _, f := range l.followers {
+		if f.recorded() {
+			echoed = min(echoed, f.peer.echoed)
+		}
+	}
+	return echoed
 }
 
 func (r *replica) finishReads(echoed uint64) {
