@@ -60,7 +60,7 @@ func (h *Host) askOtherWitnesses(late *peer) {
 
 // askQuorum asks the best witnesses, but for one that has been asked already.
 func (r *replica) askQuorum(asked *peer) {
-	for _, p := range r.lead.witnesses {
+	for _, p := range r.lead.chooseWitnesses() {
 		if p != nil && p != asked {
 			r.ask(p)
 		}
@@ -104,13 +104,7 @@ func (l *leader) echoed() uint64 {
 	for _, p := range l.witnesses {
 		rounds.add(p.echoed)
 	}
-	echoed := rounds.reachedBy(l.quorum())
-	for _, f := range l.followers {
-		if f.recorded() {
-			echoed = min(echoed, f.peer.echoed)
-		}
-	}
-	return echoed
+	return rounds.reachedBy(l.quorum())
 }
 
 func (r *replica) finishReads(echoed uint64) {

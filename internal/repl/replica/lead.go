@@ -145,21 +145,9 @@ func (r *replica) propose(payload []byte) clustermap.Position {
 func (r *replica) advanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
-	if durable := r.durableInWholeSet(); durable >= r.lead.marker {
+	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker {
 		r.commit = max(r.commit, r.lead.withinHold(durable))
 	}
-}
-
-func (r *replica) durableInWholeSet() clustermap.Seq {
-	durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts })
-	for _, member := range r.config.Backups() {
-		f := r.lead.follower(member)
-		if f == nil {
-			return 0
-		}
-		durable = min(durable, f.synced)
-	}
-	return durable
 }
 
 // durable returns the last entry that the primary and a quorum of some backups have all synced (R3).

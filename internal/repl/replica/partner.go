@@ -101,7 +101,7 @@ func (f *follower) requestSync(entries, bytes int) {
 	r, now, link := f.replica, f.replica.host.now, &f.peer.asking
 	raced := r.lead.heat.hot && entries > 0 || entries >= fullBatch || bytes >= fullBatchBytes
 	joining := !f.counts || f.needs != 0 || r.config.Successor != 0
-	needed := true
+	needed := r.lead.partners.has(f.peer) || r.lead.partners[0] == nil
 	switch {
 	case raced || joining || f.nudge && f.applyAwaited():
 		link.needSync(now)

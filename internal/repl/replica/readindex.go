@@ -54,7 +54,7 @@ func (l *leader) hasConfirmed(q *indexQuestion) bool {
 			echoes++
 		}
 	}
-	return echoes >= max(l.quorum(), len(l.witnesses))
+	return echoes >= l.quorum()
 }
 
 // limitToShown keeps a backup that answers reads from applying ahead of the primary, which would
