@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A node leads this many copysets. They share one backup, its partner, so that all of its commits and
+	// A node leads this many copysets. They share one backup, its partner, so that all of its
 	// reads can travel in the rounds of one link. Each has another standby, which spreads a dead node's work.
 	ledCopysets = 2
 	// copysetsPerNode bounds a node's peers at twice this number, whatever the cluster's size.

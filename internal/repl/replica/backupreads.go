@@ -148,7 +148,7 @@ func (b *backupReads) noteAnswer(index heardIndex) {
 	b.ahead.push(index)
 }
 
-// hastenToReadIndex spares the reads the waits for news of commits, and for a standby's lingering sync.
+// hastenToReadIndex spares the reads the waits for news of commits, and for the round that asks for a sync.
 func (r *replica) hastenToReadIndex() {
 	f := &r.follow
 	r.commit = max(r.commit, min(f.reads.shown, f.matched))

@@ -34,7 +34,6 @@ func (r *replica) recount() {
 		f.counts = f.recorded() && (change == nil || slices.Contains(change.members, member))
 		if f.counts {
 			l.witnesses = append(l.witnesses, f.peer)
-			f.peer.asking.hurry(r.host.now) // the partner may have ceased to count
 		}
 	}
 	r.watch() // reads may be waiting for a backup that no longer counts

@@ -32,12 +32,11 @@ type leader struct {
 	followerRoom [clustermap.MostCopies]*follower // spares followers a cache miss
 	// extraQuorum is that of the recorded set or of the one that it asks for, whichever is higher (R17).
 	extraQuorum uint8
-	// partners were chosen for the latest entries, if enough followers were fit.
-	partners bestPeers
-	heat     heat
-	change   *setChange
-	handover handover
-	pace     backupPace
+	stragglers  stragglerWait
+	heat        heat
+	change      *setChange
+	handover    handover
+	pace        backupPace
 	// witnesses are the peers of the counted followers, kept here so that a read need not visit those.
 	witnesses   []*peer
 	witnessRoom [clustermap.MostCopies]*peer
@@ -141,12 +140,14 @@ func (r *replica) propose(payload []byte) clustermap.Position {
 	return e.Position
 }
 
-// advanceCommit commits what the primary and a quorum of counted backups hold.
+// advanceCommit commits what the primary and a quorum of counted backups hold, once it has waited for the others.
 func (r *replica) advanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
-	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker {
-		r.commit = max(r.commit, r.lead.withinHold(durable))
+	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit {
+		if durable = r.awaitStragglers(durable); durable >= r.lead.marker {
+			r.commit = max(r.commit, r.lead.withinHold(durable))
+		}
 	}
 }
 
@@ -169,7 +170,6 @@ func (r *replica) stepLeader() {
 	if l.settings != r.wantedSettings() && !l.handover.draining {
 		r.proposeSettings()
 	}
-	l.partners = r.choosePartners()
 	for _, f := range l.followers {
 		f.replaceIfPanicked()
 		f.replicate()
@@ -188,6 +188,7 @@ func (r *replica) stepLeader() {
 func (r *replica) tickLeader() bool {
 	l := r.lead
 	r.tickReads()
+	r.tickStragglers()
 	r.window.tickPace()
 	running, unsettled := false, l.change != nil
 	for _, f := range l.followers {

@@ -6,10 +6,9 @@ import (
 	"time"
 )
 
-// This file chooses which backups a primary waits for. Commits and reads need only a quorum, the partners. A node
-// takes as few partners as will cover its partitions, so that each round carries as much as it can.
-// Any other backup is a standby. It is fed in large batches, and at once when a partner is late.
-// The entries of a hot partition, and any full batch, wait for no round: they go to all backups, which race.
+// This file chooses which backups confirm a primary's reads. Those need only a quorum, the partners. A node takes as few
+// partners as will cover its partitions, so that each round carries as much as it can. Any other backup is asked when a partner is late.
+// Entries go to all backups. Those of a hot partition, and any full batch, wait for no round.
 
 const (
 	// A round is late after this many times the usual, and leastLate at least.
@@ -74,20 +73,6 @@ func (p *peer) isMuchSlowerThan(other *peer) bool {
 	return usual > 0 && p.asking.usualWithSync > usual+max(usual, leastGain)
 }
 
-// choosePartners returns the peers that should commit the next entries, or none if too few are fit to.
-func (r *replica) choosePartners() (partners bestPeers) {
-	quorum := r.lead.quorum()
-	for _, f := range r.lead.followers {
-		if f.working() && f.sent >= r.commit {
-			partners.offer(f.peer, quorum)
-		}
-	}
-	if partners[quorum-1] == nil {
-		return bestPeers{}
-	}
-	return partners
-}
-
 // chooseWitnesses returns the peers that should confirm the next reads.
 func (l *leader) chooseWitnesses() (chosen bestPeers) {
 	for _, p := range l.witnesses {
@@ -101,19 +86,18 @@ func (f *follower) requestSync(entries, bytes int) {
 	r, now, link := f.replica, f.replica.host.now, &f.peer.asking
 	raced := r.lead.heat.hot && entries > 0 || entries >= fullBatch || bytes >= fullBatchBytes
 	joining := !f.counts || f.needs != 0 || r.config.Successor != 0
-	needed := r.lead.partners.has(f.peer) || r.lead.partners[0] == nil
 	switch {
 	case raced || joining || f.nudge && f.applyAwaited():
 		link.needSync(now)
 		link.urgent = true
-	case needed && f.synced < r.end().Seq:
+	case f.synced < r.end().Seq:
 		link.needSync(now)
 	default:
 		link.needSync(now + r.host.tuning.Linger)
 	}
 }
 
-// hedge turns to the standbys when a peer's round has become late.
+// hedge turns to the other backups when a peer's round has become late.
 func (h *Host) hedge(p *peer) {
 	link := &p.asking
 	if link.late || !link.inFlight() {
@@ -123,11 +107,5 @@ func (h *Host) hedge(p *peer) {
 	if !link.late {
 		return
 	}
-	for _, other := range h.peers {
-		other.asking.hurry(h.now)
-	}
 	h.askOtherWitnesses(p)
 }
-
-// hurry ends the lingering of the entries that the peer has been sent.
-func (a *asking) hurry(now time.Duration) { a.syncBy = min(a.syncBy, now) }

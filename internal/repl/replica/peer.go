@@ -44,6 +44,8 @@ type peer struct {
 	blocked []*follower // wait for room in that window
 
 	link vitals.Link
+	// passedUntil is when commits may wait for it again, after it has straggled.
+	passedUntil time.Duration
 
 	rank      int // as a partner; the lowest is best
 	asking    asking

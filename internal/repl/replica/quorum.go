@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -54,5 +53,3 @@ func (b *bestPeers) offer(p *peer, quorum int) {
 		}
 	}
 }
-
-func (b *bestPeers) has(p *peer) bool { return slices.Contains(b[:], p) }

@@ -163,13 +163,16 @@ func TestRequestsDuringARoundShareTheNext(t *testing.T) {
 	c.expectServed(1, "after one round")
 	c.round(c.nodes()...)
 	c.expectServed(2*testPartitions, "after two")
-	for name, got := range map[string]int{"frames out": c.partner.frames, "frames back": c.primary.frames, "own syncs": c.primary.syncs, "partner's syncs": c.partner.syncs} {
+	for name, got := range map[string]int{
+		"frames to the partner": c.partner.frames, "frames to the standby": c.standby.frames,
+		"own syncs": c.primary.syncs, "partner's syncs": c.partner.syncs, "standby's syncs": c.standby.syncs,
+	} {
 		if got != 2 {
 			t.Errorf("two rounds took %d %s", got, name)
 		}
 	}
-	if c.standby.frames != 0 {
-		t.Errorf("the standby was sent %d frames", c.standby.frames)
+	if c.primary.frames != 4 {
+		t.Errorf("two rounds with two backups took %d frames back", c.primary.frames)
 	}
 }
 
@@ -191,18 +194,18 @@ func TestRoundEndsThoughAFullFrameTookItsEchoEarly(t *testing.T) {
 
 func TestStandbyStepsInWhenThePartnerIsLate(t *testing.T) {
 	c := newTestCluster(t)
-	c.write(0)
+	c.read(0)
 	c.read(1)
 	for range 2 * lateFactor {
 		c.round(c.primary, c.standby)
 	}
 	c.expectServed(2, "with the partner frozen")
-	c.write(2)
+	c.read(2)
 	c.round(c.primary, c.standby)
 	c.expectServed(1, "with the partner known to be late")
 
 	c.settle()
-	c.write(0)
+	c.read(0)
 	if c.partner.frames != 1 || c.standby.frames != 0 {
 		t.Errorf("after it recovered, the partner was sent %d frames and the standby %d", c.partner.frames, c.standby.frames)
 	}
@@ -231,8 +234,8 @@ func TestHotPartitionWaitsForNoRound(t *testing.T) {
 	c.primary.host.replica(0).lead.heat.hot = true
 	c.write(0)
 	c.write(0)
-	c.round(c.primary, c.standby)
-	c.expectServed(2, "with the partner frozen")
+	c.round(c.nodes()...)
+	c.expectServed(2, "after one round")
 }
 
 func TestLongWriteWaitsForNoRound(t *testing.T) {
@@ -240,7 +243,7 @@ func TestLongWriteWaitsForNoRound(t *testing.T) {
 	c.write(0)
 	c.primary.host.Submit(&call.Request{Partition: 1, Write: true, Payload: bytes.Repeat([]byte("call"), fullBatchBytes/4)})
 	c.primary.turn()
-	c.round(c.primary, c.partner)
+	c.round(c.nodes()...)
 	c.expectServed(2, "after one round")
 }
 

@@ -28,9 +28,11 @@ type Tuning struct {
 	ShedWait time.Duration
 	// Drain is how long a handover may pause writers before it is put off for the first time.
 	Drain time.Duration
-	// Linger is how long entries for a standby backup wait for company. Their round begins
+	// Linger is how long news of a commit waits for company. Its round begins
 	// at the first Flush after that, which a Tick may have to bring.
 	Linger time.Duration
+	// Straggle is how long a commit that has its quorum waits for the other backups.
+	Straggle time.Duration
 	// Sweep is how often idle partitions are looked at.
 	Sweep time.Duration
 	// HotRate is how many entries a second make a partition hot.
@@ -61,6 +63,7 @@ func DefaultTuning() Tuning {
 		ShedWait:     overload.UsualWait,
 		Drain:        75 * time.Millisecond,
 		Linger:       20 * time.Millisecond,
+		Straggle:     50 * time.Millisecond,
 		Sweep:        time.Second,
 		HotRate:      1000,
 		WindowBytes:  8 << 20,

@@ -75,7 +75,7 @@ func drawTuning(random *rand.Rand) replica.Tuning {
 	const ms = time.Millisecond
 	tick := pick(random, 25*ms, 50*ms, 50*ms)
 	return replica.Tuning{
-		Linger: pick(random, 2*ms, 20*ms), HotRate: pick(random, 1.0, 20, 60, 1000),
+		Linger: pick(random, 2*ms, 20*ms), Straggle: pick(random, 0, 50*ms), HotRate: pick(random, 1.0, 20, 60, 1000),
 		Tick: tick, Heartbeat: 100 * ms, Silence: pick(random, 175*ms, 300*ms), FirstContact: pick(random, 400*ms, 1000*ms),
 		Resend: pick(random, 100*ms, 250*ms), DropAfter: pick(random, 150*ms, 400*ms, 4000*ms), Hold: pick(random, 200*ms, 1000*ms, 2000*ms),
 		Drain: pick(random, 75*ms, 200*ms), Sweep: pick(random, tick, 200*ms),

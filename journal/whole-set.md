@@ -1,0 +1,44 @@
+# Commits on the whole in-sync set
+
+**Decision:** a commit waits for every in-sync backup that keeps pace, for 50 ms at most. A quorum still suffices, and confirms reads.
+
+## The problem
+
+The review of c65b260 (L7) held that two rows of [what Tallow cannot notice](../docs/guarantees.md#what-tallow-cannot-notice) were choices, which commits and reads on the whole set would close. Both were shown on real processes.
+
+| | story | result |
+| --- | --- | --- |
+| A | The controllers are down, and all three replicas are healthy. The primary and its partner die under load, and come back rolled back with their marks | The last write was lost in 10 runs of 10, since the third got its entries 20 ms late |
+| B | The same, but the third had died before the write | The write is lost |
+| C | A primary and a backup are cut off. Copies of both start with their hardware IDs | The pair acknowledges a write that the copies lack |
+
+## Options
+
+| option | A | B | C | what it breaks |
+| --- | --- | --- | --- | --- |
+| The whole recorded set, for commits and reads (WHOLE) | 0 of 10 lost | No write is acknowledged | No write is acknowledged | With the controllers down, one backup's death stops its partitions: B's write got no answer in 90 s. With them up, writes and reads wait for the drop, which takes 4 s |
+| **Every backup that keeps pace** | 0 of 10 lost | Lost | Lost | Nothing |
+| The whole set while the controllers are heard, and else a quorum. Not built | Lost | Lost | Lost | In all three stories the primary hears no controller |
+| A controller as third witness for a set of two. Not built | As before | Lost, if it falls back without them | Lost | A Raft commit in every write of a degraded partition |
+| A lease from the controllers or the third. Not built | Lost | | Closed | As the first, and it trusts clocks |
+| A rebooted machine with no hardware ID counts as empty. Not built | | | Closed for those | A power cut would need a forced recovery wherever a node can't read that ID, which only root may |
+
+## Why B and C stay open
+
+Two promises force both. Reads and writes go on without the controllers, even if a backup dies too. And after a power cut the cluster serves again by itself.
+
+**B.** By the first, the primary and one backup acknowledge a write while nothing else runs. Only their two machines change. Put those back, and every disk is as if the power had failed before the write. By the second, that cluster serves.
+
+**C.** The pair's inputs are those of a run in which the controllers and the third have lost power, so it acknowledges. The others' inputs are those of a run in which the pair lost power and came back, so they serve. No message passes between the two sides.
+
+Even the whole set would leave both once the third has been dropped, since the pair is then the whole set.
+
+## Cost
+
+Every write now takes a frame and a sync at each backup, where a standby took one in 20 ms, and waits for the slowest. A backup in a farther zone sets the latency, up to 50 ms. One that freezes pauses writes once, for 50 to 75 ms, where it paused them for about a millisecond.
+
+## Tests
+
+`TestCommitWaitsForEveryBackupThatKeepsPace`, `TestBackupThatStragglesIsPassedForAWhile` and `TestDeadBackupIsNotWaitedFor`. Story A is not kept as a test, since a crowded machine may pass the third.
+Half of the simulator's runs wait for no straggler, so that they still show a quorum to be enough.
+B is `TestOpenBugBothHoldersAreRolledBackWithTheirMarks`, and C is `TestOpenBugCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff`.
