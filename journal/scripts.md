@@ -49,7 +49,7 @@ Score updates a second on one board of a million, in pipelines of 32. The first 
 One more run, on a disk that a whole test suite was using, gave only 11,000 to 22,000 for that row, beside 124,000 to 141,000 plain. Its cause was not established.
 
 The guess was that the interpreter would be the cost. It was order: a write waits for the reply of any earlier command that returns data, so each script took a commit of its own.
-With `valkey-benchmark`, letting scripts pass each other gave 39,000 to 115,000 by itself, beside 260,000 plain. The price is that a script may run behind one that a limit has stopped. Plain writes still wait.
+With `valkey-benchmark`, letting scripts pass each other gave 39,000 to 115,000 by itself, beside 260,000 plain. A script could then run behind one that a limit had stopped ([L12](bugs/L12.md)). Plain writes still wait.
 The rest was cache misses in the tree, which a plain update has prefetched. The engine now notes which arguments a script last used as member and amount. That was not timed by itself.
 
 ## Runaways

@@ -1,16 +1,23 @@
-# L12: a push or script runs although a limit stopped the write before it (open)
+# L12: a push or script ran although a limit had stopped the write before it
 
-**Found by** the review of c65b260, from what [scripts.md](../scripts.md) and the manual admit.
+**Found by** the review of c65b260. It also noted (V9) that a script's `OOM` refused the writes behind it, while the manual said that a write's stops nothing.
 
-**How it shows.** A pipeline writes a job's data and pushes the job, in one partition. The write gets `OOM` from a limit as it is applied, the push runs, and a worker finds no data. A script behind a script does likewise.
+**How it showed.** A pipeline wrote a job's data and pushed the job, in one partition. The write got `OOM` as it was applied, and the push ran. A script behind a script did likewise.
 
-**Cause.** Within a partition the gateway relies on the log's order, and sends both at once. Nothing in the second entry says that it depends on the first.
+**Cause.** Both entries were in the log by then, and nothing in the second said that it depended on the first.
 
-**Options.** Neither was built.
+**Fix.** One rule: a command that a limit stops also stops what may depend on it.
 
-| option | what it takes |
-| --- | --- |
-| Wait within a partition too, in `findBlocker` and `gate.stops` | The writes behind a waiting push must wait as well, so each job of a pipeline takes a commit of its own, and a long one risks its deadline. Pipelined scripts ran at a third of the speed that way |
-| Log, with the push, the entries that it depends on | A new payload, and a replicated record of recent refusals, which must survive a failover and a restart behind a grant. It costs no commit, so this is the one to try |
+- Behind a plain write, that is whatever hands over work. It now waits for the write in its own partition too, and at a node too (`conn/stages.go`). A write to the queue's own key, such as `LTRIM`, is not waited for.
+- Behind a script, which may return data, it is everything. Other scripts are already in the log, so from level 5 the script stops its partition, as a write over its [grant](../disk-grants.md) does. The primary refuses its followers, and logs the other skipped writes again.
 
-**Test.** `TestOpenBugPushRunsBehindAWriteThatALimitStopsInItsPartition`.
+**Cost.** Seconds for one pipeline through the gateway, in three alternating runs on a crowded machine. The last column is one run.
+
+| | before | if everything waits | as built |
+| --- | --- | --- | --- |
+| 1,000 scripts on one key | 0.06, 0.03, 0.04 | 1.22, 1.20, 1.07 | 0.06 |
+| 1,000 pairs of `HSET` and `LPUSH`, under one hash tag | 0.05, 0.04, 0.04 | 1.14, 0.99, 1.16 | 1.21 |
+
+Stopping the partition after any write's limit would spare the pairs their commits. But a board at its limit refuses every new member, and each would have all the writes under way logged again.
+
+**Tests.** `TestWorkIsHandedOverAfterTheWritesAheadOfIt`, `TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun`, `TestPushDoesNotPassAWriteThatIsTooLarge`, `TestNothingRunsBehindAScriptThatALimitStops`.

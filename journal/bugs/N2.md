@@ -7,7 +7,14 @@
 **Fix.** Keyless commands are requests of the same call, and failures [stop partitions](../adapter-calls.md). The Go client gives a blocking command a turn, and notes its failure there.
 
 A write whose `OOM` was lost could also run on its retry, behind later ones. After a lost connection the adapters now look up the IDs of a partition's writes, and withdraw one that a later write has passed.
-One way remains: the first attempt is delayed in the network, and is refused after the look-up but before the retry. Closing that needs servers that store the refusal, or stop a declared pipeline at it.
+One way remains: the first attempt is delayed in the network, and is refused after the look-up but before the retry.
+These cures were weighed, and none was built:
+
+| cure | why not |
+| --- | --- |
+| Fence the writes instead of looking them up | A caller's own ID can't be fenced. And the others would go on under a new stem, so a pipeline's error could no longer name one ID for all |
+| Stop a declared pipeline at a refusal | It misses one that comes as the entry is applied, and a full disk would take a round for each write |
+| A guard by which the retry runs only while the later IDs are unused | It would be complete, but needs a new command, in the engine and in three adapters |
 
 **Cost.** After a lost connection, one more round, with a block for each write that shares its partition with another.
 

@@ -21,6 +21,9 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 	} else {
 		settled = x.execute(c)
 	}
+	if x.metLimit {
+		x.stopBehindScript(c)
+	}
 	if !c.Writes || !settled && !x.overGrant {
 		return settled
 	}
@@ -163,6 +166,7 @@ func (x *execution) catchRefusal() {
 // refuse undoes the whole call, so that nothing is removed that the client is never shown.
 func (x *execution) refuse(message string) {
 	x.stats.Refusals++
+	x.metLimit = true
 	x.out.Discard()
 	if x.logged {
 		x.tx.RollBack()

@@ -47,7 +47,7 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
-	needsLog, overGrant, metLock, mistimed bool
+	needsLog, overGrant, metLock, metLimit, mistimed bool
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -71,4 +72,18 @@ func (x *execution) drawGrant(replyBytes int) (covered bool) {
 	grant.Growth, grant.Spare = max(grant.Growth-charge, 0), max(grant.Spare-charge, 0)
 	x.setGrant(grant)
 	return true
+}
+
+// stopBehindScript stops the partition after a script that has met a limit. The scripts that were pipelined behind it are
+// in the log already. They are thus skipped, and the primary refuses them instead of logging them again.
+func (x *execution) stopBehindScript(c *call.Call) {
+	grant := *x.grant()
+	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
+	if !isScript || !grant.Given || x.scope.Level() < clustermap.Level5 {
+		return
+	}
+	grant.StoppedAt = x.entry.Seq
+	if x.setGrant(grant); x.reply != nil {
+		x.reply.StopsFollowers = true
+	}
 }

@@ -134,6 +134,11 @@ func (op *Call) resume(refused uint64) bool {
 	if op.Follows(refused) {
 		refusal = command.ErrOutOfTurn
 	}
+	op.resumeWith(refusal)
+	return refusal == nil
+}
+
+func (op *Call) resumeWith(refusal error) {
 	switch w := op.conn.worker; {
 	case op.Resume != nil:
 		op.SetExpiry(call.Unexpired) // an Expirer could do nothing for it here
@@ -144,5 +149,4 @@ func (op *Call) resume(refused uint64) bool {
 		op.Waited += max(w.now-op.startedAt, 0)
 		w.add(&op.Request)
 	}
-	return refusal == nil
 }

@@ -33,7 +33,7 @@ type order struct {
 	// streams counts the calls that hold their gates while their replies are sent.
 	streams   int
 	fragile   fragileReads
-	stages    *stages // nil at a node
+	stages    stages
 	gates     map[clustermap.PartitionID]gate
 	manyGates bool
 	lull      lull

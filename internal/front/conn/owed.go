@@ -112,7 +112,7 @@ func (op *Call) pay(own debt, write bool, awaits command.Stage) (mayGoOn bool) {
 	if len(d.due) == 0 {
 		return true
 	}
-	if c.order.stages == nil {
+	if !c.order.stages.acrossPartitions {
 		awaits = command.NoStage
 	}
 	switch q := d.due[own.partition]; {

@@ -115,10 +115,7 @@ func (op *Call) followsWriteToSlot() bool {
 
 func (p publication) send() {
 	op, c, o := p.op, p.op.conn, &p.op.conn.order
-	failed := max(o.refused, o.barrier, o.dropped)
-	if o.stages != nil {
-		failed = max(failed, slices.Max(o.stages.failed[:]))
-	}
+	failed := max(o.refused, o.barrier, o.dropped, slices.Max(o.stages.failed[:]))
 	if op.Follows(failed) {
 		op.Refuse(command.ErrOutOfTurn.Error())
 		return

@@ -10,11 +10,12 @@ import (
 )
 
 // On one plain server, a worker that pops a job finds all that was written before the push. So at a gateway a call that
-// hands over work waits at its gate for the earlier writes of lower [command.Stage] to other partitions, and is refused
-// if one of them is refused or in doubt. Within a partition the handler keeps that order.
+// hands over work waits at its gate for the earlier writes of lower [command.Stage], and is refused if one of them is refused
+// or in doubt. At a node it waits for those of its own partition: a limit can stop a write as late as when that is applied.
 
 // stages follows one connection's writes.
 type stages struct {
+	acrossPartitions bool
 	// unanswered counts the writes of each stage.
 	unanswered [command.LastStage + 1]int32
 	// failed has, for each stage, the latest command whose refusal has kept a write from running, and refusedIn
@@ -27,25 +28,26 @@ type stages struct {
 type staged struct {
 	stage, awaits command.Stage
 	key           uint64 // a hash of its first key
+	hasData       bool
 	// blocker is the write that it waits for, and blocks has the partitions in which calls wait for this one.
 	blocker *Call
 	blocks  []clustermap.PartitionID
 }
 
 // OrderAcrossPartitions must be called before the connection's first command.
-func (c *Conn) OrderAcrossPartitions() { c.order.stages = new(stages) }
+func (c *Conn) OrderAcrossPartitions() { c.order.stages.acrossPartitions = true }
 
 // enterStage is told of the command or block being dispatched.
 func (op *Call) enterStage(staging command.Staging, key []byte) {
-	if s := op.conn.order.stages; s != nil && staging != (command.Staging{}) {
-		op.staged = staged{stage: staging.Stage(), awaits: staging.Awaits(), key: xxh3.Hash(key)}
+	if s := &op.conn.order.stages; !op.conn.order.tagged && staging != (command.Staging{}) {
+		op.staged = staged{stage: staging.Stage(), awaits: staging.Awaits(), key: xxh3.Hash(key), hasData: staging.HasData()}
 		s.unanswered[op.stage]++
 	}
 }
 
 // enterStageOfSpan makes a write to several partitions one of data. Nothing is under way beside it, so only its failure matters.
 func (op *Call) enterStageOfSpan() {
-	if s := op.conn.order.stages; s != nil && op.stage == command.NoStage {
+	if s := &op.conn.order.stages; s.acrossPartitions && op.stage == command.NoStage {
 		op.stage = command.DataStage
 		s.unanswered[op.stage]++
 	}
@@ -53,7 +55,7 @@ func (op *Call) enterStageOfSpan() {
 
 // FollowsFailedWrite reports whether a call, whose Partition is set, must be refused for the sake of that order.
 func (op *Call) FollowsFailedWrite() bool {
-	s := op.conn.order.stages
+	s := &op.conn.order.stages
 	if failed := slices.Max(s.failed[:op.awaits+1]); op.Follows(failed) {
 		s.noteRefusalIn(op.Partition, failed)
 		return true
@@ -69,7 +71,7 @@ func (s *stages) noteRefusalIn(partition clustermap.PartitionID, cause uint64) {
 	s.refusedIn[partition] = max(s.refusedIn[partition], cause)
 }
 
-// awaitsWrite reports whether a started call must wait for a write to another partition, which will then open its gate.
+// awaitsWrite reports whether a started call must wait for an earlier write, which will then open its gate.
 // No call may be waiting before it at that gate.
 func (op *Call) awaitsWrite() bool {
 	if op.awaits == command.NoStage {
@@ -92,7 +94,9 @@ func (op *Call) findBlocker() *Call {
 		switch samePartition := earlier.Partition == op.Partition; {
 		case samePartition && earlier.awaits >= op.awaits:
 			return nil // it has done the rest of the waiting
-		case !samePartition && earlier.stage != command.NoStage && earlier.stage <= op.awaits:
+		case samePartition && earlier.key == op.key && !op.hasData: // it only tends the queue, as an LTRIM does
+		case !samePartition && !op.conn.order.stages.acrossPartitions:
+		case earlier.stage != command.NoStage && earlier.stage <= op.awaits:
 			return earlier
 		}
 	}
@@ -136,6 +140,7 @@ func (op *Call) leaveStage() {
 func (op *Call) noteWriteError(stage command.Stage) {
 	switch refusal := op.refusal(); {
 	case refusal == command.NotRefused:
+	case refusal != command.Withheld && !op.conn.order.stages.acrossPartitions: // its partition refuses what follows
 	case refusal == command.OutOfTurn, refusal == command.Overloaded && op.Outcome == 0: // it may only follow another
 		op.refuseHandovers(stage, op.Since)
 	default:
@@ -146,7 +151,7 @@ func (op *Call) noteWriteError(stage command.Stage) {
 
 // noteOversizedWrite is told of a command being dispatched that is too large to take, and may be a write.
 func (op *Call) noteOversizedWrite(spec *command.Spec) {
-	if op.conn.order.stages != nil && (spec == nil || spec.Is(command.Write|command.Wrapper)) {
+	if !op.conn.order.tagged && (spec == nil || spec.Is(command.Write|command.Wrapper)) {
 		op.conn.beginLull(op.Number, lullTime)
 		op.noteLimit()
 		op.refuseHandovers(command.DataStage, op.Number)
@@ -164,7 +169,7 @@ func (op *Call) refuseHandovers(stage command.Stage, cause uint64) {
 		}
 		o.stages.noteRefusalIn(partition, cause)
 		for _, refused := range g.waiting[first:] {
-			refused.Resume(command.ErrOutOfTurn)
+			refused.resumeWith(command.ErrOutOfTurn)
 		}
 		g.waiting = slices.Delete(g.waiting, first, len(g.waiting))
 		o.keepGate(partition, g)

@@ -12,7 +12,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // A lockstep handler passes calls on as a gateway does, and answers all that it has passed on in one commit.
@@ -145,7 +144,9 @@ func TestWorkIsHandedOverAfterTheWritesAheadOfIt(t *testing.T) {
 		{"the queue's partition stays in order", "SET a v; LPUSH q 1; LLEN q; SET q2 v", "a | q q q2"},
 		{"a write that waits there", "SET a v; LPUSH q 1; SET q2 v; LPUSH r 1", "a | q q2 | r"},
 
-		{"one partition needs no wait", "HSET q1 f v; LPUSH q 1; HSET q2 f v; LPUSH q 2", "q q q1 q2"},
+		{"one partition", "HSET q1 f v; LPUSH q 1; HSET q2 f v; LPUSH q 2", "q1 | q q2 | q"},
+		{"a limit in one partition", "HSET q1!OOM f v; LPUSH q 1", "q1!OOM"},
+		{"a capped list", "LPUSH q 1; LTRIM q 0 9; LPUSH q 2; LTRIM q 0 9", "q q q q"},
 		{"score updates", "ZINCRBY a 1 x; ZADD b 1 x; ZINCRBY c 1 x; ZADD a 1 x; SADD d x", "a a b c d"},
 		{"reads", "TTL a; ONCE 1-a TTL b; LPUSH q 1", "a b q"},
 		{"a fan-out", "SET a v; LPUSH q 1; LTRIM q 0 9; LPUSH r 1; LTRIM r 0 9; EXPIRE r 9; LPUSH s 1", "a | q q r r r s"},
@@ -170,17 +171,9 @@ func TestWorkIsHandedOverAfterTheWritesAheadOfIt(t *testing.T) {
 func TestManyJobsTakeOneMoreCommit(t *testing.T) {
 	var pipeline []string
 	for i := range 500 {
-		pipeline = append(pipeline, fmt.Sprintf("HSET %c%d f v; LPUSH q %d", 'a'+i%26, i, i))
+		pipeline = append(pipeline, fmt.Sprintf("HSET %c%d f v; LPUSH q %d", 'a'+i%('q'-'a'), i, i))
 	}
 	if commits := commitsOf(t, strings.Join(pipeline, ";")); len(commits) != 2 {
 		t.Errorf("they took %d commits", len(commits))
 	}
-}
-
-func TestOpenBugPushRunsBehindAWriteThatALimitStopsInItsPartition(t *testing.T) {
-	var symptom error
-	if commits := commitsOf(t, "HSET q1!OOM f v; LPUSH q 1"); !slices.Equal(commits, []string{"q1!OOM"}) {
-		symptom = fmt.Errorf("the commits were %q", commits)
-	}
-	knownbug.Expect(t, "L12", symptom)
 }

@@ -105,6 +105,10 @@ func (h *handler) routeToKey(op *conn.Call, key []byte) bool {
 		op.Refuse(h.server.movedError(op.Slot, target))
 		return false
 	}
+	if op.FollowsFailedWrite() {
+		op.Refuse(command.ErrOutOfTurn.Error())
+		return false
+	}
 	op.AtBackup = h.readsAtBackup(op.Partition)
 	return !h.shed(op, turn)
 }

@@ -36,6 +36,24 @@ func TestWriteIsNotSubmittedUntilTheReadBeforeItHasItsReply(t *testing.T) {
 	})
 }
 
+func TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun(t *testing.T) {
+	f, c := startPlain(t)
+	release := f.backend.hold("b")
+	c.send("SET {b}data 1", "LPUSH b job", "SET c 1")
+	f.dial().awaitReply("GET c", `"1"`)
+	if submitted := f.backend.waiting(); submitted != 1 {
+		t.Errorf("%d requests were submitted", submitted)
+	}
+	release()
+	c.expect("+OK", "", "+OK")
+}
+
+func TestPushDoesNotPassAWriteThatIsTooLarge(t *testing.T) {
+	_, c := startPlain(t)
+	c.send("TALLOW PIPELINE 2", "HSET {b}data "+strings.Repeat("x", command.MaxMemberBytes+1)+" 1", "LPUSH b job")
+	c.expect("+OK", "-ERR", outOfTurn)
+}
+
 func (c *testClient) awaitReply(command, want string) {
 	for c.send(command); c.read().String() != want; c.send(command) {
 		time.Sleep(time.Millisecond)

@@ -2,7 +2,7 @@ package command
 
 import "errors"
 
-// A Stage orders the writes of one pipeline across partitions. A call that hands work to others waits for the earlier
+// A Stage orders the writes of one pipeline. A call that hands work to others waits for the earlier
 // calls of lower stages. It does not wait for its own, or a thousand pushes to different keys would take a thousand commits.
 type Stage uint8
 
@@ -63,6 +63,9 @@ func (s Staging) Awaits() Stage {
 	}
 	return NoStage
 }
+
+// HasData reports whether the call writes more than the work that it hands over.
+func (s Staging) HasData() bool { return s.data }
 
 // Staging returns that of the command by itself.
 func (c *Command) Staging() (s Staging) {

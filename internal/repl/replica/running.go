@@ -53,6 +53,9 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	case progress == call.Locked:
 		r.admission.holdLockedRead(c, atOnce)
 	case c.entry != nil:
+		if c.Request != nil && c.Reply.StopsFollowers {
+			c.NoteRefusal()
+		}
 		r.endEntry(c)
 	default:
 		r.admission.endRead(c.pending, progress)
