@@ -15,7 +15,7 @@ A client must hang up before it resends. So the hang-up says when to withdraw a 
 | Keep the record in the partition's log | The partition is out when it is needed, and every write would pay for its origin |
 | Choose the timeout by `LIB-NAME` | It is optional, and says nothing of a client's settings |
 
-**Chosen.** A connection hashes its pipeline. From the age of 0.5 s it posts a notice of 38 bytes, repeats that twice a second, and ends with whether the client has left. Gateways publish their notices through the hubs, which need no log, no primary and no disk.
+**Chosen.** A connection hashes its pipeline. From the age of 0.5 s it posts a notice of 39 bytes, repeats that twice a second, and ends with whether the client has left. Gateways publish their notices through the hubs, which need no log, no primary and no disk.
 The old deadline stays for whatever a resend could still harm, and `strongestExpiry` alone decides that:
 
 | pipeline | deadline |
@@ -36,10 +36,12 @@ A message goes to the topic `resends-1` of the kind `g`, which no command can na
 - A resend can be read before its hang-up. So a twin of a pipeline that is still open waits until that ends, or until its client is seen 0.75 s after the twin came.
 - A hang-up can be stuck behind input that is not being read. Such a connection does not vouch for its client until it has sent something, which would draw a reset.
 - The last replies can cross the hang-up. A notice stays open for 100 ms more, and a reset or unacknowledged output counts as leaving.
-- A gateway can die, or lose its last message. A notice that has been silent for 2 s counts as left.
+- A gateway can die, or lose its last message. Another gateway's notice that has been silent for 5 s counts as left.
 - An innocent twin can use up the notice, and the true resend then runs. The sum is still right: two writes were meant, and two ran.
 
-**Wrong guess.** We expected the resend of a write that waited in a failover to run. Mostly it gets `UNKNOWN`, since the gateway has by then taken the write back from some backup without awaiting its word.
+**Wrong guesses.** At first any notice counted as left after 2 s of silence, and a pipeline matched one that was its beginning. With 3,000 clients on a starved gateway, a few of them with equal pipelines, 5,000 innocent writes got `UNKNOWN`.
+
+We expected the resend of a write that waited in a failover to run. Mostly it gets `UNKNOWN`, since the gateway has by then taken the write back from some backup without awaiting its word.
 
 **Cost.** One hash of each plain connection's input, and three more connections for each gateway. A twin of a slow pipeline waits for up to 1.25 s, or for as long as that one's client can't be vouched for. After a hang-up that no resend follows, one identical pipeline from that pool gets `UNKNOWN`. Nothing can tell those two apart.
 

@@ -201,6 +201,7 @@ func (c *Conn) postNotice(state resends.State) {
 		notice.State, notice.Bytes = state, c.received-t.firstByte
 		notice.Fingerprint = resends.Fingerprint{
 			Lead: resends.LeadOf(t.lead, c.session.Pool()), Rest: t.hash.Sum64(), RestBytes: uint32(t.restBytes), IsJoined: t.isJoined,
+			IsWhole: notice.Bytes == t.consumed && t.restBytes < resends.MostComparedBytes,
 		}
 	}
 	s.state, s.postedAt = notice.State, c.worker.now

@@ -24,6 +24,8 @@ type Fingerprint struct {
 	RestBytes uint32
 	// IsJoined says that the lead is short and came in one piece with more, as it will in a resend.
 	IsJoined bool
+	// IsWhole says that nothing has come behind the rest, so a longer pipeline is another.
+	IsWhole bool
 }
 
 // LeadOf returns a Fingerprint's Lead, given a hash of its bytes.

@@ -16,8 +16,8 @@ const (
 	hangUpLag = 750 * time.Millisecond
 	// longestGap is the silence after which a client is taken to have sent all of its pipeline.
 	longestGap = 250 * time.Millisecond
-	// longestSilence is how long a twin waits for any word on a pipeline. Its gateway may have died, and its client then resends.
-	longestSilence = 2 * time.Second
+	// longestSilence is how long another gateway may say nothing of an open pipeline. It may have died, and its client then resends.
+	longestSilence = 5 * time.Second
 	// backoff is how long a twin that came well before the hang-up leaves the notice to a later one, which is likelier the resend.
 	backoff = 250 * time.Millisecond
 	// mostOpenCompared bounds the work when thousands of waiting clients have begun with the same write.
@@ -39,6 +39,7 @@ type Registry struct {
 type entry struct {
 	Notice
 	heardAt time.Time
+	isOwn   bool
 }
 
 // An index has entries by their lead, and then their ID.
@@ -62,7 +63,7 @@ func (r *Registry) Post(n Notice, receipt *Receipt) {
 }
 
 func (r *Registry) post(n Notice, receipt *Receipt) {
-	r.record(n)
+	r.record(n, true)
 	if r.Exchange != nil {
 		r.Exchange.enqueue(n, receipt)
 	}
@@ -73,11 +74,11 @@ func (r *Registry) take(notices []Notice) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, n := range notices {
-		r.record(n)
+		r.record(n, false)
 	}
 }
 
-func (r *Registry) record(n Notice) {
+func (r *Registry) record(n Notice, isOwn bool) {
 	delete(r.open[n.Lead], n.ID)
 	delete(r.left[n.Lead], n.ID)
 	if n.State == Harmless {
@@ -87,7 +88,7 @@ func (r *Registry) record(n Notice) {
 		r.open, r.left = index{}, index{}
 		time.AfterFunc(time.Second, r.sweep)
 	}
-	if e := (entry{n, time.Now()}); n.State == Left {
+	if e := (entry{n, time.Now(), isOwn}); n.State == Left {
 		r.left.put(e)
 	} else {
 		r.open.put(e)
@@ -147,7 +148,7 @@ func (r *Registry) Judge(a Arrival) (verdict Verdict, bytes uint64) {
 			if budget--; budget < 0 {
 				break
 			}
-			switch own := c.judge(e.Notice, now.Sub(e.heardAt)); {
+			switch own := c.judge(e, now.Sub(e.heardAt)); {
 			case own == Resent:
 				e.State = Harmless
 				r.post(e.Notice, nil)
@@ -166,7 +167,10 @@ type comparison struct {
 	hashes map[uint32]uint64 // of the beginnings of rest, by their length
 }
 
-func (c *comparison) judge(n Notice, age time.Duration) Verdict {
+func (c *comparison) judge(n entry, age time.Duration) Verdict {
+	if n.IsWhole && len(c.rest) > int(n.RestBytes) {
+		return Run
+	}
 	if len(c.rest) < int(n.RestBytes) {
 		if c.Silence >= longestGap || len(c.rest) == 0 && n.IsJoined {
 			return Run
@@ -179,7 +183,7 @@ func (c *comparison) judge(n Notice, age time.Duration) Verdict {
 	switch heardAfter := c.Waited - age; {
 	case c.hashes[n.RestBytes] != n.Rest, n.State == Waiting && heardAfter >= hangUpLag:
 		return Run
-	case n.State == Left && (heardAfter < backoff || age >= backoff), min(age, c.Waited) >= longestSilence:
+	case n.State == Left && (heardAfter < backoff || age >= backoff), !n.isOwn && age >= longestSilence && c.Waited >= hangUpLag:
 		return Resent
 	}
 	return Wait

@@ -36,8 +36,7 @@ func TestVerdicts(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var r Registry
-			r.Post(noticeOf(Waiting), nil)
-			r.Post(noticeOf(test.state), nil)
+			r.take([]Notice{noticeOf(Waiting), noticeOf(test.state)})
 			time.Sleep(test.age)
 			arrival := Arrival{Lead: 1, Rest: func() []byte { return []byte(test.rest) }, Waited: test.waited, Silence: test.silence}
 			if got, _ := r.Judge(arrival); got != test.want {
@@ -53,10 +52,22 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestLateWordOfTheSameProcessIsNoHangUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Registry
+		r.Post(noticeOf(Waiting), nil)
+		time.Sleep(longestSilence)
+		if got, _ := r.Judge(Arrival{Lead: 1, Rest: func() []byte { return []byte("rest") }, Waited: longestSilence}); got != Wait {
+			t.Errorf("the verdict is %d", got)
+		}
+		time.Sleep(2 * memory)
+	})
+}
+
 func TestNoticesSurviveTheirEncoding(t *testing.T) {
 	notices := []Notice{noticeOf(Left), noticeOf(Waiting)}
 	wire := encode(notices)
-	if got := decode(wire); !slices.Equal(got, notices) || len(wire) != 2*38 {
+	if got := decode(wire); !slices.Equal(got, notices) || len(wire) != 2*39 {
 		t.Errorf("%d bytes gave %v", len(wire), got)
 	}
 	if got := decode(wire[:len(wire)-1]); !slices.Equal(got, notices[:1]) {

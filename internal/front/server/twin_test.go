@@ -86,7 +86,10 @@ func TestHangUpRefusesOneResendAndNothingElse(t *testing.T) {
 	n := startSlowNode(t, variants[0])
 	n.giveUp(n.sendSlow("SET b 1", "SET a 1"))
 	n.release()
-	for _, commands := range [][]string{{"SET b 1"}, {"SET a 1"}, {"SET b 1", "SET a 2"}, {"SET a 1", "SET b 1"}, {"SET b 0", "SET b 1", "SET a 1"}} {
+	for _, commands := range [][]string{
+		{"SET b 1"}, {"SET a 1"}, {"SET b 1", "SET a 2"}, {"SET a 1", "SET b 1"},
+		{"SET b 0", "SET b 1", "SET a 1"}, {"SET b 1", "SET a 1", "SET b 2"},
+	} {
 		c := n.dial()
 		c.send(commands...)
 		c.expect(slices.Repeat([]string{"+OK"}, len(commands))...)
