@@ -32,7 +32,7 @@ and answers `CLUSTERDOWN` in place of `MOVED`. Backups and restores wait for suc
 ## What remains
 
 A copy of a running machine's memory is a process that ran before the founding. A copy's node that is given the live controllers is a twin, for which see [A49](A49.md).
-A rebuild of the map forgets earlier eras, so the check of links then passes a copy that was made before it. A tester lost no write that way in six runs.
+A rebuild of the map forgets earlier eras, so the check of links then passes a copy that was made before it. A tester lost no write that way in six runs, and [L8](L8.md) has since closed it.
 
 **A second reader** found the first two sound, and a drill with half its nodes gave out no live address. Six runs are no argument for the third. The likely reason is that a rebuild raises every epoch by a million, so the copy's messages are stale, but that was not followed through snapshots and audits.
 

@@ -9,7 +9,7 @@ A node's copy that is itself behind notes nothing, so going back to the good fol
 
 Setting the old mark to "superseded" was rejected: it would condemn a folder that is moved back, or whose copy never wrote.
 
-**The simulator** has a copy and its original share one mark. That hid this bug, as real folders shared it in one direction only. They now do in both, so the model is unchanged. It has no paths: only the tests below cover those.
+**The simulator** had a copy and its original share one mark, which hid this bug. It [now has paths](V5-simulator.md).
 
 **Cost.** A few directory listings at each start, and an empty file in each place for each move.
 

@@ -18,7 +18,7 @@ func (w *world) newProcess(inst *instance) host.Process {
 		inst.boots++
 	}
 	identity := host.Identity{Boot: strconv.Itoa(inst.hardware) + "/" + strconv.Itoa(inst.boots), Hardware: strconv.Itoa(inst.hardware)}
-	return host.Process{Site: host.Site{Identity: identity, Lock: inst.folder.lock}, PIDSpace: 1, PID: len(w.processes) + 1}
+	return host.Process{Site: host.Site{Identity: identity, Path: inst.folder.path, Lock: inst.folder.lock}, PIDSpace: 1, PID: len(w.processes) + 1}
 }
 
 // judgePredecessor does what package node does.
@@ -46,7 +46,7 @@ func (w *world) cloneMachine(inst *instance) *disk {
 
 func (w *world) cloneFolder(inst *instance) *disk {
 	copied := inst.folder.clone()
-	copied.lock = w.newLock()
+	copied.path, copied.lock = host.Path(w.random.Uint64()), w.newLock()
 	return copied
 }
 
@@ -67,8 +67,7 @@ func (w *world) startBeside(inst *instance, folder *disk) {
 	first := inst.node
 	w.ghosts, first.endpoint = append(w.ghosts, first), ghostEndpoint
 	inst.node, inst.folder = nil, folder
-	// A copy beside its original shares the machine's marks, which the ghost goes on raising.
-	if besideOriginal := folder.id == first.disk.id && folder.lock != first.disk.lock; !besideOriginal {
+	if besideOriginal := folder.id == first.disk.id && folder.path != first.disk.path; !besideOriginal {
 		inst.marks = nil
 	}
 	w.startNode(inst)

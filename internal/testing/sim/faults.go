@@ -53,6 +53,7 @@ var faults = []fault{
 	{"fault: empty disk", (*world).emptyDisk, disaster},
 	{"fault: old disk", (*world).rollDiskBack, noDisaster},
 	{"fault: old folder beside its mark", (*world).rollFolderBack, disaster},
+	{"fault: folder left behind", (*world).moveFolder, disaster},
 	{"fault: disk out and back", (*world).swapDiskOutAndBack, always},
 	{"fault: twin", (*world).startTwin, noDisaster},
 	{"fault: two machines cloned", (*world).clonePair, disaster},

@@ -92,7 +92,7 @@ func (l *sharedLog) finishSync() {
 	if l.syncing = false; l.disk.log.mark < l.wanted {
 		l.startSync()
 	}
-	l.marks[l.disk.id] = l.disk.log.mark
+	l.marks.reached[l.disk.markName()] = l.disk.log.mark
 	l.host.Synced(l.disk.log.mark)
 }
 

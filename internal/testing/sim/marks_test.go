@@ -23,6 +23,22 @@ var markScenarios = []scenario{
 		s.expectRefusal()
 		s.force()
 	}},
+	{"both_holders_go_back_to_the_folders_that_they_left_behind", func(s script) {
+		s.lasting(s.leaveCOutOfTheSet())
+		s.copyControllerDisks()
+		s.c.node.crash()
+		s.d.node.crash()
+		s.plan.disaster = true
+		goBack := both(s.moveFolder(s.a), s.moveFolder(s.b))
+		s.write(20)
+		s.swapControllerDisks(oldStore)
+		goBack()
+		s.pass(5 * time.Second)
+		s.heal()
+		s.pass(20 * time.Second)
+		s.expectRefusal()
+		s.force()
+	}},
 	{"controllers_behind_their_marks_meet_no_witness", func(s script) {
 		s.expectLastWriteOnceHealed(s.leaveBackupsBehind(markedStore))
 	}},

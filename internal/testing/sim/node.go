@@ -26,7 +26,7 @@ type instance struct {
 	relocated bool
 	// folder is the disk that the next start finds, and oldFolder a copy taken earlier.
 	folder, oldFolder *disk
-	marks             marks
+	marks             *marks
 	diskStalls        int
 	slowness          slowness
 	// loads, if set, holds up every load of cold data, and gathers those that wait.
@@ -56,7 +56,7 @@ type node struct {
 	instance *instance
 	machine  *machine
 	disk     *disk
-	marks    marks
+	marks    *marks
 	log      *sharedLog
 	store    *store
 	record   host.Process // what it saves with the map
@@ -78,8 +78,7 @@ func (w *world) startNode(inst *instance) {
 		return
 	}
 	w.tracef("start %s on %s", inst.name(), inst.machine.name())
-	w.checkMark(inst)
-	n := &node{world: w, instance: inst, machine: inst.machine, disk: inst.folder, marks: inst.marks}
+	n := &node{world: w, instance: inst, machine: inst.machine, disk: inst.folder}
 	n.process = process{endpoint: inst.endpoint(), turn: n.takeTurn}
 	n.log, n.store = newSharedLog(n), newStore(n)
 	if !replica.Intact(n.log, n.store, w.partitionIDs()) {
@@ -93,6 +92,7 @@ func (w *world) startNode(inst *instance) {
 	}
 	inst.node, n.record = n, w.newProcess(inst)
 	ended := n.judgePredecessor()
+	n.openMark()
 	registration := control.Registration{
 		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended,
 		Boot: w.random.Uint64(), Disk: n.disk.id, Durable: n.disk.log.mark, Seen: n.disk.log.noted,
