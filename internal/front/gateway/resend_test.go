@@ -48,10 +48,10 @@ func TestResendToAnotherGatewayCountsOnce(t *testing.T) {
 }
 
 // incrementWithResend has go-redis send INCR n, and ends the outage when that has hung up to send it again.
-func incrementWithResend(t *testing.T, address string, endOutage func()) (int64, error) {
+func incrementWithResend(t *testing.T, address string, timeout time.Duration, endOutage func()) (int64, error) {
 	var dials atomic.Int32
 	resending := redis.NewClient(&redis.Options{
-		Addr: address, ReadTimeout: outlastDeadline, MaxRetries: int(testcluster.Patience / outlastDeadline),
+		Addr: address, ReadTimeout: timeout, MaxRetries: int(testcluster.Patience / timeout),
 		OnConnect: func(context.Context, *redis.Conn) error {
 			if dials.Add(1) == 2 {
 				endOutage()
@@ -67,18 +67,19 @@ func incrementWithResend(t *testing.T, address string, endOutage func()) (int64,
 	return n, err
 }
 
-// The failover waits for the controllers.
+// The failover waits for the controllers. The deadline outlasts the first receipt, so it takes the later notices to lift it.
 func TestPlainWritesOutwaitASlowFailover(t *testing.T) {
+	const deadline = 6 * time.Second
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: deadline}})
 	staying := connect(t, address)
 	staying.awaitValue("n", "_")
 	primary, _ := pauseControllers(t, cluster, "n")
 	primary.Kill()
 
 	staying.send("INCR {n}stays")
-	n, err := incrementWithResend(t, address, func() { resumeControllers(cluster) })
+	n, err := incrementWithResend(t, address, deadline+time.Second, func() { resumeControllers(cluster) })
 	if n != 1 && !redis.HasErrorPrefix(err, "UNKNOWN the same commands") {
 		t.Errorf("the client that resent got %d (error: %v)", n, err)
 	}
@@ -99,7 +100,7 @@ func TestResendOfAWriteThatItsNodeHadOnlyHeldRuns(t *testing.T) {
 	}
 	connect(t, primary.Addr).script("GET n => -CLUSTERDOWN...") // by now the primary has noticed
 
-	n, err := incrementWithResend(t, address, func() {
+	n, err := incrementWithResend(t, address, outlastDeadline, func() {
 		resumeControllers(cluster)
 		for _, node := range backups {
 			node.Start()
