@@ -26,6 +26,15 @@ var besideHotBoard = []scene{
 		rival.ID = event.ID
 		b.expect(rival, `1\D+40(\.0)?\D*`)
 	}},
+	{name: "a block that its watch has stopped keeps its ID", only: "gateway", play: func(b bench) {
+		stopped := b.order("watched", "SET @ 1", "INCRBY @wins 1", "ZINCRBY "+board+" 1 @")
+		again := b.order("watched", "STRLEN @", "INCRBY @wins 2", "ZINCRBY "+board+" 2 @")
+		stopped.ID = client.NewRequestID(time.Now(), "match")
+		again.ID = stopped.ID
+		b.expect(stopped, "conflict")
+		b.expect(again, `2 2(\.0)?`)
+		b.expect(again, `2 2(\.0)?`)
+	}},
 	{name: "a pop across slots", only: "gateway|go-client", play: func(b bench) {
 		b.expectPopsOnce("BZPOPMIN @none "+board+" 0", `.*season.*\d.*`)
 		b.expectPopsOnce("BZPOPMIN "+board+" @none 0", `.*season.*\d.*`)
