@@ -8,8 +8,8 @@
 
 **Fix.** A Prepare stores no reply, and one without a request ID belongs to a block that writes nothing. A Decide counts the writes of its other slots. Once half the space kept for deleting is gone, it is refused if it would store much of their data.
 
-**What remains.** A block that both deletes and takes a union across slots is still refused, since its node can't tell the scratch keys from others.
+A block that both deletes and takes a union has a request ID, so its scratch keys were still refused. A step now counts as growth only if it adds to a key that it does not then delete.
 
 **Cost.** None.
 
-**Test.** `TestFullDiskAdmitsTheStepsOfABlockThatAddsNothing` in `internal/exec/engine`.
+**Test.** `TestFullDiskAdmitsTheStepsOfABlockThatAddsNothing` and `TestFullDiskAdmitsScratchKeysBesideADelete` in `internal/exec/engine`.

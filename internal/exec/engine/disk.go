@@ -62,11 +62,33 @@ func onlyStoresItsReply(c *call.Call) bool {
 func needsGrowth(c *call.Call) bool {
 	switch s := c.Step; {
 	case s != nil && s.Kind == twophase.Prepare: // it stores no reply, and without a request ID it fills only scratch keys, for its vote
-		return c.MayGrow && c.RequestID != nil
+		return c.RequestID != nil && keepsGrowth(c)
 	case s != nil && len(s.Writers) > 0:
-		return c.MayGrow
+		return keepsGrowth(c)
 	}
 	return c.MayGrow || onlyStoresItsReply(c)
+}
+
+// keepsGrowth reports whether a step may add to a key that it does not then delete, as it does its scratch keys.
+func keepsGrowth(c *call.Call) bool {
+	if !c.MayGrow {
+		return false
+	}
+	deleted, fillsScratch := map[string]bool{}, false
+	for i := len(c.Commands) - 1; i >= 0; i-- {
+		switch cmd := &c.Commands[i]; {
+		case cmd.Spec.Is(command.MayGrow):
+			if cmd.KeyCount() != 1 || !deleted[string(cmd.Key)] || cmd.Spec.Is(command.RunsScript) {
+				return true
+			}
+			fillsScratch = true
+		case cmd.Spec.Is(command.Write):
+			for k := range cmd.KeyCount() { // another write may move the key's data out of the deletion's reach
+				deleted[string(cmd.KeyAt(k))] = cmd.Spec.Is(command.OnlyDeletes)
+			}
+		}
+	}
+	return !fillsScratch // or the flag stands for commands that the step does not show
 }
 
 // briefReplyBytes is about what a request ID takes by itself.
@@ -103,8 +125,10 @@ func (s diskSpace) less(bytes int64) diskSpace {
 
 // forCall lets a removal, which stores what it keeps or returns before it frees the rest, use what is kept for deleting.
 func (s diskSpace) forCall(c *call.Call) int64 {
-	if c.MayGrow || onlyStoresItsReply(c) {
-		return s.growth
+	if onlyRemoves(c) {
+		return s.spare
 	}
-	return s.spare
+	return s.growth
 }
+
+func onlyRemoves(c *call.Call) bool { return !c.MayGrow && !onlyStoresItsReply(c) }

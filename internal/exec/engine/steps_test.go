@@ -13,7 +13,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // An attempt sends steps to a node, whose one partition has all slots.
@@ -467,20 +466,28 @@ func TestFullDiskAdmitsTheStepsOfABlockThatAddsNothing(t *testing.T) {
 	}
 }
 
-// This is the share of a union across slots, in a block that also deletes.
-func TestOpenBugFullDiskRefusesScratchKeysBesideADelete(t *testing.T) {
+// The first is the share of a union across slots, in a block that also deletes.
+func TestFullDiskAdmitsScratchKeysBesideADelete(t *testing.T) {
 	n := newSteppingNode(t)
-	step := n.attempt("match", "SUNION {p}guild; DEL wallet").step
-	step.Kind = twophase.Prepare
-	prepared := n.prepare(step.AppendPayload(nil, n.block(splitBlock("SADD {p}scratch 1; SUNION {p}guild {p}scratch; DEL {p}scratch")...)))
-	prepared.Backups = &call.Capacity{Growth: -1, Spare: 1 << 20}
-	var symptom error
-	n.onCore(func() {
-		if reply := new(call.Reply); !n.engine.Admit(testPartition, prepared, n.now, reply) {
-			symptom = command.Error(resp.ErrorMessage(reply.Body))
+	for share, want := range map[string]bool{
+		"SADD {p}scratch 1; SUNION {p}guild {p}scratch; DEL {p}scratch":               true,
+		"SADD {p}scratch 1; SUNIONSTORE {p}guild {p}guild {p}scratch; DEL {p}scratch": false,
+		"SADD {p}scratch 1; RENAME {p}scratch {p}guild; DEL {p}scratch":               false,
+		"SADD {p}scratch 1; SADD {p}guild 1; DEL {p}scratch":                          false,
+		"DEL {p}scratch; SADD {p}scratch 1":                                           false,
+	} {
+		for _, kind := range []twophase.Kind{twophase.Prepare, twophase.Decide} {
+			step := n.attempt("match", "SUNION {p}guild; DEL wallet").step
+			step.Kind, step.Writers = kind, []clustermap.Slot{1}
+			prepared := n.prepare(step.AppendPayload(nil, n.block(splitBlock(share)...)))
+			prepared.Backups = &call.Capacity{Growth: -1, Spare: 1 << 20}
+			n.onCore(func() {
+				if admitted := n.engine.Admit(testPartition, prepared, n.now, new(call.Reply)); admitted != want {
+					t.Errorf("step of kind %d with %s: admitted is %t", kind, share, admitted)
+				}
+			})
 		}
-	})
-	knownbug.Expect(t, "U9", symptom)
+	}
 }
 
 // A later round opens its new keys before its vote. Long strings of release 0.1 must cost as much there as at the Finish.
