@@ -22,3 +22,23 @@ A dump showed the deletion flushed, and a compaction that was still writing the 
 | Give the destination the deleted source's records, as `RENAME` does | Either key may have changed since the copy, and the held layers name both generations. They would all have to be rewritten while transactions read them |
 
 **Test.** `TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits`, which also checks that all goes on once the other program's space is freed.
+
+## Copies at once
+
+**Found by** the review of c65b260, and fixed. Three primaries each copied 140 MB at once, on disks with 254 MiB free. All ran, and left 5 MiB.
+
+**Cause.** Each primary raised its grant from the same reports of free space. A grant reserved nothing on the other nodes.
+
+**Fix.** From level 5, a write that has exceeded its grant claims the space from every replica before it is logged again (`repl/replica/claims.go`). A node promises its space only once,
+and keeps the promise until it has applied the entry. The raise is no more than was promised. Of the same three blocks one now ran, two got `OOM`, and 116 MiB stayed free.
+
+| option | why not |
+| --- | --- |
+| Preallocate the result's files | It needs the same round of messages, and copy-on-write file systems ignore it |
+| Give each primary a fixed share of a disk | With a dozen peers, no result could take over a twelfth of the free space |
+| Put the raises into the reports of free space | Rivals decide before each other's reports arrive |
+
+**Cost.** One more round trip for a write that has exceeded its grant, and up to 1 s if a backup is silent but not yet suspected. Score updates draw nothing, so they never claim.
+Standing grants, and raises for forecasts of up to a sixteenth of the free space on each primary, are still made without a claim.
+
+**Tests.** `TestLargeWriteRunsOnlyOnceItsBackupHasPromisedTheSpace`, `TestNodePromisesItsSpaceOnlyOnce`, `TestSilentBackupHoldsUpNoClaim` and `TestRaiseKeepsToWhatTheReplicasHavePromised`.

@@ -9,7 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 const (
@@ -359,16 +358,46 @@ func TestBelowLevel4NoGrantIsLoggedAndTheKeysSizesDecide(t *testing.T) {
 	}
 }
 
-func TestOpenBugChainOfCopiesExceedsTheDiskBelowLevel4(t *testing.T) {
-	const size = 100_000
-	n := newBlankNode(t, engine.Options{})
-	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level3 })
-	n.call("SET", "{t}s", strings.Repeat("x", size))
-	var symptom error
-	if n.runs("RENAME {t}s {t}c0;"+lines("COPY {t}c# {t}c@", 60), space(10*size)) {
-		symptom = fmt.Errorf("%d bytes were stored with %d free", n.storedBytes(), 10*size)
+func TestChainOfCopiesKeepsToTheDiskBelowLevel4(t *testing.T) {
+	const size, fitting = 100_000, 10
+	for _, link := range []string{"COPY {t}c# {t}c@", "SUNIONSTORE {t}c@ {t}c# {t}c#", "COPY {t}c# {t}x; RENAME {t}x {t}c@"} {
+		for _, first := range []string{"RENAME {t}s {t}c0;", "COPY {t}s {t}c0;"} {
+			n := newBlankNode(t, engine.Options{})
+			n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level3 })
+			n.fill("SADD", "{t}s", 100, func(i int) []string { return words(fmt.Sprint(i, strings.Repeat("x", size/100))) })
+			chain := strings.TrimSuffix(first+lines(link, 60), ";")
+			if n.runs(chain, space(fitting*size)) {
+				t.Fatalf("a block of %s %s has stored %d bytes", first, link, n.storedBytes())
+			}
+			if !n.runs(first+lines(link, fitting/2)+"RENAME {t}c0 {t}s;"+lines("DEL {t}c@", fitting/2), space(fitting*size)) {
+				t.Fatalf("a short block of %s %s was refused", first, link)
+			}
+			if n.pipeline(space(fitting*size), strings.Split(chain, ";")...); n.storedBytes() > (fitting+1)*size {
+				t.Errorf("a pipeline of %s %s has stored %d bytes with %d free", first, link, n.storedBytes(), fitting*size)
+			}
+		}
 	}
-	knownbug.Expect(t, "D94", symptom)
+}
+
+func TestRaiseKeepsToWhatTheReplicasHavePromised(t *testing.T) {
+	const need = 1 << 20
+	for promised, want := range map[int64]int64{0: 8 * need, 2 * need: 2 * need, call.DiskDenied: 0} {
+		n, backups := newNode(t, engine.Options{}), space(100*need)
+		c := n.prepare(payloadOf(n, "COPY {t}a {t}b"))
+		c.Backups, c.DiskNeed, c.Stops, c.DiskPromised = &backups, need, 2, promised
+		n.onCore(func() {
+			var grant clustermap.DiskGrant
+			if claim := n.engine.DiskClaimOf(c); claim != (call.DiskClaim{Bytes: 8 * need}) {
+				t.Errorf("it claims %+v", claim)
+			}
+			if n.engine.Admit(testPartition, c, n.now, &call.Reply{}) {
+				grant, _ = call.New(c.Grant).DiskGrant()
+			}
+			if grant.Growth != want {
+				t.Errorf("with %d promised, %d were granted", promised, grant.Growth)
+			}
+		})
+	}
 }
 
 func TestRewriteOfALongListNeedsSpaceForAllOfIt(t *testing.T) {

@@ -30,6 +30,8 @@ type ledger struct {
 	renewals []renewal
 	// paces has what an entry has lately been charged for rewrites, in each partition.
 	paces map[*values.Partition]pace
+	// coming is used only below Level4.
+	coming map[*values.Partition]comingKeys
 	// drawn is what entries have been charged since drawnSince, and drawnBefore what in the drawDelay before.
 	drawn, drawnBefore draws
 	drawnSince         time.Time
@@ -156,16 +158,34 @@ func (e *Engine) AwaitsDiskSpace(id clustermap.PartitionID, c *call.Call) (waits
 		return false
 	}
 	p := e.store.Partition(id)
-	if need, space := diskNeed(c, p), e.diskSpace(c).forCall(c); need > 0 {
+	if need, space := e.diskNeed(c, p), e.diskSpace(c).forCall(c); need > 0 {
 		return need <= space && need > space-e.ledger.outstanding()
 	}
 	return e.awaitsRewriteQuota(c, p)
 }
 
+// DiskClaimOf returns the raise that a write which has exceeded its grant would get, or nothing if it does not fit.
+func (e *Engine) DiskClaimOf(c *call.Call) call.DiskClaim {
+	free := e.diskSpace(c).less(e.ledger.outstanding()).forCall(c)
+	if c.DiskNeed > free {
+		return call.DiskClaim{}
+	}
+	return call.DiskClaim{Bytes: raiseAfterStop(c, free), Frees: onlyRemoves(c)}
+}
+
+// HasDiskSpace reports whether this node's disk has the space beside what is in its ledger.
+func (e *Engine) HasDiskSpace(claim call.DiskClaim) bool {
+	space, spare := e.store.DiskSpace()
+	if claim.Frees {
+		space = spare
+	}
+	return claim.Bytes <= space-e.ledger.outstanding()
+}
+
 // diskNeed is what a write is known to need. Below Level4 nothing would stop it, so the sizes of its keys must do.
-func diskNeed(c *call.Call, p *values.Partition) int64 {
+func (e *Engine) diskNeed(c *call.Call, p *values.Partition) int64 {
 	if len(c.Streaming) > 0 && p.Settings().Level < clustermap.Level4 {
-		written, _ := handler.ForecastBytes(p, &c.Call)
+		written, _ := e.ledger.followChains(p, c)
 		return written
 	}
 	return c.DiskNeed
@@ -174,8 +194,8 @@ func diskNeed(c *call.Call, p *values.Partition) int64 {
 // fitsOnDisk reports whether every replica has the space that a write is known to need.
 func (e *Engine) fitsOnDisk(c *call.Call, p *values.Partition) bool {
 	_, rewritten := handler.ForecastBytes(p, &c.Call)
-	need, space := diskNeed(c, p), e.diskSpace(c).forCall(c)
-	return (rewritten == 0 || rewritten <= space) && (need == 0 || need <= space-e.ledger.outstanding())
+	need, space := e.diskNeed(c, p), e.diskSpace(c).forCall(c)
+	return c.DiskPromised != call.DiskDenied && (rewritten == 0 || rewritten <= space) && (need == 0 || need <= space-e.ledger.outstanding())
 }
 
 // grantFor sets the grant that must precede a write that has been admitted, if it needs one.
@@ -184,15 +204,16 @@ func (e *Engine) grantFor(c *call.Call, p *values.Partition) {
 	settings, outstanding := &p.State().Settings, e.ledger.outstanding()
 	seq := p.Applied().Seq + c.Unapplied + 1
 	if settings.Level < clustermap.Level4 {
-		if need := diskNeed(c, p); need > 0 {
-			e.ledger.noteGrant(p, seq, need)
-		}
+		e.ledger.noteChains(p, c, seq)
 		return
 	}
 	free := e.diskSpace(c).less(outstanding)
 	shares := int64(standingShare * max(e.store.MostPartitions(), fewestPartitions))
 	grant := clustermap.DiskGrant{Growth: free.growth / shares, Spare: free.spare / shares, StoppedAt: settings.DiskGrant.StoppedAt}
 	raise := raiseAfterStop(c, free.forCall(c))
+	if c.DiskPromised > 0 {
+		raise = min(raise, c.DiskPromised)
+	}
 	if written, _ := handler.ForecastBytes(p, &c.Call); raise == 0 && written > 0 {
 		likely := forecastFactor * written
 		if likely > free.forCall(c)/shares && outstanding+likely <= free.forCall(c)/forecastShare {

@@ -101,6 +101,8 @@ type Call struct {
 	// DiskNeed is the grant that the write has needed at least, if it has exceeded one, and Stops how often it has.
 	DiskNeed int64
 	Stops    int
+	// DiskPromised is what every replica has set aside for such a write, or DiskDenied. It is zero if none was asked.
+	DiskPromised int64
 	// Grant, if admitting the write has set it, is a payload that must be logged just before it.
 	Grant []byte
 
@@ -147,7 +149,7 @@ func New(payload []byte) *Call {
 func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
 	c.Step, c.LockedKey, c.FoundLocks = nil, nil, nil
-	c.DiskNeed, c.Stops, c.Grant, c.IDDigest = 0, 0, nil, [16]byte{}
+	c.DiskNeed, c.Stops, c.DiskPromised, c.Grant, c.IDDigest = 0, 0, 0, nil, [16]byte{}
 	c.Level, c.NamesTooMuch, c.OpensTooMuch = 0, false, false
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }

@@ -20,3 +20,13 @@ func (c Capacity) Least(other *Capacity) Capacity {
 	sortedSet := min(cmp.Or(c.SortedSet, other.SortedSet), cmp.Or(other.SortedSet, c.SortedSet))
 	return Capacity{min(c.Growth, other.Growth), min(c.Spare, other.Spare), sortedSet}
 }
+
+// A DiskClaim is the disk space that a write asks of each of its replicas.
+type DiskClaim struct {
+	Bytes int64
+	// Frees says that the write is a removal, which may use the Spare space.
+	Frees bool
+}
+
+// DiskDenied is the DiskPromised of a call whose claim some replica has denied.
+const DiskDenied = -1

@@ -35,14 +35,20 @@ func (h *Host) TellCapacity(capacity call.Capacity) {
 	}
 }
 
-// followersCapacity returns the least capacity of the followers that are being sent entries, or nil if none has
-// told its capacity. One that is down, awaits a snapshot, or is about to stop on a wholly full disk, holds up no write.
+// followersCapacity returns the least capacity of the followers that limit writes, or nil if there are none.
 func (r *replica) followersCapacity() (least *call.Capacity) {
 	for _, f := range r.lead.followers {
-		if p := f.peer; p.knowsCapacity && p.capacity.Spare >= 0 && !p.suspected && f.state == streaming {
-			r.host.leastCapacity = p.capacity.Least(least)
+		if f.limitsWrites() {
+			r.host.leastCapacity = f.peer.capacity.Least(least)
 			least = &r.host.leastCapacity
 		}
 	}
 	return least
+}
+
+// limitsWrites reports whether the follower has told its capacity, and is being sent entries.
+// One that is down, awaits a snapshot, or is about to stop on a wholly full disk, holds up no write.
+func (f *follower) limitsWrites() bool {
+	p := f.peer
+	return p.knowsCapacity && p.capacity.Spare >= 0 && !p.suspected && f.state == streaming
 }

@@ -33,7 +33,10 @@ func (a *admission) tick() bool {
 		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
 	}
 	a.endExpiredInRuns(end)
-	a.endHeld(func(f *flow) bool { return h.now-f.movedAt >= patience || f.requests.front().HasExpired(isOut, true) }, end)
+	a.endHeld(func(f *flow) bool {
+		first := f.requests.front()
+		return h.now-f.movedAt >= patience || first.HasExpired(isOut, true) && !r.isBeingPromised(first)
+	}, end)
 	r.shedder.updateFull()
 	a.retry()
 	return true

@@ -28,6 +28,8 @@ func (r *replica) receiveFromLeader(m *message) {
 	switch m.kind {
 	case kindProbe:
 		r.follow.greet, r.follow.attempt = true, max(r.follow.attempt, m.attempt)
+	case kindClaim:
+		r.receiveClaim(m.claim)
 	case kindReadIndex:
 		r.follow.reads.noteAnswer(heardIndex{m.index, r.host.now})
 	case kindShownAppend:

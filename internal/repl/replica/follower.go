@@ -88,6 +88,10 @@ func (f *follower) receive(m *message) {
 		f.takeQuestion(m.index.ticket)
 		return
 	}
+	if m.kind == kindPromise {
+		f.receivePromise(m.claim)
+		return
+	}
 	f.questions = questions{}
 	switch m.kind {
 	case kindHello:

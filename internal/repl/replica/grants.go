@@ -17,11 +17,16 @@ func (a *admission) awaitsDiskSpace(p pending) bool {
 	h, c := r.host, p.Call
 	c.DiskNeed, c.Stops = p.diskNeed, p.stops
 	onlyAdds := c.MayGrow && c.DiskNeed == 0 && len(c.Streaming) == 0 // like most writes, which are spared the question
-	if onlyAdds || h.now-p.arrived >= h.tuning.Hold/2 {
+	if onlyAdds {
 		return false
 	}
 	c.Backups = r.followersCapacity()
-	return h.Machine.AwaitsDiskSpace(r.id, c)
+	late := h.now-p.arrived >= h.tuning.Hold/2
+	if !late && h.Machine.AwaitsDiskSpace(r.id, c) {
+		r.endClaim(p.claim, 0)
+		return true
+	}
+	return p.claim != nil && a.awaitsClaim(p, late)
 }
 
 // restartOverGrant follows the entry that has exceeded the grant.
@@ -33,6 +38,10 @@ func (a *admission) restartOverGrant(c *runningCall) {
 		p.Call, r.opened.front().Call = decoded, nil
 		decoded.Committed, decoded.Crowded = false, false
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
+		p.arrived, p.claim, decoded.DiskPromised = r.host.now, nil, 0
+		if r.lead != nil && r.lead.settings.Level >= clustermap.Level5 {
+			p.claim = new(claim)
+		}
 	}
 	r.endEntry(c)
 	skipped := slices.Clone(r.inflight.writes.items())
@@ -53,7 +62,6 @@ func (a *admission) restartOverGrant(c *runningCall) {
 		a.holdAgain(skipped)
 	case a.mayLogAgain(p) && a.judgeLocks(&p, true) == twophase.Pass:
 		a.holdAgain(skipped)
-		p.arrived = r.host.now
 		a.startWrite(p)
 	default:
 		a.holdAgain(append(skipped, p))

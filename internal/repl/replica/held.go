@@ -285,7 +285,7 @@ func (a *admission) endFirstOf(f *flow, due func(*flow) bool, end func(*call.Req
 		switch first := f.requests.front(); {
 		case due(f):
 			end(a.popHeld(f).Request)
-		case first.Abandoned.Load():
+		case first.Abandoned.Load() && !r.isBeingPromised(first):
 			r.host.finish(a.popHeld(f).Request, call.Unavailable)
 		case first.IsOutOfTurn():
 			r.host.refuseOutOfTurn(a.popHeld(f).Request, true)

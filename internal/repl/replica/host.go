@@ -83,6 +83,7 @@ type Host struct {
 	run           [previewCalls]call.Committed // working memory of applyRun
 	incoming      message
 	leastCapacity call.Capacity // working memory of followersCapacity
+	promises      []promise
 	stats         Stats
 }
 

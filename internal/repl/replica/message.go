@@ -22,6 +22,8 @@ import (
 //	room    9 | growth | spare (both in two's complement)
 //	query   12 | partition | epoch | since | ticket
 //	index   13 | partition | epoch | ticket | applied | time
+//	claim   15 | partition | epoch | ticket | bytes | frees | until
+//	promise 16 | partition | epoch | since | ticket | promised
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -56,6 +58,10 @@ const (
 
 	// This needs a receiver that supports clustermap.Level5.
 	kindEraEcho // an echo, and the era of its version
+
+	// These need clustermap.Level5.
+	kindClaim   // leader: set this disk space aside, or free it
+	kindPromise // follower: I have, or I can't
 )
 
 // message is the union of all kinds.
@@ -78,6 +84,7 @@ type message struct {
 	index      readIndex
 
 	capacity call.Capacity
+	claim    claimNote
 
 	ask
 	echo
@@ -126,6 +133,10 @@ func (m *message) appendTo(dst []byte) []byte {
 		for _, end := range m.history.Ends {
 			dst = appendPosition(dst, end)
 		}
+	case kindClaim:
+		dst = wire.AppendUint(dst, m.claim.ticket, uint64(m.claim.Bytes), flag(m.claim.Frees), uint64(m.claim.until))
+	case kindPromise:
+		dst = wire.AppendUint(dst, uint64(m.since), m.claim.ticket, flag(m.claim.promised))
 	case kindQuestion:
 		dst = wire.AppendUint(dst, uint64(m.since), m.index.ticket)
 	case kindReadIndex:
@@ -178,6 +189,10 @@ func (m *message) read(in *wire.Reader) error {
 		for range in.Count() {
 			m.history.Ends = append(m.history.Ends, readPosition(in))
 		}
+	case kindClaim:
+		m.claim = claimNote{ticket: in.Uint(), DiskClaim: call.DiskClaim{Bytes: int64(in.Uint()), Frees: in.Uint() != 0}, until: clustermap.Seq(in.Uint())}
+	case kindPromise:
+		m.since, m.claim = clustermap.Version(in.Uint()), claimNote{ticket: in.Uint(), promised: in.Uint() != 0}
 	case kindQuestion:
 		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
 	case kindReadIndex:

@@ -24,6 +24,8 @@ var sampleMessages = []message{
 	{kind: kindShownAppend, partition: 2, epoch: 7, commit: 10, prev: position(6, 11)},
 	{kind: kindQuestion, partition: 2, epoch: 7, since: 3, index: readIndex{ticket: 1 << 40}},
 	{kind: kindReadIndex, partition: 2, epoch: 7, index: readIndex{ticket: 1 << 40, seq: 9, now: 1 << 41}},
+	{kind: kindClaim, partition: 2, epoch: 7, claim: claimNote{DiskClaim: call.DiskClaim{Bytes: 1 << 40, Frees: true}, ticket: 5, until: 9}},
+	{kind: kindPromise, partition: 2, epoch: 7, since: 3, claim: claimNote{ticket: 5, promised: true}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindCapacity, capacity: call.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
 	{kind: kindEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Version: 9}}},
@@ -39,7 +41,7 @@ func checkRoundTrip(t *testing.T, want *message) {
 	if err := got.read(&in); err != nil || in.Len() > 0 {
 		t.Fatalf("reading %+v: error %v, %d bytes left", want, err, in.Len())
 	}
-	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}), cmpopts.EquateEmpty()); diff != "" {
+	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatal(diff)
 	}
 }

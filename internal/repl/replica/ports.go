@@ -86,6 +86,10 @@ type Machine interface {
 	// AwaitsDiskSpace reports whether a prepared write that Admit would refuse will soon have disk space.
 	// It must then be asked again at each tick.
 	AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool
+	// DiskClaimOf returns what a write that has exceeded its grant should claim. That is nothing if it is known not to fit.
+	DiskClaimOf(c *call.Call) call.DiskClaim
+	// HasDiskSpace reports whether this node has the space beside what it has granted, and what has just been stored.
+	HasDiskSpace(claim call.DiskClaim) bool
 	// NeedsTime reports whether a prepared call's outcome depends on what time it is. Other
 	// calls are served even while the node does not know the time, with a now of zero.
 	NeedsTime(p clustermap.PartitionID, c *call.Call) bool

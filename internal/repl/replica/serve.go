@@ -41,6 +41,8 @@ type pending struct {
 	// diskNeed and stops are those of a write's Call, which it gives up when it is logged.
 	diskNeed int64
 	stops    int
+	// claim is set, from clustermap.Level5, once the write has exceeded a grant.
+	claim *claim
 	// followsPush says that a waiter has been woken for an entry that is not applied yet.
 	followsPush bool
 }
@@ -103,7 +105,7 @@ func (a *admission) dispatch(p pending) obstacle {
 		a.pinToStreamEnds(&p)
 	}
 	switch {
-	case p.Abandoned.Load():
+	case p.Abandoned.Load() && !r.isBeingPromised(&p):
 		h.finish(p.Request, call.Unavailable) // its client may already have sent it again
 	case !r.serving():
 		if !a.redirects() {
@@ -186,8 +188,10 @@ func (a *admission) startWrite(p pending) {
 		if p.Call.Grant != nil {
 			r.propose(p.Call.Grant)
 		}
+		r.endClaim(p.claim, r.end().Seq+1)
 		a.logRequest(p)
 	default:
+		r.endClaim(p.claim, 0)
 		if p.Declared || holdsBack(p.Request) {
 			p.NoteRefusal()
 		}

@@ -53,3 +53,7 @@ func (s *store) drawGrant(p clustermap.PartitionID, entry *call.Entry, c *call.C
 	}
 	return true, call.Finished
 }
+
+func (s *store) DiskClaimOf(c *call.Call) call.DiskClaim { return call.DiskClaim{Bytes: c.DiskNeed} }
+
+func (s *store) HasDiskSpace(call.DiskClaim) bool { return !s.chance(0.1) }
