@@ -32,7 +32,7 @@ See `TestDamagedCopyLeadsOnlyIfItsLogReachesAFitOne`.
 
 Pebble 2.1.7 is the latest release. It panics on a blob file that is missing, has a bad footer, or fails in a rewrite, and it drops other errors of a rewrite.
 Doing without blob files would have undone half of [the work on cold data](cold-data.md), and old folders would still have them. So the store's file system checks each such file just before Pebble uses it.
-The trace of a crash is still read, for the few bytes of a table that only a rewrite reads.
+It also verifies [each block that a rewrite reads](bugs/U12.md). The trace of a crash is still read, in case some damage passes both.
 
 ## Other leads
 

@@ -57,5 +57,5 @@ Each has a test, and the first seven were seen to fail first.
   Nothing is deleted and no wrong answer is given, but no tool reads `damaged/`. Setting aside only the partitions in the bad file would be better.
 - **Wrong clocks on most machines still win in the end**: after the ID retention, or when all nodes start ([clocks](../docs/guarantees.md#clocks)). Nothing can tell that from a correction.
 - **A controller's file whose pages form a loop** would crash it at every start, since bbolt follows page numbers without a limit and offers no bounded read. It takes damage that turns
-  a child's number into an ancestor's. The cure is that for any lost controller disk: delete the folder. This was read in the source, not reproduced.
+  a child's number into an ancestor's. It has since been [fixed](bugs/F10.md).
 - **One call's time is not bounded**, nor is the memory of the stored values that it names. A block of thousands of heavy commands holds up all three replicas.

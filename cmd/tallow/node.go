@@ -70,7 +70,7 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err = node.Run(ctx, config); errors.Is(err, node.ErrDamaged) || errors.Is(err, controller.ErrDisowned) {
+	if err = node.Run(ctx, config); errors.Is(err, node.ErrDamaged) || errors.Is(err, node.ErrPanicked) || errors.Is(err, controller.ErrDisowned) {
 		logger.Error("starting again", "error", err)
 		return restartProcess()
 	} else if errors.Is(err, node.ErrRemoved) {

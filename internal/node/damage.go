@@ -51,8 +51,11 @@ func isDamage(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, records.ErrCorrupt) || errors.Is(err, errGap)
 }
 
-// explain turns the error that ends a run into ErrDamaged, if another start can do something about it.
+// explain turns the error that ends a run into ErrDamaged or ErrPanicked, if another start can do something about it.
 func (f *folder) explain(err error) error {
+	if panicked, ok := errors.AsType[*records.UpkeepPanic](err); ok {
+		return f.noteHalted(panicked)
+	}
 	var complaint string
 	switch {
 	case errors.Is(err, errNotMended):
@@ -145,10 +148,20 @@ func (n *Node) openOrProveDamage(ctx context.Context, open func() error) (proven
 
 // othersServe asks the controllers whether every partition has an in-sync set that is running, and leaves this node out.
 func (n *Node) othersServe(ctx context.Context) bool {
-	return slices.ContainsFunc(n.knownControllers(), func(address string) bool {
-		m, err := n.askForMap(ctx, address)
-		return err == nil && m.Cluster == n.folder.Cluster && servesWithout(m, m.NodeNamed(n.config.Name))
-	})
+	m, _ := n.askControllers(ctx)
+	return m != nil && servesWithout(m, m.NodeNamed(n.config.Name))
+}
+
+// askControllers returns the map of this folder's cluster and the view that it came in, or nil if no leader answers.
+func (n *Node) askControllers(ctx context.Context) (*clustermap.Map, *controller.View) {
+	for _, address := range n.knownControllers() {
+		if view, err := n.askForView(ctx, address); err == nil {
+			if m, err := new(clustermap.Map).Apply(view.Map); err == nil && m.Cluster == n.folder.Cluster {
+				return m, view
+			}
+		}
+	}
+	return nil, nil
 }
 
 func servesWithout(m *clustermap.Map, self *clustermap.Node) bool {
@@ -160,7 +173,7 @@ func servesWithout(m *clustermap.Map, self *clustermap.Node) bool {
 	})
 }
 
-func (n *Node) askForMap(ctx context.Context, address string) (*clustermap.Map, error) {
+func (n *Node) askForView(ctx context.Context, address string) (*controller.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	link, err := controller.DialAdmin(ctx, address, n.config.Credentials)
@@ -175,25 +188,12 @@ func (n *Node) askForMap(ctx context.Context, address string) (*clustermap.Map, 
 	if reply.View == nil || reply.View.Map == nil {
 		return nil, errors.New("it does not lead")
 	}
-	return new(clustermap.Map).Apply(reply.View.Map)
+	return reply.View, nil
 }
 
 func (n *Node) replaceLog() error {
 	n.logger.Error("setting the log aside; the node counts as empty until its peers have caught it up")
 	return n.folder.startNewLog()
-}
-
-func (n *Node) salvageStore() error {
-	condemned, err := records.Patch(n.storeOptions(), n.folder.path(salvageDir))
-	if err != nil {
-		n.logger.Info("copying the store instead of patching it", "reason", err)
-		condemned, err = records.Salvage(n.storeOptions(), n.folder.path(salvageDir))
-	}
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(n.folder.path(salvageDir)))
-	}
-	n.logger.Error("setting the store aside; what could be read has been kept, and peers will send the rest", "partitions_to_refill", len(condemned))
-	return n.folder.takeSalvage()
 }
 
 func (n *Node) replaceBoth() error {

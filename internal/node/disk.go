@@ -40,7 +40,7 @@ func (n *Node) openDisk(ctx context.Context) error {
 	if err := n.openOrMend(ctx, n.openLog, n.replaceLog); err != nil {
 		return err
 	}
-	if err := n.openOrMend(ctx, n.openStore, n.salvageStore, n.replaceBoth); err != nil {
+	if err := n.openOrMend(ctx, n.openStore, func() error { return n.salvageStore(ctx) }, n.replaceBoth); err != nil {
 		return err
 	}
 	if err := n.openMark(); err != nil {
@@ -101,7 +101,7 @@ func (n *Node) openStore() (err error) {
 	if n.folder.Repeated {
 		return fmt.Errorf("%w, as was found twice: %s", records.ErrCorrupt, n.folder.Complaint)
 	}
-	if n.engine, err = engine.Open(engine.Options{Store: n.storeOptions()}); err != nil {
+	if n.engine, err = engine.Open(engine.Options{Store: n.storeOptions(), Halted: n.folder.halted}); err != nil {
 		return err
 	}
 	intact := true

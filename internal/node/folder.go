@@ -28,6 +28,7 @@ import (
 //	time       the cluster's time, as last noted
 //	lock       held while a node runs
 //	crash      the trace of the last run, if it panicked
+//	halted     the partitions whose changes the last run panicked in saving
 //	log/       the shared log
 //	store/     applied data
 //	salvage/   a store that is being made from a damaged one
@@ -39,6 +40,7 @@ const (
 	timeFile     = "time"
 	lockFile     = "lock"
 	crashFile    = "crash"
+	haltedFile   = "halted"
 	logDir       = "log"
 	storeDir     = "store"
 	salvageDir   = "salvage"
@@ -53,6 +55,8 @@ type folder struct {
 	lock io.Closer
 	// watch times all reads and writes in the folder.
 	watch diskwatch.Watch
+	// halted has the partitions whose entries this run must not apply, up to a position.
+	halted map[clustermap.PartitionID]clustermap.Position
 	identity
 }
 
@@ -89,7 +93,7 @@ func openFolder(dir, name string) (*folder, error) {
 		err = f.suspect("Pebble panicked on a damaged file")
 	}
 	if err == nil {
-		err = f.recordCrashes()
+		err = errors.Join(f.recordCrashes(), f.takeHalted())
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

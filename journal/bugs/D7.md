@@ -22,12 +22,17 @@ Status also names it when the only sound copies lack it, so that `tallow recover
 
 Eviction parses and moves the records that entries made, so a bug there could strike three replicas alike. After a panic in it the cache now starts empty, and the node goes on (`TestPanicInEvictionCostsOnlyTheCache`).
 
-**Open.** A panic while a layer is cut, or while a tree or a mirror is dropped, still ends the process. No input is known to cause one. `TestOpenBugPanicInTheCutOfALayerEndsTheProcess` injects it.
+A panic while a layer was cut or given to Pebble still ended the process, and the replay would end it again. The review of c65b260 listed that, though no input is known to cause one.
+The store now fails with the partition and its position (`data/records/panics.go`). The node notes them and restarts in place, which discards the state that can't be trusted.
+That run takes the partition's unsaved entries for ones that panic, so P1 to P3 apply, and its other partitions serve (`node/halted.go`). A panic while a tree is evicted, or a call is taken back, restarts the node and stops no replica.
 
-| way to go on | why not |
+The note serves for one run, so it need not name the build: any later start tries the entries again, as under P1. The cost is one restart, with a failover of the node's primaries.
+`TestPanicWhileSavingCostsOnlyThatCopy` and `TestPanicInTheCutOfALayerNamesItsPartition` show it.
+
+| way to go on without a restart | why not |
 | --- | --- |
 | Condemn the partition, and write the layer | The layer has its changes without their request IDs. If all three replicas did that, no sound copy would be left, where a fixed build now replays the log and loses nothing |
 | Keep the layer from Pebble | Flushes and the trimming of the log wait for every layer, so the node would stop anyway, only later |
-| Write the layer without that partition's changes, and stop its replica | Not built, and the best so far: its records on the disk stay as of the last cut, and a fixed build replays the rest. But the replica has applied and answered more than that, so it must also leave reads, snapshots, marks of durability and the freeing of its areas. No such state exists, and a mistake in one would lose data, which the exit never does |
+| Write the layer without that partition's changes, and stop its replica | Its records on the disk stay as of the last cut, and a fixed build replays the rest. But the replica has applied and answered more than that, so it must also leave reads, snapshots, marks of durability and the freeing of its areas. No such state exists, and a mistake in one would lose data, which the exit never does |
 
 **Tests:** `faults/panics_test.go` on real processes, and the `panic_` scenarios and random panics of the simulator, whose operator restarts replicas only when status names an entry.

@@ -22,6 +22,7 @@ func (d *disk) commit(l *layer) error {
 		batch = d.db.NewBatchWithSize(size)
 	}
 	for _, keys := range l.cleared {
+		d.committing = keys.From
 		d.Check(d.addDeletions(batch, keys))
 	}
 	scores := bucketWriter{merge: func(key, operand []byte) error { return batch.Merge(key, operand, nil) }}
@@ -30,7 +31,8 @@ func (d *disk) commit(l *layer) error {
 		for count < len(changes) && l.sameKey(changes[count], latest) {
 			count++
 		}
-		switch key, r := l.key(latest), l.record(latest); {
+		d.committing = l.key(latest)
+		switch key, r := d.committing, l.record(latest); {
 		case spaceOf(key) == spaceScores:
 			d.Check(scores.add(key, r, l.changes[changes[count-1]].added))
 		case l.replyBytes > 0 && spaceOf(key) == spaceRequestIDs && len(r.Value) == idtable.PartBytes:
@@ -46,6 +48,7 @@ func (d *disk) commit(l *layer) error {
 		changes = changes[count:]
 	}
 	d.Check(scores.flush())
+	d.committing = nil
 	d.pacer.inflow.Add(int64(batch.Len()))
 	return batch.Commit(pebble.NoSync)
 }

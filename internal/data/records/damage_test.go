@@ -19,6 +19,7 @@ import (
 	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/snapshot"
+	"lanternfall.example/tallow/internal/data/storefiles"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/storetest"
@@ -166,7 +167,7 @@ func TestOnlyTheStoreThatTheLogKnowsOpens(t *testing.T) {
 		if err := tryOpen(wrong); !errors.Is(err, records.ErrCorrupt) {
 			t.Errorf("%s: %v", name, err)
 		}
-		if _, err := records.Salvage(wrong, t.TempDir()); !errors.Is(err, records.ErrCorrupt) {
+		if _, err := records.Salvage(wrong, t.TempDir(), nil); !errors.Is(err, records.ErrCorrupt) {
 			t.Errorf("salvage of %s: %v", name, err)
 		}
 	}
@@ -194,7 +195,7 @@ func TestSalvageKeepsWhatOneBadPageSpares(t *testing.T) {
 		options := storeOfSaves(t, 1)
 		storetest.Must(t, test.damage(onlyFile(t, options, test.pattern)))
 		into := options.Dir + "-salvage"
-		condemned, err := records.Salvage(options, into)
+		condemned, err := records.Salvage(options, into, nil)
 		if err != nil || len(condemned) < test.least || len(condemned) > test.most {
 			t.Fatalf("%s: condemned %v, with error %v", name, condemned, err)
 		}
@@ -258,12 +259,51 @@ func TestDamageThatARewriteMeetsIsReported(t *testing.T) {
 		}
 	}
 	core.Close()
+	misread := copyOf(t, options)
+	misread.FS = misreadingDisk{vfs.Default, new(atomic.Bool)}
 	storetest.Must(t, flipMiddleBit(victim))
-	s, fatal := openDoomed(t, options)
-	go func() { _ = s.CompactAll() }()
-	if err := <-fatal; !errors.Is(err, records.ErrCorrupt) {
-		t.Error(err)
+	for _, damaged := range []records.Options{options, misread} {
+		s, fatal := openDoomed(t, damaged)
+		go func() { _ = s.CompactAll() }()
+		if err := <-fatal; !errors.Is(err, records.ErrCorrupt) {
+			t.Error(err)
+		}
 	}
+}
+
+// A misreadingDisk garbles the blocks of blob files once a rewrite has begun. A read of whole pages, as by a check, finds nothing.
+type misreadingDisk struct {
+	vfs.FS
+	rewriting *atomic.Bool
+}
+
+func (d misreadingDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == storefiles.BlobRewrite {
+		d.rewriting.Store(true)
+	}
+	return d.FS.Create(name, category)
+}
+
+func (d misreadingDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(name, options...)
+	if err != nil || !storefiles.IsBlobFile(name) {
+		return file, err
+	}
+	return misreadFile{file, d.rewriting}, nil
+}
+
+type misreadFile struct {
+	vfs.File
+	rewriting *atomic.Bool
+}
+
+func (f misreadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	const pageBytes = 4096
+	count, err := f.File.ReadAt(buffer, offset)
+	if f.rewriting.Load() && count > pageBytes && offset%pageBytes != 0 {
+		buffer[count/2] ^= 1
+	}
+	return count, err
 }
 
 func TestWrongElementCountFailsOnlyWhatMeetsIt(t *testing.T) {

@@ -45,6 +45,10 @@ type disk struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	using       sync.RWMutex
+	// durableCut is the WrittenBytes at the start of the last flush to end.
+	durableCut atomic.Int64
+	// committing is the key that the committer is at.
+	committing []byte
 }
 
 func openDisk(options Options) (*disk, error) {

@@ -33,10 +33,18 @@ func (s *Store) watchDiskSpace() {
 	for untilClosed(s.disk, time.After(s.space.Interval())) {
 		wasShort := s.space.IsShort()
 		s.space.Measure(s.db)
-		if s.space.IsShort() && !wasShort {
-			signal(s.writeback.urgent) // a flush decides on reclaiming
+		if s.space.IsShort() && !wasShort || s.logCrowdsDisk() {
+			signal(s.writeback.urgent) // a flush decides on reclaiming, and lets the log be trimmed
 		}
 	}
+}
+
+// logCrowdsDisk reports whether the changes since the last flush take much of the space that
+// is left. The log holds them too until the next, so they would have writes refused that fit.
+func (d *disk) logCrowdsDisk() bool {
+	const share, least = 4, 4 * mebibyte
+	growth, _ := d.space.Left()
+	return d.space.Cut()-d.durableCut.Load() > max(growth/share, least)
 }
 
 // failUnlessNoSpace takes the errors of Pebble's background work.

@@ -2,6 +2,7 @@ package records_test
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,4 +65,17 @@ func TestShortDiskGetsBackTheSpaceOfForgottenRequestIDs(t *testing.T) {
 		core.Await(core.Store.Flush)
 		return core.Store.DiskStats().DiskBytes < before-ids*replyBytes/2
 	})
+}
+
+func TestChangesThatCrowdTheDiskAreFlushedEarly(t *testing.T) {
+	t.Parallel()
+	var flushed atomic.Bool
+	core := storetest.Open(t, records.Options{
+		FS: crampedDisk{vfs.NewMem(), 200 << 20}, Dir: "store", FlushInterval: time.Hour, Memory: 32 << 20,
+		OnDurable: func(records.PartitionID, records.Position) { flushed.Store(true) },
+	})
+	for i := range 4000 {
+		storetest.Write(core, 0, string(storetest.MemberName(i)), func(k *values.Key) { k.SetValue(make([]byte, 16_000)) })
+	}
+	storetest.Eventually(t, "the log can be trimmed", flushed.Load)
 }

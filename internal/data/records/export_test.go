@@ -2,7 +2,6 @@ package records
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,13 +66,8 @@ func (s *Store) FlushPebble() {
 // BreakEviction makes the cache panic when it next chooses a slab to empty.
 func (s *Store) BreakEviction() { s.memory.cache.wasteful = []slabNumber{maxSlabs} }
 
-// BreakNextCut makes the next cut of a partition's layer panic, until mend is called.
-func (p *Partition) BreakNextCut() (mend func()) {
-	p.stripe.inLayer = append(p.stripe.inLayer, nil)
-	return func() {
-		p.stripe.inLayer = slices.DeleteFunc(p.stripe.inLayer, func(other *Partition) bool { return other == nil })
-	}
-}
+// CutIntoNoLayer panics in the partition's part of a cut.
+func (p *Partition) CutIntoNoLayer() { p.completeLayer(nil) }
 
 // HoldJobs keeps new jobs from writing until release is called.
 func (s *Store) HoldJobs() (release func()) {

@@ -49,9 +49,9 @@ func (s *Store) flushUntilClosed() {
 	}
 }
 
-// flushInterval is shorter while space is, since deletions free none before they are flushed.
+// flushInterval is shorter while space is, since neither deletions nor the log free any before a flush.
 func (d *disk) flushInterval() time.Duration {
-	if d.space.IsShort() {
+	if d.space.IsShort() || d.logCrowdsDisk() {
 		return min(d.options.FlushInterval, 2*time.Second)
 	}
 	return d.options.FlushInterval
@@ -74,6 +74,7 @@ type flushed struct {
 // for no job, since that may itself be waiting for the space that this flush frees.
 func (s *Store) flush(closing bool) {
 	w := &s.writeback
+	defer s.durableCut.Store(s.space.Cut())
 	var waiting []func()
 	var reclaimed []Span
 	s.OnCore(func() { w.scheduled, waiting, reclaimed = false, take(&w.awaitingFlush), s.claimReclaim() })

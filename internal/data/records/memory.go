@@ -93,8 +93,11 @@ func (m *memory) trim(steps int) {
 	}
 	for steps > 0 && m.needsTrim() {
 		if r := m.sortedSetToEvict(); r != nil {
-			r.partition.forgetSortedSet(r.generation)
-			r.noteWarmth()
+			func() {
+				defer r.partition.store.failOnPanic()
+				r.partition.forgetSortedSet(r.generation)
+				r.noteWarmth()
+			}()
 			steps--
 		} else {
 			steps -= m.advanceCache()

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"lanternfall.example/tallow/internal/data/diskspace"
-	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/storefiles"
 )
 
@@ -130,11 +129,8 @@ func (p *patch) apply(found lineage, catalog map[PartitionID]catalogEntry) (cond
 	defer func() { err = errors.Join(err, p.close()) }()
 	var kept, lost []Span
 	for id, entry := range catalog {
-		areas := []Span{entry.state.Area.whole()}
-		if entry.state.Home != entry.state.Area {
-			areas = append(areas, entry.state.Home.whole())
-		}
-		switch err := p.readThrough(entry.state.Home, areas); {
+		areas := entry.spans()
+		switch err := readThrough(p.source, &entry); {
 		case err == nil:
 			kept = append(kept, areas...)
 		case storefiles.IsFaultOfFile(err):
@@ -182,18 +178,8 @@ func between(areas []Span) (gaps []Span) {
 	return append(gaps, Span{from, justAfter(lastArea.whole().To)})
 }
 
-func (p *patch) readThrough(home Area, areas []Span) error {
-	_, err := idtable.Open(idtable.NewIndex(0), requestIDReader{p.source, home})
-	for _, area := range areas {
-		if err == nil {
-			err = p.visitSource(area, func(_, _ []byte) error { return nil })
-		}
-	}
-	return err
-}
-
-func (p *patch) visitSource(keys Span, visit func(key, value []byte) error) error {
-	records := scanner{source: p.source}
+func visitStored(source pebble.Reader, keys Span, visit func(key, value []byte) error) error {
+	records := scanner{source: source}
 	err := records.scanStored(keys, func(key, value []byte) (bool, error) { return true, visit(key, value) })
 	return errors.Join(err, records.close())
 }
@@ -218,7 +204,7 @@ func (p *patch) refill(area Span, holes []Span) error {
 		if bytes.Compare(keys.From, keys.To) >= 0 {
 			continue
 		}
-		if err := p.visitSource(keys, p.set); err != nil {
+		if err := visitStored(p.source, keys, p.set); err != nil {
 			return err
 		}
 	}

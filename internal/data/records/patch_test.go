@@ -15,7 +15,6 @@ import (
 	"lanternfall.example/tallow/internal/data/diskspace"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
@@ -112,7 +111,7 @@ func expectPatchOf(t *testing.T, options records.Options, want []any, damaged st
 		t.Fatalf("%s: %v", damaged, err)
 	}
 	// A copy with room to spare shows what can be read, and that the damaged store is as it was.
-	unreadable, err := records.Salvage(options, options.Dir+"-copy")
+	unreadable, err := records.Salvage(options, options.Dir+"-copy", nil)
 	storetest.Must(t, err)
 	options.Dir = into
 	got, marked := digestsOf(t, options)
@@ -238,21 +237,24 @@ func TestPatchOfAFileWithABadSectorNeedsRoomOnlyForThatFile(t *testing.T) {
 	}
 }
 
-func TestOpenBugDamagedBlobFileCostsSoundPartitionsIfEvenAPatchDoesNotFit(t *testing.T) {
+func TestSalvageWithoutRoomGivesUpOnlyDispensablePartitions(t *testing.T) {
 	t.Parallel()
 	options := layeredStore(t)
 	storetest.Must(t, flipMiddleBit(filepath.Join(options.Dir, filesOf(t, options, "*.blob")[0])))
-	unreadable, err := records.Salvage(options, options.Dir+"-copy")
+	unreadable, err := records.Salvage(options, options.Dir+"-copy", nil)
 	storetest.Must(t, err)
 	options.FS = crampedDisk{vfs.Default, 5 << 20}
-	condemned, err := records.Patch(options, options.Dir+"-new")
-	if errors.Is(err, diskspace.ErrNoSpace) {
-		condemned, err = records.Salvage(options, options.Dir+"-new")
+	dispensable := map[records.PartitionID]bool{}
+	for id := range records.PartitionID(savePartitions) {
+		if slices.Contains(unreadable, id) {
+			continue
+		}
+		if condemned, err := records.Salvage(options, options.Dir+"-new", dispensable); !errors.Is(err, diskspace.ErrNoSpace) {
+			t.Fatalf("%v were condemned, though %d is sound and needed (error: %v)", condemned, id, err)
+		}
+		dispensable[id] = true
 	}
-	storetest.Must(t, err)
-	var symptom error
-	if len(condemned) > len(unreadable) {
-		symptom = fmt.Errorf("%d partitions were condemned, and only %d are damaged", len(condemned), len(unreadable))
+	if condemned, err := records.Salvage(options, options.Dir+"-new", dispensable); len(condemned) != savePartitions || len(dispensable) == 0 {
+		t.Errorf("%v were condemned, with %v dispensable (error: %v)", condemned, dispensable, err)
 	}
-	knownbug.Expect(t, "D38", symptom)
 }

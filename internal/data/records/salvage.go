@@ -13,12 +13,12 @@ import (
 )
 
 // Salvage copies the damaged store that options describes to a new folder. A partition that cannot be read
-// whole, or does not fit on the disk, keeps only its position and is condemned, so that its log still counts.
-// It returns those partitions, or ErrCorrupt if the store's positions are lost too.
-func Salvage(options Options, into string) (condemned []PartitionID, err error) {
+// whole keeps only its position and is condemned, so that its log still counts. So is a dispensable one that does not fit.
+// It returns those partitions, or diskspace.ErrNoSpace if another does not fit, or ErrCorrupt if the store's positions are lost too.
+func Salvage(options Options, into string, dispensable map[PartitionID]bool) (condemned []PartitionID, err error) {
 	options = options.withDefaults()
-	condemned, err = salvageData(options, into)
-	if err == nil || !storefiles.IsFaultOfFile(err) {
+	condemned, err = salvageData(options, into, dispensable)
+	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || !storefiles.IsFaultOfFile(err) {
 		return condemned, err
 	}
 	listed := storefiles.NewInventory(options.FS, options.Dir)
@@ -32,10 +32,10 @@ func Salvage(options Options, into string) (condemned []PartitionID, err error) 
 	if err != nil {
 		return nil, blameContents(err)
 	}
-	return writeSalvage(options, into, nil, found, catalog)
+	return writeSalvage(options, into, nil, found, catalog, nil)
 }
 
-func salvageData(options Options, into string) (condemned []PartitionID, err error) {
+func salvageData(options Options, into string, dispensable map[PartitionID]bool) (condemned []PartitionID, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // Pebble's way with a blob file that no inventory has listed
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
@@ -54,11 +54,11 @@ func salvageData(options Options, into string) (condemned []PartitionID, err err
 	if err != nil {
 		return nil, err
 	}
-	return writeSalvage(options, into, source.DB, found, catalog)
+	return writeSalvage(options, into, source.DB, found, catalog, dispensable)
 }
 
 // writeSalvage needs no source if every partition is condemned.
-func writeSalvage(options Options, into string, source pebble.Reader, found lineage, catalog map[PartitionID]catalogEntry) (condemned []PartitionID, err error) {
+func writeSalvage(options Options, into string, source pebble.Reader, found lineage, catalog map[PartitionID]catalogEntry, dispensable map[PartitionID]bool) (condemned []PartitionID, err error) {
 	if err := options.FS.RemoveAll(into); err != nil {
 		return nil, err
 	}
@@ -68,9 +68,18 @@ func writeSalvage(options Options, into string, source pebble.Reader, found line
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, target.close()) }()
-	for id, entry := range catalog { // in random order, so that nodes that lack disk space keep different partitions
+	var first, last []PartitionID
+	for id := range catalog { // in random order, so that nodes that lack disk space keep different partitions
+		if dispensable[id] {
+			last = append(last, id)
+		} else {
+			first = append(first, id)
+		}
+	}
+	for _, id := range slices.Concat(first, last) {
+		entry := catalog[id]
 		if source != nil {
-			if err := target.salvagePartition(source, &entry); err != nil {
+			if err := target.salvagePartition(source, &entry, dispensable[id]); err != nil {
 				return nil, err
 			}
 		}
@@ -82,7 +91,7 @@ func writeSalvage(options Options, into string, source pebble.Reader, found line
 	return condemned, errors.Join(target.db.Set(lineageKey(), found.record(), pebble.NoSync), target.db.Flush())
 }
 
-func (d *disk) salvagePartition(source pebble.Reader, entry *catalogEntry) error {
+func (d *disk) salvagePartition(source pebble.Reader, entry *catalogEntry, dispensable bool) error {
 	areas := slices.Compact([]Area{entry.state.Area, entry.state.Home})
 	_, err := idtable.Open(idtable.NewIndex(0), requestIDReader{source, entry.state.Home})
 	if growth, _ := d.DiskSpace(); err == nil && growth < entry.state.Bytes {
@@ -91,6 +100,11 @@ func (d *disk) salvagePartition(source pebble.Reader, entry *catalogEntry) error
 	for _, area := range areas {
 		if err == nil {
 			err = d.copyArea(source, area)
+		}
+	}
+	if errors.Is(err, diskspace.ErrNoSpace) && !dispensable && !entry.condemned {
+		if err = readThrough(source, entry); err == nil {
+			return diskspace.ErrNoSpace
 		}
 	}
 	if err != nil && !storefiles.IsFaultOfFile(err) {
@@ -104,6 +118,25 @@ func (d *disk) salvagePartition(source pebble.Reader, entry *catalogEntry) error
 	}
 	d.space.Measure(d.db)
 	return nil
+}
+
+// spans returns where a partition's records are.
+func (e *catalogEntry) spans() []Span {
+	if e.state.Home == e.state.Area {
+		return []Span{e.state.Area.whole()}
+	}
+	return []Span{e.state.Area.whole(), e.state.Home.whole()}
+}
+
+// readThrough fails unless a partition can be read whole.
+func readThrough(source pebble.Reader, entry *catalogEntry) error {
+	_, err := idtable.Open(idtable.NewIndex(0), requestIDReader{source, entry.state.Home})
+	for _, keys := range entry.spans() {
+		if err == nil {
+			err = visitStored(source, keys, func(_, _ []byte) error { return nil })
+		}
+	}
+	return err
 }
 
 func (d *disk) copyArea(source pebble.Reader, area Area) error {

@@ -141,6 +141,7 @@ func (tx *Tx) RollBack() {
 // Abandon ends the Tx without effect. It cannot pause, so after many changes it evicts the partition's trees.
 // If it follows a panic in the middle of Commit, it condemns the partition's copy.
 func (tx *Tx) Abandon() {
+	defer tx.partition.store.failOnPanic()
 	tx.coroutine = nil
 	if tx.publishing {
 		tx.abandonPublished()

@@ -2,12 +2,12 @@ package records_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
 
@@ -33,21 +33,18 @@ func TestPanicInEvictionCostsOnlyTheCache(t *testing.T) {
 	})
 }
 
-func TestOpenBugPanicInTheCutOfALayerEndsTheProcess(t *testing.T) {
+func TestPanicInTheCutOfALayerNamesItsPartition(t *testing.T) {
 	t.Parallel()
-	core := storetest.Open(t, records.Options{Memory: 4 << 20})
-	var symptom error
+	core := storetest.Open(t, records.Options{Memory: 4 << 20, OnFatal: func(error) {}})
+	storetest.Write(core, 1, "key", func(k *values.Key) { k.SetValue(nil) })
 	core.Do(func() {
 		p := core.Store.Partition(1)
-		tx := p.Apply(storetest.Position(1), 1)
-		tx.Key([]byte("key")).SetValue(make([]byte, 16<<10)) // which fills a layer
-		defer p.BreakNextCut()()
 		defer func() {
-			if cause := recover(); cause != nil && !tx.Open() {
-				symptom = fmt.Errorf("a commit that can't be taken back panicked: %v", cause)
+			err, _ := recover().(error)
+			if panicked, ok := errors.AsType[*records.UpkeepPanic](err); !ok || panicked.Culprits[1] != p.Applied() {
+				t.Errorf("the store failed with %v", err)
 			}
 		}()
-		tx.End()
+		p.CutIntoNoLayer()
 	})
-	knownbug.Expect(t, "D7", symptom)
 }

@@ -62,7 +62,10 @@ func (s *Store) releaseStripe(stripe *stripe) {
 	for count := releasable(rest); count > 0; count = releasable(rest) {
 		if count > 1 {
 			together := slices.Clone(rest[:count])
-			s.committer.add(func() { s.commitTogether(together) })
+			s.committer.add(func() {
+				defer s.failOnPanicInCommit()
+				s.commitTogether(together)
+			})
 		}
 		for _, h := range rest[:count] {
 			if h.task != nil {
@@ -136,7 +139,7 @@ func (p *Partition) noteChange() {
 // cut completes a stripe's open layer with its partitions' positions and request IDs,
 // and hands it to the committer.
 func (s *Store) cut(stripe *stripe) {
-	w, l := &s.writeback, stripe.open
+	l := stripe.open
 	if l == nil {
 		return
 	}
@@ -146,17 +149,9 @@ func (s *Store) cut(stripe *stripe) {
 	var tables []*idtable.Table
 	for _, p := range stripe.inLayer {
 		if p.requestIDs != nil && p.requestIDs.Dirty() {
-			p.requestIDs.Flush(requestIDWriter{p})
 			tables = append(tables, p.requestIDs)
 		}
-		state := Absent
-		if p.held {
-			w.value = p.appendRecord(w.value[:0])
-			state = Present(w.value)
-		}
-		w.key = catalogKey(w.key[:0], p.id)
-		l.add(w.key, state)
-		p.inLayer = false
+		p.completeLayer(l)
 	}
 	stripe.inLayer, stripe.open = stripe.inLayer[:0], nil
 	l.heldBack = len(stripe.held) > 0
@@ -165,6 +160,7 @@ func (s *Store) cut(stripe *stripe) {
 	bytes := int64(len(l.arena))
 	s.space.NoteCut(bytes)
 	s.enqueue(stripe, hold{layer: l, task: func() {
+		defer s.failOnPanicInCommit()
 		if !l.committed {
 			s.Check(s.commit(l))
 		}
@@ -172,6 +168,22 @@ func (s *Store) cut(stripe *stripe) {
 		s.space.NoteCommitted(bytes)
 		s.OnCore(func() { s.retire(stripe, tables) })
 	}})
+}
+
+// completeLayer adds the partition's request IDs and position to the open layer.
+func (p *Partition) completeLayer(l *layer) {
+	defer p.failOnPanic()
+	if p.requestIDs != nil && p.requestIDs.Dirty() {
+		p.requestIDs.Flush(requestIDWriter{p})
+	}
+	w, state := &p.store.writeback, Absent
+	if p.held {
+		w.value = p.appendRecord(w.value[:0])
+		state = Present(w.value)
+	}
+	w.key = catalogKey(w.key[:0], p.id)
+	l.add(w.key, state)
+	p.inLayer = false
 }
 
 // retire forgets a stripe's oldest layer, which Pebble now has.

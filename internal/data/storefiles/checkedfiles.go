@@ -3,6 +3,7 @@ package storefiles
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -176,7 +178,25 @@ func (f *listedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 			return 0, f.files.report(err)
 		}
 	}
+	if err == nil && f.files.rewriting.Load() == f.path {
+		if err := f.checkBlock(buffer, offset); err != nil {
+			return 0, f.files.report(err)
+		}
+	}
 	return count, err
+}
+
+// checkBlock takes what a rewrite has read of a blob file, which is its footer or one whole block. The check
+// of the file does not cover a read that goes wrong afterwards, or damage that is older than the inventory.
+func (f *listedFile) checkBlock(read []byte, offset int64) error {
+	if len(read) < block.TrailerLen || offset+int64(len(read)) == f.listed.size {
+		return nil
+	}
+	handle := block.Handle{Offset: uint64(offset), Length: uint64(len(read) - block.TrailerLen)}
+	if block.ValidateChecksum(block.ChecksumTypeCRC32c, read, handle) != nil {
+		return fmt.Errorf("%w: the block at %d of %s fails its checksum", ErrCorrupt, offset, f.path)
+	}
+	return nil
 }
 
 // checkUntouched notices a file that is overwritten while it is open.

@@ -17,6 +17,10 @@ const maxIdleReplyBytes = 64 << 10
 // Apply gives a slice to the partition's next committed entry. reply is nil if nobody waits.
 // If the entry is left unfinished, the partition's next Apply must be for the same call.
 func (e *Engine) Apply(id clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error) {
+	if e.isHalted(id, entry.Position) {
+		slog.Error("cannot apply an entry", "partition", id, "position", entry.Position, "error", errHalted)
+		return call.Finished, errHalted
+	}
 	x, fresh := e.executionFor(id, c, reply)
 	x.logged, x.entry = true, *entry
 	progress, err := x.proceed(slice, fresh)

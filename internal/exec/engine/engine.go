@@ -28,6 +28,8 @@ const DefaultIDRetention = 10 * time.Minute
 type Options struct {
 	Store   records.Options
 	Packing values.Packing
+	// Halted has partitions whose entries, up to a position, are taken for ones that panic.
+	Halted map[clustermap.PartitionID]clustermap.Position
 }
 
 // Stats counts what the engine has done since it was opened.
@@ -70,6 +72,7 @@ type Engine struct {
 	warmPages warmPages
 	scripts   script.Cache
 	habits    habits
+	halted    map[clustermap.PartitionID]clustermap.Position
 	// reindexing has the calls that wait for old request IDs to be indexed again.
 	reindexing map[idPage][]func()
 	stats      Stats
@@ -91,6 +94,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		store:      opened,
+		halted:     options.Halted,
 		ledger:     ledger{store: opened},
 		retention:  DefaultIDRetention,
 		reindexing: map[idPage][]func(){},

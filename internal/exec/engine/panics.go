@@ -38,3 +38,11 @@ func survivePanic(id clustermap.PartitionID, instead func()) {
 		instead()
 	}
 }
+
+var errHalted = fmt.Errorf("%w in the last run, while the changes of this entry or a later one were saved", call.ErrPanicked)
+
+// isHalted lets a partition go on once a fresh copy has brought it past its halt (P3).
+func (e *Engine) isHalted(id clustermap.PartitionID, entry clustermap.Position) bool {
+	halt, found := e.halted[id]
+	return found && entry.Epoch <= halt.Epoch && entry.Seq <= halt.Seq
+}

@@ -36,7 +36,7 @@ func (e *Engine) newRunExecution() *runExecution {
 func (e *Engine) ApplyRun(id clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error) {
 	p := e.store.Partition(id)
 	length := e.runLength(p, entries)
-	if length < 2 {
+	if length < 2 || e.isHalted(id, entries[0].Entry.Position) {
 		return 0, nil
 	}
 	x := e.runs

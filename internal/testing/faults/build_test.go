@@ -30,11 +30,12 @@ var buildOnce = sync.OnceValues(func() (string, error) { return testcluster.Buil
 
 var packageClause = regexp.MustCompile(`(?m)^package \w+`)
 
-// panicSites has the headers of functions, and what is put at their starts.
+// panicSites has lines of code, and what is put behind them.
 var panicSites = map[*regexp.Regexp]string{
 	regexp.MustCompile(`func \(x \*execution\) execute\(c \*call.Call\).*\{`): "defer inject.MayPanic(inject.Execute, c.Payload);",
 	regexp.MustCompile(`func \(p \*Partition\) commitPut\(key .*\{`):          "defer inject.MayPanic(inject.Commit, key);",
 	regexp.MustCompile(`func \(p \*Partition\) WhollyResident\(key .*\{`):     "inject.MayPanic(inject.Lookahead, key);",
+	regexp.MustCompile(`d.committing = l.key\(latest\)`):                      ";inject.MayPanic(inject.Save, d.committing);",
 	regexp.MustCompile(`func describeMembers\(.*\{`):                          "inject.MayPanic(inject.Lookahead, access.Key);",
 }
 

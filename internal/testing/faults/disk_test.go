@@ -325,14 +325,7 @@ func TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions(t *testing.T) {
 		r.writeBlobs(blobs)
 		primary := r.Primary(board)
 		primary.Stop()
-		for _, file := range files(t, primary, "store/*/*.blob") {
-			editFile(t, file, func(data []byte) {
-				_, value := blob(blobs / 2)
-				if at := bytes.Index(data, value[1000:1032]); at >= 0 {
-					data[at] ^= 1
-				}
-			})
-		}
+		damageABlob(t, primary)
 		r.inject(primary, inject.Faults{DiskCramped: true})
 		primary.Launch()
 		r.await("the node sets its store aside", func() bool { return strings.Contains(primary.Log(), "partitions_to_refill=") })
@@ -345,6 +338,42 @@ func TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions(t *testing.T) {
 		r.lead("small7", primary)
 		r.expect(`"7"`, "GET", "small7")
 	})
+}
+
+func TestDamagedNodesWithNoRoomGiveUpOnlyWhatARunningNodeHas(t *testing.T) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
+		r.writeBlobs(blobs)
+		damaged, sound := r.Nodes[:2], r.Nodes[2]
+		for _, node := range r.Nodes {
+			node.Stop()
+		}
+		r.awaitStatus("with every node down", func(s *admin.Status) bool {
+			return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.State != "down" })
+		})
+		for _, node := range damaged {
+			damageABlob(t, node)
+			r.inject(node, inject.Faults{DiskLow: true})
+			node.Launch()
+			r.awaitLog(node, "waiting for room")
+		}
+		sound.Launch()
+		for _, node := range damaged {
+			r.awaitLog(node, "partitions_to_refill=")
+		}
+		r.mend()
+		r.expectBlobs(blobs)
+	})
+}
+
+func damageABlob(t *testing.T, node *process) {
+	for _, file := range files(t, node, "store/*/*.blob") {
+		editFile(t, file, func(data []byte) {
+			_, value := blob(blobs / 2)
+			if at := bytes.Index(data, value[1000:1032]); at >= 0 {
+				data[at] ^= 1
+			}
+		})
+	}
 }
 
 const blobs = 200

@@ -115,3 +115,17 @@ func (r *rig) expectNoCrash(nodes ...*process) {
 		}
 	}
 }
+
+func TestPanicWhileSavingCostsOnlyThatCopy(t *testing.T) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
+		const key = "{" + board + "}" + poison
+		_, backup, _ := r.replicas(board)
+		r.inject(backup, inject.Faults{PanicOn: poison, PanicIn: inject.Save})
+		r.awaitLog(backup, "will panic on "+poison)
+		r.expect(":1", "INCR", key)
+		r.awaitLog(backup, "panic in the last run")
+		r.lead(board, backup) // with the fault still there
+		r.expect(`"1"`, "GET", key)
+		r.expectNoCrash(backup)
+	})
+}

@@ -102,6 +102,8 @@ const (
 	Commit
 	// Lookahead is where its key is looked up before it runs.
 	Lookahead
+	// Save is where one of its records is given to Pebble.
+	Save
 )
 
 // MayPanic is called at a site with the payload or the key at hand.
