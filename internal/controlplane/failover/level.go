@@ -10,9 +10,9 @@ func (d *Director) nextLevel() clustermap.Level {
 	return d.levelUpTo(d.ControllersLevel)
 }
 
-// LevelFor returns the feature level to raise the cluster to with an order, or zero. Extra copies need it from the start.
+// LevelFor returns the feature level to raise the cluster to with an order, or zero. A new cluster has it before any partition serves.
 func (d *Director) LevelFor(order *Order) clustermap.Level {
-	if order.Init == nil || order.Copies <= clustermap.LeastCopies {
+	if order.Init == nil {
 		return 0
 	}
 	return d.levelUpTo(d.ControllersLevel)
