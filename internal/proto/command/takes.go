@@ -62,6 +62,14 @@ func (c *Command) IsRevocable() bool {
 	}
 }
 
+// MayRemove reports whether the command may leave one of its keys with less for a pop to find.
+func (c *Command) MayRemove() bool {
+	if c.Spec.Is(AddsEntry) {
+		return slices.ContainsFunc(c.Args[2:min(len(c.Args), mostOptions)], func(arg []byte) bool { return IsWord(arg, "maxlen") || IsWord(arg, "minid") })
+	}
+	return c.Changes() && (c.Takes() || !c.Spec.Is(Enqueues|AddsScores))
+}
+
 // IsWritingScript is [Taking.IsScript] for the command by itself.
 func (c *Command) IsWritingScript() bool { return c.Spec.Is(RunsScript) && c.Spec.Is(Write) }
 

@@ -60,14 +60,10 @@ func (h *Host) beginningOf(wait *call.Wait) time.Duration {
 
 // summonGathered precedes a write that is not gathered itself, and may remove elements. Those who have come for them already go first.
 func (a *admission) summonGathered(p *pending) {
-	if !a.hasGathered() || !p.Write || a.mustGather(p.Request, true) || !isCommand(p.Call) || p.Call.MayGrow && !p.Takes {
+	if !a.hasGathered() || !p.Write || a.mustGather(p.Request, true) || !isCommand(p.Call) {
 		return
 	}
-	for key := range p.Call.Keys() {
-		l := a.waiters.lines[string(key)]
-		if l == nil {
-			continue
-		}
+	for l := range a.waiters.threatenedBy(p.Call) {
 		for _, w := range slices.Clone(l.waiters) {
 			if w.Request == p.Request {
 				break

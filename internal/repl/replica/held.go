@@ -22,6 +22,8 @@ type flow struct {
 	prepared int
 	// movedAt is when it began, or last had a request started.
 	movedAt time.Duration
+	// place orders those that wait for locks, during a review.
+	place int64
 }
 
 // An obstacle is why a request cannot start.

@@ -150,6 +150,9 @@ func (a *admission) start(p pending, logged bool) obstacle {
 		return awaitsEarlier
 	}
 	a.summonGathered(&p)
+	if a.yieldsToWaiters(&p) {
+		return lockedKey
+	}
 	a.judgeTake(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
@@ -223,7 +226,10 @@ func (a *admission) reviewLocked() {
 	gate.Review()
 	gate.IsOpen(records, r.applied)
 	rank := a.rankOfLocked()
-	slices.SortStableFunc(q.locked.items(), func(f, g *flow) int { return cmp.Compare(rank(f), rank(g)) })
+	for _, f := range q.locked.items() {
+		f.place = rank(f)
+	}
+	slices.SortStableFunc(q.locked.items(), func(f, g *flow) int { return cmp.Compare(f.place, g.place) })
 	lines := a.countTakes()
 	a.gate.isReviewDue = false
 	for range q.locked.len() {
@@ -231,7 +237,7 @@ func (a *admission) reviewLocked() {
 		if p := f.requests.front(); r.serving() && isCommand(p.Call) {
 			visitor := a.visitor(p, p.Write)
 			line := lines[string(firstKey(p.Call))]
-			if line != nil && line.isTaken || gate.Judge(records, &visitor) == twophase.Hold {
+			if line != nil && line.isTaken || a.yieldsToWaiters(p) || gate.Judge(records, &visitor) == twophase.Hold {
 				q.locked.push(f)
 				continue
 			}

@@ -141,10 +141,31 @@ func (a *admission) wake(w *waiter, followsPush bool) {
 	}
 }
 
+// owesWaiters reports whether a write might remove what was pushed for earlier waiters, which a lock keeps out of the log.
+func (a *admission) owesWaiters(p *pending) bool {
+	if a.waiters == nil || a.gate == nil || a.held.len() == 0 || !p.Write || p.Wait != nil || !isCommand(p.Call) {
+		return false
+	}
+	for l := range a.waiters.threatenedBy(p.Call) {
+		if l.owes(p.ticket) {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldsToWaiters reports whether such a write must wait although its keys are free. One whose own lock they may be waiting for must not.
+func (a *admission) yieldsToWaiters(p *pending) bool {
+	return a.owesWaiters(p) && p.Call.Step == nil && !a.hasOwnLock(p)
+}
+
 // noteLogged is told of each request that is logged. It returns the waiters for whatever that is likely to push.
 // If they are logged right behind it, they share its sync, and no later pop takes their elements.
 func (a *admission) noteLogged(p *pending) (fed []*waiter) {
 	c := p.Call
+	if p.Wait != nil && p.Wait.Waiter != nil {
+		p.Wait.Waiter.(*waiter).isLogged = true
+	}
 	if isPoll := p.Takes && len(c.Commands) == 1 && c.Commands[0].IsPoll(); isPoll && !c.MayGrow {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -90,6 +91,12 @@ func (p *pending) takesForSilentGateway() bool {
 	return p.Take != nil && p.Wait != nil && p.Wait.IsSilent != nil && p.Wait.IsSilent()
 }
 
+// hasOwnLock reports whether a request asks again for the reply of a take that has yet to get its verdict.
+func (a *admission) hasOwnLock(p *pending) bool {
+	r, id := a.replica, p.Call.RequestID
+	return requestid.IsProvisional(id) && r.host.Machine.Blocks(r.id).LockOf(&twophase.Step{Slot: clustermap.SlotOf(firstKey(p.Call)), Attempt: id}) != nil
+}
+
 // noteTake follows the logging of a provisional take.
 func (a *admission) noteTake(p *pending) {
 	visitor := a.visitor(p, true)
@@ -109,33 +116,32 @@ func (a *admission) skipsVerdict(p pending) (skipped bool) {
 	return true
 }
 
-// rankOfLocked returns how to order the flows that wait for locks. Each take makes all behind it wait again, so while there
-// are any, all go in the order in which they came. But a read or a push leaves a long line, since it takes nothing from those ahead.
-// So does any other call that needs no verdict and cannot wait, except that it leaves to woken waiters what was pushed for them.
+// rankOfLocked returns how to order the flows that wait for locks. Each take makes all behind it wait again, so while there are any,
+// all go in the order in which they came. But a call that needs no verdict leaves that line, unless it owes waiters their turn. It does so at once if
+// it removes nothing, or if it is a step, whose block may be keeping other slots locked. Prepares alternate with the takes, which they would starve.
 func (a *admission) rankOfLocked() func(*flow) int64 {
 	if !slices.ContainsFunc(a.held.locked.items(), func(f *flow) bool { return f.requests.front().Take != nil }) {
 		return (*flow).rank
 	}
-	now, lastWoken := a.replica.host.now, int64(math.MinInt64)
-	for _, f := range a.held.locked.items() {
-		if wait := f.requests.front().Wait; wait != nil && wait.Waiter != nil {
-			lastWoken = max(lastWoken, int64(wait.Began))
-		}
-	}
-	isBlocksTurn := a.gate.lastPrepare < a.gate.lastTake // they lock too, and would otherwise starve the takes
+	const firstOfPrepares = math.MinInt64 / 2
 	return func(f *flow) int64 {
-		p := f.requests.front()
-		mayPass := now-p.arrived >= briefWait && (isBlocksTurn || p.Call == nil || p.Call.Step == nil)
-		switch removesNothing := !p.Write || !p.Takes && p.Call != nil && p.Call.MayGrow; {
-		case removesNothing && mayPass:
+		switch p := f.requests.front(); {
+		case p.Write && p.Wait != nil:
+			return int64(p.Wait.Began)
+		case p.Take != nil, !isCommand(p.Call), a.owesWaiters(p):
+		case p.Call.Step != nil && p.Call.Step.Kind == twophase.Prepare:
+			if a.gate.lastPrepare < a.gate.lastTake {
+				return firstOfPrepares + f.rank()
+			}
+		case p.Call.Step != nil, !mayRemove(p.Call), a.replica.host.now-p.arrived >= briefWait:
 			return math.MinInt64
-		case p.Wait == nil && p.Take == nil && mayPass:
-			return min(int64(p.arrived), lastWoken+1)
-		case p.Wait == nil:
-			return int64(p.arrived)
 		}
-		return int64(p.Wait.Began)
+		return int64(f.requests.front().arrived)
 	}
+}
+
+func mayRemove(c *call.Call) bool {
+	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.MayRemove() })
 }
 
 // tickTakes ages the locks of provisional takes, and reports whether there are any.

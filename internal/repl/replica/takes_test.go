@@ -29,14 +29,14 @@ func (p *lockingPrimary) deliver(take *call.Request) *call.Request {
 	return p.send(verdict.AppendPayload(nil, nil), true, nil)
 }
 
-func TestTakesAndBlocksGetAKeyInTheOrderInWhichTheyCame(t *testing.T) {
+func TestTakesGetAKeyInTheOrderInWhichTheyCameAndABlockAfterOneOfThem(t *testing.T) {
 	p := newSuccessor()
 	first, second, block, third, write := p.take(), p.take(), p.lockWallet("block", 1), p.take(), p.do("DEL wallet", nil)
 	p.expectEnded(t, first)
 	verdict, newcomer := p.deliver(first), p.take()
-	p.expectEnded(t, verdict, second)
-	p.expectEnded(t, p.deliver(second), block)
-	p.expectEnded(t, p.unlock("block"), third)
+	p.expectEnded(t, verdict, block)
+	p.expectEnded(t, p.unlock("block"), second)
+	p.expectEnded(t, p.deliver(second), third)
 	p.expectEnded(t, p.deliver(third), write, newcomer)
 }
 
@@ -133,6 +133,55 @@ func TestWriteLeavesWokenWaitersTheirElements(t *testing.T) {
 	p.r.host.now += briefWait
 	p.expectEnded(t, p.deliver(waiter), later)
 	p.expectEnded(t, p.deliver(later), write, take)
+}
+
+func TestNoWayToRemovePassesWokenWaiters(t *testing.T) {
+	inBlock := func(first, second string) func(stockedPrimary) *call.Request {
+		return func(p stockedPrimary) *call.Request {
+			block := blockOf(first)
+			cmd, _ := command.Parse(bytes.Fields([]byte(second)))
+			_ = block.Add(cmd)
+			return p.send(block.AppendPayload(nil), true, nil)
+		}
+	}
+	for name, remove := range map[string]func(stockedPrimary) *call.Request{
+		"block that counts": inBlock("INCR {wallet}n", "DEL wallet"),
+		"capped push":       inBlock("RPUSH wallet a", "LTRIM wallet -1 -1"),
+		"behind a push":     func(p stockedPrimary) *call.Request { return p.do("LTRIM wallet -1 -1", p.do("RPUSH wallet a", nil)) },
+		"behind a read":     func(p stockedPrimary) *call.Request { return p.do("DEL wallet", p.do("LLEN wallet", nil)) },
+		"trimming add":      func(p stockedPrimary) *call.Request { return p.do("XADD wallet MAXLEN 1 * f v", nil) },
+		"flush":             func(p stockedPrimary) *call.Request { return p.pop("FLUSHALL", nil) },
+	} {
+		p := newSuccessor()
+		var line []*call.Request
+		for i := range 3 {
+			line = append(line, p.pop("BLPOP wallet 0", new(call.Wait)))
+			line[i].Take = fmt.Append(nil, "1-waiter", i)
+		}
+		p.r.host.now += gatheringTime
+		p.r.admission.tickWaiters()
+		removal := remove(p)
+		for i, waiter := range line {
+			if p.run(4*stepTime, func() {}); !slices.Contains(p.ended, waiter) || slices.Contains(p.ended, removal) {
+				t.Errorf("%s: waiter %d was not served first", name, i)
+			}
+			p.r.host.now += briefWait
+			p.deliver(waiter)
+		}
+		if p.run(8*stepTime, func() {}); !slices.Contains(p.ended, removal) {
+			t.Errorf("%s: it has not run after the waiters", name)
+		}
+	}
+}
+
+// Its block has other slots locked meanwhile.
+func TestDecisionWaitsForOnlyOneTake(t *testing.T) {
+	p := newSuccessor()
+	first, second := p.take(), p.take()
+	step := twophase.Step{Kind: twophase.Decide, Attempt: []byte("1-block"), Wait: true}
+	decision := p.send(step.AppendPayload(nil, blockOf("LREM wallet 1 a")), true, nil)
+	p.expectEnded(t, first)
+	p.expectEnded(t, p.deliver(first), decision, second)
 }
 
 func TestTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +30,8 @@ type waiter struct {
 	appetite int
 	// awake says that it is held or under way, like any other request.
 	awake bool
+	// isLogged says that it has gone into the log since it was woken.
+	isLogged bool
 	// isGathered says that it is among the gathered, and isSummoned that it has left them.
 	isGathered, isSummoned bool
 }
@@ -43,6 +47,7 @@ func (w *waiter) setAwake(awake bool) {
 		return
 	}
 	change := -1
+	w.isLogged = false
 	if w.awake = awake; awake {
 		change = 1
 	}
@@ -150,6 +155,44 @@ func (ws *waiters) markDue(lines ...*line) {
 			l.isDue, ws.due = true, append(ws.due, l)
 		}
 	}
+}
+
+// threatenedBy yields the lines from whose keys a call may remove elements.
+func (ws *waiters) threatenedBy(c *call.Call) iter.Seq[*line] {
+	return func(yield func(*line) bool) {
+		visit := func(key []byte) bool {
+			l := ws.lines[string(key)]
+			return l == nil || yield(l)
+		}
+		for i := range c.Commands {
+			cmd := &c.Commands[i]
+			if !cmd.MayRemove() {
+				continue
+			}
+			if cmd.Spec.Is(command.PerPartition) {
+				for _, key := range slices.Sorted(maps.Keys(ws.lines)) {
+					if !visit([]byte(key)) {
+						return
+					}
+				}
+			}
+			for key := range cmd.Keys() {
+				if !visit(key) {
+					return
+				}
+			}
+		}
+		if c.LockedKey != nil {
+			visit(c.LockedKey)
+		}
+	}
+}
+
+// owes reports whether a waiter that was parked before a ticket has been woken for an element, and is still held.
+func (l *line) owes(ticket uint64) bool {
+	return l.awake > 0 && slices.ContainsFunc(l.waiters, func(w *waiter) bool {
+		return w.awake && !w.isLogged && w.Write && !w.peeks() && w.ticket < ticket
+	})
 }
 
 // asleep returns the waiters that are not awake, the longest waiting first.
