@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -37,6 +38,8 @@ type blockingPop struct {
 	client *Client
 	*command.Command
 	began, deadline instant
+	// waiting ends if its time is over before that.
+	waiting context.Context
 	// grace is how long it may go on finding out what it has taken, once its context has ended.
 	grace time.Duration
 
@@ -51,17 +54,8 @@ type blockingPop struct {
 // command is taking an element, Block returns that. A gateway must itself keep it in order with the stream's other requests.
 func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
 	timeout, _ := cmd.Timeout() // a node reports a bad one
-	return c.block(ctx, cmd, began, timeout)
-}
-
-// Poll is Block for a command whose time is over.
-func (c Caller) Poll(ctx context.Context, cmd *command.Command) (Reply, error) {
-	return c.block(ctx, cmd, time.Now(), 0)
-}
-
-func (c Caller) block(ctx context.Context, cmd *command.Command, began time.Time, timeout time.Duration) (Reply, error) {
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
-	b.deadline, b.take, b.gate = b.began+timeout, c.take, c.gate
+	b.deadline, b.take, b.gate, b.waiting = b.began+timeout, c.take, c.gate, cmp.Or(c.waiting, context.Background())
 	if c.takesTurns { // nobody waits for the outcome
 		b.grace = longestRun
 	}
@@ -103,7 +97,7 @@ func (c *Caller) blockingCommand(parsed command.Command) (*command.Command, erro
 
 func (b *blockingPop) hasCallersID() bool { return b.RequestID != nil }
 
-func (b *blockingPop) isOver() bool { return now() >= b.deadline }
+func (b *blockingPop) isOver() bool { return now() >= b.deadline || b.waiting.Err() != nil }
 
 func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 	quickRounds := 0
@@ -180,6 +174,9 @@ func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
 func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
 	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
 	limit := min(b.deadline-now()+time.Microsecond, longestRound)
+	if b.isOver() {
+		limit = 0
+	}
 	age := now() - b.began
 	if b.isFirstRound {
 		age = 0 // so that a primary can tell the waiters that are coming back
@@ -194,7 +191,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	reply, err := b.client.park(ctx, key, wire)
+	reply, err := b.client.park(ctx, b.waiting, key, wire)
 	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
 		err = "ERR a blocking command" + needsUpgrade
 	}

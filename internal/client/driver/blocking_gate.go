@@ -8,6 +8,12 @@ func (c Caller) Gated(gate func()) Caller {
 	return c
 }
 
+// WaitingWhile returns a Caller whose blocking commands time out when a context ends.
+func (c Caller) WaitingWhile(waiting context.Context) Caller {
+	c.waiting = waiting
+	return c
+}
+
 // goesOn reports whether the command may make another attempt.
 func (b *blockingPop) goesOn(ctx context.Context) bool {
 	if b.gate != nil && ctx.Err() == nil {

@@ -81,7 +81,7 @@ func (b *blockingPop) pin(ctx context.Context) (Reply, error) {
 
 // ReadOvertaking is readOvertaking for a gateway's client, which pins an XREAD by itself. Without such entries it returns a null.
 func (c Caller) ReadOvertaking(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
-	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart)}
+	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), waiting: context.Background()}
 	reply, err := b.pin(ctx) // which finds the primaries
 	if errors.Is(err, errNothingYet) {
 		return b.nullReply(), nil

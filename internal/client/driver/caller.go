@@ -42,10 +42,11 @@ type Caller struct {
 	takesTurns bool
 	take       *Take
 	gate       func()
-	neverWaits bool          // its blocking commands run as they would in a block
-	popsAgain  bool          // see coordinator.Request
-	referral   command.Error // likewise
-	watches    []Command     // an IFUNCHANGED for each watched key
+	waiting    context.Context // see WaitingWhile
+	neverWaits bool            // its blocking commands run as they would in a block
+	popsAgain  bool            // see coordinator.Request
+	referral   command.Error   // likewise
+	watches    []Command       // an IFUNCHANGED for each watched key
 }
 
 // Once returns a Caller whose writes carry the given request ID instead of a fresh one.

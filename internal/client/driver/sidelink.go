@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strconv"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -46,7 +47,8 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 
 // park runs a command that may wait at a key's primary. If ctx ends first, it has the node
 // end the command, and still waits for the outcome, until that primary is replaced.
-func (c *Client) park(ctx context.Context, key, wire []byte) (Reply, error) {
+// If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
+func (c *Client) park(ctx, waiting context.Context, key, wire []byte) (Reply, error) {
 	b := c.enterBerth(key)
 	defer c.leaveBerth(b)
 	type outcome struct {
@@ -55,8 +57,17 @@ func (c *Client) park(ctx context.Context, key, wire []byte) (Reply, error) {
 	}
 	link, answered := c.parkLinkTo(b.address), make(chan outcome, 1)
 	tag := link.Send(wire, func(answer []byte, err error) { answered <- outcome{Reply(answer).Clone(), err} })
-	cancel := func() { link.Send(resp.AppendCommand(nil, "TALLOW", "CANCEL", strconv.Itoa(tag)), duplex.Ignore) }
+	tell := func(word string) {
+		link.Send(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), duplex.Ignore)
+	}
+	cancel := func() { tell("CANCEL") }
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	defer context.AfterFunc(ctx, cancel)()
+	defer context.AfterFunc(waiting, func() {
+		tell("EXPIRE")
+		time.AfterFunc(heldRound, end)
+	})()
 	select {
 	case <-b.deserted:
 		cancel()

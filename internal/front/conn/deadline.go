@@ -174,9 +174,13 @@ func (op *Call) expire(expiry call.Expiry) {
 	c.deadline.lastExpired = max(c.deadline.lastExpired, op.command)
 }
 
-// Expire makes the call with a tag [call.Expired], if it is under way.
+// Expire makes the call with a tag [call.Expired], if it is under way. One that is parked times out instead.
 func (c *Conn) Expire(tag int64) {
-	if op := c.started.find(tag); op != nil && tag != untagged {
+	switch op := c.started.find(tag); {
+	case op == nil, tag == untagged:
+	case op.Wait != nil:
+		c.endWait(op.Wait)
+	default:
 		op.SetExpiry(call.Expired)
 	}
 }

@@ -25,27 +25,24 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		}
 		end(nil)
 	}
-	waiting, timeOut := context.WithCancel(ctx)
+	waiting, timeOut := context.WithCancel(context.Background())
 	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, TimeOut: timeOut}) {
 		end(nil)
 		return
 	}
 	isSure, patience := h.conn.RoundGate(), h.client.Timeout()
-	caller = caller.Gated(func() {
+	caller = caller.WaitingWhile(waiting).Gated(func() {
 		timeout, _ := kept.Timeout() // a node reports a bad one
-		patient, stop := context.WithTimeout(waiting, max(timeout-time.Since(began), patience))
+		patient, stop := context.WithTimeout(ctx, max(timeout-time.Since(began), patience))
 		defer stop()
+		defer context.AfterFunc(waiting, stop)()
 		if !isSure(patient) {
 			end(nil)
 		}
 	})
 	go func() {
 		defer end(nil)
-		reply, err := caller.Block(waiting, kept, began)
-		timedOutEarly := waiting.Err() != nil && ctx.Err() == nil
-		if timedOutEarly && err != nil && asReply(err).Refusal() == command.Unavailable {
-			reply, err = caller.Poll(ctx, kept) // it may not have looked at its keys, or for a reply under its request ID
-		}
+		reply, err := caller.Block(ctx, kept, began)
 		h.postOutcome(op, reply, err)
 	}()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -207,6 +208,34 @@ func TestStopEndsAWaitWithNull(t *testing.T) {
 	awaitEnd := beginStop(t, cluster.Gateway)
 	if reply := waiter.read(); reply.String() != "_" {
 		t.Errorf("the wait ended with %v", reply)
+	}
+	awaitEnd()
+}
+
+// The gateway stops between two rounds of the wait.
+func TestStopLeavesAReaderWhereItsWaitBegan(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	reader, first := connect(t, cluster.Gateway.Addr), cluster.Primary("feed")
+	reader.send("XREAD COUNT 1 BLOCK 0 STREAMS feed $")
+	observer := connect(t, first.Addr)
+	testcluster.Eventually(t, func() error {
+		if observer.send("INFO clients"); !strings.Contains(observer.read().String(), "blocked_clients:1") {
+			return errors.New("the reader does not wait")
+		}
+		return nil
+	})
+	cluster.Gateway.Pause()
+	first.Kill()
+	next := cluster.Primary("feed", first)
+	connect(t, next.Addr).script(`XADD feed 1-1 kind job => "1-1"`)
+	next.Pause()
+	cluster.Gateway.Resume()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	time.Sleep(time.Second) // by when the round has been cancelled
+	next.Resume()
+	if reply := reader.read().String(); !strings.Contains(reply, `"job"`) && !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+		t.Errorf("the reader got %s", reply)
 	}
 	awaitEnd()
 }
