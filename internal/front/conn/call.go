@@ -72,6 +72,8 @@ type Call struct {
 	stuck                           bool           // it counts in its link's stuck load
 	unawaited                       bool           // it would be fragile, were it not so deep in its pipeline
 	gathered                        *gathered      // its reply so far, while none may be sent
+	pop                             uint64         // the same for pops that are alike, and zero for any other call
+	awaitsTurn                      bool           // it is among the takesInLine
 	holdsGate                       bool
 	sent                            bool // all of its reply is in the output
 	streams                         bool // it holds its gate until the rest of its reply has been sent

@@ -109,7 +109,7 @@ func (c *Conn) expireCalls() {
 		return
 	}
 	for op := c.started.first; op != nil; op = op.nextStarted {
-		op.Impatient.Store(c.trace.hasPlainUpdate) // a pop that is awaited keeps its whole pipeline waiting
+		op.Impatient.Store(c.trace.isImpatient()) // a pop that is awaited keeps its whole pipeline waiting
 		overdue := now-op.sentAt >= limit && now-op.startedAt >= limit/6
 		switch {
 		case overdue && op.sentAt < timedOutAt:

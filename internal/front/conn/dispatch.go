@@ -93,6 +93,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && !op.isScript)
 		if op.Takes && parsed.IsRevocable() {
 			op.noteRemoval()
+			op.notePop(parsed)
 		}
 		op.increments = parsed.Spec.Is(command.IncrementsScore)
 		if parsed.Spec.Is(command.ReturnsRange) {

@@ -18,6 +18,8 @@ type gate struct {
 	reads   int
 	scripts int // those of them that are scripts, which other scripts need not wait for
 	assured int // those that an increment need not wait for
+	pops    int // those that are like pop, which others like it need not wait for
+	pop     uint64
 	waiting []*Call
 }
 
@@ -26,12 +28,22 @@ const maxIdleGates = 8
 
 // stops reports whether a call must wait, after it has tried to spare an increment that.
 func (g *gate) stops(op *Call) bool {
-	followsRead := g.reads > g.scripts || g.reads > 0 && !op.isScript
-	awaitsRead := op.Write && followsRead && op.Since != op.Number
+	awaitsRead := op.Write && g.reads > g.alike(op) && op.Since != op.Number
 	if awaitsRead && op.increments {
 		awaitsRead = !g.assureReads(op)
 	}
-	return awaitsRead || op.awaitsFragile() || op.awaitsWrite()
+	return awaitsRead || op.awaitsTurn || op.awaitsFragile() || op.awaitsWrite()
+}
+
+// alike counts the reads that a write need not wait for, since they are of its own kind.
+func (g *gate) alike(op *Call) int {
+	switch {
+	case op.isScript:
+		return g.scripts
+	case op.pop == g.pop:
+		return g.pops
+	}
+	return 0
 }
 
 func (g *gate) holdFor(op *Call) {
@@ -39,13 +51,17 @@ func (g *gate) holdFor(op *Call) {
 	if op.isScript {
 		g.scripts++
 	}
+	if op.pop != 0 {
+		g.pops, g.pop = g.pops+1, op.pop
+	}
 }
 
 // Pass reports whether a started call may go on to its Partition now. If not, its Resume is called later.
 func (op *Call) Pass(brief bool) bool {
 	o := &op.conn.order
 	op.returnsData = op.returnsData || !op.Write && !brief
-	needsGate := len(o.gates) > 0 || op.returnsData || op.awaitsFragile() || op.awaitsWrite()
+	op.lineUpTake()
+	needsGate := len(o.gates) > 0 || op.holdsWrites() || op.awaitsFragile() || op.awaitsWrite()
 	if op.InRuns || !needsGate {
 		return true
 	}
@@ -60,7 +76,7 @@ func (op *Call) Pass(brief bool) bool {
 		g.waiting = append(g.waiting, op)
 		op.conn.owesTaken = op.conn.owesTaken || op.Write && (g.reads > 0 || op.Takes)
 		op.noteWait()
-	case op.returnsData:
+	case op.holdsWrites():
 		g.holdFor(op)
 	case g.reads == 0:
 		return true
@@ -81,6 +97,9 @@ func (op *Call) leaveGate() {
 	g.reads--
 	if op.isScript {
 		g.scripts--
+	}
+	if op.pop != 0 {
+		g.pops--
 	}
 	if op.IsAssured() {
 		g.assured--
@@ -109,7 +128,7 @@ func (op *Call) openGate(partition clustermap.PartitionID, refused uint64) {
 			o.barrier = max(o.barrier, next.Number)
 			refused = max(refused, next.Number)
 		}
-		if next.resume(refused) && next.returnsData {
+		if next.resume(refused) && next.holdsWrites() {
 			g.holdFor(next)
 		}
 	}

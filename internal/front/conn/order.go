@@ -40,6 +40,8 @@ type order struct {
 	stale     staleInput
 	debts     debts
 	stranded  stranded
+	// takesInLine are the provisional takes that wait for calls to other partitions, oldest first.
+	takesInLine []*Call
 }
 
 // TagReplies numbers the later commands from 0, and sends each reply behind its number as soon as it is ready.
@@ -233,6 +235,7 @@ func (op *Call) releaseOrder() {
 	}
 	op.endFragile()
 	op.leaveGate()
+	op.releaseTakes()
 	if op.streams {
 		o.streams--
 		c.awaitsStreams = c.awaitsStreams && o.streams > 0

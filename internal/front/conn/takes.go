@@ -1,17 +1,26 @@
 package conn
 
 import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // A client without a request ID can't ask again for what its command has removed. So such a take is provisional
 // (see package twophase), and the connection gives the verdict, since only it knows whether the reply has a receiver.
+// It takes effect only with that verdict. So later writes to its partition wait for it at their gate, and it waits
+// at its own for earlier calls to other partitions, behind whose replies its reply might outstay the client.
 
 const (
 	// mostProvisional bounds a connection's takes that are under way before the next is final. Provisional ones on one key take a
 	// commit each, so a deep pipeline would outlast its client's timeout, and the client would then drop every reply that it had read.
 	mostProvisional = 16
+	// longestInTurn bounds, for the same reason, how long a pipeline that moves goes on with one take at a time.
+	longestInTurn = 500 * time.Millisecond
 
 	errTakeWithdrawn = "UNKNOWN the client had hung up, so the command is being withdrawn"
 )
@@ -19,10 +28,59 @@ const (
 // noteRemoval is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable].
 func (op *Call) noteRemoval() {
 	if c := op.conn; !op.hasID && !c.order.tagged {
-		op.Removes, op.Provisional = true, c.removals < mostProvisional
-		op.Impatient.Store(c.trace.hasPlainUpdate)
+		isLate := c.trace.hasTaken && c.deadline.behindSince != 0 && c.worker.now-c.deadline.behindSince >= longestInTurn
+		op.Removes, op.Provisional = true, c.removals < mostProvisional && !isLate
+		op.Impatient.Store(c.trace.isImpatient())
 		c.removals++
 	}
+}
+
+// isImpatient reports whether a client that gave up on the pipeline would repeat a write, or drop something that it has taken.
+func (t *trace) isImpatient() bool { return t.hasPlainUpdate || t.hasTaken }
+
+// notePop lets a pop of one element pass others just like it. Which of those is withdrawn makes no difference to the key.
+func (op *Call) notePop(parsed *command.Command) {
+	if op.Removes && !op.returnsData {
+		op.pop = xxhash.Sum64(parsed.Key) ^ xxhash.Sum64String(parsed.Spec.Name)
+	}
+}
+
+// holdsWrites reports whether later writes to its partition wait for the call's reply.
+func (op *Call) holdsWrites() bool { return op.returnsData || op.Provisional }
+
+// lineUpTake is told of each call that comes to its gate.
+func (op *Call) lineUpTake() {
+	if o := &op.conn.order; op.Provisional && op.followsOtherPartition() {
+		op.awaitsTurn, o.takesInLine = true, append(o.takesInLine, op)
+	}
+}
+
+func (op *Call) followsOtherPartition() bool {
+	for earlier := op.nextStarted; earlier != nil; earlier = earlier.nextStarted {
+		if earlier.Partition != op.Partition || earlier.publishes {
+			return true
+		}
+	}
+	return false
+}
+
+// releaseTakes lets go the takes whose turn has come, now that op has ended.
+func (op *Call) releaseTakes() {
+	o := &op.conn.order
+	for hasMoved := false; len(o.takesInLine) > 0; hasMoved = true {
+		next := o.takesInLine[0]
+		isLate := hasMoved && op.worker.now-next.dispatchedAt >= longestInTurn
+		if !isLate && next.followsOtherPartition() {
+			return
+		}
+		next.leaveLine()
+		op.openGate(next.Partition, o.barrier)
+	}
+}
+
+func (op *Call) leaveLine() {
+	o := &op.conn.order
+	op.awaitsTurn, o.takesInLine = false, slices.DeleteFunc(o.takesInLine, func(other *Call) bool { return other == op })
 }
 
 // giveVerdict is told of such a call as soon as it has its reply. Waiting until that is sent
@@ -31,6 +89,7 @@ func (op *Call) giveVerdict() {
 	c, verdict := op.conn, op.Verdict
 	op.Removes, op.Verdict = false, nil
 	c.removals--
+	op.leaveLine()
 	switch {
 	case verdict == nil:
 	case op.refusal() == command.InDoubt:

@@ -9,6 +9,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
+// finalTake needs no verdict, so only a reply that may break off holds it up.
+const finalTake = "ONCE 1799145600000-mine SET b new GET"
+
 // startWithHeldRead returns a node at which requests for the key "a" wait until release is called.
 func startWithHeldRead(t *testing.T) (f *fixture, release func()) {
 	f = start(t, variants[0], conn.Config{}, newFakeBackend())
@@ -20,7 +23,7 @@ func startWithHeldRead(t *testing.T) (f *fixture, release func()) {
 func TestPopWaitsForNoReadThatCannotBeStreamed(t *testing.T) {
 	f, release := startWithHeldRead(t)
 	defer release()
-	f.dial().send("HGET a field", "LINDEX a 0", "SET b new GET")
+	f.dial().send("HGET a field", "LINDEX a 0", finalTake)
 	f.eventually("the write runs", func() (ran bool) {
 		f.backend.OnCore(func() { ran = f.backend.values["b"] == "new" })
 		return ran
@@ -66,7 +69,7 @@ func TestOnlySoManyChainedRangesOfOnePipelineAreWaitedFor(t *testing.T) {
 	f, release := startWithHeldRead(t)
 	f.backend.lead("c", true)
 	releaseC := f.backend.hold("c")
-	c, commands := f.dial(), append(chain(300), "HGETALL c", "SET b new GET")
+	c, commands := f.dial(), append(chain(300), "HGETALL c", finalTake)
 	c.send(commands...)
 	f.eventually("the last range has started", func() bool { return f.backend.waiting() == 2 })
 	release()
@@ -91,7 +94,7 @@ func passDeepRange(t *testing.T, config conn.Config, deepRange string) *testClie
 	f.backend.lead("c", true)
 	release, releaseC := f.backend.hold("a"), f.backend.hold("c")
 	c, before := f.dial(), chain(300)
-	c.send(slices.Concat(before, []string{deepRange, "SET b new GET", "SET c 1"})...)
+	c.send(slices.Concat(before, []string{deepRange, finalTake, "SET c 1"})...)
 	f.eventually("all have been read", func() bool { return f.Stats().Commands == uint64(len(before)+3) })
 	release()
 	f.eventually("the write has run", func() bool { return f.backend.changesOf("b") == 1 })

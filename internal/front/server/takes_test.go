@@ -1,0 +1,66 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// sendBeforeMarker returns once the commands have gone as far as they can.
+func (f *fixture) sendBeforeMarker(commands ...string) *testClient {
+	f.backend.lead("marker", true)
+	c := f.dial()
+	c.send(append(commands, "SET marker 1")...)
+	f.eventually("the marker is set", func() bool { return f.backend.changesOf("marker") == 1 })
+	return c
+}
+
+func TestNoWriteStartsBehindATakeThatMayBeWithdrawn(t *testing.T) {
+	for _, pair := range [][2]string{{"LPOP a", "SET {a}n 1"}, {"SPOP a", "ZINCRBY {a}z 1 me"}, {"ZPOPMIN a", "ZPOPMAX a"}, {"LPOP a", "LPOP {a}2"}} {
+		f, release := startWithHeldRead(t)
+		c := f.sendBeforeMarker(pair[0], pair[1])
+		f.backend.endWith("a", call.Unknown)
+		release()
+		c.expect("-UNKNOWN", outOfTurn, "+OK")
+	}
+}
+
+func TestPopsThatAreAlikeStartTogether(t *testing.T) {
+	f, release := startWithHeldRead(t)
+	defer release()
+	if f.sendBeforeMarker("LPOP a", "LPOP a", "LPOP a", "RPOP a"); f.backend.waiting() != 3 {
+		t.Errorf("%d have started", f.backend.waiting())
+	}
+}
+
+func TestNothingIsTakenWhileItsReplyWouldWaitForAnotherPartition(t *testing.T) {
+	for _, earlier := range []string{"LPOP a", "GET a", "SET a 1"} {
+		f, release := startWithHeldRead(t)
+		c := f.sendBeforeMarker(earlier, "SET b new GET")
+		f.dial().converse("GET b", `"old"`)
+		release()
+		c.expect("", "+OK", "+OK")
+	}
+}
+
+func TestLateTakesOfAPipelineGoTogether(t *testing.T) {
+	f, release := startWithHeldRead(t)
+	f.backend.lead("c", true)
+	defer f.backend.hold("c")()
+	f.sendBeforeMarker("LPOP a", "LPOP c", "SET b new GET")
+	time.Sleep(time.Second / 2)
+	release()
+	f.eventually("the last take runs", func() bool { return f.backend.changesOf("b") == 2 })
+}
+
+// A stock client that gives up on a pipeline drops the replies that it has read.
+func TestTakeIsImpatientOnceItsPipelineHasTakenSomething(t *testing.T) {
+	f, release := startWithHeldRead(t)
+	defer release()
+	f.dial().send("LPOP b", "LPOP a")
+	f.eventually("the second is impatient", func() (is bool) {
+		f.backend.OnCore(func() { is = len(f.backend.queue) == 1 && f.backend.queue[0].Impatient.Load() })
+		return is
+	})
+}
