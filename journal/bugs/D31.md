@@ -31,5 +31,6 @@ And a refusal that would be renamed is not given: once a plain write to another 
 It gives up after 30 s, or at the usual timeout if the partition is out. That is one request a connection, so the rest is still shed, though its refusals wait behind the first reply. A node still renames a refusal for its own clients.
 
 **Still open.** A node that gets no processor for 750 ms at a write's timeout looks paused, and the write is then in doubt. `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` has an eighth of the usual timeout. It passed seven runs at a load of about 100 on 32 cores, and failed five of seven at 200 to 1,600.
+With 8,000 boards on default settings, one run at a load of about 100 had no `UNKNOWN`. Two at 200 to 440 had 2 and about 1,700. Those of the last were real doubts at the 4 s. Starvation is our guess there, and was not traced.
 
 **Tests.** `TestInsistedRequestOutlastsAnOverloadButNoOutage`, `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.
