@@ -217,12 +217,12 @@ func (r *rig) outrunLog(key string) {
 	value := strings.Repeat("x", 64<<10)
 	var written int64
 	testcluster.Eventually(r, func() error {
-		for ; written < 6<<20; written += int64(len(value)) {
+		for ; written < 8<<20; written += int64(len(value)) {
 			r.do("SET", key, value)
 		}
 		for _, node := range r.Nodes {
 			if node.Running() && r.figure(node, "log_disk_bytes") > written/2 {
-				return fmt.Errorf("%s has not trimmed its log", node.Name)
+				return fmt.Errorf("%s has not trimmed its log of %d bytes", node.Name, r.figure(node, "log_disk_bytes"))
 			}
 		}
 		return nil
