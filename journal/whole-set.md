@@ -16,7 +16,7 @@ The review of c65b260 (L7) held that two rows of [what Tallow cannot notice](../
 
 | option | A | B | C | what it breaks |
 | --- | --- | --- | --- | --- |
-| The whole recorded set, for commits and reads (WHOLE) | 0 of 10 lost | No write is acknowledged | No write is acknowledged | With the controllers down, one backup's death stops its partitions: B's write got no answer in 90 s. With them up, writes and reads wait for the drop, which takes 4 s |
+| The whole recorded set, for commits and reads (`20647054`) | 0 of 10 lost | No write is acknowledged | No write is acknowledged | With the controllers down, one backup's death stops its partitions: B's write got no answer in 90 s. With them up, writes and reads wait for the drop, which takes 4 s |
 | **Every backup that keeps pace** | 0 of 10 lost | Lost | Lost | Nothing |
 | The whole set while the controllers are heard, and else a quorum. Not built | Lost | Lost | Lost | In all three stories the primary hears no controller |
 | A controller as third witness for a set of two. Not built | As before | Lost, if it falls back without them | Lost | A Raft commit in every write of a degraded partition |
