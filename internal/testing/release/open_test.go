@@ -20,6 +20,24 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
+// acceptLongStop does what status asks for, as it does once the folders are over a day old.
+func acceptLongStop(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	var asked bool
+	testcluster.Eventually(t, func() error {
+		var status struct{ Problems []string }
+		healthy, err := cluster.Status(&status)
+		asked = strings.Contains(strings.Join(status.Problems, "\n"), "a long time to have been stopped")
+		if err == nil && !healthy && !asked {
+			err = fmt.Errorf("the status says %q", status.Problems)
+		}
+		return err
+	})
+	if asked {
+		cluster.MustRun("clock", "accept")
+	}
+}
+
 func TestDataFoldersOpenWhole(t *testing.T) {
 	eachArchive(t, func(t *testing.T, dir string, want contents) {
 		cluster := testcluster.New(t, testcluster.Options{})
@@ -27,7 +45,7 @@ func TestDataFoldersOpenWhole(t *testing.T) {
 			check(t, os.Rename(filepath.Join(dir, p.Name), p.Dir))
 		}
 		cluster.StartAll()
-		cluster.MustRun("clock", "accept") // the folders have been stopped for over a day
+		acceptLongStop(t, cluster)
 		cluster.WaitHealthy()
 		c := sample.Connect(t, cluster)
 		want.checkUnbackedUp(t, c, cluster)
