@@ -52,7 +52,7 @@ func (l *ledger) followChains(p *values.Partition, c *call.Call) (written int64,
 		}
 		if !cmd.MayStream() {
 			renamed, _ := p.Summarize(cmd.Key)
-			bytes = renamed.Size.DiskBytes()
+			bytes = renamed.DiskBytes()
 		}
 		origins += bytes
 		for k := range cmd.KeyCount() {
