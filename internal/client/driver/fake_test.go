@@ -205,6 +205,8 @@ func (n *fakeNode) dispatch(c call) {
 			cluster++
 		}
 		c.reply(strings.TrimSuffix(n.cluster.routes(cluster, clustermap.Version(have)), "\r\n"))
+	case text == "TALLOW PROBE":
+		c.reply("+OK")
 	case strings.HasPrefix(text, "TALLOW WATCH"):
 		select {
 		case n.cluster.watches <- c:

@@ -221,6 +221,7 @@ func (c *Client) askBackup(partition int, quiet, backup string, unanswered func(
 	c.stats.Probes++
 	wire := resp.AppendCommand(nil, "TALLOW", "PARTITION", strconv.Itoa(partition), "DBSIZE")
 	patience := c.after(probePatience, unanswered)
+	c.connTo(backup).ask(resp.AppendCommand(nil, "TALLOW", "PROBE"), ignoreReply) // a node of release 0.3 refuses only this
 	c.connTo(backup).ask(wire, func(_ Reply, err error) {
 		primary := backup
 		code, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.

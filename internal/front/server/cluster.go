@@ -113,6 +113,7 @@ func (h *handler) listBackups(view *topology.View, subcommand string) *topology.
 //   - WATCH version: the same, but only once a partition has left a failed or slow primary, or after 30 s. Later commands wait.
 //   - PARTITION id command: one partition's reply to SCAN, KEYS, DBSIZE, RANDOMKEY or FLUSHALL. It is held or redirected
 //     like a command with a key.
+//   - PROBE: the PARTITION that follows only looks for the primary. If it reads, it waits for no lock.
 //   - RELAY: the connection then carries the subscriptions and messages of a whole process, as package pubsub describes.
 //
 // For gateways, which themselves answer PIPELINE and TIME:
@@ -137,6 +138,9 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "again" && len(args) == 2:
 		h.conn.NoteResend()
+		op.Answer(resp.AppendOK(op.Reply.Body))
+	case subcommand == "probe" && len(args) == 2:
+		h.probe = op.Number + 1
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "pieces" && len(args) == 2:
 		h.conn.SendLongRepliesInPieces()
@@ -233,6 +237,7 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
 		op.Refuse("ERR TALLOW PARTITION cannot run '" + parsed.Spec.Name + "'")
 	default:
 		h.conn.AuthorizeProbe(op, &parsed)
+		op.IsProbe = op.Number == h.probe && !parsed.Writes()
 		h.routeToPartition(op, clustermap.PartitionID(partition))
 		op.SubmitCommand(&parsed)
 	}

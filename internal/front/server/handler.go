@@ -15,6 +15,8 @@ type handler struct {
 	conn     *conn.Conn
 	refusals earlyRefusals
 	shown    shownOwners
+	// probe is the latest command that TALLOW PROBE has announced.
+	probe uint64
 }
 
 func (h *handler) PartitionCount() int { return h.server.partitionCount() }

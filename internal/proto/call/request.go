@@ -27,6 +27,8 @@ type Request struct {
 	Behind bool
 	// AtBackup lets this node answer a read although it is only a backup.
 	AtBackup bool
+	// IsProbe says that a read of the whole partition only looks for its primary, and need not see what is locked.
+	IsProbe bool
 	// AsksIndex says that the request has no call. It ends when the backup has reached a read index, and then has that in Index.
 	AsksIndex bool
 	// Conn identifies the connection.

@@ -128,7 +128,7 @@ func isCommand(c *call.Call) bool {
 // judgeLocks returns the gate's verdict on a prepared request.
 func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 	gate, records := a.closedGate()
-	if gate == nil || !isCommand(p.Call) {
+	if gate == nil || p.IsProbe || !isCommand(p.Call) {
 		return twophase.Pass
 	}
 	visitor := a.visitor(p, logged)

@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func (p *lockingPrimary) take() *call.Request { return p.takeFrom("wallet") }
@@ -182,6 +183,25 @@ func TestDecisionWaitsForOnlyOneTake(t *testing.T) {
 	decision := p.send(step.AppendPayload(nil, blockOf("LREM wallet 1 a")), true, nil)
 	p.expectEnded(t, first)
 	p.expectEnded(t, p.deliver(first), decision, second)
+}
+
+func TestOpenBugPopsTimeOutInLineWhileCommitsAreSlow(t *testing.T) {
+	p := newSuccessor()
+	var line []*call.Request
+	for range 40 {
+		line = append(line, p.take())
+	}
+	var symptom error
+	for i, take := range line {
+		if p.run(4*stepTime, func() {}); take.Outcome != call.Done {
+			symptom = fmt.Errorf("pop %d ended with outcome %d, though the line kept moving", i, take.Outcome)
+			break
+		}
+		p.r.host.now += 200 * time.Millisecond
+		p.r.admission.tick()
+		p.deliver(take)
+	}
+	knownbug.Expect(t, "M24", symptom)
 }
 
 func TestTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {

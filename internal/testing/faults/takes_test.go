@@ -151,6 +151,7 @@ func TestEachJobIsReceivedOrRemains(t *testing.T) {
 			}
 			if name != "outage" {
 				r.Primary("q", primary)
+				time.Sleep(2 * time.Second) // by when a take would have been swept, if anything wanted its key
 			}
 			r.undoFaults()
 			running.Wait()
