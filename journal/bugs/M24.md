@@ -1,9 +1,23 @@
-# M24: many blocks across slots are refused beside a busy queue
+# M24: many blocks across slots were refused beside a busy queue
 
-Found by a tester of [M18](M18.md). It is open, and has no test.
+Found by a tester of [M18](M18.md).
 
-**How it showed.** 40 workers ran `BLPOP` on one list, while 30 clients each repeated a block with an `RPUSH` or `LREM` on it and an `INCR` in another slot. With no fault, 2 to 8% of the blocks got `TRYAGAIN` or `CLUSTERDOWN`, in 4 of 4 runs on a busy machine. About 210 passed in 6 s. Release 0.3.0 passed 1,208 and 1,528, and refused none. With 4 such clients none was refused.
+**How it showed.** 40 workers ran `BLPOP` on one list, while 30 clients each repeated a block with an `RPUSH` or `LREM` on it and an `INCR` in another slot. With no fault, 2 to 8% of the blocks got `TRYAGAIN` or `CLUSTERDOWN`.
 
-**Cause.** Not traced. Probably the blocks share the list's lock with [provisional pops](../provisional-pops.md), and the end of their line runs out of time.
+**Cause.** A step could pass the [provisional pops](../provisional-pops.md) only after 100 ms, and then stayed behind every woken waiter. Its block kept the counter locked meanwhile, so all other blocks waited too.
 
-**Tried.** With blocks let past the pops at every turn, 2 and 5% were still refused.
+**Fix.** A step leaves the line at once, unless it may remove what was pushed for a waiter. So do reads and pushes. Prepares still alternate with the pops.
+
+One run of each, side by side on a busy machine, with data in memory. None was refused in these.
+
+| 30 clients, 6 s | 0.3.0 | before | after |
+| --- | --- | --- | --- |
+| Blocks with `RPUSH`, and the slowest | 879, 0.66 s | 127, 2.29 s | 658, 0.61 s |
+| With `LREM` | 1,292, 0.68 s | 119, 2.76 s | 337, 1.59 s |
+| Pops beside them | 8,689 and 8,584 | 1,115 and 1,218 | 743 and 456 |
+
+**Cost.** The pops get less of the key.
+
+**Still open** (`TestOpenBugPopsTimeOutInLineWhileCommitsAreSlow`). A key passes one pop in each commit. With commits of about 200 ms, 40 workers get `CLUSTERDOWN`, as they do not on 0.3.0. Blocks are then refused on both.
+
+**Tests.** `TestDecisionWaitsForOnlyOneTake`, `TestTakesGetAKeyInTheOrderInWhichTheyCameAndABlockAfterOneOfThem`.
