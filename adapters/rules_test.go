@@ -403,7 +403,7 @@ func TestAReadFromNowBeginsBeforeAFailover(t *testing.T) {
 		proxies.Inject(proxy.Fault{Marker: "XREVRANGE", Holds: true, Reply: "-TRYAGAIN not now\r\n", Times: always})
 		to.proxies = proxies.Addresses
 		b := bench{t, to, to.connect(t), proxies, witness}
-		benches, reads = append(benches, b), append(reads, b.start("XREAD BLOCK 0 STREAMS "+board+" $"))
+		benches, reads = append(benches, b), append(reads, b.start("XREAD BLOCK 10000 STREAMS "+board+" $"))
 	}
 	for _, b := range benches {
 		b.awaitRequest("XREVRANGE")
