@@ -6,6 +6,6 @@
 
 **Cause.** A cluster of three copies was created at the oldest level, and raised by the next command. Partitions could serve before they had logged that.
 
-**Fix.** The order that creates a cluster also raises its level, as it already did for five copies. A controller that is absent then still holds the level back.
+**Fix.** The order that creates a cluster also raises its level, as it already did for five copies. [U27](U27.md) has the case of a controller that is absent then.
 
 **Test.** `TestClusterIsCreatedAtItsMembersLevel`.

@@ -6,16 +6,19 @@ import (
 )
 
 // commonLevel returns the highest feature level that every controller is known to support.
+// A cluster that is yet to be created has no older build to go back to, so there each counts as it was last heard, if ever.
 func (c *Core) commonLevel() clustermap.Level {
 	level := clustermap.NewestLevel
 	for seat := range c.seats {
 		if Seat(seat) == c.config.Seat {
 			continue
 		}
-		if c.roleOf(Seat(seat)) == Absent {
+		if c.roleOf(Seat(seat)) == Absent && c.state.Map.Created() {
 			return 0 // it may return with an older build
 		}
-		level = min(level, c.seats[seat].Level)
+		if watch := &c.seats[seat]; !watch.heard.IsZero() {
+			level = min(level, watch.Level)
+		}
 	}
 	return level
 }

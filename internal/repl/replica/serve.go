@@ -136,6 +136,9 @@ func (a *admission) dispatch(p pending) obstacle {
 		}
 		return notLoaded
 	case p.Call.Level > r.lead.settings.Level:
+		if p.Call.Level <= h.settings.Level {
+			return notLoaded // the next step logs it
+		}
 		a.refuseTooNew(p)
 	case p.Write && r.restsFrom(&p):
 		return a.held.longWaitIfRoom()
