@@ -13,5 +13,6 @@ Waiters were still passed after long outages. An age stood still while its round
 **Cost.** Jobs reach waiters up to 600 ms later after a failover or a move. A waiter that takes longer than that to return, as over a link that is still cut, can be passed (`TestOpenBugWaiterThatReturnsLateIsPassed`). So can one whose first round reaches a stalled primary together with a later one. [M22](M22.md) was a third cause, and [M27](M27.md) a fourth.
 
 No primary can wait for every late waiter. One whose gateway is cut off looks like one whose gateway has died, even if waits were replicated. To keep a job for it would let the loss of one process stop the queue. Only the length of the wait is a choice.
+A gateway that is stopped just after a pause of 3 s also ends its waits with errors, or out of order. The errors seem to come from the doubt about its users. That was not traced.
 
 **Tests.** `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".

@@ -16,6 +16,8 @@ One run of each, side by side on a busy machine, with data in memory. None was r
 | With `LREM` | 1,292, 0.68 s | 119, 2.76 s | 337, 1.59 s |
 | Pops beside them | 8,689 and 8,584 | 1,115 and 1,218 | 743 and 456 |
 
+On the shared disk, both builds had refusals in one load of three, while commits were slow.
+
 **Cost.** The pops get less of the key.
 
 **Still open** (`TestOpenBugPopsTimeOutInLineWhileCommitsAreSlow`). A key passes one pop in each commit. With commits of about 200 ms, 40 workers get `CLUSTERDOWN`, as they do not on 0.3.0. Blocks are then refused on both.

@@ -111,6 +111,9 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			quickRounds = 0
 		}
 		b.doubtful = b.doubtful || leavesDoubt(err)
+		if b.waiting.Err() != nil { // if the round has failed, it still returns to its place
+			b.deadline = min(b.deadline, now()+b.client.options.Timeout)
+		}
 		isStored := err == nil && reply.item().Kind != resp.Status
 		switch {
 		case isStored:
@@ -121,10 +124,10 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			return nil, b.failure(err)
 		case !b.goesOn(ctx):
 			continue
-		case err != nil && !b.isOver() && quickRounds < 2:
+		case err != nil && now() < b.deadline && quickRounds < 2:
 			b.client.Send(ctx, Callback(ignoreReply), "EXISTS", b.Key) // if that changes the routes, the next round follows
 			continue
-		case err != nil && !b.isOver():
+		case err != nil && now() < b.deadline:
 			b.client.findPrimary(ctx, b.Key, err)
 			continue
 		case err != nil, b.mustUseID():
@@ -174,8 +177,11 @@ func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
 func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
 	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
 	limit := min(b.deadline-now()+time.Microsecond, longestRound)
-	if b.isOver() {
-		limit = 0
+	waiting := b.waiting
+	if waiting.Err() != nil { // many end together, and their primary must first put them in order
+		briefly, stop := context.WithTimeout(context.Background(), heldRound)
+		defer stop()
+		waiting = briefly
 	}
 	age := now() - b.began
 	if b.isFirstRound {
@@ -191,7 +197,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	reply, err := b.client.park(ctx, b.waiting, key, wire)
+	reply, err := b.client.park(ctx, waiting, key, wire)
 	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
 		err = "ERR a blocking command" + needsUpgrade
 	}

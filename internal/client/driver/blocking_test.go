@@ -34,6 +34,25 @@ func TestWaiterLeavesAPrimaryOnTheNewsOfItsBackup(t *testing.T) {
 	popped.wantReply(t, "*[+q +job]")
 }
 
+// An ordinary pop would not know how long it has waited.
+func TestWaitThatIsCutShortInAFailoverStillReturnsToItsPlace(t *testing.T) {
+	f := newFakeCluster(t)
+	waiting, timeOut := context.WithCancel(t.Context())
+	defer timeOut()
+	f.setHandler(func(c call) {
+		switch {
+		case c.args[1] != "PARK":
+			c.reply(":0")
+		case waiting.Err() == nil:
+			timeOut()
+			c.reply("-CLUSTERDOWN")
+		default:
+			c.reply("*2\r\n+q\r\n+job")
+		}
+	})
+	block(t.Context(), f.client(Options{QuietAfter: time.Hour}).WaitingWhile(waiting), "BLPOP q 0").wantReply(t, "*[+q +job]")
+}
+
 func TestWaiterFollowsARedirectThatNoReadWouldGet(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setHandler(func(c call) {
