@@ -14,5 +14,6 @@ Waiters were still passed after long outages. An age stood still while its round
 
 No primary can wait for every late waiter. One whose gateway is cut off looks like one whose gateway has died, even if waits were replicated. To keep a job for it would let the loss of one process stop the queue. Only the length of the wait is a choice.
 A gateway that is stopped just after a pause of 3 s also ends its waits with errors, or out of order. The errors seem to come from the doubt about its users. That was not traced.
+Nor was a swap of two waiters on each of two keys, with five copies, at the end of 14 s of overlapping cuts. One may have lain in `findPrimary` while the others returned.
 
 **Tests.** `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".

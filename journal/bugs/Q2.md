@@ -9,7 +9,7 @@ Found by the developers of blocking pops.
 **Fix.** The pop is [provisional](../provisional-pops.md). A deposed node takes its verdict to the next primary (`node/verdicts.go`). That page shows why the element is still lost if the node dies, or stays away for over a second while others want the key.
 
 **Still open** (`TestOpenBugGatewayThatFreezesWithAJobLosesItIfItsWorkerLeaves`). Two runs of 100 s of overlapping faults lost 5 jobs. Each was pushed within 0.4 s before all nodes were killed, to a queue whose workers were connected to a node.
-Two later runs, on three and five copies, lost one each. One was pushed 0.35 s before a gateway was killed, and the other 0.13 s before all nodes were.
+Five later runs, on three and five copies, lost 9. Each was pushed within 0.6 s before a process of its workers' kind, node or gateway, was killed. They were matched by time only.
 
 **Cost.** See that page.
 
