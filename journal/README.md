@@ -10,6 +10,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [failover-and-fencing](failover-and-fencing.md): There are no leases. Commits and reads need a backup, and a failover seals the backups.
 - [trade-offs](trade-offs.md): A commit waits for one backup rather than all, and reads are confirmed rather than leased.
 - [any-two-disks-removed](any-two-disks-removed.md): The primary's own sync is always needed, so commits on any two disks were taken out.
+- [whole-set](whole-set.md): A commit now waits for every backup that keeps pace, but not for one that doesn't.
 - [commit-path](commit-path.md): Nodes replicate in rounds, with few partners.
 - [shared-log](shared-log.md): All partitions share one log, from which any segment can be trimmed.
 - [peer-links](peer-links.md): A sender writes straight to the socket, and a goroutine takes only what would block.
@@ -27,6 +28,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [lost-folders](lost-folders.md): Eras name maps, and lost controllers are rebuilt from the nodes.
 - [repeated-incarnation](repeated-incarnation.md): A rebuild raises incarnations by a random gap.
 - [removed-node-after-rebuild](removed-node-after-rebuild.md): A removed node stays removed through a rebuild.
+- [census](census.md): Controllers doubt their map at each founding, until enough machines have confirmed it.
 - [clocks](clocks.md): The controllers' leader takes the time from most machines, and a partition's own time never falls.
 
 ## Placement, repair and health
@@ -95,6 +97,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [block-coordinator](block-coordinator.md): A command across slots locks first, and then runs at a node on scratch keys.
 - [block-time](block-time.md): A block across slots acts at one instant.
 - [convoys](convoys.md): A gateway commits blocks that want the same keys together.
+- [referrals](referrals.md): A request ID whose block must be decided in another slot stores a referral to it.
 - [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.
 - [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
@@ -111,6 +114,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [connections](connections.md): Node and gateway share one implementation of a connection.
 - [shared-links](shared-links.md): Large requests get a second connection to the node.
 - [plain-write-deadline](plain-write-deadline.md): A pipeline with a plain write is answered before a stock client would resend it.
+- [resends](resends.md): A resent pipeline is recognised, so that deadline is rarely needed.
 - [job-order](job-order.md): At the gateway, a push waits for the writes before it.
 - [read-ahead](read-ahead.md): A connection keeps reading behind unread replies, up to a bound.
 - [reads-behind-a-long-reply](reads-behind-a-long-reply.md): A stream's later replies wait for an earlier long one.
@@ -132,6 +136,7 @@ Each page records a design decision: the problem, the options with their numbers
 
 - [simulator](simulator.md): The shipped code runs from a seed, with fakes behind its ports.
 - [fault-tests](fault-tests.md): Real processes are broken under load, and clients' histories are checked.
+- [mixed-features](mixed-features.md): All features run at once against a model, which tries each block at two instants.
 - [benchmark](benchmark.md): The benchmark replays its schedule from a seed to check every answer.
 - [generator-loops](generator-loops.md): Its generator runs the shipped client on event loops.
 - [world-event](world-event.md): How near the world event is, and what stands in the way.

@@ -77,3 +77,15 @@ c65b260 and a5b331e9 took turns four times on a quiet host, by `scripts/compare.
 Through one gateway, which now holds a lease on the users ([S7](bugs/S7.md)), three turns of 8 s gave a p99 of 7.29, 6.17 and 5.60 ms for c65b260, and 6.59, 6.33 and 5.63 for 55e95945.
 
 Both differ by less than the runs do. The finale has no pop, message or block, so it says nothing of what those cost.
+
+## The log's second copy, and commits on every backup
+
+c65b260 and 86a30162 took turns three times, by the same command. The newer also copies the log's tail ([F6](bugs/F6-log.md)), and waits for [each backup that keeps pace](whole-set.md). Every run was exact.
+
+| turn | c65b260, p50 / p99 / p99.9 | 86a30162 |
+| --- | --- | --- |
+| 1 | 1.13 / 6.21 / 16.64 | 1.64 / 6.30 / 14.34 |
+| 2 | 1.15 / 3.54 / 7.58 | 1.49 / 4.70 / 7.49 |
+| 3 | 1.19 / 3.60 / 5.95 | 1.59 / 4.86 / 9.02 |
+
+An update takes 0.4 ms longer at the median, and 1.2 ms at p99 in the two quieter turns. Reads take 0.2 ms longer, and the median run 13% more CPU. The two changes were not timed apart.
