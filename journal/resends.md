@@ -15,7 +15,7 @@ A client must hang up before it resends. So the hang-up says when to withdraw a 
 | Keep the record in the partition's log | The partition is out when it is needed, and every write would pay for its origin |
 | Choose the timeout by `LIB-NAME` | It is optional, and says nothing of a client's settings |
 
-**Chosen.** A connection hashes its pipeline. From the age of 0.5 s it posts a notice of 39 bytes, repeats that twice a second, and ends with whether the client has left. Gateways publish their notices through the hubs, which need no log, no primary and no disk.
+**Chosen.** A connection hashes its pipeline. From the age of 0.5 s it posts a notice of 49 bytes, repeats that twice a second, and ends with whether the client has left. Gateways publish their notices through the hubs, which need no log, no primary and no disk.
 The old deadline stays for whatever a resend could still harm, and `strongestExpiry` alone decides that:
 
 | pipeline | deadline |
@@ -41,15 +41,18 @@ A message goes to the topic `resends-1` of the kind `g`, which no command can na
 
 **Wrong guesses.** At first any notice counted as left after 2 s of silence, and a pipeline matched one that was its beginning. With 3,000 clients on a starved gateway, a few of them with equal pipelines, 5,000 innocent writes got `UNKNOWN`.
 
+We took a resend to come from the same address, with the same bytes. Proxies ([L40](bugs/L40.md)) and ioredis ([L36](bugs/L36.md)) showed otherwise.
+
 We expected the resend of a write that waited in a failover to run. Mostly it gets `UNKNOWN`, since the gateway has by then taken the write back from some backup without awaiting its word.
 
 **Cost.** One hash of each plain connection's input, and three more connections for each gateway. A twin of a slow pipeline waits for up to 1.25 s, or for as long as that one's client can't be vouched for. After a hang-up that no resend follows, one identical pipeline from that pool gets `UNKNOWN`. Nothing can tell those two apart.
 
-**What is left.** These count twice if the client times out. The first three were answered after 1.5 s of standstill before, and so are new for waits of 2 to 4 s.
+**What is left.** These count twice if the client times out. The first four were answered after 1.5 s of standstill before, and so are new for waits of 2 to 4 s.
 
-- The resend comes from another address, or under another client name.
-- It reaches a gateway that has just started, or that can't hear the hubs.
-- The client sends a pipeline in pieces of whole commands, and the first piece is all answered before the next comes.
+- A client that names no library resends only the unanswered part of a pipeline ([L36](bugs/L36.md)).
+- Behind a proxy the replies cross the hang-up, and the client pauses for over 0.5 s before it resends ([L41](bugs/L41.md)).
+- The resend reaches a gateway that has just started, or that can't hear the hubs.
+- The client sends a pipeline in pieces of whole commands, and the first is all answered before the next comes, and is under 4 KiB or over 256 KiB ([L37](bugs/L37.md)).
 - A partition moves between hang-up and resend, and a cluster client divides its pipeline anew (`TestOpenBugResendThatIsDividedAnewCountsTwice`).
 - The client's timeout is under 0.5 s or over a minute.
 

@@ -19,7 +19,7 @@ One that holds watches stays for 60 s, since its block could come unguarded on t
 | Closing after every refusal, with no timer at all | The manual says to send the command again, and programs do so on the same connection. In an overload, each refusal would cost up to 6 s of writes and a new connection |
 
 **Cost.** A hash for each plain command. A client that drops a refused command, or repeats it on another connection of its pool, gets one more `TRYAGAIN` at its next write to that partition, perhaps much later, and must connect again.
-If it never pauses, all its writes are refused for up to 6 s. A client that stalls twice within a pipeline, and resends all of it when the connection ends, can count its earlier writes twice.
+If it never pauses, all its writes are refused for up to 6 s. See [L37](L37.md) for a client that stalls twice within a pipeline, and [L38](L38.md) for pools.
 
 **What remains.** In these forms only the pause protects a pipeline, so the timer stays. `TALLOW PIPELINE`, the adapters and the Go client have none of them.
 

@@ -12,4 +12,4 @@ A stopping node also gave the controllers only 1.5 s to take note, and then left
 
 **Cost.** See that page. A node whose controllers are paused, or lack a majority, takes 8 s to stop.
 
-**Tests.** `TestPlainWritesOutwaitASlowFailover` forces a failover that outlasts a deadline of 6 s. With the default it failed once in about 25 runs, at a load of 400: a notice that is not published within a second of a failover leaves the deadline in force, which is the likely cause. `TestPlainWriteIsRefusedInTimeDuringALongFailover` now wants every reply on time, by a clock that stops while the machine does not run the test.
+**Tests.** `TestPlainWritesOutwaitASlowFailover` forces a failover of several seconds under the default deadline. It confirms the notices itself, so that none races a starved hub, and checks that the hubs take them too. `TestPlainWriteIsRefusedInTimeDuringALongFailover` now wants every reply on time, by a clock that stops while the machine does not run the test.

@@ -131,11 +131,19 @@ func (c *Conn) strongestExpiry() call.Expiry {
 	case !isGateway: // a resend comes back here for as long as this node is the primary
 		return call.ExpiredInOutage
 	case t.slow == nil, t.slow.receipt.IsFresh(), c.worker.now-t.slow.firstPostedAt < c.noticePeriod()/2:
+		if c.mayResendOtherBytes() {
+			return call.ExpiredInOutage
+		}
 		return call.Unexpired
 	case exchange.IsConnected():
 		return call.ExpiredInOutage
 	}
 	return call.Expired
+}
+
+// mayResendOtherBytes reports whether a client of no known library has gone on sending while it waits, as when callers share a connection.
+func (c *Conn) mayResendOtherBytes() bool {
+	return c.receivedAt-c.trace.beganAt >= c.noticePeriod() && c.session.Origin() == ""
 }
 
 // onlyWritesToOnePartition reports whether nothing of the pipeline can have run unless its next write is in the log.

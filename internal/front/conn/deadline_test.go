@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/resends"
+	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
@@ -19,6 +20,7 @@ type timeline struct {
 func newTimeline() *timeline {
 	server := &Server{config: Config{PlainWriteTimeout: 10 * time.Second, Resends: &resends.Registry{Exchange: resends.NewExchange(nil)}}}
 	line := &timeline{Conn: &Conn{worker: &worker{server: server}, trace: trace{slow: new(slowPipeline)}}}
+	line.session = session.NewHost(session.Config{}).Open("client:1", "server:2")
 	return line.at(0)
 }
 

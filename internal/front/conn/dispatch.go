@@ -57,7 +57,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 	}
 	isValid := err == nil || errors.Is(err, command.ErrCrossSlot)
 	endsLead := isValid && c.endsLead(parsed)
-	if endsLead && c.waitsAsTwin(input, size) {
+	if endsLead && c.waitsAsTwin(input, size, wording) {
 		return false
 	}
 	if parsed.Spec != nil && parsed.Spec.Is(command.RunsScript) {
@@ -79,7 +79,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.exec(op, doubt)
 	case doubt != nil && slices.Contains(subscribeSpecs, parsed.Spec):
 		c.refuseSubscription(op, command.Error(doubt.Error()))
-	case isValid && c.isResent(parsed):
+	case isValid && c.isResent(op, parsed, wording):
 		c.refuseResent(op, parsed)
 	case mayBeOwed && !op.payWithCommand(parsed, wording, spansSlots):
 		op.strand()

@@ -48,6 +48,7 @@ func (c *Conn) flush() error {
 		}
 		op.sent = true
 		c.noteRendered(op)
+		c.noteReplied(op)
 		c.replies.pop().Release()
 		c.headSince = w.now
 	}

@@ -99,17 +99,21 @@ type overflow struct {
 	count int
 	// follows says that they are out of turn, and no refusals in their own right.
 	follows bool
+	// resent says that some may have run on another connection.
+	resent bool
 }
 
 var (
 	overflowReply  = resp.Render(nil, resp.AppendError(nil, command.ErrUnreadReplies.Error()), resp.RESP2)
 	outOfTurnReply = resp.Render(nil, resp.AppendError(nil, command.ErrOutOfTurn.Error()), resp.RESP2)
+	resentReply    = resp.Render(nil, resp.AppendError(nil, errResent.Error()), resp.RESP2)
 )
 
 // add refuses the next command. Spec is nil if that is unknown, and args if they are too large to read.
 func (o *overflow) add(spec *command.Spec, args [][]byte) {
 	c := o.conn
 	o.count++
+	o.resent = o.resent || c.inResend()
 	c.session.Transaction.Skip(spec)
 	c.session.NoteRefusal(spec, args)
 	if c.state >= orphaned {
@@ -138,7 +142,9 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 func (o *overflow) Next(done func(piece []byte, more bool, err error)) {
 	o.Close()
 	reply := overflowReply
-	if o.follows {
+	if o.resent {
+		reply = resentReply
+	} else if o.follows {
 		reply = outOfTurnReply
 	}
 	count := min(o.count, writeSize/len(reply))

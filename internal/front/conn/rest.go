@@ -79,7 +79,7 @@ func (c *Conn) FollowsShed() bool { return c.Turn().Since <= c.spell.barrier }
 // shedWithoutCall refuses such a follower without a call, if it can join the run before it. It reports whether it did.
 func (c *Conn) shedWithoutCall(args [][]byte) bool {
 	run := c.spell.run
-	if run == nil || run != c.replies.tail || !c.FollowsShed() || c.spell.lastAt != c.worker.now {
+	if run == nil || run != c.replies.tail || !c.FollowsShed() || c.spell.lastAt != c.worker.now || c.inResend() {
 		return false
 	}
 	spec := command.Lookup(args[0])

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -15,15 +16,17 @@ const (
 	errStranded command.Error = "TRYAGAIN this command was not run, since an earlier one that failed has not been sent again; use a new connection"
 
 	closingPoll = 10 * time.Millisecond
+	// longestIdleDebt is how long a connection that may be in a pool is kept for its retry.
+	longestIdleDebt = time.Second
 )
 
 // stranded is what decides when such a connection ends.
 type stranded struct {
-	// since is zero unless a write has been refused for a debt.
+	// since is zero unless a write has been refused for a debt, or would be.
 	since time.Duration
 	// wroteAt is when a plain write was last answered that may have run, and watchedAt when watches were last set or kept.
 	wroteAt, watchedAt time.Duration
-	timed              bool
+	timed, idleTimed   bool
 }
 
 func (op *Call) strand() {
@@ -38,8 +41,30 @@ func (c *Conn) isClosing() bool {
 	return s.since != 0 && (!c.session.Transaction.HasWatches() || c.worker.now-s.watchedAt >= c.worker.server.config.StallTimeout)
 }
 
+// strandIfIdle spares the next caller, to whom a pool would lend the connection, a refusal for another's debt.
+func (c *Conn) strandIfIdle() {
+	s, d := &c.order.stranded, &c.order.debts
+	if len(d.fresh)+len(d.due) == 0 || s.since != 0 || s.idleTimed || !c.session.ReplacesClosedConnections() {
+		return
+	}
+	s.idleTimed = true
+	c.worker.after(longestIdleDebt/4, func() {
+		if s.idleTimed = false; c.state != serving {
+			return
+		}
+		hasState := c.session.Transaction.HasWatches() || c.session.Transaction.Open() || c.pushes != nil
+		isIdle := c.calls == 0 && !c.owesReplies() && !c.midRequest() && c.worker.now-max(c.receivedAt, c.sentLastAt) >= longestIdleDebt
+		if len(d.fresh)+len(d.due) > 0 && isIdle && !hasState && c.trace.consumed < packetBytes && len(c.trace.beginnings) == 0 {
+			s.since = c.worker.now
+			c.touch()
+		}
+		c.strandIfIdle()
+	})
+}
+
 // closeIfStranded reports whether the replies should wait. A client that gets them with the end of its connection sends nothing more on that.
 func (c *Conn) closeIfStranded() (waits bool) {
+	c.strandIfIdle()
 	s, w := &c.order.stranded, c.worker
 	if s.since == 0 || c.stopped || c.inputEnded || c.state >= orphaned {
 		return false
@@ -60,6 +85,8 @@ func (c *Conn) closeIfStranded() (waits bool) {
 	isTime := silence >= pipelineGap || !mayRepeatWrite && (silence >= lullTime || waited >= pipelineGap)
 	if isTime && c.started.first == nil && c.blocker == nil && !c.session.Transaction.Open() && !c.midRequest() && !c.socket.hasInput() {
 		c.stopReading()
+		c.postBeginnings(c.beginningsOfNext(), resends.Left) // its client may only have stalled
+		c.trace.beginnings = nil
 		return false
 	}
 	return waited < 2*pipelineGap

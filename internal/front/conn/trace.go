@@ -17,6 +17,8 @@ const (
 	oldestResent = time.Minute
 	// longestWithdrawal is how long a resend waits to learn that the writes of its first attempt have all been refused.
 	longestWithdrawal = 1500 * time.Millisecond
+	// crossingTime is how long replies and a hang-up may be on their way together, as through a busy proxy.
+	crossingTime = 250 * time.Millisecond
 	// clientBufferBytes divides the size of the buffers through which go-redis and Jedis write.
 	clientBufferBytes = 4 << 10
 	// packetBytes fit in one packet on any network.
@@ -43,6 +45,13 @@ type trace struct {
 	// hasRun says that a plain write has had a reply that is no refusal, and hasTaken that a reply is the only copy of some data.
 	hasRun, hasTaken bool
 
+	beginnings []beginning
+	unanswered unanswered
+	// mayHaveRead says that the client left just after its last replies were sent.
+	mayHaveRead bool
+	// stoodStill says that a reply has kept the client waiting for more than one notice.
+	stoodStill bool
+
 	// slow is nil unless notice has been given, and the last word is still to come.
 	slow *slowPipeline
 }
@@ -65,7 +74,7 @@ func (c *Conn) beginPipeline(unread int) {
 	}
 	c.twin.carryOver(t.consumed, c.worker.now)
 	mayContinue := t.consumed > 0 && t.consumed%clientBufferBytes == 0
-	*t = trace{beganAt: c.worker.now, firstByte: c.received - uint64(unread), mayContinue: mayContinue}
+	*t = trace{beganAt: c.worker.now, firstByte: c.received - uint64(unread), mayContinue: mayContinue, beginnings: c.beginningsOfNext()}
 	t.hash.Reset()
 }
 
@@ -124,11 +133,16 @@ func (c *Conn) noteLeaving(end hangUp, wasOwed bool) {
 	hadWaited := c.gaveUp || end.silence >= shortestWait || !c.heldBack && c.worker.now-end.ago-c.receivedAt >= shortestWait
 	hasLeft := end.isReset || hadWaited && (wasOwed || end.crossedOutput)
 	isSlow := t.slow != nil || wasOwed && max(c.worker.now-t.beganAt, end.silence) >= c.noticePeriod()
-	if hasLeft && isSlow && c.leftAt == 0 && c.mayResend() {
-		c.leftAt = c.worker.now
+	if (hasLeft || c.mayHaveCrossed()) && isSlow && c.leftAt == 0 && c.mayResend() {
+		c.leftAt, t.mayHaveRead = c.worker.now, !hasLeft
 		c.beginNotices()
 		c.reviewTrace()
 	}
+}
+
+// mayHaveCrossed reports whether a client that hangs up now may have timed out as its replies were sent. A proxy takes those either way.
+func (c *Conn) mayHaveCrossed() bool {
+	return !c.owesReplies() && c.sentLastAt-c.trace.beganAt >= 3*c.noticePeriod() && c.session.Origin() != ""
 }
 
 func (c *Conn) beginNotices() {
@@ -139,6 +153,7 @@ func (c *Conn) beginNotices() {
 
 // reviewTrace posts whatever notice is due, and keeps one timer running for the next. That is not stopped, so most requests set none.
 func (c *Conn) reviewTrace() {
+	c.followOldestWrite()
 	t, now := &c.trace, c.worker.now
 	due := t.beganAt + c.noticePeriod()
 	if t.slow == nil && (c.gaveUp || c.leftAt != 0 || c.state != serving || !c.mayResend() || !c.owesReplies()) {
@@ -164,6 +179,11 @@ func (c *Conn) reviewTrace() {
 func (c *Conn) postDueNotice() (due time.Duration) {
 	t, s, now, period := &c.trace, c.trace.slow, c.worker.now, c.noticePeriod()
 	switch {
+	case c.leftAt != 0 && c.state == serving && !c.stopped && !c.inputEnded && c.socket.hasInput(): // that will run too
+		if s.state != resends.Unsure || now-s.postedAt >= period {
+			c.postNotice(resends.Unsure)
+		}
+		return now + period
 	case c.leftAt != 0 && (t.hasRun || now-c.leftAt >= longestWithdrawal):
 		c.endNotices(resends.Left)
 	case c.leftAt != 0 && (c.started.first != nil || c.heldBack):
@@ -178,8 +198,8 @@ func (c *Conn) postDueNotice() (due time.Duration) {
 			c.postNotice(c.presence())
 		}
 		return s.postedAt + period
-	case now-c.sentLastAt < shortestWait: // the last replies may yet cross a hang-up
-		return c.sentLastAt + shortestWait
+	case now-c.sentLastAt < crossingTime: // the last replies may yet cross a hang-up
+		return c.sentLastAt + crossingTime
 	default:
 		c.endNotices(resends.Harmless)
 	}
@@ -194,18 +214,42 @@ func (c *Conn) presence() resends.State {
 	return resends.Waiting
 }
 
+func (c *Conn) source() uint64 { return xxhash.Sum64String(c.session.Source()) }
+
+func (c *Conn) fingerprint() resends.Fingerprint {
+	t := &c.trace
+	return resends.Fingerprint{Lead: resends.LeadOf(t.lead, c.session.Pool()), Rest: t.hash.Sum64(), RestBytes: uint32(t.restBytes), IsJoined: t.isJoined}
+}
+
 func (c *Conn) postNotice(state resends.State) {
 	t, s := &c.trace, c.trace.slow
+	t.stoodStill = t.stoodStill || c.replies.head != nil && c.worker.now-c.headSince >= c.noticePeriod()*3/2
 	notice := resends.Notice{ID: s.id} // it only shows that the other gateways can be reached
-	if t.hasPlainUpdate {
-		notice.State, notice.Bytes = state, c.received-t.firstByte
-		notice.Fingerprint = resends.Fingerprint{
-			Lead: resends.LeadOf(t.lead, c.session.Pool()), Rest: t.hash.Sum64(), RestBytes: uint32(t.restBytes), IsJoined: t.isJoined,
-			IsWhole: notice.Bytes == t.consumed && t.restBytes < resends.MostComparedBytes,
-		}
+	switch {
+	case !t.hasPlainUpdate:
+	case !c.resendsSingly():
+		notice.State, notice.Bytes, notice.Fingerprint = state, c.received-t.firstByte, c.fingerprint()
+		notice.IsWhole = notice.Bytes == t.consumed && t.restBytes < resends.MostComparedBytes
+	case len(t.unanswered.writes) > 0:
+		notice.State, notice.Bytes, notice.Fingerprint = state, 1, c.postWrites(state)
 	}
 	s.state, s.postedAt = notice.State, c.worker.now
-	c.worker.server.config.Resends.Post(notice, &s.receipt)
+	c.post(notice, &s.receipt)
+	if c.leftAt != 0 && state == resends.Harmless { // the earlier pieces have run
+		state = resends.Left
+	}
+	c.postBeginnings(t.beginnings, state)
+}
+
+// post soon takes back the notice of a client that may have had its replies. Only a prompt twin is likelier its resend than not.
+func (c *Conn) post(notice resends.Notice, receipt *resends.Receipt) {
+	registry := c.worker.server.config.Resends
+	notice.Source, notice.StoodStill = c.source(), c.trace.stoodStill && registry.Exchange != nil
+	registry.Post(notice, receipt)
+	if c.trace.mayHaveRead {
+		notice.State = resends.Harmless
+		c.worker.after(c.worker.server.config.PlainWriteTimeout/3, func() { registry.Post(notice, nil) })
+	}
 }
 
 func (c *Conn) endNotices(last resends.State) {

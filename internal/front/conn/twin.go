@@ -15,6 +15,8 @@ const (
 
 	// A twin asks the registry again after a quarter of the time that it has waited, within these bounds.
 	shortestTwinPoll, longestTwinPoll = 5 * time.Millisecond, 100 * time.Millisecond
+	// longestResendPause is the time after which a client is taken to have sent all of its resend.
+	longestResendPause = time.Second
 )
 
 // A twin is a connection's dealings with the notices of others.
@@ -29,11 +31,13 @@ type twin struct {
 	// doubtfulBytes is how much of the pipeline may have run before, and refusedAt when a write was last refused for that.
 	doubtfulBytes uint64
 	refusedAt     time.Duration
+	// firstWriteAt is zero until a client that resends singly has sent a plain write.
+	firstWriteAt time.Duration
 }
 
 // carryOver is told how long a pipeline was when the next begins. Refusals are so quick that they can catch up with a client in mid-resend.
 func (w *twin) carryOver(consumed uint64, now time.Duration) {
-	if now-w.refusedAt >= time.Second {
+	if now-w.refusedAt >= longestResendPause {
 		w.doubtfulBytes = 0
 	}
 	w.doubtfulBytes -= min(w.doubtfulBytes, consumed)
@@ -49,17 +53,20 @@ func (c *Conn) startsPlainWrite(parsed *command.Command) bool {
 }
 
 // waitsAsTwin reports whether the command that ends the lead can't start yet. It is the first size bytes of the input at hand.
-func (c *Conn) waitsAsTwin(input []byte, size int) bool {
+func (c *Conn) waitsAsTwin(input []byte, size int, wording command.Wording) bool {
 	w, now, registry := &c.twin, c.worker.now, c.worker.server.config.Resends
 	if w.waitsSince == 0 {
-		if registry.IsEmpty() || w.judged > c.commands || w.doubtfulBytes > 0 {
+		if registry.IsEmpty() || w.judged > c.commands || w.doubtfulBytes > 0 || w.firstWriteAt != 0 {
 			return false
 		}
 		hash := c.trace.hash
 		_, _ = hash.Write(input[:size]) // it never fails
 		w.waitsSince, w.lead = now, resends.LeadOf(hash, c.session.Pool())
+		if c.resendsSingly() {
+			w.lead = c.fingerprintOf(wording.Hash()).Lead
+		}
 	}
-	arrival := resends.Arrival{Lead: w.lead, Waited: now - w.waitsSince, Rest: func() []byte { return c.withReadAhead(input[size:]) }}
+	arrival := resends.Arrival{Lead: w.lead, Source: c.source(), Waited: now - w.waitsSince, Rest: func() []byte { return c.withReadAhead(input[size:]) }}
 	if silence := now - c.receivedAt; silence > 0 && !c.socket.hasInput() {
 		arrival.Silence = silence
 	}
@@ -91,8 +98,16 @@ func (c *Conn) withReadAhead(input []byte) []byte {
 }
 
 // isResent reports whether the command being dispatched is a plain write that may have run on another connection.
-func (c *Conn) isResent(parsed *command.Command) bool {
-	return c.trace.consumed < c.twin.doubtfulBytes && c.startsPlainWrite(parsed)
+func (c *Conn) isResent(op *Call, parsed *command.Command, wording command.Wording) bool {
+	if c.resendsSingly() {
+		return c.startsPlainWrite(parsed) && op.awaitWrite(wording.Hash())
+	}
+	return c.inResend() && c.startsPlainWrite(parsed)
+}
+
+// inResend reports whether the next command may belong to a resend that has been recognised. No refusal may say that it has not run.
+func (c *Conn) inResend() bool {
+	return c.trace.consumed < c.twin.doubtfulBytes || c.twin.refusedAt != 0 && c.mayBeResendingSingly()
 }
 
 // refuseResent leaves the write in doubt on this connection too, since its client may hang up once more.

@@ -22,7 +22,7 @@ func start(t *testing.T, config Config) string {
 }
 
 // startObserved also returns the gateway's figures. INFO would count its own call in them.
-func startObserved(t *testing.T, config Config) (address string, stats func() conn.Stats) {
+func startObserved(t *testing.T, config Config, changes ...func(*gateway)) (address string, stats func() conn.Stats) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -34,6 +34,9 @@ func startObserved(t *testing.T, config Config) (address string, stats func() co
 	g, err := newGateway(config)
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, change := range changes {
+		change(g)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan error)

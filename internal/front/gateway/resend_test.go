@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -12,13 +14,16 @@ import (
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/resends"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // outlastDeadline is when a client gives up that has waited for longer than a plain write's deadline.
 const outlastDeadline = conn.DefaultPlainWriteTimeout + time.Second
 
-func TestResendToAnotherGatewayCountsOnce(t *testing.T) {
+// abandonIncrement leaves a pipeline whose INCR has run, at another gateway than the cluster's.
+func abandonIncrement(t *testing.T) (*testcluster.Cluster, []string) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Gateway: true})
 	stalling := start(t, Config{Cluster: driver.Options{
@@ -38,20 +43,42 @@ func TestResendToAnotherGatewayCountsOnce(t *testing.T) {
 	auditor.awaitValue("n", `"1"`)
 	time.Sleep(outlastDeadline)
 	_ = first.socket.Close()
+	return cluster, pipeline
+}
 
-	again := connect(t, cluster.Gateway.Addr)
-	again.send(pipeline...)
-	if got := again.read().String(); !strings.HasPrefix(got, "-UNKNOWN the same commands") {
-		t.Errorf("the resent write got %s", got)
+func TestResendToAnotherGatewayCountsOnce(t *testing.T) {
+	for source, greeting := range map[string]string{"same source": "SELECT 0", "other source": "CLIENT SETNAME second"} {
+		t.Run(source, func(t *testing.T) {
+			cluster, pipeline := abandonIncrement(t)
+			again := connect(t, cluster.Gateway.Addr)
+			again.script(greeting + " => +OK")
+			again.send(pipeline...)
+			if got := again.read().String(); !strings.HasPrefix(got, "-UNKNOWN the same commands") {
+				t.Errorf("the resent write got %s", got)
+			}
+			connect(t, cluster.Gateway.Addr).script(`GET n => "1"`)
+		})
 	}
-	auditor.script(`GET n => "1"`)
+}
+
+func TestOpenBugResendToAGatewayThatHasJustStartedCountsTwice(t *testing.T) {
+	cluster, pipeline := abandonIncrement(t)
+	time.Sleep(outlastDeadline) // the last notice has gone round
+	again := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
+	again.awaitValue("n", `"1"`)
+	again.send(pipeline...)
+	var symptom error
+	if again.read().String() == ":2" {
+		symptom = errors.New("the write ran twice")
+	}
+	knownbug.Expect(t, "B35", symptom)
 }
 
 // incrementWithResend has go-redis send INCR n, and ends the outage when that has hung up to send it again.
-func incrementWithResend(t *testing.T, address string, timeout time.Duration, endOutage func()) (int64, error) {
+func incrementWithResend(t *testing.T, address string, endOutage func()) (int64, error) {
 	var dials atomic.Int32
 	resending := redis.NewClient(&redis.Options{
-		Addr: address, ReadTimeout: timeout, MaxRetries: int(testcluster.Patience / timeout),
+		Addr: address, ReadTimeout: outlastDeadline, MaxRetries: int(testcluster.Patience / outlastDeadline),
 		OnConnect: func(context.Context, *redis.Conn) error {
 			if dials.Add(1) == 2 {
 				endOutage()
@@ -67,19 +94,42 @@ func incrementWithResend(t *testing.T, address string, timeout time.Duration, en
 	return n, err
 }
 
-// The failover waits for the controllers. The deadline outlasts the first receipt, so it takes the later notices to lift it.
+// A promptCarrier confirms each message at once, as hubs do that get a processor, and counts those that they then take.
+type promptCarrier struct {
+	resends.Carrier
+	published atomic.Int32
+}
+
+func (c *promptCarrier) TellGateways(name string, payload []byte, done func(error)) {
+	c.Carrier.TellGateways(name, payload, func(err error) {
+		if err == nil {
+			c.published.Add(1)
+		}
+	})
+	done(nil)
+}
+
+// The failover waits for the controllers.
 func TestPlainWritesOutwaitASlowFailover(t *testing.T) {
-	const deadline = 6 * time.Second
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: deadline}})
+	config := Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}}
+	var hubs promptCarrier
+	address, _ := startObserved(t, config, func(g *gateway) { hubs.Carrier, g.resends.Exchange = g.model.Relay(), resends.NewExchange(&hubs) })
 	staying := connect(t, address)
 	staying.awaitValue("n", "_")
 	primary, _ := pauseControllers(t, cluster, "n")
 	primary.Kill()
 
 	staying.send("INCR {n}stays")
-	n, err := incrementWithResend(t, address, deadline+time.Second, func() { resumeControllers(cluster) })
+	hubs.published.Store(0)
+	testcluster.Eventually(t, func() error {
+		if count := hubs.published.Load(); count < 8 { // with the resend, they outlast the first receipt
+			return fmt.Errorf("the hubs that are left have taken %d messages", count)
+		}
+		return nil
+	})
+	n, err := incrementWithResend(t, address, func() { resumeControllers(cluster) })
 	if n != 1 && !redis.HasErrorPrefix(err, "UNKNOWN the same commands") {
 		t.Errorf("the client that resent got %d (error: %v)", n, err)
 	}
@@ -100,7 +150,7 @@ func TestResendOfAWriteThatItsNodeHadOnlyHeldRuns(t *testing.T) {
 	}
 	connect(t, primary.Addr).script("GET n => -CLUSTERDOWN...") // by now the primary has noticed
 
-	n, err := incrementWithResend(t, address, outlastDeadline, func() {
+	n, err := incrementWithResend(t, address, func() {
 		resumeControllers(cluster)
 		for _, node := range backups {
 			node.Start()

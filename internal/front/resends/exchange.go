@@ -128,6 +128,7 @@ func (x *Exchange) listen(ctx context.Context, registry *Registry) {
 		return
 	}
 	defer x.carrier.Unsubscribe(inbox, topic)
+	signal(x.pending) // an empty message finds the hubs, so that the first notice of an outage need not
 	x.listens.Store(true)
 	defer x.listens.Store(false)
 	for {

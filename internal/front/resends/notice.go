@@ -26,6 +26,8 @@ type Fingerprint struct {
 	IsJoined bool
 	// IsWhole says that nothing has come behind the rest, so a longer pipeline is another.
 	IsWhole bool
+	// IsPiece says that these bytes were all answered, so only a longer pipeline is a resend.
+	IsPiece bool
 }
 
 // LeadOf returns a Fingerprint's Lead, given a hash of its bytes.
@@ -55,6 +57,10 @@ type Notice struct {
 	Fingerprint
 	// Bytes is how much of the pipeline has been read. Nothing beyond that has run.
 	Bytes uint64
+	// Source hashes the client's address and name. A resend must have the same, unless the pipeline StoodStill at a gateway:
+	// that is let wait only because its resend will be recognised.
+	Source     uint64
+	StoodStill bool
 }
 
 func encode(notices []Notice) []byte {

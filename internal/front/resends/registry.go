@@ -18,7 +18,7 @@ const (
 	longestGap = 250 * time.Millisecond
 	// longestSilence is how long another gateway may say nothing of an open pipeline. It may have died, and its client then resends.
 	longestSilence = 5 * time.Second
-	// backoff is how long a twin that came well before the hang-up leaves the notice to a later one, which is likelier the resend.
+	// backoff is how long a twin that came well before the hang-up, or from another source, leaves the notice to a later one, which is likelier the resend.
 	backoff = 250 * time.Millisecond
 	// mostOpenCompared bounds the work when thousands of waiting clients have begun with the same write.
 	mostOpenCompared = 64
@@ -112,7 +112,7 @@ func (r *Registry) sweep() {
 
 // An Arrival is a pipeline whose first plain write is about to start.
 type Arrival struct {
-	Lead uint64
+	Lead, Source uint64
 	// Rest returns what has come behind the lead, or MostComparedBytes of that at least.
 	Rest func() []byte
 	// Waited is the time since the first Judge, and Silence that since the client last sent anything.
@@ -168,10 +168,11 @@ type comparison struct {
 }
 
 func (c *comparison) judge(n entry, age time.Duration) Verdict {
-	if n.IsWhole && len(c.rest) > int(n.RestBytes) {
+	isNear := n.Source == c.Source
+	if !isNear && !n.StoodStill || n.IsWhole && len(c.rest) > int(n.RestBytes) {
 		return Run
 	}
-	if len(c.rest) < int(n.RestBytes) {
+	if len(c.rest) < int(n.RestBytes) || n.IsPiece && len(c.rest) == int(n.RestBytes) {
 		if c.Silence >= longestGap || len(c.rest) == 0 && n.IsJoined {
 			return Run
 		}
@@ -183,7 +184,7 @@ func (c *comparison) judge(n entry, age time.Duration) Verdict {
 	switch heardAfter := c.Waited - age; {
 	case c.hashes[n.RestBytes] != n.Rest, n.State == Waiting && heardAfter >= hangUpLag:
 		return Run
-	case n.State == Left && (heardAfter < backoff || age >= backoff), !n.isOwn && age >= longestSilence && c.Waited >= hangUpLag:
+	case n.State == Left && (isNear && heardAfter < backoff || age >= backoff), !n.isOwn && age >= longestSilence && c.Waited >= hangUpLag:
 		return Resent
 	}
 	return Wait

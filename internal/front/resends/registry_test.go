@@ -67,10 +67,28 @@ func TestLateWordOfTheSameProcessIsNoHangUp(t *testing.T) {
 func TestNoticesSurviveTheirEncoding(t *testing.T) {
 	notices := []Notice{noticeOf(Left), noticeOf(Waiting)}
 	wire := encode(notices)
-	if got := decode(wire); !slices.Equal(got, notices) || len(wire) != 2*39 {
+	if got := decode(wire); !slices.Equal(got, notices) || len(wire) != 2*49 {
 		t.Errorf("%d bytes gave %v", len(wire), got)
 	}
 	if got := decode(wire[:len(wire)-1]); !slices.Equal(got, notices[:1]) {
 		t.Errorf("a short message gave %v", got)
+	}
+}
+
+func TestTwinFromAnotherSourceYieldsToTheLikelierResend(t *testing.T) {
+	for stoodStill, want := range map[bool][]Verdict{false: {Run, Run}, true: {Wait, Resent}} {
+		synctest.Test(t, func(t *testing.T) {
+			var r Registry
+			notice := noticeOf(Left)
+			notice.StoodStill = stoodStill
+			r.Post(notice, nil)
+			for _, verdict := range want {
+				if got, _ := r.Judge(Arrival{Lead: 1, Source: 2, Rest: func() []byte { return []byte("rest") }}); got != verdict {
+					t.Errorf("the verdict is %d, want %d", got, verdict)
+				}
+				time.Sleep(backoff)
+			}
+			time.Sleep(2 * memory)
+		})
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -107,4 +108,31 @@ func TestOpenBugRepeatOfARefusedCommandPassesForItsRetry(t *testing.T) {
 		symptom = errors.New("a pipeline that paused, and repeated its refused write, went on")
 	}
 	knownbug.Expect(t, "F1", symptom)
+}
+
+func TestPipelineThatStallsUntilItsConnectionEndsCountsOnce(t *testing.T) {
+	f, c := startPlain(t)
+	f.backend.endWith("c", call.Unavailable)
+	pieces := [][]string{append(piece, "SET c 1"), {"SET c " + strings.Repeat("x", 6000)}, {"SET c 3"}}
+	c.send(pieces[0]...)
+	c.expect("+OK", "+OK", "-CLUSTERDOWN")
+	c.send(pieces[1]...)
+	c.expect(stranded)
+	c.expectEnd()
+	again := f.dial()
+	again.send(slices.Concat(pieces...)...)
+	again.expect(resentReply, resentReply)
+}
+
+func TestPoolIsNotLeftWithAConnectionThatOwes(t *testing.T) {
+	f, unnamed := startPlain(t)
+	f.backend.endWith("c", call.Unavailable)
+	watching, pooled := f.dialAs("redis-py"), f.dialAs("redis-py")
+	watching.converse("WATCH b", "+OK")
+	for _, c := range []*testClient{unnamed, watching, pooled} {
+		c.converse("GET c", "-CLUSTERDOWN")
+	}
+	pooled.expectEnd()
+	unnamed.converse("PING", "+PONG")
+	watching.converse("PING", "+PONG")
 }

@@ -21,10 +21,14 @@ const (
 
 // A tenure follows the partitions that CLUSTER SLOTS assigns to a node.
 type tenure struct {
-	mu        sync.Mutex
-	layout    *clustermap.Map
-	own       []clustermap.PartitionID
-	tag       uint64 // changes with own
+	mu     sync.Mutex
+	layout *clustermap.Map
+	own    []clustermap.PartitionID
+	tag    uint64 // changes with own
+	// isStarting holds from a restart until every partition has a leader.
+	isStarting bool
+	// steady is own, but for the stand-ins of that time. The times are those of its changes.
+	steady    []clustermap.PartitionID
 	changedAt time.Time
 	lostAt    map[clustermap.PartitionID]time.Time
 }
@@ -51,7 +55,7 @@ func (s *Server) NoteRestart(saved, first *clustermap.Map) {
 	if saved.Cluster == first.Cluster && len(saved.Partitions) == len(first.Partitions) {
 		t.follow(saved, self, now)
 	}
-	if len(t.own) > 0 {
+	if t.isStarting = len(t.own) > 0; t.isStarting {
 		return
 	}
 	// It has handed its partitions over, or lost its folder. It may have led any that it holds.
@@ -73,25 +77,50 @@ func (t *tenure) follow(layout *clustermap.Map, self clustermap.NodeID, now time
 		return
 	}
 	own := topology.PartitionsOf(layout, self)
-	if t.layout != nil && !slices.Equal(own, t.own) {
-		t.changedAt, t.tag = now, t.tag%mostTag+1
-		for _, id := range t.own {
-			if _, stays := slices.BinarySearch(own, id); !stays {
-				t.lostAt[id] = now
-			}
+	steady := own
+	if t.isStarting {
+		if steady, t.isStarting = steadyPartitions(layout, self); !t.isStarting {
+			steady = own
 		}
 	}
-	t.layout, t.own = layout, own
+	if !slices.Equal(own, t.own) {
+		t.tag = t.tag%mostTag + 1
+	}
+	if t.layout != nil && !slices.Equal(steady, t.steady) {
+		t.changedAt = now
+	}
+	for _, id := range slices.Concat(t.steady, steady) {
+		_, isOwn := slices.BinarySearch(own, id)
+		if _, stays := slices.BinarySearch(steady, id); !stays || !isOwn {
+			t.lostAt[id] = now
+		}
+	}
+	t.layout, t.own, t.steady = layout, own, steady
+}
+
+// steadyPartitions leaves a partition without a leader to its last primary. The backup that stands in for it answers
+// for none of its keys. So a start of the whole cluster, whose primaries all come back, changes nothing.
+func steadyPartitions(layout *clustermap.Map, self clustermap.NodeID) (steady []clustermap.PartitionID, lacksLeader bool) {
+	for _, p := range layout.Partitions {
+		owner := p.Leader.Node
+		if p.Leader == (clustermap.Member{}) {
+			owner, lacksLeader = p.Primary().Node, true
+		}
+		if owner == self {
+			steady = append(steady, p.ID)
+		}
+	}
+	return steady, lacksLeader
 }
 
 func (t *tenure) portionAt(now time.Time) portion {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p := portion{own: t.own, tag: t.tag, settled: now.Sub(t.changedAt) >= longestRound}
+	p := portion{own: t.own, tag: t.tag, settled: now.Sub(t.changedAt) >= longestRound && slices.Equal(t.own, t.steady)}
 	for id, at := range t.lostAt {
-		if _, isBack := slices.BinarySearch(t.own, id); isBack || now.Sub(at) >= longestScan {
+		if _, isBack := slices.BinarySearch(t.own, id); now.Sub(at) >= longestScan {
 			delete(t.lostAt, id)
-		} else {
+		} else if !isBack {
 			p.lost = append(p.lost, id)
 		}
 	}

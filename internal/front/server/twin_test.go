@@ -142,3 +142,37 @@ func TestOpenBugResendThatIsDividedAnewCountsTwice(t *testing.T) {
 	}
 	knownbug.Expect(t, "B35", symptom)
 }
+
+func TestResendOfOnlyTheUnansweredWritesCountsOnce(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	first := n.dialAs("ioredis")
+	first.send("SET {b}answered 1", "SET a 1", "SET b 1", "MULTI", "SET {b}block 1", "EXEC")
+	first.expect("+OK")
+	n.dial().awaitReply("GET {b}block", `"1"`)
+	n.eventually("it counts as slow", func() bool { return !n.notices.IsEmpty() })
+	n.giveUp(first)
+	n.release()
+	again := n.dialAs("ioredis")
+	again.send("SET a 1", "SET b 1", "MULTI", "SET {b}block 1", "EXEC", "SET b new")
+	again.expect(resentReply, resentReply, "+OK", "+QUEUED", resentReply, "-TRYAGAIN")
+	n.dialAs("ioredis").converse("SET a 1", "+OK", "SET b 1", "+OK")
+}
+
+// piece is as much of a pipeline as redis-py writes at once.
+var piece = []string{"SET b 1", "SET {b}long " + strings.Repeat("x", 6000)}
+
+func TestResendOfAPipelineWhoseFirstPieceWasAnsweredCountsOnce(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	first := n.dial()
+	first.send(piece...)
+	first.expect("+OK", "+OK")
+	first.send("SET {b}last 1", "SET a 1")
+	n.eventually("it counts as slow", func() bool { return !n.notices.IsEmpty() && n.backend.waiting() > 0 })
+	n.giveUp(first)
+	n.release()
+	other, again := n.dial(), n.dial()
+	other.send(piece...)
+	other.expect("+OK", "+OK")
+	again.send(append(piece, "SET {b}last 1", "SET a 1")...)
+	again.expect(resentReply, resentReply, resentReply, resentReply)
+}

@@ -125,3 +125,19 @@ func TestWalkNoticesAPartitionThatLeftDuringARestart(t *testing.T) {
 		c.converse("DBSIZE", reply)
 	}
 }
+
+func TestWalksAreServedOnceARestartedClusterHasItsPrimariesBack(t *testing.T) {
+	f, c := startPlain(t)
+	f.backend.setLevel(clustermap.Level5)
+	saved := f.backend.Map()
+	sealed := *saved
+	sealed.Partitions = nil
+	for _, p := range saved.Partitions {
+		sealed.Partitions = append(sealed.Partitions, &clustermap.Partition{ID: p.ID, Changed: p.Changed, InSync: p.InSync})
+	}
+	f.NoteRestart(saved, &sealed)
+	f.backend.layout.Store(&sealed)
+	c.converse("DBSIZE", unsettled)
+	f.backend.layout.Store(saved)
+	c.converse("DBSIZE", ":0", "SCAN 0", `*["0" *[]]`)
+}

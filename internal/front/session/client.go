@@ -52,8 +52,13 @@ func (s *Session) Sender() string {
 
 // Pool returns what the connections of one client's pool have in common.
 func (s *Session) Pool() string {
+	return strings.Join([]string{s.userName, s.library, s.libraryVersion}, " ")
+}
+
+// Source returns what they have in common too, unless they come through several proxies or each has its own name.
+func (s *Session) Source() string {
 	host, _, _ := net.SplitHostPort(s.remoteAddr)
-	return strings.Join([]string{host, s.userName, s.name, s.library, s.libraryVersion}, " ")
+	return host + " " + s.name
 }
 
 func (s *Session) client(dst []byte, args [][]byte) []byte {

@@ -25,3 +25,8 @@ func (s *Session) ForgetsRefusedTopics() bool { return strings.HasPrefix(s.libra
 func (s *Session) ResendsOnlyUnanswered() bool {
 	return strings.HasPrefix(s.library, "ioredis") || strings.HasPrefix(s.library, "node-redis")
 }
+
+// ReplacesClosedConnections reports whether the client's callers see no error when an idle connection is closed.
+func (s *Session) ReplacesClosedConnections() bool {
+	return strings.HasPrefix(s.library, "redis-py") || strings.HasPrefix(s.library, "valkey-py")
+}

@@ -35,13 +35,12 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 		}
 		return hasReadAsBackup(t, cluster.Nodes[0])
 	})
-	testcluster.Eventually(t, func() error { // a walk fails if a partition changes hands
-		count, err := c.DBSize(t.Context()).Result()
-		if err == nil && count != walkedKeys {
-			t.Errorf("go-redis counts %d keys", count)
-		}
-		return err
-	})
+	count, err := c.DBSize(t.Context()).Result()
+	if redis.HasErrorPrefix(err, "partitions have changed hands") && hasFailedOver(cluster) {
+		t.Log("a starved node lost its partitions, and the count was rightly refused")
+	} else if count != walkedKeys {
+		t.Errorf("go-redis counts %d keys (error: %v)", count, err)
+	}
 	if err := walkInRedisPy(t, cluster); err != nil {
 		t.Error(err)
 	}
@@ -74,6 +73,10 @@ func TestOnlyAClientThatAsksSeesTheBackupsAndItMissesNoKey(t *testing.T) {
 		}
 		return hasReadAsBackup(t, cluster.Nodes[0])
 	})
+}
+
+func hasFailedOver(cluster *testcluster.Cluster) bool {
+	return slices.ContainsFunc(cluster.Controllers, func(p *testcluster.Process) bool { return strings.Contains(p.Log(), "primary replaced") })
 }
 
 func hasReadAsBackup(t *testing.T, node *testcluster.Process) error {

@@ -21,8 +21,8 @@ func TestScanNodeByNodeFindsAPartitionThatMovesToANodeThatIsDone(t *testing.T) {
 		c := plain(t, node)
 		testcluster.Eventually(t, func() error { // a node's scan fails if its partitions change meanwhile
 			keys := c.Scan(t.Context(), 0, "key*", 3).Iterator()
-			for keys.Next(t.Context()) {
-				found[keys.Val()] = true
+			for key := range keys.Vals(t.Context()) {
+				found[key] = true
 			}
 			return keys.Err()
 		})

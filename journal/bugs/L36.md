@@ -1,0 +1,12 @@
+# L36: ioredis counted writes twice after its `socketTimeout`
+
+**Found by** a tester, before any release had it. With a timeout of 2 s, two failovers of 3 s made 104 writes count twice. c65b260 had answered after 1.5 s.
+
+**Cause.** A [resend](../resends.md) had to have its pipeline's bytes. ioredis sends only the commands that were unanswered, and then those that have been called since.
+
+**Fix** (`conn/unanswered.go`). Each write of such a client is recognised by itself, during the first second of its next connection. While it waits, only the oldest has a notice, so that an overload does not multiply them.
+A client that names no library, and sends more while it waits, keeps the deadline of 1.5 s in an outage. That deadline for ioredis too would have given BullMQ errors in every slow failover.
+
+**Cost.** 24 bytes for each unanswered write, and a notice for each at a hang-up.
+
+**Tests.** `TestResendOfOnlyTheUnansweredWritesCountsOnce`, `TestSharedConnectionOfAnUnknownLibraryKeepsItsDeadlineInAnOutage`.

@@ -1,0 +1,13 @@
+# L37: a pipeline that stalled twice was cut short, and counted twice
+
+**Found by** a tester, before any release had it. redis-py sent a piece of a pipeline, of which some writes were refused. After a stall the next piece [stranded](F1.md) the connection, and at the second stall that was closed. redis-py sent everything again, and 74 writes counted twice.
+
+**Cause.** Silence was taken for the end of a pipeline.
+
+**Fix** (`conn/beginnings.go`). Input of 4 KiB or more that has been all answered may be a piece. A connection keeps the fingerprints of up to 16 such in a row, and gives notice of them when it closes itself or its client leaves. Only a longer pipeline matches one.
+
+**Cost.** For 10 s after that, a pipeline that equals a piece waits 250 ms, and one that begins with it gets `UNKNOWN` once.
+
+**What remains.** A first piece under 4 KiB or over 256 KiB, or a stall that outlasts the notice.
+
+**Tests.** `TestPipelineThatStallsUntilItsConnectionEndsCountsOnce`, `TestResendOfAPipelineWhoseFirstPieceWasAnsweredCountsOnce`.
