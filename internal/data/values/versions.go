@@ -74,20 +74,8 @@ func (k *Key) Version() uint64 {
 		return k.newVersion
 	case k.finalVersion != 0:
 		return k.finalVersion - k.versionsToCome()
-	case k.kind == TypeHash && k.version < k.tx.Settings().OldHashVersion:
-		return k.tx.Settings().OldHashVersion - min(k.versionsToCome(), oldHashVersions)
 	}
 	return k.version
-}
-
-// oldHashVersions is how many of a hash's fields can raise its version, if it was last written at clustermap.Level4.
-// Replicas differ in how many of its fields they have swept, so all such hashes count up to one final version.
-const oldHashVersions = 1 << 26
-
-// ReserveForOldHashes sets their versions aside, and returns the last.
-func (tx *Tx) ReserveForOldHashes() uint64 {
-	tx.RaiseVersions(tx.Version() + oldHashVersions)
-	return tx.Version()
 }
 
 // WriteVersion is that of the entry that last wrote the key, or 0 if it is absent.

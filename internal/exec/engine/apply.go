@@ -64,9 +64,6 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if last.Level < clustermap.Level2 {
 		settings.LastOldVersion = p.Version()
 	}
-	if settings.OldHashVersion = last.OldHashVersion; last.Level == clustermap.Level4 && settings.Level > last.Level {
-		settings.OldHashVersion = tx.ReserveForOldHashes()
-	}
 	if settings.ClockEpoch == 0 {
 		settings.ClockEpoch, settings.ClockStepped = last.ClockEpoch, last.ClockStepped
 	}

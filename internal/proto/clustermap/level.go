@@ -77,9 +77,6 @@ type Settings struct {
 	// VersionLead is the most by which a restore, a forced recovery or an earlier level has put versions ahead of the
 	// partition's own time in microseconds. The partition sets it, from Level5 on.
 	VersionLead uint64
-	// OldHashVersion is the version that a hash last written at Level4 has once its expiring fields have gone.
-	// The partition sets it, as it leaves that level.
-	OldHashVersion uint64
 	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
 	DiskGrant DiskGrant
 }
@@ -122,7 +119,7 @@ func (s Settings) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
 	if s.Level >= Level5 {
-		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead, s.OldHashVersion)
+		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead)
 	} else if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
 	}
@@ -147,7 +144,7 @@ func ParseSettings(data []byte) (Settings, error) {
 		ClockStepped: int64(next()), LeastSetBack: int64(next()),
 	}
 	if settings.Level >= Level5 {
-		settings.VersionLead, settings.OldHashVersion = next(), next()
+		settings.VersionLead = next()
 	}
 	if in.Len() > 0 {
 		settings.DiskGrant = ReadDiskGrant(&in)

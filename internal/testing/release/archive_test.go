@@ -127,7 +127,7 @@ func (want *contents) add(t *testing.T, c *client.Client, seed uint64, prefix st
 		keys = append(keys, sample.Key{Name: r.Key, Type: "string", Items: []string{"11"}})
 	}
 	for _, key := range keys {
-		want.Versions[key.Name] = lastingVersion(t, c, key.Name)
+		want.Versions[key.Name], _ = sample.Do(t, c, "VERSION", key.Name).Int()
 	}
 	want.Keys = append(want.Keys, keys...)
 }
@@ -156,26 +156,9 @@ func (want *contents) checkKnown(t *testing.T, c *client.Client) map[string]int6
 	want.checkAnswers(t, c)
 	versions := map[string]int64{}
 	for name := range want.Versions {
-		versions[name] = lastingVersion(t, c, name)
+		versions[name], _ = sample.Do(t, c, "VERSION", name).Int()
 	}
 	return versions
-}
-
-// lastingVersion is what an upgrade must keep. A hash's VERSION rises as its partition leaves level 4, so there it is that of the last write.
-func lastingVersion(t *testing.T, c *client.Client, name string) int64 {
-	t.Helper()
-	version, _ := sample.Do(t, c, "VERSION", name).Int()
-	reply, err := c.Do(t.Context(), "WRITEVERSION", name)
-	if err != nil { // below level 5
-		return version
-	}
-	written, _ := reply.Int()
-	if written != version {
-		if kind, _ := sample.Do(t, c, "TYPE", name).Bytes(); string(kind) != "hash" || version < written {
-			t.Errorf("the %s %q has version %d, and was written at %d", kind, name, version, written)
-		}
-	}
-	return written
 }
 
 func pack(t *testing.T, dir, path string) {
