@@ -33,12 +33,14 @@ With all but one heard, a holder of any write is among them. It has either seen 
 
 Nothing on the data path. Each founding takes one more commit, and a failover that needs an inquest takes one more round of answers. The first inquest makes a partition's epoch a number of nine digits.
 
-The price is availability. If the controllers all restart while two machines are down or emptied, the partitions that lack a witness wait for one of the two, or for `tallow recover`. That includes a node that died long ago and was never removed. They used to fail over if only one of the two was their own.
+The price is availability. If the controllers all restart while two machines are down or emptied, the partitions that lack a witness wait for one of the two, or for `tallow recover`. A node that died long ago does not count ([U28](bugs/U28.md)). They used to fail over if only one of the two was their own.
 
 ## What remains
 
 - A recovery is forced onto a new node while all machines but one are down. The controllers forget it, that machine loses its disk, and the nodes that were given up return first. Everybody present is then as after the loss of the controllers and one disk, which must serve.
   If that machine is only down, the partition waits for it, unless the controllers were rolled back unnoticed. `TestOpenBugRecoveryThatNobodyPresentSawIsForgotten` shows it.
-- The count goes by the old map's machines and copies. It is wrong if a missing node has since moved to another machine, or five copies became three, and no node that is heard saw it.
-- Controllers that are rolled back with their memory found no group, so they hold nothing.
+  A replacement under an old name, or a dormant node, does as well as a new one. Where the controllers or that machine lose only their folders, their marks could keep a trace of the recovery. That is not built, and does nothing for the test's case.
+- The count goes by the old map's machines and copies. It is wrong if a missing node has since moved to another machine, or five copies became three, and no node that is heard saw it. Controllers that notice their rollback allow for that ([L43](bugs/L43.md)).
+  `TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree` and `TestOpenBugUnnoticedRollbackForgetsThatANodeChangedMachine` show the rest. With five copies, the two machines that know of a new node may both be missing too, which has no test.
+- Controllers that are rolled back with their memory found no group, so they hold nothing (`TestOpenBugControllersRolledBackWithTheirMemoryLoseWrites`).
 - A map below level 5 has the old rules.

@@ -16,6 +16,8 @@ type Census struct {
 	Folders []CountedFolder
 	// Suspect says that most controllers' folders were seen to be empty, old or copied.
 	Suspect bool `cbor:",omitempty"`
+	// Dormant lists the nodes that were so in the oldest map in doubt.
+	Dormant []clustermap.NodeID `cbor:",omitempty"`
 }
 
 // CountedFolder is the one on which a node would have learned of any map that the controllers lack.
@@ -37,7 +39,7 @@ func (s *State) takeCensus(suspect bool) {
 	next := &Census{Suspect: suspect}
 	counted := make(map[clustermap.NodeID]bool)
 	if s.Census != nil {
-		next.Suspect = suspect || s.Census.Suspect
+		next.Suspect, next.Dormant = suspect || s.Census.Suspect, s.Census.Dormant
 		for _, folder := range s.Census.Folders {
 			if node := folder.Member.Node; !s.keeps(folder) || s.Map.Node(node).Removed && !s.leftHeard(node) {
 				next.Folders, counted[node] = append(next.Folders, folder), true
@@ -47,6 +49,9 @@ func (s *State) takeCensus(suspect bool) {
 	for _, node := range s.Map.Nodes {
 		if !node.Removed && !counted[node.ID] {
 			next.Folders = append(next.Folders, CountedFolder{node.Member(), s.Disks[node.ID-1].ID})
+		}
+		if node.Dormant && s.Census == nil {
+			next.Dormant = append(next.Dormant, node.ID)
 		}
 	}
 	s.Census = next
@@ -108,7 +113,7 @@ func (d *Director) absentees() (nodes []clustermap.NodeID) {
 			nodes = append(nodes, node)
 		}
 	}
-	return nodes
+	return d.withoutDormant(nodes)
 }
 
 // canDoWithout reports whether the absentees, and the replicas that don't answer, are too few to have acknowledged a write to p.
@@ -117,9 +122,10 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 	if !d.state.Doubts[p.ID].Counted {
 		return false
 	}
-	// A forced recovery may have gone on with one node and a newcomer, but only if the rest of the set had stopped.
+	// A map that shows its age may be wrong about machines and copies too, so any two nodes may hold a write. So may
+	// one node and a newcomer after a forced recovery, but only if the rest of the set had stopped.
 	unheard := func(node clustermap.NodeID) bool { return !d.followsThisEra(node) }
-	if d.state.Census.Suspect && !slices.ContainsFunc(p.InSync, d.stillRuns) && slices.ContainsFunc(absentees, unheard) {
+	if d.state.Census.Suspect && slices.ContainsFunc(absentees, unheard) && (len(absentees) > 1 || !slices.ContainsFunc(p.InSync, d.stillRuns)) {
 		return false
 	}
 	var machines []string

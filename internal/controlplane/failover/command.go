@@ -37,6 +37,7 @@ type Command struct {
 	Inquests []Inquest                `cbor:",omitempty"`
 	// Introduced lists newcomers that enough nodes now know of.
 	Introduced []clustermap.NodeID `cbor:",omitempty"`
+	Dormant    []clustermap.Member `cbor:",omitempty"`
 	// Handovers ask these partitions' primaries to yield to their successors.
 	Handovers []clustermap.PartitionID `cbor:",omitempty"`
 	// Moves start a part of the plan, and Balanced says that this round has been carried out.
@@ -54,7 +55,7 @@ type Command struct {
 func (c *Command) empty() bool {
 	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil &&
 		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+len(c.Inquests)+len(c.Introduced)+
-			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Reachable) == 0
+			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Dormant)+len(c.Reachable) == 0
 }
 
 func (c *Command) refused(err error) Outcome {

@@ -218,6 +218,7 @@ func (d *Director) review(command *Command) {
 		}
 	}
 	command.Barrings, command.Present, command.Introduced = d.newBars(), d.present(), d.introduced()
+	command.Dormant = d.fallenDormant()
 	d.reviewDoubts(command)
 	for _, p := range d.partitionsToReview() {
 		d.reviewPartition(command, p)

@@ -31,7 +31,7 @@ func (s *State) mustWait(c *SetChange) bool {
 	return s.doubts(c.Partition) || slices.ContainsFunc(c.InSync, func(member clustermap.Member) bool { return s.Newcomers[member.Node] != 0 })
 }
 
-// introduced returns the newcomers that enough other nodes know of. A node saves a map with a new node before it takes it.
+// introduced returns the newcomers that enough other nodes know of. A node saves a map with a new or woken node before it takes it.
 func (d *Director) introduced() (nodes []clustermap.NodeID) {
 	for _, newcomer := range d.state.NewNodes() {
 		machines := make(map[string]bool)

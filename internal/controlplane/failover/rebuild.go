@@ -111,6 +111,7 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 	m := s.Map
 	for _, old := range base.Nodes {
 		node := *old
+		node.Dormant = false // it may have woken since base was saved
 		m.Nodes, s.LastIncarnation = append(m.Nodes, &node), max(s.LastIncarnation, node.Incarnation)
 	}
 	for _, offer := range offers {

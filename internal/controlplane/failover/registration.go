@@ -43,6 +43,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 			e.depose(Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.Restarted})
 		}
 	}
+	e.wake(node.ID)
 	e.welcomeBack(node.ID)
 	return node.Member(), nil
 }
@@ -82,6 +83,7 @@ func (s *State) wasRemoved(r control.Registration) bool {
 func (e *edit) markLiveness(l Liveness) {
 	if e.Map.Current(l.Member) && e.Map.Node(l.Member.Node).Down != l.Down {
 		if e.changeNode(l.Member.Node).Down = l.Down; !l.Down {
+			e.wake(l.Member.Node)
 			e.welcomeBack(l.Member.Node)
 		}
 	}

@@ -102,6 +102,7 @@ func (s *State) Apply(command *Command) Outcome {
 	// Marks precede registrations, which are judged by them.
 	each(command.Marks, e.recordMark)
 	each(command.Present, e.markPresent)
+	each(command.Introduced, e.introduce) // before a node can wake, and be a newcomer anew
 	each(command.Liveness, e.markLiveness)
 	each(command.Stopping, e.markStopping)
 	each(command.Barrings, e.bar)
@@ -111,7 +112,7 @@ func (s *State) Apply(command *Command) Outcome {
 		outcome.Admissions = append(outcome.Admissions, Admission{Boot: registration.Boot, Member: member, Err: err})
 	}
 	each(command.Vouched, e.release)
-	each(command.Introduced, e.introduce)
+	each(command.Dormant, e.markDormant)
 	each(command.SetChanges, e.changeSet)
 	each(command.Deposals, e.depose)
 	each(command.Tallies, e.tally)

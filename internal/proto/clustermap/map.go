@@ -68,6 +68,9 @@ type Node struct {
 	// LostDisk is that folder's ID, unless it was rolled back.
 	Forgot   bool   `cbor:",omitempty"`
 	LostDisk uint64 `cbor:",omitempty"`
+	// Dormant says that it is down, and that the cluster has gone on without it. Woke is the version at which that last ended.
+	Dormant bool    `cbor:",omitempty"`
+	Woke    Version `cbor:",omitempty"`
 	// Admitted is the era of its incarnation, where a rebuild has since dropped that era from the map's history.
 	Admitted EraID `cbor:",omitempty"`
 }

@@ -43,6 +43,10 @@ var scripted = map[string]string{
 	"R15 witnesses that have all restarted suffice":             "forgotten_recovery_gave_up",
 	"R15 a rebuild holds nothing":                               "move_that_only_the_lost_disks",
 	"R15 a copied folder is the one that was counted":           "joined_unsaved_and_was_copied",
+	"R15 a suspect map is trusted for machines and copies":      "restored_controllers_miss_that",
+	"R15 a census waits for dormant nodes":                      "beside_a_long_dead_node",
+	"R18 a node that wakes counts at once":                      "long_dead_node_that_one_machine",
+	"R18 nodes need not save that one has woken":                "long_dead_node_returned",
 	"R18 a new node counts at once":                             "new_node_that_one_machine",
 	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
 	"R15 a node on an empty disk is a witness":                  "primary_on_an_empty_disk",
@@ -238,6 +242,9 @@ var breakages = []breakage{
 	{"R15 an inquest does without one machine too many", []patch{
 		either(censusFile, "len(machines) > ", "m.LeastQuorum(p)", "m.LeastQuorum(p)+1"),
 	}},
+	{"R15 a suspect map is trusted for machines and copies", []patch{
+		either(censusFile, "(", "len(absentees) > 1", "false"),
+	}},
 	{"R15 an inquest asks only the set", []patch{
 		either(floorFile, "if ", "f.Least != nil", "false"),
 	}},
@@ -308,6 +315,15 @@ var breakages = []breakage{
 var stalls = []breakage{
 	{"R7 a refilled folder stays empty through a second rebuild", []patch{
 		either(disksFile, "&& !", "s.refilled(p, from.Node, end)", "false"),
+	}},
+	{"R15 a census waits for dormant nodes", []patch{
+		either(censusFile, "return ", "d.withoutDormant(nodes)", "nodes"),
+	}},
+	{"R18 a node that wakes counts at once", []patch{
+		before("controlplane/failover/dormant.go", "e.noteNewcomer(id)", "return"),
+	}},
+	{"R18 nodes need not save that one has woken", []patch{
+		either("proto/control/offer.go", "&& ", "was.Woke == is.Woke", "true"),
 	}},
 	{"R18 a new node counts at once", []patch{
 		either("controlplane/failover/newcomers.go", "if ", "len(machines) > 1", "true"),

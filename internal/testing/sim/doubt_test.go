@@ -80,6 +80,38 @@ var doubtScenarios = []scenario{
 		s.startControllers()
 		s.expectRead(last)
 	}},
+	{"primary_dies_with_the_controllers_beside_a_long_dead_node", func(s script) {
+		s.leaveDDead()
+		last := s.write(20)
+		s.crashControllers()
+		s.a.node.crash()
+		s.startControllers()
+		s.expectRead(last)
+	}},
+	{"disk_is_lost_in_a_power_cut_beside_a_long_dead_node", func(s script) {
+		s.leaveDDead()
+		last := s.write(20)
+		s.crashControllers()
+		s.strikeAll([]*instance{s.a, s.b, s.c}, (*world).crashNode)
+		s.startControllers()
+		s.restart(s.b, s.c)
+		s.wipe(s.a)
+		s.expectRead(last)
+	}},
+	{"long_dead_node_that_one_machine_saw_return_joins_no_set", func(s script) {
+		s.leaveDDead()
+		s.expectDToNeedTwoMachines()
+	}},
+	{"controllers_forget_that_a_long_dead_node_returned", func(s script) {
+		s.leaveDDead()
+		s.copyControllerDisks()
+		s.lasting(s.sever(s.border([]*instance{s.c})))
+		s.restart(s.d)
+		s.until("b knows of d", func() bool { return s.b.node.clusterMap.Current(s.d.node.self) })
+		s.expect(s.b.folder.saved.Current(s.d.node.self), "b has saved that")
+		s.pass(time.Second)
+		s.expectLastWriteOnceHealed(s.forgetMoveToD(oldStore))
+	}},
 	{"only_backup_dies_while_the_controllers_are_down", func(s script) {
 		mend := s.leaveCOutOfTheSet()
 		s.crashControllers()
@@ -112,15 +144,7 @@ var doubtScenarios = []scenario{
 	{"marked_controllers_forget_a_recovery_with_a_new_node", func(s script) { s.forgetRecovery(markedStore, s.removeD()) }},
 	{"new_node_that_one_machine_knows_of_joins_no_set", func(s script) {
 		s.removeD()
-		last := s.write(20)
-		s.strikeAll([]*instance{s.b, s.c}, (*world).crashNode)
-		s.restart(s.d)
-		s.until("d is a replica", func() bool { _, assigned := s.config().Replica(s.d.node.self.Node); return assigned })
-		s.pass(10 * time.Second)
-		s.expect(!slices.Contains(s.config().InSync, s.d.node.self), "d stays out of the set")
-		s.restart(s.b)
-		s.expectRead(last)
-		s.until("d is in the set", func() bool { return slices.Contains(s.config().InSync, s.d.node.self) })
+		s.expectDToNeedTwoMachines()
 	}},
 	{"operator_does_without_the_witnesses", func(s script) {
 		s.awaitNewestLevel()
@@ -162,6 +186,26 @@ func (s script) removeD() *instance {
 	return s.d
 }
 
+// leaveDDead stops d for longer than the cluster waits for a node.
+func (s script) leaveDDead() {
+	s.awaitNewestLevel()
+	s.d.node.crash()
+	s.pass(s.plan.policy.RepairAfter + 5*time.Second)
+}
+
+// expectDToNeedTwoMachines starts d while only a is up.
+func (s script) expectDToNeedTwoMachines() {
+	last := s.write(20)
+	s.strikeAll([]*instance{s.b, s.c}, (*world).crashNode)
+	s.restart(s.d)
+	s.until("d is a replica", func() bool { _, assigned := s.config().Replica(s.d.node.self.Node); return assigned })
+	s.pass(10 * time.Second)
+	s.expect(!slices.Contains(s.config().InSync, s.d.node.self), "d stays out of the set")
+	s.restart(s.b)
+	s.expectRead(last)
+	s.until("d is in the set", func() bool { return slices.Contains(s.config().InSync, s.d.node.self) })
+}
+
 // forgetRecovery gives up a and b, and goes on with c and spare. The controllers forget that, and hear only a and b.
 func (s script) forgetRecovery(disks func(*seat) controller.Stored, spare *instance) {
 	s.lasting(s.leaveCOutOfTheSet())
@@ -185,6 +229,10 @@ func (s script) forgetRecovery(disks func(*seat) controller.Stored, spare *insta
 func (s script) leaveBackupsBehind(disks func(*seat) controller.Stored) (last *operation) {
 	s.awaitNewestLevel()
 	s.copyControllerDisks()
+	return s.forgetMoveToD(disks)
+}
+
+func (s script) forgetMoveToD(disks func(*seat) controller.Stored) (last *operation) {
 	mend := s.sever(s.border([]*instance{s.b, s.c}))
 	s.move(0, placement.Target{1, 4, 2})
 	s.until("d is in the set", func() bool { return slices.Contains(s.config().InSync, s.d.node.self) })

@@ -23,6 +23,8 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, fourMachines, scenarios)
 	playScenarios(t, fourMachines, folderScenarios)
 	playScenarios(t, fourMachines, doubtScenarios)
+	playScenarios(t, fiveCopies, fewerCopiesScenarios)
+	playScenarios(t, threeMachines, otherMachineScenarios)
 	playScenarios(t, fourMachines, cloneScenarios)
 	playScenarios(t, fourMachines, markScenarios)
 	playScenarios(t, fourMachines, panicScenarios)
