@@ -65,20 +65,22 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 	// A recorded answer may name an uncommitted tail that has since been lost with its disk.
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Latest, f.Recorded))
 	if f.Least != nil {
-		f.keepToInquest(p)
+		f.keepToInquest(m, p)
 	}
 	return &f
 }
 
 // keepToInquest raises the floor to Least. That may be an uncommitted tail that has since been lost with its disk,
-// so it gives way to the answers of all replicas, if no other member's copy is empty.
-func (f *Failover) keepToInquest(p *clustermap.Partition) {
-	alsoEmpty := func(member clustermap.Member) bool {
-		answer, _ := firstAnswer(member.Node, f.Latest)
-		return member.Node != f.Least.From.Node && answer.EmptyFor(member)
+// so it gives way to the answers of all replicas, if no more than a quorum of copies are empty, that one included.
+func (f *Failover) keepToInquest(m *clustermap.Map, p *clustermap.Partition) {
+	empty := 1
+	for _, member := range p.InSync {
+		if answer, _ := firstAnswer(member.Node, f.Latest); member.Node != f.Least.From.Node && answer.EmptyFor(member) {
+			empty++
+		}
 	}
 	least := f.Least.End
-	if len(f.Latest) == len(p.Replicas) && !slices.ContainsFunc(p.InSync, alsoEmpty) && highest(f.Latest).End.Less(least) {
+	if len(f.Latest) == len(p.Replicas) && empty <= m.LeastQuorum(p) && highest(f.Latest).End.Less(least) {
 		least = highest(f.Latest).End
 	}
 	if f.Floor != nil && f.Floor.Less(least) {
