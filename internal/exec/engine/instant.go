@@ -4,16 +4,24 @@ import (
 	"cmp"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // This file is a partition's part in having a block across slots act at one instant (T14).
+
+// mostLead is how far, in milliseconds, a block's time may be ahead of a partition's. More means that the clocks
+// have stepped, and that only some of its partitions have followed. An expiry counted from that time would be off by the step.
+const mostLead = 2 * control.ClockTolerance
 
 // span is that of the commands that have just run, on keys that they took at some time.
 func (x *execution) span(from int64) twophase.Span {
 	span := twophase.Span{From: from, Until: x.tx.Deadlines().FirstUsed, ShowsClock: x.scope.ShowsClock}
 	if x.scope.ReadsClock {
 		span.Clock = x.scope.Now
+	}
+	if span.Clock > from+mostLead {
+		return span.Meet(twophase.Span{Until: from + mostLead})
 	}
 	return span
 }
@@ -56,8 +64,9 @@ func (x *execution) keepsKeysOf(earlier *twophase.Lock) bool {
 }
 
 // followBlock returns a lock's own time, moved on to its block's but no further than the partition's.
+// That bound is on the partition's own line, which a step of the clocks does not move.
 func (x *execution) followBlock(lock *twophase.Lock) int64 {
-	return lock.OwnTime + max(min(x.call.Step.Time, x.tx.Time())-lock.Time(), 0)
+	return lock.OwnTime + max(min(x.call.Step.Time-lock.Time(), x.tx.Terms().OwnTime-lock.OwnTime), 0)
 }
 
 // executePivot runs the pivot's share: at the block's time if the attempt holds its keys, and otherwise at the entry's.

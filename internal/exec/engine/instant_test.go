@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -224,4 +225,31 @@ func TestLockedShareDropsAReplyOnlyIfItCommits(t *testing.T) {
 	}
 	n.expect(pop, "-DROPPED")
 	n.expectSameOnBackup()
+}
+
+func TestStepForwardAgesNoLockedKey(t *testing.T) {
+	n := newSteppingNode(t)
+	n.stepClock(0)
+	n.do("SET {p}score 7 EX 10")
+	const share = "INCR {p}score"
+	a := n.attempt("match", "INCR board; "+share)
+	a.prepare(share, "agreed *[:8]")
+	n.stepClock(20 * time.Second)
+	a.step.Time = n.now
+	a.step.Round++
+	if span := a.prepare(share, "agreed *[:8]").Span; span.Suits(n.now) {
+		t.Errorf("a vote from before the step holds after it: %+v", span)
+	}
+}
+
+func TestBlocksTimeFromBeyondAStepSetsNoExpiry(t *testing.T) {
+	n := newSteppingNode(t)
+	const share, own = "SET {p}lock 1 EX 30", "SET lock 1 EX 30"
+	a := n.attempt("match", own+"; "+share)
+	a.step.Time = n.now + time.Hour.Milliseconds()
+	if span := a.prepare(share, "...").Span; span.Suits(a.step.Time) {
+		t.Errorf("the vote holds an hour ahead of its partition: %+v", span)
+	}
+	a.step.Span.From = a.step.Time
+	a.decide(own, "mistimed")
 }
