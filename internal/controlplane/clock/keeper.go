@@ -107,7 +107,7 @@ func acceptedStep(step int64, m *clustermap.Map) int64 {
 	if m.Level < clustermap.Level5 {
 		return step
 	}
-	return min(step, m.Clock.OpenSetBack())
+	return min(step, m.Clock.SetBack)
 }
 
 // followAt returns when a step has lasted long enough for every request ID from before it to have had its time.

@@ -197,6 +197,19 @@ func TestOnlyAnAcceptedStepForwardAgesKeys(t *testing.T) {
 	}
 }
 
+func TestAcceptedReturnAgesNoKeyAfterAnEarlierStep(t *testing.T) {
+	r := newRig(t, "abc")
+	r.m.Level = clustermap.Level5
+	for _, clock := range []time.Duration{0, day, day - time.Hour} {
+		r.runAll(retention+time.Second, clock)
+	}
+	r.runAll(time.Minute, day)
+	r.accept(nil)
+	r.runAll(time.Second, day)
+	r.expect(day, 0)
+	r.expectStepped(day)
+}
+
 func TestNewLeaderKeepsTheNodesTime(t *testing.T) {
 	r := newRig(t, "abc")
 	r.runAll(time.Second, 0)

@@ -69,6 +69,10 @@ func judge(walls int64, poll poll, clock clustermap.Clock) verdict {
 	if v.gap-v.step > longestOutage {
 		v.doubt = LongOutage
 	}
+	// A step back that seemed to undo a step forward raises no doubt, but may have been wrong too.
+	if !poll.outdated && v.gap >= clock.SetBack-control.ClockTolerance {
+		v.step = clock.SetBack
+	}
 	return v
 }
 

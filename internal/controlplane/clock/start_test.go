@@ -56,6 +56,7 @@ func TestStartIsJudgedByWhatTheNodesRemember(t *testing.T) {
 		"a whole return during a reboot":      {earlier: []time.Duration{-year}, stopped: hour},
 		"a reboot after a step back":          {earlier: []time.Duration{-2 * hour}, stopped: 4 * time.Minute, clock: -2 * hour, want: -2 * hour, stepped: -2 * hour},
 		"a power cut after a step was undone": {earlier: []time.Duration{day, 0}, stopped: hour},
+		"a return after an earlier step":      {earlier: []time.Duration{day, day - hour}, clock: day, want: day, stepped: day},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "abc")
