@@ -33,6 +33,24 @@ Two promises force both. Reads and writes go on without the controllers, even if
 
 Even the whole set would leave both once the third has been dropped, since the pair is then the whole set.
 
+### A second reader's verdict
+
+Both arguments hold, but for less than the two rows cover. These designs are reasoned, and not built.
+
+**B** needs a cluster in which nothing else runs. The row also covers one with other live nodes, or with controllers that have yet to hear the marks.
+There a commit that goes without its third replica could wait for a **witness**: any node or controller on another machine, which notes the partition's position, and reports it as a mark.
+That needs no Raft commit, and can overlap the sync. With no witness in reach the commit goes on, so only story B itself would remain.
+It costs a message of level 5, a round on another link for each commit of a degraded partition, and a rule that a failover hears the witnesses.
+
+**C** needs the controllers and the third to fall silent at the same moment. If they go one after the other, the pair can know:
+
+1. A primary serves while it has lately heard the controllers or its whole set, or holds a **waiver** from each member that it does not hear.
+2. A backup that has itself lost the controllers gives that waiver, and syncs it. It reports it when they return.
+3. The controllers count two rebooted members of a set only once the third has reported no waiver, and the lease of step 1 has run out.
+
+In story C the third still hears the controllers, so it gives no waiver, and the pair stops. With the controllers down first, a backup may die as before.
+But one machine's death would stop partitions if it also ended the controllers' majority, and safety would rest on the clocks' rates. So C is a choice between two promises. It has no fix only once the pair is the whole set.
+
 ## Cost
 
 Every write now takes a frame and a sync at each backup, where a standby took one in 20 ms, and waits for the slowest. A backup in a farther zone sets the latency, up to 50 ms. One that freezes pauses writes once, for 50 to 75 ms, where it paused them for about a millisecond.

@@ -16,11 +16,11 @@ type stragglerWait struct {
 	since time.Duration
 }
 
-// keepsPace reports whether commits wait for the follower.
+// keepsPace reports whether commits wait for the follower. While they don't, its lag is seen to swing up to twice its true one.
 func (f *follower) keepsPace() bool {
 	h, p := f.replica.host, f.peer
 	return f.working() && !p.suspected && !p.ailing() && h.now >= p.passedUntil &&
-		p.asking.usualWithSync < h.tuning.Straggle && f.level(h.tuning.Straggle)
+		p.asking.usualWithSync < h.tuning.Straggle && f.level(2*h.tuning.Straggle)
 }
 
 // awaitStragglers returns how much of what a quorum holds may commit.

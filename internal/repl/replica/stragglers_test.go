@@ -1,6 +1,9 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestCommitWaitsForEveryBackupThatKeepsPace(t *testing.T) {
 	for _, swapped := range []bool{false, true} {
@@ -46,4 +49,25 @@ func TestDeadBackupIsNotWaitedFor(t *testing.T) {
 	c.write(0)
 	c.round(c.primary, c.standby)
 	c.expectServed(1, "after one round")
+}
+
+func TestDistantBackupIsWaitedForAgainUnderLoad(t *testing.T) {
+	c := newTestCluster(t)
+	h, far := c.primary.host, c.partner
+	r := h.replica(0)
+	r.lead.heat.hot = true
+	f := r.lead.followers[0]
+	f.peer.passedUntil = c.now + h.tuning.Sweep/4
+	path := make([][]testFrame, h.tuning.Straggle*4/5/roundTrip)
+	for passed := time.Duration(0); passed < 4*h.tuning.Sweep; passed += roundTrip {
+		c.write(0)
+		far.inbox, path = path[0], append(path[1:], far.inbox)
+		if passed%h.tuning.Tick < roundTrip {
+			r.tick()
+		}
+		c.round(far, c.standby, c.primary)
+		if passed > h.tuning.Sweep && f.synced < r.commit {
+			t.Fatalf("after %v, entry %d is committed, and the backup has only %d", passed, r.commit, f.synced)
+		}
+	}
 }
