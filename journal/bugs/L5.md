@@ -30,7 +30,7 @@ Setting the old mark to "superseded" was rejected: it would condemn a folder tha
 
 ## Moves that leave no trace: open
 
-If the nodes or the controllers stay, they notice the others' old folders. We know no fix for a move of both.
+If the nodes or the controllers stay, they notice the others' old folders. A move of both goes unnoticed.
 
 | move | why it can't be noticed |
 | --- | --- |
@@ -38,5 +38,14 @@ If the nodes or the controllers stay, they notice the others' old folders. We kn
 | On the same machines, to wholly other controllers' addresses | The marks do show that a copy has run. But that is also a drill, which must leave its original whole ([U25](U25.md)) |
 
 Having the moved controllers call their former addresses was rejected. It works only while both clusters run, and would let a drill stop the live one. Only the operator knows which copy is meant to go on.
+
+**A second reader** found the first row sound. Only something outside both sets of machines could tell, such as a command that retires the former folders, or a gateway that has outlived the move.
+
+The second row is a choice, and a narrower one than it says. A drill's original runs on after the copy is made, and a moved one does not. This design is reasoned, and not built:
+
+1. A copy with other controllers notes its arrival beside the original's mark, but only if that mark is just where the copy's log ends, and the original's lock is free.
+2. An original that finds such a note counts as old, and so refuses until `tallow recover`.
+
+A drill beside a running cluster leaves no note. The price is a forced recovery, which loses nothing, after a drill that began on the same machines while the cluster was still stopped. Release 0.3 serves then.
 
 **Test.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole`.
