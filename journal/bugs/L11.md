@@ -48,11 +48,30 @@ Leaving out the leap without noting the lead was rejected. Renames of hashes wit
 
 **Tests.** `TestRestorePassesAForcedRecoveryOfVersionsThatWereAhead` and `TestTwoRestoresOfABackupFromAClockAheadShareNoVersion`.
 
-## A lead that grows after the backup: open
+## A lead that grew after the backup
 
-The lead can still grow after the backup: by a recovery or restore below level 5, or under clocks that are ahead, or by such renames, at over a million fields a second on average.
-A later restore then starts below those versions. They repeat only if it goes on to use up the difference.
+The lead could still grow after the backup: by a recovery or restore below level 5, or under clocks that are ahead, or by such renames, at over a million fields a second on average.
+This page held that no fix exists, since a margin at every restore is itself a growth of the lead, which a restore of an older backup then lacks.
 
-We know no fix. The new cluster has only the backup and its clock, which are the same whether or not any of that happened. A margin at every restore is itself a growth of the lead, which a restore of an older backup then lacks.
+The test of the fix found that true only of a margin on the backup's versions. One on the time is the same for every backup, and does not add up.
 
-**Test.** `TestOpenBugRestoreStartsBelowVersionsThatWereAheadOfTheTime`.
+**Fix.** From level 5 a restore or a forced recovery goes at least to the time plus 2⁵¹. That passes seven leaps, or clocks 71 years ahead, in any cluster that has had neither at level 5.
+
+Going to twice the time was rejected. Its margin renews itself, but only if recoveries don't take it too, and then one from disks that predate a restore would lower the versions.
+
+**Cost.** Versions fit in a JavaScript number until 2184, not 2255. A later restore by release 0.3 starts below them.
+
+**Test.** `TestRestorePassesALeapThatNoBackupHasSeen`.
+
+### What remains: open
+
+Once a recovery or restore at level 5 has taken the head start, the lead can grow beyond it: if that ran under clocks that were ahead, or by such renames afterwards.
+A restore of an earlier backup then starts below those versions. They repeat only if it goes on to use up the difference.
+
+| cause | verdict |
+| --- | --- |
+| A restore under clocks ahead, and then one under right clocks | No fix. The same two runs, in the other order, are two ordinary restores, and neither can tell which came first |
+| A recovery under clocks ahead | The same, unless the cluster has measured the step. It could then go by its own time, but would not pass a restore or recovery that followed a true step. Not built |
+| Renames | A fix exists, and is not built: the primary holds a write back while the partition's versions are beyond the time plus its lead |
+
+**Test.** `TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead`.

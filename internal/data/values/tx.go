@@ -127,7 +127,12 @@ func (tx *Tx) Logged() bool { return tx.records.Writable() }
 func (tx *Tx) Time() int64 { return tx.records.Time() }
 
 // ResetClock says that the cluster's clock was set anew before this entry. See records.Tx.ResetClock.
-func (tx *Tx) ResetClock(unixMilli, step int64) { tx.records.ResetClock(unixMilli, step) }
+func (tx *Tx) ResetClock(unixMilli, step int64) {
+	tx.records.ResetClock(unixMilli, step)
+	if tx.records.Applied.Epoch.Generation() > tx.partition.State().Applied.Epoch.Generation() {
+		tx.RaiseVersions(tx.Version()) // the generation noted its lead over a time that included the step
+	}
+}
 
 // RequestIDs returns the request-ID table that the entry works on. See records.Partition.RequestIDs.
 func (tx *Tx) RequestIDs() *idtable.Table { return tx.records.RequestIDs() }
@@ -148,9 +153,10 @@ func (tx *Tx) SetMetadata(metadata []byte) {
 // Settings are those that the call follows: the partition's, or within UnderLock the lock's.
 func (tx *Tx) Settings() *clustermap.Settings { return &tx.records.Settings }
 
-// SetSettings replaces the partition's settings, from the next entry on.
+// SetSettings replaces the partition's settings, from the next entry on. It keeps the versions' lead, which this entry may have raised.
 func (tx *Tx) SetSettings(settings clustermap.Settings) {
 	tx.mustBeWritable()
+	settings.VersionLead = tx.records.Settings.VersionLead
 	tx.records.Settings = settings
 }
 

@@ -2,11 +2,15 @@ package values
 
 import "lanternfall.example/tallow/internal/proto/clustermap"
 
-// Versions stay below the partition time in microseconds, since no partition applies a million entries a
-// second. So a restore can pass all that any cluster has given out, without asking it, by going up to that time.
+// Versions rise more slowly than the time in microseconds, since no partition applies a million entries a
+// second. So a restore can pass all that any cluster has given out, without asking it, by going by that time.
 // The arithmetic on VersionBase may wrap.
 
 func versionAt(ownTime int64) uint64 { return uint64(ownTime) * 1000 }
+
+// freshVersionAt is where a restore or a forced recovery starts from Level5, at least. It goes by Unix time, since another
+// cluster knows nothing of this one's steps. The head start passes up to seven leaps that no backup has seen, and leaves versions below 2⁵³ until 2184.
+func freshVersionAt(unixMilli int64) uint64 { return versionAt(unixMilli) + 1<<51 }
 
 // withLead returns a partition's version, as if it had kept all its lead.
 func withLead(version uint64, ownTime int64, settings clustermap.Settings) uint64 {
@@ -28,7 +32,7 @@ func (tx *Tx) OutrunVersions() {
 	case level < clustermap.Level2:
 		floor += state.Applied.KeyVersion() - uint64(state.Applied.Seq)
 	case level >= clustermap.Level5:
-		floor = versionAt(state.Time()) // another cluster knows nothing of this one's steps
+		floor = freshVersionAt(state.Time())
 	}
 	tx.RaiseVersions(floor)
 }
@@ -54,9 +58,9 @@ func (tx *Tx) beginGeneration(lastVersion uint64, lastTime int64) {
 	switch {
 	case level >= clustermap.Level5 && timeSuffices:
 		state.VersionBase += lastVersion - tx.Version()
-		tx.RaiseVersions(max(versionAt(state.Time()), withLead(lastVersion, lastTime, state.Settings)+now-versionAt(lastTime)))
+		tx.RaiseVersions(max(freshVersionAt(state.Time()), withLead(lastVersion, lastTime, state.Settings)+now-versionAt(lastTime)))
 	case level >= clustermap.Level5:
-		tx.RaiseVersions(tx.Version() + now - versionAt(lastTime))
+		tx.RaiseVersions(max(freshVersionAt(state.Time()), tx.Version()+now-versionAt(lastTime)))
 	case level >= clustermap.Level2 && timeSuffices:
 		state.VersionBase -= tx.Version() - min(tx.Version(), now)
 	}

@@ -67,7 +67,6 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if settings.ClockEpoch == 0 {
 		settings.ClockEpoch, settings.ClockStepped = last.ClockEpoch, last.ClockStepped
 	}
-	settings.VersionLead = last.VersionLead
 	if tx.SetSettings(settings); last.Level < clustermap.Level5 {
 		tx.RaiseVersions(tx.Version()) // which notes their lead
 	}

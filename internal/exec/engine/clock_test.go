@@ -204,7 +204,7 @@ func TestIDsWorkAgainWhenTheClockIsPutRightAndNoneRunsTwice(t *testing.T) {
 func TestBackupFromAClockAheadDoesNotPassItsErrorOn(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	then := n.now + year.Milliseconds()
-	source := transfer.Source{Time: then, Versions: uint64(then) * 1000}
+	source := transfer.Source{Time: then, Versions: headStart + uint64(then)*1000}
 	var b transfer.Builder
 	b.Start(transfer.Place{Attempt: 1})
 	b.Source(source)

@@ -86,7 +86,7 @@ func TestRandomKeyPassesOverAHashWhoseLastFieldsHaveExpired(t *testing.T) {
 }
 
 // At level 0 a forced recovery takes a restored cluster's versions past the time.
-func TestOpenBugRestoreStartsBelowVersionsThatWereAheadOfTheTime(t *testing.T) {
+func TestRestorePassesALeapThatNoBackupHasSeen(t *testing.T) {
 	n, next := newBlankNode(t, engine.Options{}), newNode(t, engine.Options{})
 	n.restoreList()
 	write := n.nextEntry(payloadOf(n, "RPUSH list b"))
@@ -94,11 +94,9 @@ func TestOpenBugRestoreStartsBelowVersionsThatWereAheadOfTheTime(t *testing.T) {
 	n.apply(write, nil)
 	next.now = n.now + 1000
 	next.restoreList()
-	var symptom error
 	if before, after := n.listVersion(), next.listVersion(); after <= before {
-		symptom = fmt.Errorf("the version fell from %d to %d", before, after)
+		t.Errorf("the version fell from %d to %d", before, after)
 	}
-	knownbug.Expect(t, "L11", symptom)
 }
 
 func TestOpenBugAHashFromLevel4KeepsItsVersionAsAFieldExpires(t *testing.T) {

@@ -168,7 +168,7 @@ func TestForcedRecoveryWithNoTimeReusesNoVersion(t *testing.T) {
 
 func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {
 	restore, version := (*node).restoreList, (*node).listVersion
-	for passes, n := range map[bool]*node{true: newNode(t, engine.Options{}), false: newBlankNode(t, engine.Options{})} {
+	for _, n := range []*node{newNode(t, engine.Options{}), newBlankNode(t, engine.Options{})} {
 		restore(n)
 		const seconds = 10
 		lost := version(n) + seconds*500_000
@@ -182,7 +182,7 @@ func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {
 		next := newNode(t, engine.Options{})
 		next.now = n.now + 1000
 		restore(next)
-		if forced <= lost || version(next) > forced != passes {
+		if forced <= lost || version(next) <= forced {
 			t.Errorf("versions went from a lost %d to %d, and after another restore to %d", lost, forced, version(next))
 		}
 	}

@@ -1,13 +1,18 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
+
+// headStart is how far a restore puts versions ahead of the time.
+const headStart = 1 << 51
 
 func (n *node) forceRecovery() {
 	n.epoch = n.epoch.NextGeneration()
@@ -33,8 +38,21 @@ func TestRestorePassesAForcedRecoveryOfVersionsThatWereAhead(t *testing.T) {
 	for name, putAhead := range map[string]func(*node){
 		"by release 0.1": func(n *node) {
 			n.restoreList()
-			n.forceRecovery()
+			for range headStart>>48 + 1 {
+				n.forceRecovery()
+			}
 			n.stepClock(0) // which also brings the newest level
+		},
+		"by a recovery after a step forward": func(n *node) {
+			n.stepClock(0)
+			n.expect("RPUSH list a", ":1")
+			n.stepClock(time.Hour)
+		},
+		"by a recovery that brings a step forward": func(n *node) {
+			n.stepClock(0)
+			n.expect("RPUSH list a", ":1")
+			n.epoch = n.epoch.NextGeneration()
+			n.stepClock(time.Hour)
 		},
 		"by a wrong clock": func(n *node) {
 			n.stepClock(0)
@@ -65,10 +83,25 @@ func TestRestorePassesAForcedRecoveryOfVersionsThatWereAhead(t *testing.T) {
 	}
 }
 
+func TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead(t *testing.T) {
+	n, next := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+	n.expect("RPUSH list a", ":1")
+	n.restartAfter(time.Hour)
+	n.wait(time.Second)
+	n.forceRecovery()
+	next.wait(time.Minute)
+	next.restoreList()
+	var symptom error
+	if before, after := n.listVersion(), next.listVersion(); after <= before {
+		symptom = fmt.Errorf("the version fell from %d to %d", before, after)
+	}
+	knownbug.Expect(t, "L11", symptom)
+}
+
 func TestTwoRestoresOfABackupFromAClockAheadShareNoVersion(t *testing.T) {
 	now := newNode(t, engine.Options{}).now
 	then := now + year.Milliseconds()
-	source := transfer.Source{Time: then, Versions: uint64(then) * 1000}
+	source := transfer.Source{Time: then, Versions: headStart + uint64(then)*1000}
 	first, second := restoredVersion(t, source, now), restoredVersion(t, source, now+60_000)
 	if first <= second && second <= first+60*500_000 {
 		t.Errorf("restores a minute apart start at %d and %d", first, second)
