@@ -14,7 +14,7 @@ Only the commands that have repeatedly been costly in that partition wait, outsi
 | Send a snapshot | A large partition is as far behind after its copy, and a backup acknowledges nothing during one |
 | Hold all writes during a rest | One client's unions of a second would time out everybody's score updates |
 
-**Cost.** While a replica is unready, even only to load a board, steady costly writes run at a quarter of their highest rate, and may be refused after their usual wait. All blocks of a partition count as one command, and so do all its `EVAL`s.
+**Cost.** While a replica is unready, even only to load a board, steady costly writes run at a quarter of their highest rate, and may be refused after their usual wait. At first [cheap blocks and scripts rested too](U29.md).
 A backup that is over four times slower than its primary still falls behind.
 
 **Tests.** `TestCostlyWritesLeaveAnUnreadyReplicaTimeToCatchUp`, `TestCheapWritesOfTheSameConnectionGoOnDuringARest`, and on real processes, under a checked record, `TestBackupCatchesUpWhileAnEndlessScriptIsRetried`.

@@ -60,8 +60,10 @@ func (p *lockingPrimary) send(payload []byte, write bool, after *call.Request) *
 
 func blockOf(line string) *command.Block {
 	var block command.Block
-	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
-	_ = block.Add(cmd)
+	for part := range bytes.SplitSeq([]byte(line), []byte(";")) {
+		cmd, _ := command.Parse(bytes.Fields(part))
+		_ = block.Add(cmd)
+	}
 	return &block
 }
 

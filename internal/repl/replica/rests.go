@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"hash/maphash"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
@@ -19,6 +20,10 @@ const (
 	costlyDivisor = 4
 	// A kind of write waits once it has taken leastCostlyWork, and one part in minorDivisor of what the costliest has.
 	leastCostlyWork, minorDivisor = 50 * time.Millisecond, 8
+	// mostKinds bounds an account. Further variants count only as their families.
+	mostKinds = 4096
+	// variantCommands is how many of a block's commands tell it from others.
+	variantCommands = 256
 )
 
 // rests is the account of all a node's primaries, since a backup's node has one core for all that it must catch up with.
@@ -30,24 +35,54 @@ type rests struct {
 	// byKind has the work since until last passed, and most the highest repeated work there.
 	byKind map[writeKind]costlyWork
 	most   time.Duration
+	// sharers counts the kinds that have had to wait.
+	sharers int
 }
 
-// A writeKind is a command in a partition. All its blocks are one kind, without a spec.
+// A writeKind is a command in a partition, or without a spec a block.
 type writeKind struct {
 	partition clustermap.PartitionID
 	spec      *command.Spec
+	// variant tells scripts apart, and blocks by their commands.
+	variant uint64
 }
 
-type costlyWork struct{ total, longest time.Duration }
+// family stands for all the variants that are new to an account, since a client may never send the same one twice.
+func (k writeKind) family() writeKind { return writeKind{partition: k.partition, spec: k.spec} }
+
+type costlyWork struct {
+	total, longest time.Duration
+	// until is when it will have had only an equal share of the costly entries' time. It waits no longer for others' sake.
+	until time.Duration
+}
 
 // repeated leaves out the longest entry, since a single one keeps no replica behind.
 func (w costlyWork) repeated() time.Duration { return w.total - w.longest }
 
 func (r *replica) kindOf(c *call.Call) writeKind {
-	if c.Step != nil || len(c.Commands) != 1 {
-		return writeKind{partition: r.id}
+	kind := writeKind{partition: r.id}
+	if c.Step == nil && len(c.Commands) == 1 {
+		kind.spec = c.Commands[0].Spec
 	}
-	return writeKind{r.id, c.Commands[0].Spec}
+	if kind.spec == nil || kind.spec.Is(command.RunsScript) {
+		kind.variant = variantOf(c.Commands)
+	}
+	return kind
+}
+
+var variantSeed = maphash.MakeSeed()
+
+func variantOf(commands []command.Command) uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(variantSeed)
+	for i := range min(len(commands), variantCommands) {
+		if cmd := &commands[i]; cmd.Spec.Is(command.RunsScript) {
+			maphash.WriteComparable(&hash, cmd.ScriptDigest())
+		} else if i == 0 || cmd.Spec != commands[i-1].Spec {
+			maphash.WriteComparable(&hash, cmd.Spec.Index)
+		}
+	}
+	return hash.Sum64()
 }
 
 // awaitsReadiness reports whether a leader has a replica that a lull could make ready.
@@ -62,32 +97,66 @@ func (r *replica) noteEntryTime(c *runningCall) {
 	h, s := r.host, &r.host.rests
 	took := c.took()
 	r.replayTime += took
-	if took <= costlyEntry || r.lead == nil || !isCommand(c.call) || !r.awaitsReadiness() {
+	cheap := took <= costlyEntry
+	if cheap && h.now >= s.until || r.lead == nil || !isCommand(c.call) || !r.awaitsReadiness() {
+		return
+	}
+	kind := r.kindOf(c.call)
+	if cheap {
+		if kind.variant != 0 {
+			s.addWork(kind, 0, h.now) // so that it is no longer new
+		}
 		return
 	}
 	began, charged := h.now-took, took
 	if began >= s.until {
-		s.byKind, s.most = nil, 0
+		s.byKind, s.most, s.sharers = nil, 0, 0
 	}
 	if c.pausedFor > 0 {
 		charged, s.chargedTo = min(took, h.now-s.chargedTo), h.now
 	}
 	s.until = max(s.until, began) + costlyDivisor*charged
-	s.addWork(r.kindOf(c.call), took)
+	if kind.variant != 0 && s.byKind[kind].total == 0 {
+		s.addWork(kind.family(), took, h.now)
+	}
+	s.addWork(kind, took, h.now)
 }
 
-func (s *rests) addWork(kind writeKind, took time.Duration) {
+func (s *rests) addWork(kind writeKind, took, now time.Duration) {
 	if s.byKind == nil {
 		s.byKind = map[writeKind]costlyWork{}
 	}
-	work := s.byKind[kind]
-	work = costlyWork{work.total + took, max(work.longest, took)}
-	s.byKind[kind], s.most = work, max(s.most, work.repeated())
+	work, known := s.byKind[kind]
+	if !known && kind.variant != 0 && len(s.byKind) >= mostKinds {
+		return
+	}
+	work.total, work.longest = work.total+took, max(work.longest, took)
+	if s.most = max(s.most, work.repeated()); s.isMajor(work) {
+		if work.until == 0 {
+			s.sharers++
+		}
+		work.until = max(work.until, now-took) + costlyDivisor*time.Duration(s.sharers)*took
+	}
+	s.byKind[kind] = work
+}
+
+func (s *rests) isMajor(work costlyWork) bool {
+	return work.repeated() >= max(leastCostlyWork, s.most/minorDivisor)
+}
+
+func (s *rests) workOf(kind writeKind) costlyWork {
+	if work, known := s.byKind[kind]; known {
+		return work
+	}
+	return s.byKind[kind.family()]
 }
 
 // restsFrom reports whether a prepared write must wait for a replica to catch up.
 func (r *replica) restsFrom(p *pending) bool {
-	s := &r.host.rests
-	return r.host.now < s.until && s.most >= leastCostlyWork && isCommand(p.Call) && !settles(p.Request) &&
-		s.byKind[r.kindOf(p.Call)].repeated() >= max(leastCostlyWork, s.most/minorDivisor) && r.awaitsReadiness()
+	s, now := &r.host.rests, r.host.now
+	if now >= s.until || s.most < leastCostlyWork || !isCommand(p.Call) || settles(p.Request) {
+		return false
+	}
+	work := s.workOf(r.kindOf(p.Call))
+	return now < work.until && s.isMajor(work) && r.awaitsReadiness()
 }

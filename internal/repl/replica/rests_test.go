@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // In a unitingPrimary's Machine a stored union takes some time, off the core. Its backup takes as long.
@@ -14,6 +18,8 @@ type unitingPrimary struct {
 	cost time.Duration
 	// done is the time that unions have taken so far.
 	done time.Duration
+	// refused counts for each command of sendSteadily.
+	refused []int
 }
 
 func newUnitingPrimary(cost time.Duration) *unitingPrimary {
@@ -22,8 +28,11 @@ func newUnitingPrimary(cost time.Duration) *unitingPrimary {
 	return p
 }
 
-func (p *unitingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
-	if !isCommand(c) || c.Commands[0].Spec.Name != "sunionstore" {
+func (p *unitingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, slice *call.Slice) (call.Progress, error) {
+	if isCommand(c) && c.Commands[0].Spec.Name == "zadd" {
+		slice.Used = 10 * costlyEntry
+	}
+	if !isCommand(c) || !slices.ContainsFunc(c.Commands, isSlow) {
 		return call.Finished, nil
 	}
 	if p.r.running == nil || p.r.host.now-p.r.running.keptAt < p.cost {
@@ -33,11 +42,20 @@ func (p *unitingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.
 	return call.Finished, nil
 }
 
+func isSlow(cmd command.Command) bool {
+	return cmd.Spec.Name == "sunionstore" || cmd.Spec.Is(command.RunsScript) && bytes.Equal(cmd.Args[len(cmd.Args)-1], []byte("slow"))
+}
+
+func scriptCall(script int, argument string) string {
+	return fmt.Sprintf("EVALSHA %040d 1 {k} %s", script, argument)
+}
+
 const union = "SUNIONSTORE {k}all {k}a {k}b"
 
 // sendSteadily has one client for each command repeat it whenever it is answered. It returns how many of each were served.
 func (p *unitingPrimary) sendSteadily(length time.Duration, lines ...string) (served []int) {
 	served, sent := make([]int, len(lines)), map[*call.Request]int{}
+	p.refused = make([]int, len(lines))
 	for i, line := range lines {
 		sent[p.do(line, nil)] = i
 	}
@@ -51,6 +69,8 @@ func (p *unitingPrimary) sendSteadily(length time.Duration, lines ...string) (se
 			if i, own := sent[request]; own {
 				if sent[p.do(lines[i], nil)] = i; request.Outcome == call.Done {
 					served[i]++
+				} else {
+					p.refused[i]++
 				}
 			}
 		}
@@ -87,6 +107,45 @@ func TestCheapWritesOfTheSameConnectionGoOnDuringARest(t *testing.T) {
 	p.backup.unready = true
 	if served := p.sendSteadily(time.Minute, union, "INCR {k}count"); served[0] < 10 || served[1] < 500*served[0] {
 		t.Errorf("%d unions and %d increments were served", served[0], served[1])
+	}
+}
+
+func TestCheapScriptsAndBlocksGoOnWhileCostlyOnesRest(t *testing.T) {
+	for costly, cheap := range map[string]string{
+		scriptCall(1, "slow"):    scriptCall(2, "quick"),
+		"INCR {k}count;" + union: "INCR {k}count; ZINCRBY {k}board 1 alice",
+	} {
+		p := newUnitingPrimary(time.Second)
+		p.backup.unready = true
+		if served := p.sendSteadily(time.Minute, costly, cheap); served[0] < 10 || served[0] > 20 || served[1] < 500*served[0] {
+			t.Errorf("%s was served %d times, and %s %d times", costly, served[0], cheap, served[1])
+		}
+	}
+}
+
+func TestBriefCostlyWritesDoNotWaitOutTheRestsOfLongOnes(t *testing.T) {
+	p := newUnitingPrimary(2 * time.Second)
+	p.backup.unready = true
+	if p.sendSteadily(2*time.Minute, union, "ZADD {k}board 1 alice"); p.refused[1] > 0 || p.done > 40*time.Second || p.done < 10*time.Second {
+		t.Errorf("%d were refused, beside unions that ran for %v", p.refused[1], p.done)
+	}
+}
+
+func TestCostlyScriptsRestAlthoughEachIsNew(t *testing.T) {
+	p := newUnitingPrimary(time.Second)
+	p.backup.unready = true
+	p.do(scriptCall(0, "slow"), nil)
+	p.run(time.Minute, func() {
+		if p.r.running != nil {
+			p.r.resumeRunning()
+		}
+		if len(p.ended) > 0 {
+			p.ended = nil
+			p.do(scriptCall(int(p.number), "slow"), nil)
+		}
+	})
+	if p.done < 10*time.Second || p.done > 20*time.Second {
+		t.Errorf("they ran for %v of a minute", p.done)
 	}
 }
 
