@@ -10,8 +10,8 @@ import (
 // that is still held can be refused or dropped, and an entry in the log cannot.
 
 const (
-	// logAhead is how much work the log may hold that has not been applied.
-	logAhead = 10 * time.Millisecond
+	// logAhead is how much work the log may hold that has not been applied, and mostAhead how much when commits are slow.
+	logAhead, mostAhead = 10 * time.Millisecond, 200 * time.Millisecond
 	// The window stays within these numbers of entries. The most covers a slow sync at the highest rates.
 	leastWindow, mostWindow = 2, 4096
 	// costMemory is about how many entries the estimate of their cost covers.
@@ -48,7 +48,17 @@ func (w *window) isOpen() bool {
 	case unapplied < leastWindow:
 		return true
 	}
-	return time.Duration(unapplied)*w.entryCost < logAhead && time.Duration(unapplied)*w.entryInterval() < logAhead
+	return time.Duration(unapplied)*w.entryCost < w.workAllowed() && time.Duration(unapplied)*w.entryInterval() < logAhead
+}
+
+// workAllowed grows while the primary has nothing to apply, to what it could have applied in that time.
+// Otherwise each commit would bring only logAhead of work, however long it took.
+func (w *window) workAllowed() time.Duration {
+	r := w.replica
+	if r.inflight.writes.len() == 0 || r.applied < r.commit {
+		return logAhead
+	}
+	return min(max(r.host.now-r.inflight.writes.front().started, logAhead), mostAhead)
 }
 
 // fillsTail reports whether the partition holds more of the node's memory for entries than is left free. So one with

@@ -66,3 +66,21 @@ func TestLargeWritesLeaveOtherPartitionsRoomInTheLog(t *testing.T) {
 		t.Errorf("beside a full tail a partition logged %d small entries", small)
 	}
 }
+
+func TestWindowCoversASlowCommitUpToABound(t *testing.T) {
+	const cost = 10 * time.Millisecond
+	p := newTestPrimary()
+	r := p.r
+	r.window.entryCost = cost
+	r.host.startPeriod(r.host.tuning.FlushTime)
+	p.open(100)()
+	for _, c := range []struct {
+		waited time.Duration
+		logged clustermap.Seq
+	}{{0, 2}, {8 * cost, 8}, {100 * cost, 20}} {
+		r.host.now = c.waited
+		if r.admission.dispatchHeld(); r.end().Seq != c.logged {
+			t.Errorf("after %v without a commit it has logged %d entries, want %d", c.waited, r.end().Seq, c.logged)
+		}
+	}
+}
