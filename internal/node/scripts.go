@@ -61,7 +61,7 @@ func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) 
 			if level := m.Settings().Level; level < parsed.Spec.Level { // an older node would not know the connection's purpose
 				return resp.Value{}, command.Lookup([]byte("script")).TooNewFor(level)
 			}
-			reply, err := l.ask(ctx, m.Partitions[clustermap.SlotOf(parsed.Key).Partition(len(m.Partitions))].Leader, frame)
+			reply, err := l.askPrimary(ctx, clustermap.SlotOf(parsed.Key).Partition(len(m.Partitions)), frame)
 			switch message := resp.ErrorMessage(reply); {
 			case err != nil || message == errNotPrimary:
 			case message != "":
@@ -76,6 +76,20 @@ func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) 
 		case <-time.After(shelfRetryDelay):
 		}
 	}
+}
+
+// askPrimary waits for a slow primary until the map has another.
+func (l *librarian) askPrimary(ctx context.Context, id clustermap.PartitionID, frame []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	primary := l.node.Map().Partitions[id].Leader
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && l.node.Map().Partitions[id].Leader == primary {
+			time.Sleep(shelfRetryDelay)
+		}
+	}()
+	return l.ask(ctx, primary, frame)
 }
 
 func (l *librarian) announce(ctx context.Context, news []byte) {
@@ -99,13 +113,13 @@ func (l *librarian) ask(ctx context.Context, member clustermap.Member, frame []b
 	if !l.node.Map().Current(member) {
 		return nil, errors.New("the partition has no primary")
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second) // by then a silent primary has been replaced
-	defer cancel()
 	conn := l.swapIdle(member, nil)
-	if conn == nil {
-		if conn, err = l.node.dial(ctx, member, purposeScripts); err != nil {
-			return nil, err
-		}
+	if conn != nil {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, time.Second) // an idle link may have broken without a sign
+		defer cancel()
+	} else if conn, err = l.node.dial(ctx, member, purposeScripts); err != nil {
+		return nil, err
 	}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	if err = conn.WriteFrame(frame); err == nil {

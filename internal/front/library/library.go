@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -33,6 +34,8 @@ type Library struct {
 	Do func(ctx context.Context, args ...[]byte) (resp.Value, error)
 	// Announce has every node that it can reach call Hear. It is nil at a gateway.
 	Announce func(ctx context.Context, news []byte)
+
+	flushes atomic.Int32 // under way
 }
 
 func (l *Library) atGateway() bool { return l.Announce == nil }

@@ -150,7 +150,8 @@ func (l *Library) flush(ctx context.Context, args [][]byte) ([]byte, error) {
 
 func (l *Library) clearShelves(ctx context.Context) error {
 	var shelves errgroup.Group
-	if !l.atGateway() { // each takes a link of its own
+	defer l.flushes.Add(-1)
+	if l.flushes.Add(1) > 1 && !l.atGateway() { // each shelf takes a link, so only one flush may ask them all at once
 		shelves.SetLimit(4)
 	}
 	for shelf := range command.ShelfCount {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -54,5 +56,26 @@ func TestShowBuildsNoReplyThatItHasNoMemoryFor(t *testing.T) {
 	})(t.Context())
 	if reply != nil || !errors.Is(err, command.ErrNoMemoryForReply) || asked != len(source.Text) {
 		t.Errorf("it asked for %d bytes, and replied %q, %v", asked, reply, err)
+	}
+}
+
+func TestFlushAtANodeWaitsForOnlyOneRoundOfCommits(t *testing.T) {
+	var asked atomic.Int32
+	all := make(chan struct{})
+	l := Library{Cache: new(script.Cache), Announce: func(context.Context, []byte) {}}
+	l.Do = func(ctx context.Context, _ ...[]byte) (resp.Value, error) {
+		if asked.Add(1) == command.ShelfCount {
+			close(all)
+		}
+		select {
+		case <-all:
+		case <-ctx.Done():
+		}
+		return resp.Value{}, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := l.flush(ctx, nil); err != nil {
+		t.Error(err)
 	}
 }
