@@ -6,6 +6,7 @@ Found by the review of c65b260. A million fields of a hash expired at once, and 
 
 **Fix** (`engine/lapsed.go`). While a hash has over 65,536 lapsed fields, a request that would walk it within its call waits outside the log, and others pass it. A script that declares the hash waits only once some call has made such a walk.
 The counter then got no error, and the sweep ended after 8 s.
+A check of this found that nothing waited until the sweep had ended a step, which such calls put off: three scripts in a row took 5, 14 and 13 s on a crowded machine. The wait now begins with the end of the first walk.
 
 **Cost.** Such a request may be refused until the sweep is nearly done. The block got `TRYAGAIN` twice.
 
@@ -13,4 +14,4 @@ The counter then got no error, and the sweep ended after 8 s.
 The hash's size in bytes decides outcomes, and only that count gives it. Counting ahead would need `Prepare` to know the time of an entry that is not yet logged. `TestOpenBugFirstWriteAfterAMassExpiryCountsTheFields` is expected to fail.
 The row's other half, a hot board whose network is full, has not been worked on.
 
-**Test.** `TestWalkThatWouldHoldThePartitionAfterAMassExpiryWaitsForTheSweep`.
+**Tests.** `TestWalkThatWouldHoldThePartitionAfterAMassExpiryWaitsForTheSweep` and `TestSecondWalkingScriptWaitsAlthoughTheSweepHasEndedNoStep`.

@@ -64,9 +64,9 @@ func (s *sweep) noteWork() {
 // SweepLags reports that keys expire faster than they are swept, so new writes should wait.
 func (p *Partition) SweepLags() bool { return p.sweep.running && p.sweep.debt >= mostDebt }
 
-// SweepIsBehind reports that the last step left work, and that another is on its way.
+// SweepIsBehind reports that the last step left work or a call has held it up, and that a step is on its way.
 func (p *Partition) SweepIsBehind() bool {
-	return p.sweep.behind && (p.sweep.running || p.sweep.queued)
+	return (p.sweep.behind || p.sweep.heldUp) && (p.sweep.running || p.sweep.queued)
 }
 
 // SweepWasHeldUp reports that a call has lately kept the partition to walk a hash that IsSlowToWalk.

@@ -86,3 +86,25 @@ func TestOpenBugFirstWriteAfterAMassExpiryCountsTheFields(t *testing.T) {
 	}
 	knownbug.Expect(t, "U13", symptom)
 }
+
+func TestSecondWalkingScriptWaitsAlthoughTheSweepHasEndedNoStep(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.expect("HSET {t}h lasting 1", ":1")
+	n.addLapsingFields("{t}h", 80)
+	walk := []string{"eval", "redis.call('hkeys',KEYS[1]) return redis.call('hincrby',KEYS[1],'lasting',1)", "1", "{t}h"}
+	waits := make(chan bool, 1)
+	n.onCore(func() {
+		n.aroundPosted = func(work func()) {
+			if p := n.engine.Store().Partition(testPartition); p.SweepWasHeldUp() && !p.Busy() {
+				c := call.New(n.block(walk).AppendPayload(nil))
+				n.aroundPosted = nil
+				waits <- !n.engine.Prepare(testPartition, c, func() {}) && c.Loads.Last
+			}
+			work()
+		}
+	})
+	n.now += 1000
+	if n.call(walk...); !<-waits {
+		t.Error("it would walk the hash again")
+	}
+}
