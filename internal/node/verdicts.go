@@ -1,6 +1,9 @@
 package node
 
 import (
+	"fmt"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -31,4 +34,16 @@ func (n *Node) logVerdict(verdict twophase.Step, failed func()) {
 		}
 	})
 	n.host.Submit(request)
+}
+
+// reportTakes answers transfer.VerbTakes, on the core.
+func (n *Node) reportTakes(id clustermap.PartitionID) transfer.Reply {
+	var names []byte
+	for _, lock := range n.engine.Blocks(id).Locks() {
+		if lock.IsTake {
+			names = fmt.Appendf(names, "%x ", lock.Attempt)
+		}
+	}
+	at := clustermap.LogPosition{Partition: id, Position: n.engine.Applied(id)}
+	return transfer.Reply{Outcome: transfer.Done, Reason: string(names), Ends: []clustermap.LogPosition{at}}
 }

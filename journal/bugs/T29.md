@@ -6,15 +6,15 @@
 
 **Cause.** The replay ran every [provisional take](../provisional-pops.md) that was locked at the cut.
 
-**Fix.** The replay looks past the cut for each such take's first verdict (`backup/pops.go`). A backup follows the logs for a second more, and a restore reads up to 180 later segments. A take without a verdict there does not run.
+**Fix.** The replay looks past the cut for each such take's first verdict (`backup/pops.go`). A backup waits for those verdicts ([T32](T32.md)), and a restore reads up to 180 later segments. A take without a verdict there runs.
 
 | option | why not |
 | --- | --- |
 | Never run a locked take | A busy key is nearly always locked. Most cuts would then miss a `GETSET` or a block whose reply had been delivered |
 | Cut again until no take is locked | For the same reason, that may never be |
-| Wait for every verdict | One frozen gateway holds a backup for a minute, and an archive's newest instant can't wait |
+| Wait a second, and drop a take without a verdict | The first fix. It lost acknowledged writes ([T32](T32.md)) |
 | Have the backup ask for the key | That makes the primary commit the take, and loses the job in the cluster too |
 
-**Cost.** A backup takes a second longer. One case remains: the reply was delivered, and the verdict is late, as when its gateway dies in between, or comes after the archive's end. The restored cluster then has the job again, or lacks that `GETSET` or block.
+**Cost.** See [T32](T32.md).
 
 **Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestFirstVerdictPastTheCutDecidesATake`.

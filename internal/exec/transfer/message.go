@@ -50,6 +50,8 @@ const (
 	VerbRun
 	// VerbPlace asks for the number of the batch that the partition awaits in the present restore.
 	VerbPlace
+	// VerbTakes asks which provisional takes lack a verdict, and at which position. It needs clustermap.Level5.
+	VerbTakes
 )
 
 // hasPayloads reports whether a request has Batches, and hasPositions whether it has Reader, Hold and After.
@@ -120,7 +122,7 @@ func DecodeRequest(frame []byte) (Request, error) {
 			in.Fail()
 		}
 	}
-	if r.Verb < VerbCount || r.Verb > VerbPlace || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
+	if r.Verb < VerbCount || r.Verb > VerbTakes || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
 		in.Fail()
 	}
 	return r, in.Err()
@@ -146,8 +148,9 @@ type Reply struct {
 	// Number is the one that the verb asks for. A time is in Unix milliseconds.
 	Number int64
 	// Reason explains an outcome other than Done. After VerbRun is Done it has a digit for each reply: 0 for zero, or else 1.
+	// After VerbTakes it has a word for each take.
 	Reason string
-	// Ends answers VerbEnds and VerbRelease.
+	// Ends answers VerbEnds, VerbRelease and VerbTakes.
 	Ends []clustermap.LogPosition
 }
 

@@ -3,12 +3,15 @@ package backup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -16,12 +19,12 @@ import (
 )
 
 // A cut may fall between a provisional take and its verdict. Its reply may have been delivered by then, or may never be, and only the
-// log past the cut tells which. A take whose verdict is not there does not run, since a job that comes twice is better than a lost one.
+// log past the cut tells which. A take whose verdict is not there runs, as it would had the cluster crashed then (P3): it may have been acknowledged.
 
 const (
-	// verdictWait is how long a backup follows the logs past its cut.
-	verdictWait = time.Second
-	// verdictSegments of an archive outlast the minute after which a primary gives a verdict itself.
+	// verdictWait outlasts the minute after which a primary gives a verdict itself.
+	verdictWait = 90 * time.Second
+	// verdictSegments of an archive do too.
 	verdictSegments = 180
 )
 
@@ -59,6 +62,15 @@ func (o *openTakes) read(chunks iter.Seq2[[]call.Entry, error]) error {
 	return nil
 }
 
+// conclude returns the records, once no more verdicts can be read.
+func (o *openTakes) conclude() *twophase.Records {
+	records := o.records
+	for _, lock := range o.undecided {
+		records = records.WithCommit(new(twophase.FinishOfTake(lock.Attempt, lock.Slot, true)))
+	}
+	return records
+}
+
 // withVerdicts adds to a partition's records at the cut what has become of their takes.
 func (r *rebuilder) withVerdicts(ctx context.Context, p clustermap.PartitionID, records *twophase.Records, decompressor *zstd.Decoder) (*twophase.Records, error) {
 	takes := takesAt(r.cut[p], records)
@@ -66,18 +78,45 @@ func (r *rebuilder) withVerdicts(ctx context.Context, p clustermap.PartitionID, 
 	if err == nil && len(takes.undecided) > 0 && r.laterEntries != nil {
 		err = takes.read(r.laterEntries(ctx, p, decompressor))
 	}
-	return takes.records, err
+	return takes.conclude(), err
 }
 
-// followPastCut lets the spools gather verdicts. The cut holds without them, so a partition that has stopped is not waited for.
+// followPastCut lets the spools gather verdicts. The cut holds without them, so a partition that has stopped costs only time.
 func (c *capture) followPastCut(ctx context.Context) {
-	if c.cluster.currentMap().Level < clustermap.Level5 || !sleep(ctx, verdictWait) {
+	if c.cluster.currentMap().Level < clustermap.Level5 {
 		return
 	}
-	if _, err := c.cutter.survey(ctx, c.links.current(c.cluster)); err == nil {
-		ctx, cancel := context.WithTimeout(ctx, cutTimeout)
-		defer cancel()
-		_ = c.awaitOwn(ctx, c.cutter.surveyed)
+	ctx, cancel := context.WithTimeout(ctx, verdictWait)
+	defer cancel()
+	decided := make(cut, len(c.spools))
+	_ = c.inParallel(ctx, c.own(), func(ctx context.Context, jobs <-chan int) error {
+		primaries := primaryClient{cluster: c.cluster}
+		defer primaries.close()
+		for p := range jobs {
+			decided[p] = primaries.awaitVerdicts(ctx, clustermap.PartitionID(p))
+		}
+		return nil
+	})
+	_ = c.awaitOwn(ctx, decided)
+}
+
+// awaitVerdicts returns a position by which the takes that are open now have all had their verdicts, or zero if it learns of none.
+// It does not ask for their keys, which would have the primary give up on them sooner.
+func (c *primaryClient) awaitVerdicts(ctx context.Context, p clustermap.PartitionID) clustermap.Position {
+	var awaited []string
+	for began, isFirst := time.Now(), true; ; isFirst = false {
+		reply, err := c.deliver(ctx, transfer.Request{Verb: transfer.VerbTakes, Partition: p}, nil)
+		if err != nil || len(reply.Ends) != 1 {
+			return clustermap.Position{}
+		}
+		awaited = slices.DeleteFunc(strings.Fields(reply.Reason), func(name string) bool { return !isFirst && !slices.Contains(awaited, name) })
+		if len(awaited) == 0 {
+			return reply.Ends[0].Position
+		}
+		if time.Since(began) >= time.Second {
+			c.cluster.complain(fmt.Errorf("partition %d waits for a node or gateway to confirm a pop, for up to a minute", p))
+		}
+		sleep(ctx, retryPause)
 	}
 }
 

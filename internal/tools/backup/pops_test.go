@@ -5,34 +5,64 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
+
+// takeAsGateway has a command reply provisionally, and leaves its verdict to the caller.
+func takeAsGateway(t *testing.T, cluster *testcluster.Cluster, want, word, key string, rest ...string) (conclude func(delivered bool)) {
+	t.Helper()
+	name := requestid.MarkProvisional(requestid.NewGenerator().Append(nil, requestid.Dating{Time: time.Now().UnixMilli()}))
+	if got := askNode(t, cluster.Primary(key), append([]string{"ONCE", string(name), word, key}, rest...)...); got != want {
+		t.Fatalf("%s got %s", word, got)
+	}
+	return func(delivered bool) {
+		verdict := twophase.FinishOfTake(name, clustermap.SlotOf(key), delivered)
+		askNode(t, cluster.Primary(key), twophase.Command, key, string(verdict.AppendPayload(nil, nil)))
+	}
+}
 
 func TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	c := sample.Connect(t, cluster)
-	sample.Do(t, c, "RPUSH", "jobs", "first", "second")
+	sample.Do(t, c, "RPUSH", "jobs:delivered", "first", "second")
+	sample.Do(t, c, "RPUSH", "jobs:withdrawn", "first", "second")
 	_, archive := startArchive(t, cluster)
-	// This is what a gateway sends, which then gives no verdict.
-	name := requestid.MarkProvisional(requestid.NewGenerator().Append(nil, requestid.Dating{Time: time.Now().UnixMilli()}))
-	if got := askNode(t, cluster.Primary("jobs"), "ONCE", string(name), "LPOP", "jobs"); got != `"first"` {
-		t.Fatalf("the pop got %s", got)
-	}
+	concludeOne := takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs:delivered")
+	concludeOther := takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs:withdrawn")
 	dir := filepath.Join(t.TempDir(), "backup")
-	cluster.MustRun("backup", dir)
+	backup := launch(cluster, "backup", dir)
 	underWay := awaitCut(t, cluster)
-	if left := integer(t, c, "LLEN", "jobs"); left != 1 { // which has the primary confirm the pop
-		t.Fatalf("%d jobs are left", left)
-	}
+	awaitLog(t, backup, "to confirm a pop")
+	concludeOne(true)
+	concludeOther(false)
+	awaitOutput(t, backup, "backed up")
 	awaitCut(t, cluster)
-	for want, source := range map[int64][]string{2: {dir}, 1: {archive, "--until", underWay}} {
-		sample.Do(t, c, "DEL", "old:jobs")
-		cluster.MustRun(append([]string{"restore", "--match", "jobs", "--prefix", "old:", "--yes"}, source...)...)
-		if got := integer(t, c, "LLEN", "old:jobs"); got != want {
-			t.Errorf("%v has %d jobs, want %d", source, got, want)
+	for prefix, source := range map[string][]string{"backup:": {dir}, "archive:": {archive, "--until", underWay}} {
+		cluster.MustRun(append([]string{"restore", "--match", "jobs:*", "--prefix", prefix, "--yes"}, source...)...)
+		for key, want := range map[string]int64{"jobs:delivered": 1, "jobs:withdrawn": 2} {
+			if got := integer(t, c, "LLEN", prefix+key); got != want {
+				t.Errorf("%s has %d jobs, want %d", prefix+key, got, want)
+			}
 		}
+	}
+}
+
+func TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	sample.Do(t, c, "SET", "round", "1")
+	archiver, archive := startArchive(t, cluster)
+	takeAsGateway(t, cluster, `"1"`, "GETSET", "round", "2")
+	awaitCut(t, cluster)
+	archiver.Kill()
+	cluster.MustRun("restore", archive, "--match", "round", "--prefix", "old:", "--yes")
+	if got := integer(t, c, "INCRBY", "old:round", 0); got != 2 {
+		t.Errorf("the archive has round %d", got)
 	}
 }

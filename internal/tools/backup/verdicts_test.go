@@ -33,7 +33,7 @@ func TestFirstVerdictPastTheCutDecidesATake(t *testing.T) {
 		t.Fatal(err)
 	}
 	for i, lock := range records.Locks() {
-		if runs := takes.records.Confirms(lock); runs != (len(verdicts[i]) > 0 && verdicts[i][0]) {
+		if runs := takes.conclude().Confirms(lock); runs != (len(verdicts[i]) == 0 || verdicts[i][0]) {
 			t.Errorf("after the verdicts %v, the take runs: %v", verdicts[i], runs)
 		}
 	}

@@ -1,0 +1,15 @@
+# T32: a backup lacked writes that were acknowledged before it began
+
+Found by a tester of [T29](T29.md).
+
+**How it showed.** 60 clients counted with plain `GETSET`. The gateway and the nodes were killed, and the nodes came back. A backup then lacked the last acknowledged value of 1 and of 8 keys, in two runs. With `SET` it lacked none.
+Killing only the gateway did not show it, since a verdict usually leaves before its reply.
+
+**Cause.** The fix of T29 dropped a [provisional take](../provisional-pops.md) that had no verdict within a second of the cut. The cluster runs such a take, because its reply may have been delivered. For the same reason a backup could have a client's later write without its earlier one.
+
+**Fix.** A backup asks each primary for its open takes (`VerbTakes`), and follows the log until those are decided. Where no verdict can be had, the take runs, as it would had the cluster crashed at that instant. That is at an archive's end, or when a partition stays away for 90 s.
+
+**Cost.** A backup within a minute after such a failure waits for the rest of that minute. Others no longer wait a second.
+An archive that ends while a gateway is frozen with a job lacks that job, as in [Q2](Q2.md).
+
+**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`.
