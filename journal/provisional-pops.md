@@ -61,6 +61,9 @@ That window was a whole round, and is now 1.5 s ([M17](bugs/M17.md)). Asking the
 
 Nor can more steps before the reply help once the primary is lost too. Some entry must be the last that is needed before the reply may leave. The backups may store it while their acknowledgements are delayed, and the survivors see the same whether or not those arrived.
 If the primary lives and has never sent the reply, it could in principle withdraw the take, but it would have to void the reply that is stored for the gateway's retry. That was not built.
+It does lose jobs: a gateway that was killed while its waiter's take waited for the backups lost one, though the primary had seen its link close 0.3 s before the commit.
+
+Nor does the argument cover the sweep after a minute, when nobody waits for the key. A gateway that was frozen for 66 s lost a job which it would have withdrawn. That sweep is a choice: it bounds a partition's locks, and a backup's wait.
 
 `ONCE` closes both, since the retry is the receipt. So does `BLMOVE`.
 

@@ -13,7 +13,8 @@ Waiters were still passed after long outages. An age stood still while its round
 **Cost.** Jobs reach waiters up to 600 ms later after a failover or a move. A waiter that takes longer than that to return, as over a link that is still cut, can be passed (`TestOpenBugWaiterThatReturnsLateIsPassed`). So can one whose first round reaches a stalled primary together with a later one. [M22](M22.md) was a third cause, and [M27](M27.md) a fourth.
 
 No primary can wait for every late waiter. One whose gateway is cut off looks like one whose gateway has died, even if waits were replicated. To keep a job for it would let the loss of one process stop the queue. Only the length of the wait is a choice.
-A gateway that is stopped just after a pause of 3 s also ends its waits with errors, or out of order. The errors seem to come from the doubt about its users. That was not traced.
-Nor was a swap of two waiters on each of two keys, with five copies, at the end of 14 s of overlapping cuts. One may have lain in `findPrimary` while the others returned.
+That does not excuse swaps among the waiters of one gateway. With five copies and 14 s of overlapping cuts, two runs had 5 and 13. Four were traced.
+Each waiter searches for the primary by itself. One had reached it, while a longer one still lay at another node, in a dial or in `findPrimary`, and arrived 0.1 to 0.4 s after the job had gone.
+A gateway would have to move a key's waiters from node to node together. That was not built.
 
 **Tests.** `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".

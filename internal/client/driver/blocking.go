@@ -177,12 +177,6 @@ func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
 func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
 	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
 	limit := min(b.deadline-now()+time.Microsecond, longestRound)
-	waiting := b.waiting
-	if waiting.Err() != nil { // many end together, and their primary must first put them in order
-		briefly, stop := context.WithTimeout(context.Background(), heldRound)
-		defer stop()
-		waiting = briefly
-	}
 	age := now() - b.began
 	if b.isFirstRound {
 		age = 0 // so that a primary can tell the waiters that are coming back
@@ -197,7 +191,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	reply, err := b.client.park(ctx, waiting, key, wire)
+	reply, err := b.client.park(ctx, b.waiting, key, wire)
 	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
 		err = "ERR a blocking command" + needsUpgrade
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +52,33 @@ func TestWaitThatIsCutShortInAFailoverStillReturnsToItsPlace(t *testing.T) {
 		}
 	})
 	block(t.Context(), f.client(Options{QuietAfter: time.Hour}).WaitingWhile(waiting), "BLPOP q 0").wantReply(t, "*[+q +job]")
+}
+
+// It would pop at once, ahead of longer waiters that are still on their way back.
+func TestWaitThatHasJustReturnedIsNotCutShortAtOnce(t *testing.T) {
+	f := newFakeCluster(t)
+	waiting, timeOut := context.WithCancel(t.Context())
+	defer timeOut()
+	began, rounds := time.Now(), make(chan call, 1)
+	var hasFailed atomic.Bool
+	f.setHandler(func(c call) {
+		switch {
+		case c.args[1] != "PARK":
+			c.reply(":0")
+		case !hasFailed.Swap(true):
+			c.reply("-CLUSTERDOWN")
+		default:
+			rounds <- c
+		}
+	})
+	popped := block(t.Context(), f.client(Options{QuietAfter: time.Hour}).WaitingWhile(waiting), "BLPOP q 0")
+	round := receive(t, rounds)
+	timeOut()
+	if receive(t, f.cancels); time.Since(began) < heldRound {
+		t.Errorf("the round was ended after %v", time.Since(began))
+	}
+	round.reply("*2\r\n+q\r\n+job")
+	popped.wantReply(t, "*[+q +job]")
 }
 
 func TestWaiterFollowsARedirectThatNoReadWouldGet(t *testing.T) {

@@ -64,9 +64,14 @@ func (c *Client) park(ctx, waiting context.Context, key, wire []byte) (Reply, er
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(ctx, cancel)()
+	inLineBy := now() + heldRound // many return together, and their primary must first put them in order
 	defer context.AfterFunc(waiting, func() {
-		tell("EXPIRE")
-		time.AfterFunc(heldRound, end)
+		select {
+		case <-ctx.Done():
+		case <-time.After(inLineBy - now()):
+			tell("EXPIRE")
+			time.AfterFunc(heldRound, end)
+		}
 	})()
 	select {
 	case <-b.deserted:

@@ -35,7 +35,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		timeout, _ := kept.Timeout() // a node reports a bad one
 		patient, stop := context.WithTimeout(ctx, max(timeout-time.Since(began), patience))
 		defer stop()
-		defer context.AfterFunc(waiting, stop)()
+		defer context.AfterFunc(waiting, func() { time.AfterFunc(patience, stop) })() // a stop still lets it look at its keys
 		if !isSure(patient) {
 			end(nil)
 		}

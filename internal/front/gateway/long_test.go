@@ -122,9 +122,7 @@ func TestLongPopGoesOnAtANodeThatHoldsThePopsBehindIt(t *testing.T) {
 	for i := 0; len(primaries) < len(cluster.Nodes) && i < 100; i++ {
 		if key := fmt.Sprint("jobs", i); !slices.Contains(primaries, cluster.Primary(key)) {
 			pops, primaries = append(pops, fmt.Sprint("LPOP ", key, " ", count)), append(primaries, cluster.Primary(key))
-			for range count {
-				u.script("RPUSH " + key + " " + strings.Repeat("x", 256<<10) + " => :...")
-			}
+			u.pushLong(key, count)
 		}
 	}
 	u.send(pops...)
@@ -154,9 +152,7 @@ func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
 		var pops []string
 		for _, key := range slices.Concat(keys[:1], keys) {
 			pops = append(pops, fmt.Sprint("LPOP ", key, " ", count))
-			for range count {
-				pusher.script("RPUSH " + key + " " + strings.Repeat("x", 256<<10) + " => :...")
-			}
+			pusher.pushLong(key, count)
 		}
 		u.send(pops...)
 		for _, pop := range pops {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -39,9 +40,10 @@ func stopPastGrace(t *testing.T, process *testcluster.Process) (awaitEnd func())
 	return beginStop(t, process)
 }
 
+// pushLong pushes ten at a time. On a slow disk, a commit for each would use up the connection's whole time.
 func (u *user) pushLong(key string, count int) {
-	for range count {
-		u.script("RPUSH " + key + " " + strings.Repeat("x", 256<<10) + " => :...")
+	for ; count > 0; count -= 10 {
+		u.script("RPUSH " + key + strings.Repeat(" "+strings.Repeat("x", 256<<10), min(count, 10)) + " => :...")
 	}
 }
 
@@ -218,13 +220,7 @@ func TestStopLeavesAReaderWhereItsWaitBegan(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	reader, first := connect(t, cluster.Gateway.Addr), cluster.Primary("feed")
 	reader.send("XREAD COUNT 1 BLOCK 0 STREAMS feed $")
-	observer := connect(t, first.Addr)
-	testcluster.Eventually(t, func() error {
-		if observer.send("INFO clients"); !strings.Contains(observer.read().String(), "blocked_clients:1") {
-			return errors.New("the reader does not wait")
-		}
-		return nil
-	})
+	awaitOneWaiter(t, first)
 	cluster.Gateway.Pause()
 	first.Kill()
 	next := cluster.Primary("feed", first)
@@ -238,4 +234,40 @@ func TestStopLeavesAReaderWhereItsWaitBegan(t *testing.T) {
 		t.Errorf("the reader got %s", reply)
 	}
 	awaitEnd()
+}
+
+// The pause outlasts the gateway's lease on the users, and has its waiter sent away.
+func TestStopAfterAPauseStillGivesAWaiterItsJob(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	waiter := connect(t, cluster.Gateway.Addr)
+	waiter.send("BLPOP jobs 0")
+	pusher := connect(t, cluster.AddGateway().Addr)
+	awaitOneWaiter(t, cluster.Primary("jobs"))
+	cluster.Gateway.Pause()
+	time.Sleep(users.Lease + time.Second)
+	pusher.script("RPUSH jobs job => :1")
+	for _, node := range cluster.Nodes {
+		node.Pause()
+	}
+	cluster.Gateway.Resume()
+	awaitEnd := beginStop(t, cluster.Gateway)
+	time.Sleep(time.Second / 2) // by when its wait has been cut short
+	for _, node := range cluster.Nodes {
+		node.Resume()
+	}
+	if reply := waiter.read().String(); !strings.Contains(reply, `"job"`) {
+		t.Errorf("the waiter got %s", reply)
+	}
+	awaitEnd()
+}
+
+func awaitOneWaiter(t *testing.T, node *testcluster.Process) {
+	observer := connect(t, node.Addr)
+	testcluster.Eventually(t, func() error {
+		if observer.send("INFO clients"); !strings.Contains(observer.read().String(), "blocked_clients:1") {
+			return errors.New("nobody waits")
+		}
+		return nil
+	})
 }
