@@ -147,6 +147,7 @@ func (c usersCluster) checkCommandsOfUsers(t *testing.T, server *testcluster.Pro
 		"GET {k}r", `"7"`, "GET {k}x", noKey, "MGET {k}r elsewhere", noKey, "INCR {k}r", noKey, "INCR {k}w", ":1", "CLIENT INFO", "user=ann",
 		"FLUSHALL", "-NOPERM", "ACL SETUSER ann +@all", "'acl|setuser'", "CLIENT LIST", "-NOPERM", "TALLOW USERS", "'acl|list'",
 		"TALLOW PARTITION 0 FLUSHALL", "'flushall'", "TALLOW PARK POP 0 1 BLPOP {k}w 0", "'blpop'", "SHELVE {k}w CLEAR", "-NOPERM",
+		"TALLOW PARK POP 0 0 XREAD STREAMS {k}x elsewhere 0 $", noKey, once+"EXISTS {k}x", noKey,
 		once+"SET {k}w 5", noSet, "STRICT SET {k}w 5", noSet, "IFVERSION 1 INCR {k}x", noKey, once+"INCR {k}w", ":2",
 		"SORT_RO {k}w GET {k}x*", "denied", "PUBLISH news m", ":0", "PUBLISH other m", "-NOPERM", "PSUBSCRIBE *", "-NOPERM",
 		"MULTI", "+OK", "INCR {k}w", "+QUEUED", "SET {k}w 5", noSet, "EXEC", "-EXECABORT",

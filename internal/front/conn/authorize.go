@@ -95,7 +95,8 @@ func (c *Conn) checkExtension(user *acl.User, args [][]byte) *acl.Denial {
 		return nil
 	}
 	cmd, err := command.Parse(inner)
-	if isProbe := cmd.Spec == dbSizeSpec; err != nil || isProbe { // its handler refuses what is invalid, and calls AuthorizeProbe
+	isInvalid := err != nil && !errors.Is(err, command.ErrCrossSlot)
+	if isProbe := cmd.Spec == dbSizeSpec; isInvalid || isProbe { // its handler refuses what is invalid, and calls AuthorizeProbe
 		return nil
 	}
 	return c.check(user, &cmd, false)
