@@ -35,6 +35,15 @@ var besideHotBoard = []scene{
 		b.expect(again, `2 2(\.0)?`)
 		b.expect(again, `2 2(\.0)?`)
 	}},
+	{name: "a block in another order", only: "gateway|go-client", play: func(b bench) {
+		match := b.order("block", "ZINCRBY "+board+" 10 @", "INCR @wins")
+		reversed := b.order("block", "INCR @wins", "ZINCRBY "+board+" 10 @")
+		match.ID = client.NewRequestID(time.Now(), b.expand("@"))
+		reversed.ID = match.ID
+		b.expect(match, `\D*10(\.0)?\D+1\D*`)
+		b.obey(reversed)
+		b.expectStored("@wins", "1")
+	}},
 	{name: "a pop across slots", only: "gateway|go-client", play: func(b bench) {
 		b.expectPopsOnce("BZPOPMIN @none "+board+" 0", `.*season.*\d.*`)
 		b.expectPopsOnce("BZPOPMIN "+board+" @none 0", `.*season.*\d.*`)

@@ -9,3 +9,5 @@
 **Cost.** One more round trip after a slow pin. As for the Go client, the notes cover only streams that are added to in a primary's first 5 s.
 
 **Test.** `TestAReadFromNowBeginsBeforeAFailover`.
+
+**Still open.** A reader that takes longer than those 5 s to reach the new primary skips what is first added after them. `TestOpenBugAReadFromNowSkipsAnEntryLongAfterATakeover` shows it with the adapters' request. The fix also caused [S16](S16.md).

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 
@@ -13,6 +14,8 @@ import (
 // A retry looks for a block's reply under its request ID, in the slot of its first key. If another slot must be the pivot,
 // that one first stores a referral as the reply, which names the new pivot and an ID to use there. An ID has one reply, so the
 // block either ends in its first key's slot, or all its attempts follow the same referral, however busy the board then is (T15).
+// The same commands in another order may get a referral of their own. So the record in the scope of all the block's keys
+// stays under the first ID, and is stored only with the block's outcome, where any order meets it (T10).
 
 // referralFormat starts with UNKNOWN, which is the truth for whoever can't follow it.
 const referralFormat = "UNKNOWN this block is decided in slot %d, under the request ID %s"
@@ -32,6 +35,7 @@ type referrals struct {
 // referTo follows a vote against locking the share.
 func (a *attempt) referTo(s *share) {
 	id := requestid.Successor(a.identity.ID, a.host.NewID(s.slot))
+	clear(a.identity.KeySet[:])
 	if len(a.Watches) > 0 {
 		a.identity.Fingerprint = anyCommands
 	}
@@ -42,6 +46,7 @@ func (a *attempt) referTo(s *share) {
 func (a *attempt) store(reply command.Error) {
 	a.abortAlone()
 	a.phase, a.refusal = asking, nil
+	a.identity.HoldsData = false // or a backup would keep only that the block has run, which it may not have
 	a.wordsDue++
 	a.host.Send(a.pivot().message(twophase.Step{Kind: twophase.Decide, Identity: a.identity, Refusal: errorReply(reply)}, nil))
 }
@@ -78,17 +83,17 @@ func (a *attempt) checkReuse() {
 	a.giveUp()
 }
 
-// firstKeyIn prefers the commands' keys, which are the same for every retry.
-func (t *Transaction) firstKeyIn(slot clustermap.Slot) ([]byte, bool) {
+// firstKeyIn prefers the commands' keys, which are the same for every retry. Watches may come in any order.
+func (t *Transaction) firstKeyIn(slot clustermap.Slot) (key []byte, found bool) {
 	for i := range t.Commands {
 		if cmd := &t.Commands[i]; cmd.HasKey && clustermap.SlotOf(cmd.Key) == slot {
 			return cmd.Key, true
 		}
 	}
 	for _, watch := range t.Watches {
-		if clustermap.SlotOf(watch.Key) == slot {
-			return watch.Key, true
+		if clustermap.SlotOf(watch.Key) == slot && (!found || bytes.Compare(watch.Key, key) < 0) {
+			key, found = watch.Key, true
 		}
 	}
-	return nil, false
+	return key, found
 }

@@ -99,8 +99,11 @@ func (t *Transaction) newAttempt() *attempt {
 			text = t.host.NewID(pivot)
 		}
 		id, _ := requestid.Parse(text) // the command's parser has checked it
+		if t.referredID != nil {
+			id, _ = requestid.Parse(t.referredID) // for the KeySet
+		}
 		a.identity = twophase.Identify(id, t.Commands)
-		a.identity.Key = t.pivotKey
+		a.identity.ID, a.identity.Key = text, t.pivotKey
 	}
 	a.shareOf(t.pivotKey).isDeferred = !t.choosesToLockPivot()
 	return a

@@ -50,8 +50,9 @@ func (w *world) drawBeforeHotBoard() *operation {
 	if w.IntN(4) == 0 {
 		return w.newOperation(nil, "DEL "+hotBoard)
 	}
-	op := w.newOperation(w.newID(), w.fill("INCRBY $w $n"), w.fill("ZINCRBY "+hotBoard+" $n ana"), w.fill("INCRBY $w $n"))
-	if op.keepsOrder = true; w.IntN(4) == 0 {
+	lines := []string{w.fill("INCRBY $w $n"), w.fill("ZINCRBY " + hotBoard + " $n ana"), w.fill("INCRBY $w $n")}
+	op := w.newOperation(w.newID(), pick(w, lines, lines, lines[:2], lines[1:])...)
+	if w.IntN(4) == 0 {
 		w.addGuard(op)
 	}
 	return op
