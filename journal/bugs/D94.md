@@ -14,3 +14,4 @@ It is still a forecast: what `SORT` fetches by pattern is not in it.
 **Cost.** None from level 4.
 
 **Test.** `TestChainOfCopiesKeepsToTheDiskBelowLevel4`.
+`TestOpenBugCopiesOfWhatSortFetchedPassTheDiskBelowLevel4` shows what remains: a block stores 3.1 MB with 1 MB free.

@@ -17,3 +17,4 @@ As before, a cursor carries a tag of 7 bits for the node's partitions, and fails
 **What remains.** A longer walk. Its last turn can't be told from a new walk's first, since the commands carry no version and come on any connection. A restart also forgets what the node had lost before it.
 
 **Tests.** `TestWalkMissesNoPartitionThatMovesBetweenTwoNodesTurns`, `TestWalkNoticesAPartitionThatCameAndWent`, `TestWalkNoticesAPartitionThatLeftDuringARestart`, and on real processes `TestScanNodeByNodeFindsAPartitionThatMovesToANodeThatIsDone`.
+What remains is shown by `TestOpenBugLongWalkMissesAPartitionThatMoves` and `TestOpenBugScanMissesAPartitionWhoseSourceRestartsAfterItsMove`.

@@ -61,7 +61,7 @@ Going to twice the time was rejected. Its margin renews itself, but only if reco
 
 **Cost.** Versions fit in a JavaScript number until 2184, not 2255. A later restore by release 0.3 starts below them.
 
-**Test.** `TestRestorePassesALeapThatNoBackupHasSeen`.
+**Tests.** `TestRestorePassesALeapThatNoBackupHasSeen` and `TestRestoresOfRestoresTakeTheHeadStartOnce`.
 
 ### What remains: open
 
@@ -74,4 +74,4 @@ A restore of an earlier backup then starts below those versions. They repeat onl
 | A recovery under clocks ahead | The same, unless the cluster has measured the step. It could then go by its own time, but would not pass a restore or recovery that followed a true step. Not built |
 | Renames | A fix exists, and is not built: the primary holds a write back while the partition's versions are beyond the time plus its lead |
 
-**Test.** `TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead`.
+**Tests.** `TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead` and `TestOpenBugRestoreStartsBelowVersionsThatRenamesSetAside`.

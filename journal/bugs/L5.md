@@ -48,4 +48,4 @@ The second row is a choice, and a narrower one than it says. A drill's original 
 
 A drill beside a running cluster leaves no note. The price is a forced recovery, which loses nothing, after a drill that began on the same machines while the cluster was still stopped. Release 0.3 serves then.
 
-**Test.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole`.
+**Tests.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole` and `TestOpenBugFoldersLeftWithFormerControllersPassForWhole`.

@@ -23,3 +23,4 @@ The balancer's and `tallow move`'s handovers don't heed the reports. No real DNS
 **Cost.** A gateway that is cut off from one node for good delays each other node's stop by 40 s.
 
 **Tests.** `TestNodeHandsOverOnlyOnceItsGatewaysReachItsBackups`, `TestChartFollowsItsValues`.
+`TestOpenBugMoveHandsOverToANodeThatAGatewayCannotReach` shows what remains of `tallow move`.

@@ -140,7 +140,6 @@ func TestRestoreBeyondMemoryLooksForFewKeysOnTheDisk(t *testing.T) {
 	n.expect("dbsize", ":40000")
 }
 
-// Entries of release 0.1 must replay as they first ran, with a whole generation's leap.
 func (n *node) restoreList() {
 	n.setRestore(1)
 	n.expectBatch(batch(1, 0, values.TypeList, 0, "a"), "")
@@ -166,9 +165,10 @@ func TestForcedRecoveryWithNoTimeReusesNoVersion(t *testing.T) {
 	}
 }
 
+// Entries of release 0.1 must replay as they first ran, with a whole generation's leap.
 func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {
 	restore, version := (*node).restoreList, (*node).listVersion
-	for _, n := range []*node{newNode(t, engine.Options{}), newBlankNode(t, engine.Options{})} {
+	for leaps, n := range map[bool]*node{false: newNode(t, engine.Options{}), true: newBlankNode(t, engine.Options{})} {
 		restore(n)
 		const seconds = 10
 		lost := version(n) + seconds*500_000
@@ -178,6 +178,9 @@ func TestForcedRecoveryLeavesVersionsThatALaterRestorePasses(t *testing.T) {
 		n.apply(write, nil)
 		n.reopen()
 		forced := version(n)
+		if leapt := forced > lost+1<<47; leapt != leaps {
+			t.Errorf("versions went from a lost %d to %d; want a leap: %v", lost, forced, leaps)
+		}
 
 		next := newNode(t, engine.Options{})
 		next.now = n.now + 1000

@@ -91,11 +91,7 @@ func TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead(t *testing.T) {
 	n.forceRecovery()
 	next.wait(time.Minute)
 	next.restoreList()
-	var symptom error
-	if before, after := n.listVersion(), next.listVersion(); after <= before {
-		symptom = fmt.Errorf("the version fell from %d to %d", before, after)
-	}
-	knownbug.Expect(t, "L11", symptom)
+	knownbug.Expect(t, "L11", versionFall(n, next))
 }
 
 func TestTwoRestoresOfABackupFromAClockAheadShareNoVersion(t *testing.T) {
@@ -105,5 +101,46 @@ func TestTwoRestoresOfABackupFromAClockAheadShareNoVersion(t *testing.T) {
 	first, second := restoredVersion(t, source, now), restoredVersion(t, source, now+60_000)
 	if first <= second && second <= first+60*500_000 {
 		t.Errorf("restores a minute apart start at %d and %d", first, second)
+	}
+}
+
+// Each rename sets a version aside for every field, here two million a second.
+func TestOpenBugRestoreStartsBelowVersionsThatRenamesSetAside(t *testing.T) {
+	n, next := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+	n.restoreList()
+	const fields = 1000
+	set := words("HSETEX", "{t}a", "EX", "3600", "FIELDS", fmt.Sprint(fields))
+	for i := range fields {
+		set = append(set, fmt.Sprint(i), "1")
+	}
+	n.call(set...)
+	for range 10 {
+		n.expect("RENAME {t}a {t}b", "+OK")
+		n.expect("RENAME {t}b {t}a", "+OK")
+		n.wait(time.Millisecond)
+	}
+	n.expect("RPUSH list b", ":2")
+	next.now = n.now + 1
+	next.restoreList()
+	knownbug.Expect(t, "L11", versionFall(n, next))
+}
+
+func versionFall(old, restored *node) error {
+	if before, after := old.listVersion(), restored.listVersion(); after <= before {
+		return fmt.Errorf("the version fell from %d to %d", before, after)
+	}
+	return nil
+}
+
+// Otherwise the fourth would pass 2⁵³, beyond which JavaScript and Lua round.
+func TestRestoresOfRestoresTakeTheHeadStartOnce(t *testing.T) {
+	source := transfer.Source{Time: newNode(t, engine.Options{}).now, Versions: 1}
+	for range 5 {
+		now := source.Time + 1000
+		version := restoredVersion(t, source, now)
+		if version <= source.Versions || version > headStart+uint64(now+1)*1000 {
+			t.Fatalf("versions went from %d to %d, at %d", source.Versions, version, now)
+		}
+		source = transfer.Source{Time: now, Versions: version}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -23,10 +24,8 @@ func (r reportCounter) Write(request []byte) (int, error) {
 	return r.Conn.Write(request)
 }
 
-func TestNodeHandsOverOnlyOnceItsGatewaysReachItsBackups(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
-	primary := cluster.Primary("score")
-	var knowsAll atomic.Bool
+// startReachingOnly runs a gateway that reaches one node until knowsAll is set, and waits until it has told that node so.
+func startReachingOnly(t *testing.T, cluster *testcluster.Cluster, primary *testcluster.Process, knowsAll *atomic.Bool) string {
 	var reports atomic.Int32
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != primary.Addr && !knowsAll.Load() {
@@ -45,6 +44,14 @@ func TestNodeHandsOverOnlyOnceItsGatewaysReachItsBackups(t *testing.T) {
 		}
 		return nil
 	})
+	return address
+}
+
+func TestNodeHandsOverOnlyOnceItsGatewaysReachItsBackups(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	primary := cluster.Primary("score")
+	var knowsAll atomic.Bool
+	address := startReachingOnly(t, cluster, primary, &knowsAll)
 	stopped := make(chan struct{})
 	go func() { primary.Stop(); close(stopped) }()
 	testcluster.Eventually(t, func() error {
@@ -58,4 +65,20 @@ func TestNodeHandsOverOnlyOnceItsGatewaysReachItsBackups(t *testing.T) {
 	knowsAll.Store(true)
 	<-stopped
 	player.script("INCR score => :1")
+}
+
+func TestOpenBugMoveHandsOverToANodeThatAGatewayCannotReach(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	primary, unreached := cluster.Primary("score"), cluster.Nodes[0]
+	if unreached == primary {
+		unreached = cluster.Nodes[1]
+	}
+	startReachingOnly(t, cluster, primary, new(atomic.Bool))
+	var symptom error
+	if _, err := cluster.Run("move", "--key", "score", "--to", unreached.Name); err != nil {
+		t.Log(err)
+	} else {
+		symptom = errors.New("the partition went to a node that its gateway had reported as out of reach")
+	}
+	knownbug.Expect(t, "V7", symptom)
 }

@@ -10,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // leadAll gives node 1 every partition, as while node 2 is down. The result gives them back.
@@ -140,4 +141,43 @@ func TestWalksAreServedOnceARestartedClusterHasItsPrimariesBack(t *testing.T) {
 	c.converse("DBSIZE", unsettled)
 	f.backend.layout.Store(saved)
 	c.converse("DBSIZE", ":0", "SCAN 0", `*["0" *[]]`)
+}
+
+// missesLost returns an error if the node's turn in a walk passes for complete, and names no key.
+func (c *testClient) missesLost(walk string) error {
+	c.send(walk)
+	if reply := c.read().String(); reply == "*[]" || reply == `*["0" *[]]` {
+		return fmt.Errorf("%s gets %s, without the partition that has left", walk, reply)
+	}
+	return nil
+}
+
+func TestOpenBugLongWalkMissesAPartitionThatMoves(t *testing.T) {
+	for walk, window := range map[string]time.Duration{"KEYS *": longestRound, "SCAN 0": longestScan} {
+		f, c := startPlain(t)
+		f.backend.setLevel(clustermap.Level5)
+		f.NoteMap(nil, f.backend.Map())
+		f.backend.lead("b", false)
+		if err := c.missesLost(walk); err != nil {
+			t.Fatal(err)
+		}
+		f.letPass(window)
+		knownbug.Expect(t, "F2", c.missesLost(walk))
+	}
+}
+
+// The folder's map is from after the move, so the restart seems to change nothing.
+func TestOpenBugScanMissesAPartitionWhoseSourceRestartsAfterItsMove(t *testing.T) {
+	f, c := startPlain(t)
+	f.backend.setLevel(clustermap.Level5)
+	f.NoteMap(nil, f.backend.Map())
+	f.backend.lead("b", false)
+	if err := c.missesLost("SCAN 0"); err != nil {
+		t.Fatal(err)
+	}
+	saved := f.backend.Map()
+	restarted, c := startPlain(t)
+	restarted.backend.layout.Store(saved)
+	restarted.NoteRestart(saved, saved)
+	knownbug.Expect(t, "F2", c.missesLost("SCAN 0"))
 }

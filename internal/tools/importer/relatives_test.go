@@ -6,6 +6,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
@@ -42,4 +43,28 @@ func TestFollowThroughAFailoverOutsideACluster(t *testing.T) {
 			sample.Check(t, c, []sample.Key{{Name: "gold", Type: "string", Items: []string{want}}})
 		})
 	}
+}
+
+// The replica announces a port on which nothing listens, as it does behind a container's port mapping.
+func TestOpenBugCutoverMissesAFailoverToAReplicaOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	port, options := testcluster.Ports(t, 3), redis.Options{PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience}
+	old := startValkey(t, port, options)
+	promoted := startValkey(t, port+1, options, "--replicaof", "127.0.0.1", fmt.Sprint(port), "--replica-announce-port", fmt.Sprint(port+2))
+	do(t, old, words("SET gold 1"), words("WAIT 1 0"))
+	f := follow(t, old.Options().Addr, c)
+	f.await(verified)
+	do(t, promoted, words("REPLICAOF NO ONE"), words("SET gold 2"))
+	close(f.finish)
+	f.awaitEndOr("the end")
+	gold, err := c.Do(t.Context(), "GET", "gold")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if f.err == nil && gold.String() != `"2"` {
+		symptom = fmt.Errorf("the cutover succeeded with %v, without the new master's write", gold)
+	}
+	knownbug.Expect(t, "T30", symptom)
 }
