@@ -11,6 +11,18 @@ Sentinel's hellos move the old master's offset past the fork, so the new one off
 
 Reading the hellos was rejected: they come after the switch, and not at all from a dead master. Asking the Sentinels needs their password. Neither covers a failover by hand.
 
-**Cost.** A replica that is detached during an import, and left running, blocks the cutover with a message. One that the importer can't reach gives only a warning, so a failover to it is still missed.
+**Cost.** A replica that is detached during an import, and left running, blocks the cutover with a message.
 
 **Test.** `TestFollowThroughAFailoverOutsideACluster`.
+
+## A replica out of the importer's reach
+
+One that could not be asked gave only a warning, so a failover to it still ended with 0. Now the import finishes and exits with an error, unless some server has heard from that replica within 5 s.
+
+Failing for every server that can't be asked was rejected: replicas on a private network, or a master that died, would fail sound imports. Waiting was too, since a dead replica never answers.
+
+**Cost.** A replica that dies during an import gives that error too. The copy is then good, as the message says.
+
+**What remains: open.** There is only a warning if the promoted server is known only to one that can't be asked, if it has had replicas of its own, or if it was cut off under 5 s before the cutover.
+
+**Tests.** `TestCutoverFailsIfAReplicaOutOfReachHasLeft` and `TestOpenBugCutoverMissesAFailoverBehindAServerOutOfReach`.

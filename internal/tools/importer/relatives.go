@@ -6,6 +6,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,13 +23,17 @@ type relatives struct {
 	mutex sync.Mutex
 	// addresses says of each whether the import has left it for a successor.
 	addresses map[string]bool
+	// masters are those of them that another has replicated from.
+	masters sync.Map
 }
 
 var replicaField = regexp.MustCompile(`^ip=([^,]+),port=([1-9]\d*),`) // an import's own link has port 0
 
 func (r *relatives) learn(info serverInfo) {
 	if info.isReplica() {
-		r.note(net.JoinHostPort(info["master_host"], info["master_port"]), false)
+		master := net.JoinHostPort(info["master_host"], info["master_port"])
+		r.note(master, false)
+		r.masters.Store(master, true)
 	}
 	for _, value := range info {
 		if replica := replicaField.FindStringSubmatch(value); replica != nil {
@@ -126,6 +131,19 @@ func (s *source) setSuccessor(next *redis.Client) {
 
 func (i serverInfo) isMaster() bool { return i["role"] == "master" }
 
+// hearsFrom reports whether a replica is attached to the server, and has acknowledged within relativePatience.
+func (i serverInfo) hearsFrom(address string) bool {
+	for _, value := range i {
+		replica := replicaField.FindStringSubmatch(value)
+		_, lag, _ := strings.Cut(value, ",lag=")
+		lag, _, _ = strings.Cut(lag, ",")
+		if replica != nil && net.JoinHostPort(replica[1], replica[2]) == address && time.Duration(number(lag))*time.Second < relativePatience {
+			return true
+		}
+	}
+	return false
+}
+
 func (i serverInfo) continues(history string) bool {
 	return i["master_replid"] == history || i["master_replid2"] == history
 }
@@ -152,14 +170,26 @@ func (s *shard) hasAllWrites(ctx context.Context, history string) bool {
 }
 
 // checkSoleMaster fails if the writers may have gone to a master that the shard does not follow.
+// A replica that is missing may also be dead for good, so it fails the report's verdict and does not hold up the cutover.
 func (s *shard) checkSoleMaster(ctx context.Context, report *Report) error {
-	for _, r := range s.source.askRelatives(ctx) {
+	all := s.source.askRelatives(ctx)
+	for _, r := range all {
 		if r.info == nil && !r.isLeft {
 			report.warn(r.address + " could not be asked whether it is the source's master now; if it is, its writes are missing")
+			if s.source.isMissingReplica(ctx, r.address, all) {
+				report.missingReplica = r.address
+			}
 		} else if r.info.isMaster() && r.info["master_replid"] != *s.history.Load() {
 			return fmt.Errorf("the source has two masters, %s and %s; wait for its failover to end, or stop the one that is not in use",
 				s.source.single().Options().Addr, r.address)
 		}
 	}
 	return nil
+}
+
+// isMissingReplica reports whether a relative has only ever been a replica, and no server hears from it now.
+func (s *source) isMissingReplica(ctx context.Context, address string, all []relative) bool {
+	_, wasMaster := s.relatives.masters.Load(address)
+	return !wasMaster && !slices.ContainsFunc(all, func(r relative) bool { return r.info.hearsFrom(address) }) &&
+		!s.askReplication(ctx, s.single().Options().Addr).hearsFrom(address)
 }

@@ -46,12 +46,33 @@ func TestFollowThroughAFailoverOutsideACluster(t *testing.T) {
 }
 
 // The replica announces a port on which nothing listens, as it does behind a container's port mapping.
-func TestOpenBugCutoverMissesAFailoverToAReplicaOutOfReach(t *testing.T) {
+func TestCutoverFailsIfAReplicaOutOfReachHasLeft(t *testing.T) {
 	t.Parallel()
 	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
 	port, options := testcluster.Ports(t, 3), redis.Options{PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience}
 	old := startValkey(t, port, options)
-	promoted := startValkey(t, port+1, options, "--replicaof", "127.0.0.1", fmt.Sprint(port), "--replica-announce-port", fmt.Sprint(port+2))
+	replica := startValkey(t, port+1, options, "--replicaof", "127.0.0.1", fmt.Sprint(port), "--replica-announce-port", fmt.Sprint(port+2))
+	do(t, old, words("SET gold 1"), words("WAIT 1 0"))
+	f := follow(t, old.Options().Addr, c)
+	f.await(verified)
+	f.cutOver()
+
+	sample.Do(t, c, "DEL", "gold")
+	f = follow(t, old.Options().Addr, c)
+	f.await(verified)
+	do(t, replica, words("REPLICAOF NO ONE"), words("SET gold 2"))
+	close(f.finish)
+	f.awaitFailure("if it has been promoted")
+}
+
+// The import never learns of the second replica, since it can't ask the first.
+func TestOpenBugCutoverMissesAFailoverBehindAServerOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	port, options := testcluster.Ports(t, 4), redis.Options{PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience}
+	old := startValkey(t, port, options)
+	startValkey(t, port+1, options, "--replicaof", "127.0.0.1", fmt.Sprint(port), "--replica-announce-port", fmt.Sprint(port+2))
+	promoted := startValkey(t, port+3, options, "--replicaof", "127.0.0.1", fmt.Sprint(port+1))
 	do(t, old, words("SET gold 1"), words("WAIT 1 0"))
 	f := follow(t, old.Options().Addr, c)
 	f.await(verified)
