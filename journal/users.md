@@ -34,14 +34,13 @@ A gateway follows every node. With one, each pause of that node would have used 
 The lease is checked between reading a command and judging it, since after a pause a timer races the event loops. That is one atomic load for each read of a socket, and one reading of the clock where there is a lease.
 A session's end does not end its lease, and a node that starts waits out the leases of its last process.
 
-The change travels in the announcement as well as in the map, so that it reaches a node that hears only its peers. Such a node also asks three peers twice a second.
+The change travels in the announcement as well as in the map, so that it reaches a node that hears only its peers. Such a node also asks three peers twice a second. One node whose port is closed is waited out by its lease ([S13](bugs/S13.md)).
 
 **Wrong guesses.** A refused `EXEC` first got `EXECABORT`, which a client that is retrying a doubtful block takes as final. It gets `CLUSTERDOWN`.
 A gateway that has yet to read the users admits its own password, so that clients can connect. That login would have outlived a revocation of the password, so it is checked again against the first table.
 
 **What remains.**
 
-- A firewall that rejects both the controllers' and the announcer's calls makes a node look stopped. Cut off from all, it refuses after 3 s, but only if users had been set before ([S13](bugs/S13.md)).
 - A change that its client gives up may be delayed on its way. No server can tell that from a new change ([S14](bugs/S14.md)).
 - Below level 5, users have no origins, and a change that alters nothing fences nothing.
 

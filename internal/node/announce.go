@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -17,6 +17,7 @@ import (
 )
 
 // Whoever has changed the users sends them to every node in one frame, which is answered once they have settled there.
+// The answer says for how many milliseconds a peer may yet go by older users that the node has vouched for.
 const purposeUsers peer.Purpose = "users"
 
 // A UserAnnouncer brings committed changes of the users to the nodes.
@@ -25,50 +26,84 @@ type UserAnnouncer struct {
 
 	// node is nil in an admin command.
 	node *Node
-	// refusing has, by clustermap.Member, the time.Time since which a process's port has refused every call.
-	refusing sync.Map
+	// outages has the latest outage of each clustermap.NodeID.
+	outages sync.Map
+}
+
+// An outage is a version of a node's record that calls it down, and when that was first seen.
+type outage struct {
+	version clustermap.Version
+	seenAt  time.Time
+}
+
+// A usersReceipt is the outcome of announcing a change to one node.
+type usersReceipt struct {
+	isConfirmed bool
+	// vouchedUntil is when the leases that the node has given its peers will have run out.
+	vouchedUntil time.Time
+	// seemsStopped says that the node's port is closed, and that any lease from the controllers has run out.
+	seemsStopped bool
 }
 
 // Announce returns nil once the map's users hold everywhere, or else a reply that names the nodes where they may not.
 // A node that the controllers call down may only be cut off or paused, so it is asked like any other.
+//
+// A firewall can make a running node seem stopped. One such node is waited out, since all who could renew
+// its lease have the change. Two could renew each other's, and below level 5 each renews its own.
 func (a *UserAnnouncer) Announce(ctx context.Context, committed *clustermap.Map) error {
 	ctx, cancel := context.WithTimeout(ctx, users.SettlePatience)
 	defer cancel()
-	silent := make([]string, len(committed.Nodes))
+	receipts := make([]usersReceipt, len(committed.Nodes))
 	var told sync.WaitGroup
 	for i, node := range committed.Nodes {
-		told.Go(func() {
-			if !node.Removed && !a.holdsAt(ctx, committed, node.ID) {
-				silent[i] = node.Name
-			}
-		})
+		if !node.Removed {
+			told.Go(func() { receipts[i] = a.announceTo(ctx, committed, node.ID) })
+		}
 	}
 	told.Wait()
-	if silent = slices.DeleteFunc(silent, func(name string) bool { return name == "" }); len(silent) == 0 {
+	var silent []string
+	var seemsStopped bool
+	var vouchedFor time.Duration
+	for i, node := range committed.Nodes {
+		if receipts[i].isConfirmed {
+			vouchedFor = max(vouchedFor, time.Until(receipts[i].vouchedUntil))
+		} else if !node.Removed {
+			silent, seemsStopped = append(silent, node.Name), receipts[i].seemsStopped
+		}
+	}
+	if len(silent) == 0 {
 		return nil
+	}
+	if len(silent) == 1 && seemsStopped && committed.Level >= clustermap.Level5 {
+		select {
+		case <-time.After(vouchedFor):
+			return nil
+		case <-ctx.Done():
+		}
 	}
 	return command.Error("UNCONFIRMED the change is saved, but may not be enforced yet at " + strings.Join(silent, ", ") +
 		", or at a gateway that reaches no other node")
 }
 
-func (a *UserAnnouncer) holdsAt(ctx context.Context, committed *clustermap.Map, id clustermap.NodeID) bool {
+func (a *UserAnnouncer) announceTo(ctx context.Context, committed *clustermap.Map, id clustermap.NodeID) usersReceipt {
 	if a.node != nil && a.node.self.Node == id {
-		return a.node.settleUsers(ctx, users.EditionOf(committed)) == nil
+		err := a.node.settleUsers(ctx, users.EditionOf(committed))
+		return usersReceipt{isConfirmed: err == nil, vouchedUntil: time.Now().Add(a.node.users.VouchedFor())}
 	}
 	for pause := minRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
 		node := a.latest(committed).Node(id)
-		err := a.tell(ctx, committed, node)
-		switch closedFor := a.noteCall(node.Member(), err); {
+		downFor := a.noteState(node)
+		switch vouchedFor, err := a.tell(ctx, committed, node); {
 		case err == nil:
-			return true
-		case node.Down && closedFor >= users.Lease: // it has ended, with the leases that it gave, and its next process starts from the map
-			return true
+			return usersReceipt{isConfirmed: true, vouchedUntil: time.Now().Add(vouchedFor)}
+		case downFor >= users.LeaseWithGateways && errors.Is(err, syscall.ECONNREFUSED):
+			return usersReceipt{seemsStopped: true}
 		case node.Down && errors.Is(err, context.DeadlineExceeded):
-			return false
+			return usersReceipt{}
 		}
 		time.Sleep(pause)
 	}
-	return false
+	return usersReceipt{}
 }
 
 // latest returns the newest map at hand that follows from the committed one.
@@ -81,17 +116,19 @@ func (a *UserAnnouncer) latest(committed *clustermap.Map) *clustermap.Map {
 	return committed
 }
 
-// noteCall returns for how long a process's port has been closed.
-func (a *UserAnnouncer) noteCall(member clustermap.Member, err error) time.Duration {
-	if !errors.Is(err, syscall.ECONNREFUSED) {
-		a.refusing.Delete(member)
+// noteState returns for how long a node has been called down.
+func (a *UserAnnouncer) noteState(node *clustermap.Node) time.Duration {
+	if !node.Down {
 		return 0
 	}
-	since, _ := a.refusing.LoadOrStore(member, time.Now())
-	return time.Since(since.(time.Time))
+	if last, found := a.outages.Load(node.ID); found && last.(outage).version == node.Changed {
+		return time.Since(last.(outage).seenAt)
+	}
+	a.outages.Store(node.ID, outage{node.Changed, time.Now()})
+	return 0
 }
 
-func (a *UserAnnouncer) tell(ctx context.Context, committed *clustermap.Map, node *clustermap.Node) error {
+func (a *UserAnnouncer) tell(ctx context.Context, committed *clustermap.Map, node *clustermap.Node) (vouchedFor time.Duration, err error) {
 	hello := peer.Hello{Purpose: purposeUsers, Cluster: fmt.Sprintf("%016x", uint64(committed.Cluster))}
 	if a.node != nil {
 		hello = a.node.hello(purposeUsers)
@@ -101,13 +138,14 @@ func (a *UserAnnouncer) tell(ctx context.Context, committed *clustermap.Map, nod
 	defer cancel()
 	conn, err := peer.Dial(dialing, node.PeerAddr, a.Credentials, hello)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := conn.WriteFrame(users.EditionOf(committed).Encode()); err != nil {
-		return err
+		return 0, err
 	}
-	_, err = conn.ReadFrame()
-	return err
+	answer, err := conn.ReadFrame()
+	in := wire.NewReader(answer)
+	return time.Duration(in.Uint()) * time.Millisecond, err
 }

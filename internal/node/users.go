@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/front/users"
@@ -47,6 +48,9 @@ func (n *Node) adoptUsers(m *clustermap.Map) {
 		n.fail(err)
 	}
 	n.users.Renew(time.Now())
+	for _, node := range m.Nodes {
+		n.users.Store.(*userStore).announcer.noteState(node)
+	}
 }
 
 func (s *userStore) InTouch() bool { return s.heardControllersWithin(staleMap) }
@@ -119,7 +123,7 @@ func (n *Node) receiveUsers(conn *peer.Conn) error {
 	if err := n.settleUsers(ctx, edition); err != nil {
 		return err
 	}
-	return conn.WriteFrame([]byte{0})
+	return conn.WriteFrame(wire.AppendUint(nil, uint64((n.users.VouchedFor()+time.Millisecond-1)/time.Millisecond)))
 }
 
 // keepUsersCurrent turns to the node's peers while the controllers are silent. So logins need no controller,
@@ -172,7 +176,7 @@ func (n *Node) answerUsersCheck(conn *peer.Conn) error {
 	if err != nil {
 		return err
 	}
-	own := n.users.Current().Edition
+	own := n.users.Vouch()
 	if !own.IsNewsTo(theirs.Stamp()) {
 		own = withoutUsers(own)
 	}

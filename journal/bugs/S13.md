@@ -1,9 +1,17 @@
-# S13: a node behind a rejecting firewall counts as stopped (open)
+# S13: a node behind a rejecting firewall counted as stopped
 
 **Found by** reading the fix of [S7](S7.md), and shown by a tester. A node is cut off, and its peer port refuses connections. The cluster's first password gets `OK`, and that node goes on admitting anybody. It serves no data.
 
-**Cause.** A refused connection is taken as proof that the process has ended, and a node holds a lease only once users have been set.
+**Cause.** A refused connection was taken as proof that the process had ended. A node held a lease only once users had been set, and two hidden nodes could renew each other's.
 
-**Why it is open.** Without that proof, every change would be `UNCONFIRMED` while a node is stopped. A lease at every node would mend this case, but not that of two nodes that are cut off together.
+**Fix.** Every node holds a lease. A node that seems stopped is excused only if all the others have confirmed, and only once its lease and its gateways' must have run out.
+That is 4.5 s after it was called down, and after any peer last vouched for another, which each says in its confirmation. A node gives gateways leases only in the first half of its own, or the wait would be 6 s.
 
-**Test.** `TestOpenBugNodeBehindARejectingFirewallCountsAsStopped`.
+Never excusing a node would have been simpler, but every change would then get an error while one node is stopped.
+
+**Cost.** A change gets `UNCONFIRMED` while two nodes are stopped, or one below level 5. Just after a node has died, it waits for about 5 s where it took 3.
+With no users set, a node that has heard nobody for 3 s now holds the commands of new connections, but for logins, `PING` and `INFO`. With a password it holds all but `PING`. Each read of a client's socket now reads the clock at such a node too, which was not timed.
+
+**What remains.** Where there was no password, a connection that is older than the doubt keeps the commands that need no data.
+
+**Tests.** `TestNodeBehindARejectingFirewallAdmitsNobodyAfterTheFirstPassword` and `TestNodesBehindOneRejectingFirewallAreNamed`.

@@ -25,7 +25,7 @@ func (s *Session) Users() *users.Snapshot { return s.users }
 func (s *Session) Doubt() error { return s.DoubtIn(s.users) }
 
 // DoubtIn returns the doubt of a snapshot, if it concerns this client. Where anybody could log in, that is only a
-// client who has come since: an earlier one is the gateway's own user, whose commands the nodes check.
+// client who has come since: an earlier one reaches data only with the help of nodes that would renew the lease.
 func (s *Session) DoubtIn(snapshot *users.Snapshot) error {
 	if snapshot.Open && !s.loginInDoubt {
 		return nil

@@ -35,7 +35,7 @@ type Snapshot struct {
 	Doubt error
 	// Presumed says that the process has yet to read any users.
 	Presumed bool
-	// Open says that the process is a gateway whose only user needs no password, and may do anything.
+	// Open says that the process's only user needs no password, and may do anything. At a node, none may have been set.
 	Open bool
 
 	needsLease bool
@@ -112,8 +112,8 @@ func (d *Directory) Adopt(e Edition, isPresentEra bool) (has bool, err error) {
 	if user := next.Table[acl.Default]; user != nil {
 		next.Table[acl.Default] = user.GuardedBy(d.password)
 	}
-	next.Open = d.Forward != nil && next.Table.GuardsNothing()
-	next.needsLease = d.Store != nil && len(e.Table) > 0 || d.Forward != nil
+	next.needsLease = d.Store != nil || d.Forward != nil
+	next.Open = (d.Forward != nil || d.Store != nil && len(e.Table) == 0) && next.Table.GuardsNothing()
 	d.publish(next)
 	return true, nil
 }

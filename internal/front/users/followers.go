@@ -111,6 +111,9 @@ func (d *Directory) Follow(ctx context.Context, session uint64, login acl.Login,
 	if user == nil {
 		return nil, acl.ErrGone
 	}
+	if d.Store != nil && d.lease.left() < Lease-subleaseTime {
+		return nil, errCutOff
+	}
 	var news []byte
 	if isNews {
 		table, edition := s.Table, Edition{Era: s.Edition.Era, Partial: user.Check(acl.Named("acl", "list")) != nil}

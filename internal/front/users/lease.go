@@ -9,8 +9,14 @@ import (
 // Lease is how long a process goes by its users after it last knew them to be current.
 //
 // Nobody has a list of the gateways, so this is what lets a change be confirmed without one that is paused or cut off.
-// A node is named in the reply instead. Its lease only keeps it from admitting revoked users while it hears nobody.
+// A node's lease does the same for one node that seems stopped, and may only be behind a firewall.
 const Lease = 3 * time.Second
+
+// A node gives gateways leases only during the first subleaseTime of its own.
+const subleaseTime = Lease / 2
+
+// LeaseWithGateways is how long one renewal of a node's lease can keep it, or its gateways, going by its users.
+const LeaseWithGateways = subleaseTime + Lease
 
 // A DoubtError is the reply of a process whose lease has lapsed. The command has not run.
 type DoubtError string
@@ -21,14 +27,29 @@ const errCutOff DoubtError = "this server has not heard from the cluster, so it 
 
 type lease struct {
 	began time.Time
-	// until is a time.Duration since began.
-	until  atomic.Int64
-	reason DoubtError
+	// Each of these is a time.Duration since began. An earlier process may have vouched until then.
+	until, vouchedAt atomic.Int64
+	reason           DoubtError
 	// explainedAt is when Explain last replaced the snapshot.
 	explainedAt time.Time
 }
 
-func (l *lease) hasLapsed() bool { return int64(time.Since(l.began)) > l.until.Load() }
+func (l *lease) left() time.Duration { return time.Duration(l.until.Load()) - time.Since(l.began) }
+
+func (l *lease) hasLapsed() bool { return l.left() < 0 }
+
+// Vouch returns the edition by which a node's peer may renew its lease.
+func (d *Directory) Vouch() Edition {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.lease.vouchedAt.Store(int64(time.Since(d.lease.began)))
+	return d.Current().Edition
+}
+
+// VouchedFor returns for how much longer some process may rely on the calls of Vouch so far.
+func (d *Directory) VouchedFor() time.Duration {
+	return max(0, time.Duration(d.lease.vouchedAt.Load())+LeaseWithGateways-time.Since(d.lease.began))
+}
 
 // Renew says that the directory has every change that had been confirmed at the given time.
 func (d *Directory) Renew(asOf time.Time) {

@@ -8,13 +8,13 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -134,15 +134,33 @@ func TestUsersBehaveAsARegisterUnderFaults(t *testing.T) {
 	r.writeEverywhere()
 }
 
-func TestOpenBugNodeBehindARejectingFirewallCountsAsStopped(t *testing.T) {
+func TestNodeBehindARejectingFirewallAdmitsNobodyAfterTheFirstPassword(t *testing.T) {
 	r := startRig(t, testcluster.Options{})
 	hidden := r.Nodes[2]
 	r.isolate(hidden)
 	r.network.rejectCallsTo(hidden.Name)
-	changed := askAsDefault(r.Nodes[0].Addr, "ACL", "SETUSER", "default", ">secret")
-	var symptom error
-	if user := askAsDefault(hidden.Addr, "ACL", "WHOAMI"); changed == "+OK" && user == `"default"` {
-		symptom = errors.New("a node admits a client without the password that has been confirmed")
+	testcluster.Eventually(t, func() error { // until the controllers have called it down
+		if reply := askAsDefault(r.Nodes[0].Addr, "ACL", "SETUSER", "default", ">"+registerPassword); reply != "+OK" {
+			return fmt.Errorf("beside one node that seems stopped, a change got %q", reply)
+		}
+		return nil
+	})
+	if reply := askAsDefault(hidden.Addr, "ACL", "WHOAMI"); !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+		t.Errorf("a node that lacks the confirmed password answered %q", reply)
 	}
-	knownbug.Expect(t, "S13", symptom)
+}
+
+func TestNodesBehindOneRejectingFirewallAreNamed(t *testing.T) {
+	r := startRig(t, testcluster.Options{})
+	hidden := r.Nodes[1:]
+	for _, node := range hidden {
+		r.network.cut(node.Name, r.Nodes[0].Name, controllers)
+		r.network.rejectCallsTo(node.Name)
+	}
+	reply := askAsDefault(r.Nodes[0].Addr, "ACL", "SETUSER", "default", ">"+registerPassword)
+	for _, node := range hidden {
+		if !strings.HasPrefix(reply, "-UNCONFIRMED") || !strings.Contains(reply, node.Name) {
+			t.Errorf("%s lacks a change that got %q", node.Name, reply)
+		}
+	}
 }
