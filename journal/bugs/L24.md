@@ -1,9 +1,13 @@
-# L24: a delayed `SCRIPT LOAD` brings a flushed script back (open)
+# L24: a delayed `SCRIPT LOAD` brought a flushed script back
 
 **Found by** reading the fix of [L19](L19.md), and shown by a tester, with a proxy that holds a gateway's first copy back until after a `SCRIPT FLUSH`.
 
-**Cause.** A gateway resends `SCRIPT LOAD` like a read.
+**Cause.** A gateway resent `SCRIPT LOAD` like a read.
 
-**Left to try.** The gateway could shelve the script itself, under a request ID. The nodes' caches would then have to be filled from the shelf, and not from the message.
+**Fix.** The gateway shelves the script itself, under a request ID. It then sends `SCRIPT LOAD sha1 CACHES`, by which a node fills all caches from the shelf. After a flush that finds nothing.
 
-**Test.** `TestOpenBugDelayedLoadBringsAFlushedScriptBack`.
+**Cost.** A request ID for each load, and a second trip for a new script. A node of release 0.3 refuses that trip, so each node then asks the shelf at the first use.
+
+**What remains**, by reasoning only. A gateway whose own user may not flush scripts still sends the text. A node's own frames to the shelf and to other caches have no ID, so one that is held back between nodes can still pass a flush.
+
+**Test.** `TestLateCopyOfALoadBringsNoFlushedScriptBack`.

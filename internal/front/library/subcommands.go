@@ -26,7 +26,7 @@ type answerer struct {
 }
 
 var subcommands = map[string]subcommand{
-	"load":   {1, 1, answerer.load},
+	"load":   {1, 2, answerer.load},
 	"exists": {1, resp.MaxArguments, answerer.exists},
 	"show":   {1, 1, answerer.show},
 	"flush":  {0, 1, answerer.flush},
@@ -60,6 +60,13 @@ func (l *Library) Answerer(args [][]byte, reserve func(bytes int) error) func(co
 
 func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 	text := args[0]
+	if len(args) == 2 {
+		digest, ok := command.ParseDigest(text)
+		if !ok || !command.IsWord(args[1], onlyCaches) || l.atGateway() {
+			return nil, command.WrongArity("script|load")
+		}
+		return resp.AppendOK(nil), l.fillCaches(ctx, digest)
+	}
 	if len(text) > command.MaxScriptBytes {
 		return nil, command.ErrScriptTooLong
 	}
@@ -75,16 +82,30 @@ func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 }
 
 // keep also fills the nodes' caches, so that they need not ask the shelf while its partition fails over.
+// A gateway shelves the script itself, under a request ID, so that a delayed copy can't undo a flush.
 func (l *Library) keep(ctx context.Context, source *script.Source) error {
-	if l.atGateway() {
-		_, err := l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), []byte(source.Text))
-		return err
-	}
 	if _, failure := l.Cache.Compile(source, clustermap.NewestLevel); failure != "" {
 		return failure
 	}
 	isNew, err := l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("KEEP"), source.Packed)
-	if isNew.Int == 1 {
+	switch {
+	case err != nil && strings.HasPrefix(err.Error(), "NOPERM "): // a gateway with a restricted user must leave it to a node
+		_, err = l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), []byte(source.Text))
+	case isNew.Int != 1:
+	case l.atGateway(): // a node whose cache stays empty asks the shelf
+		ctx, cancel := context.WithTimeout(ctx, patience/3)
+		defer cancel()
+		_, _ = l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), source.Digest[:], []byte(onlyCaches))
+	default:
+		l.Announce(ctx, source.Packed)
+	}
+	return err
+}
+
+// fillCaches does nothing if the script is no longer on its shelf.
+func (l *Library) fillCaches(ctx context.Context, digest command.Digest) error {
+	source, err := l.fetch(ctx, digest)
+	if source != nil {
 		l.Announce(ctx, source.Packed)
 	}
 	return err
@@ -125,7 +146,7 @@ func (a answerer) show(ctx context.Context, args [][]byte) ([]byte, error) {
 	return resp.AppendBulk(nil, source.Text), nil
 }
 
-// onlyCaches is the option of SCRIPT FLUSH by which a gateway has a node empty every node's cache, and no shelf.
+// onlyCaches is the option of SCRIPT LOAD and SCRIPT FLUSH by which a gateway has a node update every node's cache, and no shelf.
 const onlyCaches = "caches"
 
 const (
