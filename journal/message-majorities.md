@@ -46,7 +46,5 @@ A link's first request shows which release the other end has, so no feature leve
 
 [M21](bugs/M21.md) names a test for each.
 
-- A repeat is dated by the cluster's time. A subscriber that changes relays within the nodes' skew can hear it again.
 - If most of a set is cut off together, with its old map, while the rest replaces it, the two sides don't hear each other, and neither is told.
 - A backup keeps notices of about 15,000 messages beyond the 4 MiB that it keeps whole. If a primary dies with more than that unsent, or its successor dies too before repeating them, the loss can be silent.
-- A relay drops a first copy that 32,768 later messages have passed.

@@ -35,6 +35,8 @@ type seat struct {
 	// The hub has them once it has answered so many requests, which it did at takenAt.
 	requests int
 	takenAt  instant
+	// laggedAt is when the hub last brought a copy too late for it to be of use.
+	laggedAt instant
 	view
 }
 
@@ -66,7 +68,7 @@ func (g *group) hasMajority(holds func(*seat) bool) bool {
 
 // mayHaveMissed reports whether most of one of some sets have been unheard at any time since an instant.
 func (g *group) mayHaveMissed(sets []set, since instant) bool {
-	isUnbroken := func(s *seat) bool { return s.takenAt <= max(since, g.coveredAt) }
+	isUnbroken := func(s *seat) bool { return max(s.takenAt, s.laggedAt) <= max(since, g.coveredAt) }
 	return slices.ContainsFunc(sets, func(members set) bool { return len(members)-g.heard(members, isUnbroken) >= members.majority() })
 }
 
@@ -136,14 +138,7 @@ func (r *Relay) vacate(g *group, s *seat) {
 		return
 	}
 	s.takenAt = never
-	var sets []set
-	for _, other := range g.seats {
-		for _, members := range other.sets {
-			if slices.Contains(members, s.link.address) {
-				sets = append(sets, members)
-			}
-		}
-	}
+	sets := g.setsWith(s.link.address)
 	for _, f := range g.former {
 		if f.endedAt > s.link.provenAt && slices.Contains(f.members, s.link.address) {
 			sets = append(sets, f.members)
@@ -151,6 +146,25 @@ func (r *Relay) vacate(g *group, s *seat) {
 	}
 	s.view = view{}
 	r.checkCover(g, sets, s.link.provenAt)
+}
+
+func (g *group) setsWith(address string) (sets []set) {
+	for _, s := range g.seats {
+		for _, members := range s.sets {
+			if slices.Contains(members, address) {
+				sets = append(sets, members)
+			}
+		}
+	}
+	return sets
+}
+
+// noteLag counts a hub as unheard since the time of a message whose copy had to be dropped. The others must then have brought it.
+func (r *Relay) noteLag(g *group, from *uplink, since instant) {
+	if s := g.seats[from.address]; s != nil {
+		s.laggedAt = r.now()
+		r.checkCover(g, g.setsWith(from.address), since)
+	}
 }
 
 func (r *Relay) takeView(from *uplink, id groupID, v view) {

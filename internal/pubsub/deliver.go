@@ -109,7 +109,7 @@ func (r *Relay) merge(a *audience, from *uplink, c arrival) {
 	held := a.held[from]
 	if from == a.lead || now-joinedAt >= lateAfter || r.heldBytes > mostHeldBytes {
 		r.release(a, from)
-		r.deliver(a, c)
+		r.deliver(a, from, c)
 		return
 	}
 	if held == nil {
@@ -124,21 +124,25 @@ func (r *Relay) merge(a *audience, from *uplink, c arrival) {
 func (r *Relay) release(a *audience, from *uplink) {
 	for _, c := range a.held[from] {
 		r.heldBytes -= c.bytes()
-		r.deliver(a, c)
+		r.deliver(a, from, c)
 	}
 	delete(a.held, from)
 }
 
 // deliver is the rule against repeats: only a message's first copy counts, and only for subscriptions that are older than it.
 // One that was not confirmed by then is owed nothing, and gets only what comes in its turn.
-func (r *Relay) deliver(a *audience, c arrival) {
+func (r *Relay) deliver(a *audience, from *uplink, c arrival) {
 	if len(a.terms) == 0 {
 		return
 	}
-	isNew, isOvertaken := r.delivered.admit(c.stamp, c.slot, a.topic)
-	if !isNew {
+	novelty := r.delivered.admit(c.stamp, c.slot, a.topic)
+	if novelty == tooLate && c.role == original {
+		r.noteLag(a.group, from, c.at)
+	}
+	if novelty >= duplicate {
 		return
 	}
+	isOvertaken := novelty == overtaken
 	if isOvertaken { // some hub has not sent it, most likely for want of the subscription
 		c.at, c.doubt = c.at-c.slack, 0
 	}

@@ -103,3 +103,17 @@ func TestALoggedMessageIsDeliveredOrReported(t *testing.T) {
 		l.expect(ErrMayHaveMissed)
 	})
 }
+
+func TestASubscriberFromWithinTheSkewOfARepeatIsEnded(t *testing.T) {
+	inWorld(t, "", func(w *world) {
+		const skew = 20 * time.Millisecond
+		stayed, loggedAt := w.listen(w.relay("first"), news), time.Now()
+		w.hubs["a"].own.PublishLogged(logged(1), loggedAt, loggedAt, func() {})
+		time.Sleep(skew / 2)
+		moved := w.listen(w.relay("second"), news)
+		time.Sleep(time.Second)
+		w.takeOver(loggedAt.Add(skew), 0, 1)
+		stayed.expect(nil, "1")
+		moved.expect(ErrMayHaveMissed)
+	})
+}

@@ -23,24 +23,6 @@ func (l listener) silentLoss(payload string) error {
 	return errors.New("a subscriber missed a published message, and was not told")
 }
 
-func TestOpenBugARepeatWithinTheSkewReachesANewerSubscriber(t *testing.T) {
-	inWorld(t, "", func(w *world) {
-		const skew = 20 * time.Millisecond
-		loggedAt := time.Now()
-		w.hubs["a"].own.PublishLogged(logged(1), loggedAt, loggedAt, func() {})
-		time.Sleep(skew / 2)
-		moved := w.listen(w.relay("subscriber"), news)
-		time.Sleep(time.Second)
-		w.takeOver(loggedAt.Add(skew), 0, 1)
-		time.Sleep(patience)
-		var repeated error
-		if len(moved.heard()) > 0 {
-			repeated = errors.New("a subscriber heard a message that had been sent before it came")
-		}
-		knownbug.Expect(w, "M21", repeated)
-	})
-}
-
 func TestOpenBugMostOfASetIsCutOffWithItsOldMap(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		l := w.listen(w.relay("s"), news)
@@ -63,19 +45,6 @@ func TestOpenBugABackupForgetsAnUnsentMessage(t *testing.T) {
 		s.Release(w.hubs["b"].own, time.Now(), func(id clustermap.PartitionID) bool { return id == 0 })
 		knownbug.Expect(w, "M21", l.silentLoss("1"))
 	})
-}
-
-func TestOpenBugAFirstCopyThatManyHavePassedIsDropped(t *testing.T) {
-	f := newDuplicateFilter()
-	for number := range 3 * messageGeneration {
-		f.trim(0)
-		f.admit(stamp{id: logged(2 + number).ID}, 0, news)
-	}
-	var dropped error
-	if isNew, _ := f.admit(stamp{id: logged(1).ID}, 0, news); !isNew {
-		dropped = errors.New("a message's first copy was taken for a repeat")
-	}
-	knownbug.Expect(t, "M21", dropped)
 }
 
 // An oldSite reaches only hub a, which is of release 0.3 and has lost its subscribers.

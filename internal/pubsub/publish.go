@@ -255,7 +255,7 @@ func (r *Relay) judge(box *outbox, m *letter) {
 			r.finish(m, 0, errMayBeSent)
 		}
 	case m.refusal != nil && !slices.ContainsFunc(m.awaited, (*uplink).isPrompt), waited >= patience, isOver:
-		r.finish(m, 0, cmp.Or(m.refusal, error(errNoHub)))
+		r.finish(m, 0, cmp.Or(m.refusal, error(ErrNoHub)))
 	}
 }
 

@@ -87,7 +87,7 @@ func TestAMessageThatAMinorityHasTakenIsNotPublished(t *testing.T) {
 				w.Errorf("with one hub, got %v", err)
 			}
 			w.fail(how, "a", "b", "c")
-			if _, err := w.publish(w.relay("publisher"), "news", "m"); !errors.Is(err, errNoHub) {
+			if _, err := w.publish(w.relay("publisher"), "news", "m"); !errors.Is(err, ErrNoHub) {
 				w.Errorf("with none, got %v", err)
 			}
 		})
@@ -100,7 +100,7 @@ func TestARefusedMessageNeverLeaves(t *testing.T) {
 		w.mustPublish(publisher, "first", 1)
 		time.Sleep(staleAfter)
 		w.fail(silent, "publisher>a", "publisher>b", "publisher>c")
-		if _, err := w.publish(publisher, "news", "refused"); !errors.Is(err, errNoHub) {
+		if _, err := w.publish(publisher, "news", "refused"); !errors.Is(err, ErrNoHub) {
 			w.Errorf("got %v", err)
 		}
 		w.fail(none, "publisher>a", "publisher>b", "publisher>c")

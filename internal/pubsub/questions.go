@@ -27,7 +27,7 @@ func (r *Relay) ask(ctx context.Context, questions ...question) error {
 	for _, q := range questions {
 		missing, spare := q.needed, len(q.hubs)-q.needed
 		if spare < 0 {
-			outcomes <- errNoHub
+			outcomes <- ErrNoHub
 			continue
 		}
 		for _, hub := range q.hubs {
@@ -63,7 +63,7 @@ func (r *Relay) ask(ctx context.Context, questions ...question) error {
 
 // persist repeats an attempt for long enough to outlast a silent hub, and has the slots of some topics located in between.
 func (r *Relay) persist(ctx context.Context, topics []Topic, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, errNoHub)
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, ErrNoHub)
 	defer cancel()
 	for round := 0; ctx.Err() == nil && r.life.Err() == nil; round++ {
 		if err := attempt(ctx); err == nil || lastingRefusal(err) != nil {

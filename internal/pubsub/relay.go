@@ -14,7 +14,8 @@ import (
 // retryPause is the wait before a hub is dialled again, or a request is repeated.
 const retryPause = 100 * time.Millisecond
 
-const errNoHub command.Error = "CLUSTERDOWN too few of the nodes that serve the channel could be reached; nothing was done"
+// ErrNoHub ends a wait for most hubs of a set.
+const ErrNoHub command.Error = "CLUSTERDOWN too few of the nodes that serve the channel could be reached; nothing was done"
 
 // A Cluster is how a relay finds hubs, each of which it knows by its node's address for clients.
 type Cluster interface {

@@ -45,15 +45,32 @@ func newDuplicateFilter() duplicateFilter {
 	}
 }
 
-// admit reports whether a message is new to a topic, and if so whether a later one of its lane has come first.
-func (f *duplicateFilter) admit(s stamp, slot clustermap.Slot, topic Topic) (isNew, isOvertaken bool) {
+// A novelty is what a duplicateFilter knows of a message and a topic.
+type novelty int
+
+const (
+	fresh novelty = iota
+	// An overtaken message is new too, but a later one of its lane has come first.
+	overtaken
+	duplicate
+	// A message that is tooLate may or may not have passed before.
+	tooLate
+)
+
+func (f *duplicateFilter) admit(s stamp, slot clustermap.Slot, topic Topic) novelty {
 	l := topicLane{lane{s.id.Source, slot}, maphash.Comparable(f.seed, topic)}
 	p, key := f.progressOf(l), sighting{l, s.id.Number}
-	if f.recent[key] || f.older[key] || s.id.Number <= p.forgotten || s.at <= f.horizon {
-		return false, false
+	switch {
+	case f.recent[key] || f.older[key]:
+		return duplicate
+	case s.id.Number <= p.forgotten || s.at <= f.horizon:
+		return tooLate
 	}
 	f.recent[key], f.lanes[l] = true, progress{max(p.seen, s.id.Number), p.forgotten}
-	return true, s.id.Number < p.seen
+	if s.id.Number < p.seen {
+		return overtaken
+	}
+	return fresh
 }
 
 func (f *duplicateFilter) progressOf(l topicLane) progress {

@@ -15,8 +15,7 @@ func TestAMessagePassesOnceHoweverMuchIsForgotten(t *testing.T) {
 		admit := func(source, number uint64, at instant) bool {
 			now++
 			f.trim(now)
-			isNew, _ := f.admit(stamp{id: command.MessageID{Source: source, Number: number}, at: at}, 0, news)
-			return isNew
+			return f.admit(stamp{id: command.MessageID{Source: source, Number: number}, at: at}, 0, news) < duplicate
 		}
 		if !admit(1, 1, 0) || !admit(1, 3, 0) || !admit(1, 2, 0) {
 			t.Fatal("a new message was dropped")
@@ -49,5 +48,42 @@ func TestARepeatFollowsALaterMessageOnlyIfItIsSurelyOwed(t *testing.T) {
 		w.takeOver(subscribedAt.Add(2*repeatSlack), 0, 2, 3, 4)
 		byChannel.expect(nil, "3", "2", "4")
 		byPattern.expect(nil, "3", "2", "4")
+	})
+}
+
+// forgetMessages has so many others pass that the relay remembers no earlier one.
+func forgetMessages(r *Relay) {
+	r.locked(func() {
+		for number := range uint64(2*messageGeneration + 1) {
+			r.delivered.trim(r.now())
+			r.delivered.admit(stamp{id: command.MessageID{Source: 2, Number: number + 1}}, 0, news)
+		}
+	})
+}
+
+func TestACopyThatComesTooLateEndsItsSubscribersOnlyIfItMayBeTheFirst(t *testing.T) {
+	inWorld(t, "the other hubs are heard", func(w *world) {
+		r := w.relay("s")
+		l := w.listen(r, news)
+		w.fail(silent, "s>b")
+		w.mustPublish(w.relay("p"), "1", 1)
+		time.Sleep(time.Second)
+		forgetMessages(r)
+		w.fail(none, "s>b")
+		l.expect(nil, "1")
+	})
+	inWorld(t, "one is unheard and one was left out", func(w *world) {
+		r, publisher := w.relay("s"), w.relay("p")
+		l := w.listen(r, news)
+		w.fail(dead, "s>a", "p>c")
+		w.fail(silent, "s>b")
+		w.mustPublish(publisher, "1", 1)
+		w.fail(none, "p>c")
+		time.Sleep(time.Second)
+		w.mustPublish(publisher, "2", 1)
+		time.Sleep(time.Second)
+		forgetMessages(r)
+		w.fail(none, "s>b")
+		l.expect(ErrMayHaveMissed, "2")
 	})
 }

@@ -225,7 +225,7 @@ func (w *wait) hasHeard(l *uplink) bool { return l.answered >= w.probed[l] }
 
 // await runs a check, with the mutex, whenever a hub has answered or some time has passed, until it holds or fails.
 func (r *Relay) await(ctx context.Context, check func(*wait) (bool, error)) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, errNoHub)
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*patience, ErrNoHub)
 	defer cancel()
 	w := &wait{beganAt: r.now(), probed: map[*uplink]int{}, woken: make(chan struct{}, 1)}
 	for ctx.Err() == nil && r.life.Err() == nil {
