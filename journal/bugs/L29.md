@@ -8,6 +8,8 @@ And a `SUBSCRIBE` that was refused because the users were in doubt left its conn
 **Fix.** That refusal closes the connection too. ioredis is closed without the error, since it does resend a command that has had no reply.
 
 **Cost.** ioredis sees only lost connections during the outage. It is known by `CLIENT SETINFO`, so `disableClientInfo` defeats this.
-redis-py's `listen()` raises the `CLUSTERDOWN`, as it raises an error when a plain server is down. In 0.3 it sat out the outage, and was not told of any lost messages.
 
-**Test.** `TestSubscriberRefusedInDoubtIsMadeToAskAgain` in `internal/front/server`.
+**redis-py.** Its `listen()` raised the `CLUSTERDOWN` after 8 s, where in 0.3 it sat out the outage. A gateway now lets its `SUBSCRIBE` wait for as long as the connection lasts. Closing it without a reply would only use up its retries.
+So it stays at a gateway that is cut off, unconfirmed. A node still refuses it, since a cluster client can turn to another. With a password, a login that comes once the gateway is in doubt still fails, as after a silent cut.
+
+**Tests.** `TestSubscriberRefusedInDoubtIsMadeToAskAgain` in `internal/front/server`, and `TestASubscriberThatStopsAtAnErrorSitsOutAnOutage` in `internal/testing/queues`.

@@ -3,6 +3,7 @@ package conn
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/users"
@@ -54,6 +55,8 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 	} else if c.MayPark(parsed) && !c.worker.server.draining.Load() {
 		timeout, _ := parsed.Timeout() // a bad one is refused either way
 		since, limit = wait.began, max(timeout, config.PlainWriteTimeout)
+	} else if slices.Contains(subscribeSpecs, parsed.Spec) && c.sitsOutOutages() {
+		since = c.worker.now
 	}
 	patience := limit - (c.worker.now - since)
 	if patience <= 0 {

@@ -133,8 +133,12 @@ func (c *Conn) subscribe(op *Call, commandName string, topics []pubsub.Topic) {
 	}
 	p.heldBehind = op.Number
 	op.HoldBackLaterCommands()
+	sitsOut, server := c.sitsOutOutages(), c.worker.server
 	go func() {
 		err := relay.Subscribe(ctx, p.inbox, added)
+		for sitsOut && errors.Is(err, pubsub.ErrNoHub) && !server.draining.Load() {
+			err = relay.Subscribe(ctx, p.inbox, added)
+		}
 		c.Post(func() {
 			if err != nil || c.state >= orphaned {
 				c.leave(added...)
@@ -146,6 +150,13 @@ func (c *Conn) subscribe(op *Call, commandName string, topics []pubsub.Topic) {
 			op.AnswerRendered(reply)
 		})
 	}()
+}
+
+// sitsOutOutages reports whether a subscription waits for the cluster for as long as its client stays.
+// At a node it never does, since another node may serve the client.
+func (c *Conn) sitsOutOutages() bool {
+	server := c.worker.server
+	return c.session.StopsListeningAtAnError() && server.config.Users.Forward != nil && !server.draining.Load()
 }
 
 // refuseSubscription also closes the connection, unless the refusal is for good. Stock clients take no notice

@@ -18,6 +18,9 @@ func (s *Session) chooseReplicas(dst []byte, args [][]byte) []byte {
 // Most libraries would then skip nodes in a scan. journal/backup-reads.md has the trials.
 func (s *Session) BearsMixedRoles() bool { return strings.HasPrefix(s.library, "go-redis") }
 
+// StopsListeningAtAnError reports whether a refusal of the subscriptions that the client restores by itself ends its program's loop.
+func (s *Session) StopsListeningAtAnError() bool { return strings.HasPrefix(s.library, "redis-py") }
+
 // ForgetsRefusedTopics reports whether the client never asks again for a subscription that has got an error, even on a new connection.
 func (s *Session) ForgetsRefusedTopics() bool { return strings.HasPrefix(s.library, "ioredis") }
 

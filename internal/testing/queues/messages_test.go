@@ -113,6 +113,31 @@ func TestASubscriberThatCanGetNoMessagesIsClosed(t *testing.T) {
 	}
 }
 
+func TestASubscriberThatStopsAtAnErrorSitsOutAnOutage(t *testing.T) {
+	cluster := startCluster(t)
+	subscribeAs := func(library string) *plain {
+		return connect(t, cluster.Gateway).send("CLIENT SETINFO LIB-NAME " + library).expect("+OK").send("SUBSCRIBE news")
+	}
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	// The first waits for hubs. By the time of the second, the gateway is also in doubt of its users.
+	var patient []*plain
+	for range 2 {
+		patient = append(patient, subscribeAs("redis-py"))
+		subscribeAs("go-redis").expect("-CLUSTERDOWN")
+	}
+	cluster.StartAll()
+	for _, subscriber := range patient {
+		subscriber.expect(`*["subscribe"`)
+	}
+	cluster.WaitHealthy()
+	connect(t, cluster.Gateway).send("PUBLISH news 1").expect(":2")
+	for _, subscriber := range patient {
+		subscriber.expect(message("news", "1"))
+	}
+}
+
 func TestSubscriptionsOutlastAFrozenNode(t *testing.T) {
 	cluster := startCluster(t)
 	hub, publisher := cluster.Primary("news"), connect(t, cluster.Gateway)
