@@ -2,6 +2,7 @@ package script
 
 import (
 	"bytes"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -27,6 +28,9 @@ type Source struct {
 	Digest command.Digest
 	Text   string
 	Packed []byte
+
+	searched     sync.Once
+	namesPublish bool
 
 	compiling sync.Mutex
 	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]
@@ -78,6 +82,12 @@ func Unpack(packed []byte) *Source {
 		return nil
 	}
 	return &Source{Digest: digest, Text: string(text), Packed: bytes.Clone(packed)}
+}
+
+// NamesPublish reports whether the text has that word, in any case.
+func (s *Source) NamesPublish() bool {
+	s.searched.Do(func() { s.namesPublish = strings.Contains(strings.ToLower(s.Text), "publish") })
+	return s.namesPublish
 }
 
 func (s *Source) compiledFor(level clustermap.Level) *atomic.Pointer[Compilation] {

@@ -100,6 +100,9 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 			op.pageBytes = parsed.MostPageBytes()
 			op.noteFragile(parsed.Changes())
 		}
+		if parsed.NamesPublish {
+			op.noteAnnouncer()
+		}
 		op.enterStage(parsed.Staging(), parsed.Key)
 		if op.takeTurn() {
 			c.handler.Run(op, parsed)

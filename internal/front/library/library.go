@@ -78,6 +78,7 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 	if found.key != nil && !cmd.HasKey {
 		cmd.RunScriptAt(found.key)
 	}
+	cmd.NamesPublish = found.source != nil && cmd.IsWritingScript() && found.source.NamesPublish()
 	switch {
 	case found.source == nil: // the partition may still have the reply to an earlier attempt
 	case !l.atGateway():

@@ -40,6 +40,8 @@ type Command struct {
 	HasVersion bool
 	// Strict says that an error of the command undoes its whole call.
 	Strict bool
+	// NamesPublish says that the command may write, and that its script names a command that publishes. Only connections know that.
+	NamesPublish bool
 	// Subscribers is the reply of a logged command that publishes.
 	Subscribers uint32
 
