@@ -75,20 +75,24 @@ func TestOpenBugResendToAGatewayThatHasJustStartedCountsTwice(t *testing.T) {
 }
 
 // incrementWithResend has go-redis send INCR n, and ends the outage when that has hung up to send it again.
-func incrementWithResend(t *testing.T, address string, endOutage func()) (int64, error) {
-	var dials atomic.Int32
+// It connects before beginOutage, since a gateway whose nodes hear nobody holds up new connections.
+func incrementWithResend(t *testing.T, address string, beginOutage, endOutage func()) (int64, error) {
+	var isOut atomic.Bool
 	resending := redis.NewClient(&redis.Options{
 		Addr: address, ReadTimeout: outlastDeadline, MaxRetries: int(testcluster.Patience / outlastDeadline),
 		OnConnect: func(context.Context, *redis.Conn) error {
-			if dials.Add(1) == 2 {
+			if isOut.Swap(false) {
 				endOutage()
 			}
 			return nil
 		},
 	})
 	defer resending.Close()
+	testcluster.Eventually(t, func() error { return resending.Ping(t.Context()).Err() })
+	beginOutage()
+	isOut.Store(true)
 	n, err := resending.Incr(t.Context(), "n").Result()
-	if dials.Load() < 2 {
+	if isOut.Load() {
 		t.Fatalf("the write was not held, and got %d (error: %v)", n, err)
 	}
 	return n, err
@@ -129,7 +133,7 @@ func TestPlainWritesOutwaitASlowFailover(t *testing.T) {
 		}
 		return nil
 	})
-	n, err := incrementWithResend(t, address, func() { resumeControllers(cluster) })
+	n, err := incrementWithResend(t, address, func() {}, func() { resumeControllers(cluster) })
 	if n != 1 && !redis.HasErrorPrefix(err, "UNKNOWN the same commands") {
 		t.Errorf("the client that resent got %d (error: %v)", n, err)
 	}
@@ -145,12 +149,15 @@ func TestResendOfAWriteThatItsNodeHadOnlyHeldRuns(t *testing.T) {
 	auditor := connect(t, address)
 	auditor.awaitValue("n", "_")
 	primary, backups := pauseControllers(t, cluster, "n")
-	for _, node := range backups {
-		node.Kill()
-	}
-	connect(t, primary.Addr).script("GET n => -CLUSTERDOWN...") // by now the primary has noticed
+	direct := connect(t, primary.Addr)
+	direct.script("PING => +PONG")
 
 	n, err := incrementWithResend(t, address, func() {
+		for _, node := range backups {
+			node.Kill()
+		}
+		direct.script("GET n => -CLUSTERDOWN...") // by now the primary has noticed
+	}, func() {
 		resumeControllers(cluster)
 		for _, node := range backups {
 			node.Start()
