@@ -1,6 +1,6 @@
 # L34: a block beside a hot board sees both sides of an expiry
 
-**Open.**
+**Fixed for most undeclared keys. The board itself is open.** The table is from before that fix.
 
 **Found by** the test of the second fix of [U20](U20.md). Release 0.3 has it too, and for every key of the pivot.
 
@@ -16,6 +16,11 @@ Every write still took effect once, and in all slots.
 
 **Cause.** After an attempt without an instant, the pivot acts as of the votes' time. The keys that its hold lacks are as the decision finds them, with what others have written since. The gap is that from the votes to the decision.
 
-**What would fix it.** For undeclared keys, the Decide could name them so that the next attempt holds them, which U20 needs too. The board would have to be locked for a commit, or tell whether the members in question have changed. Neither has been tried.
+**Fix.** Under a hold, a Decide that meets another key which has been written since the hold began is undone, and names the key. The next attempt holds it too.
 
-**Test.** `TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired` in `internal/exec/engine`.
+**Cost.** An attempt for each such key.
+
+**Open.** Sorted sets are left out, since one may be the board. That would have to be locked for a commit, or tell whether the members in question have changed. Neither has been tried.
+And a pivot has no hold if it names only the board, or once it has lacked more than eight keys.
+
+**Tests.** `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` and `TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired` in `internal/exec/engine`.

@@ -18,12 +18,14 @@
 | Watch the pivot's absent keys from before the votes | The list of departures has 32 entries, and a hash has none |
 | **Hold all of the pivot's keys but the board** | Chosen |
 
-After an attempt without an instant, a further share locks those keys and only reads. A Hot answer says which key to leave out. The Decide passes its own attempt's lock, and runs at the block's time, as a Finish would. Any other key must exist and be no hash, so that it is the same at both times on every replica. If not, the block goes on without a hold.
+After an attempt without an instant, a further share locks those keys and only reads. A Hot answer says which key to leave out. The Decide passes its own attempt's lock, and runs at the block's time, as a Finish would. Any other key must exist and be no hash, so that it is the same at both times on every replica.
 
 Such a block takes three attempts, and took 6 to 21 ms on a crowded machine. Others wait for its held keys as for any lock. They never wait for the board.
 
 **Wrong guesses.** A hold that only tried again after a pause starved 3 blocks of 160, so it queues like any lock. And it first came only after an attempt that lagged without one. The simulator showed, at seed 3532, that a key which exists may have expired and been written anew since the votes. So a pivot lags without a hold only if that has been of no use.
 
-**What remains.** A script's undeclared keys and those of a `SORT` pattern are not held, nor a pivot with over 4,096 keys. The Decide could name the key that it lacks, as a vote does.
+A Decide that needs an undeclared key now names it, and the next attempt holds that too ([L34](L34.md)).
 
-**Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestOpenBugHoldLacksTheUndeclaredKeysOfAHotPivot` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.
+**What remains.** A pivot has no hold if it has over 4,096 keys, names only the board, or has lacked more than eight keys.
+
+**Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.

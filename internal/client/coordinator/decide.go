@@ -112,6 +112,8 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	a.phase = ended
 	a.unlock(word.Outcome == twophase.Committed)
 	switch message := resp.ErrorMessage(word.Reply); {
+	case word.Outcome == twophase.LacksKey:
+		a.retryHolding(word.Reply)
 	case a.mayCommit && strings.HasPrefix(message, "IDEXPIRED"): // it may have committed and been forgotten
 		a.answer(Result{Err: command.Error(message), InDoubt: true})
 	case a.followReferral(message):
@@ -122,7 +124,7 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		a.answer(Result{Reply: word.Reply})
 	case word.Outcome == twophase.Mistimed:
 		a.retryInTime()
-	case word.Outcome == twophase.Locked && a.hold != nil: // it needs a key that the hold lacks
+	case word.Outcome == twophase.Locked && a.hold != nil:
 		a.retryWithoutHold()
 	case word.Outcome == twophase.Locked:
 		a.retry(a.pauseUnless(a.meetLockedPivot()))

@@ -56,6 +56,24 @@ func (a *attempt) noteHotBoard(s *share, place int) bool {
 	return true
 }
 
+// mostUnnamedInHold bounds the undeclared keys that a hold takes on, each of which costs an attempt.
+const mostUnnamedInHold = 8
+
+// retryHolding follows a Decide that has needed a key which the hold lacks.
+func (a *attempt) retryHolding(key []byte) {
+	slot := a.pivot().slot
+	keys := union(a.unnamed[slot], [][]byte{bytes.Clone(key)})
+	if len(keys) <= len(a.unnamed[slot]) || len(keys) > mostUnnamedInHold {
+		a.retryWithoutHold()
+		return
+	}
+	if a.unnamed == nil {
+		a.unnamed = map[clustermap.Slot][][]byte{}
+	}
+	a.unnamed[slot] = keys
+	a.retrySparingPivot()
+}
+
 func (a *attempt) retryWithoutHold() {
 	a.holdsNothing = true
 	a.retrySparingPivot()

@@ -73,19 +73,23 @@ func (tx *Tx) mustBeUnlocked(name []byte) {
 	if hold != nil && hold.Covers(name) {
 		return
 	}
-	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil || hold != nil && tx.mayHaveExpired(name) {
+	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil || hold != nil && tx.mayHaveChanged(name) {
 		panic(Locked{bytes.Clone(name)})
 	}
 }
 
-// mayHaveExpired reports whether a key that a hold lacks is absent by the entry's own time, or a hash. Replicas differ in what they have swept of it.
-func (tx *Tx) mayHaveExpired(name []byte) bool {
+// mayHaveChanged reports whether a key that a hold lacks may have been otherwise when the hold began. That is so if it is absent
+// by the entry's own time, or a hash, since replicas differ in what they have swept. Writes to a sorted set don't count, as it may be a hot board.
+func (tx *Tx) mayHaveChanged(name []byte) bool {
 	l := tx.getKey(name)
-	return !l.exists() || l.expiredAt(tx.watch.present) || l.kind == TypeHash
+	if !l.exists() || l.expiredAt(tx.watch.present) || l.kind == TypeHash {
+		return true
+	}
+	return l.kind != TypeSortedSet && tx.watch.hold.SeedVersion <= l.version && l.version < tx.Version()
 }
 
 // UnderHold runs work at an earlier time, which is no earlier than a lock's, on the entry's own terms otherwise.
-// It may use the lock's keys, and any others of which nothing can have expired since. The Tx must have no key open.
+// It may use the lock's keys, and any others for which mayHaveChanged is false. The Tx must have no key open.
 func (tx *Tx) UnderHold(hold *twophase.Lock, ownTime int64, work func()) {
 	state, w := tx.records.State, &tx.watch
 	setBack := state.SetBack

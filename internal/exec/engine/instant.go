@@ -75,14 +75,22 @@ func (x *execution) executePivot() (settled bool) {
 		x.timePivot()
 		settled = x.executeInGrant(x.call)
 	}
+	if hold := x.holdOfPivot(); hold != nil {
+		x.tx.UnderHold(hold, x.followBlock(hold), run)
+	} else {
+		run()
+	}
+	return settled
+}
+
+// holdOfPivot returns nil unless the attempt holds the pivot's keys.
+func (x *execution) holdOfPivot() *twophase.Lock {
 	if s := x.call.Step; s.MayLag {
 		if hold := x.partition.Blocks().LockOf(s); hold != nil && !hold.Writes {
-			x.tx.UnderHold(hold, x.followBlock(hold), run)
-			return settled
+			return hold
 		}
 	}
-	run()
-	return settled
+	return nil
 }
 
 // timePivot precedes the run of the pivot's share.

@@ -173,41 +173,57 @@ func TestHoldRevivesNoKeyThatItLacks(t *testing.T) {
 		a := n.attempt(fmt.Sprint("match", i), line+"; INCR wallet")
 		a.hold("{p}other")
 		n.now += 2
-		a.decide(line, "locked")
-		a.finish(false)
+		a.expectToLack(line, strings.Fields(line)[1])
 	}
 	n.expectSameOnBackup()
 }
 
-func TestOpenBugHoldLacksTheUndeclaredKeysOfAHotPivot(t *testing.T) {
-	const line = "EVAL return(redis.call('incr','{p}undeclared')) 1 {p}declared"
-	n := newSteppingNode(t)
-	a := n.attempt("match", line+"; HLEN online")
-	a.hold("{p}declared")
-	n.now++
+// expectToLack sends a Decide that must end the attempt and name a key.
+func (a *attempt) expectToLack(line, key string) {
+	a.t.Helper()
 	step := a.step
 	step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 2), resp.AppendInt(nil, 2)}
-	var symptom error
-	if outcome := a.send(step, n.block(splitBlock(line)...), "...").Outcome; outcome != twophase.Committed && outcome != twophase.LacksKey {
-		symptom = fmt.Errorf("the block is %v, and its coordinator does not learn the key", outcome)
+	if word := a.send(step, a.block(splitBlock(line)...), "..."); word.Outcome != twophase.LacksKey || string(word.Reply) != key {
+		a.t.Errorf("%s is %v with %q, want it to lack %s", line, word.Outcome, word.Reply, key)
 	}
-	knownbug.Expect(t, "U20", symptom)
+	a.finish(false)
 }
 
-// The votes have found a lease elsewhere that ends with the pivot's.
-func TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired(t *testing.T) {
-	const line = "EVAL return(redis.call('get','{p}lease')) 1 {p}declared"
+func TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold(t *testing.T) {
+	const line = "EVAL redis.call('incr','{p}undeclared')return(redis.call('incr','{p}undeclared')) 1 {p}declared"
 	n := newSteppingNode(t)
-	n.do("SET {p}lease first PX 1")
+	holding := func(name, keys string) *attempt {
+		a := n.attempt(name, line+"; HLEN online")
+		a.hold(keys)
+		n.now++
+		return a
+	}
+	holding("absent", "{p}declared").expectToLack(line, "{p}undeclared")
+	a := holding("written", "{p}declared")
+	n.do("SET {p}undeclared 1")
+	a.expectToLack(line, "{p}undeclared")
+	for i, keys := range []string{"{p}declared {p}undeclared", "{p}declared"} {
+		a = holding(fmt.Sprint("match", i), keys)
+		a.decide(line, fmt.Sprintf("committed *[:%d :7]", 3+2*i))
+		a.finish(true)
+	}
+	n.expectSameOnBackup()
+}
+
+// The votes have found a lease elsewhere, after whose end somebody scores.
+func TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired(t *testing.T) {
+	const line = "ZRANGE {p}board 0 -1"
+	n := newSteppingNode(t)
+	n.do("ZADD {p}board 1 first")
 	a := n.attempt("match", line+"; EXISTS lease")
 	a.hold("{p}declared")
 	n.now += 2
-	n.do("SET {p}lease second NX")
+	n.do("ZADD {p}board 2 second")
 	step := a.step
 	step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 2), resp.AppendInt(nil, 1)}
 	var symptom error
 	if reply := a.send(step, n.block(splitBlock(line)...), "...").Reply; strings.Contains(string(reply), "second") {
-		symptom = fmt.Errorf("the block replies %q, from both before and after the leases ended", reply)
+		symptom = fmt.Errorf("the block replies %q, from both before and after the lease ended", reply)
 	}
 	knownbug.Expect(t, "L34", symptom)
 }

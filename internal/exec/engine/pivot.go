@@ -24,6 +24,9 @@ func (x *execution) decide() (twophase.Outcome, error) {
 		return twophase.Committed, nil
 	case x.overGrant:
 		return 0, nil // it is logged again
+	case x.metLock && x.lackingKey != nil && x.holdOfPivot() != nil:
+		x.out.Body = append(x.out.Body[:0], x.lackingKey...)
+		return twophase.LacksKey, x.noteAttempt()
 	case x.metLock:
 		return twophase.Locked, x.noteAttempt()
 	case x.mistimed:

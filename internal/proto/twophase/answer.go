@@ -32,6 +32,7 @@ const (
 	// Mistimed is Aborted for a Decide whose share has no instant in common with its Span.
 	Mistimed
 	// LacksKey is the vote of a timed Prepare whose script has come to a key that the share does not name. The reply is that key.
+	// It is also Aborted for a Decide that needs a key which its hold lacks.
 	LacksKey
 )
 

@@ -71,6 +71,9 @@ func (h *history) observe(r *request, reply []byte) {
 	}
 	answer, transactions := answerIn(reply), h.deciding[string(r.Payload)]
 	h.counts["decisions "+answer.Outcome.String()]++
+	if answer.Outcome == twophase.LacksKey { // its reply is no client's
+		return
+	}
 	rest, isArray := resp.ArrayElements(answer.Reply)
 	for _, transaction := range transactions {
 		g, own := h.gateways[transaction], answer.Reply
@@ -121,7 +124,11 @@ func (h *history) observeOperation(r *request, op *operation, reply []byte) {
 func (h *history) seesTwoTimes(op *operation) bool {
 	var span twophase.Span
 	for _, cmd := range op.commands {
-		for key := range cmd.Keys() {
+		keys := cmd.Keys()
+		if cmd.Spec.Is(command.RunsScript) { // it has its undeclared keys as arguments
+			keys = slices.Values(cmd.Args[3:])
+		}
+		for key := range keys {
 			span.From = max(span.From, h.expiredAt[string(key)])
 			if deadline := h.deadlines[string(key)]; deadline != 0 && h.ask("PTTL "+string(key)).Int > 0 {
 				span.Until = min(deadline, cmp.Or(span.Until, deadline))

@@ -13,6 +13,7 @@ import (
 const hotBoard = "{ana}board"
 
 var blocksBesideHotBoard = [][]string{
+	{"EVAL return(redis.call('get',ARGV[1])) 1 {ana}declared {ana}ticket", "GET {ben}ticket"},
 	{"GET {ana}ticket", "GET {ben}ticket"},
 	{"INCRBY $w $n", "INCR {ben}ticket", "INCR {ana}ticket"},
 	{"SET {ana}ticket $n PX 1", "SET {ben}ticket $n PX 1", "PERSIST {ana}ticket", "PERSIST {ben}ticket"},
