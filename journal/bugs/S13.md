@@ -15,3 +15,4 @@ With no users set, a node that has heard nobody for 3 s now holds the commands o
 **What remains.** Where there was no password, a connection that is older than the doubt keeps the commands that need no data.
 
 **Tests.** `TestNodeBehindARejectingFirewallAdmitsNobodyAfterTheFirstPassword` and `TestNodesBehindOneRejectingFirewallAreNamed`.
+`TestRebuildKeepsTheRevocationsOfBothHistories` changes users while two nodes are dead, and now expects `UNCONFIRMED` there. So must the review's script for that bug, which then passes.
