@@ -69,6 +69,29 @@ func TestLargeWriteRunsOnlyOnceItsBackupHasPromisedTheSpace(t *testing.T) {
 	}
 }
 
+// A skippingNode's partition has been stopped by an entry that exceeded no grant.
+type skippingNode struct{ claimingNode }
+
+func (skippingNode) DiskClaimOf(c *call.Call) call.DiskClaim {
+	return call.DiskClaim{Bytes: c.DiskNeed}
+}
+
+func (p skippingNode) Apply(id clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error) {
+	if p.r.lead.restartedAt == 0 && c.Kind != call.Grant {
+		return call.OverGrant, nil
+	}
+	return p.claimingNode.Apply(id, entry, c, reply, slice)
+}
+
+func TestWriteSkippedBehindAStoppedScriptClaimsNothing(t *testing.T) {
+	p := skippingNode{newClaimingPrimary()}
+	p.r.host.Machine = p
+	p.send("delete", &call.Request{})
+	if p.settle(); len(p.ran) != 1 || p.r.lead.restartedAt == 0 {
+		t.Errorf("%q ran, after a restart at entry %d", p.ran, p.r.lead.restartedAt)
+	}
+}
+
 func TestSilentBackupHoldsUpNoClaim(t *testing.T) {
 	p := newClaimingPrimary()
 	p.send("large", &call.Request{})

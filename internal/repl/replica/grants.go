@@ -39,7 +39,8 @@ func (a *admission) restartOverGrant(c *runningCall) {
 		decoded.Committed, decoded.Crowded = false, false
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
 		p.arrived, p.claim, decoded.DiskPromised = r.host.now, nil, 0
-		if r.lead != nil && r.lead.settings.Level >= clustermap.Level5 {
+		// One that was only skipped, as behind a script that met a limit, has nothing to claim.
+		if p.diskNeed > 0 && r.lead != nil && r.lead.settings.Level >= clustermap.Level5 {
 			p.claim = new(claim)
 		}
 	}
