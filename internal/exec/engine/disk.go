@@ -84,7 +84,7 @@ func keepsGrowth(c *call.Call) bool {
 			fillsScratch = true
 		case cmd.Spec.Is(command.Write):
 			for k := range cmd.KeyCount() { // another write may move the key's data out of the deletion's reach
-				deleted[string(cmd.KeyAt(k))] = cmd.Spec.Is(command.OnlyDeletes)
+				deleted[string(cmd.KeyAt(k))] = cmd.Spec.Is(command.DeletesKeys)
 			}
 		}
 	}

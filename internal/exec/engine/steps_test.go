@@ -474,6 +474,7 @@ func TestFullDiskAdmitsScratchKeysBesideADelete(t *testing.T) {
 		"SADD {p}scratch 1; SUNIONSTORE {p}guild {p}guild {p}scratch; DEL {p}scratch": false,
 		"SADD {p}scratch 1; RENAME {p}scratch {p}guild; DEL {p}scratch":               false,
 		"SADD {p}scratch 1; SADD {p}guild 1; DEL {p}scratch":                          false,
+		"SET {p}scratch 1; DELIFEQ {p}scratch 2":                                      false,
 		"DEL {p}scratch; SADD {p}scratch 1":                                           false,
 	} {
 		for _, kind := range []twophase.Kind{twophase.Prepare, twophase.Decide} {
