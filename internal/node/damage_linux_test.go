@@ -80,6 +80,20 @@ func threeReplicas() (*clustermap.Map, *clustermap.Partition) {
 	return m, p
 }
 
+func TestSoundCopyIsGivenUpOnlyBesideTwoOthers(t *testing.T) {
+	m, p := threeReplicas()
+	self := m.Node(1)
+	if isDispensable(m, p, nil, self) {
+		t.Error("it is given up while others may count on it")
+	}
+	if self.Down = true; !isDispensable(m, p, nil, self) {
+		t.Error("it is kept beside two others")
+	}
+	if m.Node(3).Down = true; isDispensable(m, p, nil, self) {
+		t.Error("it is given up beside only one other")
+	}
+}
+
 func TestUnreadableFileIsGivenUpOnlyOnceOthersServe(t *testing.T) {
 	m, _ := threeReplicas()
 	if !servesWithout(m, m.Node(1)) || servesWithout(m, m.Node(3)) {

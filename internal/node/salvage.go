@@ -14,7 +14,7 @@ import (
 )
 
 // Want of room is not damage. A salvage that does not fit gives up only partitions that
-// another node has, and otherwise the node keeps its damaged store and waits.
+// enough other nodes have, and otherwise the node keeps its damaged store and waits.
 
 // salvageMeans is what an attempt at a salvage has to work with.
 type salvageMeans struct {
@@ -43,7 +43,7 @@ func (n *Node) salvageStore(ctx context.Context) error {
 		}
 		for last, waits := means, 0; !means.exceeds(last); means, waits = n.salvageMeans(ctx), waits+1 {
 			if waits%warnEvery == 0 {
-				n.logger.Warn("waiting for room to copy the sound parts of the store, or for a running node that has them; enlarge the disk if none does", "error", err)
+				n.logger.Warn("waiting for room to copy the sound parts of the store, or for enough running nodes that have them; start those, or free or enlarge this disk", "error", err)
 			}
 			select {
 			case <-ctx.Done():
@@ -81,16 +81,20 @@ func (n *Node) salvageMeans(ctx context.Context) salvageMeans {
 	return means
 }
 
-// isDispensable reports whether another node of a partition's set runs with a sound copy. The same map must
-// call this node down, so of two nodes that have failed together, only one can count on the other.
+// isDispensable reports whether as many other nodes of a partition's set run with a sound copy as a write needs. One would not do,
+// since it may have damage that nothing has read yet. The same map must call this node down, so two nodes never count on each other.
 func isDispensable(m *clustermap.Map, p *clustermap.Partition, f *failover.Failover, self *clustermap.Node) bool {
 	if self == nil {
 		return p.Phase == clustermap.Active
 	}
-	return self.Down && slices.ContainsFunc(p.LastServed(), func(member clustermap.Member) bool {
+	sound := 0
+	for _, member := range p.LastServed() {
 		isIntactSuccessor := func(a failover.Answer) bool {
 			return a.From.Node == member.Node && m.Current(a.From) && !a.Unfit && a.IntactSince <= member.Incarnation
 		}
-		return !m.Node(member.Node).Down && (m.Current(member) || f != nil && slices.ContainsFunc(f.Latest, isIntactSuccessor))
-	})
+		if !m.Node(member.Node).Down && (m.Current(member) || f != nil && slices.ContainsFunc(f.Latest, isIntactSuccessor)) {
+			sound++
+		}
+	}
+	return self.Down && sound > p.Quorum()
 }

@@ -32,14 +32,14 @@ A compaction may still read one, if a higher level has replaced its record.
 Only the last was built. With three bits flipped in the blob files of each of three real nodes of 0.9 GB, a patch took under 5 s. They refilled 2, 3 and 9 of 64 partitions, and all 800,000 keys were right.
 
 **When no patch can be made.** That is so if a copy of the damaged files does not fit beside the last 4 MiB, the damage is older than the inventory, the file system has no hard links, or a damaged table that must be kept refers to a damaged blob file.
-The node then copies what fits, and gives up a readable partition only if another node of its in-sync set runs with a sound copy (`node/salvage.go`). The same map must call this node down.
+The node then copies what fits, and gives up a readable partition only if two other nodes of its in-sync set run with a sound copy (`node/salvage.go`). The same map must call this node down.
 A dead process never comes up again, so of nodes that fail together the last can't count on any other. Otherwise the node keeps its store, and tries again once the disk has 16 MiB more, or another partition can be spared.
 
-That costs availability: a node that waits serves none of its partitions. If all three wait, an operator must enlarge a disk, and nothing is lost.
+That costs availability: a node that waits serves none of its partitions. If two of three wait, an operator must enlarge a disk, and nothing is lost.
 
-**Rejected.** Waiting until a partition *serves* without the node stops every partition when two nodes are damaged. One sound copy is enough, since a condemned copy's log still counts.
+**Rejected.** Counting on one sound copy spares the operator when two nodes are damaged, but lost a partition ([L49](L49.md)).
 Having each node keep a different third works only up to 70% full, and leaves no room for the refill.
 
 **Tests.** `TestPatchCondemnsOnlyWhatCannotBeRead`, `TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions`, `TestPatchWithNoRoomToCopyATableKeepsItsSoundParts`,
 `TestPatchOfABlobFileNeedsRoomOnlyForThatFile`, `TestPatchOfAFileWithABadSectorNeedsRoomOnlyForThatFile`, `TestPatchedBlobFileCanBeRewrittenAndPatchedAgain`,
-`TestSalvageWithoutRoomGivesUpOnlyDispensablePartitions` and `TestDamagedNodesWithNoRoomGiveUpOnlyWhatARunningNodeHas`.
+`TestSalvageWithoutRoomGivesUpOnlyDispensablePartitions` and `TestDamagedNodesWithNoRoomGiveUpOnlyWhatTwoRunningNodesHave`.

@@ -21,6 +21,9 @@ A dump showed the deletion flushed, and a compaction that was still writing the 
 | Have the job delete its source as it copies, once that key is deleted | A crash replays the `COPY` from half a source |
 | Give the destination the deleted source's records, as `RENAME` does | Either key may have changed since the copy, and the held layers name both generations. They would all have to be rewritten while transactions read them |
 
+None of this shows that no fix exists, and a tester named two that have not been tried. A promise, as below, could allocate the job's table files themselves at the size before compression, so that no piece is ever free.
+That leaves copy-on-write file systems, silent backups and results that make no claim. And a replica that is short alone could give up the partition under the rule of [L49](L49.md), which keeps the last copies.
+
 **Test.** `TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits`, which also checks that all goes on once the other program's space is freed.
 
 ## Copies at once

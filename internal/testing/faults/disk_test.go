@@ -340,26 +340,26 @@ func TestDamagedNodeWithNoRoomForACopyKeepsItsSoundPartitions(t *testing.T) {
 	})
 }
 
-func TestDamagedNodesWithNoRoomGiveUpOnlyWhatARunningNodeHas(t *testing.T) {
+func TestDamagedNodesWithNoRoomGiveUpOnlyWhatTwoRunningNodesHave(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		r.writeBlobs(blobs)
-		damaged, sound := r.Nodes[:2], r.Nodes[2]
-		for _, node := range r.Nodes {
-			node.Stop()
-		}
-		r.awaitStatus("with every node down", func(s *admin.Status) bool {
-			return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.State != "down" })
-		})
-		for _, node := range damaged {
+		first, second := r.Nodes[0], r.Nodes[1]
+		launchDamaged := func(node *process) {
 			damageABlob(t, node)
 			r.inject(node, inject.Faults{DiskLow: true})
 			node.Launch()
-			r.awaitLog(node, "waiting for room")
 		}
-		sound.Launch()
-		for _, node := range damaged {
-			r.awaitLog(node, "partitions_to_refill=")
-		}
+		first.Stop()
+		launchDamaged(first)
+		r.awaitLog(first, "partitions_to_refill=8")
+
+		first.Kill()
+		second.Stop()
+		r.awaitStatus("with both nodes down", func(s *admin.Status) bool {
+			return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.State != "down" && n.Name != r.Nodes[2].Name })
+		})
+		launchDamaged(second)
+		r.awaitLog(second, "waiting for room")
 		r.mend()
 		r.expectBlobs(blobs)
 	})
