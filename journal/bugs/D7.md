@@ -28,6 +28,7 @@ That run takes the partition's unsaved entries for ones that panic, so P1 to P3 
 
 The note serves for one run, so it need not name the build: any later start tries the entries again, as under P1. The cost is one restart, with a failover of the node's primaries.
 `TestPanicWhileSavingCostsOnlyThatCopy` and `TestPanicInTheCutOfALayerNamesItsPartition` show it.
+At first only each partition's part of a cut was guarded. A tester noticed that the fault of the former open-bug test lay outside it (`TestPanicInTheCutAfterACommitFailsTheStore`).
 
 | way to go on without a restart | why not |
 | --- | --- |

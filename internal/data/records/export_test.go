@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -65,6 +66,14 @@ func (s *Store) FlushPebble() {
 
 // BreakEviction makes the cache panic when it next chooses a slab to empty.
 func (s *Store) BreakEviction() { s.memory.cache.wasteful = []slabNumber{maxSlabs} }
+
+// BreakNextCut makes the next cut of a partition's layer panic outside any partition's part, until mend is called.
+func (p *Partition) BreakNextCut() (mend func()) {
+	p.stripe.inLayer = append(p.stripe.inLayer, nil)
+	return func() {
+		p.stripe.inLayer = slices.DeleteFunc(p.stripe.inLayer, func(other *Partition) bool { return other == nil })
+	}
+}
 
 // CutIntoNoLayer panics in the partition's part of a cut.
 func (p *Partition) CutIntoNoLayer() { p.completeLayer(nil) }

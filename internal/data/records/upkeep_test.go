@@ -33,6 +33,23 @@ func TestPanicInEvictionCostsOnlyTheCache(t *testing.T) {
 	})
 }
 
+func TestPanicInTheCutAfterACommitFailsTheStore(t *testing.T) {
+	t.Parallel()
+	var fatal error
+	core := storetest.Open(t, records.Options{Memory: 4 << 20, OnFatal: func(err error) { fatal = err }})
+	core.Do(func() {
+		p := core.Store.Partition(1)
+		tx := p.Apply(storetest.Position(1), 1)
+		tx.Key([]byte("key")).SetValue(make([]byte, 16<<10)) // which fills a layer
+		defer p.BreakNextCut()()
+		defer func() { _ = recover() }() // a node's OnFatal does not return
+		tx.End()
+	})
+	if _, ok := errors.AsType[*records.UpkeepPanic](fatal); !ok {
+		t.Errorf("the store failed with %v", fatal)
+	}
+}
+
 func TestPanicInTheCutOfALayerNamesItsPartition(t *testing.T) {
 	t.Parallel()
 	core := storetest.Open(t, records.Options{Memory: 4 << 20, OnFatal: func(error) {}})

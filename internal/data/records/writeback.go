@@ -143,6 +143,7 @@ func (s *Store) cut(stripe *stripe) {
 	if l == nil {
 		return
 	}
+	defer s.failOnPanic()
 	for _, p := range stripe.inLayer {
 		prefetch.Value(p)
 	}
