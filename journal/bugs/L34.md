@@ -18,6 +18,8 @@ Every write still took effect once, and in all slots.
 
 **Fix.** Under a hold, a Decide that meets another key which has been written since the hold began is undone, and names the key. The next attempt holds it too.
 
+On real processes, in one run each, 8 of 20 blocks saw two times before it, and none after. Of 20 that read an absent key, 19 got `TRYAGAIN` before, and none after.
+
 **Cost.** An attempt for each such key.
 
 **Open.** Sorted sets are left out, since one may be the board. That would have to be locked for a commit, or tell whether the members in question have changed. Neither has been tried.
