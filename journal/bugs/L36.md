@@ -5,7 +5,7 @@
 **Cause.** A [resend](../resends.md) had to have its pipeline's bytes. ioredis sends only the commands that were unanswered, and then those that have been called since.
 
 **Fix** (`conn/unanswered.go`). Each write of such a client is recognised by itself, during the first second of its next connection. While it waits, only the oldest has a notice, so that an overload does not multiply them.
-A client that names no library, and sends more while it waits, keeps the deadline of 1.5 s in an outage. That deadline for ioredis too would have given BullMQ errors in every slow failover.
+A client that names no library but has sent `INFO`, as older ioredis does, keeps the deadline of 1.5 s in an outage if it sends more while it waits. For all unnamed clients that brought [D31](D31.md) back, since an overload can look like an outage. That deadline for ioredis too would have given BullMQ errors in every slow failover.
 
 **Cost.** 24 bytes for each unanswered write, and a notice for each at a hang-up.
 

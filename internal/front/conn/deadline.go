@@ -141,9 +141,9 @@ func (c *Conn) strongestExpiry() call.Expiry {
 	return call.Expired
 }
 
-// mayResendOtherBytes reports whether a client of no known library has gone on sending while it waits, as when callers share a connection.
+// mayResendOtherBytes reports whether a client that may be an older ioredis has gone on sending while it waits, as when callers share a connection.
 func (c *Conn) mayResendOtherBytes() bool {
-	return c.receivedAt-c.trace.beganAt >= c.noticePeriod() && c.session.Origin() == ""
+	return c.receivedAt-c.trace.beganAt >= c.noticePeriod() && c.twin.askedInfo && c.session.Origin() == ""
 }
 
 // onlyWritesToOnePartition reports whether nothing of the pipeline can have run unless its next write is in the log.

@@ -200,6 +200,7 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	case "exec":
 		c.exec(op, nil)
 	case "info":
+		c.twin.askedInfo = true
 		c.info(op, args)
 	case "acl":
 		c.acl(op, args)

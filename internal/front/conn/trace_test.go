@@ -63,6 +63,10 @@ func TestSharedConnectionOfAnUnknownLibraryKeepsItsDeadlineInAnOutage(t *testing
 	for gap, want := range map[time.Duration]call.Expiry{0: call.Unexpired, time.Second: call.ExpiredInOutage} {
 		line := newTimeline()
 		line.trace.beganAt, line.receivedAt, line.trace.slow = line.worker.now, line.worker.now+gap, nil
+		if got := line.strongestExpiry(); got != call.Unexpired {
+			t.Errorf("a loader has the expiry %d", got)
+		}
+		line.twin.askedInfo = true
 		if got := line.strongestExpiry(); got != want {
 			t.Errorf("with more input after %v the expiry is %d, want %d", gap, got, want)
 		}

@@ -33,6 +33,8 @@ type twin struct {
 	refusedAt     time.Duration
 	// firstWriteAt is zero until a client that resends singly has sent a plain write.
 	firstWriteAt time.Duration
+	// askedInfo is all that shows an older ioredis, which names no library but begins each connection with INFO.
+	askedInfo bool
 }
 
 // carryOver is told how long a pipeline was when the next begins. Refusals are so quick that they can catch up with a client in mid-resend.
@@ -72,7 +74,7 @@ func (c *Conn) waitsAsTwin(input []byte, size int, wording command.Wording) bool
 	}
 	verdict, bytes := registry.Judge(arrival)
 	if verdict == resends.Run || verdict == resends.Resent {
-		*w = twin{timed: w.timed, judged: c.commands + 1, doubtfulBytes: bytes}
+		*w = twin{timed: w.timed, askedInfo: w.askedInfo, judged: c.commands + 1, doubtfulBytes: bytes}
 		return false
 	}
 	if w.wantsInput = verdict == resends.ReadOn; !w.timed {
