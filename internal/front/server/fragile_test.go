@@ -33,7 +33,7 @@ func TestPopWaitsForNoReadThatCannotBeStreamed(t *testing.T) {
 func TestReadsGoOnWhileAPopWaitsForARange(t *testing.T) {
 	f, release := startWithHeldRead(t)
 	c := f.dial()
-	c.send("HGETALL a", "SET b 1 GET", "HGETALL a", "SET b 2 GET", "GET b", "HGETALL a")
+	c.send("HGETALL a", finalTake, "HGETALL a", "SET b 2 GET", "GET b", "HGETALL a")
 	f.eventually("all the ranges have started", func() bool { return f.backend.waiting() == 3 })
 	f.dial().converse("GET b", `"old"`)
 	release()
