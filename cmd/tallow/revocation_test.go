@@ -198,11 +198,10 @@ func TestRebuildKeepsTheRevocationsOfBothHistories(t *testing.T) {
 		return admin
 	}
 	admin := startWith(c.Nodes[0])
-	const saved = "-UNCONFIRMED the change is saved" // since two nodes are away
 	for range 60 {
-		admin.want("ACL SETUSER kept", saved)
+		admin.want("ACL SETUSER kept", "+OK")
 	}
-	admin.want("ACL DELUSER early", saved, "ACL USERS", `*["default" "kept" "late"]`)
+	admin.want("ACL DELUSER early", ":1")
 	c.KillAll()
 	rollBack()
 	startWith(c.Nodes[1:]...).want("ACL DELUSER late", ":1")

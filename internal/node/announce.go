@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/sys/host"
 )
 
 // Whoever has changed the users sends them to every node in one frame, which is answered once they have settled there.
@@ -50,6 +52,7 @@ type usersReceipt struct {
 //
 // A firewall can make a running node seem stopped. One such node is waited out, since all who could renew
 // its lease have the change. Two could renew each other's, and below level 5 each renews its own.
+// Those whose processes are seen to have ended don't count.
 func (a *UserAnnouncer) Announce(ctx context.Context, committed *clustermap.Map) error {
 	ctx, cancel := context.WithTimeout(ctx, users.SettlePatience)
 	defer cancel()
@@ -67,7 +70,7 @@ func (a *UserAnnouncer) Announce(ctx context.Context, committed *clustermap.Map)
 	for i, node := range committed.Nodes {
 		if receipts[i].isConfirmed {
 			vouchedFor = max(vouchedFor, time.Until(receipts[i].vouchedUntil))
-		} else if !node.Removed {
+		} else if !node.Removed && (!receipts[i].seemsStopped || !a.seesEnded(a.latest(committed).Node(node.ID))) {
 			silent, seemsStopped = append(silent, node.Name), receipts[i].seemsStopped
 		}
 	}
@@ -83,6 +86,13 @@ func (a *UserAnnouncer) Announce(ctx context.Context, committed *clustermap.Map)
 	}
 	return command.Error("UNCONFIRMED the change is saved, but may not be enforced yet at " + strings.Join(silent, ", ") +
 		", or at a gateway that reaches no other node")
+}
+
+// seesEnded reports whether a node's process ran on this machine, and is gone.
+func (a *UserAnnouncer) seesEnded(node *clustermap.Node) bool {
+	return a.node != nil && slices.ContainsFunc(node.Processes, func(p clustermap.Process) bool {
+		return p.Incarnation == node.Incarnation && a.node.saved.process.See(p.Boot, p.PIDSpace, p.PID, p.Started) == host.Ended
+	})
 }
 
 func (a *UserAnnouncer) announceTo(ctx context.Context, committed *clustermap.Map, id clustermap.NodeID) usersReceipt {

@@ -59,6 +59,17 @@ const (
 	MayRun
 )
 
+// See returns the fate of a process of p's own boot and PID namespace, and Unknown for any other.
+func (p Process) See(boot string, pidSpace uint64, pid int, started uint64) Fate {
+	switch {
+	case p.PIDSpace == 0 || p.PIDSpace != pidSpace || !p.SameBoot(Identity{Boot: boot}):
+		return Unknown
+	case Process{PID: pid, Started: started}.Exists():
+		return MayRun
+	}
+	return Ended
+}
+
 // Fate judges p from next, which now holds the lock of a folder in which p left its record. exists is [Process.Exists].
 func (p Process) Fate(next Process, exists func(Process) bool) Fate {
 	sameBoot := p.SameBoot(next.Identity)

@@ -37,13 +37,10 @@ func (o RecoverOptions) callsStopped(node *clustermap.Node) bool {
 // fateOf returns MayRun only for a process that self can see.
 func (c *Cluster) fateOf(member clustermap.Member, self host.Process) host.Fate {
 	for _, p := range c.Node(member.Node).Processes {
-		switch {
+		switch seen := self.See(p.Boot, p.PIDSpace, p.PID, p.Started); {
 		case p.Incarnation != member.Incarnation:
-		case self.PIDSpace != 0 && p.PIDSpace == self.PIDSpace && self.SameBoot(host.Identity{Boot: p.Boot}):
-			if (host.Process{PID: p.PID, Started: p.Started}).Exists() {
-				return host.MayRun
-			}
-			return host.Ended
+		case seen != host.Unknown:
+			return seen
 		case p.Ended:
 			return host.Ended
 		}
