@@ -1,6 +1,6 @@
 # Known problems, and where to start on each
 
-Nothing in the first three tables is known to lose a stored write or give a wrong answer. Those that do are in [Known issues](../docs/known-issues.md), and in the last section.
+Nothing in the first three tables is known to lose a stored write or give a wrong answer. Those that do are in [Known issues](../docs/known-issues.md), and in the last two sections.
 
 | problem | evidence | where to start |
 | --- | --- | --- |
@@ -17,7 +17,7 @@ Nothing in the first three tables is known to lose a stored write or give a wron
 | The game's highest rate after a restart is not known to be 90% of fresh | Half, before the cache was filled more readily; not measured since | `scripts/compare.sh tallow-plain search game + restart + search game` |
 | Overwriting a small store of values under 256 B takes 2.6 times its size | 0.3 GB on 1 GiB: level 0, the base level and one compaction each take about 0.2 GB | Size the upper levels by the data. Pebble fixes them at its opening |
 | The game's highest rate is level with Valkey's, and is bound by total CPU | [A flat profile](highest-rates.md) | Shards, and a second core for one board, are not built |
-| A rewrite of a blob file can still panic on damage to a table | Pebble reads one block of each table for it, and the next start finds the cause in the `crash` file | Check `records.CrashShowsCorruption` and `checkedFiles` at each upgrade of Pebble |
+| The handling of damaged files depends on Pebble's internals | It reads one block of each table to rewrite a blob file | Check `checkedFiles`, `checkBlock` and `records.CrashShowsCorruption` at each upgrade of Pebble |
 | An hour of cold data missed the p99 of 10 ms, and no run has outlasted Pebble's regrouping of a bulk load | [The median minute had 26 ms on a busy host, and garbage peaked at 13%](cold-hour.md) | Eight hours of `scripts/soak.sh`, on a quiet machine |
 | A request of tens of MiB delays the node's other writes, and several at once can pass a small budget | 31 MiB: 320 to 410 ms. Four at once with 512 MiB: 620 MiB | The log, the links and Pebble each copy it whole. Send and log it in parts |
 | A connection's loop parses a long request in one piece | 300,000 keys: 52 to 77 ms | `resp.Parser`, `command.Parse` and `AppendPayload` |
@@ -42,7 +42,6 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | problem | where to start |
 | --- | --- |
-| Overload can give a plain write `UNKNOWN`, and slow commands ahead of it a refusal, with no fault | [The deadline](plain-write-deadline.md) |
 | Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `conn/resend.go` |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
@@ -60,26 +59,26 @@ Two rules that a change can break without any compiler error: every path that wr
 | After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
 | The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
-| `COPY` and `RENAME` across slots take four commits within one timeout of 1.5 s. So syncs of a second get them refused. Two tests of their results give the gateway 30 s, and catch no stall | [A stalled COPY](block-coordinator.md#a-stalled-copy) |
+| `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused | [V2](bugs/V2.md) |
+| Standing disk grants, of a sixteenth of the free space for each primary, reserve nothing | [D54](bugs/D54.md) |
 
-## Reported, and not yet worked on
+## Fixes that are designed, and not built
 
-The review of c65b260 found these. Their causes come from reading.
+| bug | what would close it |
+| --- | --- |
+| Both holders of a write are rolled back, or a pair is copied | A witness, and a lease: [whole-set](whole-set.md) |
+| A forgotten recovery, where only folders are lost | Record it in the marks: [census](census.md) |
+| Folders left with former controllers | [L5](bugs/L5.md) |
+| A gateway dies before its pop commits, or a sweep commits a pop that nobody waits for | [Q2](bugs/Q2.md). Its proof covers neither |
+| One gateway's waiters change places after long cuts | One search for the primary, for all of them: [M12](bugs/M12.md) |
+| Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
-| bug | where to start | test |
-| --- | --- | --- |
-| L7: what Tallow cannot notice | Commit on the whole in-sync set, doubt at every founding, and sync a map before acting on it | `TestOpenBugControllersRolledBackWholeLoseWrites`, for the table's second row |
-| L8: a late newcomer is overwritten after a rebuild | [A50](bugs/A50.md), [A51](bugs/A51.md), [A53](bugs/A53.md) | None |
-| L9: a garbled last block of the log | [F6](bugs/F6-log.md) | `TestOpenBugGarbledBlockTakesSyncedEntriesUnnoticed` |
-| L10: a step of the clocks is followed | Wait for `tallow clock accept` | `TestOpenBugStepOfTheClocksIsFollowedUnasked` |
-| L17: a forced recovery past a firewall | Have the operator name each unreachable node as stopped | `TestOpenBugForcedRecoveryLeavesACutOffPairServing` |
-| L18: the simulator loses a write just after a rebuild | [A38](bugs/A38.md) | None |
-| T15: an older release's tools are not refused | Check the tool's level where a node takes its request | None |
-| U6: one long call stalls other partitions | `takeMemory` has one permit for the node | None |
-| U7, U17: a backup stays unready, and a new one reruns old unions | Nothing paces the primary. `follower.greeted` sends an empty replica the whole log | None |
-| U8: restored controllers wait for a lost disk | `testifies` | `TestOpenBugRestoredControllersWaitForALostDisk` |
-| U11: two controllers pass for healthy | `checkControllerHosts` | `TestOpenBugTwoControllersPassForHealthy` |
-| V1, V2, V5, V7: tests that were given longer timeouts or fewer faults | [The deadline](plain-write-deadline.md) | |
-| At a load of 400 to 800 on 32 cores, five older tests failed: `TestCrowdsAcrossSlots`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn`, `TestRequestsAreHeldDuringAFailover`, `TestNextPrimaryDiesBeforeTheLaggardCatchesUp` and `TestRestoreWaitsForTheControllers` | The middle three lost their links in the same two seconds, which suggests that the whole machine stalled. None was traced further | |
-| At such a load `TestRollingRestartShowsAStockClientNoError` failed too | The stopping node gave up waiting for the controllers 0.2 s before they noted its stop, and so left with its primaries | |
-| `TestHugeCommandsSetOffNoFailover` got `UNKNOWN` for its plain `SET` of 32 MiB in two runs of the whole suite, one on an otherwise idle machine | That write takes 0.4 to 0.6 s by itself, as at c65b260, and has 1.5 s. The test is unchanged, but CI now runs a quarter as many packages at once. That avoids the fault, which is V1's, and does not fix it | |
+## Seen, and not traced
+
+All but the last two were at a load of 400 to 900 on 32 cores.
+
+- 382 plain writes counted twice through a gateway, and some jobs stalled. A calmer run had neither.
+- `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestPopIsRefusedWithTheRangeThatItWaitedFor`, `TestUnusableCertificateIsRefusedAtStart`, `TestUsers`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn` and `TestNextPrimaryDiesBeforeTheLaggardCatchesUp` have each failed.
+- Three runs of the checker ended `DEGRADED`.
+- The search for [L18](bugs/L18.md) ignores a stall in one of 3,000 seeds.
+- `import --follow` reported a differing key in one of 37 runs.
