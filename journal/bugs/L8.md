@@ -10,6 +10,7 @@
 A forced rebuild without the last holder now leaves the partition [held](../census.md), where it went on with no further word.
 
 **Cost.** With one machine left, a node under a new name does not revive a partition by itself. It takes a second old machine, or `tallow recover`, as status says. A replacement under an old name is not affected.
+The rule at first also stopped a cluster whose old nodes had all moved to one machine, for good. It is now enough that all of them know (`TestNodesThatComeBackOnOneMachineCountOnceAndAreSpreadAgain`).
 
 **Test.** The scenario `new_node_that_one_machine_knows_of_joins_no_set`.
 

@@ -8,7 +8,8 @@ import (
 )
 
 // Controllers that have lost history wait only for nodes that somebody knows of. So a new node joins no set until nodes
-// of two machines have saved a map that names it (R18), and one lost disk leaves a trace of it.
+// of two machines have saved a map that names it (R18), and one lost disk leaves a trace of it. Where all the others
+// share one machine there is no second to wait for, and it is enough that each of them has saved that map.
 
 func (e *edit) noteNewcomer(node clustermap.NodeID) {
 	if e.Map.Level < clustermap.Level5 || !e.Map.Created() {
@@ -34,13 +35,17 @@ func (s *State) mustWait(c *SetChange) bool {
 // introduced returns the newcomers that enough other nodes know of. A node saves a map with a new or woken node before it takes it.
 func (d *Director) introduced() (nodes []clustermap.NodeID) {
 	for _, newcomer := range d.state.NewNodes() {
-		machines := make(map[string]bool)
+		machines, allKnow := make(map[string]bool), true
 		for i, node := range d.state.Map.Nodes {
-			if d.state.Newcomers[node.ID] == 0 && !node.Removed && d.nodes[i].have >= d.state.Newcomers[newcomer] {
+			switch {
+			case d.state.Newcomers[node.ID] != 0:
+			case !node.Removed && d.nodes[i].have >= d.state.Newcomers[newcomer]:
 				machines[node.Machine] = true
+			default:
+				allKnow = false
 			}
 		}
-		if len(machines) > 1 {
+		if len(machines) > 1 || allKnow {
 			nodes = append(nodes, newcomer)
 		}
 	}
