@@ -30,6 +30,8 @@ type UserAnnouncer struct {
 	node *Node
 	// outages has the latest outage of each clustermap.NodeID.
 	outages sync.Map
+	// ends has, by clustermap.Member, the time.Time at which a process was first seen to have ended.
+	ends sync.Map
 }
 
 // An outage is a version of a node's record that calls it down, and when that was first seen.
@@ -45,6 +47,8 @@ type usersReceipt struct {
 	vouchedUntil time.Time
 	// seemsStopped says that the node's port is closed, and that any lease from the controllers has run out.
 	seemsStopped bool
+	// hasEnded says that its process is gone too, with the leases that it gave to gateways.
+	hasEnded bool
 }
 
 // Announce returns nil once the map's users hold everywhere, or else a reply that names the nodes where they may not.
@@ -70,7 +74,7 @@ func (a *UserAnnouncer) Announce(ctx context.Context, committed *clustermap.Map)
 	for i, node := range committed.Nodes {
 		if receipts[i].isConfirmed {
 			vouchedFor = max(vouchedFor, time.Until(receipts[i].vouchedUntil))
-		} else if !node.Removed && (!receipts[i].seemsStopped || !a.seesEnded(a.latest(committed).Node(node.ID))) {
+		} else if !node.Removed && !receipts[i].hasEnded {
 			silent, seemsStopped = append(silent, node.Name), receipts[i].seemsStopped
 		}
 	}
@@ -95,6 +99,15 @@ func (a *UserAnnouncer) seesEnded(node *clustermap.Node) bool {
 	})
 }
 
+// noteEnd returns for how long a node's process has been seen to be gone.
+func (a *UserAnnouncer) noteEnd(node *clustermap.Node) (endedFor time.Duration, hasEnded bool) {
+	if !a.seesEnded(node) {
+		return 0, false
+	}
+	since, _ := a.ends.LoadOrStore(node.Member(), time.Now())
+	return time.Since(since.(time.Time)), true
+}
+
 func (a *UserAnnouncer) announceTo(ctx context.Context, committed *clustermap.Map, id clustermap.NodeID) usersReceipt {
 	if a.node != nil && a.node.self.Node == id {
 		err := a.node.settleUsers(ctx, users.EditionOf(committed))
@@ -103,11 +116,13 @@ func (a *UserAnnouncer) announceTo(ctx context.Context, committed *clustermap.Ma
 	for pause := minRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
 		node := a.latest(committed).Node(id)
 		downFor := a.noteState(node)
+		endedFor, hasEnded := a.noteEnd(node)
 		switch vouchedFor, err := a.tell(ctx, committed, node); {
 		case err == nil:
 			return usersReceipt{isConfirmed: true, vouchedUntil: time.Now().Add(vouchedFor)}
+		case hasEnded && endedFor < users.Lease: // it may have served gateways to its end, long after it was called down
 		case downFor >= users.LeaseWithGateways && errors.Is(err, syscall.ECONNREFUSED):
-			return usersReceipt{seemsStopped: true}
+			return usersReceipt{seemsStopped: true, hasEnded: hasEnded}
 		case node.Down && errors.Is(err, context.DeadlineExceeded):
 			return usersReceipt{}
 		}

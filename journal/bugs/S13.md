@@ -8,6 +8,7 @@
 That is 4.5 s after it was called down, and after any peer last vouched for another, which each says in its confirmation. A node gives gateways leases only in the first half of its own, or the wait would be 6 s.
 
 A node whose process has left the answering node's own PID namespace is excused in any number, by the proof of [L17](L17.md).
+That first took no wait, and a tester showed the gap: a node that was cut off from the controllers gives leases until it dies, so a change got `OK` while a gateway could still admit those it revoked. The end must now have been seen for 3 s, which the first change at each node waits out.
 
 Never excusing a node would have been simpler, but every change would then get an error while one node is stopped.
 
@@ -16,4 +17,4 @@ With no users set, a node that has heard nobody for 3 s now holds the commands o
 
 **What remains.** Where there was no password, a connection that is older than the doubt keeps the commands that need no data. By reasoning, two nodes that are seen to have ended could be started again behind a rejecting firewall.
 
-**Tests.** `TestNodeBehindARejectingFirewallAdmitsNobodyAfterTheFirstPassword`, `TestNodesBehindOneRejectingFirewallAreNamed` and `TestRebuildKeepsTheRevocationsOfBothHistories`, which changes users while two nodes are dead.
+**Tests.** `TestNodeBehindARejectingFirewallAdmitsNobodyAfterTheFirstPassword`, `TestNodesBehindOneRejectingFirewallAreNamed`, `TestChangeOfUsersOutlastsTheLeasesThatAnEndedNodeGave` and `TestRebuildKeepsTheRevocationsOfBothHistories`, which changes users while two nodes are dead.

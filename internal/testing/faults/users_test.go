@@ -14,8 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 // A userRegister keeps a number in the key pattern of one user. One writer raises it, at each server in turn.
@@ -162,5 +164,29 @@ func TestNodesBehindOneRejectingFirewallAreNamed(t *testing.T) {
 		if !strings.HasPrefix(reply, "-UNCONFIRMED") || !strings.Contains(reply, node.Name) {
 			t.Errorf("%s lacks a change that got %q", node.Name, reply)
 		}
+	}
+}
+
+func TestChangeOfUsersOutlastsTheLeasesThatAnEndedNodeGave(t *testing.T) {
+	r := startRig(t, testcluster.Options{})
+	ended := r.Nodes[2]
+	r.network.cut(ended.Name, controllers)
+	r.awaitStatus("with the node down", func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.Name == ended.Name && n.State == "down" })
+	})
+	time.Sleep(users.LeaseWithGateways) // from then on it has its lease from its peers
+	var leasedAt time.Time
+	testcluster.Eventually(t, func() error {
+		leasedAt = time.Now()
+		if reply := askAsDefault(ended.Addr, "TALLOW", "FOLLOW"); !strings.HasPrefix(reply, "*") {
+			return fmt.Errorf("a gateway's request for a lease got %q", reply)
+		}
+		return nil
+	})
+	ended.Kill()
+	r.network.rejectCallsTo(ended.Name) // or its proxy would accept them
+	reply := askAsDefault(r.Nodes[0].Addr, "ACL", "SETUSER", "default", ">"+registerPassword)
+	if age := time.Since(leasedAt); reply != "+OK" || age < users.Lease {
+		t.Errorf("a change got %q when a gateway's lease was %v old", reply, age)
 	}
 }
