@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -91,6 +92,35 @@ func TestSoundCopyIsGivenUpOnlyBesideTwoOthers(t *testing.T) {
 	}
 	if m.Node(3).Down = true; isDispensable(m, p, nil, self) {
 		t.Error("it is given up beside only one other")
+	}
+}
+
+func TestRestartedPeerCountsAsACopyOnlyIfItIsIntact(t *testing.T) {
+	m, p := threeReplicas()
+	self, peer := m.Node(1), m.Node(3)
+	former := peer.Member()
+	self.Down = true
+	peer.Incarnation++
+	for name, answer := range map[string]failover.Answer{
+		"intact":            {From: peer.Member(), IntactSince: former.Incarnation},
+		"emptied":           {From: peer.Member(), IntactSince: peer.Incarnation},
+		"unfit":             {From: peer.Member(), IntactSince: former.Incarnation, Unfit: true},
+		"its former self's": {From: former, IntactSince: former.Incarnation},
+		"another's":         {From: p.Leader, IntactSince: p.Leader.Incarnation},
+	} {
+		if got := isDispensable(m, p, &failover.Failover{Latest: []failover.Answer{answer}}, self); got != (name == "intact") {
+			t.Errorf("%s: the copy is given up: %t", name, got)
+		}
+	}
+}
+
+func TestWaitingSalvageTriesAgainOnceItMayGiveUpMore(t *testing.T) {
+	last := salvageMeans{dispensable: map[clustermap.PartitionID]bool{1: true}}
+	if last.exceeds(last) {
+		t.Error("it reads the store again though nothing has changed")
+	}
+	if next := (salvageMeans{dispensable: map[clustermap.PartitionID]bool{1: true, 2: true}}); !next.exceeds(last) {
+		t.Error("it waits on though its peers are back")
 	}
 }
 

@@ -31,13 +31,15 @@ func TestPopWaitsForNoReadThatCannotBeStreamed(t *testing.T) {
 }
 
 func TestReadsGoOnWhileAPopWaitsForARange(t *testing.T) {
-	f, release := startWithHeldRead(t)
-	c := f.dial()
-	c.send("HGETALL a", finalTake, "HGETALL a", "SET b 2 GET", "GET b", "HGETALL a")
-	f.eventually("all the ranges have started", func() bool { return f.backend.waiting() == 3 })
-	f.dial().converse("GET b", `"old"`)
-	release()
-	c.expect("", "+OK", "", "+OK", `"2"`, "")
+	for _, take := range []string{finalTake, "SET b 1 GET"} {
+		f, release := startWithHeldRead(t)
+		c := f.dial()
+		c.send("HGETALL a", take, "HGETALL a", "SET b 2 GET", "GET b", "HGETALL a")
+		f.eventually("all the ranges have started", func() bool { return f.backend.waiting() == 3 })
+		f.dial().converse("GET b", `"old"`)
+		release()
+		c.expect("", "+OK", "", "+OK", `"2"`, "")
+	}
 }
 
 func TestPopIsRefusedWithTheRangeThatItWaitedFor(t *testing.T) {

@@ -35,12 +35,16 @@ func TestStockClientsWithTheirOptionToReadFromReplicas(t *testing.T) {
 		}
 		return hasReadAsBackup(t, cluster.Nodes[0])
 	})
-	count, err := c.DBSize(t.Context()).Result()
-	if redis.HasErrorPrefix(err, "partitions have changed hands") && hasFailedOver(cluster) {
-		t.Log("a starved node lost its partitions, and the count was rightly refused")
-	} else if count != walkedKeys {
-		t.Errorf("go-redis counts %d keys (error: %v)", count, err)
-	}
+	testcluster.Eventually(t, func() error {
+		count, err := c.DBSize(t.Context()).Result()
+		if redis.HasErrorPrefix(err, "partitions have changed hands") && hasFailedOver(cluster) {
+			return err // a starved node has lost its partitions, so a count is rightly refused for a while
+		}
+		if count != walkedKeys {
+			t.Errorf("go-redis counts %d keys (error: %v)", count, err)
+		}
+		return nil
+	})
 	if err := walkInRedisPy(t, cluster); err != nil {
 		t.Error(err)
 	}
