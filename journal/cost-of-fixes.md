@@ -89,3 +89,15 @@ c65b260 and 86a30162 took turns three times, by the same command. The newer also
 | 3 | 1.19 / 3.60 / 5.95 | 1.59 / 4.86 / 9.02 |
 
 An update takes 0.4 ms longer at the median, and 1.2 ms at p99 in the two quieter turns. Reads take 0.2 ms longer, and the median run 13% more CPU. The two changes were not timed apart.
+
+### With a kill and a move
+
+In runs of 30 s, the board's primary was killed after 9 s, and 4 s later the board was moved to a node that lacked it. Every run was exact, and had no error.
+
+| turn | c65b260, p99 / p99.9 / longest gap | b82e051d |
+| --- | --- | --- |
+| 1 | 6.8 / 69 / 55 | 14.7 / 56 / 52 |
+| 2 | 7.3 / 114 / 90 | 22.1 / 97 / 49 |
+| 3 | 9.4 / 65 / 64 | 21.9 / 62 / 51, while the host withheld cores |
+
+So the p99 is two to three times as long. The newer build's clients also sent about 110,000 requests again, against 19,000 to 30,000. Neither has been traced.

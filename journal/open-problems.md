@@ -73,6 +73,12 @@ Two rules that a change can break without any compiler error: every path that wr
 | One gateway's waiters change places after long cuts | One search for the primary, for all of them: [M12](bugs/M12.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
+## Tests that still avoid the default settings
+
+- The gateway's `start` helper has a timeout of 90 s, not 4. `TestPlainWritesOutwaitASlowFailover` confirms its own notices.
+- `TestLargeCollectionsMatchValkeyUnderRandomFaults` and `TestStopWaitsForWritesThatAnOutageHoldsUp` get refusals or `UNKNOWN` without their longer timeouts. Six other tests have one, and passed once without it.
+- The tests of moves, backups, imports and releases use `Patient`, which could hide refusals during a move.
+
 ## Seen, and not traced
 
 All but the last two were at a load of 400 to 900 on 32 cores.
