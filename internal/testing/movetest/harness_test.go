@@ -212,16 +212,17 @@ func (r *rig) awaitCopy(receiver *testcluster.Process, installedBefore int64) (s
 }
 
 // outrunLog overwrites a key until no running node's log reaches back to the present.
+// A trimmed log has up to 12 files of 272 KiB, spare ones included.
 func (r *rig) outrunLog(key string) {
 	r.Helper()
 	value := strings.Repeat("x", 64<<10)
 	var written int64
 	testcluster.Eventually(r, func() error {
-		for ; written < 8<<20; written += int64(len(value)) {
+		for ; written < 6<<20; written += int64(len(value)) {
 			r.do("SET", key, value)
 		}
 		for _, node := range r.Nodes {
-			if node.Running() && r.figure(node, "log_disk_bytes") > written/2 {
+			if node.Running() && r.figure(node, "log_disk_bytes") > written*2/3 {
 				return fmt.Errorf("%s has not trimmed its log of %d bytes", node.Name, r.figure(node, "log_disk_bytes"))
 			}
 		}
