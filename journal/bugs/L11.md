@@ -20,7 +20,7 @@ Import and export must tell a write from an expiry, which the old `VERSION` did 
 | Subtract the count from the old version, with no new field | Versions would fall at the upgrade |
 | Log each expiry | A read would have to wait for that entry, and a mass expiry would flood the log |
 
-**Cost.** One varint in such a hash's header, and one command. A hash that was last written below level 5 behaves as before until its next write ([T28](T28.md)).
+**Cost.** One varint in such a hash's header, and one command. [T28](T28.md) covers a hash that was last written below level 5.
 
 **Tests.** `TestFieldThatExpiresFailsIfVersion`, `TestVersionsRiseWithEveryChangeToHashesWhoseFieldsExpire`, and for the tools `TestExportTakesNoExpiryForAWrite`.
 

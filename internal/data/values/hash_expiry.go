@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A field is absent once the partition's time has reached its expiry. Opening a hash settles it, which takes such fields out of
@@ -110,11 +111,11 @@ func (k *Key) settle() {
 	now := k.records.OwnTime
 	switch {
 	case !k.spread():
-		k.buffer = k.settlePacked(k.buffer[:0], k.packed, now)
+		k.buffer = k.settlePacked(k.buffer[:0], k.packed, now, k.tx.Settings())
 		k.packed, k.owned = k.buffer, true
 		k.endSettling()
 	case !k.tx.leavesUnsettled:
-		k.settleSpread(k.fields.findOverdue(k.records.Scan, k.records.Area, now, never))
+		k.settleSpread(k.fields.findOverdue(k.records.Scan, k.records.Area, now, never), k.tx.Settings())
 		k.endSettling()
 	}
 }
@@ -130,10 +131,11 @@ func (k *Key) endSettling() {
 }
 
 // settlePacked appends what is left of a packed value.
-func (h *header) settlePacked(dst, packed []byte, ownTime int64) []byte {
+func (h *header) settlePacked(dst, packed []byte, ownTime int64, settings *clustermap.Settings) []byte {
 	for field, value := range packedElements(TypeHash, packed) {
 		if moment := h.fields.packedExpiry(field); moment != 0 && moment <= ownTime {
 			h.count, h.size = h.count-1, h.size-int64(len(field)+len(value))
+			h.noteExpired(moment, settings)
 		} else {
 			dst = appendElement(dst, TypeHash, field, value)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A spread hash keeps its expiries in two generations of their own, so that the first one rewrites no field.
@@ -118,6 +119,7 @@ func (k *Key) copyExpiries(destination *Key) {
 // overdue describes the fields that have expired since a spread hash was last settled.
 type overdue struct {
 	Size
+	last int64 // the latest of their expiries
 	next int64 // no later than any other expiry
 }
 
@@ -129,13 +131,14 @@ func (f *fieldExpiries) findOverdue(scan scanner, a records.Area, ownTime, horiz
 			due.next = field.moment
 			return false
 		}
-		due.Size = due.Plus(Size{1, field.size})
+		due.Size, due.last = due.Plus(Size{1, field.size}), field.moment
 		return true
 	})
 	return due
 }
 
-func (h *header) settleSpread(due overdue) {
+func (h *header) settleSpread(due overdue, settings *clustermap.Settings) {
+	h.noteExpired(due.last, settings)
 	f := h.editExpiries()
 	f.sweptTo = f.firstStored()
 	f.count, f.next, f.lapsed = f.count-due.Elements, due.next, f.lapsed.Plus(due.Size)

@@ -16,7 +16,7 @@ func (s *Snapshot) walkExpiringHash(scan records.ScanFunc, name []byte, h header
 		return s.ReadBeside(func(beside, _ records.ScanFunc) error { return s.walkSpreadHash(scan, beside, name, h, visitor) })
 	}
 	expiries := h.fields
-	packed = h.settlePacked(nil, packed, timeOf(&s.State, name))
+	packed = h.settlePacked(nil, packed, timeOf(&s.State, name), &s.State.Settings)
 	err := visitor.Key(h.info(name))
 	for field, value := range packedElements(TypeHash, packed) {
 		if err == nil {
@@ -41,7 +41,7 @@ func (s *Snapshot) walkSpreadHash(scanFields, scanExpiries records.ScanFunc, nam
 	}
 	area := s.State.Area
 	if now := timeOf(&s.State, name); h.isUnsettledAt(now) {
-		h.settleSpread(h.fields.findOverdue(scan, area, now, now+1))
+		h.settleSpread(h.fields.findOverdue(scan, area, now, now+1), &s.State.Settings)
 	}
 	if failure != nil || h.count == 0 {
 		return failure

@@ -97,7 +97,7 @@ func (k *Key) sweepFields() int {
 		if k.version != h.version {
 			return 0
 		}
-		k.settleSpread(h.due)
+		k.settleSpread(h.due, k.tx.Settings())
 		k.endSettling()
 	}
 	for i, field := range h.expired {

@@ -92,6 +92,26 @@ func (k *Key) WriteVersion() uint64 {
 
 func (h *header) versionsToCome() uint64 { return uint64(max(h.ExpiringFields(), 0)) }
 
+// A hash that was last written at clustermap.Level4 has no versions of its own, so a partition sets some aside for all of them as it
+// leaves that level. A hash moves into those with its first expiry after that. No replica can have swept that field
+// under the old rules, so all agree on the moment, and no version changes unless its hash does.
+
+// oldHashVersions is more than the fields of any hash.
+const oldHashVersions = 1 << 30
+
+// ReserveForOldHashes sets their versions aside, and returns the last.
+func (tx *Tx) ReserveForOldHashes() uint64 {
+	tx.RaiseVersions(tx.Version() + oldHashVersions)
+	return tx.Version()
+}
+
+// noteExpired is told the expiry of a field that settling takes out of the hash.
+func (h *header) noteExpired(moment int64, settings *clustermap.Settings) {
+	if h.finalVersion == 0 && moment > settings.Level4Ended && h.version < settings.OldHashVersion {
+		h.finalVersion = settings.OldHashVersion
+	}
+}
+
 // advanceVersion precedes a change. A hash goes on within the versions that it has set aside, or each write would need them all again.
 func (k *Key) advanceVersion() {
 	entry := k.tx.Version()

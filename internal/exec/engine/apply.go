@@ -64,6 +64,10 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if last.Level < clustermap.Level2 {
 		settings.LastOldVersion = p.Version()
 	}
+	settings.Level4Ended, settings.OldHashVersion = last.Level4Ended, last.OldHashVersion
+	if last.Level == clustermap.Level4 && settings.Level > last.Level {
+		settings.Level4Ended, settings.OldHashVersion = p.State().OwnTime, tx.ReserveForOldHashes()
+	}
 	if settings.ClockEpoch == 0 {
 		settings.ClockEpoch, settings.ClockStepped = last.ClockEpoch, last.ClockStepped
 	}

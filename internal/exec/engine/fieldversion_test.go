@@ -8,7 +8,6 @@ import (
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func (n *node) number(line string) (number int64) {
@@ -99,19 +98,47 @@ func TestRestorePassesALeapThatNoBackupHasSeen(t *testing.T) {
 	}
 }
 
-func TestOpenBugAHashFromLevel4KeepsItsVersionAsAFieldExpires(t *testing.T) {
-	n := newBlankNode(t, engine.Options{})
-	n.changeSettings(func(s *clustermap.Settings) { *s = newestSettings; s.Level = clustermap.Level4 })
-	n.do("HSET h a 1 b 1; HPEXPIRE h 100 FIELDS 1 a")
-	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level5 })
-	version := n.number("VERSION h")
-	n.now += 100
-	n.expect("HLEN h", ":1")
-	var symptom error
-	if n.number("VERSION h") == version {
-		symptom = fmt.Errorf("a field has expired, and the version is still %d", version)
+func TestFieldThatExpiresRaisesTheVersionOfAHashFromLevel4(t *testing.T) {
+	for _, fields := range []int{5, 1000} {
+		n := newBlankNode(t, engine.Options{})
+		n.changeSettings(func(s *clustermap.Settings) { *s = newestSettings; s.Level = clustermap.Level4 })
+		n.fill("HSET", "h", fields, func(i int) []string { return words(fmt.Sprint(i), "1") })
+		n.do("HPEXPIRE h 10 FIELDS 1 0; HPEXPIRE h 100 FIELDS 1 1; HPEXPIRE h 2000 FIELDS 2 2 3")
+		n.putOffSweep()
+		version := n.number("VERSION h")
+		var copies []*node // each has the hash as a replica would that had swept it at that step
+		for i, step := range []struct {
+			changes bool
+			take    func()
+		}{
+			{false, func() { n.now += 10 }}, // which level 4 does not count
+			{false, func() { n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level5 }) }},
+			{true, func() { n.now += 100 }},
+			{false, func() { n.now += 1000; n.changeSettings(func(*clustermap.Settings) {}); n.reopen() }},
+			{true, func() { n.now += 1000 }},
+			{true, func() { n.do("HSET h 4 x") }},
+		} {
+			last, logged := version, len(n.log)
+			step.take()
+			n.apply(n.nextEntry(nil), nil)
+			if version = n.number("VERSION h"); version < last || version > last != step.changes {
+				t.Fatalf("with %d fields, step %d takes the version from %d to %d", fields, i, last, version)
+			}
+			if step.changes {
+				n.expect(fmt.Sprint("IFVERSION ", last, " HSET h 4 y"), "-CONFLICT")
+			}
+			for from, copied := range copies {
+				for _, entry := range n.log[logged:] {
+					copied.apply(entry, nil)
+				}
+				if copied.digest() != n.digest() {
+					t.Fatalf("with %d fields, the copy from step %d differs after step %d", fields, from, i)
+				}
+			}
+			copies = append(copies, newBlankNode(t, engine.Options{}))
+			copies[i].installFrom(n)
+		}
 	}
-	knownbug.Expect(t, "T28", symptom)
 }
 
 func TestLevel5ChangesNoVersion(t *testing.T) {

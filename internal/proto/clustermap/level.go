@@ -77,6 +77,10 @@ type Settings struct {
 	// VersionLead is the most by which a restore, a forced recovery or an earlier level has put versions ahead of the
 	// partition's own time in microseconds. The partition sets it, from Level5 on.
 	VersionLead uint64
+	// Level4Ended is the partition's own time after its last entry at Level4. OldHashVersion is the last of the versions
+	// that it then set aside for its hashes. The partition sets both, and they are zero if it never had that level.
+	Level4Ended    int64
+	OldHashVersion uint64
 	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
 	DiskGrant DiskGrant
 }
@@ -119,7 +123,7 @@ func (s Settings) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
 	if s.Level >= Level5 {
-		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead)
+		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead, uint64(s.Level4Ended), s.OldHashVersion)
 	} else if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
 	}
@@ -144,7 +148,7 @@ func ParseSettings(data []byte) (Settings, error) {
 		ClockStepped: int64(next()), LeastSetBack: int64(next()),
 	}
 	if settings.Level >= Level5 {
-		settings.VersionLead = next()
+		settings.VersionLead, settings.Level4Ended, settings.OldHashVersion = next(), int64(next()), next()
 	}
 	if in.Len() > 0 {
 		settings.DiskGrant = ReadDiskGrant(&in)
