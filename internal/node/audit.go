@@ -23,11 +23,11 @@ import (
 // logs a call.Audit. Each replica that applies it takes a digest of its copy in
 // the background, and sends the others one frame of varints:
 //
-//	partition | epoch | sequence number | digest | origin
+//	partition | epoch | sequence number | digest | origin [| miscounts | digest of other keys]
 //
 // The origin is the sender, unless its copy came by a snapshot and has not been through an audit at which three
 // machines agreed. Then it is the origin that the snapshot named, since a copy and its source share one vote.
-// A replica that finds itself outvoted is quarantined, and so gets a fresh copy.
+// A replica that finds itself outvoted is quarantined, and so gets a fresh copy. oldhashes.go says when the last two are sent.
 const purposeDigest peer.Purpose = "digest"
 
 const (
@@ -50,7 +50,9 @@ type auditor struct {
 	// running counts the digests that are under way or waiting. Each of the former has a place in workers.
 	running int
 	workers chan struct{}
-	ballots ballotBox
+	// digesting divides running by partition.
+	digesting map[clustermap.PartitionID]int
+	ballots   ballotBox
 	// undecided has the partitions whose last audit found a difference, and no majority, with their in-sync sets of that time.
 	undecided map[clustermap.PartitionID][]clustermap.Member
 
@@ -58,7 +60,10 @@ type auditor struct {
 }
 
 func newAuditor(n *Node) *auditor {
-	return &auditor{Engine: n.engine, node: n, workers: make(chan struct{}, maxDigests), ballots: ballotBox{}, undecided: map[clustermap.PartitionID][]clustermap.Member{}}
+	return &auditor{
+		Engine: n.engine, node: n, workers: make(chan struct{}, maxDigests), ballots: ballotBox{},
+		digesting: map[clustermap.PartitionID]int{}, undecided: map[clustermap.PartitionID][]clustermap.Member{},
+	}
 }
 
 func (a *auditor) Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error) {
@@ -72,6 +77,7 @@ func (a *auditor) Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Cal
 		a.skipped++
 	default:
 		a.running++
+		a.digesting[p]++
 		go a.digest(p, n.originOf(p), a.Snapshot(p)) // closing the store ends it
 	}
 	return progress, nil
@@ -122,47 +128,52 @@ func (a *auditor) propose(p clustermap.PartitionID) (done bool) {
 	return done
 }
 
-// recount has every replica count a hash anew, if this node leads its partition.
-func (a *auditor) recount(p clustermap.PartitionID, name []byte) {
-	n, payload := a.node, call.RecountPayload(name)
-	n.logger.Warn("a hash's counts differ from its fields", "partition", p, "key", string(name))
-	n.Post(func() {
-		if n.life.Err() == nil && n.store.Partition(p).Settings().Level >= clustermap.Level5 {
-			n.host.Propose(p, payload)
-		}
-	})
-}
-
-func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, snapshot *snapshot.Snapshot) {
-	n, at := a.node, snapshot.Position()
+func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, taken *snapshot.Snapshot) {
+	n, at := a.node, taken.Position()
 	a.workers <- struct{}{}
-	digest, err := snapshot.Digest()
+	digest, hashes, err := examine(taken)
 	<-a.workers
 	if errors.Is(err, records.ErrMissingElements) {
 		n.logger.Error("a copy contradicts itself", "partition", p, "error", err)
 		digest, err = inconsistentDigest, nil
 	}
-	err = errors.Join(err, snapshot.Close())
+	err = errors.Join(err, taken.Close())
 	n.OnCore(func() {
 		a.running--
+		a.digesting[p]--
 		if err == nil && n.life.Err() == nil {
-			a.vote(p, at, n.self.Node, origin, digest)
+			a.vote(p, at, n.self.Node, origin, digest, hashes)
 		}
 	})
 	if err != nil {
 		n.logger.Debug("an audit ended early", "partition", p, "error", err)
 		return
 	}
-	m := n.Map()
+	m, frame := n.Map(), wire.AppendUint(nil, uint64(p), uint64(at.Epoch), uint64(at.Seq), digest, uint64(origin))
+	if hashes != nil {
+		frame = wire.AppendUint(frame, hashes.Miscounts, hashes.OtherKeys)
+	}
 	for _, other := range m.Partitions[p].Replicas {
-		if other.Node == n.self.Node {
-			continue
+		if other.Node != n.self.Node {
+			a.send(m.Node(other.Node).Member(), purposeDigest, frame)
 		}
-		// A replica that cannot be reached is compared at the next audit.
-		if conn, err := n.dial(n.life, m.Node(other.Node).Member(), purposeDigest); err == nil {
-			_ = conn.WriteFrame(wire.AppendUint(nil, uint64(p), uint64(at.Epoch), uint64(at.Seq), digest, uint64(origin)))
-			_ = conn.Close()
-		}
+	}
+}
+
+func examine(taken *snapshot.Snapshot) (uint64, *snapshot.HashFindings, error) {
+	if taken.State.Settings.HashesInDoubt() {
+		digest, hashes, err := taken.AuditHashes()
+		return digest, &hashes, err
+	}
+	digest, err := taken.Digest()
+	return digest, nil, err
+}
+
+// send leaves a replica that cannot be reached to the next audit.
+func (a *auditor) send(to clustermap.Member, purpose peer.Purpose, frame []byte) {
+	if conn, err := a.node.dial(a.node.life, to, purpose); err == nil {
+		_ = conn.WriteFrame(frame)
+		_ = conn.Close()
 	}
 }
 
@@ -174,8 +185,13 @@ func (a *auditor) receive(from clustermap.Member, conn *peer.Conn) error {
 	in := wire.NewReader(frame)
 	p := clustermap.PartitionID(in.Uint())
 	at := clustermap.Position{Epoch: clustermap.Epoch(in.Uint()), Seq: clustermap.Seq(in.Uint())}
-	if digest, origin := in.Uint(), clustermap.NodeID(in.Uint()); in.Err() == nil {
-		a.node.OnCore(func() { a.vote(p, at, from.Node, origin, digest) })
+	digest, origin := in.Uint(), clustermap.NodeID(in.Uint())
+	var hashes *snapshot.HashFindings
+	if in.Len() > 0 {
+		hashes = &snapshot.HashFindings{Miscounts: in.Uint(), OtherKeys: in.Uint()}
+	}
+	if in.Err() == nil {
+		a.node.OnCore(func() { a.vote(p, at, from.Node, origin, digest, hashes) })
 	}
 	return in.Err()
 }
@@ -186,14 +202,20 @@ func (n *Node) originOf(p clustermap.PartitionID) clustermap.NodeID {
 }
 
 // vote records a digest, and judges this node's copy once enough have come.
-func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, origin clustermap.NodeID, digest uint64) {
+func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, origin clustermap.NodeID, digest uint64, hashes *snapshot.HashFindings) {
 	n, m, b := a.node, a.node.Map(), a.ballots.open(p, at)
 	b.digests[voter], b.origins[voter] = digest, origin
+	if hashes != nil {
+		b.hashes[voter] = *hashes
+	}
 	own, voted := b.digests[n.self.Node]
 	if !voted || !b.complete(m, m.Partitions[p]) {
 		return
 	}
 	a.ballots.close(p, at)
+	if b.awaitsRecount() {
+		return
+	}
 	delete(a.undecided, p)
 	machines, support := b.count(m)
 	if len(support) == 1 {
@@ -202,15 +224,22 @@ func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, 
 		if machines >= m.Copies() && n.originOf(p) == b.origins[n.self.Node] {
 			n.store.Partition(p).Confirm()
 		}
+		if b.settlesHashes(m.Partitions[p]) && a.doubtsHashes(p) {
+			n.host.Propose(p, call.AgreementPayload())
+		}
 		return
 	}
 	a.disputed++
 	most := slices.Max(slices.Collect(maps.Values(support)))
 	outvoted := support[own] < most
 	n.logger.Error("replicas hold different data", "partition", p, "position", at, "this_copy_is_outvoted", outvoted)
-	if outvoted {
+	switch {
+	case outvoted:
 		n.host.Distrust(p)
-	} else if most == 1 {
+	case b.yieldsHashes(m, m.Partitions[p], n.self.Node):
+		n.logger.Warn("taking the primary's copy, since only hashes differ after an upgrade", "partition", p)
+		n.host.Distrust(p)
+	case most == 1:
 		a.undecided[p] = m.Partitions[p].InSync
 	}
 }

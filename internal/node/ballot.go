@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -13,6 +14,8 @@ type ballot struct {
 	digests map[clustermap.NodeID]uint64
 	// origins names, for each voter, the node that its data comes from.
 	origins map[clustermap.NodeID]clustermap.NodeID
+	// hashes is empty unless the partition's were in doubt.
+	hashes map[clustermap.NodeID]snapshot.HashFindings
 }
 
 // openBallots is how many of a partition's audits may wait for their digests. With a short
@@ -28,7 +31,7 @@ func (box ballotBox) open(p clustermap.PartitionID, at clustermap.Position) ball
 	if i := slices.IndexFunc(ballots, func(b ballot) bool { return b.at == at }); i >= 0 {
 		return ballots[i]
 	}
-	added := ballot{at, map[clustermap.NodeID]uint64{}, map[clustermap.NodeID]clustermap.NodeID{}}
+	added := ballot{at, map[clustermap.NodeID]uint64{}, map[clustermap.NodeID]clustermap.NodeID{}, map[clustermap.NodeID]snapshot.HashFindings{}}
 	box[p] = append(ballots[max(len(ballots)+1-openBallots, 0):], added)
 	return added
 }

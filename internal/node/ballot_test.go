@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -56,5 +57,34 @@ func TestAnAuditWaitsOnlyForReplicasThatAreUp(t *testing.T) {
 	}
 	if m.Nodes[2].Down = true; !b.complete(m, p) {
 		t.Error("it waits for a node that is down")
+	}
+}
+
+func TestOnlyOneBackupYieldsAfterATieAndOnlyOverHashes(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(ballot, *clustermap.Partition)
+		yields clustermap.NodeID
+	}{
+		"all differ":                {func(ballot, *clustermap.Partition) {}, 2},
+		"one is the primary's copy": {func(b ballot, _ *clustermap.Partition) { b.digests[2], b.origins[2] = 1, 1 }, 3},
+		"the primary is outvoted":   {func(b ballot, _ *clustermap.Partition) { b.digests[2] = 3 }, 0},
+		"it contradicts itself":     {func(b ballot, _ *clustermap.Partition) { b.digests[1] = inconsistentDigest }, 0},
+		"other keys differ":         {func(b ballot, _ *clustermap.Partition) { b.hashes[3] = snapshot.HashFindings{OtherKeys: 1} }, 0},
+		"no hash is in doubt":       {func(b ballot, _ *clustermap.Partition) { clear(b.hashes) }, 0},
+		"a replica is not in sync":  {func(_ ballot, p *clustermap.Partition) { p.InSync = p.InSync[:2] }, 0},
+		"another primary has begun": {func(_ ballot, p *clustermap.Partition) { p.Epoch++ }, 0},
+	} {
+		m := &clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}}
+		b, p := ballotBox{}.open(0, clustermap.Position{}), &clustermap.Partition{Leader: clustermap.Member{Node: 1}}
+		for node := clustermap.NodeID(1); node <= 3; node++ {
+			p.Replicas, p.InSync = append(p.Replicas, clustermap.Replica{Node: node}), append(p.InSync, clustermap.Member{Node: node})
+			b.digests[node], b.hashes[node] = uint64(node), snapshot.HashFindings{}
+		}
+		test.change(b, p)
+		for node := range b.digests {
+			if got := b.yieldsHashes(m, p, node); got != (node == test.yields) {
+				t.Errorf("%s: that node %d yields is %v", name, node, got)
+			}
+		}
 	}
 }

@@ -107,6 +107,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		n.messenger.hub.Serve(n.life, conn)
 	case purpose == purposeDigest:
 		err = n.auditor.receive(from, conn)
+	case purpose == purposeRecount:
+		err = n.auditor.receiveRecount(conn)
 	default:
 		err = fmt.Errorf("unknown purpose %q", purpose)
 	}

@@ -238,6 +238,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	})
 	n.tasks.Go(func() { n.reportUsage(life) })
 	n.tasks.Go(func() { n.auditor.start(life, n.config.AuditInterval) })
+	n.tasks.Go(func() { n.auditor.auditOldHashes(life, n.config.AuditInterval) })
 	n.tasks.Go(func() { n.followSlowLogSettings(life) })
 	n.tasks.Go(func() { n.keepMapSaved(life) })
 	n.tasks.Go(func() { n.keepUsersCurrent(life) })

@@ -57,10 +57,12 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 // Digest hashes the logical content. Replicas at one position have the same digest,
 // whatever they have cached, swept or packed.
-func (s *Snapshot) Digest() (uint64, error) {
+func (s *Snapshot) Digest() (uint64, error) { return s.digest(s.WalkKeys) }
+
+func (s *Snapshot) digest(walkKeys func(values.Visitor) error) (uint64, error) {
 	digest := xxhash.New()
 	stream := NewWriter(digest)
-	err := errors.Join(s.WalkKeys(stream), stream.Close())
+	err := errors.Join(walkKeys(stream), stream.Close())
 	if err != nil {
 		return 0, err
 	}

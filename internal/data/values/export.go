@@ -2,6 +2,7 @@ package values
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/data/records"
 )
@@ -12,7 +13,14 @@ type Snapshot struct {
 	*records.Snapshot
 	store     *Store
 	partition records.PartitionID
-	ranges    int // that are read side by side
+	ranges    int            // that are read side by side
+	miscounts *atomic.Uint64 // see PassMiscounts
+}
+
+// PassMiscounts has walks go on past the hashes that they report to Store.Miscounted, and returns a counter of those.
+func (s *Snapshot) PassMiscounts() *atomic.Uint64 {
+	s.miscounts = new(atomic.Uint64)
+	return s.miscounts
 }
 
 // Snapshot opens a snapshot at the applied position. It shows nothing of an open Tx.
@@ -124,6 +132,10 @@ func (s *Snapshot) walkMembers(scan records.ScanFunc, name []byte, h header, vis
 func (s *Snapshot) checkCounts(name []byte, h *header, found, expiring int) error {
 	if report := s.store.Miscounted; report != nil && h.needsRecount(found, expiring) {
 		report(s.partition, name)
+		if s.miscounts != nil {
+			s.miscounts.Add(1)
+			return nil
+		}
 	}
 	if found != h.count {
 		return fmt.Errorf("%w: a %v has %d of %d", records.ErrMissingElements, h.kind, found, h.count)

@@ -48,6 +48,10 @@ func (x *execution) apply() error {
 		tx.RunOn(x.coroutine)
 		tx.Recount(c.Payload[1:])
 		tx.PrepareEnd(0)
+	case call.Agreement:
+		settings := *tx.Settings()
+		settings.HashesAgreed = x.entry.Seq
+		tx.SetSettings(settings)
 	}
 	return nil
 }
@@ -64,7 +68,7 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if last.Level < clustermap.Level2 {
 		settings.LastOldVersion = p.Version()
 	}
-	settings.Level4Ended, settings.OldHashVersion = last.Level4Ended, last.OldHashVersion
+	settings.Level4Ended, settings.OldHashVersion, settings.HashesAgreed = last.Level4Ended, last.OldHashVersion, last.HashesAgreed
 	if last.Level == clustermap.Level4 && settings.Level > last.Level {
 		settings.Level4Ended, settings.OldHashVersion = p.State().OwnTime, tx.ReserveForOldHashes()
 	}

@@ -33,15 +33,18 @@ const (
 	Grant
 	// Recount has a hash counted anew from its records. It needs clustermap.Level5.
 	Recount
+	// Agreement ends clustermap.Settings.HashesInDoubt. It needs clustermap.Level5.
+	Agreement
 )
 
 // A payload's first byte gives its kind. Any other value is a command's version.
 const (
-	auditTag    = 0x00
-	RestoreTag  = 0x81
-	settingsTag = 0x82
-	grantTag    = 0x83
-	recountTag  = 0x84
+	auditTag     = 0x00
+	RestoreTag   = 0x81
+	settingsTag  = 0x82
+	grantTag     = 0x83
+	recountTag   = 0x84
+	agreementTag = 0x85
 )
 
 // KindOf returns the kind of a payload.
@@ -60,6 +63,8 @@ func KindOf(payload []byte) Kind {
 		return Grant
 	case recountTag:
 		return Recount
+	case agreementTag:
+		return Agreement
 	}
 	return Command
 }
@@ -77,6 +82,9 @@ func GrantPayload(grant clustermap.DiskGrant) []byte { return grant.Append([]byt
 
 // RecountPayload returns the payload of a Recount. All but its first byte is the hash's name.
 func RecountPayload(name []byte) []byte { return append([]byte{recountTag}, name...) }
+
+// AgreementPayload returns the payload of an Agreement.
+func AgreementPayload() []byte { return []byte{agreementTag} }
 
 // Call is one payload on its way through a node. It is decoded once, however often it is looked at.
 type Call struct {

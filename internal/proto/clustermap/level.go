@@ -81,9 +81,14 @@ type Settings struct {
 	// that it then set aside for its hashes. The partition sets both, and they are zero if it never had that level.
 	Level4Ended    int64
 	OldHashVersion uint64
+	// HashesAgreed is the entry that has since told it that its replicas hold the same hashes, or 0.
+	HashesAgreed Seq
 	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
 	DiskGrant DiskGrant
 }
+
+// HashesInDoubt reports whether a partition has left Level4, at which a replica could damage a hash, and has yet to pass an audit.
+func (s Settings) HashesInDoubt() bool { return s.OldHashVersion != 0 && s.HashesAgreed == 0 }
 
 // Every replica runs a write, so the limits follow the smallest node's memory.
 const (
@@ -123,7 +128,7 @@ func (s Settings) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
 	if s.Level >= Level5 {
-		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead, uint64(s.Level4Ended), s.OldHashVersion)
+		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead, uint64(s.Level4Ended), s.OldHashVersion, uint64(s.HashesAgreed))
 	} else if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
 	}
@@ -149,6 +154,7 @@ func ParseSettings(data []byte) (Settings, error) {
 	}
 	if settings.Level >= Level5 {
 		settings.VersionLead, settings.Level4Ended, settings.OldHashVersion = next(), int64(next()), next()
+		settings.HashesAgreed = Seq(next())
 	}
 	if in.Len() > 0 {
 		settings.DiskGrant = ReadDiskGrant(&in)
