@@ -101,6 +101,14 @@ func (m *messenger) CountSubscribers(messages []command.Message, done func([]int
 	}()
 }
 
+// Answer implements replica.Subscribers.
+func (m *messenger) Answer(questions []command.Question, done func(command.Answers, error)) {
+	go func() {
+		answers, err := m.relay.Brief(questions)
+		m.node.Post(func() { done(answers, err) })
+	}()
+}
+
 func (m *messenger) standBy(id clustermap.PartitionID, entryTime int64, messages []command.Message) {
 	m.enqueue(publication{messages: messages, Origin: pubsub.Origin{Partition: id, Time: entryTime, AppliedAt: time.Now()}})
 }

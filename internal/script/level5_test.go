@@ -1,11 +1,9 @@
 package script_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestWideAndDeepScriptsMatchValkey(t *testing.T) {
@@ -30,14 +28,6 @@ func TestScriptsMayAskForASlot(t *testing.T) {
 	if wire := run(t, "return redis.call('CLUSTER','KEYSLOT','{a}b')"); wire != ":15495\r\n" {
 		t.Errorf("it replied %q", wire)
 	}
-}
-
-func TestOpenBugScriptsCannotCountSubscribers(t *testing.T) {
-	var symptom error
-	if wire := run(t, "return redis.call('PUBSUB','NUMSUB','a')"); wire[0] == '-' {
-		symptom = errors.New(wire)
-	}
-	knownbug.Expect(t, "L15", symptom)
 }
 
 func TestScansCostMoreThanOtherCommands(t *testing.T) {

@@ -64,6 +64,7 @@ func (m *machine) callCommand(raises bool) int {
 		if m.command.Spec.Is(command.Seeks) {
 			m.spendFrom(clustermap.Level5, seekCost)
 		}
+		m.command.IsUnheeded = m.command.Spec.Is(command.Publishes) && dropsResults(m.L)
 		m.inHost, m.detached = true, false
 		reply = m.host.Call(&m.command)
 		m.inHost = false
@@ -87,7 +88,7 @@ func (m *machine) parseCommand() (refusal string) {
 		return "ERR Unknown command called from script"
 	case !spec.AcceptsCount(len(m.command.Args)):
 		return "ERR Wrong number of args calling command from script"
-	case !spec.RunsInScripts() && !m.asksForSlot() || len(m.command.Args) != len(m.words):
+	case !spec.RunsInScripts() && !m.asksForSlot() || m.predatesPubSub() || len(m.command.Args) != len(m.words):
 		return "ERR This Valkey command is not allowed from script"
 	case spec.Is(m.forbidden):
 		return "ERR Write commands are not allowed from read-only scripts."
@@ -100,6 +101,11 @@ func (m *machine) parseCommand() (refusal string) {
 // asksForSlot reports whether the command is CLUSTER KEYSLOT, which needs no host.
 func (m *machine) asksForSlot() bool {
 	return m.command.Spec.Is(command.TellsSlots) && m.program.level >= clustermap.Level5 && len(m.words) == 3 && command.IsWord(m.words[1], "keyslot")
+}
+
+// predatesPubSub reports whether the command is PUBSUB, at a level whose scripts and permissions don't have it.
+func (m *machine) predatesPubSub() bool {
+	return m.command.Spec.DescribesSubscriptions() && m.program.level < clustermap.Level5
 }
 
 func (m *machine) gatherWords() (refusal string) {

@@ -52,5 +52,6 @@ func (m *machine) checkPermission() int {
 	m.command, _ = command.Parse(m.words) // only permissions are in question
 	m.refuseUnless(m.command.Spec != nil, "ERR Invalid command passed to server.acl_check_cmd()")
 	m.refuseUnless(m.command.Spec.AcceptsCount(len(m.command.Args)), "ERR Wrong number of args for server.acl_check_cmd()")
-	return m.give(lua.LBool(m.denialOf(&m.command) == nil))
+	isAllowed := m.denialOf(&m.command) == nil && (len(m.guard.encoded) == 0 || !m.predatesPubSub())
+	return m.give(lua.LBool(isAllowed))
 }

@@ -26,12 +26,19 @@ func (m *machine) discard(thread *lua.LState) {
 	*thread = lua.LState{}
 }
 
-// topField is the way from a thread to the top of its stack.
-var topField = func() []int {
-	stack, _ := reflect.TypeFor[lua.LState]().FieldByName("reg")
-	top, _ := stack.Type.Elem().FieldByName("top")
-	return slices.Concat(stack.Index, top.Index)
-}()
+// fieldOfThread returns the way to a field of a struct that a thread points to.
+func fieldOfThread(pointer, name string) []int {
+	outer, _ := reflect.TypeFor[lua.LState]().FieldByName(pointer)
+	inner, _ := outer.Type.Elem().FieldByName(name)
+	return slices.Concat(outer.Index, inner.Index)
+}
+
+var topField, resultsField = fieldOfThread("reg", "top"), fieldOfThread("currentFrame", "NRet")
+
+// dropsResults reports whether the builtin that runs now has been called as a statement.
+func dropsResults(thread *lua.LState) bool {
+	return reflect.ValueOf(thread).Elem().FieldByIndex(resultsField).Int() == 0
+}
 
 // usedSlots counts the values in all of a thread's frames.
 func usedSlots(thread *lua.LState) int {

@@ -45,6 +45,8 @@ func (a *attempt) runForScript(script, borrowed *command.Command) []byte {
 	switch cmd := parse(args); {
 	case cmd.Spec.Is(command.ReadsVersion) && slices.ContainsFunc(slices.Collect(cmd.Keys()), a.mayHaveChanged):
 		a.quit(errorReply(errVersionUnsettled))
+	case cmd.Spec.DescribesSubscriptions():
+		return a.try(parse(append([][]byte{[]byte("EVAL_RO"), []byte(callingScript), []byte("1"), script.Key}, args...)))[0]
 	case !cmd.HasKey: // the script's own slot is locked already, which the pivot's need not be
 		i := a.queueIn(a.shareOf(script.Key), cmd)
 		a.awaitVotes()
@@ -56,6 +58,9 @@ func (a *attempt) runForScript(script, borrowed *command.Command) []byte {
 	}
 	return errorReply(command.ErrCrossSlot)
 }
+
+// callingScript has a node run a command that only scripts may call.
+const callingScript = "return redis.pcall(unpack(ARGV))"
 
 // A changed key takes the version of its share's last round, which may be yet to come.
 const errVersionUnsettled command.Error = "CROSSSLOT a script whose keys span slots can't read the VERSION of a key after a write to it, " +

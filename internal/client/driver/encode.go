@@ -130,7 +130,7 @@ func (r *request) parseBlock(commands []Command) (block []command.Command, spans
 		} else if err != nil {
 			return nil, false, err
 		}
-		if spec := block[i].Spec; spec.Opcode == 0 && !isWatch(spec) {
+		if spec := block[i].Spec; !spec.RunsInBlocks() && !isWatch(spec) {
 			return nil, false, Error("ERR '" + spec.Name + "' is not allowed inside a MULTI block")
 		}
 		r.note(&block[i])

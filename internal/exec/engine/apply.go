@@ -102,6 +102,7 @@ func (x *execution) applyCommand() error {
 		return nil
 	}
 	x.scope = handler.Scope{Tx: x.tx, Partition: x.partition, Now: x.tx.Time(), Seed: uint64(x.entry.Seed) << 32}
+	x.repeatDraw()
 	x.startReply(c, x.reply)
 	if c.Step != nil {
 		err = x.applyStep()

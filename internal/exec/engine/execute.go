@@ -21,6 +21,9 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 	} else {
 		settled = x.execute(c)
 	}
+	if x.lacksAnswers {
+		return false
+	}
 	if x.metLimit {
 		x.stopBehindScript(c)
 	}
@@ -37,6 +40,16 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 // execute runs a call's commands. As in Redis, one command's error does not stop the rest of a block.
 // It returns false if the call was refused for a reason that a retry may not meet.
 func (x *execution) execute(c *call.Call) (settled bool) {
+	seed := x.scope.Seed
+	x.scope.Brief(c.Briefing)
+	if settled = x.runCommands(c); x.scope.Unanswered != nil {
+		x.undoGuesses(seed)
+		return false
+	}
+	return settled
+}
+
+func (x *execution) runCommands(c *call.Call) (settled bool) {
 	defer x.catchRefusal()
 	x.tx.EnforceLimits()
 	if !c.IsBlock {

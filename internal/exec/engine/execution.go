@@ -47,7 +47,7 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
-	needsLog, overGrant, metLock, metLimit, mistimed bool
+	needsLog, overGrant, metLock, metLimit, mistimed, lacksAnswers bool
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span
@@ -125,7 +125,7 @@ func (x *execution) finish(inOneSlice bool) (progress call.Progress, err error) 
 		progress = call.NeedsLog
 	} else if x.overGrant {
 		progress = call.OverGrant
-	} else if x.metLock {
+	} else if x.metLock || x.lacksAnswers {
 		progress = call.Locked
 	}
 	err, x.task = x.err, task{}

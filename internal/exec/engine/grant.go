@@ -74,6 +74,13 @@ func (x *execution) drawGrant(replyBytes int) (covered bool) {
 	return true
 }
 
+// stopPartition has the primary start the write again, with all that are behind it in the log.
+func (x *execution) stopPartition() {
+	grant := *x.grant()
+	x.overGrant, grant.StoppedAt = true, x.entry.Seq
+	x.setGrant(grant)
+}
+
 // stopBehindScript stops the partition after a script that has met a limit. The scripts that were pipelined behind it are
 // in the log already. They are thus skipped, and the primary refuses them instead of logging them again.
 func (x *execution) stopBehindScript(c *call.Call) {

@@ -110,6 +110,7 @@ func (x *execution) answerKnown(outcome idtable.Outcome, stored idtable.Reply) e
 
 func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idtable.Request, now int64) error {
 	x.out.Mode = handler.Whole
+	seed := x.scope.Seed
 	settled := x.executeInGrant(c) && !x.waitsAgain()
 	if x.overGrant {
 		x.tx.PrepareEnd(0)
@@ -120,6 +121,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		// A reply that is too long to store can still be streamed, like that of any logged read. Only a retry gets the refusal.
 		stored = bytes.Clone(stored)
 		x.out = handler.Output{Mode: handler.Streamed, Body: x.out.Body[:0], Owner: x.tx}
+		x.scope.Seed = seed // so that a script takes the same course
 		x.execute(c)
 	}
 	x.spillIfCrowded()

@@ -47,6 +47,13 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 		}
 		blocks = blocks.WithLock(lock)
 	}
+	if briefed := x.briefShare(lock, earlier); briefed != lock {
+		blocks = blocks.WithoutLock(lock).WithLock(briefed)
+		if lock == earlier {
+			earlier = briefed
+		}
+		lock = briefed
+	}
 	x.dropExpiredSince(earlier)
 	vote, err := x.vote(lock)
 	x.voteSpan = x.spanOfVote(lock, earlier)

@@ -45,6 +45,7 @@ func (x *execution) read() {
 		return
 	}
 	x.scope = handler.Scope{Tx: tx, Partition: p, Now: max(now, tx.Time()), Seed: rand.Uint64()}
+	x.repeatDraw()
 	x.out = handler.Output{Mode: modeFor(x.reply), Body: x.reply.Body, Owner: tx}
 	x.execute(x.call)
 	x.deliver(x.reply)

@@ -201,7 +201,7 @@ func (x *execution) applyStep() (err error) {
 	if !x.remembered {
 		x.tx.PrepareEnd(0)
 	}
-	if x.metLock = false; x.reply != nil && !x.overGrant && err == nil {
+	if x.metLock = false; x.reply != nil && !x.overGrant && !x.lacksAnswers && err == nil {
 		x.stats.Blocks.count(answer.Outcome)
 		answer.FailedAt, answer.Span = x.failedAt, x.voteSpan
 		x.out.Body = resp.WrapInBulk(answer.AppendTrailer(x.out.Body))
@@ -233,8 +233,6 @@ func (x *execution) meetLock(key []byte) {
 		return
 	}
 	if x.call.LockedKey = key; x.call.Writes {
-		grant := *x.grant()
-		x.overGrant, grant.StoppedAt = true, x.entry.Seq
-		x.setGrant(grant)
+		x.stopPartition()
 	}
 }

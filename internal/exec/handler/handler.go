@@ -42,12 +42,15 @@ type Scope struct {
 	Now int64
 	// ReadsClock says that the call's outcome depends on the very value of Now, and ShowsClock that a reply tells it.
 	ReadsClock, ShowsClock bool
-	// Seed settles random choices.
-	Seed uint64
+	// Seed settles random choices, with SeedVersion. That is zero if it is the Tx's.
+	Seed, SeedVersion uint64
 	// InScript says that a script has called the command.
 	InScript bool
 	// builtByWrites is what the call's writes have used of MaxBuiltBytes.
 	builtByWrites int
+	// Unanswered has the questions whose answers were guessed. With any, the call must be undone.
+	Unanswered []command.Question
+	answers    map[command.Question][]byte
 }
 
 // Level is the feature level whose rules the call follows.
@@ -84,7 +87,7 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 		return
 	}
 	c := &r.run
-	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, subscribers: cmd.Subscribers, scratch: c.scratch[:0], sketches: c.sketches, increments: c.increments}
+	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, subscribers: cmd.Subscribers, isUnheeded: cmd.IsUnheeded, scratch: c.scratch[:0], sketches: c.sketches, increments: c.increments}
 	start, exempt := len(out.Body), out.exempt
 	if writes {
 		c.built = scope.builtByWrites
@@ -132,6 +135,7 @@ type run struct {
 	slab            []byte // see keep
 
 	subscribers uint32
+	isUnheeded  bool
 }
 
 func (c *run) fail(failure command.Error) {

@@ -63,7 +63,7 @@ func (c *run) chance() *rand.PCG {
 	if !c.seeded {
 		stream := c.Seed ^ 0x9e3779b97f4a7c15
 		if !c.keepsOldPicks() {
-			stream ^= c.Tx.SeedVersion()
+			stream ^= cmp.Or(c.SeedVersion, c.Tx.SeedVersion())
 		}
 		c.generator.Seed(c.Seed, stream)
 		c.seeded = true

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/pubsub"
@@ -220,7 +219,7 @@ func (c *Conn) unsubscribe(op *Call, commandName string, kind pubsub.Kind, topic
 }
 
 // subscriberCounter counts for the whole cluster, but for a cluster client only the node's share.
-func (c *Conn) subscriberCounter() func(context.Context, []pubsub.Topic) ([]int64, error) {
+func (c *Conn) subscriberCounter() pubsub.Counter {
 	hub, relay := c.worker.server.config.Hub, c.relay()
 	if hub == nil || c.order.tagged {
 		return relay.Counts
@@ -230,41 +229,24 @@ func (c *Conn) subscriberCounter() func(context.Context, []pubsub.Topic) ([]int6
 
 // describeSubscriptions answers PUBSUB.
 func (c *Conn) describeSubscriptions(op *Call, args [][]byte) {
-	kind, relay := pubsub.Channel, c.relay()
-	subcommand, isSharded := strings.CutPrefix(session.Subcommand(args), "shard")
-	if isSharded {
-		kind = pubsub.Shard
+	questions, pairs, failure := command.QuestionsOf(args)
+	if failure != "" {
+		op.Refuse(failure.Error())
+		return
 	}
-	topics := topicsOf(kind, args[2:])
-	var describe func(context.Context) ([]byte, error)
-	switch {
-	case slices.ContainsFunc(args, func(arg []byte) bool { return len(arg) > command.MaxChannelBytes }):
-		op.Refuse(command.ErrChannelTooLong.Error())
-		return
-	case subcommand == "numsub":
-		count := c.subscriberCounter()
-		describe = func(ctx context.Context) ([]byte, error) {
-			counts, err := count(ctx, topics)
-			reply := resp.AppendArray(nil, 2*len(counts))
-			for i, count := range counts {
-				reply = resp.AppendInt(resp.AppendBulk(reply, topics[i].Name), count)
-			}
-			return reply, err
+	relay, count := c.relay(), c.subscriberCounter()
+	describe := func(ctx context.Context) ([]byte, error) {
+		replies, err := relay.Answer(ctx, questions, count)
+		if err != nil {
+			return nil, err
+		} else if !pairs {
+			return replies[0], nil
 		}
-	case subcommand == "channels" && len(topics) <= 1:
-		topics = append(topics, pubsub.Topic{Name: "*"})
-		describe = func(ctx context.Context) ([]byte, error) {
-			names, err := relay.Names(ctx, kind, topics[0].Name)
-			return resp.AppendBulks(resp.AppendArray(nil, len(names)), names...), err
+		reply := resp.AppendArray(nil, 2*len(replies))
+		for i, q := range questions {
+			reply = append(resp.AppendBulk(reply, q.Name), replies[i]...)
 		}
-	case subcommand == "numpat" && len(topics) == 0 && !isSharded:
-		describe = func(ctx context.Context) ([]byte, error) {
-			names, err := relay.Names(ctx, pubsub.Pattern, "*")
-			return resp.AppendInt(nil, int64(len(names))), err
-		}
-	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "CHANNELS, NUMSUB, NUMPAT, SHARDCHANNELS and SHARDNUMSUB"))
-		return
+		return reply, nil
 	}
 	if op.Go(false, describe); c.order.tagged {
 		c.blocker = nil // other callers share the connection

@@ -25,8 +25,7 @@ func Subcommand(args [][]byte) string { return strings.ToLower(string(args[1])) 
 // AppendBadSubcommand appends the error for a subcommand that Tallow lacks, or
 // that has the wrong number of arguments. It lists those that are supported.
 func AppendBadSubcommand(dst []byte, args [][]byte, supported string) []byte {
-	return resp.AppendErrorf(dst, "ERR unknown subcommand or wrong number of arguments for %s. %s supports %s",
-		command.Quote(args[1]), strings.ToUpper(string(args[0])), supported)
+	return resp.AppendError(dst, command.BadSubcommand(args, supported).Error())
 }
 
 func (*Session) ping(dst []byte, args [][]byte) []byte {

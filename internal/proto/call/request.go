@@ -56,7 +56,7 @@ type Request struct {
 	Waited time.Duration
 	// AdmittedAt is when the core took it, counted from the node's start.
 	AdmittedAt time.Duration
-	// Census is set once the primary has begun to count the subscribers of a block's messages.
+	// Census is set once the primary has begun to ask about subscribers for a block or a script.
 	Census *Census
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
@@ -80,8 +80,25 @@ type Request struct {
 	MovedTo clustermap.NodeID
 }
 
-// A Census has nil Counts until it has been taken. It is apart from the Request, which may have been reused by then.
-type Census struct{ Counts []int64 }
+// A Census is what the primary has learned of subscribers for a call. It is apart from the Request, which may have been reused by then.
+type Census struct {
+	// Open says that the hubs are being asked.
+	Open     bool
+	Counts   []int64
+	Briefing *command.Briefing
+	// Runs counts those of the call that lacked an answer, and After is the end of the log at the last.
+	Runs  int
+	After clustermap.Seq
+}
+
+// IsOpen is false for nil.
+func (c *Census) IsOpen() bool { return c != nil && c.Open }
+
+// An Inquiry is what a run has asked about subscribers and not been told.
+type Inquiry struct {
+	Questions []command.Question
+	command.Draw
+}
 
 // Outcome says how a request ended.
 type Outcome uint8
@@ -123,6 +140,8 @@ type Reply struct {
 	reserved int64
 	// Messages are those that a block or a script has published. They are sent if this reply is.
 	Messages []command.Message
+	// Inquiry is set in place of a reply, for a call that must be started again with the answers.
+	Inquiry *Inquiry
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
 	// StopsFollowers says that this is a refusal, and that the writes behind it in the log will be skipped.

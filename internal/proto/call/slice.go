@@ -25,9 +25,9 @@ const (
 	// NeedsLog means that a read has ended without a reply, and must go through the log.
 	NeedsLog
 	// OverGrant means that a write's entry has been applied without effect or reply, for want of a larger
-	// disk grant or because it met a lock. So will the writes behind it be, up to the Grant of the next that is admitted.
+	// disk grant or an answer, or because it met a lock. So will the writes behind it be, up to the Grant of the next that is admitted.
 	OverGrant
-	// Locked means that a read has ended without a reply, since it met a lock.
+	// Locked means that a read has ended without a reply, since it met a lock. A read or a Prepare that leaves a [Reply.Inquiry] ends so too.
 	Locked
 )
 

@@ -61,7 +61,7 @@ func (b *Block) Add(c Command) error {
 			return ErrNotInteger
 		}
 		return b.Watch(c.Key, WatchToken(token))
-	case c.Spec.Opcode == 0 || c.Spec.Is(PerPartition):
+	case !c.Spec.RunsInBlocks() || c.Spec.Is(PerPartition):
 		return Error("ERR '" + c.Spec.Name + "' is not allowed inside a MULTI block")
 	case c.RequestID != nil && b.count > 0:
 		return errLateRequestID

@@ -9,7 +9,8 @@ import (
 )
 
 // Replicas must agree on the reply of a block's PUBLISH, and don't know the subscribers. So from Level5
-// the primary counts those first, and logs the payload with a census at its end: a varint for each such command.
+// the primary counts those first, and logs the payload with a census at its end: a varint for each such command,
+// and then the Briefing of its scripts, if they have one.
 
 // Channels returns a message without a payload for each command that publishes, unless the call has its census.
 func (c *Call) Channels() (messages []Message) {
@@ -44,5 +45,8 @@ func (c *Call) decodeCensus(in *wire.Reader) {
 		if cmd := &c.Commands[i]; cmd.Spec.Is(Publishes) {
 			cmd.Subscribers = uint32(in.Uint())
 		}
+	}
+	if c.briefingBytes = in.Len(); c.runsScripts && in.Len() > 0 {
+		c.Briefing = readBriefing(in)
 	}
 }

@@ -207,7 +207,7 @@ func FuzzParseThenDecode(f *testing.F) {
 		var call Call
 		_ = call.Decode(input) // any bytes may be refused, but none may panic
 		c, err := Parse(bytes.Fields(input))
-		if err != nil || c.Spec.Opcode == 0 {
+		if err != nil || !c.Spec.RunsInBlocks() {
 			return
 		}
 		if err := call.Decode(c.AppendPayload(nil)); err != nil {

@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // Limits on what one call may carry.
@@ -66,4 +67,10 @@ func Quote(text []byte) string {
 	const longest = 128
 	quoted := strconv.Quote(string(text[:min(len(text), longest)]))
 	return "'" + quoted[1:len(quoted)-1] + "'"
+}
+
+// BadSubcommand refuses a command's second word, or the number of those that follow.
+func BadSubcommand(args [][]byte, supported string) Error {
+	return Error(fmt.Sprintf("ERR unknown subcommand or wrong number of arguments for %s. %s supports %s",
+		Quote(args[1]), strings.ToUpper(string(args[0])), supported))
 }

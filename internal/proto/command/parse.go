@@ -42,6 +42,8 @@ type Command struct {
 	Strict bool
 	// NamesPublish says that the command may write, and that its script names a command that publishes. Only connections know that.
 	NamesPublish bool
+	// IsUnheeded says that the script which has called the command drops its reply.
+	IsUnheeded bool
 	// Subscribers is the reply of a logged command that publishes.
 	Subscribers uint32
 

@@ -138,13 +138,16 @@ type Call struct {
 	Identity []byte
 	// StepHeader is nil unless the call is a step of a block across slots.
 	StepHeader []byte
+	// Briefing is nil unless the call's scripts have been told about subscribers.
+	Briefing *Briefing
 
 	args [][]byte
 	// identity is the memory of an Identity that is no part of the payload, as that of a call which runsScripts is not.
 	identity    []byte
 	runsScripts bool
 	publishes   bool
-	censusBytes int
+	// censusBytes includes briefingBytes.
+	censusBytes, briefingBytes int
 }
 
 // ArgumentCount counts the arguments of all commands, with their names.
@@ -200,6 +203,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
 	c.runsScripts, c.Take, c.publishes, c.censusBytes = false, nil, false, 0
+	c.Briefing, c.briefingBytes = nil, 0
 	if flags&flagTake != 0 {
 		name := wire.NewReader(payload[2:])
 		c.Take = name.Bytes()
@@ -226,7 +230,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 			return ErrLongPayload
 		}
 	}
-	if c.publishes && in.Err() == nil && in.Len() > 0 {
+	if (c.publishes || c.runsScripts) && in.Err() == nil && in.Len() > 0 {
 		c.decodeCensus(&in)
 	}
 	if in.Err() != nil || in.Len() > 0 {
@@ -294,7 +298,7 @@ func (c *Command) decodeStart(in *wire.Reader) (count uint64) {
 	if c.Strict = opcode == strictOpcode; c.Strict {
 		opcode = in.Uint()
 	}
-	if opcode >= uint64(len(byOpcode)) || byOpcode[opcode] == nil {
+	if opcode >= uint64(len(byOpcode)) || byOpcode[opcode] == nil || opcode == pubSubOpcode {
 		in.Fail()
 		return 0
 	}

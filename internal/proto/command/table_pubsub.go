@@ -5,6 +5,8 @@ import "lanternfall.example/tallow/internal/proto/clustermap"
 const (
 	messaging  = Local | PubSub
 	publishing = messaging | Stateless | Publishes | Enqueues
+
+	pubSubOpcode = 354
 )
 
 var pubSubFamily = family{
@@ -26,7 +28,7 @@ var pubSubFamily = family{
 			"shardchannel [shardchannel ...]", "O(1) per channel", "SUBSCRIBE for shard channels."},
 		{0, "sunsubscribe", clustermap.Level4, -1, messaging, noKeys, NoElements, LoadHeader, NoMerge,
 			"[shardchannel ...]", "O(1) per channel", "Ends that, for some shard channels or all."},
-		{0, "pubsub", clustermap.Level4, -2, messaging | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
+		{pubSubOpcode, "pubsub", clustermap.Level4, -2, messaging | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"CHANNELS|NUMSUB|NUMPAT|SHARDCHANNELS|SHARDNUMSUB [arg ...]", "O(channels + nodes)", "Lists or counts the subscriptions of the whole cluster."},
 	},
 }

@@ -97,6 +97,16 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	return lock
 }
 
+// WithPayload returns a copy of the lock, with a payload that differs only in its census.
+func (l *Lock) WithPayload(payload []byte) *Lock {
+	next := *l
+	next.Payload, next.keys = payload, slices.Clone(l.keys)
+	for i := range next.keys {
+		next.keys[i].lock = &next
+	}
+	return &next
+}
+
 // Covers reports whether the lock has a key.
 func (l *Lock) Covers(name []byte) bool {
 	_, found := slices.BinarySearchFunc(l.keys, keyNamed(name), compareKeys)

@@ -74,7 +74,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 func (a *admission) mayLogAgain(p pending) bool {
 	r := a.replica
 	canCommit := r.serving() && r.hasWorkingQuorum()
-	return canCommit && !p.IsOutOfTurn() && !a.waitsForTime(p) && !a.awaitsDiskSpace(p)
+	return canCommit && !p.Census.IsOpen() && !p.IsOutOfTurn() && !a.waitsForTime(p) && !a.awaitsDiskSpace(p)
 }
 
 // outrunsRestart lets the log run only as far ahead as it has been applied since writes were last

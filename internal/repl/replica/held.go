@@ -180,6 +180,9 @@ func (a *admission) dispatchHeld() {
 	q := &a.held
 	retryBlocked := a.retryHeld
 	a.retryHeld = false
+	if a.rerun != nil && !a.rerun.Open { // its flow is ahead of those that have waited for it
+		a.rerun, retryBlocked = nil, true
+	}
 	defer r.shedder.updateFull()
 	if r.shedder.moreStale {
 		r.shedder.shedSome()

@@ -68,12 +68,13 @@ type Host struct {
 	reportEchoed int64
 	usageAt      time.Duration // when usage was last reported
 
-	period     period
-	tailBytes  int
-	held       int
-	pressure   overload.Gauge
-	spareFlows queue[*flow]
-	tickets    uint64 // numbers requests in order of arrival
+	period         period
+	tailBytes      int
+	held           int
+	pressure       overload.Gauge
+	spareFlows     queue[*flow]
+	usualQuestions usualQuestions
+	tickets        uint64 // numbers requests in order of arrival
 	// waitersOffset is the cluster's time less the Host's.
 	waitersOffset time.Duration
 	// resumedAt is when the latest desertingPause ended, or zero.

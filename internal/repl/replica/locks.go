@@ -168,6 +168,9 @@ func (a *admission) start(p pending, logged bool) obstacle {
 		if a.startRead(p); a.readMetLock {
 			a.readMetLock = false
 			a.retry() // its Finish may be in the log already
+			if p.Call.LockedKey == nil && p.Census != nil {
+				return notLoaded
+			}
 			return lockedKey
 		}
 	}

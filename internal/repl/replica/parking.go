@@ -56,14 +56,14 @@ func (a *admission) startPoll(p pending) (handled bool) {
 func mayWait(request *call.Request) bool { return request.Wait != nil && !request.Wait.Ended.Load() }
 
 // payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing, whether a take
-// is provisional, and how many subscribers a block's messages have.
+// is provisional, and what a block or script needs to know of subscribers.
 func payloadToLog(request *call.Request) []byte {
 	payload := request.Payload
 	if mayWait(request) || request.Wait != nil && request.Wait.Mode == call.WaitOneRound {
 		payload = command.AllowWait(payload)
 	}
 	if request.Census != nil {
-		payload = command.WithCensus(payload, request.Census.Counts)
+		payload = request.Census.Briefing.AppendTo(command.WithCensus(payload, request.Census.Counts))
 	}
 	if request.Take != nil {
 		payload = command.NameTake(payload, request.Take)

@@ -25,6 +25,8 @@ type Ports struct {
 type Subscribers interface {
 	// CountSubscribers calls done in a later turn, with how many each message would reach.
 	CountSubscribers(messages []command.Message, done func(counts []int64))
+	// Answer calls done in a later turn. Unless it has all the answers, it says why.
+	Answer(questions []command.Question, done func(command.Answers, error))
 }
 
 // Log is the node's durable log, shared by its partitions. Changes take effect in

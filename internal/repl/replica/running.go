@@ -43,6 +43,9 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	}
 	atOnce := r.running == nil
 	r.running = nil
+	if err == nil && c.Request != nil && c.Reply.Inquiry != nil && (c.entry != nil || r.lead != nil) {
+		r.admission.inquire(c, progress == call.OverGrant)
+	}
 	switch {
 	case err != nil:
 		r.failEntry(c, err)

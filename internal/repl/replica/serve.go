@@ -22,6 +22,10 @@ type admission struct {
 	lastPush clustermap.Seq
 	// lastFinish is the latest entry that frees a lock.
 	lastFinish clustermap.Seq
+	// lastWrite is the latest entry of a request that writes.
+	lastWrite clustermap.Seq
+	// rerun is the census of a script that other writes wait for, if there is one.
+	rerun *call.Census
 	// readMetLock says that the read that has just been started must wait after all.
 	readMetLock bool
 
@@ -120,6 +124,8 @@ func (a *admission) dispatch(p pending) obstacle {
 		h.redirect(p.Request)
 	case r.running != nil:
 		return noTurn
+	case a.yieldsToRerun(&p):
+		return notLoaded
 	case p.IsChained() && r.inflight.followsUnapplied(p):
 		return awaitsEarlier
 	case logged && !r.window.isOpen() && !a.passesWindow(p.Request):
@@ -129,7 +135,7 @@ func (a *admission) dispatch(p pending) obstacle {
 		return noTurn
 	case !p.HasReplyMemory(a.retry):
 		return noReplyMemory
-	case p.Census != nil && p.Census.Counts == nil,
+	case p.Census.IsOpen(),
 		!h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p) || a.awaitsCensus(p.Request, p.Call):
 		if p.Call != nil && p.Call.Loads != nil && p.Call.Loads.Last {
 			return a.held.longWaitIfRoom()
@@ -219,6 +225,7 @@ func (a *admission) chargeRecall() {
 
 func (a *admission) logRequest(p pending) {
 	r := a.replica
+	a.keepTimeInOrder(p.Request)
 	p.at, p.Logged = r.propose(payloadToLog(p.Request)), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
 	if p.Call.Step != nil {
@@ -242,6 +249,9 @@ func (a *admission) logRequest(p pending) {
 // startRead runs a read at once and then has it confirmed. One that must wait for a key to expire goes through the log instead.
 func (a *admission) startRead(p pending) {
 	r := a.replica
+	if p.Census != nil {
+		p.Call.Briefing = p.Census.Briefing
+	}
 	r.run(&runningCall{call: p.Call, pending: p, now: r.host.Now()})
 }
 

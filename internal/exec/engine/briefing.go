@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"cmp"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// This file is the replicas' part in telling scripts about subscribers. See command.Briefing.
+
+// repeatDraw follows the making of a call's scope.
+func (x *execution) repeatDraw() {
+	if b, s := x.call.Briefing, &x.scope; b != nil {
+		s.Seed, s.SeedVersion, s.Now = cmp.Or(b.Seed, s.Seed), b.SeedVersion, cmp.Or(b.Now, s.Now)
+	}
+}
+
+// undoGuesses takes back a run that has lacked an answer, with any limit or lock that its guesses have led it to.
+// A write then stops the partition as it would for a lock, so that nothing passes it while the primary asks.
+func (x *execution) undoGuesses(seed uint64) {
+	c, s := x.call, &x.scope
+	x.overGrant, x.metLimit, x.metLock, c.LockedKey = false, false, false, nil
+	if c.Briefing != nil && c.Briefing.Failure != "" {
+		x.refuse(string(c.Briefing.Failure))
+		return
+	}
+	x.out.Discard()
+	if x.lacksAnswers = true; x.logged {
+		x.tx.RollBack()
+	}
+	if x.reply != nil {
+		x.reply.Inquiry = &call.Inquiry{Questions: s.Unanswered, Draw: command.Draw{Seed: seed, SeedVersion: cmp.Or(s.SeedVersion, x.tx.SeedVersion()), Now: s.Now}}
+	}
+	if c.Writes && (c.Step == nil || c.Step.Kind == twophase.Decide) {
+		x.stopPartition()
+	}
+}
+
+// briefShare returns a Prepare's lock with the answers of the entry, and gives the call those of that lock. An earlier
+// round or copy has the last word, since the coordinator may have its vote, which further answers can't change.
+func (x *execution) briefShare(lock, earlier *twophase.Lock) *twophase.Lock {
+	c := x.call
+	if earlier == nil || !runsScript(c) {
+		return lock
+	}
+	var before command.Call
+	_ = before.Decode(earlier.Payload) // the lock was made from it
+	if before.Briefing == nil && c.Briefing == nil {
+		return lock
+	}
+	c.Briefing = before.Briefing.Extended(c.Briefing)
+	if lock == earlier {
+		return lock.WithPayload(before.WithBriefing(earlier.Payload, c.Briefing))
+	}
+	return lock.WithPayload(c.WithBriefing(c.Payload, c.Briefing))
+}

@@ -1,0 +1,92 @@
+package command
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/wire"
+)
+
+// What a script will ask about subscribers is not known until it runs. A run that lacks an answer is therefore undone, on every
+// replica alike. The primary then asks the hubs, and starts the call again with a briefing at the end of its census:
+//
+//	briefing | seed | seed's version | time | failure: bytes | answers: bytes |
+//	answers  | ( 2 × kind + sharded | name: bytes | neutral reply: bytes ) ... |
+
+// MaxAnswerBytes bounds the Answers that a primary gathers for one call.
+const MaxAnswerBytes = 1 << 20
+
+// A Briefing is what a call's scripts are told. It needs clustermap.Level5.
+type Briefing struct {
+	Draw
+	// Failure, unless it is empty, refuses the call if that lacks another answer.
+	Failure Error
+	Answers Answers
+}
+
+// A Draw is what sets two runs of a call on the same data apart. In a Briefing, each part that is not zero is repeated.
+type Draw struct {
+	Seed, SeedVersion uint64
+	Now               int64
+}
+
+// Answers is an encoded list of questions, each with its neutral reply.
+type Answers []byte
+
+// Append adds one.
+func (a Answers) Append(q Question, reply []byte) Answers {
+	code := 2 * uint64(q.Kind)
+	if q.Sharded {
+		code++
+	}
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendUint(a, code), q.Name), reply)
+}
+
+// All yields them in order.
+func (a Answers) All() iter.Seq2[Question, []byte] {
+	return func(yield func(Question, []byte) bool) {
+		for in := wire.NewReader(a); in.Len() > 0; {
+			code, name, reply := in.Uint(), in.Bytes(), in.Bytes()
+			if in.Err() != nil || !yield(Question{QuestionKind(code / 2), code%2 == 1, string(name)}, reply) {
+				return
+			}
+		}
+	}
+}
+
+// Extended returns a briefing with all of this one's answers, and those of a later one to other questions. Either may be nil.
+func (b *Briefing) Extended(later *Briefing) *Briefing {
+	var whole Briefing
+	if b != nil {
+		whole.Answers = slices.Clip(b.Answers)
+	}
+	if later != nil {
+		whole.Failure = later.Failure
+		known := maps.Collect(whole.Answers.All())
+		for q, reply := range later.Answers.All() {
+			if known[q] == nil {
+				whole.Answers = whole.Answers.Append(q, reply)
+			}
+		}
+	}
+	return &whole
+}
+
+// AppendTo appends the briefing to a payload that has its counts. A nil one adds nothing.
+func (b *Briefing) AppendTo(payload []byte) []byte {
+	if b == nil {
+		return payload
+	}
+	payload = wire.AppendBytes(wire.AppendUint(payload, b.Seed, b.SeedVersion, uint64(b.Now)), string(b.Failure))
+	return wire.AppendBytes(payload, []byte(b.Answers))
+}
+
+// WithBriefing returns a copy of the call's payload that has another.
+func (c *Call) WithBriefing(payload []byte, b *Briefing) []byte {
+	return b.AppendTo(slices.Clip(payload[:len(payload)-c.briefingBytes]))
+}
+
+func readBriefing(in *wire.Reader) *Briefing {
+	return &Briefing{Draw{in.Uint(), in.Uint(), int64(in.Uint())}, Error(in.Bytes()), in.Bytes()}
+}
