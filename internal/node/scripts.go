@@ -44,7 +44,7 @@ type librarian struct {
 
 func newLibrarian(n *Node) *librarian {
 	l := &librarian{node: n, idle: map[clustermap.Member]*peer.Conn{}}
-	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce}
+	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce, Refer: l.refer, Level: l.level}
 	context.AfterFunc(n.life, func() { l.swapIdle(clustermap.Member{}, nil) })
 	return l
 }
@@ -104,6 +104,22 @@ func (l *librarian) announce(ctx context.Context, news []byte) {
 		}
 	}
 	told.Wait()
+}
+
+func (l *librarian) level(context.Context) clustermap.Level {
+	if m := l.node.Map(); m != nil && m.Created() {
+		return m.Level
+	}
+	return 0
+}
+
+func (l *librarian) refer(ctx context.Context, key, news []byte) {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	m := l.node.Map()
+	if primary := m.Partitions[clustermap.SlotOf(key).Partition(len(m.Partitions))].Leader; primary != l.node.self {
+		_, _ = l.ask(ctx, primary, append([]byte{scriptsNews}, news...)) // one that misses it may redirect the client again
+	}
 }
 
 func (l *librarian) ask(ctx context.Context, member clustermap.Member, frame []byte) (reply []byte, err error) {

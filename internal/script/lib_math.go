@@ -24,7 +24,7 @@ func (m *machine) mathLibrary() *table {
 		"min":        extreme(func(a, b float64) bool { return a < b }),
 		"max":        extreme(func(a, b float64) bool { return a > b }),
 		"random":     (*machine).drawRandom,
-		"randomseed": func(m *machine) int { m.random.seed(int32(m.intArg(1))); return 0 },
+		"randomseed": (*machine).seedRandom,
 	}, map[string]value{"pi": number(math.Pi), "huge": number(math.Inf(1))})
 }
 
@@ -87,7 +87,16 @@ func (r *rand48) fraction() float64 {
 	return float64(*r>>17%math.MaxInt32) / math.MaxInt32
 }
 
+func (m *machine) seedRandom() int {
+	m.random.seed(int32(m.intArg(1)))
+	m.onDraw = nil
+	return 0
+}
+
 func (m *machine) drawRandom() int {
+	if m.onDraw != nil {
+		m.onDraw()
+	}
 	fraction, count := m.random.fraction(), m.L.GetTop()
 	low := 1
 	switch count {

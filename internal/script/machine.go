@@ -56,6 +56,7 @@ type session struct {
 	guard     guard
 	protocol  resp.Protocol
 	random    rand48
+	onDraw    func()
 	json      jsonSettings
 	// builtin names the library function that was entered last.
 	builtin string
@@ -94,6 +95,7 @@ func (m *machine) begin(host Host, p *Program, request *Request) {
 	m.meter, m.json = freshMeter, defaultJSON
 	m.mostUpvalues = p.mostUpvalues
 	m.random.seed(int32(request.Seed>>32 ^ request.Seed*0x9e3779b1))
+	m.onDraw = request.OnDraw
 	m.input = [...][][]byte{request.Keys, request.Args}
 }
 

@@ -32,8 +32,9 @@ type Host interface {
 // A Request is one use of a Program.
 type Request struct {
 	Keys, Args [][]byte
-	// Seed settles math.random.
+	// Seed settles math.random. OnDraw, unless nil, is told of each number that depends on it.
 	Seed     uint64
+	OnDraw   func()
 	ReadOnly bool
 	// ReadsMayPublish lets a read-only script publish, as those of entries below level 5 could.
 	ReadsMayPublish bool

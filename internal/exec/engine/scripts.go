@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"lanternfall.example/tallow/internal/base/buffers"
@@ -51,7 +52,7 @@ func (x *execution) runScript(cmd *command.Command) {
 	}
 	h := &x.scriptHost
 	h.x, h.outer = x, cmd
-	h.request = script.Request{Seed: x.scope.Seed, ReadOnly: !cmd.Spec.Is(command.Write), Logs: x.reply != nil}
+	h.request = script.Request{Seed: cmp.Or(cmd.ScriptSeed(), x.scope.Seed), ReadOnly: !cmd.Spec.Is(command.Write), Logs: x.reply != nil}
 	h.request.ReadsMayPublish = x.call.Writes && x.scope.Level() < clustermap.Level5
 	h.request.Keys, h.request.Args = cmd.ScriptInput()
 	h.request.Restrictions, h.request.OnDenial = cmd.Restrictions(), x.OnDenial

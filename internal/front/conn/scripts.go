@@ -1,9 +1,12 @@
 package conn
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+
+	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/session"
@@ -18,7 +21,15 @@ func (c *Conn) readyScript(parsed *command.Command, invalid error) (ready bool, 
 		return true, invalid
 	}
 	c.finding = nil
-	wait, err := scripts.Ready(parsed, library.Use{InBlock: c.session.Transaction.Open() || runsHere, Shared: c.order.tagged}, found)
+	use := library.Use{InBlock: c.session.Transaction.Open() || runsHere, Shared: c.order.tagged}
+	if c.session.Transaction.Open() && !parsed.HasKey {
+		block := c.session.Transaction.Block()
+		key, _ := block.Key()
+		if use.BlockKey = bytes.Clone(key); block.HasRequestID() {
+			use.Seed = xxh3.HashSeed(block.RequestID(), uint64(block.Len()))
+		}
+	}
+	wait, err := scripts.Ready(parsed, use, found)
 	if wait != nil {
 		c.awaitFinding(wait)
 	}

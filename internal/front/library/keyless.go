@@ -28,11 +28,11 @@ type rehearsal struct {
 	key   []byte
 }
 
-// firstKey returns nil if the script has used no key by the end of its rehearsal.
-func (l *Library) firstKey(source *script.Source, args [][]byte) (key []byte) {
+// firstKey returns nil if the script has used no key by the end of its rehearsal. It also reports whether the seed may have had a say.
+func (l *Library) firstKey(source *script.Source, args [][]byte, seed uint64) (key []byte, drew bool) {
 	program, _ := l.Cache.Compile(source, clustermap.NewestLevel)
 	if program == nil {
-		return nil
+		return nil, false
 	}
 	r := &rehearsal{steps: rehearsalSteps, bytes: rehearsalBytes}
 	for _, arg := range args {
@@ -46,8 +46,8 @@ func (l *Library) firstKey(source *script.Source, args [][]byte) (key []byte) {
 		}
 		key = r.key
 	}()
-	_ = program.Run(r, &script.Request{Args: args}, func([]byte) {}) // its partition will refuse it too
-	return nil
+	_ = program.Run(r, &script.Request{Args: args, Seed: seed, OnDraw: func() { drew = true }}, func([]byte) {}) // its partition will refuse it too
+	return nil, drew
 }
 
 func (r *rehearsal) Call(cmd *command.Command) []byte {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -34,16 +35,24 @@ type Library struct {
 	Do func(ctx context.Context, args ...[]byte) (resp.Value, error)
 	// Announce has every node that it can reach call Hear. It is nil at a gateway.
 	Announce func(ctx context.Context, news []byte)
+	// Refer is Announce for the primary of a key, unless that is this node.
+	Refer func(ctx context.Context, key, news []byte)
+	// Level returns a feature level that the cluster has reached. It may block.
+	Level func(ctx context.Context) clustermap.Level
 
+	draws   draws
 	flushes atomic.Int32 // under way
 }
 
 func (l *Library) atGateway() bool { return l.Announce == nil }
 
-// Hear takes a packed script that has been loaded, or nothing after a flush.
+// Hear takes a packed script that has been loaded, a draw, or nothing after a flush.
 func (l *Library) Hear(news []byte) {
 	if len(news) == 0 {
 		l.Cache.Clear()
+	} else if news[0] == drawMark {
+		in := wire.NewReader(news[1:])
+		l.draws.add(draw{in.Uint(), in.Uint()})
 	} else if source := script.Unpack(news); source != nil && l.Cache.ByDigest(source.Digest) == nil {
 		l.Cache.Add(source)
 	}
@@ -53,14 +62,19 @@ func (l *Library) Hear(news []byte) {
 type Finding struct {
 	digest command.Digest
 	source *script.Source // nil if the cluster does not know the script
-	// key is the first that a script uses, if it declares none.
-	key []byte
-	err error
+	// key is the first that a script uses, if it declares none and draws by seed.
+	key  []byte
+	seed uint64
+	err  error
 }
 
 // A Use says how a command has come.
 type Use struct {
 	InBlock bool
+	// BlockKey is that block's first key, if it has one yet.
+	BlockKey []byte
+	// Seed is zero unless the block has a request ID. It is then the same for each retry, which must go to the same keys.
+	Seed uint64
 	// Shared is for a connection of Tallow's own client, whose other callers must not wait while a script is shelved.
 	Shared bool
 }
@@ -76,7 +90,7 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 		found = &Finding{source: source}
 	}
 	if found.key != nil && !cmd.HasKey {
-		cmd.RunScriptAt(found.key)
+		cmd.RunScriptAt(found.key, found.seed)
 	}
 	cmd.NamesPublish = found.source != nil && cmd.IsWritingScript() && found.source.NamesPublish()
 	switch {
@@ -115,7 +129,7 @@ func (l *Library) finder(original *command.Command, use Use, known *script.Sourc
 			found.source, found.err = l.find(ctx, &cmd, use)
 		}
 		if found.source != nil && needsKey(&cmd, found.source) {
-			found.key = l.firstKey(found.source, cmd.Args[3:])
+			found.key, found.seed = l.route(ctx, found.source, cmd.Args[3:], use)
 		}
 		return found
 	}

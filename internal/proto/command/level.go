@@ -15,6 +15,8 @@ func (c *Call) TooNewFor(level clustermap.Level) Error {
 	newest := "'" + strictSpec.Name + "'"
 	if i := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level }); i >= 0 {
 		newest = "'" + c.Commands[i].Spec.Name + "'"
+	} else if slices.ContainsFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Is(RunsScript) && cmd.ScriptSeed() != 0 }) {
+		newest = "a script's seed"
 	} else if c.StepHeader != nil {
 		newest = "a block across slots"
 	} else if c.RequestID != nil && !c.Commands[0].HasKey {

@@ -333,7 +333,11 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	}
 	next.findKeys()
 	c.Level = max(c.Level, next.Spec.Level)
-	c.runsScripts = c.runsScripts || next.Spec.Is(RunsScript)
+	if next.Spec.Is(RunsScript) {
+		if c.runsScripts = true; next.ScriptSeed() != 0 {
+			c.Level = max(c.Level, clustermap.Level5)
+		}
+	}
 	c.publishes = c.publishes || next.Spec.Is(Publishes)
 	if next.Strict {
 		c.Level = max(c.Level, strictSpec.Level)

@@ -9,7 +9,7 @@ import (
 
 // A script that a restricted user runs carries that user's permissions behind its numkeys, so that they reach every replica:
 //
-//	numkeys or "AT" | 0 (1) | permissions: bytes ... |
+//	numkeys, "AT" or "AT:seed" | 0 (1) | permissions: bytes ... |
 //
 // A gateway adds its client's, and a node its own client's. All of them must allow a command, so a forged one gains nothing.
 const (
@@ -28,7 +28,7 @@ func scriptNumKeys(args [][]byte) []byte {
 }
 
 // isOnlyRouted reports whether a script's key is none of its KEYS.
-func isOnlyRouted(args [][]byte) bool { return IsWord(scriptNumKeys(args), "at") }
+func isOnlyRouted(args [][]byte) bool { return IsWord(scriptNumKeys(args), "at") || seedIn(args) != 0 }
 
 // Restrict binds a command that runs a script by some encoded permissions too.
 // They go first, where no length that a client has chosen can cover them.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
@@ -80,11 +81,29 @@ func (c *Command) SetScript(script []byte, packed bool) {
 	c.Args[0], c.Args[1] = c.Spec.nameBytes, script
 }
 
-// RunScriptAt routes a script that declares no key by one that it will use.
-func (c *Command) RunScriptAt(key []byte) {
-	at := append([]byte("AT"), c.Args[2][len(scriptNumKeys(c.Args)):]...)
+// RunScriptAt routes a script that declares no key by one that it will use. A seed other than zero is that of its math.random.
+func (c *Command) RunScriptAt(key []byte, seed uint64) {
+	at := []byte("AT")
+	if seed != 0 {
+		at = strconv.AppendUint([]byte(seededPrefix), seed, 10)
+	}
+	at = append(at, c.Args[2][len(scriptNumKeys(c.Args)):]...)
 	c.Args = slices.Concat(c.Args[:2], [][]byte{at, key}, c.Args[3:])
 	c.findKeys()
+}
+
+// seededPrefix and a number stand for "AT", from clustermap.Level5 on.
+const seededPrefix = "AT:"
+
+// ScriptSeed returns that of RunScriptAt, or zero.
+func (c *Command) ScriptSeed() uint64 { return seedIn(c.Args) }
+
+func seedIn(args [][]byte) uint64 {
+	if !bytes.HasPrefix(args[2], []byte(seededPrefix)) {
+		return 0
+	}
+	seed, _ := strconv.ParseUint(string(scriptNumKeys(args)[len(seededPrefix):]), 10, 64)
+	return seed
 }
 
 // checkScript is Parse's check of a command that runs one.
