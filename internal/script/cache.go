@@ -2,12 +2,12 @@ package script
 
 import (
 	"bytes"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
+	"lanternfall.example/tallow/internal/base/luatext"
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -29,8 +29,7 @@ type Source struct {
 	Text   string
 	Packed []byte
 
-	searched     sync.Once
-	namesPublish bool
+	mayPublish atomic.Pointer[bool]
 
 	compiling sync.Mutex
 	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]
@@ -84,11 +83,16 @@ func Unpack(packed []byte) *Source {
 	return &Source{Digest: digest, Text: string(text), Packed: bytes.Clone(packed)}
 }
 
-// NamesPublish reports whether the text has that word, in any case.
-func (s *Source) NamesPublish() bool {
-	s.searched.Do(func() { s.namesPublish = strings.Contains(strings.ToLower(s.Text), "publish") })
-	return s.namesPublish
+// MayPublish is [luatext.MayPublish]. It takes long for a long text, until IsSearched.
+func (s *Source) MayPublish() bool {
+	if !s.IsSearched() {
+		s.mayPublish.Store(new(luatext.MayPublish(s.Text)))
+	}
+	return *s.mayPublish.Load()
 }
+
+// IsSearched reports whether MayPublish has its answer.
+func (s *Source) IsSearched() bool { return s.mayPublish.Load() != nil }
 
 func (s *Source) compiledFor(level clustermap.Level) *atomic.Pointer[Compilation] {
 	return &s.compiled[max(level, clustermap.Level4)-clustermap.Level4]

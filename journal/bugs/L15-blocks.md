@@ -14,10 +14,16 @@
 
 **Test.** `TestAcrossSlots/undeclared_keys` in `internal/front/gateway`.
 
-## A random first key: open
+## A random first key: fixed
 
-A script that declares no key is rehearsed to find its slot. The rehearsal draws other random numbers than the run, so the run wants another slot, and gets an error before it has changed anything.
+**Cause.** A script that declares no key is rehearsed to find its slot. The rehearsal drew other random numbers than the run, so the run wanted another slot: 30 of 32 calls failed.
 
-The rehearsal's seed would have to travel with the command, and stay out of the fingerprint of a block under `ONCE`. That needs a new form of the command, and a gateway does not know the cluster's level. It was not built.
+**Fix.** From level 5, a rehearsal that draws before its first key passes its seed on with the command, as `AT:seed`. A gateway asks a node for the level when it first needs to. In a block under `ONCE` the seed comes from the request ID, so a retry has the same keys and fingerprint.
 
-**Test.** `TestOpenBugKeylessScriptCannotUseARandomKey` in `internal/front/gateway`.
+A node can only redirect its client, and the next node would draw anew and redirect again. Drawing until the key is local would never reach some keys. So the node leaves its seed with the key's primary, for the next such call there.
+
+**Cost.** One frame between nodes for each redirected call of such a script.
+
+**What remains**, by reasoning only. A first key that is named after `TIME` can still change between the rehearsal and the run. The script then gets the error before it has changed anything.
+
+**Test.** `TestKeylessScriptPicksItsKeyAtRandom` in `internal/testing/queues`.

@@ -9,7 +9,6 @@ Found by the review of c65b260. Each fix changes an entry's outcome, so it comes
 | The comment `--[==` | The scanner takes it for a long one | Its bracket is blanked first |
 | `CLUSTER KEYSLOT` | It has no opcode | The interpreter answers it |
 
-**`PUBSUB` stays refused.** Every replica runs a script, and so does each replay of an archive. The subscribers are no part of a partition, so each run would get another answer and could write other data.
-The answer would have to travel in the entry. But the channels are known only once the script has run, which is after the commit. That takes logging effects, or refusing and logging again with the answers, and neither was tried.
+`PUBSUB` was refused since every replica runs a script, and none knows the subscribers. Its answers now [travel in the entry](../briefings.md).
 
-**Tests.** `TestWideAndDeepScriptsMatchValkey`, `TestScriptsMayAskForASlot`, `TestScriptsFollowTheLevelOfTheirEntry` and `TestOpenBugScriptsCannotCountSubscribers`.
+**Tests.** `TestWideAndDeepScriptsMatchValkey`, `TestScriptsMayAskForASlot`, `TestScriptsFollowTheLevelOfTheirEntry` and `TestScriptsKnowOfSubscribers`.

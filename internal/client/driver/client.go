@@ -34,6 +34,7 @@ type Client struct {
 	throttle  throttle
 	lines     coordinator.Lines
 	pipelines pipelineLoad
+	searched  searchedScripts
 	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
 
 	mu            sync.Mutex

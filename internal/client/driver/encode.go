@@ -30,6 +30,9 @@ type encoder struct {
 	args    [][]byte
 	scratch []byte // holds the arguments that did not come as bytes
 	taking  command.Taking
+	// script is the text or digest of a lone script that may write, and publishes marks a plain message.
+	script                 []byte
+	namesScript, publishes bool
 }
 
 func (e *encoder) emptied() encoder {
@@ -76,6 +79,9 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	r.slot, r.stream, r.turn, r.inPieces = slot, c.stream, c.turn, c.inPieces
 	r.takesTurns, r.sender = c.takesTurns, c.sender
 	r.note(&parsed)
+	if r.publishes = parsed.Spec.Is(command.Publishes); parsed.IsWritingScript() {
+		r.script, r.namesScript = parsed.Args[1], parsed.Spec.Is(command.NamesScript)
+	}
 	if r.write {
 		c.identify(r, &parsed)
 	}

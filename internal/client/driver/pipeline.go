@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -33,7 +35,7 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 	stream, turn := c.Stream(), firstTurn()
 	var pending sync.WaitGroup
 	requests := make([]*request, 0, maxSubmitted)
-	isStopped := false
+	isStopped, earlier := false, announcers{unshown: map[xxh3.Uint128]bool{}}
 	for i := range batch.Len() {
 		command, done := batch.At(i)
 		if isStopped {
@@ -55,6 +57,11 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 			done.Receive(reply, err)
 			isStopped = holdsBack(err) && !inTurn.noteRefusal(r.blocking)
 			continue
+		}
+		if batch.Len() > 1 && !c.options.RedisCluster && earlier.mustWait(ctx, c, r) {
+			c.submitAll(ctx, requests...)
+			requests = requests[:0]
+			pending.Wait()
 		}
 		r.done, r.pending, r.turn = done, &pending, turn
 		turn.Number++

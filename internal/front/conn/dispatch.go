@@ -100,7 +100,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 			op.pageBytes = parsed.MostPageBytes()
 			op.noteFragile(parsed.Changes())
 		}
-		if parsed.NamesPublish {
+		if parsed.ScriptMayPublish {
 			op.noteAnnouncer()
 		}
 		op.enterStage(parsed.Staging(), parsed.Key)

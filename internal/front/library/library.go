@@ -21,8 +21,8 @@ import (
 const (
 	// patience outlasts a failover of a shelf's partition.
 	patience = 3 * time.Second
-	// longestPackedAtOnce takes an event loop about 100 µs.
-	longestPackedAtOnce = 8 << 10
+	// Each of these takes an event loop about 100 µs.
+	longestPackedAtOnce, longestSearchedAtOnce = 8 << 10, 2 << 10
 
 	// ErrShelfUnavailable says that it is not known whether a script has been loaded.
 	ErrShelfUnavailable command.Error = "TRYAGAIN the partition that keeps this script is unavailable; nothing was run"
@@ -84,7 +84,7 @@ type Use struct {
 func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait func(context.Context) *Finding, err error) {
 	if found == nil || found.digest != cmd.ScriptDigest() { // the command that waited may have been refused meanwhile
 		source := l.atHand(cmd, use)
-		if source == nil || needsKey(cmd, source) {
+		if source == nil || needsKey(cmd, source) || !use.Shared && !source.IsSearched() && len(source.Text) > longestSearchedAtOnce {
 			return l.finder(cmd, use, source), nil
 		}
 		found = &Finding{source: source}
@@ -92,7 +92,7 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 	if found.key != nil && !cmd.HasKey {
 		cmd.RunScriptAt(found.key, found.seed)
 	}
-	cmd.NamesPublish = found.source != nil && cmd.IsWritingScript() && found.source.NamesPublish()
+	cmd.ScriptMayPublish = found.source != nil && cmd.IsWritingScript() && !use.Shared && found.source.MayPublish()
 	switch {
 	case found.source == nil: // the partition may still have the reply to an earlier attempt
 	case !l.atGateway():
@@ -127,6 +127,9 @@ func (l *Library) finder(original *command.Command, use Use, known *script.Sourc
 		found := &Finding{digest: cmd.ScriptDigest(), source: known}
 		if known == nil {
 			found.source, found.err = l.find(ctx, &cmd, use)
+		}
+		if found.source != nil && !use.Shared {
+			found.source.MayPublish() // so that the event loop need not search
 		}
 		if found.source != nil && needsKey(&cmd, found.source) {
 			found.key, found.seed = l.route(ctx, found.source, cmd.Args[3:], use)

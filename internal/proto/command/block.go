@@ -74,7 +74,7 @@ func (b *Block) Add(c Command) error {
 	b.count++
 	b.spans = b.spans || b.MaySpanSlots && c.SpansSlots()
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
-	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes) || c.NamesPublish, b.mayPublish || c.MayPublish()
+	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes) || c.ScriptMayPublish, b.mayPublish || c.MayPublish()
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.namesKey = b.namesKey || c.HasKey
 	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
@@ -127,7 +127,7 @@ func (b *Block) DecodedBytes() int { return b.decoded }
 // Writes reports whether the block must go through the log.
 func (b *Block) Writes() bool { return b.flags&flagWrites != 0 }
 
-// Publishes reports whether the block or one of its scripts names a command that does so, and whether it may, counting all its scripts.
+// Publishes reports whether the block does so or has a command with ScriptMayPublish, and whether it may, counting all its scripts.
 func (b *Block) Publishes() (does, may bool) { return b.publishes, b.mayPublish }
 
 // Takes reports whether the block takes data.

@@ -40,8 +40,8 @@ type Command struct {
 	HasVersion bool
 	// Strict says that an error of the command undoes its whole call.
 	Strict bool
-	// NamesPublish says that the command may write, and that its script names a command that publishes. Only connections know that.
-	NamesPublish bool
+	// ScriptMayPublish says that the command may write, and that its script's text does not rule out a message. Only connections know that.
+	ScriptMayPublish bool
 	// IsUnheeded says that the script which has called the command drops its reply.
 	IsUnheeded bool
 	// Subscribers is the reply of a logged command that publishes.
