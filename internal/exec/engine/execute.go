@@ -179,7 +179,7 @@ func (x *execution) catchRefusal() {
 // refuse undoes the whole call, so that nothing is removed that the client is never shown.
 func (x *execution) refuse(message string) {
 	x.stats.Refusals++
-	x.metLimit = true
+	x.metLimit = command.Error(message).Refusal() == command.Withheld
 	x.out.Discard()
 	if x.logged {
 		x.tx.RollBack()

@@ -47,7 +47,7 @@ type task struct {
 	entry  call.Entry
 	tx     *values.Tx // nil unless it is open
 
-	needsLog, overGrant, metLock, metLimit, mistimed, lacksAnswers bool
+	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers bool
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span
@@ -125,6 +125,8 @@ func (x *execution) finish(inOneSlice bool) (progress call.Progress, err error) 
 		progress = call.NeedsLog
 	} else if x.overGrant {
 		progress = call.OverGrant
+	} else if x.stopped {
+		progress = call.Stopped
 	} else if x.metLock || x.lacksAnswers {
 		progress = call.Locked
 	}

@@ -90,7 +90,6 @@ func (x *execution) stopBehindScript(c *call.Call) {
 		return
 	}
 	grant.StoppedAt = x.entry.Seq
-	if x.setGrant(grant); x.reply != nil {
-		x.reply.StopsFollowers = true
-	}
+	x.setGrant(grant)
+	x.stopped = true
 }

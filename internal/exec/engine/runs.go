@@ -85,7 +85,7 @@ func (x *runExecution) applyEntries() {
 		x.task = task{partition: x.partition, tx: tx, logged: true, entry: *this.Entry, call: this.Call, reply: this.Reply}
 		tx.ExpectNext(len(rest) > 0)
 		x.err = x.apply()
-		if x.err != nil || x.overGrant || x.metLock || x.lacksAnswers {
+		if x.err != nil || x.overGrant || x.stopped || x.metLock || x.lacksAnswers {
 			x.stats = stats
 			return
 		}

@@ -144,8 +144,6 @@ type Reply struct {
 	Inquiry *Inquiry
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
-	// StopsFollowers says that this is a refusal, and that the writes behind it in the log will be skipped.
-	StopsFollowers bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
 	// Span is set for a block that only reads.

@@ -27,6 +27,8 @@ const (
 	// OverGrant means that a write's entry has been applied without effect or reply, for want of a larger
 	// disk grant or an answer, or because it met a lock. So will the writes behind it be, up to the Grant of the next that is admitted.
 	OverGrant
+	// Stopped means that an entry has ended with a refusal as its reply, and that the writes behind it are skipped as after OverGrant.
+	Stopped
 	// Locked means that a read has ended without a reply, since it met a lock. A read or a Prepare that leaves a [Reply.Inquiry] ends so too.
 	Locked
 )

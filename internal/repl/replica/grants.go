@@ -39,12 +39,37 @@ func (a *admission) restartOverGrant(c *runningCall) {
 		decoded.Committed, decoded.Crowded = false, false
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
 		p.arrived, p.claim, decoded.DiskPromised = r.host.now, nil, 0
-		// One that was only skipped, as behind a script that met a limit, has nothing to claim.
+		// One that has stopped for a lock or an answer has nothing to claim.
 		if p.diskNeed > 0 && r.lead != nil && r.lead.settings.Level >= clustermap.Level5 {
 			p.claim = new(claim)
 		}
 	}
 	r.endEntry(c)
+	skipped := a.takeSkipped()
+	switch {
+	case p.Request == nil:
+		a.holdAgain(skipped)
+	case a.mayLogAgain(p) && a.judgeLocks(&p, true) == twophase.Pass:
+		a.holdAgain(skipped)
+		a.startWrite(p)
+	default:
+		a.holdAgain(append(skipped, p))
+	}
+}
+
+// restartBehindRefusal follows an entry whose refusal has stopped the partition. Its own connection's writes are then out of turn.
+func (a *admission) restartBehindRefusal(c *runningCall) {
+	if c.Request != nil {
+		c.NoteRefusal()
+	}
+	a.replica.endEntry(c)
+	a.holdAgain(a.takeSkipped())
+}
+
+// takeSkipped returns the writes that are in the log behind a stop. It must be called
+// as the stop is applied: a write that is logged any later comes with a grant, and runs.
+func (a *admission) takeSkipped() []pending {
+	r := a.replica
 	skipped := slices.Clone(r.inflight.writes.items())
 	r.inflight.writes.truncate(0)
 	for i := range skipped {
@@ -58,15 +83,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	if r.lead != nil {
 		r.lead.restartedAt = r.end().Seq
 	}
-	switch {
-	case p.Request == nil:
-		a.holdAgain(skipped)
-	case a.mayLogAgain(p) && a.judgeLocks(&p, true) == twophase.Pass:
-		a.holdAgain(skipped)
-		a.startWrite(p)
-	default:
-		a.holdAgain(append(skipped, p))
-	}
+	return skipped
 }
 
 // mayLogAgain reports whether a write can go straight back into the log. It then does so even if it has been abandoned,

@@ -11,7 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// In a grantingPrimary's Machine, a write whose payload starts with "large" needs a grant to itself.
+// In a grantingPrimary's Machine, a write whose payload starts with "large" needs a grant to itself, and the script "endless" meets a limit.
 type grantingPrimary struct {
 	*testPrimary
 	waits, refuses  bool
@@ -40,6 +40,9 @@ func (p *grantingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call
 		grant, _ := c.DiskGrant()
 		p.stopped, p.raised = false, grant.Growth > 0
 	case p.stopped:
+	case string(c.Payload) == "endless":
+		p.stopped = true
+		return call.Stopped, nil
 	case strings.HasPrefix(string(c.Payload), "large") && !p.raised:
 		p.stopped, c.DiskNeed = true, 1
 		return call.OverGrant, nil
@@ -76,6 +79,20 @@ func TestWritesKeepTheirOrderWhenOneExceedsTheGrant(t *testing.T) {
 		if served, _ := p.tally(); !slices.Equal(p.ran, want) || served != len(want) || buffers.Free() != 1<<30 {
 			t.Errorf("%q ran, %d were answered, and %d bytes are still reserved", p.ran, served, 1<<30-buffers.Free())
 		}
+	}
+}
+
+func TestWritesKeepTheirOrderBehindAnotherClientsRefusedScript(t *testing.T) {
+	p := newGrantingPrimary()
+	p.send("endless", &call.Request{Conn: 1})
+	script := p.r.end().Seq
+	p.send("skipped", &call.Request{})
+	p.r.synced, p.r.commit = script, script
+	p.r.apply()
+	p.send("later", &call.Request{})
+	p.settle()
+	if !slices.Equal(p.ran, []string{"skipped", "later"}) || len(p.ended) != 3 {
+		t.Errorf("%q ran, and %d were answered", p.ran, len(p.ended))
 	}
 }
 

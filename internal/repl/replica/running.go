@@ -51,14 +51,13 @@ func (r *replica) run(c *runningCall) (ended bool) {
 		r.failEntry(c, err)
 	case progress == call.OverGrant:
 		r.admission.restartOverGrant(c)
+	case progress == call.Stopped:
+		r.admission.restartBehindRefusal(c)
 	case c.entry == nil && r.lead == nil:
 		r.endBackupRead(c.pending, progress)
 	case progress == call.Locked:
 		r.admission.holdLockedRead(c, atOnce)
 	case c.entry != nil:
-		if c.Request != nil && c.Reply.StopsFollowers {
-			c.NoteRefusal()
-		}
 		r.endEntry(c)
 	default:
 		r.admission.endRead(c.pending, progress)

@@ -139,7 +139,7 @@ func (p *partition) end(r *request, progress call.Progress, reply *call.Reply) {
 	switch progress {
 	case call.NeedsLog:
 		p.log(r)
-	case call.Finished:
+	case call.Finished, call.Stopped:
 		if p.tracing {
 			fmt.Printf("%12v p%d %s\n", p.now, p.id, describe(r.Call, reply.Body))
 		}

@@ -17,6 +17,9 @@ const (
 // isLarge marks a write that needs a grant to itself.
 func (op *operation) isLarge() bool { return op.node.plan.smallGrants && op.id%5 == 0 }
 
+// stops marks a write that is answered and then stops its partition, as a script does that meets a limit.
+func (op *operation) stops() bool { return op.Write && op.node.plan.smallGrants && op.id%23 == 0 }
+
 func (s *store) AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool {
 	s.mustBeIdle(p)
 	return c.DiskNeed > 0 && s.chance(0.2)
@@ -52,6 +55,14 @@ func (s *store) drawGrant(p clustermap.PartitionID, entry *call.Entry, c *call.C
 		grant.Growth--
 	}
 	return true, call.Finished
+}
+
+func (s *store) stopBehind(p clustermap.PartitionID, entry *call.Entry, op *operation) call.Progress {
+	if op == nil || !op.stops() {
+		return call.Finished
+	}
+	s.partitions[p].grant.StoppedAt = entry.Seq
+	return call.Stopped
 }
 
 func (s *store) DiskClaimOf(c *call.Call) call.DiskClaim { return call.DiskClaim{Bytes: c.DiskNeed} }

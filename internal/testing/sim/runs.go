@@ -14,7 +14,7 @@ func (s *store) ApplyRun(p clustermap.PartitionID, entries []call.Committed, sli
 		return 0, nil
 	}
 	for _, next := range entries {
-		if op := s.operationIn(next.Call.Payload); op == nil || !op.Write || op.isLarge() || s.chance(0.25) {
+		if op := s.operationIn(next.Call.Payload); op == nil || !op.Write || op.isLarge() || op.stops() || s.chance(0.25) {
 			break
 		}
 		if _, err = s.applyAtOnce(p, next.Entry, next.Call, next.Reply); err != nil {

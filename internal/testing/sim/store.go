@@ -125,7 +125,7 @@ func (s *store) applyAtOnce(p clustermap.PartitionID, entry *call.Entry, c *call
 	if reply != nil {
 		reply.Body = data.appendAnswer(reply.Body, op)
 	}
-	return call.Finished, nil
+	return s.stopBehind(p, entry, op), nil
 }
 
 // advance gives an entry its effect. op is nil if it has no command.
