@@ -2,7 +2,7 @@
 
 **Problem.** A request ID is remembered in the slot of its first key. A block beside a hot board must be decided in the board's slot, and a pop of a long element in its source's. Both were refused under an ID, and adapters always give one: 20 of 20 blocks in [N30](bugs/N30.md), and 9 of 9 pops in [N33](bugs/N33.md).
 
-**Decision.** The first key's slot stores a referral as the ID's one reply. It names the other slot, and a new ID with the same date. Every final answer passes through the first slot anyway, so every retry finds the referral and follows it. Nodes store it like any block's failure, so it needs no feature level. Its text starts with `UNKNOWN`, which an older gateway passes on.
+**Decision.** The first key's slot stores a referral as the ID's one reply. It names a key of the other slot, and a new ID with the same date. Every final answer passes through the first slot anyway, so every retry finds the referral and follows it. Nodes store it like any block's failure, so it needs no feature level. Its text starts with `UNKNOWN`, which an older gateway passes on.
 
 | option, judged by reasoning | why not |
 | --- | --- |
@@ -12,5 +12,5 @@
 
 **Wrong guesses.** The first version stored every referral under the block's fingerprint. But a block that `WATCH` has stopped may keep its ID for other commands, which would then have got `IDREUSED`. So a watched block's referral has a fixed fingerprint, and a coordinator that gets `IDREUSED` looks once more with that. The simulator then showed, at seed 121, that the second look is needed the other way round too: a retry may try to store such a referral where the block has already committed.
 
-**What is left.** A gateway of release 0.3.0 answers `IDREUSED` to the retry of a watched block that a newer one has referred. A retry without the `WATCH` that alone named the board can't follow its referral either.
-Nor can other commands after a failed watch, if they leave out the board: [N39](bugs/N39.md). [L50](bugs/L50.md) and [N40](bugs/N40.md) were mistakes in what a referral stores.
+**What is left.** A gateway of release 0.3.0 answers `IDREUSED` to the retry of a watched block that a newer one has referred.
+Other commands after a failed watch are referred back, unless they lie in one slot: [N39](bugs/N39.md). [L50](bugs/L50.md) and [N40](bugs/N40.md) were mistakes in what a referral stores.

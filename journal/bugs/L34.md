@@ -1,6 +1,6 @@
 # L34: a block beside a hot board sees both sides of an expiry
 
-**Fixed for most undeclared keys. The board itself is open.** The table is from before that fix.
+**Fixed for what a block sees. Others can still see its score late.** The table is from before the fixes.
 
 **Found by** the test of the second fix of [U20](U20.md). Release 0.3 has it too, and for every key of the pivot.
 
@@ -22,7 +22,30 @@ On real processes, in one run each, 8 of 20 blocks saw two times before it, and 
 
 **Cost.** An attempt for each such key.
 
-**Open.** Sorted sets are left out, since one may be the board. That would have to be locked for a commit, or tell whether the members in question have changed. Neither has been tried.
-And a pivot has no hold if it names only the board, or once it has lacked more than eight keys.
+## The board
 
-**Tests.** `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` and `TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired` in `internal/exec/engine`.
+| option, judged by reasoning | verdict |
+| --- | --- |
+| Lock the board for such a block | Exact, but every score would wait for a commit, or for a sweep if the gateway dies. The limits promise otherwise |
+| Refuse once the board has changed | All such blocks would get `TRYAGAIN` again, as in U20 |
+| Note the members that change during a hold | Work and replicated state on the path of every score, and no help for ranks |
+| Have the votes hold at a future time, and log the decision just then | Locks would expire keys early, and a busy node misses a window of 1 ms |
+| **Try the pivot's share, and take the trial's time for the block's** | Chosen |
+
+A lagging Decide is now mistimed unless it has a hold and no sorted set of it has changed. Later attempts then send a trial after their first votes. A share that only reads takes the trial's replies. One that writes commits only if its Decide leaves the same trace, a hash of every reply and of its other keys' versions.
+
+On real processes, in one run each of 15 blocks:
+
+| the block | before | after |
+| --- | --- | --- |
+| reads the copied score | 14 saw two times | none did, and all were answered |
+| adds to that score | 14 saw two times | none did, and 12 got `TRYAGAIN` |
+| adds to its own score, with or without reading its rank | all committed | all committed |
+
+**A wrong guess.** The trial first came just before the decision, and the shares voted again at its time. But a command across slots has acted on earlier votes by then: all 15 blocks with a `COPY` of a short-lived key got `TRYAGAIN`. The trial now runs the last attempt's commands, before any vote is used.
+
+**Cost.** One more attempt and one more commit, only for a block that expiry has already made start again.
+
+**Open.** The block's score appears at its decision, a commit or two after its instant. A reader of the board in between misses it, even if it knows by the clock that a key which the block found has expired. Only making that reader wait would prevent it, which is a lock on the board, or refusing every such block.
+
+**Tests.** `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold`, `TestHotPivotSeesNoWriteFromAfterItsVotesExpired` and `TestOpenBugHotBoardLacksABlocksScoreAfterItsVotesExpired` in `internal/exec/engine`, and `TestHotPivotThatOnlyReadsKeepsItsTrialsReplies` in `internal/client/coordinator`.

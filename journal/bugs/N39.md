@@ -1,4 +1,6 @@
-# N39: a referral uses up the ID of a block that did not run (open)
+# N39: a referral uses up the ID of a block that did not run
+
+**Fixed for a block across slots after a failed watch. The other forms are open.**
 
 **Found by** the tester of [N30](N30.md)'s fix, which caused it.
 
@@ -8,6 +10,13 @@
 
 **Why N30's fix stays.** Without it every such block is refused, watched or not.
 
-**A fix to try.** Once the board's slot has barred the new ID, the first slot could drop the referral. Nodes have no step for that.
+**Fix.** Commands with no key in the board's slot follow the referral there, and store a referral back as the reply of its ID. If the block has run, they get `IDREUSED` instead. So an ID's referrals form one chain, which every attempt follows to its end. Nodes need no new step.
+Deciding the other commands in the board's slot would have been shorter, but the same commands in another order would not have met their record there.
 
-**Test.** `TestOpenBugAReferralOutlastsTheWatchThatStoppedItsBlock`.
+A referral now names the key that scopes its ID. Each attempt used to choose that from its own commands, so other commands on another key of the board's slot could run although the block had. A retry that has lost the watch on the board now finds its reply too.
+
+**Cost.** Two more commits for those other commands.
+
+**Open.** Commands within one slot don't pass a coordinator, and still get `IDREUSED`. The client could send them through one after that reply, but they would lose their place in a pipeline. And the referral of a block without a watch has that block's fingerprint, so after a refusal all other commands get `IDREUSED`. With a fixed one, a gateway of release 0.3.0 would give that reply to a retry. Neither was built.
+
+**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan` and `TestOpenBugAReferralOutlastsTheRefusalOfItsBlock`.

@@ -26,6 +26,6 @@ Such a block takes three attempts, and took 6 to 21 ms on a crowded machine. Oth
 
 A Decide that needs an undeclared key now names it, and the next attempt holds that too ([L34](L34.md)).
 
-**What remains.** A pivot has no hold if it has over 4,096 keys, names only the board, or has lacked more than eight keys. `TestOpenBugHotPivotWithManyUndeclaredKeysFindsNoInstant` shows the last.
+**Without a hold.** A pivot has none if it has over 4,096 keys, names only the board, or has lacked more than eight keys. It now commits by a trial ([L34](L34.md)). Of 15 blocks with twelve absent undeclared keys, all got `TRYAGAIN` before, and none after. `TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys` shows it.
 
 **Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.

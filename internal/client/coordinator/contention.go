@@ -122,7 +122,7 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 	case s != a.pivot() && mayBeRetried:
 		a.referTo(s)
 	default:
-		a.pivotKey, a.hasHotPivot = s.key, true
+		a.pivotKey, a.hasHotPivot, a.tried = s.key, true, nil
 		a.retrySparingPivot()
 	}
 }

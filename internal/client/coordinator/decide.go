@@ -31,6 +31,7 @@ type decision struct {
 }
 
 func (a *attempt) decide() {
+	a.adoptTrial()
 	pivot := a.pivot()
 	step := twophase.Step{Kind: twophase.Decide, Identity: a.identity, Restores: a.restores, Refusal: a.failure}
 	block := idleBlocks.Get().(*command.Block)
@@ -123,6 +124,9 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	case len(word.Reply) > 0:
 		a.answer(Result{Reply: word.Reply})
 	case word.Outcome == twophase.Mistimed:
+		if a.letsPivotLag() {
+			a.planTrials()
+		}
 		a.retryInTime()
 	case word.Outcome == twophase.Locked && a.hold != nil:
 		a.retryWithoutHold()

@@ -2,14 +2,13 @@ package coordinator
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // runAmidExpiry runs a script beside a hot board, in a block whose votes always expire before its decision.
@@ -29,20 +28,24 @@ func runAmidExpiry(undeclaredKeys int) Result {
 			}
 			m.share.attempt.takeVote(m.share, vote, Delivery{})
 		case twophase.Decide:
-			m.share.attempt.takeWord(m, decideLate(m.share.attempt.hold, undeclaredKeys), Delivery{})
+			answer := decideLate(m.share.attempt, undeclaredKeys)
+			if m.IsTrial {
+				answer = twophase.Answer{Outcome: twophase.Tried, Reply: resp.AppendArray([]byte{1}, 0), Span: twophase.Span{From: 100}}
+			}
+			m.Receive(Delivery{Answer: answer.AppendTrailer(answer.Reply)})
 		default:
 		}
 	}
 	return host.result
 }
 
-// decideLate stands in for a pivot whose script uses absent keys, which only a hold keeps at the votes' time.
-func decideLate(hold *share, undeclaredKeys int) twophase.Answer {
-	if hold == nil {
+// decideLate stands in for a pivot whose script uses absent keys, which only a hold or a trial shows at the votes' time.
+func decideLate(a *attempt, undeclaredKeys int) twophase.Answer {
+	if a.hold == nil && a.trace == 0 {
 		return twophase.Answer{Outcome: twophase.Mistimed}
 	}
 	for i := range undeclaredKeys {
-		if key := fmt.Sprint("{p}", i); indexOfKey(hold.keys(), key) < 0 {
+		if key := fmt.Sprint("{p}", i); a.hold != nil && indexOfKey(a.hold.keys(), key) < 0 {
 			return twophase.Answer{Outcome: twophase.LacksKey, Reply: []byte(key)}
 		}
 	}
@@ -53,13 +56,36 @@ func indexOfKey(keys [][]byte, name string) int {
 	return slices.IndexFunc(keys, func(key []byte) bool { return string(key) == name })
 }
 
-func TestOpenBugHotPivotWithManyUndeclaredKeysFindsNoInstant(t *testing.T) {
-	if result := runAmidExpiry(mostUnnamedInHold); !bytes.Equal(result.Reply, resp.AppendOK(nil)) {
-		t.Fatalf("with as many keys as a hold takes, the block got %q (error: %v)", result.Reply, result.Err)
+func TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys(t *testing.T) {
+	for _, keys := range []int{mostUnnamedInHold, mostUnnamedInHold + 1} {
+		if result := runAmidExpiry(keys); !bytes.Equal(result.Reply, resp.AppendOK(nil)) {
+			t.Errorf("with %d, the block got %q (error: %v)", keys, result.Reply, result.Err)
+		}
 	}
-	symptom := runAmidExpiry(mostUnnamedInHold + 1).Err
-	if symptom != nil && !errors.Is(symptom, errMistimed) {
-		t.Fatal(symptom)
+}
+
+func TestHotPivotThatOnlyReadsKeepsItsTrialsReplies(t *testing.T) {
+	host := new(hastyHost)
+	New(host, Request{Commands: []command.Command{*parse(bytes.Fields([]byte("ZCARD board"))), *parse(bytes.Fields([]byte("INCR lease")))}}).Start()
+	integers := func(value int64) []byte { return resp.AppendInt(resp.AppendArray(nil, 1), value) }
+	for ; len(host.sent) > 0; host.sent = host.sent[1:] {
+		m, answer := host.sent[0], twophase.Answer{Outcome: twophase.Mistimed}
+		var checker twophase.Checker
+		_, _ = checker.Check(m.Payload, m.Slot)
+		switch share, step := checker.Checked(); {
+		case m.Kind == twophase.Prepare && string(m.Key) == "board":
+			answer = twophase.Answer{Outcome: twophase.Hot, Reply: resp.AppendError(nil, hotRefusal)}
+		case m.Kind == twophase.Prepare: // its reply is its time
+			now := max(step.Time, 100)
+			answer = twophase.Answer{Outcome: twophase.Agreed, Reply: integers(now), Span: twophase.Span{From: now, Until: now + 1}}
+		case m.IsTrial:
+			answer = twophase.Answer{Outcome: twophase.Tried, Reply: append([]byte{1}, integers(105)...), Span: twophase.Span{From: 105}}
+		case m.Kind == twophase.Decide && len(share.Commands) == 0:
+			answer = twophase.Answer{Outcome: twophase.Committed, Reply: bytes.Clone(step.Around[0])}
+		}
+		m.Receive(Delivery{Answer: answer.AppendTrailer(answer.Reply)})
 	}
-	knownbug.Expect(t, "U20", symptom)
+	if want := resp.AppendInt(resp.AppendInt(resp.AppendArray(nil, 2), 105), 105); !bytes.Equal(host.result.Reply, want) {
+		t.Errorf("the block got %q (error: %v)", host.result.Reply, host.result.Err)
+	}
 }

@@ -34,6 +34,8 @@ type timing struct {
 	// hotBoards are the pivot's keys that no hold may have. holdsNothing says that a hold has been of no use.
 	hotBoards    [][]byte
 	holdsNothing bool
+	// tried is nil until a decision has found its unheld keys in doubt. It then has the pivot's commands.
+	tried []*command.Command
 }
 
 // An instant is an attempt's search for one.
@@ -92,9 +94,9 @@ func (a *attempt) peeksAgree() bool {
 	return !slices.ContainsFunc(a.shares, func(s *share) bool { return !s.span.Suits(latest) })
 }
 
-// isMistimed reports whether the votes have no instant in common. If a reply tells the time, it must be that very one.
+// isMistimed reports whether the votes have no instant in common. If a reply tells the time, or a trial has set it, it must be that very one.
 func (a *attempt) isMistimed() bool {
-	return a.span.IsEmpty() || a.span.ShowsClock && a.span.From > a.time && !a.chasesKeys()
+	return a.span.IsEmpty() || a.span.ShowsClock && a.span.From > a.time && !a.chasesKeys() || a.trace != 0 && a.span.From > a.time
 }
 
 // chasesKeys reports whether each attempt needs keys that the last did not, as when a script names one after the time.
@@ -106,7 +108,9 @@ func (a *attempt) timeDecision(step *twophase.Step) {
 	if a.time == 0 {
 		return
 	}
-	step.Span, step.MayLag = a.span, a.letsPivotLag()
+	if step.Span, step.MayLag = a.span, a.letsPivotLag(); a.matchesTrial() {
+		step.Trace = a.trace
+	}
 	if a.span.Clock != 0 || step.MayLag {
 		step.Time = a.time
 	}

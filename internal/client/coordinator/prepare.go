@@ -37,7 +37,10 @@ func (a *attempt) advance() {
 			a.refuse(errorReply(twophase.ErrTooManySlots))
 		case a.refusal != nil:
 			a.refuse(a.refusal)
-		case a.prepareStale(), a.revote():
+		case a.prepareStale():
+		case a.needsTrial():
+			a.tryPivot()
+		case a.revote():
 		case !a.isDealt && a.failure == nil:
 			a.resume()
 		case a.isMistimed():

@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -16,30 +16,35 @@ import (
 // block either ends in its first key's slot, or all its attempts follow the same referral, however busy the board then is (T15).
 // The same commands in another order may get a referral of their own. So the record in the scope of all the block's keys
 // stays under the first ID, and is stored only with the block's outcome, where any order meets it (T10).
+//
+// After a failed watch, other commands may come under the ID and have no key in that slot. They store a referral back as the reply there,
+// unless the block has one. So an ID's referrals form one chain, and only its end can have an outcome.
 
 // referralFormat starts with UNKNOWN, which is the truth for whoever can't follow it.
-const referralFormat = "UNKNOWN this block is decided in slot %d, under the request ID %s"
+const referralFormat = "UNKNOWN this block is decided under the request ID %s and the key %q"
 
 // anyCommands is the fingerprint of a watched block's referral. If the watch fails, the caller may keep its ID for other commands.
 const anyCommands = 1
 
 // referrals is what a transaction knows of them.
 type referrals struct {
-	// referredID is the ID whose referral has given it its pivot and its givenID.
+	// referredID is the ID whose referrals have given it its pivot and its givenID.
 	referredID []byte
+	// isAstray says that it has no key in that slot.
+	isAstray bool
 	// reuse is the pivot's IDREUSED, while that may only be because one of two attempts had anyCommands. reuser is the refused one's fingerprint.
 	reuse  []byte
 	reuser uint64
 }
 
-// referTo follows a vote against locking the share.
+// referTo follows a vote against locking the share, or leads a block back to its first slot.
 func (a *attempt) referTo(s *share) {
 	id := requestid.Successor(a.identity.ID, a.host.NewID(s.slot))
 	clear(a.identity.KeySet[:])
-	if len(a.Watches) > 0 {
+	if len(a.Watches) > 0 || a.referredID != nil {
 		a.identity.Fingerprint = anyCommands
 	}
-	a.store(command.Error(fmt.Sprintf(referralFormat, s.slot, id)))
+	a.store(command.Error(fmt.Sprintf(referralFormat, id, s.key)))
 }
 
 // store ends an attempt that has changed nothing, and has the pivot remember a reply unless its request ID has one.
@@ -53,7 +58,7 @@ func (a *attempt) store(reply command.Error) {
 
 // followReferral takes the pivot's error, and reports whether that has led to another attempt.
 func (a *attempt) followReferral(message string) bool {
-	if message == "" || a.referredID != nil {
+	if message == "" {
 		return false
 	}
 	if strings.HasPrefix(message, "IDREUSED") && a.reuse == nil {
@@ -61,16 +66,19 @@ func (a *attempt) followReferral(message string) bool {
 		a.retry(0)
 		return true
 	}
-	var slot clustermap.Slot
-	var id []byte
-	if _, err := fmt.Sscanf(message, referralFormat, &slot, &id); err != nil {
+	var id, key []byte
+	if _, err := fmt.Sscanf(message, referralFormat, &id, &key); err != nil {
 		return false
 	}
-	key, found := a.firstKeyIn(slot)
-	if _, err := requestid.Parse(id); err != nil || !found { // a retry may have lost the watch that named the slot
+	if _, err := requestid.Parse(id); err != nil {
 		return false
 	}
-	a.referrals, a.givenID, a.pivotKey, a.hasHotPivot = referrals{referredID: a.identity.ID}, id, key, true
+	firstID, slot := a.referredID, clustermap.SlotOf(key)
+	if firstID == nil {
+		firstID = a.identity.ID
+	}
+	a.referrals, a.givenID, a.pivotKey = referrals{referredID: firstID, isAstray: !a.hasKeyIn(slot)}, id, key
+	a.hasHotPivot, a.tried = slot != clustermap.SlotOf(a.firstKey), nil
 	a.retrySparingPivot()
 	return true
 }
@@ -83,17 +91,13 @@ func (a *attempt) checkReuse() {
 	a.giveUp()
 }
 
-// firstKeyIn prefers the commands' keys, which are the same for every retry. Watches may come in any order.
-func (t *Transaction) firstKeyIn(slot clustermap.Slot) (key []byte, found bool) {
+func (t *Transaction) hasKeyIn(slot clustermap.Slot) bool {
 	for i := range t.Commands {
-		if cmd := &t.Commands[i]; cmd.HasKey && clustermap.SlotOf(cmd.Key) == slot {
-			return cmd.Key, true
+		for key := range t.Commands[i].Keys() {
+			if clustermap.SlotOf(key) == slot {
+				return true
+			}
 		}
 	}
-	for _, watch := range t.Watches {
-		if clustermap.SlotOf(watch.Key) == slot && (!found || bytes.Compare(watch.Key, key) < 0) {
-			key, found = watch.Key, true
-		}
-	}
-	return key, found
+	return slices.ContainsFunc(t.Watches, func(watch command.Watch) bool { return clustermap.SlotOf(watch.Key) == slot })
 }

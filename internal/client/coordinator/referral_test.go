@@ -19,12 +19,14 @@ const hotRefusal = "ERR put the board first"
 // boardSlots stands in for slots that agree to everything, unless they have the key "board" or "rival".
 type boardSlots struct {
 	queueHost
-	// referral is the Decide that has stored one, and commits has the others.
-	referral twophase.Step
-	commits  []twophase.Step
+	// referrals has the Decides that have stored one, and commits the others.
+	referrals, commits []twophase.Step
+	watchesFail        bool
 }
 
-func (*boardSlots) NewID(clustermap.Slot) []byte { return []byte("1799145600000-~0~attempt") }
+func (h *boardSlots) NewID(clustermap.Slot) []byte {
+	return fmt.Append(nil, "1799145600000-~0~attempt", len(h.referrals))
+}
 
 func (h *boardSlots) run(t *testing.T, block string, watched ...string) []byte {
 	t.Helper()
@@ -44,6 +46,9 @@ func (h *boardSlots) run(t *testing.T, block string, watched ...string) []byte {
 			if m.Slot == clustermap.SlotOf([]byte("board")) || m.Slot == clustermap.SlotOf([]byte("rival")) {
 				vote = twophase.Answer{Outcome: twophase.Hot, Reply: resp.AppendError(nil, hotRefusal)}
 			}
+			if h.watchesFail && len(h.referrals) > 0 && len(m.share.watches) > 0 {
+				vote = twophase.Answer{Outcome: twophase.Refused, Reply: resp.AppendNullArray(nil)}
+			}
 			m.share.attempt.takeVote(m.share, vote, Delivery{})
 		case twophase.Decide, twophase.GiveUp:
 			m.share.attempt.takeWord(m, h.decide(t, m), Delivery{})
@@ -60,12 +65,21 @@ func (h *boardSlots) decide(t *testing.T, m *Message) twophase.Answer {
 		t.Fatal(err)
 	}
 	_, step := checker.Checked()
-	if h.referral.Refusal == nil && len(step.Refusal) > 0 {
-		h.referral = *step
+	for _, known := range slices.Concat(h.referrals, h.commits) {
+		switch {
+		case !bytes.Equal(step.Key, known.Key) || !bytes.Equal(step.ID, known.ID):
+		case step.Fingerprint != known.Fingerprint:
+			return twophase.Answer{Outcome: twophase.Aborted, Reply: resp.AppendError(nil, "IDREUSED")}
+		case len(known.Refusal) > 0:
+			return twophase.Answer{Outcome: twophase.Aborted, Reply: known.Refusal}
+		default:
+			return twophase.Answer{Outcome: twophase.Aborted, Reply: resp.AppendArray(nil, 0)}
+		}
 	}
 	switch {
-	case bytes.Equal(step.Key, h.referral.Key):
-		return twophase.Answer{Outcome: twophase.Aborted, Reply: h.referral.Refusal}
+	case len(step.Refusal) > 0:
+		h.referrals = append(h.referrals, *step)
+		return twophase.Answer{Outcome: twophase.Aborted, Reply: step.Refusal}
 	case m.Kind == twophase.GiveUp:
 		return twophase.Answer{Outcome: twophase.Aborted}
 	}
@@ -88,8 +102,8 @@ func TestAReferredBlockCommitsAtItsOnlyHotBoard(t *testing.T) {
 func TestAReferralHoldsNoData(t *testing.T) {
 	var h boardSlots
 	h.run(t, "GETDEL prize; ZINCRBY board 1 m")
-	if h.referral.HoldsData || !h.commits[0].HoldsData {
-		t.Errorf("the referral has %+v, and the commit %+v", h.referral.Identity, h.commits[0].Identity)
+	if h.referrals[0].HoldsData || !h.commits[0].HoldsData {
+		t.Errorf("the referral has %+v, and the commit %+v", h.referrals[0].Identity, h.commits[0].Identity)
 	}
 }
 
@@ -97,17 +111,45 @@ func TestTheOrderOfWatchesDoesNotScopeAReferredID(t *testing.T) {
 	var h boardSlots
 	h.run(t, "INCR wins", "board", "{board}rules")
 	h.run(t, "INCR wins", "{board}rules", "board")
-	if first, retry := h.commits[0].Key, h.commits[1].Key; !slices.Equal(first, retry) {
-		t.Errorf("the reply is stored under %q, and looked up under %q", first, retry)
+	if len(h.commits) != 1 {
+		t.Errorf("the commits are %+v", h.commits)
 	}
 }
 
-func TestOpenBugAReferralOutlastsTheWatchThatStoppedItsBlock(t *testing.T) {
+func TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped(t *testing.T) {
+	const first, second = "INCR wins; ZINCRBY board 1 m", "INCR wins; INCR draws"
+	h := boardSlots{watchesFail: true}
+	h.run(t, first, "wins")
+	h.watchesFail = false
+	for range 2 {
+		if reply := h.run(t, second, "wins"); resp.IsError(reply) {
+			t.Errorf("the other commands got %q", reply)
+		}
+	}
+	if reply := h.run(t, first, "wins"); resp.ErrorMessage(reply) != "IDREUSED" || len(h.commits) != 1 {
+		t.Errorf("a late copy of the first got %q, after the commits %+v", reply, h.commits)
+	}
+}
+
+func TestNoOtherCommandsFollowAReferredBlockThatRan(t *testing.T) {
 	var h boardSlots
-	h.run(t, "INCR wins; ZINCRBY board 1 m", "wins") // the first slot can't tell whether this has committed
+	h.run(t, "INCR wins; INCR losses", "board")
+	if reply := h.run(t, "INCR wins; INCR losses"); resp.IsError(reply) {
+		t.Errorf("a retry without its watch got %q", reply)
+	}
+	for _, other := range []string{"INCR wins; INCR draws", "INCR wins; INCR {board}games"} {
+		if reply := h.run(t, other, "wins"); resp.ErrorMessage(reply) != "IDREUSED" || len(h.commits) != 1 {
+			t.Errorf("%s got %q, after the commits %+v", other, reply, h.commits)
+		}
+	}
+}
+
+func TestOpenBugAReferralOutlastsTheRefusalOfItsBlock(t *testing.T) {
+	var h boardSlots
+	h.run(t, "INCR wins; ZINCRBY board 1 m; ZINCRBY rival 1 m")
 	var symptom error
-	if reply := h.run(t, "INCR wins; INCR draws", "wins"); strings.HasPrefix(resp.ErrorMessage(reply), "UNKNOWN") {
-		symptom = fmt.Errorf("the board's slot is not asked, and the reply is %q", reply)
+	if reply := h.run(t, "INCR wins; INCR draws"); resp.IsError(reply) {
+		symptom = fmt.Errorf("nothing has run under the ID, and the reply is %q", reply)
 	}
 	knownbug.Expect(t, "N39", symptom)
 }

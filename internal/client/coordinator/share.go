@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,7 @@ type attempt struct {
 
 	ballot
 	instant
+	trial
 	decision
 }
 
@@ -114,6 +116,10 @@ func (a *attempt) begin() {
 		a.checkReuse()
 		return
 	}
+	if a.isAstray {
+		a.referTo(a.shareOf(a.firstKey))
+		return
+	}
 	for _, watch := range a.Watches {
 		s := a.shareOf(watch.Key)
 		s.watches, s.isStale = append(s.watches, watch), true
@@ -184,20 +190,36 @@ func (s *share) encode(block *command.Block) error {
 	if s.held != nil {
 		return block.Add(*holding(s.held...))
 	}
+	if err := s.encodeWith(block, s.commands); err != nil {
+		return err
+	}
+	if keys := s.attempt.unnamed[s.slot]; len(keys) > 0 && !s.isDeferred {
+		return block.Add(*holding(keys...))
+	}
+	return nil
+}
+
+func (s *share) commands(yield func(*command.Command) bool) {
+	for _, i := range s.calls {
+		if !yield(s.attempt.calls[i].Command) {
+			return
+		}
+	}
+}
+
+// encodeWith adds the share's watches, and some commands.
+func (s *share) encodeWith(block *command.Block, commands iter.Seq[*command.Command]) error {
 	for _, watch := range s.watches {
 		if err := block.Watch(watch.Key, watch.Token); err != nil {
 			return err
 		}
 	}
-	for _, i := range s.calls {
-		cmd := *s.attempt.calls[i].Command
+	for next := range commands {
+		cmd := *next
 		cmd.RequestID = nil
 		if err := block.Add(cmd); err != nil {
 			return err
 		}
-	}
-	if keys := s.attempt.unnamed[s.slot]; len(keys) > 0 && !s.isDeferred {
-		return block.Add(*holding(keys...))
 	}
 	return nil
 }

@@ -66,6 +66,8 @@ type Message struct {
 	Key, Payload []byte
 	// Waits says that its node may hold it for a lock. It must hold up no other message meanwhile.
 	Waits bool
+	// IsTrial marks a Decide that decides nothing.
+	IsTrial bool
 
 	share *share
 }
@@ -93,10 +95,11 @@ type Transaction struct {
 	Request
 	host Host
 	// givenID is the caller's request ID. Without one, each attempt that writes makes its own.
-	givenID  []byte
-	pivotKey []byte
-	age      int64
-	writes   bool
+	givenID []byte
+	// pivotKey is firstKey until a hot board changes it.
+	firstKey, pivotKey []byte
+	age                int64
+	writes             bool
 	// isProgram says that a command spans slots.
 	isProgram bool
 	// scratchName sets the transaction's temporary keys apart, and seeds its scripts. So each attempt is likely to want the same keys.
@@ -136,6 +139,7 @@ func New(host Host, request Request) *Transaction {
 			t.pivotKey = cmd.Key
 		}
 	}
+	t.firstKey = t.pivotKey
 	return t
 }
 
@@ -262,7 +266,11 @@ func (m *Message) Receive(d Delivery) {
 	case twophase.Finish:
 		a.takeFinish(m.share, answer)
 	default:
-		a.takeWord(m, answer, d)
+		if m.IsTrial {
+			a.takeTrial(answer, d)
+		} else {
+			a.takeWord(m, answer, d)
+		}
 	}
 }
 

@@ -8,8 +8,8 @@ type Deadlines struct {
 	First int64
 	// FirstUsed is First without those fields of locked hashes that no command has depended on.
 	FirstUsed int64
-	// MayHavePassed says that an earlier Tx could have found or kept more: a key was absent, or a hash, or a new expiry had passed already.
-	MayHavePassed bool
+	// OutrunsHold says that, within UnderHold, it has used a sorted set which has been written since the hold began.
+	OutrunsHold bool
 }
 
 type deadlineWatch struct {
@@ -39,14 +39,12 @@ func (tx *Tx) AgreeOnDeadlines(through int64) { tx.watch.exactThrough = tx.recor
 func (tx *Tx) noteNewDeadline(unixMilli int64) {
 	if w := &tx.watch; unixMilli > earlier(w.clock, tx.Time()) {
 		w.note(unixMilli)
-		w.MayHavePassed = w.MayHavePassed || unixMilli <= tx.Time()
 	}
 }
 
 // noteDeadlines follows the opening of a key.
 func (k *Key) noteDeadlines() {
 	w := &k.tx.watch
-	w.MayHavePassed = w.MayHavePassed || w.hold == nil && (k.kind == TypeNone || k.kind == TypeHash)
 	if k.expiresAt != 0 {
 		w.note(k.ExpiresAt())
 	}

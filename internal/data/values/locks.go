@@ -79,13 +79,18 @@ func (tx *Tx) mustBeUnlocked(name []byte) {
 }
 
 // mayHaveChanged reports whether a key that a hold lacks may have been otherwise when the hold began. That is so if it is absent
-// by the entry's own time, or a hash, since replicas differ in what they have swept. Writes to a sorted set don't count, as it may be a hot board.
+// by the entry's own time, or a hash, since replicas differ in what they have swept. Writes to a sorted set are only noted, as it may be a hot board.
 func (tx *Tx) mayHaveChanged(name []byte) bool {
 	l := tx.getKey(name)
 	if !l.exists() || l.expiredAt(tx.watch.present) || l.kind == TypeHash {
 		return true
 	}
-	return l.kind != TypeSortedSet && tx.watch.hold.SeedVersion <= l.version && l.version < tx.Version()
+	isWritten := tx.watch.hold.SeedVersion <= l.version && l.version < tx.Version()
+	if isWritten && l.kind == TypeSortedSet {
+		tx.watch.OutrunsHold = true
+		return false
+	}
+	return isWritten
 }
 
 // UnderHold runs work at an earlier time, which is no earlier than a lock's, on the entry's own terms otherwise.

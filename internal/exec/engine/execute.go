@@ -104,6 +104,14 @@ func (x *execution) runIfVersionHolds(cmd *command.Command) (settled bool) {
 
 // dispatch runs one command of the call, or of one of its scripts.
 func (x *execution) dispatch(cmd *command.Command) {
+	if x.trace != 0 {
+		x.dispatchTraced(cmd)
+	} else {
+		x.dispatchUntraced(cmd)
+	}
+}
+
+func (x *execution) dispatchUntraced(cmd *command.Command) {
 	x.scope.Seed++
 	x.tx.Step(1)
 	if cmd.Spec.Is(command.RunsScript) {

@@ -51,6 +51,8 @@ type task struct {
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span
+	// trace is zero unless the call is a trial, or the decision after one.
+	trace uint64
 	// lackingKey is where it has metLock.
 	lackingKey []byte
 	// remembered says that it has begun to record its request ID, which no rollback undoes.

@@ -76,7 +76,11 @@ func (x *execution) executePivot() (settled bool) {
 		settled = x.executeInGrant(x.call)
 	}
 	if hold := x.holdOfPivot(); hold != nil {
-		x.tx.UnderHold(hold, x.followBlock(hold), run)
+		ownTime := x.followBlock(hold)
+		if x.call.Step.IsTrial {
+			ownTime = x.tx.Terms().OwnTime
+		}
+		x.tx.UnderHold(hold, ownTime, run)
 	} else {
 		run()
 	}
@@ -97,6 +101,7 @@ func (x *execution) holdOfPivot() *twophase.Lock {
 func (x *execution) timePivot() {
 	s := x.call.Step
 	x.scope.Now = cmp.Or(s.Time, max(x.scope.Now, s.Span.From))
+	x.startTrace()
 	x.tx.CountFrom(x.scope.Now)
 	x.tx.AgreeOnDeadlines(s.Span.From)
 }
@@ -108,7 +113,7 @@ func (x *execution) pivotIsInTime() bool {
 		return true
 	}
 	own := x.span(x.tx.Time())
-	if s.MayLag && !x.tx.Deadlines().MayHavePassed {
+	if s.MayLag && x.pivotActsAsAtItsTime() {
 		own.From = 0
 	}
 	whole := own.Meet(s.Span)

@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -66,7 +68,7 @@ func TestPivotNeedsAnInstantInCommonWithTheVotes(t *testing.T) {
 		{"INCR board", "mistimed", twophase.Step{Span: passed}},
 		{"INCR board", "mistimed", twophase.Step{Span: passed, Refusal: resp.AppendError(nil, "ERR failed")}},
 		{"INCR board", "committed *[:2 :7]", twophase.Step{Span: twophase.Span{From: n.now - 2, Until: n.now + 1}}},
-		{"INCR board", "committed *[:3 :7]", twophase.Step{Span: passed, Time: passed.From, MayLag: true}},
+		{"INCR board", "mistimed", twophase.Step{Span: passed, Time: passed.From, MayLag: true}},
 		{"INCR absent", "mistimed", twophase.Step{Span: passed, Time: passed.From, MayLag: true}},
 		{"INCR ticket", "mistimed", twophase.Step{Span: twophase.Span{From: n.now + 5}}},
 		{"SET new 1 PX 2", "mistimed", twophase.Step{Span: twophase.Span{From: n.now - 2}, Time: n.now - 2}},
@@ -157,7 +159,7 @@ func TestPivotUsesItsHeldKeysAsOfTheBlocksTime(t *testing.T) {
 		a := n.attempt("match", c.line+"; INCR wallet")
 		a.hold("{p}absent {p}ticket {p}online")
 		n.now += 500
-		n.do("ZINCRBY {p}board 1 al")
+		n.do("ZINCRBY {p}other 1 al")
 		n.reopen()
 		a.decide(c.line, "committed *["+c.want+" :7]")
 		a.finish(true)
@@ -210,20 +212,57 @@ func TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold(t *testing.T) {
 	n.expectSameOnBackup()
 }
 
-// The votes have found a lease elsewhere, after whose end somebody scores.
-func TestOpenBugHotPivotSeesAWriteFromAfterItsVotesExpired(t *testing.T) {
-	const line = "ZRANGE {p}board 0 -1"
+// try sends a trial, and readies a decision whose votes last for that millisecond alone.
+func (a *attempt) try(line string) {
+	a.t.Helper()
+	step := twophase.Step{Kind: twophase.Decide, Slot: a.step.Pivot, Attempt: a.step.Attempt, IsTrial: true, MayLag: true, Span: twophase.Span{From: a.now}}
+	in := wire.NewReader(a.send(step, a.block(splitBlock(line)...), "tried...").Reply)
+	a.step.Span, a.step.Time, a.step.MayLag, a.step.Trace = twophase.Span{From: a.now, Until: a.now + 1}, a.now, true, in.Uint()
+}
+
+// The votes have found a lease elsewhere, after whose end somebody writes.
+func TestHotPivotSeesNoWriteFromAfterItsVotesExpired(t *testing.T) {
+	const scoring = "ZADD {p}board 2 second"
+	for _, c := range []struct{ line, write, want string }{
+		{"ZRANGE {p}board 0 -1", scoring, "mistimed"},
+		{"ZINCRBY {p}board 1 second", scoring, "mistimed"},
+		{"COPY {p}board {p}declared", scoring, "mistimed"},
+		{"EVAL redis.call('set',KEYS[1],redis.call('zcard','{p}board')) 1 {p}declared", scoring, "mistimed"},
+		{"ZINCRBY {p}board 1 first", scoring, "committed..."},
+		{"EVAL return(redis.call('zincrby',KEYS[1],math.random(),'first')) 1 {p}board", scoring, "committed..."},
+	} {
+		for _, way := range []string{"hold", "trial", "hold and trial"} {
+			n := newSteppingNode(t)
+			n.do("ZADD {p}board 1 first")
+			a, want := n.attempt("match", c.line+"; EXISTS lease"), "mistimed"
+			if strings.Contains(way, "hold") {
+				a.hold("{p}declared")
+			}
+			if strings.Contains(way, "trial") {
+				a.try(c.line)
+				want = c.want
+			}
+			n.expect("ZCOUNT {p}board 1 1", ":1")
+			n.now += 2
+			n.do(c.write)
+			a.decide(c.line, want)
+			n.expectSameOnBackup()
+		}
+	}
+}
+
+func TestOpenBugHotBoardLacksABlocksScoreAfterItsVotesExpired(t *testing.T) {
+	const line = "ZADD {p}board 2 second"
 	n := newSteppingNode(t)
 	n.do("ZADD {p}board 1 first")
 	a := n.attempt("match", line+"; EXISTS lease")
-	a.hold("{p}declared")
+	a.try(line)
 	n.now += 2
-	n.do("ZADD {p}board 2 second")
-	step := a.step
-	step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 2), resp.AppendInt(nil, 1)}
+	count := n.do("ZCARD {p}board").Int
+	a.decide(line, "...")
 	var symptom error
-	if reply := a.send(step, n.block(splitBlock(line)...), "...").Reply; strings.Contains(string(reply), "second") {
-		symptom = fmt.Errorf("the block replies %q, from both before and after the lease ended", reply)
+	if n.do("ZCARD {p}board").Int != count {
+		symptom = errors.New("a read from after the lease ended missed the score of a block that had found it")
 	}
 	knownbug.Expect(t, "L34", symptom)
 }

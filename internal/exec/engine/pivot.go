@@ -9,6 +9,9 @@ import (
 // decide applies a Decide or a GiveUp. Whatever does not commit is barred for good, so the answer is the pivot's last word (T7).
 func (x *execution) decide() (twophase.Outcome, error) {
 	c, s := x.call, x.call.Step
+	if s.IsTrial {
+		return x.tryPivot(), nil
+	}
 	var requests []idtable.Request
 	if c.RequestID != nil {
 		requests = x.requestsOfStep(c)

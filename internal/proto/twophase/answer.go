@@ -34,9 +34,11 @@ const (
 	// LacksKey is the vote of a timed Prepare whose script has come to a key that the share does not name. The reply is that key.
 	// It is also Aborted for a Decide that needs a key which its hold lacks.
 	LacksKey
+	// Tried answers a trial. The reply is its trace, as a varint, and then that of the share. The Span starts at its time.
+	Tried
 )
 
-var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed", "lacks a key"}
+var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed", "lacks a key", "tried"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 

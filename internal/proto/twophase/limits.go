@@ -68,6 +68,9 @@ func (s *Step) isSound(share *command.Call) bool {
 	case Peek:
 		return s.ID == nil && !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayPeek(&cmd) })
 	case Decide:
+		if s.IsTrial {
+			return s.ID == nil
+		}
 		needsID := len(s.Writers) > 0 || share.HasEffect()
 		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(len(share.Commands))
 	case GiveUp:

@@ -64,9 +64,13 @@ type Step struct {
 	Time int64
 	// Span is, in a Decide, that of all the votes. The pivot's share must have an instant in common with it.
 	Span Span
-	// MayLag says that the pivot's keys can't be locked. The instant may then precede the Decide, if nothing of them can have expired since.
+	// MayLag says that the pivot's keys can't be locked. The instant may then precede the Decide, if it is sure to find them as they were then.
 	// If the attempt holds some of them with a share that only reads, the Decide uses those as they were at its Time.
 	MayLag bool
+	// IsTrial has such a Decide run its share and take it back, and decide nothing.
+	IsTrial bool
+	// Trace is that of the attempt's trial, or zero.
+	Trace uint64
 
 	// Writers are, in a Decide, the prepared slots whose shares write.
 	Writers []clustermap.Slot
@@ -102,7 +106,7 @@ func (s *Step) IsTimed() bool { return s.Time != 0 || s.Span != Span{} }
 //	Prepare  | pivot | round |
 //	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... |
 //	Forget   | count | attempt ... |
-//	timed    | time | from | until | clock | shows clock |   after those of a Prepare or a Decide
+//	timed    | time | from | until | clock | shows clock | trace |   after those of a Prepare or a Decide
 const (
 	flagWait = 1 << iota
 	flagCommit
@@ -110,6 +114,7 @@ const (
 	flagSwept
 	flagTimed
 	flagMayLag
+	flagTrial
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -123,7 +128,7 @@ func flagIf(set bool, flag uint64) uint64 {
 func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	var buffer [512]byte
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
-	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag)
+	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial)
 	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
 	if len(s.ID) > 0 {
@@ -140,7 +145,7 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	default:
 	}
 	if s.IsTimed() {
-		header = s.Span.append(wire.AppendUint(header, uint64(s.Time)))
+		header = wire.AppendUint(s.Span.append(wire.AppendUint(header, uint64(s.Time))), s.Trace)
 	}
 	return share.AppendStepPayload(dst, s.ID, header)
 }
@@ -170,6 +175,7 @@ func (s *Step) Decode(c *command.Call) error {
 		if s.Time, s.Span, s.MayLag = readTime(&in), readSpan(&in), flags&flagMayLag != 0; !s.IsTimed() {
 			in.Fail()
 		}
+		s.IsTrial, s.Trace = flags&flagTrial != 0 && s.Kind == Decide, in.Uint()
 	}
 	name, err := requestid.Parse(s.Attempt)
 	s.date = name.Time

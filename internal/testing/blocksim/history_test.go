@@ -54,7 +54,7 @@ func (h *history) ask(line string) resp.Value {
 // isAboutID reports whether a reply only refuses a request ID, or refers it to another slot.
 func isAboutID(reply []byte) bool {
 	message := resp.ErrorMessage(reply)
-	return strings.HasPrefix(message, "ID") || strings.HasPrefix(message, "UNKNOWN this block is decided in slot")
+	return strings.HasPrefix(message, "ID") || strings.HasPrefix(message, "UNKNOWN this block is decided under")
 }
 
 // observe is shown each call as it ends.
@@ -71,7 +71,7 @@ func (h *history) observe(r *request, reply []byte) {
 	}
 	answer, transactions := answerIn(reply), h.deciding[string(r.Payload)]
 	h.counts["decisions "+answer.Outcome.String()]++
-	if answer.Outcome == twophase.LacksKey { // its reply is no client's
+	if answer.Outcome == twophase.LacksKey || r.Step.IsTrial { // its reply is no client's
 		return
 	}
 	rest, isArray := resp.ArrayElements(answer.Reply)
