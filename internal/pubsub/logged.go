@@ -54,6 +54,8 @@ func (r *Relay) postDated(m loggedLetter, wasSent bool) {
 		m.slack = repeatSlack
 	}
 	switch {
+	case wasSent && m.role == slotNotice:
+		return
 	case wasSent && m.role != original: // a subscriber from within the clocks' error may have heard it at another relay
 		m.at, m.doubt, m.slack = m.at-repeatSlack, repeatSlack, 0
 	case wasSent:

@@ -117,3 +117,27 @@ func TestASubscriberFromWithinTheSkewOfARepeatIsEnded(t *testing.T) {
 		moved.expect(ErrMayHaveMissed)
 	})
 }
+
+func TestAForgottenMessageEndsItsSubscribersOnlyIfItWasNotSent(t *testing.T) {
+	for _, wasSent := range []bool{false, true} {
+		inWorld(t, "", func(w *world) {
+			l := w.listen(w.relay("subscriber"), news)
+			time.Sleep(time.Second)
+			if wasSent {
+				w.hubs["a"].own.PublishLogged(logged(1), time.Now(), time.Now(), func() {})
+			}
+			var s Standby
+			s.Keep(logged(1), Origin{Time: time.Now().UnixMilli(), AppliedAt: time.Now()})
+			time.Sleep(time.Second)
+			for number := range 3 * standbyBytes / bytesOf(logged(1)) {
+				other := logged(1 + number)
+				other.ID.Source++
+				s.Keep(other, Origin{Partition: 1})
+			}
+			s.Release(w.hubs["b"].own, time.Now(), func(id clustermap.PartitionID) bool { return id == 0 })
+			if time.Sleep(3 * patience); (len(l.ended) > 0) == wasSent {
+				w.Errorf("sent: %v, and the subscriber's ends: %d", wasSent, len(l.ended))
+			}
+		})
+	}
+}

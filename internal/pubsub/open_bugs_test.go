@@ -39,8 +39,10 @@ func TestOpenBugABackupForgetsAnUnsentMessage(t *testing.T) {
 		time.Sleep(time.Second)
 		var s Standby
 		s.Keep(logged(1), Origin{Time: time.Now().UnixMilli(), AppliedAt: time.Now()})
-		for number := range 3 * standbyBytes / bytesOf(logged(1)) {
-			s.Keep(logged(2+number), Origin{Partition: 1})
+		for number := range 2*standbyBytes/bytesOf(logged(1)) + 3*mostForgottenLanes {
+			other := logged(1)
+			other.ID.Source += uint64(1 + number)
+			s.Keep(other, Origin{Partition: 1})
 		}
 		s.Release(w.hubs["b"].own, time.Now(), func(id clustermap.PartitionID) bool { return id == 0 })
 		knownbug.Expect(w, "M21", l.silentLoss("1"))
