@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
@@ -27,6 +28,8 @@ const (
 const (
 	// announceTimeout gives up on a node that has hung.
 	announceTimeout = 500 * time.Millisecond
+	// hearingTimeout bounds the check of a loaded script against its shelf.
+	hearingTimeout  = 3 * time.Second
 	shelfRetryDelay = 20 * time.Millisecond
 	maxIdleAskers   = 8
 
@@ -44,7 +47,7 @@ type librarian struct {
 
 func newLibrarian(n *Node) *librarian {
 	l := &librarian{node: n, idle: map[clustermap.Member]*peer.Conn{}}
-	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce, Refer: l.refer, Level: l.level}
+	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce, Refer: l.refer, Level: l.level, Dating: l.dating}
 	context.AfterFunc(n.life, func() { l.swapIdle(clustermap.Member{}, nil) })
 	return l
 }
@@ -105,6 +108,9 @@ func (l *librarian) announce(ctx context.Context, news []byte) {
 	}
 	told.Wait()
 }
+
+// dating leaves it to a partition to tell of a later era.
+func (l *librarian) dating([]byte) requestid.Dating { return requestid.Dating{Time: l.node.Time()} }
 
 func (l *librarian) level(context.Context) clustermap.Level {
 	if m := l.node.Map(); m != nil && m.Created() {
@@ -181,7 +187,9 @@ func (l *librarian) serve(conn *peer.Conn) error {
 
 func (l *librarian) answer(frame []byte) (reply []byte) {
 	if frame[0] == scriptsNews {
-		l.Hear(frame[1:])
+		ctx, cancel := context.WithTimeout(l.node.life, hearingTimeout)
+		defer cancel()
+		l.Hear(ctx, frame[1:])
 		return resp.AppendOK(nil)
 	}
 	own, m := &call.Request{Payload: bytes.Clone(frame[1:])}, l.node.Map()

@@ -8,6 +8,6 @@
 
 **Cost.** A request ID for each load, and a second trip for a new script. A node of release 0.3 refuses that trip, so each node then asks the shelf at the first use.
 
-**What remains**, by reasoning only. A gateway whose own user may not flush scripts still sends the text. A node's own frames to the shelf and to other caches have no ID, so one that is held back between nodes can still pass a flush.
+**The rest.** A node's own frames to a shelf had no ID, nor had the text that a restricted gateway leaves to a node. Both now have one, the second as `SCRIPT LOAD text ONCE id`. A node that hears of a load asks the shelf before it caches the script, and drops the answer if its cache has been cleared meanwhile. That costs a read of the shelf by each node, for each new script.
 
-**Test.** `TestLateCopyOfALoadBringsNoFlushedScriptBack`.
+**Tests.** `TestLateCopyOfALoadBringsNoFlushedScriptBack`, `TestNoLateCopyBringsAFlushedScriptBack` and `TestLateReplyOfAShelfBringsNoFlushedScriptBack`.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -115,4 +116,15 @@ func (q *partitionQueue) answerMisdated(r *request, refusal Error, now instant) 
 	}
 	r.redate(q.client.ids, dating{told, clock.offset.Load()})
 	q.setBack(r, refusal, now)
+}
+
+// Dating returns that of a new request ID for a key.
+func (c *Client) Dating(key []byte) requestid.Dating {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	dating := c.clock.estimate(now()).Dating
+	if routes := c.router.routes; routes != nil {
+		dating.Era = c.clock.eras[routes.partition(clustermap.SlotOf(key))]
+	}
+	return dating
 }

@@ -11,8 +11,9 @@ import (
 
 func newLibrary(cluster *driver.Client) *library.Library {
 	return &library.Library{
-		Cache: new(script.Cache),
-		Level: (&knownLevel{cluster: cluster}).get,
+		Cache:  new(script.Cache),
+		Level:  (&knownLevel{cluster: cluster}).get,
+		Dating: cluster.Dating,
 		Do: func(ctx context.Context, args ...[]byte) (resp.Value, error) {
 			reply, err := cluster.Do(ctx, args)
 			if err != nil {

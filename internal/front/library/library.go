@@ -8,12 +8,14 @@ import (
 	"bytes"
 	"context"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 )
@@ -37,24 +39,29 @@ type Library struct {
 	Announce func(ctx context.Context, news []byte)
 	// Refer is Announce for the primary of a key, unless that is this node.
 	Refer func(ctx context.Context, key, news []byte)
+	// Dating returns that of a request ID for a key.
+	Dating func(key []byte) requestid.Dating
 	// Level returns a feature level that the cluster has reached. It may block.
 	Level func(ctx context.Context) clustermap.Level
 
 	draws   draws
 	flushes atomic.Int32 // under way
+	// clearings counts those of the cache.
+	clearing  sync.Mutex
+	clearings atomic.Uint64
 }
 
 func (l *Library) atGateway() bool { return l.Announce == nil }
 
 // Hear takes a packed script that has been loaded, a draw, or nothing after a flush.
-func (l *Library) Hear(news []byte) {
+func (l *Library) Hear(ctx context.Context, news []byte) {
 	if len(news) == 0 {
-		l.Cache.Clear()
+		l.clearCache()
 	} else if news[0] == drawMark {
 		in := wire.NewReader(news[1:])
 		l.draws.add(draw{in.Uint(), in.Uint()})
-	} else if source := script.Unpack(news); source != nil && l.Cache.ByDigest(source.Digest) == nil {
-		l.Cache.Add(source)
+	} else {
+		l.hearOfLoad(ctx, news)
 	}
 }
 
@@ -148,14 +155,13 @@ func cloneAll(args [][]byte) (clones [][]byte) {
 func (l *Library) find(ctx context.Context, cmd *command.Command, use Use) (source *script.Source, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	add := l.cacher()
 	if cmd.Spec.Is(command.NamesScript) {
 		source, err = l.fetch(ctx, cmd.ScriptDigest())
 	} else if source = script.NewSource(cmd.Args[1]); !use.Shared {
 		l.share(ctx, source)
 	}
-	if source != nil {
-		l.Cache.Add(source)
-	}
+	add(source)
 	return source, err
 }
 
@@ -165,7 +171,7 @@ func (l *Library) share(ctx context.Context, source *script.Source) {
 	if _, failure := l.Cache.Compile(source, clustermap.NewestLevel); failure == "" {
 		ctx, cancel := context.WithTimeout(ctx, patience/3)
 		defer cancel()
-		_, _ = l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("CACHE"), source.Packed)
+		_, _ = l.change(ctx, nil, source.Digest.ShelfKey(), []byte("CACHE"), source.Packed)
 	}
 }
 

@@ -26,7 +26,7 @@ type answerer struct {
 }
 
 var subcommands = map[string]subcommand{
-	"load":   {1, 2, answerer.load},
+	"load":   {1, 3, answerer.load},
 	"exists": {1, resp.MaxArguments, answerer.exists},
 	"show":   {1, 1, answerer.show},
 	"flush":  {0, 1, answerer.flush},
@@ -58,12 +58,20 @@ func (l *Library) Answerer(args [][]byte, reserve func(bytes int) error) func(co
 	}
 }
 
+var errLoadArity = command.WrongArity("script|load")
+
 func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 	text := args[0]
+	var id []byte
+	if len(args) == 3 {
+		if id = args[2]; !command.IsWord(args[1], "once") || l.atGateway() {
+			return nil, errLoadArity
+		}
+	}
 	if len(args) == 2 {
 		digest, ok := command.ParseDigest(text)
 		if !ok || !command.IsWord(args[1], onlyCaches) || l.atGateway() {
-			return nil, command.WrongArity("script|load")
+			return nil, errLoadArity
 		}
 		return resp.AppendOK(nil), l.fillCaches(ctx, digest)
 	}
@@ -74,23 +82,29 @@ func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 	if source == nil {
 		source = script.NewSource(text)
 	}
-	if err := l.keep(ctx, source); err != nil {
+	add := l.cacher()
+	if err := l.keep(ctx, id, source); err != nil {
 		return nil, asReply(err)
 	}
-	l.Cache.Add(source)
+	if id == nil { // or this may be a late copy, which has got the stored reply
+		add(source)
+	}
 	return resp.AppendBulk(nil, source.Digest[:]), nil
 }
 
 // keep also fills the nodes' caches, so that they need not ask the shelf while its partition fails over.
-// A gateway shelves the script itself, under a request ID, so that a delayed copy can't undo a flush.
-func (l *Library) keep(ctx context.Context, source *script.Source) error {
+func (l *Library) keep(ctx context.Context, id []byte, source *script.Source) error {
 	if _, failure := l.Cache.Compile(source, clustermap.NewestLevel); failure != "" {
 		return failure
 	}
-	isNew, err := l.Do(ctx, []byte("SHELVE"), source.Digest.ShelfKey(), []byte("KEEP"), source.Packed)
+	isNew, err := l.change(ctx, id, source.Digest.ShelfKey(), []byte("KEEP"), source.Packed)
 	switch {
 	case err != nil && strings.HasPrefix(err.Error(), "NOPERM "): // a gateway with a restricted user must leave it to a node
-		_, err = l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), []byte(source.Text))
+		load := [][]byte{[]byte("SCRIPT"), []byte("LOAD"), []byte(source.Text)}
+		_, err = l.Do(ctx, append(load, []byte("ONCE"), ids.Append(nil, l.Dating(source.Digest.ShelfKey())))...)
+		if err != nil && err.Error() == errLoadArity.Error() { // from a node of release 0.3
+			_, err = l.Do(ctx, load...)
+		}
 	case isNew.Int != 1:
 	case l.atGateway(): // a node whose cache stays empty asks the shelf
 		ctx, cancel := context.WithTimeout(ctx, patience/3)
@@ -177,7 +191,7 @@ func (l *Library) clearShelves(ctx context.Context) error {
 	}
 	for shelf := range command.ShelfCount {
 		shelves.Go(func() error {
-			_, err := l.Do(ctx, []byte("SHELVE"), command.ShelfKey(shelf), []byte("CLEAR"))
+			_, err := l.change(ctx, nil, command.ShelfKey(shelf), []byte("CLEAR"))
 			return err
 		})
 	}
@@ -185,7 +199,7 @@ func (l *Library) clearShelves(ctx context.Context) error {
 }
 
 func (l *Library) clearCaches(ctx context.Context) error {
-	defer l.Cache.Clear()
+	defer l.clearCache()
 	if !l.atGateway() {
 		l.Announce(ctx, nil)
 		return nil

@@ -63,6 +63,7 @@ func TestFlushAtANodeWaitsForOnlyOneRoundOfCommits(t *testing.T) {
 	var asked atomic.Int32
 	all := make(chan struct{})
 	l := Library{Cache: new(script.Cache), Announce: func(context.Context, []byte) {}}
+	l.Dating = dating
 	l.Do = func(ctx context.Context, _ ...[]byte) (resp.Value, error) {
 		if asked.Add(1) == command.ShelfCount {
 			close(all)
