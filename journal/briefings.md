@@ -18,6 +18,13 @@ A run that lacks an answer guesses that nobody listens, and goes on, so one run 
 
 **Shares.** A Prepare has taken its lock before its vote lacks an answer, and the Finish runs what the lock holds. So a later copy adds its answers to the lock. It never replaces one, since the coordinator may have acted on any vote.
 
-**Cost**, not measured. A script that uses a count waits for a trip to the hubs. One whose channel comes from stored data, or that lists channels, takes two or three commits, one such call at a time in its partition.
+**Cost.** A script that uses a count waits for a trip to the hubs. One whose channel comes from stored data, or that lists channels, takes two or three commits, one such call at a time in its partition.
+A pipeline of 1,000 calls through a gateway, timed once on a crowded machine:
+
+| the script | seconds |
+| --- | --- |
+| drops the count, and so runs as before | 0.27 |
+| returns it, for a channel named after an argument | 0.47 |
+| returns it, for a channel named after a counter | 9.8 |
 
 **Tests.** `TestScriptsKnowOfSubscribers` in `internal/testing/queues`, and `briefing_test.go` in `internal/exec/engine`.

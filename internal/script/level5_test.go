@@ -3,7 +3,6 @@ package script_test
 import (
 	"strings"
 	"testing"
-
 )
 
 func TestWideAndDeepScriptsMatchValkey(t *testing.T) {

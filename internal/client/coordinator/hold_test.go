@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // runAmidExpiry runs a script beside a hot board, in a block whose votes always expire before its decision.
