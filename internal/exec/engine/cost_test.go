@@ -61,7 +61,7 @@ func forEachForm(t *testing.T, check func(t *testing.T, line string)) {
 	for _, spec := range command.All() {
 		forms, listed := costliest[spec.Name]
 		if !listed {
-			if spec.Opcode != 0 {
+			if spec.RunsInBlocks() {
 				t.Errorf("%s has no entry in costliest", spec.Name)
 			}
 			continue
