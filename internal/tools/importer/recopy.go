@@ -10,21 +10,29 @@ import (
 	"strings"
 
 	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/client"
 )
 
 // Some commands don't tell a replica all that decides their result. Valkey 9.1's COPY leaves out a hash's expired fields,
 // SORT and geo searches put ties in an order of their own, and the last digits of a distance depend on how it is worked out.
 // Such a result is in doubt until it has been fetched whole, together with the offset at which to put it in place.
 
-// spreadDoubt takes a command with its keys, before holds is told of it. What is made from a doubted key is in doubt too.
-func (s *shard) spreadDoubt(args, keys []string) {
-	if !s.mayDiffer(args) && !slices.ContainsFunc(keys, func(key string) bool { return s.doubted[key] }) {
-		return
+// noteDoubts takes a command with its keys, before holds is told of it. What is made from a doubted key is in doubt too.
+// It reports whether all that the command writes will be fetched, so that it need not run.
+func (s *shard) noteDoubts(ctx context.Context, args, keys []string) (isFetched bool, _ error) {
+	mayDiffer, err := s.mayDiffer(ctx, args)
+	if err != nil {
+		return false, err
 	}
-	for _, key := range derivedKeys(args, keys) {
-		s.doubted[key] = true
-		s.hasDoubts.Store(true)
+	if mayDiffer || slices.ContainsFunc(keys, func(key string) bool { return s.doubted[key] }) {
+		for _, key := range derivedKeys(args, keys) {
+			s.doubted[key], isFetched = true, mayDiffer
+			s.hasDoubts.Store(true)
+		}
 	}
+	all, err := s.dropDoubted(ctx, keys)
+	return isFetched || all, err
 }
 
 // dropDoubted deletes those of a command's keys that are in doubt, since a wrong value could make it fail.
@@ -41,22 +49,47 @@ func (s *shard) dropDoubted(ctx context.Context, keys []string) (all bool, _ err
 	return all, nil
 }
 
-func (s *shard) mayDiffer(args []string) bool {
+func (s *shard) mayDiffer(ctx context.Context, args []string) (bool, error) {
 	switch args[0] {
 	case "COPY":
-		return slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue)
-	case "ZRANGESTORE": // a large set of Valkey's counts a negative offset from the end
-		limit := optionAt(args, 5, "LIMIT")
-		return limit > 0 && number(args[limit+1]) < 0
+		return slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue), nil
+	case "ZRANGESTORE":
+		if limit := optionAt(args, 5, "LIMIT"); limit > 0 && number(args[limit+1]) < 0 {
+			return true, nil // a large set of Valkey's counts a negative offset from the end
+		}
+		if optionAt(append(args, ""), 5, "BYLEX") > 0 {
+			return s.hasUnequalScores(ctx, args[2])
+		}
+	case "ZREMRANGEBYLEX":
+		return s.hasUnequalScores(ctx, args[1])
 	case "SORT", "GEOSEARCHSTORE", "GEORADIUS", "GEORADIUSBYMEMBER":
-		return true
+		return true, nil
 	}
-	return false
+	return false, nil
 }
 
-// derivedKeys returns those of a command's keys to which it writes what it has read from others.
+// hasUnequalScores reports whether a range by name of a sorted set depends on how the set is stored.
+func (s *shard) hasUnequalScores(ctx context.Context, key string) (bool, error) {
+	if s.doubted[key] {
+		return true, nil
+	}
+	if err := s.batch.flush(ctx); err != nil {
+		return false, err
+	}
+	ends, err := s.block(ctx, client.Command{"ZRANGE", key, 0, 0, "WITHSCORES"}, client.Command{"ZRANGE", key, -1, -1, "WITHSCORES"})
+	if err := cmp.Or(err, firstError(ends)); err != nil {
+		return false, refusal([]string{"ZRANGE", key}, err)
+	}
+	first, _ := ends[0].Strings()
+	last, _ := ends[1].Strings()
+	return len(first) != 2 || len(last) != 2 || first[1] != last[1], nil
+}
+
+// derivedKeys returns those of a command's keys to which it writes what it has read.
 func derivedKeys(args, keys []string) []string {
 	switch name := args[0]; {
+	case name == "ZREMRANGEBYLEX":
+		return keys
 	case len(keys) < 2, name == "DEL", name == "UNLINK", strings.HasPrefix(name, "MSET"):
 		return nil
 	case strings.HasSuffix(name, "STORE"), name == "BITOP", name == "PFMERGE":

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,4 +35,33 @@ func TestFollowACopyThatLeavesOutExpiredFields(t *testing.T) {
 		{Name: "second", Type: "hash", Items: lasting, ExpiresAt: sample.FarFuture},
 		{Name: "{h}third", Type: "hash", Items: lasting, ExpiresAt: sample.FarFuture},
 	})
+}
+
+func TestFollowKeepsWhatTallowWouldWorkOutOtherwise(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, words("RPUSH list 2 1"), words("MSET {m}kept old w1 2 w2 1"), words("ZADD ranked 1 d 2 a 3 c 4 b 5 e"),
+		words("GEOADD places 13 38 a 13.1 38 b 13.2 38 c"))
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 2}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	block := source.TxPipeline() // so that no result is fetched before the next command
+	for _, line := range []string{
+		"SORT list STORE {m}replaced", "MSETEX 2 {m}replaced x {m}kept new XX", "SORT list BY w* STORE sorted",
+		"GEOSEARCHSTORE near places FROMLONLAT 13 38 BYRADIUS 99 km COUNT 1 ANY",
+		"ZRANGESTORE named ranked [b [d BYLEX", "ZREMRANGEBYLEX ranked [b [d",
+	} {
+		block.Do(t.Context(), words(line)...)
+	}
+	if _, err := block.Exec(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.cutOver()
+	for _, line := range []string{"MGET {m}kept {m}replaced", "LRANGE sorted 0 -1", "ZRANGE near 0 -1", "ZRANGE named 0 -1", "ZRANGE ranked 0 -1"} {
+		want, _ := source.Do(t.Context(), words(line)...).StringSlice()
+		reply, err := c.Do(t.Context(), words(line)...)
+		if got, _ := reply.Strings(); err != nil || len(want) == 0 || !slices.Equal(got, want) {
+			t.Errorf("%s gives %q and %v, want %q", line, got, err, want)
+		}
+	}
 }

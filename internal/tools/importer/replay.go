@@ -58,8 +58,7 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 		delete(s.untouched, string(key))
 		keys = append(keys, string(key))
 	}
-	s.spreadDoubt(args, keys)
-	if all, err := s.dropDoubted(ctx, keys); all || err != nil {
+	if isFetched, err := s.noteDoubts(ctx, args, keys); isFetched || err != nil {
 		return err
 	}
 	switch {
@@ -67,8 +66,6 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 		return s.replayAcrossSlots(ctx, s.adapt(args))
 	case err != nil:
 		return refusal(args, err)
-	case strings.HasPrefix(args[0], "GEO") && args[0] != "GEOADD" && optionAt(append(args, ""), 3, "ANY") > 0:
-		return refusal(args, errors.New("with ANY, Tallow might store other members"))
 	}
 	return s.batch.add(ctx, s.adapt(args)...)
 }
@@ -137,6 +134,9 @@ func (s *shard) adapt(args []string) []string {
 	case "MSETEX":
 		options := 2 + 2*number(args[1])
 		replaceExpiry(args[options:], func(at int64) string { return s.holds.ofKeys(at, fieldsOf(args[2:options])...) })
+		// Any condition was met, and might not be by a doubted key.
+		isCondition := func(word string) bool { return strings.EqualFold(word, "NX") || strings.EqualFold(word, "XX") }
+		return append(args[:options], slices.DeleteFunc(args[options:], isCondition)...)
 	case "HPEXPIREAT":
 		args[2] = s.holds.ofFields(args[1], number(args[2]), args[optionAt(args, 3, "FIELDS")+2:]...)
 	case "HSETEX":
