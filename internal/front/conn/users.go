@@ -42,6 +42,8 @@ func parseStamp(op *Call, args [][]byte) *clustermap.Stamp {
 func (c *Conn) ChangeUsers(op *Call, args [][]byte) {
 	if !command.IsWord(args[2], "acl") {
 		op.Refuse("ERR TALLOW IFUSERS runs only ACL")
+	} else if _, err := command.Parse(args[2:]); err != nil { // its user's rights have then not been checked
+		op.Refuse(err.Error())
 	} else if base := parseStamp(op, args); base != nil {
 		c.answerAside(op, c.worker.server.config.Users.Answerer(c.session.UserName(), base, args[2:]))
 	}
