@@ -20,6 +20,15 @@ type berth struct {
 	deserted chan struct{}
 }
 
+func (b *berth) isDeserted() bool {
+	select {
+	case <-b.deserted:
+		return true
+	default:
+		return false
+	}
+}
+
 // enterBerth counts one more round at a key's primary. The client must have routes.
 func (c *Client) enterBerth(key []byte) *berth {
 	c.mu.Lock()

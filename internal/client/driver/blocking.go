@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
@@ -43,8 +44,9 @@ type blockingPop struct {
 	// grace is how long it may go on finding out what it has taken, once its context has ended.
 	grace time.Duration
 
-	take         *Take  // may be nil
-	gate         func() // may be nil
+	take         *Take      // may be nil
+	gate         func()     // may be nil
+	place        *linePlace // may be nil
 	id           []byte
 	isFirstRound bool
 	doubtful     bool // a round under id may have popped
@@ -100,8 +102,15 @@ func (b *blockingPop) hasCallersID() bool { return b.RequestID != nil }
 func (b *blockingPop) isOver() bool { return now() >= b.deadline || b.waiting.Err() != nil }
 
 func (b *blockingPop) run(ctx context.Context) (Reply, error) {
+	own := b.client
+	b.place, b.client = own.identity.waitLines.join(own, clustermap.SlotOf(b.Key))
+	leave := sync.OnceFunc(b.place.leave)
+	defer leave()
 	quickRounds := 0
-	for b.isFirstRound = true; b.goesOn(ctx); b.isFirstRound = false {
+	for b.isFirstRound = true; ; b.isFirstRound = false {
+		if b.awaitTurn(ctx); !b.goesOn(ctx) {
+			break
+		}
 		if !b.doubtful && !b.hasCallersID() {
 			b.id = b.take.name(b.Key, b.client.newID(b.Key))
 		}
@@ -120,12 +129,18 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			b.doubtful = false
 		case b.client.learnDate(b.Key, err) && !b.doubtful && !b.hasCallersID():
 			continue
+		case errors.Is(err, ErrClosed) && b.client != own:
+			b.client = own
+			continue
 		case err != nil && !mayPass(err):
 			return nil, b.failure(err)
 		case !b.goesOn(ctx):
 			continue
 		case err != nil && now() < b.deadline && quickRounds < 2:
 			b.client.Send(ctx, Callback(ignoreReply), "EXISTS", b.Key) // if that changes the routes, the next round follows
+			continue
+		case err != nil && now() < b.deadline && !b.place.isFirst():
+			time.Sleep(jitter(roundPause))
 			continue
 		case err != nil && now() < b.deadline:
 			b.client.findPrimary(ctx, b.Key, err)
@@ -146,7 +161,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			return reply, err
 		}
 	}
-	if b.doubtful && !b.hasCallersID() {
+	if leave(); b.doubtful && !b.hasCallersID() {
 		if reply, err := b.withdraw(ctx); err != nil || !reply.IsNull() {
 			return reply, err
 		}
@@ -191,7 +206,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	reply, err := b.client.park(ctx, b.waiting, key, wire)
+	reply, err := b.client.park(ctx, b.waiting, b.place, key, wire)
 	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
 		err = "ERR a blocking command" + needsUpgrade
 	}

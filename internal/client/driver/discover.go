@@ -21,6 +21,7 @@ var errSeedsDisagree = errors.New("the seeds belong to different clusters")
 // An identity is the cluster of a client and its siblings, which is set once, and the newest routes that any of them has.
 type identity struct {
 	waitersOffset atomic.Int64 // see sharedOffset
+	waitLines     waitLines
 	crossings     coordinator.Crossings
 
 	cluster atomic.Uint64

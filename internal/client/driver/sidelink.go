@@ -48,7 +48,7 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 // park runs a command that may wait at a key's primary. If ctx ends first, it has the node
 // end the command, and still waits for the outcome, until that primary is replaced.
 // If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
-func (c *Client) park(ctx, waiting context.Context, key, wire []byte) (Reply, error) {
+func (c *Client) park(ctx, waiting context.Context, place *linePlace, key, wire []byte) (Reply, error) {
 	b := c.enterBerth(key)
 	defer c.leaveBerth(b)
 	type outcome struct {
@@ -57,6 +57,8 @@ func (c *Client) park(ctx, waiting context.Context, key, wire []byte) (Reply, er
 	}
 	link, answered := c.parkLinkTo(b.address), make(chan outcome, 1)
 	tag := link.Send(wire, func(answer []byte, err error) { answered <- outcome{Reply(answer).Clone(), err} })
+	place.noteRound(b, link)
+	defer place.noteRound(nil, nil)
 	tell := func(word string) {
 		link.Send(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), duplex.Ignore)
 	}

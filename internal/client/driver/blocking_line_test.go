@@ -1,0 +1,61 @@
+package driver
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The oldest waiter is kept from its next round until all have lost their last.
+func TestWaitersOfSiblingsReturnInOrderOnOneLink(t *testing.T) {
+	f := newFakeCluster(t)
+	rounds := make(chan call, 16)
+	f.setHandler(func(c call) {
+		if c.args[1] == "PARK" {
+			rounds <- c
+		} else {
+			c.reply(":0")
+		}
+	})
+	c, gate := f.client(Options{QuietAfter: time.Hour}), make(chan struct{}, 1)
+	sibling := c.SiblingOn(nil, false)
+	defer sibling.Close()
+	callers := []Caller{c.Gated(func() { <-gate }), sibling.Caller, c.Caller, sibling.Caller}
+	gate <- struct{}{}
+	var first []call
+	for i, caller := range callers {
+		block(t.Context(), caller, fmt.Sprint("BLPOP q ", 1000+i))
+		first = append(first, receive(t, rounds))
+	}
+	for _, round := range first {
+		round.hangUp()
+	}
+	select {
+	case early := <-rounds:
+		t.Errorf("%q has passed the oldest waiter", early)
+	case <-time.After(10 * roundPause):
+	}
+	close(gate)
+	var last call
+	for i := range callers {
+		round := receive(t, rounds)
+		if !strings.HasSuffix(round.String(), fmt.Sprint(" ", 1000+i)) || i > 0 && round.socket != last.socket {
+			t.Fatalf("round %d is %q, and follows %q", i, round, last)
+		}
+		last = round
+	}
+}
+
+func TestWaiterOutlivesTheSiblingWhoseLinkItShares(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	sibling := c.SiblingOn(nil, false)
+	block(t.Context(), sibling.Caller, "BLPOP q 0")
+	receive(t, f.probes)
+	popped := block(t.Context(), c.Caller, "BLPOP q 0")
+	receive(t, f.probes)
+	f.setHandler(func(c call) { c.reply("*2\r\n+q\r\n+job") })
+	sibling.Close()
+	popped.wantReply(t, "*[+q +job]")
+}
