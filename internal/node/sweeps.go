@@ -26,8 +26,6 @@ type sweeps struct {
 	couriers map[clustermap.Member]chan twophase.Errand
 	// freed counts the locks whose pivots have answered a sweep.
 	freed int64
-	// orphans counts the provisional takes that had no verdict in time.
-	orphans int64
 }
 
 // sweepBlocks runs at each tick.
@@ -39,7 +37,6 @@ func (n *Node) sweepBlocks() {
 	var errands []twophase.Errand
 	for id, records := range n.engine.AllBlocks() {
 		errands = s.Visit(errands, records, func() bool { return m.Partitions[id].Leader == n.self }, now)
-		n.sweepTakes(id)
 	}
 	s.last = now
 	s.EndRound()
@@ -139,7 +136,9 @@ func (n *Node) blockFigures() []figure {
 		if int(id) < len(m.Partitions) && m.Partitions[id].Leader == n.self {
 			locks, commits = locks+len(records.Locks()), commits+len(records.Commits())
 			for _, lock := range records.Locks() {
-				oldest = max(oldest, n.host.Now()-lock.Time())
+				if !n.host.IsStale(id, lock) {
+					oldest = max(oldest, n.host.Now()-lock.Time())
+				}
 			}
 		}
 	}
@@ -150,7 +149,7 @@ func (n *Node) blockFigures() []figure {
 		{"block_shares_prepared_total", int64(stats.Prepared), "Votes for a block across slots."},
 		{"blocks_committed_total", int64(stats.Committed), "Answers that such a block has committed."},
 		{"blocks_aborted_total", int64(stats.Aborted), "Answers that an attempt at one has not."},
-		{"takes_swept_total", n.sweeps.orphans, "Pops that were made final here with no word from their gateway or node, whose clients may lack the replies."},
+		{"takes_swept_total", int64(n.host.Stats().TakesSwept), "Pops that were made final here with no word from their gateway or node, whose clients may lack the replies."},
 		{"block_locks_swept_total", n.sweeps.freed, "Locks that this node has settled, since their gateway or client was too slow or had died."},
 	}
 }

@@ -17,15 +17,6 @@ func (n *Node) Conclude(verdict twophase.Step) {
 	})
 }
 
-// sweepTakes ends the provisional takes of a partition that their owners have not.
-func (n *Node) sweepTakes(id clustermap.PartitionID) {
-	for _, verdict := range n.host.OrphanedTakes(id) {
-		verdict.Swept = true
-		n.sweeps.orphans++
-		n.logVerdict(verdict, func() {}) // if it fails, the lock is found again
-	}
-}
-
 func (n *Node) logVerdict(verdict twophase.Step, failed func()) {
 	request := &call.Request{Partition: verdict.Slot.Partition(len(n.Map().Partitions)), Write: true, Payload: verdict.AppendPayload(nil, nil)}
 	request.Owner = ownRequest(func() {
@@ -40,7 +31,7 @@ func (n *Node) logVerdict(verdict twophase.Step, failed func()) {
 func (n *Node) reportTakes(id clustermap.PartitionID) transfer.Reply {
 	var names []byte
 	for _, lock := range n.engine.Blocks(id).Locks() {
-		if lock.IsTake {
+		if lock.IsTake && !n.host.IsStale(id, lock) {
 			names = fmt.Appendf(names, "%x ", lock.Attempt)
 		}
 	}

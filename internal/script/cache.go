@@ -31,6 +31,9 @@ type Source struct {
 
 	mayPublish atomic.Pointer[bool]
 
+	searchedTakes sync.Once
+	namesTake     bool
+
 	compiling sync.Mutex
 	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]
 }

@@ -23,6 +23,10 @@ The argument missed that the reply can go out before that message, while a lock 
 
 **Second fix.** Pops are [provisional](../provisional-pops.md), and a client that only takes is kept waiting until the outcome is known. That page has the cost. Eight clients that pop through a pause of 7 s now lose nothing.
 
-**Still open** (`TestOpenBugGatewayLosesAScriptsPopThatAnOutageOutlasts`). A script without a request ID still gets `UNKNOWN`, and loses what it pops. The other takes that the page lists as final lose theirs only if the client hangs up, or has pipelined a plain update with them (`TestOpenBugFinalTakeLosesItsJobAfterAHangUp`).
+**Third fix.** A script is provisional if its text names a pop, or a read and a removal, and nothing that adds scores. Whether it keeps to its declared keys is seen when it runs, and so it is for a block that sorts.
+A script's client still gets `UNKNOWN` in an outage, but the script is then withdrawn. That costs such scripts most of their [rate on one key](../released-replies.md#cost).
+
+**Still open** (`TestOpenBugFinalTakeLosesItsJobAfterAHangUp`). The takes that [stay final](../provisional-pops.md#what-is-still-final-at-once) lose their jobs after a hang-up or `UNKNOWN`.
+`LMPOP` across slots could pop one key provisionally, and check under that lock that the earlier keys are empty. A lock could also take in the keys that a script was seen to use. Neither was built.
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestGatewayAsksForATakeInDoubtWhileItsClientCanWait`, `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `driver/check_test.go`.

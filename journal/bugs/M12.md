@@ -14,7 +14,9 @@ Waiters were still passed after long outages. An age stood still while its round
 
 No primary can wait for every late waiter. One whose gateway is cut off looks like one whose gateway has died, even if waits were replicated. To keep a job for it would let the loss of one process stop the queue. Only the length of the wait is a choice.
 That does not excuse swaps among the waiters of one gateway. With five copies and 14 s of overlapping cuts, two runs had 5 and 13. Four were traced.
-Each waiter searches for the primary by itself. One had reached it, while a longer one still lay at another node, in a dial or in `findPrimary`, and arrived 0.1 to 0.4 s after the job had gone.
-A gateway would have to move a key's waiters from node to node together. That was not built.
+Each waiter searched for the primary by itself. One had reached it, while a longer one still lay at another node, in a dial or in `findPrimary`, and arrived 0.1 to 0.4 s after the job had gone.
 
-**Tests.** `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".
+**Second fix.** A gateway's waiters in one slot now form a line (`driver/blocking_line.go`). They share one link, only the first searches, and each sends its round behind the one before it.
+Under the same 87 cuts on five copies, a checker saw 9 swaps before and none after. Waiters of RESP2 and RESP3 have separate lines, and those beyond 8,192 have none.
+
+**Tests.** `TestWaitersOfSiblingsReturnInOrderOnOneLink`, `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".

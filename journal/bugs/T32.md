@@ -10,6 +10,8 @@ Killing only the gateway did not show it, since a verdict usually leaves before 
 **Fix.** A backup asks each primary for its open takes (`VerbTakes`), and follows the log until those are decided. Where no verdict can be had, the take runs, as it would had the cluster crashed at that instant. That is at an archive's end, or when a partition stays away for 90 s.
 
 **Cost.** A backup within a minute after such a failure waits for the rest of that minute. Others no longer wait a second.
-An archive that ends while a gateway is frozen with a job lacks that job, as in [Q2](Q2.md).
+
+**Still open** (`TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob`). An archive that ends between a take and its withdrawal lacks the job. It has the same entries as one whose take was acknowledged, and dropping the take was this bug.
+To end at an earlier instant would drop acknowledged writes too. A backup does the same with a take that has been open for a minute. A frozen gateway's take is now [withdrawn](../released-replies.md) within seconds, which shortens the window.
 
 **Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`.

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -319,6 +320,10 @@ func (c *conn) noteArriving(tag int) {
 }
 
 func (c *conn) dispatch(tag int, reply Reply) error {
+	if string(reply) == turns.Offer && c.owed.isOpen(tag) {
+		c.accept(tag)
+		return nil
+	}
 	debt, ok := c.owed.settle(tag)
 	if !ok {
 		return errStrayReply

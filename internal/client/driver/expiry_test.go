@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // age makes every request older, and has the client look at them.
@@ -112,25 +111,6 @@ func TestGatewayAsksForATakeInDoubtWhileItsClientCanWait(t *testing.T) {
 	pop.reply("-UNKNOWN")
 	f.nodes[0].expect(pop.String()).reply("+job")
 	popped.wantReply(t, "+job")
-}
-
-// The outage ends just after the gateway has answered.
-func TestOpenBugGatewayLosesAScriptsPopThatAnOutageOutlasts(t *testing.T) {
-	f := newFakeCluster(t)
-	c := f.client(Options{QuietAfter: time.Hour})
-	popped := send(t, c.Stream().InTurn(firstTurn()), "EVAL", "return redis.call('lpop', KEYS[1])", 1, "k")
-	pop := f.nodes[0].expect("1 k")
-	f.setHandler(func(again call) {
-		age(c, 2*patience)
-		again.reply("-CLUSTERDOWN")
-	})
-	pop.reply("-UNKNOWN")
-	select {
-	case got := <-popped:
-		knownbug.Expect(t, "A42", got.Err)
-	case <-time.After(patience):
-		knownbug.Expect(t, "A42", nil)
-	}
 }
 
 func TestGatewayAsksForAPopInDoubtUnderItsClientsID(t *testing.T) {

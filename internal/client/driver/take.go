@@ -2,11 +2,13 @@ package driver
 
 import (
 	"context"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -38,6 +40,15 @@ func (t *Take) name(key, id []byte) []byte {
 }
 
 func (t *Take) isPatient() bool { return t != nil && !t.Impatient.Load() }
+
+// accept answers a node's offer of a take's reply, unless that request has been given up.
+func (c *conn) accept(tag int) {
+	word := "ACCEPT"
+	if c.owed.at(tag).request == nil {
+		word = "CANCEL"
+	}
+	c.ask(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), ignoreReply)
+}
 
 // Conclude tells the partition of a provisional take whether its reply has a receiver. Only the first call counts.
 func (c *Client) Conclude(t *Take, delivered bool) {

@@ -20,6 +20,9 @@ type deadlineWatch struct {
 	// hold is set within UnderHold, and present is then the time that the entry has reached, on the partition's own line.
 	hold    *twophase.Lock
 	present int64
+	// See ExpectOnly.
+	expected   *twophase.Lock
+	hasStrayed bool
 }
 
 func (w *deadlineWatch) note(unixMilli int64) {

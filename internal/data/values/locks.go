@@ -122,6 +122,18 @@ func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 	work()
 }
 
+// ExpectOnly has the Tx note whether it uses a key that a lock lacks, from now on.
+func (tx *Tx) ExpectOnly(lock *twophase.Lock) { tx.watch.expected, tx.watch.hasStrayed = lock, false }
+
+// HasStrayed reports whether it has.
+func (tx *Tx) HasStrayed() bool { return tx.watch.hasStrayed }
+
+// SaveDiskMeter returns what takes back all later charges to the disk.
+func (tx *Tx) SaveDiskMeter() (restore func()) {
+	saved := tx.meter.disk
+	return func() { tx.meter.disk = saved }
+}
+
 // Rules returns the settings by which commands choose how to work. Below clustermap.Level5 a share chose by its partition's, not its lock's.
 func (tx *Tx) Rules() *clustermap.Settings {
 	if current := &tx.partition.State().Settings; current.Level < clustermap.Level5 {

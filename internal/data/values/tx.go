@@ -323,6 +323,9 @@ func (tx *Tx) keep(key []byte) []byte {
 // Key returns a key's handle, never nil. The same name gives the same handle.
 func (tx *Tx) Key(name []byte) *Key {
 	tx.Step(1)
+	if w := &tx.watch; w.expected != nil && !w.expected.Covers(name) {
+		w.hasStrayed = true
+	}
 	count := len(tx.keys)
 	for _, k := range tx.keys[:min(count, searchedKeys)] {
 		if bytes.Equal(k.name(), name) {

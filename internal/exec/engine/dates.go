@@ -51,6 +51,9 @@ func (e *Engine) outcomeOf(c *call.Call, p *values.Partition, now int64) idtable
 	if c.RequestID == nil {
 		return idtable.New
 	}
+	if p.Blocks().LockOfTake(&c.Call) != nil {
+		return idtable.Stored
+	}
 	outcome, _, err := e.lookUp(p, e.requestsOf(c, p.Settings().Level), now)
 	if err != nil {
 		return idtable.New

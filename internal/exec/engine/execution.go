@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"lanternfall.example/tallow/internal/base/coroutine"
 	"lanternfall.example/tallow/internal/base/invariant"
 	"lanternfall.example/tallow/internal/data/idtable"
@@ -48,6 +49,10 @@ type task struct {
 	tx     *values.Tx // nil unless it is open
 
 	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers bool
+	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped that a script of it has removed what it read.
+	isProvisional, scriptHasPopped bool
+	// rehearsing is the entry's call, while that of a lock stands in for it.
+	rehearsing *call.Call
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span
@@ -81,7 +86,7 @@ func (e *Engine) executionFor(id clustermap.PartitionID, c *call.Call, reply *ca
 	p := e.store.Partition(id)
 	if p.Busy() {
 		x = e.unfinished[id]
-		invariant.Check(x != nil && x.call == c, "a partition runs one call at a time")
+		invariant.Check(x != nil && cmp.Or(x.rehearsing, x.call) == c, "a partition runs one call at a time")
 		return x, false
 	}
 	if last := len(e.idle) - 1; last >= 0 {

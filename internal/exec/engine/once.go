@@ -76,6 +76,10 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 	if err != nil {
 		return err
 	}
+	if lock := p.Blocks().LockOfTake(&c.Call); lock != nil {
+		x.repeatTake(c, lock)
+		return nil
+	}
 	if outcome == idtable.New && c.Resent {
 		// The lost attempt may have been refused with later writes in the log behind it. This one must not run after those.
 		if outcome, stored, err = p.RequestIDs().Lookup(requests[0].OfRefusal(), now, x.retention); err != nil {
@@ -125,7 +129,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		x.execute(c)
 	}
 	x.spillIfCrowded()
-	if settled || isPinnedRead(c, p) {
+	if settled && !x.isProvisional || isPinnedRead(c, p) {
 		requests[0].Private = x.isPrivate(c, p)
 		x.remember(requests, stored)
 		return nil

@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -120,15 +121,10 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 
 // runShare runs the call's share on its lock's terms, so with the same outcome every time. Unless that is Agreed, it must be rolled back.
 func (x *execution) runShare(lock *twophase.Lock, replyBytes int) twophase.Outcome {
-	var settled bool
 	x.out.Limit = replyBytes
 	x.tx.Carry(values.Size{Elements: x.call.ArgumentCount(), Bytes: int64(len(lock.Payload))})
 	x.tx.LimitDisk(lock.DiskBytes)
-	x.tx.UnderLock(lock, func() {
-		x.scope.Now, x.scope.Seed = lock.Clock, lock.Seed
-		x.tx.CountFrom(lock.Clock)
-		settled = x.execute(x.call)
-	})
+	settled := x.executeUnder(lock)
 	x.overGrant = false
 	switch {
 	case x.metLock && x.call.Step != nil && x.call.Step.IsTimed() && runsScript(x.call):
@@ -146,6 +142,15 @@ func (x *execution) runShare(lock *twophase.Lock, replyBytes int) twophase.Outco
 	return twophase.Refused
 }
 
+func (x *execution) executeUnder(lock *twophase.Lock) (settled bool) {
+	x.tx.UnderLock(lock, func() {
+		x.scope.Now, x.scope.Seed = lock.Clock, lock.Seed
+		x.tx.CountFrom(lock.Clock)
+		settled = x.execute(x.call)
+	})
+	return settled
+}
+
 func runsScript(c *call.Call) bool {
 	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) })
 }
@@ -153,13 +158,18 @@ func runsScript(c *call.Call) bool {
 func (x *execution) finishShare() error {
 	s, blocks := x.call.Step, x.partition.Blocks()
 	lock := blocks.LockOf(s)
-	if lock == nil {
-		if s.Commit || x.grant().Growth == 0 {
-			return nil
+	switch {
+	case lock == nil && s.Commit:
+		return nil
+	case lock == nil:
+		return x.barAttempt()
+	case !s.Commit:
+		for _, later := range blocks.Over(lock) {
+			blocks = blocks.WithoutLock(later)
 		}
-		return x.noteAttempt() // or a Prepare that it has overtaken would lock the keys until they are swept
-	}
-	if s.Commit && lock.Writes {
+	case len(blocks.Under(lock)) > 0: // it is swept once they have run
+		return nil
+	case lock.Writes:
 		adoptShare(x.call, lock)
 		// The block has committed, so the limit leaves room to spare.
 		if x.runShare(lock, 2*twophase.MaxVoteBytes) != twophase.Agreed {
@@ -168,8 +178,18 @@ func (x *execution) finishShare() error {
 				"partition", x.partition.ID(), "position", x.entry.Position, "slot", lock.Slot, "attempt", string(lock.Attempt))
 			x.tx.RollBack()
 		}
-		x.out.Discard()
+		defer x.out.Discard()
 	}
-	x.tx.SetBlocks(blocks.WithoutLock(lock))
+	if x.tx.SetBlocks(blocks.WithoutLock(lock)); lock.IsTake {
+		return x.endTake(lock)
+	}
 	return nil
+}
+
+// barAttempt keeps a Prepare or a take that its Finish has overtaken from locking its keys until they are swept.
+func (x *execution) barAttempt() error {
+	if s := x.call.Step; x.grant().Growth == 0 || s.Swept && requestid.IsProvisional(s.Attempt) {
+		return nil
+	}
+	return x.noteAttempt()
 }

@@ -56,7 +56,7 @@ func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 	commands := 0
 	for length, next := range entries {
 		c := next.Call
-		if !isShort(c) || e.readsOldID(p, c) || commands >= mostRunCommands {
+		if !isShort(c) || e.readsOldID(p, c) || p.Blocks().LockOfTake(&c.Call) != nil || commands >= mostRunCommands {
 			return length
 		}
 		key := entries[0].Call.Commands[0].Key

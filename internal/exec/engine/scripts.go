@@ -148,6 +148,7 @@ func (h *scriptHost) Call(cmd *command.Command) []byte {
 		x.out.Error(refusal)
 	} else {
 		x.habits.note(h.outer, cmd)
+		x.scriptHasPopped = x.scriptHasPopped || cmd.IsRevocable()
 		x.dispatch(cmd)
 	}
 	if x.out.OverLimit() {

@@ -229,7 +229,7 @@ func (x *execution) meetLock(key []byte) {
 	if x.logged {
 		x.tx.RollBack()
 	}
-	if x.call.Step != nil {
+	if x.call.Step != nil || x.tx.IsUnderLock() {
 		return
 	}
 	if x.call.LockedKey = key; x.call.Writes {

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"math"
+	"slices"
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/exec/handler"
@@ -11,26 +13,115 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
+// This file applies provisional takes, whose rules package twophase has.
+
 const errTakeWithdrawn command.Error = "TRYAGAIN the client of this request has left; it was not run"
 
 // executeProvisionally runs a take for its reply, undoes it, and locks its keys. The Finish runs it again, or drops it.
+// If no lock can hold its outcome, it is final.
 func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
-	terms := x.tx.Terms()
+	terms, blocks := x.tx.Terms(), x.partition.Blocks()
 	terms.Seed, terms.SeedVersion = x.scope.Seed, terms.Version
 	terms.DiskBytes = math.MaxInt64 / 2 // this entry draws on the grant for it
 	x.out.Mode = handler.Whole          // every replica decides by the reply
-	if !x.execute(c) {
-		return false
-	}
-	if reply := x.out.Body; resp.IsNull(reply) || resp.IsError(reply) || len(reply) > twophase.MaxVoteBytes {
-		return true
-	}
 	lock := twophase.NewLock(c.Payload, &c.Call, twophase.StepOfTake(&c.Call), terms)
-	if blocks := x.partition.Blocks(); blocks.Admits(lock) {
+	under := blocks.Under(lock)
+	if len(under) > 0 {
+		lock.ShareTimeOf(under[0])
+		settled = mayStack(c, lock, under) && x.rehearse(under, lock)
+	} else {
+		x.tx.ExpectOnly(lock)
+		settled = x.execute(c)
+	}
+	if settled && c.Briefing == nil && x.isRevocable() && blocks.Admits(lock) {
 		x.tx.RollBack()
 		x.tx.SetBlocks(blocks.WithLock(lock))
+		x.isProvisional = true
+	} else if len(under) > 0 {
+		x.putOff()
+		return false
+	}
+	return settled
+}
+
+func mayStack(c *call.Call, lock *twophase.Lock, under []*twophase.Lock) bool {
+	isGuarded := len(c.Watches) > 0 || slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion })
+	return !isGuarded && len(under) < twophase.MostStacked && !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.OwnTime != lock.OwnTime })
+}
+
+// isRevocable follows the run of a take, and reports whether it has returned data, and done only what its lock holds back.
+func (x *execution) isRevocable() bool {
+	reply := x.out.Body
+	hasData := !resp.IsNull(reply) && !resp.IsError(reply) && (x.scriptHasPopped || !resp.IsInt(reply))
+	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && len(x.tx.Messages) == 0
+}
+
+// rehearse leaves the reply that a take will have after those under it, and reports whether that is sure. It must be rolled back.
+func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) bool {
+	left, restoreDisk := twophase.MaxVoteBytes, x.tx.SaveDiskMeter()
+	x.rehearsing, x.call = x.call, new(call.Call)
+	defer func() { x.rehearsing, x.call = nil, x.rehearsing }()
+	for _, take := range append(under, lock) {
+		left -= len(x.out.Body)
+		x.out.Discard()
+		x.tx.ExpectOnly(take)
+		restoreDisk()
+		x.call.Reset(take.Payload)
+		adoptShare(x.call, take)
+		if x.scriptHasPopped = false; left < 0 || !x.executeUnder(take) {
+			return false
+		}
 	}
 	return true
+}
+
+// putOff takes back a take that can't have a reply before those under it have their verdicts. The primary starts it again.
+func (x *execution) putOff() {
+	x.tx.RollBack()
+	x.out.Discard()
+	x.overGrant, x.metLock, x.metLimit, x.lacksAnswers = false, false, false, false
+	if x.reply != nil {
+		x.reply.PutOff, x.reply.Inquiry = true, nil
+	}
+}
+
+func takeIn(lock *twophase.Lock) *call.Call {
+	take := new(call.Call)
+	take.Reset(lock.Payload)
+	_ = take.Decode() // the lock was made from it
+	return take
+}
+
+// repeatTake answers a call under the request ID of a take that has yet to get its verdict.
+func (x *execution) repeatTake(c *call.Call, lock *twophase.Lock) {
+	switch x.out.Mode = handler.Whole; {
+	case !bytes.Equal(c.Identity, takeIn(lock).Identity):
+		x.out.Error(errIDReused)
+	case x.reply == nil:
+	case x.rehearse(x.partition.Blocks().Under(lock), lock):
+		x.stats.Retries++
+		x.tx.RollBack()
+	default:
+		x.putOff()
+	}
+}
+
+// endTake follows a take's Finish, and uses up its request ID. Only the primary's own withdrawal leaves that for another attempt.
+func (x *execution) endTake(lock *twophase.Lock) error {
+	take, verdict := takeIn(lock), x.call.Step
+	switch {
+	case take.RequestID == nil:
+	case verdict.Commit:
+		requests := x.requestsOf(take, lock.Settings.Level)
+		if outcome, _, err := x.lookUp(x.partition, requests, x.entry.Time); err != nil || outcome != idtable.New {
+			return err
+		}
+		requests[0].Private = x.isPrivate(take, x.partition)
+		x.remember(requests, x.out.Body)
+	default:
+		return x.barAttempt()
+	}
+	return nil
 }
 
 // refusesWithdrawn refuses a take that a verdict has overtaken. Without a request ID that can't happen, since it is sent only once.

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -87,5 +88,76 @@ func TestLockOfATakeIsStored(t *testing.T) {
 	n.check(err)
 	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !lock.IsTake || records.Confirms(lock) {
 		t.Errorf("the lock was read as %+v", lock)
+	}
+}
+
+// Each take is asked for again before and after its verdict. The stored reply is that of its real run.
+func TestStackedTakesRemoveWhatEachReplied(t *testing.T) {
+	for _, size := range []int{8, 3000} {
+		var members, pairs string
+		for i := range size {
+			members, pairs = members+fmt.Sprint(" job", i), pairs+fmt.Sprint(" ", i, " job", i)
+		}
+		for take, fill := range map[string]string{
+			"LPOP q":                    "RPUSH q" + members,
+			"BRPOP {q}none q 0":         "RPUSH q" + members,
+			"LRANGE q 0 0;LTRIM q 1 -1": "RPUSH q" + members,
+			"SPOP q":                    "SADD q" + members,
+			"SPOP q 2":                  "SADD q" + members + strings.ToUpper(members),
+			"ZPOPMIN q":                 "ZADD q" + pairs,
+			"EVAL return(redis.call('spop',KEYS[1])) 1 q":     "SADD q" + members,
+			"XREADGROUP GROUP g me COUNT 1 NOACK STREAMS q >": "XGROUP CREATE q g $ MKSTREAM" + strings.Repeat(";XADD q * f job", 8),
+		} {
+			n := newSteppingNode(t)
+			n.take(nil, fill)
+			ask := func(name []byte) string { return n.take(name, "ONCE "+string(name)+" "+take) }
+			var names [][]byte
+			var replies []string
+			for i := range 8 {
+				names = append(names, n.newTakeName())
+				reply := ask(names[i])
+				if !strings.Contains(strings.ToLower(reply), "job") || slices.Contains(replies, reply) {
+					t.Fatalf("%s replied %s after %s", take, reply, replies)
+				}
+				replies = append(replies, reply)
+			}
+			for i, name := range names {
+				open := ask(name)
+				n.conclude(name, true)
+				if stored := ask(name); open != replies[i] || stored != replies[i] {
+					t.Fatalf("%s of %d replied %s, then %s, and ran with %s", take, size, replies[i], open, stored)
+				}
+			}
+			n.expectSameOnBackup()
+		}
+	}
+}
+
+func TestWithdrawalDropsTheTakesOverItAndLeavesTheirIDsUnused(t *testing.T) {
+	n := newSteppingNode(t)
+	n.take(nil, "RPUSH q a b c")
+	ask := func(name []byte, line string) string { return n.take(name, "ONCE "+string(name)+" "+line) }
+	first, second, third := n.newTakeName(), n.newTakeName(), n.newTakeName()
+	got := ask(first, "LPOP q") + ask(second, "LPOP q") + ask(third, "LPOP q") + n.take(nil, "ONCE "+string(third)+" EXISTS q")[:9]
+	n.conclude(second, false)
+	n.conclude(first, true)
+	got += ask(second, "LPOP q")[:9] + ask(third, "LPOP q")
+	if want := `"a""b""c"-IDREUSED-TRYAGAIN"b"`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	n.expectSameOnBackup()
+}
+
+// Its Finish could not run it again, and the job would be delivered twice.
+func TestTakeThatUsesAKeyWhichItDoesNotNameIsFinal(t *testing.T) {
+	for _, stray := range []string{"EVAL return(redis.call('incr','{q}n')) 1 q", "SORT q BY {q}*"} {
+		n := newSteppingNode(t)
+		n.take(nil, "RPUSH q 1 2")
+		name := n.newTakeName()
+		n.take(name, "LPOP q;"+stray)
+		n.conclude(name, true)
+		if got := n.take(nil, "LLEN q"); got != ":1" {
+			t.Errorf("after a pop beside %s, the length is %s", stray, got)
+		}
 	}
 }

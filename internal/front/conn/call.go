@@ -37,6 +37,7 @@ type Call struct {
 	// Provisional asks the handler to make the call a provisional take. If it does, it sets Verdict.
 	Provisional bool
 	Verdict     func(delivered bool)
+	accept      func() // see Asker
 	// Resume sends on a call that has not been let Pass, or finishes it with the refusal. Submit needs none.
 	Resume func(refusal error)
 

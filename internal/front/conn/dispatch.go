@@ -138,7 +138,7 @@ func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, e
 	case errors.Is(err, command.ErrCrossSlot) && c.isSubscriber() && c.answerSubscriber(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && c.addAcrossSlots(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.runAcrossSlots(op, parsed):
-		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, parsed.IsRevocable())
+		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, parsed.IsRevocable() && !parsed.NamesTake)
 	default:
 		c.refuseCommand(op, parsed.Spec, err)
 		c.session.NoteRefusal(parsed.Spec, args)
@@ -152,7 +152,7 @@ func (op *Call) barFollowers() {
 }
 
 func (c *Conn) runAcrossSlots(op *Call, parsed *command.Command) bool {
-	if parsed.IsRevocable() {
+	if parsed.IsRevocable() && !parsed.NamesTake {
 		op.noteRemoval()
 	}
 	return c.handler.RunAcrossSlots(op, parsed)

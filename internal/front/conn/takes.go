@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -111,4 +112,33 @@ func (op *Call) lacksReceiver() bool {
 		c.socket.lookForHangUp() // this process may have been paused
 	}
 	return c.gaveUp || c.IsDeserted() && c.parked[op] != nil
+}
+
+// Asker returns the [call.Taker.Ask] of a gateway's take, or nil if its connection can't be asked.
+func (op *Call) Asker() func(accept func()) {
+	c, tag := op.conn, op.tag
+	if tag == untagged {
+		return nil
+	}
+	return func(accept func()) {
+		c.Post(func() {
+			take := c.started.find(tag)
+			if take == nil || c.IsDeserted() {
+				return
+			}
+			offer := c.NewPart(nil)
+			take.accept, offer.Number, offer.tag, offer.shared, offer.answered = accept, take.Number, tag, []byte(call.Offer), true
+			c.replies.push(offer)
+			c.touch()
+		})
+	}
+}
+
+// Accept takes a gateway's answer to the offer for the call with a tag.
+func (c *Conn) Accept(tag int64) {
+	if op := c.started.find(tag); op != nil && op.accept != nil {
+		if c.socket.lookForHangUp(); !c.IsDeserted() {
+			c.worker.server.service.Post(op.accept)
+		}
+	}
 }

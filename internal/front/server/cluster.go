@@ -100,6 +100,7 @@ func (h *handler) listBackups(view *topology.View, subcommand string) *topology.
 //     and so do two minutes without a request.
 //   - CANCEL number: that command is refused if it is still held. Its own reply tells which.
 //   - EXPIRE number: that command times out now.
+//   - ACCEPT number: the gateway still waits for that provisional take, whose reply the node has offered.
 //   - URGE number: that write need not wait for memory for its reply, since the long replies that hold it are fetched later.
 //   - PARK POP|PEEK age limit command: a blocking command waits for up to limit µs, in line as if it had come age µs ago.
 //     Without this, none waits on a tagged connection. POP gives its reply, or OK if it has found nothing and left its
@@ -151,6 +152,8 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		withTag(op, args[2], h.cancel)
 	case subcommand == "expire" && len(args) == 3:
 		withTag(op, args[2], h.expire)
+	case subcommand == "accept" && len(args) == 3:
+		withTag(op, args[2], h.accept)
 	case subcommand == "urge" && len(args) == 3:
 		withTag(op, args[2], h.urge)
 	case subcommand == "time" && len(args) == 2:

@@ -39,6 +39,8 @@ type Request struct {
 	Call *Call
 	// Take, if set, names the request as a provisional take, which needs a verdict. The core clears it if it makes the request final.
 	Take []byte
+	// Taker is set along with Take, and stays.
+	Taker *Taker
 	// Wait is nil unless the request may be parked.
 	Wait *Wait
 	// Owner is for the submitter's use.
@@ -78,6 +80,17 @@ type Request struct {
 	Index ReadIndex
 	// MovedTo is set when Outcome is Moved.
 	MovedTo clustermap.NodeID
+}
+
+// Offer follows a provisional take's tag on a gateway's link, ahead of its reply. The gateway answers with TALLOW ACCEPT and the tag.
+const Offer = ">1\r\n+offer\r\n"
+
+// A Taker reaches the owner of a provisional take. It has one of its functions, which the core calls and which must not block.
+type Taker struct {
+	// Ask has a gateway say whether it still waits. If it does, accept is run on the core.
+	Ask func(accept func())
+	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the take.
+	Withdraw func()
 }
 
 // A Census is what the primary has learned of subscribers for a call. It is apart from the Request, which may have been reused by then.
@@ -144,6 +157,8 @@ type Reply struct {
 	Inquiry *Inquiry
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
+	// PutOff says that a provisional take has done nothing, and must wait for the verdicts on those before it.
+	PutOff bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
 	// Span is set for a block that only reads.

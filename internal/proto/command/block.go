@@ -77,7 +77,7 @@ func (b *Block) Add(c Command) error {
 	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes) || c.ScriptMayPublish, b.mayPublish || c.MayPublish()
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.namesKey = b.namesKey || c.HasKey
-	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
+	b.updates = b.updates || c.NamesTake || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
 	b.taking.Add(&c)
 	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()

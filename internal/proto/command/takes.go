@@ -39,7 +39,7 @@ type Taking struct {
 func (t *Taking) Add(c *Command) {
 	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Changes()
 	t.removes = t.removes || t.Takes && (c.IsRevocable() || t.hasRead && c.Changes() && !c.Spec.Is(MayGrow|SetsExpiry))
-	t.reachesOut = t.reachesOut || c.Spec.Is(FollowsPatterns|Publishes|NotInScripts)
+	t.reachesOut = t.reachesOut || c.Spec.Is(Publishes|NotInScripts)
 	t.hasRead = t.hasRead || c.ReadsData() || c.OnlyReads()
 	t.MayOutgrow = t.MayOutgrow || t.hasRead || t.Takes && (t.begun || !c.popsOne()) || c.Spec.Is(Brief) && c.KeyCount() > mostBriefKeys
 	t.IsScript = !t.begun && c.IsWritingScript()
@@ -50,17 +50,37 @@ func (t *Taking) Add(c *Command) {
 func (t *Taking) IsRevocable() bool { return t.removes && !t.reachesOut }
 
 // IsRevocable is [Taking.IsRevocable] for the command by itself.
-// It is false for a move, and for a delivery that stays pending. Of a script nothing is known.
+// It is false for a move, and for a delivery that stays pending.
 func (c *Command) IsRevocable() bool {
 	switch spec := c.Spec; {
-	case !c.Takes(), spec.Is(KeepsReturned | RunsScript):
+	case !c.Takes():
 		return false
+	case spec.Is(RunsScript):
+		return c.NamesTake && c.HasKey
 	case spec.Is(ReadsStreams):
 		return c.StreamRead().NoAck
 	default:
-		return !spec.Is(MayGrow) || spec.Selects == AllElements
+		return spec.removesReturned()
 	}
 }
+
+func (s *Spec) removesReturned() bool {
+	return !s.Is(KeepsReturned) && (!s.Is(MayGrow) || s.Selects == AllElements)
+}
+
+// ScriptTaking is Taking for the commands that a script's text names, whose order and arguments are unknown.
+type ScriptTaking struct{ pops, reads, deletes, scores bool }
+
+// Add notes one.
+func (t *ScriptTaking) Add(s *Spec) {
+	t.pops = t.pops || s.Is(ReturnsData) && !s.Is(RunsScript|ReadsStreams) && s.removesReturned()
+	t.reads = t.reads || s.Is(Read) && !s.Is(Brief)
+	t.deletes = t.deletes || s.Is(Write) && !s.Is(MayGrow|SetsExpiry)
+	t.scores = t.scores || s.Is(AddsScores)
+}
+
+// IsRevocable reports whether the script is to be a provisional take. One that adds scores is not, since it may be on a hot board.
+func (t *ScriptTaking) IsRevocable() bool { return (t.pops || t.reads && t.deletes) && !t.scores }
 
 // MayRemove reports whether the command may leave one of its keys with less for a pop to find.
 func (c *Command) MayRemove() bool {

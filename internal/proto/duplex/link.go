@@ -9,11 +9,13 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -219,6 +221,10 @@ func (l *Link) read(socket net.Conn) error {
 		}
 		if frame, err = frames.ReadRaw(); err != nil {
 			return err
+		}
+		if string(frame) == call.Offer {
+			l.Send(resp.AppendCommand(nil, "TALLOW", "ACCEPT", strconv.FormatInt(header.Int, 10)), Ignore)
+			continue
 		}
 		l.mu.Lock()
 		done := l.owed[int(header.Int)]

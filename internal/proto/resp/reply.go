@@ -193,6 +193,9 @@ func SetCount(reply []byte, at, count int) []byte {
 // IsError reports whether a neutral reply is an error.
 func IsError(reply []byte) bool { return len(reply) > 0 && reply[0] == tagError }
 
+// IsInt reports whether a neutral reply is an integer.
+func IsInt(reply []byte) bool { return len(reply) > 0 && reply[0] == tagInt }
+
 // IsNull reports whether a neutral reply is either kind of null.
 func IsNull(reply []byte) bool {
 	return len(reply) == 1 && (reply[0] == tagNull || reply[0] == tagNullArray)

@@ -58,11 +58,15 @@
 // A call of one slot that removes what it returns, for a client without a request ID, uses the same locks from Level5 on.
 // Its entry acts as a Prepare, and the process that has the client's socket, its owner, stands in for the pivot.
 //
-//   - P1: The entry gives the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing (exec/engine/take.go).
+//   - P1: The entry gives the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing, and one that
+//     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the take runs (exec/engine/take.go).
 //   - P2: The owner passes the reply on and sends a Finish that runs the call, or else drops the reply and sends one that
 //     does not. That verdict is repeated until it is answered, and bars a take that it has overtaken (front/conn/takes.go).
-//   - P3: A take without a verdict runs, since its reply may have been delivered. Only time in which the partition
-//     serves counts towards that (repl/replica/takes.go).
+//   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has heard of that.
+//     Without a verdict, a take that no primary can have released is withdrawn. Any other may have been delivered, and runs
+//     when it has held up a request for a second (repl/replica/offers.go, releases.go, verdicts.go).
+//   - P4: Takes of one key may share a commit, as a stack. Each is released once those under it have been delivered,
+//     and is dropped and started again if one of them is withdrawn (stack.go).
 //
 // # Convoys
 //

@@ -27,7 +27,11 @@ type loggedStep struct {
 	seq    clustermap.Seq
 	holder holder
 	keys   []uint64 // sorted hashes, which replace the holder's
+	// takenAt is when a provisional take was logged, and notStacked for a step.
+	takenAt int64
 }
+
+const notStacked = math.MinInt64
 
 // A Visitor is a decoded call at a Gate.
 type Visitor struct {
@@ -35,6 +39,8 @@ type Visitor struct {
 	Step *Step // nil for any other call
 	// Take is its name, if it is to be logged as a provisional take.
 	Take []byte
+	// MayStack lets it follow other takes through the log, if it came before the first of them was logged.
+	MayStack bool
 	// Met is a key at which the call has met a lock, and which it need not name.
 	Met []byte
 	// Found is set by Judge when a call on all keys first comes to the gate. Pass it again for as long as the call waits.
@@ -108,7 +114,7 @@ const (
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.Take != nil {
-		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes()})
+		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes(), v.Now})
 		return
 	}
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
@@ -121,7 +127,7 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.TakesLock() {
 		keys = v.hashes()
 	}
-	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys})
+	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys, notStacked})
 }
 
 // NoteStop is told that the log has stopped, so that none of the steps in it will run.
@@ -185,12 +191,14 @@ func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 	// A later round has a lock already, for which the waiters may be waiting.
 	queues := v.TakesLock() && v.Step.Round == 0
 	for key := range v.keys {
-		lock := records.lockOn(key)
-		if lock == nil && !v.Logged {
+		locks := records.locksOn(key)
+		if len(locks) == 0 && !v.Logged {
 			continue
 		}
-		switch next := g.nextHolder(key.hash, lock); {
-		case next != 0 && next != self, next == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
+		var room [MostStacked]holder
+		switch next, stackedAt := g.nextHolders(room[:0], key.hash, locks); {
+		case v.MayStack && len(next) < MostStacked && v.Arrived <= stackedAt:
+		case len(next) > 0 && !slices.Contains(next, self), len(next) == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
 			return Hold
 		case !v.Logged:
 			logged := *v
@@ -216,22 +224,27 @@ func (g *Gate) isWantedBefore(hash uint64, rank int64) bool {
 	return waits && first < rank
 }
 
-// nextHolder returns who will have a key at the end of the log, or zero. lock has it now, or is nil.
-func (g *Gate) nextHolder(hash uint64, lock *Lock) (next holder) {
-	if lock != nil {
-		next = lock.holder
+// nextHolders appends those who will have a key at the end of the log. If all are takes that
+// have yet to be applied, stackedAt is when the first was logged, and otherwise it is notStacked.
+func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []holder, stackedAt int64) {
+	stackedAt = notStacked
+	for _, held := range locks {
+		next = append(next, held.lock.holder)
 	}
 	for i := range g.logged {
 		step := &g.logged[i]
-		if next != 0 && next != step.holder {
-			continue
-		}
-		next = 0
-		if _, takes := slices.BinarySearch(step.keys, hash); takes {
-			next = step.holder
+		switch _, takes := slices.BinarySearch(step.keys, hash); {
+		case !takes:
+			if at := slices.Index(next, step.holder); at >= 0 {
+				next = slices.Delete(next, at, at+1)
+			}
+		case len(next) == 0:
+			next, stackedAt = append(next, step.holder), step.takenAt
+		case step.takenAt != notStacked && stackedAt != notStacked:
+			next = append(next, step.holder)
 		}
 	}
-	return next
+	return next, stackedAt
 }
 
 func isOnAllKeys(c *command.Call) bool {

@@ -188,14 +188,17 @@ func (r *Records) LockOf(s *Step) *Lock {
 	return nil
 }
 
-// Admits reports whether none of a lock's keys is taken, and there is room for it.
+// Admits reports whether there is room for a lock, and none of its keys is taken. Provisional takes may share keys.
 func (r *Records) Admits(lock *Lock) bool {
 	size := len(lock.Payload)
 	for _, other := range r.Locks() {
 		size += len(other.Payload)
 	}
 	hasRoom := size <= mostLockedBytes && len(r.Locks()) < mostLocks && len(r.value().keys)+len(lock.keys) <= mostLockedKeys
-	return hasRoom && !slices.ContainsFunc(lock.keys, func(key lockedKey) bool { return r.lockOn(key) != nil })
+	return hasRoom && !slices.ContainsFunc(lock.keys, func(key lockedKey) bool {
+		other := r.lockOn(key)
+		return other != nil && (!other.IsTake || !lock.IsTake)
+	})
 }
 
 // WithLock adds a lock that the records admit.

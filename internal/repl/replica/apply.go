@@ -82,6 +82,8 @@ func (r *replica) endEntry(c *runningCall) {
 		r.admission.retry() // it may have locked nothing
 	}
 	r.admission.endRoaming()
+	r.admission.endLoggedTakes()
+	take := r.noteApplied(c)
 	r.noteEntryTime(c)
 	r.dropNextCall()
 	r.window.noteEntryCost(c.ran)
@@ -89,8 +91,9 @@ func (r *replica) endEntry(c *runningCall) {
 		if c.IsChained() {
 			r.inflight.releaseChain(c.Request)
 		}
-		chargeReply(c.Request)
-		r.host.answer(c.Request)
+		if chargeReply(c.Request); !r.admission.keepsTake(c.pending, take) {
+			r.host.answer(c.Request)
+		}
 	}
 	r.admission.retryHeld = r.admission.retryHeld || mayBeMarker
 }

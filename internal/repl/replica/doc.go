@@ -12,7 +12,7 @@
 // a separate job, which each replica gives to five parts:
 //
 //	admission  starts or holds each request             serve.go, held.go, grants.go
-//	inflight   ends the started ones, keeping order     inflight.go, order.go
+//	inflight   ends the started ones, keeping order     inflight.go, order.go, offers.go
 //	shedder    refuses the excess under overload        overload.go
 //	window     bounds how far the log runs ahead        pace.go
 //	timeShare  shares the core with other partitions    share.go

@@ -30,6 +30,8 @@ func (r *replica) receiveFromLeader(m *message) {
 		r.follow.greet, r.follow.attempt = true, max(r.follow.attempt, m.attempt)
 	case kindClaim:
 		r.receiveClaim(m.claim)
+	case kindRelease:
+		r.receiveRelease(m.release)
 	case kindReadIndex:
 		r.follow.reads.noteAnswer(heardIndex{m.index, r.host.now})
 	case kindShownAppend:

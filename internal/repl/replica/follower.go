@@ -47,6 +47,7 @@ type follower struct {
 	// earlier probe may describe the copy that was replaced, and would set off another snapshot.
 	copiedAt uint32
 
+	releases   followerReleases
 	questions  questions
 	progressAt time.Duration // when it was last probed or asked again, or acknowledged something new
 	// It is level if it soon reaches what was committed a moment ago: the goal.
@@ -90,6 +91,10 @@ func (f *follower) receive(m *message) {
 	}
 	if m.kind == kindPromise {
 		f.receivePromise(m.claim)
+		return
+	}
+	if m.kind == kindReleaseAck {
+		f.receiveReleaseAck(m.release)
 		return
 	}
 	f.questions = questions{}

@@ -17,11 +17,15 @@ type inflight struct {
 	writers writerIndex
 	// reads have their answer, and wait for proof that it was current (R4).
 	reads queue[pending]
-	seen  *seenTable
+	// offers have their reply too, and wait for its release.
+	offers []*offer
+	seen   *seenTable
 }
 
 // any reports whether any request has started and is unanswered.
-func (in *inflight) any() bool { return in.writes.len()+in.reads.len() > 0 || in.runsRequest() }
+func (in *inflight) any() bool {
+	return in.writes.len()+in.reads.len()+len(in.offers) > 0 || in.runsRequest()
+}
 
 func (in *inflight) runsRequest() bool {
 	return in.replica.running != nil && in.replica.running.Request != nil
@@ -67,5 +71,8 @@ func (in *inflight) restart() {
 func (in *inflight) abandon() {
 	r := in.replica
 	r.cancelRunning()
+	for len(in.offers) > 0 {
+		in.giveUpOffer(in.offers[0])
+	}
 	in.expire(r.host.now)
 }

@@ -84,15 +84,16 @@ func (r *replica) reviewSet() {
 	r.watch()
 }
 
-// sendSetChange sends the wish once a quorum of the new set holds everything committed, and the
-// marker (R9, R12, R17). It repeats the wish from then on.
+// sendSetChange sends the wish once a quorum of the new set holds everything committed, the
+// marker (R9, R12, R17), and which takes have been released. It repeats the wish from then on.
 func (r *replica) sendSetChange() {
 	h, l, change := r.host, r.lead, r.lead.change
 	if change.sent && !h.mayRepeatReport(change.sentAt) {
 		return
 	}
 	inNewSet := func(f *follower) bool { return slices.Contains(change.members, f.peer.member) }
-	covered := r.durable(change.quorum, inNewSet) >= max(r.commit, l.marker)
+	covered := r.durable(change.quorum, inNewSet) >= max(r.commit, l.marker) &&
+		l.hasFollowers(change.quorum, func(f *follower) bool { return inNewSet(f) && f.knowsReleases() })
 	if !change.sent && !covered {
 		return
 	}

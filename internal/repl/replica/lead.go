@@ -42,8 +42,10 @@ type leader struct {
 	witnessRoom [clustermap.MostCopies]*peer
 
 	indexQuestions queue[indexQuestion]
-	// takeAges is how long each provisional take has waited for its verdict.
-	takeAges map[*twophase.Lock]time.Duration
+	takes          map[*twophase.Lock]*openTake
+	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
+	lastWithdrawal clustermap.Seq
+	releases       leaderReleases
 }
 
 // leadEpoch starts to lead, or adjusts to a change within the epoch.
@@ -170,6 +172,9 @@ func (r *replica) stepLeader() {
 	if l.settings != r.wantedSettings() && !l.handover.draining {
 		r.proposeSettings()
 	}
+	if l.releases.areTold {
+		r.sendReleases()
+	}
 	for _, f := range l.followers {
 		f.replaceIfPanicked()
 		f.replicate()
@@ -193,6 +198,7 @@ func (r *replica) tickLeader() bool {
 	running, unsettled := false, l.change != nil
 	for _, f := range l.followers {
 		running = f.tick() || running
+		running = f.tickReleases() || running
 		unsettled = unsettled || !f.counts && !f.peer.silent
 	}
 	if unsettled {

@@ -20,10 +20,17 @@ type lockGate struct {
 	// roaming has the logged reads that may meet a lock on a key that they don't name, oldest first. Such a
 	// read starts again, so what follows it on its connection stays out of the log until it has been applied.
 	roaming []roamingRead
+	// takes are the provisional ones in the log, oldest first.
+	takes []loggedTake
 	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
 	isReviewDue bool
 	// lastTake and lastPrepare are the latest of each in the log.
 	lastTake, lastPrepare clustermap.Seq
+}
+
+type loggedTake struct {
+	seq          clustermap.Seq
+	flow, number uint64
 }
 
 type roamingRead struct {
@@ -85,9 +92,9 @@ func settles(request *call.Request) bool {
 }
 
 // passesWindow reports whether a request may be logged although the window is closed.
-func (a *admission) passesWindow(request *call.Request) bool {
+func (a *admission) passesWindow(p *pending) bool {
 	r := a.replica
-	return settles(request) && r.hasWorkingQuorum() && r.end().Seq-r.applied < mostWindow && !r.window.fillsTail()
+	return (settles(p.Request) || a.leavesSlowLine(p)) && r.hasWorkingQuorum() && r.end().Seq-r.applied < mostWindow && !r.window.fillsTail()
 }
 
 // closedGate returns the gate and the partition's locks, or nil if any call would pass.
@@ -118,7 +125,10 @@ func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 	h, c := a.replica.host, p.Call
 	now := h.Now()
 	arrived := now - (h.now - p.arrived).Milliseconds()
-	return twophase.Visitor{Call: &c.Call, Step: c.Step, Take: p.Take, Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now}
+	return twophase.Visitor{
+		Call: &c.Call, Step: c.Step, Take: p.Take, MayStack: a.mayStack(p),
+		Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now,
+	}
 }
 
 func isCommand(c *call.Call) bool {
@@ -143,7 +153,7 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 // start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.
 func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
-	if a.followsHeldRun(&p) {
+	if a.followsHeldRun(&p) || a.followsOpenTake(&p) {
 		return lockedKey
 	}
 	if a.followsRoamingRead(&p) {
@@ -240,7 +250,7 @@ func (a *admission) reviewLocked() {
 		if p := f.requests.front(); r.serving() && isCommand(p.Call) {
 			visitor := a.visitor(p, p.Write)
 			line := lines[string(firstKey(p.Call))]
-			if line != nil && line.isTaken || a.yieldsToWaiters(p) || gate.Judge(records, &visitor) == twophase.Hold {
+			if a.stops(line, p) || a.yieldsToWaiters(p) || gate.Judge(records, &visitor) == twophase.Hold {
 				q.locked.push(f)
 				continue
 			}

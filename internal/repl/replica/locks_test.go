@@ -33,15 +33,21 @@ func (*lockingPrimary) Prepare(_ clustermap.PartitionID, c *call.Call, _ func())
 	return c.Kind == call.Grant || c.Decode() == nil
 }
 
-func (p *lockingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
+func (p *lockingPrimary) Apply(_ clustermap.PartitionID, e *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
 	switch {
 	case c.Kind == call.Command && c.Take != nil:
-		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfTake(&c.Call), twophase.Terms{}))
+		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfTake(&c.Call), twophase.Terms{Version: uint64(e.Seq)}))
 	case c.Step == nil:
 	case c.Step.Kind == twophase.Prepare:
 		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, c.Step, twophase.Terms{}))
 	default:
-		p.records = p.records.WithoutLock(p.records.LockOf(c.Step))
+		lock := p.records.LockOf(c.Step)
+		if lock != nil && !c.Step.Commit {
+			for _, later := range p.records.Over(lock) {
+				p.records = p.records.WithoutLock(later)
+			}
+		}
+		p.records = p.records.WithoutLock(lock)
 	}
 	return call.Finished, nil
 }

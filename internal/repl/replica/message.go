@@ -24,6 +24,8 @@ import (
 //	index   13 | partition | epoch | ticket | applied | time
 //	claim   15 | partition | epoch | ticket | bytes | frees | until
 //	promise 16 | partition | epoch | since | ticket | promised
+//	release 17 | partition | epoch | up to | basis
+//	its ack 18 | partition | epoch | since | up to | had up to | was sure
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -60,8 +62,10 @@ const (
 	kindEraEcho // an echo, and the era of its version
 
 	// These need clustermap.Level5.
-	kindClaim   // leader: set this disk space aside, or free it
-	kindPromise // follower: I have, or I can't
+	kindClaim      // leader: set this disk space aside, or free it
+	kindPromise    // follower: I have, or I can't
+	kindRelease    // leader: the replies of these takes may leave
+	kindReleaseAck // follower: I have heard
 )
 
 // message is the union of all kinds.
@@ -85,6 +89,7 @@ type message struct {
 
 	capacity call.Capacity
 	claim    claimNote
+	release  releaseNote
 
 	ask
 	echo
@@ -137,6 +142,10 @@ func (m *message) appendTo(dst []byte) []byte {
 		dst = wire.AppendUint(dst, m.claim.ticket, uint64(m.claim.Bytes), flag(m.claim.Frees), uint64(m.claim.until))
 	case kindPromise:
 		dst = wire.AppendUint(dst, uint64(m.since), m.claim.ticket, flag(m.claim.promised))
+	case kindRelease:
+		dst = wire.AppendUint(dst, m.release.upTo, uint64(m.release.basis))
+	case kindReleaseAck:
+		dst = wire.AppendUint(dst, uint64(m.since), m.release.upTo, m.release.before.upTo, flag(m.release.before.isSure))
 	case kindQuestion:
 		dst = wire.AppendUint(dst, uint64(m.since), m.index.ticket)
 	case kindReadIndex:
@@ -193,6 +202,10 @@ func (m *message) read(in *wire.Reader) error {
 		m.claim = claimNote{ticket: in.Uint(), DiskClaim: call.DiskClaim{Bytes: int64(in.Uint()), Frees: in.Uint() != 0}, until: clustermap.Seq(in.Uint())}
 	case kindPromise:
 		m.since, m.claim = clustermap.Version(in.Uint()), claimNote{ticket: in.Uint(), promised: in.Uint() != 0}
+	case kindRelease:
+		m.release = releaseNote{upTo: in.Uint(), basis: clustermap.Version(in.Uint())}
+	case kindReleaseAck:
+		m.since, m.release = clustermap.Version(in.Uint()), releaseNote{upTo: in.Uint(), before: releaseMark{in.Uint(), in.Uint() != 0}}
 	case kindQuestion:
 		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
 	case kindReadIndex:

@@ -25,6 +25,8 @@ var sampleMessages = []message{
 	{kind: kindQuestion, partition: 2, epoch: 7, since: 3, index: readIndex{ticket: 1 << 40}},
 	{kind: kindReadIndex, partition: 2, epoch: 7, index: readIndex{ticket: 1 << 40, seq: 9, now: 1 << 41}},
 	{kind: kindClaim, partition: 2, epoch: 7, claim: claimNote{DiskClaim: call.DiskClaim{Bytes: 1 << 40, Frees: true}, ticket: 5, until: 9}},
+	{kind: kindRelease, partition: 2, epoch: 7, release: releaseNote{upTo: 1 << 50, basis: 4}},
+	{kind: kindReleaseAck, partition: 2, epoch: 7, since: 3, release: releaseNote{upTo: 9, before: releaseMark{8, true}}},
 	{kind: kindPromise, partition: 2, epoch: 7, since: 3, claim: claimNote{ticket: 5, promised: true}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindCapacity, capacity: call.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
@@ -41,7 +43,7 @@ func checkRoundTrip(t *testing.T, want *message) {
 	if err := got.read(&in); err != nil || in.Len() > 0 {
 		t.Fatalf("reading %+v: error %v, %d bytes left", want, err, in.Len())
 	}
-	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}), cmpopts.EquateEmpty()); diff != "" {
+	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}, releaseNote{}, releaseMark{}), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatal(diff)
 	}
 }

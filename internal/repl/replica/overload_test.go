@@ -19,6 +19,8 @@ const (
 
 // A testPrimary serves one partition in simulated time, with a backup that syncs at once.
 type testPrimary struct {
+	missesReleases bool // of its backup
+
 	idleMachine
 	r      *replica
 	backup *follower
@@ -87,6 +89,10 @@ func (p *testPrimary) run(length time.Duration, arrive func()) {
 		p.backup.applied = min(p.backup.applied+p.backupRate, r.commit)
 		h.startPeriod(h.tuning.FlushTime)
 		r.apply()
+		if !p.missesReleases {
+			p.backup.releases.heard = r.releases.upTo
+		}
+		r.reviewOffers()
 		r.admission.dispatchHeld()
 		if h.now%(12*stepTime) == 0 {
 			r.admission.tick()

@@ -49,6 +49,7 @@ type replica struct {
 	seal   sealing
 
 	readiness readiness
+	releases  releaseMark
 
 	// These serve clients. None of them decides what commits.
 	admission admission
@@ -129,6 +130,7 @@ func (r *replica) reconfigure() {
 	}
 	r.config, r.since = config, assignment.Since
 	r.noteMembership(previous)
+	r.noteReplicas(previous)
 	if !assigned {
 		r.drop()
 		return
@@ -219,6 +221,9 @@ func (r *replica) step() {
 	}
 	r.noteReadIndexReached()
 	r.endIndexWaits()
+	if len(r.inflight.offers) > 0 {
+		r.reviewOffers()
+	}
 	if r.admission.waiters != nil {
 		r.admission.serveWaiters()
 	}

@@ -7,6 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // admission decides when each of a replica's requests starts, and holds it until then. Held requests outlive an epoch.
@@ -128,7 +129,7 @@ func (a *admission) dispatch(p pending) obstacle {
 		return notLoaded
 	case p.IsChained() && r.inflight.followsUnapplied(p):
 		return awaitsEarlier
-	case logged && !r.window.isOpen() && !a.passesWindow(p.Request):
+	case logged && !r.window.isOpen() && !a.passesWindow(&p):
 		return noWindow
 	case (!logged || a.recalledIn == h.period.number) && !r.share.hasTime():
 		r.share.yield()
@@ -225,6 +226,9 @@ func (a *admission) chargeRecall() {
 
 func (a *admission) logRequest(p pending) {
 	r := a.replica
+	if step := p.Call.Step; step != nil && step.Kind == twophase.Finish && len(r.lead.takes) > 0 {
+		r.precedeVerdict(step)
+	}
 	a.keepTimeInOrder(p.Request)
 	p.at, p.Logged = r.propose(payloadToLog(p.Request)), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied

@@ -18,6 +18,8 @@ type Stats struct {
 	Quarantines        uint64
 	DraftsAccepted     uint64
 	DraftsDropped      uint64
+	// TakesSwept were run with no word from their owners.
+	TakesSwept uint64
 	// BackupReads were answered as a backup, which took ReadIndexes questions.
 	BackupReads, ReadIndexes uint64
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -14,14 +13,14 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file is the primary's part in provisional takes, whose rules package twophase has.
+// This file has provisional takes wait for their keys. Package twophase has their rules.
 
 const (
-	// A take without a verdict counts as delivered once the partition has served for wantedPatience, if a request waits for
-	// one of its keys, and otherwise for idlePatience. The first is less than a plain write may wait.
-	wantedPatience, idlePatience = time.Second, time.Minute
-	// A key passes one provisional take in each commit. One that has waited for crowdWait, in a line of
-	// more than crowdSize, is made final instead: the end of such a line would otherwise time out.
+	// A key passes one provisional take in each commit, so that a crash of everything leaves one in doubt.
+	// Those that have waited for stackWait share a commit instead.
+	stackWait = 100 * time.Millisecond
+	// They still take a round trip each. One that has waited for crowdWait, in a line of
+	// more than crowdSize, is made final: the end of such a line would otherwise time out.
 	crowdWait, crowdSize = 500 * time.Millisecond, 64
 	// Nor is there time to wait that long in a line of more than floodSize.
 	floodSize = 2048
@@ -41,8 +40,32 @@ func (a *admission) judgeTake(p *pending) {
 // A takeLine is the provisional takes that wait for the lock on one key, during a review.
 type takeLine struct {
 	length int // with the requests that are pipelined behind them
-	// isTaken says that one has been let go, so that all behind it would only have to wait again.
-	isTaken bool
+	// isTaken says that one has been let go, so that those behind it would only have to wait again, unless they stack.
+	// Once one has to, isClosed keeps the rest behind it.
+	isTaken, isClosed bool
+}
+
+// stops reports whether a request must stay in a line, which may be nil.
+func (a *admission) stops(line *takeLine, p *pending) bool {
+	if line == nil {
+		return false
+	}
+	line.isClosed = line.isClosed || line.isTaken && p.Take != nil && !a.mayStack(p)
+	return line.isClosed || line.isTaken && p.Take == nil
+}
+
+// mayStack has no script wait, since many turn out to take nothing.
+func (a *admission) mayStack(p *pending) bool {
+	isScript := func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) }
+	return p.Take != nil && (a.replica.host.now-p.arrived >= stackWait || slices.ContainsFunc(p.Call.Commands, isScript))
+}
+
+// leavesSlowLine reports whether a take has waited for its key, and the log has room for a slow commit's work.
+// The verdicts on the last stack may be filling the window, and a take that missed its commit would find the key locked again.
+func (a *admission) leavesSlowLine(p *pending) bool {
+	r := a.replica
+	hasRoom := time.Duration(r.end().Seq-r.applied)*r.window.entryCost < mostAhead
+	return p.Taker != nil && p.Call != nil && r.host.now-p.arrived >= stackWait && hasRoom
 }
 
 func firstKey(c *call.Call) []byte {
@@ -93,8 +116,7 @@ func (p *pending) takesForSilentGateway() bool {
 
 // hasOwnLock reports whether a request asks again for the reply of a take that has yet to get its verdict.
 func (a *admission) hasOwnLock(p *pending) bool {
-	r, id := a.replica, p.Call.RequestID
-	return requestid.IsProvisional(id) && r.host.Machine.Blocks(r.id).LockOf(&twophase.Step{Slot: clustermap.SlotOf(firstKey(p.Call)), Attempt: id}) != nil
+	return a.replica.host.Machine.Blocks(a.replica.id).LockOfTake(&p.Call.Call) != nil
 }
 
 // noteTake follows the logging of a provisional take.
@@ -102,7 +124,16 @@ func (a *admission) noteTake(p *pending) {
 	visitor := a.visitor(p, true)
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
 	a.gate.lastTake = p.at.Seq
+	a.gate.takes = append(a.gate.takes, loggedTake{p.at.Seq, flowKey(p.Request, lockedKey), p.Number})
+	a.replica.announceRelease(0)
 	a.replica.lead.heat.locking++
+}
+
+// endLoggedTakes follows the applying of an entry.
+func (a *admission) endLoggedTakes() {
+	for a.gate != nil && len(a.gate.takes) > 0 && a.gate.takes[0].seq <= a.replica.applied {
+		a.gate.takes = a.gate.takes[1:]
+	}
 }
 
 // skipsVerdict answers a step that says a take was delivered, if that has no lock. A gateway does not know which ones were final.
@@ -142,83 +173,6 @@ func (a *admission) rankOfLocked() func(*flow) int64 {
 
 func mayRemove(c *call.Call) bool {
 	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.MayRemove() })
-}
-
-// tickTakes ages the locks of provisional takes, and reports whether there are any.
-// It counts ticks in which a verdict could have been committed, so neither an outage nor a pause of this process counts.
-func (r *replica) tickTakes() bool {
-	l, h := r.lead, r.host
-	if l == nil || r.busy {
-		return false
-	}
-	var ages map[*twophase.Lock]time.Duration
-	for _, lock := range h.Machine.Blocks(r.id).Locks() {
-		if !lock.IsTake {
-			continue
-		}
-		if ages == nil {
-			ages = map[*twophase.Lock]time.Duration{}
-		}
-		if ages[lock] = l.takeAges[lock]; r.serving() && r.hasWorkingQuorum() && r.running == nil {
-			ages[lock] += h.tuning.Tick
-		}
-	}
-	l.takeAges = ages
-	return ages != nil
-}
-
-// OrphanedTakes returns the verdicts for a partition's takes whose own have not come in time. It names each once in every wantedPatience.
-func (h *Host) OrphanedTakes(id clustermap.PartitionID) (verdicts []twophase.Step) {
-	r := h.replica(id)
-	if r == nil || r.lead == nil || r.busy {
-		return nil
-	}
-	r.watch()
-	for _, lock := range h.Machine.Blocks(id).Locks() {
-		if age := r.lead.takeAges[lock]; age >= idlePatience || age >= wantedPatience && r.admission.waitsFor(lock) {
-			r.lead.takeAges[lock] = 0
-			r.admission.dismissTakesOf(requestid.ProcessOf(lock.Attempt))
-			verdicts = append(verdicts, twophase.FinishOfTake(lock.Attempt, lock.Slot, true))
-		}
-	}
-	return verdicts
-}
-
-// waitsFor reports whether a lock holds up some request.
-func (a *admission) waitsFor(lock *twophase.Lock) bool {
-	return slices.ContainsFunc(a.held.locked.items(), func(f *flow) bool {
-		c, hasKeys := f.requests.front().Call, false
-		if !isCommand(c) {
-			return true
-		}
-		for key := range c.Keys() {
-			if hasKeys = true; lock.Covers(key) {
-				return true
-			}
-		}
-		return !hasKeys || lock.Covers(c.LockedKey)
-	})
-}
-
-// dismissTakesOf refuses the waiting takes of a gateway that has left one without a verdict.
-// If it hangs, each would take a job and hold its key in turn. If not, it sends them again.
-func (a *admission) dismissTakesOf(process []byte) {
-	dismiss := func(request *call.Request) bool {
-		isTheirs := requestid.IsProvisional(request.Take) && bytes.Equal(requestid.ProcessOf(request.Take), process)
-		return isTheirs && !request.Abandoned.Swap(true)
-	}
-	for f := range a.held.all {
-		for _, p := range f.requests.items() {
-			dismiss(p.Request)
-		}
-	}
-	if a.waiters != nil {
-		for _, w := range a.waiters.asleep() {
-			if dismiss(w.Request) {
-				w.Review()
-			}
-		}
-	}
 }
 
 // isPatient reports whether a logged write is kept until its fate is known, although its time is over.

@@ -11,7 +11,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func (p *lockingPrimary) take() *call.Request { return p.takeFrom("wallet") }
@@ -183,45 +182,4 @@ func TestDecisionWaitsForOnlyOneTake(t *testing.T) {
 	decision := p.send(step.AppendPayload(nil, blockOf("LREM wallet 1 a")), true, nil)
 	p.expectEnded(t, first)
 	p.expectEnded(t, p.deliver(first), decision, second)
-}
-
-func TestOpenBugPopsTimeOutInLineWhileCommitsAreSlow(t *testing.T) {
-	p := newSuccessor()
-	var line []*call.Request
-	for range 40 {
-		line = append(line, p.take())
-	}
-	var symptom error
-	for i, take := range line {
-		if p.run(4*stepTime, func() {}); take.Outcome != call.Done {
-			symptom = fmt.Errorf("pop %d ended with outcome %d, though the line kept moving", i, take.Outcome)
-			break
-		}
-		p.r.host.now += 200 * time.Millisecond
-		p.r.admission.tick()
-		p.deliver(take)
-	}
-	knownbug.Expect(t, "M24", symptom)
-}
-
-func TestTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {
-	p := newSuccessor()
-	expectOrphans := func(after time.Duration, want int) {
-		t.Helper()
-		for range after / p.r.host.tuning.Tick {
-			p.r.tickTakes()
-		}
-		if got := p.r.host.OrphanedTakes(0); len(got) != want || want > 0 && !got[0].Commit {
-			t.Fatalf("the verdicts are %v", got)
-		}
-	}
-	p.expectEnded(t, p.take())
-	expectOrphans(idlePatience/2, 0)
-	expectOrphans(idlePatience/2, 1)
-	p.do("GET wallet", nil)
-	p.r.config.Phase = clustermap.Levelling
-	expectOrphans(idlePatience, 0)
-	p.r.config.Phase = clustermap.Active
-	expectOrphans(wantedPatience/2, 0)
-	expectOrphans(wantedPatience/2, 1)
 }

@@ -24,6 +24,9 @@ var takes = [][]string{
 	{"RPUSH K job", "BRPOP K 0"},
 	{"RPUSH K job", "BLMPOP 0 1 K LEFT COUNT 2"},
 	{"RPUSH K job", "MULTI", "LRANGE K 0 -1", "DEL K", "EXEC"},
+	{"RPUSH K job", "MULTI", "LPOP K", "SORT K", "EXEC"},
+	{"RPUSH K job", "EVAL return(redis.call('lpop',KEYS[1])) 1 K"},
+	{"RPUSH K job", "LPOP K", "INCR {q}n"},
 	{"SADD K job", "SPOP K"},
 	{"ZADD K 1 job", "ZPOPMIN K"},
 	{"ZADD K 1 job", "ZMPOP 1 K MAX"},
@@ -174,32 +177,57 @@ func (r *rig) freezeWaiters(count int) (workers []*worker) {
 	return workers
 }
 
-// freezeWithJob leaves the gateway paused with three waiters, and the job "a" taken for the first.
-// That needs a push before the primary has noticed the pause, so one that comes too late is staged again.
-func (r *rig) freezeWithJob() (workers []*worker) {
-	r.await("a job is taken for the frozen gateway", func() bool {
-		workers = r.freezeWaiters(3)
-		r.expect(":3", "RPUSH", "q", "a", "b", "c")
-		if length, err := r.client.Do(r.t.Context(), "LLEN", "q"); err != nil || length.String() == ":2" {
-			return true
-		}
-		r.Gateway.Resume()
-		for _, w := range workers {
-			w.expect(`"q"`)
-		}
-		return false
-	})
-	r.expect(`*["b" "c"]`, "LRANGE", "q", 0, -1)
-	return workers
+// The push usually comes before the primary has noticed the pause, so that a job is taken for the first waiter.
+func TestFrozenGatewayKeepsNoJob(t *testing.T) {
+	for _, leave := range []bool{false, true} {
+		t.Run(fmt.Sprint("leave=", leave), func(t *testing.T) {
+			r := startQueueRig(t)
+			workers := r.freezeWaiters(3)
+			r.expect(":3", "RPUSH", "q", "a", "b", "c")
+			r.expect(`*["a" "b" "c"]`, "LRANGE", "q", 0, -1)
+			if leave {
+				_ = workers[0].Close()
+				workers = workers[1:]
+			}
+			r.Gateway.Resume()
+			var got string
+			for _, w := range workers {
+				got += w.reply()
+			}
+			got += r.startWorker(r.Gateway, "LRANGE q 0 -1").reply()
+			if strings.Count(got, `"a"`) != 1 || strings.Count(got, `"b"`) != 1 || strings.Count(got, `"c"`) != 1 {
+				t.Errorf("the workers and the list have %s", got)
+			}
+		})
+	}
 }
 
-func TestQueueGoesOnPastAFrozenGatewayWhichThenDeliversItsJob(t *testing.T) {
-	r := startQueueRig(t)
-	workers := r.freezeWithJob()
-	r.Gateway.Resume()
-	workers[0].expect(`"a"`)
-	if rest := workers[1].reply() + workers[2].reply(); !strings.Contains(rest, `"b"`) || !strings.Contains(rest, `"c"`) {
-		t.Errorf("the other workers got %s", rest)
+// The backups store the push and the take, and the primary hears nothing of that.
+func TestJobRemainsIfItsOwnerIsKilledBeforeTheCommit(t *testing.T) {
+	for _, atGateway := range []bool{false, true} {
+		t.Run(fmt.Sprint("atGateway=", atGateway), func(t *testing.T) {
+			r := startQueueRig(t)
+			primary := r.Primary("q")
+			owner := primary
+			if atGateway {
+				owner = r.Gateway
+			}
+			r.startWorker(owner, "BLPOP q 0")
+			r.awaitWaiters(1)
+			for _, seat := range r.Controllers {
+				seat.Pause()
+			}
+			r.network.cutOneWay(r.peers(primary), []string{primary.Name})
+			id := fmt.Sprint(time.Now().UnixMilli(), "-push")
+			r.startWorker(primary, "ONCE "+id+" RPUSH q job").reply()
+			owner.Kill()
+			r.network.heal()
+			for _, seat := range r.Controllers {
+				seat.Resume()
+			}
+			r.expect(":1", "ONCE", id, "RPUSH", "q", "job")
+			r.expect(`*["job"]`, "LRANGE", "q", 0, -1)
+		})
 	}
 }
 
@@ -214,21 +242,7 @@ func TestGatewayThatHasFallenSilentTakesNoJob(t *testing.T) {
 	workers[1].expect(`"a"`)
 }
 
-func TestOpenBugGatewayThatFreezesWithAJobLosesItIfItsWorkerLeaves(t *testing.T) {
-	r := startQueueRig(t)
-	for _, w := range r.freezeWithJob() {
-		_ = w.Close()
-	}
-	r.Gateway.Resume()
-	r.await("the gateway has seen them leave", func() bool { return r.infoField(r.Gateway, "blocked_clients") == 0 })
-	var symptom error
-	if r.startWorker(r.Gateway, "LINDEX q 0").reply() != `"a"` {
-		symptom = errors.New("no worker got the job, and it is gone")
-	}
-	knownbug.Expect(t, "Q2", symptom)
-}
-
-// A block that sorts stands for all the takes that are final at once.
+// A block with a key that it does not name stands for all the takes that are final at once.
 func TestOpenBugFinalTakeLosesItsJobAfterAHangUp(t *testing.T) {
 	r := startQueueRig(t)
 	r.expect(":1", "RPUSH", "q", "job")
@@ -236,7 +250,7 @@ func TestOpenBugFinalTakeLosesItsJobAfterAHangUp(t *testing.T) {
 	for deadline := time.Now().Add(testcluster.Patience); symptom == nil && time.Now().Before(deadline); {
 		primary := r.Primary("q") // it logs the block only until it notices the cut
 		r.network.cutOneWay(r.peers(primary), []string{primary.Name})
-		w := r.startWorker(primary, "MULTI", "LPOP q", "SORT q", "EXEC")
+		w := r.startWorker(primary, "MULTI", "LPOP q", "EVAL return(redis.call('get','{q}other')) 1 q", "EXEC")
 		r.startWorker(primary, "INCR {q}n").reply()
 		_ = w.Close()
 		r.undoFaults()

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
@@ -65,4 +67,23 @@ func TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite(t *testing.T) {
 	if got := integer(t, c, "INCRBY", "old:round", 0); got != 2 {
 		t.Errorf("the archive has round %d", got)
 	}
+}
+
+// The archive has the same entries as it would if the job had been delivered.
+func TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	sample.Do(t, c, "RPUSH", "jobs", "first", "second")
+	archiver, archive := startArchive(t, cluster)
+	conclude := takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs")
+	awaitCut(t, cluster)
+	archiver.Kill()
+	conclude(false)
+	cluster.MustRun("restore", archive, "--match", "jobs", "--prefix", "old:", "--yes")
+	var symptom error
+	if restored, kept := integer(t, c, "LLEN", "old:jobs"), integer(t, c, "LLEN", "jobs"); restored != kept {
+		symptom = fmt.Errorf("the archive has %d jobs, and the cluster has always had %d", restored, kept)
+	}
+	knownbug.Expect(t, "T32", symptom)
 }

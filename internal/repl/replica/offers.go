@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// This file holds the replies of provisional takes until they may be released (P3).
+
+// An offer is a request that has its reply, and a lock for it.
+type offer struct {
+	pending
+	lock *twophase.Lock
+	// isAsked says that its turn has come, and isAccepted that its owner has been heard from since. Until then it counts its silence.
+	isAsked, isAccepted bool
+	silence             time.Duration
+	// isSentOn says that this node has asked a later primary to withdraw it.
+	isSentOn bool
+}
+
+// keepsTake is told of each request whose entry has been applied, and reports whether that must not be answered yet.
+func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
+	r, in := a.replica, &a.replica.inflight
+	if p.Reply.PutOff {
+		a.returnToLine(p)
+		return true
+	}
+	if lock == nil || !p.Takes || resp.IsError(p.Reply.Body) {
+		return false
+	}
+	if earlier := in.offerOf(lock); earlier != nil { // its gateway has sent it again
+		in.giveUpOffer(earlier)
+	}
+	in.offers = append(in.offers, &offer{pending: p, lock: lock})
+	r.watch()
+	return true
+}
+
+// returnToLine holds a take that has left no trace, ahead of what was sent behind it.
+func (a *admission) returnToLine(p pending) {
+	if p.DiscardReply(); p.Wait != nil && p.Wait.Waiter != nil {
+		p.Wait.Waiter.(*waiter).isLogged = false
+	}
+	p.followsPush = false
+	_ = a.replica.host.callOf(p.Request).Decode() // a review needs its keys
+	a.currentGate()
+	a.hold(p, lockedKey)
+	slices.SortFunc(a.held.flows[flowKey(p.Request, lockedKey)].requests.items(), byTicket)
+	a.retry()
+}
+
+func (in *inflight) offerOf(lock *twophase.Lock) *offer {
+	if i := slices.IndexFunc(in.offers, func(o *offer) bool { return o.lock == lock }); i >= 0 {
+		return in.offers[i]
+	}
+	return nil
+}
+
+func (in *inflight) dropOffer(o *offer) {
+	in.offers = slices.DeleteFunc(in.offers, func(other *offer) bool { return other == o })
+	if a := &in.replica.admission; a.held.flows[flowKey(o.Request, lockedKey)] != nil {
+		a.retry()
+	}
+}
+
+func (in *inflight) giveUpOffer(o *offer) {
+	in.dropOffer(o)
+	in.giveUp(o.pending)
+}
+
+func (in *inflight) answerOffer(o *offer) {
+	in.dropOffer(o)
+	in.replica.host.answer(o.Request)
+}
+
+// followsOpenTake reports whether a request was sent behind a take that may yet be started again.
+func (a *admission) followsOpenTake(p *pending) bool {
+	if p.Since == p.Number {
+		return false
+	}
+	flow := flowKey(p.Request, lockedKey)
+	follows := func(other, number uint64) bool { return other == flow && number < p.Number && p.Follows(number) }
+	return slices.ContainsFunc(a.replica.inflight.offers, func(o *offer) bool { return follows(flowKey(o.Request, lockedKey), o.Number) }) ||
+		a.gate != nil && a.gate.epoch == a.replica.config.Epoch && slices.ContainsFunc(a.gate.takes, func(t loggedTake) bool { return follows(t.flow, t.number) })
+}
+
+// decidesTakes is like serving, but lasts into a handover.
+func (r *replica) decidesTakes() bool {
+	return r.lead != nil && !r.busy && r.config.Phase == clustermap.Active && r.applied >= r.lead.marker &&
+		!r.unfit() && r.onClock() && !r.lead.handover.resigned
+}
+
+// reviewOffers moves each as far as it can go.
+func (r *replica) reviewOffers() {
+	in := &r.inflight
+	for _, o := range slices.Clone(in.offers) {
+		switch {
+		case r.decidesTakes():
+			r.advanceOffer(o)
+		case r.lead != nil, o.isSentOn, !r.admission.redirects():
+		case o.Taker != nil && o.Taker.Withdraw != nil:
+			o.isSentOn = true
+			o.Taker.Withdraw()
+		default:
+			in.giveUpOffer(o) // its gateway asks the new primary
+		}
+	}
+}
+
+func (r *replica) advanceOffer(o *offer) {
+	l := r.lead
+	take := l.openTake(o.lock)
+	isDelivered := func(earlier *twophase.Lock) bool { return l.openTake(earlier).isDelivered }
+	switch {
+	case take.verdictAt != 0, o.isSentOn, r.running != nil, !r.host.Machine.Blocks(r.id).Has(o.lock):
+		return
+	case r.applied < l.lastWithdrawal: // that may have been meant for an earlier lock of the same name
+		return
+	case o.isAsked:
+	case !r.host.Machine.Blocks(r.id).FollowsOnly(o.lock, isDelivered):
+		return
+	default:
+		o.isAsked, o.isAccepted = true, o.Taker == nil || o.Taker.Ask == nil
+		if r.announceRelease(o.lock.Version); !o.isAccepted {
+			o.Taker.Ask(func() {
+				o.isAccepted = true
+				r.touch()
+			})
+		}
+	}
+	if o.isAccepted && l.hasFollowers(l.quorum(), func(f *follower) bool { return f.counts && f.releases.heard >= o.lock.Version }) {
+		take.isHeld, take.isInherited, take.age = false, false, 0
+		r.inflight.answerOffer(o)
+	}
+}
+
+// endOffers follows the applying of a Finish, and ends the offers that have lost their locks.
+func (r *replica) endOffers(verdict *twophase.Step) {
+	in, records := &r.inflight, r.host.Machine.Blocks(r.id)
+	for _, o := range slices.Clone(in.offers) {
+		switch {
+		case records.Has(o.lock):
+		case verdict.Commit && string(verdict.Attempt) == string(o.lock.Attempt):
+			in.answerOffer(o)
+		case o.isSentOn: // its name is spent, since that verdict may come again
+			in.dropOffer(o)
+			r.host.redirect(o.Request)
+		default:
+			in.dropOffer(o)
+			r.admission.returnToLine(o.pending)
+		}
+	}
+}
+
+// tickOffers ends those that wait in vain.
+func (r *replica) tickOffers() {
+	in, h := &r.inflight, r.host
+	for _, o := range slices.Clone(in.offers) {
+		works := r.decidesTakes() && r.hasWorkingQuorum() && r.hearsQuorum()
+		switch {
+		case !h.Machine.Blocks(r.id).Has(o.lock) && r.running == nil: // a restore has dropped it
+			in.giveUpOffer(o)
+		case !works:
+			if !in.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired(true, false) || h.now-o.started >= h.tuning.Hold) {
+				in.giveUpOffer(o)
+			}
+		case r.running == nil && r.lead.openTake(o.lock).verdictAt <= r.applied:
+			r.awaitOwner(o)
+		}
+	}
+}
+
+// awaitOwner gives up on a gateway that does not answer. No verdict is logged in a handover, so that can't wait for turns either.
+func (r *replica) awaitOwner(o *offer) {
+	take, draining := r.lead.openTake(o.lock), r.lead.handover.draining
+	if o.isAsked && !o.isAccepted {
+		o.silence += r.host.tuning.Tick
+	}
+	switch {
+	case take.verdictAt != 0: // a stop of the log has skipped it
+	case o.isAccepted:
+		return
+	case draining && !o.isAsked, o.silence >= briefWait && (draining || o.Abandoned.Load()):
+	case o.silence >= r.host.tuning.Hold, o.silence >= wantedPatience && r.isWanted(o.lock):
+		r.admission.dismissTakesOf(o.lock)
+	default:
+		return
+	}
+	if take.isHeld {
+		r.proposeVerdict(o.lock, false)
+	} else {
+		r.inflight.giveUpOffer(o)
+	}
+}

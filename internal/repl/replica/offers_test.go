@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+)
+
+// expectLocksAfter lets only the takes age.
+func (p *lockingPrimary) expectLocksAfter(t *testing.T, wait time.Duration, locks int, swept uint64) {
+	t.Helper()
+	p.backup.peer.heardAt = p.r.host.now
+	for range wait / p.r.host.tuning.Tick {
+		p.r.tickTakes()
+	}
+	p.run(4*stepTime, func() {})
+	if got := len(p.records.Locks()); got != locks || p.r.host.stats.TakesSwept != swept {
+		t.Fatalf("%d takes are open and %d were run unconfirmed, want %d and %d", got, p.r.host.stats.TakesSwept, locks, swept)
+	}
+}
+
+// takeByGateway returns what has the gateway accept the reply, once it has been asked.
+func (p *lockingPrimary) takeByGateway() (take *call.Request, accept *func()) {
+	take, accept = p.take(), new(func())
+	take.Taker = &call.Taker{Ask: func(given func()) { *accept = given }}
+	return take, accept
+}
+
+// stack has so many takes share a commit.
+func (p *lockingPrimary) stack(t *testing.T, count int) (takes []*call.Request) {
+	t.Helper()
+	first := p.take()
+	for range count {
+		takes = append(takes, p.take())
+	}
+	p.expectEnded(t, first)
+	p.r.host.now += stackWait
+	p.expectEnded(t, p.deliver(first), takes[0])
+	return takes
+}
+
+func TestReplyOfATakeWaitsForItsGatewayAndForABackup(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	p.expectEnded(t)
+	p.missesReleases, p.backup.releases.heard = true, 0
+	(*accept)()
+	p.expectEnded(t)
+	p.missesReleases = false
+	p.expectEnded(t, take)
+}
+
+func TestTakeOfASilentGatewayIsWithdrawn(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(stockedPrimary, *call.Request)
+		patience  time.Duration
+	}{
+		"unwanted": {func(stockedPrimary, *call.Request) {}, DefaultTuning().Hold},
+		"wanted":   {func(p stockedPrimary, _ *call.Request) { p.do("GET wallet", nil) }, wantedPatience},
+		"closed":   {func(_ stockedPrimary, take *call.Request) { take.Abandoned.Store(true) }, briefWait},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newSuccessor()
+			take, accept := p.takeByGateway()
+			p.expectEnded(t)
+			c.meanwhile(p, take)
+			p.expectLocksAfter(t, c.patience/2, 1, 0)
+			for range c.patience / p.r.host.tuning.Tick {
+				p.r.tickTakes()
+			}
+			(*accept)() // too late
+			p.r.reviewOffers()
+			take.Abandoned.Store(true)
+			if p.expectLocksAfter(t, 0, 0, 0); take.Outcome != call.Unavailable {
+				t.Errorf("the take ended with outcome %d", take.Outcome)
+			}
+		})
+	}
+}
+
+func TestReleasedTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {
+	p := newSuccessor()
+	p.expectEnded(t, p.take())
+	p.expectLocksAfter(t, wantedPatience/2, 1, 0)
+	p.do("GET wallet", nil)
+	p.r.config.Phase = clustermap.Levelling
+	for range staleAge / p.r.host.tuning.Tick {
+		p.r.tickTakes()
+	}
+	p.r.config.Phase = clustermap.Active
+	p.expectLocksAfter(t, wantedPatience/4, 1, 0)
+	p.expectLocksAfter(t, wantedPatience/2, 0, 1)
+}
+
+func TestTakesThatHoldUpNobodyStayOpenUnlessTheyAreMany(t *testing.T) {
+	p := newSuccessor()
+	for i := range mostStale + 2 {
+		p.expectEnded(t, p.takeFrom(string(rune('a'+i))))
+	}
+	p.expectLocksAfter(t, staleAge/2, mostStale+2, 0)
+	p.expectLocksAfter(t, 3*staleAge, mostStale, 2)
+}
+
+// No entry commits once the line is in the log.
+func TestPopsInASlowLineShareOneCommit(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 40)
+	for i, take := range line[1:] {
+		p.deliver(line[i])
+		p.r.reviewOffers()
+		p.backup.releases.heard = p.r.releases.upTo
+		if p.r.reviewOffers(); !slices.Equal(p.ended, line[1:i+2]) || take.Outcome != call.Done || take.Take == nil {
+			t.Fatalf("after %d verdicts, %d more pops have their replies", i+1, len(p.ended))
+		}
+	}
+}
+
+func TestTakesOverAWithdrawnOneStartAgainInOrder(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 3)
+	before := p.r.end().Seq
+	verdict := twophase.FinishOfTake(line[0].Take, clustermap.SlotOf("wallet"), false)
+	p.expectEnded(t, p.send(verdict.AppendPayload(nil, nil), true, nil), line[1])
+	if logged := p.r.end().Seq - before; logged != 3 {
+		t.Errorf("%d entries were logged, want the verdict and two takes", logged)
+	}
+	p.expectEnded(t, p.deliver(line[1]), line[2])
+}
+
+func TestVerdictOnATakeHoldsForThoseUnderIt(t *testing.T) {
+	p := newSuccessor()
+	p.deliver(p.stack(t, 3)[2])
+	p.expectLocksAfter(t, 0, 0, 0)
+}
+
+func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	write := &call.Request{Write: true, Conn: take.Conn, Behind: true, Turn: take.Turn, Payload: blockOf("INCR other").AppendPayload(nil)}
+	write.Number++
+	p.r.host.Submit(write)
+	p.expectEnded(t)
+	(*accept)()
+	p.expectEnded(t, take, write)
+}
+
+func TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease(t *testing.T) {
+	unaware, aware, restarted := releaseMark{0, true}, releaseMark{1 << 20, true}, releaseMark{}
+	for name, c := range map[string]struct {
+		copies, quorum int
+		own            releaseMark
+		others         []releaseMark
+		open           int
+	}{
+		"nobody has heard":         {3, 1, unaware, []releaseMark{unaware}, 0},
+		"it has heard":             {3, 1, aware, []releaseMark{unaware}, 1},
+		"the backup has heard":     {3, 1, unaware, []releaseMark{aware}, 1},
+		"it has restarted":         {3, 1, restarted, []releaseMark{unaware}, 1},
+		"the backup has restarted": {3, 1, unaware, []releaseMark{restarted}, 1},
+		"two are silent in a move": {4, 1, unaware, []releaseMark{unaware}, 1},
+		"two of five may know":     {5, 2, unaware, []releaseMark{unaware, unaware, aware}, 0},
+		"three of five may know":   {5, 2, unaware, []releaseMark{unaware, restarted}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newSuccessor()
+			r := p.r
+			p.expectEnded(t, p.take())
+			r.config.Replicas, r.config.ExtraQuorum, r.releases = make([]clustermap.Replica, c.copies), uint8(c.quorum-1), c.own
+			r.inheritTakes()
+			for _, mark := range c.others {
+				f := &follower{replica: r, peer: new(peer)}
+				r.lead.followers = append(r.lead.followers, f)
+				f.receiveReleaseAck(releaseNote{before: mark})
+				f.receiveReleaseAck(releaseNote{before: releaseMark{r.releases.upTo, true}})
+			}
+			p.expectLocksAfter(t, briefWait, c.open, 0)
+		})
+	}
+}
+
+func TestReplicaIsNoLongerSureOfReleasesOnceAWitnessMayHaveLeft(t *testing.T) {
+	r := newSuccessor().r
+	r.releases.isSure = true
+	if r.noteReplicas(r.config); !r.releases.isSure {
+		t.Error("it is unsure although nothing has changed")
+	}
+	if r.noteReplicas(&clustermap.Partition{Replicas: []clustermap.Replica{{Node: 2}}}); r.releases.isSure {
+		t.Error("it is still sure")
+	}
+}
+
+// The partition has seen the same as if the job had been delivered.
+func TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	p.expectEnded(t)
+	(*accept)()
+	p.expectEnded(t, take)
+	p.do("GET wallet", nil)
+	for range wantedPatience / p.r.host.tuning.Tick {
+		p.r.tickTakes()
+	}
+	var symptom error
+	if p.r.host.stats.TakesSwept > 0 {
+		symptom = errors.New("the gateway passed nothing on, and the take has run")
+	}
+	knownbug.Expect(t, "Q2", symptom)
+}
