@@ -30,7 +30,10 @@ six runs gave 80 `UNKNOWN`s among 36,000 updates, and none was a doubt. Each was
 And a refusal that would be renamed is not given: once a plain write to another partition has started behind a pipeline's first command, the gateway tries that command until it is served (`Refusals.Insist`).
 It gives up after 30 s, or at the usual timeout if the partition is out. That is one request a connection, so the rest is still shed, though its refusals wait behind the first reply. A node still renames a refusal for its own clients.
 
-**Still open.** A node that gets no processor for 750 ms at a write's timeout looks paused, and the write is then in doubt. `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` has an eighth of the usual timeout. It passed seven runs at a load of about 100 on 32 cores, and failed five of seven at 200 to 1,600.
-With 8,000 boards on default settings, one run at a load of about 100 had no `UNKNOWN`. Two at 200 to 440 had 2 and about 1,700. Those of the last were real doubts at the 4 s. Starvation is our guess there, and was not traced.
+**Third fix.** On two crowded cores the overload starved nodes until partitions failed over. That ended the insistence, and gave 5 renamed refusals. A node that is silent for 750 ms at a write's timeout leaves a real doubt likewise.
+So for 10 s after a primary has shown that it works and is overloaded, a gateway goes on trying whatever would end in `UNKNOWN`, for up to 30 s (`driver/strain.go`). A true outage in that time can so keep a client waiting past its own timeout.
 
-**Tests.** `TestInsistedRequestOutlastsAnOverloadButNoOutage`, `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.
+**Still open.** A node that gets no processor before it has refused anything looks paused, and the write is then in doubt. So it is if the hubs are starved as well, since the deadline of 1.5 s is then back.
+`TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` has an eighth of the usual timeout, and shows that only on a very busy machine.
+
+**Tests.** `TestGatewayOutwaitsADoubtOnlyInAnOverload`, `TestInsistedRequestOutlastsAnOverloadButNoOutage`, `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.

@@ -57,8 +57,9 @@ type Client struct {
 	probes        pacer
 	reads         readSplit
 	retries       retryBudget
-	patientUntil  instant     // retries are rationed from then on
-	troubledUntil instant     // an outage counts as recent until then
+	patientUntil  instant // retries are rationed from then on
+	troubledUntil instant // an outage counts as recent until then
+	strain        strain
 	reviewer      *time.Timer // runs while there are queues
 	reviewDue     instant
 	starvedUntil  instant     // the last review that came late
