@@ -18,9 +18,6 @@ import (
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
-// defaultRequestTimeout ends before the 5 s after which go-redis hangs up.
-const defaultRequestTimeout = 4 * time.Second
-
 type gatewayCommand struct {
 	Listen         listenAddress `required:"" placeholder:"HOST:PORT" help:"Where clients connect."`
 	Seeds          addressList   `required:"" placeholder:"ADDRS" help:"Client addresses of some nodes, as host:port,host:port,..."`
@@ -96,7 +93,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 
 // clusterOptions returns the way to the nodes, which follows the files of the password and the authority.
 func (c *gatewayCommand) clusterOptions() (driver.Options, error) {
-	given := driver.Options{Seeds: c.Seeds, User: string(c.User), Password: string(c.Password), Timeout: cmp.Or(c.RequestTimeout, defaultRequestTimeout)}
+	given := driver.Options{Seeds: c.Seeds, User: string(c.User), Password: string(c.Password), Timeout: cmp.Or(c.RequestTimeout, gateway.DefaultRequestTimeout)}
 	latest, err := keepLoaded(func() (options driver.Options, err error) {
 		if options = given; c.PasswordFile != "" {
 			lines, err := readSecrets(c.PasswordFile, 1)

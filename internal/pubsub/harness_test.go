@@ -26,6 +26,8 @@ type world struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	routes  []string
+	// otherRoutes, if set, are those of every slot but the bulletins'.
+	otherRoutes []string
 	// faults are by hub, or by a relay's name and the hub.
 	faults map[string]fault
 	wires  map[net.Conn]string
@@ -110,9 +112,12 @@ func (w *world) relay(name string) *Relay { return NewRelay(w.Context(), site{w,
 
 func (s site) Locate(context.Context, string) {}
 
-func (s site) Hubs(clustermap.Slot) []string {
+func (s site) Hubs(slot clustermap.Slot) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.otherRoutes != nil && slot != bulletinTopic.slot() {
+		return s.otherRoutes
+	}
 	return s.routes
 }
 

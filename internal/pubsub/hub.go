@@ -31,6 +31,7 @@ type Hub struct {
 	audiences map[Kind]map[string]map[*Link]int64
 	followers map[groupID]*followers
 	taken     ledger
+	bulletins bulletinBoard
 }
 
 // followers are the links that must hear when a group's view changes.

@@ -114,14 +114,6 @@ func (r *Relay) Publish(message command.Message, done func(subscribers int64, er
 	r.post(&letter{Message: message, stamp: stamp{at: r.now()}, done: done})
 }
 
-// TellGateways is Publish for a topic of the kind Gateways.
-func (r *Relay) TellGateways(name string, payload []byte, done func(error)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	message := command.Message{Channel: name, Payload: payload}
-	r.post(&letter{Message: message, stamp: stamp{at: r.now()}, isForGateways: true, done: func(_ int64, err error) { done(err) }})
-}
-
 func (r *Relay) post(m *letter) {
 	slot := clustermap.SlotOf(m.Channel)
 	if r.unsentBytes > mostUnsentBytes && m.role != slotNotice {

@@ -30,7 +30,7 @@ const (
 	Channel Kind = ""
 	Pattern Kind = "p"
 	Shard   Kind = "s"
-	// Gateways is for what they tell each other. No command names it, and hubs of release 0.3 refuse it.
+	// Gateways is for their bulletins. No command names it, and hubs of release 0.3 refuse it.
 	Gateways Kind = "g"
 )
 
@@ -93,6 +93,8 @@ const (
 	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
 	askTaken = "taken"
+	// askBulletins has the number of the first that is wanted.
+	askBulletins = "bulletins"
 	// askNames lists the topics whose names match a pattern, and askHubs the hubs of a topic.
 	askNames = "names"
 	askHubs  = "hubs"
@@ -156,8 +158,6 @@ func ParseMessage(frame []byte) (topic Topic, channel, payload []byte, err error
 	case "message":
 	case "pmessage":
 		topic.Kind = Pattern
-	case "gmessage":
-		topic.Kind = Gateways
 	case "smessage":
 		topic.Kind = Shard
 	default:

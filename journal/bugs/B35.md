@@ -20,7 +20,7 @@ So the gateway charges only go-redis, which by default would resend such a pipel
 | Counting every standstill | A pipeline of long commands, or one in an overload, would be refused with no fault |
 
 **A pipeline that never stands still** could still outlast its client with no fault, as the review of c65b260 showed with one `INCR` before 12 s of unions. Cutting it short would refuse every bulk load.
-So its [resend is recognised](../resends.md), and gets `UNKNOWN`. That page has the costs, and the resends that are still missed (`TestOpenBugResendThatIsDividedAnewCountsTwice`).
+So its [resend is recognised](../resends.md), and gets `UNKNOWN`. That page has the costs, and the resends that are still missed (`TestOpenBugResendToAnotherNodeCountsTwice`).
 
 An [adapter](../adapters.md) gives each write an ID, so a pipeline that is sent again counts once.
 

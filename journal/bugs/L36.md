@@ -7,6 +7,8 @@
 **Fix** (`conn/unanswered.go`). Each write of such a client is recognised by itself, during the first second of its next connection. While it waits, only the oldest has a notice, so that an overload does not multiply them.
 A client that names no library but has sent `INFO`, as older ioredis does, keeps the deadline of 1.5 s in an outage if it sends more while it waits. For all unnamed clients that brought [D31](D31.md) back, since an overload can look like an outage. That deadline for ioredis too would have given BullMQ errors in every slow failover.
 
+An unknown library may resend in either way. If it has had some replies and then waited 1.5 s, a new connection that begins with its first unanswered write is a resend too (`conn/parts.go`).
+
 **Cost.** 24 bytes for each unanswered write, and a notice for each at a hang-up.
 
-**Tests.** `TestResendOfOnlyTheUnansweredWritesCountsOnce`, `TestSharedConnectionOfAnUnknownLibraryKeepsItsDeadlineInAnOutage`.
+**Tests.** `TestResendOfTheUnansweredPartByAnUnknownLibraryCountsOnce`, `TestResendOfOnlyTheUnansweredWritesCountsOnce`, `TestSharedConnectionOfAnUnknownLibraryKeepsItsDeadlineInAnOutage`.

@@ -4,10 +4,10 @@
 
 **Cause.** Silence was taken for the end of a pipeline.
 
-**Fix** (`conn/beginnings.go`). Input of 4 KiB or more that has been all answered may be a piece. A connection keeps the fingerprints of up to 16 such in a row, and gives notice of them when it closes itself or its client leaves. Only a longer pipeline matches one.
+**Fix** (`conn/beginnings.go`). Input of 4 KiB or more that has been all answered may be a piece. A connection keeps the fingerprints of up to 16 such in a row, and gives notice of them when it closes itself or its client leaves. Only a longer pipeline matches one, and only with the command that came next, if any did. For an unknown library, up to four shorter pieces count too during a fault.
 
 **Cost.** For 10 s after that, a pipeline that equals a piece waits 250 ms, and one that begins with it gets `UNKNOWN` once.
 
-**What remains.** A first piece under 4 KiB or over 256 KiB, or a stall that outlasts the notice.
+**What remains.** More short pieces than that, or a stall that outlasts the notice.
 
-**Tests.** `TestPipelineThatStallsUntilItsConnectionEndsCountsOnce`, `TestResendOfAPipelineWhoseFirstPieceWasAnsweredCountsOnce`.
+**Tests.** `TestResendOfAPipelineWithAShortOrVeryLongFirstPieceCountsOnce`, `TestPipelineThatStallsUntilItsConnectionEndsCountsOnce`, `TestResendOfAPipelineWhoseFirstPieceWasAnsweredCountsOnce`.

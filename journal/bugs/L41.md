@@ -6,6 +6,8 @@
 
 **Fix.** A client that names its library, has waited 1.5 s, and hangs up within 250 ms of its replies, counts as having left for the next 0.5 s (`mayHaveCrossed`).
 
-**Cost.** If it had read them, one identical pipeline in that half second gets `UNKNOWN`. A longer time would cover clients that pause before they resend, but would fail a slow job that is run twice in a row.
+If a fault had delayed the replies, a hang-up within 3 s counts as leaving for the usual 10 s. That also holds for a client without a name whose connection was 2 s old (`conn/leaving.go`).
 
-**Test.** `TestHangUpJustBehindLateRepliesCountsAsLeaving`.
+**Cost.** If it had read them, one identical pipeline in that half second gets `UNKNOWN`. With no fault, a longer time would cover clients that pause before they resend, but would fail a slow job that is run twice in a row.
+
+**Tests.** `TestLateHangUpCountsAsLeavingOnlyAfterAFault`, `TestHangUpJustBehindLateRepliesCountsAsLeaving`.

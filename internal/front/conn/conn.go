@@ -232,7 +232,12 @@ func (c *Conn) advance() {
 func (c *Conn) sendReplies() {
 	// The socket is asked first, since input that follows the flush may be the client's answer to it.
 	caughtUp := c.session.Transaction.HasFailedWatch() && !c.midRequest() && !c.socket.hasInput()
-	if err := c.flush(); err != nil {
+	answersWrites := c.trace.hasPlainUpdate && (c.replies.head.sendable() || !c.backlog.empty())
+	err := c.flush()
+	if answersWrites {
+		c.noteAnswer()
+	}
+	if err != nil {
 		c.disconnect()
 		return
 	}

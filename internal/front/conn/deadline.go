@@ -128,10 +128,12 @@ func (c *Conn) strongestExpiry() call.Expiry {
 		return call.Expired
 	case !isGateway && c.onlyWritesToOnePartition():
 		return call.ExpiredInDoubt
+	case c.movedWithin(c.worker.now - t.beganAt): // some of it would be resent to another node
+		return call.Expired
 	case !isGateway: // a resend comes back here for as long as this node is the primary
 		return call.ExpiredInOutage
 	case t.slow == nil, t.slow.receipt.IsFresh(), c.worker.now-t.slow.firstPostedAt < c.noticePeriod()/2:
-		if c.mayResendOtherBytes() {
+		if t.followsReads || c.mayResendOtherBytes() {
 			return call.ExpiredInOutage
 		}
 		return call.Unexpired

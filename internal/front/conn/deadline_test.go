@@ -19,6 +19,7 @@ type timeline struct {
 
 func newTimeline() *timeline {
 	server := &Server{config: Config{PlainWriteTimeout: 10 * time.Second, Resends: &resends.Registry{Exchange: resends.NewExchange(nil)}}}
+	server.started = time.Now().Add(-time.Hour)
 	line := &timeline{Conn: &Conn{worker: &worker{server: server}, trace: trace{slow: new(slowPipeline)}}}
 	line.session = session.NewHost(session.Config{}).Open("client:1", "server:2")
 	return line.at(0)

@@ -56,6 +56,13 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		return false
 	}
 	isValid := err == nil || errors.Is(err, command.ErrCrossSlot)
+	if isValid && c.endsLead(parsed) {
+		if ready, refusal := c.awaitNotices(len(input)); !ready {
+			return false
+		} else if refusal != nil {
+			doubt, err, isValid = refusal, refusal, false
+		}
+	}
 	endsLead := isValid && c.endsLead(parsed)
 	if endsLead && c.waitsAsTwin(input, size, wording) {
 		return false
@@ -68,6 +75,9 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.restrictScript(parsed, err)
 	}
 	c.trace.endsLead, c.twin.waitsSince, c.twin.wantsInput = endsLead, 0, false
+	if endsLead { // before the write can leave this process
+		c.reviewTraceBy(c.trace.beganAt + c.noticePeriod())
+	}
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
 	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
@@ -130,7 +140,7 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
 	if command.IsTooLong(err) {
 		op.noteOversizedWrite(parsed.Spec)
-	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.As(err, new(users.DoubtError)) {
+	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.Is(err, errNoticesMissing) || errors.As(err, new(users.DoubtError)) {
 		op.barFollowers()
 	}
 	switch {

@@ -49,6 +49,7 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 		wait = &doubtWait{reason: current.Doubt, command: c.commands + 1, began: c.worker.now}
 	}
 	config := &c.worker.server.config
+	config.Resends.Prolong()
 	since, limit := c.sentAt(), config.RequestTimeout
 	if c.trace.hasPlainWrite || c.isPlainWrite(parsed) {
 		limit = config.PlainWriteTimeout

@@ -29,6 +29,10 @@ type hangUp struct {
 	silence time.Duration // between the client's last bytes and the end
 	// Either says that the client has not read all that was sent to it.
 	isReset, crossedOutput bool
+	// isUntimed says that silence may be shorter than the client's wait: a reset has no time, and the last bytes need not be
+	// the first that are unread, as when TLS takes its leave. UnreadFor is the age of the last.
+	isUntimed bool
+	unreadFor time.Duration
 }
 
 // noteHangUp drops the connection's waiting requests if its client has given up on them.
@@ -41,10 +45,20 @@ func (c *Conn) noteHangUp(end hangUp) {
 	defer c.noteLeaving(end, c.owesReplies())
 	// Tallow's own client closes a connection only when it wants nothing more of it.
 	// A late worker can't tell how long the client has waited in its socket.
-	if c.order.tagged || c.worker.strain.isLate() || c.waitBefore(end) >= shortestWait {
+	if c.order.tagged || c.worker.strain.isLate() || c.mayHaveLainUnread(end) || c.waitBefore(end) >= shortestWait {
 		c.abandon()
 	}
 	c.place.pace = watched
+}
+
+// mayHaveLainUnread reports whether the client may have given up on input that this process has had no time to read.
+// One that has never awaited a reply is not taken to have begun now.
+func (c *Conn) mayHaveLainUnread(end hangUp) bool {
+	if !end.isUntimed || c.written == 0 {
+		return false
+	}
+	wasFrozen := c.worker.server.recentFreeze().ended != 0 || c.awaitsNotices()
+	return wasFrozen && (c.socket.hasInput() || c.owesReplies()) || end.unreadFor >= shortestFreeze && !c.heldBack && c.socket.hasInput()
 }
 
 // waitBefore returns how long the client had waited for its next reply when it hung up.
@@ -54,6 +68,8 @@ func (c *Conn) waitBefore(end hangUp) time.Duration {
 		return c.worker.now - end.ago - c.headSince
 	case c.twin.waitsSince != 0:
 		return c.worker.now - end.ago - c.twin.waitsSince
+	case c.awaitsNotices():
+		return c.worker.now - end.ago - c.trace.leadCameAt
 	case c.waitsInDoubt():
 		return c.worker.now - end.ago - c.doubtWait.began
 	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script
@@ -141,6 +157,9 @@ func (c *Conn) evict(reason string) {
 func (c *Conn) close() {
 	if c.state < orphaned {
 		c.closeSocket()
+	}
+	if c.state != closed { // its worker may end before the timer fires
+		c.worker.server.agenda.move(c.traceDueAt, 0)
 	}
 	c.state = closed
 	c.stopReading()

@@ -19,7 +19,8 @@ type loopSocket struct {
 	outlet   wait.Outlet
 	fd       int32
 	interest uint32
-	hungUp   bool // the client's FIN or reset has been seen, perhaps ahead of unread input
+	reads    uint32 // each has taken one packet at least
+	hungUp   bool   // the client's FIN or reset has been seen, perhaps ahead of unread input
 }
 
 func (s *loopSocket) noteHangUp(events uint32) {
@@ -62,11 +63,14 @@ func (s *loopSocket) resume() bool {
 // timeHangUp asks the kernel, which knows when packets came even if this process was paused.
 func (s *loopSocket) timeHangUp(events uint32) hangUp {
 	info, err := unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
-		return hangUp{isReset: true}
+	if err != nil {
+		return hangUp{isReset: true, isUntimed: true}
 	}
-	ago := time.Duration(info.Last_ack_recv) * time.Millisecond
-	return hangUp{ago: ago, silence: time.Duration(info.Last_data_recv)*time.Millisecond - ago, crossedOutput: info.Unacked > 0}
+	ago, dataAge := time.Duration(info.Last_ack_recv)*time.Millisecond, time.Duration(info.Last_data_recv)*time.Millisecond
+	if events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
+		return hangUp{isReset: true, isUntimed: true, unreadFor: dataAge}
+	}
+	return hangUp{ago: ago, silence: dataAge - ago, crossedOutput: info.Unacked > 0, isUntimed: info.Data_segs_in > s.reads+1, unreadFor: dataAge}
 }
 
 func (s *loopSocket) lookForHangUp() {
@@ -89,6 +93,9 @@ func (s *loopSocket) unsentBytes() int {
 // read reads once, and reports whether there may be more. If there is, the poller says so again.
 func (s *loopSocket) read() (more bool) {
 	n, err := raw.Receive(uintptr(s.fd), s.loop.input)
+	if n > 0 && n < len(s.loop.input) {
+		s.reads++
+	}
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 	case err != nil:

@@ -85,7 +85,7 @@ func (c *Conn) closeIfStranded() (waits bool) {
 	isTime := silence >= pipelineGap || !mayRepeatWrite && (silence >= lullTime || waited >= pipelineGap)
 	if isTime && c.started.first == nil && c.blocker == nil && !c.session.Transaction.Open() && !c.midRequest() && !c.socket.hasInput() {
 		c.stopReading()
-		c.postBeginnings(c.beginningsOfNext(), resends.Left) // its client may only have stalled
+		c.postBeginnings(c.beginningsOfNext(), resends.Left, 0) // its client may only have stalled
 		c.trace.beginnings = nil
 		return false
 	}

@@ -17,8 +17,6 @@ const (
 	oldestResent = time.Minute
 	// longestWithdrawal is how long a resend waits to learn that the writes of its first attempt have all been refused.
 	longestWithdrawal = 1500 * time.Millisecond
-	// crossingTime is how long replies and a hang-up may be on their way together, as through a busy proxy.
-	crossingTime = 250 * time.Millisecond
 	// clientBufferBytes divides the size of the buffers through which go-redis and Jedis write.
 	clientBufferBytes = 4 << 10
 	// packetBytes fit in one packet on any network.
@@ -31,7 +29,9 @@ type trace struct {
 	// firstByte is where it begins in the connection's input, and consumed how much of it the connection is done with.
 	firstByte, consumed uint64
 	// hash has the bytes up to the end of the first plain write, and then starts again for the rest. Lead is what it had by then.
-	hash, lead xxhash.Digest
+	// Until something is consumed, it has the rest of the trace before.
+	hash       xxhash.Digest
+	lead, head uint64
 	restBytes  int
 	hasLead    bool
 	endsLead   bool // the command being dispatched does
@@ -39,18 +39,32 @@ type trace struct {
 
 	// mayContinue says that the client may have been answered between two buffers of one pipeline, whose resend then begins earlier.
 	mayContinue bool
+	// followsReads says the same of a client that sends whole commands, if the piece before had no plain write by which to know it.
+	followsReads bool
+	// followsMove says that this may be a part of a pipeline that a cluster client has divided anew.
+	followsMove bool
+	// leadCameAt is when the first plain write was first looked at, and thawedAt the end of any freeze just before.
+	// hasNotices says that it need not wait for notices any more.
+	leadCameAt, thawedAt time.Duration
+	hasNotices           bool
 
 	// hasPlainUpdate says that a plain write does more than take data.
 	hasPlainWrite, hasPlainUpdate bool
 	// hasRun says that a plain write has had a reply that is no refusal, and hasTaken that a reply is the only copy of some data.
 	hasRun, hasTaken bool
 
-	beginnings []beginning
-	unanswered unanswered
-	// mayHaveRead says that the client left just after its last replies were sent.
-	mayHaveRead bool
-	// stoodStill says that a reply has kept the client waiting for more than one notice.
+	beginnings     []beginning
+	unanswered     unanswered
+	kept           keptWrites
+	firstRepliedAt time.Duration
+	lateAnswer
+	// hasParked says that the client has asked to wait.
+	hasParked bool
+	// mayHaveRead says that the client left just after its last replies were sent, and leftOldReplies that it had long not read any.
+	mayHaveRead, leftOldReplies bool
+	// stoodStill says that a reply has kept the client waiting for more than one notice, and stoodSince when the latest such wait began.
 	stoodStill bool
+	stoodSince time.Duration
 
 	// slow is nil unless notice has been given, and the last word is still to come.
 	slow *slowPipeline
@@ -61,6 +75,8 @@ type slowPipeline struct {
 	receipt                 resends.Receipt
 	firstPostedAt, postedAt time.Duration
 	state                   resends.State
+	// firstPart is one more than the place of the write that has such a notice.
+	firstPart int
 }
 
 // beginPipeline is called when input comes from a client that is owed no reply. Unread is how much.
@@ -69,27 +85,51 @@ func (c *Conn) beginPipeline(unread int) {
 		return
 	}
 	t := &c.trace
+	if t.unanswered.replied > 0 { // that such a client sends more does not show that it has read its late replies
+		t.hasTaken = false
+		return
+	}
 	if t.slow != nil {
 		c.endNotices(resends.Harmless)
 	}
-	c.twin.carryOver(t.consumed, c.worker.now)
-	mayContinue := t.consumed > 0 && t.consumed%clientBufferBytes == 0
-	*t = trace{beganAt: c.worker.now, firstByte: c.received - uint64(unread), mayContinue: mayContinue, beginnings: c.beginningsOfNext()}
-	t.hash.Reset()
+	now := c.worker.now
+	c.twin.carryOver(t.consumed, now)
+	c.twin.hasWritten = c.twin.hasWritten || t.hasLead
+	*t = trace{
+		beganAt: now, firstByte: c.received - uint64(unread), hash: t.hash, beginnings: c.beginningsOfNext(), kept: t.kept.emptied(),
+		mayContinue:  t.consumed > 0 && t.consumed%clientBufferBytes == 0,
+		followsReads: t.consumed >= clientBufferBytes && !t.hasPlainUpdate && now-t.beganAt < c.noticePeriod() && !c.resendsSingly(),
+	}
 }
 
 // noteConsumed is told of the input that a plain connection is done with, and whether more is at hand.
 func (t *trace) noteConsumed(data []byte, hasMore bool) {
+	if t.consumed == 0 {
+		t.extendBeginning(&t.hash, data)
+		t.hash.Reset()
+	}
 	t.consumed += uint64(len(data))
 	if t.hasLead {
 		data = data[:min(len(data), resends.MostComparedBytes-t.restBytes)]
+		if missing := resends.HeadBytes - t.restBytes; missing > 0 && missing <= len(data) {
+			head := t.hash
+			_, _ = head.Write(data[:missing]) // it never fails
+			t.head = head.Sum64()
+		}
 		t.restBytes += len(data)
 	}
 	_, _ = t.hash.Write(data) // it never fails
 	if t.endsLead {
-		t.lead, t.hasLead, t.endsLead, t.isJoined = t.hash, true, false, hasMore && t.consumed < packetBytes
+		t.lead, t.hasLead, t.endsLead, t.isJoined = t.hash.Sum64(), true, false, hasMore && t.consumed < packetBytes
 		t.hash.Reset()
 	}
+}
+
+func (t *trace) hashSoFar() xxhash.Digest {
+	if t.consumed == 0 {
+		return *xxhash.New()
+	}
+	return t.hash
 }
 
 // noteWrite is told whether the command or block being dispatched is a plain write, and whether it does no more than take data.
@@ -127,52 +167,38 @@ func (c *Conn) mayResend() bool {
 
 func (c *Conn) owesReplies() bool { return c.replies.head != nil || c.heldBack || c.congested() }
 
-// noteLeaving is told of a hang-up. A client that sends and closes its side at once may still read its replies.
-func (c *Conn) noteLeaving(end hangUp, wasOwed bool) {
-	t := &c.trace
-	hadWaited := c.gaveUp || end.silence >= shortestWait || !c.heldBack && c.worker.now-end.ago-c.receivedAt >= shortestWait
-	hasLeft := end.isReset || hadWaited && (wasOwed || end.crossedOutput)
-	isSlow := t.slow != nil || wasOwed && max(c.worker.now-t.beganAt, end.silence) >= c.noticePeriod()
-	if (hasLeft || c.mayHaveCrossed()) && isSlow && c.leftAt == 0 && c.mayResend() {
-		c.leftAt, t.mayHaveRead = c.worker.now, !hasLeft
-		c.beginNotices()
-		c.reviewTrace()
-	}
-}
-
-// mayHaveCrossed reports whether a client that hangs up now may have timed out as its replies were sent. A proxy takes those either way.
-func (c *Conn) mayHaveCrossed() bool {
-	return !c.owesReplies() && c.sentLastAt-c.trace.beganAt >= 3*c.noticePeriod() && c.session.Origin() != ""
-}
-
 func (c *Conn) beginNotices() {
 	if c.trace.slow == nil {
 		c.trace.slow = &slowPipeline{id: rand.Uint64(), firstPostedAt: c.worker.now}
 	}
 }
 
-// reviewTrace posts whatever notice is due, and keeps one timer running for the next. That is not stopped, so most requests set none.
+// reviewTrace posts whatever notice is due, and sees to it that it is called for the next.
 func (c *Conn) reviewTrace() {
-	c.followOldestWrite()
 	t, now := &c.trace, c.worker.now
-	due := t.beganAt + c.noticePeriod()
-	if t.slow == nil && (c.gaveUp || c.leftAt != 0 || c.state != serving || !c.mayResend() || !c.owesReplies()) {
-		return
+	if t.hasPlainUpdate && c.leftAt == 0 && !c.IsDeserted() && c.isNoticeDue() {
+		c.socket.lookForHangUp() // this process may have been paused
 	}
-	if t.slow != nil || now >= due {
-		c.beginNotices()
-		if due = c.postDueNotice(); t.slow == nil {
-			return
+	c.followOldestWrite()
+	t.hasParked = t.hasParked || len(c.parked) > 0
+	var due time.Duration
+	if !c.gaveUp && c.leftAt == 0 && c.state == serving && c.mayResend() && (c.owesReplies() || c.mayBeCrossing()) {
+		if due = t.beganAt + c.noticePeriod(); now >= due {
+			c.beginNotices()
 		}
 	}
-	if c.traceDueAt <= now || due < c.traceDueAt {
-		c.traceDueAt = due
-		c.worker.after(due-now, func() {
-			if c.touch(); c.trace.slow != nil && !c.IsDeserted() {
-				c.socket.lookForHangUp() // this process may have been paused
-			}
-		})
+	if t.slow != nil {
+		due = c.postDueNotice()
 	}
+	c.reviewTraceBy(due)
+}
+
+func (c *Conn) isNoticeDue() bool {
+	t, now := &c.trace, c.worker.now
+	if t.slow != nil {
+		return now >= min(c.traceDueAt, t.slow.postedAt+c.noticePeriod())
+	}
+	return now-t.beganAt >= c.noticePeriod() && c.mayResend() && c.owesReplies()
 }
 
 // postDueNotice returns when to call it again, unless it has had the last word.
@@ -193,13 +219,14 @@ func (c *Conn) postDueNotice() (due time.Duration) {
 		return c.leftAt + longestWithdrawal
 	case c.leftAt != 0, c.state != serving, !c.mayResend():
 		c.endNotices(resends.Harmless)
-	case c.owesReplies():
+	case c.owesReplies() || c.mayBeCrossing():
 		if s.postedAt == 0 || now-s.postedAt >= period || s.state == resends.Harmless && t.hasPlainUpdate {
 			c.postNotice(c.presence())
 		}
+		if !c.owesReplies() {
+			return min(s.postedAt+period, t.answeredAt+t.crossingTime())
+		}
 		return s.postedAt + period
-	case now-c.sentLastAt < crossingTime: // the last replies may yet cross a hang-up
-		return c.sentLastAt + crossingTime
 	default:
 		c.endNotices(resends.Harmless)
 	}
@@ -216,39 +243,51 @@ func (c *Conn) presence() resends.State {
 
 func (c *Conn) source() uint64 { return xxhash.Sum64String(c.session.Source()) }
 
-func (c *Conn) fingerprint() resends.Fingerprint {
-	t := &c.trace
-	return resends.Fingerprint{Lead: resends.LeadOf(t.lead, c.session.Pool()), Rest: t.hash.Sum64(), RestBytes: uint32(t.restBytes), IsJoined: t.isJoined}
+// fingerprint lacks the origin.
+func (t *trace) fingerprint() resends.Fingerprint {
+	return resends.Fingerprint{Lead: t.lead, Head: t.head, Rest: t.hash.Sum64(), RestBytes: uint32(t.restBytes), IsJoined: t.isJoined}
+}
+
+func (c *Conn) withOrigin(f resends.Fingerprint) resends.Fingerprint {
+	f.Lead = resends.LeadOf(f.Lead, c.session.Pool())
+	return f
 }
 
 func (c *Conn) postNotice(state resends.State) {
 	t, s := &c.trace, c.trace.slow
-	t.stoodStill = t.stoodStill || c.replies.head != nil && c.worker.now-c.headSince >= c.noticePeriod()*3/2
+	if c.replies.head != nil && c.worker.now-c.headSince >= c.noticePeriod()*3/2 && (c.leftAt == 0 || c.leftAt == c.worker.now) {
+		t.stoodStill, t.stoodSince = true, c.headSince
+	}
 	notice := resends.Notice{ID: s.id} // it only shows that the other gateways can be reached
 	switch {
 	case !t.hasPlainUpdate:
 	case !c.resendsSingly():
-		notice.State, notice.Bytes, notice.Fingerprint = state, c.received-t.firstByte, c.fingerprint()
+		notice.State, notice.Bytes, notice.Fingerprint = state, c.received-t.firstByte, c.withOrigin(t.fingerprint())
 		notice.IsWhole = notice.Bytes == t.consumed && t.restBytes < resends.MostComparedBytes
+		c.postParts(state)
 	case len(t.unanswered.writes) > 0:
 		notice.State, notice.Bytes, notice.Fingerprint = state, 1, c.postWrites(state)
 	}
 	s.state, s.postedAt = notice.State, c.worker.now
 	c.post(notice, &s.receipt)
+	if c.resendsSingly() {
+		c.postPart(0, notice.State, partsToCome, 0)
+	}
 	if c.leftAt != 0 && state == resends.Harmless { // the earlier pieces have run
 		state = resends.Left
 	}
-	c.postBeginnings(t.beginnings, state)
+	c.postBeginnings(t.beginnings, state, s.id)
 }
 
 // post soon takes back the notice of a client that may have had its replies. Only a prompt twin is likelier its resend than not.
 func (c *Conn) post(notice resends.Notice, receipt *resends.Receipt) {
 	registry := c.worker.server.config.Resends
-	notice.Source, notice.StoodStill = c.source(), c.trace.stoodStill && registry.Exchange != nil
-	registry.Post(notice, receipt)
-	if c.trace.mayHaveRead {
+	t, at := &c.trace, c.worker.server.started.Add(c.worker.now)
+	notice.Source, notice.StoodStill = c.source(), (t.stoodStill || t.heldByFault) && !c.leftInTime() && registry.Exchange != nil && !notice.OnlyHolds
+	registry.Post(notice, at, receipt)
+	if t.mayHaveRead {
 		notice.State = resends.Harmless
-		c.worker.after(c.worker.server.config.PlainWriteTimeout/3, func() { registry.Post(notice, nil) })
+		c.worker.after(c.worker.server.config.PlainWriteTimeout/3, func() { registry.Post(notice, at, nil) })
 	}
 }
 

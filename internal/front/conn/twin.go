@@ -23,7 +23,8 @@ const (
 type twin struct {
 	// waitsSince is zero unless the pipeline's first plain write is held back.
 	waitsSince time.Duration
-	lead       uint64
+	// leads are those by which its notice may go.
+	leads      []uint64
 	wantsInput bool
 	timed      bool
 	// judged is the number of the latest command that has had its verdict.
@@ -33,6 +34,8 @@ type twin struct {
 	refusedAt     time.Duration
 	// firstWriteAt is zero until a client that resends singly has sent a plain write.
 	firstWriteAt time.Duration
+	// hasWritten says that an earlier pipeline has had a plain write.
+	hasWritten bool
 	// askedInfo is all that shows an older ioredis, which names no library but begins each connection with INFO.
 	askedInfo bool
 }
@@ -61,30 +64,55 @@ func (c *Conn) waitsAsTwin(input []byte, size int, wording command.Wording) bool
 		if registry.IsEmpty() || w.judged > c.commands || w.doubtfulBytes > 0 || w.firstWriteAt != 0 {
 			return false
 		}
-		hash := c.trace.hash
-		_, _ = hash.Write(input[:size]) // it never fails
-		w.waitsSince, w.lead = now, resends.LeadOf(hash, c.session.Pool())
-		if c.resendsSingly() {
-			w.lead = c.fingerprintOf(wording.Hash()).Lead
-		}
+		c.trace.followsMove = c.movedWithin(longestStaleRoutes)
+		w.waitsSince, w.leads = now, c.leadsOf(input[:size], wording.Hash())
 	}
-	arrival := resends.Arrival{Lead: w.lead, Source: c.source(), Waited: now - w.waitsSince, Rest: func() []byte { return c.withReadAhead(input[size:]) }}
+	arrival := resends.Arrival{Source: c.source(), Waited: now - w.waitsSince, Rest: func() []byte { return c.withReadAhead(input[size:]) }}
 	if silence := now - c.receivedAt; silence > 0 && !c.socket.hasInput() {
 		arrival.Silence = silence
 	}
-	verdict, bytes := registry.Judge(arrival)
+	verdict := resends.Run
+	for i := 0; i < len(w.leads) && verdict == resends.Run; i++ {
+		arrival.Lead = w.leads[i]
+		verdict, w.doubtfulBytes = registry.Judge(arrival)
+	}
+	if verdict == resends.Resent { // the notice of a part does not count the reads before it
+		w.doubtfulBytes = max(w.doubtfulBytes, c.trace.consumed+1)
+	}
 	if verdict == resends.Run || verdict == resends.Resent {
-		*w = twin{timed: w.timed, askedInfo: w.askedInfo, judged: c.commands + 1, doubtfulBytes: bytes}
+		w.waitsSince, w.leads, w.wantsInput, w.judged = 0, nil, false, c.commands+1
 		return false
 	}
-	if w.wantsInput = verdict == resends.ReadOn; !w.timed {
+	c.askAgainSoon(arrival.Waited, verdict == resends.ReadOn)
+	return true
+}
+
+// leadsOf is given the bytes and the wording of the command that ends the lead.
+func (c *Conn) leadsOf(last []byte, wording uint64) (leads []uint64) {
+	if c.resendsSingly() || c.trace.followsMove {
+		leads = append(leads, c.fingerprintOf(partsToCome, 0).Lead)
+	}
+	if c.resendsSingly() {
+		return append(leads, c.fingerprintOf(unansweredPart, wording).Lead)
+	}
+	hash := c.trace.hashSoFar()
+	_, _ = hash.Write(last) // it never fails
+	leads = append(leads, resends.LeadOf(hash.Sum64(), c.session.Pool()))
+	if !c.twin.hasWritten && !c.session.ResendsWholePipelines() {
+		leads = append(leads, c.fingerprintOf(firstPart, wording).Lead)
+	}
+	return leads
+}
+
+func (c *Conn) askAgainSoon(waited time.Duration, wantsInput bool) {
+	w := &c.twin
+	if w.wantsInput = wantsInput; !w.timed {
 		w.timed = true
-		c.worker.after(min(max(arrival.Waited/4, shortestTwinPoll), longestTwinPoll), func() {
+		c.worker.after(min(max(waited/4, shortestTwinPoll), longestTwinPoll), func() {
 			w.timed = false
 			c.touch()
 		})
 	}
-	return true
 }
 
 // withReadAhead adds to the input at hand as much as a notice may cover.
@@ -104,7 +132,7 @@ func (c *Conn) isResent(op *Call, parsed *command.Command, wording command.Wordi
 	if c.resendsSingly() {
 		return c.startsPlainWrite(parsed) && op.awaitWrite(wording.Hash())
 	}
-	return c.inResend() && c.startsPlainWrite(parsed)
+	return c.startsPlainWrite(parsed) && (op.keepWrite(wording.Hash()) || c.inResend())
 }
 
 // inResend reports whether the next command may belong to a resend that has been recognised. No refusal may say that it has not run.
@@ -112,9 +140,16 @@ func (c *Conn) inResend() bool {
 	return c.trace.consumed < c.twin.doubtfulBytes || c.twin.refusedAt != 0 && c.mayBeResendingSingly()
 }
 
+func (c *Conn) isRefusingResend() bool {
+	return c.twin.refusedAt != 0 && c.worker.now-c.twin.refusedAt < longestResendPause
+}
+
 // refuseResent leaves the write in doubt on this connection too, since its client may hang up once more.
 func (c *Conn) refuseResent(op *Call, parsed *command.Command) {
 	c.twin.refusedAt = c.worker.now
+	if c.leftAt == 0 {
+		c.beginNotices() // in place of the notice that it has used up
+	}
 	if parsed.Spec.Is(command.RunsBlock) {
 		c.exec(op, errResent)
 		return

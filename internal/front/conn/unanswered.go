@@ -1,18 +1,16 @@
 package conn
 
 import (
-	"encoding/binary"
+	"cmp"
 	"math/rand/v2"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"lanternfall.example/tallow/internal/front/resends"
 )
 
 // A client that shares one connection among its callers has no pipelines. On its next connection it first sends the commands
 // that were unanswered, and then those that have been called since. So each of its writes is recognised by itself.
-// While the client waits, only the oldest has a notice, which holds up a resend until the others have theirs.
+// While the client waits, only the oldest has a notice, and its new connections are held up until the others have theirs.
 
 // unanswered has the plain writes of such a client that it would send again.
 type unanswered struct {
@@ -29,23 +27,16 @@ type awaitedWrite struct {
 
 func (c *Conn) resendsSingly() bool { return c.keepsDebts() && c.session.ResendsOnlyUnanswered() }
 
-func (c *Conn) fingerprintOf(wording uint64) resends.Fingerprint {
-	hash := xxhash.New()
-	_, _ = hash.Write(binary.LittleEndian.AppendUint64(nil, wording)) // it never fails
-	return resends.Fingerprint{Lead: resends.LeadOf(*hash, c.session.Pool()), Rest: xxhash.Sum64(nil)}
-}
-
 // awaitWrite is told of each plain write that such a client sends, and reports whether it may have run on its last connection.
 func (op *Call) awaitWrite(wording uint64) (isResent bool) {
 	c, w, now := op.conn, &op.conn.twin, op.worker.now
-	u, registry := &c.trace.unanswered, c.worker.server.config.Resends
+	u := &c.trace.unanswered
 	u.writes = append(u.writes, awaitedWrite{op.Number, wording, op.sentAt})
 	switch {
 	case w.firstWriteAt == 0: // waitsAsTwin has judged it
 		w.firstWriteAt, isResent, w.doubtfulBytes = now, w.doubtfulBytes > 0, 0
 	case c.mayBeResendingSingly():
-		verdict, _ := registry.Judge(resends.Arrival{Lead: c.fingerprintOf(wording).Lead, Source: c.source(), Rest: func() []byte { return nil }})
-		isResent = verdict == resends.Resent
+		isResent = c.claimPart(unansweredPart, wording)
 	}
 	return isResent
 }
@@ -57,6 +48,8 @@ func (c *Conn) mayBeResendingSingly() bool {
 
 // noteReplied is told of each reply that has been added to the output.
 func (c *Conn) noteReplied(op *Call) {
+	c.trace.firstRepliedAt = cmp.Or(c.trace.firstRepliedAt, c.worker.now)
+	c.trace.kept.noteReplied(op.Number, c.worker.now)
 	switch u := &c.trace.unanswered; {
 	case u.replied == len(u.writes) || u.writes[u.replied].number > op.Number:
 	case u.replied > 0:
@@ -71,11 +64,12 @@ func (c *Conn) noteReplied(op *Call) {
 // followOldestWrite has the trace begin where a resend would.
 func (c *Conn) followOldestWrite() {
 	t, u := &c.trace, &c.trace.unanswered
-	if u.replied > 0 && c.leftAt == 0 && c.worker.now-u.repliedAt >= crossingTime {
+	if u.replied > 0 && c.leftAt == 0 && c.worker.now-u.repliedAt >= c.trace.crossingTime() {
 		if t.slow != nil {
 			c.endNotices(resends.Harmless)
 		}
 		u.writes, u.replied = u.writes[u.replied:], 0
+		c.trace.lateAnswer = lateAnswer{}
 	}
 	if len(u.writes) > 0 {
 		t.beganAt = u.writes[0].sentAt
@@ -87,8 +81,8 @@ func (c *Conn) postWrites(state resends.State) resends.Fingerprint {
 	writes := c.trace.unanswered.writes
 	if state == resends.Left {
 		for _, write := range writes[1:] {
-			c.post(resends.Notice{ID: rand.Uint64(), State: state, Fingerprint: c.fingerprintOf(write.wording), Bytes: 1}, nil)
+			c.post(resends.Notice{ID: rand.Uint64(), State: state, Fingerprint: c.fingerprintOf(unansweredPart, write.wording), Bytes: 1}, nil)
 		}
 	}
-	return c.fingerprintOf(writes[0].wording)
+	return c.fingerprintOf(unansweredPart, writes[0].wording)
 }

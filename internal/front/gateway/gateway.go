@@ -25,11 +25,14 @@ import (
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
+// DefaultRequestTimeout ends before the 5 s after which go-redis hangs up.
+const DefaultRequestTimeout = 4 * time.Second
+
 // Config holds a gateway's settings.
 type Config struct {
-	// Cluster says how to reach the nodes.
+	// Cluster says how to reach the nodes. Its Timeout defaults to DefaultRequestTimeout.
 	Cluster driver.Options
-	// Clients says how to serve the gateway's own clients. BufferBytes defaults to 1 GiB here, and PlainWriteTimeout to Cluster.Timeout.
+	// Clients says how to serve the gateway's own clients. BufferBytes defaults to 1 GiB here, and PlainWriteTimeout to a Cluster.Timeout that is set.
 	Clients conn.Config
 	// Sockets, if set, bounds the connections of clients and those to nodes together.
 	Sockets int
@@ -46,6 +49,8 @@ const (
 	socketsForLoop = 2000
 	// shutdownGrace is how long clients get to finish their pipelines when the gateway stops. Writes that have begun may take longer.
 	shutdownGrace = 2 * time.Second
+	// startPatience is how long the first clients are left in the listener's queue while the other gateways' notices are fetched.
+	startPatience = 4 * time.Second
 )
 
 // A gateway is what its connections share.
@@ -85,12 +90,28 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) error {
 	following, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
 	go g.users.run(following)
-	g.users.awaitFirstTry()
 	go g.resends.Exchange.Run(g.model.Relay().Life(), &g.resends) // a stopping gateway still needs it
+	g.users.awaitFirstTry()
+	g.awaitNotices(ctx)
 	return g.server.Serve(ctx, listener)
 }
 
+// awaitNotices spares the first clients a refusal, unless there is no cluster to ask.
+func (g *gateway) awaitNotices(ctx context.Context) {
+	patience := startPatience
+	if g.model.PartitionCount() == 0 {
+		patience /= 8
+	}
+	select {
+	case <-g.resends.Exchange.CaughtUp():
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
+}
+
 func newGateway(config Config) (*gateway, error) {
+	config.Clients.PlainWriteTimeout = cmp.Or(config.Clients.PlainWriteTimeout, config.Cluster.Timeout)
+	config.Cluster.Timeout = cmp.Or(config.Cluster.Timeout, DefaultRequestTimeout)
 	model, err := driver.New(config.Cluster)
 	if err != nil {
 		return nil, err
@@ -106,7 +127,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.Loops = cmp.Or(clients.Loops, min(defaultLoops(runtime.GOMAXPROCS(0)), max(sockets/socketsForLoop, 1)))
 	wait.MakeRoom(clients.Loops)
 	clients.MaxPipeline, clients.MaxPipelineBytes, clients.ShutdownGrace = maxPipeline, maxPipelineBytes, shutdownGrace
-	clients.StartedCallBytes, clients.PlainWriteTimeout = callBytes, cmp.Or(clients.PlainWriteTimeout, model.Timeout())
+	clients.StartedCallBytes = callBytes
 	clients.Scripts = newLibrary(model)
 	g.scripts = clients.Scripts.Cache
 	clients.Relay, clients.Survey = model.Relay(), g.survey

@@ -28,9 +28,6 @@ func startObserved(t *testing.T, config Config, changes ...func(*gateway)) (addr
 		t.Fatal(err)
 	}
 	config.Clients.Logger = slog.New(slog.DiscardHandler)
-	if config.Cluster.Timeout == 0 {
-		config.Cluster.Timeout = testcluster.Patience
-	}
 	g, err := newGateway(config)
 	if err != nil {
 		t.Fatal(err)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/resends"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -61,17 +59,14 @@ func TestResendToAnotherGatewayCountsOnce(t *testing.T) {
 	}
 }
 
-func TestOpenBugResendToAGatewayThatHasJustStartedCountsTwice(t *testing.T) {
+func TestResendToAGatewayThatHasJustStartedCountsOnce(t *testing.T) {
 	cluster, pipeline := abandonIncrement(t)
-	time.Sleep(outlastDeadline) // the last notice has gone round
+	time.Sleep(conn.DefaultPlainWriteTimeout / 3) // the last notice has gone round
 	again := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
-	again.awaitValue("n", `"1"`)
 	again.send(pipeline...)
-	var symptom error
-	if again.read().String() == ":2" {
-		symptom = errors.New("the write ran twice")
+	if got := again.read().String(); !strings.HasPrefix(got, "-UNKNOWN the same commands") {
+		t.Errorf("the resent write got %s", got)
 	}
-	knownbug.Expect(t, "B35", symptom)
 }
 
 // incrementWithResend has go-redis send INCR n, and ends the outage when that has hung up to send it again.
@@ -98,27 +93,26 @@ func incrementWithResend(t *testing.T, address string, beginOutage, endOutage fu
 	return n, err
 }
 
-// A promptCarrier confirms each message at once, as hubs do that get a processor, and counts those that they then take.
-type promptCarrier struct {
+// A countingCarrier counts the messages that the hubs have taken.
+type countingCarrier struct {
 	resends.Carrier
 	published atomic.Int32
 }
 
-func (c *promptCarrier) TellGateways(name string, payload []byte, done func(error)) {
-	c.Carrier.TellGateways(name, payload, func(err error) {
-		if err == nil {
+func (c *countingCarrier) PostBulletin(payload []byte, done func(error)) {
+	c.Carrier.PostBulletin(payload, func(err error) {
+		if done(err); err == nil {
 			c.published.Add(1)
 		}
 	})
-	done(nil)
 }
 
-// The failover waits for the controllers.
+// The failover waits for the controllers, for longer than a request's usual timeout. The deadline of plain writes is the default.
 func TestPlainWritesOutwaitASlowFailover(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	config := Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}}
-	var hubs promptCarrier
+	config := Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}}
+	var hubs countingCarrier
 	address, _ := startObserved(t, config, func(g *gateway) { hubs.Carrier, g.resends.Exchange = g.model.Relay(), resends.NewExchange(&hubs) })
 	staying := connect(t, address)
 	staying.awaitValue("n", "_")
@@ -145,7 +139,7 @@ func TestPlainWritesOutwaitASlowFailover(t *testing.T) {
 func TestResendOfAWriteThatItsNodeHadOnlyHeldRuns(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience}}) // two nodes restart meanwhile
 	auditor := connect(t, address)
 	auditor.awaitValue("n", "_")
 	primary, backups := pauseControllers(t, cluster, "n")
@@ -168,4 +162,23 @@ func TestResendOfAWriteThatItsNodeHadOnlyHeldRuns(t *testing.T) {
 		t.Errorf("the resend got %d (error: %v)", n, err)
 	}
 	auditor.script(`GET n => "1"`)
+}
+
+// The gateway reaches the partition, but no question for the notices gets through.
+func TestGatewayThatLacksTheNoticesRunsNoPlainWrite(t *testing.T) {
+	cluster, pipeline := abandonIncrement(t)
+	deaf := start(t, Config{Cluster: driver.Options{
+		Seeds: cluster.Seeds(),
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, network, address)
+			return stall{socket, new(atomic.Bool), []string{"resends-"}}, err
+		},
+	}})
+	again := connect(t, deaf)
+	again.awaitValue("n", `"1"`)
+	again.send(pipeline...)
+	if got := again.read().String(); !strings.HasPrefix(got, "-CLUSTERDOWN") {
+		t.Errorf("the resent write got %s", got)
+	}
+	connect(t, cluster.Gateway.Addr).script(`GET n => "1"`)
 }

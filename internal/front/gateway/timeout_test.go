@@ -76,7 +76,7 @@ func TestPipelineWithAPlainWriteEndsWhileItsNodeIsSilent(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return stall{socket, new(atomic.Bool), []string{"stuck", "resends-"}}, err
+		return stall{socket, new(atomic.Bool), []string{"stuck", "\r\npost\r\n"}}, err
 	}
 	id := client.NewRequestID(time.Now(), "event")
 	var pipelines sync.WaitGroup

@@ -1,9 +1,8 @@
 package resends
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,35 +13,56 @@ import (
 const (
 	// sendPause bounds the rate of a gateway's messages, each of which has all its new notices.
 	sendPause = 20 * time.Millisecond
-	// listenPause is the wait before a subscription is made again.
-	listenPause = 250 * time.Millisecond
+	// mostUnconfirmedBytes bounds the messages that wait for silent hubs. Beyond it, a pipeline's later notices replace its earlier ones.
+	mostUnconfirmedBytes = 1 << 20
+	// longestHubSilence tells hubs that are out of reach from those that are busy.
+	longestHubSilence = 4 * time.Second
 )
-
-// topic is named for the format of its messages, which is the sender's name and then its notices.
-var topic = pubsub.Topic{Kind: pubsub.Gateways, Name: "resends-1"}
 
 // A Carrier takes messages to all gateways, as a [pubsub.Relay] does: without the log, and through the loss of a node.
 type Carrier interface {
-	TellGateways(name string, payload []byte, done func(error))
-	Subscribe(ctx context.Context, inbox *pubsub.Inbox, topics []pubsub.Topic) error
-	Unsubscribe(inbox *pubsub.Inbox, topic pubsub.Topic)
+	PostBulletin(payload []byte, done func(error))
+	ReadBulletins(ctx context.Context, take func(pubsub.Reading))
+}
+
+// A moment is a time that only advances, and that any goroutine may read. Its zero value is long ago.
+type moment struct{ at atomic.Pointer[time.Time] }
+
+func (m *moment) time() time.Time {
+	if at := m.at.Load(); at != nil {
+		return *at
+	}
+	return time.Time{}
+}
+
+// advance must not be called concurrently.
+func (m *moment) advance(to time.Time) {
+	if to.After(m.time()) {
+		m.at.Store(&to)
+	}
 }
 
 // A Receipt tells whether a pipeline's notices have been published. The zero value says that none has.
-type Receipt struct{ sentAt atomic.Pointer[time.Time] }
+type Receipt struct{ sent moment }
 
-// IsFresh reports whether the other gateways know of the pipeline, and will for some seconds more.
-func (r *Receipt) IsFresh() bool {
-	at := r.sentAt.Load()
-	return at != nil && time.Since(*at) < memory/2
-}
+// IsFresh reports whether the other gateways can know of the pipeline, and will for some seconds more.
+func (r *Receipt) IsFresh() bool { return time.Since(r.sent.time()) < memory/2 }
 
 // An Exchange shares a gateway's notices with the others, since a resend may go to any of them.
 type Exchange struct {
 	carrier Carrier
-	name    [8]byte
+	name    uint64
 	pending chan struct{} // has an element once there is something to send
-	listens atomic.Bool
+
+	sent             uint64 // messages so far
+	unconfirmedBytes atomic.Int64
+
+	// unconfirmedSince is when the first message was sent since one was last published, or nil.
+	unconfirmedSince atomic.Pointer[time.Time]
+
+	complete, mostHeard moment
+	caughtUp            chan struct{}
+	noteCaughtUp        func()
 
 	mu     sync.Mutex
 	unsent map[uint64]unsentNotice // by ID
@@ -50,51 +70,61 @@ type Exchange struct {
 
 type unsentNotice struct {
 	Notice
+	at      time.Time
 	receipt *Receipt
 }
 
 // NewExchange returns an exchange that does nothing until Run is called.
 func NewExchange(carrier Carrier) *Exchange {
-	x := &Exchange{carrier: carrier, pending: make(chan struct{}, 1), unsent: map[uint64]unsentNotice{}}
-	_, _ = rand.Read(x.name[:]) // it never fails
+	x := &Exchange{carrier: carrier, name: rand.Uint64(), pending: make(chan struct{}, 1), caughtUp: make(chan struct{}), unsent: map[uint64]unsentNotice{}}
+	x.noteCaughtUp = sync.OnceFunc(func() { close(x.caughtUp) })
 	return x
 }
 
 // Run sends the registry's notices, and gives it those of the other gateways, until ctx ends.
 func (x *Exchange) Run(ctx context.Context, registry *Registry) {
-	go repeat(ctx, sendPause, func() { x.send(ctx) })
-	repeat(ctx, listenPause, func() { x.listen(ctx, registry) })
-}
-
-// IsConnected reports whether the hubs are being heard. A notice without a receipt is then merely late, unless an outage has just begun.
-func (x *Exchange) IsConnected() bool { return x.listens.Load() }
-
-func repeat(ctx context.Context, pause time.Duration, work func()) {
-	for ctx.Err() == nil {
-		work()
-		time.Sleep(pause)
+	go x.carrier.ReadBulletins(ctx, func(reading pubsub.Reading) { x.take(reading, registry) })
+	for {
+		select {
+		case <-x.pending:
+			x.send()
+			time.Sleep(sendPause)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-func signal(to chan<- struct{}) {
+// CaughtUp is closed once the notices from before the gateway's start are known.
+func (x *Exchange) CaughtUp() <-chan struct{} { return x.caughtUp }
+
+// Lag returns the age of the oldest notice that may have been published, and is not known here.
+func (x *Exchange) Lag() time.Duration { return time.Since(x.complete.time()) }
+
+// IsConnected reports whether the hubs are being heard. A notice without a receipt is then merely late, unless an outage has just begun.
+func (x *Exchange) IsConnected() bool {
+	since := x.unconfirmedSince.Load()
+	return time.Since(x.mostHeard.time()) < longestHubSilence && (since == nil || time.Since(*since) < longestHubSilence)
+}
+
+func (x *Exchange) sendSoon() {
 	select {
-	case to <- struct{}{}:
+	case x.pending <- struct{}{}:
 	default:
 	}
 }
 
-func (x *Exchange) enqueue(n Notice, receipt *Receipt) {
+func (x *Exchange) enqueue(n Notice, at time.Time, receipt *Receipt) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.unsent[n.ID] = unsentNotice{n, receipt}
-	signal(x.pending)
+	x.unsent[n.ID] = unsentNotice{n, at, receipt}
+	x.sendSoon()
 }
 
 // send does not repeat a message that has failed. A pipeline whose last word is lost counts as left.
-func (x *Exchange) send(ctx context.Context) {
-	select {
-	case <-x.pending:
-	case <-ctx.Done():
+func (x *Exchange) send() {
+	if x.unconfirmedBytes.Load() > mostUnconfirmedBytes {
+		x.sendSoon()
 		return
 	}
 	x.mu.Lock()
@@ -103,45 +133,38 @@ func (x *Exchange) send(ctx context.Context) {
 	x.mu.Unlock()
 
 	var notices []Notice
+	sentAt := time.Now()
 	for _, n := range batch {
+		if n.State == Waiting && sentAt.Sub(n.at) >= hangUpLag/3 { // it is read as true of the message's time
+			n.State = Unsure
+		}
 		notices = append(notices, n.Notice)
 	}
-	sentAt, outcome := time.Now(), make(chan error, 1)
-	x.carrier.TellGateways(topic.Name, append(x.name[:], encode(notices)...), func(err error) { outcome <- err })
-	if <-outcome != nil {
-		return
-	}
-	for _, n := range batch {
-		if n.receipt != nil {
-			n.receipt.sentAt.Store(&sentAt)
-		}
-	}
-}
-
-// listen returns when its subscription has failed or ended.
-func (x *Exchange) listen(ctx context.Context, registry *Registry) {
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	arrived := make(chan struct{}, 1)
-	inbox := pubsub.NewInbox(func() { signal(arrived) }, end)
-	if x.carrier.Subscribe(ctx, inbox, []pubsub.Topic{topic}) != nil {
-		return
-	}
-	defer x.carrier.Unsubscribe(inbox, topic)
-	signal(x.pending) // an empty message finds the hubs, so that the first notice of an outage need not
-	x.listens.Store(true)
-	defer x.listens.Store(false)
-	for {
-		select {
-		case <-arrived:
-		case <-ctx.Done():
+	x.sent++
+	wire := encode(heading{x.name, x.sent}, notices)
+	x.unconfirmedBytes.Add(int64(len(wire)))
+	x.unconfirmedSince.CompareAndSwap(nil, &sentAt)
+	x.carrier.PostBulletin(wire, func(err error) {
+		if x.unconfirmedBytes.Add(-int64(len(wire))); err != nil {
 			return
 		}
-		for _, frame := range inbox.TakeAll() {
-			_, _, message, _ := pubsub.ParseMessage(bytes.Join([][]byte{frame.Head, frame.Body}, nil))
-			if len(message) >= len(x.name) && !bytes.HasPrefix(message, x.name[:]) {
-				registry.take(decode(message[len(x.name):]))
+		x.unconfirmedSince.Store(nil)
+		for _, n := range batch {
+			if n.receipt != nil {
+				n.receipt.sent.advance(sentAt)
 			}
 		}
+	})
+}
+
+func (x *Exchange) take(reading pubsub.Reading, registry *Registry) {
+	for _, bulletin := range reading.Bulletins {
+		if from, notices := decodeHeading(bulletin.Payload); from.Sender != x.name {
+			registry.take(decode(notices), from.Number, bulletin.At)
+		}
+	}
+	x.mostHeard.advance(reading.MostHeardAt)
+	if x.complete.advance(reading.CompleteUntil); !reading.CompleteUntil.IsZero() {
+		x.noteCaughtUp()
 	}
 }

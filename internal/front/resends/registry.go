@@ -2,24 +2,33 @@ package resends
 
 import (
 	"maps"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"lanternfall.example/tallow/internal/pubsub"
 )
 
 const (
 	// memory is how long a notice is kept. Stock clients pause for less before they resend.
-	memory = 10 * time.Second
+	memory = pubsub.BulletinLife
+	// longestMemory replaces it while resends are kept from being judged.
+	longestMemory = 5 * time.Minute
 	// hangUpLag is how much later than the resend a hang-up may arrive. It covers two losses of its packet.
 	hangUpLag = 750 * time.Millisecond
 	// longestGap is the silence after which a client is taken to have sent all of its pipeline.
 	longestGap = 250 * time.Millisecond
+	// longestStall replaces it for one whose head is that of a slow pipeline. It or its proxy may be short of CPU.
+	longestStall = 3 * time.Second
 	// longestSilence is how long another gateway may say nothing of an open pipeline. It may have died, and its client then resends.
 	longestSilence = 5 * time.Second
-	// backoff is how long a twin that came well before the hang-up, or from another source, leaves the notice to a later one, which is likelier the resend.
+	// backoff is how long a twin that came well before the hang-up leaves the notice to a later one, which is likelier the resend.
 	backoff = 250 * time.Millisecond
+	// farBackoff is that for a twin from another source.
+	farBackoff = time.Second
 	// mostOpenCompared bounds the work when thousands of waiting clients have begun with the same write.
 	mostOpenCompared = 64
 )
@@ -29,15 +38,28 @@ type Registry struct {
 	// Exchange is nil at a node. It must be set before any other use.
 	Exchange *Exchange
 
-	inUse atomic.Bool // and so a sweep is due
+	hasNotices atomic.Bool
 
 	mu sync.Mutex
 	// open has the notices that are Waiting or Unsure.
 	open, left index
+	// words has the latest on each notice that is spent or another gateway's, since messages come more than once and in any order.
+	// It is nil unless a sweep is due.
+	words                 map[uint64]word
+	sweepDue, prolongedAt time.Time
 }
+
+// A word has the number of the message that brought it, or lastWord.
+type word struct {
+	number  uint64
+	takenAt time.Time
+}
+
+const lastWord = math.MaxUint64
 
 type entry struct {
 	Notice
+	// heardAt is when its state was true.
 	heardAt time.Time
 	isOwn   bool
 }
@@ -53,61 +75,99 @@ func (x index) put(e entry) {
 }
 
 // IsEmpty takes no lock.
-func (r *Registry) IsEmpty() bool { return !r.inUse.Load() }
+func (r *Registry) IsEmpty() bool { return !r.hasNotices.Load() }
 
-// Post records a notice of this process, and passes it on. The receipt may be nil.
-func (r *Registry) Post(n Notice, receipt *Receipt) {
+// Post records a notice of this process, as of some time, and passes it on. The receipt may be nil.
+func (r *Registry) Post(n Notice, at time.Time, receipt *Receipt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.post(n, receipt)
+	r.post(n, at, receipt)
 }
 
-func (r *Registry) post(n Notice, receipt *Receipt) {
-	r.record(n, true)
+func (r *Registry) post(n Notice, at time.Time, receipt *Receipt) {
+	if r.isSpent(n.ID) {
+		n.State = spent
+	}
+	r.record(entry{n, at, true})
 	if r.Exchange != nil {
-		r.Exchange.enqueue(n, receipt)
+		r.Exchange.enqueue(n, at, receipt)
 	}
 }
 
-// take records another gateway's notices.
-func (r *Registry) take(notices []Notice) {
+// take records the notices in a message of another gateway.
+func (r *Registry) take(notices []Notice, number uint64, at time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	now := time.Now()
 	for _, n := range notices {
-		r.record(n, false)
+		if n.State == spent {
+			r.record(entry{Notice: n})
+		} else if number > r.words[n.ID].number {
+			r.record(entry{n, at, false})
+			r.words[n.ID] = word{number, now}
+		}
 	}
 }
 
-func (r *Registry) record(n Notice, isOwn bool) {
-	delete(r.open[n.Lead], n.ID)
-	delete(r.left[n.Lead], n.ID)
-	if n.State == Harmless {
+func (r *Registry) isSpent(id uint64) bool { return r.words[id].number == lastWord }
+
+func (r *Registry) record(e entry) {
+	if r.words == nil {
+		r.open, r.left, r.words = index{}, index{}, map[uint64]word{}
+		r.sweepSoon()
+	}
+	delete(r.open[e.Lead], e.ID)
+	delete(r.left[e.Lead], e.ID)
+	switch e.State {
+	case Harmless:
+	case spent:
+		r.words[e.ID] = word{lastWord, time.Now()}
+	case Left:
+		r.left.put(e)
+		r.hasNotices.Store(true)
+	default:
+		r.open.put(e)
+		r.hasNotices.Store(true)
+	}
+}
+
+// Prolong is told that a client is held up before its pipeline could be judged. It may try for as long as that lasts.
+func (r *Registry) Prolong() {
+	if r.IsEmpty() {
 		return
 	}
-	if !r.inUse.Swap(true) {
-		r.open, r.left = index{}, index{}
-		time.AfterFunc(time.Second, r.sweep)
-	}
-	if e := (entry{n, time.Now(), isOwn}); n.State == Left {
-		r.left.put(e)
-	} else {
-		r.open.put(e)
-	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.prolongedAt = time.Now()
 }
 
 func (r *Registry) sweep() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	oldest := time.Now().Add(-memory)
+	now, life := time.Now(), memory
+	if now.Sub(r.sweepDue) >= time.Second { // the process has been paused, and resends lie unread
+		r.prolongedAt = now
+	}
+	if now.Sub(r.prolongedAt) < memory {
+		life = longestMemory
+	}
 	for _, x := range []index{r.open, r.left} {
 		maps.DeleteFunc(x, func(_ uint64, entries map[uint64]entry) bool {
-			maps.DeleteFunc(entries, func(_ uint64, e entry) bool { return e.heardAt.Before(oldest) })
+			maps.DeleteFunc(entries, func(_ uint64, e entry) bool { return now.Sub(e.heardAt) > life || r.isSpent(e.Whole) })
 			return len(entries) == 0
 		})
 	}
-	if r.inUse.Store(len(r.open)+len(r.left) > 0); r.inUse.Load() {
-		time.AfterFunc(time.Second, r.sweep)
+	maps.DeleteFunc(r.words, func(_ uint64, w word) bool { return now.Sub(w.takenAt) > memory*3/2 })
+	if r.hasNotices.Store(len(r.open)+len(r.left) > 0); r.IsEmpty() && len(r.words) == 0 {
+		r.words = nil
+		return
 	}
+	r.sweepSoon()
+}
+
+func (r *Registry) sweepSoon() {
+	r.sweepDue = time.Now().Add(time.Second)
+	time.AfterFunc(time.Second, r.sweep)
 }
 
 // An Arrival is a pipeline whose first plain write is about to start.
@@ -117,6 +177,8 @@ type Arrival struct {
 	Rest func() []byte
 	// Waited is the time since the first Judge, and Silence that since the client last sent anything.
 	Waited, Silence time.Duration
+	// CannotWait says that it leaves no notice to a likelier resend.
+	CannotWait bool
 }
 
 // A Verdict says what to do with an Arrival.
@@ -142,6 +204,9 @@ func (r *Registry) Judge(a Arrival) (verdict Verdict, bytes uint64) {
 		return Run, 0
 	}
 	c, now := comparison{Arrival: a, rest: a.Rest(), hashes: map[uint32]uint64{}}, time.Now()
+	if r.Exchange != nil {
+		c.lag = r.Exchange.Lag()
+	}
 	budget := len(r.left[a.Lead]) + mostOpenCompared
 	for _, x := range []index{r.left, r.open} {
 		for _, e := range x[a.Lead] {
@@ -149,9 +214,10 @@ func (r *Registry) Judge(a Arrival) (verdict Verdict, bytes uint64) {
 				break
 			}
 			switch own := c.judge(e, now.Sub(e.heardAt)); {
+			case r.isSpent(e.Whole), e.OnlyHolds && (own == Resent || e.State == Left):
 			case own == Resent:
-				e.State = Harmless
-				r.post(e.Notice, nil)
+				e.State = spent
+				r.post(e.Notice, now, nil)
 				return Resent, e.Bytes
 			case verdict == Run, own == ReadOn:
 				verdict = own
@@ -165,6 +231,8 @@ type comparison struct {
 	Arrival
 	rest   []byte
 	hashes map[uint32]uint64 // of the beginnings of rest, by their length
+	// lag is the part of any silence that is this gateway's own deafness.
+	lag time.Duration
 }
 
 func (c *comparison) judge(n entry, age time.Duration) Verdict {
@@ -172,20 +240,44 @@ func (c *comparison) judge(n entry, age time.Duration) Verdict {
 	if !isNear && !n.StoodStill || n.IsWhole && len(c.rest) > int(n.RestBytes) {
 		return Run
 	}
-	if len(c.rest) < int(n.RestBytes) || n.IsPiece && len(c.rest) == int(n.RestBytes) {
-		if c.Silence >= longestGap || len(c.rest) == 0 && n.IsJoined {
-			return Run
-		}
-		return ReadOn
-	}
-	if _, isKnown := c.hashes[n.RestBytes]; !isKnown {
-		c.hashes[n.RestBytes] = xxhash.Sum64(c.rest[:n.RestBytes])
-	}
-	switch heardAfter := c.Waited - age; {
-	case c.hashes[n.RestBytes] != n.Rest, n.State == Waiting && heardAfter >= hangUpLag:
+	heardAfter := c.Waited - age
+	if n.State == Waiting && heardAfter >= hangUpLag {
 		return Run
-	case n.State == Left && (isNear && heardAfter < backoff || age >= backoff), !n.isOwn && age >= longestSilence && c.Waited >= hangUpLag:
+	}
+	if len(c.rest) < int(n.RestBytes) || n.IsPiece && len(c.rest) == int(n.RestBytes) {
+		return c.judgeBeginning(n)
+	}
+	switch {
+	case c.hashOf(n.RestBytes) != n.Rest:
+		return Run
+	case n.State == Left && (isNear && (heardAfter < backoff || age >= backoff) || age >= farBackoff || c.CannotWait):
+		return Resent
+	case !n.isOwn && age-longestSilence >= c.lag && c.Waited >= hangUpLag:
 		return Resent
 	}
 	return Wait
+}
+
+// judgeBeginning is for an arrival that is too short so far.
+func (c *comparison) judgeBeginning(n entry) Verdict {
+	gap := longestGap
+	if len(c.rest) >= HeadBytes && n.Head != 0 {
+		if c.hashOf(HeadBytes) != n.Head {
+			return Run
+		}
+		if n.Whole == 0 && !n.IsPiece {
+			gap = longestStall
+		}
+	}
+	if c.Silence >= gap || len(c.rest) == 0 && n.IsJoined {
+		return Run
+	}
+	return ReadOn
+}
+
+func (c *comparison) hashOf(bytes uint32) uint64 {
+	if _, isKnown := c.hashes[bytes]; !isKnown {
+		c.hashes[bytes] = xxhash.Sum64(c.rest[:bytes])
+	}
+	return c.hashes[bytes]
 }

@@ -1,6 +1,7 @@
 package resends
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -36,7 +37,8 @@ func TestVerdicts(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var r Registry
-			r.take([]Notice{noticeOf(Waiting), noticeOf(test.state)})
+			r.take([]Notice{noticeOf(Waiting)}, 1, time.Now())
+			r.take([]Notice{noticeOf(test.state)}, 2, time.Now())
 			time.Sleep(test.age)
 			arrival := Arrival{Lead: 1, Rest: func() []byte { return []byte(test.rest) }, Waited: test.waited, Silence: test.silence}
 			if got, _ := r.Judge(arrival); got != test.want {
@@ -55,7 +57,7 @@ func TestVerdicts(t *testing.T) {
 func TestLateWordOfTheSameProcessIsNoHangUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r Registry
-		r.Post(noticeOf(Waiting), nil)
+		r.Post(noticeOf(Waiting), time.Now(), nil)
 		time.Sleep(longestSilence)
 		if got, _ := r.Judge(Arrival{Lead: 1, Rest: func() []byte { return []byte("rest") }, Waited: longestSilence}); got != Wait {
 			t.Errorf("the verdict is %d", got)
@@ -66,8 +68,8 @@ func TestLateWordOfTheSameProcessIsNoHangUp(t *testing.T) {
 
 func TestNoticesSurviveTheirEncoding(t *testing.T) {
 	notices := []Notice{noticeOf(Left), noticeOf(Waiting)}
-	wire := encode(notices)
-	if got := decode(wire); !slices.Equal(got, notices) || len(wire) != 2*49 {
+	from, wire := decodeHeading(encode(heading{3, 4}, notices))
+	if got := decode(wire); !slices.Equal(got, notices) || len(wire) != 2*66 || from != (heading{3, 4}) {
 		t.Errorf("%d bytes gave %v", len(wire), got)
 	}
 	if got := decode(wire[:len(wire)-1]); !slices.Equal(got, notices[:1]) {
@@ -81,14 +83,72 @@ func TestTwinFromAnotherSourceYieldsToTheLikelierResend(t *testing.T) {
 			var r Registry
 			notice := noticeOf(Left)
 			notice.StoodStill = stoodStill
-			r.Post(notice, nil)
+			r.Post(notice, time.Now(), nil)
 			for _, verdict := range want {
 				if got, _ := r.Judge(Arrival{Lead: 1, Source: 2, Rest: func() []byte { return []byte("rest") }}); got != verdict {
 					t.Errorf("the verdict is %d, want %d", got, verdict)
 				}
-				time.Sleep(backoff)
+				time.Sleep(farBackoff)
 			}
 			time.Sleep(2 * memory)
 		})
+	}
+}
+
+func judgeTwin(r *Registry, waited time.Duration) Verdict {
+	verdict, _ := r.Judge(Arrival{Lead: 1, Rest: func() []byte { return []byte("rest") }, Waited: waited})
+	return verdict
+}
+
+func TestHistories(t *testing.T) {
+	hear := func(r *Registry, state State, number uint64) { r.take([]Notice{noticeOf(state)}, number, time.Now()) }
+	for name, test := range map[string]struct {
+		history func(*Registry)
+		waited  time.Duration
+		want    Verdict
+	}{
+		"a delayed word vouches for nobody": {func(r *Registry) { r.take([]Notice{noticeOf(Waiting)}, 1, time.Now().Add(-time.Second)) }, time.Second, Wait},
+		"an older word comes last":          {func(r *Registry) { hear(r, Harmless, 2); hear(r, Waiting, 1) }, 0, Run},
+		"a word comes after the resend":     {func(r *Registry) { hear(r, Left, 1); judgeTwin(r, 0); hear(r, Left, 2) }, 0, Run},
+		"own deafness is nobody's silence": {func(r *Registry) {
+			r.Exchange = NewExchange(nil)
+			r.Exchange.complete.advance(time.Now())
+			hear(r, Waiting, 1)
+			time.Sleep(longestSilence)
+		}, time.Second, Wait},
+		"the resend is kept out for long": {func(r *Registry) {
+			hear(r, Left, 1)
+			for range 6 {
+				r.Prolong()
+				time.Sleep(memory / 2)
+			}
+		}, 0, Resent},
+		"the pipeline has come whole": {func(r *Registry) {
+			part := noticeOf(Left)
+			part.ID, part.Whole = 8, part.ID
+			hear(r, Left, 1)
+			judgeTwin(r, 0)
+			r.take([]Notice{part}, 1, time.Now())
+		}, 0, Run},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var r Registry
+			test.history(&r)
+			if got := judgeTwin(&r, test.waited); got != test.want {
+				t.Errorf("%s: the verdict is %d, want %d", name, got, test.want)
+			}
+			time.Sleep(3 * memory)
+		})
+	}
+}
+
+func TestResendThatStallsHalfWayIsAwaited(t *testing.T) {
+	long := bytes.Repeat([]byte("a"), 4*HeadBytes)
+	var r Registry
+	r.Post(Notice{ID: 7, State: Left, Fingerprint: Fingerprint{Lead: 1, Head: xxhash.Sum64(long[:HeadBytes]), RestBytes: uint32(len(long))}}, time.Now(), nil)
+	for want, half := range map[Verdict][]byte{ReadOn: long[:2*HeadBytes], Run: make([]byte, 2*HeadBytes)} {
+		if got, _ := r.Judge(Arrival{Lead: 1, Rest: func() []byte { return half }, Silence: time.Second}); got != want {
+			t.Errorf("the verdict is %d, want %d", got, want)
+		}
 	}
 }

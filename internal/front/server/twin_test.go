@@ -31,7 +31,10 @@ func startSlowNode(t *testing.T, v variant) slowNode {
 
 // sendSlow returns once the node has taken notice of the pipeline.
 func (n slowNode) sendSlow(commands ...string) *testClient {
-	c := n.dial()
+	return n.sendSlowOn(n.dial(), commands...)
+}
+
+func (n slowNode) sendSlowOn(c *testClient, commands ...string) *testClient {
 	c.send(commands...)
 	n.eventually("the pipeline counts as slow", func() bool { return !n.notices.IsEmpty() && n.backend.waiting() > 0 })
 	return c
@@ -129,18 +132,66 @@ func TestResendOfWithdrawnWritesRuns(t *testing.T) {
 }
 
 // A cluster client divides its pipeline among the nodes anew, by the routes that it has by then.
-func TestOpenBugResendThatIsDividedAnewCountsTwice(t *testing.T) {
+func TestResendThatIsDividedAnewCountsOnce(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	defer n.release()
+	n.updateTenure()
+	n.giveUp(n.sendSlowOn(n.dialAs("go-redis"), "SET a 1", "SET b 1"))
+	n.backend.lead("a", false)
+	n.dialAs("go-redis").converse("SET {b}other 1", "+OK")
+	n.dialAs("go-redis").converse("SET b 1", resentReply)
+	n.dialAs("go-redis").converse("SET b 1", "+OK")
+}
+
+// The partition of a write that has run moves between the hang-up and the resend.
+func TestOpenBugResendToAnotherNodeCountsTwice(t *testing.T) {
 	n := startSlowNode(t, variants[0])
 	defer n.release()
 	n.giveUp(n.sendSlow("SET b 1", "SET a 1"))
-	again := n.dial()
+	next := start(t, variants[0], conn.Config{}, newFakeBackend())
+	again := next.dial()
 	again.send("SET b 1")
 	again.read()
 	var symptom error
-	if runs := n.backend.changesOf("b"); runs != 1 {
+	if runs := n.backend.changesOf("b") + next.backend.changesOf("b"); runs != 1 {
 		symptom = fmt.Errorf("the write ran %d times", runs)
 	}
 	knownbug.Expect(t, "B35", symptom)
+}
+
+func TestResendOfTheUnansweredPartByAnUnknownLibraryCountsOnce(t *testing.T) {
+	n := startSlowNode(t, variants[0])
+	first := n.sendSlow("SET {b}answered 1", "SET a 1", "SET b 1")
+	first.expect("+OK")
+	time.Sleep(2 * longWait)
+	n.giveUp(first)
+	n.release()
+	n.dial().converse("SET b 1", "+OK", "SET a 1", "+OK")
+	again := n.dial()
+	again.send("SET a 1", "SET b 1")
+	again.expect(resentReply, resentReply)
+}
+
+func TestResendOfAPipelineWithAShortOrVeryLongFirstPieceCountsOnce(t *testing.T) {
+	for _, size := range []int{1, resends.MostComparedBytes} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			n := startSlowNode(t, variants[0])
+			n.updateTenure()
+			piece, rest := []string{"SET b 1", "SET {b}c " + strings.Repeat("x", size)}, []string{"SET {b}last 1", "SET a 1"}
+			first := n.dial()
+			first.send(piece...)
+			first.expect("+OK", "+OK")
+			n.sendSlowOn(first, rest...)
+			n.backend.leadAll() // as in a failover
+			time.Sleep(2 * longWait)
+			n.giveUp(first)
+			n.release()
+			n.dial().converse("SET b 1", "+OK")
+			again := n.dial()
+			again.send(slices.Concat(piece, rest)...)
+			again.expect(resentReply, resentReply, resentReply, resentReply)
+		})
+	}
 }
 
 func TestResendOfOnlyTheUnansweredWritesCountsOnce(t *testing.T) {

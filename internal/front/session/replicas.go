@@ -29,6 +29,11 @@ func (s *Session) ResendsOnlyUnanswered() bool {
 	return strings.HasPrefix(s.library, "ioredis") || strings.HasPrefix(s.library, "node-redis")
 }
 
+// ResendsWholePipelines reports whether the client is known to write a pipeline in full buffers, and to resend all of it or nothing.
+func (s *Session) ResendsWholePipelines() bool {
+	return strings.HasPrefix(s.library, "go-redis") || strings.HasPrefix(s.library, "jedis") || s.ReplacesClosedConnections()
+}
+
 // ReplacesClosedConnections reports whether the client's callers see no error when an idle connection is closed.
 func (s *Session) ReplacesClosedConnections() bool {
 	return strings.HasPrefix(s.library, "redis-py") || strings.HasPrefix(s.library, "valkey-py")
