@@ -70,6 +70,14 @@ func (n *Node) noteRecovery(previous, next *clustermap.Map) {
 	}
 }
 
+// countRecoveries must come before the node acts on m.
+func (n *Node) countRecoveries(m *clustermap.Map) {
+	if next := n.saved.recoveries.Update(m, m.Node(n.self.Node).Forgot); next != n.saved.recoveries {
+		n.saved.recoveries = next
+		n.mark.NoteRecoveries(uint64(next.Cluster), next.Count, n.logger)
+	}
+}
+
 // wasGivenUp goes by the ID in the saved map, since a folder that is behind its mark has taken another.
 func (n *Node) wasGivenUp() bool {
 	last := n.saved.onDisk.NodeNamed(n.config.Name)

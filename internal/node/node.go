@@ -163,11 +163,13 @@ func (n *Node) run(ctx context.Context) error {
 // register obtains an incarnation (R1) and the first map.
 func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clustermap.Map, error) {
 	c, saved, self := &n.config, n.saved.onDisk, n.saved.process
+	cluster, recoveries := n.mark.Recoveries()
+	n.saved.recoveries = clustermap.Recoveries{Cluster: clustermap.ClusterID(cluster), Count: recoveries}
 	registration := control.Registration{
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
-		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(),
+		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(), Recoveries: n.saved.recoveries,
 		Process: clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
 	}
 	registration.Recall(saved)
@@ -190,6 +192,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 	if err := n.checkCurrent(first); err != nil {
 		return nil, err
 	}
+	n.countRecoveries(first)
 	return first, errors.Join(n.folder.join(0, first.Level), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first, n.self))
 }
 
@@ -292,6 +295,7 @@ func (n *Node) follow(delta *clustermap.Delta) (*clustermap.Map, error) {
 		return nil, err
 	}
 	n.noteRecovery(previous, next)
+	n.countRecoveries(next)
 	return next, n.saved.saveIfVital(previous, next, n.self)
 }
 

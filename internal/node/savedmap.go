@@ -31,6 +31,8 @@ type savedMap struct {
 	process, predecessor host.Process
 	// dialed and dialedBefore are their lists of controllers.
 	dialed, dialedBefore []string
+	// recoveries is what the marks show of the map, in case the folder is lost.
+	recoveries clustermap.Recoveries
 }
 
 // loadMap reads the folder's map. Without a sound one the node can still join, and the other nodes have copies.

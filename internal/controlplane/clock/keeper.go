@@ -86,6 +86,18 @@ func (k *Keeper) Answer(now time.Time, m *clustermap.Map, reading control.ClockR
 	return told
 }
 
+// Behind returns how far the keeper's time is behind the one that a node keeps or remembers, if both have one.
+func (k *Keeper) Behind(now time.Time, reading control.ClockReading) (_ time.Duration, known bool) {
+	epoch, kept := reading.Epoch, reading.Kept
+	if kept == 0 {
+		epoch, kept = reading.Memory.Epoch, max(reading.Memory.Last, reading.Memory.Now)
+	}
+	if k.offset == 0 || epoch != k.epoch {
+		return 0, false
+	}
+	return time.Duration(max(kept-k.offset-k.elapsed(now), 0)) * time.Millisecond, true
+}
+
 // step returns how far most machines' clocks have moved from the cluster's time.
 func (k *Keeper) step() int64 {
 	if k.dispute.since.IsZero() {

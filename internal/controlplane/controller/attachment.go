@@ -111,7 +111,7 @@ func (a *Attachment[L]) offer(now time.Time, lost *Lost) *NodeMessage {
 
 // Report wraps a report.
 func (a *Attachment[L]) Report(report *control.Report) *NodeMessage {
-	return &NodeMessage{Has: a.have, Blank: !a.created, Report: report}
+	return &NodeMessage{Name: a.Registration.Name, Has: a.have, Blank: !a.created, Report: report}
 }
 
 // Disowned reports whether a refusal after the welcome means that the node should register afresh. That is so if

@@ -27,6 +27,9 @@ type CoreConfig struct {
 	Stored Stored
 	// Reached is the [Stored.Mark] that Disk is known to have had, or zero.
 	Reached uint64
+	// Recoveries are those that the marks show, and NoteRecoveries replaces them.
+	Recoveries     clustermap.Recoveries
+	NoteRecoveries func(clustermap.Recoveries)
 	// Site is where Disk is.
 	Site    host.Site
 	Disk    Disk
@@ -60,8 +63,11 @@ type Core struct {
 	group  *group  // nil for an outsider
 	leader *leader // nil unless it leads and has applied all that its predecessors committed
 
-	seats        []seatWatch
-	pauses       pauses
+	seats  []seatWatch
+	pauses pauses
+	sleep  sleep
+	// notedFor is the map for which config.Recoveries was last brought up to date.
+	notedFor     *clustermap.Map
 	announced    Presence
 	nextPresence time.Time
 	refoundUntil time.Time
@@ -84,6 +90,7 @@ func NewCore(config CoreConfig, now time.Time) (*Core, error) {
 func (c *Core) Advance(now time.Time) error {
 	c.now = now
 	c.pauses.noteRun(now)
+	c.noteSleep()
 	if c.err == nil {
 		c.err = c.state.Map.Level.CheckSupported()
 	}
@@ -105,6 +112,7 @@ func (c *Core) Advance(now time.Time) error {
 func (c *Core) runGroup() {
 	for c.err == nil {
 		c.group.work()
+		c.noteRecoveries()
 		if c.leader != nil {
 			c.leader.publisher.publish()
 			c.group.replaceRestarted()

@@ -223,6 +223,7 @@ func (c *Core) foundIfChosen() {
 		c.config.Logger.Warn("most controllers' folders are empty, copied or missing, so each partition is held until its nodes have confirmed the map")
 	}
 	c.state.Doubt(suspect)
+	c.recallRecoveries(folders)
 	c.config.Logger.Info("founding the controllers' group", "map_version", c.state.Map.Version)
 	if c.join(c.id, max(term, last.Term), raftSnapshot(last, members, encode(c.state))) {
 		for seat := range Seat(len(c.seats)) {

@@ -30,6 +30,9 @@ type leader struct {
 	inFlight  *failover.Command
 	orders    []pendingOrder // the first is in flight if inFlight has an Order
 
+	// behind has how far the keeper was behind each node at its last report.
+	behind map[clustermap.NodeID]time.Duration
+
 	nextRebuild time.Time // when a rebuild is next tried
 	forcedUntil time.Time // until when an operator lets it go ahead without every node
 	logged      string    // the last reason for waiting that was logged
@@ -43,7 +46,7 @@ type pendingOrder struct {
 func (c *Core) startLeading(term uint64) {
 	c.config.Logger.Info("leading the controllers", "term", term, "map_version", c.state.Map.Version)
 	c.group.reconfiguring = false
-	c.leader = &leader{core: c, term: term, publisher: publisher{core: c}}
+	c.leader = &leader{core: c, term: term, publisher: publisher{core: c}, behind: make(map[clustermap.NodeID]time.Duration)}
 	c.leader.startWatching()
 }
 
@@ -83,11 +86,13 @@ func (l *leader) fromNode(link *nodeLink, m *NodeMessage) {
 	case m.Offer != nil:
 		l.rebuilder.Hear(now, m.Offer)
 	case m.Registration != nil:
+		l.rebuilder.Expect(m.Registration.Name, m.Registration.Stamp())
 		claimed := l.rebuilder.Claim(now, m.Registration.Stamp())
 		if !claimed && !l.rebuilder.Lost(now) && !l.overtaken(m) {
 			l.register(link, *m.Registration)
 		}
 	case m.Report != nil:
+		l.rebuilder.Expect(m.Name, m.Has)
 		l.hearReport(link, m)
 	}
 }
@@ -96,6 +101,7 @@ func (l *leader) hearReport(link *nodeLink, m *NodeMessage) {
 	now, own := l.core.now, l.core.state.Map
 	switch {
 	case own.History().Contains(m.Has):
+		l.compareTime(m.Report)
 		l.director.Hear(now, m.Report)
 		l.keeper.Hear(now, own, m.Report)
 		l.publisher.heard(link, m.Report)
@@ -146,6 +152,10 @@ func (l *leader) next() *failover.Command {
 	case !l.begun:
 		l.begun = true
 		return &failover.Command{Founding: &founding}
+	case m.Level < clustermap.Level5 || !m.Created():
+		c.sleep.wokeAt = time.Time{}
+	case !c.sleep.wokeAt.IsZero():
+		return &failover.Command{WokeAt: c.now.Unix()}
 	}
 	l.director.ControllersLevel = c.commonLevel()
 	command := l.director.Next(c.now)
@@ -189,6 +199,12 @@ func (l *leader) applied(before *clustermap.Map, outcome failover.Outcome) {
 	l.inFlight = nil
 	if command.Rebuilt != nil {
 		c.config.Logger.Warn("rebuilt the map from the nodes", "map_version", c.state.Map.Version)
+		l.startWatching()
+		return
+	}
+	if command.WokeAt != 0 {
+		c.config.Logger.Warn("this controller was suspended or rolled back, so each partition is held until its nodes have confirmed the map")
+		c.sleep.wokeAt = time.Time{}
 		l.startWatching()
 		return
 	}

@@ -38,3 +38,26 @@ func noteMove(config Config, mark *marks.Mark, path host.Path, last Seating, add
 	mark.Succeed(last.Site.Path, 0, config.Logger)
 	return nil
 }
+
+// noteRecoveries comes before the map is sent to any node.
+func (c *Core) noteRecoveries() {
+	if c.notedFor == c.state.Map {
+		return
+	}
+	c.notedFor = c.state.Map
+	if next := c.config.Recoveries.Update(c.state.Map, c.state.Census != nil); next != c.config.Recoveries {
+		c.config.Recoveries = next
+		c.config.NoteRecoveries(next)
+	}
+}
+
+// recallRecoveries gives a founder's state what the marks of all the seats show.
+func (c *Core) recallRecoveries(folders []*Folder) {
+	c.state.Recalled = nil
+	for _, f := range folders {
+		if f != nil && f.Recoveries.Count > 0 {
+			c.state.Recalled = append(c.state.Recalled, f.Recoveries)
+			c.state.Recall(f.Recoveries)
+		}
+	}
+}

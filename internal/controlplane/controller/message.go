@@ -53,7 +53,9 @@ type Folder struct {
 	Needs clustermap.Stamp
 	// Generations is the sum of the partitions' generations, which each forced recovery raises.
 	Generations uint64 `cbor:",omitempty"`
-	Seating     Seating
+	// Recoveries are those that the marks show.
+	Recoveries clustermap.Recoveries `cbor:",omitzero"`
+	Seating    Seating
 	// Suspect says that the folder may lack what its seat once acknowledged.
 	Suspect bool `cbor:",omitempty"`
 }

@@ -7,7 +7,8 @@ import (
 
 // NodeMessage is what a node sends to the leader: a registration, a report or an offer. An empty one asks for a notice.
 type NodeMessage struct {
-	// Has names the map of the sender of Report, and Blank says that it has no partitions.
+	// Name is that of the sender of Report. Has names its map, and Blank says that this has no partitions.
+	Name         string                `cbor:",omitempty"`
 	Has          clustermap.Stamp      `cbor:",omitzero"`
 	Blank        bool                  `cbor:",omitempty"`
 	Offer        *control.Offer        `cbor:",omitempty"`

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // While most folders are intact, the one with the highest log holds all that the others have committed.
@@ -16,8 +14,8 @@ import (
 // folder describes this controller's state, for the others to rank it by.
 func (c *Core) folder() Folder {
 	return Folder{
-		Last: c.stored.last(), History: c.state.Map.History(), Needs: c.state.Needs(), Generations: generations(c.state.Map),
-		Seating: c.stored.Seating, Suspect: c.suspectsFolder(),
+		Last: c.stored.last(), History: c.state.Map.History(), Needs: c.state.Needs(), Generations: c.state.Map.Recoveries().Count,
+		Recoveries: c.config.Recoveries, Seating: c.stored.Seating, Suspect: c.suspectsFolder(),
 	}
 }
 
@@ -37,13 +35,6 @@ func (c *Core) mayLackHistory(folders []*Folder) bool {
 		}
 	}
 	return unaccounted > seats/2
-}
-
-func generations(m *clustermap.Map) (sum uint64) {
-	for _, p := range m.Partitions {
-		sum += uint64(p.Epoch.Generation())
-	}
-	return sum
 }
 
 func (f *Folder) covers(other *Folder) bool { return f.History.Contains(other.Needs) }

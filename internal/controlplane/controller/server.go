@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/sys/host"
 	"lanternfall.example/tallow/internal/sys/marks"
@@ -100,8 +101,11 @@ func Serve(ctx context.Context, config Config) (err error) {
 		members: make([]*peer.Queue, len(addresses)),
 		nodes:   make(map[LinkID]*peer.Queue), admins: make(map[LinkID]chan<- *AdminReply),
 	}
+	cluster, recoveries := mark.Recoveries()
 	s.core, err = NewCore(CoreConfig{
-		Addresses: addresses, Seat: seat, Stored: stored, Site: site, Reached: reached, Disk: &markedDisk{disk, stored, mark}, Network: s,
+		Recoveries:     clustermap.Recoveries{Cluster: clustermap.ClusterID(cluster), Count: recoveries},
+		NoteRecoveries: func(r clustermap.Recoveries) { mark.NoteRecoveries(uint64(r.Cluster), r.Count, config.Logger) },
+		Addresses:      addresses, Seat: seat, Stored: stored, Site: site, Reached: reached, Disk: &markedDisk{disk, stored, mark}, Network: s,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, Policy: config.Policy,
 		Background: func(work func()) { go work() }, Zone: config.Zone, CertificateExpires: config.Credentials.Current().Expires,
 	}, time.Now())

@@ -18,6 +18,10 @@ type Census struct {
 	Suspect bool `cbor:",omitempty"`
 	// Dormant lists the nodes that were so in the oldest map in doubt.
 	Dormant []clustermap.NodeID `cbor:",omitempty"`
+	// LacksRecovery says that some machine's marks show a forced recovery that the map lacks.
+	LacksRecovery bool `cbor:",omitempty"`
+	// Crowded lists the machines that had two members of one set in that map.
+	Crowded []string `cbor:",omitempty"`
 }
 
 // CountedFolder is the one on which a node would have learned of any map that the controllers lack.
@@ -36,10 +40,11 @@ type Inquest struct {
 
 // takeCensus keeps to the earlier folder of a node that has lost it since an earlier census.
 func (s *State) takeCensus(suspect bool) {
-	next := &Census{Suspect: suspect}
+	next := &Census{Suspect: suspect, Crowded: crowdedMachines(s.Map)}
 	counted := make(map[clustermap.NodeID]bool)
 	if s.Census != nil {
-		next.Suspect, next.Dormant = suspect || s.Census.Suspect, s.Census.Dormant
+		next.Suspect, next.Dormant, next.Crowded = suspect || s.Census.Suspect, s.Census.Dormant, s.Census.Crowded
+		next.LacksRecovery = s.Census.LacksRecovery
 		for _, folder := range s.Census.Folders {
 			if node := folder.Member.Node; !s.keeps(folder) || s.Map.Node(node).Removed && !s.leftHeard(node) {
 				next.Folders, counted[node] = append(next.Folders, folder), true
@@ -55,6 +60,13 @@ func (s *State) takeCensus(suspect bool) {
 		}
 	}
 	s.Census = next
+}
+
+// Recall takes what a machine's marks show. After a recovery, one counted node and one that nobody here knows of may hold all writes.
+func (s *State) Recall(noted clustermap.Recoveries) {
+	if s.Census != nil && s.Map.Lacks(noted) {
+		s.Census.LacksRecovery = true
+	}
 }
 
 // keeps goes by the ID too, since the counted process may have crashed before it wrote anything.
@@ -119,7 +131,7 @@ func (d *Director) absentees() (nodes []clustermap.NodeID) {
 // canDoWithout reports whether the absentees, and the replicas that don't answer, are too few to have acknowledged a write to p.
 func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Partition) bool {
 	m := d.state.Map
-	if !d.state.Doubts[p.ID].Counted {
+	if !d.state.Doubts[p.ID].Counted || d.state.Census.LacksRecovery {
 		return false
 	}
 	// A map that shows its age may be wrong about machines and copies too, so any two nodes may hold a write. So may
@@ -128,12 +140,16 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 	if d.state.Census.Suspect && slices.ContainsFunc(absentees, unheard) && (len(absentees) > 1 || !slices.ContainsFunc(p.InSync, d.stillRuns)) {
 		return false
 	}
-	var machines []string
-	tooMany := func(node clustermap.NodeID) bool {
-		if machine := m.Node(node).Machine; !slices.Contains(machines, machine) {
-			machines = append(machines, machine)
+	var missing []*clustermap.Node // one of each machine
+	tooMany := func(id clustermap.NodeID) bool {
+		node := m.Node(id)
+		together := func(other *clustermap.Node) bool {
+			return other == node || other.Machine == node.Machine && !slices.Contains(d.state.Census.Crowded, node.Machine)
 		}
-		return len(machines) > m.LeastQuorum(p)
+		if !slices.ContainsFunc(missing, together) {
+			missing = append(missing, node)
+		}
+		return len(missing) > m.LeastQuorum(p)
 	}
 	return !slices.ContainsFunc(absentees, tooMany) && !slices.ContainsFunc(p.Replicas, func(replica clustermap.Replica) bool {
 		return !d.isOnHand(p, replica.Node) && tooMany(replica.Node)

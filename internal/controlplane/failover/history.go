@@ -28,9 +28,34 @@ func (e *edit) beginEra(f *Founding) {
 		m.Version++
 		return
 	}
-	kept := m.Eras[max(len(m.Eras)+1-rememberedEras, 0):]
-	m.Eras, m.Controllers = append(slices.Clone(kept), clustermap.Era{ID: f.Era, From: m.Version}), f.Controllers
+	m.Controllers = f.Controllers
+	e.addEras(clustermap.Era{ID: f.Era, From: m.Version})
+}
+
+func (e *edit) addEras(eras ...clustermap.Era) {
+	m := e.changeMap()
+	eras = slices.Concat(m.Eras, eras)
+	m.Eras = eras[max(len(eras)-rememberedEras, 0):]
 	callRoll(m, e.LastIncarnation)
+}
+
+// resumeEra is for controllers that may have gone on from this very state before.
+func (e *edit) resumeEra(unixSeconds int64) {
+	eras := leapVersions(e.before, e.before.Version, e.before.Stamp().Era, unixSeconds)
+	e.changeMap().Version = eras[1].From
+	e.addEras(eras...)
+	e.Doubt(false)
+}
+
+// leapVersions returns two eras with which to go on from a version. The first has the versions that are skipped, under
+// an ID that no map has, so a node that has taken one of those from other controllers shows these to be out of date.
+func leapVersions(m *clustermap.Map, from clustermap.Version, era clustermap.EraID, unixSeconds int64) []clustermap.Era {
+	var dated uint32
+	for _, p := range m.Partitions {
+		dated = max(dated, p.Dated)
+	}
+	to, _ := leap(m, from, dated, unixSeconds)
+	return []clustermap.Era{{ID: ^era, From: from + 1}, {ID: era, From: to}}
 }
 
 // settle notes how far the map has come that the next command is planned on, and that is therefore committed.

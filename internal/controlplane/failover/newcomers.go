@@ -10,6 +10,7 @@ import (
 // Controllers that have lost history wait only for nodes that somebody knows of. So a new node joins no set until nodes
 // of two machines have saved a map that names it (R18), and one lost disk leaves a trace of it. Where all the others
 // share one machine there is no second to wait for, and it is enough that each of them has saved that map.
+// Removed and dormant nodes are not among those, since they can return only as newcomers.
 
 func (e *edit) noteNewcomer(node clustermap.NodeID) {
 	if e.Map.Level < clustermap.Level5 || !e.Map.Created() {
@@ -25,37 +26,59 @@ func (e *edit) introduce(node clustermap.NodeID) {
 	if delete(e.Newcomers, node); len(e.Newcomers) == 0 {
 		e.Newcomers = nil
 	}
+	if e.Partings = slices.DeleteFunc(e.Partings, func(p Parting) bool { return p.Node == node }); len(e.Partings) == 0 {
+		e.Partings = nil
+	}
 }
 
 // mustWait reports whether a change of a set is put off (R15, R18). The leader asks again.
 func (s *State) mustWait(c *SetChange) bool {
-	return s.doubts(c.Partition) || slices.ContainsFunc(c.InSync, func(member clustermap.Member) bool { return s.Newcomers[member.Node] != 0 })
+	return s.doubts(c.Partition) || slices.ContainsFunc(c.InSync, func(member clustermap.Member) bool {
+		return s.Newcomers[member.Node] != 0 || slices.ContainsFunc(c.InSync, func(other clustermap.Member) bool { return s.justParted(member.Node, other.Node) })
+	})
 }
 
-// introduced returns the newcomers that enough other nodes know of. A node saves a map with a new or woken node before it takes it.
+// introduced returns the new nodes that enough others know of. A node saves a map with a new, woken or moved node before it takes it.
 func (d *Director) introduced() (nodes []clustermap.NodeID) {
-	for _, newcomer := range d.state.NewNodes() {
-		machines, allKnow := make(map[string]bool), true
-		for i, node := range d.state.Map.Nodes {
-			switch {
-			case d.state.Newcomers[node.ID] != 0:
-			case !node.Removed && d.nodes[i].have >= d.state.Newcomers[newcomer]:
-				machines[node.Machine] = true
-			default:
-				allKnow = false
+	for _, node := range d.state.NewNodes() {
+		since, machines := d.state.Newcomers[node], 2
+		for _, parting := range d.state.Partings {
+			if parting.Node == node {
+				since, machines = max(since, parting.Version), d.state.Map.Quorum()+1
 			}
 		}
-		if len(machines) > 1 || allKnow {
-			nodes = append(nodes, newcomer)
+		if d.isKnown(since, machines) {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes
 }
 
-// NewNodes returns the nodes that may join no set yet.
+// isKnown reports whether established nodes on so many machines have a version of the map, or all such nodes do.
+func (d *Director) isKnown(version clustermap.Version, machines int) bool {
+	var knowing []*clustermap.Node
+	allKnow := true
+	for i, node := range d.state.Map.Nodes {
+		switch {
+		case d.state.Newcomers[node.ID] != 0 || node.Removed || node.Dormant:
+		case d.nodes[i].have >= version:
+			knowing = append(knowing, node)
+		default:
+			allKnow = false
+		}
+	}
+	return allKnow || d.state.spanMachines(knowing, machines)
+}
+
+// NewNodes returns the nodes that are new to the cluster or to their machines, and that too few others know of.
 func (s *State) NewNodes() []clustermap.NodeID {
-	if len(s.Newcomers) == 0 {
+	if len(s.Newcomers)+len(s.Partings) == 0 {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(s.Newcomers))
+	nodes := slices.Collect(maps.Keys(s.Newcomers))
+	for _, parting := range s.Partings {
+		nodes = append(nodes, parting.Node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }

@@ -30,15 +30,8 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	for _, offer := range offers {
 		m.Version = max(m.Version, offer.Stamp.Version)
 	}
-	// The new map knows nothing of the versions that it skips. They get an era that no map has, so a
-	// node that has taken one from other controllers since its offer shows this state to be out of date.
-	skipped := clustermap.Era{ID: ^founding.Era, From: m.Version + 1}
-	var dated uint32
-	for _, p := range base.Partitions {
-		dated = max(dated, p.Dated)
-	}
-	m.Version, _ = leap(base, m.Version, dated, unixSeconds)
-	m.Eras, m.Controllers = []clustermap.Era{skipped, {ID: founding.Era, From: m.Version}}, founding.Controllers
+	m.Eras, m.Controllers = leapVersions(base, m.Version, founding.Era, unixSeconds), founding.Controllers
+	m.Version = m.Eras[1].From
 	m.Nodes, m.Partitions = nil, nil
 	if m.Level >= clustermap.Level4 { // they replace any that a node has from another history
 		m.Users.Changed = m.Version
@@ -83,7 +76,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 
 // doubtBase holds every partition (R15). Since base was saved, it may have gone on to nodes that have lost their folders too.
 func (s *State) doubtBase(base *clustermap.Map, offers []*control.Offer) {
-	s.Census = &Census{}
+	s.Census = &Census{Crowded: crowdedMachines(base)}
 	for _, node := range base.Nodes {
 		folder := CountedFolder{node.Member(), node.Disk}
 		if node.Forgot {
@@ -95,6 +88,7 @@ func (s *State) doubtBase(base *clustermap.Map, offers []*control.Offer) {
 	}
 	sawNoMore := make(map[*clustermap.Node]bool)
 	for _, offer := range offers {
+		s.Recall(offer.Registration.Recoveries)
 		sawNoMore[base.NodeNamed(offer.Registration.Name)] = base.History().Contains(offer.Stamp)
 	}
 	for _, p := range base.Partitions {

@@ -139,6 +139,21 @@ func TestRebuildWaitsForANodeThatMayHaveReturnedUnseen(t *testing.T) {
 	}
 }
 
+func TestRebuildWaitsForTheUnknownNodeThatSetItOff(t *testing.T) {
+	s := newScript(t)
+	later := s.state.Map.Stamp()
+	later.Version++
+	s.state.Overtaken = later.Version
+	rebuilder := NewRebuilder(s.state, Founding{Era: 4})
+	rebuilder.Expect("stranger", later)
+	for node := a; node <= spare; node++ {
+		s.offerTo(rebuilder, node, s.state.Map)
+	}
+	if _, err := rebuilder.Rebuild(s.now, false); err == nil || !strings.Contains(err.Error(), "wait for stranger;") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestForcedRebuildCountsEachMissingReplicaAsAMember(t *testing.T) {
 	s := newScript(t)
 	state, err := rebuilderWithoutB(s).Rebuild(s.now, true)

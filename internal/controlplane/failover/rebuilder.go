@@ -29,6 +29,8 @@ type Rebuilder struct {
 	state    *State
 	founding Founding
 	offers   map[string]heardOffer // by name
+	// callers has the map of each node that has shown one that the controllers lack. No other map need name that node.
+	callers map[string]clustermap.Stamp
 	// best is the newest map on offer of the cluster that is to be rebuilt. It is nil until there is one.
 	best      *clustermap.Map
 	claimedAt time.Time
@@ -41,7 +43,7 @@ type heardOffer struct {
 
 // NewRebuilder returns a rebuilder for state, which the caller goes on applying commands to.
 func NewRebuilder(state *State, founding Founding) *Rebuilder {
-	return &Rebuilder{state: state, founding: founding, offers: make(map[string]heardOffer)}
+	return &Rebuilder{state: state, founding: founding, offers: make(map[string]heardOffer), callers: make(map[string]clustermap.Stamp)}
 }
 
 // Claim reports whether a node that has acted on the given map has data of a cluster that these controllers
@@ -52,6 +54,24 @@ func (b *Rebuilder) Claim(now time.Time, stamp clustermap.Stamp) bool {
 	}
 	b.claimedAt = now
 	return true
+}
+
+// Expect has a rebuild wait for a node's offer, if it has acted on a map that the controllers lack.
+func (b *Rebuilder) Expect(name string, stamp clustermap.Stamp) {
+	if name != "" && !b.state.Map.History().Contains(stamp) {
+		b.callers[name] = stamp
+	}
+}
+
+// expected returns the callers that know more than base, and have made no offer.
+func (b *Rebuilder) expected(base *clustermap.Map, offers []*control.Offer) (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(b.callers)) {
+		stamp, offered := b.callers[name], slices.ContainsFunc(offers, func(offer *control.Offer) bool { return offer.Registration.Name == name })
+		if !offered && stamp.Cluster == base.Cluster && base.NodeNamed(name) == nil && !base.History().Contains(stamp) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // Lost reports whether the controllers need offers.
@@ -118,6 +138,7 @@ func (b *Rebuilder) Rebuild(now time.Time, forced bool) (*State, error) {
 		held = append(held, offer.Users)
 	}
 	mergeUsers(state.Map, base, held)
+	each(b.state.Recalled, state.Recall)
 	return state, nil
 }
 
@@ -142,7 +163,11 @@ func (b *Rebuilder) survey(now time.Time, forced bool) (base *clustermap.Map, of
 	if own.Cluster == base.Cluster && own.Created() && b.state.Settled > base.Version && len(awaitedNodes(offers, own)) > 0 {
 		base = own
 	}
-	switch awaited := awaitedNodes(offers, base, b.best, own); {
+	awaited := awaitedNodes(offers, base, b.best, own)
+	if len(awaited) == 0 {
+		awaited = b.expected(base, offers)
+	}
+	switch {
 	case forced:
 	case len(awaited) > 0:
 		if len(awaited) > namesShown {

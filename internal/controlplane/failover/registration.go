@@ -31,10 +31,12 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 	e.LastIncarnation++
 	node := e.changeNode(known.ID)
 	e.discount(node.ID, r)
+	e.Recall(r.Recoveries)
 	e.noteStart(node, r)
 	e.markPresent(node.ID)
 	node.Incarnation, node.Down, node.Stopping, node.Admitted = e.LastIncarnation, false, false, 0
 	node.LostDisk, node.Forgot = e.lostFolder(node.ID)
+	formerMachine := node.Machine
 	node.Machine, node.Zone, node.Memory, node.Level = e.machineOf(r), r.Zone, r.Memory, r.Level
 	node.ClientAddr, node.PeerAddr, node.Build = r.ClientAddr, r.PeerAddr, r.Build
 	node.Cores, node.Access, node.Bar = r.Cores, r.Access, clustermap.NoBar
@@ -43,6 +45,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 			e.depose(Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.Restarted})
 		}
 	}
+	e.noteParting(node.ID, formerMachine)
 	e.wake(node.ID)
 	e.welcomeBack(node.ID)
 	return node.Member(), nil
@@ -75,8 +78,10 @@ var ErrRemoved = errors.New("was removed from the cluster")
 func (s *State) wasRemoved(r control.Registration) bool {
 	return slices.ContainsFunc(s.Map.Nodes, func(n *clustermap.Node) bool {
 		// A rebuild forgets which folder it had, and then any that has been in the cluster counts, until the name is taken anew.
+		// One with a map that the controllers lack may have taken it there.
 		disk := s.Disks[n.ID-1].ID
-		return n.Removed && clustermap.PlainName(n.Name) == clustermap.PlainName(r.Name) && (disk == r.Disk || disk == anyDisk && r.Seen != 0 && s.Map.NodeNamed(r.Name) == nil)
+		return n.Removed && clustermap.PlainName(n.Name) == clustermap.PlainName(r.Name) &&
+			(disk == r.Disk || disk == anyDisk && r.Seen != 0 && s.Map.NodeNamed(r.Name) == nil && s.Map.History().Contains(r.Stamp()))
 	})
 }
 

@@ -40,8 +40,12 @@ type State struct {
 	// Doubts holds the partitions that may have changed without these controllers knowing (R15).
 	Doubts map[clustermap.PartitionID]Witnesses `cbor:",omitempty"`
 	Census *Census                              `cbor:",omitempty"`
+	// Recalled has the recoveries that the controllers' marks showed at the founding, in case the map has to be rebuilt.
+	Recalled []clustermap.Recoveries `cbor:",omitempty"`
 	// Newcomers holds the nodes that too few others know of (R18), each with the version that added it.
 	Newcomers map[clustermap.NodeID]clustermap.Version `cbor:",omitempty"`
+	// Partings holds the changes of machine that too few nodes know of (R18).
+	Partings []Parting `cbor:",omitempty"`
 	// Overtaken, if set, is a map version that a node held and the controllers
 	// lacked. They have lost history, so they change nothing more: they would
 	// reuse versions, epochs and incarnations that already mean something else.
@@ -90,6 +94,9 @@ func (s *State) Apply(command *Command) Outcome {
 	}
 	if command.Founding != nil {
 		e.beginEra(command.Founding)
+	}
+	if command.WokeAt != 0 {
+		e.resumeEra(command.WokeAt)
 	}
 	if command.Level > s.Map.Level {
 		e.changeMap().Level = command.Level

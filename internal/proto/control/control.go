@@ -37,6 +37,8 @@ type Registration struct {
 	Ended clustermap.Incarnation `cbor:",omitempty"`
 	// GivenUp says that the marks show a recovery to have been forced without this folder.
 	GivenUp bool `cbor:",omitempty"`
+	// Recoveries are those that the marks show, whatever has become of the folder.
+	Recoveries clustermap.Recoveries `cbor:",omitzero"`
 	// Process lacks its incarnation.
 	Process clustermap.Process `cbor:",omitzero"`
 	// Level is the highest that the node's build supports.

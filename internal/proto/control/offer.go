@@ -92,7 +92,9 @@ func MustSaveFirst(saved, next *clustermap.Map, self clustermap.Member) bool {
 		saved.ExtraCopies != next.ExtraCopies || len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) || !saved.Current(self) {
 		return true
 	}
-	if !slices.EqualFunc(saved.Nodes, next.Nodes, func(was, is *clustermap.Node) bool { return was.Forgot == is.Forgot && was.Woke == is.Woke }) {
+	if !slices.EqualFunc(saved.Nodes, next.Nodes, func(was, is *clustermap.Node) bool {
+		return was.Forgot == is.Forgot && was.Woke == is.Woke && was.Machine == is.Machine
+	}) {
 		return true
 	}
 	// For as long as a saved set names a process that ran on another folder, a rebuild counts this one as empty.

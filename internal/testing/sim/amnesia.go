@@ -49,13 +49,13 @@ func (w *world) startControllers() {
 
 // emptyStore is that of a new machine, which has no mark either.
 func emptyStore(s *seat) controller.Stored {
-	s.mark = 0
+	s.mark, s.recoveries = 0, clustermap.Recoveries{}
 	return controller.Stored{}
 }
 
 // oldStore puts the whole machine back, so that nothing shows the folder to be old.
 func oldStore(s *seat) controller.Stored {
-	s.mark = 0
+	s.mark, s.recoveries = 0, clustermap.Recoveries{}
 	return s.oldStored
 }
 

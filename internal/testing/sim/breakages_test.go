@@ -48,6 +48,13 @@ var scripted = map[string]string{
 	"R18 a node that wakes counts at once":                      "long_dead_node_that_one_machine",
 	"R18 nodes need not save that one has woken":                "long_dead_node_returned",
 	"R18 a new node counts at once":                             "new_node_that_one_machine",
+	"R18 nodes that have parted count at once":                  "nodes_that_have_parted_unseen",
+	"R18 nodes need not save that one has changed machine":      "unnoticed_rollback_forgets_that_a_node",
+	"R18 members of one set must be seen to part":               "shared_a_machine_for_a_while",
+	"R15 controllers never sleep by their own clocks":           "rolled_back_with_their_memory",
+	"R15 controllers never sleep by the nodes' time":            "rolled_back_with_their_clocks",
+	"R15 marks show no recovery":                                "marks_show_a_recovery",
+	"R18 one machine may introduce a node":                      "rebuild_knows_nothing_of_a_new_node",
 	"R15 a set changes while it is in doubt":                    "deposed_primary_alone",
 	"R15 a node on an empty disk is a witness":                  "primary_on_an_empty_disk",
 
@@ -240,7 +247,7 @@ var breakages = []breakage{
 		either(doubtFile, "|| ", "!counted && !suspect", "!suspect"),
 	}},
 	{"R15 an inquest does without one machine too many", []patch{
-		either(censusFile, "len(machines) > ", "m.LeastQuorum(p)", "m.LeastQuorum(p)+1"),
+		either(censusFile, "len(missing) > ", "m.LeastQuorum(p)", "m.LeastQuorum(p)+1"),
 	}},
 	{"R15 a suspect map is trusted for machines and copies", []patch{
 		either(censusFile, "(", "len(absentees) > 1", "false"),
@@ -326,7 +333,28 @@ var stalls = []breakage{
 		either("proto/control/offer.go", "&& ", "was.Woke == is.Woke", "true"),
 	}},
 	{"R18 a new node counts at once", []patch{
-		either("controlplane/failover/newcomers.go", "if ", "len(machines) > 1", "true"),
+		either("controlplane/failover/newcomers.go", "if ", "d.isKnown(since, machines)", "true"),
+	}},
+	{"R15 controllers never sleep by their own clocks", []patch{
+		either("controlplane/controller/sleep.go", "case ", "wall.Sub(s.ranAt) >= leastSleep", "false"),
+	}},
+	{"R15 controllers never sleep by the nodes' time", []patch{
+		either("controlplane/controller/sleep.go", "if ", "behind-l.behind[report.From.Node] >= leastSleep", "false"),
+	}},
+	{"R15 marks show no recovery", []patch{
+		either(censusFile, "&& ", "s.Map.Lacks(noted)", "false"),
+	}},
+	{"R18 one machine may introduce a node", []patch{
+		either("controlplane/failover/partings.go", "return ", "len(apart) >= count", "true"),
+	}},
+	{"R18 nodes that have parted count at once", []patch{
+		either("controlplane/failover/partings.go", "if ", "parting.Mates != nil", "false"),
+	}},
+	{"R18 nodes need not save that one has changed machine", []patch{
+		either("proto/control/offer.go", "&& ", "was.Machine == is.Machine", "true"),
+	}},
+	{"R18 members of one set must be seen to part", []patch{
+		either("controlplane/failover/partings.go", "&& ", "!slices.ContainsFunc(e.Map.Partitions, hasBoth)", "true"),
 	}},
 	{"R16 a clean stop is no proof", []patch{
 		either(processFile, "case ", "p.Stopped", "false"),
@@ -437,4 +465,4 @@ var stalls = []breakage{
 }
 
 // rebuildHoldsNothing leaves a rebuild with only the rules that it has below Level5.
-var rebuildHoldsNothing = before(rebuildFile, "s.Census = &Census{}", "return")
+var rebuildHoldsNothing = before(rebuildFile, "s.Census = &Census{", "return")

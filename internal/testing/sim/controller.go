@@ -18,8 +18,9 @@ type seat struct {
 	member            *member // the latest process, perhaps dead
 	stored, oldStored controller.Stored
 	oldLevel          clustermap.Level // that of oldStored, or a lower one
-	// mark is kept outside the folder.
-	mark uint64
+	// mark and recoveries are kept outside the folder.
+	mark       uint64
+	recoveries clustermap.Recoveries
 }
 
 func (s *seat) copyDisk() {
@@ -43,8 +44,11 @@ type member struct {
 	// group is the one that it last named to another controller.
 	group controller.RaftID
 	// doomed makes the power fail during the next write to the disk.
-	doomed bool
+	doomed     bool
+	clockError time.Duration
 }
+
+func (c *member) wallClock() time.Time { return c.world.wallClock().Add(c.clockError) }
 
 var errPowerCut = errors.New("the power failed")
 
@@ -60,6 +64,7 @@ func (w *world) startController(s *seat) {
 	c.core, err = controller.NewCore(controller.CoreConfig{
 		Addresses: make([]string, w.plan.controllers), Seat: s.index, Stored: s.stored, Reached: s.mark, Site: host.Site{Lock: host.File{Born: 1}}, Disk: c, Network: c,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: c.logger(),
+		Recoveries: s.recoveries, NoteRecoveries: func(r clustermap.Recoveries) { s.recoveries = r },
 		CompactAfter: w.plan.compactAfter, Policy: w.plan.policy,
 	}, w.wallClock())
 	if err != nil {
@@ -141,7 +146,7 @@ func (c *member) crash() {
 	c.dead = true
 	for _, s := range c.seats {
 		if other := s.member; c.chance(0.7) {
-			c.send(&c.process, &other.process, func() { other.core.MemberHungUp(c.wallClock(), c.seat.index) })
+			c.send(&c.process, &other.process, func() { other.core.MemberHungUp(other.wallClock(), c.seat.index) })
 		}
 	}
 }
@@ -166,7 +171,7 @@ func (c *member) ToMember(to controller.Seat, message *controller.Message) {
 		c.group = message.Group
 	}
 	if other := c.seats[to].member; !c.dead {
-		c.send(&c.process, &other.process, func() { other.core.FromMember(c.wallClock(), message) })
+		c.send(&c.process, &other.process, func() { other.core.FromMember(other.wallClock(), message) })
 	}
 }
 

@@ -175,15 +175,17 @@ func (s script) leaveCOutOfTheSet() (mend func()) {
 	return mend
 }
 
-// removeD leaves d stopped on an empty folder, so that it will start as a new node.
-func (s script) removeD() *instance {
+func (s script) removeD() *instance { return s.remove(s.d) }
+
+// remove leaves a spare stopped on an empty folder, so that it will start as a new node.
+func (s script) remove(spare *instance) *instance {
 	s.awaitNewestLevel()
-	s.d.node.crash()
-	s.order(failover.Order{Memberships: []failover.Membership{{Node: s.d.node.self.Node, Draining: true, Remove: true}}})
-	s.until("d is removed", func() bool { return s.maps.latest.NodeNamed(s.d.name()) == nil })
+	spare.node.crash()
+	s.order(failover.Order{Memberships: []failover.Membership{{Node: spare.node.self.Node, Draining: true, Remove: true}}})
+	s.until("the spare is removed", func() bool { return s.maps.latest.NodeNamed(spare.name()) == nil })
 	s.pass(time.Second)
-	s.d.folder = s.newDisk()
-	return s.d
+	spare.folder = s.newDisk()
+	return spare
 }
 
 // leaveDDead stops d for longer than the cluster waits for a node.
@@ -206,8 +208,8 @@ func (s script) expectDToNeedTwoMachines() {
 	s.until("d is in the set", func() bool { return slices.Contains(s.config().InSync, s.d.node.self) })
 }
 
-// forgetRecovery gives up a and b, and goes on with c and spare. The controllers forget that, and hear only a and b.
-func (s script) forgetRecovery(disks func(*seat) controller.Stored, spare *instance) {
+// forgetRecovery gives up a and b, and goes on with c and spare. The controllers forget that, and hear only a, b and the emptied.
+func (s script) forgetRecovery(disks func(*seat) controller.Stored, spare *instance, emptied ...*instance) {
 	s.lasting(s.leaveCOutOfTheSet())
 	s.copyControllerDisks()
 	s.strikeAll([]*instance{s.a, s.b}, (*world).crashNode)
@@ -218,9 +220,24 @@ func (s script) forgetRecovery(disks func(*seat) controller.Stored, spare *insta
 	s.strikeAll([]*instance{s.c, spare}, (*world).crashNode)
 	s.pass(5 * time.Second)
 	s.startControllers()
+	for _, inst := range emptied {
+		s.swapDisk(inst, s.newDisk())
+		s.startNode(inst)
+		s.pass(3 * time.Second)
+	}
 	s.restart(s.a, s.b)
 	if s.pass(10 * time.Second); s.config().Phase == clustermap.Active {
 		s.fail(lostWrite, "the partition goes on from before the recovery")
+	}
+	if len(emptied) > 0 { // the spare's folder may count as empty too, which takes another recovery
+		s.restart(spare)
+		s.pass(5 * time.Second)
+		s.await(func() string {
+			s.forceStuckPartitions()
+			return unless(s.config().Phase == clustermap.Active, "the partition has no primary")
+		})
+		s.expectRead(last)
+		return
 	}
 	s.expectLastWriteOnceHealed(last)
 }

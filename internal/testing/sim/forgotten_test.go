@@ -11,12 +11,70 @@ import (
 
 // In these scripts the controllers forget something that a census goes by.
 
+var forgottenScenarios = []scenario{
+	{"controllers_are_rolled_back_with_their_memory", func(s script) { s.rollBackMemory(true) }},
+	{"controllers_are_rolled_back_with_their_clocks", func(s script) { s.rollBackMemory(false) }},
+	{"primary_dies_while_the_controllers_sleep", func(s script) {
+		s.awaitNewestLevel()
+		last := s.write(20)
+		for _, seat := range s.seats {
+			s.after(10*time.Second, s.pause(&seat.member.process))
+		}
+		s.a.node.crash()
+		s.expectRead(last)
+	}},
+	{"rebuild_knows_nothing_of_a_new_node", func(s script) { s.forgetNewNode(s.removeD(), s.instances[:1], s.instances[1:3]) }},
+	{"new_node_revives_one_machine_after_a_removal", func(s script) {
+		last := s.write(20)
+		s.removeD()
+		for _, inst := range []*instance{s.b, s.c} {
+			s.lasting(func() { s.restartOn(inst, s.homeOf(inst.index)) })
+			inst.machine = s.a.machine
+		}
+		s.restart(s.b, s.c)
+		s.restart(s.d)
+		s.expectRead(last)
+	}},
+	{"only_a_nodes_marks_show_a_recovery_to_a_rebuild", func(s script) { s.forgetRecovery(emptyStore, s.removeD(), s.c) }},
+	{"only_a_nodes_marks_show_a_recovery_to_old_controllers", func(s script) { s.forgetRecovery(oldStore, s.removeD(), s.c) }},
+	{"only_the_controllers_marks_show_a_recovery_to_a_rebuild", func(s script) {
+		s.forgetRecovery(func(*seat) controller.Stored { s.c.marks = nil; return controller.Stored{} }, s.removeD(), s.c)
+	}},
+	{"only_the_controllers_marks_show_a_recovery_to_old_controllers", func(s script) {
+		s.forgetRecovery(func(seat *seat) controller.Stored { s.c.marks = nil; return markedStore(seat) }, s.removeD(), s.c)
+	}},
+}
+
 var fewerCopiesScenarios = []scenario{
 	{"restored_controllers_miss_that_five_copies_became_three", func(s script) { s.forgetFewerCopies(restoredStore) }},
 }
 
 var otherMachineScenarios = []scenario{
 	{"restored_controllers_miss_that_a_node_changed_machine", func(s script) { s.forgetOtherMachine(restoredStore) }},
+	{"unnoticed_rollback_forgets_that_a_node_changed_machine", func(s script) { s.forgetOtherMachine(oldStore) }},
+	{"nodes_that_have_parted_unseen_join_no_set", func(s script) {
+		s.awaitNewestLevel()
+		last := s.write(20)
+		mend := s.sever(s.border([]*instance{s.b, s.c}))
+		s.takeDOffItsMachine()
+		s.move(0, placement.Target{1, 4, 2})
+		s.pass(10 * time.Second)
+		s.expect(!s.inSet(s.d), "d stays out of the set")
+		mend()
+		s.expectRead(last)
+		s.until("d is in the set", func() bool { return s.inSet(s.d) })
+	}},
+	{"members_of_a_set_that_shared_a_machine_for_a_while_need_no_third", func(s script) {
+		s.awaitNewestLevel()
+		s.strikeAll([]*instance{s.a, s.d}, (*world).crashNode)
+		last, home := s.write(20), s.c.machine
+		s.c.machine = s.b.machine
+		s.restart(s.c)
+		s.pass(time.Second)
+		s.c.machine = home
+		s.restart(s.c)
+		s.expectRead(last)
+	}},
 }
 
 func (s script) forgetFewerCopies(disks func(*seat) controller.Stored) {
@@ -30,20 +88,52 @@ func (s script) forgetFewerCopies(disks func(*seat) controller.Stored) {
 	s.expectLastWriteOnceHealed(last)
 }
 
-// forgetOtherMachine takes d off the machine that it shares with a.
+// takeDOffItsMachine parts d from a.
+func (s script) takeDOffItsMachine() {
+	s.d.machine = s.c.machine
+	s.restart(s.d)
+}
+
+// forgetOtherMachine lets only b see that d has left a, just before b restarts.
 func (s script) forgetOtherMachine(disks func(*seat) controller.Stored) {
 	s.awaitNewestLevel()
-	last := s.goOnUnseen([]*instance{s.a, s.d}, disks, func() {
-		s.d.machine = s.c.machine
-		s.restart(s.d)
-		s.moveToD()
-	})
-	s.startControllers()
+	s.copyControllerDisks()
+	mendC := s.sever(s.border([]*instance{s.c}))
+	s.takeDOffItsMachine()
+	s.until("b knows of it", func() bool { return s.b.node.clusterMap.Current(s.d.node.self) })
+	s.expect(s.b.folder.saved.Current(s.d.node.self), "b has saved that")
+	s.pass(time.Second)
+	last := s.forgetMoveToD(disks)
+	mendC()
 	s.expectLastWriteOnceHealed(last)
 }
 
+// forgetNewNode starts one while only the survivors are up, and tries a write. The survivors' machines and the
+// controllers' are then replaced, and the new node is the only one that does not return.
+func (s script) forgetNewNode(newcomer *instance, survivors, others []*instance) {
+	s.write(20)
+	s.pass(time.Second)
+	s.strikeAll(others, (*world).crashNode)
+	s.restart(newcomer)
+	s.pass(15 * time.Second)
+	write := s.a.node.submit(0, true, 1)
+	s.pass(2 * s.plan.tuning.Hold)
+	s.swapControllerDisks(emptyStore)
+	newcomer.node.crash()
+	for _, inst := range survivors {
+		s.swapDisk(inst, s.newDisk())
+		inst.marks = nil
+	}
+	s.startControllers()
+	s.restart(slices.Concat(survivors, others)...)
+	s.until("the partition goes on", func() bool { return s.config().Phase == clustermap.Active })
+	if write.succeeded {
+		s.fail(lostWrite, "the partition goes on without the new node's write")
+	}
+}
+
 // rollBackMemory takes the snapshots of the controllers from a second run of the same seed, which stops early.
-func (s script) rollBackMemory() {
+func (s script) rollBackMemory(clocksAreSet bool) {
 	twin := newWorld(s.seed, Coverage{}, nil)
 	_ = playScript(twin, fourMachines, func(s script) { s.awaitNewestLevel(); s.expect(false, "the twin goes on") })
 	s.awaitNewestLevel()
@@ -52,6 +142,9 @@ func (s script) rollBackMemory() {
 	for i, seat := range s.seats {
 		seat.member = twin.seats[i].member
 		seat.member.world, seat.member.seat = s.world, seat
+		if !clocksAreSet {
+			seat.member.clockError = twin.now - s.now
+		}
 		s.repeat(&seat.member.process, 5*controller.TickInterval, func() {})
 	}
 	s.expectLastWriteOnceHealed(last)

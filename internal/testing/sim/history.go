@@ -13,10 +13,11 @@ import (
 // nothing more is asked of earlier generations.
 type history struct {
 	*world
-	id         clustermap.PartitionID
-	generation uint32
-	first      clustermap.Seq
-	commits    []commit // from first on
+	id clustermap.PartitionID
+	// since is the epoch of the last forced recovery. Controllers that have forgotten one can force its generation again.
+	since   clustermap.Epoch
+	first   clustermap.Seq
+	commits []commit // from first on
 	// shown is the newest state that a client has been told of.
 	shown  answer
 	stamps stamps
@@ -27,10 +28,12 @@ type commit struct {
 	digest uint64
 }
 
-func (h *history) covers(at clustermap.Position) bool { return at.Epoch.Generation() == h.generation }
+func (h *history) covers(at clustermap.Position) bool {
+	return at.Epoch.Generation() == h.since.Generation() && at.Epoch >= h.since
+}
 
-func (h *history) rewrite(generation uint32) {
-	h.generation, h.commits, h.shown, h.stamps = generation, nil, answer{}, stamps{}
+func (h *history) rewrite(since clustermap.Epoch) {
+	h.since, h.commits, h.shown, h.stamps = since, nil, answer{}, stamps{}
 }
 
 // checkDurable requires what every failover relies on: that recorded members on over a quorum of machines have synced

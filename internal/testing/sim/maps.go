@@ -80,8 +80,8 @@ func (h *mapHistory) partitionChanged(old, p *clustermap.Partition) {
 	case p.Epoch.Generation() > old.Epoch.Generation():
 		h.saw(recoveryForced)
 		// The controllers may forget a new generation before any node has acted on it.
-		if !h.plan.amnesia || p.Epoch.Generation() <= h.histories[p.ID].generation {
-			h.histories[p.ID].rewrite(p.Epoch.Generation())
+		if !h.plan.amnesia || p.Epoch.Generation() <= h.histories[p.ID].since.Generation() {
+			h.histories[p.ID].rewrite(p.Epoch)
 		}
 	case p.Epoch > old.Epoch && old.Phase == clustermap.Levelling:
 		h.saw(candidateFailed)

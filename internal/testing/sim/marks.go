@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/sys/host"
 )
@@ -11,8 +12,9 @@ import (
 // marks are what a machine keeps outside a node's folders, as package marks does: how far the log with each ID
 // has been synced at each path, and where it went on from there.
 type marks struct {
-	reached map[markName]control.Mark
-	moves   map[markName][]markName
+	reached    map[markName]control.Mark
+	moves      map[markName][]markName
+	recoveries map[host.Path]clustermap.Recoveries
 }
 
 type markName struct {
@@ -43,7 +45,7 @@ func (m *marks) expose(folder *disk) bool {
 // openMark does what package node does. A folder that is behind counts as empty, and notes no move.
 func (n *node) openMark() {
 	if n.instance.marks == nil {
-		n.instance.marks = &marks{map[markName]control.Mark{}, map[markName][]markName{}}
+		n.instance.marks = &marks{map[markName]control.Mark{}, map[markName][]markName{}, map[host.Path]clustermap.Recoveries{}}
 	}
 	folder := n.disk
 	n.marks = n.instance.marks

@@ -94,7 +94,7 @@ func (w *world) startNode(inst *instance) {
 	ended := n.judgePredecessor()
 	n.openMark()
 	registration := control.Registration{
-		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended,
+		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended, Recoveries: n.marks.recoveries[n.disk.path],
 		Boot: w.random.Uint64(), Disk: n.disk.id, Durable: n.disk.log.mark, Seen: n.disk.log.noted,
 		Name: inst.name(), Machine: n.machine.name(), Zone: n.machine.zone,
 	}
@@ -161,9 +161,10 @@ func (n *node) adopt(next *clustermap.Map) {
 	n.clusterMap = next
 	if next.Current(n.self) {
 		n.saveMap(next)
+		n.marks.recoveries[n.disk.path] = n.marks.recoveries[n.disk.path].Update(next, next.Node(n.self.Node).Forgot)
 		for _, p := range next.Partitions {
-			if h := n.histories[p.ID]; p.Epoch.Generation() > h.generation {
-				h.rewrite(p.Epoch.Generation())
+			if h := n.histories[p.ID]; p.Epoch.Generation() > h.since.Generation() {
+				h.rewrite(p.Epoch)
 			}
 		}
 		n.host.SetMap(next)
@@ -224,12 +225,16 @@ func (n *node) hintPeers(here func(clustermap.Member), there func(*replica.Host,
 
 // reach returns the process at member's address, which may be another incarnation.
 func (w *world) reach(member clustermap.Member) *node {
+	latest := w.instanceOf(member.Node).node
+	if latest != nil && latest.self == member { // a ghost may have had this incarnation in a history that every disk has forgotten
+		return latest
+	}
 	for _, ghost := range w.ghosts {
 		if ghost.self == member && ghost.clusterMap.Created() { // else its ID is from a cluster that has been given up
 			return ghost
 		}
 	}
-	return w.instanceOf(member.Node).node
+	return latest
 }
 
 func (w *world) instanceOf(id clustermap.NodeID) *instance {

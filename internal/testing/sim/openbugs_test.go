@@ -27,10 +27,19 @@ func TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree(t *testing.T) 
 	expectOpenBug(t, "L7", lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) })
 }
 
-func TestOpenBugUnnoticedRollbackForgetsThatANodeChangedMachine(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, threeMachines, func(s script) { s.forgetOtherMachine(oldStore) })
+// It can't without losing writes, as the scenario rebuild_knows_nothing_of_a_new_node shows.
+func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
+	expectOpenBug(t, "L8", noProgress, fourMachines, func(s script) {
+		s.removeD()
+		s.strikeAll([]*instance{s.b, s.c}, (*world).crashNode)
+		s.restart(s.d)
+		s.write(1)
+	})
 }
 
-func TestOpenBugControllersRolledBackWithTheirMemoryLoseWrites(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, fourMachines, script.rollBackMemory)
+// With five copies two machines may lose their disks, and may be the only ones to know of a new node.
+func TestOpenBugRebuildOfFiveCopiesKnowsNothingOfANewNode(t *testing.T) {
+	expectOpenBug(t, "L8", lostWrite, stage{nodes: 6, machines: 6, copies: 5}, func(s script) {
+		s.forgetNewNode(s.remove(s.instances[5]), s.instances[:2], s.instances[2:5])
+	})
 }

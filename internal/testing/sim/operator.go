@@ -22,7 +22,7 @@ func (w *world) request(request *controller.AdminRequest, answered func(*control
 	for _, s := range w.seats {
 		if c := s.member; c.role == controller.Leader {
 			w.post(&c.process, 0, func() {
-				c.core.FromAdmin(w.wallClock(), link, request)
+				c.core.FromAdmin(c.wallClock(), link, request)
 			})
 		}
 	}

@@ -177,6 +177,11 @@ func (w *world) unsettled() string {
 func (w *world) diverged() string {
 	for _, p := range w.maps.latest.Partitions {
 		commits := w.histories[p.ID].commits
+		if w.plan.amnesia && w.plan.disaster && !w.histories[p.ID].covers(clustermap.Position{Epoch: p.Epoch}) {
+			// Every disk that knew of the last recovery is lost, so the replicas can only agree with each other.
+			data := w.reach(p.Primary()).store.partitions[p.ID]
+			commits = []commit{{data.applied, data.digest}}
+		}
 		for _, inst := range w.instances {
 			var want commit
 			if _, assigned := p.Replica(inst.node.self.Node); assigned && len(commits) > 0 {

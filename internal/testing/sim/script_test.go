@@ -23,6 +23,7 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, fourMachines, scenarios)
 	playScenarios(t, fourMachines, folderScenarios)
 	playScenarios(t, fourMachines, doubtScenarios)
+	playScenarios(t, fourMachines, forgottenScenarios)
 	playScenarios(t, fiveCopies, fewerCopiesScenarios)
 	playScenarios(t, threeMachines, otherMachineScenarios)
 	playScenarios(t, fourMachines, cloneScenarios)

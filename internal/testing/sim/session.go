@@ -54,7 +54,7 @@ func (n *node) tell(one *member, message *controller.NodeMessage) {
 	}
 	for _, s := range n.seats {
 		if c := s.member; c == one || !n.attachment.InTouch(n.wallClock()) {
-			n.send(&n.process, &c.process, func() { c.core.FromNode(n.wallClock(), n.link, message) })
+			n.send(&n.process, &c.process, func() { c.core.FromNode(c.wallClock(), n.link, message) })
 		}
 	}
 }

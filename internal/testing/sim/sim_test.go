@@ -107,8 +107,7 @@ func TestSeedsWithLostControllersAndDisks(t *testing.T) {
 		report(t, Run(*oneSeed, Coverage{}, os.Stdout))
 		return
 	}
-	// The disks that knew of a forced recovery may be lost too, and the run then has no one history to converge on.
-	violations, coverage := Search(FirstRuinSeed+*firstSeed, *seedCount/2, *enough, func(v *Violation) bool { return v.Check != noProgress && counts(v) })
+	violations, coverage := Search(FirstRuinSeed+*firstSeed, *seedCount/2, *enough, counts)
 	for _, violation := range violations {
 		report(t, violation)
 	}
