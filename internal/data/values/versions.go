@@ -125,6 +125,17 @@ func (k *Key) advanceVersion() {
 	k.version, k.finalVersion = entry, 0
 }
 
+// HasVersionsFor reports whether k's value may be given to another key. That sets a version aside for each expiring field
+// at no cost in time, so it must not take versions past those with which a restore would start in the next millisecond.
+func (tx *Tx) HasVersionsFor(k *Key) bool {
+	state, needed := tx.records.State, k.versionsToCome()
+	ceiling := withLead(freshVersionAt(state.Time()+1), state.OwnTime+1, state.Settings)
+	return needed == 0 || state.Settings.Level < clustermap.Level5 || tx.Version()+needed < ceiling
+}
+
+// ReserveNoVersions is for a changed key that is only a draft. Its version stays as its fields expire.
+func (k *Key) ReserveNoVersions() { k.newVersion = 0 }
+
 // reserveVersions precedes the saving of a key. No later entry gives out a version that its expiries may reach.
 func (k *Key) reserveVersions() {
 	if k.newVersion == 0 || !k.exists() {

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -28,5 +29,30 @@ func TestRestoredBoardMayBeAsLargeAsClientsMadeIt(t *testing.T) {
 			n.expect("ZCARD {t}board", ":3")
 			n.expect("ZADD {t}board 4 d", "-OOM a sorted set")
 		}
+	}
+}
+
+func TestPiecesOfAHashSetItsVersionsAsideOnce(t *testing.T) {
+	const pieces, fields = 20, 100
+	n := newNode(t, engine.Options{})
+	n.expect("RPUSH list a", ":1")
+	before, mode := n.listVersion(), "new"
+	for i := range pieces {
+		var items transfer.Builder
+		items.Start(transfer.Place{})
+		items.Key(nil, values.TypeHash)
+		for field := range fields {
+			items.Element(values.Element{Member: fmt.Append(nil, i*fields+field), ExpiresAt: n.now + 60_000})
+		}
+		if i == pieces-1 {
+			items.EndKey(0, false)
+		}
+		piece := command.Command{Spec: command.FillKey, Args: [][]byte{nil, fmt.Append(nil, "{t}", i+1), fmt.Append(nil, "{t}", i), []byte(mode), items.Payload()}}
+		n.finish(n.submit(piece.AppendPayload(nil), true))
+		mode = "more"
+	}
+	n.expect("RPUSH list b", ":2")
+	if spent := n.listVersion() - before; spent < pieces*fields || spent > 2*pieces*fields {
+		t.Errorf("%d fields took %d versions", pieces*fields, spent)
 	}
 }

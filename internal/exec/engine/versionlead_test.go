@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,8 +105,8 @@ func TestTwoRestoresOfABackupFromAClockAheadShareNoVersion(t *testing.T) {
 	}
 }
 
-// Each rename sets a version aside for every field, here two million a second.
-func TestOpenBugRestoreStartsBelowVersionsThatRenamesSetAside(t *testing.T) {
+// Each rename or copy sets a version aside for every field. These ask for three million a second, and get one million.
+func TestRestorePassesVersionsThatRenamesSetAside(t *testing.T) {
 	n, next := newNode(t, engine.Options{}), newNode(t, engine.Options{})
 	n.restoreList()
 	const fields = 1000
@@ -114,15 +115,25 @@ func TestOpenBugRestoreStartsBelowVersionsThatRenamesSetAside(t *testing.T) {
 		set = append(set, fmt.Sprint(i), "1")
 	}
 	n.call(set...)
+	from, to, done := "{t}a", "{t}b", 0
 	for range 10 {
-		n.expect("RENAME {t}a {t}b", "+OK")
-		n.expect("RENAME {t}b {t}a", "+OK")
+		for _, command := range []string{"RENAME %s %s", "COPY %s %s REPLACE", "RENAME %s %s"} {
+			if reply := n.do(fmt.Sprintf(command, from, to)); !strings.HasPrefix(reply.String(), "-ERR since its restore") {
+				from, to, done = to, from, done+1
+			}
+		}
 		n.wait(time.Millisecond)
 	}
+	if done < 8 {
+		t.Errorf("only %d were done", done)
+	}
+	n.expect("HLEN "+from, fmt.Sprint(":", fields))
 	n.expect("RPUSH list b", ":2")
 	next.now = n.now + 1
 	next.restoreList()
-	knownbug.Expect(t, "L11", versionFall(n, next))
+	if err := versionFall(n, next); err != nil {
+		t.Error(err)
+	}
 }
 
 func versionFall(old, restored *node) error {

@@ -41,6 +41,8 @@ func fillKey(c *run) {
 		c.boolean(false)
 		return
 	}
-	draft.MoveTo(key)
+	if draft.MoveTo(key); !complete {
+		key.ReserveNoVersions()
+	}
 	c.boolean(true)
 }

@@ -38,6 +38,8 @@ func countExisting(c *run) {
 	c.countWhere(c.args[1:], func(name []byte) bool { return exists(c.Tx.Key(name)) })
 }
 
+const errNoVersions = "ERR since its restore or recovery, this partition has renamed or copied over a million expiring fields a second; try again later"
+
 func rename(c *run, replace bool) {
 	source, _ := c.key(1, anyType)
 	c.require(exists(source), errNoSuchKey)
@@ -46,6 +48,9 @@ func rename(c *run, replace bool) {
 		return
 	}
 	moves := !bytes.Equal(c.args[1], c.args[2]) && (replace || !exists(destination))
+	if !c.require(!moves || c.Tx.HasVersionsFor(source), errNoVersions) {
+		return
+	}
 	if moves {
 		source.MoveTo(destination)
 	}
@@ -76,6 +81,9 @@ func copyKey(c *run) {
 		return
 	}
 	copies := exists(source) && (replace || !exists(destination)) && (!c.isOld() || c.fitsOldLimit(copyBytes(source)))
+	if !c.require(!copies || c.Tx.HasVersionsFor(source), errNoVersions) {
+		return
+	}
 	if copies {
 		source.CopyTo(destination)
 	}
