@@ -102,9 +102,14 @@ func (s *savedMap) inSameCluster() bool {
 }
 
 // noteMove exposes a copy that stays at the folder's last path. That has the disk ID of the saved map, even if this folder has taken another.
+// With other controllers, a copy is a drill if it has a secret of its own, or if its original may be running.
 func (n *Node) noteMove() {
-	if last := n.saved.onDisk.NodeNamed(n.config.Name); last != nil && n.saved.inSameCluster() {
+	switch last := n.saved.onDisk.NodeNamed(n.config.Name); {
+	case last == nil:
+	case n.saved.inSameCluster():
 		n.mark.Succeed(n.saved.predecessor.Path, last.Disk, n.logger)
+	case n.saved.secretTag == n.saved.secretTagBefore && n.folder.Disk == last.Disk:
+		n.mark.Depart(n.saved.predecessor.Path, last.Disk, n.logger)
 	}
 }
 

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -30,7 +32,8 @@ type savedMap struct {
 	// process is saved with each map, the first of which precedes any service. predecessor is the one that was found at the start.
 	process, predecessor host.Process
 	// dialed and dialedBefore are their lists of controllers.
-	dialed, dialedBefore []string
+	dialed, dialedBefore       []string
+	secretTag, secretTagBefore uint16
 	// recoveries is what the marks show of the map, in case the folder is lost.
 	recoveries clustermap.Recoveries
 }
@@ -42,6 +45,7 @@ func (n *Node) loadMap() error {
 		return err
 	}
 	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, atStart: &clustermap.Map{}, process: process, dialed: n.config.Controllers}
+	n.saved.secretTag = tagOf(n.config.Credentials.Secret)
 	data, err := os.ReadFile(n.folder.path(mapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -54,8 +58,14 @@ func (n *Node) loadMap() error {
 		return nil
 	}
 	n.saved.onDisk, n.saved.predecessor, n.saved.dialedBefore = &m.Map, m.SavedBy, m.Dialed
-	n.saved.atStart = &m.Map
+	n.saved.atStart, n.saved.secretTagBefore = &m.Map, m.SecretTag
 	return nil
+}
+
+// tagOf tells secrets apart, and is too short to confirm a guess at one. It is never zero.
+func tagOf(secret string) uint16 {
+	digest := sha256.Sum256([]byte(secret))
+	return binary.BigEndian.Uint16(digest[:]) | 1
 }
 
 // save writes m, unless a newer map has been written. The first save binds the folder to the cluster.
@@ -83,7 +93,7 @@ func (s *savedMap) write(m *clustermap.Map) error {
 	if err := s.folder.join(m.Cluster, m.Level); err != nil {
 		return err
 	}
-	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed})); err != nil {
+	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed, SecretTag: s.secretTag})); err != nil {
 		return err
 	}
 	s.onDisk = m

@@ -72,6 +72,8 @@ type SavedMap struct {
 	SavedBy host.Process `cbor:",omitzero"`
 	// Dialed is the list of controllers that SavedBy was given.
 	Dialed []string `cbor:",omitempty"`
+	// SecretTag stands for SavedBy's cluster secret. It is zero if release 0.3 wrote the file.
+	SecretTag uint16 `cbor:",omitempty"`
 }
 
 // EncodeMap returns the form in which a node keeps its copy.

@@ -50,7 +50,7 @@ func fileName(path host.Path, id uint64) string { return fmt.Sprintf("%016x-%016
 // Open returns the mark of the log with this ID in the folder at path. A copy at another path has its own, since it may
 // be part of another cluster. A place that can't be used is logged and left out: the folder is no worse for that.
 func (p Places) Open(path host.Path, id uint64, logger *slog.Logger) (_ *Mark, err error) {
-	m := &Mark{Found: p.reachedFrom(path, id), places: p, path: path, id: id, value: new(atomic.Uint64)}
+	m := &Mark{Found: p.reachedFrom(fileName(path, id)), places: p, path: path, id: id, value: new(atomic.Uint64)}
 	open := func(place string) *file {
 		if place == "" {
 			return nil

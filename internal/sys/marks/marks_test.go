@@ -181,3 +181,21 @@ func TestRivalsAreOldOnceARecoveryIsForced(t *testing.T) {
 	check(t, first.Close())
 	check(t, second.Close())
 }
+
+func TestDepartureCountsOnlyWhileTheOriginalHasLoggedNothing(t *testing.T) {
+	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
+	original, copied := open(t, places, here, 1), open(t, places, elsewhere, 1)
+	original.Store(7)
+	copied.Store(7)
+	copied.Depart(here, 1, slog.New(slog.DiscardHandler))
+	copied.Store(20)
+	if got := places.LeftAt(here, 1); got != 20 {
+		t.Errorf("the log that was left behind has reached %d", got)
+	}
+	original.Store(8)
+	if got := places.LeftAt(here, 1); got != 8 {
+		t.Errorf("the log that ran on has reached %d", got)
+	}
+	check(t, original.Close())
+	check(t, copied.Close())
+}

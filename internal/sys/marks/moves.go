@@ -33,11 +33,13 @@ func (p Places) directories() (dirs []string) {
 	return dirs
 }
 
-func (p Places) moves() (moves []move) {
+func (p Places) moves() []move { return p.notes(moveSeparator) }
+
+func (p Places) notes(separator string) (moves []move) {
 	for _, dir := range p.directories() {
 		entries, _ := os.ReadDir(dir) // a note that is lost shows nothing
 		for _, entry := range entries {
-			if from, to, ok := strings.Cut(entry.Name(), moveSeparator); ok {
+			if from, to, ok := strings.Cut(entry.Name(), separator); ok {
 				moves = append(moves, move{filepath.Join(dir, entry.Name()), from, to})
 			}
 		}
@@ -74,11 +76,11 @@ func (p Places) LeftAt(path host.Path, id uint64) uint64 {
 	if p.Apart {
 		return 0
 	}
-	return p.reachedFrom(path, id)
+	return max(p.reachedFrom(fileName(path, id)), p.reachedAfterDeparture(fileName(path, id)))
 }
 
-func (p Places) reachedFrom(path host.Path, id uint64) (reached uint64) {
-	for _, name := range p.onwardFrom(fileName(path, id)) {
+func (p Places) reachedFrom(first string) (reached uint64) {
+	for _, name := range p.onwardFrom(first) {
 		reached = max(reached, p.read(name))
 	}
 	return reached
@@ -86,10 +88,14 @@ func (p Places) reachedFrom(path host.Path, id uint64) (reached uint64) {
 
 // Succeed notes that m's log goes on from the one with this ID at path. It must come before anything is logged.
 func (m *Mark) Succeed(path host.Path, id uint64, logger *slog.Logger) {
+	m.link(path, id, moveSeparator, nil, logger)
+}
+
+func (m *Mark) link(path host.Path, id uint64, separator string, data []byte, logger *slog.Logger) {
 	if path == 0 || path == m.path || m.places.Apart {
 		return
 	}
-	if err := m.places.write(fileName(path, id)+moveSeparator+fileName(m.path, m.id), nil); err != nil {
+	if err := m.places.write(fileName(path, id)+separator+fileName(m.path, m.id), data); err != nil {
 		logger.Warn("cannot note that the folder has moved, so a copy at its old path may pass for current", "error", err)
 	}
 }

@@ -44,7 +44,7 @@ func (m *Mark) Prevail(logger *slog.Logger) {
 
 // GaveUp reports whether a recovery has been forced without the log with this ID at path.
 func (p Places) GaveUp(path host.Path, id uint64) bool {
-	return p.reachedFrom(path, id) == math.MaxUint64
+	return p.reachedFrom(fileName(path, id)) == math.MaxUint64
 }
 
 func warnOfRivals(err error, logger *slog.Logger) {

@@ -66,8 +66,8 @@ func mentions(reply resp.Value, text string) bool {
 
 func TestDrillWhereTheFoldersOnceWereLeavesTheOriginalWhole(t *testing.T) {
 	t.Parallel()
-	options := testcluster.Options{Partitions: 1}
-	live, drill := startRig(t, options), &rig{t: t, Cluster: testcluster.New(t, options)}
+	live := startRig(t, testcluster.Options{Partitions: 1})
+	drill := &rig{t: t, Cluster: testcluster.New(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_CLUSTER_SECRET=only-for-this-drill"}})}
 	live.client = live.newClient()
 	live.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
 	originals, copies := slices.Concat(live.Controllers, live.Nodes), slices.Concat(drill.Controllers, drill.Nodes)
@@ -99,4 +99,35 @@ func TestDrillWhereTheFoldersOnceWereLeavesTheOriginalWhole(t *testing.T) {
 	live.StartAll()
 	live.awaitWhole()
 	live.expect(":3", "INCR", board)
+}
+
+func TestFoldersLeftWithFormerControllersAreOld(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{Partitions: 1}
+	former, moved := startRig(t, options), &rig{t: t, Cluster: testcluster.New(t, options)}
+	former.client = former.newClient()
+	former.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	former.expect("+OK", "SET", board, "old")
+	former.KillAll()
+	copies := slices.Concat(moved.Controllers, moved.Nodes)
+	for i, p := range slices.Concat(former.Controllers, former.Nodes) {
+		former.must(os.CopyFS(p.Dir+".moved", os.DirFS(p.Dir)))
+		copies[i].Args = append(copies[i].Args, "--dir", p.Dir+".moved")
+	}
+	moved.StartAll()
+	moved.awaitWhole()
+	moved.client = moved.newClient()
+	moved.expect("+OK", "SET", board, "new")
+	moved.KillAll()
+	former.StartAll()
+	former.awaitRecoveryAdvice()
+	former.expectNoService(former.Nodes[0], "GET", board)
+
+	// If it was only a drill, a recovery loses nothing, and leaves two clusters that are apart.
+	former.MustRun("recover", "--accept-data-loss")
+	former.awaitWhole()
+	former.expect(`"old"`, "GET", board)
+	moved.StartAll()
+	moved.awaitWhole()
+	moved.expect(`"new"`, "GET", board)
 }

@@ -7,10 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
-	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 // loseMarks has a process next start as on a machine that has never run it.
@@ -50,28 +48,6 @@ func TestOpenBugFoldersLeftOnFormerMachinesPassForWhole(t *testing.T) {
 	}
 	r.StartAll()
 	knownbug.Expect(t, "L5", r.staleBoard())
-}
-
-func TestOpenBugFoldersLeftWithFormerControllersPassForWhole(t *testing.T) {
-	t.Parallel()
-	options := testcluster.Options{Partitions: 1}
-	former, moved := startRig(t, options), &rig{t: t, Cluster: testcluster.New(t, options)}
-	former.client = former.newClient()
-	former.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
-	former.expect("+OK", "SET", board, "old")
-	former.KillAll()
-	copies := slices.Concat(moved.Controllers, moved.Nodes)
-	for i, p := range slices.Concat(former.Controllers, former.Nodes) {
-		former.must(os.CopyFS(p.Dir+".moved", os.DirFS(p.Dir)))
-		copies[i].Args = append(copies[i].Args, "--dir", p.Dir+".moved")
-	}
-	moved.StartAll()
-	moved.awaitWhole()
-	moved.client = moved.newClient()
-	moved.expect("+OK", "SET", board, "new")
-	moved.KillAll()
-	former.StartAll()
-	knownbug.Expect(t, "L5", former.staleBoard())
 }
 
 // The write must be acknowledged, since one backup's death stops nothing even without the controllers.
