@@ -56,6 +56,7 @@ type nodeWatch struct {
 	heard        time.Time
 	healthySince time.Time
 	reported     bool // it has sent this leader a report
+	restarted    bool // another process has asked to take its place
 	hungUp       bool
 	ended        bool // its link closed while it was being heard, so not by a timeout
 	stopping     bool
@@ -110,6 +111,9 @@ func (d *Director) Register(now time.Time, r control.Registration) error {
 		d.Overtaken(r.Stamp())
 		return nil
 	}
+	if d.awaitsPeers(r) {
+		return nil // it asks again
+	}
 	if d.originalMayRun(r) {
 		r.Durable = 0 // so that the folder counts as an old one (R7)
 	}
@@ -155,6 +159,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		w.usage, w.hot = report.Usage, hottest(report.Usage)
 		w.hearCPU(report.Usage.CPU)
 	}
+	each(report.PeerMarks, d.hearPeerMark)
 	d.hearOfPartitions(report)
 }
 
@@ -197,8 +202,9 @@ func (d *Director) Next(now time.Time) *Command {
 
 func (d *Director) newMarks() (marks []NodeMark) {
 	for i, node := range d.state.Map.Nodes {
-		if w, disk := &d.nodes[i], &d.state.Disks[i]; w.reported && (w.durable > disk.Durable || w.ended != disk.Ended) {
-			marks = append(marks, NodeMark{Member: node.Member(), Durable: w.durable, Ended: w.ended})
+		w, disk := &d.nodes[i], &d.state.Disks[i]
+		if ended := w.ended || disk.Ended && !w.reported; w.durable > disk.Durable || ended != disk.Ended {
+			marks = append(marks, NodeMark{Member: node.Member(), Durable: w.durable, Ended: ended})
 		}
 	}
 	return marks

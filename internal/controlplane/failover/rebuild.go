@@ -130,6 +130,9 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 			if isStrayOfAnotherHistory(base, node, offer) {
 				disk.Earlier = append(disk.Earlier, Run{ID: offer.Registration.Disk, From: 1, Until: m.Version})
 			}
+			if r := offer.Registration; stoppedAtCreation(base, node, r) {
+				disk.Earlier = append(disk.Earlier, Run{ID: r.Disk, Until: 1, Holds: slices.Concat(r.Holds, holds)})
+			}
 			if offer.Running == node.Member() && !base.History().Contains(offer.Welcomed) {
 				// Controllers on old folders gave it a number that base gives to another process, so it must start again (R2).
 				node.Incarnation = s.LastIncarnation - 1
@@ -144,6 +147,14 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 		}
 		s.Disks = append(s.Disks, disk)
 	}
+}
+
+// stoppedAtCreation reports whether a node saved the first map, and stopped before its log noted that. No later set can name such a process (R7).
+func stoppedAtCreation(base *clustermap.Map, node *clustermap.Node, r control.Registration) bool {
+	return r.Disk == node.Disk && r.Seen == 0 && r.Saved.Version != 0 && slices.ContainsFunc(base.Partitions, func(p *clustermap.Partition) bool {
+		replica, _ := p.Replica(node.ID)
+		return replica.Since == p.Changed && slices.Contains(p.InSync, node.Member())
+	})
 }
 
 // isStrayOfAnotherHistory reports whether controllers on old folders have admitted another folder than base has for the

@@ -37,6 +37,8 @@ type Registration struct {
 	Ended clustermap.Incarnation `cbor:",omitempty"`
 	// GivenUp says that the marks show a recovery to have been forced without this folder.
 	GivenUp bool `cbor:",omitempty"`
+	// Unmarked says that the folder had no exact mark, as after a reboot.
+	Unmarked bool `cbor:",omitempty"`
 	// Recoveries are those that the marks show, whatever has become of the folder.
 	Recoveries clustermap.Recoveries `cbor:",omitzero"`
 	// Process lacks its incarnation.
@@ -85,6 +87,8 @@ type Report struct {
 	Durable Mark
 	// Suspects are all the peers that the node cannot work with at present.
 	Suspects []clustermap.Member
+	// PeerMarks has the last that the node heard of its suspects' logs.
+	PeerMarks []PeerMark `cbor:",omitempty"`
 	// Unready lists, in order, the node's replicas that could not take over at once.
 	Unready []clustermap.PartitionID `cbor:",omitempty"`
 	// Monitoring says that the node keeps some peer at the controllers' request; see [Update].
@@ -218,4 +222,10 @@ type Update struct {
 	// Monitor, in the answer to a report, names nodes to keep as peers for a while, even if no partition
 	// is shared with them. The node's suspicions then show whether a broken link is still broken.
 	Monitor []clustermap.Member `cbor:",omitempty"`
+}
+
+// PeerMark is how far another node's log was synced.
+type PeerMark struct {
+	Member  clustermap.Member `cbor:"1,keyasint"`
+	Durable Mark              `cbor:"2,keyasint"`
 }

@@ -196,6 +196,8 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 			p.link.Hear(h.now, m.pulse)
 		case kindCapacity:
 			p.capacity, p.knowsCapacity = m.capacity, true
+		case kindMark:
+			p.mark = max(p.mark, m.mark)
 		case kindEcho, kindEraEcho:
 			p.asking.noteSettled(m.settled, h.now)
 			h.noteEcho(p, m.echo)
@@ -281,6 +283,7 @@ func (h *Host) flushReport() {
 	sent.From, sent.Have, sent.Durable, sent.Suspects = h.self, h.clusterMap.Version, h.synced, h.suspects()
 	sent.Stopping, sent.DiskHung, sent.Clock = h.retiring, h.stalled, h.readClocks()
 	sent.Limp, sent.Monitoring, sent.Unready = h.vitals.Limp(), len(h.monitored) > 0, h.Unready()
+	sent.PeerMarks = h.marksOfSuspects()
 	h.report, h.reportNow, h.reportedAt = control.Report{}, false, h.now
 	h.Controllers.Report(&sent)
 }

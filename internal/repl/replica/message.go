@@ -6,6 +6,7 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/vitals"
 )
 
@@ -26,6 +27,7 @@ import (
 //	promise 16 | partition | epoch | since | ticket | promised
 //	release 17 | partition | epoch | up to | basis
 //	its ack 18 | partition | epoch | since | up to | had up to | was sure
+//	mark    19 | synced
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -66,6 +68,7 @@ const (
 	kindPromise    // follower: I have, or I can't
 	kindRelease    // leader: the replies of these takes may leave
 	kindReleaseAck // follower: I have heard
+	kindMark       // this is how far my log is synced
 )
 
 // message is the union of all kinds.
@@ -90,6 +93,7 @@ type message struct {
 	capacity call.Capacity
 	claim    claimNote
 	release  releaseNote
+	mark     control.Mark
 
 	ask
 	echo
@@ -121,6 +125,8 @@ func (m *message) appendTo(dst []byte) []byte {
 		return wire.AppendUint(dst, uint64(m.kind), m.round, flag(m.sync))
 	case kindCapacity:
 		return wire.AppendUint(dst, uint64(m.kind), uint64(m.capacity.Growth), uint64(m.capacity.Spare), uint64(m.capacity.SortedSet))
+	case kindMark:
+		return wire.AppendUint(dst, uint64(m.kind), uint64(m.mark))
 	case kindEcho:
 		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.changed.Version))
 	case kindEraEcho:
@@ -172,6 +178,9 @@ func (m *message) read(in *wire.Reader) error {
 		return in.Err()
 	case kindCapacity:
 		m.capacity = call.Capacity{Growth: int64(in.Uint()), Spare: int64(in.Uint()), SortedSet: int64(in.Uint())}
+		return in.Err()
+	case kindMark:
+		m.mark = control.Mark(in.Uint())
 		return in.Err()
 	case kindEcho, kindEraEcho:
 		m.heard, m.settled, m.changed = in.Uint(), in.Uint(), clustermap.Stamp{Version: clustermap.Version(in.Uint())}

@@ -29,6 +29,7 @@ var sampleMessages = []message{
 	{kind: kindReleaseAck, partition: 2, epoch: 7, since: 3, release: releaseNote{upTo: 9, before: releaseMark{8, true}}},
 	{kind: kindPromise, partition: 2, epoch: 7, since: 3, claim: claimNote{ticket: 5, promised: true}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
+	{kind: kindMark, mark: 1 << 40},
 	{kind: kindCapacity, capacity: call.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
 	{kind: kindEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Version: 9}}},
 	{kind: kindEraEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Era: 1 << 63, Version: 9}}},

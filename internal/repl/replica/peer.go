@@ -52,6 +52,7 @@ type peer struct {
 	answering answering
 	confirming
 	peerCapacity
+	peerMarks
 }
 
 const (
@@ -79,6 +80,7 @@ func (h *Host) LinkUp(member clustermap.Member) {
 	}
 	h.startFrame(p, 0)
 	h.padIfReconnected(p)
+	p.toldMark = 0
 	for _, r := range h.replicas {
 		if r != nil {
 			r.reconnect(p)
@@ -202,6 +204,7 @@ func (h *Host) tickPeers(sinceLastTick time.Duration) {
 		patience := p.spacing + h.lessUnwatched(p, max(h.patience(p), usual))
 		p.silent = p.silent || h.now-p.heardAt > patience
 		h.setSuspected(p, p.suspected || h.now-p.wellAt > patience)
+		h.tellMark(p)
 		if h.now-p.sentAt > h.tuning.Heartbeat-h.tuning.Tick/2 {
 			h.startFrame(p, 0)
 		}

@@ -35,6 +35,8 @@ type Places struct {
 type Mark struct {
 	// Found is where the folder's last process left the mark, here or at a path that it moved to, or zero.
 	Found uint64
+	// Exact says that the place in memory had it.
+	Exact bool
 
 	places       Places
 	path         host.Path
@@ -63,6 +65,7 @@ func (p Places) Open(path host.Path, id uint64, logger *slog.Logger) (_ *Mark, e
 		return f
 	}
 	if m.memory, m.disk = open(p.Memory), open(p.Disk); m.memory != nil {
+		m.Exact = m.memory.written != 0
 		if m.value, err = m.memory.mapValue(); err != nil {
 			return nil, errors.Join(err, m.memory.close(), m.disk.close())
 		}

@@ -141,7 +141,12 @@ var doubtScenarios = []scenario{
 		s.forgetRecovery(oldStoreAt(s.someSeat(), emptyStore), s.removeD())
 	}},
 	{"restored_controllers_forget_a_recovery_with_a_new_node", func(s script) { s.forgetRecovery(restoredStore, s.removeD()) }},
-	{"marked_controllers_forget_a_recovery_with_a_new_node", func(s script) { s.forgetRecovery(markedStore, s.removeD()) }},
+	{"marked_controllers_forget_a_recovery_with_a_new_node", func(s script) {
+		s.forgetRecovery(func(seat *seat) controller.Stored {
+			seat.recoveries = clustermap.Recoveries{} // so that only the mark shows it
+			return markedStore(seat)
+		}, s.removeD())
+	}},
 	{"new_node_that_one_machine_knows_of_joins_no_set", func(s script) {
 		s.removeD()
 		s.expectDToNeedTwoMachines()

@@ -23,6 +23,39 @@ var forgottenScenarios = []scenario{
 		s.a.node.crash()
 		s.expectRead(last)
 	}},
+	{"only_a_peer_knows_that_both_holders_were_rolled_back", func(s script) {
+		s.awaitNewestLevel()
+		s.crashControllers()
+		s.pass(time.Second)
+		old := map[*instance]*disk{s.a: s.a.folder.clone(), s.b: s.b.folder.clone()}
+		mend := s.stallDisk(s.c)
+		s.write(20)
+		s.pass(time.Second)
+		for _, inst := range []*instance{s.a, s.b} {
+			s.swapDisk(inst, old[inst])
+			inst.marks = nil
+		}
+		s.startNode(s.a)
+		s.startNode(s.b)
+		s.pass(2 * time.Second)
+		s.startControllers()
+		s.pass(5 * time.Second)
+		mend()
+		s.expectRefusal()
+		s.force()
+	}},
+	{"node_that_stopped_at_the_creation_is_whole_after_a_rebuild", func(s script) {
+		s.swapControllerDisks(emptyStore)
+		blank := s.newDisk()
+		blank.id, blank.saved = s.b.folder.id, s.b.folder.saved
+		s.swapDisk(s.b, blank)
+		s.b.marks = nil
+		last := s.write(1)
+		s.swapDisk(s.c, s.newDisk())
+		s.heal()
+		s.awaitRebuild()
+		s.expectRead(last)
+	}},
 	{"rebuild_knows_nothing_of_a_new_node", func(s script) { s.forgetNewNode(s.removeD(), s.instances[:1], s.instances[1:3]) }},
 	{"new_node_revives_one_machine_after_a_removal", func(s script) {
 		last := s.write(20)

@@ -91,10 +91,10 @@ func (w *world) startNode(inst *instance) {
 		return
 	}
 	inst.node, n.record = n, w.newProcess(inst)
-	ended := n.judgePredecessor()
+	ended, unmarked := n.judgePredecessor(), inst.marks == nil || n.disk.savedBy.Boot != n.record.Boot
 	n.openMark()
 	registration := control.Registration{
-		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended, Recoveries: n.marks.recoveries[n.disk.path],
+		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended, Unmarked: unmarked, Recoveries: n.marks.recoveries[n.disk.path],
 		Boot: w.random.Uint64(), Disk: n.disk.id, Durable: n.disk.log.mark, Seen: n.disk.log.noted,
 		Name: inst.name(), Machine: n.machine.name(), Zone: n.machine.zone,
 	}

@@ -113,7 +113,7 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 		return "the controllers have all restarted, so their map may be old; " +
 			"start the nodes that would know on their own disks, or see `tallow recover`", witnesses
 	case len(unheard) > 0 && slices.ContainsFunc(c.survivors(p), c.isNewcomer):
-		return "a new node counts only once nodes of two other machines know of it; start another, or see `tallow recover`", unheard
+		return "a new or moved node counts only once more machines know of it; start another, or see `tallow recover`", unheard
 	case p.Phase == clustermap.Sealing:
 		return c.sealingObstacle(p, c.View.Failovers[p.ID])
 	case p.Phase == clustermap.Levelling:

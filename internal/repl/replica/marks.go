@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// Writes go on while the controllers are down, and those then can't tell a log that has shrunk meanwhile (R7).
+// So nodes also tell their peers how far their logs are synced, and a peer reports that for a node that it has lost.
+
+// peerMarks is what a peer and this node have told each other of their logs.
+type peerMarks struct{ mark, toldMark control.Mark }
+
+func (h *Host) tellMark(p *peer) {
+	if h.synced > p.toldMark && h.clusterMap.Level >= clustermap.Level5 {
+		p.toldMark = h.synced
+		h.sendWithin(h.tuning.Heartbeat, p, &message{kind: kindMark, mark: h.synced}) // it needs no frame of its own
+	}
+}
+
+func (h *Host) marksOfSuspects() (marks []control.PeerMark) {
+	for _, p := range h.peers {
+		if p.suspected && p.mark != 0 {
+			marks = append(marks, control.PeerMark{Member: p.member, Durable: p.mark})
+		}
+	}
+	return marks
+}
