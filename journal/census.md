@@ -35,12 +35,48 @@ Nothing on the data path. Each founding takes one more commit, and a failover th
 
 The price is availability. If the controllers all restart while two machines are down or emptied, the partitions that lack a witness wait for one of the two, or for `tallow recover`. A node that died long ago does not count ([U28](bugs/U28.md)). They used to fail over if only one of the two was their own.
 
+## A forgotten recovery
+
+A recovery can go on with one old node and a new one. If that node's folder and the controllers' were then lost, the nodes that had been given up served again.
+
+Nodes and controllers now note the sum of the partitions' generations beside their marks. If one shows more than the map has, the census does without no machine.
+The note follows the map again once the census is over, so a recovery that was undone on purpose holds nothing later.
+
+To note the map's stamp, and stop the controllers for it, was rejected: a stale note would stop a sound cluster.
+
+## A change of machine
+
+A census counts nodes that share a machine as one, and they may have parted since. Such nodes now join no set together until over a quorum of machines have saved the map that parts them.
+[L43](bugs/L43.md) gave this up because no node is left to introduce the others when all move. But a node that moves can vouch for its former machine, and one that shared none needs nothing.
+
+Members of one set that pass through the same machine would then wait for a third, which may be dead. So they are exempt, and a census counts each node of such a machine by itself.
+
+**Cost.** With one machine left, to move one of its nodes elsewhere revives no partition without `tallow recover`. Each node syncs its map when another changes machine.
+
+## Controllers that are rolled back with their memory
+
+They found no group, but they have missed some time. A leader that has missed 5 s holds every partition, and leaps over the versions that it may have issued before.
+
+| sign | verdict |
+| --- | --- |
+| Every node that is heard has been out of touch | Not built. It needs no clock of the controllers', but a slow election or a restart of all nodes would hold partitions too |
+| A node's wall clock is ahead | Not built. One wrong clock would do so at every election |
+| The controller's wall clock has jumped | Chosen. It works for a follower too, once the clock has been set |
+| The cluster's time at a node has jumped past the leader's | Chosen. It needs no clock to be set, but only the same leader can tell |
+
+**Cost.** A leader that was only frozen, or whose clock stepped forward, pays as for a founding. Map versions then have nine digits.
+
 ## What remains
 
-- A recovery is forced onto a new node while all machines but one are down. The controllers forget it, that machine loses its disk, and the nodes that were given up return first. Everybody present is then as after the loss of the controllers and one disk, which must serve.
-  If that machine is only down, the partition waits for it, unless the controllers were rolled back unnoticed. `TestOpenBugRecoveryThatNobodyPresentSawIsForgotten` shows it.
-  A replacement under an old name, or a dormant node, does as well as a new one. Where the controllers or that machine lose only their folders, their marks could keep a trace of the recovery. That is not built, and does nothing for the test's case.
-- The count goes by the old map's machines and copies. It is wrong if a missing node has since moved to another machine, or five copies became three, and no node that is heard saw it. Controllers that notice their rollback allow for that ([L43](bugs/L43.md)).
-  `TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree` and `TestOpenBugUnnoticedRollbackForgetsThatANodeChangedMachine` show the rest. With five copies, the two machines that know of a new node may both be missing too, which has no test.
-- Controllers that are rolled back with their memory found no group, so they hold nothing (`TestOpenBugControllersRolledBackWithTheirMemoryLoseWrites`).
-- A map below level 5 has the old rules.
+Each of the first two has the inputs of a run that must serve, as in [L8](bugs/L8.md#why-the-new-node-cant-revive-the-partition-open).
+
+| case | it looks just like | test |
+| --- | --- | --- |
+| A recovery is forced onto a new, replaced or dormant node while all machines but one are down. The controllers lose it with their marks. That machine does too, or is down while their rollback goes unnoticed. The nodes that were given up return first | A power cut that costs one machine | `TestOpenBugRecoveryThatNobodyPresentSawIsForgotten` |
+| Two machines of five go on by `tallow copies 3`, or with a new node. Both are down when the controllers are rolled back whole | A power cut that costs two of five machines | `TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree` |
+
+The second would close if a quorum fell only once three machines knew. But two machines are promised to serve after `tallow copies 3`, and to force that instead leads to the first row.
+
+A rollback with memory is still missed if it undoes under 5 s, or if no controller's clock is set and the leader changes before it hears a node. A version that the leader issues before it notices may also repeat one that it has forgotten. Neither has a test.
+
+A map below level 5 has the old rules.

@@ -35,7 +35,7 @@ Even the whole set would leave both once the third has been dropped, since the p
 
 ### A second reader's verdict
 
-Both arguments hold, but for less than the two rows cover. These designs are reasoned, and not built.
+Both arguments hold, but for less than the two rows cover. The next two sections say what came of these designs.
 
 **B** needs a cluster in which nothing else runs. The row also covers one with other live nodes, or with controllers that have yet to hear the marks.
 There a commit that goes without its third replica could wait for a **witness**: any node or controller on another machine, which notes the partition's position, and reports it as a mark.
@@ -50,6 +50,29 @@ It costs a message of level 5, a round on another link for each commit of a degr
 
 In story C the third still hears the controllers, so it gives no waiver, and the pair stops. With the controllers down first, a backup may die as before.
 But one machine's death would stop partitions if it also ended the controllers' majority, and safety would rest on the clocks' rates. So C is a choice between two promises. It has no fix only once the pair is the whole set.
+
+### The witness
+
+It was built without the wait. Each node tells its peers how far its log is synced, in frames that leave anyway, and a peer reports that once it suspects the node (`replica/marks.go`).
+For its first second, a new leader admits no node that lacks an exact mark until it has heard the others. So a peer that keeps running exposes any snapshot that is older than about a heartbeat, and the partition refuses requests.
+
+A wait in each commit would add only the snapshots from that last heartbeat. It would put another round into every write of a partition that has just lost a node, and still leave story B.
+
+**What is left of B:** no process that has heard from the holders since their snapshots still runs, and no controller has recorded it.
+
+The scenario is `only_a_peer_knows_that_both_holders_were_rolled_back`. Story B with a fourth node also passed on real processes, but is not kept, since it must sleep for the heartbeat.
+
+### The lease
+
+The commit "Try a lease for a pair that is cut off" lets a primary commit only while it hears its whole set, or has heard the controllers within a second.
+
+| in the simulator | without | with |
+| --- | --- | --- |
+| A pair is cut off | Acknowledges writes | Acknowledges none |
+| A backup dies with the controllers | Serves | Serves nothing for the whole minute |
+
+A waiver can't mend the second row, since the dead backup gives none. Nor does the order of the silences help, as the second reader hoped. Whatever the pair has heard so far, everything that it no longer hears may have lost power since.
+So while a backup's death must not stop a partition that has no controllers, no rule at the pair can stop it. A rule at the controllers would have to refuse two machines that rebooted with their own hardware IDs, which is a power cut.
 
 ## Cost
 

@@ -63,15 +63,31 @@ Going to twice the time was rejected. Its margin renews itself, but only if reco
 
 **Tests.** `TestRestorePassesALeapThatNoBackupHasSeen` and `TestRestoresOfRestoresTakeTheHeadStartOnce`.
 
-### What remains: open
+## Renames after the head start
 
-Once a recovery or restore at level 5 has taken the head start, the lead can grow beyond it: if that ran under clocks that were ahead, or by such renames afterwards.
-A restore of an earlier backup then starts below those versions. They repeat only if it goes on to use up the difference.
+Once a restore or recovery had taken the head start, renames and copies could still outrun the time. So could an import, which moves a hash's draft for each piece.
 
-| cause | verdict |
+**Fix.** A `RENAME` or `COPY` of a hash with expiring fields gets an error if it would take versions past those of a restore in the next millisecond. A draft sets none aside.
+
+| option | why not |
 | --- | --- |
-| A restore under clocks ahead, and then one under right clocks | No fix. The same two runs, in the other order, are two ordinary restores, and neither can tell which came first |
-| A recovery under clocks ahead | The same, unless the cluster has measured the step. It could then go by its own time, but would not pass a restore or recovery that followed a true step. Not built |
-| Renames | A fix exists, and is not built: the primary holds a write back while the partition's versions are beyond the time plus its lead |
+| Hold writes while versions are ahead | It acts after the fact, and one pipeline of renames could stop a partition for hours |
+| Set versions aside only when the first field expires | A hash whose fields keep expiring still outruns the time |
 
-**Tests.** `TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead` and `TestOpenBugRestoreStartsBelowVersionsThatRenamesSetAside`.
+**Cost.** That error, in a partition that has averaged over a million such fields a second since its restore or recovery. Others have the head start to spend, and never get it.
+Each command is checked alone, so one block that moves several large hashes can still pass the limit by their fields.
+
+**Tests.** `TestRestorePassesVersionsThatRenamesSetAside` and `TestPiecesOfAHashSetItsVersionsAsideOnce`.
+
+## Clocks that were ahead: open
+
+A restore or recovery runs under clocks that are ahead. A restore of an earlier backup, under right clocks, then starts below its versions. They repeat only if it goes on to use up the difference.
+
+The two runs share no input but the backup. With right clocks throughout, the same two runs happen in the other order, and the opposite one must be higher. So no rule can order them.
+
+| attempt | why not |
+| --- | --- |
+| Give a restore a larger head start than a recovery | Versions would fall under right clocks, for an operator who restores and then recovers the old cluster after all |
+| Let a recovery go by the partition's own time | It helps only if the cluster has measured the step, which a reboot hides. And it would not pass a restore that followed a true step |
+
+**Test.** `TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead`.

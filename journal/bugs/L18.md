@@ -11,3 +11,13 @@
 **Fix.** A rebuild [counts every node](../census.md) that is not on its own folder, in the saved set or not.
 
 **Tests.** The scenario `replica_that_joined_unsaved_and_was_copied_counts_after_a_rebuild`. `TestSeedsWithLostControllersAndDisks` now searches that mix of faults.
+
+## The stalls that the search ignored
+
+That search ignored every stall. With them counted, 42,000 seeds had four failures, all in the simulator itself. It now ignores none.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 2893 | Every disk had forgotten an incarnation, and it was issued again. The simulated network gave its frames to the first holder, a dead twin | The node's latest process comes first |
+| 12955, 41901 | Every disk had forgotten a forced recovery. The checker still expected that generation's history | The replicas must then equal their primary |
+| 31613 | One generation was forced twice. The checker took an entry of the first history for one of the second, applied twice | A history starts at its recovery's epoch |

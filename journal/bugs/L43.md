@@ -11,6 +11,6 @@ To treat a node that changes machine as a newcomer would cover an unnoticed roll
 
 **Cost.** Restored controllers wait for a dead machine of several nodes, or for its replacement, as release 0.3 did.
 
-**What remains.** The same after a rollback that nothing shows. The census's page names the tests.
+**What remains.** A fall in the number of copies, after a rollback that nothing shows. [A change of machine](../census.md#a-change-of-machine) has since been covered.
 
 **Tests.** The scenarios `restored_controllers_miss_that_five_copies_became_three` and `restored_controllers_miss_that_a_node_changed_machine`.

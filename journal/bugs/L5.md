@@ -13,7 +13,7 @@ Setting the old mark to "superseded" was rejected: it would condemn a folder tha
 
 **Cost.** A few directory listings at each start, and an empty file in each place for each move.
 
-**What remains.** A note ages out as the old path's mark does. A move to another machine, or to wholly other controllers' addresses, leaves none.
+**What remains.** A note ages out as the old path's mark does. A move to another machine leaves none.
 [L33](L33.md) deals with a recovery on the folders left behind, and [U25](U25.md) with a drill at a former path.
 
 **Tests.** `TestFoldersLeftBehindByAMoveAreOld` and `TestMarkFollowsItsFolder`.
@@ -28,24 +28,25 @@ Setting the old mark to "superseded" was rejected: it would condemn a folder tha
 
 **Test.** `TestFolderAndItsCopyTakeTurnsAtOnePort`.
 
-## Moves that leave no trace: open
+## A move to other controllers
 
-If the nodes or the controllers stay, they notice the others' old folders. A move of both goes unnoticed.
+A copy that runs on the same machines, under wholly other controllers, may be a move or a drill. A drill must leave its original whole ([U25](U25.md)), so both were taken for drills.
 
-| move | why it can't be noticed |
-| --- | --- |
-| Every folder, to other machines | No process runs on the former machines meanwhile, so nothing there changes. Their next start has the very inputs of a restart after the folders were only copied, which must serve |
-| On the same machines, to wholly other controllers' addresses | The marks do show that a copy has run. But that is also a drill, which must leave its original whole ([U25](U25.md)) |
+**Fix.** It is a move if it keeps the cluster's secret, its original had stopped, and the original logs nothing afterwards. The manual has always given a drill a secret of its own.
+Such a copy notes where the two logs parted. An original that is still there counts as old. A recovery on either cluster gives up nothing of the other.
 
-Having the moved controllers call their former addresses was rejected. It works only while both clusters run, and would let a drill stop the live one. Only the operator knows which copy is meant to go on.
+The first design went without the secret. But U25's test then has the very steps of this bug's, and wants the opposite. Its drill now has its own secret.
 
-**A second reader** found the first row sound. Only something outside both sets of machines could tell, such as a command that retires the former folders, or a gateway that has outlived the move.
+**Cost.** A drill with the same secret, or with none on both sides, that starts while the cluster is still stopped leaves that cluster in need of `tallow recover`, which loses nothing. Release 0.3 serves then.
+The saved map has 15 bits of the secret's hash. A move that also changes the secret, or whose folders release 0.3 last ran on, still passes for a drill.
 
-The second row is a choice, and a narrower one than it says. A drill's original runs on after the copy is made, and a moved one does not. This design is reasoned, and not built:
+**Tests.** `TestFoldersLeftWithFormerControllersAreOld` and `TestDepartureCountsOnlyWhileTheOriginalHasLoggedNothing`.
 
-1. A copy with other controllers notes its arrival beside the original's mark, but only if that mark is just where the copy's log ends, and the original's lock is free.
-2. An original that finds such a note counts as old, and so refuses until `tallow recover`.
+## A move to other machines: open
 
-A drill beside a running cluster leaves no note. The price is a forced recovery, which loses nothing, after a drill that began on the same machines while the cluster was still stopped. Release 0.3 serves then.
+If the nodes or the controllers stay, they notice the others' old folders. If both move, no process runs on the former machines meanwhile, so nothing there changes.
+Their next start has the very inputs of a restart after the folders were only copied, which must serve. Only something outside both could tell, such as a command that retires the former folders.
 
-**Tests.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole` and `TestOpenBugFoldersLeftWithFormerControllersPassForWhole`.
+Having the moved controllers call their former addresses was rejected. It works only while both clusters run, and would let a drill stop the live one.
+
+**Test.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole`.

@@ -6,4 +6,6 @@
 
 **Fix.** A commit waits for every backup that keeps pace (`replica/stragglers.go`). [whole-set.md](../whole-set.md) has the options, the cost and the tests.
 
-**Open.** The same while the third is down or slow, and copies of a cut-off pair with the same hardware IDs. That page says why.
+Peers also [remember each other's marks](../whole-set.md#the-witness), which covers a third that is slow, or any other peer that runs on.
+
+**Open.** The same with no such peer, and copies of a cut-off pair with the same hardware IDs. That page says why.
