@@ -146,7 +146,7 @@ func (r *replica) propose(payload []byte) clustermap.Position {
 func (r *replica) advanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
-	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit && r.holdsLease() {
+	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit {
 		if durable = r.awaitStragglers(durable); durable >= r.lead.marker {
 			r.commit = max(r.commit, r.lead.withinHold(durable))
 		}
