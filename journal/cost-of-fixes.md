@@ -100,4 +100,4 @@ In runs of 30 s, the board's primary was killed after 9 s, and 4 s later the boa
 | 2 | 7.3 / 114 / 90 | 22.1 / 97 / 49 |
 | 3 | 9.4 / 65 / 64 | 21.9 / 62 / 51, while the host withheld cores |
 
-So the p99 is two to three times as long. The newer build's clients also sent about 110,000 requests again, against 19,000 to 30,000. Neither has been traced.
+So the p99 is two to three times as long. The newer build's clients also sent about 110,000 requests again, against 19,000 to 30,000. That was a bug of the client, [N43](bugs/N43.md).

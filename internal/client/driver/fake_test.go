@@ -195,6 +195,8 @@ func (n *fakeNode) dispatch(c call) {
 		c.reply(":1")
 	case c.args[0] == "AUTH":
 		c.reply("-WRONGPASS invalid password")
+	case strings.HasPrefix(text, "CLIENT SETINFO"):
+		c.reply("-ERR unknown subcommand") // as before Redis 7.2
 	case text == "CLUSTER SLOTS":
 		_, port, _ := net.SplitHostPort(n.cluster.nodes[0].address)
 		c.reply("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:" + port)

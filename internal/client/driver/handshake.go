@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -129,7 +130,7 @@ func (i *introduction) take(command []string, reply Reply) error {
 	case slices.Equal(command, timeCommand):
 		i.time = reply.Clone()
 		return nil
-	case slices.Equal(command, []string{"TALLOW", concurrentMode}):
+	case slices.Equal(command, []string{"TALLOW", concurrentMode}), slices.Equal(command, libraryCommand):
 		return nil
 	case err == nil && slices.Equal(command, clusterCommand):
 		update, _ := reply.Bytes()
@@ -137,6 +138,9 @@ func (i *introduction) take(command []string, reply Reply) error {
 	}
 	return err
 }
+
+// libraryCommand has CLUSTER SLOTS list the backups, to which the client turns when a primary fails. A server may refuse it.
+var libraryCommand = []string{"CLIENT", "SETINFO", "LIB-NAME", command.GoClientLibrary}
 
 func greeting(options *Options, modes []string) (commands [][]string) {
 	if options.User != "" {
@@ -148,7 +152,7 @@ func greeting(options *Options, modes []string) (commands [][]string) {
 		commands = append(commands, []string{"HELLO", "3"})
 	}
 	if options.RedisCluster {
-		return append(commands, []string{"PING"})
+		return append(commands, libraryCommand, []string{"PING"})
 	}
 	commands = append(commands, clusterCommand, timeCommand)
 	for _, mode := range modes {

@@ -16,7 +16,9 @@ func (s *Session) chooseReplicas(dst []byte, args [][]byte) []byte {
 
 // BearsMixedRoles reports whether the client may be shown one address as the primary of some slots and a replica of others.
 // Most libraries would then skip nodes in a scan. journal/backup-reads.md has the trials.
-func (s *Session) BearsMixedRoles() bool { return strings.HasPrefix(s.library, "go-redis") }
+func (s *Session) BearsMixedRoles() bool {
+	return strings.HasPrefix(s.library, "go-redis") || s.library == command.GoClientLibrary
+}
 
 // StopsListeningAtAnError reports whether a refusal of the subscriptions that the client restores by itself ends its program's loop.
 func (s *Session) StopsListeningAtAnError() bool { return strings.HasPrefix(s.library, "redis-py") }

@@ -1,0 +1,12 @@
+# N43: with `RedisCluster`, the Go client kept dialling a dead primary
+
+**Found by** timing the finale with a kill. Its clients sent 100,000 to 121,000 requests again, against 30,000 with release 0.3, and the second after the kill had a p99 of 40 ms, against 5 to 8.
+
+**Cause.** We suspected the servers' new commit rule. Counting the resends by their last error showed failed dials of the dead node instead.
+Since [L13](L13.md), `CLUSTER SLOTS` hid the backups from a client with no name. So it had no node to turn to until it next fetched the routes.
+
+**Fix.** The client names itself, and nodes show it the backups under their own addresses. A server may refuse the name.
+
+**Cost.** One more command in each greeting.
+
+**Test.** `TestPlainClusterClientKnowsTheBackups`.
