@@ -3,12 +3,21 @@ package pubsub
 import (
 	"hash/maphash"
 	"math"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A relay remembers between one and two generations of messages, and of lanes.
-const messageGeneration, laneGeneration = 1 << 15, 1 << 16
+const (
+	// messageGeneration is about how far one hub can be ahead of the others with no fault: as many
+	// short messages as fit in a publisher's mostUnsentBytes, a link's crowdedBytes and its sockets.
+	messageGeneration = 400_000
+	// Outside a burst that would waste memory, so a generation of quietGeneration ends once it is generationTime old.
+	quietGeneration, generationTime = 1 << 15, 30 * time.Second
+
+	laneGeneration = 1 << 16
+)
 
 // A lane's messages are numbered and sent in order.
 type lane struct {
@@ -19,10 +28,10 @@ type lane struct {
 // A duplicateFilter lets each message pass once for each topic. Where it has forgotten, it drops.
 type duplicateFilter struct {
 	seed          maphash.Seed
-	recent, older map[sighting]bool
-	// What those have forgotten is summed up by lane, and what these have forgotten is older than horizon.
-	lanes, olderLanes     map[topicLane]progress
-	horizon, lanesBeganAt instant
+	recent, older generation
+	// What those have forgotten is summed up by lane, and what these have forgotten had come by horizon.
+	forgotten, longForgotten summary
+	horizon                  instant
 }
 
 type topicLane struct {
@@ -30,18 +39,65 @@ type topicLane struct {
 	topic uint64 // a hash
 }
 
-type sighting struct {
-	topicLane
-	number uint64
+// A summary has the highest number in each lane, among some messages that had all come by endedAt.
+type summary struct {
+	highest map[topicLane]uint64
+	endedAt instant
 }
 
-// progress has the highest numbers of a lane's messages.
-type progress struct{ seen, forgotten uint64 }
+func newSummary() summary { return summary{map[topicLane]uint64{}, math.MinInt64} }
+
+// A generation has a bit for each message and topic, so that many patterns take little more room than one.
+type generation struct {
+	// topics are numbered as they appear, which puts those of one message side by side.
+	topics  map[uint64]uint32
+	passed  map[sighting]uint64
+	beganAt instant
+	summary
+	// lacksLanes says that they were too many for its summary.
+	lacksLanes bool
+}
+
+// A sighting stands for one message and 64 topics.
+type sighting struct {
+	source, number uint64
+	slot           clustermap.Slot
+	topics         uint32
+}
+
+func newGeneration() generation {
+	return generation{topics: map[uint64]uint32{}, passed: map[sighting]uint64{}, summary: newSummary()}
+}
+
+func bitOf(l lane, number uint64, topic uint32) (sighting, uint64) {
+	return sighting{l.source, number, l.slot, topic / 64}, 1 << (topic % 64)
+}
+
+func (g *generation) has(l topicLane, number uint64) bool {
+	topic, isKnown := g.topics[l.topic]
+	key, bit := bitOf(l.lane, number, topic)
+	return isKnown && g.passed[key]&bit != 0
+}
+
+func (g *generation) add(l topicLane, number uint64) {
+	topic, isKnown := g.topics[l.topic]
+	if !isKnown {
+		topic = uint32(len(g.topics))
+		g.topics[l.topic] = topic
+	}
+	key, bit := bitOf(l.lane, number, topic)
+	g.passed[key] |= bit
+	if len(g.highest) == laneGeneration {
+		clear(g.highest)
+		g.lacksLanes = true
+	}
+	g.highest[l] = max(g.highest[l], number)
+}
 
 func newDuplicateFilter() duplicateFilter {
 	return duplicateFilter{
-		seed: maphash.MakeSeed(), recent: map[sighting]bool{}, lanes: map[topicLane]progress{},
-		horizon: math.MinInt64, lanesBeganAt: math.MinInt64,
+		seed: maphash.MakeSeed(), recent: newGeneration(), older: newGeneration(),
+		forgotten: newSummary(), longForgotten: newSummary(), horizon: math.MinInt64,
 	}
 }
 
@@ -58,38 +114,43 @@ const (
 )
 
 func (f *duplicateFilter) admit(s stamp, slot clustermap.Slot, topic Topic) novelty {
-	l := topicLane{lane{s.id.Source, slot}, maphash.Comparable(f.seed, topic)}
-	p, key := f.progressOf(l), sighting{l, s.id.Number}
+	l, number := topicLane{lane{s.id.Source, slot}, maphash.Comparable(f.seed, topic)}, s.id.Number
 	switch {
-	case f.recent[key] || f.older[key]:
+	case f.recent.has(l, number) || f.older.has(l, number):
 		return duplicate
-	case s.id.Number <= p.forgotten || s.at <= f.horizon:
+	case number <= max(f.forgotten.highest[l], f.longForgotten.highest[l]) || s.at-s.slack <= f.horizon:
 		return tooLate
 	}
-	f.recent[key], f.lanes[l] = true, progress{max(p.seen, s.id.Number), p.forgotten}
-	if s.id.Number < p.seen {
+	seen := max(f.recent.highest[l], f.older.highest[l])
+	if f.recent.add(l, number); number < seen {
 		return overtaken
 	}
 	return fresh
 }
 
-func (f *duplicateFilter) progressOf(l topicLane) progress {
-	if p, isRecent := f.lanes[l]; isRecent {
-		return p
-	}
-	return f.olderLanes[l]
-}
-
 func (f *duplicateFilter) trim(now instant) {
-	if len(f.recent) < messageGeneration {
+	size := len(f.recent.passed)
+	if size == 0 {
+		f.recent.beganAt = now
+	}
+	if size < quietGeneration || size < messageGeneration && now < f.recent.beganAt+generationTime {
 		return
 	}
-	for key := range f.older {
-		p := f.progressOf(key.topicLane)
-		f.lanes[key.topicLane] = progress{p.seen, max(p.forgotten, key.number)}
+	f.forget(f.older)
+	f.recent.endedAt = now
+	f.recent, f.older = newGeneration(), f.recent
+}
+
+func (f *duplicateFilter) forget(g generation) {
+	if len(f.forgotten.highest) >= laneGeneration {
+		f.forgotten, f.longForgotten, f.horizon = newSummary(), f.forgotten, max(f.horizon, f.longForgotten.endedAt)
 	}
-	f.recent, f.older = map[sighting]bool{}, f.recent
-	if len(f.lanes) >= laneGeneration {
-		f.lanes, f.olderLanes, f.horizon, f.lanesBeganAt = map[topicLane]progress{}, f.lanes, f.lanesBeganAt, now
+	if g.lacksLanes {
+		f.horizon = g.endedAt
+		return
 	}
+	for l, number := range g.highest {
+		f.forgotten.highest[l] = max(f.forgotten.highest[l], number)
+	}
+	f.forgotten.endedAt = g.endedAt
 }

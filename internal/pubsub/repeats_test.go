@@ -9,7 +9,7 @@ import (
 
 func TestAMessagePassesOnceHoweverMuchIsForgotten(t *testing.T) {
 	for _, others := range []struct{ count, sources uint64 }{
-		{0, 1}, {messageGeneration, 1}, {3 * messageGeneration, 1}, {4 * laneGeneration, 4 * laneGeneration},
+		{0, 1}, {messageGeneration, 1}, {3 * messageGeneration, 1}, {4 * laneGeneration, 4 * laneGeneration}, {2 * messageGeneration, 4 * laneGeneration},
 	} {
 		f, now := newDuplicateFilter(), instant(0)
 		admit := func(source, number uint64, at instant) bool {
@@ -31,7 +31,8 @@ func TestAMessagePassesOnceHoweverMuchIsForgotten(t *testing.T) {
 		if !admit(1, 4, now) {
 			t.Errorf("after %+v, a new message was dropped", others)
 		}
-		if messages, lanes := len(f.recent)+len(f.older), len(f.lanes)+len(f.olderLanes); messages > 2*messageGeneration || lanes > 4*laneGeneration {
+		lanes := len(f.recent.highest) + len(f.older.highest) + len(f.forgotten.highest) + len(f.longForgotten.highest)
+		if messages := len(f.recent.passed) + len(f.older.passed); messages > 2*messageGeneration || lanes > 4*laneGeneration {
 			t.Errorf("%d messages and %d lanes are remembered", messages, lanes)
 		}
 	}
