@@ -13,3 +13,5 @@ And a `SUBSCRIBE` that was refused because the users were in doubt left its conn
 So it stays at a gateway that is cut off, unconfirmed. A node still refuses it, since a cluster client can turn to another. With a password, a login that comes once the gateway is in doubt still fails, as after a silent cut.
 
 **Tests.** `TestSubscriberRefusedInDoubtIsMadeToAskAgain` in `internal/front/server`, and `TestASubscriberThatStopsAtAnErrorSitsOutAnOutage` in `internal/testing/queues`.
+
+**Still open.** redis-py gets the error at a node, which `TestOpenBugSubscriberAtANodeGetsAnErrorInALongOutage` shows. A node can't tell an outage from being cut off alone, and there a wait would leave the subscriber deaf while other nodes serve.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // startInDoubt returns a client that has logged in at a server with no lease on its users, and what grants one.
@@ -107,4 +109,16 @@ func TestSubscriberRefusedInDoubtIsMadeToAskAgain(t *testing.T) {
 			}
 		}
 	}
+}
+
+// redis-py's listen() raises the error, and so ends.
+func TestOpenBugSubscriberAtANodeGetsAnErrorInALongOutage(t *testing.T) {
+	_, c, _ := startInDoubt(t, conn.Config{RequestTimeout: time.Millisecond})
+	c.converse("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+	c.send("SUBSCRIBE news")
+	var symptom error
+	if reply, _ := io.ReadAll(c); strings.HasPrefix(string(reply), "-") {
+		symptom = errors.New(string(reply))
+	}
+	knownbug.Expect(t, "L29", symptom)
 }
