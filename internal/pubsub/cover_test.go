@@ -66,7 +66,7 @@ func TestAMajorityThatASubscriberCouldHaveDodgedDoesNotCount(t *testing.T) {
 			w.fail(dead, "subscriber>b")
 			w.fail(none, "publisher>b")
 		}()
-		if _, err := w.publish(w.relay("publisher"), "news", "m"); !errors.Is(err, errMayBeSent) {
+		if _, err := w.publish(w.relay("publisher"), "news", "m"); !errors.Is(err, ErrMayBeSent) {
 			w.Errorf("got %v", err)
 		}
 		l.expect(nil)

@@ -20,7 +20,8 @@ const (
 
 const (
 	errTooMuchUnsent command.Error = "TRYAGAIN too many messages are on their way; this one was not sent"
-	errMayBeSent     command.Error = "UNKNOWN the message may or may not have been sent"
+	// ErrMayBeSent is the outcome of a message that too few hubs have answered for.
+	ErrMayBeSent command.Error = "UNKNOWN the message may or may not have been sent"
 )
 
 // An outbox has a slot's messages that are not published yet. Each goes to all of its hubs, in order.
@@ -244,7 +245,7 @@ func (r *Relay) judge(box *outbox, m *letter) {
 	case m.isLogged && !isOver:
 	case m.isInDoubt():
 		if waited >= doubtTime || isOver {
-			r.finish(m, 0, errMayBeSent)
+			r.finish(m, 0, ErrMayBeSent)
 		}
 	case m.refusal != nil && !slices.ContainsFunc(m.awaited, (*uplink).isPrompt), waited >= patience, isOver:
 		r.finish(m, 0, cmp.Or(m.refusal, error(ErrNoHub)))

@@ -83,7 +83,7 @@ func TestAMessageThatAMinorityHasTakenIsNotPublished(t *testing.T) {
 	for name, how := range map[string]fault{"dead": dead, "silent": silent} {
 		inWorld(t, name, func(w *world) {
 			w.fail(how, "a>b", "a>c")
-			if _, err := w.publish(w.hubs["a"].own, "news", "m"); !errors.Is(err, errMayBeSent) {
+			if _, err := w.publish(w.hubs["a"].own, "news", "m"); !errors.Is(err, ErrMayBeSent) {
 				w.Errorf("with one hub, got %v", err)
 			}
 			w.fail(how, "a", "b", "c")

@@ -54,7 +54,8 @@ type Call struct {
 	requestBytes                    int // the part of those that its request takes
 	asideBytes                      int // see chargeAside
 	pageBytes                       int // see command.Command.MostPageBytes
-	increments, publishes           bool
+	increments                      bool
+	publication                     *publication // of a PUBLISH
 	answered                        bool
 	pulling                         bool   // its stream's next piece is being made, or its reply rendered
 	estimated                       bool   // it counts in a replyEstimate
@@ -250,10 +251,9 @@ func (op *Call) returned() {
 	if op.asideBytes != 0 {
 		op.chargeAside(-op.asideBytes)
 	}
-	c.started.remove(op)
+	op.leaveStarted()
 	op.endStuck()
 	op.noteReturn()
-	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 	c.noteReply(op)
 	op.LeaveBudget()
 	op.logIfSlow()
@@ -268,6 +268,12 @@ func (op *Call) returned() {
 		op.Reply.Body = resp.AppendError(op.Reply.Body[:0], w.server.service.Explain(op))
 	}
 	op.conclude()
+}
+
+func (op *Call) leaveStarted() {
+	c := op.conn
+	c.started.remove(op)
+	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 }
 
 // Answer gives a call its neutral reply, which is sent when its turn comes.

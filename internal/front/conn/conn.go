@@ -86,7 +86,7 @@ type Conn struct {
 	removals int
 	// pushes is nil unless the client has used subscriptions.
 	pushes      *pushes
-	unpublished []publication
+	unpublished []*publication
 	// announcers has the unanswered calls that publish: each PUBLISH, and each block with one.
 	announcers map[*Call]bool
 

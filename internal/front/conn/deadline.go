@@ -177,7 +177,11 @@ func (op *Call) expire(expiry call.Expiry) {
 	if expiry <= op.Expiry() {
 		return
 	}
-	if handler, mustBeTold := c.handler.(Expirer); mustBeTold && !handler.Expire(op, expiry) {
+	if op.publishes() {
+		if !op.publication.expire(expiry) {
+			return
+		}
+	} else if handler, mustBeTold := c.handler.(Expirer); mustBeTold && !handler.Expire(op, expiry) {
 		return
 	}
 	op.SetExpiry(expiry)

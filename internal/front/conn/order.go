@@ -26,6 +26,8 @@ type order struct {
 	resent uint64
 	// barrier is the latest command whose refusal covers all partitions, and refused the latest with any but a redirect.
 	barrier, refused uint64
+	// redirect is that of the latest write to get one.
+	redirect redirect
 	// dropped is the latest command of a tagged connection that was too large to take, or an EXEC that aborted. Its partition is not known.
 	dropped uint64
 	// spanningReads counts the unanswered reads of several partitions.
@@ -211,6 +213,9 @@ func (op *Call) noteError(refusal command.Refusal) {
 		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
 	case refusal == command.Redirected && !o.tagged:
 		op.conn.beginLull(op.Number, 0)
+		if op.Write || op.conn.session.Transaction.Open() {
+			op.noteRedirectedWrite()
+		}
 	default:
 		return
 	}

@@ -42,6 +42,9 @@ type parkedCall struct {
 	isEnding bool
 }
 
+// mayWait is false for no call, and for a read of streams that a gateway only runs as it does one with BLOCK.
+func (p *parkedCall) mayWait() bool { return p != nil && p.command.Waits() }
+
 // MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
 func (c *Conn) MayPark(parsed *command.Command) bool {
 	return parsed.Waits() && !c.order.tagged && !c.session.Transaction.Open()
@@ -130,6 +133,7 @@ func (c *Conn) IsDeserted() bool { return c.hungUp || c.state >= orphaned }
 // reviewParked ends the waits of a client that has gone, or of a server that is stopping.
 func (c *Conn) reviewParked() {
 	switch {
+	case c.IsDeserted() && !c.gaveUp && !c.parked[c.blocker].mayWait(): // the writes behind it are still wanted
 	case c.IsDeserted():
 		if !c.stopped {
 			c.abandon()

@@ -3,20 +3,33 @@ package conn
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/pubsub"
 )
 
 // A subscriber must find whatever was written before a message was published. So a PUBLISH waits for its
 // connection's earlier writes, and is refused if one of them is. Later commands go on meanwhile.
+// Where replies keep their order it counts as a started call, since those behind it must wait for its own.
 
 type publication struct {
 	op *Call
 	command.Message
+	// isAwaited holds from when the relay has it until the call is answered.
+	isAwaited bool
+}
+
+// A redirect is the reply to a write that belongs at another node.
+type redirect struct {
+	number uint64
+	reply  string
 }
 
 func (c *Conn) publish(op *Call, parsed *command.Command) {
@@ -32,17 +45,24 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 		op.strand()
 		return
 	}
-	op.Slot, op.publishes = clustermap.SlotOf(message.Channel), true
+	p := &publication{op: op, Message: message}
+	op.Slot, op.Partition, op.publication = clustermap.SlotOf(message.Channel), everywhere, p
 	op.holdRequest(len(message.Channel) + 2*len(message.Payload))
 	op.noteAnnouncer()
 	followsNothing := op.Since == op.Number && c.order.tagged
-	if followsNothing || len(c.unpublished) == 0 && c.started.first == nil {
-		publication{op, message}.send()
+	latest := c.started.first
+	if !c.order.tagged {
+		op.start(0, false)
+	}
+	if followsNothing || len(c.unpublished) == 0 && (latest == nil || latest.publishes()) {
+		p.send()
 		return
 	}
-	c.unpublished = append(c.unpublished, publication{op, message})
+	c.unpublished = append(c.unpublished, p)
 	c.touch()
 }
+
+func (op *Call) publishes() bool { return op.publication != nil }
 
 // noteAnnouncer leaves out a connection that many callers share, since all of them would wait.
 func (op *Call) noteAnnouncer() {
@@ -72,7 +92,7 @@ func (c *Conn) waitsForMessages(parsed *command.Command) bool {
 	}
 	slot := clustermap.SlotOf(key)
 	for earlier := range c.announcers {
-		if earlier.publishes || earlier.Slot != slot {
+		if earlier.publishes() || earlier.Slot != slot {
 			earlier.HoldBackLaterCommands()
 			return true
 		}
@@ -93,9 +113,9 @@ func (c *Conn) sendPublications() {
 		if oldest < next.op.command && (!c.order.tagged || next.op.followsWriteToSlot()) {
 			return
 		}
-		c.unpublished[0], c.unpublished = publication{}, c.unpublished[1:]
-		if c.hungUp && c.stopped { // the writes may have been abandoned
-			next.op.Refuse(command.ErrOutOfTurn.Error())
+		c.unpublished[0], c.unpublished = nil, c.unpublished[1:]
+		if c.gaveUp { // the writes may have been abandoned
+			next.refuse(command.ErrOutOfTurn.Error())
 			continue
 		}
 		next.send()
@@ -113,22 +133,67 @@ func (op *Call) followsWriteToSlot() bool {
 	return false
 }
 
-func (p publication) send() {
-	op, c, o := p.op, p.op.conn, &p.op.conn.order
-	failed := max(o.refused, o.barrier, o.dropped, slices.Max(o.stages.failed[:]))
-	if op.Follows(failed) {
-		op.Refuse(command.ErrOutOfTurn.Error())
-		return
+// noteRedirectedWrite keeps the messages behind it from being sent.
+func (op *Call) noteRedirectedWrite() {
+	if o := &op.conn.order; op.Number > o.redirect.number {
+		o.redirect = redirect{op.Number, resp.ErrorMessage(op.Reply.Body)}
 	}
-	c.relay().Publish(p.Message, func(subscribers int64, err error) {
-		c.Post(func() {
-			if err != nil {
-				op.Refuse(asErrorReply(err))
-				return
-			}
-			op.Answer(resp.AppendInt(op.Reply.Body, subscribers))
-		})
-	})
+}
+
+// refusalOf has a cluster client take a message along with a write to its slot. A shard channel never gets MOVED.
+func (r redirect) refusalOf(p *publication) string {
+	if !p.Sharded && strings.HasPrefix(r.reply, fmt.Sprintf("MOVED %d ", p.op.Slot)) {
+		return r.reply
+	}
+	return command.ErrOutOfTurn.Error()
+}
+
+func (p *publication) send() {
+	op, c, o := p.op, p.op.conn, &p.op.conn.order
+	switch {
+	case op.Follows(max(o.refused, o.barrier, o.dropped, slices.Max(o.stages.failed[:]))):
+		p.refuse(command.ErrOutOfTurn.Error())
+	case op.Follows(o.redirect.number):
+		p.refuse(o.redirect.refusalOf(p))
+	default:
+		p.isAwaited = true
+		c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
+	}
+}
+
+// settle takes only the first outcome, after which the call may be another command's.
+func (p *publication) settle(subscribers int64, err error) {
+	switch {
+	case !p.isAwaited:
+	case err != nil:
+		p.refuse(asErrorReply(err))
+	default:
+		p.answer(resp.AppendInt(p.op.Reply.Body, subscribers))
+	}
+}
+
+func (p *publication) refuse(message string) {
+	p.answer(resp.AppendError(p.op.Reply.Body[:0], message))
+}
+
+func (p *publication) answer(reply []byte) {
+	if p.isAwaited = false; p.op.tag == untagged {
+		p.op.leaveStarted()
+	}
+	p.op.Answer(reply)
+}
+
+// expire gives up on the hubs, if the client has more to lose by waiting than this reply.
+func (p *publication) expire(expiry call.Expiry) (hasActed bool) {
+	c := p.op.conn
+	if !p.isAwaited || !c.trace.isImpatient() {
+		return false
+	}
+	if handler, seesOutages := c.handler.(Expirer); expiry < call.Expired && (!seesOutages || !handler.Expire(p.op, expiry)) {
+		return false
+	}
+	c.Post(func() { p.settle(0, pubsub.ErrMayBeSent) })
+	return true
 }
 
 func asErrorReply(err error) string {

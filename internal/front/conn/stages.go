@@ -125,6 +125,9 @@ func (op *Call) leaveStage() {
 	}
 	op.staged = staged{}
 	o.stages.unanswered[stage]--
+	if op.isError() && op.refusal() == command.Redirected { // perhaps before it was started as a write
+		op.noteRedirectedWrite()
+	}
 	if stage < command.LastStage && op.isError() {
 		op.noteWriteError(stage)
 	}

@@ -58,7 +58,7 @@ func (op *Call) lineUpTake() {
 
 func (op *Call) followsOtherPartition() bool {
 	for earlier := op.nextStarted; earlier != nil; earlier = earlier.nextStarted {
-		if earlier.Partition != op.Partition || earlier.publishes {
+		if earlier.Partition != op.Partition {
 			return true
 		}
 	}
@@ -97,6 +97,9 @@ func (op *Call) giveVerdict() {
 		verdict(false)
 	case op.isError(), op.isNull(): // it has locked nothing
 	case op.lacksReceiver():
+		if !c.gaveUp {
+			c.abandon() // no write may run behind it
+		}
 		verdict(false)
 		op.DropRest()
 		op.Reply.Body, op.rendered = resp.AppendError(op.Reply.Body[:0], errTakeWithdrawn), false
@@ -111,7 +114,7 @@ func (op *Call) lacksReceiver() bool {
 	if !c.IsDeserted() {
 		c.socket.lookForHangUp() // this process may have been paused
 	}
-	return c.gaveUp || c.IsDeserted() && c.parked[op] != nil
+	return c.gaveUp || c.IsDeserted() && c.parked[op].mayWait()
 }
 
 // Asker returns the [call.Taker.Ask] of a gateway's take, or nil if its connection can't be asked.

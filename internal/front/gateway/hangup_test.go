@@ -3,6 +3,8 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -134,6 +136,35 @@ func TestWriteSentJustBeforeACloseRuns(t *testing.T) {
 		if time.Since(began) <= 50*time.Millisecond {
 			connect(t, address).awaitValue(n, `"3"`)
 			return
+		}
+	}
+}
+
+// sendAndLeave ends its sending at once, and returns all replies. It reports whether a busy machine has delayed it.
+func sendAndLeave(t *testing.T, address string, commands ...string) (replies string, wasDelayed bool) {
+	u, began := connect(t, address), time.Now()
+	u.send(commands...)
+	_ = u.socket.(*net.TCPConn).CloseWrite()
+	wasDelayed = time.Since(began) > 50*time.Millisecond
+	all, _ := io.ReadAll(u.socket)
+	return string(all), wasDelayed
+}
+
+func TestHangUpBehindACommandThatNeedNotWait(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
+	u := connect(t, address)
+	u.script("XGROUP CREATE s g 0 MKSTREAM => +OK")
+	for _, read := range []string{"XREADGROUP GROUP g c STREAMS s >", "XREAD STREAMS s other 0 0"} {
+		if replies, wasDelayed := sendAndLeave(t, address, read, "SET end 1"); !wasDelayed && !strings.HasSuffix(replies, "+OK\r\n") {
+			t.Errorf("the write behind %s was dropped: %q", read, replies)
+		}
+	}
+	for range 20 {
+		u.script("RPUSH q job => :...")
+		replies, _ := sendAndLeave(t, cluster.Primary("q").Addr, "INCR {q}n", "BLPOP q 1", "SET {q}end 1")
+		if strings.HasSuffix(replies, "+OK\r\n") && !strings.Contains(replies, "job") {
+			t.Fatalf("a write ran behind a pop that did not: %q", replies)
 		}
 	}
 }
