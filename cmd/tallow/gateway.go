@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -71,10 +70,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	memoryLimit := memory.Limit()
 	buffers := gatewayBuffers(c.Buffers, memoryLimit, logger)
 	connections := min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients)
-	heapLimit := gatewayHeap(buffers, connections, serverTLS != nil)
-	ballast := make([]byte, gatewayBallastBytes)
-	defer runtime.KeepAlive(ballast)
-	debug.SetMemoryLimit(gatewayBallastBytes + min(heapLimit, usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
+	go governGatewayHeap(ctx, buffers, min(usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Cluster: cluster,
@@ -85,6 +81,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			Version:           version(),
 			MaxConnections:    connections,
 			BufferBytes:       buffers,
+			AwaitsCollections: true,
 			PlainWriteTimeout: cmp.Or(c.RequestTimeout, conn.DefaultPlainWriteTimeout),
 			Logger:            logger,
 		},
@@ -111,20 +108,4 @@ func (c *gatewayCommand) clusterOptions() (driver.Options, error) {
 	options := latest()
 	options.Renew = func(next *driver.Options) { next.Password, next.TLS = latest().Password, latest().TLS }
 	return options, nil
-}
-
-// gatewayBallastBytes count as live, and are never touched. A gateway's own heap is so small
-// that the garbage of blocks would otherwise have it collected dozens of times a second.
-const gatewayBallastBytes = 64 << 20
-
-// gatewayHeap returns the collector's limit. Left alone, it lets the heap grow to twice what full buffers hold.
-// Connections within their share can overdraw the buffers by half, and each takes some memory outside them.
-func gatewayHeap(buffers int64, connections int, secured bool) int64 {
-	const garbageBytes, ampleBytes = 64 << 20, 512 << 20
-	eachBytes := int64(2 << 10)
-	if secured {
-		eachBytes = 32 << 10
-	}
-	overdraft := buffers / 2
-	return buffers + max(overdraft, min(overdraft+garbageBytes+int64(connections)*eachBytes, ampleBytes))
 }

@@ -37,6 +37,9 @@ type Config struct {
 	// BufferBytes bounds the requests and replies held for all connections
 	// together. The default is 256 MiB.
 	BufferBytes int64
+	// AwaitsCollections lets a loop wait for the garbage collector before it takes memory for a large request.
+	// Otherwise such requests can outrun it. It is not for loops that share a node's core.
+	AwaitsCollections bool
 	// MaxPipeline bounds a connection's unanswered commands, and MaxPipelineBytes their
 	// arguments and expected replies. The defaults are 4,096 and 16 MiB.
 	MaxPipeline, MaxPipelineBytes int

@@ -52,6 +52,12 @@ func (c *Conn) midRequest() bool {
 	return len(c.input) > 0 || c.skipper.Active() || !c.ahead.input.empty()
 }
 
+// requestCopies is how often a request is held just after its last byte has come: as input, encoded, and on its way onward.
+const requestCopies = 3
+
+// leastRoom is for what the other loops take meanwhile.
+const leastRoom = 1 << 20
+
 // growInput finds memory for size bytes, or refuses the unfinished request if it is large and the budget is spent.
 func (c *Conn) growInput(size int) {
 	// Growth trusts only bytes that have come. An announced size merely stops
@@ -62,6 +68,9 @@ func (c *Conn) growInput(size int) {
 		c.skipRequest(c.input, command.ErrNoMemoryForRequest)
 		c.runBuffered()
 		return
+	}
+	if large && c.worker.server.config.AwaitsCollections {
+		buffers.MakeRoom(max(requestCopies*size, leastRoom))
 	}
 	c.input = buffers.Append(make([]byte, 0, size), c.input)
 }

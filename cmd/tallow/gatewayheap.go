@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"time"
+)
+
+// gatewayHeap returns the collector's limit. Left alone, it lets the heap grow to twice what full buffers hold.
+// Connections within their share can overdraw the buffers by half. What they take outside the buffers shows in the live bytes.
+func gatewayHeap(buffers, live int64) int64 {
+	const runtimeBytes, ampleBytes = 16 << 20, 512 << 20
+	overdraft, garbage := buffers/2, buffers/4
+	return runtimeBytes + max(buffers+max(overdraft, min(overdraft+garbage, ampleBytes)), live+live/4)
+}
+
+// gatewayGCPercent allows more garbage than Go does. A gateway's own heap is so small that the garbage
+// of blocks would otherwise have it collected dozens of times a second. It moves in steps, since a change stops the world.
+func gatewayGCPercent(live int64) int {
+	const extraGarbage, leastLive = 64 << 20, 4 << 20
+	return 100 * int(1+extraGarbage/max(live, leastLive))
+}
+
+// governGatewayHeap fits the collector to the buffers and the live heap, with a limit of no more than most, until ctx ends.
+func governGatewayHeap(ctx context.Context, buffers, most int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	var limit int64
+	var percent int
+	var recent [20]int64 // a slow collection takes new garbage for live, so only what lasts may raise the limit
+	for check := 0; ctx.Err() == nil; check++ {
+		metrics.Read(samples)
+		live := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		recent[check%len(recent)] = live
+		if next := min(gatewayHeap(buffers, slices.Min(recent[:])), most); next != limit {
+			limit = next
+			debug.SetMemoryLimit(limit)
+		}
+		if next := gatewayGCPercent(live); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
