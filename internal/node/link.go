@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/repl/replica"
 )
 
 // link is the one connection to another node. Each of its frames holds one or
@@ -41,8 +42,8 @@ const maxSpare = 1 << 20
 // add queues a Host frame, and reports whether the caller must call flush.
 func (l *link) add(frame []byte) bool {
 	var huge []byte
-	if len(frame) > maxSpare {
-		huge = wire.AppendBytes(nil, frame) // too slow to do while the heartbeat timer waits for the mutex
+	if len(frame) > replica.MaxLentFrame {
+		huge = slices.Insert(frame, 0, wire.AppendUint(nil, uint64(len(frame)))...) // too slow to do while the heartbeat timer waits for the mutex
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -64,9 +65,12 @@ func (l *link) flush() {
 	}
 	l.flushing = true
 	for len(l.sealed)+len(l.pending) > 0 {
-		batch := l.next()
+		batch, send := l.next(), l.queue.Send
+		if cap(batch) > maxSpare {
+			send = l.queue.Give
+		}
 		l.mutex.Unlock()
-		_ = l.queue.Send(batch) // a failure closes the link, which its reader reports
+		_ = send(batch) // a failure closes the link, which its reader reports
 		l.mutex.Lock()
 		if cap(batch) <= maxSpare {
 			l.spare = batch[:0]

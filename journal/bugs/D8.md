@@ -70,8 +70,25 @@ Four clients at once pushed, copied, moved, set and read elements of 31 MiB on n
 With room for only two copies, `COPY` still reached 550 to 563, and with none 596 to 623. The cost is cache, on nodes that see such elements, and their writes took about half as long again.
 Tests: `TestHeapLeavesRoomForTheCopiesOfALargeRecord`, `TestCopyOfAPartitionKeepsHugeElementsOutOfTables`, `TestHugeEntriesAreReadWithoutASecondCopy`.
 
-**Open.** The element is still held whole by the request, the log's buffer, each link and each read for a backup that lags, and the room is made only once the node has met one.
-`COPY` of one of 29 MiB takes 85, so `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail.
+## Copies on the links
+
+Each link copied a huge entry three times to send it. The receiver doubled its buffer up to the frame's size, and then copied the frame out. Now the sender hands its one copy on, and the receiver reads into a buffer of the frame's size, which it passes on.
+With TLS the sender also keeps the encrypted bytes. Test: `TestHugeFrameThatIsGivenIsCopiedOnlyOnce`.
+
+| highest peak of any node in MiB, with full caches, in three runs | before | now |
+| --- | --- | --- |
+| 4 clients, elements of 31 MiB, three nodes of 512 | 553, 507, 555 | 476, 479, 439 |
+| 8 clients, elements of 12 MiB, four nodes of 256 | 274, 274, 283 | 264, 274, 261 |
+
+| option | why not |
+| --- | --- |
+| Lower the heap's limit as soon as a long request or frame arrives | Tried. The peaks were 475, 490, 473 and 271, 275, 276, so it gained nothing. They are live copies, and not cache |
+| Refuse elements above a thirtieth of the smallest node's memory | By reasoning: imports and moves across slots write existing elements with ordinary commands, and would fail |
+| Pause a link, or drop its frame, while other huge frames are being received | By reasoning: all partitions that share the link would wait, or the write would time out |
+
+**Open.** At the peak of the second row a node held 14 copies: five in Pebble's flush, five for the log and the links, three read back from the log, and two on their way in.
+Each stage admits one huge entry at a time, but the stages overlap, and each peer has its own window. So the bound grows with the number of peers, and by reasoning that holds for long strings too.
+`COPY` alone makes six copies, so `TestOpenBugCopyHoldsALargeElementThreeTimes` is expected to fail. It counts allocations, and so always shows them.
 The cure is to store a long element in chunks, as a string is, and to pass long entries on in pieces. That changes the store's format and every reader of lists and hashes, and has not been tried.
 Letting go of `COPY`'s source before the flush might pass that test, but would leave the bound as it is: `HSET` and `RPUSH` peak higher.
 

@@ -21,6 +21,7 @@ The counters then waited 0.1 s at most, with no error.
 
 **Left.** Memory is finite. While one long call has the permit, another that needs more than it would leave of the pool waits for it: about a 32nd of `--memory` at best, and less beside large boards or other long calls.
 A node runs one long job for each 64 MiB of memory, and two others. `TestOpenBugVeryLargeCallWaitsForALongOneThatHoldsAsMuch` is expected to fail.
+Two calls at their limit, a quarter of memory, do not fit in the cache beside the largest board. So one must wait, unless a call's changes can go to the disk before it commits. That has not been tried.
 
 **Tests.** `TestCallsOfAFewMegabytesDoNotWaitForOneThatHoldsMuch`, `TestLongBlockHoldsTheMemoryOfOnlyOneIntersection` and `TestShortJobDoesNotWaitForTheEndOfLongOnes`.
 `TestOnlyOneCallAtATimeGrowsLarge` now has calls of 30 MB, since its calls of 8 MB fit in the pool.

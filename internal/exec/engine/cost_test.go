@@ -105,13 +105,30 @@ func TestOpenBugCopyHoldsALargeElementThreeTimes(t *testing.T) {
 	}
 	large := newSubject(t, largeSize)
 	var symptom error
-	// The first tries may find buffers in Pebble's pools, which the heap had before them.
-	for try := 0; try < 4 && symptom == nil; try++ {
-		if heap := large.mostHeap(t, large.payloadOf(t, hugeCopy)); heap > 2*int64(large.hugeBytes())+mostHeap {
-			symptom = fmt.Errorf("copying an element of %d MiB took %d MiB of heap", large.hugeBytes()>>20, heap>>20)
+	large.try(t, large.payloadOf(t, hugeCopy), newestSettings, func(r *trial) {
+		var before, after runtime.MemStats
+		runtime.GC() // twice, which empties Pebble's pools of buffers
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		r.run()
+		for copying := true; copying; runtime.Gosched() {
+			r.onCore(func() { copying = r.engine.Store().Partition(testPartition).HasJobs() })
 		}
+		runtime.ReadMemStats(&after)
+		if copies := (largeAllocations(&after) - largeAllocations(&before)) / uint64(large.hugeBytes()); copies > 2 {
+			symptom = fmt.Errorf("copying an element of %d MiB made %d copies in the heap", large.hugeBytes()>>20, copies)
+		}
+	})
+	knownbug.Expect(t, "D8", symptom)
+}
+
+// largeAllocations returns the bytes ever allocated, but for small objects.
+func largeAllocations(stats *runtime.MemStats) (bytes uint64) {
+	bytes = stats.TotalAlloc
+	for _, class := range stats.BySize {
+		bytes -= uint64(class.Size) * class.Mallocs
 	}
-	knownbug.ExpectSometimes(t, "D8", symptom)
+	return bytes
 }
 
 // A trial is one call on a fresh copy of a subject.

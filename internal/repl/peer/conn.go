@@ -3,6 +3,7 @@ package peer
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -70,7 +71,10 @@ func (c *Conn) ReadFrames() ([][]byte, error) {
 }
 
 // WriteFrame sends one frame, and waits if the other end is slow. It does not keep payload.
-func (c *Conn) WriteFrame(payload []byte) error {
+func (c *Conn) WriteFrame(payload []byte) error { return c.writeFrame(payload, c.stream) }
+
+// writeFrame gives pieces all of the payload that does not go with its header.
+func (c *Conn) writeFrame(payload []byte, pieces io.Writer) error {
 	if len(payload) > MaxFrameSize {
 		return fmt.Errorf("%w: %d bytes, over %d", ErrFrameTooLarge, len(payload), MaxFrameSize)
 	}
@@ -81,7 +85,7 @@ func (c *Conn) WriteFrame(payload []byte) error {
 	c.writeBuffer = append(c.writeCheck.appendHeader(c.writeBuffer[:0], payload), payload[:first]...)
 	_, err := c.stream.Write(c.writeBuffer)
 	for rest := payload[first:]; err == nil && len(rest) > 0; rest = rest[min(len(rest), streamChunk):] {
-		_, err = c.stream.Write(rest[:min(len(rest), streamChunk)])
+		_, err = pieces.Write(rest[:min(len(rest), streamChunk)])
 	}
 	return err
 }

@@ -81,11 +81,24 @@ func (r *frameReader) buffered() (payload []byte, ok bool, err error) {
 	return unread[headerSize:size:size], true, nil
 }
 
-// fill reads once. The buffer grows with the bytes that arrive, never with what a header claims.
+// detach gives up the buffer if the payload just returned is huge and ends it. It reports whether the caller may then keep that.
+func (r *frameReader) detach(payload []byte) bool {
+	if len(payload) < keptBufferSize || r.start < len(r.buffer) {
+		return false
+	}
+	r.buffer, r.start, r.end = nil, 0, 0
+	return true
+}
+
+// fill reads once. The buffer grows with the bytes that arrive. Only a frame that has filled the largest that is kept
+// gets what its header claims, since doubling on would take up to four times its size.
 func (r *frameReader) fill() error {
 	unread := r.buffer[r.start:r.end]
 	switch size := len(r.buffer); {
-	case len(unread) == size, r.end == size && size < keptBufferSize:
+	case len(unread) == size && size >= keptBufferSize:
+		r.buffer = make([]byte, lengthSize+r.check.size()+int(binary.LittleEndian.Uint32(unread)))
+		buffers.Append(r.buffer[:0], unread)
+	case r.end == size && size < keptBufferSize:
 		r.buffer = make([]byte, max(2*size, minReadBuffer))
 		buffers.Append(r.buffer[:0], unread)
 	case r.start > 0:

@@ -2,6 +2,9 @@ package peer
 
 import (
 	"errors"
+	"io"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -34,10 +37,20 @@ func NewQueue(conn *Conn, limit int) *Queue {
 // Send sends payload as one frame, and does not keep it. It costs a system call,
 // so put a batch of messages in a frame. On any error the link is closed, which
 // its reader notices; a caller may therefore ignore the error.
-func (q *Queue) Send(payload []byte) error {
+func (q *Queue) Send(payload []byte) error { return q.send(payload, q.conn.stream) }
+
+// Give is Send for a payload that will never change, which then need not be copied while it waits.
+func (q *Queue) Give(payload []byte) error {
+	if q.conn.stream != net.Conn(q.conn.socket) { // what waits is its encryption
+		return q.Send(payload)
+	}
+	return q.send(payload, uncopied{q.backlog})
+}
+
+func (q *Queue) send(payload []byte, pieces io.Writer) error {
 	err := q.backlog.admit()
 	if err == nil {
-		err = q.conn.WriteFrame(payload)
+		err = q.conn.writeFrame(payload, pieces)
 	}
 	if err != nil {
 		_ = q.conn.Close()
@@ -77,7 +90,12 @@ func (b *backlog) admit() error {
 	return b.err
 }
 
-func (b *backlog) write(data []byte) error {
+// uncopied writes to a backlog that keeps the very bytes.
+type uncopied struct{ *backlog }
+
+func (u uncopied) Write(data []byte) (int, error) { return len(data), u.write(data, false) }
+
+func (b *backlog) write(data []byte, copies bool) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.err == nil && b.pending.Load() == 0 {
@@ -89,7 +107,7 @@ func (b *backlog) write(data []byte) error {
 		}
 	}
 	if b.err == nil {
-		b.keep(data)
+		b.keep(data, copies)
 	}
 	return b.err
 }
@@ -102,8 +120,12 @@ func (b *backlog) writeAttempt(descriptor uintptr) (done bool) {
 	return true
 }
 
-func (b *backlog) keep(data []byte) {
+func (b *backlog) keep(data []byte, copies bool) {
 	b.pending.Add(int64(len(data)))
+	if !copies {
+		b.waiting = slices.AppendSeq(b.waiting, slices.Chunk(data, backlogChunk))
+		return
+	}
 	for len(data) > 0 {
 		if len(b.waiting) == 0 || len(b.waiting[len(b.waiting)-1]) == backlogChunk {
 			b.waiting = append(b.waiting, nil)

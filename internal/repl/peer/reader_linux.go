@@ -50,7 +50,11 @@ func (l *followedLink) read() error {
 	var payloads []byte
 	payload, err := l.conn.ReadFrame()
 	for ; err == nil; payload, err = l.conn.ReadFrame() {
-		payloads = append(payloads, payload...)
+		if len(payloads) == 0 && l.conn.frames.detach(payload) {
+			l.receive(payload)
+		} else {
+			payloads = append(payloads, payload...)
+		}
 	}
 	if len(payloads) > 0 {
 		l.receive(payloads)

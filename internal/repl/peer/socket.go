@@ -65,7 +65,7 @@ func (s *socket) readAttempt(descriptor uintptr) (done bool) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if b := s.backlog.Load(); b != nil {
-		return len(data), b.write(data)
+		return len(data), b.write(data, true)
 	}
 	return s.writeAll(data)
 }

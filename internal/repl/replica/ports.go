@@ -140,9 +140,12 @@ type Machine interface {
 // Network carries frames to other nodes' Host.Receive. It may lose, delay, repeat
 // or reorder them.
 type Network interface {
-	// Send must copy frame if it keeps it.
+	// Send must copy a frame of up to MaxLentFrame bytes if it keeps it. A longer one is its own.
 	Send(to clustermap.Member, frame []byte)
 }
+
+// MaxLentFrame is the longest frame whose memory a Host uses again.
+const MaxLentFrame = 1 << 20
 
 // Controllers carries reports to the controllers' leader, as unreliably.
 type Controllers interface {
