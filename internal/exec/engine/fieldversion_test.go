@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -151,5 +152,24 @@ func TestLevel5ChangesNoVersion(t *testing.T) {
 	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level5 })
 	if after := versions(); after != before {
 		t.Errorf("the versions went from %s to %s without a change", before, after)
+	}
+}
+
+func TestHashesAreInDoubtFromTheEndOfLevel4UntilAnAgreement(t *testing.T) {
+	var doubts []bool
+	note := func(n *node) {
+		n.reopen()
+		n.onCore(func() { doubts = append(doubts, n.engine.Store().Partition(testPartition).Settings().HashesInDoubt()) })
+	}
+	note(newNode(t, engine.Options{}))
+	n := newBlankNode(t, engine.Options{})
+	for _, level := range []clustermap.Level{clustermap.Level4, clustermap.Level5, clustermap.Level5} {
+		n.changeSettings(func(s *clustermap.Settings) { *s = newestSettings; s.Level = level })
+		note(n)
+	}
+	n.apply(n.nextEntry(call.AgreementPayload()), nil)
+	n.changeSettings(func(s *clustermap.Settings) { *s = newestSettings })
+	if note(n); fmt.Sprint(doubts) != "[false false true true false]" {
+		t.Errorf("in a new partition, at level 4, twice at level 5 and after the agreement, the doubts are %v", doubts)
 	}
 }
