@@ -221,6 +221,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 		n.host = replica.New(replica.Config{Self: n.self, Seed: rand.Uint64(), Tuning: tuning, Ports: replica.Ports{
 			Log: n.log, Machine: n.auditor, Network: ports, Controllers: ports, Clients: ports, Copies: n.copier, Subscribers: n.messenger,
 		}})
+		n.engine.Now = n.host.Now
 		n.host.NoteSleep(n.timeAsleep())
 		n.recallTime(note)
 		n.server.NoteRestart(n.saved.atStart, first)

@@ -115,7 +115,7 @@ func (k *Key) settle() {
 		k.packed, k.owned = k.buffer, true
 		k.endSettling()
 	case !k.tx.leavesUnsettled:
-		k.settleSpread(k.fields.findOverdue(k.records.Scan, k.records.Area, now, never), k.tx.Settings())
+		k.settleSpread(k.findOverdue(now), k.tx.Settings())
 		k.endSettling()
 	}
 }
@@ -255,6 +255,9 @@ func (h Hash) addExpiry(field []byte, unixMilli int64) {
 	k.tx.partition.sweep.noteWork()
 	k.editExpiries().include(moment)
 	k.putExpiry(listedField{field, moment, int64(size)})
+	if c := k.tx.partition.countOf(&k.header); c != nil && (len(c.waiting) > 0 || moment < c.calmUntil) {
+		c.added++
+	}
 }
 
 // clearExpiry precedes the writing or removal of a field, in a hash that may have expiries. One that has lapsed is gone afterwards.

@@ -38,6 +38,7 @@ func (tx *Tx) Recount(name []byte) {
 	if k.fields != nil {
 		f := k.editExpiries()
 		delete(tx.partition.sweep.hashes, f.byTime) // a step that is under way may have found the strays
+		delete(tx.partition.sweep.counts, f.byTime)
 		f.count, f.lapsed = expiring, lapsed
 		k.dropEmptyExpiries()
 	}

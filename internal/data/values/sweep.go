@@ -37,6 +37,8 @@ type sweep struct {
 	// hashes are those that the running step has looked into, by their byTime. leftFields says that it could not take all.
 	hashes     map[records.Generation]*hashSweep
 	leftFields bool
+	// counts are those made ahead of requests, likewise by their byTime.
+	counts map[records.Generation]*countAhead
 	// resumeAt is where in the list the next step starts, if the steps before it have put off hashes for want of disk space.
 	resumeAt []byte
 }
@@ -72,7 +74,7 @@ func (p *Partition) SweepIsBehind() bool {
 // SweepWasHeldUp reports that a call has lately kept the partition to walk a hash that IsSlowToWalk.
 func (p *Partition) SweepWasHeldUp() bool { return p.sweep.heldUp }
 
-// WhenSwept calls ready on the core after the step that SweepLags or SweepIsBehind waits for.
+// WhenSwept calls ready on the core after the next step. One is on its way if SweepLags, SweepIsBehind or HasMassExpiry.
 func (p *Partition) WhenSwept(ready func()) { p.sweep.waiting = append(p.sweep.waiting, ready) }
 
 func (p *Partition) hasExpiredKeys() bool {

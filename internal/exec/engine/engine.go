@@ -59,6 +59,8 @@ type Engine struct {
 	OnDenial func(*acl.Denial)
 	// OnUnsent, if set, is given the messages of each entry that has no reply to carry them, as at a backup, with the entry's time.
 	OnUnsent func(clustermap.PartitionID, int64, []command.Message)
+	// Now, if set, returns the time that an entry logged now would have. Prepare then gets ready for what has expired by that.
+	Now func() int64
 
 	store     *values.Store
 	retention time.Duration

@@ -9,20 +9,29 @@ import (
 // After a mass expiry, a walk of a hash takes seconds. A plain read leaves that to its reply, but any other call would
 // hold its partition meanwhile, and so keep out both the writes and the sweep. Such a request waits for the sweep instead.
 
-// awaitsSweep reports whether a request would walk such a hash. A script is taken to only once some call has.
-func (e *Engine) awaitsSweep(p *values.Partition, c *call.Call) bool {
-	if !p.SweepIsBehind() || c.Committed || c.Kind != call.Command || c.Step != nil && c.Step.Kind.Settles() {
+// awaitExpiredFields has a request wait if it would count the fields of such a hash, or walk it, and reports whether it does.
+// A script is taken to walk it only once some call has.
+func (e *Engine) awaitExpiredFields(p *values.Partition, c *call.Call, ready func()) bool {
+	if p.NextExpiry() == 0 || c.Committed || c.Kind != call.Command || c.Step != nil && c.Step.Kind.Settles() {
 		return false
 	}
-	for i, left := 0, preparedKeys; i < len(c.Commands) && left > 0; i++ {
+	var now int64
+	if e.Now != nil {
+		now = max(e.Now(), p.Time())
+	}
+	behind, due := p.SweepIsBehind(), p.NextExpiry() <= now
+	for i, left := 0, preparedKeys; (behind || due) && i < len(c.Commands) && left > 0; i++ {
 		cmd := &c.Commands[i]
 		keys := min(cmd.KeyCount(), left)
 		left -= max(keys, 1)
-		if !e.walksInCall(c, cmd) && (!cmd.Spec.Is(command.RunsScript) || !p.SweepWasHeldUp()) {
-			continue
-		}
+		walks := e.walksInCall(c, cmd) || cmd.Spec.Is(command.RunsScript) && p.SweepWasHeldUp()
 		for k := range keys {
-			if p.IsSlowToWalk(cmd.KeyAt(k)) {
+			switch name := cmd.KeyAt(k); {
+			case due && p.NeedsCountAhead(name, now):
+				p.CountAhead(name, now, e.await(c, ready))
+				return true
+			case walks && (behind && p.IsSlowToWalk(name) || due && p.HasMassExpiry(name)):
+				p.WhenSwept(e.await(c, ready))
 				return true
 			}
 		}

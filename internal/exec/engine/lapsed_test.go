@@ -70,19 +70,79 @@ func TestScriptPassesLapsedFieldsOfAHugeHashOnlyAFewTimes(t *testing.T) {
 	}
 }
 
-func TestOpenBugFirstWriteAfterAMassExpiryCountsTheFields(t *testing.T) {
-	waitsAfter := func(thousands int) (waits int) {
-		n := newNode(t, engine.Options{})
-		n.expect("HSET {t}h lasting 1", ":1")
-		n.addLapsingFields("{t}h", thousands)
-		n.now += 1000
-		n.slice.Time, n.betweenSlices = patience, func() { waits++ }
-		n.expect("HSET {t}h lasting 2", ":0")
-		return waits
+// withMassExpiry returns a node that knows the time, at which thousands of fields of {t}h have just expired.
+func withMassExpiry(t *testing.T, thousands int) *node {
+	n := newNode(t, engine.Options{})
+	n.onCore(func() { n.engine.Now = func() int64 { return n.now } })
+	n.expect("HSET {t}h lasting 1", ":1")
+	n.addLapsingFields("{t}h", thousands)
+	n.now += 1000
+	return n
+}
+
+// countWaits returns how often a call kept its partition while it waited.
+func (n *node) countWaits(line, reply string) (waits int) {
+	n.slice.Time, n.betweenSlices = patience, func() { waits++ }
+	n.expect(line, reply)
+	n.betweenSlices = nil
+	return waits
+}
+
+func TestFirstWriteAfterAMassExpiryDoesNotCountTheFields(t *testing.T) {
+	const write = "HSET {t}h lasting 2; HLEN {t}h"
+	few, n := withMassExpiry(t, 1).countWaits(write, "*[:0 :1]"), withMassExpiry(t, 80)
+	for round := range 2 { // the second adds fields that the first count knew nothing of
+		if many := n.countWaits(write, "*[:0 :1]"); many > few+4 {
+			t.Errorf("in round %d it waited for the disk %d times, against %d after a small expiry", round, many, few)
+		}
+		if round == 0 {
+			n.addLapsingFields("{t}h", 80)
+			n.now += 1000
+		}
 	}
+}
+
+func TestCountAheadGivesWhatAReplicaFindsWithoutIt(t *testing.T) {
+	for _, between := range []string{"HLEN other", "HPERSIST {t}h FIELDS 1 " + playerName(7)} {
+		n := withMassExpiry(t, 70)
+		n.now -= 1000
+		n.do("HSETEX {t}h PX 1500 FIELDS 1 later 1; HSETEX {t}h PX 9000 FIELDS 1 last 1")
+		n.now += 1000
+		c := call.New(payloadOf(n, "HLEN {t}h"))
+		n.await(func(done func()) bool { return n.engine.Prepare(testPartition, c, done) })
+		n.now -= 1000
+		n.do(between) // as an entry that was logged before the expiry
+		n.now += 2000
+		n.do("HSET {t}h lasting 2")
+		backup := newNode(t, engine.Options{})
+		for _, entry := range n.log {
+			backup.apply(entry, nil)
+		}
+		if backup.digest() != n.digest() {
+			t.Errorf("the replicas differ after %s", between)
+		}
+	}
+}
+
+func TestFirstWalkAfterAMassExpiryWaitsForTheSweep(t *testing.T) {
+	n := withMassExpiry(t, 80)
+	c := call.New(n.block(words("HGETALL", "{t}h"), words("INCR", "{t}n")).AppendPayload(nil))
+	n.await(func(done func()) bool { return n.engine.Prepare(testPartition, c, done) })
+	swept := make(chan struct{})
+	var prepared bool
+	if n.onCore(func() { prepared = n.engine.Prepare(testPartition, c, func() { close(swept) }) }); prepared {
+		t.Fatal("it would walk the hash")
+	}
+	n.tickIfDue(true)
+	<-swept
+}
+
+func TestOpenBugFirstScriptAfterAMassExpiryWalksTheFields(t *testing.T) {
+	n := withMassExpiry(t, 80)
+	n.call("eval", "redis.call('hkeys',KEYS[1]) return redis.call('hincrby',KEYS[1],'lasting',1)", "1", "{t}h")
 	var symptom error
-	if few, many := waitsAfter(1), waitsAfter(80); many > few+4 {
-		symptom = fmt.Errorf("it waited for the disk %d times, against %d after a small expiry", many, few)
+	if passed := n.storeStats().LapsedPassed; passed > 1<<16 {
+		symptom = fmt.Errorf("it kept its partition while it passed %d expired fields", passed)
 	}
 	knownbug.Expect(t, "U13", symptom)
 }

@@ -44,8 +44,7 @@ func (e *Engine) Prepare(id clustermap.PartitionID, c *call.Call, ready func()) 
 		p.WhenSwept(ready)
 		return false
 	}
-	if p := e.store.Partition(id); e.awaitsSweep(p, c) {
-		p.WhenSwept(e.await(c, ready))
+	if e.awaitExpiredFields(e.store.Partition(id), c, ready) {
 		c.Loads.Last = true
 		return false
 	}
