@@ -31,4 +31,6 @@ If it never pauses, all its writes are refused for up to 6 s. See [L37](L37.md) 
 | Anything behind `MOVED`, if the partition comes to that node within the pause | The retry goes to another node, so every partition that moved back would cost each client an error |
 | Anything behind a refusal for size | The command is never sent again as it was |
 
+The first form can't be told from a retry by any server: a client that has read the refusal sends the same bytes at the same times. Closing it means refusing every retry on the same connection, which the released manual asks for.
+
 **Tests.** `server/owed_test.go`, and `TestOpenBugRepeatOfARefusedCommandPassesForItsRetry`.

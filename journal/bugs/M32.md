@@ -2,7 +2,7 @@
 
 **Found by** a tester. It came with the fix of [M5](M5.md).
 
-**How it showed.** With no fault, 10,000 messages that matched 300 patterns closed every pattern subscriber of a gateway. A channel's subscriber at a node was closed by 160,000 messages from scripts.
+**How it showed.** With no fault, 10,000 messages that matched 300 patterns closed every pattern subscriber of a gateway. A channel's subscriber at a node was once closed by 160,000 messages from scripts. That did not recur in three tries, but 70,000 messages on one topic did the same in the test's model.
 
 **Cause.** A relay remembered its last 32,768 to 65,536 pairs of a message and a topic. One hub's link can be further ahead than that. The other hubs' copies could then have been first copies, so their subscribers were closed.
 With 300 patterns the lead took only 110 messages. A burst over hundreds of slots also overran the memory of lanes, after which even first copies were dropped.

@@ -6,8 +6,22 @@
 
 **Fix.** After a pin that took 10 ms or more, the adapters send the original read once under `TALLOW PARK`, with the call's age and no time to wait, as the Go client does. A new primary answers that from its notes of where each stream ended. The gateway passes this one form on. An older gateway refuses it, and the read then goes on as before. A node now ends such a round before it starts, or it could return an entry of that very moment and skip the one before.
 
-**Cost.** One more round trip after a slow pin. As for the Go client, the notes cover only streams that are added to in a primary's first 5 s.
+**Cost.** One more round trip after a slow pin.
 
 **Test.** `TestAReadFromNowBeginsBeforeAFailover`.
 
-**Still open.** A reader that takes longer than those 5 s to reach the new primary skips what is first added after them. `TestOpenBugAReadFromNowSkipsAnEntryLongAfterATakeover` shows it with the adapters' request. The fix also caused [S16](S16.md).
+The fix also caused [S16](S16.md).
+
+## Readers that come late
+
+The notes were taken only in a primary's first 5 s, so a reader that took longer to reach it still skipped an entry. Pinning `$` first can't help: the adapters do, but no node can answer before the failover ends.
+
+**Fix.** A new primary notes each stream's end at its first `XADD`, whenever that comes. A late note counts for the readers that began before those 5 s were over.
+
+Notes of every `XADD` were considered, and would cover any slow pin. But a busy stream would push the others out, and a read that is queued behind its client's own `XADD` would return that entry.
+
+**Cost.** After a takeover, a lookup for each key of an `XADD` or script. The notes' 4 MiB stay until a later takeover.
+
+**Test.** `TestAReadFromNowSkipsNoEntryLongAfterATakeover`.
+
+**What remains.** A read starts from when it reaches a working primary, as on a plain server, if the node has noted about 30,000 other keys, if the stream was cold, if a second failover comes first, or if the read began after the new primary's first `XADD`.

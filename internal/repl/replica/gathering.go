@@ -20,13 +20,21 @@ const desertingPause = time.Second
 // returningAge tells a later round of a client of release 0.3 from its first.
 const returningAge = 50 * time.Millisecond
 
-// hasJustTakenOver reports whether the replica has served for less than some time, since a change of primary, an outage or a pause.
-func (r *replica) hasJustTakenOver(within time.Duration) bool {
-	l, h := r.lead, r.host
-	if h.resumedAt != 0 && h.now-h.resumedAt < within {
-		return true
+// latestTakeover returns when the replica last began to serve, after a change of primary, an outage or a pause.
+func (r *replica) latestTakeover() (at time.Duration, hasOne bool) {
+	switch l, h := r.lead, r.host; {
+	case l == nil || l.marker <= 1 && !l.hasDismissed:
+		return h.resumedAt, h.resumedAt != 0
+	case l.servesSince == 0:
+		return h.now, true
+	default:
+		return max(l.servesSince, h.resumedAt), true
 	}
-	return l != nil && (l.marker > 1 || l.hasDismissed) && (l.servesSince == 0 || r.host.now-l.servesSince < within)
+}
+
+func (r *replica) hasJustTakenOver(within time.Duration) bool {
+	at, hasOne := r.latestTakeover()
+	return hasOne && r.host.now-at < within
 }
 
 func (a *admission) hasGathered() bool { return a.waiters != nil && len(a.waiters.gathered) > 0 }

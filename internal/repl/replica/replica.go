@@ -269,7 +269,6 @@ func (r *replica) tick() bool {
 func (r *replica) sweep() {
 	r.watchForStall()
 	r.admission.sweepWaiters()
-	r.host.streamEnds.expire(r.host.now)
 	r.reviewReadiness()
 	if r.busy {
 		return

@@ -12,16 +12,18 @@ import (
 // So a new primary notes where each stream ended before it first added to it, and starts older readers from there.
 
 const (
-	// streamEndsTime is how long a new primary takes such notes, which is longer than a request waits for it. They are kept for streamEndsLife.
+	// streamEndsTime is how long after a takeover a reader may still begin at the last primary. It may come here at any time.
+	// The notes are kept until a takeover that follows the one before by streamEndsLife.
 	streamEndsTime, streamEndsLife = 5 * time.Second, time.Minute
 	// mostStreamEndBytes bounds those of a node, and streamEndBytes is what one takes beside its key.
 	mostStreamEndBytes, streamEndBytes = 4 << 20, 128
 )
 
 type streamEnds struct {
-	byStream map[streamInEpoch]streamEnd
-	bytes    int
-	notedAt  time.Duration
+	byStream   map[streamInEpoch]streamEnd
+	bytes      int
+	hasLate    bool
+	takeoverAt time.Duration // the latest
 }
 
 type streamInEpoch struct {
@@ -29,22 +31,39 @@ type streamInEpoch struct {
 	epoch clustermap.Epoch
 }
 
-func (s *streamEnds) expire(now time.Duration) {
-	if now-s.notedAt > streamEndsLife {
-		*s = streamEnds{}
+// makeRoomFor drops, once for each takeover, the notes that readers are least likely to need.
+func (s *streamEnds) makeRoomFor(takeoverAt time.Duration) {
+	switch {
+	case s.byStream == nil, takeoverAt-s.takeoverAt > streamEndsLife:
+		*s = streamEnds{byStream: map[streamInEpoch]streamEnd{}}
+	case takeoverAt > s.takeoverAt && s.bytes >= mostStreamEndBytes && s.hasLate:
+		for stream, end := range s.byStream {
+			if end.isLate {
+				s.drop(stream)
+			}
+		}
+		s.hasLate = false
 	}
+	s.takeoverAt = max(s.takeoverAt, takeoverAt)
 }
 
-// A streamEnd is a stream's newest ID at some time. The ID is empty if only the disk could tell.
+func (s *streamEnds) drop(stream streamInEpoch) {
+	delete(s.byStream, stream)
+	s.bytes -= len(stream.key) + streamEndBytes
+}
+
+// A streamEnd is a stream's newest ID, for the waits that began before some time. The ID is empty if only the disk could tell.
 type streamEnd struct {
 	id string
 	at time.Duration
+	// isLate says that it was noted over streamEndsTime after its takeover.
+	isLate bool
 }
 
 // noteStreamEnds is told of each request that is logged.
 func (a *admission) noteStreamEnds(p *pending) {
 	r, ends := a.replica, &a.replica.host.streamEnds
-	if !r.hasJustTakenOver(streamEndsTime) || !p.Call.MayGrow || !isCommand(p.Call) {
+	if !p.Call.MayGrow || !isCommand(p.Call) {
 		return
 	}
 	for i := range p.Call.Commands {
@@ -52,14 +71,21 @@ func (a *admission) noteStreamEnds(p *pending) {
 		if !cmd.Spec.Is(command.AddsEntry | command.RunsScript) {
 			continue
 		}
-		if ends.byStream == nil {
-			ends.byStream = map[streamInEpoch]streamEnd{}
+		takeoverAt, hasTakenOver := r.latestTakeover()
+		if !hasTakenOver {
+			return
 		}
+		ends.makeRoomFor(takeoverAt)
+		at := min(r.host.now, takeoverAt+streamEndsTime)
+		isLate := at < r.host.now
 		for key := range cmd.Keys() {
 			stream := streamInEpoch{string(key), r.config.Epoch}
+			if end := ends.byStream[stream]; end.isLate && end.at < at { // it is from before a pause
+				ends.drop(stream)
+			}
 			if _, isNoted := ends.byStream[stream]; !isNoted && ends.bytes < mostStreamEndBytes {
-				ends.bytes, ends.notedAt = ends.bytes+len(key)+streamEndBytes, r.host.now
-				ends.byStream[stream] = streamEnd{r.host.Machine.Stock(r.id, key).End, r.host.now}
+				ends.bytes, ends.hasLate = ends.bytes+len(key)+streamEndBytes, ends.hasLate || isLate
+				ends.byStream[stream] = streamEnd{r.host.Machine.Stock(r.id, key).End, at, isLate}
 			}
 		}
 	}
