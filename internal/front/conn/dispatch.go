@@ -100,7 +100,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
 		op.Takes, op.returnsData, op.isScript = parsed.Takes(), parsed.MayOutgrow(), parsed.IsWritingScript()
-		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && !op.isScript)
+		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && (!parsed.TakesAndUpdates() || c.MayPark(parsed)))
 		if op.Takes && parsed.IsRevocable() {
 			op.noteRemoval()
 			op.notePop(parsed)

@@ -54,7 +54,8 @@ func (c *Conn) noteHangUp(end hangUp) {
 // mayHaveLainUnread reports whether the client may have given up on input that this process has had no time to read.
 // One that has never awaited a reply is not taken to have begun now.
 func (c *Conn) mayHaveLainUnread(end hangUp) bool {
-	if !end.isUntimed || c.written == 0 {
+	wasStuck := c.owesReplies() && c.received-c.trace.firstByte >= clientBufferBytes // the hang-up, behind input that the socket could not take
+	if !end.isUntimed && !wasStuck || c.written == 0 {
 		return false
 	}
 	wasFrozen := c.worker.server.recentFreeze().ended != 0 || c.awaitsNotices()
@@ -67,9 +68,9 @@ func (c *Conn) waitBefore(end hangUp) time.Duration {
 	case head != nil && (!head.answered || c.place.pace == resting):
 		return c.worker.now - end.ago - c.headSince
 	case c.twin.waitsSince != 0:
-		return c.worker.now - end.ago - c.twin.waitsSince
+		return max(c.worker.now-end.ago-c.twin.waitsSince, end.silence)
 	case c.awaitsNotices():
-		return c.worker.now - end.ago - c.trace.leadCameAt
+		return max(c.worker.now-end.ago-c.trace.leadCameAt, end.silence)
 	case c.waitsInDoubt():
 		return c.worker.now - end.ago - c.doubtWait.began
 	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script

@@ -41,8 +41,8 @@ func (c *Conn) wantsInput() bool {
 	if !c.heldBack || c.listensForLull() || c.twin.wantsInput && !c.paused() {
 		return true
 	}
-	if !c.isJammed() {
-		return false
+	if !c.isJammed() { // a client on TLS may say that it leaves, and hang up only once that has been read
+		return c.worker.server.config.TLS != nil && !c.order.tagged && len(c.input)+c.ahead.input.bytes < maxIdleBytes
 	}
 	wait := readAheadAfter
 	if !c.hasMemoryAhead() {

@@ -170,3 +170,13 @@ func TestPlainWriteAwaitsTheHangUpsOfAFreeze(t *testing.T) {
 		t.Errorf("afterwards the write still waited, or got %v", refusal)
 	}
 }
+
+func TestWriteThatAwaitsNoticesIsDroppedIfItsClientHadWaited(t *testing.T) {
+	for received, end := range map[uint64]hangUp{1: {ago: time.Second, silence: time.Second}, 1 << 20: {}} {
+		line := newSlowPipeline(0)
+		line.trace, line.heldBack, line.written, line.received = trace{leadCameAt: line.worker.now}, true, 1, received
+		if line.noteHangUp(end); !line.gaveUp {
+			t.Errorf("%d bytes are run", received)
+		}
+	}
+}

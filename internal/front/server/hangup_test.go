@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/tls"
 	"net"
 	"slices"
 	"testing"
@@ -49,6 +50,17 @@ func TestPausedConnectionNoticesThatItsClientGaveUp(t *testing.T) {
 	release()
 	f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 0 })
 	f.dial().converse("GET a", "_")
+}
+
+func TestPausedConnectionNoticesAFarewellOfTLS(t *testing.T) {
+	f := start(t, variants[1], conn.Config{MaxPipeline: 2}, newFakeBackend())
+	c := f.dial()
+	defer f.backend.hold("a")()
+	c.send(slices.Repeat([]string{"SET a 1"}, 5)...)
+	f.eventually("the pipeline is full", func() bool { return f.backend.waiting() == 2 })
+	time.Sleep(longWait)
+	must(t, c.Conn.(*tls.Conn).CloseWrite()) // it sends no FIN
+	f.eventually("the writes are abandoned", func() bool { return f.backend.abandoned() == 2 })
 }
 
 // The first replies draw a reset from the closed client, while the last requests are still held back.

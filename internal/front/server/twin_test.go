@@ -73,6 +73,24 @@ func TestResentPipelineCountsOnce(t *testing.T) {
 	}
 }
 
+func TestResentMoveCountsOnce(t *testing.T) {
+	const move = "LMOVE b {b}busy LEFT RIGHT"
+	for name, script := range map[string][2][]string{
+		"alone":      {{move}, {resentReply}},
+		"in a block": {{"MULTI", move, "EXEC"}, {"+OK", "+QUEUED", resentReply}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startSlowNode(t, variants[0])
+			commands := append(script[0], "STRLEN a")
+			n.giveUp(n.sendSlow(commands...))
+			n.release()
+			again := n.dial()
+			again.send(commands...)
+			again.expect(script[1]...)
+		})
+	}
+}
+
 func TestResendThatPassesItsHangUpCountsOnce(t *testing.T) {
 	n := startSlowNode(t, variants[0])
 	defer n.release()

@@ -77,7 +77,7 @@ func (b *Block) Add(c Command) error {
 	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes) || c.ScriptMayPublish, b.mayPublish || c.MayPublish()
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.namesKey = b.namesKey || c.HasKey
-	b.updates = b.updates || c.NamesTake || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes()
+	b.updates = b.updates || c.NamesTake || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes() || c.TakesAndUpdates() || b.publishes
 	b.taking.Add(&c)
 	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()
@@ -139,7 +139,7 @@ func (b *Block) IsRevocable() bool { return b.taking.IsRevocable() }
 // RequestID returns nil unless the block is under ONCE.
 func (b *Block) RequestID() []byte { return b.requestID }
 
-// Updates reports whether a command of the block may add data, and takes none itself.
+// Updates reports whether a command of the block may add data or publish.
 func (b *Block) Updates() bool { return b.updates }
 
 // Staging returns that of the block's commands together.

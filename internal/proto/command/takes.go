@@ -64,6 +64,11 @@ func (c *Command) IsRevocable() bool {
 	}
 }
 
+// TakesAndUpdates reports whether a command that takes data may add some too, as a script or a move does.
+func (c *Command) TakesAndUpdates() bool {
+	return c.Takes() && (c.IsWritingScript() || c.Spec.Is(MayGrow) && !c.Spec.Is(ReadsStreams) && !c.IsRevocable())
+}
+
 func (s *Spec) removesReturned() bool {
 	return !s.Is(KeepsReturned) && (!s.Is(MayGrow) || s.Selects == AllElements)
 }
