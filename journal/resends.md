@@ -65,6 +65,7 @@ We expected the resend of a write that waited in a failover to run. Mostly it ge
 | A proxy | 44 | 108 | 51, 71, 53 | It freezes with prompt replies. Fixed: it freezes with late ones, or half way through a resend |
 | The clients | 13 | 29 | 36, 17, 32 | The same |
 
+With the nodes stopped, one write of ioredis counted twice in the three runs. It was not traced.
 In the last two runs each double count was compared with the stops. Of those that the script could date, all but six had a stop of their gateway within 0.7 s of the request, or of their proxy or client within 1.5 s, which lasted beyond 1.5 s. No deadline helps those. The six were pipelines of 1,501 writes, and those that we traced had met two stops.
 
 **Why the rest can't be had.** Take two histories. In one, a client sends some bytes, hangs up, and resends them. In the other it does not resend, having read its replies or given up, and another caller sends the same bytes. A proxy hides addresses and unread replies, and names are optional. So the servers can get the same input at the same times in both, and must do the same. Running the write is wrong in the first, and answering for it without running it loses it in the second. Only `UNKNOWN` is true of both.

@@ -4,7 +4,7 @@
 
 **Cause.** A paused process has posted no notice. On resuming it sent the reply by its old clock, so the pipeline seemed quick. Or it judged the resend before it looked at the first connection.
 
-**Fix.** The clock is read after the replies leave (`noteAnswer`). And after a freeze, plain writes wait for 100 ms, and until every connection has posted what it owes (`conn/agenda.go`).
+**Fix.** The clock is read after the replies leave (`noteAnswer`), and replies that are younger than the hang-up count as unread. And after a freeze, plain writes wait for 100 ms, and until every connection has posted what it owes (`conn/agenda.go`).
 
 **Cost.** See [the design](../resends.md).
 

@@ -11,6 +11,8 @@ const (
 	longCrossing = 3 * time.Second
 	// pooledAge is that from which a connection is taken to be kept for further use, and not closed after each.
 	pooledAge = 2 * time.Second
+	// kernelTick bounds the error in the time of a hang-up.
+	kernelTick = 10 * time.Millisecond
 )
 
 // An OutageWatcher is a Handler that can tell a fault from a cluster that is only slow.
@@ -56,7 +58,8 @@ func (c *Conn) noteLeaving(end hangUp, wasOwed bool) {
 	t := &c.trace
 	hadWaited := c.gaveUp || end.silence >= shortestWait || !c.heldBack && c.worker.now-end.ago-c.receivedAt >= shortestWait
 	mayHaveCrossed := c.mayHaveCrossed()
-	hasLeft := end.isReset || hadWaited && (wasOwed || end.crossedOutput) || mayHaveCrossed && t.heldByFault
+	sentTooLate := time.Since(c.worker.server.started)-max(c.sentLastAt, t.answeredAt) < end.ago-kernelTick // such output may not have reached the kernel yet
+	hasLeft := end.isReset || hadWaited && (wasOwed || end.crossedOutput || sentTooLate) || mayHaveCrossed && t.heldByFault
 	isSlow := t.slow != nil || c.mayBeCrossing() || wasOwed && max(c.worker.now-t.beganAt, end.silence) >= c.noticePeriod()
 	if frozen := c.worker.server.recentFreeze(); frozen.ended != 0 && t.firstByte > 0 {
 		isSlow = isSlow || wasOwed || c.sentLastAt >= frozen.began-pulsePeriod

@@ -147,14 +147,16 @@ func TestInputThatMayHaveWaitedOutAFreezeIsDropped(t *testing.T) {
 
 // The worker finishes its turn by the clock of before the freeze, and only then finds the hang-up.
 func TestHangUpBehindRepliesThatAFreezeDelayedCountsAsLeaving(t *testing.T) {
-	line := newSlowPipeline(0)
-	line.trace.slow = nil
-	line.worker.server.started = line.worker.server.started.Add(-time.Second)
-	line.noteAnswer()
-	line.worker.now = line.trace.answeredAt
-	line.noteLeaving(hangUp{isReset: true}, false)
-	if verdict, _ := line.judgeTwin(); verdict != resends.Resent {
-		t.Errorf("the verdict is %d", verdict)
+	for _, end := range []hangUp{{isReset: true}, {ago: time.Minute, silence: time.Second}} {
+		line := newSlowPipeline(0)
+		line.trace.slow, line.trace.answeredAt = nil, 0
+		line.worker.server.started = line.worker.server.started.Add(-time.Second)
+		line.noteAnswer()
+		line.worker.now += time.Second
+		line.noteLeaving(end, false)
+		if verdict, _ := line.judgeTwin(); verdict != resends.Resent {
+			t.Errorf("after %+v the verdict is %d", end, verdict)
+		}
 	}
 }
 
