@@ -6,6 +6,8 @@
 
 **Fix.** The clock is read after the replies leave (`noteAnswer`), and replies that are younger than the hang-up count as unread. And after a freeze, plain writes wait for 100 ms, and until every connection has posted what it owes (`conn/agenda.go`).
 
+**What remains.** At a node, with a client's timeout of 0.6 s, one of 3,168 calls still counted twice. It did not repeat under tracing.
+
 **Cost.** See [the design](../resends.md).
 
 **Tests.** `TestHangUpBehindRepliesThatAFreezeDelayedCountsAsLeaving`, `TestPlainWriteAwaitsTheHangUpsOfAFreeze`, `TestPlainWriteAwaitsTheOverdueNoticesOfItsOwnProcess`.
