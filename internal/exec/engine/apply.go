@@ -113,6 +113,7 @@ func (x *execution) applyCommand() error {
 		x.spillIfCrowded()
 		x.tx.PrepareEnd(0)
 	}
+	x.confirmStop()
 	x.stats.Charged += uint64(x.tx.Charged())
 	waitsAgain := x.waitsAgain()
 	x.deliver(x.reply)

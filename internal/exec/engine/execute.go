@@ -21,7 +21,7 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 	} else {
 		settled = x.execute(c)
 	}
-	if x.lacksAnswers {
+	if x.lacksAnswers || x.metLock && x.scope.Level() >= clustermap.Level5 {
 		return false
 	}
 	if x.metLimit {

@@ -45,8 +45,10 @@ type task struct {
 	reply     *call.Reply // nil if nobody waits
 	// logged tells an entry from a read, of which entry has only the time.
 	logged bool
-	entry  call.Entry
-	tx     *values.Tx // nil unless it is open
+	// inRun says that the entry is taken back unless it simply ends.
+	inRun bool
+	entry call.Entry
+	tx    *values.Tx // nil unless it is open
 
 	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers bool
 	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped that a script of it has removed what it read.

@@ -81,6 +81,14 @@ func (x *execution) stopPartition() {
 	x.setGrant(grant)
 }
 
+// confirmStop keeps the primary from restarting writes that will run. Below Level5, a
+// script that has drawn on the grant before it meets a lock is undone and stops nothing.
+func (x *execution) confirmStop() {
+	if x.overGrant && x.tx.Settings().DiskGrant.StoppedAt == 0 {
+		x.overGrant, x.metLock = false, x.reply != nil
+	}
+}
+
 // stopBehindScript stops the partition after a script that has met a limit. The scripts that were pipelined behind it are
 // in the log already. They are thus skipped, and the primary refuses them instead of logging them again.
 func (x *execution) stopBehindScript(c *call.Call) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"lanternfall.example/tallow/internal/base/coroutine"
+	"lanternfall.example/tallow/internal/base/invariant"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -82,10 +83,11 @@ func (x *runExecution) applyEntries() {
 	tx := x.partition.Apply(first.Position, first.Time)
 	for goesOn := true; goesOn; x.applied++ {
 		this, rest, stats := x.entries[x.applied], x.entries[x.applied+1:], x.stats
-		x.task = task{partition: x.partition, tx: tx, logged: true, entry: *this.Entry, call: this.Call, reply: this.Reply}
+		x.task = task{partition: x.partition, tx: tx, logged: true, inRun: true, entry: *this.Entry, call: this.Call, reply: this.Reply}
 		tx.ExpectNext(len(rest) > 0)
 		x.err = x.apply()
 		if x.err != nil || x.overGrant || x.stopped || x.metLock || x.lacksAnswers {
+			invariant.Check(x.err != nil || !x.remembered, "an entry that is taken back has stored no reply")
 			x.stats = stats
 			return
 		}

@@ -74,7 +74,16 @@ func (m *streakMaker) next() []byte {
 		m.streak, m.retries = refill[0][1], nil
 		return m.node.block(refill...).AppendPayload(nil)
 	case m.chance(5) && len(m.retries) > 0:
-		return m.retries[m.IntN(len(m.retries))]
+		retry := slices.Clone(m.retries[m.IntN(len(m.retries))])
+		if m.chance(50) {
+			command.MarkResent(retry)
+		}
+		return retry
+	case m.chance(2): // its reply is too long, and its first copy has been lost
+		script, _ := parse([]string{"ONCE", fmt.Sprint(m.node.now, "-", len(m.node.log)), "EVAL", "return ('x'):rep(700)", "1", m.streak})
+		payload := script.AppendPayload(nil)
+		command.MarkResent(payload)
+		return payload
 	}
 	commands := [][]string{m.onStreak()}
 	for m.chance(30) {
