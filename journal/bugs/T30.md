@@ -15,14 +15,16 @@ Reading the hellos was rejected: they come after the switch, and not at all from
 
 **Test.** `TestFollowThroughAFailoverOutsideACluster`.
 
-## A replica out of the importer's reach
+## A server out of the importer's reach
 
-One that could not be asked gave only a warning, so a failover to it still ended with 0. Now the import finishes and exits with an error, unless some server has heard from that replica within 5 s.
+One that could not be asked gave only a warning, so a failover to it still ended with 0. A first fix excused a replica that some server had just heard from, and any former master.
+That missed a failover to such a master, or to a replica behind the excused one. The replicas were also asked only at the cutover, when a promoted replica of theirs was no longer listed, and that gave no warning at all.
 
-Failing for every server that can't be asked was rejected: replicas on a private network, or a master that died, would fail sound imports. Waiting was too, since a dead replica never answers.
+Now the import asks all servers that any of them names: at its start, every 5 s and at the cutover. If one does not answer at the cutover, it finishes and exits with an error.
+The only exception is a master whose successor the import follows, until it returns as a replica. Waiting was rejected, since a dead replica never answers.
 
-**Cost.** A replica that dies during an import gives that error too. The copy is then good, as the message says.
+**Cost.** A sound import gets that error too, if a replica has died or is on a private network. The message says how to check, and the import announces it at its start.
 
-**What remains: open.** There is only a warning if the promoted server is known only to one that can't be asked, if it has had replicas of its own, or if it was cut off under 5 s before the cutover.
+**Limit.** No server names one that left before the import began, or that was a replica's replica only between two rounds.
 
-**Tests.** `TestCutoverFailsIfAReplicaOutOfReachHasLeft` and `TestOpenBugCutoverMissesAFailoverBehindAServerOutOfReach`.
+**Tests.** `TestCutoverFailsIfAReplicaOutOfReachHasLeft`, `TestCutoverFailsAfterAFailoverBehindAServerOutOfReach` and `TestCutoverWaitsAfterAFailoverToAReplicaOfAReplica`.

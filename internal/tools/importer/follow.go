@@ -53,6 +53,7 @@ func Follow(ctx context.Context, options FollowOptions) (*Report, error) {
 		tasks.Go(func() error { return s.explain(s.watch(running)) })
 	}
 	tasks.Go(func() error { f.showStatus(running); return nil })
+	tasks.Go(func() error { f.source.watchRelatives(running); return nil })
 	var report *Report
 	tasks.Go(func() (err error) {
 		if report, err = f.cutOver(running); err == nil {
@@ -87,9 +88,7 @@ func (f *follower) prepare(ctx context.Context) error {
 		return err
 	}
 	if !f.source.isCluster {
-		if f.source.relatives.learn(f.source.first[0]); f.source.first[0].isReplica() {
-			f.source.askRelatives(ctx) // its master names the other replicas
-		}
+		f.meetRelatives(ctx)
 	}
 	for i, master := range f.source.masters {
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet), batch: batchFor(f.target)}

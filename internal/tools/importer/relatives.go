@@ -6,7 +6,6 @@ import (
 	"net"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,34 +20,33 @@ const relativePatience = 5 * time.Second
 // relatives are the servers that have replicated from the source, or it from them, at any time during the import.
 type relatives struct {
 	mutex sync.Mutex
-	// addresses says of each whether the import has left it for a successor.
+	// addresses says of each whether the import has left it for a successor, and it has not returned as a replica.
 	addresses map[string]bool
-	// masters are those of them that another has replicated from.
-	masters sync.Map
 }
 
 var replicaField = regexp.MustCompile(`^ip=([^,]+),port=([1-9]\d*),`) // an import's own link has port 0
 
 func (r *relatives) learn(info serverInfo) {
-	if info.isReplica() {
-		master := net.JoinHostPort(info["master_host"], info["master_port"])
-		r.note(master, false)
-		r.masters.Store(master, true)
-	}
-	for _, value := range info {
-		if replica := replicaField.FindStringSubmatch(value); replica != nil {
-			r.note(net.JoinHostPort(replica[1], replica[2]), false)
-		}
-	}
-}
-
-func (r *relatives) note(address string, isLeft bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.addresses == nil {
 		r.addresses = map[string]bool{}
 	}
-	r.addresses[address] = r.addresses[address] || isLeft
+	// A replica may still name a master that has been left.
+	if master := net.JoinHostPort(info["master_host"], info["master_port"]); info.isReplica() && !r.addresses[master] {
+		r.addresses[master] = false
+	}
+	for _, value := range info {
+		if replica := replicaField.FindStringSubmatch(value); replica != nil {
+			r.addresses[net.JoinHostPort(replica[1], replica[2])] = false
+		}
+	}
+}
+
+func (r *relatives) leave(address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.addresses[address] = true
 }
 
 // A relative has no info if it could not be asked.
@@ -67,14 +65,48 @@ func (r *relatives) list() (all []relative) {
 	return all
 }
 
-func (s *source) askRelatives(ctx context.Context) []relative {
-	all := s.relatives.list()
-	var asking sync.WaitGroup
-	for i := range all {
-		asking.Go(func() { all[i].info = s.askReplication(ctx, all[i].address) })
+// askRelatives also asks those that the answers name.
+func (s *source) askRelatives(ctx context.Context) (all []relative) {
+	for {
+		unasked := slices.DeleteFunc(s.relatives.list(), func(r relative) bool {
+			return slices.ContainsFunc(all, func(asked relative) bool { return asked.address == r.address })
+		})
+		if len(unasked) == 0 {
+			return all
+		}
+		var asking sync.WaitGroup
+		for i := range unasked {
+			asking.Go(func() { unasked[i].info = s.askReplication(ctx, unasked[i].address) })
+		}
+		asking.Wait()
+		all = append(all, unasked...)
 	}
-	asking.Wait()
-	return all
+}
+
+// outOfReach returns the addresses of those that could have become the master unseen, as could any server behind them.
+func outOfReach(all []relative) (addresses []string) {
+	for _, r := range all {
+		if r.info == nil && !r.isLeft {
+			addresses = append(addresses, r.address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// meetRelatives tells the operator of those that are out of reach while there is time to mend that.
+func (f *follower) meetRelatives(ctx context.Context) {
+	f.source.relatives.learn(f.source.first[0])
+	for _, address := range outOfReach(f.source.askRelatives(ctx)) {
+		f.progress("cannot ask the source's server " + address + " for its role; unless that changes, the cutover will end with an error")
+	}
+}
+
+// watchRelatives learns of the replicas' own replicas, which nobody names once they have been promoted.
+func (s *source) watchRelatives(ctx context.Context) {
+	for pause(ctx, relativePatience); ctx.Err() == nil; pause(ctx, relativePatience) {
+		s.askRelatives(ctx)
+	}
 }
 
 func (s *source) askReplication(ctx context.Context, address string) serverInfo {
@@ -131,19 +163,6 @@ func (s *source) setSuccessor(next *redis.Client) {
 
 func (i serverInfo) isMaster() bool { return i["role"] == "master" }
 
-// hearsFrom reports whether a replica is attached to the server, and has acknowledged within relativePatience.
-func (i serverInfo) hearsFrom(address string) bool {
-	for _, value := range i {
-		replica := replicaField.FindStringSubmatch(value)
-		_, lag, _ := strings.Cut(value, ",lag=")
-		lag, _, _ = strings.Cut(lag, ",")
-		if replica != nil && net.JoinHostPort(replica[1], replica[2]) == address && time.Duration(number(lag))*time.Second < relativePatience {
-			return true
-		}
-	}
-	return false
-}
-
 func (i serverInfo) continues(history string) bool {
 	return i["master_replid"] == history || i["master_replid2"] == history
 }
@@ -155,7 +174,7 @@ func (s *source) findSuccessor(ctx context.Context, history string) {
 	}
 	for _, r := range s.askRelatives(ctx) {
 		if r.info.isMaster() && r.info.continues(history) {
-			s.relatives.note(s.single().Options().Addr, true)
+			s.relatives.leave(s.single().Options().Addr)
 			s.setSuccessor(clientLike(s.masters[0], r.address, sourceTimeout))
 			return
 		}
@@ -170,26 +189,15 @@ func (s *shard) hasAllWrites(ctx context.Context, history string) bool {
 }
 
 // checkSoleMaster fails if the writers may have gone to a master that the shard does not follow.
-// A replica that is missing may also be dead for good, so it fails the report's verdict and does not hold up the cutover.
+// A server that is out of reach may also be dead for good, so it fails the report's verdict and does not hold up the cutover.
 func (s *shard) checkSoleMaster(ctx context.Context, report *Report) error {
 	all := s.source.askRelatives(ctx)
 	for _, r := range all {
-		if r.info == nil && !r.isLeft {
-			report.warn(r.address + " could not be asked whether it is the source's master now; if it is, its writes are missing")
-			if s.source.isMissingReplica(ctx, r.address, all) {
-				report.missingReplica = r.address
-			}
-		} else if r.info.isMaster() && r.info["master_replid"] != *s.history.Load() {
+		if r.info.isMaster() && r.info["master_replid"] != *s.history.Load() {
 			return fmt.Errorf("the source has two masters, %s and %s; wait for its failover to end, or stop the one that is not in use",
 				s.source.single().Options().Addr, r.address)
 		}
 	}
+	report.outOfReach = outOfReach(all)
 	return nil
-}
-
-// isMissingReplica reports whether a relative has only ever been a replica, and no server hears from it now.
-func (s *source) isMissingReplica(ctx context.Context, address string, all []relative) bool {
-	_, wasMaster := s.relatives.masters.Load(address)
-	return !wasMaster && !slices.ContainsFunc(all, func(r relative) bool { return r.info.hearsFrom(address) }) &&
-		!s.askReplication(ctx, s.single().Options().Addr).hearsFrom(address)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
@@ -55,18 +54,13 @@ func TestCutoverFailsIfAReplicaOutOfReachHasLeft(t *testing.T) {
 	do(t, old, words("SET gold 1"), words("WAIT 1 0"))
 	f := follow(t, old.Options().Addr, c)
 	f.await(verified)
-	f.cutOver()
-
-	sample.Do(t, c, "DEL", "gold")
-	f = follow(t, old.Options().Addr, c)
-	f.await(verified)
 	do(t, replica, words("REPLICAOF NO ONE"), words("SET gold 2"))
 	close(f.finish)
-	f.awaitFailure("if it has been promoted")
+	f.awaitFailure("if one has been promoted")
 }
 
 // The import never learns of the second replica, since it can't ask the first.
-func TestOpenBugCutoverMissesAFailoverBehindAServerOutOfReach(t *testing.T) {
+func TestCutoverFailsAfterAFailoverBehindAServerOutOfReach(t *testing.T) {
 	t.Parallel()
 	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
 	port, options := testcluster.Ports(t, 4), redis.Options{PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience}
@@ -78,14 +72,24 @@ func TestOpenBugCutoverMissesAFailoverBehindAServerOutOfReach(t *testing.T) {
 	f.await(verified)
 	do(t, promoted, words("REPLICAOF NO ONE"), words("SET gold 2"))
 	close(f.finish)
-	f.awaitEndOr("the end")
-	gold, err := c.Do(t.Context(), "GET", "gold")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var symptom error
-	if f.err == nil && gold.String() != `"2"` {
-		symptom = fmt.Errorf("the cutover succeeded with %v, without the new master's write", gold)
-	}
-	knownbug.Expect(t, "T30", symptom)
+	f.awaitFailure("if one has been promoted")
+}
+
+// By the cutover, no server names the promoted one.
+func TestCutoverWaitsAfterAFailoverToAReplicaOfAReplica(t *testing.T) {
+	t.Parallel()
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	port, options := testcluster.Ports(t, 3), redis.Options{PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience}
+	old := startValkey(t, port, options)
+	startValkey(t, port+1, options, "--replicaof", "127.0.0.1", fmt.Sprint(port))
+	do(t, old, words("SET gold 1"), words("WAIT 1 0"))
+	promoted := startValkey(t, port+2, options, "--replicaof", "127.0.0.1", fmt.Sprint(port+1))
+	testcluster.Eventually(t, func() error { return promoted.Get(t.Context(), "gold").Err() })
+	f := follow(t, old.Options().Addr, c)
+	f.await(verified)
+	do(t, promoted, words("REPLICAOF NO ONE"), words("SET gold 2"))
+	close(f.finish)
+	f.await("two masters")
+	_ = promoted.Do(t.Context(), "SHUTDOWN", "NOSAVE", "NOW")
+	f.awaitFailure("if one has been promoted")
 }

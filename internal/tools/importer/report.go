@@ -54,8 +54,8 @@ type Report struct {
 	warnings []string
 	// otherDatabases says that those have keys.
 	otherDatabases bool
-	// missingReplica is one of the source's that has left it, and could not be asked.
-	missingReplica string
+	// outOfReach are the source's servers that could not be asked whether it has failed over.
+	outOfReach []string
 	// created counts the keys that were new to Tallow, in an import that replaces none.
 	created atomic.Int64
 	// following says that the import kept up with the source, and followed counts the writes that it applied.
@@ -150,9 +150,9 @@ func (r *Report) Verdict(allow Allowances) error {
 		return errors.New("the copy lacks what Tallow cannot hold; to accept that, run again with --allow-partial")
 	case r.otherDatabases && !allow.Partial:
 		return errors.New("the source's other databases were not imported; to accept that, run again with --allow-partial")
-	case r.missingReplica != "":
-		return errors.New("the source's replica " + r.missingReplica + " has left it, and could not be asked; " +
-			"if it has been promoted, Tallow lacks its writes, and if it is only down, the copy is good")
+	case len(r.outOfReach) > 0:
+		return errors.New("the source may have failed over, since " + strings.Join(r.outOfReach, " and ") + " could not be asked; " +
+			"check ROLE there and at any replica behind: if one has been promoted, Tallow lacks its writes, and otherwise the copy is good")
 	}
 	return nil
 }
