@@ -224,7 +224,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 		n.engine.Now = n.host.Now
 		n.host.NoteSleep(n.timeAsleep())
 		n.recallTime(note)
-		n.server.NoteRestart(n.saved.atStart, first)
+		n.server.NoteRestart(n.saved.atStart, first, n.saved.lostAtStart)
 		n.adoptMap(first)
 		n.noteFlush(n.store.Found())
 		n.tick()

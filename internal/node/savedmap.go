@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ type savedMap struct {
 	onDisk *clustermap.Map
 	// atStart is the map that the folder had.
 	atStart *clustermap.Map
+	// lost is saved with each map, so that a client's scan still covers those partitions after a restart.
+	lost, lostAtStart map[clustermap.PartitionID]int64
 	// process is saved with each map, the first of which precedes any service. predecessor is the one that was found at the start.
 	process, predecessor host.Process
 	// dialed and dialedBefore are their lists of controllers.
@@ -59,6 +62,7 @@ func (n *Node) loadMap() error {
 	}
 	n.saved.onDisk, n.saved.predecessor, n.saved.dialedBefore = &m.Map, m.SavedBy, m.Dialed
 	n.saved.atStart, n.saved.secretTagBefore = &m.Map, m.SecretTag
+	n.saved.lost, n.saved.lostAtStart = m.Lost, m.Lost
 	return nil
 }
 
@@ -93,11 +97,28 @@ func (s *savedMap) write(m *clustermap.Map) error {
 	if err := s.folder.join(m.Cluster, m.Level); err != nil {
 		return err
 	}
-	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed, SecretTag: s.secretTag})); err != nil {
+	saved := controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed, SecretTag: s.secretTag, Lost: s.lostBy(m)}
+	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(saved)); err != nil {
 		return err
 	}
-	s.onDisk = m
+	s.onDisk, s.lost = m, saved.Lost
 	return nil
+}
+
+// lostBy adds the partitions that the node leads in the map on disk, and not in the next.
+func (s *savedMap) lostBy(next *clustermap.Map) map[clustermap.PartitionID]int64 {
+	lost := map[clustermap.PartitionID]int64{}
+	self := s.onDisk.NodeNamed(s.folder.Name)
+	if self == nil || len(s.onDisk.Partitions) != len(next.Partitions) {
+		return lost
+	}
+	maps.Copy(lost, s.lost)
+	for i, p := range s.onDisk.Partitions {
+		if p.Primary().Node == self.ID && next.Partitions[i].Primary().Node != self.ID {
+			lost[p.ID] = time.Now().UnixMilli()
+		}
+	}
+	return lost
 }
 
 // saveIfVital saves next if the node may not go from previous to it otherwise.

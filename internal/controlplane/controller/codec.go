@@ -74,6 +74,8 @@ type SavedMap struct {
 	Dialed []string `cbor:",omitempty"`
 	// SecretTag stands for SavedBy's cluster secret. It is zero if release 0.3 wrote the file.
 	SecretTag uint16 `cbor:",omitempty"`
+	// Lost has the Unix time, in milliseconds, at which the node last ceased to be each partition's primary.
+	Lost map[clustermap.PartitionID]int64 `cbor:",omitempty"`
 }
 
 // EncodeMap returns the form in which a node keeps its copy.

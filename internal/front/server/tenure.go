@@ -24,7 +24,11 @@ type tenure struct {
 	mu     sync.Mutex
 	layout *clustermap.Map
 	own    []clustermap.PartitionID
-	tag    uint64 // changes with own
+	// owners has every partition's. A change of any ends the cursors that carry tag, since this turn
+	// may outlast the time for which the old owner covers that partition.
+	owners    []clustermap.NodeID
+	tag       uint64
+	isTagUsed bool
 	// isStarting holds from a restart until every partition has a leader.
 	isStarting bool
 	// steady is own, but for the stand-ins of that time. The times are those of its changes.
@@ -48,19 +52,30 @@ func newTenure() *tenure {
 }
 
 // NoteRestart must be told of the map that the node's folder had, and of the first that it follows, before any other.
-func (s *Server) NoteRestart(saved, first *clustermap.Map) {
+// lost has the Unix times, in milliseconds, at which the node had lost partitions until then.
+func (s *Server) NoteRestart(saved, first *clustermap.Map, lost map[clustermap.PartitionID]int64) {
 	t, self, now := s.tenure, s.backend.Self(), time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if saved.Cluster == first.Cluster && len(saved.Partitions) == len(first.Partitions) {
 		t.follow(saved, self, now)
+		for id, at := range lost {
+			if t.lostAt[id] = now.Add(-max(now.Sub(time.UnixMilli(at)), 0)); t.lostAt[id].After(t.changedAt) {
+				t.changedAt = t.lostAt[id]
+			}
+		}
 	}
 	if t.isStarting = len(t.own) > 0; t.isStarting {
 		return
 	}
-	// It has handed its partitions over, or lost its folder. It may have led any that it holds.
+	// It may have led any partition that it holds, and without its folder's map any at all.
+	holds := func(p *clustermap.Partition) bool {
+		_, found := p.Replica(self)
+		return found
+	}
+	hasForgotten := t.layout == nil && slices.ContainsFunc(first.Partitions, holds)
 	for _, p := range first.Partitions {
-		if _, holds := p.Replica(self); holds {
+		if hasForgotten || holds(p) {
 			t.lostAt[p.ID], t.changedAt = now, now
 		}
 	}
@@ -83,8 +98,12 @@ func (t *tenure) follow(layout *clustermap.Map, self clustermap.NodeID, now time
 			steady = own
 		}
 	}
-	if !slices.Equal(own, t.own) {
-		t.tag = t.tag%mostTag + 1
+	owners := make([]clustermap.NodeID, len(layout.Partitions))
+	for i, p := range layout.Partitions {
+		owners[i] = topology.Owner(layout, p)
+	}
+	if t.isTagUsed && (!slices.Equal(own, t.own) || !slices.Equal(owners, t.owners)) {
+		t.tag, t.isTagUsed = t.tag%mostTag+1, false // so that many changes between two pages can't bring it round
 	}
 	if t.layout != nil && !slices.Equal(steady, t.steady) {
 		t.changedAt = now
@@ -95,7 +114,7 @@ func (t *tenure) follow(layout *clustermap.Map, self clustermap.NodeID, now time
 			t.lostAt[id] = now
 		}
 	}
-	t.layout, t.own, t.steady = layout, own, steady
+	t.layout, t.own, t.owners, t.steady = layout, own, owners, steady
 }
 
 // steadyPartitions leaves a partition without a leader to its last primary. The backup that stands in for it answers
@@ -125,6 +144,7 @@ func (h *handler) SinceMove() time.Duration {
 func (t *tenure) portionAt(now time.Time) portion {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.isTagUsed = true
 	p := portion{own: t.own, tag: t.tag, settled: now.Sub(t.changedAt) >= longestRound && slices.Equal(t.own, t.steady)}
 	for id, at := range t.lostAt {
 		if _, isBack := slices.BinarySearch(t.own, id); now.Sub(at) >= longestScan {

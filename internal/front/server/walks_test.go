@@ -122,7 +122,7 @@ func TestWalkNoticesAPartitionThatLeftDuringARestart(t *testing.T) {
 		f, c := startPlain(t)
 		saved := f.backend.Map()
 		f.backend.lead("b", own)
-		f.NoteRestart(saved, f.backend.Map())
+		f.NoteRestart(saved, f.backend.Map(), nil)
 		c.converse("DBSIZE", reply)
 	}
 }
@@ -136,7 +136,7 @@ func TestWalksAreServedOnceARestartedClusterHasItsPrimariesBack(t *testing.T) {
 	for _, p := range saved.Partitions {
 		sealed.Partitions = append(sealed.Partitions, &clustermap.Partition{ID: p.ID, Changed: p.Changed, InSync: p.InSync})
 	}
-	f.NoteRestart(saved, &sealed)
+	f.NoteRestart(saved, &sealed, nil)
 	f.backend.layout.Store(&sealed)
 	c.converse("DBSIZE", unsettled)
 	f.backend.layout.Store(saved)
@@ -152,6 +152,7 @@ func (c *testClient) missesLost(walk string) error {
 	return nil
 }
 
+// No cursor is open at the move, so nothing marks the walk as older than that.
 func TestOpenBugLongWalkMissesAPartitionThatMoves(t *testing.T) {
 	for walk, window := range map[string]time.Duration{"KEYS *": longestRound, "SCAN 0": longestScan} {
 		f, c := startPlain(t)
@@ -167,17 +168,36 @@ func TestOpenBugLongWalkMissesAPartitionThatMoves(t *testing.T) {
 }
 
 // The folder's map is from after the move, so the restart seems to change nothing.
-func TestOpenBugScanMissesAPartitionWhoseSourceRestartsAfterItsMove(t *testing.T) {
+func TestWalkNoticesAPartitionThatLeftBeforeARestart(t *testing.T) {
+	withLost := fmt.Sprintf(`*["0" *["of%d"]]`, partitionOf("b"))
+	for age, replies := range map[time.Duration][2]string{0: {withLost, unsettled}, longestRound: {withLost, ":0"}, longestScan: {`*["0" *[]]`, ":0"}} {
+		f, c := startPlain(t)
+		f.backend.setLevel(clustermap.Level5)
+		f.backend.lead("b", false)
+		lost := map[clustermap.PartitionID]int64{partitionOf("b"): time.Now().Add(-age).UnixMilli()}
+		f.NoteRestart(f.backend.Map(), f.backend.Map(), lost)
+		c.converse("SCAN 0", replies[0], "DBSIZE", replies[1])
+	}
+}
+
+func TestScanFailsOnceAPartitionHasMovedBetweenOtherNodes(t *testing.T) {
 	f, c := startPlain(t)
 	f.backend.setLevel(clustermap.Level5)
-	f.NoteMap(nil, f.backend.Map())
-	f.backend.lead("b", false)
-	if err := c.missesLost("SCAN 0"); err != nil {
-		t.Fatal(err)
+	for i := range 50 {
+		c.converse(fmt.Sprint("SET key", i, " v"), "+OK")
 	}
-	saved := f.backend.Map()
-	restarted, c := startPlain(t)
-	restarted.backend.layout.Store(saved)
-	restarted.NoteRestart(saved, saved)
-	knownbug.Expect(t, "F2", c.missesLost("SCAN 0"))
+	f.backend.lead("b", false)
+	c.send("SCAN 0 COUNT 1")
+	cursor := c.read().Elements[0].Text()
+	before := f.backend.Map()
+	after, moved := *before, *before.Partitions[partitionOf("b")]
+	after.Nodes = append(slices.Clone(before.Nodes), &clustermap.Node{ID: clustermap.NodeID(len(before.Nodes) + 1)})
+	moved.Leader = after.Nodes[len(before.Nodes)].Member()
+	after.Partitions = slices.Clone(before.Partitions)
+	after.Partitions[moved.ID] = &moved
+	for i := range mostTag { // as many moves as there are tags
+		f.backend.layout.Store([]*clustermap.Map{&after, before}[i%2])
+		f.updateTenure()
+	}
+	c.converse("SCAN "+cursor, "-ERR partitions have changed hands since")
 }
