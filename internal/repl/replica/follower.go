@@ -26,6 +26,7 @@ type follower struct {
 	counts bool
 	// unready says that it could not take over at once, by its latest ack.
 	unready bool
+	lap     lap
 
 	synced  clustermap.Seq // it holds the leader's entries this far, on disk
 	applied clustermap.Seq

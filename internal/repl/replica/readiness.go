@@ -96,6 +96,7 @@ func (f *follower) noteReadiness(unready bool) {
 	} else if f.readinessAwaited() {
 		f.replica.watch()
 	}
+	f.timeLap()
 }
 
 // readinessAwaited reports whether a handover or the end of a move may be waiting for the follower.

@@ -16,8 +16,8 @@ import (
 const (
 	// costlyEntry is about ten times what serving a request adds to applying it.
 	costlyEntry = 100 * time.Microsecond
-	// Costly entries get one part in costlyDivisor of the time.
-	costlyDivisor = 4
+	// Costly entries get one part in costlyDivisor of the time, or down to one in mostDivisor for a slow backup.
+	costlyDivisor, mostDivisor = 4, 128
 	// A kind of write waits once it has taken leastCostlyWork, and one part in minorDivisor of what the costliest has.
 	leastCostlyWork, minorDivisor = 50 * time.Millisecond, 8
 	// mostKinds bounds an account. Further variants count only as their families.
@@ -52,6 +52,8 @@ func (k writeKind) family() writeKind { return writeKind{partition: k.partition,
 
 type costlyWork struct {
 	total, longest time.Duration
+	// hasCheap spares a kind the longer rests for a slow backup. A hot board's updates are costly only now and then.
+	hasCheap bool
 	// until is when it will have had only an equal share of the costly entries' time. It waits no longer for others' sake.
 	until time.Duration
 }
@@ -87,9 +89,11 @@ func variantOf(commands []command.Command) uint64 {
 
 // awaitsReadiness reports whether a leader has a replica that a lull could make ready.
 func (r *replica) awaitsReadiness() bool {
-	return !r.readiness.ready || r.lead.hasFollowers(1, func(f *follower) bool {
-		return f.unready && f.state == streaming && !f.peer.silent && f.panickedAt == 0
-	})
+	return !r.readiness.ready || r.lead.hasFollowers(1, (*follower).needsLull)
+}
+
+func (f *follower) needsLull() bool {
+	return f.unready && f.state == streaming && !f.peer.silent && f.panickedAt == 0
 }
 
 // noteEntryTime follows the applying of an entry.
@@ -103,8 +107,8 @@ func (r *replica) noteEntryTime(c *runningCall) {
 	}
 	kind := r.kindOf(c.call)
 	if cheap {
-		if kind.variant != 0 {
-			s.addWork(kind, 0, h.now) // so that it is no longer new
+		if work, known := s.byKind[kind]; kind.variant != 0 || known && !work.hasCheap {
+			s.addWork(kind, 0, h.now, costlyDivisor) // so that it is neither new nor always costly
 		}
 		return
 	}
@@ -115,14 +119,18 @@ func (r *replica) noteEntryTime(c *runningCall) {
 	if c.pausedFor > 0 {
 		charged, s.chargedTo = min(took, h.now-s.chargedTo), h.now
 	}
-	s.until = max(s.until, began) + costlyDivisor*charged
-	if kind.variant != 0 && s.byKind[kind].total == 0 {
-		s.addWork(kind.family(), took, h.now)
+	divisor := time.Duration(costlyDivisor)
+	if work := s.workOf(kind); s.isMajor(work) && !work.hasCheap {
+		divisor = r.restDivisor()
 	}
-	s.addWork(kind, took, h.now)
+	s.until = max(s.until, began) + divisor*charged
+	if kind.variant != 0 && s.byKind[kind].total == 0 {
+		s.addWork(kind.family(), took, h.now, divisor)
+	}
+	s.addWork(kind, took, h.now, divisor)
 }
 
-func (s *rests) addWork(kind writeKind, took, now time.Duration) {
+func (s *rests) addWork(kind writeKind, took, now, divisor time.Duration) {
 	if s.byKind == nil {
 		s.byKind = map[writeKind]costlyWork{}
 	}
@@ -130,12 +138,12 @@ func (s *rests) addWork(kind writeKind, took, now time.Duration) {
 	if !known && kind.variant != 0 && len(s.byKind) >= mostKinds {
 		return
 	}
-	work.total, work.longest = work.total+took, max(work.longest, took)
+	work.total, work.longest, work.hasCheap = work.total+took, max(work.longest, took), work.hasCheap || took == 0
 	if s.most = max(s.most, work.repeated()); s.isMajor(work) {
 		if work.until == 0 {
 			s.sharers++
 		}
-		work.until = max(work.until, now-took) + costlyDivisor*time.Duration(s.sharers)*took
+		work.until = max(work.until, now-took) + divisor*time.Duration(s.sharers)*took
 	}
 	s.byKind[kind] = work
 }
