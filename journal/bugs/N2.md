@@ -15,6 +15,8 @@ These cures were weighed, and none was built:
 | Fence the writes instead of looking them up | A caller's own ID can't be fenced. And the others would go on under a new stem, so a pipeline's error could no longer name one ID for all |
 | Stop a declared pipeline at a refusal | It misses one that comes as the entry is applied, and a full disk would take a round for each write |
 | A guard by which the retry runs only while the later IDs are unused | It would be complete, but needs a new command, in the engine and in three adapters |
+| Give up a write in doubt whenever a later ID can't be fenced | Complete, with the first cure for the other IDs. But a pipeline under its caller's IDs would end in doubt at every lost connection, which is the main job's ordinary failover |
+| Look up the later IDs again behind the retry, and report doubt if one has been used | The write has run out of turn by then. And a late first attempt that was not refused, which is far more common, looks the same |
 
 **Cost.** After a lost connection, one more round, with a block for each write that shares its partition with another.
 
