@@ -9,6 +9,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/front/server"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/wal"
@@ -31,7 +32,7 @@ func TestTickGivesUpTheArchivesLogBeforeWritesAreRefused(t *testing.T) {
 			defer core.Unlock()
 			work()
 		}
-		n.started = time.Now()
+		n.started, n.server = time.Now(), new(server.Server)
 		var err error
 		if n.log, err = wal.Open(wal.Options{Dir: t.TempDir(), FS: vfs.Default, Post: onCore, Fatal: func(err error) { t.Error(err) }}); err != nil {
 			t.Fatal(err)

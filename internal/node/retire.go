@@ -1,15 +1,15 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/repl/replica"
 )
 
 const (
-	// A node that is asked to stop serves on for up to reachLimit, which outlasts the 30 s of a usual DNS cache.
-	reachLimit = 40 * time.Second
-	// It then hands over, and stops after retireLimit whatever is left.
+	// A node that is asked to stop hands over, and stops after retireLimit whatever is left.
 	retireLimit = 8 * time.Second
 	// It then redirects clients until it has had none to redirect for lingerQuiet.
 	lingerQuiet = 300 * time.Millisecond
@@ -41,20 +41,20 @@ func (n *Node) awaitGateways() {
 	if backup == nil {
 		return
 	}
-	n.logger.Info("serving on, since a gateway cannot reach a node that would take over", "peer", backup.Name, "at_most", reachLimit)
-	for started := time.Now(); n.unreachedBackup() != nil && time.Since(started) < reachLimit; {
+	n.logger.Info("serving on, since a gateway cannot reach a node that would take over", "peer", backup.Name, "at_most", replica.ReachLimit)
+	for started := time.Now(); n.unreachedBackup() != nil && time.Since(started) < replica.ReachLimit; {
 		time.Sleep(retirePoll)
 	}
 }
 
 func (n *Node) unreachedBackup() *clustermap.Node {
-	m := n.Map()
+	m, unreached := n.Map(), n.server.Unreached()
 	if !n.session.Connected() || !n.heardControllersWithin(staleMap) { // nothing can be handed over
 		return nil
 	}
 	for _, p := range m.Partitions {
 		for _, member := range p.Backups() {
-			if backup := m.Node(member.Node); p.Primary() == n.self && m.Live(member) && !backup.Stopping && n.server.IsUnreached(backup.ID) {
+			if backup := m.Node(member.Node); p.Primary() == n.self && m.Live(member) && !backup.Stopping && slices.Contains(unreached, backup.ID) {
 				return backup
 			}
 		}

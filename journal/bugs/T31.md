@@ -17,6 +17,8 @@ Having `init` wait for the level would not help the clients that connect before 
 
 **Cost.** An older controller that the leader has never heard can't join the new cluster, just as an older node can't.
 
-**Left.** In an upgrade, status shows the new level once the controllers have raised it. A node refuses newer commands until that map reaches it.
+**In an upgrade**, status showed the new level as soon as the controllers had raised it, and a node refused newer commands until that map reached it.
+A heartbeat now names the level of its node's map, and status shows the lowest among the nodes that are up.
+A gateway asks for the level at most once a second, but only to route a script that declares no key and picks one at random. That may get the old level's error for a second longer.
 
-**Tests.** `TestClusterIsCreatedAtItsMembersLevel`, `TestAbsentControllerHoldsBackANewClusterOnlyIfKnownToBeOlder` and `TestCommandWaitsForALevelThatIsYetToBeLogged`.
+**Tests.** `TestStatusFindings`, `TestClusterIsCreatedAtItsMembersLevel`, `TestAbsentControllerHoldsBackANewClusterOnlyIfKnownToBeOlder` and `TestCommandWaitsForALevelThatIsYetToBeLogged`.

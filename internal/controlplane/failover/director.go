@@ -64,6 +64,8 @@ type nodeWatch struct {
 	monitoring   bool
 	limp         limpWatch
 	have         clustermap.Version
+	level        clustermap.Level
+	unreached    []clustermap.NodeID
 	durable      control.Mark
 	suspects     []clustermap.Member
 	unready      []clustermap.PartitionID
@@ -152,6 +154,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
 	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
+	w.level, w.unreached = report.Level, report.Unreached
 	w.diskHung, w.monitoring, w.unready, w.passwords = report.DiskHung, report.Monitoring, report.Unready, report.Passwords
 	d.hearLimp(report.From.Node, report.Limp)
 	w.have, w.durable, w.suspects = report.Have, max(w.durable, report.Durable), report.Suspects
@@ -249,8 +252,10 @@ type NodeHealth struct {
 	DiskHung bool `cbor:",omitempty"`
 	Have     clustermap.Version
 	Usage    *control.Usage `cbor:",omitempty"`
-	// Unready is that of its latest report.
-	Unready []clustermap.PartitionID `cbor:",omitempty"`
+	// These are of its latest report.
+	Level     clustermap.Level         `cbor:",omitempty"`
+	Unreached []clustermap.NodeID      `cbor:",omitempty"`
+	Unready   []clustermap.PartitionID `cbor:",omitempty"`
 }
 
 // Health returns that of node n at index n-1. The result may be handed out.
@@ -259,6 +264,7 @@ func (d *Director) Health(now time.Time) []NodeHealth {
 	health := make([]NodeHealth, len(d.nodes))
 	for i, w := range d.nodes {
 		health[i] = NodeHealth{Heard: w.reported && !d.silent(clustermap.NodeID(i+1)), DiskHung: w.diskHung, Have: w.have, Usage: w.usage, Unready: w.unready}
+		health[i].Level, health[i].Unreached = w.level, w.unreached
 	}
 	return health
 }

@@ -3,14 +3,16 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"lanternfall.example/tallow/internal/client/driver"
-	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 // reportCounter counts the gateway's reports of nodes that it cannot reach.
@@ -67,18 +69,25 @@ func TestNodeHandsOverOnlyOnceItsGatewaysReachItsBackups(t *testing.T) {
 	player.script("INCR score => :1")
 }
 
-func TestOpenBugMoveHandsOverToANodeThatAGatewayCannotReach(t *testing.T) {
+// A primary's heartbeat has the list by which it holds its handovers back.
+func TestPrimaryKnowsWhomItsGatewayCannotReach(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
-	primary, unreached := cluster.Primary("score"), cluster.Nodes[0]
-	if unreached == primary {
-		unreached = cluster.Nodes[1]
+	primary := cluster.Primary("score")
+	controllers := admin.NewClient(strings.Split(cluster.ControllerList(), ","), peer.Credentials{})
+	defer controllers.Close()
+	var knowsAll atomic.Bool
+	startReachingOnly(t, cluster, primary, &knowsAll)
+	for _, want := range []int{2, 0} {
+		testcluster.Eventually(t, func() error {
+			c, err := controllers.Fetch(t.Context())
+			if err != nil {
+				return err
+			}
+			if unreached := c.View.Health[c.NodeNamed(primary.Name).ID-1].Unreached; len(unreached) != want {
+				return fmt.Errorf("the primary takes %v to be out of reach", unreached)
+			}
+			return nil
+		})
+		knowsAll.Store(true)
 	}
-	startReachingOnly(t, cluster, primary, new(atomic.Bool))
-	var symptom error
-	if _, err := cluster.Run("move", "--key", "score", "--to", unreached.Name); err != nil {
-		t.Log(err)
-	} else {
-		symptom = errors.New("the partition went to a node that its gateway had reported as out of reach")
-	}
-	knownbug.Expect(t, "V7", symptom)
 }

@@ -23,9 +23,12 @@ func (h *handler) noteUnreached(op *conn.Call, addresses [][]byte) {
 	op.Answer(resp.AppendOK(op.Reply.Body))
 }
 
-// IsUnreached reports whether one of this node's gateways has just said that it cannot reach another node.
-func (s *Server) IsUnreached(node clustermap.NodeID) bool {
-	at, _ := s.unreachedAt.Load(node)
-	reported, found := at.(time.Time)
-	return found && time.Since(reported) < reportLife
+// Unreached returns the nodes that one of this node's gateways has just said that it cannot reach.
+func (s *Server) Unreached() (nodes []clustermap.NodeID) {
+	for node, at := range s.unreachedAt.Range {
+		if time.Since(at.(time.Time)) < reportLife {
+			nodes = append(nodes, node.(clustermap.NodeID))
+		}
+	}
+	return nodes
 }

@@ -83,6 +83,10 @@ type Report struct {
 	From clustermap.Member
 	// Have is the version of the node's map.
 	Have clustermap.Version
+	// Level is that map's feature level. Release 0.3 leaves it out.
+	Level clustermap.Level `cbor:",omitempty"`
+	// Unreached are the nodes that one of its gateways cannot reach, for status.
+	Unreached []clustermap.NodeID `cbor:",omitempty"`
 	// Durable is how far the node's log has been synced.
 	Durable Mark
 	// Suspects are all the peers that the node cannot work with at present.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -63,6 +64,20 @@ func (f *follower) nearlyApplied() bool {
 // may be outside the set, since another node may hold its machine's or its zone's place there.
 func (f *follower) inStep() bool { return f.counts || !f.recorded() && f.following() }
 
+// ReachLimit is how long a primary serves on for a gateway that cannot reach its successor. That outlasts
+// the 30 s of a usual DNS cache, yet one broken gateway can't keep a node from being drained or stopped.
+const ReachLimit = 40 * time.Second
+
+// SetUnreached names the nodes that one of this node's gateways cannot reach.
+func (h *Host) SetUnreached(nodes []clustermap.NodeID) { h.unreached = nodes }
+
+// awaitsGateways does not hold a primary that must go. One that is stopping has waited already.
+func (r *replica) awaitsGateways() bool {
+	h := r.host
+	return slices.Contains(h.unreached, r.config.Successor) && h.now-r.lead.handover.since < ReachLimit &&
+		!h.clusterMap.Node(h.self.Node).Yields()
+}
+
 // mayStartHandover lets a primary that limps go at once, unless its successor would be no better.
 func (r *replica) mayStartHandover() bool {
 	f := r.successor()
@@ -71,7 +86,7 @@ func (r *replica) mayStartHandover() bool {
 		return false
 	case r.host.limps():
 		return !f.peer.ailing()
-	case f.unready:
+	case f.unready, r.awaitsGateways():
 		return false
 	}
 	h, state := r.host, &r.lead.handover

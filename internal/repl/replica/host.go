@@ -43,6 +43,7 @@ type Host struct {
 	monitored  map[clustermap.Member]time.Duration // until when each stays a peer
 	// paddingDue is when the next of those may be sent padding.
 	paddingDue time.Duration
+	unreached  []clustermap.NodeID // see SetUnreached
 
 	dirty    queue[*replica]  // have work for the next Flush
 	upcoming []call.Previewed // gathers what the Machine is shown next
@@ -281,6 +282,7 @@ func (h *Host) flushReport() {
 	}
 	sent := *report
 	sent.From, sent.Have, sent.Durable, sent.Suspects = h.self, h.clusterMap.Version, h.synced, h.suspects()
+	sent.Level, sent.Unreached = h.clusterMap.Level, h.unreached
 	sent.Stopping, sent.DiskHung, sent.Clock = h.retiring, h.stalled, h.readClocks()
 	sent.Limp, sent.Monitoring, sent.Unready = h.vitals.Limp(), len(h.monitored) > 0, h.Unready()
 	sent.PeerMarks = h.marksOfSuspects()

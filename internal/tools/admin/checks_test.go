@@ -37,6 +37,7 @@ func TestStatusFindings(t *testing.T) {
 		change  func(*Cluster)
 	}{
 		{"feature level 2", true, func(*Cluster) {}},
+		{"feature level 2", true, func(c *Cluster) { c.Level, c.View.Health[3].Level = clustermap.Level5, clustermap.Level2 }},
 		{"v0.2.3", true, func(*Cluster) {}},
 		{"UNHEALTHY: controller c2:7000 does not answer", false, func(c *Cluster) { c.Seats[1].Role = controller.Absent }},
 		{"controller c2:7000 does not vote", false, func(c *Cluster) { c.Seats[1].Role = controller.Learner }},

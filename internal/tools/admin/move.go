@@ -132,6 +132,8 @@ func (c *Cluster) moveStage(p *clustermap.Partition, to *clustermap.Node, meter 
 		return fmt.Sprintf("waiting for %s to return", to.Name)
 	case !failover.InSync(c.Map, p, to.ID):
 		return "copying to " + to.Name + ": " + meter.bytes()
+	case p.Leader.Node != to.ID && slices.Contains(c.View.Health[p.Leader.Node-1].Unreached, to.ID):
+		return "waiting for a gateway that cannot reach " + to.Name
 	case p.Leader.Node != to.ID:
 		return cmp.Or(c.stillLoading(p), "handing over to "+to.Name)
 	case leaving && !stayerDown: // while one that stays is down, the old copy is kept

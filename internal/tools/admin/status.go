@@ -84,10 +84,21 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return cluster.Status(), nil
 }
 
+// levelInForce is the feature level whose commands every node takes. A raise counts once it has reached all that are up.
+func (c *Cluster) levelInForce() clustermap.Level {
+	level := c.Level
+	for _, node := range c.Nodes {
+		if !node.Down && !node.Removed {
+			level = min(level, cmp.Or(c.View.Health[node.ID-1].Level, level))
+		}
+	}
+	return level
+}
+
 // Status sums up c.
 func (c *Cluster) Status() *Status {
 	s := &Status{
-		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.Level,
+		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.levelInForce(),
 		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(), Archives: c.archives(),
 	}
 	if len(c.Partitions) == 0 {
