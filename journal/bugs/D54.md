@@ -21,8 +21,12 @@ A dump showed the deletion flushed, and a compaction that was still writing the 
 | Have the job delete its source as it copies, once that key is deleted | A crash replays the `COPY` from half a source |
 | Give the destination the deleted source's records, as `RENAME` does | Either key may have changed since the copy, and the held layers name both generations. They would all have to be rewritten while transactions read them |
 
-None of this shows that no fix exists, and a tester named two that have not been tried. A promise, as below, could allocate the job's table files themselves at the size before compression, so that no piece is ever free.
-That leaves copy-on-write file systems, silent backups and results that make no claim. And a replica that is short alone could give up the partition under the rule of [L49](L49.md), which keeps the last copies.
+None of this shows that no fix exists. A tester named two more, which were checked against the code, but not built.
+
+| option | what stands in its way |
+| --- | --- |
+| A promise, as below, allocates the job's table files, at the size before compression | Each table would have to give back its unused end, and Pebble's files can't be truncated. A job also writes through the memtable, for records that are out of order or huge (`records/sink.go`). It leaves copy-on-write file systems, results that make no claim, and replicas that were silent or are catching up, as in the test below |
+| A replica that is short alone gives up the partition, under the rule of [L49](L49.md) | That rule is safe only for a node that the map calls down, so that two never count on each other. A running one needs the controllers' leave, which is a new protocol. The refill would not fit either, so the partition would stay a copy short. It does nothing when the disks fill together |
 
 **Test.** `TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits`, which also checks that all goes on once the other program's space is freed.
 
