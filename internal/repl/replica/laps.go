@@ -12,7 +12,7 @@ type lap struct {
 	goal  clustermap.Seq
 	began time.Duration
 	// divisor is that of the rests during this lap, and zero before the first.
-	divisor time.Duration
+	divisor int
 	// work is the most that the primary can have spent on this lap's costly entries.
 	work time.Duration
 }
@@ -29,17 +29,17 @@ func (f *follower) timeLap() {
 	}
 	took, next := r.host.now-f.lap.began, lap{goal: r.applied, began: r.host.now, divisor: max(f.lap.divisor, costlyDivisor)}
 	if f.lap.divisor > 0 && took >= readyLag { // a shorter one shows mostly how seldom acks come
-		next.work = took / f.lap.divisor
+		next.work = took / time.Duration(f.lap.divisor)
 		if f.lap.work > 0 {
-			next.divisor = min(max(2*took/f.lap.work, costlyDivisor), mostDivisor)
+			next.divisor = min(max(int(2*took/f.lap.work), costlyDivisor), mostDivisor)
 		}
 	}
 	f.lap = next
 }
 
 // restDivisor is what the slowest unready backup needs.
-func (r *replica) restDivisor() time.Duration {
-	divisor := time.Duration(costlyDivisor)
+func (r *replica) restDivisor() int {
+	divisor := costlyDivisor
 	for _, f := range r.lead.followers {
 		if f.needsLull() {
 			divisor = max(divisor, f.lap.divisor)

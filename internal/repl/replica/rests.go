@@ -119,18 +119,18 @@ func (r *replica) noteEntryTime(c *runningCall) {
 	if c.pausedFor > 0 {
 		charged, s.chargedTo = min(took, h.now-s.chargedTo), h.now
 	}
-	divisor := time.Duration(costlyDivisor)
+	divisor := costlyDivisor
 	if work := s.workOf(kind); s.isMajor(work) && !work.hasCheap {
 		divisor = r.restDivisor()
 	}
-	s.until = max(s.until, began) + divisor*charged
+	s.until = max(s.until, began) + time.Duration(divisor)*charged
 	if kind.variant != 0 && s.byKind[kind].total == 0 {
 		s.addWork(kind.family(), took, h.now, divisor)
 	}
 	s.addWork(kind, took, h.now, divisor)
 }
 
-func (s *rests) addWork(kind writeKind, took, now, divisor time.Duration) {
+func (s *rests) addWork(kind writeKind, took, now time.Duration, divisor int) {
 	if s.byKind == nil {
 		s.byKind = map[writeKind]costlyWork{}
 	}
@@ -143,7 +143,7 @@ func (s *rests) addWork(kind writeKind, took, now, divisor time.Duration) {
 		if work.until == 0 {
 			s.sharers++
 		}
-		work.until = max(work.until, now-took) + divisor*time.Duration(s.sharers)*took
+		work.until = max(work.until, now-took) + time.Duration(divisor*s.sharers)*took
 	}
 	s.byKind[kind] = work
 }

@@ -104,12 +104,12 @@ func TestCostlyWritesLeaveAnUnreadyReplicaTimeToCatchUp(t *testing.T) {
 
 func TestMuchSlowerBackupCatchesUpWithCostlyWrites(t *testing.T) {
 	const cost, head = 100 * time.Millisecond, 2 * time.Second
-	for _, slowness := range []time.Duration{1, 6, 12} {
+	for _, slowness := range []int{1, 6, 12} {
 		p := newUnitingPrimary(cost)
 		slow := &follower{replica: p.r, peer: &peer{}, state: streaming}
 		p.r.lead.followers = append(p.r.lead.followers, slow)
 		p.do(union, nil)
-		appliedAt, hasCaughtUp, mostRest := head, false, time.Duration(0)
+		appliedAt, hasCaughtUp, mostRest := head, false, 0
 		for !hasCaughtUp && p.r.host.now < 20*time.Minute {
 			p.run(cost, func() {
 				if p.r.running != nil {
@@ -119,7 +119,7 @@ func TestMuchSlowerBackupCatchesUpWithCostlyWrites(t *testing.T) {
 					p.ended = nil
 					p.do(union, nil)
 				}
-				if now := p.r.host.now; now-appliedAt >= slowness*cost && !hasCaughtUp {
+				if now := p.r.host.now; now-appliedAt >= time.Duration(slowness)*cost && !hasCaughtUp {
 					slow.applied, appliedAt = slow.applied+1, now
 					slow.noteReadiness(true)
 					hasCaughtUp, mostRest = slow.applied == p.r.applied, max(mostRest, p.r.restDivisor())
