@@ -12,9 +12,9 @@
 
 A run that lacks an answer guesses that nobody listens, and goes on, so one run finds many questions.
 
-**Keeping stops rare.** A `PUBLISH` that is called as a statement drops its reply, and needs no answer. That is how most queues publish. And a primary remembers what each script has lacked, as a constant or as an argument between two texts, and asks that before it logs the next call.
+**Keeping stops rare.** A `PUBLISH` that is called as a statement drops its reply, and needs no answer. That is how most queues publish. And a primary remembers what each script has lacked, as a constant or as an argument between two texts, and asks that before it logs the next call. That was not enough, and later calls are now [fenced](bugs/U34.md) too.
 
-**Making it end.** A channel named after a counter, a random pick or the time differs in each run. So the third run repeats the seeds of the second, and other writes wait while the hubs are asked. The fourth also reads the time of the third, unless a write has come between. A key may then have expired a few milliseconds before the script's clock says so. After 32 runs the call is refused, and has changed nothing.
+**Making it end.** A channel named after a counter, a random pick or the time differs in each run. So the third run repeats the seeds of the second, and the script's other calls wait. The fourth also reads the time of the third, unless a write has come between. After that all writes wait. A key may then have expired a few milliseconds before the script's clock says so. After 32 runs the call is refused, and has changed nothing.
 
 **Shares.** A Prepare has taken its lock before its vote lacks an answer, and the Finish runs what the lock holds. So a later copy adds its answers to the lock. It never replaces one, since the coordinator may have acted on any vote.
 

@@ -18,7 +18,7 @@ func (x *execution) repeatDraw() {
 }
 
 // undoGuesses takes back a run that has lacked an answer, with any limit or lock that its guesses have led it to.
-// A write then stops the partition as it would for a lock, so that nothing passes it while the primary asks.
+// Unless it is fenced, a write then stops the partition as it would for a lock, so that its pipeline does not pass it while the primary asks.
 func (x *execution) undoGuesses(seed uint64) {
 	c, s := x.call, &x.scope
 	x.overGrant, x.metLimit, x.metLock, c.LockedKey = false, false, false, nil
@@ -33,8 +33,12 @@ func (x *execution) undoGuesses(seed uint64) {
 	if x.reply != nil {
 		x.reply.Inquiry = &call.Inquiry{Questions: s.Unanswered, Draw: command.Draw{Seed: seed, SeedVersion: cmp.Or(s.SeedVersion, x.tx.SeedVersion()), Now: s.Now}}
 	}
-	if c.Writes && (c.Step == nil || c.Step.Kind == twophase.Decide) {
+	switch {
+	case !c.Writes || c.Step != nil && c.Step.Kind != twophase.Decide:
+	case !c.IsFenced():
 		x.stopPartition()
+	case x.reply != nil:
+		x.reply.PutOff = true
 	}
 }
 

@@ -136,7 +136,7 @@ func (x *execution) finish(inOneSlice bool) (progress call.Progress, err error) 
 		progress = call.OverGrant
 	} else if x.stopped {
 		progress = call.Stopped
-	} else if x.metLock || x.lacksAnswers {
+	} else if x.metLock || x.lacksAnswers && x.reply != nil && !x.reply.PutOff {
 		progress = call.Locked
 	}
 	err, x.task = x.err, task{}

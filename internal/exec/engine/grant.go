@@ -89,7 +89,7 @@ func (x *execution) confirmStop() {
 	}
 }
 
-// stopBehindScript stops the partition after a script that has met a limit. The scripts that were pipelined behind it are
+// stopBehindScript stops the partition after a script that has met a limit, unless that is fenced. The scripts that were pipelined behind it are
 // in the log already. They are thus skipped, and the primary refuses them instead of logging them again.
 func (x *execution) stopBehindScript(c *call.Call) {
 	grant := *x.grant()
@@ -97,7 +97,11 @@ func (x *execution) stopBehindScript(c *call.Call) {
 	if !isScript || !grant.Given || x.scope.Level() < clustermap.Level5 {
 		return
 	}
-	grant.StoppedAt = x.entry.Seq
-	x.setGrant(grant)
-	x.stopped = true
+	if x.reply != nil {
+		x.reply.MetLimit = true
+	}
+	if !c.IsFenced() {
+		x.stopped, grant.StoppedAt = true, x.entry.Seq
+		x.setGrant(grant)
+	}
 }

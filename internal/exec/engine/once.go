@@ -116,7 +116,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 	x.out.Mode = handler.Whole
 	seed := x.scope.Seed
 	settled := x.executeInGrant(c) && !x.waitsAgain()
-	if x.overGrant || x.stopped && x.inRun { // it will be applied again, and must then find no trace of itself
+	if x.overGrant || x.lacksAnswers || x.stopped && x.inRun { // it will be applied again, and must then find no trace of itself
 		x.tx.PrepareEnd(0)
 		return nil
 	}

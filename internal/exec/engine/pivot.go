@@ -25,7 +25,7 @@ func (x *execution) decide() (twophase.Outcome, error) {
 		return 0, err
 	case mayRun && x.runPivot(requests), x.partition.Blocks().HasCommitted(s):
 		return twophase.Committed, nil
-	case x.overGrant:
+	case x.overGrant, x.lacksAnswers:
 		return 0, nil // it is logged again
 	case x.metLock && x.lackingKey != nil && x.holdOfPivot() != nil:
 		x.out.Body = append(x.out.Body[:0], x.lackingKey...)

@@ -1,10 +1,12 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // The primary logs again whatever it takes for skipped.
@@ -21,5 +23,23 @@ func TestAStopIsReportedOnlyIfLaterWritesAreSkipped(t *testing.T) {
 		}
 		n.progressOf("INCR {k}behind")
 		n.expect("EXISTS k; EXISTS {k}behind", c.exists)
+	}
+}
+
+func TestFencedScriptStopsNothing(t *testing.T) {
+	for script, isPutOff := range map[string]bool{"return redis.call('publish','news','m')": true, "return ('x'):rep(2^30)": false} {
+		n := newSteppingNode(t)
+		cmd, err := parse([]string{"ONCE", fmt.Sprint(n.now, "-a"), "EVAL", "redis.call('incr','k') " + script, "1", "k"})
+		n.check(err)
+		for range 2 { // its request ID stays free
+			var reply call.Reply
+			n.apply(n.nextEntry((&command.Briefing{Fenced: true}).AppendTo(cmd.AppendPayload(nil))), &reply)
+			if reply.PutOff != isPutOff || reply.MetLimit == isPutOff {
+				t.Errorf("%s: the reply is %+v", script, reply)
+			}
+		}
+		n.progressOf("INCR k")
+		n.expect("GET k", `"1"`)
+		n.expectSameOnBackup()
 	}
 }

@@ -16,7 +16,7 @@ import (
 func (x *execution) tryPivot() twophase.Outcome {
 	settled := x.executePivot()
 	switch {
-	case x.overGrant:
+	case x.overGrant, x.lacksAnswers:
 		return 0 // it is logged again
 	case x.metLock && x.lackingKey != nil && x.holdOfPivot() != nil:
 		x.out.Body = append(x.out.Body[:0], x.lackingKey...)

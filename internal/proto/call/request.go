@@ -99,9 +99,11 @@ type Census struct {
 	Open     bool
 	Counts   []int64
 	Briefing *command.Briefing
-	// Runs counts those of the call that lacked an answer, and After is the end of the log at the last.
+	// Runs counts those of the call that lacked an answer. No write up to the entry After has run since the last.
 	Runs  int
 	After clustermap.Seq
+	// NeedsTurn says that other calls may have been changing what it asks.
+	NeedsTurn bool
 }
 
 // IsOpen is false for nil.
@@ -157,8 +159,10 @@ type Reply struct {
 	Inquiry *Inquiry
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
-	// PutOff says that a provisional take has done nothing, and must wait for the verdicts on those before it.
+	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the takes before it.
 	PutOff bool
+	// MetLimit says that this is a script's refusal, which its connection's later requests must not pass.
+	MetLimit bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
 	// Span is set for a block that only reads.

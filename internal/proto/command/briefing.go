@@ -11,7 +11,7 @@ import (
 // What a script will ask about subscribers is not known until it runs. A run that lacks an answer is therefore undone, on every
 // replica alike. The primary then asks the hubs, and starts the call again with a briefing at the end of its census:
 //
-//	briefing | seed | seed's version | time | failure: bytes | answers: bytes |
+//	briefing | seed | seed's version | time | fenced | failure: bytes | answers: bytes |
 //	answers  | ( 2 × kind + sharded | name: bytes | neutral reply: bytes ) ... |
 
 // MaxAnswerBytes bounds the Answers that a primary gathers for one call.
@@ -20,6 +20,8 @@ const MaxAnswerBytes = 1 << 20
 // A Briefing is what a call's scripts are told. It needs clustermap.Level5.
 type Briefing struct {
 	Draw
+	// Fenced is for [Call.IsFenced].
+	Fenced bool
 	// Failure, unless it is empty, refuses the call if that lacks another answer.
 	Failure Error
 	Answers Answers
@@ -78,8 +80,18 @@ func (b *Briefing) AppendTo(payload []byte) []byte {
 	if b == nil {
 		return payload
 	}
-	payload = wire.AppendBytes(wire.AppendUint(payload, b.Seed, b.SeedVersion, uint64(b.Now)), string(b.Failure))
+	var fenced uint64
+	if b.Fenced {
+		fenced = 1
+	}
+	payload = wire.AppendBytes(wire.AppendUint(payload, b.Seed, b.SeedVersion, uint64(b.Now), fenced), string(b.Failure))
 	return wire.AppendBytes(payload, []byte(b.Answers))
+}
+
+// IsFenced reports whether the primary keeps all that must follow the call out of the log, until it has been applied.
+// If its script lacks an answer or meets a limit, other clients' writes then need not be skipped.
+func (c *Call) IsFenced() bool {
+	return c.Take != nil || c.StepHeader != nil || c.Briefing != nil && c.Briefing.Fenced
 }
 
 // WithBriefing returns a copy of the call's payload that has another.
@@ -88,5 +100,5 @@ func (c *Call) WithBriefing(payload []byte, b *Briefing) []byte {
 }
 
 func readBriefing(in *wire.Reader) *Briefing {
-	return &Briefing{Draw{in.Uint(), in.Uint(), int64(in.Uint())}, Error(in.Bytes()), in.Bytes()}
+	return &Briefing{Draw{in.Uint(), in.Uint(), int64(in.Uint())}, in.Uint() != 0, Error(in.Bytes()), in.Bytes()}
 }

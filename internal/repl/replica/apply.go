@@ -78,11 +78,11 @@ func (r *replica) endEntry(c *runningCall) {
 	}
 	if c.call.Step != nil {
 		r.admission.wakeAfter(c.call.Step)
-	} else if r.admission.held.locked.len() > 0 && isCommand(c.call) && c.call.Take != nil {
+	} else if r.admission.held.locked.len() > 0 && isCommand(c.call) && c.call.IsFenced() {
 		r.admission.retry() // it may have locked nothing
 	}
 	r.admission.endRoaming()
-	r.admission.endLoggedTakes()
+	r.admission.lowerFences(c)
 	take := r.noteApplied(c)
 	r.noteEntryTime(c)
 	r.dropNextCall()

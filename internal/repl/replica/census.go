@@ -9,9 +9,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// The second run of a script has the answers for the first. If it asks something else, the third finds the same data and
-// draws the same numbers. The fourth reads the same time too, which then lags that of its entry.
-const runsUntilRepeat, runsUntilSameTime, mostRuns = 2, 3, 32
+// The second run of a script has the answers for the first. If it asks something else, the third draws the same numbers, and
+// the script's other calls wait. The fourth reads the same time too, which then lags that of its entry. After that all writes wait.
+const runsUntilRepeat, runsUntilSameTime, runsUntilAlone, mostRuns = 2, 3, 4, 32
 
 const errHubsSilent command.Error = "ERR too few nodes answered a script's PUBSUB in time, so nothing was changed"
 
@@ -34,17 +34,25 @@ func (a *admission) awaitsCensus(request *call.Request, c *call.Call) bool {
 		})
 	case len(r.host.usualQuestions) > 0:
 		if questions := r.host.usualQuestions.of(c); len(questions) > 0 {
-			a.ask(request, questions)
+			census, _ := brief(request, c)
+			a.ask(census, questions)
 		}
 	}
 	return request.Census.IsOpen()
 }
 
-// ask adds answers to a request's briefing, or else the reason why there are none.
-func (a *admission) ask(request *call.Request, questions []command.Question) {
-	census := cmp.Or(request.Census, new(call.Census))
-	b := cmp.Or(census.Briefing, new(command.Briefing))
-	request.Census, census.Briefing = census, b
+// brief gives a request a briefing, unless it has one.
+func brief(request *call.Request, c *call.Call) (*call.Census, *command.Briefing) {
+	if request.Census == nil { // a block that was admitted before the level rose has no counts
+		request.Census = &call.Census{Counts: make([]int64, len(c.Channels()))}
+	}
+	request.Census.Briefing = cmp.Or(request.Census.Briefing, new(command.Briefing))
+	return request.Census, request.Census.Briefing
+}
+
+// ask adds answers to a briefing, or else the reason why there are none.
+func (a *admission) ask(census *call.Census, questions []command.Question) {
+	b := census.Briefing
 	const leastAnswerBytes = 8
 	size := len(b.Answers)
 	for _, q := range questions {
@@ -68,35 +76,28 @@ func (a *admission) ask(request *call.Request, questions []command.Question) {
 }
 
 // inquire follows a run that has lacked answers. Its request is about to be held again.
-func (a *admission) inquire(c *runningCall, stopsLog bool) {
-	inquiry := c.Reply.Inquiry
+func (a *admission) inquire(c *runningCall, progress call.Progress) {
+	inquiry, isWrite := c.Reply.Inquiry, progress != call.Locked
 	c.Reply.Inquiry, c.arrived = nil, a.replica.host.now
-	a.ask(c.Request, inquiry.Questions)
-	census, b := c.Census, c.Census.Briefing
-	if census.Counts == nil { // a block that was admitted before the level rose has none
-		census.Counts = make([]int64, len(c.call.Channels()))
-	}
-	if census.Runs++; stopsLog {
+	census, b := brief(c.Request, c.call)
+	a.ask(census, inquiry.Questions)
+	if census.Runs++; isWrite {
 		a.replica.host.usualQuestions.learn(c.call, inquiry.Questions)
+		a.raiseFence(c.call)
+		census.After = c.entry.Seq
 	}
-	census.After = a.replica.end().Seq
+	if progress == call.OverGrant {
+		census.After = a.replica.end().Seq
+	}
 	if census.Runs >= runsUntilRepeat {
-		b.Seed, b.SeedVersion = inquiry.Seed, inquiry.SeedVersion
+		b.Seed, b.SeedVersion, census.NeedsTurn = inquiry.Seed, inquiry.SeedVersion, isWrite
 	}
-	if census.Runs >= runsUntilRepeat && stopsLog {
-		a.rerun = census
-	}
-	if census.Runs >= runsUntilSameTime && stopsLog {
+	if census.Runs >= runsUntilSameTime && isWrite {
 		b.Now = inquiry.Now
 	}
 	if census.Runs+1 >= mostRuns {
 		b.Failure = errKeepsAsking
 	}
-}
-
-// yieldsToRerun reports whether a write must wait, so that a script finds the data that its questions came from.
-func (a *admission) yieldsToRerun(p *pending) bool {
-	return a.rerun != nil && p.Write && p.Census != a.rerun && !settles(p.Request)
 }
 
 // keepTimeInOrder precedes the logging of a request. Behind another write, a script must not read an earlier time than that did.

@@ -57,11 +57,8 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	}
 }
 
-// restartBehindRefusal follows an entry whose refusal has stopped the partition. Its own connection's writes are then out of turn.
+// restartBehindRefusal follows an entry whose refusal has stopped the partition.
 func (a *admission) restartBehindRefusal(c *runningCall) {
-	if c.Request != nil {
-		c.NoteRefusal()
-	}
 	a.replica.endEntry(c)
 	a.holdAgain(a.takeSkipped())
 }

@@ -47,7 +47,7 @@ const (
 	lockedKey
 	// noReadIndex lasts until a backup has a state that it may show.
 	noReadIndex
-	// longWait is for the load of a big sorted set, a sweep or a rest. The partition serves other requests meanwhile.
+	// longWait is for the load of a big sorted set, a sweep, a rest, a census or a rerun. The partition serves other requests meanwhile.
 	longWait
 )
 
@@ -180,9 +180,6 @@ func (a *admission) dispatchHeld() {
 	q := &a.held
 	retryBlocked := a.retryHeld
 	a.retryHeld = false
-	if a.rerun != nil && !a.rerun.Open { // its flow is ahead of those that have waited for it
-		a.rerun, retryBlocked = nil, true
-	}
 	defer r.shedder.updateFull()
 	if r.shedder.moreStale {
 		r.shedder.shedSome()
@@ -247,6 +244,10 @@ func (a *admission) giveTurn(list *queue[*flow]) (more bool) {
 	switch why {
 	case notLoaded:
 		a.prepareAhead(f)
+	case longWait:
+		if f.requests.front().Census.IsOpen() {
+			a.prepareAhead(f)
+		}
 	case noReplyMemory:
 		f.movedAt = h.now // its own client keeps it waiting
 	default:

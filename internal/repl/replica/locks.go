@@ -20,17 +20,12 @@ type lockGate struct {
 	// roaming has the logged reads that may meet a lock on a key that they don't name, oldest first. Such a
 	// read starts again, so what follows it on its connection stays out of the log until it has been applied.
 	roaming []roamingRead
-	// takes are the provisional ones in the log, oldest first.
-	takes []loggedTake
+	// fenced has the provisional takes and the fenced scripts in the log, oldest first.
+	fenced []fencedEntry
 	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
 	isReviewDue bool
 	// lastTake and lastPrepare are the latest of each in the log.
 	lastTake, lastPrepare clustermap.Seq
-}
-
-type loggedTake struct {
-	seq          clustermap.Seq
-	flow, number uint64
 }
 
 type roamingRead struct {
@@ -153,7 +148,7 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 // start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.
 func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
-	if a.followsHeldRun(&p) || a.followsOpenTake(&p) {
+	if a.followsHeldRun(&p) || a.followsFenced(&p) {
 		return lockedKey
 	}
 	if a.followsRoamingRead(&p) {
@@ -179,7 +174,7 @@ func (a *admission) start(p pending, logged bool) obstacle {
 			a.readMetLock = false
 			a.retry() // its Finish may be in the log already
 			if p.Call.LockedKey == nil && p.Census != nil {
-				return notLoaded
+				return a.held.longWaitIfRoom()
 			}
 			return lockedKey
 		}
@@ -288,6 +283,7 @@ func (a *admission) holdLockedRead(c *runningCall, atOnce bool) {
 			r.inflight.giveUp(p)
 			return
 		}
+		p.DiscardReply()
 		r.host.callOf(p.Request).LockedKey = key
 	}
 	a.holdFirst(p)

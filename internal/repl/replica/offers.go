@@ -40,7 +40,7 @@ func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
 	return true
 }
 
-// returnToLine holds a take that has left no trace, ahead of what was sent behind it.
+// returnToLine holds a fenced call that has left no trace, ahead of what was sent behind it.
 func (a *admission) returnToLine(p pending) {
 	if p.DiscardReply(); p.Wait != nil && p.Wait.Waiter != nil {
 		p.Wait.Waiter.(*waiter).isLogged = false
@@ -75,17 +75,6 @@ func (in *inflight) giveUpOffer(o *offer) {
 func (in *inflight) answerOffer(o *offer) {
 	in.dropOffer(o)
 	in.replica.host.answer(o.Request)
-}
-
-// followsOpenTake reports whether a request was sent behind a take that may yet be started again.
-func (a *admission) followsOpenTake(p *pending) bool {
-	if p.Since == p.Number {
-		return false
-	}
-	flow := flowKey(p.Request, lockedKey)
-	follows := func(other, number uint64) bool { return other == flow && number < p.Number && p.Follows(number) }
-	return slices.ContainsFunc(a.replica.inflight.offers, func(o *offer) bool { return follows(flowKey(o.Request, lockedKey), o.Number) }) ||
-		a.gate != nil && a.gate.epoch == a.replica.config.Epoch && slices.ContainsFunc(a.gate.takes, func(t loggedTake) bool { return follows(t.flow, t.number) })
 }
 
 // decidesTakes is like serving, but lasts into a handover.

@@ -230,6 +230,7 @@ func (r *replica) step() {
 	if r.admission.held.len() > 0 {
 		r.admission.dispatchHeld()
 	}
+	r.admission.reviewRerun()
 	if r.busy {
 		return
 	}

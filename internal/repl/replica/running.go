@@ -44,7 +44,7 @@ func (r *replica) run(c *runningCall) (ended bool) {
 	atOnce := r.running == nil
 	r.running = nil
 	if err == nil && c.Request != nil && c.Reply.Inquiry != nil && (c.entry != nil || r.lead != nil) {
-		r.admission.inquire(c, progress == call.OverGrant)
+		r.admission.inquire(c, progress)
 	}
 	switch {
 	case err != nil:

@@ -25,8 +25,8 @@ type admission struct {
 	lastFinish clustermap.Seq
 	// lastWrite is the latest entry of a request that writes.
 	lastWrite clustermap.Seq
-	// rerun is the census of a script that other writes wait for, if there is one.
-	rerun *call.Census
+	fences    fences
+	rerun     rerun
 	// readMetLock says that the read that has just been started must wait after all.
 	readMetLock bool
 
@@ -125,8 +125,6 @@ func (a *admission) dispatch(p pending) obstacle {
 		h.redirect(p.Request)
 	case r.running != nil:
 		return noTurn
-	case a.yieldsToRerun(&p):
-		return notLoaded
 	case p.IsChained() && r.inflight.followsUnapplied(p):
 		return awaitsEarlier
 	case logged && !r.window.isOpen() && !a.passesWindow(&p):
@@ -136,12 +134,13 @@ func (a *admission) dispatch(p pending) obstacle {
 		return noTurn
 	case !p.HasReplyMemory(a.retry):
 		return noReplyMemory
-	case p.Census.IsOpen(),
-		!h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p) || a.awaitsCensus(p.Request, p.Call):
+	case !h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p):
 		if p.Call != nil && p.Call.Loads != nil && p.Call.Loads.Last {
 			return a.held.longWaitIfRoom()
 		}
 		return notLoaded
+	case a.awaitsCensus(p.Request, p.Call), a.yieldsToRerun(&p):
+		return a.held.longWaitIfRoom()
 	case p.Call.Level > r.lead.settings.Level:
 		if p.Call.Level <= h.settings.Level {
 			return notLoaded // the next step logs it
@@ -230,6 +229,7 @@ func (a *admission) logRequest(p pending) {
 		r.precedeVerdict(step)
 	}
 	a.keepTimeInOrder(p.Request)
+	isFenced := a.fence(&p)
 	p.at, p.Logged = r.propose(payloadToLog(p.Request)), true
 	p.started, p.place = r.host.now, p.at.Seq-r.applied
 	if p.Call.Step != nil {
@@ -238,7 +238,10 @@ func (a *admission) logRequest(p pending) {
 		a.noteLoggedRead(&p)
 	} else if p.Take != nil {
 		a.noteTake(&p)
+	} else if isFenced {
+		a.noteFenced(&p)
 	}
+	a.noteRerun(&p)
 	a.noteStreamEnds(&p)
 	fed := a.noteLogged(&p)
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker

@@ -124,16 +124,9 @@ func (a *admission) noteTake(p *pending) {
 	visitor := a.visitor(p, true)
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
 	a.gate.lastTake = p.at.Seq
-	a.gate.takes = append(a.gate.takes, loggedTake{p.at.Seq, flowKey(p.Request, lockedKey), p.Number})
+	a.noteFenced(p)
 	a.replica.announceRelease(0)
 	a.replica.lead.heat.locking++
-}
-
-// endLoggedTakes follows the applying of an entry.
-func (a *admission) endLoggedTakes() {
-	for a.gate != nil && len(a.gate.takes) > 0 && a.gate.takes[0].seq <= a.replica.applied {
-		a.gate.takes = a.gate.takes[1:]
-	}
 }
 
 // skipsVerdict answers a step that says a take was delivered, if that has no lock. A gateway does not know which ones were final.
