@@ -46,6 +46,10 @@ On real processes, in one run each of 15 blocks:
 
 **Cost.** One more attempt and one more commit, only for a block that expiry has already made start again.
 
-**Open.** The block's score appears at its decision, a commit or two after its instant. A reader of the board in between misses it, even if it knows by the clock that a key which the block found has expired. Only making that reader wait would prevent it, which is a lock on the board, or refusing every such block.
+**Open.** The block's score appears at its decision, a commit or two after its instant. A reader of the board in between misses it, even if it knows by the clock that a key which the block found has expired. While the votes set the instant, only a lock on the board or a refusal prevents that.
+
+A tester found a third way, by reasoning, for blocks whose other shares can't fail or feed a command across slots. The decision's time would be the instant, and each Finish would run its share as of then and give its replies. The request ID's reply would be known only after those, and need another entry and a recovery of its own. It was not built.
+
+The tester also ran matches beside a hot board, for 3 s each. The manual's match was never refused, nor one beside expiring fields or keys that live 100 ms. One that sets a key for 2 ms and scores a member that others keep scoring got `TRYAGAIN` in 9 of 29 calls, and in none of 68 before the trial.
 
 **Tests.** `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold`, `TestHotPivotSeesNoWriteFromAfterItsVotesExpired` and `TestOpenBugHotBoardLacksABlocksScoreAfterItsVotesExpired` in `internal/exec/engine`, and `TestHotPivotThatOnlyReadsKeepsItsTrialsReplies` in `internal/client/coordinator`.

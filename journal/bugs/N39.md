@@ -19,4 +19,4 @@ A referral now names the key that scopes its ID. Each attempt used to choose tha
 
 **Open.** Commands within one slot don't pass a coordinator, and still get `IDREUSED`. The client could send them through one after that reply, but they would lose their place in a pipeline. And the referral of a block without a watch has that block's fingerprint, so after a refusal all other commands get `IDREUSED`. With a fixed one, a gateway of release 0.3.0 would give that reply to a retry. Neither was built.
 
-**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan` and `TestOpenBugAReferralOutlastsTheRefusalOfItsBlock`.
+**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan`, `TestOpenBugAReferralRefusesOtherCommandsInOneSlot` and `TestOpenBugAReferralOutlastsTheRefusalOfItsBlock`.

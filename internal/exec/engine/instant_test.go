@@ -143,6 +143,11 @@ func (a *attempt) hold(keys string) {
 }
 
 func TestPivotUsesItsHeldKeysAsOfTheBlocksTime(t *testing.T) {
+	t.Run("beside a quiet board", func(t *testing.T) { testHeldKeys(t, false) })
+	t.Run("after a trial beside a busy one", func(t *testing.T) { testHeldKeys(t, true) })
+}
+
+func testHeldKeys(t *testing.T, isBusy bool) {
 	for _, c := range []struct{ line, want, after, wantAfter string }{
 		{"INCR {p}absent", ":1", "GET {p}absent", `"1"`},
 		{"PERSIST {p}ticket", ":1", "GET {p}ticket", `"1"`},
@@ -158,8 +163,13 @@ func TestPivotUsesItsHeldKeysAsOfTheBlocksTime(t *testing.T) {
 		n.do("HSETEX {p}online PX 2 FIELDS 1 al 1; SET {p}ticket 1 PX 2; ZADD {p}board 1 al")
 		a := n.attempt("match", c.line+"; INCR wallet")
 		a.hold("{p}absent {p}ticket {p}online")
+		scored := "{p}other"
+		if isBusy {
+			a.try(c.line)
+			scored = "{p}board"
+		}
 		n.now += 500
-		n.do("ZINCRBY {p}other 1 al")
+		n.do("ZINCRBY " + scored + " 1 al")
 		n.reopen()
 		a.decide(c.line, "committed *["+c.want+" :7]")
 		a.finish(true)

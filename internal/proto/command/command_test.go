@@ -201,17 +201,20 @@ func TestParsingAndDecodingDoNotAllocate(t *testing.T) {
 }
 
 func FuzzParseThenDecode(f *testing.F) {
+	f.Add([]byte("PUBSUB NUMPAT"))
 	f.Add([]byte("ONCE 17-x IFVERSION 3 ZUNIONSTORE {t}d 2 {t}a {t}b"))
 	f.Add([]byte("\x01\x08\x00\x01\x28\x02\x01k"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var call Call
 		_ = call.Decode(input) // any bytes may be refused, but none may panic
 		c, err := Parse(bytes.Fields(input))
-		if err != nil || !c.Spec.RunsInBlocks() {
+		if err != nil || c.Spec.Opcode == 0 {
 			return
 		}
-		if err := call.Decode(c.AppendPayload(nil)); err != nil {
-			t.Fatal(err)
+		if err := call.Decode(c.AppendPayload(nil)); (err == nil) != c.Spec.RunsInBlocks() {
+			t.Fatalf("decoding %q: %v", c.Args, err)
+		} else if err != nil {
+			return
 		}
 		if got := call.Commands[0]; got.Spec != c.Spec || got.Version != c.Version ||
 			fmt.Sprintf("%q", got.Args[1:]) != fmt.Sprintf("%q", c.Args[1:]) {
