@@ -15,6 +15,8 @@ And 60 clients whose scripts got `OOM` cut other writers from 2,000 a second to 
 
 **Fix.** A stop only serves to keep the script's own pipeline in order. So once a script has stopped the log, its next calls are fenced: the primary logs nothing that must follow one until it has been applied, and says so in the entry. Such an entry stops nothing. Steps and provisional takes always are fenced. A call waits for the hubs apart from its connection's other runs.
 
-**Cost.** A pipeline of fenced calls takes a commit for each, until 32 have ended at their first run. Calls whose channel differs in each run still go one at a time, so 640 at once got `CLUSTERDOWN` for half of them when a commit took 30 ms, and for none at 3 ms. Release 0.3 served them all, with a count of 0.
+**Cost.** A pipeline of fenced calls takes a commit for each, until 32 have ended at their first run.
 
-**Tests.** `fences_test.go` in `internal/repl/replica`, and `TestFencedScriptStopsNothing`.
+**Open.** Calls whose channel differs in each run still go one at a time, so 640 at once got `CLUSTERDOWN` for half of them when a commit took 30 ms, and for none at 3 ms. Release 0.3 served them all, with a count of 0. A count that goes only into the reply could be filled in after the run, but a retry must get the same one. That was not built.
+
+**Tests.** `fences_test.go` in `internal/repl/replica`, with `TestOpenBugManyRivalsForACounterAreRefused`, and `TestFencedScriptStopsNothing`.

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // In a fencingPrimary's Machine, a script meets a limit, or else asks about a channel that is named after a counter.
@@ -149,4 +150,25 @@ func TestScriptThatAwaitsTheHubsHoldsUpOnlyItsRun(t *testing.T) {
 	if p.run(20*stepTime, func() {}); follower.Logged || other.Outcome != call.Done {
 		t.Errorf("its follower was logged: %v, and another client's write ended as %v", follower.Logged, other.Outcome)
 	}
+}
+
+func TestOpenBugManyRivalsForACounterAreRefused(t *testing.T) {
+	p := newFencingPrimary()
+	hold := p.r.host.tuning.Hold
+	const rivals = 100
+	p.sendPairs(rivals)
+	for range 4 * rivals {
+		p.run(hold/10, func() { // each trip to the hubs takes this long
+			p.r.admission.reviewRerun()
+			p.r.admission.tick()
+		})
+		p.hearHubs()
+	}
+	var symptom error
+	if p.counter == 0 {
+		t.Fatal("no script ran")
+	} else if p.counter < rivals {
+		symptom = fmt.Errorf("only %d of %d scripts got their turn in time", p.counter, rivals)
+	}
+	knownbug.Expect(t, "U34", symptom)
 }
