@@ -110,9 +110,8 @@ func TestAReferralHoldsNoData(t *testing.T) {
 func TestTheOrderOfWatchesDoesNotScopeAReferredID(t *testing.T) {
 	var h boardSlots
 	h.run(t, "INCR wins", "board", "{board}rules")
-	h.run(t, "INCR wins", "{board}rules", "board")
-	if len(h.commits) != 1 {
-		t.Errorf("the commits are %+v", h.commits)
+	if reply := h.run(t, "INCR wins", "{board}rules", "board"); resp.IsError(reply) || len(h.commits) != 1 {
+		t.Errorf("the retry got %q, after the commits %+v", reply, h.commits)
 	}
 }
 
