@@ -64,7 +64,7 @@ They found no group, but they have missed some time. A leader that has missed 5 
 | The controller's wall clock has jumped | Chosen. It works for a follower too, once the clock has been set |
 | The cluster's time at a node has jumped past the leader's | Chosen. It needs no clock to be set, but only the same leader can tell |
 
-**Cost.** A leader that was only frozen, or whose clock stepped forward, pays as for a founding. Map versions then have nine digits.
+**Cost.** A leader that was only frozen, or whose clock stepped forward, pays as for a founding, but [keeps its timers](bugs/U38.md). Map versions then have nine digits.
 
 ## What remains
 

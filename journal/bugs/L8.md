@@ -34,7 +34,8 @@ Only a, d and the controllers run in step 2, so only they can keep evidence of i
 | Service after Y | The controllers and one machine lost | A forced recovery, for faults that are promised to need none |
 | X's write | All of X | An acknowledged write, under `HEALTHY` |
 
-The same holds with no rebuild. Let step 3 roll the controllers back whole, and leave a down. Y is then a power cut after which one node stays dead, which must not stop a partition.
+The same holds with no rebuild. Let b and c be only cut off, let step 3 roll the controllers back whole, and leave a down. Y is then a restart of the controllers with one node dead, which must not stop a partition.
+A power cut would not do here: after one, a dead node takes a forced recovery anyway (R6).
 
 | attempt | result |
 | --- | --- |
@@ -44,8 +45,21 @@ The same holds with no rebuild. Let step 3 roll the controllers back whole, and 
 
 **Test.** `TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine`.
 
-With five copies the choice has gone the other way. Two machines that are left are promised to serve as soon as a third joins, and both may then lose their disks with the controllers'.
-To close that, `introduced` need only ask for a quorum of machines and one more, at the price of that promise (`TestOpenBugRebuildOfFiveCopiesKnowsNothingOfANewNode`).
+**A second look** found the argument sound, but only where b and c go at once. If c outlives b, it could first save a map which says that a may introduce a node alone.
+That map would expose a rollback, and make a rebuild without a refuse. The price is a forced recovery for any rebuild without a while b is down. It has not been built.
+
+### Five copies
+
+Two machines that are left must serve as soon as a third joins. Both could then be lost with the controllers' folders, and the other three served old values under `HEALTHY`.
+This page held that only a later join could prevent that. But it takes a run Y that must serve, and no promise covers the loss of the controllers' folders and **two** disks.
+
+**Fix.** After a rebuild, or on suspect folders, a census does without one machine at most, whatever the number of copies.
+
+**Cost.** With five copies those losses now take `tallow recover`, which loses nothing if no node had joined. Release 0.3 went on by itself.
+
+**Tests.** `rebuild_of_five_copies_knows_nothing_of_a_new_node`, and its like with restored controllers. `map_is_rebuilt_with_two_of_five_disks_lost` now expects the refusal, and the last write after a recovery.
+
+**Open.** Controllers that are rolled back unnoticed still forget the node. That looks like their restart with two of five machines lost, which must serve (`TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode`).
 
 ## The node that set off the rebuild
 

@@ -205,8 +205,8 @@ func (l *leader) applied(before *clustermap.Map, outcome failover.Outcome) {
 	if command.WokeAt != 0 {
 		c.config.Logger.Warn("this controller was suspended or rolled back, so each partition is held until its nodes have confirmed the map")
 		c.sleep.wokeAt = time.Time{}
-		l.startWatching()
-		return
+		l.director.AskAgain(c.now)
+		l.keeper = clock.NewKeeper(c.now, c.state.Map)
 	}
 	l.director.Observe(c.now)
 	l.keeper.Observe(c.state.Map)

@@ -83,6 +83,16 @@ func (d *Director) contenders(p *clustermap.Partition, f *Failover) (contenders 
 	return contenders
 }
 
+// wouldLose reports whether a handover to a node is futile, since it has more accusers than p's leader.
+func (d *Director) wouldLose(p *clustermap.Partition, node clustermap.NodeID) bool {
+	if p.Phase != clustermap.Active {
+		return false
+	}
+	its, _ := d.accusers(p, d.state.Map.Node(node).Member())
+	leaders, _ := d.accusers(p, p.Leader)
+	return its > leaders
+}
+
 func count(members []clustermap.Member, member clustermap.Member) (n int) {
 	for _, m := range members {
 		n += demerit(m == member)

@@ -16,6 +16,8 @@ type Census struct {
 	Folders []CountedFolder
 	// Suspect says that most controllers' folders were seen to be empty, old or copied.
 	Suspect bool `cbor:",omitempty"`
+	// Rebuilt says that the map has come from the nodes.
+	Rebuilt bool `cbor:",omitempty"`
 	// Dormant lists the nodes that were so in the oldest map in doubt.
 	Dormant []clustermap.NodeID `cbor:",omitempty"`
 	// LacksRecovery says that some machine's marks show a forced recovery that the map lacks.
@@ -44,7 +46,7 @@ func (s *State) takeCensus(suspect bool) {
 	counted := make(map[clustermap.NodeID]bool)
 	if s.Census != nil {
 		next.Suspect, next.Dormant, next.Crowded = suspect || s.Census.Suspect, s.Census.Dormant, s.Census.Crowded
-		next.LacksRecovery = s.Census.LacksRecovery
+		next.Rebuilt, next.LacksRecovery = s.Census.Rebuilt, s.Census.LacksRecovery
 		for _, folder := range s.Census.Folders {
 			if node := folder.Member.Node; !s.keeps(folder) || s.Map.Node(node).Removed && !s.leftHeard(node) {
 				next.Folders, counted[node] = append(next.Folders, folder), true
@@ -140,6 +142,10 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 	if d.state.Census.Suspect && slices.ContainsFunc(absentees, unheard) && (len(absentees) > 1 || !slices.ContainsFunc(p.InSync, d.stillRuns)) {
 		return false
 	}
+	borne := m.LeastQuorum(p)
+	if d.state.Census.Suspect || d.state.Census.Rebuilt { // a holder may be new, and known only to the missing machines (R18)
+		borne = min(borne, introducers-1)
+	}
 	var missing []*clustermap.Node // one of each machine
 	tooMany := func(id clustermap.NodeID) bool {
 		node := m.Node(id)
@@ -149,7 +155,7 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 		if !slices.ContainsFunc(missing, together) {
 			missing = append(missing, node)
 		}
-		return len(missing) > m.LeastQuorum(p)
+		return len(missing) > borne
 	}
 	return !slices.ContainsFunc(absentees, tooMany) && !slices.ContainsFunc(p.Replicas, func(replica clustermap.Replica) bool {
 		return !d.isOnHand(p, replica.Node) && tooMany(replica.Node)
@@ -169,7 +175,7 @@ func (d *Director) holdInquest(command *Command, p *clustermap.Partition) {
 	switch {
 	case p.Phase == clustermap.Sealing && d.state.Failovers[p.ID].Floor != nil:
 		command.Inquests = append(command.Inquests, Inquest{p.ID, p.Epoch, d.now.Unix()})
-	case d.watch(p).setChange != nil && d.now.Sub(d.since) > silentAfter:
+	case d.watch(p).setChange != nil && d.now.Sub(d.askedAt) > silentAfter:
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.Unwitnessed})
 	}
 }

@@ -34,6 +34,7 @@ type Director struct {
 
 	state      *State
 	now        time.Time
+	askedAt    time.Time        // since when it has waited for each node's first report
 	nodes      []nodeWatch      // node n at index n-1
 	partitions []partitionWatch // by ID
 
@@ -55,7 +56,7 @@ type nodeWatch struct {
 	incarnation  clustermap.Incarnation
 	heard        time.Time
 	healthySince time.Time
-	reported     bool // it has sent this leader a report
+	reported     bool // it has sent this leader a report since askedAt
 	restarted    bool // another process has asked to take its place
 	hungUp       bool
 	ended        bool // its link closed while it was being heard, so not by a timeout
@@ -77,9 +78,17 @@ type nodeWatch struct {
 
 // NewDirector returns a director for state, which the caller goes on applying commands to.
 func NewDirector(state *State, now time.Time) *Director {
-	d := &Director{Policy: DefaultPolicy(), steward: steward{since: now, outages: make(map[link]*outage)}, state: state, givenUp: make(map[string]bool)}
+	d := &Director{Policy: DefaultPolicy(), steward: steward{since: now, outages: make(map[link]*outage)}, state: state, askedAt: now, givenUp: make(map[string]bool)}
 	d.Observe(now)
 	return d
+}
+
+// AskAgain has every node count as unheard until its next report. Faults keep their age, so that no repair is put off.
+func (d *Director) AskAgain(now time.Time) {
+	d.askedAt = now
+	for i := range d.nodes {
+		d.nodes[i].reported, d.nodes[i].restarted = false, false
+	}
 }
 
 // Observe starts watching the nodes and partitions that are new. Call it after each Apply.

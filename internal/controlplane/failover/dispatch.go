@@ -123,7 +123,7 @@ func (d *Director) traffic() traffic {
 		}
 		nodes, awaited := d.involved(p.ID, goal.Target)
 		joining := func(node clustermap.NodeID) bool { return node != p.Leader.Node && !d.state.keptOut(p, node) }
-		canEnd := len(awaited) == 0 && goal.Target.Check(m) == nil && len(goal.Target) == m.Copies()
+		canEnd := len(awaited) == 0 && goal.Target.Check(m) == nil && len(goal.Target) == m.Copies() && !d.wouldLose(p, goal.Target.Preferred())
 		if canEnd || slices.ContainsFunc(nodes, joining) {
 			busy.add(nodes, d.laneOf(p.ID, goal.Cause), d.sizes[p.ID].bytes)
 		}

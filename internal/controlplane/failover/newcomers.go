@@ -12,6 +12,9 @@ import (
 // share one machine there is no second to wait for, and it is enough that each of them has saved that map.
 // Removed and dormant nodes are not among those, since they can return only as newcomers.
 
+// introducers is how many machines must know of a new node.
+const introducers = 2
+
 func (e *edit) noteNewcomer(node clustermap.NodeID) {
 	if e.Map.Level < clustermap.Level5 || !e.Map.Created() {
 		return
@@ -41,7 +44,7 @@ func (s *State) mustWait(c *SetChange) bool {
 // introduced returns the new nodes that enough others know of. A node saves a map with a new, woken or moved node before it takes it.
 func (d *Director) introduced() (nodes []clustermap.NodeID) {
 	for _, node := range d.state.NewNodes() {
-		since, machines := d.state.Newcomers[node], 2
+		since, machines := d.state.Newcomers[node], introducers
 		for _, parting := range d.state.Partings {
 			if parting.Node == node {
 				since, machines = max(since, parting.Version), d.state.Map.Quorum()+1

@@ -76,7 +76,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 
 // doubtBase holds every partition (R15). Since base was saved, it may have gone on to nodes that have lost their folders too.
 func (s *State) doubtBase(base *clustermap.Map, offers []*control.Offer) {
-	s.Census = &Census{Crowded: crowdedMachines(base)}
+	s.Census = &Census{Rebuilt: true, Crowded: crowdedMachines(base)}
 	for _, node := range base.Nodes {
 		folder := CountedFolder{node.Member(), node.Disk}
 		if node.Forgot {

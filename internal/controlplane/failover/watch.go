@@ -181,7 +181,8 @@ func (d *Director) handoverDue(p *clustermap.Partition, w *partitionWatch) bool 
 	if successor == 0 || p.Successor != 0 || d.silent(successor) {
 		return false
 	}
-	if primary, _ := p.Replica(p.Leader.Node); primary.Leaving || d.state.Goals[p.ID].Prompt || d.state.Map.Node(primary.Node).Yields() {
+	prompt := d.state.Goals[p.ID].Prompt && !d.wouldLose(p, successor)
+	if primary, _ := p.Replica(p.Leader.Node); primary.Leaving || prompt || d.state.Map.Node(primary.Node).Yields() {
 		return d.now.Sub(w.handedOver) >= handoverRetry
 	}
 	if d.state.Map.Node(p.Replicas[0].Node).Bar.IsLimp() {

@@ -269,7 +269,7 @@ var breakages = []breakage{
 		either("controlplane/failover/director.go", "if ", "d.awaitsPeers(r)", "false"),
 	}},
 	{"R15 an inquest does without one machine too many", []patch{
-		either(censusFile, "len(missing) > ", "m.LeastQuorum(p)", "m.LeastQuorum(p)+1"),
+		either(censusFile, "len(missing) > ", "borne", "borne+1"),
 	}},
 	{"R15 a suspect map is trusted for machines and copies", []patch{
 		either(censusFile, "(", "len(absentees) > 1", "false"),

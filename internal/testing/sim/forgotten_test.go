@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -22,6 +23,17 @@ var forgottenScenarios = []scenario{
 		}
 		s.a.node.crash()
 		s.expectRead(last)
+	}},
+	{"dead_node_is_repaired_while_the_controllers_keep_falling_asleep", func(s script) {
+		s.awaitNewestLevel()
+		s.c.node.crash()
+		for range 6 {
+			for _, seat := range s.seats {
+				s.after(6*time.Second, s.pause(&seat.member.process))
+			}
+			s.pass(s.plan.policy.RepairAfter / 3)
+		}
+		s.expect(s.inSet(s.d), "d has taken the place of c")
 	}},
 	{"only_a_peer_knows_that_both_holders_were_rolled_back", func(s script) {
 		s.awaitNewestLevel()
@@ -82,8 +94,23 @@ var fewerCopiesScenarios = []scenario{
 	{"restored_controllers_miss_that_five_copies_became_three", func(s script) { s.forgetFewerCopies(restoredStore) }},
 }
 
+var sixthMachineScenarios = []scenario{
+	{"rebuild_of_five_copies_knows_nothing_of_a_new_node", func(s script) { s.forgetSixthNode(emptyStore) }},
+	{"restored_controllers_of_five_copies_know_nothing_of_a_new_node", func(s script) { s.forgetSixthNode(restoredStore) }},
+}
+
 var otherMachineScenarios = []scenario{
 	{"restored_controllers_miss_that_a_node_changed_machine", func(s script) { s.forgetOtherMachine(restoredStore) }},
+	{"restored_controllers_miss_that_a_node_changed_machine_unseen", func(s script) {
+		s.awaitNewestLevel()
+		last := s.goOnUnseen([]*instance{s.a, s.d}, restoredStore, func() {
+			s.takeDOffItsMachine()
+			s.order(failover.Order{Introductions: []clustermap.NodeID{s.d.node.self.Node}})
+			s.moveToD()
+		})
+		s.startControllers()
+		s.expectLastWriteOnceHealed(last)
+	}},
 	{"unnoticed_rollback_forgets_that_a_node_changed_machine", func(s script) { s.forgetOtherMachine(oldStore) }},
 	{"nodes_that_have_parted_unseen_join_no_set", func(s script) {
 		s.awaitNewestLevel()
@@ -163,6 +190,32 @@ func (s script) forgetNewNode(newcomer *instance, survivors, others []*instance)
 	if write.succeeded {
 		s.fail(lostWrite, "the partition goes on without the new node's write")
 	}
+}
+
+// forgetSixthNode lets a and b go on with a new node. Their machines are then replaced, and the controllers forget it too.
+func (s script) forgetSixthNode(disks func(*seat) controller.Stored) {
+	newcomer := s.remove(s.instances[5])
+	s.pass(5 * time.Second) // a saved map from before that would make a rebuild wait for the name
+	s.copyControllerDisks()
+	s.strikeAll(s.instances[2:5], (*world).crashNode)
+	s.restart(newcomer)
+	last := s.write(20)
+	s.swapControllerDisks(disks)
+	newcomer.node.crash()
+	for _, inst := range []*instance{s.a, s.b} {
+		s.swapDisk(inst, s.newDisk())
+		inst.marks = nil
+	}
+	s.pass(5 * time.Second) // so that nothing from before is still on its way
+	s.startControllers()
+	s.restart(s.instances[:5]...)
+	if s.pass(10 * time.Second); s.config().Phase == clustermap.Active {
+		s.fail(lostWrite, "the partition goes on without the new node's write")
+	}
+	s.restart(newcomer)
+	s.pass(5 * time.Second)
+	s.forceStuckPartitions()
+	s.expect(s.succeed(0, false).answer.written == last.effect.Seq, "the last write is read")
 }
 
 // rollBackMemory takes the snapshots of the controllers from a second run of the same seed, which stops early.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
@@ -37,9 +38,29 @@ func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
 	})
 }
 
-// With five copies two machines may lose their disks, and may be the only ones to know of a new node.
-func TestOpenBugRebuildOfFiveCopiesKnowsNothingOfANewNode(t *testing.T) {
-	expectOpenBug(t, "L8", lostWrite, stage{nodes: 6, machines: 6, copies: 5}, func(s script) {
-		s.forgetNewNode(s.remove(s.instances[5]), s.instances[:2], s.instances[2:5])
+func TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode(t *testing.T) {
+	expectOpenBug(t, "L8", lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) })
+}
+
+// The map that b takes from the old controllers has the highest version, and lacks the folder with which c rejoined the set.
+func TestOpenBugRebuildFromAnOlderHistoryCountsAMendedDiskAsLost(t *testing.T) {
+	expectOpenBug(t, "U36", noProgress, fourMachines, func(s script) {
+		s.awaitNewestLevel()
+		s.copyControllerDisks()
+		s.strikeAll([]*instance{s.b, s.d}, (*world).crashNode)
+		s.wipe(s.c)
+		last := s.write(20)
+		s.pass(10 * time.Second)
+		reached := s.maps.latest.Version
+		s.swapControllerDisks(oldStore)
+		s.c.node.crash()
+		s.swapDisk(s.a, s.newDisk())
+		s.pass(5 * time.Second)
+		s.startControllers()
+		for s.b.folder.saved.Version <= reached {
+			s.restart(s.b)
+		}
+		s.heal()
+		s.expectRead(last)
 	})
 }

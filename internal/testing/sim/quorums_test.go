@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -40,7 +41,15 @@ var fiveCopiesScenarios = []scenario{
 		s.wipeTogether(s.a, s.b)
 		s.heal()
 		s.awaitRebuild()
-		s.expectRead(last)
+		s.pass(5 * time.Second)
+		s.expectRefusal() // a and b may have gone on with a new node
+		hasFloor := false
+		s.await(func() string {
+			s.ask(nil, func(view *controller.View) { hasFloor = view.Failovers[0] != nil && view.Failovers[0].Floor != nil })
+			return unless(hasFloor, "three whole copies give no floor")
+		})
+		s.forceStuckPartitions()
+		s.expect(s.succeed(0, false).answer.written == last.effect.Seq, "the last write is read")
 	}},
 	{"map_is_rebuilt_from_copies_that_predate_a_lower_quorum", func(s script) {
 		release := s.clog(at(s.a), s.controllerEndpoints())

@@ -25,6 +25,7 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, fourMachines, doubtScenarios)
 	playScenarios(t, fourMachines, forgottenScenarios)
 	playScenarios(t, fiveCopies, fewerCopiesScenarios)
+	playScenarios(t, sixMachines, sixthMachineScenarios)
 	playScenarios(t, threeMachines, otherMachineScenarios)
 	playScenarios(t, fourMachines, cloneScenarios)
 	playScenarios(t, fourMachines, markScenarios)
@@ -32,6 +33,7 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, threeMachines, sharedMachineScenarios)
 	playScenarios(t, fourMachines, zoneScenarios)
 	playScenarios(t, fourMachines, slowLinkScenarios)
+	playScenarios(t, fourMachines, handoverScenarios)
 	playScenarios(t, threeMachines, clockScenarios)
 	playScenarios(t, fourMachines, limpScenarios)
 	playScenarios(t, fourMachines, readinessScenarios)
@@ -46,6 +48,7 @@ type stage struct{ nodes, machines, copies int }
 var (
 	fourMachines  = stage{nodes: 4, machines: 4, copies: 3}
 	threeMachines = stage{nodes: 4, machines: 3, copies: 3}
+	sixMachines   = stage{nodes: 6, machines: 6, copies: 5}
 )
 
 type scenario struct {
