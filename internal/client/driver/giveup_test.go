@@ -174,3 +174,19 @@ func TestDeepPipelinesOfAGatewayTakeTurnsAndOutlastTheTimeout(t *testing.T) {
 	}
 	last.wantReply(t, ":1")
 }
+
+func TestPushIsSentAgainAlthoughALaterWriteHasFailed(t *testing.T) {
+	f := newFakeCluster(t)
+	stream, turn := f.client(Options{QuietAfter: time.Hour}).Stream(), firstTurn()
+	next := func(args ...any) outcome {
+		turn.Number++
+		return send(t, stream.InTurn(turn), args...)
+	}
+	push, set := next("RPUSH", "k", "job"), next("SET", "{k}other", "data")
+	unanswered := f.nodes[0].expect("job")
+	f.nodes[0].expect("data").reply("-OOM")
+	_ = set.wantError(t, "OOM")
+	unanswered.hangUp()
+	f.nextAtBackup().reply(":1")
+	push.wantReply(t, ":1")
+}

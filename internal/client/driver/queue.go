@@ -100,6 +100,7 @@ func (c *Client) enqueue(r *request, now instant) {
 			c.finish(r, nil, errOutOfTurn)
 			return
 		}
+		r.lookForFailedWrite(partition)
 		switch {
 		case c.mayStepAside(r, partition):
 			stream = bulkStream
@@ -180,7 +181,7 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 			q.reachPlaceholder(r)
 			return
 		}
-		if r.takesTurns && r.turn.FollowsFailedWriteIn(clustermap.PartitionID(q.partition), r.staging.Awaits()) {
+		if r.followsFailedWrite {
 			q.doomFrom(r, errOutOfTurn, false)
 			q.advance(now)
 			return
@@ -363,7 +364,7 @@ func (q *partitionQueue) reject(r *request, cause error) {
 		q.rejected, q.window = q.inFlight > 0, 1
 	}
 	if r.takesTurns && errors.Is(cause, ErrOutOfMemory) {
-		r.turn.NoteFailedWriteIn(clustermap.PartitionID(q.partition), r.staging.Stage())
+		q.noteFailedWrite(r)
 	}
 	if r.doubtful || r.isWithheldBy(cause) {
 		q.giveUp(r, cause, errOutOfTurn)

@@ -47,9 +47,11 @@ type request struct {
 	takesTurns bool
 	take       *Take // may be nil
 	staging    command.Staging
-	brief      bool // it is a stream's read, whose reply is a few bytes
-	isCheck    bool // the client has put it before a pop
-	isStep     bool // of a block across slots
+	// followsFailedWrite says that it hands over work, and that an earlier write which it awaits was refused for good.
+	followsFailedWrite bool
+	brief              bool // it is a stream's read, whose reply is a few bytes
+	isCheck            bool // the client has put it before a pop
+	isStep             bool // of a block across slots
 	// holdsPlaceOf is set for a placeholder.
 	holdsPlaceOf *streamPlace
 
