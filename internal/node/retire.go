@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/server"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
@@ -11,7 +12,7 @@ import (
 const (
 	// A node that is asked to stop hands over, and stops after retireLimit whatever is left.
 	retireLimit = 8 * time.Second
-	// It then redirects clients until it has had none to redirect for lingerQuiet.
+	// It then redirects clients until it has had none to redirect for at least lingerQuiet.
 	lingerQuiet = 300 * time.Millisecond
 	lingerLimit = 2 * time.Second
 	retirePoll  = 10 * time.Millisecond
@@ -31,7 +32,7 @@ func (n *Node) retire() {
 		}
 		n.OnCore(func() { retired = n.host.Retired() })
 	}
-	n.linger()
+	linger(time.Since(started), n.server.Stats)
 	n.logger.Info("ready to stop", "took", time.Since(started).Round(time.Millisecond))
 }
 
@@ -62,16 +63,18 @@ func (n *Node) unreachedBackup() *clustermap.Node {
 	return nil
 }
 
-// linger waits while clients keep being redirected. Some stock clients follow a
-// MOVED silently, yet report a connection that closes under a request.
-func (n *Node) linger() {
-	for deadline, moved := time.Now().Add(lingerLimit), n.server.Stats().Moved; time.Now().Before(deadline); {
-		if n.server.Stats().Connections == 0 {
-			return
+// linger waits while clients keep being redirected. Some stock clients follow a MOVED silently, yet report
+// a connection that closes or is refused. What has slowed the handover slows them too, so they get time in proportion.
+func linger(handover time.Duration, stats func() server.Stats) {
+	quiet := min(max(lingerQuiet, 2*handover), retireLimit)
+	for deadline, moved := time.Now().Add(lingerLimit), stats().Moved; time.Now().Before(deadline); {
+		for began := time.Now(); time.Since(began) < quiet; time.Sleep(retirePoll) {
+			if stats().Connections == 0 {
+				return
+			}
 		}
-		time.Sleep(lingerQuiet)
 		before := moved
-		if moved = n.server.Stats().Moved; moved == before {
+		if moved = stats().Moved; moved == before {
 			return
 		}
 	}
