@@ -76,6 +76,7 @@ type Call struct {
 	gathered                        *gathered      // its reply so far, while none may be sent
 	pop                             uint64         // the same for pops that are alike, and zero for any other call
 	awaitsTurn                      bool           // it is among the takesInLine
+	turnedAway                      bool           // it was refused at its gate, though that answer may not have come yet
 	holdsGate                       bool
 	sent                            bool // all of its reply is in the output
 	streams                         bool // it holds its gate until the rest of its reply has been sent

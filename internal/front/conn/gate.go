@@ -158,6 +158,7 @@ func (op *Call) resume(refused uint64) bool {
 }
 
 func (op *Call) resumeWith(refusal error) {
+	op.turnedAway = refusal != nil
 	switch w := op.conn.worker; {
 	case op.Resume != nil:
 		op.SetExpiry(call.Unexpired) // an Expirer could do nothing for it here

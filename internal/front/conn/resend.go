@@ -39,7 +39,7 @@ func (op *Call) precedesWrite() bool {
 	for later := op.nextReply; later != nil; later = later.nextReply {
 		isPlainWrite := later.Write && !later.hasID
 		mayPublish := later.publishes() && !op.Write // no message is sent behind a refused write
-		if !isPlainWrite && !mayPublish {
+		if !isPlainWrite && !mayPublish || later.turnedAway {
 			continue
 		}
 		if !later.answered || later.pulling {
