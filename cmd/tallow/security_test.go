@@ -84,9 +84,10 @@ func wantText(t *testing.T, what, got, want string) {
 // mustRefuse runs tallow with only the given settings, and requires that it fails and says why.
 func mustRefuse(t *testing.T, want string, env []string, arguments ...string) {
 	t.Helper()
+	binary := testcluster.Binary(t) // its build must not use up the command's time
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
 	defer cancel()
-	command := exec.CommandContext(ctx, testcluster.Binary(t), arguments...)
+	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Env = slices.Concat(testcluster.Environ(), env)
 	output, err := command.CombinedOutput()
 	if err == nil || ctx.Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
 // beginStop sends a process SIGTERM, and returns once it takes no more clients. The result waits for its end.
@@ -72,9 +74,23 @@ func TestStopWaitsForTheReaderOfAPop(t *testing.T) {
 	}
 }
 
-func TestStopWaitsForWritesThatAnOutageHoldsUp(t *testing.T) {
+// withEitherTimeout runs a test whose outage outlasts a stop's grace. By default, plain writes time out before that ends.
+// With a long --request-timeout they are still under way, and the stop must wait for them.
+func withEitherTimeout(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster, mayTimeOut bool)) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	for name, env := range map[string][]string{"default": nil, "long": {"TALLOW_REQUEST_TIMEOUT=1m"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, testcluster.Start(t, testcluster.Options{Gateway: true, Env: env}), env == nil)
+		})
+	}
+}
+
+func TestStopWaitsForWritesThatAnOutageHoldsUp(t *testing.T) {
+	withEitherTimeout(t, testStopInAnOutage)
+}
+
+func testStopInAnOutage(t *testing.T, cluster *testcluster.Cluster, mayTimeOut bool) {
 	popper, counter := connect(t, cluster.Gateway.Addr), connect(t, cluster.Gateway.Addr)
 	popper.script("RPUSH jobs first => :1")
 	counter.script("INCR n => :1")
@@ -88,10 +104,20 @@ func TestStopWaitsForWritesThatAnOutageHoldsUp(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.Resume()
 	}
-	if job, n := popper.read(), counter.read(); job.Text() != "first" || n.String() != ":2" {
-		t.Errorf("the replies are %v and %v", job, n)
-	}
+	job, n := popper.read().String(), counter.read().String()
 	awaitEnd()
+	store := sample.Connect(t, cluster)
+	if mayTimeOut && strings.HasPrefix(job, "-") {
+		job = sample.Do(t, store, "BLPOP", "jobs", 60).String()
+	}
+	if !strings.Contains(job, `"first"`) {
+		t.Errorf("the job was neither delivered nor left: %s", job)
+	}
+	code, _, _ := strings.Cut(n, " ")
+	allowed := map[string][]string{":2": {":2"}, "-CLUSTERDOWN": {":1"}, "-TRYAGAIN": {":1"}, "-UNKNOWN": {":1", ":2"}}[code]
+	if count := sample.Do(t, store, "INCRBY", "n", 0).String(); !slices.Contains(allowed, count) || !mayTimeOut && n != ":2" {
+		t.Errorf("INCR said %s, and the counter is %s", n, count)
+	}
 }
 
 // A client whose write meets a closed socket may drop the replies that it has yet to read.
@@ -148,8 +174,10 @@ func TestStopOfANodeWaitsForWhatABlockHasTaken(t *testing.T) {
 }
 
 func TestStopFinishesAPipelineThatTheGatewayHoldsBack(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	withEitherTimeout(t, testStopWithAPipelineHeldBack)
+}
+
+func testStopWithAPipelineHeldBack(t *testing.T, cluster *testcluster.Cluster, _ bool) {
 	u := connect(t, cluster.Gateway.Addr)
 	u.script("SET n 0 => +OK")
 	for _, node := range cluster.Nodes {
@@ -171,7 +199,7 @@ func TestStopFinishesAPipelineThatTheGatewayHoldsBack(t *testing.T) {
 // A null says that there was nothing to take. To the retry of a pop, it would lose the job.
 func TestStopAnswersNoBlockingCommandBeforeItHasLooked(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	retried := fmt.Sprintf("ONCE %d-pop BLPOP taken none 0", time.Now().UnixMilli())
 	setup := connect(t, cluster.Gateway.Addr)
 	setup.script("RPUSH taken job => :1", retried+" => *...", "RPUSH near job => :1", "RPUSH far job => :1",
@@ -202,7 +230,7 @@ func TestStopAnswersNoBlockingCommandBeforeItHasLooked(t *testing.T) {
 
 func TestStopEndsAWaitWithNull(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	waiter := connect(t, cluster.Gateway.Addr)
 	waiter.script("EXISTS jobs => :0")
 	waiter.send("PING", "BLPOP jobs 0")
@@ -239,7 +267,7 @@ func TestStopLeavesAReaderWhereItsWaitBegan(t *testing.T) {
 // The pause outlasts the gateway's lease on the users, and has its waiter sent away.
 func TestStopAfterAPauseStillGivesAWaiterItsJob(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	waiter := connect(t, cluster.Gateway.Addr)
 	waiter.send("BLPOP jobs 0")
 	pusher := connect(t, cluster.AddGateway().Addr)

@@ -13,10 +13,9 @@ const lag = 50_000
 // withLaggard runs a story that starts with one backup 50,000 acknowledged updates behind and
 // still cut off from its peers: once with it in the in-sync set, and once dropped from that.
 func withLaggard(t *testing.T, story func(r *rig, primary, level, laggard *process)) {
-	t.Parallel()
 	for name, dropAfter := range map[string]string{"in sync": "1h", "dropped": "1s"} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, testcluster.Options{Env: []string{"TALLOW_DROP_AFTER=" + dropAfter}}, func(r *rig) {
+			scenarioAlone(t, testcluster.Options{Env: []string{"TALLOW_DROP_AFTER=" + dropAfter}}, func(r *rig) {
 				primary, laggard, level := r.replicas(board) // the laggard is the one that placement prefers
 				r.network.cut(laggard.Name, r.peers(laggard)...)
 				r.update(lag)

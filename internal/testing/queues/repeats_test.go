@@ -9,7 +9,7 @@ import (
 
 func TestABlocksMessageOutlivesThePrimary(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_REQUEST_TIMEOUT=1m"}})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
 	primary, publisher := cluster.Primary("q"), connect(t, cluster.Gateway)
 	subscriber := connect(t, cluster.Gateway).send("SUBSCRIBE q").expect("*")
 	publish := func(payload string) {
