@@ -102,6 +102,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
 - [provisional-pops](provisional-pops.md): A plain pop locks its key until the owner of the socket commits or withdraws it.
+- [released-replies](released-replies.md): A pop whose reply was never released can be withdrawn by anyone.
 - [pubsub](pubsub.md): A subscription lives at every replica of its slot.
 - [message-repeats](message-repeats.md): Messages have IDs, so they can be resent and still arrive once.
 - [message-majorities](message-majorities.md): A message is published by most of its hubs, and goes only to older subscriptions.

@@ -101,3 +101,13 @@ In runs of 30 s, the board's primary was killed after 9 s, and 4 s later the boa
 | 3 | 9.4 / 65 / 64 | 21.9 / 62 / 51, while the host withheld cores |
 
 So the p99 is two to three times as long. The newer build's clients also sent about 110,000 requests again, against 19,000 to 30,000. That was a bug of the client, [N43](bugs/N43.md).
+
+With that fixed, three more turns followed 20 s of the plain finale. After each, a new cluster ran 10 s through one gateway, with no fault. Every run was exact, and had no error.
+
+| turn | c65b260, p99 / p99.9 / longest gap | 1e63d1e4 | through the gateway: c65b260, p50 / p99 | 1e63d1e4 |
+| --- | --- | --- | --- | --- |
+| 1 | 692 / 872 / 81, while the host withheld cores | 6.6 / 18 / 40 | 1.61 / 5.54 | 2.42 / 7.93 |
+| 2 | 7.3 / 38 / 55 | 9.7 / 66 / 77 | 1.60 / 5.34 | 2.08 / 6.91 |
+| 3 | 6.4 / 23 / 44 | 6.1 / 23 / 38 | 1.57 / 5.63 | 1.82 / 7.58 |
+
+Both builds' clients now send about 29,000 requests again. Through the gateway the p99 is 2 ms higher. The commits' 1.2 ms is part of that, and the rest was not traced.
