@@ -68,7 +68,7 @@ These can lose what they took if their client hangs up between the logging and t
 | A reply over 4 MiB, or a request over 256 KiB | The limits of a vote and of a lock's memory. A partition also holds only 4,096 locks |
 | A take behind 16 unanswered ones of its connection | 10,000 pipelined pops would take 15 s. A client that times out drops all the replies of its pipeline, so that loses more |
 | A take in a pipeline that has taken something, and has been 500 ms behind its input | Each would cost a commit, as above |
-| A take that has waited 500 ms in a line of over 64, or is in one of over 2,048 ([M19](bugs/M19.md)) | See below |
+| A take that has waited 500 ms in a line of over 64 (over 8 for a script: [M34](bugs/M34.md)), or is in one of over 2,048 ([M19](bugs/M19.md)) | See below |
 
 ## Cost
 

@@ -44,6 +44,18 @@ Three more losses are choices, and are not proved necessary.
 - Beyond 16 takes of a partition that have been open for a minute, the oldest run. That bounds the locks that dead gateways leave.
 - A change of a partition's replicas makes them unsure until its next take is logged, and the mark is one number for all keys. Both can only make a take count as delivered.
 
+### A tester's verdict
+
+- **Case 1 holds.**
+- **Case 2 holds for an owner whose machine is lost, but more is lost than it covers.** The backups hear of a release while the gateway is still being asked. So the take of a gateway that froze long before runs, if the primary dies in the 1 to 5 s for which it waits (`TestOpenBugTakeOfASilentGatewayRunsIfItsPrimaryDies`). No backup need restart.
+  Telling them after the answer, and of each take by name, would prevent that for one more round trip.
+- **Case 3 is proved only for one job a key, and only if the machines restart.** Backups that synced the mark would save the rest of a stack, at a sync for each pop. So the 64 are a trade for [M24](bugs/M24.md). 0.3.0 lost every pop of the commit.
+  And a killed process loses no unsynced write. A mark kept in the kernel's memory, under the boot ID and outside the data folder, would leave its replica sure. The table's objection to a file does not reach that.
+- **The 100 ms are a choice, as stated.** To withdraw such a pop and answer with an error would lose nothing, but would break clients that close only their sending side.
+
+Neither remedy was built. No job came twice in 68 mixed faults on three copies, or in 91 on five with changes of the number of copies.
+[L58](bugs/L58.md) and [M34](bugs/M34.md) were found in stacks.
+
 ## Results
 
 Runs of a black-box checker, with plain pops at nodes and gateways, on a crowded machine. No job came twice.

@@ -21,8 +21,8 @@ type deadlineWatch struct {
 	hold    *twophase.Lock
 	present int64
 	// See ExpectOnly.
-	expected   *twophase.Lock
-	hasStrayed bool
+	expected                   *twophase.Lock
+	hasStrayed, hasReadVersion bool
 }
 
 func (w *deadlineWatch) note(unixMilli int64) {

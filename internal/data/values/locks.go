@@ -123,10 +123,15 @@ func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 }
 
 // ExpectOnly has the Tx note whether it uses a key that a lock lacks, from now on.
-func (tx *Tx) ExpectOnly(lock *twophase.Lock) { tx.watch.expected, tx.watch.hasStrayed = lock, false }
+func (tx *Tx) ExpectOnly(lock *twophase.Lock) {
+	tx.watch.expected, tx.watch.hasStrayed, tx.watch.hasReadVersion = lock, false, false
+}
 
 // HasStrayed reports whether it has.
 func (tx *Tx) HasStrayed() bool { return tx.watch.hasStrayed }
+
+// HasReadVersion reports whether it has been asked for a key's version since then.
+func (tx *Tx) HasReadVersion() bool { return tx.watch.hasReadVersion }
 
 // SaveDiskMeter returns what takes back all later charges to the disk.
 func (tx *Tx) SaveDiskMeter() (restore func()) {

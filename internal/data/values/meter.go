@@ -80,6 +80,9 @@ func (tx *Tx) Charged() int64 {
 	return m.used + m.opened.bytes + m.visits + m.disk.buffered + m.disk.streamed + m.disk.rebuilt + m.disk.rewriteCharge()
 }
 
+// Work returns about how long the call has taken, in visits. It is the same on every replica.
+func (tx *Tx) Work() int64 { return tx.meter.visits + tx.meter.used/changeCost }
+
 // Charge counts memory that the call is about to hold, and may pause or refuse it.
 func (tx *Tx) Charge(bytes int64) {
 	m := &tx.meter

@@ -71,6 +71,11 @@ func (tx *Tx) beginGeneration(lastVersion uint64, lastTime int64) {
 
 // Version rises with each write to the key, and as its fields expire. It is 0 if the key is absent.
 func (k *Key) Version() uint64 {
+	k.tx.watch.hasReadVersion = true
+	return k.currentVersion()
+}
+
+func (k *Key) currentVersion() uint64 {
 	switch {
 	case !k.exists():
 		return 0
@@ -120,7 +125,7 @@ func (k *Key) advanceVersion() {
 	case k.fields == nil:
 		k.newVersion = entry
 	default:
-		k.newVersion = max(entry-min(k.versionsToCome(), entry), k.Version()+1)
+		k.newVersion = max(entry-min(k.versionsToCome(), entry), k.currentVersion()+1)
 	}
 	k.version, k.finalVersion = entry, 0
 }

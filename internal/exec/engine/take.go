@@ -17,6 +17,9 @@ import (
 
 const errTakeWithdrawn command.Error = "TRYAGAIN the client of this request has left; it was not run"
 
+// scriptStartWork stands for the time that starting a script takes, which the meter does not count.
+const scriptStartWork = 512
+
 // executeProvisionally runs a take for its reply, undoes it, and locks its keys. The Finish runs it again, or drops it.
 // If no lock can hold its outcome, it is final.
 func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
@@ -28,12 +31,18 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 	under := blocks.Under(lock)
 	if len(under) > 0 {
 		lock.ShareTimeOf(under[0])
-		settled = mayStack(c, lock, under) && x.rehearse(under, lock)
+		if mayStack(c, lock, under) {
+			lock.Work, settled = x.rehearse(under, lock)
+		}
 	} else {
 		x.tx.ExpectOnly(lock)
 		settled = x.execute(c)
+		lock.Work = x.tx.Work()
 	}
 	if settled && c.Briefing == nil && x.isRevocable() && blocks.Admits(lock) {
+		if runsScript(c) {
+			lock.Work += scriptStartWork
+		}
 		x.tx.RollBack()
 		x.tx.SetBlocks(blocks.WithLock(lock))
 		x.isProvisional = true
@@ -46,7 +55,7 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 
 func mayStack(c *call.Call, lock *twophase.Lock, under []*twophase.Lock) bool {
 	isGuarded := len(c.Watches) > 0 || slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion })
-	return !isGuarded && len(under) < twophase.MostStacked && !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.OwnTime != lock.OwnTime })
+	return !isGuarded && !twophase.IsFull(under) && !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.OwnTime != lock.OwnTime })
 }
 
 // isRevocable follows the run of a take, and reports whether it has returned data, and done only what its lock holds back.
@@ -56,8 +65,9 @@ func (x *execution) isRevocable() bool {
 	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && len(x.tx.Messages) == 0
 }
 
-// rehearse leaves the reply that a take will have after those under it, and reports whether that is sure. It must be rolled back.
-func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) bool {
+// rehearse leaves the reply that a take will have after those under it, and returns the work of its own run. It must be rolled back.
+// A reply that depends on a version is not sure, since a key gets only one in a Tx.
+func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) (work int64, isSure bool) {
 	left, restoreDisk := twophase.MaxVoteBytes, x.tx.SaveDiskMeter()
 	x.rehearsing, x.call = x.call, new(call.Call)
 	defer func() { x.rehearsing, x.call = nil, x.rehearsing }()
@@ -68,11 +78,13 @@ func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) bool {
 		restoreDisk()
 		x.call.Reset(take.Payload)
 		adoptShare(x.call, take)
+		before := x.tx.Work()
 		if x.scriptHasPopped = false; left < 0 || !x.executeUnder(take) {
-			return false
+			return 0, false
 		}
+		work = x.tx.Work() - before
 	}
-	return true
+	return work, len(under) == 0 || !x.tx.HasReadVersion()
 }
 
 // putOff takes back a take that can't have a reply before those under it have their verdicts. The primary starts it again.
@@ -97,12 +109,13 @@ func (x *execution) repeatTake(c *call.Call, lock *twophase.Lock) {
 	switch x.out.Mode = handler.Whole; {
 	case !bytes.Equal(c.Identity, takeIn(lock).Identity):
 		x.out.Error(errIDReused)
-	case x.reply == nil:
-	case x.rehearse(x.partition.Blocks().Under(lock), lock):
+	case x.reply != nil:
+		if _, isSure := x.rehearse(x.partition.Blocks().Under(lock), lock); !isSure {
+			x.putOff()
+			return
+		}
 		x.stats.Retries++
 		x.tx.RollBack()
-	default:
-		x.putOff()
 	}
 }
 

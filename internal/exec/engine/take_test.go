@@ -19,6 +19,18 @@ func (n *node) newTakeName() []byte {
 
 // take runs a command or a block, as a provisional take if it has a name.
 func (n *node) take(name []byte, line string) string {
+	return n.finish(n.submit(n.payloadOfTake(name, line), true)).String()
+}
+
+// offer is take for one that may be put off, and then returns nothing.
+func (n *node) offer(name []byte, line string) string {
+	if reply := n.submit(n.payloadOfTake(name, line), true); !reply.PutOff {
+		return n.finish(reply).String()
+	}
+	return ""
+}
+
+func (n *node) payloadOfTake(name []byte, line string) []byte {
 	payload := n.block(splitBlock(line)...).AppendPayload(nil)
 	if !strings.Contains(line, ";") {
 		cmd, err := parse(strings.Fields(line))
@@ -28,7 +40,7 @@ func (n *node) take(name []byte, line string) string {
 	if name != nil {
 		payload = command.NameTake(payload, name)
 	}
-	return n.finish(n.submit(payload, true)).String()
+	return payload
 }
 
 func (n *node) conclude(name []byte, delivered bool) {
@@ -86,7 +98,7 @@ func TestLockOfATakeIsStored(t *testing.T) {
 	n.onCore(func() { stored = n.engine.Blocks(testPartition).Append(nil) })
 	records, err := twophase.ParseRecords(stored)
 	n.check(err)
-	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !lock.IsTake || records.Confirms(lock) {
+	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !lock.IsTake || lock.Work == 0 || records.Confirms(lock) {
 		t.Errorf("the lock was read as %+v", lock)
 	}
 }
@@ -159,5 +171,45 @@ func TestTakeThatUsesAKeyWhichItDoesNotNameIsFinal(t *testing.T) {
 		if got := n.take(nil, "LLEN q"); got != ":1" {
 			t.Errorf("after a pop beside %s, the length is %s", stray, got)
 		}
+	}
+}
+
+// A rehearsal is one call to the store, so all its takes would see the version that the first gave.
+func TestTakeThatReadsAVersionIsNotStacked(t *testing.T) {
+	for _, take := range []string{"LPOP q;VERSION q", "EVAL return{redis.call('lpop',KEYS[1]),redis.call('version',KEYS[1])} 1 q"} {
+		n := newSteppingNode(t)
+		n.take(nil, "RPUSH q a b c")
+		first, second := n.newTakeName(), n.newTakeName()
+		n.take(first, take)
+		early := n.offer(second, take)
+		n.conclude(first, true)
+		if early == "" {
+			early = n.take(second, take)
+		}
+		n.conclude(second, true)
+		if want := `*["b" ` + n.take(nil, "VERSION q") + "]"; early != want {
+			t.Errorf("%s replied %s, and ran with %s", take, early, want)
+		}
+		n.expectSameOnBackup()
+	}
+}
+
+// Each take runs all those under it again.
+func TestCostlyTakesFormShortStacks(t *testing.T) {
+	for take, want := range map[string]struct{ least, most int }{
+		"LPOP q": {twophase.MostStacked, twophase.MostStacked},
+		"EVAL return(redis.call('lpop',KEYS[1])) 1 q":                                  {16, 48},
+		"EVAL redis.call('lrange',KEYS[1],0,-1)return(redis.call('lpop',KEYS[1])) 1 q": {1, 8},
+	} {
+		n := newSteppingNode(t)
+		n.take(nil, "RPUSH q"+strings.Repeat(" job", 20_000))
+		stacked := 0
+		for n.offer(n.newTakeName(), take) != "" {
+			stacked++
+		}
+		if stacked < want.least || stacked > want.most {
+			t.Errorf("%d of %s are stacked, want %v", stacked, take, want)
+		}
+		n.expectSameOnBackup()
 	}
 }

@@ -40,6 +40,8 @@ type Lock struct {
 	Clock int64
 	// IsTake says that it is a provisional take, which has no pivot to ask.
 	IsTake bool
+	// Work is what one run of a take costs, in visits.
+	Work int64
 
 	holder holder
 	keys   []lockedKey
@@ -281,6 +283,9 @@ func (r *Records) Append(dst []byte) []byte {
 	for _, l := range r.Locks() {
 		dst = wire.AppendUint(wire.AppendBytes(dst, l.Payload), uint64(l.OwnTime), uint64(l.SetBack), l.Version, l.Seed, l.SeedVersion, uint64(l.DiskBytes))
 		dst = wire.AppendBytes(dst, l.Settings.Append(nil))
+		if l.IsTake {
+			dst = wire.AppendUint(dst, uint64(l.Work))
+		}
 	}
 	dst = wire.AppendUint(dst, uint64(len(r.Commits())))
 	for _, c := range r.Commits() {
@@ -317,7 +322,9 @@ func readLock(in *wire.Reader) (_ *Lock, err error) {
 	var share command.Call
 	var step Step
 	if err = errors.Join(err, share.Decode(payload)); err == nil && share.Take != nil {
-		return NewLock(payload, &share, StepOfTake(&share), terms), nil
+		lock := NewLock(payload, &share, StepOfTake(&share), terms)
+		lock.Work = int64(in.Uint())
+		return lock, nil
 	}
 	if err := errors.Join(err, step.Decode(&share)); err != nil {
 		return nil, err

@@ -14,6 +14,18 @@ import (
 // MostStacked bounds a stack, since each take's reply is found by running all that are under it.
 const MostStacked = 64
 
+// mostStackWork bounds, for the same reason, a stack's length times its Work. Building it takes half that, or about a commit's time.
+const mostStackWork = 1 << 18
+
+// IsFull reports whether no further take may be stacked on some.
+func IsFull(stack []*Lock) bool {
+	var work int64
+	for _, lock := range stack {
+		work += lock.Work
+	}
+	return len(stack) >= MostStacked || int64(len(stack))*work > mostStackWork
+}
+
 // LockOfTake returns the lock of a provisional take, given that or any other call under its request ID. It may be nil.
 func (r *Records) LockOfTake(c *command.Call) *Lock {
 	name := c.Take

@@ -95,7 +95,7 @@ func TestReleasedTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T
 	}
 	p.r.config.Phase = clustermap.Active
 	p.expectLocksAfter(t, wantedPatience/4, 1, 0)
-	p.expectLocksAfter(t, wantedPatience/2, 0, 1)
+	p.expectLocksAfter(t, wantedPatience/4, 0, 1)
 }
 
 func TestTakesThatHoldUpNobodyStayOpenUnlessTheyAreMany(t *testing.T) {
@@ -118,6 +118,24 @@ func TestPopsInASlowLineShareOneCommit(t *testing.T) {
 		if p.r.reviewOffers(); !slices.Equal(p.ended, line[1:i+2]) || take.Outcome != call.Done || take.Take == nil {
 			t.Fatalf("after %d verdicts, %d more pops have their replies", i+1, len(p.ended))
 		}
+	}
+}
+
+func TestSlowLinePassesAFullWindow(t *testing.T) {
+	p := newSuccessor()
+	first := p.take()
+	p.expectEnded(t, first)
+	const workers = 40
+	for range workers {
+		p.take().Taker = new(call.Taker)
+	}
+	p.r.host.now += stackWait
+	p.r.window.entryCost = mostAhead / (2 * workers)
+	p.deliver(first)
+	before := p.r.end().Seq
+	p.r.admission.dispatchHeld()
+	if logged := p.r.end().Seq - before; logged != workers || p.r.window.isOpen() {
+		t.Errorf("%d takes were logged, and the window is open: %t", logged, p.r.window.isOpen())
 	}
 }
 
@@ -209,6 +227,27 @@ func TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
 	var symptom error
 	if p.r.host.stats.TakesSwept > 0 {
 		symptom = errors.New("the gateway passed nothing on, and the take has run")
+	}
+	knownbug.Expect(t, "Q2", symptom)
+}
+
+// The backups are told of a release while the gateway is still being asked.
+func TestOpenBugTakeOfASilentGatewayRunsIfItsPrimaryDies(t *testing.T) {
+	p := newSuccessor()
+	r := p.r
+	p.takeByGateway()
+	p.expectEnded(t)
+	mark := releaseMark{p.backup.releases.heard, true}
+	r.inflight.offers, r.lead.takes = nil, nil
+	r.releases, p.backup.releases.inherited = mark, mark
+	r.inheritTakes()
+	p.do("GET wallet", nil)
+	for range wantedPatience / r.host.tuning.Tick {
+		r.tickTakes()
+	}
+	var symptom error
+	if r.host.stats.TakesSwept > 0 {
+		symptom = errors.New("no primary released the reply, and the take has run")
 	}
 	knownbug.Expect(t, "Q2", symptom)
 }

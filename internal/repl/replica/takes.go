@@ -22,6 +22,8 @@ const (
 	// They still take a round trip each. One that has waited for crowdWait, in a line of
 	// more than crowdSize, is made final: the end of such a line would otherwise time out.
 	crowdWait, crowdSize = 500 * time.Millisecond, 64
+	// Scripts form short stacks, run twice, and have less patient clients, so fewer make a crowd.
+	crowdOfScripts = 8
 	// Nor is there time to wait that long in a line of more than floodSize.
 	floodSize = 2048
 	// longestDoubt is how long a patient request waits to learn the fate of its entry.
@@ -56,8 +58,11 @@ func (a *admission) stops(line *takeLine, p *pending) bool {
 
 // mayStack has no script wait, since many turn out to take nothing.
 func (a *admission) mayStack(p *pending) bool {
-	isScript := func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) }
-	return p.Take != nil && (a.replica.host.now-p.arrived >= stackWait || slices.ContainsFunc(p.Call.Commands, isScript))
+	return p.Take != nil && (a.replica.host.now-p.arrived >= stackWait || hasScript(p.Call))
+}
+
+func hasScript(c *call.Call) bool {
+	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) })
 }
 
 // leavesSlowLine reports whether a take has waited for its key, and the log has room for a slow commit's work.
@@ -96,8 +101,9 @@ func (a *admission) countTakes() (lines map[string]*takeLine) {
 // letTake is told of a take whose turn has come. It may lock nothing after all,
 // so the rest stay behind it only if the applying of a Finish will bring another review.
 func (a *admission) letTake(f *flow, line *takeLine) {
-	r := a.replica
-	if line.length > floodSize || line.length > crowdSize && r.host.now-f.requests.front().arrived >= crowdWait {
+	r, first := a.replica, f.requests.front()
+	isCrowd := line.length > crowdSize || line.length > crowdOfScripts && hasScript(first.Call)
+	if line.length > floodSize || isCrowd && r.host.now-first.arrived >= crowdWait {
 		for _, p := range f.requests.items() {
 			if !p.takesForSilentGateway() {
 				p.Take = nil

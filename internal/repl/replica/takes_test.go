@@ -15,8 +15,10 @@ import (
 
 func (p *lockingPrimary) take() *call.Request { return p.takeFrom("wallet") }
 
-func (p *lockingPrimary) takeFrom(key string) *call.Request {
-	cmd, _ := command.Parse(bytes.Fields([]byte("GETDEL " + key)))
+func (p *lockingPrimary) takeFrom(key string) *call.Request { return p.takeBy("GETDEL " + key) }
+
+func (p *lockingPrimary) takeBy(line string) *call.Request {
+	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
 	p.number++
 	turn := call.Turn{Refusals: new(call.Refusals), Number: p.number, Since: p.number}
 	request := &call.Request{Write: true, Takes: true, Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Take: fmt.Append(nil, "1-", p.number)}
@@ -64,6 +66,20 @@ func TestLongLineOfTakesIsShortenedBeforeItTimesOut(t *testing.T) {
 	p.expectEnded(t, p.deliver(line[0]), line[1])
 	p.r.host.now += crowdWait
 	p.expectEnded(t, p.deliver(line[1]), line[2], line[3], line[4])
+}
+
+func TestShorterLineOfScriptsIsShortenedToo(t *testing.T) {
+	for waited, want := range map[time.Duration]int{0: 0, crowdWait: 3} {
+		p := newSuccessor()
+		first := p.take()
+		p.expectEnded(t, first)
+		var line []*call.Request
+		for range crowdOfScripts + 3 {
+			line = append(line, p.takeBy("EVAL return 1 wallet"))
+		}
+		p.r.host.now += waited
+		p.expectEnded(t, append([]*call.Request{p.deliver(first)}, line[:want+1]...)...)
+	}
 }
 
 func TestFloodOfTakesIsShortenedAtOnce(t *testing.T) {

@@ -190,9 +190,15 @@ func TestFrozenGatewayKeepsNoJob(t *testing.T) {
 				workers = workers[1:]
 			}
 			r.Gateway.Resume()
-			var got string
-			for _, w := range workers {
+			got := workers[0].reply()
+			if !strings.Contains(got, `"a"`) {
+				t.Errorf("the longest waiter got %s", got)
+			}
+			for _, w := range workers[1:] {
 				got += w.reply()
+			}
+			if strings.Count(got, `"q"`) != len(workers) {
+				t.Errorf("not every worker got a job: %s", got)
 			}
 			got += r.startWorker(r.Gateway, "LRANGE q 0 -1").reply()
 			if strings.Count(got, `"a"`) != 1 || strings.Count(got, `"b"`) != 1 || strings.Count(got, `"c"`) != 1 {
