@@ -37,6 +37,9 @@ func (h *handler) PartitionCount() int {
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
 func (h *handler) MustWait(parsed *command.Command) bool {
 	goesInRounds := parsed.GoesInRounds() && !h.conn.Session().Transaction.Open()
+	if h.client == nil || parsed.Spec.Is(command.Publishes) { // messages use no stream, and keep their own order
+		return goesInRounds
+	}
 	return goesInRounds || h.protocol != h.conn.Session().Protocol() || h.client.PartitionCount() == 0
 }
 
