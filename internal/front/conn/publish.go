@@ -3,7 +3,6 @@ package conn
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -30,7 +29,11 @@ type publication struct {
 type redirect struct {
 	number uint64
 	reply  string
+	// elsewhere is the number of the latest write that was sent to a different node.
+	elsewhere uint64
 }
+
+func (r redirect) address() string { return r.reply[strings.LastIndexByte(r.reply, ' ')+1:] }
 
 func (c *Conn) publish(op *Call, parsed *command.Command) {
 	message, err := command.MessageOf(parsed.Spec, parsed.Args, bytes.Clone)
@@ -135,30 +138,37 @@ func (op *Call) followsWriteToSlot() bool {
 
 // noteRedirectedWrite keeps the messages behind it from being sent.
 func (op *Call) noteRedirectedWrite() {
-	if o := &op.conn.order; op.Number > o.redirect.number {
-		o.redirect = redirect{op.Number, resp.ErrorMessage(op.Reply.Body)}
+	o := &op.conn.order
+	earlier, latest := o.redirect, redirect{number: op.Number, reply: resp.ErrorMessage(op.Reply.Body)}
+	if latest.number < earlier.number {
+		earlier, latest = latest, earlier
 	}
+	if latest.elsewhere = o.redirect.elsewhere; earlier.address() != latest.address() {
+		latest.elsewhere = max(latest.elsewhere, earlier.number)
+	}
+	o.redirect = latest
 }
 
-// refusalOf has a cluster client take a message along with a write to its slot. A shard channel never gets MOVED.
-func (r redirect) refusalOf(p *publication) string {
-	if !p.Sharded && strings.HasPrefix(r.reply, fmt.Sprintf("MOVED %d ", p.op.Slot)) {
-		return r.reply
+// refusalOfMessage is empty if no earlier reply stands in the message's way.
+func (op *Call) refusalOfMessage() string {
+	switch o := &op.conn.order; {
+	case op.Follows(max(o.refused, o.barrier, o.dropped, o.redirect.elsewhere, slices.Max(o.stages.failed[:]))):
+		return command.ErrOutOfTurn.Error()
+	case op.Follows(o.redirect.number):
+		// Any node can publish, so a cluster client may take the message along. The reply names the write's slot, which keeps its table right.
+		return o.redirect.reply
 	}
-	return command.ErrOutOfTurn.Error()
+	return ""
 }
 
 func (p *publication) send() {
-	op, c, o := p.op, p.op.conn, &p.op.conn.order
-	switch {
-	case op.Follows(max(o.refused, o.barrier, o.dropped, slices.Max(o.stages.failed[:]))):
-		p.refuse(command.ErrOutOfTurn.Error())
-	case op.Follows(o.redirect.number):
-		p.refuse(o.redirect.refusalOf(p))
-	default:
-		p.isAwaited = true
-		c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
+	if refusal := p.op.refusalOfMessage(); refusal != "" {
+		p.refuse(refusal)
+		return
 	}
+	c := p.op.conn
+	p.isAwaited = true
+	c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
 }
 
 // settle takes only the first outcome, after which the call may be another command's.

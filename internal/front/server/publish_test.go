@@ -55,12 +55,12 @@ func TestNoMessageIsSentBehindARedirectedWrite(t *testing.T) {
 	thaw()
 	f.backend.endWith("a", call.Moved)
 	for pipeline, replies := range map[string]string{
-		"SET a 1;PUBLISH news 1":            "-MOVED -TRYAGAIN",
-		"RPUSH a 1;PUBLISH news 1":          "-MOVED -TRYAGAIN",
+		"SET a 1;PUBLISH news 1":            "-MOVED -MOVED",
+		"RPUSH a 1;PUBLISH news 1":          "-MOVED -MOVED",
 		"SET a 1;PUBLISH {a}news 1":         "-MOVED -MOVED",
-		"SET a 1;SPUBLISH {a}news 1":        "-MOVED -TRYAGAIN",
-		"GET a;SET a 1;PUBLISH news 1":      "-MOVED -MOVED -TRYAGAIN",
-		"MULTI;SET a 1;EXEC;PUBLISH news 1": "+OK -MOVED -EXECABORT -TRYAGAIN",
+		"SET a 1;SPUBLISH {a}news 1":        "-MOVED -MOVED",
+		"GET a;SET a 1;PUBLISH news 1":      "-MOVED -MOVED -MOVED",
+		"MULTI;SET a 1;EXEC;PUBLISH news 1": "+OK -MOVED -EXECABORT -MOVED",
 		"GET a;PUBLISH news 1":              "-MOVED :0",
 	} {
 		t.Log(pipeline)
