@@ -33,4 +33,12 @@ If it never pauses, all its writes are refused for up to 6 s. See [L37](L37.md) 
 
 The first form can't be told from a retry by any server: a client that has read the refusal sends the same bytes at the same times. Closing it means refusing every retry on the same connection, which the released manual asks for.
 
+A second reader attacked that argument, by reasoning alone. It holds for the first form:
+
+- Over TLS 1.3, a key update sent ahead of the refusal would show that the client has read that far. But it does nothing for plain TCP, and a client that reads while it writes would answer in mid-pipeline.
+- Running the repeat and refusing only its followers also refuses a correct resend of the whole pipeline's rest, or the client's next write.
+- Ending the connection at every refusal does close it, at the cost given above.
+
+It does not cover the other four rows. A server can tell those from retries, and they stay open for what closing them would cost. The second is also not quite harmless: the replies differ, and sums of fractions depend on their order.
+
 **Tests.** `server/owed_test.go`, and `TestOpenBugRepeatOfARefusedCommandPassesForItsRetry`.
