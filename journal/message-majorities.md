@@ -40,7 +40,7 @@ A logged message dates from when its entry was applied: a worker that subscribes
 
 ## Release 0.3
 
-A link's first request shows which release the other end has, so no feature level is needed. A new hub publishes for an old relay through its own. An old hub's word is enough, as it was. Two rolls from c65b260 under load missed 3 and 8 of about 100,000 deliveries each, mostly between old gateways as an old node stopped. A roll of c65b260 onto itself missed 37. A roll of the new build onto itself missed none.
+A link's first request shows which release the other end has, so no feature level is needed. A new hub publishes for an old relay through its own. At first an old hub's word was enough; it now counts toward a majority ([M21](bugs/M21.md)). Two rolls from c65b260 under load missed 3 and 8 of about 100,000 deliveries each, mostly between old gateways as an old node stopped. A roll of c65b260 onto itself missed 37. A roll of the new build onto itself missed none.
 
 ## What remains
 

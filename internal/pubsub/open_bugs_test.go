@@ -1,16 +1,12 @@
 package pubsub
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
@@ -46,37 +42,5 @@ func TestOpenBugABackupForgetsAnUnsentMessage(t *testing.T) {
 		}
 		s.Release(w.hubs["b"].own, time.Now(), func(id clustermap.PartitionID) bool { return id == 0 })
 		knownbug.Expect(w, "M21", l.silentLoss("1"))
-	})
-}
-
-// An oldSite reaches only hub a, which is of release 0.3 and has lost its subscribers.
-type oldSite struct{ site }
-
-func (oldSite) Dial(_ context.Context, hub string) (net.Conn, error) {
-	if hub != "a" {
-		return nil, net.ErrClosed
-	}
-	ours, theirs := net.Pipe()
-	go func() {
-		for tag, requests := 0, resp.NewReader(theirs); ; tag++ {
-			request, err := valueOf(requests.ReadRaw())
-			if err != nil {
-				return
-			}
-			reply := ":0"
-			if request.Elements[0].Text() == askClock {
-				reply = "-" + string(errBadRequest)
-			}
-			_, _ = fmt.Fprintf(theirs, ":%d\r\n%s\r\n", tag, reply)
-		}
-	}()
-	return ours, nil
-}
-
-func TestOpenBugTheWordOfOneHubOfTheLastReleaseIsEnough(t *testing.T) {
-	inWorld(t, "", func(w *world) {
-		l := w.listen(w.relay("subscriber"), news)
-		w.mustPublish(NewRelay(w.Context(), oldSite{site{w, "publisher"}}), "m", 0)
-		knownbug.Expect(w, "M21", l.silentLoss("m"))
 	})
 }

@@ -93,13 +93,18 @@ func (m *letter) isTakenBy(address string) bool {
 }
 
 // isPublished is the rule for that: most of a set have taken the message, and have named that set.
-// The word of a hub of release 0.3 is enough, as it was then.
-func (m *letter) isPublished() (by set, is bool) {
+// A hub of release 0.3 names none, so it counts for any, and proposes the one that the routes give.
+func (r *Relay) isPublished(m *letter, slot clustermap.Slot) (by set, is bool) {
 	for _, first := range m.receipts {
-		agrees := func(address string) bool {
-			return slices.ContainsFunc(m.receipts, func(r receipt) bool { return r.address == address && slices.Equal(r.set, first.set) })
+		if first.set == nil {
+			first.set = r.guess(slot)
 		}
-		if first.set == nil || first.set.count(agrees) >= first.set.majority() {
+		agrees := func(address string) bool {
+			return slices.ContainsFunc(m.receipts, func(c receipt) bool {
+				return c.address == address && (c.set == nil || slices.Equal(c.set, first.set))
+			})
+		}
+		if first.set.count(agrees) >= first.set.majority() {
 			return first.set, true
 		}
 	}
@@ -218,7 +223,7 @@ func (r *Relay) settle(l *uplink, p parcel, subscribers int64, named set, err er
 // In between, a subscriber may have regained those hubs and lost the last.
 func (r *Relay) renew(box *outbox, m *letter) {
 	isOld := func(c receipt) bool { return r.now()-c.at > retryPause }
-	if _, isPublished := m.isPublished(); m.wasRenewed || !isPublished {
+	if _, isPublished := r.isPublished(m, box.slot); m.wasRenewed || !isPublished {
 		return
 	}
 	if m.wasRenewed = true; slices.ContainsFunc(m.receipts, isOld) {
@@ -234,7 +239,7 @@ func (r *Relay) renew(box *outbox, m *letter) {
 // judge finishes a letter whose outcome is known. One that is published still waits for the prompt hubs,
 // or a message that it has caused could pass it at one of those.
 func (r *Relay) judge(box *outbox, m *letter) {
-	by, isPublished := m.isPublished()
+	by, isPublished := r.isPublished(m, box.slot)
 	waited, isOver := r.now()-m.postedAt, r.life.Err() != nil
 	switch {
 	case isPublished:
@@ -289,7 +294,7 @@ func (r *Relay) review(box *outbox) {
 	}
 	box.reviews.Reset(retryPause)
 	oldest := box.letters[0]
-	if _, isPublished := oldest.isPublished(); isPublished || r.now()-oldest.postedAt < retryPause {
+	if _, isPublished := r.isPublished(oldest, box.slot); isPublished || r.now()-oldest.postedAt < retryPause {
 		return
 	}
 	for _, to := range box.routes {
