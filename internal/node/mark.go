@@ -108,7 +108,7 @@ func (n *Node) noteMove() {
 	case last == nil:
 	case n.saved.inSameCluster():
 		n.mark.Succeed(n.saved.predecessor.Path, last.Disk, n.logger)
-	case n.saved.secretTag == n.saved.secretTagBefore && n.folder.Disk == last.Disk:
+	case n.saved.secretTag() == n.saved.secretTagBefore && n.folder.Disk == last.Disk:
 		n.mark.Depart(n.saved.predecessor.Path, last.Disk, n.logger)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/data/storefiles"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/sys/host"
 )
 
@@ -35,8 +36,9 @@ type savedMap struct {
 	// process is saved with each map, the first of which precedes any service. predecessor is the one that was found at the start.
 	process, predecessor host.Process
 	// dialed and dialedBefore are their lists of controllers.
-	dialed, dialedBefore       []string
-	secretTag, secretTagBefore uint16
+	dialed, dialedBefore []string
+	credentials          peer.Credentials
+	secretTagBefore      uint16
 	// recoveries is what the marks show of the map, in case the folder is lost.
 	recoveries clustermap.Recoveries
 }
@@ -48,7 +50,7 @@ func (n *Node) loadMap() error {
 		return err
 	}
 	n.saved = savedMap{folder: n.folder, onDisk: &clustermap.Map{}, atStart: &clustermap.Map{}, process: process, dialed: n.config.Controllers}
-	n.saved.secretTag = tagOf(n.config.Credentials.Secret)
+	n.saved.credentials = n.config.Credentials
 	data, err := os.ReadFile(n.folder.path(mapFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -65,6 +67,8 @@ func (n *Node) loadMap() error {
 	n.saved.lost, n.saved.lostAtStart = m.Lost, m.Lost
 	return nil
 }
+
+func (s *savedMap) secretTag() uint16 { return tagOf(s.credentials.Current().Secret) }
 
 // tagOf tells secrets apart, and is too short to confirm a guess at one. It is never zero.
 func tagOf(secret string) uint16 {
@@ -97,7 +101,7 @@ func (s *savedMap) write(m *clustermap.Map) error {
 	if err := s.folder.join(m.Cluster, m.Level); err != nil {
 		return err
 	}
-	saved := controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed, SecretTag: s.secretTag, Lost: s.lostBy(m)}
+	saved := controller.SavedMap{Map: *m, SavedBy: s.process, Dialed: s.dialed, SecretTag: s.secretTag(), Lost: s.lostBy(m)}
 	if err := s.folder.replaceFile(mapFile, controller.EncodeMap(saved)); err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ The first design went without the secret. But U25's test then has the very steps
 
 **Cost.** A drill with the same secret, or with none on both sides, that starts while the cluster is still stopped leaves that cluster in need of `tallow recover`, which loses nothing. Release 0.3 serves then.
 The saved map has 15 bits of the secret's hash. A move that also changes the secret, or whose folders release 0.3 last ran on, still passes for a drill.
+At first that hash was taken only at the start, so a move after a change of secret in place passed for one too (`TestSavedMapFollowsASecretThatWasChangedInPlace`).
 
 **Tests.** `TestFoldersLeftWithFormerControllersAreOld` and `TestDepartureCountsOnlyWhileTheOriginalHasLoggedNothing`.
 
