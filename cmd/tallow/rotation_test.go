@@ -151,7 +151,7 @@ func TestEveryCredentialRotatesWithNoFailedRequest(t *testing.T) {
 	r.Cluster = testcluster.Start(t, testcluster.Options{Env: append(memberEnv(memberFiles, memberFiles),
 		"TALLOW_PASSWORD="+r.password, "TALLOW_CLUSTER_SECRET_FILE="+r.path("secret"),
 		"TALLOW_TLS_CERT="+r.path("public.pem"), "TALLOW_TLS_KEY="+r.path("public.key"), "TALLOW_TLS_CA="+r.path("public.ca"))})
-	r.Gateway = r.AddGateway("--password-file", r.path("password"), "--request-timeout", testcluster.Patience.String())
+	r.Gateway = r.AddGateway("--password-file", r.path("password"))
 	trust, gateway := trusting(t, testcluster.Certificate{CA: r.path("clients.ca")}), []*testcluster.Process{r.Gateway}
 	readers := map[string][]*testcluster.Process{"member": slices.Concat(r.Nodes, r.Controllers), "public": slices.Concat(r.Nodes, gateway)}
 	ctx, stopLoad := context.WithCancel(t.Context())

@@ -78,11 +78,10 @@ func (r *rig) load(members, players int) {
 }
 
 // play starts a workload. The result ends it, and fails the test unless it had no error and its ledger is exact.
-// Its clients wait out refusals, since a swamped machine cannot carry the rate.
 func (r *rig) play(workload string, rate int) (verify func()) {
 	r.Helper()
 	game := r.NewProcess("bench")
-	game.Args = r.bench(workload, "--rate", strconv.Itoa(rate), "--servers", "8", "--duration", "1h", "--warmup", "0s", "--patient")
+	game.Args = r.bench(workload, "--rate", strconv.Itoa(rate), "--servers", "8", "--duration", "1h", "--warmup", "0s")
 	holder := r.Primary(board)
 	applied := r.figure(holder, "entries_applied_total")
 	game.Launch()

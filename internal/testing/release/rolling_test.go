@@ -148,7 +148,7 @@ func TestUpgradeRollsUnderLoad(t *testing.T) {
 	check(t, err)
 	current := testcluster.Binary(t)
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions})
-	c := sample.Connect(t, cluster)
+	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds()})
 	recorder, err := history.Start(history.Options{Seeds: cluster.Seeds(), Clients: 8, Pause: 10 * time.Millisecond, Seed: 1})
 	check(t, err)
 	defer recorder.Stop()

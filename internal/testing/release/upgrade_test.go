@@ -143,7 +143,7 @@ func (r release) rollAndUndo(t *testing.T) {
 	old, current := r.program(t), testcluster.Binary(t)
 	settings := append([]string{"TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s"}, lastingIDs...)
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: settings})
-	c := sample.Connect(t, cluster)
+	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds()})
 	recorder, err := history.Start(history.Options{
 		Seeds: cluster.Seeds(), Gateway: cluster.Gateway.Addr, Clients: 8, Pause: 10 * time.Millisecond, Seed: 1, IDRetention: idRetention,
 	})

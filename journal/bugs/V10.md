@@ -1,0 +1,14 @@
+# V10: tests that avoided the default settings, or failed on a crowded machine
+
+**Found by** a check of the suite's settings, and by CI.
+
+| tests | finding | change |
+| --- | --- | --- |
+| Three of a gateway's stop, one of a block's message, and the rotation of credentials | They need no longer timeout | It is gone |
+| `TestStopWaitsForWritesThatAnOutageHoldsUp`, `TestStopFinishesAPipelineThatTheGatewayHoldsBack` | With every node paused, a gateway can't warn others of a resend, so plain writes rightly time out at 1.5 s. That is within the stop's 2 s of grace, so only a long timeout keeps them under way beyond it | Each runs both ways. By default the job must be delivered or still there, and the counter must agree with its reply |
+| The load during moves, and the Go client of both rolling upgrades | `Patient` hid no refusal | They have the default options |
+| `TestUnusableCertificateIsRefusedAtStart` | It is its package's first, and its first command's 90 s began before the program was built. No log of its failure was left, so this cause is inferred | It builds first |
+| `TestNextPrimaryDiesBeforeTheLaggardCatchesUp`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn` | They failed together. Links that nobody had cut broke in both clusters in the same seconds, and primaries were replaced. All their proxies run in the test's process, as do the laggards' bursts of 50,000 updates | The scenarios with a laggard run alone, with the same workload and assertions |
+
+**Left.** `TestLargeCollectionsMatchValkeyUnderRandomFaults` keeps its gateway's long timeout. It takes down several nodes at once, or all, for longer than the default. Its plain client then gets the documented `CLUSTERDOWN` and `UNKNOWN`, in two runs of two.
+Its judge explains such replies only after a low disk. To run by default, it needs a second gateway whose twins settle timeouts too, with withdrawn pops among the outcomes.
