@@ -53,16 +53,23 @@ type auditor struct {
 	// digesting divides running by partition.
 	digesting map[clustermap.PartitionID]int
 	ballots   ballotBox
-	// undecided has the partitions whose last audit found a difference, and no majority, with their in-sync sets of that time.
-	undecided map[clustermap.PartitionID][]clustermap.Member
+	// undecided has the partitions whose last audit found a difference, and no majority.
+	undecided map[clustermap.PartitionID]tie
 
 	agreed, disputed, skipped uint64
+}
+
+// A tie is an audit at which no copy was outvoted, although they differed.
+type tie struct {
+	inSync []clustermap.Member
+	// mends says that the backups will take the primary's copy, so nobody should empty a node.
+	mends bool
 }
 
 func newAuditor(n *Node) *auditor {
 	return &auditor{
 		Engine: n.engine, node: n, workers: make(chan struct{}, maxDigests), ballots: ballotBox{},
-		digesting: map[clustermap.PartitionID]int{}, undecided: map[clustermap.PartitionID][]clustermap.Member{},
+		digesting: map[clustermap.PartitionID]int{}, undecided: map[clustermap.PartitionID]tie{},
 	}
 }
 
@@ -240,19 +247,21 @@ func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, 
 		n.logger.Warn("taking the primary's copy, since only hashes differ after an upgrade", "partition", p)
 		n.host.Distrust(p)
 	case most == 1:
-		a.undecided[p] = m.Partitions[p].InSync
+		a.undecided[p] = tie{m.Partitions[p].InSync, b.differsOnlyInHashes(m.Partitions[p])}
 	}
 }
 
 // findDisputes reports the partitions whose replicas differ with no majority, until one of them leaves the set or an audit finds otherwise.
 func (a *auditor) findDisputes(found *control.Findings) {
-	maps.DeleteFunc(a.undecided, func(p clustermap.PartitionID, set []clustermap.Member) bool {
-		return slices.ContainsFunc(set, func(member clustermap.Member) bool {
+	maps.DeleteFunc(a.undecided, func(p clustermap.PartitionID, t tie) bool {
+		return slices.ContainsFunc(t.inSync, func(member clustermap.Member) bool {
 			return !slices.Contains(a.node.Map().Partitions[p].InSync, member)
 		})
 	})
-	if len(a.undecided) > 0 {
-		found.Problem("its copy of partition %d differs from another, and no majority of independent copies says which is right; empty the node that is wrong",
-			slices.Min(slices.Collect(maps.Keys(a.undecided))))
+	tied := slices.Sorted(maps.Keys(a.undecided))
+	if i := slices.IndexFunc(tied, func(p clustermap.PartitionID) bool { return !a.undecided[p].mends }); i >= 0 {
+		found.Problem("its copy of partition %d differs from another, and no majority of independent copies says which is right; empty the node that is wrong", tied[i])
+	} else if len(tied) > 0 {
+		found.Problem("hashes of partition %d differ after an upgrade, and its backups are taking the primary's copy; keep its nodes running, and wait", tied[0])
 	}
 }

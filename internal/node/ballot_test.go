@@ -1,11 +1,14 @@
 package node
 
 import (
+	"log/slog"
 	"maps"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 )
 
 func TestTwoNodesOfOneMachineHaveOneVoteInAnAudit(t *testing.T) {
@@ -85,6 +88,26 @@ func TestOnlyOneBackupYieldsAfterATieAndOnlyOverHashes(t *testing.T) {
 			if got := b.yieldsHashes(m, p, node); got != (node == test.yields) {
 				t.Errorf("%s: that node %d yields is %v", name, node, got)
 			}
+		}
+	}
+}
+
+// One backup has then given up its copy, so to empty another node would leave one.
+func TestStatusAsksToEmptyNoNodeWhileATieMendsItself(t *testing.T) {
+	for otherKeys, advice := range []string{"and wait", "empty the node that is wrong"} {
+		n := &Node{self: clustermap.Member{Node: 1}, logger: slog.New(slog.DiscardHandler)}
+		p := &clustermap.Partition{Leader: n.self}
+		for node := clustermap.NodeID(1); node <= 3; node++ {
+			p.Replicas, p.InSync = append(p.Replicas, clustermap.Replica{Node: node}), append(p.InSync, clustermap.Member{Node: node})
+		}
+		n.clusterMap.Store(&clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}, Partitions: []*clustermap.Partition{p}})
+		a := newAuditor(n)
+		a.vote(0, clustermap.Position{}, 1, 1, 11, &snapshot.HashFindings{})
+		a.vote(0, clustermap.Position{}, 2, 2, 12, &snapshot.HashFindings{})
+		a.vote(0, clustermap.Position{}, 3, 3, 13, &snapshot.HashFindings{OtherKeys: uint64(otherKeys)})
+		var found control.Findings
+		if a.findDisputes(&found); len(found.Problems) != 1 || !strings.HasSuffix(found.Problems[0], advice) {
+			t.Errorf("status says %q, want %q", found.Problems, advice)
 		}
 	}
 }

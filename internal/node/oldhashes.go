@@ -117,16 +117,26 @@ func (b ballot) settlesHashes(p *clustermap.Partition) bool {
 	})
 }
 
+// differsOnlyInHashes reports whether a tie would go to the primary.
+func (b ballot) differsOnlyInHashes(p *clustermap.Partition) bool {
+	for _, found := range b.hashes {
+		if found != b.hashes[p.Leader.Node] {
+			return false
+		}
+	}
+	return b.settlesHashes(p) && b.digests[p.Leader.Node] != inconsistentDigest
+}
+
 // yieldsHashes reports whether a node is the one backup that gives up its copy after a tie.
 func (b ballot) yieldsHashes(m *clustermap.Map, p *clustermap.Partition, node clustermap.NodeID) bool {
 	primary := p.Leader.Node
-	if b.at.Epoch != p.Epoch || !b.settlesHashes(p) || !hasAllReplicas(m, p) || b.digests[primary] == inconsistentDigest {
+	if b.at.Epoch != p.Epoch || !b.differsOnlyInHashes(p) || !hasAllReplicas(m, p) {
 		return false
 	}
 	_, support := b.count(m)
 	for voter, digest := range b.digests {
 		differs := digest != b.digests[primary]
-		if support[digest] != support[b.digests[primary]] || b.hashes[voter] != b.hashes[primary] || differs && voter < node {
+		if support[digest] != support[b.digests[primary]] || differs && voter < node {
 			return false
 		}
 	}
