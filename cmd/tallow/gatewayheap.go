@@ -12,8 +12,10 @@ import (
 // Connections within their share can overdraw the buffers by half. What they take outside the buffers shows in the live bytes.
 func gatewayHeap(buffers, live int64) int64 {
 	const runtimeBytes, ampleBytes = 16 << 20, 512 << 20
+	const programBytes = 96 << 20 // the runtime and the executable's pages, which must fit in the half that large buffers add
 	overdraft, garbage := buffers/2, buffers/4
-	return runtimeBytes + max(buffers+max(overdraft, min(overdraft+garbage, ampleBytes)), live+live/4)
+	spare := min(overdraft+garbage, max(overdraft, ampleBytes)-programBytes)
+	return runtimeBytes + max(buffers+spare, live+live/4)
 }
 
 // gatewayGCPercent allows more garbage than Go does. A gateway's own heap is so small that the garbage

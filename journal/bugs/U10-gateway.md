@@ -1,6 +1,6 @@
 # U10: a gateway passed its `--buffers`
 
-**Found by** the review of c65b260: a gateway took 681 MiB on buffers of 128.
+**Found by** the review of c65b260: a gateway took 681 MiB on buffers of 128. **Open** for very small buffers.
 
 **Causes.** With the nodes paused, clients sent large writes, gave up and came back. Heap profiles showed that live data stayed within the 1.5 times that [unsent-copies.md](../unsent-copies.md) had reached. The rest was not data.
 
@@ -26,4 +26,9 @@ Each is one run on a crowded machine. An idle gateway took 57 MiB there, of whic
 
 **Cost.** A gateway with small buffers collects more often under load. While its heap is at the limit, a large request holds up its loop's other connections for one collection.
 
-**Test.** `TestGatewayGrowsByNoMoreThanItsBuffersAllow`. It measures growth: its forerunner allowed 56 MiB in all, which an idle gateway passes.
+**The manual's promise.** It allows 1.5 times the default buffers, or 3.5 times small ones. The fix above changed that to add 100 MiB, which was weaker at the default and below 67 MiB, so the old words are back.
+With 200 clients and writes of 4 MiB, the default took 1,580 MiB of the 1,536 allowed. The collector's limit now leaves room for the program itself, and the gateway took 1,467, in one run each.
+Buffers of 64 and 32 MiB took 184 and 110, which is just within the promise. Buffers of 16 took 83, and the executable's pages alone nearly fill their 56.
+
+**Tests.** `TestGatewayGrowsByNoMoreThanItsBuffersAllow` measures growth. `TestOpenBugGatewayPassesItsBuffers` measures the whole process against the manual, and is expected to fail.
+`TestDefaultGatewayLeavesRoomForItsProgram` has the default's limit.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -24,10 +25,28 @@ func peakResidentBytes(t *testing.T, p *testcluster.Process) int {
 	return kibibytes << 10
 }
 
-// While the nodes are paused, clients each send a large write, give up and connect again.
 func TestGatewayGrowsByNoMoreThanItsBuffersAllow(t *testing.T) {
-	const buffers, rounds, clients = 16 << 20, 16, 100
-	const allowed = 2*buffers + 40<<20 // docs/limits.md adds the idle process
+	const buffers = 16 << 20
+	const allowed = 2*buffers + 40<<20
+	idle, peak := abandonWrites(t, buffers)
+	if t.Logf("it grew by %d MiB", (peak-idle)>>20); peak-idle > allowed && !testcluster.RaceDetector() {
+		t.Errorf("that is too much for buffers of %d MiB", buffers>>20)
+	}
+}
+
+func TestOpenBugGatewayPassesItsBuffers(t *testing.T) {
+	const buffers = 8 << 20
+	const allowed = buffers * 7 / 2 // as docs/limits.md advises for small buffers
+	var symptom error
+	if _, peak := abandonWrites(t, buffers); peak > allowed {
+		symptom = fmt.Errorf("the gateway took %d MiB on buffers of %d", peak>>20, buffers>>20)
+	}
+	knownbug.Expect(t, "U10", symptom)
+}
+
+// abandonWrites returns a gateway's resident bytes. While the nodes are paused, clients each send a large write, give up and connect again.
+func abandonWrites(t *testing.T, buffers int) (idle, peak int) {
+	const rounds, clients = 16, 100
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	gateway := cluster.AddGateway("--buffers", fmt.Sprint(buffers>>20, "MiB"))
 	for _, node := range cluster.Nodes {
@@ -35,7 +54,7 @@ func TestGatewayGrowsByNoMoreThanItsBuffersAllow(t *testing.T) {
 		defer node.Resume()
 	}
 	value := strings.Repeat("x", 256<<10)
-	idle := peakResidentBytes(t, gateway)
+	idle = peakResidentBytes(t, gateway)
 	for round := range rounds {
 		users := make([]*user, clients)
 		for i := range users {
@@ -50,8 +69,5 @@ func TestGatewayGrowsByNoMoreThanItsBuffersAllow(t *testing.T) {
 			_ = u.socket.Close()
 		}
 	}
-	grown := peakResidentBytes(t, gateway) - idle
-	if t.Logf("it grew by %d MiB", grown>>20); grown > allowed && !testcluster.RaceDetector() {
-		t.Errorf("that is too much for buffers of %d MiB", buffers>>20)
-	}
+	return idle, peakResidentBytes(t, gateway)
 }
