@@ -30,10 +30,11 @@ six runs gave 80 `UNKNOWN`s among 36,000 updates, and none was a doubt. Each was
 And a refusal that would be renamed is not given: once a plain write to another partition has started behind a pipeline's first command, the gateway tries that command until it is served (`Refusals.Insist`).
 It gives up after 30 s, or at the usual timeout if the partition is out. That is one request a connection, so the rest is still shed, though its refusals wait behind the first reply. A node still renames a refusal for its own clients.
 
-**Third fix.** On two crowded cores the overload starved nodes until partitions failed over. That ended the insistence, and gave 5 renamed refusals. A node that is silent for 750 ms at a write's timeout leaves a real doubt likewise.
-So for 10 s after a primary has shown that it works and is overloaded, a gateway goes on trying whatever would end in `UNKNOWN`, for up to 30 s (`driver/strain.go`). A true outage in that time can so keep a client waiting past its own timeout.
+**A third fix, undone.** On two crowded cores the overload starved nodes until partitions failed over. That ended the insistence, and gave 5 renamed refusals. A node that is silent for 750 ms at a write's timeout leaves a real doubt likewise.
+So in c64398dc, for 10 s after any primary had shown an overload, a gateway went on trying whatever would end in `UNKNOWN`, for up to 30 s.
+That broke the promised answer after 4 s, even in a true outage of another partition. `UNKNOWN` is a true answer, and a stock client that times out gets it for its resend anyway.
 
-**Still open.** A node that gets no processor before it has refused anything looks paused, and the write is then in doubt. So it is if the hubs are starved as well, since the deadline of 1.5 s is then back.
+**Still open.** A node that gets no processor looks paused, and the write is then in doubt. So it is if the hubs are starved as well, since the deadline of 1.5 s is then back.
 `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt` has an eighth of the usual timeout, and shows that only on a very busy machine.
 
-**Tests.** `TestGatewayOutwaitsADoubtOnlyInAnOverload`, `TestInsistedRequestOutlastsAnOverloadButNoOutage`, `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.
+**Tests.** `TestGatewayReportsADoubtAtItsTimeoutInAnOverload`, `TestInsistedRequestOutlastsAnOverloadButNoOutage`, `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestOverdueWriteOfAGatewayGetsItsNodesWord`, `TestWriteThatItsClientTimesEndsByWhetherItMayCommit`, `TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent`.

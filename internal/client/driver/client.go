@@ -57,9 +57,8 @@ type Client struct {
 	probes        pacer
 	reads         readSplit
 	retries       retryBudget
-	patientUntil  instant // retries are rationed from then on
-	troubledUntil instant // an outage counts as recent until then
-	strain        strain
+	patientUntil  instant     // retries are rationed from then on
+	troubledUntil instant     // an outage counts as recent until then
 	reviewer      *time.Timer // runs while there are queues
 	reviewDue     instant
 	starvedUntil  instant     // the last review that came late

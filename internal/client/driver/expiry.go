@@ -87,7 +87,7 @@ func (q *partitionQueue) isOverdue(r *request, now instant) bool {
 	if r.expired {
 		return now >= q.sparedUntil-max(timeout-cancelGrace, 0)
 	}
-	return now-r.submitted > timeout && now >= q.sparedUntil && (q.unavailable || !r.isInsisted(now)) && !q.outwaitsStrain(r, now)
+	return now-r.submitted > timeout && now >= q.sparedUntil && (q.unavailable || !r.isInsisted(now))
 }
 
 // isAwaited reports whether a request goes on beyond its timeout: its reply is arriving, a node may be running it,
@@ -135,7 +135,7 @@ func (q *partitionQueue) awaitsWord(r *request, now instant) bool {
 		askedAt, grace = cmp.Or(q.conn.expiringSince, askedAt), expiryGrace
 	}
 	isHeard := now-max(q.conn.nodeHeard(), q.client.starvedUntil) < cancelGrace
-	return now-askedAt < grace || isHeard && now-r.cancelledAt < longestRun || r.write && q.client.strain.spares(r, now)
+	return now-askedAt < grace || isHeard && now-r.cancelledAt < longestRun
 }
 
 func (c *conn) cancelOrExpire(r *request) {

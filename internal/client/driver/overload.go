@@ -48,7 +48,6 @@ func (b *retryBudget) spend() bool {
 func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 	c := q.client
 	c.stats.Overloads++
-	c.strain.noteShed(q.partition, refusal, now)
 	switch {
 	case r.doom != nil || !r.doubtful && !c.options.Patient && now >= c.patientUntil && !r.isInsisted(now) && !c.retries.spend():
 		q.giveUp(r, refusal, refusal)

@@ -131,41 +131,23 @@ func TestInsistedRequestOutlastsAnOverloadButNoOutage(t *testing.T) {
 	}
 }
 
-func TestGatewayOutwaitsADoubtOnlyInAnOverload(t *testing.T) {
-	busyReply := "-" + command.ErrBusy.Error()
-	for name, test := range map[string]struct {
-		earlier []string
-		waits   bool
-	}{
-		"busy":            {[]string{busyReply}, true},
-		"shed and served": {[]string{shedReply, ":1"}, true},
-		"only shed":       {[]string{shedReply}, false},
-		"only served":     {[]string{":1"}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFakeCluster(t)
-			c := f.client(Options{QuietAfter: time.Hour, Timeout: longestInsistence / 2})
-			c.retries.owed = savedRetries * retryPrice
-			for _, reply := range test.earlier {
-				result := send(t, c.Stream(), "INCR", "hot")
-				f.nodes[0].expect("hot").reply(reply)
-				receive(t, result)
-				c.mu.Lock()
-				c.strain.shedUntil *= 100 // however slowly the test runs
-				c.unlock()
-			}
-			result := send(t, c.Stream().InTurn(firstTurn()), "INCR", "hot")
-			attempt := f.nodes[0].expect("hot")
-			age(c, longestInsistence/2)
-			attempt.reply("-UNKNOWN")
-			if !test.waits {
-				_ = result.wantError(t, "UNKNOWN")
-				return
-			}
-			f.nodes[0].expect("hot").reply(":2")
-			result.wantReply(t, ":2")
-		})
+func TestGatewayReportsADoubtAtItsTimeoutInAnOverload(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour, Timeout: longestInsistence / 2})
+	c.retries.owed = savedRetries * retryPrice
+	for _, reply := range []string{shedReply, ":1"} {
+		result := send(t, c.Stream(), "INCR", "hot")
+		f.nodes[0].expect("hot").reply(reply)
+		receive(t, result)
 	}
+	result := send(t, c.Stream().InTurn(firstTurn()), "INCR", "hot")
+	attempt := f.nodes[0].expect("hot")
+	age(c, longestInsistence/2)
+	attempt.reply("-UNKNOWN")
+	_ = result.wantError(t, "UNKNOWN")
+	next := send(t, c.Stream(), "INCR", "{hot}next")
+	f.nodes[0].expect("{hot}next").reply(":1") // no further attempt has come before it
+	next.wantReply(t, ":1")
 }
 
 func TestAStreamFailsBehindAShedRequest(t *testing.T) {

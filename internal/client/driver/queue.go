@@ -393,7 +393,6 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 		return
 	}
 	q.client.retries.earn()
-	q.client.strain.noteServed(q.partition, q.heard)
 	if r.write && r.prev != nil && q.stalled && q.key.isOfStream() {
 		q.sparedUntil = q.heard + q.client.options.Timeout // those before it have run, and one more round fetches their replies
 	}

@@ -14,6 +14,7 @@ import (
 const (
 	errNoMap       = "CLUSTERDOWN the cluster is not initialised, or this node has not joined it yet"
 	errUnavailable = "CLUSTERDOWN the partition has no working primary; the request was not run"
+	errBusy        = "TRYAGAIN the partition is busy with a long command or a slow load; this request was not run"
 	errNoTime      = "TRYAGAIN this node does not know the cluster's time yet; see `tallow status`; this request was not run"
 	errUnknown     = "UNKNOWN the write may or may not take effect; retry with the same request ID to find out"
 	errUnknownRead = "UNKNOWN the read has no answer, and a write that was sent behind it may or may not take effect"
@@ -37,7 +38,7 @@ func (s *Server) explain(op *conn.Call) string {
 		if s.backend.Time() == 0 {
 			return errNoTime
 		}
-		return command.ErrBusy.Error()
+		return errBusy
 	case call.OutOfTurn:
 		return command.ErrOutOfTurn.Error()
 	default:

@@ -43,9 +43,6 @@ const (
 	// ErrOverloaded is told from other refusals by its text, so that clients can ration their retries.
 	ErrOverloaded Error = "TRYAGAIN too many requests are waiting; this one was not run"
 
-	// ErrBusy ends a request that a working primary has had no time for.
-	ErrBusy Error = "TRYAGAIN the partition is busy with a long command or a slow load; this request was not run"
-
 	errBadVersion    Error = "ERR IFVERSION needs a version: a whole number, 0 for an absent key"
 	errWrapperOrder  Error = "ERR ONCE may wrap IFVERSION and STRICT, but must come first, and none can be given twice"
 	errLateRequestID Error = "ERR ONCE must wrap the first command of a MULTI block, and then covers the whole block"
