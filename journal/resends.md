@@ -72,6 +72,13 @@ In the last two runs each double count was compared with the stops. Of those tha
 So every rule either counts twice or refuses an innocent twin, and the choice is only where. After prompt replies the second history is everyday use, as by a client that connects for each request, so the write runs. After a hang-up on a slow pipeline the first is likelier.
 A gateway that freezes before its notice is out looks idle to the others. To close that, every plain write would have to be published before it starts, and equal writes at different gateways would wait for each other.
 
+**A tester's verdict on that argument.** It holds where the histories are the same: replies that left promptly, and were lost behind a proxy. It proves less than its heading says.
+
+- `UNKNOWN` is true of both histories, so each double count that is left is a choice not to refuse twins.
+- A gateway that freezes early, and a resend to a new primary, are not covered. One server knows that its client left unanswered, and has not told the others. Closing those is a matter of cost.
+- Nor is a client that freezes with no proxy, since closing with unread replies sends a reset.
+- The other three forms that are new since c65b260 follow slow replies, which a server sees. They come from chosen limits, and have no test yet.
+
 **Innocent twins** are kept to this: one for each hang-up, of the same user and library, and none once the pipeline has come again whole. Another host's is refused only if the first client waited 1.5 s, and no twin has come from its own host for a second. Where writes are compared singly (`conn/parts.go`), it is one for each write.
 
 **Cost.** One hash of each plain connection's input, and a few readings of the clock for each pipeline with a plain write. A gateway has three more connections, and asks 30 questions a second. Each server wakes ten times a second to notice a freeze, after which plain writes wait 100 ms.

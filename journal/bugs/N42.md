@@ -8,4 +8,7 @@
 
 **Cost.** Such a client may really have sent and hung up at once. Its writes, which nobody acknowledged, are then dropped. Running them with a notice was weighed, but the resend may have run at another gateway by then.
 
+**Still open.** That cost breaks the promise that writes sent right before a hang-up run. A tester sent `PING`, then three `INCR`s one by one to a gateway that was paused for 0.5 s, and closed. None ran, and on c65b260 all did.
+They do run after a pause of 0.1 s, in one send, or without the `PING`. Undoing the fix would bring back lost jobs and double counts, which is worse. `TestOpenBugWritesSentRightBeforeAHangUpAreDroppedAfterAFreeze` shows it.
+
 **Test.** `TestInputThatMayHaveWaitedOutAFreezeIsDropped`.

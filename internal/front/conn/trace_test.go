@@ -2,11 +2,13 @@ package conn
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 type idleSocket struct {
@@ -181,4 +183,18 @@ func TestWriteThatAwaitsNoticesIsDroppedIfItsClientHadWaited(t *testing.T) {
 			t.Errorf("%d bytes are run", received)
 		}
 	}
+}
+
+// A client that has had a reply sends several packets to a frozen server, and hangs up at once.
+// The kernel times only the last packet, so it looks like one that had waited for the first.
+func TestOpenBugWritesSentRightBeforeAHangUpAreDroppedAfterAFreeze(t *testing.T) {
+	line := newSlowPipeline(0)
+	line.socket, line.trace, line.written = idleSocket{unread: true}, trace{}, 1
+	line.worker.server.pulse.beat(line.worker.now - time.Second)
+	line.noteHangUp(hangUp{ago: time.Second, isUntimed: true, unreadFor: time.Second})
+	var symptom error
+	if line.gaveUp {
+		symptom = errors.New("the writes are dropped")
+	}
+	knownbug.Expect(t, "N42", symptom)
 }
