@@ -22,8 +22,8 @@ Only the commands that have repeatedly been costly in that partition wait, outsi
 
 A fixed quarter left a backup that is over four times slower behind for good. The primary now times its laps: how long it takes to get to where the primary was (`replica/laps.go`).
 Two laps give its slowness, and the rests are set to halve the next one. Watching the lag instead would overshoot, since that keeps growing until the backup reaches the entries from after a change.
-A kind of write that has also been cheap keeps its quarter, so a hot board's updates never follow a limping backup.
+A kind of write that has also [been brief](U42.md) keeps its quarter, so a hot board's updates never follow a limping backup.
 
-**Cost and limit.** Writes that are always costly run at half such a backup's speed until it is ready, but get at least a 128th of the time. Once it is ready they run freely, and may leave it behind again.
+**Cost and limit.** Writes that always take 10 ms or more run at half such a backup's speed until it is ready, but get at least a 128th of the time. Once it is ready they run freely, and may leave it behind again.
 
 **Test.** `TestMuchSlowerBackupCatchesUpWithCostlyWrites`, in simulated time. It was not tried on real processes.

@@ -16,6 +16,8 @@ import (
 const (
 	// costlyEntry is about ten times what serving a request adds to applying it.
 	costlyEntry = 100 * time.Microsecond
+	// briefEntry is well above what the block or script that records a match takes.
+	briefEntry = 10 * time.Millisecond
 	// Costly entries get one part in costlyDivisor of the time, or down to one in mostDivisor for a slow backup.
 	costlyDivisor, mostDivisor = 4, 128
 	// A kind of write waits once it has taken leastCostlyWork, and one part in minorDivisor of what the costliest has.
@@ -52,8 +54,8 @@ func (k writeKind) family() writeKind { return writeKind{partition: k.partition,
 
 type costlyWork struct {
 	total, longest time.Duration
-	// hasCheap spares a kind the longer rests for a slow backup. A hot board's updates are costly only now and then.
-	hasCheap bool
+	// hasBrief spares a kind the longer rests for a slow backup, so that a hot board never follows a limping machine.
+	hasBrief bool
 	// until is when it will have had only an equal share of the costly entries' time. It waits no longer for others' sake.
 	until time.Duration
 }
@@ -107,8 +109,8 @@ func (r *replica) noteEntryTime(c *runningCall) {
 	}
 	kind := r.kindOf(c.call)
 	if cheap {
-		if work, known := s.byKind[kind]; kind.variant != 0 || known && !work.hasCheap {
-			s.addWork(kind, 0, h.now, costlyDivisor) // so that it is neither new nor always costly
+		if work, known := s.byKind[kind]; kind.variant != 0 || known && !work.hasBrief {
+			s.addWork(kind, 0, h.now, costlyDivisor) // so that it is neither new nor always long
 		}
 		return
 	}
@@ -120,7 +122,7 @@ func (r *replica) noteEntryTime(c *runningCall) {
 		charged, s.chargedTo = min(took, h.now-s.chargedTo), h.now
 	}
 	divisor := costlyDivisor
-	if work := s.workOf(kind); s.isMajor(work) && !work.hasCheap {
+	if work := s.workOf(kind); s.isMajor(work) && !work.hasBrief {
 		divisor = r.restDivisor()
 	}
 	s.until = max(s.until, began) + time.Duration(divisor)*charged
@@ -138,7 +140,7 @@ func (s *rests) addWork(kind writeKind, took, now time.Duration, divisor int) {
 	if !known && kind.variant != 0 && len(s.byKind) >= mostKinds {
 		return
 	}
-	work.total, work.longest, work.hasCheap = work.total+took, max(work.longest, took), work.hasCheap || took == 0
+	work.total, work.longest, work.hasBrief = work.total+took, max(work.longest, took), work.hasBrief || took < briefEntry
 	if s.most = max(s.most, work.repeated()); s.isMajor(work) {
 		if work.until == 0 {
 			s.sharers++

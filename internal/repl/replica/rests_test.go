@@ -132,6 +132,25 @@ func TestMuchSlowerBackupCatchesUpWithCostlyWrites(t *testing.T) {
 	}
 }
 
+// A match's block or script takes about a millisecond, and so is never cheap.
+func TestBriefWritesDoNotFollowAMuchSlowerBackup(t *testing.T) {
+	servedBeside := func(divisor int) (total int) {
+		p := newUnitingPrimary(0)
+		slow := &follower{replica: p.r, peer: &peer{}, state: streaming, unready: true, lap: lap{divisor: divisor}}
+		p.r.lead.followers = append(p.r.lead.followers, slow)
+		for _, served := range p.sendSteadily(20*time.Second, slices.Repeat([]string{"ZADD {k}board 1 alice"}, 200)...) {
+			total += served
+		}
+		if slices.Max(p.refused) > 0 {
+			t.Errorf("updates were refused for a backup that needs 1/%d", divisor)
+		}
+		return total
+	}
+	if usual, slowed := servedBeside(costlyDivisor), servedBeside(mostDivisor); slowed < usual {
+		t.Errorf("%d updates were served, and not %d", slowed, usual)
+	}
+}
+
 func TestCheapWritesOfTheSameConnectionGoOnDuringARest(t *testing.T) {
 	p := newUnitingPrimary(time.Second)
 	p.backup.unready = true

@@ -53,6 +53,7 @@ func TestCutoverFailsIfAReplicaOutOfReachHasLeft(t *testing.T) {
 	replica := startValkey(t, port+1, options, "--replicaof", "127.0.0.1", fmt.Sprint(port), "--replica-announce-port", fmt.Sprint(port+2))
 	do(t, old, words("SET gold 1"), words("WAIT 1 0"))
 	f := follow(t, old.Options().Addr, c)
+	f.await("the cutover will end with an error")
 	f.await(verified)
 	do(t, replica, words("REPLICAOF NO ONE"), words("SET gold 2"))
 	close(f.finish)
