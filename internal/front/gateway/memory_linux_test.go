@@ -49,6 +49,7 @@ func abandonWrites(t *testing.T, buffers int) (idle, peak int) {
 	const rounds, clients = 16, 100
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	gateway := cluster.AddGateway("--buffers", fmt.Sprint(buffers>>20, "MiB"))
+	connect(t, gateway.Addr).script("SET first 1 => +OK")
 	for _, node := range cluster.Nodes {
 		node.Pause()
 		defer node.Resume()
