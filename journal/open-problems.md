@@ -49,7 +49,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | On 3 MB, `BITCOUNT` has a seventh of Valkey's rate, and `BITOP` half. A dense `PFMERGE` has a seventh. The first random picks from a large hash or set have a twentieth or less | [Timing runs](timing-runs.md) |
 | The gateway and the Go client run a pipeline of `XADD` and `XREADGROUP` at a third of a stock client's rate. The adapters for redis-py and go-redis's cluster client give each `PUBLISH` a round trip | `Command.GoesInRounds`, `adapters/goredis/session.go` |
 | A backup takes three times the CPU of release 0.2's, and loads a board that is being written. Its hold has not been timed with 200 nodes | [One instant](one-instant.md) |
-| A gateway with `--buffers 128MiB` and paused nodes peaked at 316 to 423 MiB | `client/driver/unsent.go` |
 | With several nodes on one small disk, a few small writes timed out in 2 of 29 runs on a busy machine, and in none of 20 of release 0.2 | No cause is known. No write exceeded a grant in 16 traced runs |
 | The marks, the machine's identity and the new units have not run under systemd, in a container or across a real reboot | `deploy/systemd` |
 | An archive passes through one process. Small keys restore at 20 to 27 MiB/s on three nodes. A backup to S3 is lost with a share's work folder, once it has its cut | [Shared backups](shared-backups.md) |
@@ -61,30 +60,36 @@ Two rules that a change can break without any compiler error: every path that wr
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
 | `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused | [V2](bugs/V2.md) |
 | Standing disk grants, of a sixteenth of the free space for each primary, reserve nothing | [D54](bugs/D54.md) |
+| A planned handover waits 40 s at most for a gateway. Costly writes are slowed for a backup only down to 1/128 of the time | [V7](bugs/V7.md), [U7](bugs/U7.md) |
+| An import can't know of a server that nobody names while it runs. From Redis 8.8, a group's `entries-read` once differed | [T30](bugs/T30.md) |
+| 200,000 pipelined messages took 7 s, against 2 s with release 0.3, in one run on a crowded machine | [M32](bugs/M32.md) |
+| By reading: a keyless script whose first key is named after `TIME` can get a slot error. An `EVAL` that is resent under the ID of an unknown `EVALSHA` gets its `NOSCRIPT`. A resent script that finds its stored `OOM` holds nothing back | [L15](bugs/L15-blocks.md), [L56](bugs/L56.md) |
+| By reading: a drill's forced recovery leaves a note on its machine, which could hold a later census of the live cluster | [census](census.md) |
 
 ## Fixes that are designed, and not built
 
 | bug | what would close it |
 | --- | --- |
-| Both holders of a write are rolled back, or a pair is copied | A witness, and a lease: [whole-set](whole-set.md) |
-| A forgotten recovery, where only folders are lost | Record it in the marks: [census](census.md) |
-| Folders left with former controllers | [L5](bugs/L5.md) |
-| A gateway dies before its pop commits, or a sweep commits a pop that nobody waits for | [Q2](bugs/Q2.md). Its proof covers neither |
-| One gateway's waiters change places after long cuts | One search for the primary, for all of them: [M12](bugs/M12.md) |
+| A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
+| A silent gateway's pop runs if its primary dies, and a shared commit can lose 64 pops | [Released replies](released-replies.md) |
+| A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
+| Four of the five ways in which a command passes a refused one | [F1](bugs/F1.md) |
+| An adapter's write runs out of turn | A guard on later IDs: [N2](bugs/N2.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
 ## Tests that still avoid the default settings
 
-- The gateway's `start` helper has a timeout of 90 s, not 4. `TestPlainWritesOutwaitASlowFailover` confirms its own notices.
-- `TestLargeCollectionsMatchValkeyUnderRandomFaults` and `TestStopWaitsForWritesThatAnOutageHoldsUp` get refusals or `UNKNOWN` without their longer timeouts. Six other tests have one, and passed once without it.
-- The tests of moves, backups, imports and releases use `Patient`, which could hide refusals during a move.
+- `TestPlainWritesOutwaitASlowFailover`, `TestResendOfAWriteThatItsNodeHadOnlyHeldRuns`, `TestLargeCollectionsMatchValkeyUnderRandomFaults` and `TestCrowdsAcrossSlots` have longer request timeouts ([V10](bugs/V10.md)).
+- The clients that set up the tests of moves, backups and imports use `Patient`.
 
 ## Seen, and not traced
 
-All but the last two were at a load of 400 to 900 on 32 cores.
+The first four were at a load of 200 to 900 on 32 cores.
 
-- 382 plain writes counted twice through a gateway, and some jobs stalled. A calmer run had neither.
-- `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestPopIsRefusedWithTheRangeThatItWaitedFor`, `TestUnusableCertificateIsRefusedAtStart`, `TestUsers`, `TestPrimaryThatReachesOnlyItsBackupsGoesOn` and `TestNextPrimaryDiesBeforeTheLaggardCatchesUp` have each failed.
-- Three runs of the checker ended `DEGRADED`.
-- The search for [L18](bugs/L18.md) ignores a stall in one of 3,000 seeds.
+- One of 3,168 plain writes counted twice at a paused node, and one of ioredis while all nodes were stopped in turns.
+- Four pipelines of 50,000 `PUBLISH`es got 2,530 `UNKNOWN`s. They passed at a lower load.
+- `TestCrowdsAcrossSlots`, `TestAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers` and `TestUsers` have each failed.
+- Three runs of the checker ended `DEGRADED`, and one with no leader among the controllers.
+- Under faults, BullMQ was told 62 times to use a new connection, which release 0.3 never does.
+- Below level 5, under costly writes, a restarted replica stayed unready for over 90 s. So it does with release 0.3 alone.
 - `import --follow` reported a differing key in one of 37 runs.

@@ -29,3 +29,5 @@ A Decide that needs an undeclared key now names it, and the next attempt holds t
 **Without a hold.** A pivot has none if it has over 4,096 keys, names only the board, or has lacked more than eight keys. It now commits by a trial ([L34](L34.md)). Of 15 blocks with twelve absent undeclared keys, all got `TRYAGAIN` before, and none after. `TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys` shows it.
 
 **Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.
+
+**Open.** A block that writes gets `TRYAGAIN` if its pivot's replies differ from each trial's. A match with a key of 2 ms and a contended member did in 9 of 29 tries (`TestOpenBugHotPivotWhoseRepliesKeepChangingFindsNoInstant`).

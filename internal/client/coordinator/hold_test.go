@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // runAmidExpiry runs a script beside a hot board, in a block whose votes always expire before its decision.
-func runAmidExpiry(undeclaredKeys int) Result {
+func runAmidExpiry(decide func(*attempt) twophase.Answer) Result {
 	var request Request
 	for _, line := range []string{"ZINCRBY {p}board 1 m", "EVAL script 1 {p}declared", "HLEN online"} {
 		request.Commands = append(request.Commands, *parse(bytes.Fields([]byte(line))))
@@ -28,7 +30,7 @@ func runAmidExpiry(undeclaredKeys int) Result {
 			}
 			m.share.attempt.takeVote(m.share, vote, Delivery{})
 		case twophase.Decide:
-			answer := decideLate(m.share.attempt, undeclaredKeys)
+			answer := decide(m.share.attempt)
 			if m.IsTrial {
 				answer = twophase.Answer{Outcome: twophase.Tried, Reply: resp.AppendArray([]byte{1}, 0), Span: twophase.Span{From: 100}}
 			}
@@ -58,10 +60,21 @@ func indexOfKey(keys [][]byte, name string) int {
 
 func TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys(t *testing.T) {
 	for _, keys := range []int{mostUnnamedInHold, mostUnnamedInHold + 1} {
-		if result := runAmidExpiry(keys); !bytes.Equal(result.Reply, resp.AppendOK(nil)) {
+		result := runAmidExpiry(func(a *attempt) twophase.Answer { return decideLate(a, keys) })
+		if !bytes.Equal(result.Reply, resp.AppendOK(nil)) {
 			t.Errorf("with %d, the block got %q (error: %v)", keys, result.Reply, result.Err)
 		}
 	}
+}
+
+// The pivot never repeats its trial's replies, as when others change a rank that the block reads.
+func TestOpenBugHotPivotWhoseRepliesKeepChangingFindsNoInstant(t *testing.T) {
+	result := runAmidExpiry(func(*attempt) twophase.Answer { return twophase.Answer{Outcome: twophase.Mistimed} })
+	var symptom error
+	if outcome := fmt.Sprintf("%q (error: %v)", result.Reply, result.Err); strings.Contains(outcome, "TRYAGAIN") {
+		symptom = fmt.Errorf("the block got %s", outcome)
+	}
+	knownbug.Expect(t, "U20", symptom)
 }
 
 func TestHotPivotThatOnlyReadsKeepsItsTrialsReplies(t *testing.T) {
