@@ -60,7 +60,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
 | `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused | [V2](bugs/V2.md) |
 | Standing disk grants, of a sixteenth of the free space for each primary, reserve nothing | [D54](bugs/D54.md) |
-| A planned handover waits 40 s at most for a gateway. Costly writes are slowed for a backup only down to 1/128 of the time | [V7](bugs/V7.md), [U7](bugs/U7.md) |
+| A planned handover waits 40 s at most for a gateway. Costly writes are slowed for a backup only down to 1/128 of the time. That it then catches up is shown only in simulated time: a real one was still unready after 190 s | [V7](bugs/V7.md), [U7](bugs/U7.md) |
 | An import can't know of a server that nobody names while it runs. From Redis 8.8, a group's `entries-read` once differed | [T30](bugs/T30.md) |
 | 200,000 pipelined messages took 7 s, against 2 s with release 0.3, in one run on a crowded machine | [M32](bugs/M32.md) |
 | By reading: a keyless script whose first key is named after `TIME` can get a slot error. An `EVAL` that is resent under the ID of an unknown `EVALSHA` gets its `NOSCRIPT`. A resent script that finds its stored `OOM` holds nothing back | [L15](bugs/L15-blocks.md), [L56](bugs/L56.md) |
