@@ -58,7 +58,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | After a mass expiry, `HGETALL` and `HRANDFIELD` still walk the expired fields. Where replicas must agree on the reply, and with a negative count, they hold the partition meanwhile | [Field expiry](field-expiry.md#reads-after-a-mass-expiry) |
 | The slow log lacks the work done inside a gateway, and leaves out a node that is down without naming it | [The slow log](slow-log.md) |
 | The chart has run once, as processes in namespaces with names from a hosts file, and never in containers | `deploy/helm` |
-| `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused | [V2](bugs/V2.md) |
+| `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused. A script's 256 rounds share one timeout too | [V2](bugs/V2.md) |
 | Standing disk grants, of a sixteenth of the free space for each primary, reserve nothing | [D54](bugs/D54.md) |
 | A planned handover waits 40 s at most for a gateway. Costly writes are slowed for a backup only down to 1/128 of the time. That it then catches up is shown only in simulated time: a real one was still unready after 190 s | [V7](bugs/V7.md), [U7](bugs/U7.md) |
 | An import can't know of a server that nobody names while it runs. From Redis 8.8, a group's `entries-read` once differed | [T30](bugs/T30.md) |
@@ -88,7 +88,7 @@ The first four were at a load of 200 to 900 on 32 cores.
 
 - One of 3,168 plain writes counted twice at a paused node, and one of ioredis while all nodes were stopped in turns.
 - Four pipelines of 50,000 `PUBLISH`es got 2,530 `UNKNOWN`s. They passed at a lower load.
-- `TestCrowdsAcrossSlots`, `TestAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers` and `TestUsers` have each failed.
+- `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers` and `TestUsers` have each failed.
 - Three runs of the checker ended `DEGRADED`, and one with no leader among the controllers.
 - Under faults, BullMQ was told 62 times to use a new connection, which release 0.3 never does.
 - Below level 5, under costly writes, a restarted replica stayed unready for over 90 s. So it does with release 0.3 alone.

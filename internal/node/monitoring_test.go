@@ -46,6 +46,10 @@ func awaitPage(t *testing.T, node *testcluster.Process, path string) {
 // metric returns the value of a metric without labels, or -1.
 func metric(node *testcluster.Process, name string) float64 {
 	page, _ := fetch(node, "/metrics")
+	return metricIn(page, name)
+}
+
+func metricIn(page, name string) float64 {
 	match := regexp.MustCompile(`(?m)^tallow_` + name + ` (\S+)$`).FindStringSubmatch(page)
 	if match == nil {
 		return -1
@@ -204,11 +208,16 @@ func TestAShortAuditIntervalLeavesNoPartitionOut(t *testing.T) {
 	const partitions = 256
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Env: []string{"TALLOW_AUDIT_INTERVAL=1s"}})
 	node := cluster.Nodes[0]
-	awaitMetric(t, node, "audits_agreed_total", 1)
-	entries, audits := metric(node, "entries_applied_total"), metric(node, "audits_agreed_total")
-	awaitMetric(t, node, "entries_applied_total", entries+4*partitions)
+	count := func() (entries, audits float64) { // at one moment
+		page, _ := fetch(node, "/metrics")
+		return metricIn(page, "entries_applied_total"), metricIn(page, "audits_agreed_total")
+	}
+	awaitMetric(t, node, "audits_agreed_total", partitions) // the entries with which partitions start are then past
+	entriesBefore, auditsBefore := count()
+	awaitMetric(t, node, "entries_applied_total", entriesBefore+4*partitions)
 	// Nothing else is logged, so every entry is an audit, and only the latest lack a verdict.
-	entries, audits = metric(node, "entries_applied_total")-entries, metric(node, "audits_agreed_total")-audits
+	entries, audits := count()
+	entries, audits = entries-entriesBefore, audits-auditsBefore
 	if audits < entries*3/4 {
 		t.Errorf("%v of %v audits took place", audits, entries)
 	}

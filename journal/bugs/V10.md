@@ -12,3 +12,10 @@
 
 **Left.** `TestLargeCollectionsMatchValkeyUnderRandomFaults` keeps its gateway's long timeout. It takes down several nodes at once, or all, for longer than the default. Its plain client then gets the documented `CLUSTERDOWN` and `UNKNOWN`, in two runs of two.
 Its judge explains such replies only after a low disk. To run by default, it needs a second gateway whose twins settle timeouts too, with withdrawn pops among the outcomes.
+
+## Two more, at a load of 250
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestAcrossSlots` | On default settings it needed 256 commits within 1.5 s, to see the limit of rounds | `TestScriptOfEndlessRoundsEndsAtTheirLimit` counts the rounds. On real processes the script may meet either limit, and must change nothing |
+| `TestAShortAuditIntervalLeavesNoPartitionOut` | It missed its bound by one audit. Inferred, and not reproduced: it read two counters at different times, and could count a partition's first entries as audits | It reads both at once, after the first round. The bound is the same |

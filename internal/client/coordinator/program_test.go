@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -54,5 +56,34 @@ func TestAHotBoardsRefusalNamesACureThatWorks(t *testing.T) {
 		if !bytes.Contains(host.result.Reply, []byte(cure)) {
 			t.Errorf("%s: got %q (%v), want the cure %q", block, host.result.Reply, host.result.Err, cure)
 		}
+	}
+}
+
+func TestScriptOfEndlessRoundsEndsAtTheirLimit(t *testing.T) {
+	rounds, host := 0, new(queueHost)
+	endless := func(_ *command.Command, _ uint64, call func(*command.Command) []byte) ([]byte, error) {
+		for ; rounds <= twophase.MaxRounds; rounds++ {
+			call(parse(bytes.Fields([]byte("INCR bob"))))
+		}
+		return resp.AppendOK(nil), nil
+	}
+	New(host, Request{Commands: []command.Command{*parse(bytes.Fields([]byte("EVAL script 2 alice bob")))}, Bare: true, Interpreter: endless}).Start()
+	for ; len(host.sent) > 0; host.sent = host.sent[1:] {
+		switch m := host.sent[0]; m.Kind {
+		case twophase.Prepare:
+			vote := twophase.Answer{Outcome: twophase.Agreed, Reply: resp.AppendArray(nil, len(m.share.calls))}
+			for range m.share.calls {
+				vote.Reply = resp.AppendInt(vote.Reply, 0)
+			}
+			m.share.attempt.takeVote(m.share, vote, Delivery{})
+		case twophase.GiveUp:
+			m.share.attempt.takeWord(m, twophase.Answer{Outcome: twophase.Ended}, Delivery{})
+		case twophase.Decide:
+			t.Fatal("the script came to its decision")
+		default:
+		}
+	}
+	if rounds != 256 || !bytes.Contains(host.result.Reply, []byte("CROSSSLOT a script or block may take 256 rounds")) {
+		t.Errorf("after %d rounds it got %q (%v)", rounds, host.result.Reply, host.result.Err)
 	}
 }
