@@ -79,7 +79,7 @@ Two rules that a change can break without any compiler error: every path that wr
 
 ## Tests that still avoid the default settings
 
-- `TestPlainWritesOutwaitASlowFailover`, `TestResendOfAWriteThatItsNodeHadOnlyHeldRuns`, `TestLargeCollectionsMatchValkeyUnderRandomFaults` and `TestCrowdsAcrossSlots` have longer request timeouts ([V10](bugs/V10.md)).
+- `TestLimitOfRoundsHoldsUnderALongTimeout`, `TestPlainWritesOutwaitASlowFailover`, `TestResendOfAWriteThatItsNodeHadOnlyHeldRuns`, `TestLargeCollectionsMatchValkeyUnderRandomFaults` and `TestCrowdsAcrossSlots` have longer request timeouts ([V10](bugs/V10.md)).
 - The clients that set up the tests of moves, backups and imports use `Patient`.
 
 ## Seen, and not traced

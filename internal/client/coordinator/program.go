@@ -176,7 +176,7 @@ func (a *attempt) try(commands ...*command.Command) [][]byte {
 	return a.takeReplies(first, len(a.calls))
 }
 
-// maxWaits is as many as fit within a gateway's timeout. Each takes a commit.
+// maxWaits bounds a block's rounds. Each takes a commit, so on slow disks the timeout comes first.
 const maxWaits = 256
 
 var errTooManyWaits = command.Error(fmt.Sprintf("CROSSSLOT a script or block may take %d rounds at most for commands across slots, "+

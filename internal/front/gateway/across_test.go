@@ -183,11 +183,20 @@ func testScriptsAcrossSlots(t *testing.T, u *user) {
 		"EVAL redis.call('incr',KEYS[2]);repeat--[[]]until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may take...",
 	)
 	// Each round takes a commit, so the speed of the disks decides which of its two limits this script meets.
-	got := u.last("EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob").String()
+	got := u.last(endlessRounds).String()
 	if !strings.HasPrefix(got, "-CROSSSLOT a script or block may take 256") && !strings.HasPrefix(got, "-CLUSTERDOWN no node served the request") {
 		t.Errorf("a script of endless rounds got %s", got)
 	}
 	connect(t, u.socket.RemoteAddr().String()).script(`MGET alice bob => *["2" "8"]`)
+}
+
+const endlessRounds = "EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob"
+
+// TestAcrossSlots runs this script on default settings, where its time may end first.
+func TestLimitOfRoundsHoldsUnderALongTimeout(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	connect(t, cluster.AddGateway("--request-timeout", "90s").Addr).script("MSET alice 2 bob 8 => +OK",
+		endlessRounds+" => -CROSSSLOT a script or block may take 256...", `MGET alice bob => *["2" "8"]`)
 }
 
 func testOrderAroundBlocks(_ *testing.T, u *user) {
