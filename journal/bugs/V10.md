@@ -19,3 +19,8 @@ Its judge explains such replies only after a low disk. To run by default, it nee
 | --- | --- | --- |
 | `TestAcrossSlots` | On default settings it needed 256 commits within 1.5 s, to see the limit of rounds | `TestScriptOfEndlessRoundsEndsAtTheirLimit` counts the rounds. On real processes the script may meet either limit, and must change nothing. `TestLimitOfRoundsHoldsUnderALongTimeout` keeps the old assertions, with the timeout that they were written for |
 | `TestAShortAuditIntervalLeavesNoPartitionOut` | It missed its bound by one audit. Inferred, and not reproduced: it read two counters at different times, and could count a partition's first entries as audits | It reads both at once, after the first round. The bound is the same |
+
+## A stale reason in status
+
+`TestPrimaryStarvedOfCPUHandsOver` once failed because its node was first barred for a slow disk. Status then named the disk for as long as the node limped, although it only lacked CPU.
+A bar now takes a reason that has been reported for 10 s (`TestBarNamesTheReasonThatLasts`).

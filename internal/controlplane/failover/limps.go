@@ -41,8 +41,8 @@ const (
 // limpWatch is what the director knows of one node's slowness.
 type limpWatch struct {
 	reported clustermap.Bar
-	// limpingSince is when it was last well. The reason may have changed since.
-	limpingSince time.Time
+	// limpingSince is when it was last well. The reason last changed at reasonSince.
+	limpingSince, reasonSince time.Time
 	// lastSeen is when it last reported a limp, and congestedAt when that was for its network.
 	lastSeen, congestedAt time.Time
 	// predecessor is a node that limped in the same way just before, at heirSince.
@@ -64,7 +64,7 @@ func (d *Director) hearLimp(node clustermap.NodeID, limp clustermap.Bar) {
 	}
 	w.reported = limp
 	if changed {
-		d.nextReview = time.Time{}
+		d.nextReview, w.reasonSince = time.Time{}, d.now
 	}
 	if limp == clustermap.NoBar {
 		return
@@ -102,6 +102,8 @@ func (d *Director) trackLimpBars() {
 func (d *Director) limpBar(node *clustermap.Node) clustermap.Bar {
 	w := &d.nodes[node.ID-1].limp
 	switch {
+	case w.barred && d.limps(node.ID) && d.now.Sub(w.reasonSince) >= lastingLimp:
+		return w.reported
 	case w.barred && !d.hasRecovered(node):
 		return node.Bar
 	case !d.isToBlame(node.ID) || d.now.Sub(w.releasedAt) < releaseGrace || d.mayPassSoon(node):

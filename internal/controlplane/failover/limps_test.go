@@ -155,3 +155,12 @@ func TestLimpThatGoesRoundBarsOnlyWhenItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestBarNamesTheReasonThatLasts(t *testing.T) {
+	s := newScript(t)
+	s.limpFor(time.Second, clustermap.SlowDisk, well, well)
+	s.limpFor(lastingLimp+time.Second, slow, well, well)
+	if bar := s.state.Map.Node(1).Bar; bar != slow {
+		t.Errorf("the reason is still %q", bar)
+	}
+}

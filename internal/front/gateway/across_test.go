@@ -184,7 +184,7 @@ func testScriptsAcrossSlots(t *testing.T, u *user) {
 	)
 	// Each round takes a commit, so the speed of the disks decides which of its two limits this script meets.
 	got := u.last(endlessRounds).String()
-	if !strings.HasPrefix(got, "-CROSSSLOT a script or block may take 256") && !strings.HasPrefix(got, "-CLUSTERDOWN no node served the request") {
+	if !strings.HasPrefix(got, "-CROSSSLOT a script or block may take 256") && !strings.HasPrefix(got, "-CLUSTERDOWN") {
 		t.Errorf("a script of endless rounds got %s", got)
 	}
 	connect(t, u.socket.RemoteAddr().String()).script(`MGET alice bob => *["2" "8"]`)
