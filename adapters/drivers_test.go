@@ -26,6 +26,7 @@ type order struct {
 	// Kind is one of:
 	//   - calls, pipeline or block, which run the commands
 	//   - wholePipeline: a pipeline that gives only one error, if the library has such a thing
+	//   - behind: starts the first command, and without a wait runs the rest as a whole pipeline
 	//   - stream: the Go client's other way to keep commands in order
 	//   - watched: watches Key, runs the first command, and then the rest as a block
 	//   - watchedAtNode: the same through the client of Key's node, for node-redis in cluster mode
@@ -38,7 +39,10 @@ type order struct {
 	//     pops a job that the first client pushes, and is disconnected during its next pop
 	//   - race: starts the commands at once, and returns the first reply
 	//   - cancel: waits in BLPOP on Key, and cancels that once the list is gone
+	//   - crowded: increments Key on a new connection, while the event loop is slow, and counts the handshakes
 	//   - endDuringPing: has a BLPOP on Key end while the adapter checks its server, and counts the checks that go on
+	//   - pid: returns that of redis-py's driver, in which SIGALRM and SIGUSR1 raise an exception: "interrupted" and its request ID
+	//   - timeouts: subscribes to Key, and returns the three timeouts of that connection, and its number of retries
 	//   - disconnect: increments Key through a new client, and disconnects that without a wait
 	//   - blockAsSocketFails: runs a block while ioredis reconnects, and has the new socket fail after the block's first command
 	//   - blockBeforeReady: runs a block while ioredis checks that its new connection is ready

@@ -122,6 +122,21 @@ var oneID = []scene{
 		again.ctx = b.Context()
 		impatient.expect(again, "conflict|-.*watched keys has been changed")
 	}},
+	{name: "a watched block that has not run keeps its watch", except: "go-client|redis-py", play: func(b bench) { // redis-py resets a pipeline after any error
+		const refusal = "+OK\r\n+QUEUED\r\n+QUEUED\r\n-NOAUTH Authentication required.\r\n"
+		b.expect(b.order("calls", "WATCH @"), "OK")
+		b.expectDespite(proxy.Fault{Marker: "DECRBY", Holds: true, Reply: refusal}, b.order("block", "DECRBY @ 100"), "-NOAUTH.*")
+		b.expect(b.order("calls", "SET @ 0"), "OK")
+		b.expect(b.order("block", "INCR @other"), "1")
+		b.expect(b.order("block", "DECRBY @ 100"), "conflict|-.*watched keys has been changed")
+		b.expect(b.order("block", "DECRBY @ 100"), "-100")
+	}},
+	{name: "a watch ends with a block that a limit has stopped", except: "go-client|redis-py", play: func(b bench) {
+		b.expect(b.order("calls", "WATCH @"), "OK")
+		b.expectDespite(proxy.Fault{Marker: "DECRBY", Holds: true, Reply: "+OK\r\n+QUEUED\r\n+QUEUED\r\n-OOM no room\r\n"}, b.order("block", "DECRBY @ 100"), "-OOM.*")
+		b.expect(b.order("calls", "SET @ 0"), "OK")
+		b.expect(b.order("block", "INCR @"), "1")
+	}},
 	{name: "a command in several slots", except: "(go-.*|ioredis)/cluster", play: func(b bench) {
 		b.expect(b.order("calls", "SET @a old", "SET "+b.neighbour()+" old"), "OK OK")
 		again := b.leaveInDoubt(b.neighbour(), b.order("delete", "@a "+b.neighbour()))
@@ -135,6 +150,18 @@ var oneID = []scene{
 		again := b.leaveInDoubt("INCR", b.order("wholePipeline", "INCR @n", "INCR "+b.neighbour(), "INCR @n"))
 		b.expect(again, "1 1 2")
 		b.expect(again, "1 1 2")
+	}},
+	{name: "a whole pipeline with a wait", except: "go-client|ioredis", play: func(b bench) {
+		b.expect(b.order("calls", "RPUSH @jobs job1 job2"), "2")
+		again := b.leaveInDoubt("BLPOP", b.order("wholePipeline", "BLPOP @jobs 0", "INCR @n", "INCR @n"))
+		b.expect(again, ".*job1.* 1 2")
+		b.expect(again, ".*job1.* 1 2")
+	}},
+	{name: "one command's own ID is not the whole pipeline's", except: "go-client|ioredis", play: func(b bench) {
+		impatient := b.impatient()
+		pop := "ONCE " + client.NewRequestID(time.Now(), "event") + " LPOP @jobs"
+		b.proxies.Inject(proxy.Fault{Marker: "LPOP", Times: always})
+		impatient.expect(b.untilStruck(b.order("wholePipeline", pop, "PING", "INCR @n", "INCR @n")), "unknown (|None|undefined)")
 	}},
 	{name: "the brief reads of a whole pipeline", except: "go-client|ioredis", play: func(b bench) {
 		b.expect(b.leaveInDoubt("RPUSH", b.order("wholePipeline", "LLEN @", "RPUSH @ a", "LLEN @", "RPUSH @ b", "LLEN @")), "0 1 1 2 2")
@@ -185,6 +212,15 @@ var trueErrors = []scene{
 		again := b.leaveInDoubt("LLEN", b.order("wholePipeline", "INCR @n", "PING", "LLEN @l"))
 		b.expect(again, "1 .* 0")
 	}},
+	{name: "a pipeline that follows another caller's failure", only: "node-redis", play: func(b bench) {
+		b.expect(b.order("calls", "SETRANGE @long 1000000 x"), "1000001")
+		b.expect(b.order("behind", "LCS @long @long", "INCR "+b.stranger(), "INCR @n"), `unknown \d.*`)
+		b.expectStored(b.stranger(), "1")
+	}},
+	{name: "a pipeline with a command that the library can't make sense of", only: "redis-py.*/cluster", play: func(b bench) {
+		b.expect(b.order("wholePipeline", "INCR @n", "KEYS"), `unknown \d.*`)
+		b.expect(b.order("pipeline", "INCR @n", "SCAN nowhere"), "2 -.*")
+	}},
 	{name: "a command that can run only in part", only: "gateway", play: func(b bench) {
 		b.expect(b.order("calls", "SET @ 1", "FREEZE @"), "OK .*")
 		b.expect(b.order("calls", "UNLINK @ "+b.neighbour()), `unknown \d.*`)
@@ -192,6 +228,19 @@ var trueErrors = []scene{
 			b.Errorf("it was sent %d times", count)
 		}
 		b.expect(b.order("calls", "THAW @"), "[^-].*")
+	}},
+	{name: "a command that the library splits, and that runs only in part", only: "(redis-py.*|node-redis)/cluster", play: func(b bench) {
+		b.expect(b.order("calls", "SET @ 1", "SET "+b.neighbour()+" 1", "SET "+b.stranger()+" 1"), "OK OK OK")
+		b.expect(b.order("calls", "FREEZE @", "FREEZE "+b.neighbour()), "[^-]+")
+		b.expect(b.order("delete", "@ "+b.neighbour()), "-.*FROZEN.*")
+		b.expect(b.order("delete", "@ "+b.stranger()), `unknown \d.*`)
+		b.expect(b.order("calls", "EXISTS @", "EXISTS "+b.stranger()), "1 0")
+		b.expect(b.order("calls", "THAW @", "THAW "+b.neighbour()), "[^-]+")
+	}},
+	{name: "a command that the library does not split", only: "(go-redis|ioredis)/cluster", play: func(b bench) {
+		b.expect(b.order("calls", "SET @ 1", "SET "+b.stranger()+" 1"), "OK OK")
+		b.expect(b.order("delete", "@ "+b.stranger()), "-CROSSSLOT.*")
+		b.expect(b.order("calls", "EXISTS @", "EXISTS "+b.stranger()), "1 1")
 	}},
 	{name: "a block that is aborted at its repeat", except: "go-client", play: func(b bench) {
 		const aborted = "+OK\r\n-NOPERM not this key\r\n-EXECABORT Transaction discarded because of previous errors.\r\n"
@@ -504,11 +553,16 @@ func (b bench) untilStruck(o order) order {
 }
 
 // neighbour returns a key in the partition of @, but in another slot.
-func (b bench) neighbour() string {
+func (b bench) neighbour() string { return b.keyInAnotherSlot(true) }
+
+// stranger returns a key in another partition.
+func (b bench) stranger() string { return b.keyInAnotherSlot(false) }
+
+func (b bench) keyInAnotherSlot(sharesPartition bool) string {
 	own, count := clustermap.SlotOf(b.expand("@")), b.witness.PartitionCount()
 	for n := 0; ; n++ {
 		key := fmt.Sprint(b.Name(), n)
-		if slot := clustermap.SlotOf(key); slot != own && slot.Partition(count) == own.Partition(count) {
+		if slot := clustermap.SlotOf(key); slot != own && (slot.Partition(count) == own.Partition(count)) == sharesPartition {
 			return key
 		}
 	}

@@ -62,7 +62,8 @@ func (c *Client) Close() error { return c.driver.Close() }
 
 // Stream returns a Caller whose requests to one partition take effect strictly in order,
 // as on a connection of their own: a write is held back until the reads before it have
-// been answered, so that no retry of theirs can see it. A stream costs nothing to drop.
+// been answered, so that no retry of theirs can see it. A push, message or script likewise waits
+// for the plain writes before it, and fails if a limit has stopped one. A stream costs nothing to drop.
 func (c *Client) Stream() Caller { return Caller{c.driver.Stream(), c.hook} }
 
 // Primary returns the address to which the key's requests go at present, or "" before the client has routes.

@@ -23,7 +23,8 @@ type Options struct {
 	TLS *tls.Config
 	// Timeout bounds a request, with all its retries, even if its context has
 	// no deadline. A reply that has begun to arrive may take longer. So may, by up to 5 minutes, a pop or the like
-	// that may have run, and a COPY, a STORE form or a range removal that a live primary is running. The default is 10 s.
+	// that may have run, and a COPY, a STORE form or a range removal that a live primary is running.
+	// In a Pipeline it counts from the answer to the request before, in that partition. The default is 10 s.
 	Timeout time.Duration
 	// QuietAfter is how long a request may go unanswered before the client asks a backup who
 	// the primary is. Set it well above the round trip. The default is 100 ms.

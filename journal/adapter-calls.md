@@ -22,8 +22,10 @@ A **fence** is `ONCE id EXISTS key`. If it succeeds, the write has not run and n
 | --- | --- |
 | A fault, or in doubt | Its partitions, and its call's keyless commands. Through the gateway, all of its call, because a push there waits for writes to any partition |
 | Its size, and it would have returned data | Its partitions, and its call's keyless commands |
-| Its size, and it only adds data | Messages |
+| Its size, and it only adds data. Or the length of an argument | Messages |
 | A mistake, a permission or a missing script | Nothing, as with the bare library |
+
+Each of the first three also stops the pushes and scripts that would wait for it on a bare connection: see [N47](bugs/N47.md).
 
 Stopping the whole call would be simpler. But a Node client, like an `AutoPipeliner`, queues the calls of strangers, and one dead partition would fail them all. So a gateway's `INFO` now gives the number of partitions.
 

@@ -40,7 +40,7 @@ The price is availability. If the controllers all restart while two machines are
 A recovery can go on with one old node and a new one. If that node's folder and the controllers' were then lost, the nodes that had been given up served again.
 
 Nodes and controllers now note the sum of the partitions' generations beside their marks. If one shows more than the map has, the census does without no machine.
-The note follows the map again once the census is over, so a recovery that was undone on purpose holds nothing later.
+The note follows the map again once the census is over, so a recovery that was undone on purpose holds nothing later. That of a drill can hold a cluster that [takes its paths](bugs/U44.md).
 
 To note the map's stamp, and stop the controllers for it, was rejected: a stale note would stop a sound cluster.
 

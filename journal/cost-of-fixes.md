@@ -111,3 +111,15 @@ With that fixed, three more turns followed 20 s of the plain finale. After each,
 | 3 | 6.4 / 23 / 44 | 6.1 / 23 / 38 | 1.57 / 5.63 | 1.82 / 7.58 |
 
 Both builds' clients now send about 29,000 requests again. Through the gateway the p99 is 2 ms higher. The commits' 1.2 ms is part of that, and the rest was not traced.
+
+## All the fixes together
+
+`scripts/compare.sh tallow-plain finale --full --duration 20s`, in three alternating runs on a quiet machine of 32 cores. These are the updates' latencies in ms. Every run was exact, and had no error.
+
+| turn | c65b260, p50 / p99 | 2580629a |
+| --- | --- | --- |
+| 1 | 1.15 / 3.44 | 1.63 / 5.60 |
+| 2 | 1.19 / 3.65 | 1.61 / 5.76 |
+| 3 | 1.27 / 3.77 | 1.71 / 5.12 |
+
+That is about as it has been since [the log's second copy](#the-logs-second-copy-and-commits-on-every-backup).

@@ -61,17 +61,16 @@ Two rules that a change can break without any compiler error: every path that wr
 | `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused. A script's 256 rounds share one timeout too | [V2](bugs/V2.md) |
 | Standing disk grants, of a sixteenth of the free space for each primary, reserve nothing | [D54](bugs/D54.md) |
 | A planned handover waits 40 s at most for a gateway. Costly writes are slowed for a backup only down to 1/128 of the time. That it then catches up is shown only in simulated time: a real one was still unready after 190 s | [V7](bugs/V7.md), [U7](bugs/U7.md) |
+| `XREADGROUP` needs write access, and `BITFIELD` with only `GET` more than `%R~`, unlike in Valkey. Release 0.3 calls a backup damaged if the level rose to 5 during it | Each was seen once, and has no test |
 | An import can't know of a server that nobody names while it runs. From Redis 8.8, a group's `entries-read` once differed | [T30](bugs/T30.md) |
 | 200,000 pipelined messages took 7 s, against 2 s with release 0.3, in one run on a crowded machine | [M32](bugs/M32.md) |
-| By reading: a keyless script whose first key is named after `TIME` can get a slot error. An `EVAL` that is resent under the ID of an unknown `EVALSHA` gets its `NOSCRIPT`. A resent script that finds its stored `OOM` holds nothing back | [L15](bugs/L15-blocks.md), [L56](bugs/L56.md) |
-| By reading: a drill's forced recovery leaves a note on its machine, which could hold a later census of the live cluster | [census](census.md) |
 
 ## Fixes that are designed, and not built
 
 | bug | what would close it |
 | --- | --- |
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
-| A silent gateway's pop runs if its primary dies, and a shared commit can lose 64 pops | [Released replies](released-replies.md) |
+| A shared commit can lose 64 pops | [Released replies](released-replies.md) |
 | A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
 | Four of the five ways in which a command passes a refused one | [F1](bugs/F1.md) |
 | An adapter's write runs out of turn | A guard on later IDs: [N2](bugs/N2.md) |
@@ -81,15 +80,23 @@ Two rules that a change can break without any compiler error: every path that wr
 
 - `TestLimitOfRoundsHoldsUnderALongTimeout`, `TestPlainWritesOutwaitASlowFailover`, `TestResendOfAWriteThatItsNodeHadOnlyHeldRuns`, `TestLargeCollectionsMatchValkeyUnderRandomFaults` and `TestCrowdsAcrossSlots` have longer request timeouts ([V10](bugs/V10.md)).
 - The clients that set up the tests of moves, backups and imports use `Patient`.
+- c54335f0 has no test.
 
 ## Seen, and not traced
 
 The first four were at a load of 200 to 900 on 32 cores.
 
 - One of 3,168 plain writes counted twice at a paused node, and one of ioredis while all nodes were stopped in turns.
-- Four pipelines of 50,000 `PUBLISH`es got 2,530 `UNKNOWN`s. They passed at a lower load.
-- `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers` and `TestUsers` have each failed.
+- Four pipelines of 50,000 `PUBLISH`es got 2,530 `UNKNOWN`s. They passed at a lower load. [M35](bugs/M35.md) may be the cause.
+- `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers`, `TestRequestLargerThanASocketsBuffer` and `TestUsers` have each failed. They pass on two cores, and time out with 8 to 16 copies there.
 - Three runs of the checker ended `DEGRADED`, and one with no leader among the controllers.
-- Under faults, BullMQ was told 62 times to use a new connection, which release 0.3 never does.
+- Through pauses of nodes, a stock ioredis `Cluster` counted 26 writes twice in one run, and 4 through gateways of two builds. [L63](bugs/L63.md) lists the likely forms.
+- On starved cores, a partition once served nothing for 10 s after kills, and replicas of large collections took 62 s to be ready.
+- `TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns` plays 3,000 operations a second and allows no error. At loads of 300 to 570 its node shed some with `TRYAGAIN`, in both runs. Every score was exact. In one, a `SET` of 5 MiB in `TestMessagesOfBlocksAndScripts` also took over 4 s.
+- Four cutovers from Valkey counted one or two keys fewer than the source. In two, Valkey held hashes with no live field. When Valkey's snapshot process crashes, the import wrongly advises a larger `repl-backlog-size`.
+- One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.
+- Popping scripts on keys that blocks across slots lock made 437 calls, against over 6,000 without the blocks.
+- `survives_zone_loss` is briefly false during moves.
 - Below level 5, under costly writes, a restarted replica stayed unready for over 90 s. So it does with release 0.3 alone.
-- `import --follow` reported a differing key in one of 37 runs.
+- `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.
+- `TestRunningArchiverFollowsARollback` failed in 2 of 30 runs at a load of 470, apparently while no controller led.

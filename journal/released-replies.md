@@ -10,10 +10,10 @@ The primary now holds the reply of a committed take. It releases it when three t
 | condition | what it buys |
 | --- | --- |
 | The gateway has answered an offer made after the commit | A gateway that failed earlier never gets the reply, and the take is withdrawn |
-| A quorum of backups has heard that the reply may leave. They keep that in memory | The next primary can prove that a dead one did not release it |
+| A quorum of backups has then heard that this reply may leave. They keep that in memory | The next primary can prove that a dead one did not release it |
 | The takes under it have been delivered | Many takes can share a commit, and only one of them is ever in doubt |
 
-The first two share a round trip. A request ID gets its stored reply at the verdict and not before, so a withdrawn take can run again under it. While the lock stands, a retry is answered by trying the take again.
+The gateway is asked again while the backups are told, and must answer that too. A request ID gets its stored reply at the verdict and not before, so a withdrawn take can run again under it. While the lock stands, a retry is answered by trying the take again.
 
 **Why no job comes twice.** A release is known to the primary and a quorum. The successor withdraws a take only if all but a quorum of the replicas are sure that they have not heard of it, and those no longer answer the old epoch.
 A replica is not sure after a start, a forced recovery, or a change of the replicas or the quorum, until a primary tells it a mark that covers all open takes. A backup leaves the set only once a quorum of the rest has the mark.
@@ -42,18 +42,18 @@ Three more losses are choices, and are not proved necessary.
 
 - A client that closes within 100 ms of a pop that does not block has it run. It may have closed only its sending side, as `echo | nc` does.
 - Beyond 16 takes of a partition that have been open for a minute, the oldest run. That bounds the locks that dead gateways leave.
-- A change of a partition's replicas makes them unsure until its next take is logged, and the mark is one number for all keys. Both can only make a take count as delivered.
+- A change of a partition's replicas makes them unsure until its next take is logged, and a successor adds all open takes to its mark. Both can only make a take count as delivered.
 
 ### A tester's verdict
 
 - **Case 1 holds.**
-- **Case 2 holds for an owner whose machine is lost, but more is lost than it covers.** The backups hear of a release while the gateway is still being asked. So the take of a gateway that froze long before runs, if the primary dies in the 1 to 5 s for which it waits (`TestOpenBugTakeOfASilentGatewayRunsIfItsPrimaryDies`). No backup need restart.
-  Telling them after the answer, and of each take by name, would prevent that for one more round trip.
+- **Case 2 holds for an owner whose machine is lost, but more was lost than it covers.** The backups heard of a release while the gateway was still being asked. So the take of a gateway that froze long before ran, if the primary died in the 1 to 5 s for which it waits.
+  They are now told after the answer, and of each take by name, for one more round trip ([Q2](bugs/Q2.md)). That leaves a gateway that fails between its two answers.
 - **Case 3 is proved only for one job a key, and only if the machines restart.** Backups that synced the mark would save the rest of a stack, at a sync for each pop. So the 64 are a trade for [M24](bugs/M24.md). 0.3.0 lost every pop of the commit.
   And a killed process loses no unsynced write. A mark kept in the kernel's memory, under the boot ID and outside the data folder, would leave its replica sure. The table's objection to a file does not reach that.
 - **The 100 ms are a choice, as stated.** To withdraw such a pop and answer with an error would lose nothing, but would break clients that close only their sending side.
 
-Neither remedy was built. No job came twice in 68 mixed faults on three copies, or in 91 on five with changes of the number of copies.
+The remedy for case 3 was not built. No job came twice in 68 mixed faults on three copies, or in 91 on five with changes of the number of copies.
 [L58](bugs/L58.md) and [M34](bugs/M34.md) were found in stacks.
 
 ## Results
@@ -74,7 +74,7 @@ They were matched to faults by time. Of the 8, three went to clients that hung u
 
 ## Cost
 
-One more round trip for each take, and one or two for each pop of a stack. Pops in 4 s on one list, from one run of each build side by side. In brackets are the refusals.
+One more round trip for each take, and one or two for each pop of a stack. These figures are from before a gateway was asked twice, which adds another. Pops in 4 s on one list, from one run of each build side by side. In brackets are the refusals.
 
 | | 0.3.0 | before | now |
 | --- | --- | --- | --- |

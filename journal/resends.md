@@ -24,7 +24,7 @@ The old deadline stays for whatever a resend could still harm, and `strongestExp
 | At a gateway whose notice is late, as in an overload or just after two hubs have failed | Only if it sees an outage |
 | At a gateway that does not hear the hubs, or beside nodes of 0.3 | As before |
 | At a node | Only in an outage or once its partitions have changed, since a resend comes back to a primary that serves. Writes that are all still held stay, and are dropped at a hang-up |
-| With a reply that has taken data | As before, since a client that hangs up drops that reply |
+| With a reply that has taken data | As before, since a client that hangs up drops that reply. For ioredis and node-redis, only [until it is sent](bugs/L62.md) |
 | Right after 4 KiB of reads | Only in an outage. The two may be one, and the first has no write by which to know it |
 | After one whose length is a multiple of 4 KiB | As before. The two may be one, answered between two of its client's buffers |
 
@@ -77,7 +77,7 @@ A gateway that freezes before its notice is out looks idle to the others. To clo
 - `UNKNOWN` is true of both histories, so each double count that is left is a choice not to refuse twins.
 - A gateway that freezes early, and a resend to a new primary, are not covered. One server knows that its client left unanswered, and has not told the others. Closing those is a matter of cost.
 - Nor is a client that freezes with no proxy, since closing with unread replies sends a reset.
-- The other three forms that are new since c65b260 follow slow replies, which a server sees. They come from chosen limits, and have no test yet.
+- The other three forms that are new since c65b260 follow slow replies, which a server sees. They come from chosen limits, and `conn/trace_test.go` has a test for each that is expected to fail.
 
 **Innocent twins** are kept to this: one for each hang-up, of the same user and library, and none once the pipeline has come again whole. Another host's is refused only if the first client waited 1.5 s, and no twin has come from its own host for a second. Where writes are compared singly (`conn/parts.go`), it is one for each write.
 

@@ -100,3 +100,9 @@ To repeat these, see [deployment](../docs/deployment.md) and [several machines](
 | `CLUSTER SLOTS` | 18 KB | 375 KB | 128 KB |
 | `CLUSTER SHARDS` | 49 KB | 108 KB | 236 KB |
 | `TALLOW ROUTES 0` | 11 KB | 32 KB | 49 KB |
+
+## 200 nodes on one machine
+
+At 91fb5de6, 200 nodes of 256 MiB ran as 20 machines on 32 cores. For two minutes they carried the game at 2,000 operations a second, beside `historycheck`.
+Five machines and four single nodes were killed in turn, each for 4 s. None of 72,866 acknowledged writes was wrong, and the record of 179,613 attempts kept every promise that it checks.
+The longest gap in score updates was 1 s, and the p99 was 549 ms at a load of about 180.

@@ -2,10 +2,10 @@ package goredis
 
 import (
 	"crypto/rand"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-
-	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // The request IDs of a call share a stem, and end with their command's number in the call.
@@ -28,25 +28,47 @@ func (s *stem) id(era int64, number int) string {
 	return s.date + "-~" + strconv.FormatInt(era, 10) + "~" + s.name + "." + strconv.Itoa(number)
 }
 
+// These take the ID of a command and that of a call apart. The first may end with the length of a wait's round.
+// The second then lists the number and ending of each such command.
+var (
+	commandID = regexp.MustCompile(`^(\d+-~\d+~.*)\.(\d+)(w\d+)?$`)
+	callID    = regexp.MustCompile(`^(\d+-~\d+~.*)\.\*((?:,\d+w\d+)*)$`)
+)
+
 // idOfCommand returns what a caller's ID means for one command of its call.
 func idOfCommand(callersID string, number int) string {
-	return replaceEnding(callersID, everyNumber, "."+strconv.Itoa(number))
-}
-
-// idOfCall returns the ID under which a call gives one of its commands this one.
-func idOfCall(commandID string, number int) string {
-	return replaceEnding(commandID, "."+strconv.Itoa(number), everyNumber)
-}
-
-func replaceEnding(id, ending, replacement string) string {
-	if rest, found := strings.CutSuffix(id, ending); found && isGenerated(id) {
-		return rest + replacement
+	parts := callID.FindStringSubmatch(callersID)
+	if parts == nil {
+		return callersID
 	}
-	return id
+	own := strconv.Itoa(number)
+	for wait := range strings.SplitSeq(parts[2], ",") {
+		if strings.HasPrefix(wait, own+"w") {
+			return parts[1] + "." + wait
+		}
+	}
+	return parts[1] + "." + own
 }
 
-func isGenerated(id string) bool {
-	parsed, _ := requestid.Parse([]byte(id)) // a malformed one names no era
-	_, named := parsed.Era()
-	return named
+// idOfCall returns the ID under which a repeat of the call gives these writes their IDs again, if there is one.
+// A caller's ID can't serve unless all the call's writes have one, since the others would come to share it.
+func idOfCall(effects, call []*request) string {
+	lacksID := func(r *request) bool { return r.writes && len(r.slots) > 0 && !r.callersID }
+	if slices.ContainsFunc(call, lacksID) && slices.ContainsFunc(effects, func(r *request) bool { return r.callersID }) {
+		return ""
+	}
+	var ids, waits []string
+	for _, r := range effects {
+		id := r.id
+		if parts := commandID.FindStringSubmatch(id); parts != nil && parts[2] == strconv.Itoa(r.number) {
+			if id = parts[1] + everyNumber; parts[3] != "" {
+				waits = append(waits, parts[2]+parts[3])
+			}
+		}
+		ids = append(ids, id)
+	}
+	if ids = slices.Compact(ids); len(ids) != 1 {
+		return ""
+	}
+	return strings.Join(append(ids, waits...), ",")
 }

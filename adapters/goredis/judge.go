@@ -79,6 +79,7 @@ func (c *call) mustRepeat(r *request, err error, later []*request) bool {
 		}
 	case verdict == answer:
 		r.answer(err)
+		r.noteLimit(err)
 		return false
 	case verdict == misdated && r.mayRedate(later):
 		c.startAfresh(r)

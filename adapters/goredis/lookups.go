@@ -56,6 +56,7 @@ func (a *adapter) orderLookups(round []*request) {
 }
 
 // dueLookups returns those that go before anything else. Once there are none, it withdraws the writes that have been passed.
+// Their fences go with the writes that have run, and ahead of the rest, which may hand over work that needs their data.
 func (c *call) dueLookups(queue []*request) (due []*request) {
 	for _, r := range queue {
 		if r.lookup == lookupDue && len(due) < c.roundLimit/4 {
@@ -66,18 +67,24 @@ func (c *call) dueLookups(queue []*request) (due []*request) {
 		return due
 	}
 	for _, lane := range c.lanesOf(queue, func(r *request) bool { return r.lookup != notLookedUp }) {
-		isPassed := false
+		isPassed, hasWithdrawn, first := false, false, []*request(nil)
 		for _, r := range slices.Backward(lane) {
 			if isPassed && r.lookup == foundNotRun {
-				if r.ifNotRun = errPassed; !r.fence() {
+				if r.ifNotRun, hasWithdrawn = errPassed, true; !r.fence() {
 					r.giveUp(errPassed)
-					r.stops = nothing
+					r.stops = handovers
 				}
+			}
+			if r.isFencing || r.lookup == foundRun {
+				first = append(first, r)
 			}
 			isPassed, r.lookup = isPassed || r.lookup == foundRun, notLookedUp
 		}
+		if slices.Reverse(first); hasWithdrawn {
+			due = append(due, first...)
+		}
 	}
-	return nil
+	return due
 }
 
 func (r *request) appendLookup(ctx context.Context, wire []redis.Cmder) []redis.Cmder {

@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A request is a command or a block, which is sent and repeated as a whole.
@@ -43,6 +44,8 @@ type request struct {
 	writes, changesData, isMessage bool
 	// grows says that it only adds data, so a refusal for its size has withheld none.
 	grows bool
+	// If a write of a stage up to awaits fails, this must not run behind it.
+	stage, awaits command.Stage
 	// brief marks a read whose reply is cheap to store under an ID.
 	brief bool
 
@@ -65,7 +68,10 @@ type request struct {
 
 type block struct {
 	guards [][]any
-	queued []redis.Cmder
+	// watched has those that it took from its session, and firstKey is that of its commands.
+	watched  [][]any
+	firstKey string
+	queued   []redis.Cmder
 	// hasOpener says that an EXISTS goes first, since the first command has no key and so could not carry the ID.
 	hasOpener bool
 }
@@ -110,6 +116,7 @@ func (r *request) addKey(key any, isOfFirstCommand bool) {
 
 // classify takes note of what the commands do.
 func (r *request) classify(table *table) {
+	var staging command.Staging
 	r.grows = true
 	for i, whole := range r.commands {
 		spec, args := table.lookup(whole)
@@ -123,6 +130,9 @@ func (r *request) classify(table *table) {
 		r.writes = r.writes || spec.writes || len(keys) == 0 && changesSettings(args)
 		r.changesData = r.changesData || spec.writes && !isFlush(text(args[0])) || len(keys) > 0 && !spec.readOnly
 		r.grows, r.brief = r.grows && spec.grows && !spec.blocks, r.block == nil && spec.fast && len(keys) == 1
+		if spec.publishes || len(keys) > 0 && !spec.readOnly {
+			staging.AddWrite(spec.staging)
+		}
 		if r.block == nil && spec.blocks && len(keys) > 0 {
 			if r.wait = newWait(args); r.wait != nil {
 				r.pins = pinsOf(args, keys)
@@ -132,7 +142,7 @@ func (r *request) classify(table *table) {
 			r.writes, r.isMessage, r.route = true, r.block == nil, new(slotOf(args[1]))
 		}
 	}
-	r.writes = r.writes || r.changesData
+	r.writes, r.stage, r.awaits = r.writes || r.changesData, staging.Stage(), staging.Awaits()
 }
 
 // takeID takes the caller's own ID, if there is one: that of a command, or else that of the whole call.

@@ -25,6 +25,9 @@ type session struct {
 	// refusedSelect keeps the session from the data, as the server keeps its connection.
 	refusedSelect atomic.Pointer[error]
 
+	// unused has the guards of blocks that a fault has kept from running, by first key. The next block on that key takes them.
+	unused sync.Map
+
 	mu sync.Mutex
 	// guards has an IFUNCHANGED for each watched key. They travel in the block, so it can be repeated on any connection.
 	guards [][]any
@@ -73,6 +76,7 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 		case name == "unwatch":
 			r.runApart(func() error {
 				_, lacksWatch = s.takeGuards(), false
+				s.unused.Clear()
 				replay([]byte("+OK\r\n"), cmd)
 				return nil
 			})
@@ -82,6 +86,9 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 				return failAll(cmds, errOpenBlock)
 			}
 			r = newBlock(ctx, table, cmds[i+1:i+length], commands[i+1:i+length], i)
+			if len(r.slots) > 0 { // the call's ID depends on this even if the block never begins
+				r.takeID(ctx, r.block.queued...)
+			}
 			r.begin = func() {
 				if s.beginBlock(ctx, r); lacksWatch {
 					r.refuse(errNoWatch)
@@ -97,7 +104,7 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 	s.adapter.settle(ctx, requests)
 	for _, r := range requests {
 		if r.block != nil {
-			s.adapter.keepGuards(r)
+			s.endBlock(r)
 			r.answerSpelledBlock(cmds[r.number], cmds[r.number+len(r.commands)+1])
 		}
 	}
@@ -164,7 +171,7 @@ func (s *session) runBlock(ctx context.Context, cmds []redis.Cmder) error {
 	r := newBlock(ctx, table, queued, commands[1:len(cmds)-1], 0)
 	s.beginBlock(ctx, r)
 	s.adapter.settle(ctx, []*request{r})
-	s.adapter.keepGuards(r)
+	s.endBlock(r)
 	replies, err := r.blockReplies()
 	if errors.Is(err, redis.Nil) {
 		err = redis.TxFailedErr
@@ -198,13 +205,26 @@ func (r *request) answerSpelledBlock(multi, exec redis.Cmder) {
 
 // beginBlock gives a block the session's guards, and refuses one that can't run.
 func (s *session) beginBlock(ctx context.Context, r *request) {
-	if r.guard(ctx, s.takeGuards()); r.callersID && len(r.block.guards) == 0 {
+	r.block.firstKey, r.block.watched = text(r.key), s.takeGuards()
+	if unused, found := s.unused.LoadAndDelete(r.block.firstKey); found && len(r.block.watched) == 0 {
+		r.block.watched = unused.([][]any)
+	}
+	if r.guard(ctx, r.block.watched); r.callersID && len(r.block.guards) == 0 {
 		r.guard(ctx, s.adapter.guardsKeptFor(r))
 	}
 	if mixesIDs(r.block.queued) {
 		r.refuse(errMixedIDs)
 	} else if s.adapter.cluster != nil && len(slices.Compact(slices.Clone(r.slots))) > 1 {
 		r.refuse(redis.ErrCrossSlot) // a node would redirect some of its commands, and so would the next
+	}
+}
+
+// endBlock keeps the guards of a block that its caller may send again, which it does without the WATCH.
+func (s *session) endBlock(r *request) {
+	s.adapter.keepGuards(r)
+	hasNotRun := r.stops > nothing && verdictOf(r.result.Err()).isFault() && (!r.inDoubt || !r.writes)
+	if hasNotRun && len(r.block.watched) > 0 {
+		s.unused.Store(r.block.firstKey, r.block.watched)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -30,6 +31,8 @@ type spec struct {
 	first, last, step                       int
 	movable, readOnly, fast, hasSubcommands bool
 	writes, grows, blocks, publishes        bool
+	// staging has this release's flags for the command, since the table does not say what hands over work.
+	staging command.Flags
 }
 
 func (t *table) add(entries []resp.Value) {
@@ -45,6 +48,9 @@ func (t *table) add(entries []resp.Value) {
 		s.writes, s.grows, s.blocks, s.publishes = has("write"), has("denyoom"), has("blocking"), strings.HasSuffix(fields[0].Text(), "publish")
 		if !has("pubsub") { // a channel is no key
 			s.first, s.last, s.step, s.movable = int(fields[3].Int), int(fields[4].Int), int(fields[5].Int), has("movablekeys")
+		}
+		if own := command.Lookup(fields[0].Bytes); own != nil {
+			s.staging = own.Flags
 		}
 		t.specs[fields[0].Text()] = s
 		t.add(fields[9].Elements)

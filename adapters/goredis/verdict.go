@@ -83,7 +83,7 @@ func verdictOfReply(message string) verdict {
 	switch refusal := command.Error(message).Refusal(); {
 	case refusal == command.InDoubt:
 		return lost
-	case refusal == command.Withheld:
+	case refusal == command.Withheld, strings.HasPrefix(message, "ERR Protocol error: ") && strings.Contains(message, " exceeds the limit of "):
 		return tooLarge
 	case refusal != command.NotRefused, strings.HasPrefix(message, "ERR max number of clients"):
 		return busy
@@ -100,6 +100,9 @@ func verdictOfReply(message string) verdict {
 	}
 	return answer
 }
+
+// isTooLong reports whether a command was refused for the length of an argument or a value. That is an answer, since every attempt meets it.
+func isTooLong(err error) bool { return isReply(err) && command.IsTooLong(command.Error(err.Error())) }
 
 // asReply returns the error that go-redis makes of a reply in wire form.
 func asReply(wire []byte) error {

@@ -264,6 +264,10 @@ async function nodeRedis() {
     calls: (_, commands) => Promise.all(commands.map((command) => call(command).catch((/** @type {Error} */ error) => error))),
     pipeline: (_, commands) => batch(commands).execAsPipeline(),
     wholePipeline: (_, commands) => batch(commands).execAsPipeline(),
+    behind(_, [first = ["", ""], ...commands]) {
+      call(first).catch(() => undefined);
+      return batch(commands).execAsPipeline();
+    },
     block: (_, commands) => batch(commands).exec(),
     async watched(key, [between, ...commands]) {
       await (isCluster ? call(["WATCH", key]) : client.watch(key));

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import inspect
 import json
+import os
 import pickle
+import signal
 import sys
 import time
 from typing import Any
@@ -14,6 +16,22 @@ import redis.asyncio
 import tallow_redis
 
 LIBRARY, MODE, SEED, PROXIES, TIMEOUT, USER, PASSWORD = sys.argv[1:]
+
+
+class TimeLimit(Exception):
+    """What ends a job in a worker of a queue."""
+
+
+class TimeLimitAsValueError(TimeLimit, ValueError):
+    """One of a kind that the library raises too."""
+
+
+def interrupt(number: int, frame: Any) -> None:
+    """Handle a signal."""
+    if number == signal.SIGUSR1:
+        raise TimeLimitAsValueError
+    del frame  # an exception that another thread has sent shows none
+    raise TimeLimit
 
 
 def connect(**options: Any) -> Any:
@@ -42,7 +60,11 @@ async def caught(call: Any, *args: Any) -> Any:
     """Return a call's result, or its error."""
     try:
         return await done(call(*args))
-    except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+    except (
+        redis.RedisError,
+        redis.exceptions.RedisClusterException,
+        TimeLimit,
+    ) as error:
         return error
 
 
@@ -108,6 +130,24 @@ async def cancel_worker(client: Any, key: str) -> list[Any]:
     return jobs
 
 
+async def connect_on_a_crowded_loop(client: Any, key: str) -> list[Any]:
+    """Increment a key, and count the handshakes, each of which takes a slow event loop over 5 s."""
+    await client.get(key)
+    [connection] = client.connection_pool._available_connections
+    await connection.disconnect()
+    handshakes = []
+
+    async def shake_hands(_: Any) -> None:
+        handshakes.append(connection)
+        for _ in range(8):
+            time.sleep(0.8)  # noqa: ASYNC251 - it stands for thousands of other tasks
+            await asyncio.sleep(0)
+        await connection.on_connect()
+
+    connection.redis_connect_func = shake_hands
+    return [await client.incr(key), len(handshakes)]
+
+
 async def end_wait_during_ping(client: Any, key: str) -> list[int]:
     """Count the tasks that outlive a wait, if its PING swallows a cancellation as asyncio.wait_for may."""
     pingers = []
@@ -123,6 +163,17 @@ async def end_wait_during_ping(client: Any, key: str) -> list[int]:
     await client.blpop(key)
     _, alive = await asyncio.wait(list(filter(None, pingers)), timeout=30)
     return [len(alive)]
+
+
+async def timeouts_of_subscriber(client: Any, key: str) -> list[Any]:
+    """Return those of the connection that a subscription gets from the pool."""
+    subscriber = client.pubsub()
+    await done(subscriber.subscribe(key))
+    await done(subscriber.get_message(timeout=60))
+    connection = subscriber.connection
+    socket = getattr(connection, "_sock", None)
+    own = [connection.socket_timeout, connection.socket_connect_timeout]
+    return [*own, socket and socket.gettimeout(), connection.retry.get_retries()]
 
 
 async def obey(client: Any, order: dict[str, Any]) -> Any:
@@ -172,8 +223,14 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
             )
             derived = getattr(derived, "redis_connection", derived)
             return [await done(derived.execute_command("INCR", key))]
+        case "crowded":
+            return await connect_on_a_crowded_loop(client, key)
         case "endDuringPing":
             return await end_wait_during_ping(client, key)
+        case "pid":
+            return [os.getpid()]
+        case "timeouts":
+            return await timeouts_of_subscriber(client, key)
         case "cancel":
             return await cancel_worker(client, key)
         case "flush":
@@ -197,6 +254,8 @@ def show(reply: Any) -> str:
     if isinstance(reply, tallow_redis.UnknownError):
         print(reply, file=sys.stderr)
         return f"unknown {pickle.loads(pickle.dumps(reply)).request_id}"
+    if isinstance(reply, TimeLimit):
+        return f"interrupted {getattr(reply, 'request_id', None)}"
     if isinstance(reply, redis.WatchError):
         return "conflict"
     if isinstance(reply, Exception):
@@ -210,6 +269,8 @@ def show(reply: Any) -> str:
 
 async def main() -> None:
     """Answer each line of standard input."""
+    signal.signal(signal.SIGALRM, interrupt)
+    signal.signal(signal.SIGUSR1, interrupt)
     real_time = time.time
     time.time = lambda: real_time() - 3600  # this program's clock is an hour behind
     client = tallow_redis.adapt(connect(decode_responses=True))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -11,6 +12,8 @@ const (
 	// confirmWait is how long a cut waits for the backups to confirm their primary.
 	confirmWait = time.Second
 	confirmPoll = 2 * time.Millisecond
+	// verdictWait is how long it waits meanwhile for the owners of takes that have just been answered.
+	verdictWait = 250 * time.Millisecond
 )
 
 // A cutter is the node's side of the cuts that one link takes.
@@ -37,14 +40,22 @@ func (c *cutter) reportEnds(hold time.Duration) transfer.Reply {
 	return reply
 }
 
-// release ends the hold, and answers with the ends that a cut may use.
+// release ends the hold, and answers with the ends that a cut may use, and the open takes that it must count as delivered.
 func (c *cutter) release() transfer.Reply {
 	n, ends := c.node, c.ends
 	if c.ends = nil; ends == nil {
 		return transfer.Reply{Outcome: transfer.Refused, Reason: "it has reported no ends"}
 	}
-	reply, more := transfer.Reply{Outcome: transfer.Done}, false
-	confirm := func() { reply.Ends, more = ends.Confirmed() }
+	reply, more, began := transfer.Reply{Outcome: transfer.Done, Number: transfer.NamesTakes}, false, time.Now()
+	confirm := func() {
+		reply.Ends, more = ends.Confirmed()
+		more = more || ends.ExpectsVerdict() && time.Since(began) < verdictWait
+		var names []string
+		for partition, lock := range ends.Delivered {
+			names = append(names, transfer.NameOfTake(partition, lock))
+		}
+		reply.Reason = strings.Join(names, " ")
+	}
 	n.onHost(func() {
 		ends.Check()
 		confirm()

@@ -56,6 +56,9 @@ func (n *Node) serveTransfer(request transfer.Request, cuts *cutter, conn *peer.
 	if m := n.Map(); m == nil || m.Version < request.Map {
 		return writeTransferReply(conn, transfer.Reply{Outcome: transfer.Again, Reason: "it has not yet heard of the restore"})
 	}
+	if !sharesHistory(n.Map(), conn.Remote()) {
+		return writeTransferReply(conn, transfer.Reply{Outcome: transfer.Again, Reason: "its map is not of the history that this command knows"})
+	}
 	switch request.Verb {
 	case transfer.VerbFill:
 		return writeTransferReply(conn, n.fill(request))
@@ -72,6 +75,13 @@ func (n *Node) serveTransfer(request transfer.Request, cuts *cutter, conn *peer.
 	default:
 		return n.sendPartition(request, conn)
 	}
+}
+
+// sharesHistory reports whether m has gone on from the map that a command had when it called, or may yet reach it.
+// Otherwise the same positions may name other entries. A command that names no map passes.
+func sharesHistory(m *clustermap.Map, caller peer.Hello) bool {
+	theirs := clustermap.Stamp{Era: clustermap.EraID(caller.Era), Version: clustermap.Version(caller.Version)}
+	return m.History().Contains(theirs) || m.Version < theirs.Version && m.Stamp().Era == theirs.Era
 }
 
 // sendPartition answers with the number of keys, and with a snapshot unless that number is all that is wanted.

@@ -37,6 +37,7 @@ type fault int
 
 const (
 	none fault = iota
+	slow       // it carries 64 KiB a second
 	dead
 	silent
 )
@@ -145,9 +146,15 @@ func (w *world) carry(link string, from, to net.Conn) {
 		for w.faultOf(link) == silent && w.Context().Err() == nil {
 			w.changed.Wait()
 		}
-		isDead := w.faultOf(link) == dead
-		if w.mu.Unlock(); err != nil || isDead {
+		how := w.faultOf(link)
+		if w.mu.Unlock(); err != nil || how == dead {
 			return
+		}
+		if how == slow {
+			select {
+			case <-time.After(time.Duration(size) * time.Second / (64 << 10)):
+			case <-w.Context().Done():
+			}
 		}
 		if _, err := to.Write(buffer[:size]); err != nil {
 			return

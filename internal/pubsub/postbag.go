@@ -24,6 +24,8 @@ type postbag struct {
 	queuedBytes, sentBytes int
 	// keptBytes is what was left of the queue when it was last weeded.
 	keptBytes int
+	// reached is when the copy was queued that the hub answered last, at reachedAt.
+	reached, reachedAt instant
 }
 
 func (l *uplink) enqueue(p parcel) {
@@ -89,6 +91,9 @@ func (l *uplink) transmit(p parcel) {
 	l.ask(request(name, p.topic(), p.Payload, wire), func(asked instant, answer resp.Value, err error) {
 		l.sentBytes -= p.bytes()
 		p.onWire--
+		if err == nil {
+			l.reached, l.reachedAt = p.queuedAt, l.relay.now()
+		}
 		var named set
 		if parts := answer.Elements; len(parts) == 3 {
 			answer, named = parts[0], parseSet(parts[2].Text())

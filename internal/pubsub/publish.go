@@ -54,6 +54,9 @@ type letter struct {
 	isLogged      bool
 	isForGateways bool
 	postedAt      instant
+	// linedUpAt is when it was posted or renewed, and movedAt when a hub last answered a copy that had been queued by then.
+	// Its time limits count from the latter, so a long line that moves is never cut short.
+	linedUpAt, movedAt instant
 	// done is nil once it has been called.
 	done func(subscribers int64, err error)
 
@@ -133,6 +136,7 @@ func (r *Relay) post(m *letter) {
 		m.id = r.lastID
 	}
 	m.postedAt = r.now()
+	m.movedAt = m.postedAt
 	r.unsentBytes += m.bytes()
 	box := r.outboxes[slot]
 	if box == nil {
@@ -142,7 +146,7 @@ func (r *Relay) post(m *letter) {
 	for _, to := range box.routes {
 		r.send(box, to, m)
 	}
-	if len(box.routes) == 0 {
+	if m.linedUpAt = r.now(); len(box.routes) == 0 {
 		r.locate(m.Channel)
 	}
 }
@@ -233,6 +237,7 @@ func (r *Relay) renew(box *outbox, m *letter) {
 				r.send(box, to, m)
 			}
 		}
+		m.linedUpAt = r.now()
 	}
 }
 
@@ -240,7 +245,12 @@ func (r *Relay) renew(box *outbox, m *letter) {
 // or a message that it has caused could pass it at one of those.
 func (r *Relay) judge(box *outbox, m *letter) {
 	by, isPublished := r.isPublished(m, box.slot)
-	waited, isOver := r.now()-m.postedAt, r.life.Err() != nil
+	for _, l := range m.awaited {
+		if l.reached <= m.linedUpAt {
+			m.movedAt = max(m.movedAt, l.reachedAt)
+		}
+	}
+	waited, isOver := r.now()-m.movedAt, r.life.Err() != nil
 	switch {
 	case isPublished:
 		if m.isForGateways || !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {

@@ -3,6 +3,11 @@ package script_test
 import (
 	"strings"
 	"testing"
+
+	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/script"
 )
 
 func TestWideAndDeepScriptsMatchValkey(t *testing.T) {
@@ -26,6 +31,44 @@ func TestWideAndDeepScriptsMatchValkey(t *testing.T) {
 func TestScriptsMayAskForASlot(t *testing.T) {
 	if wire := run(t, "return redis.call('CLUSTER','KEYSLOT','{a}b')"); wire != ":15495\r\n" {
 		t.Errorf("it replied %q", wire)
+	}
+}
+
+func TestScriptsKnowNoCommandAboveTheirLevel(t *testing.T) {
+	for _, spec := range command.All() {
+		if spec.Level <= clustermap.Level4 {
+			continue
+		}
+		for _, form := range []string{"redis.pcall(NAME,'k')", "redis.pcall(NAME)", "redis.pcall('strict',NAME,'k')", "select(2,pcall(redis.acl_check_cmd,NAME,'k'))"} {
+			outcome := func(name string, level clustermap.Level) string {
+				wire, _ := runAt(new(host), level, "return "+strings.Replace(form, "NAME", "'"+name+"'", 1))
+				return wire
+			}
+			unknown := outcome("nonesuch", clustermap.Level4)
+			if before, after := outcome(spec.Name, spec.Level-1), outcome(spec.Name, spec.Level); before != unknown || after == unknown {
+				t.Errorf("%s gives %q below the level of %s, and %q at it", form, before, spec.Name, after)
+			}
+		}
+	}
+}
+
+func TestAnyReaderCouldDropAReplyAtLevel4(t *testing.T) {
+	user, err := acl.NewUser("u", "%R~k", "+get")
+	if err != nil {
+		t.Fatal(err)
+	}
+	call := acl.Named("eval", "", "0")
+	call.Restrict(user.ForScripts())
+	const source = "return tostring(redis.acl_check_cmd('dropreply','k','id'))..' '..tostring(redis.acl_check_cmd('dropreply','other','id'))"
+	for level, want := range map[clustermap.Level]string{clustermap.Level4: "true false", clustermap.Level5: "false false"} {
+		var got string
+		program, failure := script.Compile(source, level)
+		if failure == "" {
+			failure = program.Run(new(host), &script.Request{Restrictions: call.Restrictions()}, func(reply []byte) { got = string(reply) })
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("at level %d it replied %q%s, want %s", level, got, failure, want)
+		}
 	}
 }
 

@@ -81,8 +81,7 @@ func (m *machine) parseCommand() (refusal string) {
 	if refusal = m.gatherWords(); refusal != "" {
 		return refusal
 	}
-	var err error
-	m.command, err = command.Parse(m.words)
+	err := m.parseWords()
 	switch spec := m.command.Spec; {
 	case spec == nil:
 		return "ERR Unknown command called from script"
@@ -96,6 +95,14 @@ func (m *machine) parseCommand() (refusal string) {
 		return err.Error()
 	}
 	return m.authorize()
+}
+
+// parseWords makes m.words m.command. That has no Spec if the release of the program's level did not know it.
+func (m *machine) parseWords() (err error) {
+	if m.command, err = command.Parse(m.words); m.command.Spec != nil && m.command.Spec.Level > m.program.level {
+		m.command = command.Command{}
+	}
+	return err
 }
 
 // asksForSlot reports whether the command is CLUSTER KEYSLOT, which needs no host.

@@ -46,12 +46,17 @@ func (m *machine) authorize() (refusal string) {
 	return "ERR ACL failure in script: " + denial.Brief()
 }
 
+var dropReplySpec, blockStepSpec = acl.Named("dropreply").Spec, acl.Named("blockstep").Spec
+
 func (m *machine) checkPermission() int {
 	refusal := m.gatherWords()
 	m.refuseUnless(refusal == "", refusal)
-	m.command, _ = command.Parse(m.words) // only permissions are in question
+	_ = m.parseWords() // only permissions are in question
 	m.refuseUnless(m.command.Spec != nil, "ERR Invalid command passed to server.acl_check_cmd()")
 	m.refuseUnless(m.command.Spec.AcceptsCount(len(m.command.Args)), "ERR Wrong number of args for server.acl_check_cmd()")
+	if m.command.Spec == dropReplySpec && m.program.level < clustermap.Level5 { // like this one, it needed only a pattern that matches its key
+		m.command.Spec = blockStepSpec
+	}
 	isAllowed := m.denialOf(&m.command) == nil && (len(m.guard.encoded) == 0 || !m.predatesPubSub())
 	return m.give(lua.LBool(isAllowed))
 }

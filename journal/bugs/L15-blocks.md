@@ -24,6 +24,6 @@ A node can only redirect its client, and the next node would draw anew and redir
 
 **Cost.** One frame between nodes for each redirected call of such a script.
 
-**What remains**, by reasoning only. A first key that is named after `TIME` can still change between the rehearsal and the run. The script then gets the error before it has changed anything.
+**What remains.** A first key that is named after `TIME` can still change between the rehearsal and the run ([L61](L61.md)).
 
 **Test.** `TestKeylessScriptPicksItsKeyAtRandom` in `internal/testing/queues`.

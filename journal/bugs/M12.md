@@ -11,6 +11,7 @@ Found by the review of c65b260.
 Waiters were still passed after long outages. An age stood still while its round lay in a paused node's socket, or was held there, so a later round now names the cluster's time at which its wait began. A waiter also goes straight back to a node that had held it, and a primary gathers after a pause of its own.
 
 **Cost.** Jobs reach waiters up to 600 ms later after a failover or a move. A waiter that takes longer than that to return, as over a link that is still cut, can be passed (`TestOpenBugWaiterThatReturnsLateIsPassed`). So can one whose first round reaches a stalled primary together with a later one. [M22](M22.md) was a third cause, and [M27](M27.md) a fourth.
+A plain pop can pass a waiter that has not yet reached the new primary, even through the same gateway. A tester saw that in 11 tries of 20, just after a kill. It has no test of its own.
 
 No primary can wait for every late waiter. One whose gateway is cut off looks like one whose gateway has died, even if waits were replicated. To keep a job for it would let the loss of one process stop the queue. Only the length of the wait is a choice.
 That does not excuse swaps among the waiters of one gateway. With five copies and 14 s of overlapping cuts, two runs had 5 and 13. Four were traced.

@@ -18,6 +18,8 @@ These cures were weighed, and none was built:
 | Give up a write in doubt whenever a later ID can't be fenced | Complete, with the first cure for the other IDs. But a pipeline under its caller's IDs would end in doubt at every lost connection, which is the main job's ordinary failover |
 | Look up the later IDs again behind the retry, and report doubt if one has been used | The write has run out of turn by then. And a late first attempt that was not refused, which is far more common, looks the same |
 
+The guard was weighed again beside [N47](N47.md), and not begun: it changes what a logged entry does, so it needs a feature level, and the look-ups would stay for clusters below that.
+
 **Cost.** After a lost connection, one more round, with a block for each write that shares its partition with another.
 
 **Test.** `TestRules`: "nothing runs behind a request that was given up", "a write whose refusal is lost never runs behind a later one". `TestOpenBugALateRefusalLetsAWriteRunOutOfTurn` shows what remains.

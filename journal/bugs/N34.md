@@ -25,4 +25,5 @@ Notes of every `XADD` were considered, and would cover any slow pin. But a busy 
 **Test.** `TestAReadFromNowSkipsNoEntryLongAfterATakeover`.
 
 **What remains.** A read starts from when it reaches a working primary, as on a plain server, if the node has noted about 30,000 other keys, if the stream was cold, if a second failover comes first, or if the read began after the new primary's first `XADD`.
-The same holds if it began over 5 s after the takeover, or if the last primary added the entry before the read reached it. `TestOpenBugALateReadFromNowSkipsAnEntryThatNoNoteCovers` shows three of these forms.
+The same holds if it began over 5 s after the takeover, or if the last primary added the entry before the read reached it. The three tests `TestOpenBugALateRead...` show three of these forms.
+Two of them run in simulated time: on real processes, a second failover or a delay of 100 ms in the node would hide the bug.

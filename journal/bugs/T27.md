@@ -6,11 +6,11 @@
 
 **Cause.** Rules are stored as text. Release 0.3 takes a user whose rules it can't parse for a blank one, and writes the whole table back. Nothing compared a rule with the level.
 
-**Fix.** `Table.ForMap`, which every change passes, takes the level of the controllers' map. It refuses a rule that allows or denies a newer command, in any selector.
+**Fix.** A rule that allows or denies a newer command is refused, in any selector. That went by the cluster's level at first, and since [T38](T38.md) holds at any.
 
 **Elsewhere.** The changes since c65b260 to rules, the command table, payloads, handlers, scripts' shelves, the controllers' orders and the saved map were read for the same mistake, and none was found.
 No category, subcommand or left-out name is new. The new fields of orders and users have no effect below level 5, and 0.3 supplies the default user that a new table omits.
 
-**Cost.** `+writeversion` can be granted only after the upgrade.
+**Cost.** `+writeversion` can't be granted by name.
 
 **Test.** `TestNewNodeStoresOnlyRulesThatOldNodesRead` also has a node of 0.3 rewrite a user who names every older command, subcommand and category. So a new word of any kind fails it.

@@ -11,7 +11,18 @@ Killing only the gateway did not show it, since a verdict usually leaves before 
 
 **Cost.** A backup within a minute after such a failure waits for the rest of that minute. Others no longer wait a second.
 
-**Still open** (`TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob`). An archive that ends between a take and its withdrawal lacks the job. It has the same entries as one whose take was acknowledged, and dropping the take was this bug.
-To end at an earlier instant would drop acknowledged writes too. A backup does the same with a take that has been open for a minute. A frozen gateway's take is now [withdrawn](../released-replies.md) within seconds, which shortens the window.
+**Second fix.** An archive that ended between a take and its withdrawal lacked the job. Its log is the same as if the take had been acknowledged, but the primary knows whether it has [released](../released-replies.md) the reply.
+So each cut now notes the takes whose replies can have been delivered (`replica/endtakes.go`), and a restore leaves out any other that has no verdict.
+A cut waits up to 250 ms for the verdicts on replies that have just left, while no write is held. That may make its label as much later. A cut without the note, such as release 0.3's, is restored as before.
 
-**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`.
+That was first written in e06a0df4, and set aside for want of a tester. There the note came before the log, so a mistake in it could have dropped an acknowledged write from any instant.
+Now a verdict in the log comes first, and the note decides only the takes that would otherwise run without one.
+
+**Still open.** An archive that ends before the withdrawal still lacks the job in these cases. To drop such takes was this bug, and to end at an earlier instant would drop acknowledged writes too.
+
+| case | test |
+| --- | --- |
+| The reply has left, and its gateway stalls for 250 ms. The nodes have seen the same as if it had been delivered. A backup does the same with such a take once it has been open for a minute | `TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob` |
+| The primary has just taken over, or is in the middle of a long call, and so names all its takes | `TestOpenBugCutCountsAHeldTakeIfItsPrimaryCannotTell` |
+
+**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`, `TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob`, `TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered`, `replica/endtakes_test.go`.

@@ -11,4 +11,5 @@ Clients that wait for such slow commits may not ask for that partition in 300 ms
 
 **Left.** This narrows the race and does not close it. The protocol has no way to tell a client of a move before it asks, so one that leaves a partition alone for the whole time still meets a closed port, and depends on its own retries.
 
-**Test.** `TestClientsGetLongerToLeaveAfterASlowHandover`.
+**Tests.** `TestClientsGetLongerToLeaveAfterASlowHandover`, and `TestOpenBugIdleClusterClientMeetsAClosedPort` for what is left. That runs go-redis on its defaults and watches for the refused dial.
+Its first form allowed one retry and waited for the error. It passed by chance in CI, since the retry races with go-redis's reload of its map from a random node.

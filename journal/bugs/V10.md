@@ -20,6 +20,9 @@ Its judge explains such replies only after a low disk. To run by default, it nee
 | `TestAcrossSlots` | On default settings it needed 256 commits within 1.5 s, to see the limit of rounds | `TestScriptOfEndlessRoundsEndsAtTheirLimit` counts the rounds. On real processes the script may meet either limit, and must change nothing. `TestLimitOfRoundsHoldsUnderALongTimeout` keeps the old assertions, with the timeout that they were written for |
 | `TestAShortAuditIntervalLeavesNoPartitionOut` | It missed its bound by one audit. Inferred, and not reproduced: it read two counters at different times, and could count a partition's first entries as audits | It reads both at once, after the first round. The bound is the same |
 
+`TestAcrossSlots` then took any `CLUSTERDOWN` for that script. It now takes only the limit of rounds, or the exact text of one of the gateway's two timeouts once that much time has passed.
+It also checks that both keys have their values and versions, and can be written. In 30 runs on crowded cores, 9 met the limit of rounds and 21 the timeout of 4 s.
+
 ## A stale reason in status
 
 `TestPrimaryStarvedOfCPUHandsOver` once failed because its node was first barred for a slow disk. Status then named the disk for as long as the node limped, although it only lacked CPU.

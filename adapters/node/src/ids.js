@@ -4,6 +4,8 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { randomBytes } from "node:crypto";
 
+/** @import {Request} from "./request.js" */
+
 /** @typedef {{date?: string, name?: string}} Stem It is drawn when an ID is first needed, and again once it has lost its name. */
 
 const everyNumber = ".*";
@@ -22,14 +24,34 @@ export function noteId(command, id) {
   if (id !== undefined) queuedIds.set(command, id);
 }
 
-/** @type {(id: string, ending: string, replacement: string) => string} */
-const replaceEnding = (id, ending, replacement) => (/^\d+-~\d+~/.test(id) && id.endsWith(ending) ? id.slice(0, -ending.length) + replacement : id);
+// These take the ID of a command and that of a call apart. The first may end with the length of a wait's round.
+// The second then lists the number and ending of each such command.
+const commandId = /^(\d+-~\d+~.*)\.(\d+)(w\d+)?$/;
+const callId = /^(\d+-~\d+~.*)\.\*((?:,\d+w\d+)*)$/;
 
 /** @type {(id: string, number: number) => string} Returns what a caller's ID means for one command of its call. */
-export const idOfCommand = (id, number) => replaceEnding(id, everyNumber, `.${String(number)}`);
+export function idOfCommand(id, number) {
+  const [, stem, waits = ""] = callId.exec(id) ?? [];
+  return stem === undefined ? id : `${stem}.${waits.split(",").find((wait) => wait.startsWith(`${String(number)}w`)) ?? String(number)}`;
+}
 
-/** @type {(id: string, number: number) => string} Returns the ID under which a call gives one of its commands this one. */
-export const idOfCall = (id, number) => replaceEnding(id, `.${String(number)}`, everyNumber);
+/**
+ * Returns the ID under which a repeat of the call gives these writes their IDs again, if there is one.
+ * A caller's ID can't serve unless all the call's writes have one, since the others would come to share it.
+ * @type {(effects: Request[], call: Request[]) => string | undefined}
+ */
+export function idOfCall(effects, call) {
+  if (effects.some((each) => each.hasCallersId) && call.some((each) => each.writes && each.slots.length > 0 && !each.hasCallersId)) return undefined;
+  /** @type {[Set<string | undefined>, string[]]} */
+  const [ids, waits] = [new Set(), []];
+  for (const { id, number } of effects) {
+    const [, stem = "", own, ending] = commandId.exec(id ?? "") ?? [];
+    ids.add(own === String(number) ? stem + everyNumber : id);
+    if (own === String(number) && ending) waits.push(own + ending);
+  }
+  const [only] = ids;
+  return ids.size === 1 && only !== undefined ? [only, ...waits].join(",") : undefined;
+}
 
 export class Ids {
   #name = randomBytes(10).toString("hex");

@@ -85,6 +85,7 @@ export class Judge {
       // Sending it again fetches its reply if it has run, and otherwise runs it.
       if (error.message.startsWith("IDREUSED ") || !request.ifNotRun) return false;
     } else if (verdict === "answer") {
+      request.noteLimit(error);
       request.settle(error);
       return false;
     } else if (verdict === "misdated" && request.id !== undefined && !request.hasCallersId && !request.inDoubt && !wasPassed()) {

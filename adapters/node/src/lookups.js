@@ -4,6 +4,7 @@
 
 import { reach } from "./failures.js";
 import { slotCount } from "./table.js";
+import { passed } from "./verdict.js";
 
 /** @import {Request} from "./request.js" */
 
@@ -34,6 +35,7 @@ export function takeLookup(request, reply) {
 
 /**
  * Returns those that go before anything else. Once there are none, it withdraws the writes that have been passed.
+ * Their fences go with the writes that have run, and ahead of the rest, which may hand over work that needs their data.
  * @type {(queue: Request[], count: number) => Request[] | undefined}
  */
 export function dueLookups(queue, count) {
@@ -42,16 +44,21 @@ export function dueLookups(queue, count) {
   const due = known.filter(({ lookup }) => lookup === "due");
   if (due.length > 0) return due.slice(0, mostAtOnce);
   for (const lane of lanesOf(known, count)) {
-    let isPassed = false;
+    let [isPassed, hasWithdrawn] = [false, false];
+    const first = [];
     for (const request of lane.reverse()) {
       if (isPassed && request.lookup === "notRun") {
-        request.ifNotRun = new Error("the write was refused, and a later one has run");
-        if (!request.fence()) request.giveUp(request.ifNotRun, "refused");
-        request.stops = reach.nothing;
+        [request.ifNotRun, hasWithdrawn] = [new Error(passed), true];
+        if (!request.fence()) {
+          request.giveUp(request.ifNotRun, "refused");
+          request.stops = reach.handovers;
+        }
       }
+      if (request.isFencing || request.lookup === "run") first.push(request);
       isPassed ||= request.lookup === "run";
       request.lookup = undefined;
     }
+    if (hasWithdrawn) due.push(...first.reverse());
   }
-  return undefined;
+  return due.length > 0 ? due : undefined;
 }

@@ -187,7 +187,7 @@ function takeCalls(self, session) {
   };
   self._executePipeline = function (commands) {
     const options = { ...this._commandOptions };
-    return sendAll(session, commands.map(({ args }) => args), options, (args) => sendCommand(args, options));
+    return sendAll(session, commands.map(({ args }) => args), options, { passOn: (args) => sendCommand(args, options) });
   };
   self._executeMulti = function (commands) {
     const replies = runBlock(session, commands, this._commandOptions);
@@ -229,16 +229,17 @@ function keepingIds(scripts, make) {
 
 /**
  * Runs the commands of one call. That has only one error, which must not hide a write that has or may have run.
- * @type {(session: Session, commands: Args[], options: CallOptions | undefined, passOn?: (args: Args) => unknown) => Promise<unknown[]>}
+ * @type {(session: Session, commands: Args[], options: CallOptions | undefined, how?: {passOn?: (args: Args) => unknown, areParts?: boolean}) => Promise<unknown[]>}
  */
-async function sendAll(session, commands, options, passOn) {
+async function sendAll(session, commands, options, { passOn, areParts } = {}) {
   refuseBad(session, commands);
   const batch = new Batch();
   const calls = commands.map((args) => session.send(args, options, passOn && (() => passOn(args)), batch));
   const results = await Promise.all(calls.map((call) => call.catch((/** @type {unknown} */ error) => error)));
   const error = results.find((result) => result instanceof Error);
   if (!error) return results;
-  const doubt = doubtOfCall(batch.requests);
+  const isPartial = areParts && results.some((result) => !(result instanceof Error));
+  const doubt = doubtOfCall(batch.requests, isPartial ? error : undefined);
   throw doubt ? Object.assign(doubt, { results }) : error;
 }
 
@@ -258,7 +259,7 @@ function adaptCluster(self, adapterOptions) {
   /** @type {Send} */
   const sendCommand = (args, options) => {
     const { parts = [], merge } = refusalOf(session, args) ? {} : (split(args) ?? {});
-    return parts.length > 1 ? sendAll(session, parts, options).then(merge) : send(session, args, options, () => keyless).then(unlessKeyless);
+    return parts.length > 1 ? sendAll(session, parts, options, { areParts: true }).then(merge) : send(session, args, options, () => keyless).then(unlessKeyless);
   };
   /** It stands in for the client of a node. */
   const node = {

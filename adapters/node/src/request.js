@@ -2,8 +2,9 @@
 
 import { reach } from "./failures.js";
 import { idOfCommand } from "./ids.js";
+import { stage, stagesOf } from "./stages.js";
 import { changesSettings, lower, slotOf } from "./table.js";
-import { isFault, UnknownError } from "./verdict.js";
+import { isFault, isTooLong, passed, UnknownError, verdictOfReply } from "./verdict.js";
 import { pinsOf, slowPin, Wait } from "./wait.js";
 
 /** @import {Stem} from "./ids.js" */
@@ -46,6 +47,9 @@ export class Request {
   isMessage = false;
   /** It only adds data, so a refusal for its size has withheld none. */
   #grows = false;
+  stage = stage.none;
+  /** If a write of a stage up to this one fails, it must not run behind that. */
+  awaits = stage.none;
   /** A brief read has a reply that is cheap to store under an ID. */
   brief = false;
   /** @type {Wait | undefined} */
@@ -86,6 +90,8 @@ export class Request {
   /** @type {Error | undefined} Why it was given up. */
   cause;
   stops = reach.nothing;
+  /** It was given up only for an earlier failure. */
+  follows = false;
   /** @type {unknown[]} The latest attempt's replies to the commands of a block. */
   queueReplies = [];
 
@@ -125,6 +131,7 @@ export class Request {
    */
   classify(table, id, watchedKeys) {
     let changesData = false;
+    const staged = [];
     this.#grows = true;
     for (const [i, command] of this.commands.entries()) {
       const { flags, keys = [], args = [] } = table.lookup(command) ?? {};
@@ -138,8 +145,12 @@ export class Request {
       if (this.wait) this.pins = pinsOf(args, keys);
       if (flags.has("pubsub") && lower(args[0]).endsWith("publish") && args[1] !== undefined) {
         [this.writes, this.isMessage, this.route] = [true, !this.guards, slotOf(args[1])];
+        staged.push(lower(args[0]));
+      } else if (keys.length > 0 && !flags.has("readonly")) {
+        staged.push(lower(args[0]));
       }
     }
+    [this.stage, this.awaits] = stagesOf(staged);
     for (const key of watchedKeys) this.#addKey(key, false);
     this.writes ||= changesData;
     const [first = []] = this.commands;
@@ -217,15 +228,25 @@ export class Request {
     else this.#resolve(this.#opener.length > 0 && Array.isArray(reply) ? reply.slice(1) : reply);
   }
 
+  /** @param {Error} error The one that ends it. A block that was aborted is judged by the reason. */
+  noteLimit(error) {
+    const { message } = (error.message.startsWith("EXECABORT ") && this.queueReplies.find((reply) => reply instanceof Error)) || error;
+    if (verdictOfReply(message) === "tooLarge") this.stops = this.#grows ? reach.handovers : reach.partitions;
+    else if (message === passed) this.stops = reach.handovers;
+    // It has that stage for the server too, which has not parsed it.
+    else if (isTooLong(message) && this.writes && !this.isMessage) [this.stops, this.stage] = [reach.handovers, stage.data];
+  }
+
   /**
    * @param {Error} error It says nothing of earlier attempts.
    * @param {Verdict | "follows"} verdict The latter is for a request that only follows a failure.
    */
   giveUp(error, verdict) {
     const isDoubtful = this.inDoubt && this.writes;
-    if (verdict === "follows") this.stops = reach.partitions;
+    this.follows = verdict === "follows";
+    if (this.follows) this.stops = reach.partitions;
     else if (isDoubtful || isFault(verdict)) this.stops = reach.everything;
-    else if (verdict === "tooLarge") this.stops = this.#grows ? reach.messages : reach.partitions;
+    else this.noteLimit(error);
     this.cause = error;
     this.settle(isDoubtful && !(error instanceof UnknownError) ? new UnknownError(this.id, error) : error);
   }

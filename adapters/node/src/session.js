@@ -1,6 +1,7 @@
 // Takes a client's calls in their order. It keeps what a connection would: the watched keys and an open block.
 
 import { Catalog } from "./catalog.js";
+import { reach } from "./failures.js";
 import { callersId, idOfCommand, noteId, queuedIds } from "./ids.js";
 import { fixed, Request } from "./request.js";
 import { Rounds } from "./rounds.js";
@@ -173,6 +174,9 @@ export class Session {
     const taken = watches.filter((watch) => !watch.hasEnded && concerns(watch, this, slot, (each) => this.rounds.servers.primary(each)));
     const [first = []] = request.commands;
     const repeated = lower(first[0]) === "once" ? String(first[1]) : id && idOfCommand(id, request.number);
+    const unused = this.watches.takeUnused(String(key));
+    if (taken.length === 0) taken.push(...unused);
+    const watched = [...taken];
     if (taken.length === 0 && repeated) taken.push(...this.watches.ofBlockInDoubt(repeated, first));
     request.classify(table, id, taken.flatMap((watch) => watch.keys));
     // A node would redirect some of its commands, and so would the next.
@@ -186,6 +190,7 @@ export class Session {
     request.isReady = false;
     request.promise.catch((/** @type {unknown} */ error) => {
       if (error instanceof UnknownError && error.requestId) this.watches.noteDoubt(error.requestId, first, taken, 2 * this.rounds.retention);
+      else if (request.stops === reach.everything || request.follows) this.watches.noteUnused(String(key), watched);
     });
     void Promise.all(taken.map((watch) => watch.guards))
       .then(

@@ -7,6 +7,7 @@
  */
 
 export const outOfTurn = "TRYAGAIN an earlier request was refused, so this one was not run";
+export const passed = "the write was refused, and a later one has run";
 export const misdated = /^(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$/;
 
 /** @type {[RegExp, Verdict][]} */
@@ -17,6 +18,7 @@ const verdicts = [
   [misdated, "misdated"],
   [/^(OOM |ERR (the reply would exceed|(this command|one command or block) can build|too many keys for one reply))/, "tooLarge"],
   [/^ERR (the strings are too long for LCS|internal error|command or MULTI block exceeds)/, "tooLarge"],
+  [/^ERR Protocol error: .* exceeds the limit of /, "tooLarge"],
   [/^NOSCRIPT /, "noScript"],
   [/^(NOPERM|EXECABORT) /, "refused"],
   [/^(NOAUTH|WRONGPASS) /, "barred"],
@@ -29,6 +31,9 @@ export function verdictOfReply(message) {
   if (cause && !isFault(verdictOfReply(cause))) return "partial";
   return verdicts.find(([start]) => start.test(message))?.[1] ?? "answer";
 }
+
+/** @type {(message: string) => boolean} Finds a refusal for the length of an argument or a value. That is an answer, since every attempt meets it. */
+export const isTooLong = (message) => /^ERR (key|member or field|string|script) exceeds maximum allowed size /.test(message);
 
 /** @type {(verdict: string) => boolean} */
 export const isFault = (verdict) => ["lost", "busy", "barred"].includes(verdict);

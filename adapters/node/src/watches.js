@@ -20,6 +20,9 @@ export class Watches {
   /** @type {Map<string, Watch[]>} */
   #inDoubt = new Map();
 
+  /** @type {Map<string, Watch[]>} By the first key of their block. */
+  #unused = new Map();
+
   /**
    * Keeps the watches of a block in doubt for as long as its ID may be accepted. Its caller repeats it without the WATCH.
    * @type {(id: string, firstCommand: Args, watches: Watch[], milliseconds: number) => void}
@@ -40,9 +43,26 @@ export class Watches {
     this.current = [...this.current.filter((each) => !each.hasEnded), watch];
   }
 
+  /**
+   * Keeps the watches of a block that a fault has kept from running. Its caller may send it again, without the WATCH.
+   * @type {(firstKey: string, watches: Watch[]) => void}
+   */
+  noteUnused(firstKey, watches) {
+    this.#unused.set(firstKey, watches);
+    for (const { guards } of watches) guards.catch(() => this.#unused.delete(firstKey));
+  }
+
+  /** @type {(firstKey: string) => Watch[]} */
+  takeUnused(firstKey) {
+    const watches = this.#unused.get(firstKey) ?? [];
+    this.#unused.delete(firstKey);
+    return watches;
+  }
+
   /** @param {(watch: Watch) => boolean} matches */
   drop(matches) {
     this.current = this.current.filter((each) => !each.hasEnded && !matches(each));
+    for (const [firstKey, watches] of this.#unused) if (watches.some(matches)) this.#unused.delete(firstKey);
   }
 }
 

@@ -11,13 +11,18 @@ from typing import Any, TypeVar
 import redis.asyncio
 from redis import exceptions
 from redis.asyncio.cluster import ClusterNode
+from redis.asyncio.retry import Retry
+from redis.backoff import NoBackoff
 
 from ._calls import Calls, PipelineCalls, with_callers_id
+from ._connecting import limit_connecting, one_attempt, taking
 from ._steps import Address, Exchange, PassOn, Steps
 from ._verdict import LOST, shows_outage
 from ._wait import SILENCE_LIMIT
 
 T = TypeVar("T")
+SHORT_SLEEP = 0.1
+NO_RETRY = Retry(NoBackoff(), 0)
 # By these a cluster client hands out its nodes, which take commands too.
 NODE_FINDERS = (
     "get_node",
@@ -58,8 +63,10 @@ class Adapter(Calls):
         client._tallow, client.pipeline, client.aclose = self, pipeline, close_all
         client.execute_command = self._execute
         if self.is_cluster:
+            client._execute_pipeline_by_slot = self.run_parts
             self._adapt_nodes()
         else:
+            limit_connecting(client.connection_pool, connect_in_time)
             client.client = partial(derive, client.client)
 
     def _execute(self, *args: Any, **options: Any) -> Any:
@@ -218,15 +225,42 @@ class Adapter(Calls):
             finally:
                 node.release(connection)
         elif client.single_connection_client:
-            await client.initialize()
+            with taking():
+                await client.initialize()
             async with client._single_conn_lock:
                 yield client.connection
         else:
-            connection = await client.connection_pool.get_connection()
+            with taking():
+                connection = await client.connection_pool.get_connection()
             try:
                 yield connection
             finally:
                 await client.connection_pool.release(connection)
+
+
+async def connect_in_time(connection: Any, connect: Any) -> None:
+    """Connect, unless the server is silent. Under a socket_timeout, redis-py could swallow a cancellation."""
+    if connection.is_connected:
+        return
+    try:
+        with one_attempt(connection, NO_RETRY):
+            async with asyncio.timeout(None) as limit:
+                seconds = SILENCE_LIMIT + (connection.socket_connect_timeout or 0)
+                timer = asyncio.create_task(expire_after(limit, seconds))
+                try:
+                    await connect()
+                finally:
+                    timer.cancel()
+    except TimeoutError:
+        await connection.disconnect(nowait=True)
+        raise exceptions.TimeoutError("the server is silent") from None
+
+
+async def expire_after(limit: asyncio.Timeout, seconds: float) -> None:
+    """Count the time in short sleeps, so that the delays of a crowded event loop don't pass for a server's silence."""
+    for _ in range(round(seconds / SHORT_SLEEP)):
+        await asyncio.sleep(SHORT_SLEEP)
+    limit.reschedule(0)
 
 
 def derive(make: Any) -> Any:

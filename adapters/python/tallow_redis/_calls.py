@@ -12,8 +12,9 @@ from redis.crc import key_slot
 
 from ._engine import Engine
 from ._ids import Stem, id_of_command, names_call
-from ._request import Request, callers_id, doubt_of_call, ids_of_call
+from ._request import Request, callers_id, doubt_of_call, effects_of, id_of_call
 from ._routes import Routes
+from ._stages import stages_of
 from ._steps import PassOn, Steps
 from ._table import Args, Table, changes_settings, text
 from ._wait import SILENCE_LIMIT, Wait, pins_of
@@ -148,6 +149,14 @@ class Calls:
             for call, r in pairs
         ], requests
 
+    def run_parts(self, name: str, parts: Mapping[int, Args]) -> Any:
+        """Run a command that a cluster client has split by slot."""
+        pipeline = self.client.pipeline(transaction=False)
+        pipeline.is_one_command = True
+        for args in parts.values():
+            pipeline.execute_command(name, *args)
+        return pipeline.execute()
+
     def watch(self, keys: Args) -> Steps[list[Args]]:
         """Return guards for a block. They travel in it, so it can be repeated on any connection."""
         tokens = yield from self.command((("WATCHTOKEN", *keys), {}))
@@ -208,8 +217,8 @@ class Calls:
                 if not (yield from self.engine.withdraw(requests)):
                     raise
         except BaseException as interruption:
-            if len(ids := ids_of_call(requests)) == 1:
-                vars(interruption)["request_id"] = ids.pop()
+            if effects_of(requests):
+                vars(interruption)["request_id"] = id_of_call(requests)
             raise
 
     def _fixed(self, args: Args) -> Args:
@@ -228,6 +237,7 @@ class Calls:
     def _classify(self, table: Table, request: Request, own_id: str | None) -> None:
         """Take note of what a request's commands do."""
         is_block, has_write, request.grows = request.guards is not None, False, True
+        staged = []
         for command in request.commands:
             spec, args = table.lookup(command)
             if not spec:
@@ -236,7 +246,9 @@ class Calls:
             if keys := spec.keys(args):
                 request.key = request.key if request.slots else keys[0]
                 request.slots += map(self._slot, keys)
-                has_write |= "readonly" not in spec.flags
+                if "readonly" not in spec.flags:
+                    has_write = True
+                    staged.append(text(args[0]).lower())
                 request.brief = not is_block and "fast" in spec.flags and len(keys) == 1
                 if not is_block and "blocking" in spec.flags:
                     request.wait = Wait.of(args)
@@ -244,12 +256,14 @@ class Calls:
             elif text(args[0]).lower() in PUBLISHING and len(args) > 1:
                 request.writes, request.is_message = True, not is_block
                 request.route = self._slot(args[1])
+                staged.append(text(args[0]).lower())
             elif changes_settings(args):
                 request.writes = True
             elif "write" in spec.flags:
                 request.writes = True
                 has_write |= not is_walk(args)
         request.writes |= has_write
+        request.stage, request.awaits = stages_of(staged)
         first, *rest = request.commands or [("",)]
         if request.slots and text(first[0]).lower() == "once":
             request.id, request.writes = text(first[1]), True
@@ -294,6 +308,7 @@ class PipelineCalls:
     calls: Calls
     atomic: bool
     guards: Sequence[Args] = ()
+    is_one_command = False
 
     command_stack: Any
     explicit_transaction: bool
@@ -329,7 +344,8 @@ class PipelineCalls:
             results = yield from self.calls.block(stack, self.guards)
         else:
             results, requests = yield from self.calls.pipeline(stack)
-            if raise_on_error and (doubt := doubt_of_call(requests)):
+            doubt = doubt_of_call(requests, self.is_one_command)
+            if raise_on_error and doubt:
                 doubt.results = results
                 raise doubt
             # Bare redis-py always raises these. Here that must not hide the outcome of another command.

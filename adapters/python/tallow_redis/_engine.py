@@ -18,7 +18,7 @@ from ._request import Failures, Request, Stops, patience
 from ._routes import Routes, partition_count_in
 from ._steps import SLOT_COUNT, Address, Exchange, Steps
 from ._table import Args, Table, text
-from ._verdict import UnknownError, Verdict, verdict_of
+from ._verdict import UnknownError, Verdict, is_interruption, verdict_of
 from ._wait import SILENCE_LIMIT, Pulses
 
 # This keeps a round within the commands that a server takes before it has answered any.
@@ -208,7 +208,7 @@ class Engine:
         So a brief one gets an ID, and a longer one ends the round there.
         """
         if due := due_lookups(queue, self.partition_count):
-            return due[: LONGEST_ROUND // 4]
+            return due[: LONGEST_ROUND // 4] if due[0].lookup else due
         batch = [request for request in queue[:LONGEST_ROUND] if not request.settled]
         long_reads: set[int] = set()
         for i, request in enumerate(batch):
@@ -259,6 +259,9 @@ def run_apart(request: Request, steps: Steps[Any]) -> Steps[None]:
     except UnknownError as error:
         request.answer(error)
         request.stops = Stops.EVERYTHING
-    except (exceptions.RedisError, exceptions.RedisClusterException) as error:
+    except Exception as error:
         request.in_doubt = verdict_of(error) is Verdict.IN_DOUBT
+        if is_interruption(error):
+            raise
+        # Raised here, it would hide the outcomes of its pipeline's writes.
         request.give_up(error)

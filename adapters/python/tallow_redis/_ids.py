@@ -7,9 +7,13 @@ with EVERY_NUMBER names them all, and a whole pipeline can be repeated under tha
 import os
 import re
 import time
+from collections.abc import Iterable
 
 EVERY_NUMBER = ".*"
-GENERATED = re.compile(r"\d+-~\d+~")
+# These take the ID of a command and that of a call apart. The first may end with the length of a wait's round.
+# The second then lists the number and ending of each such command.
+COMMAND_ID = re.compile(r"(\d+-~\d+~.*)\.(\d+)(w\d+)?")
+CALL_ID = re.compile(r"(\d+-~\d+~.*)\.\*((?:,\d+w\d+)*)")
 
 
 class Clock:
@@ -48,18 +52,28 @@ class Stem:
 
 def names_call(callers_id: str) -> bool:
     """Tell whether an ID stands for all those of an earlier call."""
-    return callers_id.endswith(EVERY_NUMBER) and bool(GENERATED.match(callers_id))
+    return bool(CALL_ID.fullmatch(callers_id))
 
 
 def id_of_command(callers_id: str, number: int) -> str:
     """Return what a caller's ID means for one command of its call."""
-    if names_call(callers_id):
-        return f"{callers_id.removesuffix(EVERY_NUMBER)}.{number}"
-    return callers_id
+    if not (parts := CALL_ID.fullmatch(callers_id)):
+        return callers_id
+    waits = (wait for wait in parts[2].split(",") if wait.startswith(f"{number}w"))
+    return f"{parts[1]}.{next(waits, number)}"
 
 
-def id_of_call(command_id: str | None, number: int) -> str | None:
-    """Return the ID under which a call gives one of its commands this one."""
-    if command_id and command_id.endswith(f".{number}") and GENERATED.match(command_id):
-        return command_id.removesuffix(f".{number}") + EVERY_NUMBER
-    return command_id
+def id_of_commands(commands: Iterable[tuple[str | None, int]]) -> str | None:
+    """Return the ID under which a call gives each of these numbers its ID, if there is one."""
+    ids: set[str | None] = set()
+    waits = []
+    for command_id, number in commands:
+        parts = COMMAND_ID.fullmatch(command_id or "")
+        if parts and parts[2] == str(number):
+            ids.add(parts[1] + EVERY_NUMBER)
+            if parts[3]:
+                waits.append(parts[2] + parts[3])
+        else:
+            ids.add(command_id)
+    only = ids.pop() if len(ids) == 1 else None
+    return only and ",".join([only, *waits])

@@ -91,6 +91,7 @@ class Judge:
                     return False
             case Verdict.ANSWER:
                 request.answer(error)
+                request.note_limit(error)
                 return False
             case Verdict.MISDATED if request.may_redate(batch[at + 1 :]):
                 request.start_afresh()

@@ -11,7 +11,7 @@ from redis import exceptions
 
 from ._request import Lookup, Request, Stops
 from ._steps import SLOT_COUNT
-from ._verdict import is_reply, wire_text
+from ._verdict import PASSED, is_reply, wire_text
 
 
 def lanes(requests: Iterable[Request], count: int) -> Iterable[list[Request]]:
@@ -45,18 +45,24 @@ def take_lookup(request: Request) -> None:
 
 
 def due_lookups(queue: Sequence[Request], count: int) -> list[Request]:
-    """Return those that go before anything else. Once there are none, withdraw the writes that have been passed."""
+    """Return those that go before anything else. Once there are none, withdraw the writes that have been passed.
+
+    Their fences go with the writes that have run, and ahead of the rest, which may hand over work that needs their data.
+    """
     if due := [r for r in queue if r.lookup is Lookup.DUE]:
         return due
     for lane in lanes((r for r in queue if r.lookup), count):
-        is_passed = False
+        is_passed, has_withdrawn, first = False, False, []
         for request in reversed(lane):
             if is_passed and request.lookup is Lookup.NOT_RUN:
-                request.if_not_run = exceptions.ResponseError(
-                    "the write was refused, and a later one has run"
-                )
+                request.if_not_run = exceptions.ResponseError(PASSED)
+                has_withdrawn = True
                 if not request.fence():
-                    request.give_up(request.if_not_run, Stops.NOTHING)
+                    request.give_up(request.if_not_run, Stops.HANDOVERS)
+            if request.is_fencing or request.lookup is Lookup.RUN:
+                first.append(request)
             is_passed |= request.lookup is Lookup.RUN
             request.lookup = None
-    return []
+        if has_withdrawn:
+            due += reversed(first)
+    return due

@@ -10,10 +10,20 @@ from typing import Any
 
 from redis import exceptions
 
-from ._ids import Stem, id_of_call
+from ._ids import Stem, id_of_commands
+from ._stages import DATA, NO_STAGE
 from ._steps import SLOT_COUNT, Steps
 from ._table import Args
-from ._verdict import FAULTS, OUT_OF_TURN, UnknownError, Verdict, verdict_of
+from ._verdict import (
+    FAULTS,
+    OUT_OF_TURN,
+    PASSED,
+    TOO_LONG,
+    UnknownError,
+    Verdict,
+    verdict_of,
+    wire_text,
+)
 from ._wait import SLOW_PIN, Wait
 
 callers_id: ContextVar[str | None] = ContextVar("callers_id", default=None)
@@ -47,7 +57,8 @@ class Stops(IntEnum):
     """What must not run behind a request, since its caller may send that again. Each includes the one before."""
 
     NOTHING = 0
-    MESSAGES = 1
+    # Messages, and what hands over work that may need its data.
+    HANDOVERS = 1
     # Its partitions, and the commands without a key.
     PARTITIONS = 2
     # At a gateway, which keeps some order across partitions, or if it has no key.
@@ -79,6 +90,9 @@ class Request:
     is_message: bool = False
     # It only adds data, so a refusal for its size has withheld none.
     grows: bool = False
+    # If a write of a stage up to awaits fails, this must not run behind it.
+    stage: int = NO_STAGE
+    awaits: int = NO_STAGE
     # A brief read has a reply that is cheap to store under an ID.
     brief: bool = False
     undecoded: bool = False
@@ -197,8 +211,18 @@ class Request:
             self.stops = stops
         elif doubtful or verdict in FAULTS:
             self.stops = Stops.EVERYTHING
-        elif verdict is Verdict.TOO_LARGE:
-            self.stops = Stops.MESSAGES if self.grows else Stops.PARTITIONS
+        else:
+            self.note_limit(error)
+
+    def note_limit(self, error: Exception) -> None:
+        """Take note of the error that ends it, if that is or may be for its size."""
+        if verdict_of(error) is Verdict.TOO_LARGE:
+            self.stops = Stops.HANDOVERS if self.grows else Stops.PARTITIONS
+        elif str(error) == PASSED:
+            self.stops = Stops.HANDOVERS
+        elif TOO_LONG.match(wire_text(error)) and self.writes and not self.is_message:
+            # It has that stage for the server too, which has not parsed it.
+            self.stops, self.stage = Stops.HANDOVERS, DATA
 
 
 class Failures:
@@ -208,6 +232,8 @@ class Failures:
         self._count, self._at_gateway = partition_count, at_gateway
         self._stops = Stops.NOTHING
         self._partitions: set[int] = set()
+        # The lowest of the writes that have failed in each lane.
+        self._stages: dict[int, int] = {}
 
     def sweep(self, requests: Sequence[Request]) -> list[Request]:
         """Fail the requests that follow a failure, and return those that go on."""
@@ -225,7 +251,14 @@ class Failures:
     def _partitions_of(self, request: Request) -> set[int]:
         return {slot * self._count // SLOT_COUNT for slot in request.slots}
 
+    def _lanes_of(self, request: Request) -> set[int]:
+        """Return where a handover waits for earlier writes: in its partitions, or at a gateway in all."""
+        return {0} if self._at_gateway else self._partitions_of(request)
+
     def _add(self, request: Request) -> None:
+        if stage := request.stage:
+            for lane in self._lanes_of(request):
+                self._stages[lane] = min(self._stages.get(lane, stage), stage)
         stops = request.stops
         if request.slots and not self._at_gateway:
             stops = min(stops, Stops.PARTITIONS)
@@ -238,26 +271,44 @@ class Failures:
             return True
         if not request.slots:
             return bool(self._partitions)
+        lanes = self._lanes_of(request) & self._stages.keys()
+        if any(self._stages[lane] <= request.awaits for lane in lanes):
+            return True
         return not self._partitions.isdisjoint(self._partitions_of(request))
 
 
-def ids_of_call(requests: Sequence[Request]) -> set[str | None]:
-    """Return, for each write that has or may have run, the ID under which a repeat of its call would not run it again."""
-    return {
-        id_of_call(r.id, r.number)
-        for r in requests
-        if r.writes and (r.answered or r.in_doubt)
-    }
+def effects_of(requests: Sequence[Request]) -> list[Request]:
+    """Return the writes that have or may have run."""
+    return [r for r in requests if r.writes and (r.answered or r.in_doubt)]
 
 
-def doubt_of_call(requests: Sequence[Request]) -> UnknownError | None:
-    """Return the error of a whole call that a fault has cut short, unless it has changed nothing."""
+def id_of_call(requests: Sequence[Request]) -> str | None:
+    """Return the ID under which a repeat of the call runs none of its writes again, if there is one.
+
+    A caller's ID can't serve unless all the call's writes have one, since the others would come to share it.
+    """
+    effects = effects_of(requests)
+    lacks_id = any(r.writes and r.slots and not r.has_callers_id for r in requests)
+    if lacks_id and any(r.has_callers_id for r in effects):
+        return None
+    return id_of_commands((r.id, r.number) for r in effects)
+
+
+def doubt_of_call(
+    requests: Sequence[Request], is_one_command: bool
+) -> UnknownError | None:
+    """Return the error of a whole call that a fault has cut short, unless it has changed nothing.
+
+    A command that was split by slot is cut short by any error, if another part has run.
+    """
     failed = [
         r.result
         for r in requests
         if r.stops is Stops.EVERYTHING or isinstance(r.result, UnknownError)
     ]
-    if not failed or not (ids := ids_of_call(requests)):
+    if is_one_command and any(not isinstance(r.result, Exception) for r in requests):
+        failed += [r.result for r in requests if isinstance(r.result, Exception)]
+    if not failed or not effects_of(requests):
         return None
     cause = failed[0].__cause__ if isinstance(failed[0], UnknownError) else None
-    return UnknownError(ids.pop() if len(ids) == 1 else None, cause or failed[0])
+    return UnknownError(id_of_call(requests), cause or failed[0])

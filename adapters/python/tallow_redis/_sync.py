@@ -2,20 +2,26 @@
 
 import math
 import time
-from collections import ChainMap
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections import ChainMap, deque
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, TypeVar
 
 import redis
 from redis import exceptions
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 from ._calls import Calls, PipelineCalls
+from ._connecting import limit_connecting, one_attempt, taking
 from ._steps import Address, Exchange, PassOn, Steps
-from ._verdict import LOST, shows_outage
+from ._verdict import LOST, is_interruption, shows_outage
 from ._wait import SILENCE_LIMIT
 
 T = TypeVar("T")
+NO_RETRY = Retry(NoBackoff(), 0)
+# So many bytes fit in a socket's buffer, whether or not the server reads.
+LONGEST_PROMPT_SEND = 16 << 10
 
 
 class Adapter(Calls):
@@ -47,12 +53,15 @@ class Adapter(Calls):
         self._take_calls(client)
         client.close = close_all
         if self.is_cluster:
+            client._execute_pipeline_by_slot = self.run_parts
             client.nodes_manager.create_redis_node = lambda *args, **options: (
                 self._derive(self._make_node(*args, **options))
             )
             for node in client.get_nodes():
                 if node.redis_connection:
                     self._derive(node.redis_connection)
+        else:
+            limit_connecting(client.connection_pool, connect_in_time)
 
     def _take_calls(self, client: Any) -> None:
         def pipeline(transaction: Any = not self.walks, shard_hint: Any = None) -> Any:
@@ -102,21 +111,30 @@ class Adapter(Calls):
             for exchange in exchanges:
                 try:
                     connection = stack.enter_context(self._connection(exchange))
+                    has_timeout = bool(connection.socket_timeout)
+                    awaits = exchange.patience or not has_timeout
+                    if not has_timeout:
+                        stack.enter_context(limiting_silence(connection))
                     packed = connection.pack_commands(a for a, _ in exchange.commands)
                     connection.connect()
                     connection.check_health()
                     exchange.sent = True
-                    connection.send_packed_command(packed, check_health=False)
-                    sent.append((exchange, connection))
+                    if has_timeout or sum(map(len, packed)) <= LONGEST_PROMPT_SEND:
+                        connection.send_packed_command(packed, check_health=False)
+                    else:
+                        self._send_while_alive(exchange, connection, packed)
+                    sent.append((exchange, connection, awaits))
                 except Exception as error:
-                    if exchange.sent and not isinstance(error, LOST):
+                    if is_interruption(error) or (
+                        exchange.sent and not isinstance(error, LOST)
+                    ):
                         raise
                     exchange.fail(error)
-            for exchange, connection in sent:
+            for exchange, connection, awaits in sent:
                 for _, undecoded in exchange.commands:
                     try:
-                        if exchange.patience or not connection.socket_timeout:
-                            self._await_reply(exchange, connection)
+                        if awaits:
+                            self._await(exchange, connection.can_read)
                         exchange.replies.append(connection.read_response(undecoded))
                     except exceptions.ResponseError as error:
                         exchange.replies.append(error)
@@ -125,11 +143,39 @@ class Adapter(Calls):
                         exchange.fail(error)
                         break
 
-    def _await_reply(self, exchange: Exchange, connection: Any) -> None:
+    def _send_while_alive(
+        self, exchange: Exchange, connection: Any, packed: list[bytes]
+    ) -> None:
+        """A live server stops reading while it works through a pipeline, for longer than the socket's timeout."""
+        socket = connection._sock
+        unsent = deque(memoryview(item) for item in packed if item)
+
+        def sends_some(_: float) -> bool:
+            if not socket:  # another thread has closed the pool
+                raise exceptions.ConnectionError("the connection was closed")
+            try:
+                rest = unsent[0][socket.send(unsent[0]) :]
+            except TimeoutError:
+                return False
+            except OSError as error:
+                raise exceptions.ConnectionError(str(error)) from error
+            unsent.popleft()
+            if rest:
+                unsent.appendleft(rest)
+            return True
+
+        try:
+            while unsent:
+                self._await(exchange, sends_some)
+        except BaseException:
+            connection.disconnect()
+            raise
+
+    def _await(self, exchange: Exchange, is_ready: Callable[[float], Any]) -> None:
         """Wait for as long as the server is alive, and the reply not overdue."""
         pulses, server, since = self.engine.pulses, exchange.address, time.monotonic()
         pause = SILENCE_LIMIT
-        while not connection.can_read(pause):
+        while not is_ready(pause):
             if pulses.is_due(server):
                 pulses.note(server, self._ping(exchange))
             pause, is_alive = 1, pulses.is_alive(server, since + SILENCE_LIMIT / 2)
@@ -144,7 +190,9 @@ class Adapter(Calls):
         try:
             connection.send_command("PING")
             connection.read_response()
-        except Exception as error:  # noqa: BLE001 - a credential provider's must not end the wait
+        except Exception as error:  # a credential provider's must not end the wait
+            if is_interruption(error):
+                raise
             return not shows_outage(error)
         finally:
             connection.disconnect()
@@ -154,7 +202,8 @@ class Adapter(Calls):
     def _connection(self, exchange: Exchange) -> Iterator[Any]:
         server = self._server(exchange)
         pinned = server.connection
-        connection = pinned or server.connection_pool.get_connection()
+        with taking():
+            connection = pinned or server.connection_pool.get_connection()
         if pinned:
             server.single_connection_lock.acquire()
         try:
@@ -175,6 +224,42 @@ class Adapter(Calls):
             node = self._make_node(*exchange.address, **self.node_options())
             self._nodes.setdefault(exchange.address, node)
         return self._nodes[exchange.address]
+
+
+@contextmanager
+def limiting_silence(connection: Any) -> Iterator[None]:
+    """Lend timeouts to a connection that has none."""
+    own, own_for_connecting = (
+        connection.socket_timeout,
+        connection.socket_connect_timeout,
+    )
+    try:
+        connection.socket_connect_timeout = own_for_connecting or SILENCE_LIMIT
+        set_timeout(connection, SILENCE_LIMIT)
+        with one_attempt(connection, NO_RETRY):
+            yield
+    finally:
+        connection.socket_connect_timeout = own_for_connecting
+        set_timeout(connection, own)
+
+
+def set_timeout(connection: Any, seconds: float | None) -> None:
+    """Change the copies too, from which each kind of parser restores the socket's after a poll."""
+    connection.socket_timeout = connection._parser._socket_timeout = seconds
+    if hasattr(
+        buffer := getattr(connection._parser, "_buffer", None), "socket_timeout"
+    ):
+        vars(buffer)["socket_timeout"] = seconds
+    if socket := connection._sock:
+        with suppress(OSError):  # another thread may close the pool
+            socket.settimeout(seconds)
+
+
+def connect_in_time(connection: Any, connect: Any) -> None:
+    """Connect, unless the server is silent."""
+    if not connection._sock:
+        with limiting_silence(connection):
+            connect()
 
 
 class Pipeline(PipelineCalls, redis.client.Pipeline):

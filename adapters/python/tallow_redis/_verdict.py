@@ -1,12 +1,15 @@
 """What an error says about the attempt that drew it."""
 
 import re
+import traceback
 from enum import Enum, auto
+from itertools import pairwise
 from typing import Any
 
 from redis import exceptions
 
 OUT_OF_TURN = "an earlier request was refused, so this one was not run"
+PASSED = "the write was refused, and a later one has run"
 PARTLY_APPLIED = "UNKNOWN the command was applied to only some of its slots: "
 MISDATED = re.compile(r"(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$")
 
@@ -55,13 +58,42 @@ REPLIES = [
         rf"IDEXPIRED |{MISDATED.pattern}": Verdict.MISDATED,
         r"OOM |ERR (the reply would exceed|(this command|one command or block) can build|too many keys for one reply"
         r"|the strings are too long for LCS|internal error|command or MULTI block exceeds)": Verdict.TOO_LARGE,
+        r"ERR Protocol error: .* exceeds the limit of ": Verdict.TOO_LARGE,
         r"NOSCRIPT ": Verdict.NO_SCRIPT,
         r"(NOPERM|EXECABORT) ": Verdict.REFUSED,
         r"(NOAUTH|WRONGPASS) ": Verdict.BARRED,
     }.items()
 ]
+# A refusal for the length of an argument or a value. That is an answer, since every attempt meets it.
+TOO_LONG = re.compile(
+    r"ERR (key|member or field|string|script) exceeds maximum allowed size "
+)
 LOST = (exceptions.ConnectionError, exceptions.TimeoutError)
 FAULTS = (Verdict.IN_DOUBT, Verdict.BUSY, Verdict.BARRED)
+# What redis-py raises, and what comes of arguments or replies that it can't make sense of.
+LIBRARY_ERRORS = (
+    exceptions.RedisError,
+    exceptions.RedisClusterException,
+    LookupError,
+    TypeError,
+    ValueError,
+)
+
+
+def is_interruption(error: Exception) -> bool:
+    """Tell whether an error comes from outside the call, as from a signal handler. It must reach the caller as it is.
+
+    A credential provider is part of the call, and may raise anything.
+    """
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    # So may a signal handler, which alone is given the frame of its caller.
+    for caller, frame in pairwise(frames):
+        for value in list(frame.f_locals.values()):
+            if any(v is caller for v in (value if type(value) is tuple else [value])):
+                return True
+    return not isinstance(error, LIBRARY_ERRORS) and not any(
+        frame.f_code.co_name.startswith("get_credentials") for frame in frames
+    )
 
 
 def is_reply(error: Exception) -> bool:

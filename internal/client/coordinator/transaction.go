@@ -190,13 +190,15 @@ func (t *Transaction) Stop(cause error) {
 	}
 }
 
-// Abandon follows Stop, and answers without waiting any longer for the pivot's word.
+// Abandon follows Stop, and answers without waiting any longer for the pivot's word, or for a committed block's messages.
 func (t *Transaction) Abandon() {
 	switch {
 	case t.answered:
 	case t.line != nil:
 		t.leaveLine(0)
 		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes})
+	case t.current.withheld != nil:
+		t.current.release()
 	default:
 		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes && t.current.mayCommit})
 	}

@@ -10,15 +10,19 @@ import (
 // lineUp gives a command that goes in rounds its place in the Caller's stream, and returns what runs it there.
 // Later requests may pass one that waits, since it may be waiting for them.
 func (c Caller) lineUp(ctx context.Context, cmd *command.Command) (run func() (Reply, error)) {
-	began := time.Now()
 	if c.stream == noStream {
+		began := time.Now()
 		return func() (Reply, error) { return c.Block(ctx, cmd, began) }
 	}
 	turn := make(chan error, cmd.KeyCount()+1)
 	place := &streamPlace{start: func() { turn <- nil }, stop: func(err error) { turn <- err }}
-	place.take(ctx, &c, cmd.Keys(), cmd.Writes())
+	place.take(ctx, &c, cmd.Keys(), cmd.Writes(), cmd.Staging())
+	began := time.Now() // what has left the queues by now is older
 	return func() (reply Reply, err error) {
 		if err = <-turn; err == nil {
+			if cmd.Writes() || place.followsOwnSlot { // a pop waits from its turn, and a $ stands behind the entries that its stream has added or read
+				began = time.Now()
+			}
 			if cmd.Waits() {
 				place.leave(c.client, false)
 			}

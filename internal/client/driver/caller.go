@@ -40,6 +40,7 @@ type Caller struct {
 	inPieces   bool
 	turn       turns.Turn
 	takesTurns bool
+	inPipeline bool
 	take       *Take
 	gate       func()
 	waiting    context.Context // see WaitingWhile

@@ -100,7 +100,9 @@ func (q *partitionQueue) correctDate(r *request, now instant) {
 	clock := &q.client.clock
 	wanted := clock.estimate(now)
 	wanted.Era = clock.eras[q.partition]
-	if drift := wanted.offset - r.dating.offset; max(drift, -drift) > dateTolerance || wanted.Era != r.dating.Era {
+	// A pipeline may outlast the retention of IDs.
+	isStale := r.inPipeline && !r.sentBefore && wanted.Time-r.dating.Time > q.client.options.Timeout.Milliseconds()
+	if drift := wanted.offset - r.dating.offset; isStale || max(drift, -drift) > dateTolerance || wanted.Era != r.dating.Era {
 		r.redate(q.client.ids, wanted)
 	}
 }

@@ -22,6 +22,11 @@ var (
 
 const errCrossSlot = Error(command.ErrCrossSlot)
 
+// wrapperArguments is how many the client may add to a command.
+const wrapperArguments = 4
+
+var errRequestTooLarge = Error(fmt.Sprintf("ERR a command may have %d arguments and about %d bytes at most", resp.MaxArguments-wrapperArguments, resp.MaxRequestBytes))
+
 // An encoder holds a request in wire form, and the memory that it took to get there.
 type encoder struct {
 	wire    []byte
@@ -240,13 +245,13 @@ func (e *encoder) parse(args []any) (command.Command, error) {
 }
 
 func checkLimits(args [][]byte) error {
-	const wrapperArguments, wrapperBytes, framingBytes = 4, 512, len("$33554432\r\n\r\n")
+	const wrapperBytes, framingBytes = 512, len("$33554432\r\n\r\n")
 	size := wrapperBytes
 	for _, arg := range args {
 		size += len(arg) + framingBytes
 	}
 	if len(args)+wrapperArguments > resp.MaxArguments || size > resp.MaxRequestBytes {
-		return Error(fmt.Sprintf("ERR a command may have %d arguments and about %d bytes at most", resp.MaxArguments-wrapperArguments, resp.MaxRequestBytes))
+		return errRequestTooLarge
 	}
 	return nil
 }

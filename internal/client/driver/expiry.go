@@ -45,6 +45,9 @@ func (q *partitionQueue) expire(now instant) {
 // A stream can go on only from its oldest request, so whatever is before an awaited one stays too.
 func (q *partitionQueue) dropOverdue(now instant) {
 	first := q.requests.head
+	if first != nil && first.inPipeline && first.holdsPlaceOf != nil && first.holdsPlaceOf.holders[first] {
+		first.submitted = now // it has had its turn, and what it waits for has a timeout of its own
+	}
 	if first != nil && q.isOverdue(first, now) && q.key.isOfStream() {
 		q.spreadExpiry(now)
 		for r := q.requests.tail; r != nil; r = r.prev {

@@ -69,16 +69,3 @@ func (q *partitionQueue) dropDoomed() {
 		}
 	}
 }
-
-// noteFailedWrite stops the requests behind a write that must not pass it. Those before it may still be sent again.
-func (q *partitionQueue) noteFailedWrite(failed *request) {
-	failed.turn.NoteFailedWriteIn(clustermap.PartitionID(q.partition), failed.staging.Stage())
-	for later := failed.next; later != nil; later = later.next {
-		later.lookForFailedWrite(q.partition)
-	}
-}
-
-// lookForFailedWrite is only for a request that comes after the writes which have failed.
-func (r *request) lookForFailedWrite(partition int) {
-	r.followsFailedWrite = r.takesTurns && r.turn.FollowsFailedWriteIn(clustermap.PartitionID(partition), r.staging.Awaits())
-}

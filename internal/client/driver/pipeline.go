@@ -45,13 +45,16 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 		r := newRequest()
 		if err := stream.encodeCommand(r, command); err != nil {
 			done.Receive(nil, err)
-			continue
+			if !r.becomeOversized(stream.stream, err) {
+				continue
+			}
+			done = Callback(ignoreReply)
 		}
 		if r.blocking != nil {
 			c.submitAll(ctx, requests...)
 			requests = requests[:0]
 			inTurn := stream
-			inTurn.turn = turn
+			inTurn.turn, inTurn.inPipeline = turn, true
 			turn.Number++
 			reply, err := inTurn.lineUp(ctx, r.blocking)()
 			done.Receive(reply, err)
@@ -62,8 +65,9 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 			c.submitAll(ctx, requests...)
 			requests = requests[:0]
 			pending.Wait()
+			r.submitted = now()
 		}
-		r.done, r.pending, r.turn = done, &pending, turn
+		r.done, r.pending, r.turn, r.inPipeline = done, &pending, turn, true
 		turn.Number++
 		pending.Add(1)
 		requests = append(requests, r)

@@ -19,13 +19,19 @@ type streamPlace struct {
 	// Client.mu guards the rest. holders has the placeholders that have not ended, and whether each has had its turn.
 	holders map[*request]bool
 	waiting int
+	// followsOwnSlot says that an earlier request to one of the work's slots had not ended. It is final once the work starts.
+	followsOwnSlot bool
 }
 
 func (t *Transaction) needsPlace() bool { return t.caller.stream != noStream && !t.caller.takesTurns }
 
 func (t *Transaction) takePlace(ctx context.Context, call *command.Call) {
 	t.place.start, t.place.stop = t.start, func(err error) { t.stop(err, 0) }
-	t.place.take(ctx, &t.caller, call.Keys(), call.Writes)
+	var staging command.Staging
+	for i := range call.Commands {
+		staging.Add(&call.Commands[i])
+	}
+	t.place.take(ctx, &t.caller, call.Keys(), call.Writes, staging)
 }
 
 func (t *Transaction) leavePlace(failed bool) {
@@ -34,7 +40,7 @@ func (t *Transaction) leavePlace(failed bool) {
 	}
 }
 
-func (p *streamPlace) take(ctx context.Context, caller *Caller, keys iter.Seq[[]byte], writes bool) {
+func (p *streamPlace) take(ctx context.Context, caller *Caller, keys iter.Seq[[]byte], writes bool, staging command.Staging) {
 	var holders []*request
 	c, seen, hadTurn := caller.client, map[clustermap.Slot]bool{}, map[*request]bool{}
 	for key := range keys {
@@ -44,13 +50,21 @@ func (p *streamPlace) take(ctx context.Context, caller *Caller, keys iter.Seq[[]
 		}
 		r := newRequest()
 		r.slot, r.stream, r.turn, r.commands, r.write, r.holdsPlaceOf = slot, caller.stream, caller.turn, 1, writes, p
-		r.done = Callback(func(_ Reply, err error) { p.endHolder(c, r, err) })
+		r.inPipeline = caller.inPipeline
+		r.staging, r.done = staging, Callback(func(_ Reply, err error) { p.endHolder(c, r, err) })
 		seen[slot], hadTurn[r], holders = true, false, append(holders, r)
 	}
 	c.mu.Lock()
 	p.holders, p.waiting = hadTurn, len(holders)
 	c.unlock()
 	c.submitAll(ctx, holders...)
+}
+
+// lookBack is told of a placeholder that has joined the queue of its partition.
+func (p *streamPlace) lookBack(holder *request) {
+	for earlier := holder.prev; earlier != nil && !p.followsOwnSlot; earlier = earlier.prev {
+		p.followsOwnSlot = earlier.slot == holder.slot
+	}
 }
 
 // reachPlaceholder is called when one is next to be sent. Those of slots that share a partition follow each other.

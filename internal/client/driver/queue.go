@@ -100,6 +100,11 @@ func (c *Client) enqueue(r *request, now instant) {
 			c.finish(r, nil, errOutOfTurn)
 			return
 		}
+		if r.oversized != nil {
+			r.noteOversized(clustermap.PartitionID(partition))
+			c.finish(r, nil, nil)
+			return
+		}
 		r.lookForFailedWrite(partition)
 		switch {
 		case c.mayStepAside(r, partition):
@@ -140,6 +145,12 @@ func (q *partitionQueue) add(r *request, now instant) {
 		q.client.hastenReview(now)
 	}
 	q.requests.push(r)
+	if q.key.isOfStream() && !r.takesTurns && !q.client.options.RedisCluster {
+		r.enterStage()
+	}
+	if q.key.isOfStream() && r.holdsPlaceOf != nil {
+		r.holdsPlaceOf.lookBack(r)
+	}
 	if r.prev != nil && r.prev.doom != nil && r.prev.stream == r.stream {
 		q.doomFrom(r, errOutOfTurn, false)
 	}
@@ -177,13 +188,13 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 			q.unsent = r.next
 			continue
 		}
-		if r.holdsPlaceOf != nil {
-			q.reachPlaceholder(r)
-			return
-		}
 		if r.followsFailedWrite {
 			q.doomFrom(r, errOutOfTurn, false)
 			q.advance(now)
+			return
+		}
+		if r.holdsPlaceOf != nil {
+			q.reachPlaceholder(r)
 			return
 		}
 		if q.shouldPin(r) {
@@ -229,7 +240,7 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 
 // holdsUp reports whether a write must wait for a request in flight.
 func (q *partitionQueue) holdsUp(write *request) bool {
-	return q.reads > q.scripts || q.reads > 0 && !write.taking.IsScript
+	return q.reads > q.scripts || q.reads > 0 && !write.taking.IsScript || q.inFlight > 0 && write.awaitsWrite
 }
 
 func (q *partitionQueue) noteProgress(now instant) {
@@ -363,9 +374,7 @@ func (q *partitionQueue) reject(r *request, cause error) {
 	if r.stream != noStream && !errors.Is(cause, ErrIDReused) { // that stops nothing, and an adapter's look-ups draw it by the thousand
 		q.rejected, q.window = q.inFlight > 0, 1
 	}
-	if r.takesTurns && errors.Is(cause, ErrOutOfMemory) {
-		q.noteFailedWrite(r)
-	}
+	q.noteError(r, cause)
 	if r.doubtful || r.isWithheldBy(cause) {
 		q.giveUp(r, cause, errOutOfTurn)
 		return
@@ -400,6 +409,7 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 		q.setbacks, q.lastError = 0, nil
 		q.client.router.learn(q.partition, q.conn.address, q.conn.address)
 	}
+	q.noteError(r, err)
 	if r.stream != noStream && r.isWithheldBy(err) {
 		q.doomFrom(r, errOutOfTurn, false)
 	}
@@ -493,7 +503,7 @@ func (q *partitionQueue) remove(r *request) {
 		q.unsent = r.next
 	}
 	switch next := r.next; {
-	case next == nil || !next.takesTurns || next.doom != nil:
+	case next == nil || !next.takesTurns && !next.inPipeline || next.doom != nil:
 	case r.isCheck:
 		next.submitted = max(next.submitted, r.submitted)
 	default:

@@ -45,8 +45,15 @@ type request struct {
 
 	turn       turns.Turn
 	takesTurns bool
+	// inPipeline says that its time begins anew once the request before it has its answer, as that of one which takes turns does.
+	inPipeline bool
 	take       *Take // may be nil
 	staging    command.Staging
+	// stage is that of staging, or of the request before it whose key it tends.
+	stage command.Stage
+	// awaitsWrite says that it hands over work, and is sent only once those before it have their answers.
+	awaitsWrite bool
+	oversized   *oversized // if this is set, it is never sent
 	// followsFailedWrite says that it hands over work, and that an earlier write which it awaits was refused for good.
 	followsFailedWrite bool
 	brief              bool // it is a stream's read, whose reply is a few bytes

@@ -46,7 +46,7 @@ func (e UserEditor) Change(ctx context.Context, edit func(acl.Table) error) (*cl
 		return nil, err
 	}
 	for e.Base == nil || *e.Base == (clustermap.Stamp{Era: m.Stamp().Era, Version: m.Users.Changed}) {
-		next, err := e.edited(m.Users, m.Level, edit)
+		next, err := e.edited(m.Users, edit)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ func (e UserEditor) Change(ctx context.Context, edit func(acl.Table) error) (*cl
 	return nil, failover.ErrUsersChanged
 }
 
-func (e UserEditor) edited(users clustermap.Users, level clustermap.Level, edit func(acl.Table) error) (clustermap.Users, error) {
+func (e UserEditor) edited(users clustermap.Users, edit func(acl.Table) error) (clustermap.Users, error) {
 	table, err := e.Known.Decode(users)
 	if err != nil {
 		return users, err
@@ -77,7 +77,7 @@ func (e UserEditor) edited(users clustermap.Users, level clustermap.Level, edit 
 	if err := edit(table); err != nil {
 		return users, err
 	}
-	next, err := table.ForMap(level)
+	next, err := table.ForMap()
 	next.Changed = users.Changed
 	return next, err
 }

@@ -53,6 +53,9 @@ func (r Request) OfRefusal() Request {
 	return r
 }
 
+// OfUnknownScript is OfRefusal for a call that named a script which was not known.
+func (r Request) OfUnknownScript() Request { return r.OfRefusal().OfRefusal() }
+
 // Outcome is what a Table knows about a Request.
 type Outcome uint8
 

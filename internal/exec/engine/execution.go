@@ -50,7 +50,7 @@ type task struct {
 	entry call.Entry
 	tx    *values.Tx // nil unless it is open
 
-	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers bool
+	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers, lacksScript bool
 	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped that a script of it has removed what it read.
 	isProvisional, scriptHasPopped bool
 	// rehearsing is the entry's call, while that of a lock stands in for it.

@@ -80,13 +80,9 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		x.repeatTake(c, lock)
 		return nil
 	}
-	if outcome == idtable.New && c.Resent {
-		// The lost attempt may have been refused with later writes in the log behind it. This one must not run after those.
-		if outcome, stored, err = p.RequestIDs().Lookup(requests[0].OfRefusal(), now, x.retention); err != nil {
+	if outcome == idtable.New {
+		if outcome, stored, err = x.earlierRefusal(c, requests[0], now); err != nil {
 			return err
-		}
-		if outcome != idtable.Stored {
-			outcome = idtable.New
 		}
 	}
 	if outcome == idtable.New {
@@ -96,6 +92,31 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		return x.executeNew(c, p, requests, now)
 	}
 	return x.answerKnown(outcome, stored)
+}
+
+// earlierRefusal returns one that the call must get again, or else idtable.New.
+// A lost attempt may have been refused with later writes in the log behind it. This one must not run after those.
+func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
+	p := x.partition
+	if namesItsScript(c, p) && (c.Resent || isPinnedRead(c, p)) {
+		if outcome, stored, err := p.RequestIDs().Lookup(request.OfUnknownScript(), now, x.retention); outcome == idtable.Stored || err != nil {
+			return outcome, stored, err
+		}
+	}
+	if !c.Resent {
+		return idtable.New, idtable.Reply{}, nil
+	}
+	outcome, stored, err := p.RequestIDs().Lookup(request.OfRefusal(), now, x.retention)
+	if outcome != idtable.Stored || err != nil {
+		return idtable.New, idtable.Reply{}, err
+	}
+	x.stopBehindScript(c) // what the lost attempt held back has been resent too
+	return outcome, stored, nil
+}
+
+// namesItsScript reports whether a call's NOSCRIPT is stored apart, where the same call with the script's text does not look.
+func namesItsScript(c *call.Call, p *values.Partition) bool {
+	return !c.IsBlock && c.Commands[0].Spec.Is(command.NamesScript) && p.Settings().Level >= clustermap.Level5
 }
 
 // answerKnown answers a call whose request ID keeps it from running.
@@ -129,13 +150,17 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		x.execute(c)
 	}
 	x.spillIfCrowded()
-	if settled && !x.isProvisional || isPinnedRead(c, p) {
+	lacksScript := x.lacksScript && namesItsScript(c, p)
+	if settled && !x.isProvisional || isPinnedRead(c, p) && !lacksScript {
 		requests[0].Private = x.isPrivate(c, p)
 		x.remember(requests, stored)
 		return nil
 	}
 	if resp.IsError(stored) && p.Settings().Level >= clustermap.Level2 {
 		refusal := requests[0].OfRefusal()
+		if lacksScript {
+			refusal = requests[0].OfUnknownScript()
+		}
 		outcome, _, err := p.RequestIDs().Lookup(refusal, now, x.retention)
 		if err != nil {
 			return err

@@ -42,6 +42,7 @@ func (x *execution) runScript(cmd *command.Command) {
 	x.visitForScript(compilation.Steps)
 	program, failure := compilation.Program, compilation.Failure
 	if failure == command.ErrNoScript && !x.call.IsBlock {
+		x.lacksScript = true
 		panic(scriptStopped(failure))
 	} else if failure != "" {
 		x.out.Error(failure)
@@ -171,9 +172,6 @@ func (x *execution) scriptReplyLimit() int {
 
 // check does for a script's command what routing and admission do for a client's.
 func (h *scriptHost) check(cmd *command.Command) command.Error {
-	if level := h.x.scope.Level(); cmd.Spec.Level > level {
-		return cmd.Spec.TooNewFor(level)
-	}
 	if cmd.HasKey && !h.outer.HasKey {
 		return errNoSlot
 	}

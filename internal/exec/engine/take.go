@@ -31,7 +31,7 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 	under := blocks.Under(lock)
 	if len(under) > 0 {
 		lock.ShareTimeOf(under[0])
-		if mayStack(c, lock, under) {
+		if mayStack(c, lock, under) && addsNoKey(c, under) {
 			lock.Work, settled = x.rehearse(under, lock)
 		}
 	} else {
@@ -56,6 +56,16 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 func mayStack(c *call.Call, lock *twophase.Lock, under []*twophase.Lock) bool {
 	isGuarded := len(c.Watches) > 0 || slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion })
 	return !isGuarded && !twophase.IsFull(under) && !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.OwnTime != lock.OwnTime })
+}
+
+// addsNoKey reports whether a stack has locked all of a take's keys. Any other may have expired since the stack's time.
+func addsNoKey(c *call.Call, under []*twophase.Lock) bool {
+	for name := range c.Keys() {
+		if !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.Covers(name) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // isRevocable follows the run of a take, and reports whether it has returned data, and done only what its lock holds back.

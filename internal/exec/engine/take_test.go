@@ -213,3 +213,25 @@ func TestCostlyTakesFormShortStacks(t *testing.T) {
 		n.expectSameOnBackup()
 	}
 }
+
+// A stack runs at the time of its first take, which has not locked the other keys of the later ones.
+func TestStackedTakeBringsNoExpiredKeyBack(t *testing.T) {
+	for _, take := range []string{"BLPOP {q}old q 0", "LPOP q;PERSIST {q}old"} {
+		n := newSteppingNode(t)
+		n.take(nil, "RPUSH q a b c;RPUSH {q}old stale staler;PEXPIRE {q}old 50")
+		first, second := n.newTakeName(), n.newTakeName()
+		n.take(first, "LPOP q")
+		n.now += 100
+		n.expect("EXISTS {q}old", ":0")
+		reply := n.offer(second, take)
+		n.conclude(first, true)
+		if reply == "" {
+			reply = n.take(second, take)
+		}
+		n.conclude(second, true)
+		if exists := n.take(nil, "EXISTS {q}old"); !strings.Contains(reply, `"b"`) || exists != ":0" {
+			t.Errorf("%s replied %s, and EXISTS of the expired key then %s", take, reply, exists)
+		}
+		n.expectSameOnBackup()
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Purpose opens a link from a backup or restore command to a node. It carries any
@@ -148,10 +149,21 @@ type Reply struct {
 	// Number is the one that the verb asks for. A time is in Unix milliseconds.
 	Number int64
 	// Reason explains an outcome other than Done. After VerbRun is Done it has a digit for each reply: 0 for zero, or else 1.
-	// After VerbTakes it has a word for each take.
+	// After VerbTakes it has a word for each take. After VerbRelease, see [NamesTakes].
 	Reason string
 	// Ends answers VerbEnds, VerbRelease and VerbTakes.
 	Ends []clustermap.LogPosition
+}
+
+// NamesTakes is the Number of a reply to VerbRelease whose Reason names the open takes that may have been delivered by the cut's instant.
+const NamesTakes = 1
+
+// NameOfTake returns the word for a take in such a reply, or with a nil lock that for all of a partition's. Archives store these.
+func NameOfTake(p clustermap.PartitionID, lock *twophase.Lock) string {
+	if lock == nil {
+		return fmt.Sprintf("%d/*", p)
+	}
+	return fmt.Sprintf("%d/%d", p, lock.Version)
 }
 
 // Truths says which of the replies to VerbRun were not zero.

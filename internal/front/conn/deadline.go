@@ -124,7 +124,7 @@ func (c *Conn) expireCalls() {
 func (c *Conn) strongestExpiry() call.Expiry {
 	t, exchange := &c.trace, c.worker.server.config.Resends.Exchange
 	switch isGateway := exchange != nil; {
-	case t.mayContinue, t.hasTaken: // a client that hangs up drops the replies that it has read
+	case t.mayContinue, c.mayLoseTaken():
 		return call.Expired
 	case !isGateway && c.onlyWritesToOnePartition():
 		return call.ExpiredInDoubt
@@ -141,6 +141,11 @@ func (c *Conn) strongestExpiry() call.Expiry {
 		return call.ExpiredInOutage
 	}
 	return call.Expired
+}
+
+// mayLoseTaken reports whether a hang-up would lose taken data. A client that resends whole pipelines also drops the replies that it has read.
+func (c *Conn) mayLoseTaken() bool {
+	return c.trace.hasTaken && (!c.resendsSingly() || c.oldestUnsent() <= c.trace.lastTaken)
 }
 
 // mayResendOtherBytes reports whether a client that may be an older ioredis has gone on sending while it waits, as when callers share a connection.

@@ -25,8 +25,10 @@ func (c *Conn) stopReading() {
 
 // A hangUp is what a transport knows of when a client ended its connection. Zero means just now, and no more.
 type hangUp struct {
-	ago     time.Duration
-	silence time.Duration // between the client's last bytes and the end
+	ago time.Duration
+	// intoTurn is how long after the worker's time that was measured. A process can be kept from running in between.
+	intoTurn time.Duration
+	silence  time.Duration // between the client's last bytes and the end
 	// Either says that the client has not read all that was sent to it.
 	isReset, crossedOutput bool
 	// isUntimed says that silence may be shorter than the client's wait: a reset has no time, and the last bytes need not be
@@ -34,6 +36,8 @@ type hangUp struct {
 	isUntimed bool
 	unreadFor time.Duration
 }
+
+func (c *Conn) hungUpAt(end hangUp) time.Duration { return c.worker.now + end.intoTurn - end.ago }
 
 // noteHangUp drops the connection's waiting requests if its client has given up on them.
 func (c *Conn) noteHangUp(end hangUp) {
@@ -43,6 +47,9 @@ func (c *Conn) noteHangUp(end hangUp) {
 	c.hungUp = true
 	c.touch()
 	defer c.noteLeaving(end, c.owesReplies())
+	if c.timedOutBeforeResend(end) {
+		c.worker.server.config.Resends.Prolong()
+	}
 	// Tallow's own client closes a connection only when it wants nothing more of it.
 	// A late worker can't tell how long the client has waited in its socket.
 	if c.order.tagged || c.worker.strain.isLate() || c.mayHaveLainUnread(end) || c.waitBefore(end) >= shortestWait {
@@ -66,15 +73,15 @@ func (c *Conn) mayHaveLainUnread(end hangUp) bool {
 func (c *Conn) waitBefore(end hangUp) time.Duration {
 	switch head := c.replies.head; {
 	case head != nil && (!head.answered || c.place.pace == resting):
-		return c.worker.now - end.ago - c.headSince
+		return c.hungUpAt(end) - c.headSince
 	case c.twin.waitsSince != 0:
-		return max(c.worker.now-end.ago-c.twin.waitsSince, end.silence)
+		return max(c.hungUpAt(end)-c.twin.waitsSince, end.silence)
 	case c.awaitsNotices():
-		return max(c.worker.now-end.ago-c.trace.leadCameAt, end.silence)
+		return max(c.hungUpAt(end)-c.trace.leadCameAt, end.silence)
 	case c.waitsInDoubt():
-		return c.worker.now - end.ago - c.doubtWait.began
+		return c.hungUpAt(end) - c.doubtWait.began
 	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script
-		return c.worker.now - end.ago - c.blocker.dispatchedAt
+		return c.hungUpAt(end) - c.blocker.dispatchedAt
 	case head == nil && !c.heldBack:
 		return end.silence // any request that it waited for is still unread
 	}

@@ -56,7 +56,10 @@ func (c *Conn) mayBeCrossing() bool {
 // noteLeaving is told of a hang-up. A client that sends and closes its side at once may still read its replies.
 func (c *Conn) noteLeaving(end hangUp, wasOwed bool) {
 	t := &c.trace
-	hadWaited := c.gaveUp || end.silence >= shortestWait || !c.heldBack && c.worker.now-end.ago-c.receivedAt >= shortestWait
+	hadWaited := c.gaveUp || end.silence >= shortestWait || !c.heldBack && c.hungUpAt(end)-c.receivedAt >= shortestWait
+	if c.resendsSingly() { // its other callers go on sending while it waits, and the reply that it gave up on may be ready by now
+		hadWaited = hadWaited || c.hungUpAt(end)-t.beganAt >= shortestWait
+	}
 	mayHaveCrossed := c.mayHaveCrossed()
 	sentTooLate := time.Since(c.worker.server.started)-max(c.sentLastAt, t.answeredAt) < end.ago-kernelTick // such output may not have reached the kernel yet
 	hasLeft := end.isReset || hadWaited && (wasOwed || end.crossedOutput || sentTooLate) || mayHaveCrossed && t.heldByFault

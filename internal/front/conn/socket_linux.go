@@ -62,6 +62,7 @@ func (s *loopSocket) resume() bool {
 
 // timeHangUp asks the kernel, which knows when packets came even if this process was paused.
 func (s *loopSocket) timeHangUp(events uint32) hangUp {
+	intoTurn := time.Since(s.conn.worker.server.started) - s.conn.worker.now // first, since too long a wait would drop writes
 	info, err := unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return hangUp{isReset: true, isUntimed: true}
@@ -70,7 +71,7 @@ func (s *loopSocket) timeHangUp(events uint32) hangUp {
 	if events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
 		return hangUp{isReset: true, isUntimed: true, unreadFor: dataAge}
 	}
-	return hangUp{ago: ago, silence: dataAge - ago, crossedOutput: info.Unacked > 0, isUntimed: info.Data_segs_in > s.reads+1, unreadFor: dataAge}
+	return hangUp{ago: ago, intoTurn: intoTurn, silence: dataAge - ago, crossedOutput: info.Unacked > 0, isUntimed: info.Data_segs_in > s.reads+1, unreadFor: dataAge}
 }
 
 func (s *loopSocket) lookForHangUp() {

@@ -52,6 +52,8 @@ type trace struct {
 	hasPlainWrite, hasPlainUpdate bool
 	// hasRun says that a plain write has had a reply that is no refusal, and hasTaken that a reply is the only copy of some data.
 	hasRun, hasTaken bool
+	// lastTaken is the number of the latest command with such a reply.
+	lastTaken uint64
 
 	beginnings     []beginning
 	unanswered     unanswered
@@ -146,7 +148,9 @@ func (op *Call) noteOutcome() {
 	}
 	refusal := op.refusal()
 	t.hasRun = t.hasRun || mayHaveRun(refusal)
-	t.hasTaken = t.hasTaken || op.Takes && refusal == command.NotRefused && !op.isNull()
+	if op.Takes && refusal == command.NotRefused && !op.isNull() {
+		t.hasTaken, t.lastTaken = true, max(t.lastTaken, op.Number)
+	}
 }
 
 func mayHaveRun(refusal command.Refusal) bool {
@@ -205,7 +209,7 @@ func (c *Conn) isNoticeDue() bool {
 func (c *Conn) postDueNotice() (due time.Duration) {
 	t, s, now, period := &c.trace, c.trace.slow, c.worker.now, c.noticePeriod()
 	switch {
-	case c.leftAt != 0 && c.state == serving && !c.stopped && !c.inputEnded && c.socket.hasInput(): // that will run too
+	case c.leftAt != 0 && c.hasUncoveredInput():
 		if s.state != resends.Unsure || now-s.postedAt >= period {
 			c.postNotice(resends.Unsure)
 		}
@@ -231,6 +235,11 @@ func (c *Conn) postDueNotice() (due time.Duration) {
 		c.endNotices(resends.Harmless)
 	}
 	return 0
+}
+
+// hasUncoveredInput reports whether more will run than a notice would cover. That of a single write is only made when it starts.
+func (c *Conn) hasUncoveredInput() bool {
+	return c.state == serving && !c.stopped && !c.inputEnded && c.socket.hasInput() || c.heldBack && c.resendsSingly()
 }
 
 // presence allows for a hang-up that is stuck behind input which is not being read. Output would draw a reset from such a client.

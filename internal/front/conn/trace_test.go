@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/resends"
@@ -197,4 +198,164 @@ func TestOpenBugWritesSentRightBeforeAHangUpAreDroppedAfterAFreeze(t *testing.T)
 		symptom = errors.New("the writes are dropped")
 	}
 	knownbug.Expect(t, "N42", symptom)
+}
+
+func expectDoubleCount(t *testing.T, resend resends.Verdict) {
+	t.Helper()
+	var symptom error
+	if resend == resends.Run {
+		symptom = errors.New("the resend runs")
+	}
+	knownbug.Expect(t, "B35", symptom)
+}
+
+// A proxy takes the late replies of a client that names no library, and has only just connected.
+func TestOpenBugResendOfANewClientBehindAProxyCountsTwice(t *testing.T) {
+	line := newSlowPipeline(2 * time.Second)
+	line.session, line.opened, line.trace.heldByFault = newTimeline().session, line.trace.beganAt, true
+	line.noteLeaving(hangUp{}, false)
+	verdict, _ := line.judgeTwin()
+	expectDoubleCount(t, verdict)
+}
+
+func TestOpenBugResendAfterALongFreezeWithLateRepliesCountsTwice(t *testing.T) {
+	line := newSlowPipeline(2 * time.Second)
+	line.trace.heldByFault = true
+	line.worker.now += longCrossing
+	line.reviewTrace()
+	line.noteLeaving(hangUp{isReset: true}, false)
+	verdict, _ := line.judgeTwin()
+	expectDoubleCount(t, verdict)
+}
+
+// An unknown library's pipeline is answered in short pieces, of which the second has no write.
+func TestOpenBugResendOfAPipelineInShortPiecesCountsTwice(t *testing.T) {
+	line := newTimeline()
+	line.trace = trace{beganAt: line.worker.now}
+	for _, piece := range []string{"INCR n", "GET n"} {
+		line.noteWrite(piece == "INCR n", false)
+		line.trace.noteConsumed([]byte(piece), false)
+		if line.beginPipeline(0); piece == "INCR n" && len(line.trace.beginnings) == 0 {
+			t.Fatal("the first piece was never kept")
+		}
+	}
+	var symptom error
+	if len(line.trace.beginnings) == 0 {
+		symptom = errors.New("the write with which a resend would begin is forgotten")
+	}
+	knownbug.Expect(t, "B35", symptom)
+}
+
+// The partition is merely slow. Jedis hangs up after 2 s, and so loses the reply of the write that has run.
+func TestOpenBugSlowPipelineOutlastsAHastyClient(t *testing.T) {
+	line := newTimeline().receive().start()
+	line.worker.server.config.Resends.Exchange, line.trace.hasRun = nil, true
+	line.at(14).expireCalls()
+	var symptom error
+	if line.ops[0].Expiry() != call.Expired {
+		symptom = errors.New("a plain write waits beyond its client's timeout")
+	}
+	knownbug.Expect(t, "L64", symptom)
+}
+
+// newSharedConnection has a write of ioredis, with the wording 1, whose reply is ready and has not left. Another caller has only just sent a command.
+func newSharedConnection(waited time.Duration) *timeline {
+	line := newSlowPipeline(waited)
+	line.session.Handle(nil, bytes.Fields([]byte("CLIENT SETINFO LIB-NAME ioredis")))
+	line.receivedAt, line.trace.answeredAt = line.trace.beganAt, 0
+	write := line.start().ops[0]
+	write.sentAt, line.headSince = line.receivedAt, line.receivedAt
+	write.awaitWrite(1)
+	write.answered, line.receivedAt = true, line.worker.now
+	return line
+}
+
+func (line *timeline) judgePart(kind partKind, wording uint64) resends.Verdict {
+	resend := resends.Arrival{Lead: line.fingerprintOf(kind, wording).Lead, Source: line.source(), Rest: func() []byte { return nil }}
+	verdict, _ := line.worker.server.config.Resends.Judge(resend)
+	return verdict
+}
+
+func TestHangUpOfABusySharedConnectionCountsAsLeaving(t *testing.T) {
+	for waited, want := range map[time.Duration]resends.Verdict{0: resends.Run, 2 * time.Second: resends.Resent} {
+		line := newSharedConnection(waited)
+		line.noteHangUp(hangUp{silence: 8 * time.Millisecond})
+		if got := line.judgePart(unansweredPart, 1); got != want {
+			t.Errorf("after a wait of %v the verdict is %d, want %d", waited, got, want)
+		}
+	}
+}
+
+func TestWriteThatStartsAfterTheHangUpOfASharedConnectionHasANotice(t *testing.T) {
+	line := newSharedConnection(2 * time.Second)
+	line.heldBack = true
+	line.noteHangUp(hangUp{isReset: true})
+	if verdict := line.judgePart(partsToCome, 0); verdict != resends.Wait {
+		t.Errorf("while input is held back the verdict is %d", verdict)
+	}
+	line.start().ops[1].awaitWrite(2)
+	line.heldBack = false
+	line.reviewTrace()
+	if verdict := line.judgePart(unansweredPart, 2); verdict != resends.Resent {
+		t.Errorf("once it has started the verdict is %d", verdict)
+	}
+}
+
+// Each of its next connections ends before it has sent a write.
+func TestNoticeOutlastsTheTimeoutsOfASharedConnection(t *testing.T) {
+	for waited, want := range map[time.Duration]resends.Verdict{time.Second: resends.Run, 2 * time.Second: resends.Resent} {
+		synctest.Test(t, func(t *testing.T) {
+			registry := new(resends.Registry)
+			connect := func() *timeline {
+				line := newTimeline()
+				line.worker.server.config.Resends, line.socket, line.trace = registry, idleSocket{}, trace{}
+				line.session.Handle(nil, bytes.Fields([]byte("CLIENT SETINFO LIB-NAME ioredis")))
+				return line
+			}
+			first := connect()
+			registry.Post(resends.Notice{ID: 1, State: resends.Left, Fingerprint: first.fingerprintOf(unansweredPart, 1), Source: first.source()}, time.Now(), nil)
+			for range 10 {
+				line := connect().start()
+				time.Sleep(2 * time.Second)
+				line.worker.now += waited
+				line.noteHangUp(hangUp{})
+			}
+			if got := connect().judgePart(unansweredPart, 1); got != want {
+				t.Errorf("after waits of %v the verdict is %d, want %d", waited, got, want)
+			}
+		})
+	}
+}
+
+// The client has timed out on a read before the write, whose own reply was prompt and crosses the hang-up.
+func TestOpenBugYoungWriteWhoseReplyCrossesTheHangUpCountsTwice(t *testing.T) {
+	line := newSharedConnection(2 * time.Second)
+	write := line.replies.pop()
+	write.sentAt, line.trace.unanswered.writes[0].sentAt = line.worker.now, line.worker.now
+	line.noteReplied(write)
+	line.noteHangUp(hangUp{isReset: true})
+	if line.leftAt == 0 {
+		t.Fatal("the client is not taken to have left")
+	}
+	var symptom error
+	if line.judgePart(unansweredPart, 1) == resends.Run {
+		symptom = errors.New("the resend runs")
+	}
+	knownbug.Expect(t, "L63", symptom)
+}
+
+func TestIdleSharedConnectionProlongsNoNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := newTimeline()
+		line.worker.server.config.Resends, line.socket, line.trace = new(resends.Registry), idleSocket{}, trace{}
+		line.session.Handle(nil, bytes.Fields([]byte("CLIENT SETINFO LIB-NAME ioredis")))
+		notice := resends.Notice{ID: 1, State: resends.Left, Fingerprint: line.fingerprintOf(unansweredPart, 1), Source: line.source()}
+		line.worker.server.config.Resends.Post(notice, time.Now(), nil)
+		time.Sleep(8 * time.Second)
+		line.noteHangUp(hangUp{silence: 2 * time.Second})
+		time.Sleep(5 * time.Second)
+		if verdict := line.judgePart(unansweredPart, 1); verdict != resends.Run {
+			t.Errorf("after 13 s the verdict is %d", verdict)
+		}
+	})
 }

@@ -46,6 +46,13 @@ func (c *Conn) mayBeResendingSingly() bool {
 	return w.firstWriteAt != 0 && c.worker.now-max(w.firstWriteAt, w.refusedAt) < longestResendPause && !c.worker.server.config.Resends.IsEmpty()
 }
 
+// timedOutBeforeResend reports whether a hang-up has come before the writes that such a client may be resending were all judged,
+// as behind a slow INFO or read. It will connect again for as long as that lasts.
+func (c *Conn) timedOutBeforeResend(end hangUp) bool {
+	hasTimedOut := c.owesReplies() && len(c.parked) == 0 && c.waitBefore(end) >= 3*c.noticePeriod()
+	return c.resendsSingly() && (c.twin.firstWriteAt == 0 || c.heldBack) && hasTimedOut
+}
+
 // noteReplied is told of each reply that has been added to the output.
 func (c *Conn) noteReplied(op *Call) {
 	c.trace.firstRepliedAt = cmp.Or(c.trace.firstRepliedAt, c.worker.now)
@@ -73,6 +80,9 @@ func (c *Conn) followOldestWrite() {
 	}
 	if len(u.writes) > 0 {
 		t.beganAt = u.writes[0].sentAt
+		if next := c.replies.head; next != nil { // the client's timer runs for a read too
+			t.beganAt = min(t.beganAt, cmp.Or(next.sentAt, t.beganAt))
+		}
 	}
 }
 

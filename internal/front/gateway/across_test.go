@@ -11,6 +11,7 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -99,6 +100,7 @@ func TestAcrossSlots(t *testing.T) {
 		"request IDs":                testRequestIDsAcrossSlots,
 		"order":                      testOrderAroundBlocks,
 		"scripts":                    testScriptsAcrossSlots,
+		"endless rounds":             testScriptOfEndlessRounds,
 		"limits":                     testLimitsAcrossSlots,
 		"cures":                      testCureOfAShareThatIsAlwaysLocked,
 		"random picks":               testRandomPicksHoldInLaterRounds,
@@ -181,13 +183,31 @@ func testScriptsAcrossSlots(t *testing.T, u *user) {
 		"EVAL_RO return(redis.call('incr',KEYS[2])) 2 alice bob => -ERR Write commands...",
 		"EVAL redis.setresp(3);return{true} 2 alice bob => *[:1]",
 		"EVAL redis.call('incr',KEYS[2]);repeat--[[]]until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may take...",
+		`MGET alice bob => *["2" "8"]`,
 	)
-	// Each round takes a commit, so the speed of the disks decides which of its two limits this script meets.
+}
+
+// Each round takes a commit, so the speed of the disks decides which of its two limits the script meets. A timeout must have run in full.
+func testScriptOfEndlessRounds(t *testing.T, u *user) {
+	began := time.Now()
+	u.script("MSET alice 2 bob 8 => +OK")
+	versions := u.last(inBlock("VERSION alice", "VERSION bob")...).String()
 	got := u.last(endlessRounds).String()
-	if !strings.HasPrefix(got, "-CROSSSLOT a script or block may take 256") && !strings.HasPrefix(got, "-CLUSTERDOWN") {
-		t.Errorf("a script of endless rounds got %s", got)
+	isRight := strings.HasPrefix(got, "-CROSSSLOT a script or block may take 256")
+	for refusal, timeout := range map[string]time.Duration{
+		"-CLUSTERDOWN no node served the request before its client might resend it":                          conn.DefaultPlainWriteTimeout,
+		"-CLUSTERDOWN the block's partitions did not serve it, or other blocks kept its keys locked, for 4s": DefaultRequestTimeout,
+	} {
+		isRight = isRight || got == refusal && time.Since(began) >= timeout
 	}
-	connect(t, u.socket.RemoteAddr().String()).script(`MGET alice bob => *["2" "8"]`)
+	if t.Logf("after %v it got %s, at the versions %s", time.Since(began), got, versions); !isRight {
+		t.Error("that is neither of its limits")
+	}
+	next := connect(t, u.socket.RemoteAddr().String()) // the first may owe the refused script
+	if after := next.last(inBlock("VERSION alice", "VERSION bob")...).String(); after != versions {
+		t.Errorf("the versions went from %s to %s", versions, after)
+	}
+	next.script(`MGET alice bob => *["2" "8"]`, "DBSIZE => :2", "INCR alice => :3", "INCR bob => :9")
 }
 
 const endlessRounds = "EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob"

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -37,4 +39,20 @@ func TestLateCopyOfALoadBringsNoFlushedScriptBack(t *testing.T) {
 		t.Fatal("no request of the load was seen")
 	}
 	u.script(exists + " => *[:0]")
+}
+
+func TestOpenBugGatewayRunsAScriptThatWasFlushedElsewhere(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
+	u.send("SCRIPT LOAD return(1)")
+	digest := u.read().Text()
+	u.script("MULTI => +OK", "EVALSHA "+digest+" 1 k => +QUEUED", "EXEC => *[:1]")
+	connect(t, cluster.Nodes[0].Addr).script("SCRIPT FLUSH => +OK")
+	u.script("SCRIPT EXISTS "+digest+" => *[:0]", "MULTI => +OK", "EVALSHA "+digest+" 1 k => +QUEUED")
+	u.send("EXEC")
+	var symptom error
+	if reply := u.read().String(); !strings.Contains(reply, "NOSCRIPT") {
+		symptom = errors.New("the block replied " + reply)
+	}
+	knownbug.Expect(t, "L67", symptom)
 }

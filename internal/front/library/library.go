@@ -84,6 +84,8 @@ type Use struct {
 	Seed uint64
 	// Shared is for a connection of Tallow's own client, whose other callers must not wait while a script is shelved.
 	Shared bool
+	// Resent is for a command that will be [command.Call.Resent].
+	Resent bool
 }
 
 // Ready makes a command that runs a script fit to be routed, unless that takes a wait. It then returns
@@ -103,6 +105,8 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 	cmd.NamesTake = found.source != nil && cmd.IsWritingScript() && found.source.NamesTake()
 	switch {
 	case found.source == nil: // the partition may still have the reply to an earlier attempt
+	case !cmd.Spec.Is(command.NamesScript) && cmd.RequestID != nil && !use.InBlock && (use.Resent || !cmd.IsWritingScript()):
+		// It keeps its text, or it would get the stored NOSCRIPT of an EVALSHA with that ID.
 	case !l.atGateway():
 		cmd.SetScript(found.source.Packed, true)
 	case use.InBlock: // which may reach its nodes as a payload

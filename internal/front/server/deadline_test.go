@@ -187,3 +187,21 @@ func TestTimeToReadAStreamDoesNotCountTowardsATimeout(t *testing.T) {
 	}
 	c.expect("*", "-CLUSTERDOWN")
 }
+
+// BullMQ's callers share a connection, on which some script has nearly always just been answered.
+func TestTakenDataThatHasLeftEndsNoWaitOfAClientThatKeepsIt(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+	f.backend.lead("a", true)
+	defer f.backend.hold("a")()
+	f.dialAs("ioredis").send("SET b 1 GET", "SET a 1")
+	f.eventually("the write is held", func() bool { return f.backend.waiting() > 0 })
+	f.dial().send("SET b 2 GET", "SET a 2")
+	f.eventually("a later one has expired", func() bool {
+		expiries := f.backend.expiries()
+		return len(expiries) == 2 && expiries[1] == call.Expired
+	})
+	if got := f.backend.expiries()[0]; got == call.Expired {
+		t.Error("the write of ioredis has expired too")
+	}
+}

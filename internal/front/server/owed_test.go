@@ -136,3 +136,17 @@ func TestPoolIsNotLeftWithAConnectionThatOwes(t *testing.T) {
 	unnamed.converse("PING", "+PONG")
 	watching.converse("PING", "+PONG")
 }
+
+// BullMQ stamps its commands with the time, so it never repeats one.
+func TestOpenBugWriteAfterARefusalThatWasReadIsRefused(t *testing.T) {
+	f, _ := startPlain(t)
+	c := f.dialAs("ioredis")
+	f.backend.refuseNext()
+	c.converse("SET b 1", "-CLUSTERDOWN")
+	c.send("SET b 2")
+	var symptom error
+	if got := c.read().String(); got != "+OK" {
+		symptom = fmt.Errorf("after the outage a write got %s", got)
+	}
+	knownbug.Expect(t, "L62", symptom)
+}

@@ -245,3 +245,22 @@ func TestResendOfAPipelineWhoseFirstPieceWasAnsweredCountsOnce(t *testing.T) {
 	again.send(append(piece, "SET {b}last 1", "SET a 1")...)
 	again.expect(resentReply, resentReply, resentReply, resentReply)
 }
+
+// The client's timer has run since its read, so it hangs up while the write is young.
+func TestResendOfAYoungWriteBehindASlowReadCountsOnce(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}, newFakeBackend())
+	f.backend.lead("a", true)
+	release, first := f.backend.hold("a"), f.dialAs("ioredis")
+	first.send("STRLEN a")
+	f.eventually("the read is held", func() bool { return f.backend.waiting() > 0 })
+	time.Sleep(conn.DefaultPlainWriteTimeout / 2)
+	first.send("SET b 1")
+	f.eventually("the write has run", func() bool { return f.backend.changesOf("b") > 0 })
+	must(t, first.Close())
+	f.eventually("the hang-up is seen", func() bool { return f.backend.abandoned() > 0 })
+	release()
+	again := f.dialAs("ioredis")
+	again.send("STRLEN a", "SET b 1")
+	again.expect("", resentReply)
+}

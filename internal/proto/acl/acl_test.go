@@ -57,6 +57,23 @@ func TestTallowsOwnCommands(t *testing.T) {
 	}
 }
 
+// No rule can name one, so each needs another's to follow.
+func TestCommandsNewerThanUsersFollowAnOlderOne(t *testing.T) {
+	for _, spec := range command.All() {
+		if _, err := acl.NewUser("u", "+"+spec.Name); (err != nil) != (spec.Level > clustermap.Level4) {
+			t.Errorf("a rule for %s got %v", spec.Name, err)
+		}
+	}
+	for rules, allowed := range map[string]bool{"+version": true, "+@read": true, "+@all -version": false, "+get": false} {
+		user := newUser(t, strings.Fields("~k "+rules)...)
+		cmd := parse("writeversion", "k")
+		inScript := acl.ReadRestrictions(restrictionsOf(user)).Check(cmd, func(int) {}) == nil
+		if got := verdictOf(user, []string{"writeversion", "k"}); (got == "OK") != allowed || inScript != allowed {
+			t.Errorf("under %s it got %s, and in a script %t", rules, got, inScript)
+		}
+	}
+}
+
 func restrictionsOf(users ...*acl.User) []byte {
 	script := parse("eval", "", "0")
 	for _, user := range users {
@@ -127,7 +144,7 @@ func TestLimits(t *testing.T) {
 	for i := range 1024 {
 		table[fmt.Sprint(i)] = newUser(t)
 	}
-	if _, err := table.ForMap(clustermap.NewestLevel); err == nil {
+	if _, err := table.ForMap(); err == nil {
 		t.Error("took 1,025 users")
 	}
 }

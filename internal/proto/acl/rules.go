@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -100,6 +101,9 @@ func (s *selector) applyCommandRule(rule string) error {
 	case command.IsLeftOut(name):
 	case spec == nil:
 		return errUnknownCommand
+	case spec.Level > clustermap.Level4:
+		// Gateways of release 0.3 serve at higher levels too, and take a user whose rules they can't read for blank.
+		return command.Error("'" + name + "' is allowed or refused with '" + standIns[spec].Spec.Name + "'")
 	case !hasOwnRules(spec):
 		if !allowed {
 			return command.Error("'" + name + "' is allowed or refused with the commands that it serves")

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -77,12 +76,7 @@ func (t Table) ResetDefault() (err error) {
 }
 
 // ForMap returns the table as the controllers are given it, which is without a default user who is as in a new cluster.
-func (t Table) ForMap(level clustermap.Level) (clustermap.Users, error) {
-	for _, user := range t {
-		if err := user.checkLevel(level); err != nil {
-			return clustermap.Users{}, err
-		}
-	}
+func (t Table) ForMap() (clustermap.Users, error) {
 	kept := maps.Clone(t)
 	if err := kept.ResetDefault(); err != nil {
 		return clustermap.Users{}, err
@@ -97,20 +91,6 @@ func (t Table) ForMap(level clustermap.Level) (clustermap.Users, error) {
 		return users, errTableFull
 	}
 	return users, nil
-}
-
-// checkLevel refuses a rule that names a command above the cluster's level.
-// An older release would take the user for blank, and write that back with its next change.
-func (u *User) checkLevel(level clustermap.Level) error {
-	for i := range u.selectors {
-		for _, rule := range u.selectors[i].commandRules {
-			name, _, _ := strings.Cut(rule[1:], "|")
-			if spec := command.Lookup([]byte(name)); spec != nil && spec.Level > level {
-				return spec.TooNewFor(level)
-			}
-		}
-	}
-	return nil
 }
 
 // GuardedBy returns u with a process's password, if there is one and u needs none.

@@ -66,6 +66,15 @@ func Parse(args [][]byte) (Command, error) {
 	return c, err
 }
 
+// Outline finds the name and the keys of a command whatever its size. If it is malformed too, it has no key.
+func Outline(args [][]byte) Command {
+	var c Command
+	if c.unwrap(args) == nil && (c.Spec.Keys.First != secondKey.First || c.checkSubcommand() == nil) {
+		c.findKeys()
+	}
+	return c
+}
+
 func (c *Command) check() error {
 	if err := checkSizes(c.Spec, c.Args); err != nil {
 		return err

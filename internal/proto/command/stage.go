@@ -25,16 +25,23 @@ type Staging struct{ data, scores, adds, pushes bool }
 
 // Add notes the call's next command.
 func (s *Staging) Add(c *Command) {
+	if c.HasEffect() {
+		s.AddWrite(c.Spec.Flags)
+	}
+}
+
+// AddWrite is Add for a command that changes data or publishes, by its flags alone.
+func (s *Staging) AddWrite(flags Flags) {
 	switch {
-	case c.Spec.Is(Enqueues):
+	case flags&Enqueues != 0:
 		s.pushes = true
-	case c.Spec.Is(MayEnqueue):
+	case flags&MayEnqueue != 0:
 		s.adds = true
-	case c.Spec.Is(RunsScript) && c.Changes():
+	case flags&RunsScript != 0:
 		s.data, s.adds = true, true
-	case c.Spec.Is(AddsScores):
+	case flags&AddsScores != 0:
 		s.scores = true
-	case c.Changes():
+	default:
 		s.data = true
 	}
 }
@@ -73,7 +80,8 @@ func (c *Command) Staging() (s Staging) {
 	return s
 }
 
-// IsTooLong reports whether Parse has refused a command for the length of an argument.
+// IsTooLong reports whether Parse has refused a command for its length, or that of an argument.
 func IsTooLong(err error) bool {
-	return errors.Is(err, errKeyTooLong) || errors.Is(err, errMemberTooLong) || errors.Is(err, ErrValueTooLong)
+	return errors.Is(err, errKeyTooLong) || errors.Is(err, errMemberTooLong) || errors.Is(err, ErrValueTooLong) ||
+		errors.Is(err, ErrScriptTooLong) || errors.Is(err, errCallTooLarge)
 }

@@ -62,11 +62,11 @@
 //     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the take runs (exec/engine/take.go).
 //   - P2: The owner passes the reply on and sends a Finish that runs the call, or else drops the reply and sends one that
 //     does not. That verdict is repeated until it is answered, and bars a take that it has overtaken (front/conn/takes.go).
-//   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has heard of that.
+//   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has then heard of that take.
 //     Without a verdict, a take that no primary can have released is withdrawn. Any other may have been delivered, and runs
 //     when it has held up a request for a second (repl/replica/offers.go, releases.go, verdicts.go).
 //   - P4: Takes of one key may share a commit, as a stack. Each is released once those under it have been delivered,
-//     and is dropped and started again if one of them is withdrawn (stack.go).
+//     and is dropped and started again if one of them is withdrawn. The stack must already lock all its keys (stack.go).
 //
 // # Convoys
 //

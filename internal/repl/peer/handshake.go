@@ -75,7 +75,7 @@ type Hello struct {
 	// Receiver, if a caller sets it, is the Sender that it means to reach. The handshake fails with any
 	// other, at both ends, since an address may have passed to another process.
 	Receiver string `json:"receiver,omitempty"`
-	// Era and Version name the map with which a node was admitted.
+	// Era and Version name the map with which a node was admitted, or the one that a backup's command has.
 	Era     uint64 `json:"era,omitempty"`
 	Version uint64 `json:"version,omitempty"`
 	// Level is the highest feature level that a caller supports. Dial fills it in.

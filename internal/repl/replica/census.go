@@ -86,9 +86,6 @@ func (a *admission) inquire(c *runningCall, progress call.Progress) {
 		a.raiseFence(c.call)
 		census.After = c.entry.Seq
 	}
-	if progress == call.OverGrant {
-		census.After = a.replica.end().Seq
-	}
 	if census.Runs >= runsUntilRepeat {
 		b.Seed, b.SeedVersion, census.NeedsTurn = inquiry.Seed, inquiry.SeedVersion, isWrite
 	}

@@ -21,6 +21,9 @@ type claim struct {
 	unanswered       []*peer
 }
 
+// isAsked is false for nil.
+func (c *claim) isAsked() bool { return c != nil && c.ticket != 0 }
+
 // A promise is disk space that this node has set aside for a claim.
 type promise struct {
 	replica *replica

@@ -11,7 +11,8 @@ type Ends struct {
 	logs []logEnd
 	held bool
 	// round is the first that began after Check.
-	round uint64
+	round   uint64
+	replied []repliedTake
 }
 
 type logEnd struct {
@@ -28,6 +29,7 @@ func (h *Host) Ends() *Ends {
 			e.logs = append(e.logs, logEnd{r, r.lead, r.end()})
 		}
 	}
+	e.noteReplied() // without a hold, this is the instant (C1)
 	return e
 }
 
@@ -61,6 +63,9 @@ func (e *Ends) Resume() {
 // Check ends the hold, and forgets each end that a commit has passed although it was held (C3).
 // It then starts to confirm the others.
 func (e *Ends) Check() {
+	if e.held {
+		e.noteReplied()
+	}
 	e.Resume()
 	kept := e.logs[:0]
 	for _, log := range e.logs {

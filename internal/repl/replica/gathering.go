@@ -78,7 +78,7 @@ func (a *admission) summonGathered(p *pending) {
 			}
 			if w.isGathered && !w.isSummoned {
 				w.isSummoned = true
-				a.wake(w, a.lastPush > a.replica.applied)
+				a.wake(a.lastPush > a.replica.applied, w)
 			}
 		}
 	}

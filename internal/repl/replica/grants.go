@@ -39,6 +39,9 @@ func (a *admission) restartOverGrant(c *runningCall) {
 		decoded.Committed, decoded.Crowded = false, false
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
 		p.arrived, p.claim, decoded.DiskPromised = r.host.now, nil, 0
+		if p.Census != nil {
+			p.Census.After = r.end().Seq
+		}
 		// One that has stopped for a lock or an answer has nothing to claim.
 		if p.diskNeed > 0 && r.lead != nil && r.lead.settings.Level >= clustermap.Level5 {
 			p.claim = new(claim)

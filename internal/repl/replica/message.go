@@ -25,9 +25,10 @@ import (
 //	index   13 | partition | epoch | ticket | applied | time
 //	claim   15 | partition | epoch | ticket | bytes | frees | until
 //	promise 16 | partition | epoch | since | ticket | promised
-//	release 17 | partition | epoch | up to | basis
-//	its ack 18 | partition | epoch | since | up to | had up to | was sure
+//	release 17 | partition | epoch | takes | basis
+//	its ack 18 | partition | epoch | since | takes | takes that it had | was sure
 //	mark    19 | synced
+//	takes   up to | count | distance of an exception below that...
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -149,9 +150,10 @@ func (m *message) appendTo(dst []byte) []byte {
 	case kindPromise:
 		dst = wire.AppendUint(dst, uint64(m.since), m.claim.ticket, flag(m.claim.promised))
 	case kindRelease:
-		dst = wire.AppendUint(dst, m.release.upTo, uint64(m.release.basis))
+		dst = wire.AppendUint(m.release.appendTo(dst), uint64(m.release.basis))
 	case kindReleaseAck:
-		dst = wire.AppendUint(dst, uint64(m.since), m.release.upTo, m.release.before.upTo, flag(m.release.before.isSure))
+		dst = m.release.appendTo(wire.AppendUint(dst, uint64(m.since)))
+		dst = wire.AppendUint(m.release.before.appendTo(dst), flag(m.release.before.isSure))
 	case kindQuestion:
 		dst = wire.AppendUint(dst, uint64(m.since), m.index.ticket)
 	case kindReadIndex:
@@ -212,9 +214,9 @@ func (m *message) read(in *wire.Reader) error {
 	case kindPromise:
 		m.since, m.claim = clustermap.Version(in.Uint()), claimNote{ticket: in.Uint(), promised: in.Uint() != 0}
 	case kindRelease:
-		m.release = releaseNote{upTo: in.Uint(), basis: clustermap.Version(in.Uint())}
+		m.release = releaseNote{takeSet: readTakeSet(in), basis: clustermap.Version(in.Uint())}
 	case kindReleaseAck:
-		m.since, m.release = clustermap.Version(in.Uint()), releaseNote{upTo: in.Uint(), before: releaseMark{in.Uint(), in.Uint() != 0}}
+		m.since, m.release = clustermap.Version(in.Uint()), releaseNote{takeSet: readTakeSet(in), before: releaseMark{readTakeSet(in), in.Uint() != 0}}
 	case kindQuestion:
 		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
 	case kindReadIndex:

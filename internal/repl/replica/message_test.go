@@ -25,8 +25,8 @@ var sampleMessages = []message{
 	{kind: kindQuestion, partition: 2, epoch: 7, since: 3, index: readIndex{ticket: 1 << 40}},
 	{kind: kindReadIndex, partition: 2, epoch: 7, index: readIndex{ticket: 1 << 40, seq: 9, now: 1 << 41}},
 	{kind: kindClaim, partition: 2, epoch: 7, claim: claimNote{DiskClaim: call.DiskClaim{Bytes: 1 << 40, Frees: true}, ticket: 5, until: 9}},
-	{kind: kindRelease, partition: 2, epoch: 7, release: releaseNote{upTo: 1 << 50, basis: 4}},
-	{kind: kindReleaseAck, partition: 2, epoch: 7, since: 3, release: releaseNote{upTo: 9, before: releaseMark{8, true}}},
+	{kind: kindRelease, partition: 2, epoch: 7, release: releaseNote{takeSet: takeSet{1 << 50, []uint64{3, 1<<50 - 1}}, basis: 4}},
+	{kind: kindReleaseAck, partition: 2, epoch: 7, since: 3, release: releaseNote{takeSet: takeSet{upTo: 9}, before: releaseMark{takeSet{8, []uint64{7}}, true}}},
 	{kind: kindPromise, partition: 2, epoch: 7, since: 3, claim: claimNote{ticket: 5, promised: true}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindMark, mark: 1 << 40},
@@ -44,7 +44,7 @@ func checkRoundTrip(t *testing.T, want *message) {
 	if err := got.read(&in); err != nil || in.Len() > 0 {
 		t.Fatalf("reading %+v: error %v, %d bytes left", want, err, in.Len())
 	}
-	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}, releaseNote{}, releaseMark{}), cmpopts.EquateEmpty()); diff != "" {
+	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}, releaseNote{}, releaseMark{}, takeSet{}), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatal(diff)
 	}
 }

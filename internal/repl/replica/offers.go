@@ -15,7 +15,7 @@ import (
 type offer struct {
 	pending
 	lock *twophase.Lock
-	// isAsked says that its turn has come, and isAccepted that its owner has been heard from since. Until then it counts its silence.
+	// isAsked says that its turn has come, and isAccepted that its owner has answered the last question. Until then it counts its silence.
 	isAsked, isAccepted bool
 	silence             time.Duration
 	// isSentOn says that this node has asked a later primary to withdraw it.
@@ -86,10 +86,13 @@ func (r *replica) decidesTakes() bool {
 // reviewOffers moves each as far as it can go.
 func (r *replica) reviewOffers() {
 	in := &r.inflight
+	var accepted []uint64
 	for _, o := range slices.Clone(in.offers) {
 		switch {
 		case r.decidesTakes():
-			r.advanceOffer(o)
+			if r.advanceOffer(o) {
+				accepted = append(accepted, o.lock.Version)
+			}
 		case r.lead != nil, o.isSentOn, !r.admission.redirects():
 		case o.Taker != nil && o.Taker.Withdraw != nil:
 			o.isSentOn = true
@@ -98,32 +101,46 @@ func (r *replica) reviewOffers() {
 			in.giveUpOffer(o) // its gateway asks the new primary
 		}
 	}
+	if len(accepted) > 0 {
+		r.announceReleases(r.setOfOnly(accepted))
+	}
 }
 
-func (r *replica) advanceOffer(o *offer) {
+// advanceOffer reports whether the backups must now be told of the take. That waits for its owner's answer, so that the next primary
+// can withdraw the take of a silent one. The owner is asked again meanwhile, so that its last word is only one round trip before its reply.
+func (r *replica) advanceOffer(o *offer) (mustAnnounce bool) {
 	l := r.lead
 	take := l.openTake(o.lock)
 	isDelivered := func(earlier *twophase.Lock) bool { return l.openTake(earlier).isDelivered }
 	switch {
 	case take.verdictAt != 0, o.isSentOn, r.running != nil, !r.host.Machine.Blocks(r.id).Has(o.lock):
-		return
+		return false
 	case r.applied < l.lastWithdrawal: // that may have been meant for an earlier lock of the same name
-		return
+		return false
 	case o.isAsked:
 	case !r.host.Machine.Blocks(r.id).FollowsOnly(o.lock, isDelivered):
-		return
+		return false
 	default:
-		o.isAsked, o.isAccepted = true, o.Taker == nil || o.Taker.Ask == nil
-		if r.announceRelease(o.lock.Version); !o.isAccepted {
-			o.Taker.Ask(func() {
-				o.isAccepted = true
-				r.touch()
-			})
-		}
+		r.askOwner(o)
 	}
-	if o.isAccepted && l.hasFollowers(l.quorum(), func(f *follower) bool { return f.counts && f.releases.heard >= o.lock.Version }) {
+	switch version := o.lock.Version; {
+	case !o.isAccepted:
+	case !r.releases.has(version):
+		r.askOwner(o)
+		return true
+	case l.hasFollowers(l.quorum(), func(f *follower) bool { return f.counts && f.releases.heard.has(version) }):
 		take.isHeld, take.isInherited, take.age = false, false, 0
 		r.inflight.answerOffer(o)
+	}
+	return false
+}
+
+func (r *replica) askOwner(o *offer) {
+	if o.isAsked, o.isAccepted = true, o.Taker == nil || o.Taker.Ask == nil; !o.isAccepted {
+		o.Taker.Ask(func() {
+			o.isAccepted, o.silence = true, 0
+			r.touch()
+		})
 	}
 }
 

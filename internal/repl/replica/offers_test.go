@@ -49,11 +49,38 @@ func TestReplyOfATakeWaitsForItsGatewayAndForABackup(t *testing.T) {
 	p := newSuccessor()
 	take, accept := p.takeByGateway()
 	p.expectEnded(t)
-	p.missesReleases, p.backup.releases.heard = true, 0
-	(*accept)()
-	p.expectEnded(t)
+	p.missesReleases, p.backup.releases.heard = true, takeSet{}
+	for range 2 {
+		(*accept)()
+		p.expectEnded(t)
+	}
 	p.missesReleases = false
 	p.expectEnded(t, take)
+}
+
+func TestTakeIsWithdrawnIfItsGatewayFallsSilentWhileTheBackupsAreTold(t *testing.T) {
+	p := newSuccessor()
+	_, accept := p.takeByGateway()
+	p.expectEnded(t)
+	(*accept)()
+	p.expectEnded(t)
+	p.r.inflight.offers[0].Abandoned.Store(true)
+	p.expectLocksAfter(t, 2*briefWait, 0, 0)
+}
+
+func TestSlowGatewayHasItsFullTimeForEachAnswer(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	p.expectEnded(t)
+	p.do("GET wallet", nil)
+	for range 2 {
+		p.expectLocksAfter(t, wantedPatience*2/3, 1, 0)
+		(*accept)()
+		p.r.reviewOffers()
+	}
+	if p.expectEnded(t, take); take.Outcome != call.Done {
+		t.Errorf("the take ended with outcome %d", take.Outcome)
+	}
 }
 
 func TestTakeOfASilentGatewayIsWithdrawn(t *testing.T) {
@@ -114,7 +141,7 @@ func TestPopsInASlowLineShareOneCommit(t *testing.T) {
 	for i, take := range line[1:] {
 		p.deliver(line[i])
 		p.r.reviewOffers()
-		p.backup.releases.heard = p.r.releases.upTo
+		p.backup.releases.heard = p.r.releases.takeSet
 		if p.r.reviewOffers(); !slices.Equal(p.ended, line[1:i+2]) || take.Outcome != call.Done || take.Take == nil {
 			t.Fatalf("after %d verdicts, %d more pops have their replies", i+1, len(p.ended))
 		}
@@ -163,13 +190,15 @@ func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
 	write := &call.Request{Write: true, Conn: take.Conn, Behind: true, Turn: take.Turn, Payload: blockOf("INCR other").AppendPayload(nil)}
 	write.Number++
 	p.r.host.Submit(write)
-	p.expectEnded(t)
-	(*accept)()
+	for range 2 {
+		p.expectEnded(t)
+		(*accept)()
+	}
 	p.expectEnded(t, take, write)
 }
 
 func TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease(t *testing.T) {
-	unaware, aware, restarted := releaseMark{0, true}, releaseMark{1 << 20, true}, releaseMark{}
+	unaware, aware, restarted := releaseMark{isSure: true}, releaseMark{takeSet{upTo: 1 << 20}, true}, releaseMark{}
 	for name, c := range map[string]struct {
 		copies, quorum int
 		own            releaseMark
@@ -195,7 +224,7 @@ func TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease(t *testin
 				f := &follower{replica: r, peer: new(peer)}
 				r.lead.followers = append(r.lead.followers, f)
 				f.receiveReleaseAck(releaseNote{before: mark})
-				f.receiveReleaseAck(releaseNote{before: releaseMark{r.releases.upTo, true}})
+				f.receiveReleaseAck(releaseNote{before: releaseMark{r.releases.takeSet, true}})
 			}
 			p.expectLocksAfter(t, briefWait, c.open, 0)
 		})
@@ -213,41 +242,90 @@ func TestReplicaIsNoLongerSureOfReleasesOnceAWitnessMayHaveLeft(t *testing.T) {
 	}
 }
 
-// The partition has seen the same as if the job had been delivered.
-func TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
+// succeed has the primary die with its offers, and take over again as a replica that has heard what its backup had.
+func (p *lockingPrimary) succeed(isSure bool) {
+	r, mark := p.r, releaseMark{p.backup.releases.heard, isSure}
+	r.inflight.offers, r.lead.takes = nil, nil
+	r.releases, p.backup.releases.inherited = mark, mark
+	r.inheritTakes()
+}
+
+func TestTakeOfASilentGatewayIsWithdrawnIfItsPrimaryDies(t *testing.T) {
+	for name, released := range map[string]int{"alone": 0, "before another that was released": 1} {
+		t.Run(name, func(t *testing.T) {
+			p := newSuccessor()
+			p.takeByGateway()
+			p.expectEnded(t)
+			for range released {
+				p.expectEnded(t, p.takeFrom("other"))
+			}
+			p.succeed(true)
+			p.do("GET wallet", nil)
+			p.expectLocksAfter(t, wantedPatience, released, 0)
+		})
+	}
+}
+
+// The mark first leaves it out, since a later take is released before it.
+func TestTakeThatWasReleasedLateRunsIfItsPrimaryDies(t *testing.T) {
 	p := newSuccessor()
 	take, accept := p.takeByGateway()
 	p.expectEnded(t)
-	(*accept)()
+	p.expectEnded(t, p.takeFrom("other"))
+	p.missesReleases = true
+	for range 2 {
+		(*accept)()
+		p.expectEnded(t)
+	}
+	p.missesReleases = false
 	p.expectEnded(t, take)
+	p.succeed(true)
+	p.do("GET wallet", nil)
+	p.expectLocksAfter(t, wantedPatience, 1, 1)
+}
+
+// expectLossOfAJob has another request want the key of a take whose client has had no reply.
+func (p *lockingPrimary) expectLossOfAJob(t *testing.T, how string) {
+	t.Helper()
 	p.do("GET wallet", nil)
 	for range wantedPatience / p.r.host.tuning.Tick {
 		p.r.tickTakes()
 	}
 	var symptom error
 	if p.r.host.stats.TakesSwept > 0 {
-		symptom = errors.New("the gateway passed nothing on, and the take has run")
+		symptom = errors.New(how + ", and the take has run")
 	}
 	knownbug.Expect(t, "Q2", symptom)
 }
 
-// The backups are told of a release while the gateway is still being asked.
-func TestOpenBugTakeOfASilentGatewayRunsIfItsPrimaryDies(t *testing.T) {
+// The partition has seen the same as if the job had been delivered.
+func TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
 	p := newSuccessor()
-	r := p.r
+	take, accept := p.takeByGateway()
+	for range 2 {
+		p.expectEnded(t)
+		(*accept)()
+	}
+	p.expectEnded(t, take)
+	p.expectLossOfAJob(t, "the gateway passed nothing on")
+}
+
+// The backups have heard the same as if the gateway had answered again.
+func TestOpenBugGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *testing.T) {
+	p := newSuccessor()
+	_, accept := p.takeByGateway()
+	p.expectEnded(t)
+	(*accept)()
+	p.expectEnded(t)
+	p.succeed(true)
+	p.expectLossOfAJob(t, "no primary released the reply")
+}
+
+// What the backups have heard is only in their memory.
+func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *testing.T) {
+	p := newSuccessor()
 	p.takeByGateway()
 	p.expectEnded(t)
-	mark := releaseMark{p.backup.releases.heard, true}
-	r.inflight.offers, r.lead.takes = nil, nil
-	r.releases, p.backup.releases.inherited = mark, mark
-	r.inheritTakes()
-	p.do("GET wallet", nil)
-	for range wantedPatience / r.host.tuning.Tick {
-		r.tickTakes()
-	}
-	var symptom error
-	if r.host.stats.TakesSwept > 0 {
-		symptom = errors.New("no primary released the reply, and the take has run")
-	}
-	knownbug.Expect(t, "Q2", symptom)
+	p.succeed(false)
+	p.expectLossOfAJob(t, "no replica was told of a release")
 }

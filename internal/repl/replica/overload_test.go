@@ -90,7 +90,7 @@ func (p *testPrimary) run(length time.Duration, arrive func()) {
 		h.startPeriod(h.tuning.FlushTime)
 		r.apply()
 		if !p.missesReleases {
-			p.backup.releases.heard = r.releases.upTo
+			p.backup.releases.heard = r.releases.takeSet
 		}
 		r.reviewOffers()
 		r.admission.dispatchHeld()

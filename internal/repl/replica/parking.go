@@ -127,17 +127,26 @@ func (w *waiter) Review() {
 	a.replica.touch()
 }
 
-// wake starts a waiter, unless it has been started or finished since it was chosen.
-func (a *admission) wake(w *waiter, followsPush bool) {
-	if w.Request == nil || w.awake {
-		return
+// wake starts waiters, but none that has been started or finished since it was chosen. It overwrites the slice.
+// All count as awake before the first starts, since a move that is logged wakes others in turn.
+func (a *admission) wake(followsPush bool, chosen ...*waiter) {
+	woken := chosen[:0]
+	for _, w := range chosen {
+		if w.Request != nil && !w.awake {
+			w.setAwake(true)
+			woken = append(woken, w)
+		}
 	}
 	h := a.replica.host
-	w.setAwake(true)
-	h.tickets++
-	p := pending{Request: w.Request, ticket: h.tickets, arrived: h.now, followsPush: followsPush}
-	if why := a.dispatch(p); why != none {
-		a.hold(p, why)
+	for _, w := range woken {
+		h.tickets++
+		p, why := pending{Request: w.Request, ticket: h.tickets, arrived: h.now, followsPush: followsPush}, noTurn
+		if !w.wouldPass() {
+			why = a.dispatch(p)
+		}
+		if why != none {
+			a.hold(p, why)
+		}
 	}
 }
 
@@ -176,7 +185,7 @@ func (a *admission) noteLogged(p *pending) (fed []*waiter) {
 	const mostCommands = 16
 	var named []*line // the last command to name a key decides
 	for i := len(c.Commands) - 1; i >= max(len(c.Commands)-mostCommands, 0); i-- {
-		fed, named = a.fedBy(&c.Commands[i], fed, named)
+		fed, named = a.fedBy(&c.Commands[i], len(c.Commands) == 1, fed, named)
 	}
 	readers := len(fed)
 	fed = allot(fed, named)
@@ -189,7 +198,7 @@ func (a *admission) noteLogged(p *pending) (fed []*waiter) {
 }
 
 // fedBy appends the readers that a command feeds, and the lines that it names, which get their offers.
-func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([]*waiter, []*line) {
+func (a *admission) fedBy(cmd *command.Command, isAlone bool, fed []*waiter, named []*line) ([]*waiter, []*line) {
 	const mostKeys = 32
 	r := a.replica
 	for k := min(cmd.KeyCount(), mostKeys) - 1; k >= 0 && cmd.Changes(); k-- {
@@ -197,8 +206,13 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 		if l == nil || slices.Contains(named, l) {
 			continue
 		}
+		isOfReaders := l.readers >= len(l.waiters)
+		// One that removes elements in a block leaves open what the earlier commands come to.
+		if !isOfReaders && !mayCreate(cmd, k) && (isAlone || cmd.Spec.Is(command.SetsExpiry)) {
+			continue
+		}
 		named = append(named, l)
-		if l.readers >= len(l.waiters) {
+		if isOfReaders {
 			fed = l.fedByEntry(fed, cmd)
 			continue
 		}
@@ -219,8 +233,17 @@ func (a *admission) fedBy(cmd *command.Command, fed []*waiter, named []*line) ([
 			push.Elements = before
 		}
 		l.offer = push
+		l.divert()
 	}
 	return fed, named
+}
+
+// mayCreate reports whether a command may give one of its keys a value, and so a type.
+func mayCreate(cmd *command.Command, key int) bool {
+	if cmd.Spec.Is(command.Renames | command.MovesElement) {
+		return key > 0
+	}
+	return cmd.Spec.Is(command.MayGrow | command.RunsScript)
 }
 
 // likelyPush returns what a command will probably add to one of its keys.
@@ -269,15 +292,11 @@ func (a *admission) serveWaiters() {
 				readers = append(readers, a.readersToWake(l)...)
 			}
 		}
-		for _, w := range allot(readers, due) {
-			a.wake(w, false)
-		}
+		a.wake(false, allot(readers, due)...)
 	}
 	ready := ws.ready
 	ws.ready = nil
-	for _, w := range ready {
-		a.wake(w, false)
-	}
+	a.wake(false, ready...)
 }
 
 // offerStock offers a line what its key holds, beyond what those who are awake will take.

@@ -102,7 +102,7 @@ func (a *admission) serveReaders() (done bool) {
 			if r.running != nil || !r.share.hasTime() {
 				return false
 			}
-			a.wake(w, false)
+			a.wake(false, w)
 		}
 	}
 	return r.running == nil

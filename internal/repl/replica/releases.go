@@ -9,19 +9,19 @@ import (
 // A primary releases the reply of a provisional take only once a quorum of backups has heard that it will (P3). They keep that in
 // memory. So if it dies, and more replicas are sure that they have not heard than a quorum leaves over, the next one withdraws the take.
 
-// A releaseMark covers the takes whose locks have versions up to some number.
+// A releaseMark has the takes whose replies may have left a primary. It only grows.
 type releaseMark struct {
-	upTo uint64
-	// isSure says that the replica has vouched for no later take, and that the same replicas could have done so as can now.
+	takeSet
+	// isSure says that the replica has vouched for no other take, and that the same replicas could have done so as can now.
 	// It is false from a start, or a change of those, until a primary has told it all that it must know.
 	isSure bool
 }
 
-func (m releaseMark) rulesOut(version uint64) bool { return m.isSure && m.upTo < version }
+func (m releaseMark) rulesOut(version uint64) bool { return m.isSure && !m.has(version) }
 
 // releaseNote is in a kindRelease and its answer.
 type releaseNote struct {
-	upTo uint64
+	takeSet
 	// basis names the sender's view of the partition.
 	basis clustermap.Version
 	// before is, in the answer, the mark that the follower had.
@@ -40,7 +40,7 @@ type leaderReleases struct {
 // followerReleases is what a leader knows of one follower.
 type followerReleases struct {
 	sent  releaseNote
-	heard uint64
+	heard takeSet
 	// inherited is from the first answer in which it was sure.
 	inherited releaseMark
 }
@@ -52,7 +52,7 @@ func (r *replica) inheritTakes() {
 	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
 		if lock.IsTake {
 			l.openTake(lock).isInherited = true
-			r.announceRelease(lock.Version)
+			r.announceReleases(takeSet{upTo: lock.Version})
 		}
 	}
 }
@@ -63,17 +63,30 @@ func (l *leader) provesHeld(version uint64) bool {
 	return l.releases.inherited.rulesOut(version) && l.hasFollowers(max(l.releases.needed, 1), agrees)
 }
 
-// announceRelease raises the mark. With zero it only makes the followers sure of it.
-func (r *replica) announceRelease(version uint64) {
-	r.releases.upTo, r.lead.releases.areTold = max(r.releases.upTo, version), true
+// announceReleases adds to the mark. With no takes it only makes the followers sure of it.
+func (r *replica) announceReleases(takes takeSet) {
+	r.releases.takeSet, r.lead.releases.areTold = r.releases.with(takes), true
 	r.watch()
 }
 
+// setOfOnly returns a set with some open takes, and no other that is open. It may have those that have ended, which keeps it short.
+func (r *replica) setOfOnly(versions []uint64) takeSet {
+	slices.Sort(versions)
+	set := takeSet{upTo: versions[len(versions)-1]}
+	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
+		if _, isGiven := slices.BinarySearch(versions, lock.Version); lock.IsTake && !isGiven && lock.Version < set.upTo {
+			set.except = append(set.except, lock.Version)
+		}
+	}
+	slices.Sort(set.except)
+	return set
+}
+
 func (r *replica) sendReleases() {
-	note := releaseNote{upTo: r.releases.upTo, basis: r.config.Changed}
+	note := releaseNote{takeSet: r.releases.takeSet, basis: r.config.Changed}
 	r.releases.isSure = true
 	for _, f := range r.lead.followers {
-		if f.state == streaming && f.releases.sent != note {
+		if sent := f.releases.sent; f.state == streaming && (sent.basis != note.basis || !sent.hasAll(note.takeSet)) {
 			f.releases.sent = note
 			r.host.send(f.peer, &message{kind: kindRelease, partition: r.id, epoch: r.config.Epoch, release: note})
 		}
@@ -82,12 +95,12 @@ func (r *replica) sendReleases() {
 
 func (r *replica) receiveRelease(note releaseNote) {
 	note.before = r.releases
-	r.releases = releaseMark{max(r.releases.upTo, note.upTo), r.releases.isSure || note.basis == r.config.Changed}
+	r.releases = releaseMark{r.releases.with(note.takeSet), r.releases.isSure || note.basis == r.config.Changed}
 	r.host.send(r.host.peer(r.config.Leader.Node), &message{kind: kindReleaseAck, partition: r.id, epoch: r.config.Epoch, since: r.since, release: note})
 }
 
 func (f *follower) receiveReleaseAck(note releaseNote) {
-	if f.releases.heard = max(f.releases.heard, note.upTo); !f.releases.inherited.isSure {
+	if f.releases.heard = f.releases.heard.with(note.takeSet); !f.releases.inherited.isSure {
 		f.releases.inherited = note.before
 	}
 	f.replica.touch()
@@ -95,7 +108,7 @@ func (f *follower) receiveReleaseAck(note releaseNote) {
 
 // knowsReleases reports whether the follower has all that it needs to.
 func (f *follower) knowsReleases() bool {
-	return !f.replica.lead.releases.areTold || f.releases.heard >= f.replica.releases.upTo
+	return !f.replica.lead.releases.areTold || f.releases.heard.hasAll(f.replica.releases.takeSet)
 }
 
 // tickReleases repeats a mark that may have been lost, and reports whether it did.

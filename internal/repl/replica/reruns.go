@@ -41,14 +41,16 @@ func (a *admission) yieldsToRerun(p *pending) bool {
 	return turn.census.Runs >= runsUntilAlone || needsTurn(p) || firstScript(p.Call) != nil && digestOf(p.Call) == turn.script
 }
 
-// reviewRerun follows the flows' turns. It ends the rerun, unless that waits for the hubs, its commit or the whole partition.
+// reviewRerun follows the flows' turns. It ends the rerun, unless that waits for the hubs, the answers to its claim, its commit or the whole partition.
 // Anything else that it waits for, such as a lock, may be waiting for its rivals.
 func (a *admission) reviewRerun() {
 	r, turn := a.replica, &a.rerun
 	isFirstIn := func(f *flow) bool { return f.requests.front().Census == turn.census }
+	claimsIn := func(f *flow) bool { return isFirstIn(f) && f.requests.front().claim.isAsked() }
 	switch {
 	case turn.census == nil, turn.census.Open, turn.at.Epoch == r.config.Epoch && turn.at.Seq > r.applied:
 	case slices.ContainsFunc(a.held.ready.items(), isFirstIn), slices.ContainsFunc(a.held.writers.items(), isFirstIn):
+	case slices.ContainsFunc(a.held.blocked.items(), claimsIn):
 	default:
 		*turn = rerun{}
 		a.retry()

@@ -9,7 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // In a timedScriptMachine, a script asks about a channel that is named after the time. Once it has the answer, it needs a larger grant.
@@ -30,23 +29,37 @@ func (m *timedScriptMachine) Apply(_ clustermap.PartitionID, e *call.Entry, c *c
 		m.nextRanAt = now
 		return call.Finished, nil
 	case isAnswered:
-		m.exceededAt = now
+		m.exceededAt, c.DiskNeed = now, 1
 	default:
 		reply.Inquiry = &call.Inquiry{Questions: []command.Question{question}, Draw: command.Draw{Now: now}}
 	}
 	return call.OverGrant, nil
 }
 
-func TestOpenBugRerunLosesItsTimeAfterExceedingTheGrant(t *testing.T) {
+func (*timedScriptMachine) DiskClaimOf(c *call.Call) call.DiskClaim {
+	return call.DiskClaim{Bytes: c.DiskNeed}
+}
+
+func (*timedScriptMachine) HasDiskSpace(call.DiskClaim) bool { return true }
+
+// Another client keeps writing, also while the primary waits for its backups to promise the space.
+func TestRerunKeepsItsTimeAfterExceedingTheGrant(t *testing.T) {
 	m := &timedScriptMachine{fencingPrimary: newFencingPrimary()}
 	m.r.host.Machine = m
 	m.sendPairs(1)
-	m.run(200*stepTime, m.hearHubs)
-	var symptom error
-	if m.nextRanAt == 0 {
-		t.Fatal("the script did not run again")
-	} else if m.nextRanAt != m.exceededAt {
-		symptom = fmt.Errorf("the script had its answer for time %d, and ran again at %d", m.exceededAt, m.nextRanAt)
+	var rival *call.Request
+	m.run(m.r.host.tuning.Hold, func() {
+		m.r.admission.reviewRerun()
+		if rival == nil || rival.Logged {
+			rival = m.send(&call.Request{Conn: 2}, "INCR", "other")
+		}
+		m.r.admission.tick()
+		m.hearHubs()
+	})
+	if m.nextRanAt == 0 || m.nextRanAt != m.exceededAt {
+		t.Errorf("the script had its answer for time %d, and ran again at %d", m.exceededAt, m.nextRanAt)
 	}
-	knownbug.Expect(t, "U43", symptom)
+	if m.r.admission.rerun.census != nil {
+		t.Error("its turn has not ended")
+	}
 }

@@ -248,9 +248,7 @@ func (a *admission) logRequest(p pending) {
 	r.inflight.writes.push(p)
 	r.inflight.seen.note(p.Conn, p.at.Seq)
 	r.shedder.noteStart()
-	for _, w := range fed {
-		a.wake(w, true)
-	}
+	a.wake(true, fed...)
 }
 
 // startRead runs a read at once and then has it confirmed. One that must wait for a key to expire goes through the log instead.

@@ -131,7 +131,7 @@ func (a *admission) noteTake(p *pending) {
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
 	a.gate.lastTake = p.at.Seq
 	a.noteFenced(p)
-	a.replica.announceRelease(0)
+	a.replica.announceReleases(takeSet{})
 	a.replica.lead.heat.locking++
 }
 

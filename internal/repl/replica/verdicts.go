@@ -27,9 +27,9 @@ type openTake struct {
 	isHeld bool
 	// isInherited says that it is from an earlier epoch, and has not been released in this one.
 	isInherited bool
-	// verdictAt is the entry that decides it, and isDelivered says that its owner has had it run.
-	verdictAt   clustermap.Seq
-	isDelivered bool
+	// verdictAt is the entry that decides it. isDelivered says that its owner has had it run, and isDropped that its owner has withdrawn it.
+	verdictAt              clustermap.Seq
+	isDelivered, isDropped bool
 	// age counts the ticks in which a verdict could have been committed, so neither an outage nor a pause of this process.
 	age time.Duration
 }
@@ -80,6 +80,7 @@ func (r *replica) precedeVerdict(verdict *twophase.Step) {
 	}
 	take := r.lead.openTake(lock)
 	take.isDelivered = take.isDelivered || verdict.Commit && !take.isHeld
+	take.isDropped = !verdict.Commit && !take.isDelivered
 	take.verdictAt = r.end().Seq + 1
 }
 

@@ -32,6 +32,8 @@ type waiter struct {
 	awake bool
 	// isLogged says that it has gone into the log since it was woken.
 	isLogged bool
+	// wokenFor is the index of the line whose element it was allotted.
+	wokenFor int
 	// isGathered says that it is among the gathered, and isSummoned that it has left them.
 	isGathered, isSummoned bool
 }
@@ -50,6 +52,8 @@ func (w *waiter) setAwake(awake bool) {
 	w.isLogged = false
 	if w.awake = awake; awake {
 		change = 1
+	} else {
+		w.wokenFor = 0
 	}
 	for _, l := range w.lines {
 		l.awake += change
@@ -190,8 +194,18 @@ func (ws *waiters) threatenedBy(c *call.Call) iter.Seq[*line] {
 
 // owes reports whether a waiter that was parked before a ticket has been woken for an element, and is still held.
 func (l *line) owes(ticket uint64) bool {
-	return l.awake > 0 && slices.ContainsFunc(l.waiters, func(w *waiter) bool {
-		return w.awake && !w.isLogged && w.Write && !w.peeks() && w.ticket < ticket
+	return l.awake > 0 && slices.ContainsFunc(l.waiters, func(w *waiter) bool { return w.isOwed() && w.ticket < ticket })
+}
+
+// isOwed reports whether it has been woken for an element, and is not in the log yet.
+func (w *waiter) isOwed() bool { return w.awake && !w.isLogged && w.Write && !w.peeks() }
+
+// wouldPass reports whether a waiter that has been woken could take an element that is owed to an earlier one.
+// It takes from the first of its keys that has any, whichever it was woken for.
+func (w *waiter) wouldPass() bool {
+	return w.isOwed() && slices.ContainsFunc(w.lines, func(l *line) bool {
+		at, _ := slices.BinarySearchFunc(l.waiters, w, bySeniority)
+		return l.awake > 1 && slices.ContainsFunc(l.waiters[:at], (*waiter).isOwed)
 	})
 }
 
@@ -221,6 +235,20 @@ func (l *line) next(chosen []*waiter, count int, kind string) []*waiter {
 	return chosen
 }
 
+// divert takes from a push what will go to waiters that were woken for a later key of theirs, and have yet to be logged.
+// The elements that they leave are offered again once they have run.
+func (l *line) divert() {
+	for at, sleepers := 0, 0; at < len(l.waiters) && sleepers < l.offer.Elements; at++ {
+		switch w := l.waiters[at]; {
+		case !w.isOffered(l):
+		case !w.awake:
+			sleepers++
+		case w.isOwed() && slices.Contains(w.lines[:w.wokenFor], l):
+			l.offer.Elements, w.wokenFor = l.offer.Elements-1, slices.Index(w.lines, l)
+		}
+	}
+}
+
 // allot shares out the lines' offers, and appends the waiters that get some. The longest waiting
 // chooses first, and takes from the first of its keys that has anything left, as its command will.
 func allot(chosen []*waiter, lines []*line) []*waiter {
@@ -238,7 +266,7 @@ func allot(chosen []*waiter, lines []*line) []*waiter {
 	for _, w := range slices.Compact(candidates) {
 		if i := slices.IndexFunc(w.lines, w.isOffered); i >= 0 {
 			w.lines[i].offer.Elements--
-			chosen = append(chosen, w)
+			chosen, w.wokenFor = append(chosen, w), i
 		}
 	}
 	for _, l := range lines {

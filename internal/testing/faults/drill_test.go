@@ -11,6 +11,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
@@ -130,4 +131,60 @@ func TestFoldersLeftWithFormerControllersAreOld(t *testing.T) {
 	moved.StartAll()
 	moved.awaitWhole()
 	moved.expect(`"new"`, "GET", board)
+}
+
+// A drill is recovered by force, and deleted. The live controllers then move to its paths, while a primary is dead.
+func TestOpenBugRecoveryOfADrillHoldsAClusterThatTakesItsPath(t *testing.T) {
+	t.Parallel()
+	live := startRig(t, testcluster.Options{Partitions: 1})
+	drill := &rig{t: t, Cluster: testcluster.New(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_CLUSTER_SECRET=only-for-this-drill"}})}
+	live.client = live.newClient()
+	live.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	live.expect(":1", "INCR", board)
+	live.KillAll()
+	copies := slices.Concat(drill.Controllers, drill.Nodes[:1])
+	for i, original := range slices.Concat(live.Controllers, live.Nodes[:1]) {
+		live.must(os.CopyFS(original.Dir+".drill", os.DirFS(original.Dir)))
+		copies[i].Args = append(copies[i].Args, "--dir", original.Dir+".drill")
+	}
+	drill.StartAll() // two of its nodes are empty
+	drill.awaitRecoveryAdvice()
+	drill.MustRun("recover", "--accept-data-loss", "--stopped", "n1,n2,n3")
+	drill.awaitWhole()
+	drill.KillAll()
+	live.StartAll()
+	live.awaitWhole()
+
+	restartWithoutPrimary := func(meanwhile func()) *process {
+		primary, _, _ := live.replicas(board)
+		for _, p := range append(slices.Clone(live.Controllers), primary) {
+			p.Kill()
+		}
+		meanwhile()
+		startAll(live.Controllers...)
+		return primary
+	}
+	dead := restartWithoutPrimary(func() {}) // at its own paths, the drill holds nothing
+	live.expect(":2", "INCR", board)
+	dead.Start()
+	live.awaitWhole()
+
+	dead = restartWithoutPrimary(func() {
+		for _, p := range live.Controllers {
+			live.must(errors.Join(os.RemoveAll(p.Dir+".drill"), os.Rename(p.Dir, p.Dir+".drill")))
+			p.Args = append(p.Args, "--dir", p.Dir+".drill")
+		}
+	})
+	isDown := func(n admin.NodeStatus) bool { return n.Name == dead.Name && n.State == "down" }
+	live.awaitStatus("without the primary", func(s *admin.Status) bool { return slices.ContainsFunc(s.Nodes, isDown) })
+	var symptom error
+	survivor := live.Nodes[(slices.Index(live.Nodes, dead)+1)%len(live.Nodes)]
+	reply, err := ask(survivor, testcluster.Patience, "GET", board)
+	if live.must(err); strings.HasPrefix(reply.Text(), "CLUSTERDOWN") {
+		symptom = fmt.Errorf("the partition did not fail over: %s", reply.Text())
+	}
+	dead.Start()
+	live.awaitWhole()
+	live.expect(":3", "INCR", board)
+	knownbug.Expect(t, "U44", symptom)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
@@ -24,44 +25,32 @@ func TestAReadFromNowSkipsNoEntryLongAfterATakeover(t *testing.T) {
 	}
 }
 
-// Each form calls begin when the reader does, and add for the entry that it should get.
-func TestOpenBugALateReadFromNowSkipsAnEntryThatNoNoteCovers(t *testing.T) {
-	for name, form := range map[string]func(r *rig, begin, add func()){
-		"begun after the first entry": func(r *rig, begin, add func()) {
-			r.Primary("q").Kill()
-			r.expect(":1", "XLEN", "q")
-			r.expect(`"1-2"`, "XADD", "q", "1-2", "job", "old")
-			time.Sleep(100 * time.Millisecond)
-			begin()
-			add()
-		},
-		"added by the last primary": func(r *rig, begin, add func()) {
-			begin()
-			add()
-			r.Primary("q").Kill()
-			r.expect(":2", "XLEN", "q")
-		},
-		"no room for the note": func(r *rig, begin, add func()) {
-			r.Primary("q").Kill()
-			begin()
-			r.expect(":1", "XLEN", "q")
-			for i := range 140 {
-				r.expect(`"1-1"`, "XADD", fmt.Sprint("{q}", i, strings.Repeat("x", 30_000)), "1-1", "job", "other")
-			}
-			add()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := startQueueRig(t)
-			r.startWorker(r.Gateway, "XADD q 1-1 job old").expect("1-1")
-			var began time.Time
-			form(r, func() { began = time.Now() }, func() { r.expect(`"2-1"`, "XADD", "q", "2-1", "job", "late") })
-			var symptom error
-			read := fmt.Sprint("TALLOW PARK POP ", time.Since(began).Microseconds(), " 0 XREAD BLOCK 0 STREAMS q $")
-			if reply := r.startWorker(r.Gateway, read).reply(); !strings.Contains(reply, "late") {
-				symptom = fmt.Errorf("the reader got %s", reply)
-			}
-			knownbug.Expect(t, "N34", symptom)
-		})
+func TestOpenBugALateReadFromNowSkipsAnEntryOfTheLastPrimary(t *testing.T) {
+	r := startQueueRig(t)
+	r.startWorker(r.Gateway, "XADD q 1-1 job old").expect("1-1")
+	began := time.Now()
+	r.expect(`"2-1"`, "XADD", "q", "2-1", "job", "late")
+	r.Primary("q").Kill()
+	r.expect(":2", "XLEN", "q")
+	var symptom error
+	read := fmt.Sprint("TALLOW PARK POP ", time.Since(began).Microseconds(), " 0 XREAD BLOCK 0 STREAMS q $")
+	if reply := r.startWorker(r.Gateway, read).reply(); !strings.Contains(reply, "late") {
+		symptom = fmt.Errorf("the reader got %s", reply)
+	}
+	knownbug.Expect(t, "N34", symptom)
+}
+
+func TestAReadFromNowLacksTheEntryThatPrecedesItInItsPipeline(t *testing.T) {
+	r := startQueueRig(t)
+	r.expect(`"1-1"`, "XADD", "q", "1-1", "job", "old")
+	primary := r.Primary("q")
+	for _, controller := range r.Controllers {
+		controller.Pause()
+		time.AfterFunc(time.Second, controller.Resume)
+	}
+	primary.Kill()
+	results := r.client.Pipeline(t.Context(), client.Command{"XADD", "q", "1-2", "job", "own"}, client.Command{"XREAD", "BLOCK", 2000, "STREAMS", "q", "$"})
+	if add, read := results[0], results[1]; add.Err != nil || read.Err != nil || !read.Reply.IsNull() {
+		t.Errorf("XADD got %v, and the read %q, %v", add.Err, read.Reply, read.Err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
 // takes has, for each way to take a job, the command that stores one and then those that take it. K is its key.
@@ -235,6 +236,27 @@ func TestJobRemainsIfItsOwnerIsKilledBeforeTheCommit(t *testing.T) {
 			r.expect(`*["job"]`, "LRANGE", "q", 0, -1)
 		})
 	}
+}
+
+// A later pop of the partition is delivered meanwhile.
+func TestJobRemainsIfItsGatewayIsSilentAndItsPrimaryDies(t *testing.T) {
+	r := startQueueRig(t)
+	r.expect(":1", "RPUSH", "q", "job")
+	r.expect(":1", "RPUSH", "{q}other", "delivered")
+	primary, first, second := r.replicas("q")
+	sample.PopAsSilentGateway(t, primary, "q")
+	r.startWorker(primary, "LPOP {q}other").expect("delivered")
+	r.expect(":1", "INCR", "{q}n")
+	for _, backup := range []*process{first, second} {
+		reader := r.readerAt(backup)
+		r.await(backup.Name+" has all that the primary sent before that write", func() bool { return reader.do("EXISTS {q}n") == ":1" })
+	}
+	primary.Kill()
+	// The second write commits only after the backup has told the new primary what it had heard.
+	r.expect(":2", "INCR", "{q}n")
+	r.expect(":3", "INCR", "{q}n")
+	r.expect(`*["job"]`, "LRANGE", "q", 0, -1)
+	r.expect(":0", "LLEN", "{q}other")
 }
 
 func TestGatewayThatHasFallenSilentTakesNoJob(t *testing.T) {

@@ -42,6 +42,8 @@ type Fault struct {
 	Mutes bool
 	// Garbles changes the marker on its way, so that the server refuses that command and runs the others.
 	Garbles bool
+	// Stalls stops the reading of that connection for so long, and does nothing else.
+	Stalls time.Duration
 	// Times is how many requests it strikes.
 	Times int
 	// Next then takes its place.
@@ -158,6 +160,10 @@ func (s *Set) relay(client net.Conn, address string) {
 			struck.Store(s.note(request, address))
 		}
 		fault := struck.Load()
+		if fault != nil && fault.Stalls > 0 {
+			time.Sleep(fault.Stalls)
+			struck.Store(nil)
+		}
 		if fault != nil && fault.Garbles {
 			return bytes.ReplaceAll(request, []byte(fault.Marker), bytes.Repeat([]byte("?"), len(fault.Marker)))
 		}
@@ -174,7 +180,7 @@ func (s *Set) relay(client net.Conn, address string) {
 	forward(client, server, func(reply []byte) []byte {
 		s.Redirects.Add(int64(bytes.Count(reply, []byte("-MOVED "))))
 		switch fault := struck.Load(); {
-		case fault == nil:
+		case fault == nil || fault.Stalls > 0:
 			return reply
 		case fault.Mutes:
 			return nil

@@ -1,10 +1,13 @@
 package queues
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestKeylessScriptPicksItsKeyAtRandom(t *testing.T) {
@@ -34,4 +37,20 @@ func TestKeylessScriptPicksItsKeyAtRandom(t *testing.T) {
 	if redirects == 0 {
 		t.Error("a node drew only its own keys")
 	}
+}
+
+// The name changes each microsecond. One that changes each second fails only as the second turns.
+func TestOpenBugKeylessScriptNamesItsKeyAfterTheTime(t *testing.T) {
+	const script = "EVAL return(redis.call('incr','rate:'..table.concat(redis.call('time')))) 0"
+	gateway := connect(t, startCluster(t).Gateway)
+	var symptom error
+	for range 8 { // two names may share a slot
+		if reply := gateway.send(script).read(); strings.Contains(reply, "same slot") {
+			symptom = errors.New(reply)
+		} else if !strings.HasPrefix(reply, ":") {
+			t.Fatalf("it replied %s", reply)
+		}
+	}
+	gateway.send(strings.Replace(script, "rate", "{rate}", 1)).expect(":1")
+	knownbug.Expect(t, "L61", symptom)
 }

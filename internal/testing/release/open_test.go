@@ -1,6 +1,7 @@
 package release
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -38,11 +40,32 @@ func acceptLongStop(t *testing.T, cluster *testcluster.Cluster) {
 	}
 }
 
+// noteEnded records in a node's folder that its last process has ended, if the release recorded one. An archive's nodes
+// were killed, which only the boot that made it can see. On any other, their unpacked folders would count as empty (R16).
+func noteEnded(t *testing.T, dir string) {
+	t.Helper()
+	file := filepath.Join(dir, "map")
+	data, err := os.ReadFile(file)
+	if errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	check(t, err)
+	saved, err := controller.DecodeMap(data)
+	check(t, err)
+	if saved.SavedBy.PID != 0 {
+		saved.SavedBy.Stopped = true
+		check(t, os.WriteFile(file, controller.EncodeMap(saved), 0o600))
+	}
+}
+
 func TestDataFoldersOpenWhole(t *testing.T) {
 	eachArchive(t, func(t *testing.T, dir string, want contents) {
 		cluster := testcluster.New(t, testcluster.Options{})
 		for _, p := range members(cluster) {
 			check(t, os.Rename(filepath.Join(dir, p.Name), p.Dir))
+		}
+		for _, node := range cluster.Nodes {
+			noteEnded(t, node.Dir)
 		}
 		cluster.StartAll()
 		acceptLongStop(t, cluster)

@@ -33,6 +33,9 @@ type Client struct {
 	credentials peer.Credentials
 	leader      *controller.AdminLink
 	known       *clustermap.Map
+	// needed is the last of known's versions that the command began with or ordered, or that a node has reported.
+	// Later ones were the controllers' alone, and a rebuild may pass over them.
+	needed clustermap.Version
 }
 
 // NewClient returns a client that connects when it is first used.
@@ -191,10 +194,11 @@ func (c *Client) ask(ctx context.Context, request controller.AdminRequest) (*Clu
 		reply, err := c.leader.Ask(attempt, &request)
 		cancel()
 		if err == nil && reply.View != nil {
-			return c.accept(reply)
+			return c.accept(reply, request.Order != nil)
 		}
 		c.Close()
 	}
+	request.Have = 0 // only a whole map shows whether another leader has gone on from the known one
 	reply, err := c.askAll(ctx, &request)
 	if noLeader := (*NoLeaderError)(nil); errors.As(err, &noLeader) && c.learn(noLeader.Seats) {
 		reply, err = c.askAll(ctx, &request)
@@ -202,7 +206,7 @@ func (c *Client) ask(ctx context.Context, request controller.AdminRequest) (*Clu
 	if err != nil {
 		return nil, err
 	}
-	return c.accept(reply)
+	return c.accept(reply, request.Order != nil)
 }
 
 // learn adds a leader that the client was not given, and reports whether there was one.
@@ -271,26 +275,62 @@ func (c *Client) askOne(ctx context.Context, address string, request *controller
 	return link, reply, err
 }
 
-func (c *Client) accept(reply *controller.AdminReply) (*Cluster, error) {
-	view := reply.View
+func (c *Client) accept(reply *controller.AdminReply, isOrder bool) (*Cluster, error) {
+	view, base := reply.View, c.known
 	if !c.known.Created() && c.known.Cluster != 0 && view.Map.Cluster != c.known.Cluster { // the controllers have taken over the nodes' cluster
 		c.known = &clustermap.Map{}
 		return nil, &NoLeaderError{Seats: reply.Seats}
+	}
+	if c.hasParted(view.Map) {
+		if view.Halted != "" || !slices.ContainsFunc(view.Health, func(node failover.NodeHealth) bool { return node.Heard }) {
+			c.Close()
+			return nil, &NoLeaderError{Seats: reply.Seats} // it may yet rebuild the known map from the nodes
+		}
+		if !c.hasAllNeeded(view.Map) {
+			c.Close()
+			return nil, ErrOtherHistory
+		}
+		base = &clustermap.Map{}
 	}
 	if view.Map.To == 0 || view.Map.To < c.known.Version { // not yet, or no longer, a leader to go by
 		c.Close()
 		return nil, &NoLeaderError{Seats: reply.Seats}
 	}
+	isFirst := !c.known.Created()
 	if view.Map.To > c.known.Version {
-		next, err := c.known.Apply(view.Map)
+		next, err := base.Apply(view.Map)
 		if err != nil {
 			return nil, err
 		}
 		c.known = next
+	}
+	if isFirst || isOrder {
+		c.needed = c.known.Version
+	}
+	for _, node := range view.Health {
+		c.needed = max(c.needed, min(node.Have, c.known.Version))
 	}
 	cluster := &Cluster{Map: c.known, View: view, Seats: reply.Seats}
 	if reply.Refused != "" {
 		return cluster, errors.New(reply.Refused)
 	}
 	return cluster, nil
+}
+
+// ErrOtherHistory ends a client's use. What its command has learnt and done belongs to a history that has been given up.
+var ErrOtherHistory = errors.New("the cluster has gone back to old folders since this command began")
+
+// hasParted reports whether a leader's map neither follows the known one, nor is known to have led to it.
+func (c *Client) hasParted(d *clustermap.Delta) bool {
+	if !c.known.Created() || d.Cluster != c.known.Cluster || len(d.Eras) == 0 {
+		return false
+	}
+	theirs := clustermap.History{Cluster: d.Cluster, Version: d.To, Eras: d.Eras}
+	return !theirs.Contains(c.known.Stamp()) && !c.known.History().Remembers(theirs.StampAt(d.To))
+}
+
+// hasAllNeeded reports whether a whole map of another history lacks only changes on which nothing has relied.
+func (c *Client) hasAllNeeded(d *clustermap.Delta) bool {
+	theirs := clustermap.History{Cluster: d.Cluster, Version: d.To, Eras: d.Eras}
+	return d.From == 0 && d.To > c.known.Version && d.Restore == c.known.Restore && theirs.Contains(c.known.History().StampAt(c.needed))
 }

@@ -227,8 +227,12 @@ func TestSecondArchiverIsFencedAndTheLagOfADeadOneShows(t *testing.T) {
 		t.Errorf("the node's figures are %s", info)
 	}
 	second.Launch()
-	awaitReport(t, cluster, func(r control.ArchiveReport) bool { return r.Gaps > 0 })
+	var gap control.Period
+	awaitReport(t, cluster, func(r control.ArchiveReport) bool { gap = r.LastGap; return r.Gaps > 0 })
 	second.Stop()
+	restore := launch(cluster, "restore", dir, "--until", control.FormatInstant(gap.From+1))
+	awaitLog(t, restore, "is in a gap")
+	awaitLog(t, restore, "0 keys and 0 request IDs")
 	cluster.MustRun("archive", dir, "--forget")
 	if info := askNode(t, cluster.Nodes[0], "INFO", "tallow"); !strings.Contains(info, "archives:0") {
 		t.Errorf("the node's figures are %s", info)

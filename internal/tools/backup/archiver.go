@@ -17,6 +17,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 const (
@@ -40,6 +41,7 @@ type ArchiveOptions struct {
 	// Keep is how far back instants can be restored.
 	Keep time.Duration
 	// Ready is called when this run has stored a cut, and has read back the earlier files that it needs. It gets the cut's label in Unix milliseconds.
+	// It is called again after the cluster has gone back to old folders.
 	Ready func(instant int64)
 	// Once ends the run there. It first renews the bases that are due, or a series of such runs would never do so.
 	Once bool
@@ -84,6 +86,15 @@ type archiver struct {
 // Once it has started, it waits for as long as the cluster or S3 is away.
 func Archive(ctx context.Context, options ArchiveOptions) error {
 	options.Patience = math.MaxInt64 / 2
+	for {
+		if err := archiveOneHistory(ctx, options); !errors.Is(err, admin.ErrOtherHistory) {
+			return err
+		}
+		options.Progress("the cluster has gone back to old folders, so the archiver starts again")
+	}
+}
+
+func archiveOneHistory(ctx context.Context, options ArchiveOptions) error {
 	c, err := options.locateAndOpen(ctx)
 	if err != nil {
 		return err
@@ -259,7 +270,8 @@ type takenCut struct {
 	ends  cut
 	began time.Time
 	// label is no earlier than the cut's instant, so that a restore until some time has no write that was sent after it.
-	label int64
+	label     int64
+	delivered *deliveredTakes
 }
 
 // errNotReady is no cause for complaint: bases show their own progress, and the rest takes a moment.
@@ -284,7 +296,7 @@ func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
 	if taken.ends, err = a.cutter.takeSparingly(ctx, primaries); err != nil {
 		return takenCut{}, err
 	}
-	taken.label = a.clock.now() + 1
+	taken.label, taken.delivered = a.clock.now()+1, a.links.collectDelivered()
 	a.follower.goal.Store(new(taken.ends))
 	if err := a.follower.await(ctx, taken.ends, cutPatience); err != nil {
 		return takenCut{}, err
@@ -300,7 +312,7 @@ func (a *archiver) checkpointInterval() time.Duration {
 func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	h, m := *a.last, a.cluster.currentMap()
 	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.reader, nil
-	h.NodeMemory, h.IDRetention, h.Map = roomiestPartition(m), m.IDRetention, a.followed
+	h.NodeMemory, h.IDRetention, h.Map, h.Delivered = roomiestPartition(m), m.IDRetention, a.followed, taken.delivered
 	if time.Since(a.checkpointedAt) >= a.checkpointInterval() || h.Checkpoint < a.firstSound() {
 		h.Checkpoint, a.checkpointedAt = h.Number, time.Now()
 	}

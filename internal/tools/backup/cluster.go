@@ -23,6 +23,8 @@ type cluster struct {
 	mutex       sync.Mutex
 	controllers *admin.Client
 	fetched     time.Time
+	// parted is set, for good, once the controllers have shown another history.
+	parted error
 	// known is changed under both mutexes, so that reading it never waits for a controller.
 	knownMutex sync.Mutex
 	known      *clustermap.Map
@@ -64,10 +66,18 @@ func (c *cluster) currentMap() *clustermap.Map {
 func (c *cluster) refresh(ctx context.Context, since time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.fetched.After(since) {
-		return nil
+	if c.parted != nil || c.fetched.After(since) {
+		return c.parted
 	}
 	return c.adopt(c.controllers.Fetch(ctx))
+}
+
+// keepUp is refresh for work that goes on without controllers, by the old map as the best guess.
+func (c *cluster) keepUp(ctx context.Context, since time.Time) error {
+	if err := c.refresh(ctx, since); errors.Is(err, admin.ErrOtherHistory) {
+		return err
+	}
+	return nil
 }
 
 // stepRestore has the controllers replace from, unless another run has done so, and returns what
@@ -115,7 +125,9 @@ func (c *cluster) complain(err error) {
 }
 
 func (c *cluster) adopt(view *admin.Cluster, err error) error {
-	c.fetched = time.Now()
+	if c.fetched = time.Now(); errors.Is(err, admin.ErrOtherHistory) {
+		c.parted = err
+	}
 	// A refusal comes with the map too. Controllers that have lost their folders have no partitions until they have rebuilt it.
 	if view != nil && (c.known == nil || view.Cluster == c.known.Cluster && view.Created()) {
 		c.knownMutex.Lock()

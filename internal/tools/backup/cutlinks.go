@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -16,17 +17,22 @@ const cutTimeout = 2 * time.Second
 type cutLink struct {
 	primaryClient
 	node *clustermap.Node
+	// released is the node's last answer to a release, until that is collected.
+	released transfer.Reply
 }
 
 func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
-	return l.ask(ctx, transfer.Request{Verb: transfer.VerbEnds, Hold: hold})
+	reply, err := l.ask(ctx, transfer.Request{Verb: transfer.VerbEnds, Hold: hold})
+	return reply.Ends, err
 }
 
 func (l *cutLink) release(ctx context.Context) ([]clustermap.LogPosition, error) {
-	return l.ask(ctx, transfer.Request{Verb: transfer.VerbRelease})
+	reply, err := l.ask(ctx, transfer.Request{Verb: transfer.VerbRelease})
+	l.released = reply
+	return reply.Ends, err
 }
 
-func (l *cutLink) ask(ctx context.Context, request transfer.Request) ([]clustermap.LogPosition, error) {
+func (l *cutLink) ask(ctx context.Context, request transfer.Request) (transfer.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
 	defer cancel()
 	reply, err := l.exchange(ctx, l.cluster.currentMap().Cluster, l.node.PeerAddr, request, nil)
@@ -35,9 +41,9 @@ func (l *cutLink) ask(ctx context.Context, request transfer.Request) ([]clusterm
 	}
 	if err != nil {
 		l.close()
-		return nil, fmt.Errorf("%s: %w", l.node.Name, err)
+		return transfer.Reply{}, fmt.Errorf("%s: %w", l.node.Name, err)
 	}
-	return reply.Ends, nil
+	return reply, nil
 }
 
 // cutLinks stay open between cuts, so that no hold waits for a handshake.
@@ -61,6 +67,22 @@ func (links cutLinks) current(c *cluster) (nodes []cutNode) {
 		nodes = append(nodes, links[node.ID])
 	}
 	return nodes
+}
+
+// collectDelivered follows a cut. It returns nil if some node is too old to tell.
+func (links cutLinks) collectDelivered() *deliveredTakes {
+	delivered, isKnown := new(deliveredTakes), true
+	for _, link := range links {
+		if reply := link.released; reply.Outcome == transfer.Done {
+			delivered.Names = append(delivered.Names, strings.Fields(reply.Reason)...)
+			isKnown = isKnown && reply.Number == transfer.NamesTakes
+		}
+		link.released = transfer.Reply{}
+	}
+	if !isKnown {
+		return nil
+	}
+	return delivered
 }
 
 func (links cutLinks) close() {

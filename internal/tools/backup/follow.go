@@ -63,7 +63,9 @@ func (c *cluster) withEveryNode(ctx context.Context, work func(context.Context, 
 			}
 		}
 		if since := time.Now(); sleep(ctx, mapInterval) {
-			_ = c.refresh(ctx, since) // without controllers the old map is the best guess
+			if err := c.keepUp(ctx, since); err != nil {
+				nodes.Go(func() error { return err }) // which ends the others
+			}
 		}
 	}
 	return nodes.Wait()

@@ -37,7 +37,11 @@ func askNode(t *testing.T, node *testcluster.Process, args ...string) string {
 
 // askPeerPort makes one exchange, as the commands do.
 func askPeerPort(t *testing.T, node *testcluster.Process, request transfer.Request) (transfer.Reply, error) {
-	link, err := peer.Dial(t.Context(), node.PeerAddr, peer.Credentials{}, peer.Hello{Purpose: transfer.Purpose})
+	return askPeerPortAs(t, node, peer.Hello{Purpose: transfer.Purpose}, request)
+}
+
+func askPeerPortAs(t *testing.T, node *testcluster.Process, hello peer.Hello, request transfer.Request) (transfer.Reply, error) {
+	link, err := peer.Dial(t.Context(), node.PeerAddr, peer.Credentials{}, hello)
 	if err != nil {
 		return transfer.Reply{}, err
 	}

@@ -112,7 +112,7 @@ func (r *keyRestore) isPast(expiry int64) bool { return expiry != 0 && expiry <=
 // rename gives a chosen key the name that it is to have.
 func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
 	switch {
-	case !r.has(key.Name) || bytes.HasPrefix(key.Name, []byte(draftPrefix)):
+	case !r.has(key.Name) || transfer.IsDraft(string(key.Name)):
 		return false, nil
 	case len(r.prefix)+len(key.Name) > command.MaxKeyBytes:
 		return false, finalError{fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes)}

@@ -60,6 +60,20 @@ func TestChosenKeysAreRestoredAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestOnlyTrueDraftsAreLeftOutOfChosenKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	sample.Do(t, c, "SET", "tallow-restore:notes", "a client's")
+	sample.Do(t, c, "SET", "tallow-restore:{a}"+strings.Repeat("A", 26)+":1", "unfinished")
+	dir := takeBackup(t, cluster)
+	if err := c.FlushAll(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.MustRun("restore", dir, "--match", "*", "--yes")
+	sample.Check(t, c, []sample.Key{{Name: "tallow-restore:notes", Type: "string", Items: []string{"a client's"}}})
+}
+
 func TestDraftThatAClientHasReplacedIsNotFilled(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// draftPrefix starts the names under which a key is built. Package importer knows their form.
+	// draftPrefix starts the names under which a key is built. [transfer.IsDraft] knows their form.
 	draftPrefix = "tallow-restore:"
 	// These bound what a partition's clients may have to wait behind.
 	commandsAtOnce, piecesAtOnce = 256, 2

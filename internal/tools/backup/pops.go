@@ -18,8 +18,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// A cut may fall between a provisional take and its verdict. Its reply may have been delivered by then, or may never be, and only the
-// log past the cut tells which. A take whose verdict is not there runs, as it would had the cluster crashed then (P3): it may have been acknowledged.
+// A cut may fall between a provisional take and its verdict. Its reply may have been delivered by then, or may never be, and the log past
+// the cut tells which. A take whose verdict is not there may have been acknowledged, so it runs, as it would had the cluster crashed then (P3).
+// But an archive's cut notes which replies can have been delivered by its instant, and any other such take is left out.
 
 const (
 	// verdictWait outlasts the minute after which a primary gives a verdict itself.
@@ -27,6 +28,17 @@ const (
 	// verdictSegments of an archive do too.
 	verdictSegments = 180
 )
+
+// deliveredTakes are those of a cut's open takes whose clients may have had their replies by its instant.
+type deliveredTakes struct {
+	// Names are from transfer.NameOfTake.
+	Names []string
+}
+
+// mayHave is true of every take if nothing is known.
+func (d *deliveredTakes) mayHave(p clustermap.PartitionID, lock *twophase.Lock) bool {
+	return d == nil || slices.Contains(d.Names, transfer.NameOfTake(p, lock)) || slices.Contains(d.Names, transfer.NameOfTake(p, nil))
+}
 
 // openTakes are one partition's provisional takes at a cut.
 type openTakes struct {
@@ -52,14 +64,31 @@ func (o *openTakes) read(chunks iter.Seq2[[]call.Entry, error]) error {
 			if e.Seq <= o.cut.Seq || logged.Decode(e.Payload) != nil || logged.StepHeader == nil || step.Decode(&logged) != nil || step.Kind != twophase.Finish {
 				continue
 			}
-			if i := slices.Index(o.undecided, o.records.LockOf(&step)); i >= 0 {
-				if o.undecided = slices.Delete(o.undecided, i, i+1); step.Commit {
-					o.records = o.records.WithCommit(&step)
-				}
+			switch i := slices.Index(o.undecided, o.records.LockOf(&step)); {
+			case i < 0:
+			case step.Commit:
+				o.undecided, o.records = slices.Delete(o.undecided, i, i+1), o.records.WithCommit(&step)
+			default:
+				o.leaveOut(o.undecided[i])
 			}
 		}
 	}
 	return nil
+}
+
+// leaveOut drops a take, and with it those that are stacked on it (P4).
+func (o *openTakes) leaveOut(lock *twophase.Lock) {
+	dropped := append(o.records.Over(lock), lock)
+	o.undecided = slices.DeleteFunc(o.undecided, func(other *twophase.Lock) bool { return slices.Contains(dropped, other) })
+}
+
+// leaveOutUndelivered follows the reading of verdicts. One that has a take run holds for those under it.
+func (o *openTakes) leaveOutUndelivered(p clustermap.PartitionID, delivered *deliveredTakes) {
+	for _, lock := range slices.Clone(o.undecided) {
+		if !delivered.mayHave(p, lock) && !slices.ContainsFunc(o.records.Over(lock), o.records.Confirms) {
+			o.leaveOut(lock)
+		}
+	}
 }
 
 // conclude returns the records, once no more verdicts can be read.
@@ -78,6 +107,7 @@ func (r *rebuilder) withVerdicts(ctx context.Context, p clustermap.PartitionID, 
 	if err == nil && len(takes.undecided) > 0 && r.laterEntries != nil {
 		err = takes.read(r.laterEntries(ctx, p, decompressor))
 	}
+	takes.leaveOutUndelivered(p, r.delivered)
 	return takes.conclude(), err
 }
 

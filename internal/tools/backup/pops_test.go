@@ -69,7 +69,26 @@ func TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-// The archive has the same entries as it would if the job had been delivered.
+// The primary withdraws that pop only after seconds, and the archive ends at its first instant.
+func TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	sample.Do(t, c, "RPUSH", "jobs:delivered", "first", "second")
+	sample.Do(t, c, "RPUSH", "jobs:withdrawn", "first", "second")
+	sample.PopAsSilentGateway(t, cluster.Primary("jobs:withdrawn"), "jobs:withdrawn")
+	takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs:delivered")
+	archive := filepath.Join(t.TempDir(), "archive")
+	cluster.MustRun("archive", archive, "--once")
+	cluster.MustRun("restore", archive, "--match", "jobs:*", "--prefix", "old:", "--yes")
+	for key, want := range map[string]int64{"old:jobs:delivered": 1, "old:jobs:withdrawn": 2} {
+		if got := integer(t, c, "LLEN", key); got != want {
+			t.Errorf("%s has %d jobs, want %d", key, got, want)
+		}
+	}
+}
+
+// The gateway has the reply, and stalls. The nodes have seen the same as if it had delivered the job.
 func TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})

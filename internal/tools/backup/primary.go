@@ -119,7 +119,9 @@ func (c *primaryClient) deliver(ctx context.Context, request transfer.Request, r
 			c.cluster.complain(err)
 		}
 		if sleep(ctx, retryPause) {
-			_ = c.cluster.refresh(ctx, failed) // without controllers the old map is the best guess
+			if err := c.cluster.keepUp(ctx, failed); err != nil {
+				return reply, finalError{err}
+			}
 		}
 	}
 }
@@ -167,7 +169,11 @@ func (c *primaryClient) connect(ctx context.Context, id clustermap.ClusterID, ad
 	c.closeOldest(max(len(c.links)+1-mostLinks, 0))
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	hello := peer.Hello{Purpose: transfer.Purpose, Cluster: fmt.Sprintf("%016x", uint64(id)), Sender: "backup or restore"}
+	known := c.cluster.currentMap().Stamp()
+	hello := peer.Hello{
+		Purpose: transfer.Purpose, Cluster: fmt.Sprintf("%016x", uint64(id)), Sender: "backup or restore",
+		Era: uint64(known.Era), Version: uint64(known.Version),
+	}
 	conn, err := peer.Dial(ctx, address, c.cluster.Credentials, hello)
 	if err == nil {
 		c.links = append(c.links, nodeLink{address, conn})

@@ -42,7 +42,15 @@ func (a *archive) findCut(ctx context.Context, until time.Time) (*header, error)
 		return nil, fmt.Errorf("the archive has nothing as old as %s; it covers %v", control.FormatInstant(wanted), covered)
 	}
 	a.Progress(fmt.Sprintf("the archive covers %v", covered))
-	if !until.IsZero() && wanted-h.Instant >= shortestGap.Milliseconds() {
+	next, err := a.search(ctx, last, func(later *header) bool { return later.Instant >= wanted })
+	if err != nil {
+		return nil, err
+	}
+	gapEnd := wanted
+	if next.late != nil && next.damage == nil {
+		gapEnd = next.late.Instant
+	}
+	if !until.IsZero() && gapEnd-h.Instant >= shortestGap.Milliseconds() {
 		a.Progress(fmt.Sprintf("WARNING %s is in a gap of the archive, or past its end; the last instant before it is %s",
 			control.FormatInstant(wanted), control.FormatInstant(h.Instant)))
 	}
@@ -85,7 +93,7 @@ func (a *archive) unpack(ctx context.Context, h *header, manifest *Manifest, fil
 	r.laterEntries = func(ctx context.Context, p clustermap.PartitionID, decompressor *zstd.Decoder) iter.Seq2[[]call.Entry, error] {
 		return a.entriesAfter(ctx, h.Number, p, decompressor)
 	}
-	r.export = export
+	r.export, r.delivered = export, h.Delivered
 	return errors.Join(r.rebuild(ctx, files), m.clear())
 }
 

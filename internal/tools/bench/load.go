@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,6 +71,9 @@ func (s *Session) loadPlayers(ctx context.Context, data workload.Dataset, share 
 		for player := from; player < to; player++ {
 			commands = appendPlayer(commands, data, player)
 		}
+		// A SADD or a push waits for the plain writes before it, so those of all the players go first.
+		stage := func(c client.Command) int { return slices.Index([]any{"SADD", "RPUSH"}, c[0]) }
+		slices.SortStableFunc(commands, func(a, b client.Command) int { return stage(a) - stage(b) })
 		return commands
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,7 +65,8 @@ func sizeOf(texts []string) (size int) {
 
 // batchFor returns one that writes to Tallow. Each slot's commands go as one block, under
 // one request ID, so a retry can neither repeat one nor change their order.
-func batchFor(target *client.Client) *batch {
+// By the end of a flush, isAbsent has been told of each key that an EXISTS among them did not find.
+func batchFor(target *client.Client, isAbsent func(key string)) *batch {
 	return &batch{send: func(ctx context.Context, commands [][]string) error {
 		blocks := map[clustermap.Slot][][]string{}
 		for _, args := range commands {
@@ -76,8 +78,19 @@ func batchFor(target *client.Client) *batch {
 			blocks[slot] = append(blocks[slot], args)
 		}
 		var writes errgroup.Group
+		var turn sync.Mutex
+		heard := func(args []string, reply client.Reply) {
+			if args[0] != "EXISTS" {
+				return
+			}
+			if found, _ := reply.Int(); found == 0 {
+				turn.Lock()
+				defer turn.Unlock()
+				isAbsent(args[1])
+			}
+		}
 		for _, block := range blocks {
-			writes.Go(func() error { return writeBlock(ctx, target, block) })
+			writes.Go(func() error { return writeBlock(ctx, target, block, heard) })
 		}
 		return writes.Wait()
 	}}
@@ -92,9 +105,12 @@ func parse(args []string) (command.Command, error) {
 }
 
 // writeBlock halves a block that finds no room, or passes a limit, since that has changed nothing.
-func writeBlock(ctx context.Context, target *client.Client, commands [][]string) error {
+func writeBlock(ctx context.Context, target *client.Client, commands [][]string, heard func([]string, client.Reply)) error {
 	if len(commands) == 1 {
-		_, err := whenThereIsRoom(func() (client.Reply, error) { return target.Do(ctx, commands[0]) })
+		reply, err := whenThereIsRoom(func() (client.Reply, error) { return target.Do(ctx, commands[0]) })
+		if err == nil {
+			heard(commands[0], reply)
+		}
 		return refusal(commands[0], err)
 	}
 	block := make([]client.Command, len(commands))
@@ -103,10 +119,10 @@ func writeBlock(ctx context.Context, target *client.Client, commands [][]string)
 	}
 	replies, err := target.Multi(ctx, block...)
 	if half := len(commands) / 2; errors.Is(err, client.ErrOutOfMemory) {
-		if err := writeBlock(ctx, target, commands[:half]); err != nil {
+		if err := writeBlock(ctx, target, commands[:half], heard); err != nil {
 			return err
 		}
-		return writeBlock(ctx, target, commands[half:])
+		return writeBlock(ctx, target, commands[half:], heard)
 	} else if err != nil {
 		return refusal(commands[0], err)
 	}
@@ -114,6 +130,7 @@ func writeBlock(ctx context.Context, target *client.Client, commands [][]string)
 		if err := reply.Err(); err != nil {
 			return refusal(commands[i], err)
 		}
+		heard(commands[i], reply)
 	}
 	return nil
 }

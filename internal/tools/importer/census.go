@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -42,10 +43,15 @@ func (s *source) askVersion(ctx context.Context, name string) []any {
 
 func newCensus() *census { return &census{mortal: map[uint64]int64{}} }
 
+// hashOfVersion hashes both as one input. XXH3 only XORs a seed into a short name, so pairs would collide.
+func hashOfVersion(name string, version int64) uint64 {
+	return xxh3.Hash(binary.LittleEndian.AppendUint64([]byte(name), uint64(version)))
+}
+
 func (c *census) note(name string, version, goneAt int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if hash := xxh3.HashStringSeed(name, uint64(version)); goneAt == never {
+	if hash := hashOfVersion(name, version); goneAt == never {
 		c.balance += hash
 	} else {
 		c.mortal[hash] = goneAt
@@ -55,7 +61,7 @@ func (c *census) note(name string, version, goneAt int64) {
 func (c *census) recount(name string, version int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hash := xxh3.HashStringSeed(name, uint64(version))
+	hash := hashOfVersion(name, version)
 	if _, isMortal := c.mortal[hash]; isMortal {
 		c.mortal[hash] = absentExpiry
 	} else if version != 0 {

@@ -110,8 +110,9 @@ func (d *deadlines) same(inTallow, atSource int64) bool {
 }
 
 // isDue reports whether something has gone, or is about to, by a deadline that has been put off by delay.
+// It goes by the same time as a lead, which leaves out the lag that latest makes up for.
 func (d *deadlines) isDue(at int64, delay time.Duration) bool {
-	return at != never && at <= d.now().Add(delay+expirySlack).UnixMilli()
+	return at != never && at <= latest(d.now(), time.Now()).Add(delay+expirySlack).UnixMilli()
 }
 
 // isDueInTallow is isDue for a deadline that may be held.

@@ -16,3 +16,15 @@ func TestKeysKeepTheirTimeLeftWhenClocksDiffer(t *testing.T) {
 		}
 	}
 }
+
+// Tallow's time is an estimate, which lags by however long its last reading was on its way. The source's clock is right.
+func TestWhatHasExpiredIsDueHoweverTheEstimateLags(t *testing.T) {
+	for _, lag := range []time.Duration{0, 3 * time.Second, time.Hour} {
+		d := &deadlines{now: func() time.Time { return time.Now().Add(-lag) }}
+		asked, atSource := d.now(), time.Now()
+		lead := d.since(asked).lead(atSource)
+		if expired, live := d.isDue(atSource.UnixMilli(), lead), d.isDue(atSource.Add(time.Hour).UnixMilli(), lead); !expired || live {
+			t.Errorf("with a lag of %v, an expired field is due: %t, and a live one: %t", lag, expired, live)
+		}
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
 )
 
 // maxReads is how often the read of one key may break off, as it does in a failover.
@@ -62,7 +64,7 @@ func (im *importer) eachPageOfKeys(ctx context.Context, work func(context.Contex
 		if err != nil {
 			return cmp.Or(pages.Wait(), err)
 		}
-		pages.Go(func() error { return work(ctx, slices.DeleteFunc(names, isDraft)) })
+		pages.Go(func() error { return work(ctx, slices.DeleteFunc(names, transfer.IsDraft)) })
 	}
 	return pages.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/exec/transfer"
 )
 
 // findExtraKeys lists the keys that only Tallow has.
@@ -21,7 +22,7 @@ func (im *importer) findExtraKeys(ctx context.Context) error {
 		}
 		var checks errgroup.Group
 		for i, name := range names {
-			if !atSource[i] && !isDraft(name) {
+			if !atSource[i] && !transfer.IsDraft(name) {
 				checks.Go(func() error { return im.noteExtra(ctx, name) })
 			}
 		}

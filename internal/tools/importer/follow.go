@@ -91,7 +91,8 @@ func (f *follower) prepare(ctx context.Context) error {
 		f.meetRelatives(ctx)
 	}
 	for i, master := range f.source.masters {
-		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet), batch: batchFor(f.target)}
+		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet)}
+		s.batch = batchFor(f.target, s.noteEmptied)
 		s.holds, s.lag.heard = newHolds(s.batch, f.target.Now), time.Now()
 		s.doubted = map[string]bool{}
 		s.applied.Store(loading)

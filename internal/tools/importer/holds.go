@@ -41,10 +41,12 @@ type holds struct {
 	horizon, soonest int64
 	// fields has the earliest time at which each may expire.
 	fields map[string]map[string]int64
+	// leftovers has the hashes of which the source may still keep an expired field that Tallow has deleted.
+	leftovers map[string]bool
 }
 
 func newHolds(to *batch, now func() time.Time) *holds {
-	return &holds{to, now, map[string]int64{}, now().Add(holdHorizon).UnixMilli(), math.MaxInt64, map[string]map[string]int64{}}
+	return &holds{to, now, map[string]int64{}, now().Add(holdHorizon).UnixMilli(), math.MaxInt64, map[string]map[string]int64{}, map[string]bool{}}
 }
 
 // ofKeys notes a new expiry, and returns the one to give Tallow.
@@ -73,6 +75,7 @@ func (h *holds) ofFields(key string, at int64, fields ...string) string {
 func (h *holds) forget(key string) {
 	delete(h.keys, key)
 	delete(h.fields, key)
+	delete(h.leftovers, key)
 }
 
 func (h *holds) copy(from, to string) {

@@ -14,9 +14,12 @@ import (
 	"lanternfall.example/tallow/client"
 )
 
-// Some commands don't tell a replica all that decides their result. Valkey 9.1's COPY leaves out a hash's expired fields,
+// Some commands don't tell a replica all that decides their result. Valkey 9.1's COPY and some hash commands pass over expired fields,
 // SORT and geo searches put ties in an order of their own, and the last digits of a distance depend on how it is worked out.
 // Such a result is in doubt until it has been fetched whole, together with the offset at which to put it in place.
+
+// doubtsAtOnce is as many keys as an audit reads in a round.
+const doubtsAtOnce = 4 * scanKeys
 
 // noteDoubts takes a command with its keys, before holds is told of it. What is made from a doubted key is in doubt too.
 // It reports whether all that the command writes will be fetched, so that it need not run.
@@ -27,12 +30,17 @@ func (s *shard) noteDoubts(ctx context.Context, args, keys []string) (isFetched 
 	}
 	if mayDiffer || slices.ContainsFunc(keys, func(key string) bool { return s.doubted[key] }) {
 		for _, key := range derivedKeys(args, keys) {
-			s.doubted[key], isFetched = true, mayDiffer
-			s.hasDoubts.Store(true)
+			s.doubt(key)
+			isFetched = mayDiffer
 		}
 	}
 	all, err := s.dropDoubted(ctx, keys)
 	return isFetched || all, err
+}
+
+func (s *shard) doubt(key string) {
+	s.doubted[key] = true
+	s.hasDoubts.Store(true)
 }
 
 // dropDoubted deletes those of a command's keys that are in doubt, since a wrong value could make it fail.
@@ -52,7 +60,11 @@ func (s *shard) dropDoubted(ctx context.Context, keys []string) (all bool, _ err
 func (s *shard) mayDiffer(ctx context.Context, args []string) (bool, error) {
 	switch args[0] {
 	case "COPY":
-		return slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue), nil
+		return s.holds.leftovers[args[1]] || slices.ContainsFunc(slices.Collect(maps.Values(s.holds.fields[args[1]])), s.isDue), nil
+	case "RENAME", "RENAMENX":
+		return s.holds.leftovers[args[1]], nil
+	case "HPERSIST", "HPEXPIREAT":
+		return s.hasDueField(args[1], args[optionAt(args, 2, "FIELDS")+2:]), nil
 	case "ZRANGESTORE":
 		if limit := optionAt(args, 5, "LIMIT"); limit > 0 && number(args[limit+1]) < 0 {
 			return true, nil // a large set of Valkey's counts a negative offset from the end
@@ -66,6 +78,39 @@ func (s *shard) mayDiffer(ctx context.Context, args []string) (bool, error) {
 		return true, nil
 	}
 	return false, nil
+}
+
+// hasDueField reports whether the source may have passed over one of the fields, as expired but not yet deleted.
+func (s *shard) hasDueField(key string, fields []string) bool {
+	return slices.ContainsFunc(fields, func(field string) bool { return s.isDue(s.holds.fields[key][field]) })
+}
+
+// An HDEL does not say whether it has deleted an expired field, as the source's own do, or has passed over it, as a client's do.
+// Tallow deletes it. No client can see such a leftover at the source, but it keeps a hash that has no other field, and so the key's expiry.
+// So a hash that may have leftovers is in doubt once Tallow has emptied it, unless the source says that it has gone.
+
+// mayKeepEmptyHash takes a command before holds is told of it. It reports whether Tallow must then be asked if the key exists.
+func (s *shard) mayKeepEmptyHash(args []string) bool {
+	var fields []string
+	switch args[0] {
+	case "HDEL":
+		fields = args[2:]
+	case "HGETDEL":
+		fields = args[optionAt(args, 2, "FIELDS")+2:]
+	default:
+		return false
+	}
+	if s.hasDueField(args[1], fields) {
+		s.holds.leftovers[args[1]] = true
+	}
+	return s.holds.leftovers[args[1]]
+}
+
+// noteEmptied takes the answer. It comes late, but nothing has been made from the hash meanwhile: see mayDiffer.
+func (s *shard) noteEmptied(key string) {
+	if s.holds.leftovers[key] {
+		s.doubt(key)
+	}
 }
 
 // hasUnequalScores reports whether a range by name of a sorted set depends on how the set is stored.
@@ -85,10 +130,10 @@ func (s *shard) hasUnequalScores(ctx context.Context, key string) (bool, error) 
 	return len(first) != 2 || len(last) != 2 || first[1] != last[1], nil
 }
 
-// derivedKeys returns those of a command's keys to which it writes what it has read.
+// derivedKeys returns those of a command's keys whose outcome depends on what it has read.
 func derivedKeys(args, keys []string) []string {
 	switch name := args[0]; {
-	case name == "ZREMRANGEBYLEX":
+	case name == "ZREMRANGEBYLEX", name == "HPERSIST", name == "HPEXPIREAT", name == "RENAME", name == "RENAMENX":
 		return keys
 	case len(keys) < 2, name == "DEL", name == "UNLINK", strings.HasPrefix(name, "MSET"):
 		return nil
@@ -98,39 +143,84 @@ func derivedKeys(args, keys []string) []string {
 	return keys[1:]
 }
 
-// settleDoubt fetches one doubted key, if there is any. One that cannot be read is left for later.
-func (s *shard) settleDoubt(ctx context.Context) error {
+// settleDoubts fetches some doubted keys, if there are any. Those that cannot be read are left for later.
+func (s *shard) settleDoubts(ctx context.Context) (err error) {
+	var keys []string
 	for key := range s.doubted {
-		if err := s.recopy(ctx, key); !s.pausesFor(ctx, err) {
-			return err
+		if keys = append(keys, key); len(keys) == doubtsAtOnce {
+			break
 		}
-		break
 	}
-	return nil
+	if len(keys) > 1 {
+		err = s.recopySmall(ctx, keys)
+	}
+	for _, key := range keys {
+		if err == nil && s.doubted[key] {
+			err = s.recopy(ctx, []string{key})
+		}
+	}
+	if s.pausesFor(ctx, err) {
+		return nil
+	}
+	return err
 }
 
-func (s *shard) recopy(ctx context.Context, key string) error {
+// recopySmall leaves out the large keys, which would not fit in memory together.
+func (s *shard) recopySmall(ctx context.Context, names []string) error {
+	keys, err := s.source.measure(ctx, names)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnread, err)
+	}
+	isLarge := map[string]bool{}
+	for _, key := range keys {
+		isLarge[key.name] = !key.readable() || key.isLarge()
+	}
+	return s.recopy(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isLarge[name] }))
+}
+
+// recopy reads keys, and then the offset at which to put them in place. One key is read in a block with the offset.
+// A cluster allows no block across slots, so of several, those that a command names meanwhile stay in doubt.
+func (s *shard) recopy(ctx context.Context, keys []string) error {
 	server, err := s.server(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnread, err)
 	}
-	block := server.TxPipeline()
-	dump, expiry, state := block.Dump(ctx, key), block.Do(ctx, "PEXPIRETIME", key), block.Info(ctx, "replication")
-	_, _ = block.Exec(ctx) // each answer carries its own error
-	expiresAt, err := expiry.Int64()
-	exists := !errors.Is(dump.Err(), redis.Nil)
-	if exists {
-		err = cmp.Or(dump.Err(), err)
+	pipe, isBlock := server.Pipeline(), len(keys) == 1
+	if isBlock {
+		pipe = server.TxPipeline()
 	}
-	if err := cmp.Or(err, state.Err()); err != nil {
+	s.untouched = map[string]bool{}
+	dumps, expiries := make([]*redis.StringCmd, len(keys)), make([]*redis.Cmd, len(keys))
+	for i, key := range keys {
+		dumps[i], expiries[i], s.untouched[key] = pipe.Dump(ctx, key), pipe.Do(ctx, "PEXPIRETIME", key), true
+	}
+	state := pipe.Info(ctx, "replication")
+	_, _ = pipe.Exec(ctx) // each answer carries its own error
+	if err := state.Err(); err != nil {
 		return fmt.Errorf("%w: %w", errUnread, err)
 	}
 	if err := s.catchUpWith(ctx, parseInfo(state.Val())); err != nil {
 		return err
 	}
-	delete(s.doubted, key)
-	if !exists {
+	for i, key := range keys {
+		if isBlock || s.untouched[key] {
+			if err := s.putInPlace(ctx, key, dumps[i], expiries[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *shard) putInPlace(ctx context.Context, key string, dump *redis.StringCmd, expiry *redis.Cmd) error {
+	expiresAt, err := expiry.Int64()
+	if errors.Is(dump.Err(), redis.Nil) || expiresAt == absentExpiry {
+		delete(s.doubted, key)
 		return s.drop(ctx, key)
 	}
+	if err := cmp.Or(dump.Err(), err); err != nil {
+		return fmt.Errorf("%w: %w", errUnread, err)
+	}
+	delete(s.doubted, key)
 	return refusal([]string{"COPY", key}, s.replace(ctx, key, dump.Val(), max(expiresAt, 0)))
 }

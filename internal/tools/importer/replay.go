@@ -14,7 +14,7 @@ import (
 )
 
 // A source sends its replicas only commands that took effect, with chance and time taken out:
-// SPOP comes as SREM, a script as its writes, and every expiry as Unix milliseconds.
+// SPOP comes as SREM, a script as its writes, and an expiry as Unix time.
 
 var (
 	errResharding    = errors.New("slots are moving between the source's masters, which an import cannot follow")
@@ -48,6 +48,10 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 		return s.clear(ctx)
 	case "RESTORE":
 		return refusal(args, s.restore(ctx, args))
+	case "SET":
+		args = withoutComparison(args)
+	case "DELEX": // Redis's DEL with a comparison, if any
+		args = append([]string{"DEL"}, args[1:min(len(args), 2)]...)
 	}
 	parsed, err := parse(args)
 	var keys []string
@@ -56,7 +60,9 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 			return refusal([]string{args[0], string(key)}, err)
 		}
 		delete(s.untouched, string(key))
-		keys = append(keys, string(key))
+		if keys = append(keys, string(key)); !canHold(parsed.Spec, args) {
+			s.doubt(string(key))
+		}
 	}
 	if isFetched, err := s.noteDoubts(ctx, args, keys); isFetched || err != nil {
 		return err
@@ -66,6 +72,8 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 		return s.replayAcrossSlots(ctx, s.adapt(args))
 	case err != nil:
 		return refusal(args, err)
+	case s.mayKeepEmptyHash(args):
+		return s.batch.addAll(ctx, [][]string{s.adapt(args), {"EXISTS", args[1]}})
 	}
 	return s.batch.add(ctx, s.adapt(args)...)
 }
@@ -163,14 +171,55 @@ func (s *shard) adapt(args []string) []string {
 	return args
 }
 
-func replaceExpiry(options []string, replace func(at int64) string) {
+// canHold reports whether adapt knows each expiry that a command may set. Otherwise the key must be fetched,
+// or Tallow would expire it by itself, and holds would give it back its earlier expiry.
+func canHold(spec *command.Spec, args []string) bool {
+	switch args[0] {
+	case "PEXPIREAT":
+		return true
+	case "HPEXPIREAT":
+		return endsInFields(args, 3, 1)
+	case "SET":
+		return !isRelative(args[3:])
+	case "MSETEX":
+		return !isRelative(args[2+2*number(args[1]):])
+	case "HSETEX":
+		return endsInFields(args, 2, 2) && !isRelative(args[2:optionAt(args, 2, "FIELDS")])
+	}
+	return !spec.Is(command.SetsExpiry | command.OptionsSetExpiry)
+}
+
+// endsInFields is false for the other orders of words that Redis accepts. Each field takes up so many.
+func endsInFields(args []string, from int, width int64) bool {
+	at := optionAt(args, from, "FIELDS")
+	return at > 0 && int64(len(args)-at-2) == width*number(args[at+1])
+}
+
+// expiryOptions returns the places of the words that precede a time. A client may repeat one.
+func expiryOptions(options []string) (places []int) {
 	for i := 0; i < len(options)-1; i++ {
 		switch strings.ToUpper(options[i]) {
-		case "PXAT":
-			options[i+1] = replace(number(options[i+1]))
-		case "IFEQ":
-			i++
+		case "EX", "PX", "EXAT", "PXAT":
+			places = append(places, i)
 		}
+	}
+	return places
+}
+
+func isRelative(options []string) bool {
+	return slices.ContainsFunc(expiryOptions(options), func(i int) bool {
+		return strings.EqualFold(options[i], "EX") || strings.EqualFold(options[i], "PX")
+	})
+}
+
+// replaceExpiry takes options that are not relative, and leaves them in milliseconds.
+func replaceExpiry(options []string, replace func(at int64) string) {
+	for _, i := range expiryOptions(options) {
+		at := number(options[i+1])
+		if strings.EqualFold(options[i], "EXAT") {
+			at *= 1000
+		}
+		options[i], options[i+1] = "PXAT", replace(at)
 	}
 }
 
@@ -178,6 +227,17 @@ func replaceExpiry(options []string, replace func(at int64) string) {
 func number(text string) int64 {
 	value, _ := strconv.ParseInt(text, 10, 64)
 	return value
+}
+
+// withoutComparison drops what a SET asks of the old value. That was met, and Tallow lacks some of Redis's comparisons.
+func withoutComparison(args []string) []string {
+	for i := 3; i < len(args)-1; i++ {
+		switch strings.ToUpper(args[i]) {
+		case "IFEQ", "IFNE", "IFDEQ", "IFDNE":
+			return withoutComparison(slices.Delete(args, i, i+2))
+		}
+	}
+	return args
 }
 
 // withoutTrimLimit drops the LIMIT that is left over when the source makes a trim exact.

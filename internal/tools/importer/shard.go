@@ -46,7 +46,7 @@ type shard struct {
 	// thinned names the hash of which the last command expired fields, if any. If those were all, the source deletes it next.
 	thinned []string
 
-	// untouched has the keys that an audit has read, until a command names them.
+	// untouched has the keys that an audit or a fetch has read, until a command names them.
 	untouched map[string]bool
 	// doubted has the keys that may differ from the source's. hasDoubts lasts until their replacements are committed.
 	doubted   map[string]bool
@@ -113,7 +113,7 @@ func (s *shard) follow(ctx, stop context.Context, l *link, again bool) error {
 	err := s.audit(ctx)
 	for err == nil {
 		if err = s.catchUp(ctx, arrived); err == nil {
-			err = s.settleDoubt(ctx)
+			err = s.settleDoubts(ctx)
 		}
 		if !s.hasInput() && !s.hasDoubts.Load() {
 			spool.await(pollInterval)

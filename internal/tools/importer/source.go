@@ -20,6 +20,7 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -203,7 +204,7 @@ func (s *source) scan(ctx context.Context, master int, visit func(names []string
 		}
 		names, next := step.Val()
 		if s.isTallow {
-			names = slices.DeleteFunc(names, isDraft)
+			names = slices.DeleteFunc(names, transfer.IsDraft)
 		}
 		visit(names)
 		if next == 0 {

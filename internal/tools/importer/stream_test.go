@@ -67,3 +67,31 @@ func TestExportKeepsATrimmedStreamsCounters(t *testing.T) {
 		t.Errorf("the stream is %+v: %v", info, err)
 	}
 }
+
+func TestExportOfStreamsWhosePendingEntriesHaveGone(t *testing.T) {
+	t.Parallel()
+	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	c := sample.Connect(t, cluster)
+	endings := map[string]string{
+		"undercounted": "XDEL @ 6,XSETID @ 7 ENTRIESADDED 2",
+		"setback":      "XTRIM @ MAXLEN 0,XSETID @ 1",
+		"refilled":     "XTRIM @ MAXLEN 0,XSETID @ 1,XADD @ 2 b 1",
+	}
+	for key, ending := range endings {
+		for line := range strings.SplitSeq("XADD @ 5 a 1,XADD @ 6 a 1,XADD @ 7 a 1,XGROUP CREATE @ g 0,XREADGROUP GROUP g ann COUNT 2 STREAMS @ >,"+ending, ",") {
+			sample.Do(t, c, words(strings.Replace(line, "@", key, 1))...)
+		}
+	}
+	cluster.MustRun("export", "--seeds", cluster.Seeds()[0], "--to", valkey.Options().Addr) // which compares entries, groups and pending IDs
+	for key := range endings {
+		info, err := valkey.XInfoStreamFull(t.Context(), key, 0).Result()
+		if err != nil {
+			t.Fatal(err)
+		}
+		counters := fmt.Sprintf(`"max-deleted-entry-id" %q "entries-added" :%d`, info.MaxDeletedEntryID, info.EntriesAdded)
+		if want := sample.Do(t, c, "XINFO", "STREAM", key).String(); !strings.Contains(want, counters) || info.Groups[0].PelCount != 2 || info.Groups[0].EntriesRead != 2 {
+			t.Errorf("%s is %+v, and was %s", key, info, want)
+		}
+	}
+}

@@ -110,16 +110,14 @@ func (s *valkeySink) write(ctx context.Context, key *exportedKey, read func(visi
 	return s.batch.add(ctx, "PEXPIREAT", key.name, decimal(key.expiresAt))
 }
 
-// A streamFiller builds a stream without XLOAD. Valkey can make only an entry that exists pending,
-// so one that has been deleted gets a stand-in for a while.
+// A streamFiller builds a stream without XLOAD. Its entries come after all its other parts.
 type streamFiller struct {
 	to   *batch
 	name string
-	// pending has the IDs that the entries have not reached yet, and last the commands that follow the entries.
+	// groups has the commands that make them, for which the pending IDs must exist.
 	pending []string
-	last    [][]string
+	groups  [][]string
 	state   []string
-	entries int64
 }
 
 // compareIDs orders numbers without leading zeros by their length first.
@@ -132,49 +130,37 @@ func compareIDs(a, b string) int {
 func (f *streamFiller) add(ctx context.Context, part []string) error {
 	switch part[0] {
 	case "GROUP":
-		f.last = append(f.last, []string{"XGROUP", "CREATE", f.name, part[1], part[2], "ENTRIESREAD", part[3]})
+		f.groups = append(f.groups, []string{"XGROUP", "CREATE", f.name, part[1], part[2], "ENTRIESREAD", part[3]})
 	case "CONSUMER":
-		f.last = append(f.last, []string{"XGROUP", "CREATECONSUMER", f.name, part[1], part[2]})
+		f.groups = append(f.groups, []string{"XGROUP", "CREATECONSUMER", f.name, part[1], part[2]})
 	case "PENDING":
 		f.pending = append(f.pending, part[3])
-		f.last = append(f.last, []string{"XCLAIM", f.name, part[1], part[2], "0", part[3], "TIME", part[4], "RETRYCOUNT", part[5], "FORCE", "JUSTID"})
+		f.groups = append(f.groups, []string{"XCLAIM", f.name, part[1], part[2], "0", part[3], "TIME", part[4], "RETRYCOUNT", part[5], "FORCE", "JUSTID"})
 	case "STATE":
 		f.state = []string{"XSETID", f.name, part[1], "MAXDELETEDID", part[2], "ENTRIESADDED", part[3]}
-		slices.SortFunc(f.pending, compareIDs)
-		f.pending = slices.Compact(f.pending)
-		return cmp.Or(f.to.add(ctx, "XGROUP", "CREATE", f.name, "", "0", "MKSTREAM"), f.to.add(ctx, "XGROUP", "DESTROY", f.name, ""))
+		return f.makeGroups(ctx, part[3])
 	case "ENTRY":
-		if err := f.addStandIns(ctx, part[1]); err != nil {
-			return err
-		}
-		f.entries++
 		return f.to.add(ctx, append([]string{"XADD", f.name, part[1]}, part[3:]...)...)
 	}
 	return nil
 }
 
-// addStandIns adds those that come before an entry, or all that are left if next is empty.
-func (f *streamFiller) addStandIns(ctx context.Context, next string) error {
-	for ; len(f.pending) > 0 && (next == "" || compareIDs(f.pending[0], next) <= 0); f.pending = f.pending[1:] {
-		if id := f.pending[0]; id != next {
-			if f.entries > 0 { // the others are trimmed, since XDEL leaves a mark that XSETID cannot clear
-				f.last = append(f.last, []string{"XDEL", f.name, id})
-			}
-			if err := f.to.add(ctx, "XADD", f.name, id, "", ""); err != nil {
-				return err
-			}
-		}
+// makeGroups leaves an empty stream that takes any ID. Valkey can make only an entry that exists pending, so each has a stand-in for a while.
+// Those are trimmed, since XDEL leaves a mark that XSETID cannot clear. The count of entries added bounds the groups' counters.
+func (f *streamFiller) makeGroups(ctx context.Context, added string) error {
+	slices.SortFunc(f.pending, compareIDs)
+	commands := [][]string{
+		{"XGROUP", "CREATE", f.name, "", "0", "MKSTREAM"}, {"XGROUP", "DESTROY", f.name, ""}, {"XSETID", f.name, "0-0", "ENTRIESADDED", added},
 	}
-	return nil
+	for _, id := range slices.Compact(f.pending) {
+		commands = append(commands, []string{"XADD", f.name, id, "", ""})
+	}
+	return f.to.addAll(ctx, slices.Concat(commands, f.groups, [][]string{{"XTRIM", f.name, "MAXLEN", "0"}, {"XSETID", f.name, "0-0"}}))
 }
 
-// flush sets the state before the groups, whose counters it bounds, and again after the stand-ins have gone.
 func (f *streamFiller) flush(ctx context.Context) error {
 	if f.state == nil { // the key has gone
 		return nil
 	}
-	if err := f.addStandIns(ctx, ""); err != nil {
-		return err
-	}
-	return f.to.addAll(ctx, slices.Concat([][]string{f.state}, f.last, [][]string{{"XTRIM", f.name, "MAXLEN", decimal(f.entries)}, f.state}))
+	return f.to.add(ctx, f.state...)
 }

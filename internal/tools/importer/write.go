@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"regexp"
 	"slices"
 	"time"
 
@@ -192,8 +191,3 @@ func (im *importer) discard(ctx context.Context, draft string) {
 func draftName(key string) string {
 	return draftPrefix + clustermap.SlotOf(key).Tag() + rand.Text()
 }
-
-var draftNames = regexp.MustCompile(`^tallow-(import|restore):\{[^}]+\}[A-Z2-7]{26,}(:\d+)?$`)
-
-// isDraft reports whether a key in Tallow is an unfinished copy, of an import or of `tallow restore --match`.
-func isDraft(name string) bool { return draftNames.MatchString(name) }

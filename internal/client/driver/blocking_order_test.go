@@ -1,0 +1,45 @@
+package driver
+
+import (
+	"strconv"
+	"testing"
+	"time"
+)
+
+// A new primary answers a $ by the read's age.
+func TestReadFromNowIsDatedBehindOnlyTheRequestsToItsSlot(t *testing.T) {
+	for key, isOwnSlot := range map[string]bool{"q": true, "other": false} {
+		f := newFakeCluster(t)
+		stream := f.client(Options{QuietAfter: time.Hour}).Stream()
+		send(t, stream, "XADD", key, "1-1", "job", 1)
+		send(t, stream, "XREAD", "BLOCK", 0, "STREAMS", "q", "$")
+		lined := time.Now()
+		add := f.nodes[0].expect("1-1 job 1")
+		time.Sleep(100 * time.Millisecond)
+		answered := time.Now()
+		add.reply("+1-1")
+		f.nodes[0].expect("XREVRANGE q + - COUNT 1").reply("*0")
+		round := receive(t, f.probes)
+		microseconds, err := strconv.Atoi(round.args[3])
+		age := time.Duration(microseconds) * time.Microsecond
+		if err != nil || isOwnSlot && age > time.Since(answered) || !isOwnSlot && age < answered.Sub(lined) {
+			t.Errorf("behind an XADD to %s, the client sent %q", key, round)
+		}
+	}
+}
+
+func TestPopWaitsFromItsTurn(t *testing.T) {
+	f := newFakeCluster(t)
+	stream := f.client(Options{QuietAfter: time.Hour}).Stream()
+	send(t, stream, "SET", "data", 1)
+	send(t, stream, "BLPOP", "q", 0.1)
+	write := f.nodes[0].expect("SET data 1")
+	time.Sleep(100 * time.Millisecond)
+	answered := time.Now()
+	write.reply("+OK")
+	round := receive(t, f.probes)
+	limit, err := strconv.Atoi(round.args[4])
+	if err != nil || time.Duration(limit)*time.Microsecond < 100*time.Millisecond-time.Since(answered) {
+		t.Errorf("the client sent %q", round)
+	}
+}

@@ -1,0 +1,49 @@
+package pubsub
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// burst publishes what a slow link carries in about 16 s, and counts the outcomes.
+func (w *world) burst(r *Relay) (payloads []string, outcomes map[error]int) {
+	const count = 1000
+	results, outcomes := make(chan error, count), map[error]int{}
+	for i := range count {
+		payloads = append(payloads, fmt.Sprint(i))
+		payload := append([]byte(payloads[i]), make([]byte, 950)...)
+		r.Publish(command.Message{Channel: news.Name, Payload: payload}, func(_ int64, err error) { results <- err })
+	}
+	for range count {
+		outcomes[<-results]++
+	}
+	return payloads, outcomes
+}
+
+func TestAMessageInALineThatMovesIsNotGivenUp(t *testing.T) {
+	for _, victims := range []string{"b c", "a b c"} {
+		inWorld(t, "slow "+victims, func(w *world) {
+			l, publisher := w.listen(w.relay("subscriber"), news), w.relay("publisher")
+			for _, hub := range parseSet(victims) {
+				w.fail(slow, "publisher>"+hub)
+			}
+			payloads, outcomes := w.burst(publisher)
+			if outcomes[nil] != len(payloads) {
+				w.Fatalf("the outcomes are %v", outcomes)
+			}
+			l.expect(nil, payloads...)
+		})
+	}
+	inWorld(t, "no majority", func(w *world) {
+		w.fail(slow, "a")
+		w.fail(dead, "b", "c")
+		began := time.Now()
+		_, outcomes := w.burst(w.relay("publisher"))
+		if took := time.Since(began); outcomes[nil] > 0 || took > 20*time.Second+doubtTime {
+			w.Errorf("after %v the outcomes are %v", took, outcomes)
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package queues
+
+import (
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// TALLOW AGAIN is how a gateway or the Go client says that it has had no reply to the next command.
+func TestResentScriptsAndStoredRefusals(t *testing.T) {
+	primary := startCluster(t).Primary("k")
+
+	t.Run("OOM holds back the pipeline again", func(t *testing.T) {
+		refused, behind := once("EVAL return(('x'):rep(2^30)) 1 k"), once("EVAL return(redis.call('incr','k')) 1 k")
+		connect(t, primary).send(refused, behind).expect("-OOM", "-TRYAGAIN")
+		connect(t, primary).send("TALLOW AGAIN", refused, behind).expect("+OK", "-OOM", "-TRYAGAIN")
+		connect(t, primary).send("EXISTS k").expect(":0")
+	})
+
+	for _, suffix := range []string{"", "_RO"} {
+		t.Run("NOSCRIPT does not bind EVAL"+suffix, func(t *testing.T) {
+			text := "return(7)--" + suffix
+			digest := command.DigestOf([]byte(text))
+			name := "EVALSHA" + suffix + " " + string(digest[:])
+			byName := once(name + " 1 k")
+			node := connect(t, primary).send(byName).expect("-NOSCRIPT")
+			node.send("SCRIPT LOAD " + text).expect(`"`)
+			node.send("TALLOW AGAIN", byName).expect("+OK", "-NOSCRIPT") // later writes may have run
+			node.send("TALLOW AGAIN", strings.Replace(byName, name, "EVAL"+suffix+" "+text, 1)).expect("+OK", ":7")
+			node.send("TALLOW AGAIN", byName).expect("+OK", ":7")
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# T45: a rebuilt map was taken for a rollback
+
+**Found by** a tester of the fix for [T36](T36.md). The nodes were killed, the controllers wiped, and all started again. A running backup, restore or `top` ended with "gone back to old folders". Nothing was lost, and a second run worked.
+
+**Cause.** The command had seen the maps that marked the nodes down. No node had those, so the rebuilt history passed over them.
+
+**Fix.** `admin.Client` notes the last version on which anything has relied: its first map, that of its last order, and the highest that a node has reported. It adopts a higher map of another history if that contains this version, and has the same restore under way.
+
+A rebuilt map forgets the earlier eras, so only the version can be compared. A first attempt asked for the era too, passed its unit test, and failed on real processes.
+
+**Left,** by reading. A command that begins, or gives an order, while all nodes are down still ends that way.
+
+**Test.** `TestClientFollowsARebuildThatLacksNothingItReliedOn`.
