@@ -25,11 +25,13 @@ const (
 	Level4 Level = 4
 	// Level5 is that of release 0.4. Until a cluster has it, nothing is logged, stored or sent that release 0.3 cannot read.
 	Level5 Level = 5
+	// Level6 is that of release 0.5. Until a cluster has it, nothing is logged, stored or sent that release 0.4 cannot read.
+	Level6 Level = 6
 
 	// OldestLevel is the lowest that a cluster runs at with this build in it.
 	OldestLevel = Level2
 	// NewestLevel is the highest that this build supports.
-	NewestLevel = Level5
+	NewestLevel = Level6
 )
 
 // CheckSupported says why this build cannot run at level l, if it cannot.
