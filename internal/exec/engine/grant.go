@@ -89,18 +89,12 @@ func (x *execution) confirmStop() {
 	}
 }
 
-// stopBehindScript stops the partition after a script that has met a limit, unless that is fenced. The scripts that were pipelined behind it are
-// in the log already. They are thus skipped, and the primary refuses them instead of logging them again.
+// stopBehindScript applies a rule that only Level5 has: a script that meets a limit stops its partition, unless it is fenced.
+// The writes behind it in the log are skipped, and the primary logs them again. At other levels the refusal is an ordinary reply.
 func (x *execution) stopBehindScript(c *call.Call) {
 	grant := *x.grant()
 	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
-	if !isScript || !grant.Given || x.scope.Level() < clustermap.Level5 {
-		return
-	}
-	if x.reply != nil {
-		x.reply.MetLimit = true
-	}
-	if !c.IsFenced() {
+	if isScript && grant.Given && x.scope.Level() == clustermap.Level5 && !c.IsFenced() {
 		x.stopped, grant.StoppedAt = true, x.entry.Seq
 		x.setGrant(grant)
 	}

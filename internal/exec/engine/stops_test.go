@@ -26,6 +26,20 @@ func TestAStopIsReportedOnlyIfLaterWritesAreSkipped(t *testing.T) {
 	}
 }
 
+func TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5(t *testing.T) {
+	for level := clustermap.Level4; level <= clustermap.NewestLevel; level++ {
+		n, progress, exists := newSteppingNodeAt(t, level), call.Finished, ":1"
+		if level == clustermap.Level5 {
+			progress, exists = call.Stopped, ":0"
+		}
+		if got := n.progressOf("EVAL redis.call('set','k',('x'):rep(2^30)) 1 k"); got != progress {
+			t.Errorf("at level %d the script ended with %v, want %v", level, got, progress)
+		}
+		n.progressOf("INCR {k}behind")
+		n.expect("EXISTS {k}behind", exists)
+	}
+}
+
 func TestFencedScriptStopsNothing(t *testing.T) {
 	for script, isPutOff := range map[string]bool{"return redis.call('publish','news','m')": true, "return ('x'):rep(2^30)": false} {
 		n := newSteppingNode(t)
@@ -34,7 +48,7 @@ func TestFencedScriptStopsNothing(t *testing.T) {
 		for range 2 { // its request ID stays free
 			var reply call.Reply
 			n.apply(n.nextEntry((&command.Briefing{Fenced: true}).AppendTo(cmd.AppendPayload(nil))), &reply)
-			if reply.PutOff != isPutOff || reply.MetLimit == isPutOff {
+			if reply.PutOff != isPutOff {
 				t.Errorf("%s: the reply is %+v", script, reply)
 			}
 		}

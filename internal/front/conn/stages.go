@@ -10,8 +10,8 @@ import (
 )
 
 // On one plain server, a worker that pops a job finds all that was written before the push. So at a gateway a call that
-// hands over work waits at its gate for the earlier writes of lower [command.Stage], and is refused if one of them is refused
-// or in doubt. At a node it waits for those of its own partition: a limit can stop a write as late as when that is applied.
+// hands over work waits at its gate for the earlier writes of lower [command.Stage] to other partitions, and is refused
+// if one of them is refused or in doubt. Within its own partition it does not wait, so only a refusal before the log stops it.
 
 // stages follows one connection's writes.
 type stages struct {
@@ -28,7 +28,6 @@ type stages struct {
 type staged struct {
 	stage, awaits command.Stage
 	key           uint64 // a hash of its first key
-	hasData       bool
 	// blocker is the write that it waits for, and blocks has the partitions in which calls wait for this one.
 	blocker *Call
 	blocks  []clustermap.PartitionID
@@ -40,7 +39,8 @@ func (c *Conn) OrderAcrossPartitions() { c.order.stages.acrossPartitions = true 
 // enterStage is told of the command or block being dispatched.
 func (op *Call) enterStage(staging command.Staging, key []byte) {
 	if s := &op.conn.order.stages; !op.conn.order.tagged && staging != (command.Staging{}) {
-		op.staged = staged{stage: staging.Stage(), awaits: staging.Awaits(), key: xxh3.Hash(key), hasData: staging.HasData()}
+		op.staged = staged{stage: staging.Stage(), awaits: staging.Awaits(), key: xxh3.Hash(key)}
+		op.Stage, op.Awaits = op.stage, op.awaits
 		s.unanswered[op.stage]++
 	}
 }
@@ -71,10 +71,10 @@ func (s *stages) noteRefusalIn(partition clustermap.PartitionID, cause uint64) {
 	s.refusedIn[partition] = max(s.refusedIn[partition], cause)
 }
 
-// awaitsWrite reports whether a started call must wait for an earlier write, which will then open its gate.
+// awaitsWrite reports whether a started call must wait for a write to another partition, which will then open its gate.
 // No call may be waiting before it at that gate.
 func (op *Call) awaitsWrite() bool {
-	if op.awaits == command.NoStage {
+	if op.awaits == command.NoStage || !op.conn.order.stages.acrossPartitions {
 		return false
 	}
 	if op.blocker == nil {
@@ -94,9 +94,7 @@ func (op *Call) findBlocker() *Call {
 		switch samePartition := earlier.Partition == op.Partition; {
 		case samePartition && earlier.awaits >= op.awaits:
 			return nil // it has done the rest of the waiting
-		case samePartition && earlier.key == op.key && !op.hasData: // it only tends the queue, as an LTRIM does
-		case !samePartition && !op.conn.order.stages.acrossPartitions:
-		case earlier.stage != command.NoStage && earlier.stage <= op.awaits:
+		case !samePartition && earlier.stage != command.NoStage && earlier.stage <= op.awaits:
 			return earlier
 		}
 	}

@@ -144,8 +144,7 @@ func TestWorkIsHandedOverAfterTheWritesAheadOfIt(t *testing.T) {
 		{"the queue's partition stays in order", "SET a v; LPUSH q 1; LLEN q; SET q2 v", "a | q q q2"},
 		{"a write that waits there", "SET a v; LPUSH q 1; SET q2 v; LPUSH r 1", "a | q q2 | r"},
 
-		{"one partition", "HSET q1 f v; LPUSH q 1; HSET q2 f v; LPUSH q 2", "q1 | q q2 | q"},
-		{"a limit in one partition", "HSET q1!OOM f v; LPUSH q 1", "q1!OOM"},
+		{"one partition", "HSET q1 f v; LPUSH q 1; HSET q2 f v; LPUSH q 2", "q q q1 q2"},
 		{"a capped list", "LPUSH q 1; LTRIM q 0 9; LPUSH q 2; LTRIM q 0 9", "q q q q"},
 		{"score updates", "ZINCRBY a 1 x; ZADD b 1 x; ZINCRBY c 1 x; ZADD a 1 x; SADD d x", "a a b c d"},
 		{"reads", "TTL a; ONCE 1-a TTL b; LPUSH q 1", "a b q"},

@@ -36,12 +36,12 @@ func TestWriteIsNotSubmittedUntilTheReadBeforeItHasItsReply(t *testing.T) {
 	})
 }
 
-func TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun(t *testing.T) {
+func TestPushSharesACommitWithTheWriteBeforeItInItsPartition(t *testing.T) {
 	f, c := startPlain(t)
 	release := f.backend.hold("b")
 	c.send("SET {b}data 1", "LPUSH b job", "SET c 1")
 	f.dial().awaitReply("GET c", `"1"`)
-	if submitted := f.backend.waiting(); submitted != 1 {
+	if submitted := f.backend.waiting(); submitted != 2 {
 		t.Errorf("%d requests were submitted", submitted)
 	}
 	release()

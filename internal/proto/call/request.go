@@ -34,7 +34,9 @@ type Request struct {
 	// Conn identifies the connection.
 	Conn uint64
 	Turn
-	Payload []byte
+	// Stage is that of a plain connection's write. A request is refused behind one of a stage that it Awaits, if a limit has kept that out of the log.
+	Stage, Awaits command.Stage
+	Payload       []byte
 	// Call is the core's decoding of Payload. It is nil outside the core.
 	Call *Call
 	// Take, if set, names the request as a provisional take, which needs a verdict. The core clears it if it makes the request final.
@@ -161,8 +163,6 @@ type Reply struct {
 	WaitsAgain bool
 	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the takes before it.
 	PutOff bool
-	// MetLimit says that this is a script's refusal, which its connection's later requests must not pass.
-	MetLimit bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
 	// Span is set for a block that only reads.

@@ -35,7 +35,7 @@ type Turn struct {
 // one who runs its requests may touch it: a node's core, or the Go client.
 type Refusals struct {
 	latest map[clustermap.PartitionID]refusal
-	// writes has the latest write of each stage that was refused for good. Only the Go client notes those.
+	// writes has the latest write of each stage that a limit has refused.
 	writes map[clustermap.PartitionID][command.LastStage + 1]uint64
 	// The rest is the exception. The submitter sets anyExpired when it expires a request.
 	anyExpired atomic.Bool
@@ -113,8 +113,22 @@ func (request *Request) SeesEarlier() bool {
 // NoteRefusal is NoteRefusalIn for the request's own partition.
 func (request *Request) NoteRefusal() { request.NoteRefusalIn(request.Partition, request.MovedTo) }
 
-// IsOutOfTurn is FollowsRefusalIn for the request's own partition.
-func (request *Request) IsOutOfTurn() bool { return request.FollowsRefusalIn(request.Partition) }
+// NoteLimit records that a limit has kept the request out of the log.
+func (request *Request) NoteLimit() {
+	if request.Stage != command.NoStage {
+		request.NoteFailedWriteIn(request.Partition, request.Stage)
+	}
+}
+
+// FollowsLimit reports whether the request hands over work, and was sent behind a write for which NoteLimit was called.
+func (request *Request) FollowsLimit() bool {
+	return request.FollowsFailedWriteIn(request.Partition, request.Awaits)
+}
+
+// IsOutOfTurn reports whether the request must be refused for the sake of an earlier one to its partition.
+func (request *Request) IsOutOfTurn() bool {
+	return request.FollowsRefusalIn(request.Partition) || request.FollowsLimit()
+}
 
 // RefusalTarget returns the node to which the latest refusal in the request's partition redirected, if it did.
 func (request *Request) RefusalTarget() clustermap.NodeID {

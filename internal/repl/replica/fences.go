@@ -8,7 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A script that lacks an answer or meets a limit stops the log, to keep its own pipeline in order, and so delays all clients.
+// A script that lacks an answer stops the log, to keep its own pipeline in order, and so delays all clients.
 // Its next calls are therefore fenced (command.Call.IsFenced), which delays only what is pipelined behind each.
 
 // fences has, for such scripts, how many calls must yet end at their first run before no more are fenced.
@@ -65,16 +65,12 @@ func (a *admission) lowerFences(c *runningCall) {
 	for a.gate != nil && len(a.gate.fenced) > 0 && a.gate.fenced[0].seq <= a.replica.applied {
 		a.gate.fenced = a.gate.fenced[1:]
 	}
-	switch {
-	case c.Request == nil:
-	case c.Reply.MetLimit:
-		c.NoteRefusal()
-		a.raiseFence(c.call)
-	case len(a.fences) > 0 && c.Census != nil && c.Census.Runs == 0:
-		if script := firstScript(c.call); script != nil {
-			if a.fences[script.ScriptDigest()]--; a.fences[script.ScriptDigest()] <= 0 {
-				delete(a.fences, script.ScriptDigest())
-			}
+	if c.Request == nil || len(a.fences) == 0 || c.Census == nil || c.Census.Runs != 0 {
+		return
+	}
+	if script := firstScript(c.call); script != nil {
+		if a.fences[script.ScriptDigest()]--; a.fences[script.ScriptDigest()] <= 0 {
+			delete(a.fences, script.ScriptDigest())
 		}
 	}
 }

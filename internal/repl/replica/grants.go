@@ -60,7 +60,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	}
 }
 
-// restartBehindRefusal follows an entry whose refusal has stopped the partition.
+// restartBehindRefusal follows an entry whose refusal has stopped the partition, as happens only at Level5.
 func (a *admission) restartBehindRefusal(c *runningCall) {
 	a.replica.endEntry(c)
 	a.holdAgain(a.takeSkipped())

@@ -9,6 +9,8 @@ import (
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // In a grantingPrimary's Machine, a write whose payload starts with "large" needs a grant to itself, and the script "endless" meets a limit.
@@ -27,11 +29,15 @@ func newGrantingPrimary() *grantingPrimary {
 
 func (p *grantingPrimary) AwaitsDiskSpace(clustermap.PartitionID, *call.Call) bool { return p.waits }
 
-func (p *grantingPrimary) Admit(_ clustermap.PartitionID, c *call.Call, _ int64, _ *call.Reply) bool {
+func (p *grantingPrimary) Admit(_ clustermap.PartitionID, c *call.Call, _ int64, reply *call.Reply) bool {
 	if p.stopped || c.DiskNeed > 0 {
 		c.Grant = call.GrantPayload(clustermap.DiskGrant{Growth: c.DiskNeed})
 	}
-	return !p.refuses || c.DiskNeed == 0
+	if p.refuses && c.DiskNeed > 0 {
+		reply.Body = resp.AppendError(reply.Body, "OOM no room")
+		return false
+	}
+	return true
 }
 
 func (p *grantingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
@@ -117,6 +123,22 @@ func TestDeclaredWriteDoesNotPassOneThatFindsNoDiskSpace(t *testing.T) {
 	p.settle()
 	if behind.Outcome != call.OutOfTurn || !slices.Equal(p.ran, []string{"other"}) {
 		t.Errorf("it ended as %v, and %q ran", behind.Outcome, p.ran)
+	}
+}
+
+func TestPushDoesNotPassAWriteThatFindsNoDiskSpace(t *testing.T) {
+	p, refusals := newGrantingPrimary(), new(call.Refusals)
+	p.refuses = true
+	send := func(number uint64, payload string, stage, awaits command.Stage) *call.Request {
+		return p.send(payload, &call.Request{Turn: call.Turn{Refusals: refusals, Number: number, Since: 1}, Stage: stage, Awaits: awaits})
+	}
+	send(1, "large", command.DataStage, command.NoStage)
+	send(2, "write", command.DataStage, command.NoStage)
+	push := send(3, "push", command.LastStage, command.LastStage-1)
+	behind := send(4, "behind the push", command.DataStage, command.NoStage)
+	p.settle()
+	if push.Outcome != call.OutOfTurn || behind.Outcome != call.OutOfTurn || !slices.Equal(p.ran, []string{"write"}) {
+		t.Errorf("they ended as %v and %v, and %q ran", push.Outcome, behind.Outcome, p.ran)
 	}
 }
 

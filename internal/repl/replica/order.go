@@ -19,7 +19,7 @@ func (h *Host) refuseOutOfTurn(request *call.Request, wasHeld bool) {
 	if request.MovedTo != 0 {
 		request.Outcome = call.Moved
 	}
-	if wasHeld || request.IsChained() {
+	if wasHeld || request.IsChained() || request.FollowsLimit() {
 		request.NoteRefusal()
 	}
 	h.handBack(request)

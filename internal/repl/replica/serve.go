@@ -203,6 +203,8 @@ func (a *admission) startWrite(p pending) {
 		r.endClaim(p.claim, 0)
 		if p.Declared || holdsBack(p.Request) {
 			p.NoteRefusal()
+		} else if command.RefusalIn(p.Reply.Body) == command.Withheld {
+			p.NoteLimit()
 		}
 		h.finish(p.Request, call.Done)
 	}
