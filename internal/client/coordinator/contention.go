@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -119,7 +120,7 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 		a.noteRefusal(errorReply(errLocksHotBoard))
 	case a.hasHotPivot:
 		a.noteRefusal(refusal)
-	case s != a.pivot() && mayBeRetried:
+	case s != a.pivot() && mayBeRetried && !broken.Rule("T15 a block with a request ID changes its pivot without a referral"):
 		a.referTo(s)
 	default:
 		a.pivotKey, a.hasHotPivot, a.tried = s.key, true, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -123,7 +124,7 @@ func (c *convoy) Answer(result Result) {
 // alight takes a rider's result to its own host.
 func (t *Transaction) alight(result Result) {
 	t.host.After(0, func() {
-		if t.line = nil; result.Err == nil || result.InDoubt {
+		if t.line = nil; result.Err == nil || result.InDoubt && !broken.Rule("C1 the riders of a convoy in doubt go on alone") {
 			t.answer(result)
 			return
 		}
@@ -147,7 +148,7 @@ func (t *Transaction) cutReply(replies []byte) (own, rest []byte) {
 // leaveLine is for a transaction that has been stopped. If a convoy has taken it, that is stopped too after some patience.
 func (t *Transaction) leaveLine(patience time.Duration) {
 	l := t.line
-	if l.withdraw(t) {
+	if l.withdraw(t) || broken.Rule("C1 a rider is refused while its convoy goes on") {
 		t.answer(Result{Err: t.stoppedBy})
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -151,6 +152,9 @@ func (a *attempt) release() {
 
 // lackWord takes an error from the pivot. Without its word, the locks are left to the sweeps (T6).
 func (a *attempt) lackWord(err error) {
+	if broken.Rule("T6 a coordinator aborts alone after it has asked") {
+		a.unlock(false)
+	}
 	a.setback = cmp.Or(a.setback, err)
 	a.giveUp()
 	if a.wordsDue > 0 {
@@ -202,6 +206,9 @@ func (a *attempt) unlock(commit bool) {
 func (a *attempt) takeFinish(s *share, answer twophase.Answer) {
 	if a.finishesDue == 0 || answer.Outcome != twophase.Done || !s.isWriter() {
 		return
+	}
+	if broken.Rule("T8 a coordinator forgets after the first Finish") {
+		a.finishesDue = 1
 	}
 	if a.finishesDue--; a.finishesDue == 0 {
 		a.host.Forget(a.pivot().key, a.name)

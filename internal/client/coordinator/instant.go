@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -90,12 +91,18 @@ func (a *attempt) spanOfShares() twophase.Span {
 
 // peeksAgree reports whether the replies of an attempt without locks all hold at one instant.
 func (a *attempt) peeksAgree() bool {
+	if broken.Rule("T14 peeks need no instant in common") {
+		return true
+	}
 	latest := a.spanOfShares().From
 	return !slices.ContainsFunc(a.shares, func(s *share) bool { return !s.span.Suits(latest) })
 }
 
 // isMistimed reports whether the votes have no instant in common. If a reply tells the time, or a trial has set it, it must be that very one.
 func (a *attempt) isMistimed() bool {
+	if broken.Rule("T14 votes need no instant in common") {
+		return false
+	}
 	return a.span.IsEmpty() || a.span.ShowsClock && a.span.From > a.time && !a.chasesKeys() || a.trace != 0 && a.span.From > a.time
 }
 

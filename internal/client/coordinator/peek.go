@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -46,7 +47,14 @@ func (a *attempt) peek() {
 			return
 		}
 		for _, s := range a.shares {
-			if isDue := (s == a.pivot()) == (a.peekRound == readPivot); isDue && a.phase == preparing {
+			isDue := (s == a.pivot()) == (a.peekRound == readPivot)
+			if broken.Rule("T12 the pivot is read together with the other slots") {
+				isDue = a.peekRound == readOthers || s != a.pivot()
+			}
+			if broken.Rule("T13 the other slots are checked together with the pivot's read") {
+				isDue = a.peekRound == readPivot || isDue && a.peekRound == readOthers
+			}
+			if isDue && a.phase == preparing {
 				a.sendPeek(s)
 			}
 		}
@@ -98,6 +106,9 @@ func (s *share) watchReplies(replies []byte) {
 		for key := range calls[i].Keys() {
 			s.watches, tokens = append(s.watches, command.Watch{Key: key, Token: command.WatchToken(tokens[0].Int)}), tokens[1:]
 		}
+	}
+	if broken.Rule("T13 the other slots are not checked") {
+		s.watches = nil
 	}
 	s.calls = nil
 }

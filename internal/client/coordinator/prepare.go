@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -191,6 +192,10 @@ func (a *attempt) refuse(reply []byte) {
 	a.refusal = reply
 	a.abortAlone()
 	if a.givenID == nil {
+		a.answer(Result{Reply: reply})
+		return
+	}
+	if broken.Rule("T9 a refusal does not pass through the pivot") {
 		a.answer(Result{Reply: reply})
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -89,6 +90,9 @@ func (a *attempt) replayOne(cmd *command.Command) {
 
 // dropCalls takes those of the last pass that this one has not repeated.
 func (a *attempt) dropCalls(calls []call) {
+	if broken.Rule("C2 a call that a pass has dropped stays in its share") {
+		return
+	}
 	for _, c := range calls {
 		c.share.isStale, a.diverged = true, true
 	}
@@ -100,7 +104,7 @@ func (a *attempt) repeats(c *call) bool {
 		a.quit(errorReply(errGoAlone))
 	}
 	hasNext := !a.lacksReply && len(a.expected) > 0
-	isSame := hasNext && slices.EqualFunc(c.Args, a.expected[0].Args, bytes.Equal)
+	isSame := hasNext && broken.If("C2 a call takes the reply of another", c.Spec == a.expected[0].Spec, slices.EqualFunc(c.Args, a.expected[0].Args, bytes.Equal))
 	if isSame || hasNext && c.resembles(&a.expected[0]) {
 		c.reply, a.expected = a.expected[0].reply, a.expected[1:]
 	} else {

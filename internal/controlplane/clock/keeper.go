@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -135,7 +136,7 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 	}
 	k.nextCount = now.Add(countInterval)
 	poll := k.poll(now, m)
-	walls, agreed := majorityTime(poll.walls, poll.machines)
+	walls, agreed := majorityTime(poll.walls, broken.If("the machines that are heard decide the time", len(poll.walls), poll.machines))
 	k.known = k.known && len(poll.walls) > 0 // this one machine's clock is not enough to go on from
 	k.checkAcceptance(now, poll)
 	if !k.known && len(poll.kept) == 0 {
@@ -158,6 +159,9 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 	case k.accepted != nil:
 		return k.propose(walls, acceptedStep(walls-k.offset, m))
 	case !now.Before(k.followAt(m)) && !needsAcceptance(k.step(), m):
+		if broken.Rule("clocks that are put right are not followed back") && walls < k.offset {
+			return nil
+		}
 		return k.propose(walls, walls-k.offset)
 	}
 	return nil

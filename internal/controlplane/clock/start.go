@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -47,7 +48,7 @@ func judge(walls int64, poll poll, clock clustermap.Clock) verdict {
 	}
 	if len(poll.recalled) > 0 {
 		recalled, byMost := majorityTime(poll.recalled, poll.machines)
-		if byMost && walls < recalled { // a step back expires nothing
+		if byMost && walls < recalled || broken.Rule("a step that was measured at a start is followed at once") { // a step back expires nothing
 			return verdict{gap: walls - recalled, step: walls - recalled}
 		}
 		step := walls - poll.recalled[(len(poll.recalled)-1)/2]
@@ -66,7 +67,7 @@ func judge(walls int64, poll poll, clock clustermap.Clock) verdict {
 	case v.gap > briefOutage:
 		v.doubt = MaybeAReturn
 	}
-	if v.gap-v.step > longestOutage {
+	if v.gap-v.step > longestOutage && !broken.Rule("a long outage is taken on trust") {
 		v.doubt = LongOutage
 	}
 	// A step back that seemed to undo a step forward raises no doubt, but may have been wrong too.

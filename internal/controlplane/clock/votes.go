@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -61,7 +62,7 @@ func (k *Keeper) poll(now time.Time, m *clustermap.Map) poll {
 		if node.Removed {
 			continue
 		}
-		voter := node.Machine
+		voter := broken.If("each node has a vote on the time", node.Name, node.Machine)
 		machines[voter] = true
 		if i >= len(k.votes) {
 			continue

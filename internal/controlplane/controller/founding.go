@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -164,7 +165,7 @@ func (c *Core) everyoneCounted() bool {
 			present++
 		}
 	}
-	return present == len(c.seats) || present > len(c.seats)/2 && c.now.Before(c.refoundUntil)
+	return present == len(c.seats) || present > len(c.seats)/2 && (c.now.Before(c.refoundUntil) || broken.Rule("controllers a majority founds the group unasked"))
 }
 
 // roster returns the voters of the group that this outsider is ready to found, or nil.
@@ -205,7 +206,7 @@ func (c *Core) foundIfChosen() {
 		}
 		term, folders[id.seat()] = max(term, other.Term), other.Folder
 	}
-	if bestSeat(folders) != c.config.Seat {
+	if broken.If("controllers any log may found the group", c.config.Seat != 0, bestSeat(folders) != c.config.Seat) {
 		return
 	}
 	if err := c.checkSeating(folders); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -108,7 +109,7 @@ func (p *publisher) publish() {
 		p.everyoneAt = time.Time{}
 	}
 	// The founder's log may end in a change that its era never committed. Only a map of the new era has a name of its own.
-	named := m.Stamp().Era == p.core.leader.founding().Era
+	named := m.Stamp().Era == p.core.leader.founding().Era || broken.Rule("controllers send a map of the last era")
 	var idle []*nodeLink
 	behind := make(map[clustermap.Version][]*nodeLink)
 	for _, link := range p.core.links {

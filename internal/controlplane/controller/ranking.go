@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"lanternfall.example/tallow/internal/base/broken"
 )
 
 // While most folders are intact, the one with the highest log holds all that the others have committed.
@@ -22,7 +24,7 @@ func (c *Core) folder() Folder {
 // suspectsFolder reports whether this folder may be old: it is behind its mark, it is not where its seat
 // last used it, or a group in doubt has filled it.
 func (c *Core) suspectsFolder() bool {
-	return c.stored.Mark() < c.config.Reached || c.config.Site.Differs(c.stored.Seating.Site) || c.state.Suspect()
+	return c.stored.Mark() < c.config.Reached && !broken.Rule("R15 a folder behind its mark passes for current") || c.config.Site.Differs(c.stored.Seating.Site) && !broken.Rule("R15 a restored folder passes for the seat's own") || c.state.Suspect()
 }
 
 // mayLackHistory reports whether a majority of the last group could have committed something that none of these folders has.
@@ -30,7 +32,7 @@ func (c *Core) mayLackHistory(folders []*Folder) bool {
 	seats := max(len(c.stored.Seating.Controllers), len(folders)) // the list may have changed
 	unaccounted := seats
 	for _, f := range folders {
-		if f != nil && !f.Suspect && f.History.Cluster == c.state.Map.Cluster {
+		if f != nil && !f.Suspect && (f.History.Cluster == c.state.Map.Cluster || broken.Rule("R15 empty folders are accounted for")) {
 			unaccounted--
 		}
 	}
@@ -52,7 +54,7 @@ func (f *Folder) outranks(other *Folder) bool { return f.covers(other) && !other
 func bestSeat(folders []*Folder) Seat {
 	covered := func(f *Folder) (count int) {
 		for _, other := range folders {
-			if other != nil && f.covers(other) || f.overrules(other) {
+			if other != nil && (f.covers(other) || broken.Rule("the highest log outranks a folder with more history")) || f.overrules(other) {
 				count++
 			}
 		}
@@ -74,7 +76,7 @@ func (c *Core) outrankedBy(seat Seat) bool {
 		return false
 	}
 	own := c.folder()
-	return theirs.outranks(&own)
+	return theirs.outranks(&own) && !broken.Rule("a leader overwrites a folder with more history")
 }
 
 // yieldIfOutranked makes a leader leave, so that its group falls apart and is founded again on the better folder.

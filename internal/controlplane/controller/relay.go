@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"lanternfall.example/tallow/internal/base/broken"
 )
 
 // No one cut link may keep a node from the leader, or two controllers from each other.
@@ -32,6 +34,9 @@ func relayedID(via RaftID, id LinkID) LinkID { return LinkID(via.seat()+1)<<rela
 
 // passToLeader passes a node's message on, if another controller leads.
 func (c *Core) passToLeader(id LinkID, m *NodeMessage) {
+	if broken.Rule("cut no controller passes a node's messages on") {
+		return
+	}
 	for seat := range Seat(len(c.seats)) {
 		if seat != c.config.Seat && c.roleOf(seat) == Leader {
 			c.send(seat, Message{Relay: &Relay{Via: c.id, Links: []LinkID{id}, FromNode: m}})
@@ -75,7 +80,7 @@ func (c *Core) toNodes(links []*nodeLink, notice *Notice) {
 		switch {
 		case link.via != 0:
 			relayed[link.via] = append(relayed[link.via], link.id&(1<<relayShift-1))
-		case c.now.Sub(link.heardAt) > outOfTouchAfter:
+		case c.now.Sub(link.heardAt) > outOfTouchAfter && !broken.Rule("cut a node that hears the leader takes itself for heard"):
 			unheard = append(unheard, link.id)
 		default:
 			heard = append(heard, link.id)
@@ -119,6 +124,9 @@ func (c *Core) hears(listener, speaker Seat) bool {
 
 // sendAround sends a second copy through a controller that is in touch with both, if the direct link is in doubt.
 func (c *Core) sendAround(to Seat, m Message) {
+	if broken.Rule("cut no controller passes another's messages on") {
+		return
+	}
 	if c.hears(to, c.config.Seat) {
 		return
 	}

@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
@@ -24,7 +25,7 @@ func (c *Core) noteSleep() {
 	switch {
 	case c.group == nil:
 		s.wokeAt = time.Time{}
-	case wall.Sub(s.ranAt) >= leastSleep:
+	case wall.Sub(s.ranAt) >= leastSleep && !broken.Rule("R15 controllers never sleep by their own clocks"):
 		s.wokeAt = c.now
 	case c.Role() != Leader && c.group.leaderSeen.Sub(s.wokeAt) > strandedAfter: // that leader is awake, or has seen to it
 		s.wokeAt = time.Time{}
@@ -38,7 +39,7 @@ func (l *leader) compareTime(report *control.Report) {
 	if !known {
 		return
 	}
-	if behind-l.behind[report.From.Node] >= leastSleep {
+	if behind-l.behind[report.From.Node] >= leastSleep && !broken.Rule("R15 controllers never sleep by the nodes' time") {
 		l.core.sleep.wokeAt, l.behind[report.From.Node] = l.core.now, behind
 	}
 	l.behind[report.From.Node] = min(l.behind[report.From.Node], behind)

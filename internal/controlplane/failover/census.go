@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -66,7 +67,7 @@ func (s *State) takeCensus(suspect bool) {
 
 // Recall takes what a machine's marks show. After a recovery, one counted node and one that nobody here knows of may hold all writes.
 func (s *State) Recall(noted clustermap.Recoveries) {
-	if s.Census != nil && s.Map.Lacks(noted) {
+	if s.Census != nil && s.Map.Lacks(noted) && !broken.Rule("R15 marks show no recovery") {
 		s.Census.LacksRecovery = true
 	}
 }
@@ -74,7 +75,7 @@ func (s *State) Recall(noted clustermap.Recoveries) {
 // keeps goes by the ID too, since the counted process may have crashed before it wrote anything.
 func (s *State) keeps(folder CountedFolder) bool {
 	disk := &s.Disks[folder.Member.Node-1]
-	return disk.ID != anyDisk && disk.ID == folder.Disk || !s.Map.Current(folder.Member) && disk.holds(folder.Member.Incarnation)
+	return disk.ID != anyDisk && (disk.ID == folder.Disk || broken.Rule("R15 a copied folder is the one that was counted")) || !s.Map.Current(folder.Member) && disk.holds(folder.Member.Incarnation)
 }
 
 // lostFolder is for the map, in which a census outlasts the controllers' folders.
@@ -127,7 +128,7 @@ func (d *Director) absentees() (nodes []clustermap.NodeID) {
 			nodes = append(nodes, node)
 		}
 	}
-	return d.withoutDormant(nodes)
+	return broken.If("R15 a census waits for dormant nodes", nodes, d.withoutDormant(nodes))
 }
 
 // canDoWithout reports whether the absentees, and the replicas that don't answer, are too few to have acknowledged a write to p.
@@ -139,7 +140,7 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 	// A map that shows its age may be wrong about machines and copies too, so any two nodes may hold a write. So may
 	// one node and a newcomer after a forced recovery, but only if the rest of the set had stopped.
 	unheard := func(node clustermap.NodeID) bool { return !d.followsThisEra(node) }
-	if d.state.Census.Suspect && slices.ContainsFunc(absentees, unheard) && (len(absentees) > 1 || !slices.ContainsFunc(p.InSync, d.stillRuns)) {
+	if d.state.Census.Suspect && slices.ContainsFunc(absentees, unheard) && (len(absentees) > 1 && !broken.Rule("R15 a suspect map is trusted for machines and copies") || !slices.ContainsFunc(p.InSync, d.stillRuns)) {
 		return false
 	}
 	borne := m.LeastQuorum(p)
@@ -155,7 +156,7 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 		if !slices.ContainsFunc(missing, together) {
 			missing = append(missing, node)
 		}
-		return len(missing) > borne
+		return len(missing) > broken.If("R15 an inquest does without one machine too many", borne+1, borne)
 	}
 	return !slices.ContainsFunc(absentees, tooMany) && !slices.ContainsFunc(p.Replicas, func(replica clustermap.Replica) bool {
 		return !d.isOnHand(p, replica.Node) && tooMany(replica.Node)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -122,7 +123,7 @@ func (d *Director) Register(now time.Time, r control.Registration) error {
 		d.Overtaken(r.Stamp())
 		return nil
 	}
-	if d.awaitsPeers(r) {
+	if d.awaitsPeers(r) && !broken.Rule("R7 a new leader admits a node before it has heard the peers") {
 		return nil // it asks again
 	}
 	if d.originalMayRun(r) {

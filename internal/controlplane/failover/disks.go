@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -36,7 +37,7 @@ type Run struct {
 
 // left reports whether a starting node's folder is as the run left it.
 func (run *Run) left(r control.Registration) bool {
-	return (run.ID == r.Disk || run.ID == anyDisk) && run.From <= r.Seen && r.Seen < run.Until && r.Durable >= run.Durable
+	return (run.ID == r.Disk || run.ID == anyDisk) && broken.If("R7 a folder holds what was written to its copy", run.Until > r.Seen+1, run.From <= r.Seen && r.Seen < run.Until) && r.Durable >= run.Durable
 }
 
 // DiskRecord is what the controllers remember of a node's data folders.
@@ -65,7 +66,7 @@ func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member, end
 	lacked := func(former clustermap.Member) bool {
 		return former.Node == from.Node && !s.Disks[from.Node-1].holds(former.Incarnation)
 	}
-	if slices.ContainsFunc(p.Former, lacked) && !s.refilled(p, from.Node, end) {
+	if slices.ContainsFunc(p.Former, lacked) && !(s.refilled(p, from.Node, end) && !broken.Rule("R7 a refilled folder stays empty through a second rebuild")) {
 		return s.LastIncarnation + 1
 	}
 	for _, recorded := range p.InSync {
@@ -151,9 +152,15 @@ func (d *DiskRecord) endRun(until clustermap.Version, candidates []clustermap.In
 // inherit returns what a starting node's folder holds. A folder that is new, or behind
 // a mark that its last run reached, holds nothing. Nor does any hold what was written to another meanwhile.
 func (d *DiskRecord) inherit(r control.Registration, named []clustermap.Incarnation) (holds []clustermap.Incarnation) {
+	if broken.Rule("only a node's last folder is remembered") {
+		d.Earlier = d.Earlier[len(d.Earlier)-1:]
+	}
 	i := slices.IndexFunc(d.Earlier, func(run Run) bool { return run.left(r) && !d.claimed(run, r.Disk) })
 	if i < 0 {
 		return nil
+	}
+	if broken.Rule("R7 a folder holds what was written to its copy") {
+		i = len(d.Earlier) - 1
 	}
 	last := d.Earlier[i]
 	if last.ID == anyDisk { // that one stays, for the node's own folder if this is a stray

@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -124,7 +125,7 @@ func (d *Director) traffic() traffic {
 		nodes, awaited := d.involved(p.ID, goal.Target)
 		joining := func(node clustermap.NodeID) bool { return node != p.Leader.Node && !d.state.keptOut(p, node) }
 		canEnd := len(awaited) == 0 && goal.Target.Check(m) == nil && len(goal.Target) == m.Copies() && !d.wouldLose(p, goal.Target.Preferred())
-		if canEnd || slices.ContainsFunc(nodes, joining) {
+		if canEnd || slices.ContainsFunc(nodes, joining) || broken.Rule("repair a move that waits for a node takes room") {
 			busy.add(nodes, d.laneOf(p.ID, goal.Cause), d.sizes[p.ID].bytes)
 		}
 	}

@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -39,6 +40,9 @@ func (e *edit) wake(id clustermap.NodeID) {
 	if e.Map.Node(id).Dormant {
 		node := e.changeNode(id)
 		node.Dormant, node.Woke = false, e.Map.Version
+		if broken.Rule("R18 a node that wakes counts at once") {
+			return
+		}
 		e.noteNewcomer(id)
 	}
 }

@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -26,7 +27,7 @@ type Witnesses struct {
 // the controllers' folders show cause. Below Level5 it takes that, since no partition could then do without a witness.
 func (s *State) Doubt(suspect bool) {
 	counted := s.Map.Level >= clustermap.Level5
-	if s.Map.Level < clustermap.Level4 || !s.Map.Created() || !counted && !suspect {
+	if s.Map.Level < clustermap.Level4 || !s.Map.Created() || !suspect && (!counted || broken.Rule("R15 only a suspect founding holds partitions")) {
 		return
 	}
 	if counted {
@@ -66,7 +67,11 @@ func replicaNodes(p *clustermap.Partition) (nodes []clustermap.NodeID) {
 // primary or a sealing quorum has answered. One that is failing over may have gone on under any of its replicas.
 func witnessesOf(m *clustermap.Map, p *clustermap.Partition) (w Witnesses) {
 	if p.Phase == clustermap.Active {
-		return Witnesses{All: p.InSync[:1], Any: p.Backups(), ExtraQuorum: p.ExtraQuorum}
+		return Witnesses{
+			All:         broken.If("R15 the backups alone are witnesses", p.Backups(), p.InSync[:1]),
+			Any:         broken.If("R15 the primary alone is a witness", nil, p.Backups()),
+			ExtraQuorum: p.ExtraQuorum,
+		}
 	}
 	for _, replica := range p.Replicas {
 		w.All = append(w.All, m.Node(replica.Node).Member())
@@ -131,7 +136,7 @@ func (d *Director) awaited(w Witnesses, absentees []clustermap.NodeID) []cluster
 }
 
 func (d *Director) stillRuns(member clustermap.Member) bool {
-	return d.state.Map.Current(member) && d.followsThisEra(member.Node)
+	return (d.state.Map.Current(member) || broken.Rule("R15 witnesses that have all restarted suffice")) && d.followsThisEra(member.Node)
 }
 
 func (d *Director) awaitedWitnesses(w Witnesses) (nodes []clustermap.NodeID) {
@@ -139,7 +144,7 @@ func (d *Director) awaitedWitnesses(w Witnesses) (nodes []clustermap.NodeID) {
 	for _, witness := range w.Any {
 		heard += demerit(d.testifies(witness))
 	}
-	if heard <= int(w.ExtraQuorum) {
+	if heard <= broken.If("R15 one backup of four is a witness", 0, int(w.ExtraQuorum)) {
 		needed = slices.Concat(w.All, w.Any)
 	}
 	for _, witness := range needed {
@@ -153,7 +158,7 @@ func (d *Director) awaitedWitnesses(w Witnesses) (nodes []clustermap.NodeID) {
 // testifies reports whether a node that knows all that witness knew has found nothing missing from the controllers' map.
 func (d *Director) testifies(witness clustermap.Member) bool {
 	remembers := d.state.Map.Current(witness) || d.state.Disks[witness.Node-1].holds(witness.Incarnation)
-	return remembers && d.followsThisEra(witness.Node)
+	return (remembers || broken.Rule("R15 a node on an empty disk is a witness")) && d.followsThisEra(witness.Node)
 }
 
 // followsThisEra reports whether a node has taken a map of this founding. Any other report may have been long on its way.

@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -16,13 +17,21 @@ func (e *edit) depose(d Deposal) {
 		return
 	}
 	e.noteEnding(p, d.Reason)
+	if broken.Rule("R10 a failed candidate is left out of the set") && p.Phase == clustermap.Levelling && len(p.InSync) > 2 && p.Primary() != p.Leader {
+		e.changePartition(p.ID).InSync = slices.DeleteFunc(slices.Clone(p.InSync), func(m clustermap.Member) bool { return m == p.Leader })
+		delete(e.Failovers, p.ID)
+	}
 	var next Failover
 	if earlier := e.Failovers[p.ID]; earlier != nil {
 		next = *earlier
 	}
 	next.Successor = d.Successor
 	next.Tried = append([]clustermap.Member{p.Leader}, next.Tried[:min(len(next.Tried), rememberedLeaders-1)]...)
-	e.seal(p.ID, p.Epoch+1, next)
+	epoch := p.Epoch + 1
+	if broken.Rule("R8 an epoch gets a second candidate") && p.Phase != clustermap.Active {
+		epoch = p.Epoch
+	}
+	e.seal(p.ID, epoch, next)
 }
 
 func (e *edit) seal(id clustermap.PartitionID, epoch clustermap.Epoch, f Failover) {
@@ -51,10 +60,10 @@ func (e *edit) tally(t Tally) {
 // if it is malformed, since that is how the leader learns that it is settled (R12).
 func (e *edit) changeSet(c SetChange) {
 	p := e.partition(c.Partition)
-	if p == nil || p.Phase == clustermap.Sealing || p.Leader != c.From || p.Changed != c.Basis {
+	if p == nil || p.Phase == clustermap.Sealing || p.Leader != c.From || p.Changed != c.Basis && !broken.Rule("R11 the set changes without compare-and-set") {
 		return
 	}
-	if e.mustWait(&c) {
+	if e.mustWait(&c) && !broken.Rule("R15 a set changes while it is in doubt") {
 		return
 	}
 	p = e.changePartition(p.ID)
@@ -89,6 +98,9 @@ func (s *State) validQuorum(p *clustermap.Partition, c SetChange) bool {
 
 // onSeparateMachines reports whether no two members share a machine (R13). Release 0.1 had no such rule.
 func (s *State) onSeparateMachines(set []clustermap.Member) bool {
+	if broken.Rule("R13 the controllers accept any set") {
+		return true
+	}
 	return s.Map.Level < clustermap.Level2 || !slices.ContainsFunc(set, func(member clustermap.Member) bool {
 		return s.Map.MachineTaken(set, member.Node)
 	})

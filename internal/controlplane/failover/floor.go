@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -52,19 +53,21 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 			continue
 		}
 		f.Latest = append(slices.DeleteFunc(f.Latest, answerOf(answer.From.Node)), answer)
-		if slices.Contains(p.InSync, answer.From) && !slices.ContainsFunc(f.Recorded, answerOf(answer.From.Node)) {
+		isMember := slices.Contains(p.InSync, answer.From) ||
+			broken.Rule("R1 a restarted node answers for the recorded one") && holdsNode(p.InSync, answer.From.Node)
+		if isMember && !slices.ContainsFunc(f.Recorded, answerOf(answer.From.Node)) {
 			f.Recorded = append(f.Recorded, answer)
 		}
 	}
 	// R6: each of three sets of answers is sure to include a log with every
 	// committed entry. R8: each gives a floor, and reaching any floor is enough.
 	f.lowerFloor(f.recordedAnswers(p.InSync[:1], 1))
-	f.lowerFloor(f.recordedAnswers(p.Backups(), p.SealingQuorum()))
-	primaryHasAll := m.Level >= clustermap.Level2 && !f.Rebuilt
+	f.lowerFloor(f.recordedAnswers(p.Backups(), broken.If("R6 one backup's answer is enough", 1, p.SealingQuorum())))
+	primaryHasAll := m.Level >= clustermap.Level2 && (!f.Rebuilt || broken.Rule("R6 the first member of a rebuilt set passes for the primary"))
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Recorded, f.Latest))
 	// A recorded answer may name an uncommitted tail that has since been lost with its disk.
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Latest, f.Recorded))
-	if f.Least != nil {
+	if f.Least != nil && !broken.Rule("R15 an inquest asks only the set") {
 		f.keepToInquest(m, p)
 	}
 	return &f
@@ -95,6 +98,12 @@ func answerOf(node clustermap.NodeID) func(Answer) bool {
 // recordedAnswers returns the lowest answers of so many of exactly these incarnations, or nil if too few have answered.
 func (f *Failover) recordedAnswers(members []clustermap.Member, needed int) []Answer {
 	answers := slices.DeleteFunc(slices.Clone(f.Recorded), func(a Answer) bool { return !holdsNode(members, a.From.Node) })
+	if broken.Rule("R6 two answers of four backups are enough") {
+		needed = min(needed, 2)
+	}
+	if broken.Rule("R6 all four backups must answer") {
+		needed = len(members)
+	}
 	if len(answers) < needed {
 		return nil
 	}
@@ -117,7 +126,13 @@ func answersOfAll(p *clustermap.Partition, primaryHasAll bool, preferred, others
 		}
 		answers = append(answers, answer)
 	}
-	if primaryIntact := primaryHasAll && !answers[0].EmptyFor(members[0]); !primaryIntact && empty > p.Quorum() {
+	if broken.Rule("R6 three copies of five may be empty") {
+		empty -= int(p.ExtraQuorum)
+	}
+	if broken.Rule("R6 one copy of five may be empty") {
+		empty *= p.Quorum()
+	}
+	if primaryIntact := primaryHasAll && !answers[0].EmptyFor(members[0]); !primaryIntact && broken.If("R6 two copies may be empty", empty > 2, empty > p.Quorum()) {
 		return nil
 	}
 	return answers
@@ -140,6 +155,9 @@ func firstAnswer(node clustermap.NodeID, lists ...[]Answer) (Answer, bool) {
 // EmptyFor reports whether the answer's disk came after the incarnation that the
 // set names. Such a copy is empty, however much it holds by now (R7).
 func (a Answer) EmptyFor(recorded clustermap.Member) bool {
+	if broken.Rule("R7 a copy that holds anything is not empty") && a.End.Seq > 0 {
+		return false
+	}
 	return a.IntactSince > recorded.Incarnation
 }
 
@@ -171,7 +189,12 @@ func (f *Failover) standing(m *clustermap.Map) []Answer {
 // A damaged copy may lead only if the fit ones are all below the floor. It never
 // serves: it passes its log to one of them, and resigns. So that log must reach back to one.
 func (f *Failover) MayLead(m *clustermap.Map, member clustermap.Member) bool {
-	reachesFloor := func(a Answer) bool { return f.Floor != nil && !a.End.Less(*f.Floor) }
+	reachesFloor := func(a Answer) bool {
+		return f.Floor != nil && (!a.End.Less(*f.Floor) || broken.Rule("R8 a replica below the floor may lead"))
+	}
+	if broken.Rule("R8 a long log of an old epoch reaches the floor") {
+		reachesFloor = func(a Answer) bool { return f.Floor != nil && a.End.Seq >= f.Floor.Seq }
+	}
 	i := slices.IndexFunc(f.Latest, func(a Answer) bool { return a.From == member })
 	if f.Doubted || i < 0 || !m.Current(member) || !reachesFloor(f.Latest[i]) {
 		return false

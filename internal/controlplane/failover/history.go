@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -25,6 +26,9 @@ type Founding struct {
 func (e *edit) beginEra(f *Founding) {
 	m := e.changeMap()
 	if len(m.Eras) > 0 && m.Stamp().Era == f.Era {
+		if broken.Rule("controllers two leaders use one version") {
+			return
+		}
 		m.Version++
 		return
 	}

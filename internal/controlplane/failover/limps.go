@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -138,7 +139,7 @@ func (d *Director) hasRecovered(node *clustermap.Node) bool {
 		return false
 	}
 	wellFor := min(d.now.Sub(w.limp.lastSeen), d.now.Sub(w.limp.barredAt))
-	return wellFor >= probation<<(2*w.limp.relapses) || wellFor >= shortProbation && d.isLastResort(node)
+	return wellFor >= broken.If("a node that has limped leads again at once", 0, probation<<(2*w.limp.relapses)) || wellFor >= shortProbation && d.isLastResort(node)
 }
 
 // isLastResort reports whether node is a backup of a primary that limps, and whose other backups can't take over either.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -57,16 +58,16 @@ func (d *Director) unreachableNodes() []bool {
 	d.reviewTrouble()
 	d.noteComplaints()
 	d.forgetMendedLinks()
-	var broken []link
+	var faulty []link
 	for l, o := range d.outages {
 		if d.outlastsGrace(o) && !o.reported.Equal(d.now) && d.retryDue(o) {
 			o.retrying = true
 		}
 		if (d.outlastsGrace(o) || o.inherited) && !o.retrying {
-			broken = append(broken, l)
+			faulty = append(faulty, l)
 		}
 	}
-	return d.blame(broken)
+	return d.blame(faulty)
 }
 
 func (d *Director) outlastsGrace(o *outage) bool { return o.last.Sub(o.since) >= d.Policy.RepairAfter }
@@ -204,12 +205,12 @@ func (d *Director) retryDue(o *outage) bool {
 
 // blame picks one end of every broken link that may be needed. A link to a node that is being drained
 // never counts against a node that stays, and is not needed once the drain is over.
-func (d *Director) blame(broken []link) []bool {
+func (d *Director) blame(faulty []link) []bool {
 	m := d.state.Map
 	draining := func(end clustermap.Member) bool { return m.Node(end.Node).Draining }
 	drained := func(end clustermap.Member) bool { return draining(end) && replicasOn(m, end.Node) == 0 }
 	var staying, leaving []link
-	for _, l := range broken {
+	for _, l := range faulty {
 		if !slices.ContainsFunc(l[:], draining) {
 			staying = append(staying, l)
 		} else if !slices.ContainsFunc(l[:], drained) {
@@ -225,15 +226,15 @@ func (d *Director) blame(broken []link) []bool {
 // blameEnds adds to blamed until every link has an end in it. It prefers a node that is being drained, then one that
 // works with no in-sync peer, one that is in no in-sync set, one cut off from more machines, one that is blamed already,
 // one whose zone has more nodes left, and one that lags in more partitions.
-func (d *Director) blameEnds(broken []link, blamed []bool) {
-	if len(broken) == 0 {
+func (d *Director) blameEnds(faulty []link, blamed []bool) {
+	if len(faulty) == 0 {
 		return
 	}
 	records := d.workRecords()
 	settled := func(l link) bool { return blamed[l[0].Node-1] || blamed[l[1].Node-1] }
-	for broken = slices.DeleteFunc(broken, settled); len(broken) > 0; broken = slices.DeleteFunc(broken, settled) {
+	for faulty = slices.DeleteFunc(faulty, settled); len(faulty) > 0; faulty = slices.DeleteFunc(faulty, settled) {
 		cutFrom := make(map[clustermap.NodeID][]string) // machines
-		for _, l := range broken {
+		for _, l := range faulty {
 			for i, end := range l {
 				if machine := d.state.Map.Node(l[1-i].Node).Machine; !slices.Contains(cutFrom[end.Node], machine) {
 					cutFrom[end.Node] = append(cutFrom[end.Node], machine)
@@ -248,7 +249,7 @@ func (d *Director) blameEnds(broken []link, blamed []bool) {
 			}
 		}
 		worst := slices.MaxFunc(slices.Collect(maps.Keys(cutFrom)), func(a, b clustermap.NodeID) int {
-			return cmp.Or(slices.Compare(guilt(a), guilt(b)), cmp.Compare(a, b))
+			return cmp.Or(broken.If("repair the wrong end of a broken link is blamed", 0, slices.Compare(guilt(a), guilt(b))), cmp.Compare(a, b))
 		})
 		blamed[worst-1] = true
 	}
@@ -334,7 +335,7 @@ func (d *Director) deposeUnreachable() (deposals []Deposal) {
 		hasHeir := slices.ContainsFunc(p.Backups(), func(backup clustermap.Member) bool {
 			return m.Current(backup) && !d.silent(backup.Node) && !d.standings[backup.Node-1].givenUp()
 		})
-		if blocked && hasHeir && !slices.Contains(target, p.Leader.Node) && d.now.Sub(d.watch(p).since) >= levellingTimeout {
+		if blocked && hasHeir && !broken.Rule("repair an unreachable primary is waited for") && !slices.Contains(target, p.Leader.Node) && d.now.Sub(d.watch(p).since) >= levellingTimeout {
 			deposals = append(deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.CannotCopy})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -50,7 +51,7 @@ func (d *Director) introduced() (nodes []clustermap.NodeID) {
 				since, machines = max(since, parting.Version), d.state.Map.Quorum()+1
 			}
 		}
-		if d.isKnown(since, machines) {
+		if d.isKnown(since, machines) || broken.Rule("R18 a new node counts at once") {
 			nodes = append(nodes, node)
 		}
 	}
@@ -63,7 +64,7 @@ func (d *Director) isKnown(version clustermap.Version, machines int) bool {
 	allKnow := true
 	for i, node := range d.state.Map.Nodes {
 		switch {
-		case d.state.Newcomers[node.ID] != 0 || node.Removed || node.Dormant:
+		case d.state.Newcomers[node.ID] != 0 || node.Removed && !broken.Rule("R18 a removed node must know of a new one") || node.Dormant:
 		case d.nodes[i].have >= version:
 			knowing = append(knowing, node)
 		default:

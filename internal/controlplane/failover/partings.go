@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -31,11 +32,11 @@ func (e *edit) noteParting(node clustermap.NodeID, from string) {
 		hasBoth := func(p *clustermap.Partition) bool {
 			return holdsNode(p.LastServed(), node) && holdsNode(p.LastServed(), mate.ID)
 		}
-		if mate.Machine == from && !mate.Removed && !slices.ContainsFunc(e.Map.Partitions, hasBoth) {
+		if mate.Machine == from && !mate.Removed && (!slices.ContainsFunc(e.Map.Partitions, hasBoth) || broken.Rule("R18 members of one set must be seen to part")) {
 			parting.Mates = append(parting.Mates, mate.ID)
 		}
 	}
-	if parting.Mates != nil {
+	if parting.Mates != nil && !broken.Rule("R18 nodes that have parted count at once") {
 		e.Partings = append(e.Partings, parting)
 	}
 }
@@ -68,6 +69,6 @@ func (s *State) spanMachines(nodes []*clustermap.Node, count int) bool {
 				apart = append(apart, node)
 			}
 		}
-		return len(apart) >= count
+		return len(apart) >= count || broken.Rule("R18 one machine may introduce a node")
 	})
 }

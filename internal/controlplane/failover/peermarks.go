@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -10,7 +11,7 @@ import (
 // A process that this leader never heard may have written much since its last recorded mark. Its peers know how much (R7).
 
 func (d *Director) hearPeerMark(mark control.PeerMark) {
-	if d.state.Map.Current(mark.Member) {
+	if d.state.Map.Current(mark.Member) && !broken.Rule("R7 a peer's word on a log counts for nothing") {
 		w := &d.nodes[mark.Member.Node-1]
 		w.durable = max(w.durable, mark.Durable)
 	}

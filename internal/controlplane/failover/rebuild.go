@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -66,6 +67,12 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 		s.rebuildPartition(p, holders[id], epoch)
 		m.Partitions[id].Dated = dated
 		m.Partitions[id].ExtraQuorum = uint8(base.LeastQuorum(p) - 1) // it may have fallen since base was saved
+		if broken.Rule("a rebuild trusts the saved quorum") {
+			m.Partitions[id].ExtraQuorum = p.ExtraQuorum
+		}
+		if broken.Rule("a rebuild forgets the quorum") {
+			m.Partitions[id].ExtraQuorum = 0
+		}
 		s.Failovers[p.ID].Saved = savedSet(base, p)
 	}
 	if m.Level >= clustermap.Level5 {
@@ -76,6 +83,9 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 
 // doubtBase holds every partition (R15). Since base was saved, it may have gone on to nodes that have lost their folders too.
 func (s *State) doubtBase(base *clustermap.Map, offers []*control.Offer) {
+	if broken.Rule("R15 a rebuild holds nothing") {
+		return
+	}
 	s.Census = &Census{Rebuilt: true, Crowded: crowdedMachines(base)}
 	for _, node := range base.Nodes {
 		folder := CountedFolder{node.Member(), node.Disk}
@@ -130,7 +140,7 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 			if isStrayOfAnotherHistory(base, node, offer) {
 				disk.Earlier = append(disk.Earlier, Run{ID: offer.Registration.Disk, From: 1, Until: m.Version})
 			}
-			if r := offer.Registration; stoppedAtCreation(base, node, r) {
+			if r := offer.Registration; stoppedAtCreation(base, node, r) && !broken.Rule("R7 a rebuild takes a log that has noted no map for empty") {
 				disk.Earlier = append(disk.Earlier, Run{ID: r.Disk, Until: 1, Holds: slices.Concat(r.Holds, holds)})
 			}
 			if offer.Running == node.Member() && !base.History().Contains(offer.Welcomed) {
@@ -172,7 +182,7 @@ func (s *State) rebuildPartition(old *clustermap.Partition, holders []clustermap
 		asked = append(asked, member.Node)
 	}
 	p.Former = old.LastServed()
-	for _, node := range append(asked, holders...) {
+	for _, node := range broken.If("controllers a rebuild trusts the saved map's set", asked, append(asked, holders...)) {
 		if !holdsNode(p.InSync, node) {
 			p.InSync = append(p.InSync, clustermap.Member{Node: node, Incarnation: s.LastIncarnation})
 		}
@@ -218,7 +228,7 @@ func savedSet(base *clustermap.Map, p *clustermap.Partition) *SavedSet {
 // the last set committed (R8, R9), and a folder that holds the map's process has lost nothing since.
 func (s *State) refilled(p *clustermap.Partition, node clustermap.NodeID, end clustermap.Position) bool {
 	saved := s.Failovers[p.ID].Saved
-	return saved != nil && end.Epoch >= saved.Later && slices.ContainsFunc(saved.Restarted, func(process clustermap.Member) bool {
+	return saved != nil && (end.Epoch >= saved.Later || broken.Rule("R7 a log of any epoch shows a folder to be refilled")) && slices.ContainsFunc(saved.Restarted, func(process clustermap.Member) bool {
 		return process.Node == node && s.Disks[node-1].holds(process.Incarnation)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -169,7 +170,7 @@ func (b *Rebuilder) survey(now time.Time, forced bool) (base *clustermap.Map, of
 	}
 	switch {
 	case forced:
-	case len(awaited) > 0:
+	case broken.If("controllers a rebuild does not wait for every node", len(awaited) > 1, len(awaited) > 0):
 		if len(awaited) > namesShown {
 			awaited = append(awaited[:namesShown], fmt.Sprintf("and %d more", len(awaited)-namesShown))
 		}

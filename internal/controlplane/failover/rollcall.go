@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -35,7 +36,7 @@ func (e *edit) markPresent(node clustermap.NodeID) {
 // present returns the absent nodes that have now been heard.
 func (d *Director) present() (nodes []clustermap.NodeID) {
 	for _, absence := range d.state.Map.RollCall.Absent {
-		if d.nodes[absence.Node-1].reported {
+		if d.nodes[absence.Node-1].reported && !broken.Rule("a node that reports stays absent") {
 			nodes = append(nodes, absence.Node)
 		}
 	}

@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -15,6 +16,9 @@ func (d *Director) missing(node *clustermap.Node) bool {
 }
 
 func (d *Director) reviewStalls() {
+	if broken.Rule("cut survivors that cannot meet wait for the grace period") {
+		return
+	}
 	var stalled []clustermap.PartitionID
 	if slices.ContainsFunc(d.state.Map.Nodes, func(node *clustermap.Node) bool { return !node.Removed && d.missing(node) }) {
 		for _, p := range d.state.Map.Partitions {

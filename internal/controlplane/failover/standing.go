@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -69,7 +70,7 @@ func (d *Director) standingOf(node *clustermap.Node, outOfReach bool) standing {
 		return lost
 	case d.keepsFailing(node):
 		return failing
-	case outOfReach:
+	case outOfReach && !broken.Rule("repair a node that its peers cannot reach counts as working"):
 		return unreachable
 	case node.Draining:
 		return draining

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -147,6 +148,9 @@ func (d *Director) collectPlan() bool {
 }
 
 func (d *Director) findStranded() (stranded []clustermap.PartitionID) {
+	if broken.Rule("repair nothing says that there is no room") {
+		return nil
+	}
 	planned := make(map[clustermap.PartitionID]placement.Target, len(d.queue))
 	for _, move := range d.queue {
 		planned[move.Partition] = move.To

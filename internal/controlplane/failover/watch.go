@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -76,7 +77,7 @@ func (d *Director) hearOfPartitions(report *control.Report) {
 		}
 	}
 	for _, c := range report.SetChanges {
-		if p := d.state.partition(c.Partition); p != nil && p.Leader == report.From && p.Changed == c.Basis {
+		if p := d.state.partition(c.Partition); p != nil && p.Leader == report.From && (p.Changed == c.Basis || broken.Rule("R11 the set changes without compare-and-set")) {
 			d.watch(p).setChange, d.nextReview = &SetChange{From: report.From, SetChange: c}, time.Time{}
 		}
 	}
@@ -121,7 +122,7 @@ func (d *Director) reviewPartition(command *Command, p *clustermap.Partition) {
 		command.Deposals = append(command.Deposals, *w.resignation)
 	case p.Phase == clustermap.Active && d.primaryFailed(p, w) && d.outlastsJam(p, &w.jam, d.now.Sub(w.accusedAt)):
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: d.failureOf(p.Leader.Node)})
-	case w.setChange != nil && !d.state.mustWait(w.setChange):
+	case w.setChange != nil && !(d.state.mustWait(w.setChange) && !broken.Rule("R15 a set changes while it is in doubt")):
 		command.SetChanges = append(command.SetChanges, *w.setChange)
 	case p.Phase == clustermap.Levelling && d.candidateFailed(p, w) && d.outlastsJam(p, &w.jam, d.now.Sub(w.since)):
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.CandidateFailed})
@@ -140,7 +141,7 @@ func (d *Director) primaryFailed(p *clustermap.Partition, w *partitionWatch) boo
 	for _, backup := range p.Backups() {
 		accusers += demerit(d.suspects(backup, p.Leader) && d.nodes[backup.Node-1].have >= p.Changed)
 	}
-	if accusers < p.SealingQuorum() {
+	if accusers < broken.If("all four backups must accuse the primary", len(p.Backups()), p.SealingQuorum()) {
 		w.accusedAt = time.Time{}
 		return false
 	}

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
 )
 
 // eviction takes replicas of one copyset off one of its members or, if from is nil, adds one.
@@ -29,6 +31,9 @@ func (l *layout) evacuate() {
 	l.empty(Drain, func(h *holder) bool { return h.Draining && !h.Lost }, anyItem)
 	// Members come to share a machine when a node is started again with another --machine.
 	// Each pass takes one of them away.
+	if broken.Rule("repair replicas that come to share a machine stay") {
+		return
+	}
 	for range l.copies - 1 {
 		l.separate(func(c *copyset, h *holder) bool { return onMachineOf(c.members.without(h), h) }, anyHolder)
 	}

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -107,7 +108,7 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 	pairs := l.pairs
 	l.evacuate()
 	l.addCopies()
-	if scope >= Spread {
+	if scope >= Spread && !broken.Rule("repair zones are used only when a replica moves anyway") {
 		l.spreadZones()
 	}
 	if scope < Even {

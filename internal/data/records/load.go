@@ -3,6 +3,8 @@ package records
 import (
 	"cmp"
 	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
 )
 
 // This file reads from the disk, off the core, what a Tx is about to need.
@@ -79,6 +81,9 @@ func (n *Needs) Written(p *Partition, g Generation) bool {
 
 // jobAhead returns a job that has yet to write some of what is asked for, or nil.
 func (n *Needs) jobAhead(p *Partition) *Job {
+	if broken.Rule("a fetch does not wait for the job that writes its records") {
+		return n.job
+	}
 	if n.job != nil || !p.HasJobs() {
 		return n.job
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
@@ -61,7 +62,7 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 	w.putString(partition.Metadata)
 	w.putString(partition.Settings.Append(nil))
 	w.putUints(uint64(partition.SetBack))
-	if partition.Blocks != nil {
+	if partition.Blocks != nil && !broken.Rule("T1 a snapshot has no records") {
 		w.putUints(itemBlocks)
 		w.putString(partition.Blocks.Append(nil))
 	}

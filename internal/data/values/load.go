@@ -3,6 +3,7 @@ package values
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/data/records"
 )
 
@@ -144,7 +145,7 @@ func (p *Partition) findNeeds(missing *records.Needs, name []byte, hint *Hint) (
 // isWritten reports whether no job is writing any generation of a spread value, and asks for that job's end if one is.
 func (p *Partition) isWritten(missing *records.Needs, h *header) bool {
 	return missing.Written(p.Partition, h.generation) &&
-		(h.fields == nil || missing.Written(p.Partition, h.fields.byName) && missing.Written(p.Partition, h.fields.byTime))
+		(h.fields == nil || broken.Rule("a fetch does not wait for the job that writes its records") || missing.Written(p.Partition, h.fields.byName) && missing.Written(p.Partition, h.fields.byTime))
 }
 
 func (p *Partition) findSortedSet(missing *records.Needs, h *header, hint *Hint) {

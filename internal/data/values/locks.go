@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -73,7 +74,13 @@ func (tx *Tx) mustBeUnlocked(name []byte) {
 	if hold != nil && hold.Covers(name) {
 		return
 	}
+	if broken.Rule("T2 a read passes a lock") && !tx.Logged() {
+		return
+	}
 	if tx.lock != nil && !tx.lock.Covers(name) || tx.lock == nil && tx.records.Blocks.LockOn(name) != nil || hold != nil && tx.mayHaveChanged(name) {
+		if broken.Rule("T2 a write passes a lock") && tx.Logged() {
+			return
+		}
 		panic(Locked{bytes.Clone(name)})
 	}
 }
@@ -114,7 +121,7 @@ func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 	state := tx.records.State
 	ownTime, setBack, versionBase, settings := state.OwnTime, state.SetBack, state.VersionBase, state.Settings
 	state.VersionBase -= tx.Version() - lock.Version
-	state.OwnTime, state.SetBack = lock.OwnTime, lock.SetBack
+	state.OwnTime, state.SetBack = broken.If("T3 a locked key expires", ownTime, lock.OwnTime), lock.SetBack
 	tx.lock, state.Settings = lock, lock.Settings
 	defer func() {
 		tx.lock, state.OwnTime, state.SetBack, state.VersionBase, state.Settings = nil, ownTime, setBack, versionBase, settings
@@ -174,6 +181,9 @@ func (tx *Tx) MayRenumber(key *Key) bool {
 // timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).
 func timeOf(state *records.State, name []byte) int64 {
 	if lock := state.Blocks.LockOn(name); lock != nil {
+		if broken.Rule("T3 a snapshot leaves out a locked key whose time has come") {
+			return state.OwnTime
+		}
 		return lock.OwnTime
 	}
 	return state.OwnTime

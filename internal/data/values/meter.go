@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -71,6 +72,9 @@ func (tx *Tx) EnforceLimits() {
 func (tx *Tx) LiftLimits() {
 	limits := &tx.meter.limits
 	*limits = tx.records.Settings
+	if broken.Rule("a call's limits outlast it") {
+		return
+	}
 	limits.CallBytes, limits.CallVisits, limits.SortedSetBytes = 0, 0, 0
 }
 

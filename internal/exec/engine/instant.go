@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -33,6 +34,9 @@ func (x *execution) spanOfVote(lock, earlier *twophase.Lock) twophase.Span {
 	case x.partition.Settings().Level < clustermap.Level5 || x.entry.Time == 0:
 		return twophase.Span{}
 	case lock != earlier && x.keepsKeysOf(earlier):
+		return x.span(lock.Time())
+	}
+	if broken.Rule("T3 a later round brings an expired key back") {
 		return x.span(lock.Time())
 	}
 	return x.span(x.tx.Time())

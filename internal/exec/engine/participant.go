@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -29,7 +30,7 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	s, blocks := x.call.Step, x.partition.Blocks()
 	earlier := blocks.LockOf(s)
 	if earlier == nil {
-		if isNew, err := x.isNewAttempt(); !isNew { // T4
+		if isNew, err := x.isNewAttempt(); !isNew && !broken.Rule("T4 a late Prepare locks again") { // T4
 			return twophase.Ended, err
 		}
 	}
@@ -72,6 +73,9 @@ func (x *execution) dropExpiredSince(earlier *twophase.Lock) {
 		return
 	}
 	x.tx.LiftLimits() // the vote finds these keys open, so they must cost here what they will at the Finish
+	if broken.Rule("T3 a later round brings an expired key back") {
+		return
+	}
 	for name := range x.call.Keys() {
 		if !earlier.Covers(name) {
 			x.tx.DropIfExpired(name)
@@ -103,7 +107,7 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 	if x.reply == nil {
 		return twophase.Agreed, nil
 	}
-	if c.RequestID != nil { // T10
+	if c.RequestID != nil && !broken.Rule("T10 a retry in another order runs") { // T10
 		requests := x.requestsOfStep(c)
 		outcome, _, err := x.partition.RequestIDs().Lookup(requests[len(requests)-1], x.entry.Time, x.retention)
 		if err != nil || outcome == idtable.Stored || outcome == idtable.Reused {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -23,7 +24,8 @@ func (x *execution) decide() (twophase.Outcome, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case mayRun && x.runPivot(requests), x.partition.Blocks().HasCommitted(s):
+	case mayRun && x.runPivot(requests), x.partition.Blocks().HasCommitted(s),
+		broken.Rule("T5 a retry counts as committed with its request ID") && !mayRun && len(x.out.Body) > 0 && !resp.IsError(x.out.Body):
 		return twophase.Committed, nil
 	case x.overGrant, x.lacksAnswers:
 		return 0, nil // it is logged again
@@ -31,9 +33,15 @@ func (x *execution) decide() (twophase.Outcome, error) {
 		x.out.Body = append(x.out.Body[:0], x.lackingKey...)
 		return twophase.LacksKey, x.noteAttempt()
 	case x.metLock:
+		if broken.Rule("T7 a decision that meets a lock bars nothing") {
+			return twophase.Locked, nil
+		}
 		return twophase.Locked, x.noteAttempt()
 	case x.mistimed:
 		return twophase.Mistimed, x.noteAttempt()
+	}
+	if broken.Rule("T7 giving up bars nothing") {
+		return twophase.Aborted, nil
 	}
 	return twophase.Aborted, x.noteAttempt()
 }
@@ -47,6 +55,9 @@ func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err e
 	if err != nil || outcome == idtable.New {
 		return err == nil, err
 	}
+	if broken.Rule("T9 the pivot ignores the request ID") {
+		return true, nil
+	}
 	return false, x.answerKnown(outcome, stored)
 }
 
@@ -56,7 +67,7 @@ func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 	if !x.executePivot() {
 		return false
 	}
-	if x.mistimed = !x.pivotIsInTime(); x.mistimed {
+	if x.mistimed = !x.pivotIsInTime() && !broken.Rule("T14 the pivot needs no instant in common with the votes"); x.mistimed {
 		x.tx.RollBack()
 		x.out.Discard()
 		return false

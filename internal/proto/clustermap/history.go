@@ -1,6 +1,10 @@
 package clustermap
 
-import "slices"
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
+)
 
 // EraID is drawn at random at each founding of the controllers' group. Zero is unknown, and matches any.
 type EraID uint64
@@ -53,7 +57,7 @@ func (h History) Contains(s Stamp) bool {
 		return false
 	}
 	era := h.StampAt(s.Version).Era
-	return era == s.Era || era == 0 || s.Era == 0
+	return era == s.Era || broken.Rule("controllers versions of different eras are the same") || era == 0 || s.Era == 0
 }
 
 // Remembers is Contains, but false for a map from before h's first era.

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -93,7 +94,7 @@ func MustSaveFirst(saved, next *clustermap.Map, self clustermap.Member) bool {
 		return true
 	}
 	if !slices.EqualFunc(saved.Nodes, next.Nodes, func(was, is *clustermap.Node) bool {
-		return was.Forgot == is.Forgot && was.Woke == is.Woke && was.Machine == is.Machine
+		return was.Forgot == is.Forgot && (was.Woke == is.Woke || broken.Rule("R18 nodes need not save that one has woken")) && (was.Machine == is.Machine || broken.Rule("R18 nodes need not save that one has changed machine"))
 	}) {
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -56,7 +57,7 @@ func (v *Visitor) Rank() int64 {
 	if !v.TakesLock() {
 		return math.MinInt64
 	}
-	return v.Step.Age
+	return broken.If("the youngest waiter goes first", -v.Step.Age, v.Step.Age)
 }
 
 // TakesLock reports whether the call is a Prepare.

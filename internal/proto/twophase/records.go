@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -183,7 +184,7 @@ func (r *Records) lockOn(key lockedKey) *Lock {
 // LockOf returns the lock of a step's attempt in its slot, or nil. Another attempt under the same request ID has no say over it (T5).
 func (r *Records) LockOf(s *Step) *Lock {
 	for _, lock := range r.Locks() {
-		if lock.Slot == s.Slot && bytes.Equal(lock.Attempt, s.Attempt) {
+		if lock.Slot == s.Slot && (bytes.Equal(lock.Attempt, s.Attempt) || broken.Rule("T5 one attempt finishes another's lock") && s.Kind == Finish) {
 			return lock
 		}
 	}
@@ -197,6 +198,9 @@ func (r *Records) Admits(lock *Lock) bool {
 		size += len(other.Payload)
 	}
 	hasRoom := size <= mostLockedBytes && len(r.Locks()) < mostLocks && len(r.value().keys)+len(lock.keys) <= mostLockedKeys
+	if broken.Rule("T2 a Prepare passes a lock") {
+		return true
+	}
 	return hasRoom && !slices.ContainsFunc(lock.keys, func(key lockedKey) bool {
 		other := r.lockOn(key)
 		return other != nil && (!other.IsTake || !lock.IsTake)

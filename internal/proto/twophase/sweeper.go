@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
@@ -65,15 +66,22 @@ func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, n
 		if lock.IsTake {
 			continue
 		}
-		if c := s.choreFor(lock, lock.Attempt, leads, now); c.comesDue(now, lockPatience) && leads() {
+		if c := s.choreFor(lock, lock.Attempt, leads, now); c.comesDue(now, lockPatience) && leads() && !broken.Rule("T11 locks are not swept") {
 			c.lock = lock
-			errands = append(errands, c.errand(Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}))
+			step := Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}
+			if broken.Rule("T6 a sweep frees a lock without asking") {
+				step.Kind, step.Slot = Finish, lock.Slot
+			}
+			errands = append(errands, c.errand(step))
 		}
 	}
 	for _, commit := range records.Commits() {
-		if c := s.choreFor(commit, commit.Attempt, leads, now); c.comesDue(now, commitPatience) && leads() {
+		if c := s.choreFor(commit, commit.Attempt, leads, now); c.comesDue(now, commitPatience) && leads() && !broken.Rule("T11 commit records are not swept") {
 			if c.commit == nil {
 				c.commit, c.unfinished = commit, slices.Clone(commit.Writers)
+			}
+			if broken.Rule("T8 a sweep forgets an old commit record") {
+				c.unfinished = nil
 			}
 			errands = c.settleCommit(errands)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -59,7 +60,7 @@ const (
 // seekIndex has the primary asked if need be, for the reads that had arrived by a ticket.
 func (r *replica) seekIndex(ticket uint64) indexStanding {
 	h, b := r.host, &r.follow.reads
-	mayBeStale, mayBeEarly := ticket > b.reached.ticket, r.applied > b.shown // B1, B3
+	mayBeStale, mayBeEarly := broken.If("B1 an earlier question covers a read", b.reached.ticket == 0, ticket > b.reached.ticket), r.applied > b.shown && !broken.Rule("B3 a backup shows what its primary has not applied") // B1, B3
 	if !mayBeStale && !mayBeEarly {
 		return indexReached
 	}
@@ -101,7 +102,7 @@ func (a *admission) dispatchAtBackup(p pending) obstacle {
 // endBackupRead leaves to the primary whatever has met an overdue key, a lock or one of this node's limits (B4).
 func (r *replica) endBackupRead(p pending, progress call.Progress) {
 	h := r.host
-	if chargeReply(p.Request); progress != call.Finished || holdsBack(p.Request) {
+	if chargeReply(p.Request); progress != call.Finished && !broken.Rule("B4 a backup answers a read that needs the log") || holdsBack(p.Request) {
 		h.redirect(p.Request)
 		return
 	}
@@ -159,7 +160,7 @@ func (r *replica) hastenToReadIndex() {
 
 // noteReadIndexReached lets the reads go on whose index has been applied (B1).
 func (r *replica) noteReadIndexReached() {
-	for b := &r.follow.reads; b.ahead.len() > 0 && b.ahead.front().seq <= r.applied; {
+	for b := &r.follow.reads; b.ahead.len() > 0 && (b.ahead.front().seq <= r.applied || broken.Rule("B1 a backup reads before it has applied the index")); {
 		index := b.ahead.pop()
 		b.reached, b.waitingSince = index.readIndex, index.at
 		r.admission.retryHeld = true

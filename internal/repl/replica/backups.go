@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -31,6 +32,12 @@ func (r *replica) wantedBackups(backups []clustermap.Member, quorum int) []clust
 func (r *replica) fitFollowers(fit []*follower) []*follower {
 	h := r.host
 	ownMachine := h.clusterMap.Node(h.self.Node).Machine
+	if broken.Rule("R13 a backup on the primary's machine counts") {
+		ownMachine = ""
+	}
+	if broken.Rule("R13 a candidate activates with a backup on its machine") && r.config.Phase == clustermap.Levelling {
+		ownMachine = ""
+	}
 	for _, f := range r.lead.followers {
 		keepsUp := f.recorded() && f.level(h.tuning.DropAfter)
 		caughtUp := f.following() && (r.config.Phase != clustermap.Active || f.caughtUp())
@@ -38,6 +45,9 @@ func (r *replica) fitFollowers(fit []*follower) []*follower {
 		// Only a candidate with no other choice takes one.
 		if f.peer.health&stalled != 0 && (r.config.Phase == clustermap.Active || r.hasWorkingQuorum()) {
 			caughtUp = false
+		}
+		if broken.Rule("R9 the candidate brings nobody level") {
+			caughtUp = caughtUp || r.config.Phase != clustermap.Active && f.state == streaming
 		}
 		if (keepsUp || caughtUp) && f.peer.machine != ownMachine {
 			fit = append(fit, f)
@@ -52,7 +62,7 @@ func (r *replica) limitOwnZone(fit []*follower, quorum int) []*follower {
 	h := r.host
 	zone := h.clusterMap.Node(h.self.Node).Zone
 	hasExtras := len(r.config.Replicas) > 2*quorum+1
-	if zone == "" || !hasExtras || !r.worksWithout(zone, quorum) {
+	if zone == "" || !hasExtras || !r.worksWithout(zone, quorum) && !broken.Rule("R14 a backup is kept out although no other zone works") {
 		return fit
 	}
 	excess := 1 - quorum
@@ -60,6 +70,9 @@ func (r *replica) limitOwnZone(fit []*follower, quorum int) []*follower {
 		if f.peer.zone == zone {
 			excess++
 		}
+	}
+	if broken.Rule("R14 two backups of four join the primary's zone") {
+		excess -= int(r.config.ExtraQuorum)
 	}
 	keepOut := func(matches func(*follower) bool) {
 		fit = slices.DeleteFunc(fit, func(f *follower) bool {
@@ -70,9 +83,12 @@ func (r *replica) limitOwnZone(fit []*follower, quorum int) []*follower {
 			return true
 		})
 	}
+	if broken.Rule("R14 a backup joins in the zone of a leaving primary") {
+		return fit
+	}
 	keepOut((*follower).leaving)
 	copiesChange := r.lead.hasFollowers(2*quorum+1, func(f *follower) bool { return !f.leaving() })
-	if own, _ := r.config.Replica(h.self.Node); own.Leaving || copiesChange {
+	if own, _ := r.config.Replica(h.self.Node); own.Leaving || copiesChange && !broken.Rule("R14 a new copy joins the primary's zone before the quorum rises") {
 		keepOut(func(f *follower) bool { return !f.recorded() })
 		keepOut((*follower).recorded)
 	}
@@ -95,7 +111,7 @@ func (r *replica) worksWithout(zone string, quorum int) bool {
 func onePerMachine(chosen, fit []*follower) []*follower {
 	for _, f := range fit {
 		switch i := slices.IndexFunc(chosen, f.sharesMachine); {
-		case i < 0:
+		case i < 0 || broken.Rule("R13 two backups share a machine"):
 			chosen = append(chosen, f)
 		case chosen[i].peer.silent, f.recorded() && !f.peer.silent:
 			chosen[i] = f
@@ -107,13 +123,16 @@ func onePerMachine(chosen, fit []*follower) []*follower {
 // replaceWithinMachine gives one leaving backup's place to a node of its machine that stays. Neither
 // of the two counts until the controllers have answered (R11, R12), so a quorum of others must be working.
 func (l *leader) replaceWithinMachine(chosen, fit []*follower) {
+	if broken.Rule("a backup never yields to a node of its machine") {
+		return
+	}
 	for _, f := range fit {
 		i := slices.IndexFunc(chosen, f.sharesMachine)
 		if f.leaving() || f.peer.silent || !chosen[i].leaving() {
 			continue
 		}
 		if l.hasFollowers(l.quorum(), func(other *follower) bool {
-			return other != chosen[i] && other.working() && slices.Contains(chosen, other)
+			return (other != chosen[i] && other.working() || broken.Rule("the only working backup yields to a node of its machine")) && slices.Contains(chosen, other)
 		}) {
 			chosen[i] = f
 			return

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -99,6 +100,9 @@ func (h *Host) NoteTime(told control.ClusterTime) {
 		return
 	}
 	offset := h.offsetOf(told.Now)
+	if broken.Rule("a node without the cluster's time takes its own clock") && c.wall != 0 && !h.knowsTime() {
+		offset = c.wall
+	}
 	running := h.knowsTime()
 	switch {
 	case control.ClocksAgree(c.wall, offset) && (!running || c.wall >= c.offset-control.ClockTolerance):
@@ -123,6 +127,9 @@ func (h *Host) tickClock(wall int64) {
 	c := &h.clock
 	h.reportNow = h.reportNow || c.wall == 0
 	c.wall = h.offsetOf(wall)
+	if broken.Rule("the monotonic clock is read before the wall clock") {
+		c.wall += 20
+	}
 	switch {
 	case h.knowsTime():
 		c.knownAt, c.timeless = h.now, false
@@ -153,5 +160,5 @@ func (h *Host) readClocks() control.ClockReading {
 // waitsForTime reports whether a request must be held because the node does not know the time.
 func (a *admission) waitsForTime(p pending) bool {
 	r, h := a.replica, a.replica.host
-	return !h.knowsTime() && (!h.clock.timeless || h.Machine.NeedsTime(r.id, h.callOf(p.Request)))
+	return !h.knowsTime() && (!h.clock.timeless || h.Machine.NeedsTime(r.id, h.callOf(p.Request)) && !broken.Rule("calls that need the time run without one"))
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -29,7 +30,7 @@ type roundWait struct {
 // awaitConfirmation holds a read that has run.
 func (r *replica) awaitConfirmation(p pending) {
 	h := r.host
-	p.at, p.round = r.end(), h.rounds.last+1
+	p.at, p.round = r.end(), broken.If("R4 an earlier round confirms a read", h.rounds.last, h.rounds.last+1)
 	if reads := r.inflight.reads.items(); len(reads) == 0 || reads[len(reads)-1].round != p.round {
 		h.rounds.wanted = append(h.rounds.wanted, r)
 	}
@@ -75,10 +76,12 @@ func (r *replica) ask(p *peer) {
 }
 
 // hasHad goes by the era too, since controllers on old folders give a version to a second map.
-func (h *Host) hasHad(stamp clustermap.Stamp) bool { return h.clusterMap.History().Remembers(stamp) }
+func (h *Host) hasHad(stamp clustermap.Stamp) bool {
+	return broken.If("R4 an echo counts though its map is of another era", stamp.Version <= h.clusterMap.Version, h.clusterMap.History().Remembers(stamp))
+}
 
 func (h *Host) noteEcho(p *peer, e echo) {
-	if !h.hasHad(e.changed) {
+	if !h.hasHad(e.changed) && !broken.Rule("R4 an echo counts though its sender knows a later map") {
 		p.echoAhead = e
 		return
 	}
@@ -94,6 +97,9 @@ func (r *replica) confirmReads() {
 		return
 	}
 	echoed := r.lead.echoed()
+	if broken.Rule("R4 reads are not confirmed") {
+		echoed = ^uint64(0)
+	}
 	r.finishReads(echoed)
 	r.answerQuestions()
 }
@@ -104,7 +110,7 @@ func (l *leader) echoed() uint64 {
 	for _, p := range l.witnesses {
 		rounds.add(p.echoed)
 	}
-	return rounds.reachedBy(l.quorum())
+	return rounds.reachedBy(broken.If("R4 one backup of four confirms a read", 1, l.quorum()))
 }
 
 func (r *replica) finishReads(echoed uint64) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -85,7 +86,7 @@ func (r *replica) refuseToCutCommitted(epoch clustermap.Epoch) bool {
 func (r *replica) stepFollower() {
 	h, f := r.host, &r.follow
 	leader := h.peer(r.config.Leader.Node)
-	if leader == nil || leader.member != r.config.Leader || !h.onDisk {
+	if leader == nil || leader.member != r.config.Leader || !h.onDisk && !broken.Rule("R7 a backup joins before its folder shows its incarnation") {
 		return
 	}
 	r.askForReadIndex(leader)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -101,7 +102,7 @@ func (f *follower) receive(m *message) {
 	f.questions = questions{}
 	switch m.kind {
 	case kindHello:
-		if f.state != copying && m.attempt >= f.copiedAt {
+		if f.state != copying && (m.attempt >= f.copiedAt || broken.Rule("a hello from before a snapshot sets off another")) {
 			f.greeted(m)
 		}
 	case kindAck, kindUnreadyAck:
@@ -357,5 +358,5 @@ func (f *follower) level(lag time.Duration) bool {
 // between one and two times its true one, so any follower that could stay in the set can also join it.
 func (f *follower) caughtUp() bool {
 	tuning := &f.replica.host.tuning
-	return f.level(max(tuning.DropAfter/2, 4*tuning.Tick)) && f.wasLevel
+	return f.level(max(broken.If("a backup joins only when it is four ticks behind", 0, tuning.DropAfter/2), 4*tuning.Tick)) && f.wasLevel
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -42,7 +43,7 @@ func (r *replica) leeway() int {
 	if since == 0 {
 		return 1
 	}
-	return min(1+int((h.now-since)/(2*h.tuning.Resend)), mostLeeway)
+	return min(1+int((h.now-since)/(2*h.tuning.Resend)), broken.If("a handover's bounds never grow", 1, mostLeeway))
 }
 
 // successor returns the follower to hand over to, if it is fit to take over.
@@ -62,7 +63,9 @@ func (f *follower) nearlyApplied() bool {
 
 // inStep reports whether the follower is a counted backup, or is being fed like one. A successor
 // may be outside the set, since another node may hold its machine's or its zone's place there.
-func (f *follower) inStep() bool { return f.counts || !f.recorded() && f.following() }
+func (f *follower) inStep() bool {
+	return f.counts || !f.recorded() && f.following() && !broken.Rule("a primary hands over only to a member of the set")
+}
 
 // ReachLimit is how long a primary serves on for a gateway that cannot reach its successor. That outlasts
 // the 30 s of a usual DNS cache, yet one broken gateway can't keep a node from being drained or stopped.
@@ -106,7 +109,7 @@ func (r *replica) tickHandover() bool {
 	}
 	switch {
 	case h.now < state.until:
-	case r.unfit():
+	case broken.If("P2 a primary that alone panicked stays", r.damaged, r.unfit()):
 		if r.config.Phase == clustermap.Active || r.hasPassedLogOn() {
 			r.inflight.abandon()
 			r.resign(0, control.Unfit)

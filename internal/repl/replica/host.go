@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -178,6 +179,9 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 	in := wire.NewReader(frame)
 	to, health, err := readFrameHeader(&in)
 	p := h.peer(from.Node)
+	if broken.Rule("R2 frames of superseded incarnations are heard") && p != nil {
+		to, from = h.self.Incarnation, p.member
+	}
 	if err != nil || to != h.self.Incarnation || p == nil || p.member != from { // R2
 		return err
 	}

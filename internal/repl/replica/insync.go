@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -29,9 +30,27 @@ func (r *replica) recount() {
 	if change != nil {
 		l.extraQuorum = max(l.extraQuorum, change.extraQuorum())
 	}
+	if broken.Rule("R12 a backup counts while it is being dropped") {
+		change = nil
+	}
+	if broken.Rule("R17 a higher quorum counts only once it is recorded") {
+		l.extraQuorum = r.config.ExtraQuorum
+	}
+	if broken.Rule("R17 a lower quorum counts before it is recorded") && change != nil {
+		l.extraQuorum = change.extraQuorum()
+	}
 	for _, f := range l.followers {
 		member := f.peer.member
 		f.counts = f.recorded() && (change == nil || slices.Contains(change.members, member))
+		if broken.Rule("R10 the candidate serves before it is recorded") && r.config.Phase == clustermap.Levelling {
+			f.counts = true
+		}
+		if broken.Rule("R11 a newcomer counts before it is recorded") && r.config.Phase == clustermap.Active && change != nil {
+			f.counts = slices.Contains(change.members, member)
+		}
+		if broken.Rule("R13 the primary's machine must accuse it") && f.peer.machine == r.host.clusterMap.Node(r.host.self.Node).Machine {
+			f.counts = false
+		}
 		if f.counts {
 			l.witnesses = append(l.witnesses, f.peer)
 		}
@@ -53,7 +72,7 @@ func (r *replica) wantedSet(room []clustermap.Member) (backups []clustermap.Memb
 	if quorum = m.Quorum(); quorum > r.config.Quorum() {
 		backups = r.wantedBackups(room, quorum)
 		isWanted := func(f *follower) bool { return f.following() && slices.Contains(backups, f.peer.member) }
-		if l.hasFollowers(2*quorum, isWanted) && l.hasFollowers(quorum, func(f *follower) bool { return f.recorded() && isWanted(f) }) {
+		if l.hasFollowers(broken.If("R17 a quorum rises before the new copies have joined", quorum, 2*quorum), isWanted) && l.hasFollowers(quorum, func(f *follower) bool { return f.recorded() && isWanted(f) }) {
 			return backups, quorum
 		}
 	}
@@ -64,6 +83,10 @@ func (r *replica) wantedSet(room []clustermap.Member) (backups []clustermap.Memb
 // reviewSet starts, changes or withdraws a wish that has not been sent.
 func (r *replica) reviewSet() {
 	l := r.lead
+	if broken.Rule("R12 a drop that was sent is given up after a timeout") && l.change != nil && l.change.sent && r.config.Phase == clustermap.Active && r.host.now-l.change.sentAt >= r.host.tuning.Resend/2 {
+		l.change = nil
+		r.recount()
+	}
 	if l.change != nil && l.change.sent {
 		r.sendSetChange()
 		return
@@ -94,6 +117,18 @@ func (r *replica) sendSetChange() {
 	inNewSet := func(f *follower) bool { return slices.Contains(change.members, f.peer.member) }
 	covered := r.durable(change.quorum, inNewSet) >= max(r.commit, l.marker) &&
 		l.hasFollowers(change.quorum, func(f *follower) bool { return inNewSet(f) && f.knowsReleases() })
+	if broken.Rule("R9 the candidate brings nobody level") {
+		covered = covered || r.config.Phase == clustermap.Levelling
+	}
+	if broken.Rule("R12 a drop does not wait for the new set to hold everything") {
+		covered = covered || r.config.Phase == clustermap.Active
+	}
+	if broken.Rule("R12 a drop waits for one backup that stays") {
+		covered = covered || change.quorum == r.config.Quorum() && r.durable(1, inNewSet) >= max(r.commit, l.marker)
+	}
+	if broken.Rule("R17 a quorum rises before it holds what is committed") {
+		covered = covered || change.quorum > r.config.Quorum() && r.durable(1, inNewSet) >= r.commit
+	}
 	if !change.sent && !covered {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -119,7 +120,7 @@ func (l *leader) neededFrom() (oldest clustermap.Seq) {
 // serving reports whether the replica may take requests (R10).
 func (r *replica) serving() bool {
 	l := r.lead
-	return l != nil && r.config.Phase == clustermap.Active && r.applied >= l.marker &&
+	return l != nil && (r.config.Phase == clustermap.Active || broken.Rule("R10 the candidate serves before it is recorded")) && r.applied >= l.marker &&
 		!r.unfit() && !l.handover.draining && r.onClock()
 }
 
@@ -146,7 +147,7 @@ func (r *replica) propose(payload []byte) clustermap.Position {
 func (r *replica) advanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
-	if durable := r.durable(r.lead.quorum(), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit {
+	if durable := r.durable(broken.If("R3 one backup of four commits", 1, r.lead.quorum()), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit {
 		if durable = r.awaitStragglers(durable); durable >= r.lead.marker {
 			r.commit = max(r.commit, r.lead.withinHold(durable))
 		}
@@ -161,7 +162,7 @@ func (r *replica) durable(quorum int, counts func(*follower) bool) clustermap.Se
 			synced.add(f.synced)
 		}
 	}
-	return min(synced.reachedBy(quorum), r.synced)
+	return min(synced.reachedBy(quorum), broken.If("R3 a commit does not wait for the primary's disk", r.end().Seq, r.synced))
 }
 
 func (r *replica) stepLeader() {

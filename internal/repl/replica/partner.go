@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"lanternfall.example/tallow/internal/base/broken"
 )
 
 // This file chooses which backups confirm a primary's reads. Those need only a quorum, the partners. A node takes as few
@@ -55,6 +57,9 @@ func (h *Host) rankPeers() {
 
 // isBetterThan reports whether p is the better partner.
 func (p *peer) isBetterThan(other *peer) bool {
+	if broken.Rule("reads are confirmed by a backup that is ailing") {
+		return p.rank < other.rank
+	}
 	switch {
 	case p.silent != other.silent:
 		return other.silent

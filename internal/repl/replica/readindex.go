@@ -1,6 +1,9 @@
 package replica
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // This file has a primary tell its backups which state their reads may show. backupreads.go has their part.
 
@@ -24,7 +27,7 @@ type indexQuestion struct {
 // takeQuestion ignores one that comes while the primary could not read either. The backup asks again, or gives up.
 func (f *follower) takeQuestion(ticket uint64) {
 	r, h := f.replica, f.replica.host
-	if !r.serving() || !h.knowsTime() {
+	if !r.serving() && !broken.Rule("B2 a primary gives an index before it serves") || !h.knowsTime() {
 		return
 	}
 	f.readsUntil = h.now + h.tuning.Sweep
@@ -54,7 +57,7 @@ func (l *leader) hasConfirmed(q *indexQuestion) bool {
 			echoes++
 		}
 	}
-	return echoes >= l.quorum()
+	return echoes >= broken.If("B2 the asker alone confirms an index of five copies", 1, l.quorum())
 }
 
 // limitToShown keeps a backup that answers reads from applying ahead of the primary, which would
@@ -62,6 +65,6 @@ func (l *leader) hasConfirmed(q *indexQuestion) bool {
 func (f *follower) limitToShown(m *message) {
 	r := f.replica
 	if r.host.now < f.readsUntil && r.serving() && (r.running == nil || r.running.entry == nil) {
-		m.kind, m.commit = kindShownAppend, r.applied
+		m.kind, m.commit = kindShownAppend, broken.If("B3 what is committed passes for applied", r.commit, r.applied)
 	}
 }

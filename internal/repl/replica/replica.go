@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -118,6 +119,12 @@ func (r *replica) reconfigure() {
 	}
 	h := r.host
 	previous, config := r.config, h.clusterMap.Partitions[r.id]
+	if broken.Rule("R5 a replica answers and goes on in the old epoch") && config.Phase == clustermap.Sealing && previous.Phase == clustermap.Active && previous.Epoch != 0 && h.random.IntN(8) > 0 {
+		r.config = config
+		r.answer()
+		r.config = previous
+		return
+	}
 	assignment, assigned := config.Replica(h.self.Node)
 	if config.Epoch != previous.Epoch || config.Leader != previous.Leader || assignment.Since != r.since {
 		r.cancelRunningRead()
@@ -134,6 +141,9 @@ func (r *replica) reconfigure() {
 	if !assigned {
 		r.drop()
 		return
+	}
+	if broken.Rule("R9 a backup cuts its log at its commit point") && config.Leader != h.self && config.Leader != previous.Leader && config.Leader.Node != 0 && r.commit < r.end().Seq {
+		r.cutLog(r.commit)
 	}
 	if config.Leader == h.self {
 		r.leadEpoch()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -53,5 +54,8 @@ func (a *admission) refuseTooNew(p pending) {
 // onClock reports whether the partition has taken up the node's clock. Until then a stamp from a
 // clock that has been set anew would pass for time gone by, or for none.
 func (r *replica) onClock() bool {
+	if broken.Rule("a clock that was set is used before the log says so") {
+		return true
+	}
 	return r.lead.settings.ClockEpoch == r.host.settings.ClockEpoch && r.applied >= r.lead.clockFrom
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -58,7 +59,7 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 		sign := Sign(i)
 		usual, known := usualLevel(live, sign)
 		limit := limits[sign]
-		standsOut := level > limit.ratio*usual+limit.margin
+		standsOut := level > broken.If("a node that limps is not compared with its peers", 0, limit.ratio*usual)+limit.margin
 		switch {
 		case level == unmeasured || !known || standsOut && !sample.harms(sign):
 			m.weigh(sign, -sample.Length/blindFading)

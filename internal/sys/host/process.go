@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
+
+	"lanternfall.example/tallow/internal/base/broken"
 )
 
 // Process is what the holder of a folder's lock leaves in the folder, so that the next can tell whether it has ended.
@@ -73,11 +75,11 @@ func (p Process) See(boot string, pidSpace uint64, pid int, started uint64) Fate
 // Fate judges p from next, which now holds the lock of a folder in which p left its record. exists is [Process.Exists].
 func (p Process) Fate(next Process, exists func(Process) bool) Fate {
 	sameBoot := p.SameBoot(next.Identity)
-	rebooted := same(p.Hardware, next.Hardware) && differ(p.Boot, next.Boot)
-	lockWasFree := sameBoot && p.Lock == next.Lock
+	rebooted := (same(p.Hardware, next.Hardware) || broken.Rule("R16 any new boot ends the last process")) && differ(p.Boot, next.Boot)
+	lockWasFree := sameBoot && (p.Lock == next.Lock || broken.Rule("R16 any free lock ends the last process"))
 	visible := sameBoot && same(p.PIDSpace, next.PIDSpace)
 	switch {
-	case p.Stopped, rebooted, lockWasFree, visible && !exists(p):
+	case p.Stopped && !broken.Rule("R16 a clean stop is no proof"), rebooted, lockWasFree, visible && !exists(p):
 		return Ended
 	case visible, p.Differs(next.Site), sameBoot && p.Lock.Inode != next.Lock.Inode:
 		return MayRun

@@ -185,36 +185,24 @@ func (s script) nameZonesOfFive() {
 // These breakages change nothing with three copies. Those that no scenario is named for are sought among the seeds with five.
 var (
 	fiveCopiesBreakages = []breakage{
-		{"R3 one backup of four commits", []patch{either(leadFile, "r.durable(", "r.lead.quorum()", "1")}},
-		{"R4 one backup of four confirms a read", []patch{either(confirmFile, "rounds.reachedBy(", "l.quorum()", "1")}},
-		{"R6 two answers of four backups are enough", []patch{
-			before(floorFile, "if len(answers) < needed {", "needed = min(needed, 2)"),
-		}},
-		{"R6 three copies of five may be empty", []patch{before(floorFile, "if primaryIntact :=", "empty -= int(p.ExtraQuorum)")}},
-		{"a rebuild trusts the saved quorum", []patch{rebuildHoldsNothing, before(rebuildFile, "s.Failovers[p.ID].Saved = ", "m.Partitions[id].ExtraQuorum = p.ExtraQuorum")}},
-		{"R12 a drop waits for one backup that stays", []patch{
-			before(insyncFile, "if !change.sent && !covered {", "covered = covered || change.quorum == r.config.Quorum() && r.durable(1, inNewSet) >= max(r.commit, l.marker)"),
-		}},
-		{"R15 one backup of four is a witness", []patch{either(doubtFile, "if heard <= ", "int(w.ExtraQuorum)", "0")}},
-		{"R17 a quorum rises before it holds what is committed", []patch{
-			before(insyncFile, "if !change.sent && !covered {", "covered = covered || change.quorum > r.config.Quorum() && r.durable(1, inNewSet) >= r.commit"),
-		}},
-		{"R17 a higher quorum counts only once it is recorded", []patch{
-			before(insyncFile, "for _, f := range l.followers {\n\t\tmember := f.peer.member\n\t\tf.counts", "l.extraQuorum = r.config.ExtraQuorum"),
-		}},
-		{"R17 a lower quorum counts before it is recorded", []patch{
-			before(insyncFile, "for _, f := range l.followers {\n\t\tmember := f.peer.member\n\t\tf.counts", "if change != nil { l.extraQuorum = change.extraQuorum() }"),
-		}},
+		{"R3 one backup of four commits"},
+		{"R4 one backup of four confirms a read"},
+		{"R6 two answers of four backups are enough"},
+		{"R6 three copies of five may be empty"},
+		{"a rebuild trusts the saved quorum", rebuildHoldsNothing},
+		{"R12 a drop waits for one backup that stays"},
+		{"R15 one backup of four is a witness"},
+		{"R17 a quorum rises before it holds what is committed"},
+		{"R17 a higher quorum counts only once it is recorded"},
+		{"R17 a lower quorum counts before it is recorded"},
 	}
 	fiveCopiesStalls = []breakage{
-		{"R6 all four backups must answer", []patch{before(floorFile, "if len(answers) < needed {", "needed = len(members)")}},
-		{"R6 one copy of five may be empty", []patch{before(floorFile, "if primaryIntact :=", "empty *= p.Quorum()")}},
-		{"all four backups must accuse the primary", []patch{
-			either("controlplane/failover/watch.go", "accusers < ", "p.SealingQuorum()", "len(p.Backups())"),
-		}},
-		{"R14 two backups of four join the primary's zone", []patch{before(backupsFile, "keepOut := func", "excess -= int(r.config.ExtraQuorum)")}},
-		{"R17 a quorum rises before the new copies have joined", []patch{either(insyncFile, "hasFollowers(", "2*quorum", "quorum")}},
-		{"R14 a new copy joins the primary's zone before the quorum rises", []patch{either(backupsFile, "|| ", "copiesChange", "false")}},
-		{"a rebuild forgets the quorum", []patch{before(rebuildFile, "s.Failovers[p.ID].Saved = ", "m.Partitions[id].ExtraQuorum = 0")}},
+		{"R6 all four backups must answer"},
+		{"R6 one copy of five may be empty"},
+		{"all four backups must accuse the primary"},
+		{"R14 two backups of four join the primary's zone"},
+		{"R17 a quorum rises before the new copies have joined"},
+		{"R14 a new copy joins the primary's zone before the quorum rises"},
+		{"a rebuild forgets the quorum"},
 	}
 )

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/testing/mutate"
@@ -19,23 +18,17 @@ var (
 
 // TestBrokenRulesAreCaught shows that the simulator has teeth.
 func TestBrokenRulesAreCaught(t *testing.T) {
-	run := mutate.Build(t, func(yield func(string, []patch) bool) {
-		for _, b := range slices.Concat(breakages, stalls, fiveCopiesBreakages, fiveCopiesStalls, backupReadBreakages) {
-			if !yield(b.name, b.patches) {
-				return
-			}
-		}
-	})
-	if output := run("", "-test.run=^TestScenarios$", "-sim.scenarios=1"); output != "PASS\n" {
-		t.Fatalf("the patched binary fails with nothing broken:\n%s", output)
+	run := mutate.Build(t)
+	if output := run(nil, "-test.run=^TestScenarios$", "-sim.scenarios=1"); output != "PASS\n" {
+		t.Fatalf("the binary with the hooks fails with nothing broken:\n%s", output)
 	}
 	requireCaught := func(b breakage, search string, violation *regexp.Regexp, flags ...string) {
-		t.Run(b.name, func(t *testing.T) {
+		t.Run(b[0], func(t *testing.T) {
 			args := []string{"-test.run=^" + search + "$", "-sim.failures=1", fmt.Sprint("-sim.seeds=", teethSeeds)}
-			if scenario, ok := scripted[b.name]; ok {
+			if scenario, ok := scripted[b[0]]; ok {
 				args = []string{"-test.run=^TestScenarios$/" + scenario, "-sim.scenarios=100"}
 			}
-			output := run(b.name, append(args, flags...)...)
+			output := run(b, append(args, flags...)...)
 			if caught := violation.FindString(output); caught != "" {
 				t.Log(caught)
 			} else {

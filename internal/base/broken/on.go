@@ -1,0 +1,14 @@
+//go:build broken
+
+package broken
+
+import (
+	"os"
+	"slices"
+	"strings"
+)
+
+var rules = strings.Split(os.Getenv(Variable), "\n")
+
+// Rule reports whether the named rule is to be broken.
+func Rule(name string) bool { return slices.Contains(rules, name) }
