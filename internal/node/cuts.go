@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
@@ -46,15 +47,18 @@ func (c *cutter) release() transfer.Reply {
 	if c.ends = nil; ends == nil {
 		return transfer.Reply{Outcome: transfer.Refused, Reason: "it has reported no ends"}
 	}
-	reply, more, began := transfer.Reply{Outcome: transfer.Done, Number: transfer.NamesTakes}, false, time.Now()
+	reply, more, began := transfer.Reply{Outcome: transfer.Done}, false, time.Now()
+	namesTakes := n.Map().Level >= clustermap.Level6 // archives store the names
 	confirm := func() {
-		reply.Ends, more = ends.Confirmed()
+		if reply.Ends, more = ends.Confirmed(); !namesTakes {
+			return
+		}
 		more = more || ends.ExpectsVerdict() && time.Since(began) < verdictWait
 		var names []string
 		for partition, lock := range ends.Delivered {
 			names = append(names, transfer.NameOfTake(partition, lock))
 		}
-		reply.Reason = strings.Join(names, " ")
+		reply.Number, reply.Reason = transfer.NamesTakes, strings.Join(names, " ")
 	}
 	n.onHost(func() {
 		ends.Check()

@@ -6,7 +6,7 @@
 
 **Cause.** A stack runs at the time of its first take. A later take could add a key that was not locked, and had expired since.
 
-**Fix.** A take is stacked only if the stack has locked all its keys. Any other is put off until the verdicts, as a guarded one is. Deleting the expired keys first, as a block's later round does, would keep more stacks. It was not tried, since a rehearsal must find no other key open.
+**Fix.** From level 6, a take is stacked only if the stack has locked all its keys. Any other is put off until the verdicts, as a guarded one is. Deleting the expired keys first, as a block's later round does, would keep more stacks. It was not tried, since a rehearsal must find no other key open.
 
 **Cost.** On a slow line, consumers that name different sets of keys share fewer commits. This was not measured.
 

@@ -11,6 +11,6 @@
 **Elsewhere.** The changes since c65b260 to rules, the command table, payloads, handlers, scripts' shelves, the controllers' orders and the saved map were read for the same mistake, and none was found.
 No category, subcommand or left-out name is new. The new fields of orders and users have no effect below level 5, and 0.3 supplies the default user that a new table omits.
 
-**Cost.** `+writeversion` can't be granted by name.
+**Cost.** The newest commands can't be granted by name.
 
 **Test.** `TestNewNodeStoresOnlyRulesThatOldNodesRead` also has a node of 0.3 rewrite a user who names every older command, subcommand and category. So a new word of any kind fails it.

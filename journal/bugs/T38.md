@@ -11,6 +11,6 @@ The second fix replaces T27's. No level could say when such a rule is safe, sinc
 
 **Elsewhere.** No other command, subcommand, category or rule word is new since 0.3. But `acl_check_cmd` judged `DROPREPLY` by its new, stricter rule at level 4 too. It now gives the old answer there.
 
-**Cost.** A user can't be given one of `VERSION` and `WRITEVERSION` without the other.
+**Superseded in part.** 0.4.0 was released without the second fix, so its users may name `WRITEVERSION`, and it keeps its own rules. The ban now holds for commands above level 5. See [upgrades from one release](../one-release-back.md).
 
-**Tests.** `TestScriptsKnowNoCommandAboveTheirLevel`, `TestAnyReaderCouldDropAReplyAtLevel4`, `TestCommandsNewerThanUsersFollowAnOlderOne` and `TestNoRuleLocksItsUserOutOfOldGateways`.
+**Tests.** `TestScriptsKnowNoCommandAboveTheirLevel`, `TestAnyReaderCouldDropAReplyAtLevel4`, `TestRulesKeepOnlyTheNamesThatTheLastReleaseKnows` and `TestUsersSurviveAMixedCluster`.

@@ -110,13 +110,15 @@ func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now in
 	if outcome != idtable.Stored || err != nil {
 		return idtable.New, idtable.Reply{}, err
 	}
-	x.stopBehindScript(c) // what the lost attempt held back has been resent too
+	if p.Settings().Level >= clustermap.Level6 {
+		x.stopBehindScript(c) // what the lost attempt held back has been resent too
+	}
 	return outcome, stored, nil
 }
 
 // namesItsScript reports whether a call's NOSCRIPT is stored apart, where the same call with the script's text does not look.
 func namesItsScript(c *call.Call, p *values.Partition) bool {
-	return !c.IsBlock && c.Commands[0].Spec.Is(command.NamesScript) && p.Settings().Level >= clustermap.Level5
+	return !c.IsBlock && c.Commands[0].Spec.Is(command.NamesScript) && p.Settings().Level >= clustermap.Level6
 }
 
 // answerKnown answers a call whose request ID keeps it from running.

@@ -31,7 +31,7 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 	under := blocks.Under(lock)
 	if len(under) > 0 {
 		lock.ShareTimeOf(under[0])
-		if mayStack(c, lock, under) && addsNoKey(c, under) {
+		if mayStack(c, lock, under) && (stacksAddKeys(x.scope.Level()) || addsNoKey(c, under)) {
 			lock.Work, settled = x.rehearse(under, lock)
 		}
 	} else {

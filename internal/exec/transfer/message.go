@@ -156,6 +156,7 @@ type Reply struct {
 }
 
 // NamesTakes is the Number of a reply to VerbRelease whose Reason names the open takes that may have been delivered by the cut's instant.
+// It needs clustermap.Level6.
 const NamesTakes = 1
 
 // NameOfTake returns the word for a take in such a reply, or with a nil lock that for all of a partition's. Archives store these.

@@ -57,23 +57,6 @@ func TestTallowsOwnCommands(t *testing.T) {
 	}
 }
 
-// No rule can name one, so each needs another's to follow.
-func TestCommandsNewerThanUsersFollowAnOlderOne(t *testing.T) {
-	for _, spec := range command.All() {
-		if _, err := acl.NewUser("u", "+"+spec.Name); (err != nil) != (spec.Level > clustermap.Level4) {
-			t.Errorf("a rule for %s got %v", spec.Name, err)
-		}
-	}
-	for rules, allowed := range map[string]bool{"+version": true, "+@read": true, "+@all -version": false, "+get": false} {
-		user := newUser(t, strings.Fields("~k "+rules)...)
-		cmd := parse("writeversion", "k")
-		inScript := acl.ReadRestrictions(restrictionsOf(user)).Check(cmd, func(int) {}) == nil
-		if got := verdictOf(user, []string{"writeversion", "k"}); (got == "OK") != allowed || inScript != allowed {
-			t.Errorf("under %s it got %s, and in a script %t", rules, got, inScript)
-		}
-	}
-}
-
 func restrictionsOf(users ...*acl.User) []byte {
 	script := parse("eval", "", "0")
 	for _, user := range users {
@@ -154,6 +137,27 @@ func BenchmarkCheck(b *testing.B) {
 	for b.Loop() {
 		if user.Check(cmd) != nil {
 			b.Fatal("refused")
+		}
+	}
+}
+
+// A gateway of the last release would take a user with any other rule for one without rights.
+func TestRulesKeepOnlyTheNamesThatTheLastReleaseKnows(t *testing.T) {
+	for _, spec := range command.All() {
+		user, err := acl.NewUser("u", "+"+spec.Name)
+		if isKept := err == nil && strings.Contains(user.String(), "+"+spec.Name); isKept != (spec.Level <= clustermap.Level5) {
+			t.Errorf("a rule for %s is kept: %t (%v)", spec.Name, isKept, err)
+		}
+	}
+}
+
+// Log entries carry a script's permissions, so replicas of release 0.4 must judge them alike.
+func TestWriteVersionHasItsOwnRules(t *testing.T) {
+	for rules, allowed := range map[string]bool{"+writeversion": true, "+version": false, "+@all -version": true, "+@all -writeversion": false} {
+		user := newUser(t, strings.Fields("~k "+rules)...)
+		inScript := acl.ReadRestrictions(restrictionsOf(user)).Check(parse("writeversion", "k"), func(int) {}) == nil
+		if got := verdictOf(user, []string{"writeversion", "k"}); (got == "OK") != allowed || inScript != allowed {
+			t.Errorf("under %s it got %s, and in a script %t", rules, got, inScript)
 		}
 	}
 }

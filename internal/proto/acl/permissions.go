@@ -14,13 +14,12 @@ type Permissions struct {
 	selectors []selector
 }
 
-// standIns has, for some of Tallow's own commands, the command whose rules they follow.
+// standIns has, for some of Tallow's own commands, the command of Valkey's whose rules they follow.
 var standIns = map[*command.Spec]*command.Command{
-	Named("watchtoken").Spec:   Named("watch"),
-	Named("ifunchanged").Spec:  Named("watch"),
-	Named("shelve").Spec:       Named("script", "flush"),
-	Named("shelved").Spec:      Named("script", "show"),
-	Named("writeversion").Spec: Named("version"),
+	Named("watchtoken").Spec:  Named("watch"),
+	Named("ifunchanged").Spec: Named("watch"),
+	Named("shelve").Spec:      Named("script", "flush"),
+	Named("shelved").Spec:     Named("script", "show"),
 }
 
 var dropReplySpec, tallowSpec = Named("dropreply").Spec, Named("tallow").Spec

@@ -101,9 +101,12 @@ func (s *selector) applyCommandRule(rule string) error {
 	case command.IsLeftOut(name):
 	case spec == nil:
 		return errUnknownCommand
-	case spec.Level > clustermap.Level4:
-		// Gateways of release 0.3 serve at higher levels too, and take a user whose rules they can't read for blank.
-		return command.Error("'" + name + "' is allowed or refused with '" + standIns[spec].Spec.Name + "'")
+	case spec.Level > clustermap.Level5:
+		// Gateways of release 0.4 serve at level 6 too, and take a user whose rules they can't read for one without rights.
+		if hasOwnRules(spec) || !allowed {
+			return command.Error("a rule can't name '" + name + "'; use its category, or the commands that it serves")
+		}
+		return nil // the rule would change nothing
 	case !hasOwnRules(spec):
 		if !allowed {
 			return command.Error("'" + name + "' is allowed or refused with the commands that it serves")
