@@ -374,8 +374,13 @@ var asBare = []scene{
 		}
 	}},
 	{name: "a write just before a disconnection", only: "ioredis", play: func(b bench) {
-		b.obey(b.order("disconnect")) // its reply may come too late
-		b.awaitKey("@")
+		b.obey(b.order("disconnect")) // its replies may come too late
+		testcluster.Eventually(b.T, func() error {
+			if count, err := b.witness.Get(b.Context(), b.expand("@")); count != "3" {
+				return errors.Join(fmt.Errorf("%q of 3 writes have run", count), err)
+			}
+			return nil
+		})
 	}},
 }
 

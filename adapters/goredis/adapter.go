@@ -23,7 +23,8 @@ import (
 )
 
 // Adapt changes a *redis.Client or *redis.ClusterClient in place, and returns it. A second call does nothing.
-// Add your own hooks first: one that is added later misses the commands that have keys.
+// Add your own hooks first: one that is added later misses the commands that have keys. A Tx or a Conn
+// refuses commands once a hook has been added to it.
 func Adapt[C redis.UniversalClient](client C) C {
 	switch client := any(client).(type) {
 	case *redis.Client:

@@ -20,19 +20,31 @@ type hook struct {
 	// held from this hook's DialHook to that of its chainEnd, so all the parts of one chain share a session.
 	building sync.Mutex
 	session  atomic.Pointer[session]
+	// client is the one that was adapted, and own is the session of its chain.
+	client redis.UniversalClient
+	own    *session
 
 	// beneath is the rest of the first chain, which is the client's own. What is sent there passes no hook a second time.
 	beneath link
 }
 
 func (h *hook) addTo(client redis.UniversalClient) {
+	h.client, h.own = client, &session{hook: h}
 	client.AddHook(chainEnd{h})
 	client.AddHook(h)
 }
 
 func (h *hook) DialHook(next redis.DialHook) redis.DialHook {
 	h.building.Lock()
-	h.session.Store(&session{hook: h})
+	// AddHook builds a chain anew. If that is a Tx's or a Conn's, nothing says which session the old chain had.
+	switch {
+	case !isCalledBy("(*hooksMixin).AddHook"):
+		h.session.Store(&session{hook: h})
+	case isAddingHook(h.client):
+		h.session.Store(h.own)
+	default:
+		h.session.Store(&session{hook: h, isOrphan: true})
+	}
 	return next
 }
 

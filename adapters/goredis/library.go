@@ -45,6 +45,16 @@ func setReadTimeout(cmd redis.Cmder, timeout time.Duration) {
 	*(**time.Duration)(reflect.ValueOf(cmd).Elem().FieldByName("_readTimeout").Addr().UnsafePointer()) = &timeout
 }
 
+// isAddingHook reports whether AddHook is under way on this very client, and not on one that was made from it.
+func isAddingHook(client redis.UniversalClient) bool {
+	mu := (*sync.Mutex)(reflect.ValueOf(client).Elem().FieldByName("hooksMu").UnsafePointer())
+	isFree := mu.TryLock()
+	if isFree {
+		mu.Unlock()
+	}
+	return !isFree
+}
+
 // A pooled is a connection in a client's pool.
 type pooled interface {
 	IsUsed() bool

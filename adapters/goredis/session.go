@@ -16,12 +16,15 @@ import (
 var (
 	errOpenBlock = errors.New("goredis: a MULTI needs its EXEC in the same pipeline; use TxPipeline")
 	errNoWatch   = errors.New("goredis: the block was not run, since the WATCH before it has failed")
+	errLateHook  = errors.New("goredis: a hook added to a Tx, a Conn or a WithTimeout client would drop its WATCH; add hooks to the client, before Adapt")
 	errMixedIDs  = errors.New("goredis: a block has one request ID, but its commands have several")
 )
 
 // A session is a client, a Tx or a Conn. Its commands with keys all go through the client's pool.
 type session struct {
 	*hook
+	// isOrphan says that it has replaced a session whose watches and SELECT are unknown, so it must not touch the data.
+	isOrphan bool
 	// refusedSelect keeps the session from the data, as the server keeps its connection.
 	refusedSelect atomic.Pointer[error]
 
@@ -45,6 +48,9 @@ func (s *session) noteSelect(cmd redis.Cmder, err error) {
 
 // prepare returns the server's commands, and the arguments of the caller's.
 func (s *session) prepare(ctx context.Context, cmds []redis.Cmder) (*table, [][]any, error) {
+	if s.isOrphan {
+		return nil, nil, errLateHook
+	}
 	if err := s.refusedSelect.Load(); err != nil {
 		return nil, nil, *err
 	}

@@ -41,6 +41,25 @@ func TestSessions(t *testing.T) {
 				t.Errorf("a write of a Tx under a malformed ID gave %v", err)
 			}
 		})
+		t.Run("a later hook drops no watch/"+key, func(t *testing.T) {
+			err := Adapt(client).Watch(ctx, func(tx *redis.Tx) error {
+				tx.AddHook(chainEnd{new(hook)}) // it passes everything on
+				client.Set(ctx, key, 150, 0)
+				_, err := tx.TxPipelined(ctx, func(block redis.Pipeliner) error { return block.Set(ctx, key, 70, 0).Err() })
+				return err
+			}, key)
+			if got := client.Get(ctx, key).Val(); got != "150" || !errors.Is(err, errLateHook) {
+				t.Errorf("a block behind a hook on its Tx left %q, and gave %v", got, err)
+			}
+
+			client.Do(ctx, "WATCH", key)
+			client.AddHook(chainEnd{new(hook)})
+			client.Incr(ctx, key)
+			_, err = client.TxPipelined(ctx, func(block redis.Pipeliner) error { return block.Set(ctx, key, 70, 0).Err() })
+			if got := client.Get(ctx, key).Val(); got != "151" || !errors.Is(err, redis.TxFailedErr) {
+				t.Errorf("a block behind a hook on its client left %q, and gave %v", got, err)
+			}
+		})
 	}
 
 	t.Run("a full pool fails all of a pipeline or none", func(t *testing.T) {

@@ -156,11 +156,16 @@ function ioredis() {
       return new Promise((resolve) => client.once("message", (_, message) => resolve([message])));
     },
     async disconnect(key) {
-      const other = client.duplicate().on("error", logError);
-      await other.ping();
-      const counted = other.incr(key);
-      other.disconnect();
-      return [await counted];
+      const counts = [];
+      // The library is ready after a PING, and may be after a read. Without either it is sure not to be.
+      for (const first of ["ping", "get", undefined]) {
+        const other = client.duplicate().on("error", logError);
+        if (first) await other.call(first, key);
+        const counted = other.incr(key);
+        other.disconnect();
+        counts.push(await counted);
+      }
+      return counts;
     },
     async script(key, commands) {
       client.defineCommand("own", { numberOfKeys: 1, lua: commands[0]?.[1] ?? "" });

@@ -25,6 +25,8 @@ const ErrorReply = ReplyError; // eslint-disable-line @typescript-eslint/no-unsa
 
 /** @type {WeakSet<object>} */
 const adapted = new WeakSet();
+/** @type {WeakSet<object>} The clients that take no more calls, and still send their earlier writes. */
+const disconnecting = new WeakSet();
 /** @type {WeakSet<Command>} The commands that have been left to the library. */
 const passedOn = new WeakSet();
 /** @type {WeakMap<object, Batch>} A pipeline gives all its commands one stream. */
@@ -83,18 +85,15 @@ function adaptCluster(cluster, session, options) {
  * @type {(client: Redis | Cluster, session: Session) => void}
  */
 function flushBeforeDisconnect(client, session) {
-  const methods = methodsOf(client);
-  const [disconnect, sendCommand] = [client.disconnect.bind(client), methods.sendCommand];
+  const disconnect = client.disconnect.bind(client);
   client.disconnect = (reconnect) => {
     if (!reconnect) session.rounds.endWaits();
-    const flushed = !reconnect && client.status === "ready" ? session.flush() : undefined;
+    // The library's status says nothing here, since a cluster's writes take the adapter's own connections.
+    const flushed = reconnect ? undefined : session.flush();
     if (!flushed) return disconnect(reconnect);
-    methods.sendCommand = (command) => {
-      command.reject(session.library.closed());
-      return command.promise;
-    };
+    disconnecting.add(client);
     void Promise.race([flushed, sleep(longestFlush, undefined, { ref: false })]).then(() => {
-      methods.sendCommand = sendCommand;
+      disconnecting.delete(client);
       disconnect();
     });
   };
@@ -117,6 +116,10 @@ function takeCalls(client, session, adaptDuplicate) {
     // The library brings a command here again when it empties its offline queue.
     const isBack = command instanceof SingleAttempt || passedOn.has(command);
     if (isBack || isResubscription() || (client.status === "connect" && !stream && isHandshake(command))) return sendCommand(command);
+    if (disconnecting.has(client)) {
+      command.reject(session.library.closed());
+      return command.promise;
+    }
     // A defined script takes its text if it is written to a socket that is new to it. Without that it could fail in a block, or lose its turn.
     if (command.name === "evalsha") command.toWritable({});
     if (stream && !batches.has(stream)) batches.set(stream, new Batch(true));
