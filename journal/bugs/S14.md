@@ -1,13 +1,22 @@
-# S14: a change of users that its client gave up runs late (open)
+# S14: a change of users that its client gave up runs late (a limit, with a guard)
 
 **Found by** reading the fix of [S1](S1.md), and shown by a tester. An `ACL SETUSER` that the network holds back arrives after the user has been made and deleted, and makes it again.
 A paused node is not enough: in 8 tries it saw the client's hang-up when it woke, and dropped the command.
 
 **Cause.** A stock client's command names neither a time nor an edition, so the late copy is, byte for byte, a new change.
 
-**Why no server can fix it without refusing valid changes.** Take two histories. In one, a client sends the change and gives up, and the network delivers it a minute later, with the hang-up later still. In the other, the client sends it after that minute, and waits.
-The server sees the same bytes at the same times, and must make the change in the second. So it makes it in the first. A write without a reply may take effect at any later time, so the history stays linearizable.
-Only the client can tell the two apart, by naming an edition with `TALLOW IFUSERS`, as gateways do on their own hop. [L24](L24.md) differed: there the gateway made the extra copy.
+**Proof that no server can stop it.** Take two runs, in both of which a second client makes and deletes the user at noon.
+
+| | X | Y |
+| --- | --- | --- |
+| 11:59 | A client connects and sends `ACL SETUSER`. A proxy takes both, and holds them. The client gives up | Nothing |
+| 12:01 | The proxy connects, and passes the command on. It passes the hang-up on only after the reply | A client connects through that proxy, sends the same command, and waits |
+
+Every process of Tallow gets the same bytes at the same times in both. It must make the change in Y, or `redis-cli` could never make a user again whom somebody had deleted. So it makes it in X.
+The history stays linearizable, since a write without a reply may take effect at any later time. [L24](L24.md) differed: there the gateway made the extra copy.
+
+**The guard.** Only the client can tell X from Y. `TALLOW EDITION` now gives it the users' edition, and gateways as well as nodes take `TALLOW IFUSERS`, which gateways already used on their own hop ([S1](S1.md)).
+Every change makes a new edition, even one that alters nothing, so the late command fails. A request ID would do less: it stops a late copy only if the client has retried, and not if it has changed its mind.
 
 **The argument under attack.** Its weak step is "must make the change". A server may also refuse, or ask back.
 
@@ -23,4 +32,4 @@ Only the client can tell the two apart, by naming an edition with `TALLOW IFUSER
 So a fix exists only at the price of errors for correct programs on a sound network.
 **No promise is broken.** Every `OK` was true when it was sent, and the late change is one that an authorised client sent once, and that runs once. Valkey does the same.
 
-**Test.** `TestOpenBugChangeThatItsClientGaveUpRunsLate`.
+**Test.** `TestDelayedChangeThatNamesAnEditionUndoesNoLaterOne`.

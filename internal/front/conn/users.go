@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/pubsub"
 )
 
@@ -38,8 +39,24 @@ func parseStamp(op *Call, args [][]byte) *clustermap.Stamp {
 	return &clustermap.Stamp{Era: clustermap.EraID(era), Version: clustermap.Version(version)}
 }
 
-// ChangeUsers answers "TALLOW IFUSERS era version ACL subcommand ...", given what follows IFUSERS.
-func (c *Conn) ChangeUsers(op *Call, args [][]byte) {
+// GuardUsers answers "TALLOW EDITION" and "TALLOW IFUSERS", and reports whether the command was one of them.
+// A client names the edition that it has read in its change, so that a delayed change cannot undo a later one.
+func (c *Conn) GuardUsers(op *Call, args [][]byte) bool {
+	switch subcommand := session.Subcommand(args); {
+	case subcommand == "edition" && len(args) == 2:
+		stamp := c.worker.server.config.Users.Current().Edition.Stamp()
+		era, version := strconv.FormatUint(uint64(stamp.Era), 10), strconv.FormatUint(uint64(stamp.Version), 10)
+		op.Answer(resp.AppendBulks(resp.AppendArray(op.Reply.Body, 2), era, version))
+	case subcommand == "ifusers" && len(args) >= 6:
+		c.changeUsers(op, args[2:])
+	default:
+		return false
+	}
+	return true
+}
+
+// changeUsers answers "TALLOW IFUSERS era version ACL subcommand ...", given what follows IFUSERS.
+func (c *Conn) changeUsers(op *Call, args [][]byte) {
 	if !command.IsWord(args[2], "acl") {
 		op.Refuse("ERR TALLOW IFUSERS runs only ACL")
 	} else if _, err := command.Parse(args[2:]); err != nil { // its user's rights have then not been checked

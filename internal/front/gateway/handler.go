@@ -60,7 +60,7 @@ func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 			op.Answer(resp.AppendInt(op.Reply.Body, h.client.Now().UnixMilli()))
 			return
 		}
-		if h.readOvertaking(op, parsed.Args) {
+		if h.readOvertaking(op, parsed.Args) || h.conn.GuardUsers(op, parsed.Args) {
 			return
 		}
 		op.Refuse("ERR this is a gateway; the Go client and the tools need the client port of a node")

@@ -11,6 +11,7 @@ import (
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -22,8 +23,8 @@ const changePatience = users.CommitPatience + users.SettlePatience + time.Second
 const longestTurn = time.Second
 
 // forward has one node change the users. It names the edition that it means, so a copy that is delayed cannot undo
-// a later change. Only a node's word that it did nothing lets it be sent again.
-func (f *userFollower) forward(ctx context.Context, args []string) ([]byte, error) {
+// a later change. Only a node's word that it did nothing lets it be sent again. If the client has named an edition, that is the one.
+func (f *userFollower) forward(ctx context.Context, base *clustermap.Stamp, args []string) ([]byte, error) {
 	sending, cancel := context.WithTimeout(ctx, users.SettlePatience)
 	defer cancel()
 	var refusal, unreached error
@@ -32,7 +33,12 @@ func (f *userFollower) forward(ctx context.Context, args []string) ([]byte, erro
 		if unreached = err; err != nil {
 			continue
 		}
-		reply, err := f.changeAt(sending, node, args)
+		var reply []byte
+		if base != nil {
+			reply, err = node.changeUsers(*base, args)
+		} else {
+			reply, err = f.changeAt(sending, node, args)
+		}
 		node.close()
 		if message, _ := errors.AsType[command.Error](err); message.Refusal() != command.Unavailable {
 			return reply, err
@@ -55,20 +61,9 @@ func (f *userFollower) changeAt(ctx context.Context, node *nodeLink, args []stri
 		if base == nil {
 			return nil, users.ErrOutdated
 		}
-		reply, err := node.ask(changePatience, slices.Concat([]string{"TALLOW", "IFUSERS"}, stampWords(new(base.Edition.Stamp())), args)...)
-		if errors.Is(err, errOlderNode) {
-			reply, err = node.ask(changePatience, args...)
-		}
-		endTurn()
-		switch refusal, isReply := errors.AsType[driver.Error](err); {
-		case err == nil && reply.Kind == resp.Int:
-			return resp.AppendInt(nil, reply.Int), nil
-		case err == nil:
-			return resp.AppendOK(nil), nil
-		case !isReply:
-			return nil, command.Error(string(driver.ErrUnknown) + " the users may or may not have changed: " + err.Error())
-		case command.Error(refusal) != users.ErrOutdated:
-			return nil, command.Error(refusal)
+		reply, err := node.changeUsers(base.Edition.Stamp(), args)
+		if endTurn(); !errors.Is(err, users.ErrOutdated) {
+			return reply, err
 		}
 		select {
 		case <-base.Replaced():
@@ -76,6 +71,20 @@ func (f *userFollower) changeAt(ctx context.Context, node *nodeLink, args []stri
 			return nil, users.ErrOutdated
 		}
 	}
+}
+
+// changeUsers sends one change, which only the given edition will take, and returns its neutral reply.
+func (l *nodeLink) changeUsers(base clustermap.Stamp, args []string) ([]byte, error) {
+	reply, err := l.ask(changePatience, slices.Concat([]string{"TALLOW", "IFUSERS"}, stampWords(&base), args)...)
+	switch refusal, isReply := errors.AsType[driver.Error](err); {
+	case err == nil && reply.Kind == resp.Int:
+		return resp.AppendInt(nil, reply.Int), nil
+	case err == nil:
+		return resp.AppendOK(nil), nil
+	case isReply:
+		return nil, command.Error(refusal)
+	}
+	return nil, command.Error(string(driver.ErrUnknown) + " the users may or may not have changed: " + err.Error())
 }
 
 // takeTurn returns the users that a change is to name, or nil if ctx ends first. Of those that name the same, all but one

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -79,18 +77,22 @@ func TestChangeOfUsersPassesANodeThatReachesNoController(t *testing.T) {
 	u.script("ACL SETUSER game => +OK", `ACL USERS => *["default" "game"]`)
 }
 
-func TestOpenBugChangeThatItsClientGaveUpRunsLate(t *testing.T) {
-	node := testcluster.Start(t, testcluster.Options{}).Nodes[0].Addr
-	proxies := proxy.Start(t, []string{node})
-	proxies.Inject(proxy.Fault{Marker: "SETUSER", Holds: true, Times: 1})
-	first, second := connect(t, proxies.Addresses[node]), connect(t, node)
-	first.send("ACL SETUSER guest")
-	first.drain()
-	second.script("ACL SETUSER guest => +OK", "ACL DELUSER guest => :1")
-	proxies.Release(t)
-	var symptom error
-	if second.send("ACL USERS"); second.read().String() == `*["default" "guest"]` {
-		symptom = errors.New("a deleted user is back")
+// The network holds a change back until its client has given up, and the user has been made and deleted.
+func TestDelayedChangeThatNamesAnEditionUndoesNoLaterOne(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for _, server := range []string{cluster.Nodes[0].Addr, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})} {
+		proxies := proxy.Start(t, []string{server})
+		proxies.Inject(proxy.Fault{Marker: "SETUSER", Holds: true, Times: 1})
+		first, second := connect(t, proxies.Addresses[server]), connect(t, server)
+		second.send("TALLOW EDITION")
+		edition := second.read().Elements
+		change := fmt.Sprintf("TALLOW IFUSERS %s %s ACL SETUSER guest", edition[0].Text(), edition[1].Text())
+		first.send(change)
+		first.drain()
+		second.script(change+" => +OK", "ACL DELUSER guest => :1")
+		proxies.Release(t)
+		second.script(`ACL USERS => *["default"]`, change+" => -"+string(users.ErrOutdated))
+		second.script("ACL SETUSER reader on >pw +@read => +OK", "AUTH reader pw => +OK", change+" => -NOPERM User reader has no permissions to run the 'acl|setuser' command")
+		connect(t, server).script("ACL DELUSER reader => :1")
 	}
-	knownbug.Expect(t, "S14", symptom)
 }

@@ -166,8 +166,7 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.conn.SendUsersByVersion(op, args[2:])
 	case subcommand == "follow" && (len(args) == 2 || len(args) == 4):
 		h.conn.SendUsers(op, args[2:])
-	case subcommand == "ifusers" && len(args) >= 6:
-		h.conn.ChangeUsers(op, args[2:])
+	case h.conn.GuardUsers(op, args):
 	case subcommand == "survey" && len(args) == 3:
 		h.conn.Survey(op, args[2])
 	case subcommand == "sender" && len(args) == 3:

@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/testing/knownbug"
@@ -62,7 +63,7 @@ func TestOnlyPlainWritesAreRefusedEarlyInDoubt(t *testing.T) {
 
 func TestLapseWithoutAPasswordHoldsUpANewConnection(t *testing.T) {
 	directory := users.NewDirectory("")
-	directory.Forward = func(context.Context, []string) ([]byte, error) { return nil, nil }
+	directory.Forward = func(context.Context, *clustermap.Stamp, []string) ([]byte, error) { return nil, nil }
 	_, err := directory.Adopt(users.Edition{Era: 1}, true)
 	must(t, err)
 	c := start(t, variants[0], conn.Config{Users: directory, PlainWriteTimeout: longWait}, newFakeBackend()).dial()

@@ -57,8 +57,9 @@ type Store interface {
 // A Directory is one process's way to the users. It is safe for concurrent use, once its fields are set.
 type Directory struct {
 	// Store is set at a node. A gateway has Forward, which runs a command at a node and returns its neutral reply.
+	// Its base means the same as that of [Store.Change].
 	Store   Store
-	Forward func(ctx context.Context, args []string) ([]byte, error)
+	Forward func(ctx context.Context, base *clustermap.Stamp, args []string) ([]byte, error)
 	// Enforce, if set, returns once no connection has a wait or a subscription that the current users forbid.
 	Enforce func(context.Context)
 	// Recall, if set, ends the waits that gateways have placed at a node, which then place them again.

@@ -63,7 +63,7 @@ func TestChangeSettlesWhenEachGatewayHasItOrHasNoLease(t *testing.T) {
 func TestLeaseRunsFromTheQuestion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, askedAt := NewDirectory("password"), time.Now()
-		d.Forward = func(context.Context, []string) ([]byte, error) { return nil, nil }
+		d.Forward = func(context.Context, *clustermap.Stamp, []string) ([]byte, error) { return nil, nil }
 		_, _ = d.Adopt(Edition{Era: 1}, true)
 		want := func(inDoubt bool, when string) {
 			if d.CheckLease(); (d.Current().Doubt != nil) != inDoubt {

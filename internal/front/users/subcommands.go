@@ -66,7 +66,7 @@ func (d *Directory) Answerer(caller string, base *clustermap.Stamp, args [][]byt
 		case count < sub.least || count > sub.most:
 			return nil, command.WrongArity("acl|" + name)
 		case sub.changes && d.Forward != nil:
-			return d.Forward(ctx, words)
+			return d.Forward(ctx, base, words)
 		case sub.changes && d.Store == nil:
 			return nil, errNoStore
 		default:

@@ -54,7 +54,7 @@ var connectionFamily = family{
 		{0, "quit", level0, -1, Local | TendsConnection | BeforeAuth | NeverQueued, noKeys, NoElements, LoadHeader, NoMerge,
 			"", "O(1)", "Closes the connection."},
 		{0, "tallow", level0, -2, Local | Extension, noKeys, NoElements, LoadHeader, NoMerge,
-			"TAGGED|TIME|ROUTES version|PARTITION id command [arg ...]", "O(1)", "Extensions for Tallow's own client."},
+			"TAGGED|TIME|EDITION|IFUSERS era version ACL arg ...|ROUTES version|PARTITION id command [arg ...]", "O(1)", "Extensions for Tallow's own client, and the guard for a change of users."},
 	},
 }
 
