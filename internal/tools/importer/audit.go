@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -43,7 +44,15 @@ var errDiffers = errors.New("it differs between Tallow and the source at the sam
 var errUnread = errors.New("cannot read the source")
 
 func (s *shard) audit(ctx context.Context) error {
+	var nextFetch time.Time
 	for a := (&audit{shard: s}); !a.scanned || len(a.alone) > 0; {
+		// Keys in doubt fall behind until they are fetched, so they don't wait for the audit's end. They get up to half of its time.
+		if began := time.Now(); len(s.doubted) > 0 && began.After(nextFetch) {
+			if err := s.settleDoubts(ctx); err != nil {
+				return err
+			}
+			nextFetch = time.Now().Add(time.Since(began))
+		}
 		err := a.round(ctx)
 		if s.pausesFor(ctx, err) {
 			a, err = &audit{shard: s, process: a.process, done: a.done, cursor: a.done}, s.catchUp(ctx, arrived)
@@ -70,7 +79,7 @@ func (a *audit) round(ctx context.Context) error {
 	}
 	var checks errgroup.Group
 	for _, key := range keys {
-		if a.doubted[key.name] { // it will be replaced whole
+		if a.isStale(key.name) { // it will be replaced whole
 			continue
 		}
 		if len(a.together) > 0 && !a.untouched[key.name] {

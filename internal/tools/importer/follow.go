@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -62,7 +63,7 @@ func Follow(ctx context.Context, options FollowOptions) (*Report, error) {
 		return err
 	})
 	if err := cmp.Or(tasks.Wait(), f.release(ctx)); err != nil {
-		return nil, fmt.Errorf("%w\nTallow keeps what it has got, which is not verified; to start again, run FLUSHALL in Tallow", err)
+		return nil, fmt.Errorf("%w\n%sTallow keeps what it has got, which is not verified; to start again, run FLUSHALL in Tallow", err, f.describeDoubts())
 	}
 	report.Copied.Count = f.report.Copied.Count
 	if report.followed != f.writes() {
@@ -94,7 +95,7 @@ func (f *follower) prepare(ctx context.Context) error {
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet)}
 		s.batch = batchFor(f.target, s.noteEmptied)
 		s.holds, s.lag.heard = newHolds(s.batch, f.target.Now), time.Now()
-		s.doubted = map[string]bool{}
+		s.doubted, s.gone = map[string]bool{}, map[string]bool{}
 		s.applied.Store(loading)
 		if err := cmp.Or(s.readClock(ctx, master), s.owns.add(s.slots)); err != nil {
 			return err
@@ -109,6 +110,20 @@ func (s *shard) explain(err error) error {
 		return nil
 	}
 	return fmt.Errorf("following %s: %w", s.name, err)
+}
+
+// describeDoubts returns a line about the keys that an import which has ended had yet to fetch, if there are any.
+func (f *follower) describeDoubts() string {
+	const mostNames = 10
+	var names []string
+	for _, s := range f.shards {
+		names = slices.AppendSeq(slices.AppendSeq(names, maps.Keys(s.doubted)), maps.Keys(s.gone))
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("keys that lack their last changes (%d): %.80q\n", len(names), names[:min(len(names), mostNames)])
 }
 
 func (f *follower) writes() (total int64) {

@@ -168,13 +168,17 @@ func (s *shard) redial(ctx context.Context, history string, offset int64) (*link
 	}
 }
 
-// receive fills the spool with a snapshot and all that follows it, over as many links as that takes.
-func (s *shard) receive(ctx context.Context, l *link, to *spool) error {
-	if err := l.copySnapshot(to); errors.Is(err, errSpool) {
-		return err
-	} else if err != nil {
+// receiveSnapshot puts a link's snapshot in the spool.
+func receiveSnapshot(ctx context.Context, l *link, to *spool) error {
+	err := l.copySnapshot(to)
+	if err != nil && !errors.Is(err, errSpool) {
 		return cmp.Or(ctx.Err(), errGap)
 	}
+	return err
+}
+
+// receiveCommands adds all that follows the snapshot, over as many links as that takes.
+func (s *shard) receiveCommands(ctx context.Context, l *link, to *spool) error {
 	for {
 		go s.acknowledge(l)
 		count, err := io.Copy(to, l.in)

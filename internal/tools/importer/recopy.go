@@ -17,45 +17,33 @@ import (
 // Some commands don't tell a replica all that decides their result. Valkey 9.1's COPY and some hash commands pass over expired fields,
 // SORT and geo searches put ties in an order of their own, and the last digits of a distance depend on how it is worked out.
 // Such a result is in doubt until it has been fetched whole, together with the offset at which to put it in place.
+// Until then Tallow keeps the key's earlier value, which is the only copy if the source is lost meanwhile.
 
 // doubtsAtOnce is as many keys as an audit reads in a round.
 const doubtsAtOnce = 4 * scanKeys
 
-// noteDoubts takes a command with its keys, before holds is told of it. What is made from a doubted key is in doubt too.
-// It reports whether all that the command writes will be fetched, so that it need not run.
-func (s *shard) noteDoubts(ctx context.Context, args, keys []string) (isFetched bool, _ error) {
-	mayDiffer, err := s.mayDiffer(ctx, args)
-	if err != nil {
-		return false, err
+// noteDoubts takes a command with its keys, before holds is told of it, and reports whether the command must be left out.
+// One is left out if its result may differ, or if it names a key in doubt, whose stale value could make it fail or mislead it.
+// All that it writes is then in doubt.
+func (s *shard) noteDoubts(ctx context.Context, args, keys []string) (isLeftOut bool, err error) {
+	if isLeftOut = slices.ContainsFunc(keys, s.isStale); !isLeftOut {
+		isLeftOut, err = s.mayDiffer(ctx, args)
 	}
-	if mayDiffer || slices.ContainsFunc(keys, func(key string) bool { return s.doubted[key] }) {
-		for _, key := range derivedKeys(args, keys) {
+	if isLeftOut && err == nil {
+		for _, key := range writtenKeys(args[0], keys) {
 			s.doubt(key)
-			isFetched = mayDiffer
 		}
 	}
-	all, err := s.dropDoubted(ctx, keys)
-	return isFetched || all, err
+	return isLeftOut, err
 }
 
 func (s *shard) doubt(key string) {
+	delete(s.gone, key)
 	s.doubted[key] = true
 	s.hasDoubts.Store(true)
 }
 
-// dropDoubted deletes those of a command's keys that are in doubt, since a wrong value could make it fail.
-// If that is all of them, the command has nothing left to do.
-func (s *shard) dropDoubted(ctx context.Context, keys []string) (all bool, _ error) {
-	all = len(keys) > 0
-	for _, key := range keys {
-		if !s.doubted[key] {
-			all = false
-		} else if err := s.drop(ctx, key); err != nil {
-			return false, err
-		}
-	}
-	return all, nil
-}
+func (s *shard) isStale(key string) bool { return s.doubted[key] || s.gone[key] }
 
 func (s *shard) mayDiffer(ctx context.Context, args []string) (bool, error) {
 	switch args[0] {
@@ -115,9 +103,6 @@ func (s *shard) noteEmptied(key string) {
 
 // hasUnequalScores reports whether a range by name of a sorted set depends on how the set is stored.
 func (s *shard) hasUnequalScores(ctx context.Context, key string) (bool, error) {
-	if s.doubted[key] {
-		return true, nil
-	}
 	if err := s.batch.flush(ctx); err != nil {
 		return false, err
 	}
@@ -130,17 +115,17 @@ func (s *shard) hasUnequalScores(ctx context.Context, key string) (bool, error) 
 	return len(first) != 2 || len(last) != 2 || first[1] != last[1], nil
 }
 
-// derivedKeys returns those of a command's keys whose outcome depends on what it has read.
-func derivedKeys(args, keys []string) []string {
-	switch name := args[0]; {
-	case name == "ZREMRANGEBYLEX", name == "HPERSIST", name == "HPEXPIREAT", name == "RENAME", name == "RENAMENX":
+// writtenKeys returns those of a command's keys that it may change.
+func writtenKeys(name string, keys []string) []string {
+	switch {
+	case len(keys) < 2:
 		return keys
-	case len(keys) < 2, name == "DEL", name == "UNLINK", strings.HasPrefix(name, "MSET"):
-		return nil
 	case strings.HasSuffix(name, "STORE"), name == "BITOP", name == "PFMERGE":
 		return keys[:1]
+	case name == "COPY", name == "SORT", strings.HasPrefix(name, "GEORADIUS"):
+		return keys[1:]
 	}
-	return keys[1:]
+	return keys
 }
 
 // settleDoubts fetches some doubted keys, if there are any. Those that cannot be read are left for later.
@@ -161,8 +146,15 @@ func (s *shard) settleDoubts(ctx context.Context) (err error) {
 	}
 	if s.pausesFor(ctx, err) {
 		return nil
+	} else if err != nil || len(s.doubted) > 0 {
+		return err
 	}
-	return err
+	for key := range s.gone {
+		if err := s.drop(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recopySmall leaves out the large keys, which would not fit in memory together.
@@ -216,7 +208,8 @@ func (s *shard) putInPlace(ctx context.Context, key string, dump *redis.StringCm
 	expiresAt, err := expiry.Int64()
 	if errors.Is(dump.Err(), redis.Nil) || expiresAt == absentExpiry {
 		delete(s.doubted, key)
-		return s.drop(ctx, key)
+		s.gone[key] = true
+		return nil
 	}
 	if err := cmp.Or(dump.Err(), err); err != nil {
 		return fmt.Errorf("%w: %w", errUnread, err)

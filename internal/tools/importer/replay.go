@@ -64,7 +64,7 @@ func (s *shard) replay(ctx context.Context, args []string) (err error) {
 			s.doubt(string(key))
 		}
 	}
-	if isFetched, err := s.noteDoubts(ctx, args, keys); isFetched || err != nil {
+	if isLeftOut, err := s.noteDoubts(ctx, args, keys); isLeftOut || err != nil {
 		return err
 	}
 	switch {
@@ -142,7 +142,7 @@ func (s *shard) adapt(args []string) []string {
 	case "MSETEX":
 		options := 2 + 2*number(args[1])
 		replaceExpiry(args[options:], func(at int64) string { return s.holds.ofKeys(at, fieldsOf(args[2:options])...) })
-		// Any condition was met, and might not be by a doubted key.
+		// Any condition was met, and might not be by a key whose expiry is held.
 		isCondition := func(word string) bool { return strings.EqualFold(word, "NX") || strings.EqualFold(word, "XX") }
 		return append(args[:options], slices.DeleteFunc(args[options:], isCondition)...)
 	case "HPEXPIREAT":
@@ -309,5 +309,6 @@ func (s *shard) replace(ctx context.Context, key, payload string, expiresAt int6
 func (s *shard) drop(ctx context.Context, key string) error {
 	s.holds.forget(key)
 	delete(s.untouched, key)
+	delete(s.gone, key)
 	return s.batch.add(ctx, "DEL", key)
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,12 +38,12 @@ func TestNoFormOfExpiryLeavesAnEarlierOneHeld(t *testing.T) {
 				t.Fatalf("%s: %v", line, err)
 			}
 		}
-		noted, sent := s.holds.keys["k"], strings.Join(s.batch.commands[1], " ")
+		noted, sent := s.holds.keys["k"], strings.Join(slices.Concat(s.batch.commands[1:]...), " ")
 		if line[0] == 'H' && !isFetched {
 			noted = s.holds.fields["k"]["ex"]
 		}
 		isHeld := noted == later && strings.Contains(sent, decimal(putOff(later, heldFor))) && !strings.Contains(strings.ToUpper(sent), " EXAT")
-		if s.doubted["k"] != isFetched || isFetched && (noted != never || sent != "DEL k") || !isFetched && !isHeld {
+		if s.doubted["k"] != isFetched || isFetched && sent != "" || !isFetched && !isHeld {
 			t.Errorf("%s became %s, with the expiry %d noted and the doubts %v", line, sent, noted, s.doubted)
 		}
 	}

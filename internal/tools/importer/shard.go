@@ -48,8 +48,10 @@ type shard struct {
 
 	// untouched has the keys that an audit or a fetch has read, until a command names them.
 	untouched map[string]bool
-	// doubted has the keys that may differ from the source's. hasDoubts lasts until their replacements are committed.
-	doubted   map[string]bool
+	// doubted has the keys that may differ from the source's. Those that the source turns out to lack move to gone.
+	// They are deleted only once no other is in doubt, since one may have been renamed to a key that is yet to be fetched.
+	doubted, gone map[string]bool
+	// hasDoubts lasts until all of those changes are committed.
 	hasDoubts atomic.Bool
 
 	history atomic.Pointer[string]
@@ -94,19 +96,28 @@ func (s *shard) follow(ctx, stop context.Context, l *link, again bool) error {
 	stop, hangUp := context.WithCancel(stop)
 	defer l.close()
 	defer hangUp()
-	spool := newSpool()
-	context.AfterFunc(stop, spool.close)
+	spool, hasSnapshot := newSpool(), make(chan error, 1)
+	defer spool.close()
 	s.spool, s.in, s.queued = spool, newWireReader(spool, 0), nil
 	s.applied.Store(loading)
 	s.audited.Store(false)
-	go func() { spool.end(s.receive(stop, l, spool)) }()
+	go func() {
+		err := receiveSnapshot(stop, l, spool)
+		if hasSnapshot <- err; err == nil {
+			err = s.receiveCommands(stop, l, spool)
+		}
+		spool.end(err)
+	}()
 	if again {
-		if err := s.clear(ctx); err != nil {
+		if err := s.reload(ctx, hasSnapshot); err != nil {
 			return err
 		}
 	}
-	if err := s.load(ctx); err != nil {
-		return err
+	context.AfterFunc(stop, spool.close)
+	if !again {
+		if err := s.load(ctx); err != nil {
+			return err
+		}
 	}
 	s.in.offset = l.offset
 	s.lastWrite.Store(l.offset)
@@ -120,6 +131,21 @@ func (s *shard) follow(ctx, stop context.Context, l *link, again bool) error {
 		}
 	}
 	return err
+}
+
+// reload replaces the shard's keys by those of a later snapshot. Tallow's may be the only copy if the source is lost now.
+// So they go only once all of the snapshot has arrived, and it is then loaded to its end whatever becomes of the source.
+func (s *shard) reload(ctx context.Context, hasSnapshot <-chan error) error {
+	if err := <-hasSnapshot; err != nil {
+		return err
+	}
+	if err := s.clear(ctx); err != nil {
+		return err
+	}
+	if err := s.load(ctx); err != nil {
+		return err
+	}
+	return s.batch.flush(ctx)
 }
 
 func (s *shard) load(ctx context.Context) error {
@@ -231,7 +257,7 @@ func (s *shard) commit(ctx context.Context) error {
 	if err := s.holds.sweep(ctx); err != nil {
 		return err
 	}
-	s.hasDoubts.Store(len(s.doubted) > 0)
+	s.hasDoubts.Store(len(s.doubted)+len(s.gone) > 0)
 	s.applied.Store(s.in.offset)
 	return nil
 }
