@@ -30,6 +30,7 @@ import (
 const BucketScheme = "s3://"
 
 // A bucket is a location in S3. Files are made in a local folder, and sent when they are finished.
+// Every upload carries a checksum, without which a bucket with Object Lock refuses it.
 type bucket struct {
 	options      Options
 	client       minio.Core
@@ -214,7 +215,7 @@ func (b *bucket) keep(ctx context.Context, name, path string) error {
 	b.sending.Store(b.prefix+name, true)
 	defer b.sending.Delete(b.prefix + name)
 	err := b.persist(ctx, name, func() error {
-		_, err := b.client.FPutObject(ctx, b.name, b.prefix+name, path, minio.PutObjectOptions{})
+		_, err := b.client.FPutObject(ctx, b.name, b.prefix+name, path, minio.PutObjectOptions{SendContentMd5: true})
 		return err
 	})
 	if err != nil {

@@ -62,6 +62,9 @@ func TestBackupInS3(t *testing.T) {
 	// The server refuses the first tries of a file, and breaks off every answer after 8 MiB.
 	var refusals, breaks atomic.Int32
 	unsteady := proxyTo(t, s3, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && r.Header.Get("Content-Md5") == "" {
+			t.Errorf("a bucket with Object Lock would refuse %s, which has no checksum", r.URL)
+		}
 		refuses := strings.HasSuffix(r.URL.Path, "00001.zst") && refusals.Add(1) <= 4
 		if refuses {
 			w.WriteHeader(http.StatusServiceUnavailable)
