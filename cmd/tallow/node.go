@@ -38,7 +38,7 @@ type nodeCommand struct {
 	Memory      byteSize       `placeholder:"SIZE" help:"Budget of the whole process (default: 2GiB, or less on a small machine or in a small container)."`
 
 	CopyRate       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Bytes a second for sending copies of partitions (default: from 64MiB to 512MiB, as far as clients are not slowed)."`
-	DiskReserve    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space, beyond what compactions need, below which only reads and deletes work (default: a twentieth of the disk, from 32MiB to 2GiB)."`
+	DiskReserve    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space, beyond what compactions need, below which only reads and deletes work (default: a quarter of the data, from 128MiB to 2GiB, and less on a small disk)."`
 	KeepLog        byteSize      `group:"Tuning" default:"128MiB" placeholder:"SIZE" help:"Log kept for replicas that lag. One further behind is sent a copy instead."`
 	DropAfter      time.Duration `group:"Tuning" default:"4s" help:"How long a backup may be silent or behind and stay in the in-sync set."`
 	Heartbeat      time.Duration `group:"Tuning" default:"50ms" help:"Longest time between messages to a peer. Idle nodes spend most of their CPU on these."`

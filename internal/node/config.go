@@ -30,7 +30,7 @@ type Config struct {
 	Memory int64
 	// OpenFiles divides the process's descriptors.
 	OpenFiles openfiles.Shares
-	// DiskReserve is the free space below which writes that may grow are refused. 0 chooses by the disk's size.
+	// DiskReserve is the free space below which writes that may grow are refused. 0 chooses by the size of the data.
 	DiskReserve int64
 	// CopyRate bounds the bytes a second of all snapshots that the node sends. If it is zero, the node finds its own pace.
 	CopyRate int64

@@ -44,7 +44,7 @@ const (
 type Options struct {
 	FS  vfs.FS
 	Dir string
-	// Reserve defaults to a twentieth of the disk, from 32 MiB to 2 GiB.
+	// Reserve, if 0, follows the size of the store: see defaultReserve.
 	Reserve int64
 	// OnScarce, if set, is told at each measurement whether less than the reserve is free, and whether the budget IsShort.
 	OnScarce func(belowReserve, short bool)
@@ -144,11 +144,13 @@ func (b *Budget) Measure(db *pebble.DB) {
 	}
 	committed, cut := b.committed.Load(), b.cut.Load()
 	free, size := b.Usage()
-	reserve := cmp.Or(b.options.Reserve, min(max(size/20, 32*mebibyte), 2<<30))
 	spare := free - b.floor() - b.jobBytes.Load() - (cut - committed)
+	// Pebble's metrics are costly, and are not asked for while even the largest store would have ample space.
+	reserve := cmp.Or(b.options.Reserve, defaultReserve(size, size))
 	growth := spare - reserve - largestCompaction
 	if growth < ampleSpace {
 		metrics := db.Metrics()
+		reserve = cmp.Or(b.options.Reserve, defaultReserve(size, int64(metrics.DiskSpaceUsage())))
 		dead := int64(metrics.Table.ObsoleteSize + metrics.BlobFiles.ObsoleteSize)
 		growth = spare + dead - reserve - b.comingCompaction(metrics)
 	}
@@ -167,6 +169,12 @@ func (b *Budget) Measure(db *pebble.DB) {
 	if b.options.OnScarce != nil {
 		b.options.OnScarce(free < reserve, growth < 0)
 	}
+}
+
+// defaultReserve is a quarter of the store, from 128 MiB to 2 GiB, so that a little data needs little of a large disk.
+// A small disk keeps back only a twentieth of its size, or 32 MiB if that is more.
+func defaultReserve(diskBytes, storeBytes int64) int64 {
+	return min(max(storeBytes/4, 128*mebibyte), 2<<30, max(diskBytes/20, 32*mebibyte))
 }
 
 // comingCompaction returns what one may still write. It merges level 0 with the next level

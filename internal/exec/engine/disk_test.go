@@ -94,6 +94,16 @@ func newSmallNode(t *testing.T, size int64) (*node, *smallDisk) {
 	return newNode(t, engine.Options{Store: options}), disk
 }
 
+func TestLittleDataNeedsLittleOfALargeDisk(t *testing.T) {
+	t.Parallel()
+	disk := &smallDisk{FS: vfs.NewMem(), size: 500 << 30}
+	disk.foreign.Store(disk.size - 1<<30)
+	n := newNode(t, engine.Options{Store: records.Options{FS: disk, Memory: 64 << 20}})
+	n.expect("SET first 1", "+OK")
+	disk.foreign.Store(disk.size - 100<<20)
+	storetest.Eventually(t, "the reserve is reached", n.engine.DiskIsFull)
+}
+
 // store sets keys to random bytes until it has set some number, or has been refused a hundred times on end.
 func (n *node) store(valueBytes, most int) (stored int) {
 	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
@@ -368,6 +378,7 @@ func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
 	t.Parallel()
 	n, disk := newSmallNode(t, 96<<20)
 	n.startCopyThatDoesNotFit(disk)
+	storetest.Eventually(t, "the copy has begun", func() bool { return disk.used("store/staging") > 0 })
 	n.expect("DEL {t}live", ":1")
 	flushed := make(chan struct{})
 	n.onCore(func() { n.engine.Store().Flush(func() { close(flushed) }) })
@@ -377,7 +388,7 @@ func TestOpenBugDeletingFreesNoSpaceBehindACopyThatNoLongerFits(t *testing.T) {
 	case <-time.After(8 * time.Second):
 		symptom = errors.New("the deletion of the source waits for the copy, which waits for space")
 	}
-	knownbug.ExpectSometimes(t, "D54", symptom)
+	knownbug.Expect(t, "D54", symptom)
 	disk.foreign.Store(0)
 	n.flush()
 	n.awaitReply("SET probe 1", "+OK")
