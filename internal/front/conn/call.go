@@ -28,7 +28,6 @@ type Call struct {
 	worker *worker
 
 	staged
-	debt debt // what its client owes if it is refused
 
 	// Slot is for the handler's use.
 	Slot clustermap.Slot
@@ -332,7 +331,6 @@ func (op *Call) conclude() {
 	}
 	op.holdReply()
 	op.settleOrder()
-	op.settleDebt()
 	op.forgetRequestInLull()
 	if op.tag != untagged {
 		c.replies.push(op)

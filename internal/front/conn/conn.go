@@ -189,9 +189,8 @@ func (c *Conn) advance() {
 		c.sendPublications()
 	}
 	c.noteCatchingUp()
-	closes := c.closeIfStranded()
 	holds, inLull := c.awaitLull()
-	holds = holds || closes || c.holdsReplies() || c.awaitsGap()
+	holds = holds || c.holdsReplies() || c.awaitsGap()
 	if c.state < orphaned && !holds {
 		c.sendReplies()
 		if inLull {

@@ -33,7 +33,7 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 	var err error
 	*parsed, err = command.Parse(args)
 	c.latest.note(parsed)
-	wording, mayBeOwed, spansSlots := c.wordingOf(parsed), c.mayBeOwed(parsed, err), err != nil
+	wording := c.wordingOf(parsed)
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
@@ -91,8 +91,6 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.refuseSubscription(op, command.Error(doubt.Error()))
 	case isValid && c.isResent(op, parsed, wording):
 		c.refuseResent(op, parsed)
-	case mayBeOwed && !op.payWithCommand(parsed, wording, spansSlots):
-		op.strand()
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
 	case c.isSubscriber() && c.answerSubscriber(op, parsed):

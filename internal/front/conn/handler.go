@@ -54,8 +54,6 @@ type Loop interface {
 // Each call that it is given must be answered exactly once, at once or later.
 // Commands and their arguments are valid only until the method returns.
 type Handler interface {
-	// PartitionCount returns the cluster's number of partitions, or zero while that is not known.
-	PartitionCount() int
 	// MustWait reports whether a command may start only once all earlier calls have returned.
 	MustWait(parsed *command.Command) bool
 	// Run starts a command.

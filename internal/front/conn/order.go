@@ -40,8 +40,6 @@ type order struct {
 	manyGates bool
 	lull      lull
 	stale     staleInput
-	debts     debts
-	stranded  stranded
 	// takesInLine are the provisional takes that wait for calls to other partitions, oldest first.
 	takesInLine []*Call
 }
@@ -221,7 +219,6 @@ func (op *Call) noteError(refusal command.Refusal) {
 	}
 	if op.guard != nil {
 		op.conn.session.Transaction.KeepGuard(op.guard)
-		o.stranded.watchedAt = op.worker.now
 	}
 	if coversAll {
 		o.barrier = max(o.barrier, op.Number)
@@ -251,7 +248,6 @@ func (op *Call) releaseOrder() {
 // noteWithheld refuses what follows the command being dispatched, which was to return data and is too large to take.
 func (op *Call) noteWithheld() {
 	if o := &op.conn.order; !o.tagged { // or else noteDropped does
-		op.noteLimit()
 		op.noteRefusal()
 		o.barrier = max(o.barrier, op.Number)
 	}

@@ -82,7 +82,7 @@ func (c *Conn) fingerprintOf(kind partKind, wording uint64) resends.Fingerprint 
 // keepWrite is told of each plain write of a client that does not resend singly, and reports whether it is a part that may have run.
 func (op *Call) keepWrite(wording uint64) (isResent bool) {
 	c, k := op.conn, &op.conn.trace.kept
-	if !c.keepsDebts() {
+	if !c.keepsWordings() {
 		return false
 	}
 	if _, isNode := c.handler.(Tenant); len(k.writes) < mostKeptWrites && (isNode || !c.session.ResendsWholePipelines()) {

@@ -25,6 +25,5 @@ func (c *Conn) declarePipeline(op *Call, countText []byte) {
 		return
 	}
 	c.order.declared = declaredPipeline{op.Number + 1, op.Number + count}
-	c.forgiveDebts()
 	op.Answer(resp.AppendOK(op.Reply.Body))
 }

@@ -18,6 +18,9 @@ import (
 // connection's earlier writes, and is refused if one of them is. Later commands go on meanwhile.
 // Where replies keep their order it counts as a started call, since those behind it must wait for its own.
 
+// everywhere stands for the partition of a message, which has none.
+const everywhere = clustermap.PartitionID(clustermap.SlotCount)
+
 type publication struct {
 	op *Call
 	command.Message
@@ -42,10 +45,6 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 	}
 	if err != nil {
 		op.Refuse(err.Error())
-		return
-	}
-	if op.makeDebtsDue(); c.isClosing() || c.order.debts.haveWrite(command.LastStage) {
-		op.strand()
 		return
 	}
 	p := &publication{op: op, Message: message}

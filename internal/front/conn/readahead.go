@@ -130,9 +130,6 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 		}
 		o.call.AnswerRendered(o.call.Reply.Body)
 	}
-	if o.follows {
-		c.incurWithoutCall(args)
-	}
 	if isWatch(spec) {
 		o.call.noteFailedWatch()
 	}

@@ -42,7 +42,6 @@ func (op *Call) Shed() {
 	if c.order.tagged || c.worker.now-c.order.lull.causedAt < refusalMemory {
 		op.NoteOverload()
 	}
-	op.incurDebt()
 	switch run := c.spell.run; {
 	case op.Then != nil || op.guard != nil:
 		op.Refuse(command.ErrOverloaded.Error())
@@ -90,7 +89,6 @@ func (c *Conn) shedWithoutCall(args [][]byte) bool {
 	c.spell.lastError = c.commands
 	run.repeatRefusal()
 	c.worker.countShed(spec)
-	c.incurWithoutCall(args)
 	return true
 }
 

@@ -67,5 +67,3 @@ func TestFollowersOfAShedCommandAreRefusedInTheirPlaces(t *testing.T) {
 		}
 	}
 }
-
-func (sheddingHandler) PartitionCount() int { return 1 }

@@ -154,7 +154,6 @@ func (op *Call) noteWriteError(stage command.Stage) {
 func (op *Call) noteOversizedWrite(spec *command.Spec) {
 	if !op.conn.order.tagged && (spec == nil || spec.Is(command.Write|command.Wrapper)) {
 		op.conn.beginLull(op.Number, lullTime)
-		op.noteLimit()
 		op.refuseHandovers(command.DataStage, op.Number)
 	}
 }

@@ -24,7 +24,6 @@ type lockstep struct {
 	dispatched chan struct{}
 }
 
-func (*lockstep) PartitionCount() int                         { return 0 }
 func (*lockstep) MustWait(*command.Command) bool              { return false }
 func (*lockstep) RunAcrossSlots(*Call, *command.Command) bool { return false }
 func (*lockstep) CheckQueued(*command.Command) error          { return nil }

@@ -304,3 +304,17 @@ func (c *Conn) endNotices(last resends.State) {
 	c.postNotice(last)
 	c.trace.slow = nil
 }
+
+// keepsWordings is false for a client that says itself where its pipelines begin.
+func (c *Conn) keepsWordings() bool { return !c.order.tagged && c.order.declared.first == 0 }
+
+// wordingOf must be called before the server changes a command.
+func (c *Conn) wordingOf(parsed *command.Command) (wording command.Wording) {
+	if c.session.Transaction.Open() {
+		wording = c.blockStart.wording
+	}
+	if c.keepsWordings() && parsed.Spec != nil {
+		wording.Add(parsed.Spec, parsed.Args)
+	}
+	return wording
+}

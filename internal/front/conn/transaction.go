@@ -81,9 +81,7 @@ func (c *Conn) exec(op *Call, doubt error) {
 	}
 	key, _ := block.Key()
 	op.enterStage(block.Staging(), key)
-	if !op.payWithBlock(block) {
-		op.strand()
-	} else if doubt != nil {
+	if doubt != nil {
 		op.barFollowers()
 		op.Refuse(doubt.Error())
 	} else if op.takeTurn() {
@@ -147,7 +145,7 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		return
 	}
 	op.HoldBackLaterCommands()
-	op.isWatch, c.order.debts.watched, c.order.stranded.watchedAt = true, op.Number, c.worker.now
+	op.isWatch = true
 	op.Then = func(*Call) {
 		if err := c.recordWatches(op, args[1:]); err != nil {
 			op.Then = c.failWatch

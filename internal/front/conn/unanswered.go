@@ -25,7 +25,7 @@ type awaitedWrite struct {
 	sentAt          time.Duration
 }
 
-func (c *Conn) resendsSingly() bool { return c.keepsDebts() && c.session.ResendsOnlyUnanswered() }
+func (c *Conn) resendsSingly() bool { return c.keepsWordings() && c.session.ResendsOnlyUnanswered() }
 
 // awaitWrite is told of each plain write that such a client sends, and reports whether it may have run on its last connection.
 func (op *Call) awaitWrite(wording uint64) (isResent bool) {

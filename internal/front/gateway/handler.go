@@ -30,10 +30,6 @@ func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 	return &handler{conn: c, shard: g.shardOf(c.Loop())}
 }
 
-func (h *handler) PartitionCount() int {
-	return h.shard.clients[h.conn.Session().Protocol()].PartitionCount()
-}
-
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
 func (h *handler) MustWait(parsed *command.Command) bool {
 	goesInRounds := parsed.GoesInRounds() && !h.conn.Session().Transaction.Open()

@@ -19,8 +19,6 @@ type handler struct {
 	probe uint64
 }
 
-func (h *handler) PartitionCount() int { return h.server.partitionCount() }
-
 // MustWait is false, since the core keeps each partition's order.
 func (h *handler) MustWait(*command.Command) bool { return false }
 

@@ -123,6 +123,56 @@ func TestRefusalWaitsForThePipelineToPause(t *testing.T) {
 	})
 }
 
+// The client has read each refusal, so what it sends next is new, whether or not that repeats the refused command.
+func TestCommandSentAfterARefusalWasReadRuns(t *testing.T) {
+	for _, pair := range refusedAndNext {
+		t.Run(pair[0]+" then "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			f, c := startPlain(t)
+			f.backend.refuseNext()
+			if got := c.lastReplyTo(pair[0]); !strings.HasPrefix(got, "-CLUSTERDOWN") {
+				t.Fatalf("the first got %s", got)
+			}
+			if got := c.lastReplyTo(pair[1]); strings.HasPrefix(got, "-") {
+				t.Errorf("the second got %s", got)
+			}
+			c.converse("SET b 3", "+OK")
+		})
+	}
+}
+
+func TestNoCommandOfADeclaredPipelinePassesARefusalThatWasRead(t *testing.T) {
+	for _, pair := range append(refusedAndNext, [2]string{"SET b 1", "PUBLISH c ready"}) {
+		t.Run(pair[0]+" then "+pair[1], func(t *testing.T) {
+			t.Parallel()
+			f, c := startPlain(t)
+			c.converse(fmt.Sprint("TALLOW PIPELINE ", 2+strings.Count(pair[0]+pair[1], ";")), "+OK")
+			f.backend.refuseNext()
+			for i, want := range []string{"-CLUSTERDOWN", outOfTurn} {
+				if got := c.lastReplyTo(pair[i]); !strings.HasPrefix(got, want) {
+					t.Fatalf("%s got %s", pair[i], got)
+				}
+			}
+			c.converse("GET b", "_", "SET b 3", "+OK")
+		})
+	}
+}
+
+var refusedAndNext = [][2]string{
+	{"SET b 1", "SET b 1"}, {"SET b 1", "SET b 2"}, {"GET b", "SET b 2"}, {"SET {b}data 1", "SET b 2"}, {"FLUSHALL", "SET b 2"}, {"SET b 1", "FLUSHALL"},
+	{"SET b 1", "ZINCRBY b 1 x"}, {"ZINCRBY b 1 x", "SET b 2"}, {"SET b 1", "MULTI;SET b 2;EXEC"}, {"MULTI;SET b 1;EXEC", "MULTI;SET b 2;EXEC"},
+}
+
+// lastReplyTo sends commands that are separated by semicolons, and reads all their replies.
+func (c *testClient) lastReplyTo(pipeline string) (reply string) {
+	commands := strings.Split(pipeline, ";")
+	c.send(commands...)
+	for range commands {
+		reply = c.read().String()
+	}
+	return reply
+}
+
 func TestDeclaredPipelineFollowsARefusalThatHasLeft(t *testing.T) {
 	f, c := startPlain(t)
 	c.converse("TALLOW PIPELINE 3", "+OK")

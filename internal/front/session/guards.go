@@ -77,11 +77,6 @@ func (t *Transaction) KeepGuard(guard *command.Guard) {
 	g.kept = append(g.kept, guard)
 }
 
-// HasWatches reports whether a block that is yet to come may depend on a WATCH of this connection.
-func (t *Transaction) HasWatches() bool {
-	return t.block.Guard() != nil || len(t.guards.kept) > 0 || t.guards.dropped != nil
-}
-
 // abort ends a block that will not run.
 func (t *Transaction) abort() {
 	if guard := cmp.Or(t.guards.ofDoomed, t.block.Guard()); guard != nil {
