@@ -16,8 +16,6 @@ func (guard Guard) check(request string, topic Topic) error {
 		publish, prefix = "spublish", "shard"
 	}
 	switch {
-	case topic.Kind == Gateways:
-		return guard(AllCommands, "")
 	case request == askSubscribe:
 		return guard(string(topic.Kind)+"subscribe", topic.Name)
 	case request == askPost, request == askReach, request == askTaken, request == askPublish, request == askPublishNext:

@@ -26,8 +26,6 @@ type world struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	routes  []string
-	// otherRoutes, if set, are those of every slot but the bulletins'.
-	otherRoutes []string
 	// faults are by hub, or by a relay's name and the hub.
 	faults map[string]fault
 	wires  map[net.Conn]string
@@ -116,9 +114,6 @@ func (s site) Locate(context.Context, string) {}
 func (s site) Hubs(slot clustermap.Slot) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.otherRoutes != nil && slot != bulletinTopic.slot() {
-		return s.otherRoutes
-	}
 	return s.routes
 }
 

@@ -31,7 +31,6 @@ type Hub struct {
 	audiences map[Kind]map[string]map[*Link]int64
 	followers map[groupID]*followers
 	taken     ledger
-	bulletins bulletinBoard
 }
 
 // followers are the links that must hear when a group's view changes.
@@ -44,7 +43,7 @@ type followers struct {
 func NewHub(self clustermap.NodeID, currentMap func() *clustermap.Map, own *Relay, bytes int64) *Hub {
 	return &Hub{
 		self: self, currentMap: currentMap, own: own, clock: newClock(), freeBytes: bytes,
-		audiences: map[Kind]map[string]map[*Link]int64{Channel: {}, Pattern: {}, Shard: {}, Gateways: {}},
+		audiences: map[Kind]map[string]map[*Link]int64{Channel: {}, Pattern: {}, Shard: {}},
 		followers: map[groupID]*followers{},
 	}
 }

@@ -120,10 +120,6 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	case askTaken:
 		source, _ := strconv.ParseUint(string(args[3]), 10, 64)
 		return resp.AppendWireInt(dst, int64(h.taken.highest(lane{source, topic.slot()}))), nil
-	case askBulletins:
-		if topic == bulletinTopic {
-			return l.bulletins(dst, args[3]), nil
-		}
 	case askNames:
 		names, err := h.names(topic.Kind, args[2])
 		return resp.AppendCommand(dst, names...), err
@@ -139,9 +135,6 @@ func (l *Link) post(dst []byte, topic Topic, payload []byte, s stamp) ([]byte, e
 		subscribers, obstacle := h.publish(topic, payload, s)
 		if obstacle == nil {
 			h.taken.note(lane{s.id.Source, topic.slot()}, s.id.Number)
-			if topic == bulletinTopic {
-				h.bulletins.keep(payload, s.at, h.now())
-			}
 			m := h.currentMap()
 			dst = resp.AppendWireInt(resp.AppendWireInt(resp.AppendCommandHeader(dst, 3), subscribers), int64(h.now()))
 			return resp.AppendArgument(dst, setIn(m, partitionOf(m, topic.slot())).String()), nil

@@ -51,9 +51,8 @@ type letter struct {
 	command.Message
 	stamp
 	// A logged letter is never given up, since its call has committed.
-	isLogged      bool
-	isForGateways bool
-	postedAt      instant
+	isLogged bool
+	postedAt instant
 	// linedUpAt is when it was posted or renewed, and movedAt when a hub last answered a copy that had been queued by then.
 	// Its time limits count from the latter, so a long line that moves is never cut short.
 	linedUpAt, movedAt instant
@@ -85,9 +84,6 @@ func bytesOf(m command.Message) int { return 256 + len(m.Channel) + len(m.Payloa
 func (m *letter) bytes() int { return bytesOf(m.Message) }
 
 func (m *letter) topic() Topic {
-	if m.isForGateways {
-		return Topic{Gateways, m.Channel}
-	}
 	return topicOf(m.Message)
 }
 
@@ -253,7 +249,7 @@ func (r *Relay) judge(box *outbox, m *letter) {
 	waited, isOver := r.now()-m.movedAt, r.life.Err() != nil
 	switch {
 	case isPublished:
-		if m.isForGateways || !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {
+		if !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {
 			r.lastSets[box.slot] = by
 			r.finish(m, m.subscribers, nil)
 		}

@@ -30,8 +30,6 @@ const (
 	Channel Kind = ""
 	Pattern Kind = "p"
 	Shard   Kind = "s"
-	// Gateways is for their bulletins. No command names it, and hubs of release 0.3 refuse it.
-	Gateways Kind = "g"
 )
 
 // A Topic is something to subscribe to.
@@ -93,8 +91,6 @@ const (
 	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
 	askTaken = "taken"
-	// askBulletins has the number of the first that is wanted.
-	askBulletins = "bulletins"
 	// askNames lists the topics whose names match a pattern, and askHubs the hubs of a topic.
 	askNames = "names"
 	askHubs  = "hubs"

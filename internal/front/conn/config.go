@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/library"
-	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/front/slowlog"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/survey"
@@ -48,11 +47,9 @@ type Config struct {
 	// StallTimeout is how long a client may leave replies unread, a request
 	// unfinished, or the password unsaid. The default is a minute.
 	StallTimeout time.Duration
-	// PlainWriteTimeout is how long a pipeline with a write without a request ID may stand still, if its resend might not be
-	// recognised. It must end before the client gives up and resends, which Jedis does after 2 s. The default is 1.5 s.
+	// PlainWriteTimeout is how long a pipeline with a write without a request ID may make no progress.
+	// It must end before the client gives up and resends, which Jedis does after 2 s. The default is 1.5 s.
 	PlainWriteTimeout time.Duration
-	// Resends has the notices of slow pipelines. The default is a registry that is shared with no other process.
-	Resends *resends.Registry
 	// RequestTimeout is how long any other request waits while the users are in doubt. The default is PlainWriteTimeout.
 	RequestTimeout time.Duration
 	// ShutdownGrace is how long clients get to finish their pipelines in [Server.Drain]. If it is set, Serve drains before it ends.
@@ -91,7 +88,6 @@ func (c Config) withDefaults() Config {
 	if c.Users == nil {
 		c.Users = users.NewDirectory(c.Password)
 	}
-	c.Resends = cmp.Or(c.Resends, new(resends.Registry))
 	if c.Survey == nil {
 		c.Survey = noSurvey
 	}

@@ -69,8 +69,6 @@ type Conn struct {
 	inputEnded bool
 	hungUp     bool
 	gaveUp     bool // abandon has been called
-	// leftAt is zero unless the client has hung up without the replies of a slow pipeline.
-	leftAt time.Duration
 	// waiting is made when Waiting is first called.
 	waiting     context.Context
 	stopWaiting context.CancelFunc
@@ -94,10 +92,6 @@ type Conn struct {
 	latest   latestCommand
 	order    order
 	deadline deadline
-	trace    trace
-	// traceDueAt is when the trace's timer fires.
-	traceDueAt time.Duration
-	twin       twin
 	// sender is the client for which a gateway sends the present commands.
 	sender string
 	// blockStart is that of the latest MULTI.
@@ -216,7 +210,6 @@ func (c *Conn) advance() {
 		c.watchDeadline()
 		c.lastActive = c.worker.now
 	}
-	c.reviewTrace()
 	if c.owesData && c.state < orphaned && c.calls == 0 && !c.congested() {
 		c.owesData, c.owesTaken = false, false
 	}
@@ -231,11 +224,7 @@ func (c *Conn) advance() {
 func (c *Conn) sendReplies() {
 	// The socket is asked first, since input that follows the flush may be the client's answer to it.
 	caughtUp := c.session.Transaction.HasFailedWatch() && !c.midRequest() && !c.socket.hasInput()
-	answersWrites := c.trace.hasPlainUpdate && (c.replies.head.sendable() || !c.backlog.empty())
 	err := c.flush()
-	if answersWrites {
-		c.noteAnswer()
-	}
 	if err != nil {
 		c.disconnect()
 		return

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A stock client that waits too long hangs up, and sends its whole pipeline again. Any plain write in it, which is one without
-// a request ID, would count twice. Mostly the resend is recognised (trace.go), and the pipeline can take its time. Where it might
-// not be, the connection expires the calls that keep its client waiting, whoever that is. With T for Config.PlainWriteTimeout:
+// a request ID, would count twice. So while a pipeline may have one, the connection expires the calls that keep its
+// client waiting, whoever that is. With T for Config.PlainWriteTimeout:
 //
 //	call                              expires when
 //	the one whose reply is next       nothing has moved for T
@@ -32,6 +33,10 @@ type Expirer interface {
 
 // A deadline is what a plain connection knows of its client's wait.
 type deadline struct {
+	// hasPlainWrite says that there has been one since the client was last owed nothing, and hasPlainUpdate one that does more than take data.
+	hasPlainWrite, hasPlainUpdate bool
+	// hasTaken says that a reply since then is the only copy of some data.
+	hasTaken bool
 	// behindSince is when the unread input may have arrived, or zero if the connection has caught up.
 	behindSince time.Duration
 	// movedAt is when a part of the next reply last came, or the client last had output left to read.
@@ -72,8 +77,31 @@ func (c *Conn) noteCatchingUp() {
 	}
 }
 
+// noteWrite is told whether the command or block being dispatched is a plain write, and whether it does no more than take data.
+func (c *Conn) noteWrite(isPlain, onlyTakes bool) {
+	d := &c.deadline
+	d.hasPlainWrite, d.hasPlainUpdate = d.hasPlainWrite || isPlain, d.hasPlainUpdate || isPlain && !onlyTakes
+}
+
+// noteOutcome is told of each call that has its final reply.
+func (op *Call) noteOutcome() {
+	if op.Takes && op.Write && !op.hasID && op.refusal() == command.NotRefused && !op.isNull() {
+		op.conn.deadline.hasTaken = true
+	}
+}
+
+// beginPipeline is called when input comes from a client that is owed no reply.
+func (c *Conn) beginPipeline() {
+	if d := &c.deadline; d.behindSince == 0 && !c.session.Transaction.Open() {
+		d.hasPlainWrite, d.hasPlainUpdate, d.hasTaken = false, false, false
+	}
+}
+
+// hasDeadline counts unread input as a plain write, since it may have one. Tallow's own client keeps time by itself.
 func (c *Conn) hasDeadline() bool {
-	return c.started.first != nil && c.replies.head != nil && c.mayResend()
+	mayRepeatWrite := c.deadline.hasPlainWrite || c.heldBack
+	isPatient := c.order.tagged || len(c.parked) > 0
+	return mayRepeatWrite && !isPatient && c.started.first != nil && c.replies.head != nil
 }
 
 // watchDeadline keeps one timer running while there is a deadline. It is not stopped, so most requests set none.
@@ -102,14 +130,11 @@ func (c *Conn) expireCalls() {
 	now, limit := c.worker.now, c.worker.server.config.PlainWriteTimeout
 	head, timedOutAt := c.replies.head, c.deadline.timedOutAt
 	expiry := c.expiryOfNextReply()
-	if expiry != call.Unexpired {
-		expiry = min(expiry, c.strongestExpiry())
-	}
 	if expiry == call.Unexpired && head.sentAt >= timedOutAt {
 		return
 	}
 	for op := c.started.first; op != nil; op = op.nextStarted {
-		op.Impatient.Store(c.trace.isImpatient()) // a pop that is awaited keeps its whole pipeline waiting
+		op.Impatient.Store(c.deadline.isImpatient()) // a pop that is awaited keeps its whole pipeline waiting
 		overdue := now-op.sentAt >= limit && now-op.startedAt >= limit/6
 		switch {
 		case overdue && op.sentAt < timedOutAt:
@@ -118,49 +143,6 @@ func (c *Conn) expireCalls() {
 			op.expire(expiry)
 		}
 	}
-}
-
-// strongestExpiry returns the one that leaves no resend to do harm.
-func (c *Conn) strongestExpiry() call.Expiry {
-	t, exchange := &c.trace, c.worker.server.config.Resends.Exchange
-	switch isGateway := exchange != nil; {
-	case t.mayContinue, c.mayLoseTaken():
-		return call.Expired
-	case !isGateway && c.onlyWritesToOnePartition():
-		return call.ExpiredInDoubt
-	case c.movedWithin(c.worker.now - t.beganAt): // some of it would be resent to another node
-		return call.Expired
-	case !isGateway: // a resend comes back here for as long as this node is the primary
-		return call.ExpiredInOutage
-	case t.slow == nil, t.slow.receipt.IsFresh(), c.worker.now-t.slow.firstPostedAt < c.noticePeriod()/2:
-		if t.followsReads || c.mayResendOtherBytes() {
-			return call.ExpiredInOutage
-		}
-		return call.Unexpired
-	case exchange.IsConnected():
-		return call.ExpiredInOutage
-	}
-	return call.Expired
-}
-
-// mayLoseTaken reports whether a hang-up would lose taken data. A client that resends whole pipelines also drops the replies that it has read.
-func (c *Conn) mayLoseTaken() bool {
-	return c.trace.hasTaken && (!c.resendsSingly() || c.oldestUnsent() <= c.trace.lastTaken)
-}
-
-// mayResendOtherBytes reports whether a client that may be an older ioredis has gone on sending while it waits, as when callers share a connection.
-func (c *Conn) mayResendOtherBytes() bool {
-	return c.receivedAt-c.trace.beganAt >= c.noticePeriod() && c.twin.askedInfo && c.session.Origin() == ""
-}
-
-// onlyWritesToOnePartition reports whether nothing of the pipeline can have run unless its next write is in the log.
-func (c *Conn) onlyWritesToOnePartition() bool {
-	for op := c.started.first; op != nil; op = op.nextStarted {
-		if !op.Write || op.Partition != c.started.first.Partition {
-			return false
-		}
-	}
-	return !c.trace.hasRun
 }
 
 // expiryOfNextReply is the one place that decides how long a command may keep its connection waiting.

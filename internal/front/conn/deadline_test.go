@@ -5,22 +5,20 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
 // A timeline is a connection whose worker's clock is set by hand, in tenths of the timeout.
-// It is at a gateway whose notices reach no other.
 type timeline struct {
 	*Conn
 	ops []*Call
 }
 
 func newTimeline() *timeline {
-	server := &Server{config: Config{PlainWriteTimeout: 10 * time.Second, Resends: &resends.Registry{Exchange: resends.NewExchange(nil)}}}
+	server := &Server{config: Config{PlainWriteTimeout: 10 * time.Second}}
 	server.started = time.Now().Add(-time.Hour)
-	line := &timeline{Conn: &Conn{worker: &worker{server: server}, trace: trace{slow: new(slowPipeline)}}}
+	line := &timeline{Conn: &Conn{worker: &worker{server: server}}}
 	line.session = session.NewHost(session.Config{}).Open("client:1", "server:2")
 	return line.at(0)
 }

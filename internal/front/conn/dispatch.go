@@ -12,8 +12,8 @@ import (
 )
 
 // dispatch starts one command, or reports that it must wait for the calls under way.
-// Args are valid only until it returns. They are the first size bytes of the input at hand.
-func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
+// Args are valid only until it returns.
+func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if c.pushes != nil && c.pushes.hubLink != nil {
 		c.queueForHub(args)
 		return true
@@ -33,7 +33,6 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 	var err error
 	*parsed, err = command.Parse(args)
 	c.latest.note(parsed)
-	wording := c.wordingOf(parsed)
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
@@ -55,18 +54,6 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 	if parsed.Spec != nil && (c.waitsForEarlier(parsed, err) || c.waitsForMessages(parsed)) {
 		return false
 	}
-	isValid := err == nil || errors.Is(err, command.ErrCrossSlot)
-	if isValid && c.endsLead(parsed) {
-		if ready, refusal := c.awaitNotices(len(input)); !ready {
-			return false
-		} else if refusal != nil {
-			doubt, err, isValid = refusal, refusal, false
-		}
-	}
-	endsLead := isValid && c.endsLead(parsed)
-	if endsLead && c.waitsAsTwin(input, size, wording) {
-		return false
-	}
 	if parsed.Spec != nil && parsed.Spec.Is(command.RunsScript) {
 		var ready bool
 		if ready, err = c.readyScript(parsed, err); !ready {
@@ -74,14 +61,9 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		}
 		c.restrictScript(parsed, err)
 	}
-	c.trace.endsLead, c.twin.waitsSince, c.twin.wantsInput = endsLead, 0, false
-	if endsLead { // before the write can leave this process
-		c.reviewTraceBy(c.trace.beganAt + c.noticePeriod())
-	}
 	c.worker.counters.commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
 	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
-	c.blockStart.wording = wording
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)
@@ -89,8 +71,6 @@ func (c *Conn) dispatch(args [][]byte, input []byte, size int) (started bool) {
 		c.exec(op, doubt)
 	case doubt != nil && slices.Contains(subscribeSpecs, parsed.Spec):
 		c.refuseSubscription(op, command.Error(doubt.Error()))
-	case isValid && c.isResent(op, parsed, wording):
-		c.refuseResent(op, parsed)
 	case err != nil:
 		c.handleInvalid(op, parsed, args, err)
 	case c.isSubscriber() && c.answerSubscriber(op, parsed):
@@ -138,7 +118,7 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
 	if command.IsTooLong(err) {
 		op.noteOversizedWrite(parsed.Spec)
-	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.Is(err, errNoticesMissing) || errors.As(err, new(users.DoubtError)) {
+	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.As(err, new(users.DoubtError)) {
 		op.barFollowers()
 	}
 	switch {
@@ -208,7 +188,6 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	case "exec":
 		c.exec(op, nil)
 	case "info":
-		c.twin.askedInfo = true
 		c.info(op, args)
 	case "acl":
 		c.acl(op, args)

@@ -49,9 +49,8 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 		wait = &doubtWait{reason: current.Doubt, command: c.commands + 1, began: c.worker.now}
 	}
 	config := &c.worker.server.config
-	config.Resends.Prolong()
 	since, limit := c.sentAt(), config.RequestTimeout
-	if c.trace.hasPlainWrite || c.isPlainWrite(parsed) {
+	if c.deadline.hasPlainWrite || c.isPlainWrite(parsed) {
 		limit = config.PlainWriteTimeout
 	} else if c.MayPark(parsed) && !c.worker.server.draining.Load() {
 		timeout, _ := parsed.Timeout() // a bad one is refused either way

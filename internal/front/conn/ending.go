@@ -29,12 +29,6 @@ type hangUp struct {
 	// intoTurn is how long after the worker's time that was measured. A process can be kept from running in between.
 	intoTurn time.Duration
 	silence  time.Duration // between the client's last bytes and the end
-	// Either says that the client has not read all that was sent to it.
-	isReset, crossedOutput bool
-	// isUntimed says that silence may be shorter than the client's wait: a reset has no time, and the last bytes need not be
-	// the first that are unread, as when TLS takes its leave. UnreadFor is the age of the last.
-	isUntimed bool
-	unreadFor time.Duration
 }
 
 func (c *Conn) hungUpAt(end hangUp) time.Duration { return c.worker.now + end.intoTurn - end.ago }
@@ -46,27 +40,12 @@ func (c *Conn) noteHangUp(end hangUp) {
 	}
 	c.hungUp = true
 	c.touch()
-	defer c.noteLeaving(end, c.owesReplies())
-	if c.timedOutBeforeResend(end) {
-		c.worker.server.config.Resends.Prolong()
-	}
 	// Tallow's own client closes a connection only when it wants nothing more of it.
 	// A late worker can't tell how long the client has waited in its socket.
-	if c.order.tagged || c.worker.strain.isLate() || c.mayHaveLainUnread(end) || c.waitBefore(end) >= shortestWait {
+	if c.order.tagged || c.worker.strain.isLate() || c.waitBefore(end) >= shortestWait {
 		c.abandon()
 	}
 	c.place.pace = watched
-}
-
-// mayHaveLainUnread reports whether the client may have given up on input that this process has had no time to read.
-// One that has never awaited a reply is not taken to have begun now.
-func (c *Conn) mayHaveLainUnread(end hangUp) bool {
-	wasStuck := c.owesReplies() && c.received-c.trace.firstByte >= clientBufferBytes // the hang-up, behind input that the socket could not take
-	if !end.isUntimed && !wasStuck || c.written == 0 {
-		return false
-	}
-	wasFrozen := c.worker.server.recentFreeze().ended != 0 || c.awaitsNotices()
-	return wasFrozen && (c.socket.hasInput() || c.owesReplies()) || end.unreadFor >= shortestFreeze && !c.heldBack && c.socket.hasInput()
 }
 
 // waitBefore returns how long the client had waited for its next reply when it hung up.
@@ -74,10 +53,6 @@ func (c *Conn) waitBefore(end hangUp) time.Duration {
 	switch head := c.replies.head; {
 	case head != nil && (!head.answered || c.place.pace == resting):
 		return c.hungUpAt(end) - c.headSince
-	case c.twin.waitsSince != 0:
-		return max(c.hungUpAt(end)-c.twin.waitsSince, end.silence)
-	case c.awaitsNotices():
-		return max(c.hungUpAt(end)-c.trace.leadCameAt, end.silence)
 	case c.waitsInDoubt():
 		return c.hungUpAt(end) - c.doubtWait.began
 	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script
@@ -120,7 +95,6 @@ func (c *Conn) endInput() {
 func (c *Conn) disconnect() {
 	c.noteHangUp(hangUp{})
 	if c.state < orphaned {
-		c.noteLeaving(hangUp{isReset: true}, c.owesReplies())
 		c.closeSocket()
 		c.state, c.ahead.input = orphaned, backlog{} // like what lay in the socket
 	}
@@ -148,9 +122,7 @@ func (c *Conn) sendLast() bool { return c.socket.flush() != nil || !c.congested(
 // abort closes the connection against its client's will.
 func (c *Conn) abort() {
 	if c.state != closed {
-		wasOwed := c.state < orphaned && c.owesReplies()
 		c.abandon()
-		c.noteLeaving(hangUp{}, wasOwed)
 		c.close()
 	}
 }
@@ -165,9 +137,6 @@ func (c *Conn) evict(reason string) {
 func (c *Conn) close() {
 	if c.state < orphaned {
 		c.closeSocket()
-	}
-	if c.state != closed { // its worker may end before the timer fires
-		c.worker.server.agenda.move(c.traceDueAt, 0)
 	}
 	c.state = closed
 	c.stopReading()

@@ -28,7 +28,7 @@ func (c *Conn) receive(data []byte) {
 		c.runBehindBuffered(data)
 	default:
 		if !c.skipper.Active() {
-			c.noteArrival(len(data))
+			c.noteArrival()
 		}
 		if rest := c.run(data); len(rest) > 0 {
 			c.input = bytes.Clone(rest)
@@ -102,9 +102,6 @@ func (c *Conn) run(data []byte) (rest []byte) {
 		case size == 0 && !c.stopped:
 			return data
 		}
-		if !c.order.tagged {
-			c.trace.noteConsumed(data[:size], size < len(data))
-		}
 		data = data[size:]
 		c.order.noteConsumed(size)
 	}
@@ -127,7 +124,7 @@ func (c *Conn) runFirst(data []byte) (size int, err error) {
 		c.worker.counters.protocolErrors.Add(1)
 		c.skipRequest(data, command.Error("ERR "+err.Error()))
 		return c.skipper.Skip(data)
-	case len(args) > 0 && !c.dispatch(args, data, size):
+	case len(args) > 0 && !c.dispatch(args):
 		c.heldBack = true
 		return 0, nil
 	}

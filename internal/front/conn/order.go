@@ -81,7 +81,7 @@ func (c *Conn) Turn() call.Turn {
 
 // noteArrival is called when bytes arrive and none wait before them. A plain client can't say what it has
 // read, but it has read no reply that is still here. That holds for all input until the node catches up again.
-func (c *Conn) noteArrival(bytes int) {
+func (c *Conn) noteArrival() {
 	o := &c.order
 	if o.tagged {
 		return
@@ -93,7 +93,7 @@ func (c *Conn) noteArrival(bytes int) {
 	o.setSince(c.oldestUnsent())
 	if c.replies.head == nil {
 		o.opening = c.commands + 1
-		c.beginPipeline(bytes)
+		c.beginPipeline()
 	}
 	if o.lull.first == 0 && c.calls == 0 && !o.declared.has(c.commands+1) {
 		o.refusals = call.Refusals{} // nothing can follow them any more

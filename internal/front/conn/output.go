@@ -48,7 +48,6 @@ func (c *Conn) flush() error {
 		}
 		op.sent = true
 		c.noteRendered(op)
-		c.noteReplied(op)
 		c.replies.pop().Release()
 		c.headSince = w.now
 	}

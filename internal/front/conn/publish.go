@@ -195,7 +195,7 @@ func (p *publication) answer(reply []byte) {
 // expire gives up on the hubs, if the client has more to lose by waiting than this reply.
 func (p *publication) expire(expiry call.Expiry) (hasActed bool) {
 	c := p.op.conn
-	if !p.isAwaited || !c.trace.isImpatient() {
+	if !p.isAwaited || !c.deadline.isImpatient() {
 		return false
 	}
 	if handler, seesOutages := c.handler.(Expirer); expiry < call.Expired && (!seesOutages || !handler.Expire(p.op, expiry)) {

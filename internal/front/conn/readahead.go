@@ -38,7 +38,7 @@ func (c *Conn) hasMemoryAhead() bool {
 
 // wantsInput reports whether the socket should be read.
 func (c *Conn) wantsInput() bool {
-	if !c.heldBack || c.listensForLull() || c.twin.wantsInput && !c.paused() {
+	if !c.heldBack || c.listensForLull() {
 		return true
 	}
 	if !c.isJammed() { // a client on TLS may say that it leaves, and hang up only once that has been read
@@ -99,21 +99,17 @@ type overflow struct {
 	count int
 	// follows says that they are out of turn, and no refusals in their own right.
 	follows bool
-	// resent says that some may have run on another connection.
-	resent bool
 }
 
 var (
 	overflowReply  = resp.Render(nil, resp.AppendError(nil, command.ErrUnreadReplies.Error()), resp.RESP2)
 	outOfTurnReply = resp.Render(nil, resp.AppendError(nil, command.ErrOutOfTurn.Error()), resp.RESP2)
-	resentReply    = resp.Render(nil, resp.AppendError(nil, errResent.Error()), resp.RESP2)
 )
 
 // add refuses the next command. Spec is nil if that is unknown, and args if they are too large to read.
 func (o *overflow) add(spec *command.Spec, args [][]byte) {
 	c := o.conn
 	o.count++
-	o.resent = o.resent || c.inResend()
 	c.session.Transaction.Skip(spec)
 	c.session.NoteRefusal(spec, args)
 	if c.state >= orphaned {
@@ -139,9 +135,7 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 func (o *overflow) Next(done func(piece []byte, more bool, err error)) {
 	o.Close()
 	reply := overflowReply
-	if o.resent {
-		reply = resentReply
-	} else if o.follows {
+	if o.follows {
 		reply = outOfTurnReply
 	}
 	count := min(o.count, writeSize/len(reply))

@@ -3,6 +3,7 @@ package conn
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -52,4 +53,8 @@ func (op *Call) precedesWrite() bool {
 	c := op.conn
 	refusesUnread := max(c.order.barrier, c.spell.barrier) >= op.Number
 	return !refusesUnread && (c.midRequest() || c.socket.hasInput())
+}
+
+func mayHaveRun(refusal command.Refusal) bool {
+	return !refusal.InvitesRetry() && refusal != command.Redirected
 }

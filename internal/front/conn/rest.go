@@ -78,7 +78,7 @@ func (c *Conn) FollowsShed() bool { return c.Turn().Since <= c.spell.barrier }
 // shedWithoutCall refuses such a follower without a call, if it can join the run before it. It reports whether it did.
 func (c *Conn) shedWithoutCall(args [][]byte) bool {
 	run := c.spell.run
-	if run == nil || run != c.replies.tail || !c.FollowsShed() || c.spell.lastAt != c.worker.now || c.inResend() {
+	if run == nil || run != c.replies.tail || !c.FollowsShed() || c.spell.lastAt != c.worker.now {
 		return false
 	}
 	spec := command.Lookup(args[0])

@@ -48,8 +48,6 @@ type Server struct {
 	deniedWaits        atomic.Int64 // the parked calls that are being ended for their users
 	draining           atomic.Bool
 	roster             roster
-	agenda             agenda
-	pulse              pulse
 	rejecting          chan struct{} // has an element for each client that is being turned away
 	accepted, rejected atomic.Uint64
 	rates              atomic.Pointer[rates]
@@ -106,7 +104,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer end()
 	adoptions.Go(func() { s.followUsers(life) })
 	adoptions.Go(func() { s.measureRates(life) })
-	adoptions.Go(func() { s.pulse.run(life, s.started) })
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 
 	for {

@@ -19,8 +19,7 @@ type loopSocket struct {
 	outlet   wait.Outlet
 	fd       int32
 	interest uint32
-	reads    uint32 // each has taken one packet at least
-	hungUp   bool   // the client's FIN or reset has been seen, perhaps ahead of unread input
+	hungUp   bool // the client's FIN or reset has been seen, perhaps ahead of unread input
 }
 
 func (s *loopSocket) noteHangUp(events uint32) {
@@ -64,14 +63,11 @@ func (s *loopSocket) resume() bool {
 func (s *loopSocket) timeHangUp(events uint32) hangUp {
 	intoTurn := time.Since(s.conn.worker.server.started) - s.conn.worker.now // first, since too long a wait would drop writes
 	info, err := unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return hangUp{isReset: true, isUntimed: true}
+	if err != nil || events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
+		return hangUp{}
 	}
 	ago, dataAge := time.Duration(info.Last_ack_recv)*time.Millisecond, time.Duration(info.Last_data_recv)*time.Millisecond
-	if events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
-		return hangUp{isReset: true, isUntimed: true, unreadFor: dataAge}
-	}
-	return hangUp{ago: ago, intoTurn: intoTurn, silence: dataAge - ago, crossedOutput: info.Unacked > 0, isUntimed: info.Data_segs_in > s.reads+1, unreadFor: dataAge}
+	return hangUp{ago: ago, intoTurn: intoTurn, silence: dataAge - ago}
 }
 
 func (s *loopSocket) lookForHangUp() {
@@ -94,9 +90,6 @@ func (s *loopSocket) unsentBytes() int {
 // read reads once, and reports whether there may be more. If there is, the poller says so again.
 func (s *loopSocket) read() (more bool) {
 	n, err := raw.Receive(uintptr(s.fd), s.loop.input)
-	if n > 0 && n < len(s.loop.input) {
-		s.reads++
-	}
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 	case err != nil:

@@ -29,15 +29,15 @@ const (
 // noteRemoval is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable].
 func (op *Call) noteRemoval() {
 	if c := op.conn; !op.hasID && !c.order.tagged {
-		isLate := c.trace.hasTaken && c.deadline.behindSince != 0 && c.worker.now-c.deadline.behindSince >= longestInTurn
+		isLate := c.deadline.hasTaken && c.deadline.behindSince != 0 && c.worker.now-c.deadline.behindSince >= longestInTurn
 		op.Removes, op.Provisional = true, c.removals < mostProvisional && !isLate
-		op.Impatient.Store(c.trace.isImpatient())
+		op.Impatient.Store(c.deadline.isImpatient())
 		c.removals++
 	}
 }
 
 // isImpatient reports whether a client that gave up on the pipeline would repeat a write, or drop something that it has taken.
-func (t *trace) isImpatient() bool { return t.hasPlainUpdate || t.hasTaken }
+func (d *deadline) isImpatient() bool { return d.hasPlainUpdate || d.hasTaken }
 
 // notePop lets a pop of one element pass others just like it. Which of those is withdrawn makes no difference to the key.
 func (op *Call) notePop(parsed *command.Command) {

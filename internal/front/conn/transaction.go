@@ -95,7 +95,6 @@ type blockStart struct {
 	number uint64
 	// These are about the commands that have been sent for the block.
 	returnsData, tooLarge bool
-	wording               command.Wording
 }
 
 func (b *blockStart) note(returnsData, tooLarge bool) {

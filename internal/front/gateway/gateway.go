@@ -19,7 +19,6 @@ import (
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
-	"lanternfall.example/tallow/internal/front/resends"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -49,8 +48,6 @@ const (
 	socketsForLoop = 2000
 	// shutdownGrace is how long clients get to finish their pipelines when the gateway stops. Writes that have begun may take longer.
 	shutdownGrace = 2 * time.Second
-	// startPatience is how long the first clients are left in the listener's queue while the other gateways' notices are fetched.
-	startPatience = 4 * time.Second
 )
 
 // A gateway is what its connections share.
@@ -61,7 +58,6 @@ type gateway struct {
 	scripts    *script.Cache
 	users      *userFollower
 	census     census
-	resends    resends.Registry
 	surveySlot atomic.Uint32
 
 	mu sync.Mutex
@@ -90,23 +86,8 @@ func (g *gateway) serve(ctx context.Context, listener net.Listener) error {
 	following, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
 	go g.users.run(following)
-	go g.resends.Exchange.Run(g.model.Relay().Life(), &g.resends) // a stopping gateway still needs it
 	g.users.awaitFirstTry()
-	g.awaitNotices(ctx)
 	return g.server.Serve(ctx, listener)
-}
-
-// awaitNotices spares the first clients a refusal, unless there is no cluster to ask.
-func (g *gateway) awaitNotices(ctx context.Context) {
-	patience := startPatience
-	if g.model.PartitionCount() == 0 {
-		patience /= 8
-	}
-	select {
-	case <-g.resends.Exchange.CaughtUp():
-	case <-time.After(patience):
-	case <-ctx.Done():
-	}
 }
 
 func newGateway(config Config) (*gateway, error) {
@@ -131,7 +112,6 @@ func newGateway(config Config) (*gateway, error) {
 	clients.Scripts = newLibrary(model)
 	g.scripts = clients.Scripts.Cache
 	clients.Relay, clients.Survey = model.Relay(), g.survey
-	clients.Resends, g.resends.Exchange = &g.resends, resends.NewExchange(clients.Relay)
 	g.census.ask = g.survey
 	g.pickSurveyor()
 	g.server = conn.NewServer(clients, conn.Service{

@@ -133,9 +133,6 @@ func (h *handler) Expire(op *conn.Call, expiry call.Expiry) bool {
 	return true
 }
 
-// SeesOutage implements conn.OutageWatcher.
-func (h *handler) SeesOutage() bool { return h.client != nil && h.client.SeesOutage() }
-
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done driver.Receiver) {
 	stream := h.stream.InTurn(op.Turn).Taking(h.takeOf(op))
 	if op.Then == nil { // the reply is the client's, and not for a WATCH

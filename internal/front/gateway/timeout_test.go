@@ -70,13 +70,13 @@ func (c stall) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// The gateway's own timeout is an hour, so only the pipeline's deadline can end these. That holds since its notices are lost too.
+// The gateway's own timeout is an hour, so only the pipeline's deadline can end these.
 func TestPipelineWithAPlainWriteEndsWhileItsNodeIsSilent(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return stall{socket, new(atomic.Bool), []string{"stuck", "\r\npost\r\n"}}, err
+		return stall{socket, new(atomic.Bool), []string{"stuck"}}, err
 	}
 	id := client.NewRequestID(time.Now(), "event")
 	var pipelines sync.WaitGroup

@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -126,41 +125,25 @@ func TestOnlyTheNextReplyExpiresUntilOneHasTimedOut(t *testing.T) {
 	defer f.backend.hold("b")()
 	f.dial().send("SET b 1", "SET b 2")
 	f.eventually("only the first has expired", func() bool {
-		return slices.Equal(f.backend.expiries(), []call.Expiry{call.ExpiredInDoubt, call.Unexpired})
+		return slices.Equal(f.backend.expiries(), []call.Expiry{call.Expired, call.Unexpired})
 	})
 }
 
-// A resend comes back to a node that is still the primary, and is recognised there.
-func TestOnlyAnOutageOrTakenDataEndsAPipelineEarly(t *testing.T) {
-	for name, test := range map[string]struct {
-		commands []string
-		want     call.Expiry
-	}{
-		"lone write":        {[]string{"SET a 1"}, call.ExpiredInDoubt},
-		"behind a write":    {[]string{"SET b 1", "SET a 1"}, call.ExpiredInOutage},
-		"before a write":    {[]string{"STRLEN a", "SET a 1"}, call.ExpiredInOutage},
-		"behind taken data": {[]string{"SET b 1 GET", "SET a 1"}, call.Expired},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
-			f.backend.lead("a", true)
-			defer f.backend.hold("a")()
-			f.dial().send(test.commands...)
-			f.eventually("the first that is held has its expiry", func() bool { return slices.Index(f.backend.expiries(), test.want) == 0 })
-		})
+func TestEveryLibraryHasTheSameDeadline(t *testing.T) {
+	for _, library := range []string{"other", "ioredis", "go-redis", "redis-py"} {
+		for _, commands := range [][]string{{"SET a 1"}, {"SET b 1", "SET a 1"}, {"STRLEN a", "SET a 1"}, {"SET b 1 GET", "SET a 1"}} {
+			t.Run(fmt.Sprint(library, commands), func(t *testing.T) {
+				t.Parallel()
+				f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+				f.backend.lead("a", true)
+				defer f.backend.hold("a")()
+				c := f.dial()
+				c.converse("CLIENT SETINFO LIB-NAME "+library, "+OK")
+				c.send(commands...)
+				f.eventually("the first that is held has expired", func() bool { return slices.Index(f.backend.expiries(), call.Expired) == 0 })
+			})
+		}
 	}
-}
-
-func TestPipelineWhoseBeginningIsUnsureEndsEarly(t *testing.T) {
-	t.Parallel()
-	f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
-	f.backend.lead("a", true)
-	defer f.backend.hold("a")()
-	c := f.dial()
-	c.converse("SET b "+strings.Repeat("x", 4067), "+OK") // 4 KiB in all
-	c.send("SET a 1")
-	f.eventually("the write has expired", func() bool { return slices.Equal(f.backend.expiries(), []call.Expiry{call.Expired}) })
 }
 
 func TestPipelineGetsOneMoreRoundAfterATimeout(t *testing.T) {
@@ -186,22 +169,4 @@ func TestTimeToReadAStreamDoesNotCountTowardsATimeout(t *testing.T) {
 		t.Errorf("the held requests have the expiries %v", got)
 	}
 	c.expect("*", "-CLUSTERDOWN")
-}
-
-// BullMQ's callers share a connection, on which some script has nearly always just been answered.
-func TestTakenDataThatHasLeftEndsNoWaitOfAClientThatKeepsIt(t *testing.T) {
-	t.Parallel()
-	f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
-	f.backend.lead("a", true)
-	defer f.backend.hold("a")()
-	f.dialAs("ioredis").send("SET b 1 GET", "SET a 1")
-	f.eventually("the write is held", func() bool { return f.backend.waiting() > 0 })
-	f.dial().send("SET b 2 GET", "SET a 2")
-	f.eventually("a later one has expired", func() bool {
-		expiries := f.backend.expiries()
-		return len(expiries) == 2 && expiries[1] == call.Expired
-	})
-	if got := f.backend.expiries()[0]; got == call.Expired {
-		t.Error("the write of ioredis has expired too")
-	}
 }

@@ -132,15 +132,6 @@ func steadyPartitions(layout *clustermap.Map, self clustermap.NodeID) (steady []
 	return steady, lacksLeader
 }
 
-// SinceMove implements conn.Tenant.
-func (h *handler) SinceMove() time.Duration {
-	h.server.updateTenure()
-	t := h.server.tenure
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return time.Since(t.changedAt)
-}
-
 func (t *tenure) portionAt(now time.Time) portion {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -3,7 +3,6 @@ package session
 import (
 	"net"
 	"slices"
-	"strings"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -48,17 +47,6 @@ func (s *Session) Sender() string {
 		s.sender = survey.Sender(s.remoteAddr, s.name, s.userName)
 	}
 	return s.sender
-}
-
-// Pool returns what the connections of one client's pool have in common.
-func (s *Session) Pool() string {
-	return strings.Join([]string{s.userName, s.library, s.libraryVersion}, " ")
-}
-
-// Source returns what they have in common too, unless they come through several proxies or each has its own name.
-func (s *Session) Source() string {
-	host, _, _ := net.SplitHostPort(s.remoteAddr)
-	return host + " " + s.name
 }
 
 func (s *Session) client(dst []byte, args [][]byte) []byte {

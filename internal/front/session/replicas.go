@@ -25,18 +25,3 @@ func (s *Session) StopsListeningAtAnError() bool { return strings.HasPrefix(s.li
 
 // ForgetsRefusedTopics reports whether the client never asks again for a subscription that has got an error, even on a new connection.
 func (s *Session) ForgetsRefusedTopics() bool { return strings.HasPrefix(s.library, "ioredis") }
-
-// ResendsOnlyUnanswered reports whether the client, when it loses its connection, sends no command again whose reply it has read.
-func (s *Session) ResendsOnlyUnanswered() bool {
-	return strings.HasPrefix(s.library, "ioredis") || strings.HasPrefix(s.library, "node-redis")
-}
-
-// ResendsWholePipelines reports whether the client is known to write a pipeline in full buffers, and to resend all of it or nothing.
-func (s *Session) ResendsWholePipelines() bool {
-	return strings.HasPrefix(s.library, "go-redis") || strings.HasPrefix(s.library, "jedis") || s.ReplacesClosedConnections()
-}
-
-// ReplacesClosedConnections reports whether the client's callers see no error when an idle connection is closed.
-func (s *Session) ReplacesClosedConnections() bool {
-	return strings.HasPrefix(s.library, "redis-py") || strings.HasPrefix(s.library, "valkey-py")
-}

@@ -8,8 +8,6 @@ type Expiry uint32
 // Each is stronger than the one before.
 const (
 	Unexpired Expiry = iota
-	// ExpiredInDoubt is ExpiredInOutage for a request that is in the log. One that is held stays.
-	ExpiredInDoubt
 	// ExpiredInOutage counts only while the partition has no primary or no working backup.
 	ExpiredInOutage
 	Expired
@@ -29,8 +27,8 @@ func (t *Turn) ConnMayHaveExpired() bool { return t.Refusals == nil || t.Refusal
 // Expiry returns what SetExpiry was last given.
 func (request *Request) Expiry() Expiry { return Expiry(request.expiry.Load()) }
 
-// HasExpired applies the request's Expiry to the state of its partition, and to whether it is still held.
-func (request *Request) HasExpired(inOutage, isHeld bool) bool {
+// HasExpired applies the request's Expiry to the state of its partition.
+func (request *Request) HasExpired(inOutage, _ bool) bool {
 	expiry := request.Expiry()
-	return expiry == Expired || inOutage && (expiry == ExpiredInOutage || expiry == ExpiredInDoubt && !isHeld)
+	return expiry == Expired || inOutage && expiry == ExpiredInOutage
 }

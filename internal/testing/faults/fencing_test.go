@@ -100,7 +100,7 @@ func TestRequestsAreHeldDuringAFailover(t *testing.T) {
 	})
 }
 
-// With two nodes of three gone, a gateway can warn no other of a resend. So it must answer each write before Jedis resends that.
+// With two nodes of three gone, a gateway must answer each write before Jedis resends that.
 func TestPlainWriteIsRefusedInTimeDuringALongFailover(t *testing.T) {
 	const hold, resendAfter, writers, rounds = 1500 * time.Millisecond, 2 * time.Second, 8, 8
 	scenario(t, testcluster.Options{}, func(r *rig) {
