@@ -40,7 +40,11 @@ type Config struct {
 	// Binary is the path of the tallow program.
 	Binary string
 	Dir    string
-	Port   int
+	// Host, by default 127.0.0.1, and Port are the gateway's. The other members are on loopback, at the ports above.
+	Host string
+	Port int
+	// HasPassword says that Env has one, which a Host beyond loopback needs.
+	HasPassword bool
 	// Nodes, Partitions and Copies may be zero, for what the folder was made with or else the defaults.
 	Nodes, Partitions, Copies int
 	// Memory is what all members may use together, in bytes, unless Env sets their budgets.
@@ -61,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := settings.validate(config.Port); err != nil {
 		return err
 	}
-	if err := checkPorts(config.Port, settings.portCount()); err != nil {
+	if err := checkPorts(config, settings.portCount()); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
@@ -129,7 +133,7 @@ func (c *cluster) start(ctx context.Context) error {
 
 func (c *cluster) launch(m *member) (err error) {
 	command := exec.Command(c.config.Binary, m.arguments...)
-	// Every member is on loopback, whatever the user's shell says of other clusters.
+	// Members reach each other on loopback, whatever the user's shell says of other clusters.
 	m.env = slices.Concat(memoryDefaults(c.config.Memory, c.settings.Nodes), c.config.Env, []string{"TALLOW_ADVERTISE=", "TALLOW_HTTP_LISTEN=" + m.httpAddress})
 	command.Env = m.env
 	m.process, err = child.Start(command, m.logPath)
@@ -231,7 +235,14 @@ func (c *cluster) announce() error {
 		}
 	}
 	fmt.Fprintf(table, "Data and logs are in %s. Admin commands take --controllers %s\n", c.config.Dir, addresses(c.controllers))
-	fmt.Fprintf(table, "ready: try `valkey-cli -p %d`; Ctrl-C stops the cluster\n", c.config.Port)
+	options := fmt.Sprint("-p ", c.config.Port)
+	if host := c.config.Host; host != "" && host != loopbackHost && !net.ParseIP(host).IsUnspecified() {
+		options = "-h " + host + " " + options
+	}
+	if c.config.HasPassword {
+		options += " --askpass"
+	}
+	fmt.Fprintf(table, "ready: try `valkey-cli %s`; Ctrl-C stops the cluster\n", options)
 	return table.Flush()
 }
 

@@ -168,6 +168,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		settings, want string
 	}{
 		{dev.Config{Port: busyPort}, "", fmt.Sprint("free port ", busyPort+2)},
+		{dev.Config{Port: port, Host: "0.0.0.0"}, "", "beyond loopback, without TALLOW_PASSWORD"},
 		{dev.Config{Port: 65530}, "", "--port"},
 		{dev.Config{Port: port, Nodes: 2}, "", "--nodes"},
 		{dev.Config{Port: port, Partitions: 20000}, "", "--partitions"},
@@ -184,6 +185,24 @@ func TestMistakesAreNamed(t *testing.T) {
 		}
 		if err := dev.Run(t.Context(), c.config); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want an error with %q", err, c.want)
+		}
+	}
+}
+
+func TestGatewayListensOnTheGivenHost(t *testing.T) {
+	port := testcluster.Ports(t, portCount)
+	startDev(t, t.TempDir(), port, "--partitions", "8", "--listen", "0.0.0.0", "--password", "open-sesame")
+	otherHost := func(port int) string { return net.JoinHostPort("127.0.0.2", strconv.Itoa(port)) }
+	for password, isAdmitted := range map[string]bool{"open-sesame": true, "": false} {
+		client := redis.NewClient(&redis.Options{Addr: otherHost(port), Password: password, MaxRetries: -1, ReadTimeout: testcluster.Patience})
+		defer client.Close()
+		if err := client.Get(t.Context(), "absent").Err(); errors.Is(err, redis.Nil) != isAdmitted {
+			t.Errorf("with the password %q, got %v", password, err)
+		}
+	}
+	for other := port + 1; other < port+portCount; other++ {
+		if conn, err := net.Dial("tcp", otherHost(other)); err == nil {
+			t.Errorf("port %d listens beyond 127.0.0.1 (%v)", other, conn.Close())
 		}
 	}
 }

@@ -1,12 +1,16 @@
 package dev
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
+	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/sys/child"
 )
 
@@ -36,7 +40,13 @@ type layout struct {
 	nodes       []*member
 }
 
-func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+const loopbackHost = "127.0.0.1"
+
+func loopback(port int) string { return net.JoinHostPort(loopbackHost, strconv.Itoa(port)) }
+
+func (c Config) gatewayAddress() string {
+	return net.JoinHostPort(cmp.Or(c.Host, loopbackHost), strconv.Itoa(c.Port))
+}
 
 func newLayout(config Config, controllerCount, nodes int) *layout {
 	newMember := func(name string, port int) *member {
@@ -63,7 +73,7 @@ func newLayout(config Config, controllerCount, nodes int) *layout {
 		}
 		l.nodes = append(l.nodes, m)
 	}
-	l.gateway.note = "for any Redis client"
+	l.gateway.address, l.gateway.note = config.gatewayAddress(), "for any Redis client"
 	l.gateway.arguments = []string{"gateway", "--listen", l.gateway.address, "--seeds", addresses(l.nodes)}
 	return l
 }
@@ -77,11 +87,18 @@ func addresses(members []*member) string {
 }
 
 // checkPorts fails early, and by name, where a child would fail obscurely.
-func checkPorts(first, count int) error {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", loopback(port))
-		if err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d, so free port %d or choose another --port: %w", first, first+count-1, port, err)
+func checkPorts(config Config, count int) error {
+	last := config.Port + count - 1
+	for port := config.Port; port <= last; port++ {
+		address := loopback(port)
+		if port == config.Port {
+			address = config.gatewayAddress()
+		}
+		listener, err := peer.ListenGuarded(address, config.HasPassword, "TALLOW_PASSWORD")
+		if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EACCES) {
+			return fmt.Errorf("the cluster needs ports %d to %d, so free port %d or choose another --port: %w", config.Port, last, port, err)
+		} else if err != nil {
+			return fmt.Errorf("--listen: %w", err)
 		}
 		_ = listener.Close()
 	}
