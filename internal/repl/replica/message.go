@@ -25,10 +25,10 @@ import (
 //	index   13 | partition | epoch | ticket | applied | time
 //	claim   15 | partition | epoch | ticket | bytes | frees | until
 //	promise 16 | partition | epoch | since | ticket | promised
-//	release 17 | partition | epoch | takes | basis
-//	its ack 18 | partition | epoch | since | takes | takes that it had | was sure
+//	release 17 or 20 | partition | epoch | takes | basis
+//	its ack 18 or 21 | partition | epoch | since | takes | takes that it had | was sure
 //	mark    19 | synced
-//	takes   up to | count | distance of an exception below that...
+//	takes   up to | count | distance of an exception below that... (17 and 18 have only "up to")
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -70,6 +70,10 @@ const (
 	kindRelease    // leader: the replies of these takes may leave
 	kindReleaseAck // follower: I have heard
 	kindMark       // this is how far my log is synced
+
+	// These need clustermap.Level6. They exist only in frames, and stand for the two kinds when a set of takes has exceptions.
+	kindReleaseExcept
+	kindReleaseAckExcept
 )
 
 // message is the union of all kinds.
@@ -135,7 +139,13 @@ func (m *message) appendTo(dst []byte) []byte {
 	case kindPulse:
 		return m.pulse.AppendTo(wire.AppendUint(dst, uint64(m.kind)))
 	}
-	dst = wire.AppendUint(dst, uint64(m.kind), uint64(m.partition), uint64(m.epoch))
+	sent := m.kind
+	if m.kind == kindRelease && len(m.release.except) > 0 {
+		sent = kindReleaseExcept
+	} else if m.kind == kindReleaseAck && len(m.release.except)+len(m.release.before.except) > 0 {
+		sent = kindReleaseAckExcept
+	}
+	dst = wire.AppendUint(dst, uint64(sent), uint64(m.partition), uint64(m.epoch))
 	switch m.kind {
 	case kindProbe:
 		dst = wire.AppendUint(dst, uint64(m.attempt))
@@ -150,10 +160,10 @@ func (m *message) appendTo(dst []byte) []byte {
 	case kindPromise:
 		dst = wire.AppendUint(dst, uint64(m.since), m.claim.ticket, flag(m.claim.promised))
 	case kindRelease:
-		dst = wire.AppendUint(m.release.appendTo(dst), uint64(m.release.basis))
+		dst = wire.AppendUint(m.release.appendTo(dst, sent != m.kind), uint64(m.release.basis))
 	case kindReleaseAck:
-		dst = m.release.appendTo(wire.AppendUint(dst, uint64(m.since)))
-		dst = wire.AppendUint(m.release.before.appendTo(dst), flag(m.release.before.isSure))
+		dst = m.release.appendTo(wire.AppendUint(dst, uint64(m.since)), sent != m.kind)
+		dst = wire.AppendUint(m.release.before.appendTo(dst, sent != m.kind), flag(m.release.before.isSure))
 	case kindQuestion:
 		dst = wire.AppendUint(dst, uint64(m.since), m.index.ticket)
 	case kindReadIndex:
@@ -213,10 +223,13 @@ func (m *message) read(in *wire.Reader) error {
 		m.claim = claimNote{ticket: in.Uint(), DiskClaim: call.DiskClaim{Bytes: int64(in.Uint()), Frees: in.Uint() != 0}, until: clustermap.Seq(in.Uint())}
 	case kindPromise:
 		m.since, m.claim = clustermap.Version(in.Uint()), claimNote{ticket: in.Uint(), promised: in.Uint() != 0}
-	case kindRelease:
-		m.release = releaseNote{takeSet: readTakeSet(in), basis: clustermap.Version(in.Uint())}
-	case kindReleaseAck:
-		m.since, m.release = clustermap.Version(in.Uint()), releaseNote{takeSet: readTakeSet(in), before: releaseMark{readTakeSet(in), in.Uint() != 0}}
+	case kindRelease, kindReleaseExcept:
+		m.release = releaseNote{takeSet: readTakeSet(in, m.kind == kindReleaseExcept), basis: clustermap.Version(in.Uint())}
+		m.kind = kindRelease
+	case kindReleaseAck, kindReleaseAckExcept:
+		hasExceptions := m.kind == kindReleaseAckExcept
+		m.kind, m.since = kindReleaseAck, clustermap.Version(in.Uint())
+		m.release = releaseNote{takeSet: readTakeSet(in, hasExceptions), before: releaseMark{readTakeSet(in, hasExceptions), in.Uint() != 0}}
 	case kindQuestion:
 		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
 	case kindReadIndex:

@@ -72,3 +72,16 @@ func FuzzMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestReleasesWithoutExceptionsHaveTheBytesOfLevel5(t *testing.T) {
+	for want, m := range map[string]message{
+		"\x11\x02\x07\x09\x04":         {kind: kindRelease, release: releaseNote{takeSet: takeSet{upTo: 9}, basis: 4}},
+		"\x12\x02\x07\x03\x09\x08\x01": {kind: kindReleaseAck, since: 3, release: releaseNote{takeSet: takeSet{upTo: 9}, before: releaseMark{takeSet{upTo: 8}, true}}},
+	} {
+		m.partition, m.epoch = 2, 7
+		if got := m.appendTo(nil); string(got) != want {
+			t.Errorf("kind %d is sent as %q, want %q", m.kind, got, want)
+		}
+		checkRoundTrip(t, &m)
+	}
+}

@@ -73,6 +73,9 @@ func (r *replica) announceReleases(takes takeSet) {
 func (r *replica) setOfOnly(versions []uint64) takeSet {
 	slices.Sort(versions)
 	set := takeSet{upTo: versions[len(versions)-1]}
+	if r.lead.settings.Level < clustermap.Level6 { // release 0.4 can't read exceptions
+		return set
+	}
 	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
 		if _, isGiven := slices.BinarySearch(versions, lock.Version); lock.IsTake && !isGiven && lock.Version < set.upTo {
 			set.except = append(set.except, lock.Version)

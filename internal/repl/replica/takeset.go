@@ -30,16 +30,22 @@ func (s takeSet) with(other takeSet) takeSet {
 	return takeSet{s.upTo, slices.DeleteFunc(slices.Clone(s.except), other.has)}
 }
 
-func (s takeSet) appendTo(dst []byte) []byte {
-	dst = wire.AppendUint(dst, s.upTo, uint64(len(s.except)))
+func (s takeSet) appendTo(dst []byte, withExceptions bool) []byte {
+	if dst = wire.AppendUint(dst, s.upTo); !withExceptions {
+		return dst
+	}
+	dst = wire.AppendUint(dst, uint64(len(s.except)))
 	for _, version := range s.except {
 		dst = wire.AppendUint(dst, s.upTo-version)
 	}
 	return dst
 }
 
-func readTakeSet(in *wire.Reader) takeSet {
+func readTakeSet(in *wire.Reader, withExceptions bool) takeSet {
 	s := takeSet{upTo: in.Uint()}
+	if !withExceptions {
+		return s
+	}
 	for range in.Count() {
 		s.except = append(s.except, s.upTo-in.Uint())
 	}

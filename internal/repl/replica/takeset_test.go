@@ -3,6 +3,8 @@ package replica
 import (
 	"math/bits"
 	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 func TestTakeSetsAgreeWithSetsOfBits(t *testing.T) {
@@ -27,6 +29,18 @@ func TestTakeSetsAgreeWithSetsOfBits(t *testing.T) {
 					t.Errorf("%v with %v is %v", setOf(a), setOf(b), union)
 				}
 			}
+		}
+	}
+}
+
+func TestSetsOfTakesHaveExceptionsOnlyFromLevel6(t *testing.T) {
+	for level, want := range map[clustermap.Level]int{clustermap.Level5: 0, clustermap.Level6: 1} {
+		p := newSuccessor()
+		p.r.lead.settings.Level = level
+		p.expectEnded(t, p.takeFrom("a"), p.takeFrom("b"))
+		locks := p.r.host.Machine.Blocks(p.r.id).Locks()
+		if set := p.r.setOfOnly([]uint64{max(locks[0].Version, locks[1].Version)}); len(set.except) != want {
+			t.Errorf("at level %d the set of the later of two open takes is %+v", level, set)
 		}
 	}
 }
