@@ -17,8 +17,8 @@ import (
 	"lanternfall.example/tallow/internal/front/slowlog"
 	"lanternfall.example/tallow/internal/node"
 	"lanternfall.example/tallow/internal/repl/peer"
-	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/wal"
+	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/memory"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -95,7 +95,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 		Name: string(c.Name), Machine: cmp.Or(string(c.Machine), hostname), Zone: string(c.Zone), Dir: string(c.Dir),
 		Memory: nodeMemory(c.Memory, memory.Limit(), logger), CopyRate: int64(c.CopyRate), DiskReserve: int64(c.DiskReserve),
 		KeepLog: int64(c.KeepLog), Host: c.Host.identity(), Marks: c.Host.marks(),
-		AuditInterval: c.AuditInterval, Controllers: c.Controllers, Tuning: replica.DefaultTuning(), Logger: logger,
+		AuditInterval: c.AuditInterval, Controllers: c.Controllers, Tuning: serve.DefaultTuning(), Logger: logger,
 	}
 	config.Tuning.DropAfter, config.Tuning.Silence, config.Tuning.Heartbeat = c.DropAfter, c.Silence, c.Heartbeat
 	config.Server.Password, config.Server.Version, config.Server.MaxConnections = string(c.Cluster.Password), version(), c.MaxConnections

@@ -11,8 +11,8 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/front/server"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/wal"
+	"lanternfall.example/tallow/internal/serve"
 )
 
 type diskWithRoom struct {
@@ -43,7 +43,7 @@ func TestTickGivesUpTheArchivesLogBeforeWritesAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = n.engine.Close() })
-		n.host = replica.New(replica.Config{Tuning: replica.DefaultTuning(), Ports: replica.Ports{Log: n.log}})
+		n.host = serve.New(serve.Config{Tuning: serve.DefaultTuning(), Ports: serve.Ports{Log: n.log}})
 		m := &clustermap.Map{Version: 1}
 		n.host.SetMap(m)
 		n.clusterMap.Store(m)

@@ -43,7 +43,7 @@ const (
 	inconsistentDigest = 0
 )
 
-// auditor is the node's replica.Machine: the engine, with audits added. It belongs to the core.
+// auditor is the node's serve.Machine: the engine, with audits added. It belongs to the core.
 type auditor struct {
 	*engine.Engine
 	node *Node

@@ -1,4 +1,4 @@
-// Package node runs a storage node. It gives a replica.Host its disk, sockets and
+// Package node runs a storage node. It gives a serve.Host its disk, sockets and
 // clock, and joins it to the client server, the engine and the controllers.
 //
 // node.go starts and stops the parts, core.go has the one lock under which they
@@ -12,7 +12,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/repl/peer"
-	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/host"
 	"lanternfall.example/tallow/internal/sys/marks"
 	"lanternfall.example/tallow/internal/sys/openfiles"
@@ -54,6 +54,6 @@ type Config struct {
 	Server conn.Config
 	// SocketThreads, if set, fixes their number, which otherwise follows the load.
 	SocketThreads int
-	Tuning        replica.Tuning
+	Tuning        serve.Tuning
 	Logger        *slog.Logger
 }

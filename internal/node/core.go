@@ -9,7 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
-	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/cores"
 	"lanternfall.example/tallow/internal/sys/cpu"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -18,7 +18,7 @@ import (
 // core is the Host and the engine. One goroutine, the loop, owns them, so they need no lock
 // and their data stays in one processor's cache. Other goroutines leave events in the inbox.
 type core struct {
-	host    *replica.Host // nil until the node is registered
+	host    *serve.Host // nil until the node is registered
 	started time.Time
 	output  output
 	// full says which partitions want no more requests. Any goroutine may read it.

@@ -6,7 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // A cutter is the node's side of the cuts that one link takes.
 type cutter struct {
 	node *Node
-	ends *replica.Ends // as last reported
+	ends *serve.Ends // as last reported
 }
 
 // reportEnds says where the logs end, and holds them there for the given time at most.

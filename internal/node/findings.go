@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/control"
-	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 )
 
 // findings returns what this node has to tell `tallow status` about itself. It runs on the core,
@@ -29,7 +29,7 @@ func (n *Node) findings() (found control.Findings) {
 // findStalls reports the partitions that this node should serve, and that answer nobody.
 func (n *Node) findStalls(found *control.Findings) {
 	var count int
-	var longest replica.Status
+	var longest serve.Status
 	for status := range n.host.Replicas() {
 		if status.Stalled > 0 {
 			count++
@@ -54,7 +54,7 @@ const worryingApplyLag = 20_000
 // findStrain reports the partitions that are overloaded, or whose backups are far behind.
 func (n *Node) findStrain(found *control.Findings) {
 	var overloaded int
-	var furthest replica.Status
+	var furthest serve.Status
 	for status := range n.host.Replicas() {
 		if status.Shedding {
 			overloaded++

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
@@ -37,7 +38,7 @@ func newTestLink(t *testing.T) (*link, <-chan []byte) {
 // If it is the disk that holds the turn up, the peers must hear of that.
 func TestSignsOfLifeDoNotWaitForATurnToEnd(t *testing.T) {
 	l, arrived := newTestLink(t)
-	n := &Node{config: Config{Tuning: replica.DefaultTuning()}, links: map[clustermap.NodeID]*link{1: l}}
+	n := &Node{config: Config{Tuning: serve.DefaultTuning()}, links: map[clustermap.NodeID]*link{1: l}}
 	n.publishLinks()
 	l.add([]byte("entries"))
 	heartbeats := n.newHeartbeatTimer(func() bool { return true })

@@ -22,8 +22,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/peer"
-	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/wal"
+	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/cpu"
 	"lanternfall.example/tallow/internal/sys/hugepages"
 	"lanternfall.example/tallow/internal/sys/marks"
@@ -218,7 +218,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 		n.config.Tuning = tuning
 		n.started, n.tickedAt = time.Now(), time.Now()
 		n.updatedAt.Store(new(time.Now()))
-		n.host = replica.New(replica.Config{Self: n.self, Seed: rand.Uint64(), Tuning: tuning, Ports: replica.Ports{
+		n.host = serve.New(serve.Config{Self: n.self, Seed: rand.Uint64(), Tuning: tuning, Ports: serve.Ports{
 			Log: n.log, Machine: n.auditor, Network: ports, Controllers: ports, Clients: ports, Copies: n.copier, Subscribers: n.messenger,
 		}})
 		n.engine.Now = n.host.Now

@@ -93,7 +93,7 @@ func (m *messenger) publish(request *call.Request, release func()) {
 	m.enqueue(publication{request.Reply.Messages, pubsub.Origin{AppliedAt: time.Now()}, m.node.started.Add(request.AdmittedAt), sent})
 }
 
-// CountSubscribers implements replica.Subscribers.
+// CountSubscribers implements serve.Subscribers.
 func (m *messenger) CountSubscribers(messages []command.Message, done func([]int64)) {
 	go func() {
 		counts := m.relay.Reach(messages)
@@ -101,7 +101,7 @@ func (m *messenger) CountSubscribers(messages []command.Message, done func([]int
 	}()
 }
 
-// Answer implements replica.Subscribers.
+// Answer implements serve.Subscribers.
 func (m *messenger) Answer(questions []command.Question, done func(command.Answers, error)) {
 	go func() {
 		answers, err := m.relay.Brief(questions)

@@ -7,6 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 )
 
 type emptyLog struct{ replica.Log }
@@ -16,7 +17,7 @@ func (emptyLog) Mark() control.Mark { return 0 }
 func TestLongTurnDoesNotPutTheTimeAhead(t *testing.T) {
 	for _, ticks := range []bool{true, false} {
 		n := &Node{}
-		n.host = replica.New(replica.Config{Tuning: replica.DefaultTuning(), Ports: replica.Ports{Log: emptyLog{}}})
+		n.host = serve.New(serve.Config{Tuning: serve.DefaultTuning(), Ports: serve.Ports{Log: emptyLog{}}})
 		n.host.SetMap(&clustermap.Map{Version: 1, Clock: clustermap.Clock{Epoch: 1}})
 		n.started = time.Now().Add(-300 * time.Millisecond) // and the turn that began then is still running
 		if ticks {
@@ -36,7 +37,7 @@ func TestSlewedMonotonicClockDoesNotMoveTheTime(t *testing.T) {
 	for _, gain := range []time.Duration{time.Minute, -time.Minute} {
 		n := &Node{}
 		n.started = time.Now().Add(-time.Hour)
-		n.host = replica.New(replica.Config{Tuning: replica.DefaultTuning(), Ports: replica.Ports{Log: emptyLog{}}})
+		n.host = serve.New(serve.Config{Tuning: serve.DefaultTuning(), Ports: serve.Ports{Log: emptyLog{}}})
 		n.host.SetMap(&clustermap.Map{Version: 1, Clock: clustermap.Clock{Epoch: 1}})
 		for n.host.Now() == 0 {
 			n.noteTime(control.ClusterTime{Epoch: 1, Now: time.Now().UnixMilli(), Keeper: 1, Echo: time.Since(n.started).Milliseconds()})

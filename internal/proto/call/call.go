@@ -224,3 +224,6 @@ func (c *Call) DiskGrant() (clustermap.DiskGrant, error) {
 	grant := clustermap.ReadDiskGrant(&in)
 	return grant, in.Err()
 }
+
+// DiskDenied is the DiskPromised of a call whose claim some replica has denied.
+const DiskDenied = -1

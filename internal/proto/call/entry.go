@@ -1,22 +1,16 @@
 package call
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
+)
 
-// Entry is one step in a partition's history.
-type Entry struct {
-	clustermap.Position
-	// Time is the primary's clock in Unix milliseconds, or zero if it does not know the time. It can fall from one
-	// entry to the next; a partition's time is the highest that it has applied in its clock epoch.
-	Time int64
-	// Seed settles the entry's random choices.
-	Seed uint32
-	// Payload is an encoded call, and is never modified. An entry without one only
-	// moves the partition's time on.
-	Payload []byte
-}
-
-// Size is what an entry counts for in windows and memory bounds.
-func (e *Entry) Size() int { return len(e.Payload) + 48 }
+// Replication knows these types without knowing of calls.
+type (
+	Entry     = replog.Entry
+	Capacity  = replog.Capacity
+	DiskClaim = replog.DiskClaim
+)
 
 // Committed is an entry that is about to be applied. Its Reply is nil if nobody waits for it.
 type Committed struct {

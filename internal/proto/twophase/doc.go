@@ -48,7 +48,7 @@
 //
 // # Waiting
 //
-// Requests for locked keys wait at the primary, outside the log (gate.go, repl/replica/locks.go). When a Finish is logged,
+// Requests for locked keys wait at the primary, outside the log (gate.go, serve/locks.go). When a Finish is logged,
 // the commands that waited follow it at once, and then the Prepare of the oldest block. A first attempt waits for nothing.
 // If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. A write that meets a lock on
 // a key that it does not name, as a script may, stops its partition's log for one commit, so that its connection keeps its order.
@@ -64,7 +64,7 @@
 //     does not. That verdict is repeated until it is answered, and bars a take that it has overtaken (front/conn/takes.go).
 //   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has then heard of that take.
 //     Without a verdict, a take that no primary can have released is withdrawn. Any other may have been delivered, and runs
-//     when it has held up a request for a second (repl/replica/offers.go, releases.go, verdicts.go).
+//     when it has held up a request for a second (serve/offers.go, verdicts.go, and repl/replica/releases.go).
 //   - P4: Takes of one key may share a commit, as a stack. Each is released once those under it have been delivered,
 //     and is dropped and started again if one of them is withdrawn. The stack must already lock all its keys (stack.go).
 //

@@ -13,7 +13,7 @@ import (
 
 // wantedBackups keeps the backups that keep up, adds those that have caught up,
 // and leaves out the leaving once all their replacements are in.
-func (r *replica) wantedBackups(backups []clustermap.Member, quorum int) []clustermap.Member {
+func (r *Replica) wantedBackups(backups []clustermap.Member, quorum int) []clustermap.Member {
 	var fitRoom, chosenRoom [2 * clustermap.MostCopies]*follower
 	fit := r.fitFollowers(fitRoom[:0])
 	fit = r.limitOwnZone(fit, quorum)
@@ -29,7 +29,7 @@ func (r *replica) wantedBackups(backups []clustermap.Member, quorum int) []clust
 }
 
 // fitFollowers appends the followers on other machines that keep up, or have caught up.
-func (r *replica) fitFollowers(fit []*follower) []*follower {
+func (r *Replica) fitFollowers(fit []*follower) []*follower {
 	h := r.host
 	ownMachine := h.clusterMap.Node(h.self.Node).Machine
 	if broken.Rule("R13 a backup on the primary's machine counts") {
@@ -43,7 +43,7 @@ func (r *replica) fitFollowers(fit []*follower) []*follower {
 		caughtUp := f.following() && (r.config.Phase != clustermap.Active || f.caughtUp())
 		// A snapshot can bring a hung disk level, but a failover would then wait for its answer.
 		// Only a candidate with no other choice takes one.
-		if f.peer.health&stalled != 0 && (r.config.Phase == clustermap.Active || r.hasWorkingQuorum()) {
+		if f.peer.health&stalled != 0 && (r.config.Phase == clustermap.Active || r.HasWorkingQuorum()) {
 			caughtUp = false
 		}
 		if broken.Rule("R9 the candidate brings nobody level") {
@@ -58,7 +58,7 @@ func (r *replica) fitFollowers(fit []*follower) []*follower {
 
 // limitOwnZone leaves fewer than a quorum of the fit in the primary's zone, where there are more only because one replica
 // is replacing another, or the number of copies is changing. They would let that zone commit alone, and hold up its failover.
-func (r *replica) limitOwnZone(fit []*follower, quorum int) []*follower {
+func (r *Replica) limitOwnZone(fit []*follower, quorum int) []*follower {
 	h := r.host
 	zone := h.clusterMap.Node(h.self.Node).Zone
 	hasExtras := len(r.config.Replicas) > 2*quorum+1
@@ -96,7 +96,7 @@ func (r *replica) limitOwnZone(fit []*follower, quorum int) []*follower {
 }
 
 // worksWithout reports whether over a quorum of followers work outside a zone, in two zones at least.
-func (r *replica) worksWithout(zone string, quorum int) bool {
+func (r *Replica) worksWithout(zone string, quorum int) bool {
 	works := func(f *follower) bool {
 		return f.peer.zone != zone && !f.peer.suspected && f.level(r.host.tuning.DropAfter)
 	}
@@ -141,7 +141,7 @@ func (l *leader) replaceWithinMachine(chosen, fit []*follower) {
 }
 
 // replacementsAreIn reports whether a quorum of followers stay, and all of them are recorded, ready and chosen again.
-func (r *replica) replacementsAreIn(chosen []*follower, quorum int) bool {
+func (r *Replica) replacementsAreIn(chosen []*follower, quorum int) bool {
 	staying := 0
 	for _, f := range r.lead.followers {
 		if f.leaving() {

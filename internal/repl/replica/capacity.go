@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // A backup cannot refuse an entry, so nodes tell their peers how much disk space and memory they have, and a
@@ -14,14 +14,14 @@ const capacityInterval = 500 * time.Millisecond
 
 // peerCapacity is what a peer and this node have told each other of their disks.
 type peerCapacity struct {
-	capacity       call.Capacity
+	capacity       replog.Capacity
 	knowsCapacity  bool
 	toldCapacityAt time.Duration
 	toldFull       bool
 }
 
 // TellCapacity passes this node's capacity to the peers that are due to hear of it. Call it at each tick.
-func (h *Host) TellCapacity(capacity call.Capacity) {
+func (h *Host) TellCapacity(capacity replog.Capacity) {
 	full := capacity.Growth < 0
 	for _, p := range h.peers {
 		delay := h.tuning.Heartbeat // it needs no frame of its own
@@ -35,8 +35,8 @@ func (h *Host) TellCapacity(capacity call.Capacity) {
 	}
 }
 
-// followersCapacity returns the least capacity of the followers that limit writes, or nil if there are none.
-func (r *replica) followersCapacity() (least *call.Capacity) {
+// FollowersCapacity returns the least capacity of the followers that limit writes, or nil if there are none.
+func (r *Replica) FollowersCapacity() (least *replog.Capacity) {
 	for _, f := range r.lead.followers {
 		if f.limitsWrites() {
 			r.host.leastCapacity = f.peer.capacity.Least(least)

@@ -4,29 +4,29 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // Many primaries write to one disk, and its reports show each of them the same free space. So before a write that has exceeded
 // its grant is logged again, its primary claims the space from every replica, and each node promises its space only once.
 // A claim that any node denies is withdrawn from all, and made again after a random pause, so that rivals don't keep meeting.
 
-// A claim is a primary's side of that, for one write.
-type claim struct {
-	call.DiskClaim
+// A Claim is a primary's side of that, for one write.
+type Claim struct {
+	replog.DiskClaim
 	// ticket names the latest round of questions. It is zero before the first, and after a denial.
 	ticket           uint64
 	askedAt, retryAt time.Duration
 	unanswered       []*peer
 }
 
-// isAsked is false for nil.
-func (c *claim) isAsked() bool { return c != nil && c.ticket != 0 }
+// IsAsked reports whether the replicas have been asked, and none has denied it since. It is false for nil.
+func (c *Claim) IsAsked() bool { return c != nil && c.ticket != 0 }
 
 // A promise is disk space that this node has set aside for a claim.
 type promise struct {
-	replica *replica
+	replica *Replica
 	epoch   clustermap.Epoch
 	ticket  uint64
 	bytes   int64
@@ -34,40 +34,43 @@ type promise struct {
 	// until is the write's entry, once that has been logged.
 	until clustermap.Seq
 	// own is set at the primary.
-	own *claim
+	own *Claim
 }
 
 // A claimNote is what the messages about a claim say. A note without bytes ends the claim, at once or with an entry.
 type claimNote struct {
-	call.DiskClaim
+	replog.DiskClaim
 	ticket   uint64
 	until    clustermap.Seq
 	promised bool
 }
 
-// awaitsClaim moves a write's claim on, and tells its call the outcome. A write that is late takes a denial for final.
-// A follower that stays silent holds up no write, like one that is down.
-func (a *admission) awaitsClaim(p pending, late bool) bool {
-	r, h, c := a.replica, a.replica.host, p.claim
-	if r.promiseFor(c.ticket) == nil || h.now-c.askedAt > h.tuning.Hold/2 { // so no write is logged on a promise that has lapsed
-		r.endClaim(c, 0)
-		c.DiskClaim = h.Machine.DiskClaimOf(p.Call)
+// Pursue moves a leader's claim on. size says what to ask for, and is called whenever a round of questions may begin.
+// It returns the bytes that have been asked for and not denied, and whether the write must wait before it goes by that.
+// A write that is late takes a denial for final. A follower that stays silent holds up no write, like one that is down.
+func (r *Replica) Pursue(c *Claim, size func() replog.DiskClaim, late bool) (promised int64, wait bool) {
+	h := r.host
+	if r.promiseFor(c.ticket) == nil || h.now-c.askedAt > h.claimLife/2 { // so no write is logged on a promise that has lapsed
+		r.EndClaim(c, 0)
+		c.DiskClaim = size()
 		if c.Bytes > 0 && h.now >= c.retryAt && (!late || c.retryAt == 0) {
 			r.askFor(c)
 		}
 	}
 	if c.ticket == 0 {
-		p.Call.DiskPromised = call.DiskDenied
-		return c.Bytes > 0 && !late
+		return 0, c.Bytes > 0 && !late
 	}
-	p.Call.DiskPromised = c.Bytes
-	return h.now-c.askedAt < h.tuning.Hold/4 && slices.ContainsFunc(c.unanswered, func(p *peer) bool { return !p.suspected })
+	return c.Bytes, h.now-c.askedAt < h.claimLife/4 && slices.ContainsFunc(c.unanswered, func(p *peer) bool { return !p.suspected })
 }
 
-func (r *replica) askFor(c *claim) {
+// AwaitsFirstAnswers reports whether a claim, which may be nil, has lately been made and has never been denied.
+func (r *Replica) AwaitsFirstAnswers(c *Claim) bool {
+	return c.IsAsked() && c.retryAt == 0 && r.host.now-c.askedAt < r.host.claimLife/2
+}
+
+func (r *Replica) askFor(c *Claim) {
 	h := r.host
-	h.tickets++
-	note := claimNote{DiskClaim: c.DiskClaim, ticket: h.tickets}
+	note := claimNote{DiskClaim: c.DiskClaim, ticket: h.NextTicket()}
 	if !r.promise(note, c) {
 		c.retryAt = h.now + h.tuning.Tick
 		return
@@ -81,7 +84,7 @@ func (r *replica) askFor(c *claim) {
 	r.tellClaim(note)
 }
 
-func (r *replica) tellClaim(note claimNote) {
+func (r *Replica) tellClaim(note claimNote) {
 	for _, f := range r.lead.followers {
 		if f.limitsWrites() {
 			r.host.sendWithin(0, f.peer, &message{kind: kindClaim, partition: r.id, epoch: r.config.Epoch, claim: note})
@@ -89,8 +92,8 @@ func (r *replica) tellClaim(note claimNote) {
 	}
 }
 
-// endClaim frees the space once an entry has been applied, or with none at once. The Machine counts what its own node has logged.
-func (r *replica) endClaim(c *claim, until clustermap.Seq) {
+// EndClaim frees the space once an entry has been applied, or with none at once. The Machine counts what its own node has logged.
+func (r *Replica) EndClaim(c *Claim, until clustermap.Seq) {
 	if c == nil {
 		return
 	}
@@ -101,7 +104,7 @@ func (r *replica) endClaim(c *claim, until clustermap.Seq) {
 	c.ticket = 0
 }
 
-func (r *replica) receiveClaim(note claimNote) {
+func (r *Replica) receiveClaim(note claimNote) {
 	made := r.promiseFor(note.ticket)
 	switch {
 	case note.Bytes > 0:
@@ -125,27 +128,27 @@ func (f *follower) receivePromise(note claimNote) {
 	c := made.own
 	c.unanswered = slices.DeleteFunc(c.unanswered, func(p *peer) bool { return p == f.peer })
 	if !note.promised {
-		r.endClaim(c, 0)
+		r.EndClaim(c, 0)
 		c.retryAt = h.now + time.Duration(h.random.Int64N(mostTicksToRetry*int64(h.tuning.Tick)))
 	}
-	r.admission.wakeHeld()
+	r.noteChange()
 }
 
 // promise sets space aside, if the disk has it beside what has been promised.
-func (r *replica) promise(note claimNote, own *claim) bool {
+func (r *Replica) promise(note claimNote, own *Claim) bool {
 	h, all := r.host, note.DiskClaim
 	h.promises = slices.DeleteFunc(h.promises, func(p promise) bool { return p.hasEnded() })
 	for _, p := range h.promises {
 		all.Bytes += p.bytes
 	}
-	if !h.Machine.HasDiskSpace(all) {
+	if !h.machine.HasDiskSpace(all) {
 		return false
 	}
 	h.promises = append(h.promises, promise{replica: r, epoch: r.config.Epoch, ticket: note.ticket, bytes: note.Bytes, madeAt: h.now, own: own})
 	return true
 }
 
-func (r *replica) promiseFor(ticket uint64) *promise {
+func (r *Replica) promiseFor(ticket uint64) *promise {
 	for i := range r.host.promises {
 		if p := &r.host.promises[i]; p.replica == r && p.epoch == r.config.Epoch && p.ticket == ticket && !p.hasEnded() {
 			return p
@@ -157,18 +160,11 @@ func (r *replica) promiseFor(ticket uint64) *promise {
 // hasEnded lets a promise lapse whose write was dropped, or whose end was lost on the way.
 func (p *promise) hasEnded() bool {
 	r, h := p.replica, p.replica.host
-	if p.bytes == 0 || h.replica(r.id) != r || r.config.Epoch != p.epoch || r.since == 0 || r.unfit() {
+	if p.bytes == 0 || h.Replica(r.id) != r || r.config.Epoch != p.epoch || r.since == 0 || r.Unfit() {
 		return true
 	}
 	if p.until != 0 {
 		return r.applied >= p.until
 	}
-	return h.now-p.madeAt > h.tuning.Hold
-}
-
-// isBeingPromised reports whether a held write waits only for the first answers to its claim. It is
-// then as good as back in the log, so it is not dropped for having been abandoned. mayLogAgain says why.
-func (r *replica) isBeingPromised(p *pending) bool {
-	c, h := p.claim, r.host
-	return c != nil && c.ticket != 0 && c.retryAt == 0 && h.now-c.askedAt < h.tuning.Hold/2 && r.serving() && r.hasWorkingQuorum()
+	return h.now-p.madeAt > h.claimLife
 }

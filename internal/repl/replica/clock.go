@@ -28,14 +28,9 @@ type clock struct {
 	wall   int64         // the offset of the machine's own clock; zero before the first Tick
 	asleep time.Duration // as last reported
 	gained int64         // by slewing, as last reported
-	// knownAt is when the time was last known, and timeless says that was long ago.
-	knownAt  time.Duration
-	timeless bool
 }
 
 const (
-	// timelessAfter is how long all requests wait for the time. From then on, those that don't need it are served.
-	timelessAfter = 2 * time.Second
 	// The monotonic clock runs at most a tenth fast, while NTP slews the machine's clock. So a node
 	// takes back at once a lead of up to one part in driftShare of the time since the controllers' last word.
 	driftShare = 8
@@ -43,13 +38,14 @@ const (
 	slew = 1
 )
 
-func (h *Host) knowsTime() bool {
+// KnowsTime reports whether the controllers have told this node the time of the map's clock epoch.
+func (h *Host) KnowsTime() bool {
 	return h.clock.epoch != 0 && h.clock.epoch == h.clusterMap.Clock.Epoch
 }
 
 // Now returns the cluster's time in Unix milliseconds, or zero if this node does not know it.
 func (h *Host) Now() int64 {
-	if !h.knowsTime() {
+	if !h.KnowsTime() {
 		return 0
 	}
 	return h.clock.offset + h.now.Milliseconds()
@@ -100,10 +96,10 @@ func (h *Host) NoteTime(told control.ClusterTime) {
 		return
 	}
 	offset := h.offsetOf(told.Now)
-	if broken.Rule("a node without the cluster's time takes its own clock") && c.wall != 0 && !h.knowsTime() {
+	if broken.Rule("a node without the cluster's time takes its own clock") && c.wall != 0 && !h.KnowsTime() {
 		offset = c.wall
 	}
-	running := h.knowsTime()
+	running := h.KnowsTime()
 	switch {
 	case control.ClocksAgree(c.wall, offset) && (!running || c.wall >= c.offset-control.ClockTolerance):
 		offset = c.wall // it has not been delayed, as their word has
@@ -130,17 +126,6 @@ func (h *Host) tickClock(wall int64) {
 	if broken.Rule("the monotonic clock is read before the wall clock") {
 		c.wall += 20
 	}
-	switch {
-	case h.knowsTime():
-		c.knownAt, c.timeless = h.now, false
-	case !c.timeless && h.now-c.knownAt >= timelessAfter:
-		c.timeless = true
-		for _, r := range h.replicas {
-			if r != nil && r.admission.held.len() > 0 {
-				r.admission.retry()
-			}
-		}
-	}
 }
 
 func (h *Host) readClocks() control.ClockReading {
@@ -155,10 +140,4 @@ func (h *Host) readClocks() control.ClockReading {
 		}
 	}
 	return reading
-}
-
-// waitsForTime reports whether a request must be held because the node does not know the time.
-func (a *admission) waitsForTime(p pending) bool {
-	r, h := a.replica, a.replica.host
-	return !h.knowsTime() && (!h.clock.timeless || h.Machine.NeedsTime(r.id, h.callOf(p.Request)) && !broken.Rule("calls that need the time run without one"))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -18,30 +19,28 @@ type confirming struct {
 	echoed uint64
 	// echoAhead names a map that has not come here.
 	echoAhead echo
-	waiting   queue[roundWait]
+	waiting   fifo.Queue[roundWait]
 }
 
 type roundWait struct {
-	replica *replica
+	replica *Replica
 	round   uint64
 	began   time.Duration
 }
 
-// awaitConfirmation holds a read that has run.
-func (r *replica) awaitConfirmation(p pending) {
-	h := r.host
-	p.at, p.round = r.end(), broken.If("R4 an earlier round confirms a read", h.rounds.last, h.rounds.last+1)
-	if reads := r.inflight.reads.items(); len(reads) == 0 || reads[len(reads)-1].round != p.round {
-		h.rounds.wanted = append(h.rounds.wanted, r)
-	}
-	r.inflight.reads.push(p)
+// NextRound returns the round whose echo confirms a read that has just run.
+func (h *Host) NextRound() uint64 {
+	return broken.If("R4 an earlier round confirms a read", h.rounds.last, h.rounds.last+1)
 }
+
+// WantRound has the next Flush ask a quorum to echo the NextRound. [Service.Confirmed] follows when they have.
+func (r *Replica) WantRound() { r.host.rounds.wanted = append(r.host.rounds.wanted, r) }
 
 // askWitnesses asks a quorum of backups of each partition that has new reads.
 func (h *Host) askWitnesses() {
 	for _, r := range h.rounds.wanted {
 		if r.lead == nil || len(r.lead.witnesses) == 0 {
-			r.watch()
+			r.Watch()
 		} else {
 			r.askQuorum(nil)
 		}
@@ -52,15 +51,15 @@ func (h *Host) askWitnesses() {
 
 // askOtherWitnesses finds another backup for the reads that wait for a peer that is late.
 func (h *Host) askOtherWitnesses(late *peer) {
-	for _, wait := range late.waiting.items() {
-		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > r.lead.quorum() && r.inflight.reads.len() > 0 {
+	for _, wait := range late.waiting.Items() {
+		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > r.lead.quorum() && r.service.Pending().Reads {
 			r.askQuorum(late)
 		}
 	}
 }
 
 // askQuorum asks the best witnesses, but for one that has been asked already.
-func (r *replica) askQuorum(asked *peer) {
+func (r *Replica) askQuorum(asked *peer) {
 	for _, p := range r.lead.chooseWitnesses() {
 		if p != nil && p != asked {
 			r.ask(p)
@@ -69,10 +68,10 @@ func (r *replica) askQuorum(asked *peer) {
 }
 
 // ask wants a new round with p, and has the replica told when p echoes it.
-func (r *replica) ask(p *peer) {
+func (r *Replica) ask(p *peer) {
 	h := r.host
 	p.asking.wanted = true
-	p.waiting.push(roundWait{r, h.rounds.last + 1, h.now})
+	p.waiting.Push(roundWait{r, h.rounds.last + 1, h.now})
 }
 
 // hasHad goes by the era too, since controllers on old folders give a version to a second map.
@@ -86,13 +85,13 @@ func (h *Host) noteEcho(p *peer, e echo) {
 		return
 	}
 	p.echoed = max(p.echoed, e.heard)
-	for p.waiting.len() > 0 && p.waiting.front().round <= p.echoed {
-		p.waiting.pop().replica.confirmReads()
+	for p.waiting.Len() > 0 && p.waiting.Front().round <= p.echoed {
+		p.waiting.Pop().replica.ConfirmReads()
 	}
 }
 
-// confirmReads answers the reads whose round a quorum of counted backups have echoed.
-func (r *replica) confirmReads() {
+// ConfirmReads tells the Service of the last round that a quorum of counted backups have echoed.
+func (r *Replica) ConfirmReads() {
 	if r.lead == nil || r.busy {
 		return
 	}
@@ -100,7 +99,10 @@ func (r *replica) confirmReads() {
 	if broken.Rule("R4 reads are not confirmed") {
 		echoed = ^uint64(0)
 	}
-	r.finishReads(echoed)
+	r.service.Confirmed(echoed)
+	if r.lead.handover.draining {
+		r.Touch()
+	}
 	r.answerQuestions()
 }
 
@@ -113,33 +115,20 @@ func (l *leader) echoed() uint64 {
 	return rounds.reachedBy(broken.If("R4 one backup of four confirms a read", 1, l.quorum()))
 }
 
-func (r *replica) finishReads(echoed uint64) {
-	for r.inflight.reads.len() > 0 && r.inflight.reads.front().at.Epoch == r.config.Epoch && r.inflight.reads.front().round <= echoed {
-		r.inflight.finishRead()
-	}
-	if r.lead.handover.draining {
-		r.touch()
-	}
-}
-
 // tickConfirmations leaves the reads that have waited long for p to their replicas' own timers.
 func (h *Host) tickConfirmations(p *peer) {
-	for p.waiting.len() > 0 && h.now-p.waiting.front().began >= h.tuning.Tick/2 {
-		p.waiting.pop().replica.watch()
+	for p.waiting.Len() > 0 && h.now-p.waiting.Front().began >= h.tuning.Tick/2 {
+		p.waiting.Pop().replica.Watch()
 	}
 }
 
-// tickReads asks every counted backup about reads that have waited long. If this node lacks
-// the map that an echo names, it has an entry committed instead, which confirms them too.
-func (r *replica) tickReads() {
-	h := r.host
-	if r.confirmReads(); r.inflight.reads.len() == 0 || h.now-r.inflight.reads.front().arrived < h.tuning.Tick/2 {
-		return
-	}
+// HastenReads asks every counted backup of a leader for a round, since a read has waited long that ran when the log ended at oldest.
+// If this node lacks the map that an echo names, it has an entry committed instead, which confirms the read too.
+func (r *Replica) HastenReads(oldest clustermap.Position) {
 	for _, p := range r.lead.witnesses {
 		r.ask(p)
-		if p.echoAhead.heard > p.echoed && r.inflight.reads.front().at == r.end() && r.onClock() {
-			r.propose(nil)
+		if p.echoAhead.heard > p.echoed && oldest == r.End() && r.onClock() {
+			r.Propose(nil)
 		}
 	}
 }

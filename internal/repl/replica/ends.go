@@ -11,12 +11,11 @@ type Ends struct {
 	logs []logEnd
 	held bool
 	// round is the first that began after Check.
-	round   uint64
-	replied []repliedTake
+	round uint64
 }
 
 type logEnd struct {
-	replica *replica
+	replica *Replica
 	lead    *leader
 	at      clustermap.Position
 }
@@ -26,10 +25,9 @@ func (h *Host) Ends() *Ends {
 	e := &Ends{host: h}
 	for _, r := range h.replicas {
 		if r != nil && r.lead != nil && r.config.Phase == clustermap.Active {
-			e.logs = append(e.logs, logEnd{r, r.lead, r.end()})
+			e.logs = append(e.logs, logEnd{r, r.lead, r.End()})
 		}
 	}
-	e.noteReplied() // without a hold, this is the instant (C1)
 	return e
 }
 
@@ -54,8 +52,8 @@ func (e *Ends) Resume() {
 	e.host.hold = nil
 	for _, log := range e.logs {
 		log.lead.heldAt = 0
-		if log.replica.end() != log.at {
-			log.replica.touch()
+		if log.replica.End() != log.at {
+			log.replica.Touch()
 		}
 	}
 }
@@ -63,9 +61,6 @@ func (e *Ends) Resume() {
 // Check ends the hold, and forgets each end that a commit has passed although it was held (C3).
 // It then starts to confirm the others.
 func (e *Ends) Check() {
-	if e.held {
-		e.noteReplied()
-	}
 	e.Resume()
 	kept := e.logs[:0]
 	for _, log := range e.logs {
@@ -74,6 +69,15 @@ func (e *Ends) Check() {
 		}
 	}
 	e.logs, e.round = kept, e.host.rounds.last+1
+}
+
+// Replicas yields those whose ends have been noted, and whether each still leads in the same epoch.
+func (e *Ends) Replicas(yield func(r *Replica, stillLeads bool) bool) {
+	for _, log := range e.logs {
+		if !yield(log.replica, log.replica.lead == log.lead) {
+			return
+		}
+	}
 }
 
 // Positions returns the ends.

@@ -25,7 +25,7 @@ type following struct {
 	reads backupReads
 }
 
-func (r *replica) receiveFromLeader(m *message) {
+func (r *Replica) receiveFromLeader(m *message) {
 	switch m.kind {
 	case kindProbe:
 		r.follow.greet, r.follow.attempt = true, max(r.follow.attempt, m.attempt)
@@ -44,18 +44,18 @@ func (r *replica) receiveFromLeader(m *message) {
 		}
 	}
 	r.hastenToReadIndex()
-	r.touch()
+	r.Touch()
 }
 
 // accept takes an append that continues this log. The log is cut only where an
 // entry's epoch differs from the leader's (R9), so a late or repeated append is harmless.
-func (r *replica) accept(m *message) bool {
+func (r *Replica) accept(m *message) bool {
 	if r.damaged || !r.history.Holds(m.prev) {
 		return false
 	}
 	for i := range m.entries {
 		e := &m.entries[i]
-		if e.Seq <= r.end().Seq {
+		if e.Seq <= r.End().Seq {
 			if r.history.Holds(e.Position) {
 				continue
 			}
@@ -76,14 +76,14 @@ func (r *replica) accept(m *message) bool {
 
 // refuseToCutCommitted leaves it to a snapshot to undo entries that a forced
 // recovery gave up. Without one, a leader that lacks a committed entry is a bug.
-func (r *replica) refuseToCutCommitted(epoch clustermap.Epoch) bool {
+func (r *Replica) refuseToCutCommitted(epoch clustermap.Epoch) bool {
 	if committed, _ := r.history.At(r.commit); committed.Epoch.Generation() == epoch.Generation() {
 		panic("replica: the leader's log lacks a committed entry")
 	}
 	return false
 }
 
-func (r *replica) stepFollower() {
+func (r *Replica) stepFollower() {
 	h, f := r.host, &r.follow
 	leader := h.peer(r.config.Leader.Node)
 	if leader == nil || leader.member != r.config.Leader || !h.onDisk && !broken.Rule("R7 a backup joins before its folder shows its incarnation") {
@@ -92,7 +92,7 @@ func (r *replica) stepFollower() {
 	r.askForReadIndex(leader)
 	// A hello opens the leader's window afresh, so it waits for the disk to catch up.
 	h.wantSync = h.wantSync || f.greet
-	if f.greet && r.synced == r.end().Seq {
+	if f.greet && r.synced == r.End().Seq {
 		f.greet, f.quietUntil = false, h.now+h.tuning.Tick
 		h.send(leader, &message{kind: kindHello, partition: r.id, epoch: r.config.Epoch,
 			attempt: f.attempt, since: r.since, applied: r.applied, panickedAt: r.panickedAt.Seq, damaged: r.damaged, missed: f.missed, history: r.history})

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
-	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // followerState says how a leader is feeding a follower.
@@ -19,7 +21,7 @@ const (
 
 // follower is a leader's record of one incarnation's copy.
 type follower struct {
-	replica *replica
+	replica *Replica
 	peer    *peer
 	since   clustermap.Version
 	state   followerState
@@ -37,7 +39,7 @@ type follower struct {
 	// needs is the entry that it is catching up from, which the log should keep.
 	needs clustermap.Seq
 
-	unacked      queue[batch]
+	unacked      fifo.Queue[batch]
 	unackedBytes int
 	blocked      bool // it is in its peer's blocked list
 	reading      bool
@@ -74,7 +76,7 @@ func (f *follower) stop() {
 		f.snapshot.Cancel()
 	}
 	f.peer.release(f.unackedBytes)
-	f.unacked.truncate(0)
+	f.unacked.Truncate(0)
 	f.state, f.unackedBytes, f.reading, f.snapshot = probing, 0, false, nil
 }
 
@@ -83,7 +85,7 @@ func (f *follower) probe() {
 	f.stop()
 	f.progressAt = r.host.now
 	r.host.send(f.peer, &message{kind: kindProbe, partition: r.id, epoch: r.config.Epoch, attempt: f.attempt})
-	r.watch()
+	r.Watch()
 }
 
 func (f *follower) receive(m *message) {
@@ -109,13 +111,13 @@ func (f *follower) receive(m *message) {
 		f.acknowledged(m)
 		f.noteReadiness(m.kind == kindUnreadyAck)
 	}
-	f.replica.touch()
+	f.replica.Touch()
 }
 
 // greeted resumes from where the two logs part (R9), or falls back on a snapshot.
 func (f *follower) greeted(m *message) {
 	r := f.replica
-	r.watch()
+	r.Watch()
 	common, found := r.history.Common(&m.history)
 	diverged := !found || common.Seq < m.applied
 	if f.state == streaming && !m.missed && !m.damaged && !diverged {
@@ -149,11 +151,11 @@ const longReplay = time.Second
 
 // isSlowToReplay reports whether an empty replica should get a snapshot although the log is whole.
 // A snapshot costs by the size of the data, and the log by all that clients have ever had the partition do.
-func (r *replica) isSlowToReplay() bool { return r.applied > 0 && r.replayTime >= longReplay }
+func (r *Replica) isSlowToReplay() bool { return r.applied > 0 && r.replayTime >= longReplay }
 
 func (f *follower) acknowledged(m *message) {
 	r := f.replica
-	if m.synced > r.end().Seq {
+	if m.synced > r.End().Seq {
 		return
 	}
 	f.applied, f.panickedAt = max(f.applied, m.applied), m.panickedAt
@@ -162,13 +164,13 @@ func (f *follower) acknowledged(m *message) {
 	}
 	f.synced, f.sent, f.progressAt = m.synced, max(f.sent, m.synced), r.host.now
 	freed := 0
-	for f.unacked.len() > 0 && f.unacked.front().last <= f.synced {
-		freed += f.unacked.pop().bytes
+	for f.unacked.Len() > 0 && f.unacked.Front().last <= f.synced {
+		freed += f.unacked.Pop().bytes
 	}
 	f.unackedBytes -= freed
 	f.peer.release(freed)
 	if f.needs != 0 && f.state == streaming {
-		if f.needs = f.synced + 1; f.sent == r.end().Seq {
+		if f.needs = f.synced + 1; f.sent == r.End().Seq {
 			f.needs = 0
 		}
 	}
@@ -182,7 +184,7 @@ func (f *follower) replicate() {
 	}
 	r := f.replica
 	tuning := &r.host.tuning
-	for f.sent < r.end().Seq && !f.reading && f.unackedBytes < tuning.WindowBytes/2 {
+	for f.sent < r.End().Seq && !f.reading && f.unackedBytes < tuning.WindowBytes/2 {
 		entries, window := r.tailFrom(f.sent+1), tuning.WindowBytes
 		if entries == nil {
 			window /= 2
@@ -203,7 +205,7 @@ func (f *follower) replicate() {
 }
 
 // sendEntries sends a chunk from the front of entries, which follow those sent.
-func (f *follower) sendEntries(entries []call.Entry) {
+func (f *follower) sendEntries(entries []replog.Entry) {
 	r, h := f.replica, f.replica.host
 	prev, known := r.history.At(f.sent)
 	if !known {
@@ -215,7 +217,7 @@ func (f *follower) sendEntries(entries []call.Entry) {
 		bytes += entries[count].Size()
 	}
 	m := message{kind: kindAppend, partition: r.id, epoch: r.config.Epoch, commit: r.commit, prev: prev, entries: entries[:count]}
-	delayPrepares(&m)
+	h.holdBackCommit(&m)
 	f.limitToShown(&m)
 	h.sendWithRound(f.peer, &m)
 	f.requestSync(count, bytes)
@@ -223,11 +225,11 @@ func (f *follower) sendEntries(entries []call.Entry) {
 	if count == 0 {
 		return
 	}
-	if f.unacked.len() == 0 {
+	if f.unacked.Len() == 0 {
 		f.progressAt = h.now
 	}
 	f.sent += clustermap.Seq(count)
-	f.unacked.push(batch{f.sent, bytes})
+	f.unacked.Push(batch{f.sent, bytes})
 	f.charge(bytes)
 }
 
@@ -243,13 +245,13 @@ func (f *follower) charge(bytes int) {
 func (f *follower) readLog() {
 	r, h := f.replica, f.replica.host
 	from, attempt, reserved := f.sent+1, f.attempt, r.readBytes(f.sent+1)
-	if oldest := h.Log.Oldest(r.id); oldest == 0 || from < oldest {
+	if oldest := h.log.Oldest(r.id); oldest == 0 || from < oldest {
 		f.copy()
 		return
 	}
 	f.reading = true
 	f.charge(reserved)
-	h.Log.Read(r.id, from, h.tuning.ChunkBytes, func(entries []call.Entry) {
+	h.log.Read(r.id, from, h.tuning.ChunkBytes, func(entries []replog.Entry) {
 		if attempt != f.attempt {
 			return
 		}
@@ -258,7 +260,7 @@ func (f *follower) readLog() {
 		if len(entries) > 0 && from == f.sent+1 {
 			f.sendEntries(entries)
 		}
-		r.touch()
+		r.Touch()
 	})
 }
 
@@ -273,7 +275,7 @@ func (f *follower) copy() {
 	r.releaseLog()
 	h.stats.SnapshotsStarted++
 	attempt := f.attempt
-	f.snapshot = h.Copies.Send(r.id, r.config.Epoch, f.peer.member, !r.hasWorkingQuorum(), func() {
+	f.snapshot = h.copies.Send(r.id, r.config.Epoch, f.peer.member, !r.HasWorkingQuorum(), func() {
 		if attempt != f.attempt {
 			return
 		}
@@ -281,7 +283,7 @@ func (f *follower) copy() {
 		f.snapshot = nil
 		f.stop()
 		f.copiedAt, f.progressAt = f.attempt, h.now-h.tuning.Resend+2*h.tuning.Tick
-		r.watch()
+		r.Watch()
 	})
 }
 
@@ -293,20 +295,20 @@ func (f *follower) tick() bool {
 	switch {
 	case f.state == copying:
 		return false
-	case f.state == streaming && f.synced == r.end().Seq && r.commit == r.end().Seq && !f.applyAwaited():
+	case f.state == streaming && f.synced == r.End().Seq && r.commit == r.End().Seq && !f.applyAwaited():
 		return false
 	case f.peer.silent:
 	case overdue && f.state == probing:
 		if f.mayAsk() {
 			f.probe()
 		}
-	case overdue && f.unacked.len() > 0 && f.mayAsk():
+	case overdue && f.unacked.Len() > 0 && f.mayAsk():
 		// The entries may only be slow. An empty append follows them, and brings a hello if they were lost.
 		f.nudge, f.progressAt = true, h.now
-		r.touch()
-	case f.state == streaming && (f.applyAwaited() || f.synced < f.sent) && f.unacked.len() == 0 && f.mayAsk():
+		r.Touch()
+	case f.state == streaming && (f.applyAwaited() || f.synced < f.sent) && f.unacked.Len() == 0 && f.mayAsk():
 		f.nudge = true
-		r.touch()
+		r.Touch()
 	}
 	return true
 }
@@ -314,7 +316,7 @@ func (f *follower) tick() bool {
 // applyAwaited reports whether the leader needs to hear soon that the follower has applied more.
 func (f *follower) applyAwaited() bool {
 	r := f.replica
-	watched := r.config.Successor != 0 || r.lead.pace.lagging
+	watched := r.config.Successor != 0 || r.lead.watchesApplied
 	behind := f.applied < r.commit && (watched || f.applied < r.lead.marker || f.applied+handoverBacklog < r.commit)
 	return behind || f.readinessAwaited()
 }
@@ -324,11 +326,11 @@ func (f *follower) applyAwaited() bool {
 func (f *follower) sweep() {
 	r, h := f.replica, f.replica.host
 	if f.snapshot != nil {
-		f.snapshot.SetUrgent(!r.hasWorkingQuorum())
+		f.snapshot.SetUrgent(!r.HasWorkingQuorum())
 	}
 	if f.state == streaming && f.applied < r.commit && !f.peer.silent && h.now-f.progressAt >= h.tuning.Sweep/2 && f.mayAsk() {
 		f.nudge = true
-		r.touch()
+		r.Touch()
 	}
 }
 
@@ -359,4 +361,12 @@ func (f *follower) level(lag time.Duration) bool {
 func (f *follower) caughtUp() bool {
 	tuning := &f.replica.host.tuning
 	return f.level(max(broken.If("a backup joins only when it is four ticks behind", 0, tuning.DropAfter/2), 4*tuning.Tick)) && f.wasLevel
+}
+
+// holdBackCommit keeps news of commits out of an append whose entries are all best applied together with those before them.
+func (h *Host) holdBackCommit(m *message) {
+	isOther := func(e replog.Entry) bool { return !h.application.FollowsClosely(e.Payload) }
+	if len(m.entries) > 0 && !slices.ContainsFunc(m.entries, isOther) {
+		m.commit = 0
+	}
 }

@@ -38,7 +38,7 @@ const (
 // Tuning.Resend that a handover has waited, its bounds grow by their first size, up to mostLeeway times that.
 const mostLeeway = 20
 
-func (r *replica) leeway() int {
+func (r *Replica) leeway() int {
 	h, since := r.host, r.lead.handover.since
 	if since == 0 {
 		return 1
@@ -47,7 +47,7 @@ func (r *replica) leeway() int {
 }
 
 // successor returns the follower to hand over to, if it is fit to take over.
-func (r *replica) successor() *follower {
+func (r *Replica) successor() *follower {
 	for _, f := range r.lead.followers {
 		if f.peer.member.Node == r.config.Successor && f.inStep() && !f.peer.suspected {
 			return f
@@ -75,14 +75,14 @@ const ReachLimit = 40 * time.Second
 func (h *Host) SetUnreached(nodes []clustermap.NodeID) { h.unreached = nodes }
 
 // awaitsGateways does not hold a primary that must go. One that is stopping has waited already.
-func (r *replica) awaitsGateways() bool {
+func (r *Replica) awaitsGateways() bool {
 	h := r.host
 	return slices.Contains(h.unreached, r.config.Successor) && h.now-r.lead.handover.since < ReachLimit &&
 		!h.clusterMap.Node(h.self.Node).Yields()
 }
 
 // mayStartHandover lets a primary that limps go at once, unless its successor would be no better.
-func (r *replica) mayStartHandover() bool {
+func (r *Replica) mayStartHandover() bool {
 	f := r.successor()
 	switch {
 	case f == nil || !f.nearlyApplied():
@@ -100,7 +100,7 @@ func (r *replica) mayStartHandover() bool {
 }
 
 // tickHandover reports whether a handover or a resignation is pending.
-func (r *replica) tickHandover() bool {
+func (r *Replica) tickHandover() bool {
 	h, state := r.host, &r.lead.handover
 	if r.successor() == nil {
 		state.since = 0
@@ -109,28 +109,28 @@ func (r *replica) tickHandover() bool {
 	}
 	switch {
 	case h.now < state.until:
-	case broken.If("P2 a primary that alone panicked stays", r.damaged, r.unfit()):
+	case broken.If("P2 a primary that alone panicked stays", r.damaged, r.Unfit()):
 		if r.config.Phase == clustermap.Active || r.hasPassedLogOn() {
-			r.inflight.abandon()
+			r.service.Interrupt(CopyLost)
 			r.resign(0, control.Unfit)
 		}
 	case r.cold():
 		r.yieldIfOutrun()
 	case state.draining:
 		*state = handover{until: h.now + 4*h.tuning.Resend, since: state.since}
-		r.admission.retry()
+		r.noteChange()
 	case !h.reportPassed(state.until):
 		// No controller has answered since the last attempt, so another would pause the partition for nothing.
-	case r.config.Successor != 0 && r.serving() && r.mayStartHandover():
+	case r.config.Successor != 0 && r.Serving() && r.mayStartHandover():
 		*state = handover{draining: true, until: h.now + time.Duration(r.leeway())*h.tuning.Drain, since: state.since}
-		r.touch()
+		r.Touch()
 	}
-	return r.unfit() || r.cold() || state.draining || r.config.Successor != 0
+	return r.Unfit() || r.cold() || state.draining || r.config.Successor != 0
 }
 
 // hasPassedLogOn reports whether an unfit candidate, chosen because no other log would do, can do no more:
 // a follower that may be fit has that log, or all that it hears have panicked.
-func (r *replica) hasPassedLogOn() bool {
+func (r *Replica) hasPassedLogOn() bool {
 	hopeful := false
 	for _, f := range r.lead.followers {
 		if f.panickedAt == 0 && f.holdsMarker() {
@@ -142,11 +142,11 @@ func (r *replica) hasPassedLogOn() bool {
 }
 
 // cold reports whether a new leader has entries of earlier epochs to apply before it can serve.
-func (r *replica) cold() bool { return r.applied+1 < r.lead.marker }
+func (r *Replica) cold() bool { return r.applied+1 < r.lead.marker }
 
 // yieldIfOutrun is for a leader that was chosen for its long log. Now that others have that, one that is ready can
 // serve sooner. Even a few entries can take seconds, so it may trail that one by no more than a ready replica would.
-func (r *replica) yieldIfOutrun() {
+func (r *Replica) yieldIfOutrun() {
 	h, state := r.host, &r.lead.handover
 	heir := r.readyHeir()
 	if heir == 0 {
@@ -159,7 +159,7 @@ func (r *replica) yieldIfOutrun() {
 }
 
 // readyHeir returns a follower that could serve at once, if possible one that is not barred, or zero.
-func (r *replica) readyHeir() (heir clustermap.NodeID) {
+func (r *Replica) readyHeir() (heir clustermap.NodeID) {
 	for _, f := range r.lead.followers {
 		if f.ready() && (heir == 0 || r.host.clusterMap.Node(heir).Yields()) {
 			heir = f.peer.member.Node
@@ -175,18 +175,18 @@ func (f *follower) ready() bool {
 
 // finishHandover resigns once nothing is in doubt. A primary that limps might never get
 // there in time, so it only sends its log off, and learns its writes' fate from the next one's.
-func (r *replica) finishHandover() {
-	f, end := r.successor(), r.end().Seq
+func (r *Replica) finishHandover() {
+	f, end := r.successor(), r.End().Seq
 	if r.lead.handover.resigned || f == nil || !f.nearlyApplied() {
 		return
 	}
-	drained := f.synced == end && r.applied == end && !r.inflight.any()
+	drained := f.synced == end && r.applied == end && !r.service.Pending().Requests
 	if drained || r.host.limps() && f.sent == end {
 		r.resign(r.config.Successor, control.HandedOver)
 	}
 }
 
-func (r *replica) resign(successor clustermap.NodeID, reason control.EndReason) {
+func (r *Replica) resign(successor clustermap.NodeID, reason control.EndReason) {
 	h := r.host
 	r.lead.handover.resigned, r.lead.handover.until = true, h.now+2*h.tuning.Resend
 	resignation := control.Resignation{Partition: r.id, Epoch: r.config.Epoch, Successor: successor, Reason: reason}

@@ -16,12 +16,12 @@ func TestHandoverWaitsForAGatewayThatCannotReachTheSuccessor(t *testing.T) {
 		"out of reach for good":   {func(h *Host) { h.now += ReachLimit }, true},
 		"the primary is stopping": {func(h *Host) { h.clusterMap.Node(1).Stopping = true }, true},
 	} {
-		p := newTestPrimary()
-		h := p.r.host
+		h := newLoneHost(new(testLog))
+		r := NewFixture(h)
 		h.self.Node, h.clusterMap = 1, &clustermap.Map{Nodes: []*clustermap.Node{{ID: 1}}}
-		p.r.config.Successor, p.backup.peer.member.Node = 2, 2
+		r.config.Successor, r.AddBackup(true).follower.peer.member.Node = 2, 2
 		h.SetUnreached([]clustermap.NodeID{2})
-		if c.change(h); p.r.mayStartHandover() != c.starts {
+		if c.change(h); r.mayStartHandover() != c.starts {
 			t.Errorf("%s: the handover's start should be %v", name, c.starts)
 		}
 	}

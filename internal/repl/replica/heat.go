@@ -17,9 +17,6 @@ type heat struct {
 	end   clustermap.Seq
 	// warmAt is when the rate was last at least half of Tuning.HotRate.
 	warmAt time.Duration
-	// locking counts the present measurement's entries that take or free locks. tooHotToLock says that the last one was hot without those.
-	locking      clustermap.Seq
-	tooHotToLock bool
 }
 
 // measure takes the end of the log about once a sweep.
@@ -29,8 +26,7 @@ func (t *heat) measure(now time.Duration, end clustermap.Seq, tuning *Tuning) {
 		return
 	}
 	rate := float64(end-t.end) / elapsed.Seconds()
-	t.tooHotToLock = t.since != 0 && float64(end-t.end-t.locking)/elapsed.Seconds() >= tuning.HotRate
-	t.since, t.end, t.locking = now, end, 0
+	t.since, t.end = now, end
 	if rate >= tuning.HotRate/2 {
 		t.warmAt = now
 	}

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
-	"lanternfall.example/tallow/internal/base/overload"
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/replog"
 	"lanternfall.example/tallow/internal/repl/vitals"
 )
 
@@ -18,13 +18,21 @@ type Config struct {
 	Self   clustermap.Member
 	Seed   uint64
 	Tuning Tuning
-	Ports  Ports
+	// ClaimLife is how long disk space stays promised to a [Claim] of which no more is heard.
+	ClaimLife time.Duration
+	Ports     Ports
 }
 
 // Host runs all the replicas of one incarnation of a node. It is not safe for
-// concurrent use. Events only change state; Flush acts on them.
+// concurrent use. Events only change state; the replicas' steps and Flush act on them.
 type Host struct {
-	Ports
+	log         Log
+	machine     Machine
+	network     Network
+	controllers Controllers
+	copies      Copies
+	application Application
+
 	self   clustermap.Member
 	tuning Tuning
 	random *rand.Rand
@@ -38,7 +46,7 @@ type Host struct {
 
 	clusterMap *clustermap.Map
 	settings   clustermap.Settings // those of clusterMap
-	replicas   []*replica          // by partition; nil where this node holds no copy
+	replicas   []*Replica          // by partition; nil where this node holds no copy
 	peers      []*peer             // in node order
 	peerByNode []*peer
 	monitored  map[clustermap.Member]time.Duration // until when each stays a peer
@@ -46,21 +54,19 @@ type Host struct {
 	paddingDue time.Duration
 	unreached  []clustermap.NodeID // see SetUnreached
 
-	dirty    queue[*replica]  // have work for the next Flush
-	upcoming []call.Previewed // gathers what the Machine is shown next
-	starved  queue[*replica]  // came when a Flush had no time left
-	yielded  queue[*replica]  // have used up their part of this Flush
-	watched  []*replica       // have a timer running
-	swept    int              // the next partition for the sweep
-	syncing  queue[syncWait]
+	due      fifo.Queue[*Replica] // have work for their next step
+	watched  []*Replica           // have a timer running
+	swept    int                  // the next partition for the sweep
+	syncing  fifo.Queue[syncWait]
 	synced   control.Mark
 	wantSync bool // something waits for the log, so the next Flush asks it to sync
 	onDisk   bool // the log has synced a map in which this incarnation is current
 
-	backlogs backlogs
-	rests    rests
-	rounds   rounds
-	hold     *Ends // of the cut that is being taken
+	backlogs  backlogs
+	rounds    rounds
+	hold      *Ends // of the cut that is being taken
+	promises  []promise
+	claimLife time.Duration
 
 	report     control.Report
 	reportNow  bool
@@ -70,48 +76,48 @@ type Host struct {
 	reportEchoed int64
 	usageAt      time.Duration // when usage was last reported
 
-	period         period
-	tailBytes      int
-	held           int
-	pressure       overload.Gauge
-	spareFlows     queue[*flow]
-	usualQuestions usualQuestions
-	tickets        uint64 // numbers requests in order of arrival
-	// waitersOffset is the cluster's time less the Host's.
-	waitersOffset time.Duration
-	// resumedAt is when the latest desertingPause ended, or zero.
-	resumedAt     time.Duration
-	streamEnds    streamEnds
-	calls         call.Pool
-	run           [previewCalls]call.Committed // working memory of applyRun
-	incoming      message
-	leastCapacity call.Capacity // working memory of followersCapacity
-	promises      []promise
+	tailBytes     int
+	tickets       uint64          // see NextTicket
+	incoming      message         // working memory of Receive
+	leastCapacity replog.Capacity // working memory of followersCapacity
 	stats         Stats
 }
 
 // New returns a Host that holds nothing until SetMap is called. Its log must have
 // been synced up to its Mark.
 func New(config Config) *Host {
+	ports := config.Ports
 	return &Host{
-		Ports:      config.Ports,
-		self:       config.Self,
-		tuning:     config.Tuning,
-		random:     rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation))),
-		pressure:   overload.Gauge{Wait: config.Tuning.ShedWait},
-		clusterMap: &clustermap.Map{},
-		monitored:  make(map[clustermap.Member]time.Duration),
-		synced:     config.Ports.Log.Mark(),
-		period:     period{number: 1, left: config.Tuning.FlushTime},
+		log:         ports.Log,
+		machine:     ports.Machine,
+		network:     ports.Network,
+		controllers: ports.Controllers,
+		copies:      ports.Copies,
+		application: ports.Application,
+		claimLife:   config.ClaimLife,
+		self:        config.Self,
+		tuning:      config.Tuning,
+		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.Self.Incarnation))),
+		clusterMap:  &clustermap.Map{},
+		monitored:   make(map[clustermap.Member]time.Duration),
+		synced:      ports.Log.Mark(),
 	}
 }
 
 // SetTime gives the monotonic time since New. Call it before each batch of events.
-func (h *Host) SetTime(now time.Duration) {
-	if h.now != 0 && now-h.now >= desertingPause {
-		h.resumedAt = now
-	}
-	h.now = now
+func (h *Host) SetTime(now time.Duration) { h.now = now }
+
+// Self returns this incarnation of the node.
+func (h *Host) Self() clustermap.Member { return h.self }
+
+// Map returns the latest map that the Host has been given.
+func (h *Host) Map() *clustermap.Map { return h.clusterMap }
+
+// NextTicket returns a number above all that it has returned before. The numbers order requests
+// among themselves, and against the questions by which a backup learns a read index (B1).
+func (h *Host) NextTicket() uint64 {
+	h.tickets++
+	return h.tickets
 }
 
 // SetMap adopts a newer map, in which this incarnation must be current.
@@ -121,7 +127,7 @@ func (h *Host) SetMap(next *clustermap.Map) {
 	}
 	previous, starting := h.clusterMap, len(h.replicas) == 0
 	h.clusterMap = next
-	h.replicas = append(h.replicas, make([]*replica, len(next.Partitions)-len(h.replicas))...)
+	h.replicas = append(h.replicas, make([]*Replica, len(next.Partitions)-len(h.replicas))...)
 	peersChanged := h.replaceRestartedPeers()
 	h.refreshSettings()
 
@@ -145,7 +151,7 @@ func (h *Host) SetMap(next *clustermap.Map) {
 	if concerned {
 		// After a restart the node refuses older maps, so this one record stands for
 		// the epoch of every partition (R5).
-		h.Log.NoteMap(next.Version)
+		h.log.NoteMap(next.Version)
 		if h.rounds.changed.Version == 0 {
 			h.afterSync(h.startRecorded)
 		}
@@ -169,7 +175,7 @@ func (h *Host) startRecorded() {
 	h.onDisk = true
 	for _, r := range h.replicas {
 		if r != nil {
-			r.touch()
+			r.Touch()
 		}
 	}
 }
@@ -207,7 +213,7 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 			p.asking.noteSettled(m.settled, h.now)
 			h.noteEcho(p, m.echo)
 		default:
-			if r := h.replica(m.partition); r != nil {
+			if r := h.Replica(m.partition); r != nil {
 				r.receive(p, m)
 			}
 		}
@@ -228,11 +234,10 @@ func (h *Host) Tick(wall int64, diskStalled bool) {
 	h.wantSync = true
 	h.lastTick = h.now
 
-	h.tickOverload()
 	watched := h.watched[:0]
 	for i, r := range h.watched {
-		if i%previewCalls == 0 {
-			prefetchForLogging(h.watched[i:min(i+previewCalls, len(h.watched))])
+		if i%prefetchBatch == 0 {
+			PrefetchForLogging(h.watched[i:min(i+prefetchBatch, len(h.watched))])
 		}
 		if r.watched = r.tick(); r.watched {
 			watched = append(watched, r)
@@ -246,37 +251,35 @@ func (h *Host) Tick(wall int64, diskStalled bool) {
 		h.swept = (h.swept + 1) % len(h.replicas)
 		if r := h.replicas[h.swept]; r != nil {
 			r.sweep()
+			r.service.Sweep()
 		}
 	}
 	h.reportNow = h.reportNow || h.now-h.reportedAt >= control.HeartbeatInterval-h.tuning.Tick
 }
 
-// Flush logs, sends, applies and answers whatever the events so far allow. It
-// returns true if it stopped early to share the core, and should be called again.
-func (h *Host) Flush() (more bool) {
-	h.requeueYielded()
-	h.startPeriod(h.tuning.FlushTime)
-	left := h.dirty.len()
-	h.stepStarved()
-	for previewed := 0; left > 0; left, previewed = left-1, previewed-1 {
-		if previewed == 0 && h.period.left > 0 { // with none left, nothing more is applied
-			previewed = h.previewSteps(h.dirty.items()[:left])
-		}
-		r := h.dirty.pop()
-		r.dirty = false
-		r.step()
-	}
-	h.requeueYielded()
-	h.startPeriod(h.tuning.FlushTime / 2)
+// Due returns the replicas that have work for a step, in order. The slice is valid until that changes.
+func (h *Host) Due() []*Replica { return h.due.Items() }
+
+// TakeDue removes the first of those. The caller must give it its step.
+func (h *Host) TakeDue() *Replica {
+	r := h.due.Pop()
+	r.due = false
+	return r
+}
+
+// Watched returns the replicas that have a timer running. The slice is valid until that changes.
+func (h *Host) Watched() []*Replica { return h.watched }
+
+// Flush follows the replicas' steps. It sends each peer one frame with all that they have for it, and starts one sync for all of them.
+func (h *Host) Flush() {
 	h.grantBacklogs()
 	h.askWitnesses()
 	h.flushPeers()
 	if h.wantSync {
 		h.wantSync = false
-		h.Log.Sync()
+		h.log.Sync()
 	}
 	h.flushReport()
-	return h.dirty.len()+h.starved.len() > 0
 }
 
 func (h *Host) flushReport() {
@@ -291,7 +294,7 @@ func (h *Host) flushReport() {
 	sent.Limp, sent.Monitoring, sent.Unready = h.vitals.Limp(), len(h.monitored) > 0, h.Unready()
 	sent.PeerMarks = h.marksOfSuspects()
 	h.report, h.reportNow, h.reportedAt = control.Report{}, false, h.now
-	h.Controllers.Report(&sent)
+	h.controllers.Report(&sent)
 }
 
 // ReportUsage sends usage to the controllers with the next report, unless the last may still be on its way.
@@ -301,7 +304,8 @@ func (h *Host) ReportUsage(usage *control.Usage) {
 	}
 }
 
-func (h *Host) replica(id clustermap.PartitionID) *replica {
+// Replica returns this node's copy of a partition, or nil.
+func (h *Host) Replica(id clustermap.PartitionID) *Replica {
 	if int(id) >= len(h.replicas) {
 		return nil
 	}

@@ -19,7 +19,7 @@ func (h *Host) Offer(id clustermap.PartitionID, epoch clustermap.Epoch, from clu
 	// Entries after the snapshot may have been acknowledged, so they must stay.
 	keepLog := at.Seq >= r.applied && r.history.Holds(at)
 	r.writeLog()
-	r.inflight.abandon()
+	r.service.Interrupt(CopyLost)
 	r.busy = true
 	if at.Seq < r.applied {
 		// Going back, the log goes first, or a crash could leave one that starts after the data ends.
@@ -31,16 +31,16 @@ func (h *Host) Offer(id clustermap.PartitionID, epoch clustermap.Epoch, from clu
 	return true
 }
 
-func (r *replica) install(snapshot Snapshot, keepLog bool, installed func()) {
+func (r *Replica) install(snapshot Snapshot, keepLog bool, installed func()) {
 	h, at := r.host, snapshot.Position()
 	snapshot.Install(func() {
 		if !keepLog {
 			r.resetLog(at)
 			r.commit = at.Seq
 		}
-		r.backlog.truncate(0)
+		r.backlog.Truncate(0)
 		r.commit, r.applied = max(r.commit, at.Seq), at.Seq
-		r.busy, r.damaged, r.waiting = false, false, false
+		r.busy, r.damaged = false, false
 		r.panickedAt = clustermap.Position{}
 		r.resetReadiness()
 		r.follow, r.seal = following{greet: true, attempt: r.follow.attempt}, sealing{}
@@ -59,7 +59,7 @@ func (h *Host) FreeSpaceFor(id clustermap.PartitionID, epoch clustermap.Epoch, f
 	}
 	r := h.replicas[id]
 	named := slices.ContainsFunc(r.config.InSync, func(member clustermap.Member) bool { return member.Node == h.self.Node })
-	if end := r.end(); named || r.config.Phase != clustermap.Active || end.Seq == 0 || !end.Less(committed) || end.Seq >= committed.Seq {
+	if end := r.End(); named || r.config.Phase != clustermap.Active || end.Seq == 0 || !end.Less(committed) || end.Seq >= committed.Seq {
 		return false
 	}
 	r.follow, r.seal = following{greet: true, attempt: r.follow.attempt}, sealing{}
@@ -71,13 +71,13 @@ func (h *Host) FreeSpaceFor(id clustermap.PartitionID, epoch clustermap.Epoch, f
 // mayRewindTo reports whether applied entries may be undone, which only a forced
 // recovery calls for. The log goes too, so it must have nothing that the new
 // generation counts on: it ends before that, or it has parted from the leader's.
-func (r *replica) mayRewindTo(at clustermap.Position, epoch clustermap.Epoch) bool {
+func (r *Replica) mayRewindTo(at clustermap.Position, epoch clustermap.Epoch) bool {
 	applied, _ := r.history.At(r.applied)
-	return r.end().Epoch.Generation() < epoch.Generation() || applied.Epoch < at.Epoch
+	return r.End().Epoch.Generation() < epoch.Generation() || applied.Epoch < at.Epoch
 }
 
 // Expects reports whether a snapshot from this sender is worth receiving.
 func (h *Host) Expects(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member) bool {
-	r := h.replica(id)
+	r := h.Replica(id)
 	return r != nil && !r.busy && r.lead == nil && r.config.Epoch == epoch && r.config.Leader == from
 }

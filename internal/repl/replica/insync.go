@@ -24,7 +24,7 @@ func (c *setChange) extraQuorum() uint8 { return uint8(c.quorum - 1) }
 
 // recount decides which followers count: recorded incarnations (R1, R11) of an
 // active epoch (R10) that are not being dropped (R12). It also decides how many are needed.
-func (r *replica) recount() {
+func (r *Replica) recount() {
 	l, change := r.lead, r.lead.change
 	l.witnesses, l.extraQuorum = l.witnessRoom[:0], r.config.ExtraQuorum
 	if change != nil {
@@ -55,8 +55,8 @@ func (r *replica) recount() {
 			l.witnesses = append(l.witnesses, f.peer)
 		}
 	}
-	r.watch() // reads may be waiting for a backup that no longer counts
-	r.touch()
+	r.Watch() // reads may be waiting for a backup that no longer counts
+	r.Touch()
 }
 
 // recorded reports whether the follower is a backup in the set of an active epoch.
@@ -67,7 +67,7 @@ func (f *follower) recorded() bool {
 
 // wantedSet returns the backups and the quorum to ask for. The quorum rises
 // only with as many backups again, and once that stops nothing (R17).
-func (r *replica) wantedSet(room []clustermap.Member) (backups []clustermap.Member, quorum int) {
+func (r *Replica) wantedSet(room []clustermap.Member) (backups []clustermap.Member, quorum int) {
 	l, m := r.lead, r.host.clusterMap
 	if quorum = m.Quorum(); quorum > r.config.Quorum() {
 		backups = r.wantedBackups(room, quorum)
@@ -81,7 +81,7 @@ func (r *replica) wantedSet(room []clustermap.Member) (backups []clustermap.Memb
 }
 
 // reviewSet starts, changes or withdraws a wish that has not been sent.
-func (r *replica) reviewSet() {
+func (r *Replica) reviewSet() {
 	l := r.lead
 	if broken.Rule("R12 a drop that was sent is given up after a timeout") && l.change != nil && l.change.sent && r.config.Phase == clustermap.Active && r.host.now-l.change.sentAt >= r.host.tuning.Resend/2 {
 		l.change = nil
@@ -95,7 +95,7 @@ func (r *replica) reviewSet() {
 	backups, quorum := r.wantedSet(buffer[:0])
 	unchanged := r.config.Phase == clustermap.Active && quorum == r.config.Quorum() && len(backups) == len(r.config.Backups()) &&
 		!slices.ContainsFunc(backups, func(m clustermap.Member) bool { return !slices.Contains(r.config.Backups(), m) })
-	if unchanged || len(backups) < quorum || r.unfit() {
+	if unchanged || len(backups) < quorum || r.Unfit() {
 		if l.change != nil {
 			l.change = nil
 			r.recount()
@@ -104,12 +104,12 @@ func (r *replica) reviewSet() {
 	}
 	l.change = &setChange{basis: r.config.Changed, members: append([]clustermap.Member{r.host.self}, backups...), quorum: quorum}
 	r.recount()
-	r.watch()
+	r.Watch()
 }
 
 // sendSetChange sends the wish once a quorum of the new set holds everything committed, the
 // marker (R9, R12, R17), and which takes have been released. It repeats the wish from then on.
-func (r *replica) sendSetChange() {
+func (r *Replica) sendSetChange() {
 	h, l, change := r.host, r.lead, r.lead.change
 	if change.sent && !h.mayRepeatReport(change.sentAt) {
 		return

@@ -2,27 +2,21 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
-	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // leader is the state of a candidate or primary, for one epoch.
 type leader struct {
 	// heldAt, if not zero, is the last entry that may commit while a cut is taken.
 	heldAt clustermap.Seq
-	// restartedAt is where the log ended when a write last exceeded the disk grant.
-	restartedAt clustermap.Seq
 
 	// marker is the epoch's first entry. Once it is applied, so is every write that
 	// an earlier primary acknowledged.
 	marker clustermap.Seq
-	// servesSince is when it first took requests, or zero until then. It starts anew if it hasDismissed its waiters for want of backups.
-	servesSince  time.Duration
-	hasDismissed bool
 	// settings are the last that it has logged.
 	settings clustermap.Settings
 	// sortedSetBytes is what the partition's smallest replica can hold.
@@ -37,24 +31,22 @@ type leader struct {
 	heat        heat
 	change      *setChange
 	handover    handover
-	pace        backupPace
+	// watchesApplied is as WatchBackupsApplied last said.
+	watchesApplied bool
 	// witnesses are the peers of the counted followers, kept here so that a read need not visit those.
 	witnesses   []*peer
 	witnessRoom [clustermap.MostCopies]*peer
 
-	indexQuestions queue[indexQuestion]
-	takes          map[*twophase.Lock]*openTake
-	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
-	lastWithdrawal clustermap.Seq
+	indexQuestions fifo.Queue[indexQuestion]
 	releases       leaderReleases
 }
 
 // leadEpoch starts to lead, or adjusts to a change within the epoch.
-func (r *replica) leadEpoch() {
+func (r *Replica) leadEpoch() {
 	sortedSetBytes := clustermap.LargestSortedSet(r.host.clusterMap.LeastMemory(r.config))
 	if r.lead == nil {
-		r.lead = &leader{marker: r.end().Seq + 1, sortedSetBytes: sortedSetBytes}
-		r.lead.heat = heat{warmAt: r.host.now, since: r.host.now, end: r.end().Seq}
+		r.lead = &leader{marker: r.End().Seq + 1, sortedSetBytes: sortedSetBytes}
+		r.lead.heat = heat{warmAt: r.host.now, since: r.host.now, end: r.End().Seq}
 		r.lead.followers = r.lead.followerRoom[:0]
 		r.proposeSettings() // R9
 		if r.config.Phase == clustermap.Levelling {
@@ -88,7 +80,7 @@ func (r *replica) leadEpoch() {
 	r.reviewSet()
 }
 
-func (r *replica) stopLeading() {
+func (r *Replica) stopLeading() {
 	if r.lead == nil {
 		return
 	}
@@ -117,34 +109,37 @@ func (l *leader) neededFrom() (oldest clustermap.Seq) {
 	return oldest
 }
 
-// serving reports whether the replica may take requests (R10).
-func (r *replica) serving() bool {
+// Serving reports whether the replica may take requests (R10).
+func (r *Replica) Serving() bool {
 	l := r.lead
 	return l != nil && (r.config.Phase == clustermap.Active || broken.Rule("R10 the candidate serves before it is recorded")) && r.applied >= l.marker &&
-		!r.unfit() && !l.handover.draining && r.onClock()
+		!r.Unfit() && !l.handover.draining && r.onClock()
 }
 
 // Propose logs a payload for which no client waits, if this node serves the partition.
 func (h *Host) Propose(id clustermap.PartitionID, payload []byte) {
-	if r := h.replica(id); r != nil && r.serving() {
-		r.propose(payload)
+	if r := h.Replica(id); r != nil && r.Serving() {
+		r.Propose(payload)
 	}
 }
 
-// propose stamps payload and appends it to the log.
-func (r *replica) propose(payload []byte) clustermap.Position {
+// Propose stamps payload and appends it to a leader's log.
+func (r *Replica) Propose(payload []byte) clustermap.Position {
 	h := r.host
-	e := call.Entry{
-		Position: clustermap.Position{Epoch: r.config.Epoch, Seq: r.end().Seq + 1},
+	e := replog.Entry{
+		Position: clustermap.Position{Epoch: r.config.Epoch, Seq: r.End().Seq + 1},
 		Time:     h.Now(), Seed: h.random.Uint32(), Payload: payload,
 	}
 	r.appendEntry(&e)
-	r.watch()
+	r.Watch()
 	return e.Position
 }
 
-// advanceCommit commits what the primary and a quorum of counted backups hold, once it has waited for the others.
-func (r *replica) advanceCommit() {
+// AdvanceCommit begins a replica's step. It commits what the primary and a quorum of counted backups hold, once it has waited for the others.
+func (r *Replica) AdvanceCommit() {
+	if r.lead == nil {
+		return
+	}
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
 	if durable := r.durable(broken.If("R3 one backup of four commits", 1, r.lead.quorum()), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit {
@@ -155,21 +150,18 @@ func (r *replica) advanceCommit() {
 }
 
 // durable returns the last entry that the primary and a quorum of some backups have all synced (R3).
-func (r *replica) durable(quorum int, counts func(*follower) bool) clustermap.Seq {
+func (r *Replica) durable(quorum int, counts func(*follower) bool) clustermap.Seq {
 	var synced topValues[clustermap.Seq]
 	for _, f := range r.lead.followers {
 		if counts(f) {
 			synced.add(f.synced)
 		}
 	}
-	return min(synced.reachedBy(quorum), broken.If("R3 a commit does not wait for the primary's disk", r.end().Seq, r.synced))
+	return min(synced.reachedBy(quorum), broken.If("R3 a commit does not wait for the primary's disk", r.End().Seq, r.synced))
 }
 
-func (r *replica) stepLeader() {
+func (r *Replica) stepLeader() {
 	l := r.lead
-	if l.servesSince == 0 && r.serving() && r.hasWorkingQuorum() {
-		l.servesSince = r.host.now
-	}
 	if l.settings != r.wantedSettings() && !l.handover.draining {
 		r.proposeSettings()
 	}
@@ -191,11 +183,9 @@ func (r *replica) stepLeader() {
 }
 
 // tickLeader reports whether anything is left to time.
-func (r *replica) tickLeader() bool {
+func (r *Replica) tickLeader() bool {
 	l := r.lead
-	r.tickReads()
 	r.tickStragglers()
-	r.window.tickPace()
 	running, unsettled := false, l.change != nil
 	for _, f := range l.followers {
 		running = f.tick() || running
@@ -206,4 +196,32 @@ func (r *replica) tickLeader() bool {
 		r.reviewSet()
 	}
 	return r.tickHandover() || running || l.change != nil
+}
+
+// BetterElsewhere reports whether clients should be sent to another node. During a failover
+// they should not, since stock clients would give up within a second.
+func (r *Replica) BetterElsewhere() bool {
+	if r.since == 0 {
+		return true
+	}
+	primary := r.host.peer(r.config.Leader.Node)
+	return r.config.Phase == clustermap.Active && primary != nil && !primary.suspected
+}
+
+// Leads reports whether the replica is its epoch's candidate or primary. Methods that speak of a leader need that.
+func (r *Replica) Leads() bool { return r.lead != nil }
+
+// Marker returns the first entry of a leader's epoch.
+func (r *Replica) Marker() clustermap.Seq { return r.lead.marker }
+
+// ServesFrom returns the entry that a leader must have applied before its data may be read.
+func (r *Replica) ServesFrom() clustermap.Seq { return max(r.lead.marker, r.lead.clockFrom) }
+
+// Draining reports whether a leader has stopped taking requests, so as to hand over.
+func (r *Replica) Draining() bool { return r.lead.handover.draining }
+
+// MayPropose is like Serving, but lasts into a handover, in which the requests that have started may need more entries.
+func (r *Replica) MayPropose() bool {
+	return r.lead != nil && !r.busy && r.config.Phase == clustermap.Active && r.applied >= r.lead.marker &&
+		!r.Unfit() && r.onClock() && !r.lead.handover.resigned
 }

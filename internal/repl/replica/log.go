@@ -1,17 +1,21 @@
 package replica
 
 import (
-	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
+
+// A backup that is catching up may fill only this fraction of the memory for entries. The rest is for partitions with clients waiting.
+const backupTailDivisor = 4
 
 // partitionLog is a replica's view of its entries in the shared log.
 type partitionLog struct {
 	history History
 	// tail holds the newest entries, up to the end: all that are not synced, and as
 	// many of the unapplied as memory allows.
-	tail      queue[call.Entry]
+	tail      fifo.Queue[replog.Entry]
 	tailBytes int
 	logged    clustermap.Seq // the last entry handed to the Log
 	synced    clustermap.Seq // the last entry that would survive a crash
@@ -25,7 +29,7 @@ type partitionLog struct {
 // syncWait is something to note, or do, when the log is synced up to mark.
 type syncWait struct {
 	mark     control.Mark
-	replica  *replica
+	replica  *Replica
 	seq      clustermap.Seq
 	rewrites uint32
 	then     func()
@@ -35,32 +39,33 @@ type syncWait struct {
 func (h *Host) Synced(mark control.Mark) {
 	h.synced = max(h.synced, mark)
 	h.prefetchSynced()
-	for h.syncing.len() > 0 && h.syncing.front().mark <= h.synced {
-		wait := h.syncing.pop()
+	for h.syncing.Len() > 0 && h.syncing.Front().mark <= h.synced {
+		wait := h.syncing.Pop()
 		if r := wait.replica; wait.then != nil {
 			wait.then()
 		} else if wait.rewrites == r.rewrites {
 			r.synced = max(r.synced, wait.seq)
-			r.touch()
+			r.Touch()
 		}
 	}
 }
 
 // afterSync calls then, perhaps at once, when all changes so far are on disk.
 func (h *Host) afterSync(then func()) {
-	if mark := h.Log.Mark(); mark > h.synced {
-		h.syncing.push(syncWait{mark: mark, then: then})
+	if mark := h.log.Mark(); mark > h.synced {
+		h.syncing.Push(syncWait{mark: mark, then: then})
 		h.wantSync = true
 		return
 	}
 	then()
 }
 
-func (r *replica) end() clustermap.Position { return r.history.End() }
+// End returns the position of the log's last entry.
+func (r *Replica) End() clustermap.Position { return r.history.End() }
 
 // tailFrom returns the entries from seq to the end, or nil if seq has left memory.
-func (r *replica) tailFrom(seq clustermap.Seq) []call.Entry {
-	tail := r.tail.items()
+func (r *Replica) tailFrom(seq clustermap.Seq) []replog.Entry {
+	tail := r.tail.Items()
 	if len(tail) == 0 || seq < tail[0].Seq {
 		return nil
 	}
@@ -68,86 +73,86 @@ func (r *replica) tailFrom(seq clustermap.Seq) []call.Entry {
 }
 
 // readBytes returns the memory to set aside for a chunk from seq, which has at least one whole entry.
-func (r *replica) readBytes(seq clustermap.Seq) int {
-	return max(r.host.tuning.ChunkBytes, r.host.Log.Longest(r.id, seq))
+func (r *Replica) readBytes(seq clustermap.Seq) int {
+	return max(r.host.tuning.ChunkBytes, r.host.log.Longest(r.id, seq))
 }
 
 // appendEntry adds the entry after the end. The next step logs it.
-func (r *replica) appendEntry(e *call.Entry) {
-	if e.Seq != r.end().Seq+1 {
+func (r *Replica) appendEntry(e *replog.Entry) {
+	if e.Seq != r.End().Seq+1 {
 		panic("replica: an entry does not follow the end of its log")
 	}
 	r.history.Extend(e.Position)
-	r.tail.push(*e)
+	r.tail.Push(*e)
 	r.countTail(e.Size())
-	r.touch()
+	r.Touch()
 }
 
-func (r *replica) countTail(bytes int) {
+func (r *Replica) countTail(bytes int) {
 	r.tailBytes += bytes
 	r.host.tailBytes += bytes
 }
 
 // writeLog hands new entries to the Log, as one batch.
-func (r *replica) writeLog() {
-	h, end := r.host, r.end().Seq
+func (r *Replica) writeLog() {
+	h, end := r.host, r.End().Seq
 	if r.logged == end {
 		return
 	}
 	prev, _ := r.history.At(r.logged)
-	h.Log.Append(r.id, prev.Epoch, r.tailFrom(r.logged+1))
-	h.syncing.push(syncWait{mark: h.Log.Mark(), replica: r, seq: end, rewrites: r.rewrites})
+	h.log.Append(r.id, prev.Epoch, r.tailFrom(r.logged+1))
+	h.syncing.Push(syncWait{mark: h.log.Mark(), replica: r, seq: end, rewrites: r.rewrites})
 	r.logged = end
 }
 
 // cutLog forgets the entries after seq. The caller appends their replacement,
 // which is what removes them from the disk.
-func (r *replica) cutLog(seq clustermap.Seq) {
+func (r *Replica) cutLog(seq clustermap.Seq) {
 	r.history.Cut(seq)
 	r.forgetAfter(seq)
 }
 
 // resetLog forgets every entry, and starts again after base.
-func (r *replica) resetLog(base clustermap.Position) {
-	r.host.Log.Reset(r.id)
-	r.host.Log.Release(r.id, 0, 0)
+func (r *Replica) resetLog(base clustermap.Position) {
+	r.host.log.Reset(r.id)
+	r.host.log.Release(r.id, 0, 0)
 	r.history, r.released = History{Base: base}, [2]clustermap.Seq{}
 	r.forgetAfter(0)
 	r.logged, r.synced = base.Seq, base.Seq
 }
 
-func (r *replica) forgetAfter(seq clustermap.Seq) {
-	tail := r.tail.items()
+func (r *Replica) forgetAfter(seq clustermap.Seq) {
+	tail := r.tail.Items()
 	keep := len(tail)
 	for ; keep > 0 && tail[keep-1].Seq > seq; keep-- {
 		r.countTail(-tail[keep-1].Size())
 	}
-	r.tail.truncate(keep)
-	r.backlog.truncate(0)
+	r.tail.Truncate(keep)
+	r.backlog.Truncate(0)
 	r.logged, r.synced = min(r.logged, seq), min(r.synced, seq)
 	r.rewrites++
 }
 
 // trimTail lets go of applied entries, and of synced ones when memory is short.
-func (r *replica) trimTail() {
+func (r *Replica) trimTail() {
 	h := r.host
-	for r.tail.len() > 0 {
-		e := r.tail.front()
-		fits := h.tailBytes <= h.tuning.TailBytes && (r.lead != nil || r.tailBytes <= h.tuning.TailBytes/catchUpDivisor)
+	for r.tail.Len() > 0 {
+		e := r.tail.Front()
+		fits := h.tailBytes <= h.tuning.TailBytes && (r.lead != nil || r.tailBytes <= h.tuning.TailBytes/backupTailDivisor)
 		if e.Seq > r.synced || e.Seq > r.applied && fits {
 			return
 		}
 		r.countTail(-e.Size())
-		r.tail.pop()
+		r.tail.Pop()
 	}
 }
 
 // releaseLog tells the Log what it may trim, and learns what it has.
-func (r *replica) releaseLog() {
+func (r *Replica) releaseLog() {
 	h := r.host
 	released := [2]clustermap.Seq{r.released[0], 0}
 	if released[0] != r.applied {
-		released[0] = h.Machine.Flushed(r.id)
+		released[0] = h.machine.Flushed(r.id)
 	}
 	if r.lead != nil {
 		released[1] = r.lead.neededFrom()
@@ -157,8 +162,16 @@ func (r *replica) releaseLog() {
 		return
 	}
 	r.released = released
-	h.Log.Release(r.id, released[0], released[1])
-	if oldest := h.Log.Oldest(r.id); oldest > r.history.Base.Seq+1 {
+	h.log.Release(r.id, released[0], released[1])
+	if oldest := h.log.Oldest(r.id); oldest > r.history.Base.Seq+1 {
 		r.history.Advance(min(oldest-1, r.applied))
 	}
+}
+
+// FillsTail reports whether the partition holds more of the node's memory for entries than is left free. So one with
+// large writes leaves room for the others, and each has a little however full that is, or it would commit one write at a time.
+func (r *Replica) FillsTail() bool {
+	const leastShares = 4096
+	all := r.host.tuning.TailBytes
+	return r.tailBytes > max(all-r.host.tailBytes, all/leastShares)
 }

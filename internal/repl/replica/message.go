@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/replog"
 	"lanternfall.example/tallow/internal/repl/vitals"
 )
 
@@ -92,10 +92,10 @@ type message struct {
 	panickedAt clustermap.Seq
 	history    History
 	prev       clustermap.Position
-	entries    []call.Entry
+	entries    []replog.Entry
 	index      readIndex
 
-	capacity call.Capacity
+	capacity replog.Capacity
 	claim    claimNote
 	release  releaseNote
 	mark     control.Mark
@@ -140,9 +140,9 @@ func (m *message) appendTo(dst []byte) []byte {
 		return m.pulse.AppendTo(wire.AppendUint(dst, uint64(m.kind)))
 	}
 	sent := m.kind
-	if m.kind == kindRelease && len(m.release.except) > 0 {
+	if m.kind == kindRelease && len(m.release.Except) > 0 {
 		sent = kindReleaseExcept
-	} else if m.kind == kindReleaseAck && len(m.release.except)+len(m.release.before.except) > 0 {
+	} else if m.kind == kindReleaseAck && len(m.release.Except)+len(m.release.before.Except) > 0 {
 		sent = kindReleaseAckExcept
 	}
 	dst = wire.AppendUint(dst, uint64(sent), uint64(m.partition), uint64(m.epoch))
@@ -189,7 +189,7 @@ func (m *message) read(in *wire.Reader) error {
 		m.round, m.sync = in.Uint(), in.Uint() != 0
 		return in.Err()
 	case kindCapacity:
-		m.capacity = call.Capacity{Growth: int64(in.Uint()), Spare: int64(in.Uint()), SortedSet: int64(in.Uint())}
+		m.capacity = replog.Capacity{Growth: int64(in.Uint()), Spare: int64(in.Uint()), SortedSet: int64(in.Uint())}
 		return in.Err()
 	case kindMark:
 		m.mark = control.Mark(in.Uint())
@@ -220,16 +220,16 @@ func (m *message) read(in *wire.Reader) error {
 			m.history.Ends = append(m.history.Ends, readPosition(in))
 		}
 	case kindClaim:
-		m.claim = claimNote{ticket: in.Uint(), DiskClaim: call.DiskClaim{Bytes: int64(in.Uint()), Frees: in.Uint() != 0}, until: clustermap.Seq(in.Uint())}
+		m.claim = claimNote{ticket: in.Uint(), DiskClaim: replog.DiskClaim{Bytes: int64(in.Uint()), Frees: in.Uint() != 0}, until: clustermap.Seq(in.Uint())}
 	case kindPromise:
 		m.since, m.claim = clustermap.Version(in.Uint()), claimNote{ticket: in.Uint(), promised: in.Uint() != 0}
 	case kindRelease, kindReleaseExcept:
-		m.release = releaseNote{takeSet: readTakeSet(in, m.kind == kindReleaseExcept), basis: clustermap.Version(in.Uint())}
+		m.release = releaseNote{TakeSet: readTakeSet(in, m.kind == kindReleaseExcept), basis: clustermap.Version(in.Uint())}
 		m.kind = kindRelease
 	case kindReleaseAck, kindReleaseAckExcept:
 		hasExceptions := m.kind == kindReleaseAckExcept
 		m.kind, m.since = kindReleaseAck, clustermap.Version(in.Uint())
-		m.release = releaseNote{takeSet: readTakeSet(in, hasExceptions), before: releaseMark{readTakeSet(in, hasExceptions), in.Uint() != 0}}
+		m.release = releaseNote{TakeSet: readTakeSet(in, hasExceptions), before: releaseMark{readTakeSet(in, hasExceptions), in.Uint() != 0}}
 	case kindQuestion:
 		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
 	case kindReadIndex:
@@ -257,7 +257,7 @@ func (m *message) readEntries(in *wire.Reader) {
 			in.Fail()
 			return
 		}
-		m.entries = append(m.entries, call.Entry{Position: next, Time: int64(in.Uint()), Seed: uint32(in.Uint()), Payload: in.Bytes()})
+		m.entries = append(m.entries, replog.Entry{Position: next, Time: int64(in.Uint()), Seed: uint32(in.Uint()), Payload: in.Bytes()})
 		last = next
 	}
 }

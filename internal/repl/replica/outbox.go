@@ -55,7 +55,7 @@ func (h *Host) flushPeer(p *peer) {
 	h.addRounds(p)
 	h.addPulse(p)
 	h.stats.BytesSent += uint64(len(p.outbox))
-	h.Network.Send(p.member, p.outbox)
+	h.network.Send(p.member, p.outbox)
 	p.outbox, p.sentAt = p.outbox[:0], h.now
 	if cap(p.outbox) > min(4*h.tuning.ChunkBytes, MaxLentFrame) {
 		p.outbox = nil
@@ -77,7 +77,7 @@ func (p *peer) release(bytes int) {
 	p.unacked -= bytes
 	for _, f := range p.blocked {
 		f.blocked = false
-		f.replica.touch()
+		f.replica.Touch()
 	}
 	p.blocked = p.blocked[:0]
 }

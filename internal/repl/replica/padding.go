@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // Heartbeats pass a link that drops large packets, and would show it as mended. So a link
@@ -16,7 +16,7 @@ const (
 )
 
 // padding is an append to a partition that no cluster has, which every release ignores.
-var padding = message{kind: kindAppend, partition: math.MaxUint16, entries: []call.Entry{{Payload: make([]byte, paddingBytes)}}}
+var padding = message{kind: kindAppend, partition: math.MaxUint16, entries: []replog.Entry{{Payload: make([]byte, paddingBytes)}}}
 
 // padIfReconnected pads the first frame after a link broke, so that only a large one ends the suspicion.
 func (h *Host) padIfReconnected(p *peer) {

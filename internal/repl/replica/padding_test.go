@@ -14,7 +14,7 @@ func TestOnlyAMonitoredPeerIsSentPaddingWhichItIgnores(t *testing.T) {
 	watched, other := &peer{member: clustermap.Member{Node: 1, Incarnation: 1}}, &peer{member: clustermap.Member{Node: 2, Incarnation: 1}}
 	h := &Host{tuning: DefaultTuning(), peers: []*peer{watched, other}, monitored: map[clustermap.Member]time.Duration{watched.member: monitorFor}}
 	sender := &peer{member: clustermap.Member{Incarnation: 1}}
-	receiver := &Host{tuning: h.tuning, self: watched.member, peerByNode: []*peer{sender}, replicas: []*replica{{}}}
+	receiver := &Host{tuning: h.tuning, self: watched.member, peerByNode: []*peer{sender}, replicas: []*Replica{{}}}
 	large := make(map[*peer]int)
 	for ; h.now < intervals*paddingInterval; h.now += h.tuning.Tick {
 		h.tickPeers(h.tuning.Tick)

@@ -95,7 +95,7 @@ func (f *follower) requestSync(entries, bytes int) {
 	case raced || joining || f.nudge && f.applyAwaited():
 		link.needSync(now)
 		link.urgent = true
-	case f.synced < r.end().Seq:
+	case f.synced < r.End().Seq:
 		link.needSync(now)
 	default:
 		link.needSync(now + r.host.tuning.Linger)

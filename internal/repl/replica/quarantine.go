@@ -5,14 +5,14 @@ import "lanternfall.example/tallow/internal/proto/clustermap"
 // Distrust quarantines this node's copy of a partition, whose data is known to be
 // wrong. A restart does not lift that, or the copy could be made primary.
 func (h *Host) Distrust(id clustermap.PartitionID) {
-	if r := h.replica(id); r != nil && !r.busy {
-		h.Machine.Condemn(id)
+	if r := h.Replica(id); r != nil && !r.busy {
+		h.machine.Condemn(id)
 		r.quarantine()
 	}
 }
 
 // quarantine has the replica serve and apply nothing more until a snapshot from another has replaced it.
-func (r *replica) quarantine() {
+func (r *Replica) quarantine() {
 	if r.damaged {
 		return
 	}
@@ -23,7 +23,7 @@ func (r *replica) quarantine() {
 			f.stop() // no snapshot of this data may spread
 		}
 	}
-	r.inflight.abandon()
-	r.admission.retry()
-	r.watch()
+	r.service.Interrupt(CopyLost)
+	r.noteChange()
+	r.Watch()
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -36,7 +37,8 @@ func (l *leader) hasFollowers(count int, matches func(*follower) bool) bool {
 	return false
 }
 
-func (r *replica) hasWorkingQuorum() bool {
+// HasWorkingQuorum reports whether a leader has enough live backups to commit.
+func (r *Replica) HasWorkingQuorum() bool {
 	return r.lead.hasFollowers(r.lead.quorum(), func(f *follower) bool {
 		return f.counts && f.state != copying && !f.peer.silent
 	})
@@ -53,3 +55,22 @@ func (b *bestPeers) offer(p *peer, quorum int) {
 		}
 	}
 }
+
+// HearsQuorum reports whether a leader has heard from a quorum in the last second. It does not wait for a backup to count as silent, which takes seconds on a busy machine.
+func (r *Replica) HearsQuorum() bool {
+	return r.lead.hasFollowers(r.lead.quorum(), func(f *follower) bool { return f.counts && r.host.now-f.peer.heardAt < time.Second })
+}
+
+// BackupsApplied returns the last entry that a quorum of a leader's working backups have said that they applied.
+func (r *Replica) BackupsApplied() clustermap.Seq {
+	var applied topValues[clustermap.Seq]
+	for _, f := range r.lead.followers {
+		if f.working() {
+			applied.add(f.applied)
+		}
+	}
+	return applied.reachedBy(r.lead.quorum())
+}
+
+// WatchBackupsApplied says whether the leader is to ask for news of that, instead of waiting for the next acks.
+func (r *Replica) WatchBackupsApplied(watch bool) { r.lead.watchesApplied = watch }

@@ -27,23 +27,23 @@ type indexQuestion struct {
 // takeQuestion ignores one that comes while the primary could not read either. The backup asks again, or gives up.
 func (f *follower) takeQuestion(ticket uint64) {
 	r, h := f.replica, f.replica.host
-	if !r.serving() && !broken.Rule("B2 a primary gives an index before it serves") || !h.knowsTime() {
+	if !r.Serving() && !broken.Rule("B2 a primary gives an index before it serves") || !h.KnowsTime() {
 		return
 	}
 	f.readsUntil = h.now + h.tuning.Sweep
 	questions := &r.lead.indexQuestions
-	if questions.len() == mostQuestions {
-		questions.pop()
+	if questions.Len() == mostQuestions {
+		questions.Pop()
 	}
-	questions.push(indexQuestion{f.peer, h.rounds.last + 1, readIndex{ticket, r.applied, h.Now()}})
-	if r.answerQuestions(); questions.len() > 0 {
+	questions.Push(indexQuestion{f.peer, h.rounds.last + 1, readIndex{ticket, r.applied, h.Now()}})
+	if r.answerQuestions(); questions.Len() > 0 {
 		r.askQuorum(f.peer)
 	}
 }
 
-func (r *replica) answerQuestions() {
-	for l := r.lead; l.indexQuestions.len() > 0 && l.hasConfirmed(l.indexQuestions.front()); {
-		q := l.indexQuestions.pop()
+func (r *Replica) answerQuestions() {
+	for l := r.lead; l.indexQuestions.Len() > 0 && l.hasConfirmed(l.indexQuestions.Front()); {
+		q := l.indexQuestions.Pop()
 		r.host.send(q.asker, &message{kind: kindReadIndex, partition: r.id, epoch: r.config.Epoch, index: q.index})
 	}
 }
@@ -64,7 +64,7 @@ func (l *leader) hasConfirmed(q *indexQuestion) bool {
 // make them wait (B3). A long entry is the exception, since all replicas should run it at once.
 func (f *follower) limitToShown(m *message) {
 	r := f.replica
-	if r.host.now < f.readsUntil && r.serving() && (r.running == nil || r.running.entry == nil) {
+	if r.host.now < f.readsUntil && r.Serving() && !r.service.Pending().Entry {
 		m.kind, m.commit = kindShownAppend, broken.If("B3 what is committed passes for applied", r.commit, r.applied)
 	}
 }

@@ -22,56 +22,56 @@ type readiness struct {
 }
 
 // reviewReadiness reports whether the replica has yet to become ready.
-func (r *replica) reviewReadiness() (pending bool) {
+func (r *Replica) reviewReadiness() (pending bool) {
 	h, state := r.host, &r.readiness
 	commit, waited := max(r.commit, r.follow.leaderCommit), h.now-state.goalAt
 	knowsCommit := r.lead != nil || r.follow.matched > 0
 	switch {
-	case r.busy || r.unfit() || h.Machine.Warming(r.id):
+	case r.busy || r.Unfit() || h.machine.Warming(r.id):
 		r.resetReadiness()
 	case r.applied < min(state.goal, commit):
 		r.setReady(state.ready && waited < h.tuning.DropAfter)
 	case knowsCommit:
 		keepsUp := r.applied >= commit || state.goal != 0 && waited <= readyLag
 		state.goal, state.goalAt = commit, h.now
-		r.setReady(state.ready || keepsUp && h.Machine.Applied(r.id).Epoch == r.config.Epoch)
+		r.setReady(state.ready || keepsUp && h.machine.Applied(r.id).Epoch == r.config.Epoch)
 	}
 	return !state.ready && r.since != 0
 }
 
 // backlogged reports whether the replica would be slow to serve. A count of entries cannot say that alone, since each may be slow.
-func (r *replica) backlogged() bool {
+func (r *Replica) backlogged() bool {
 	h, state := r.host, &r.readiness
 	overdue := r.applied < state.goal && h.now-state.goalAt > readyLag
 	lags := r.applied < r.commit && (overdue || !state.ready)
-	return lags || r.applied+handoverBacklog < r.commit || h.Machine.Warming(r.id)
+	return lags || r.applied+handoverBacklog < r.commit || h.machine.Warming(r.id)
 }
 
-func (r *replica) resetReadiness() {
+func (r *Replica) resetReadiness() {
 	r.setReady(false)
 	r.readiness.goal = 0
 }
 
 // setReady tells the controllers and the leader of a change.
-func (r *replica) setReady(ready bool) {
+func (r *Replica) setReady(ready bool) {
 	if r.readiness.ready == ready {
 		return
 	}
 	r.readiness.ready, r.host.reportNow = ready, true
 	r.follow.reply = r.follow.reply || r.follow.matched > 0
-	r.touch()
-	r.watch()
+	r.Touch()
+	r.Watch()
 }
 
 // noteMembership has a replica that joins or leaves the set prove itself again, since it may have been cut off.
-func (r *replica) noteMembership(previous *clustermap.Partition) {
+func (r *Replica) noteMembership(previous *clustermap.Partition) {
 	if self := r.host.self; slices.Contains(previous.InSync, self) != slices.Contains(r.config.InSync, self) {
 		r.resetReadiness()
 	}
 }
 
 // ackKind says nothing of readiness until every leader can read that.
-func (r *replica) ackKind() kind {
+func (r *Replica) ackKind() kind {
 	if !r.readiness.ready && r.host.clusterMap.Level >= clustermap.Level4 {
 		return kindUnreadyAck
 	}
@@ -94,7 +94,7 @@ func (f *follower) noteReadiness(unready bool) {
 	if f.unready = unready; awaited && !unready {
 		f.replica.reviewSet()
 	} else if f.readinessAwaited() {
-		f.replica.watch()
+		f.replica.Watch()
 	}
 	f.timeLap()
 }

@@ -11,7 +11,7 @@ import (
 
 // A releaseMark has the takes whose replies may have left a primary. It only grows.
 type releaseMark struct {
-	takeSet
+	TakeSet
 	// isSure says that the replica has vouched for no other take, and that the same replicas could have done so as can now.
 	// It is false from a start, or a change of those, until a primary has told it all that it must know.
 	isSure bool
@@ -21,7 +21,7 @@ func (m releaseMark) rulesOut(version uint64) bool { return m.isSure && !m.has(v
 
 // releaseNote is in a kindRelease and its answer.
 type releaseNote struct {
-	takeSet
+	TakeSet
 	// basis names the sender's view of the partition.
 	basis clustermap.Version
 	// before is, in the answer, the mark that the follower had.
@@ -40,78 +40,64 @@ type leaderReleases struct {
 // followerReleases is what a leader knows of one follower.
 type followerReleases struct {
 	sent  releaseNote
-	heard takeSet
+	heard TakeSet
 	// inherited is from the first answer in which it was sure.
 	inherited releaseMark
 }
 
-// inheritTakes follows the applying of the marker. The mark must cover what any earlier primary may have released, before it is passed on.
-func (r *replica) inheritTakes() {
-	l := r.lead
-	l.releases.inherited, l.releases.needed = r.releases, len(r.config.Replicas)-1-r.config.Quorum()
-	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
-		if lock.IsTake {
-			l.openTake(lock).isInherited = true
-			r.announceReleases(takeSet{upTo: lock.Version})
-		}
-	}
+// InheritReleases must be called as a leader applies its marker, before it announces any release.
+func (r *Replica) InheritReleases() {
+	r.lead.releases.inherited, r.lead.releases.needed = r.releases, len(r.config.Replicas)-1-r.config.Quorum()
 }
 
-// provesHeld reports whether too few replicas can have known of a take's release for that to have happened.
-func (l *leader) provesHeld(version uint64) bool {
+// HasAnnounced reports whether the replica's mark has a take.
+func (r *Replica) HasAnnounced(version uint64) bool { return r.releases.has(version) }
+
+// QuorumHasHeard reports whether a quorum of a leader's counted backups have a take in their marks, so that its reply may leave.
+func (r *Replica) QuorumHasHeard(version uint64) bool {
+	return r.lead.hasFollowers(r.lead.quorum(), func(f *follower) bool { return f.counts && f.releases.heard.has(version) })
+}
+
+// ProvesHeld reports whether too few replicas can have known of a take's release for that to have happened.
+func (r *Replica) ProvesHeld(version uint64) bool {
+	l := r.lead
 	agrees := func(f *follower) bool { return f.releases.inherited.rulesOut(version) }
 	return l.releases.inherited.rulesOut(version) && l.hasFollowers(max(l.releases.needed, 1), agrees)
 }
 
-// announceReleases adds to the mark. With no takes it only makes the followers sure of it.
-func (r *replica) announceReleases(takes takeSet) {
-	r.releases.takeSet, r.lead.releases.areTold = r.releases.with(takes), true
-	r.watch()
+// AnnounceReleases adds to the mark. With no takes it only makes the followers sure of it.
+func (r *Replica) AnnounceReleases(takes TakeSet) {
+	r.releases.TakeSet, r.lead.releases.areTold = r.releases.with(takes), true
+	r.Watch()
 }
 
-// setOfOnly returns a set with some open takes, and no other that is open. It may have those that have ended, which keeps it short.
-func (r *replica) setOfOnly(versions []uint64) takeSet {
-	slices.Sort(versions)
-	set := takeSet{upTo: versions[len(versions)-1]}
-	if r.lead.settings.Level < clustermap.Level6 { // release 0.4 can't read exceptions
-		return set
-	}
-	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
-		if _, isGiven := slices.BinarySearch(versions, lock.Version); lock.IsTake && !isGiven && lock.Version < set.upTo {
-			set.except = append(set.except, lock.Version)
-		}
-	}
-	slices.Sort(set.except)
-	return set
-}
-
-func (r *replica) sendReleases() {
-	note := releaseNote{takeSet: r.releases.takeSet, basis: r.config.Changed}
+func (r *Replica) sendReleases() {
+	note := releaseNote{TakeSet: r.releases.TakeSet, basis: r.config.Changed}
 	r.releases.isSure = true
 	for _, f := range r.lead.followers {
-		if sent := f.releases.sent; f.state == streaming && (sent.basis != note.basis || !sent.hasAll(note.takeSet)) {
+		if sent := f.releases.sent; f.state == streaming && (sent.basis != note.basis || !sent.hasAll(note.TakeSet)) {
 			f.releases.sent = note
 			r.host.send(f.peer, &message{kind: kindRelease, partition: r.id, epoch: r.config.Epoch, release: note})
 		}
 	}
 }
 
-func (r *replica) receiveRelease(note releaseNote) {
+func (r *Replica) receiveRelease(note releaseNote) {
 	note.before = r.releases
-	r.releases = releaseMark{r.releases.with(note.takeSet), r.releases.isSure || note.basis == r.config.Changed}
+	r.releases = releaseMark{r.releases.with(note.TakeSet), r.releases.isSure || note.basis == r.config.Changed}
 	r.host.send(r.host.peer(r.config.Leader.Node), &message{kind: kindReleaseAck, partition: r.id, epoch: r.config.Epoch, since: r.since, release: note})
 }
 
 func (f *follower) receiveReleaseAck(note releaseNote) {
-	if f.releases.heard = f.releases.heard.with(note.takeSet); !f.releases.inherited.isSure {
+	if f.releases.heard = f.releases.heard.with(note.TakeSet); !f.releases.inherited.isSure {
 		f.releases.inherited = note.before
 	}
-	f.replica.touch()
+	f.replica.Touch()
 }
 
 // knowsReleases reports whether the follower has all that it needs to.
 func (f *follower) knowsReleases() bool {
-	return !f.replica.lead.releases.areTold || f.releases.heard.hasAll(f.replica.releases.takeSet)
+	return !f.replica.lead.releases.areTold || f.releases.heard.hasAll(f.replica.releases.TakeSet)
 }
 
 // tickReleases repeats a mark that may have been lost, and reports whether it did.
@@ -120,12 +106,12 @@ func (f *follower) tickReleases() bool {
 		return false
 	}
 	f.releases.sent = releaseNote{}
-	f.replica.touch()
+	f.replica.Touch()
 	return true
 }
 
 // noteReplicas follows each change of the partition's record.
-func (r *replica) noteReplicas(previous *clustermap.Partition) {
+func (r *Replica) noteReplicas(previous *clustermap.Partition) {
 	isSame := slices.EqualFunc(previous.Replicas, r.config.Replicas, func(a, b clustermap.Replica) bool { return a.Node == b.Node && a.Since == b.Since })
 	if !isSame || previous.ExtraQuorum != r.config.ExtraQuorum || previous.Epoch.Generation() != r.config.Epoch.Generation() {
 		r.releases.isSure = false

@@ -13,7 +13,7 @@ func (c *testCluster) tickFor(span time.Duration, each func()) {
 	for end := c.now + span; c.now < end; c.now += c.primary.host.tuning.Tick {
 		c.primary.turn()
 		c.primary.finishSync()
-		c.primary.host.replica(0).tick()
+		c.primary.host.Replica(0).tick()
 		each()
 	}
 }
@@ -24,7 +24,7 @@ func TestFollowerThatAnswersNothingIsAskedEverMoreSeldom(t *testing.T) {
 		"empty appends": func(f *follower) { f.applied = 0 },
 	} {
 		c := newTestCluster(t)
-		f := c.primary.host.replica(0).lead.follower(c.standby.host.self)
+		f := c.primary.host.Replica(0).lead.follower(c.standby.host.self)
 		setUp(f)
 		asked, attempt := 0, f.attempt
 		c.tickFor(10*time.Second, func() {
@@ -45,7 +45,7 @@ func (c *answerCounter) Report(report *control.Report) { *c += answerCounter(len
 func TestReportIsRepeatedOnlyWhenTheLastHasPassed(t *testing.T) {
 	c := newTestCluster(t)
 	h, answers := c.primary.host, new(answerCounter)
-	h.Controllers = answers
+	h.controllers = answers
 	sealed := *h.clusterMap.Partitions[0]
 	sealed.Changed, sealed.Epoch, sealed.Phase, sealed.Leader = 2, 2, clustermap.Sealing, clustermap.Member{}
 	next := *h.clusterMap

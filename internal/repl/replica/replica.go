@@ -4,39 +4,30 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
-	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
-// replica is this node's copy of one partition. In each epoch it leads, follows
+// Replica is this node's copy of one partition. In each epoch it leads, follows
 // or is sealed.
-type replica struct {
-	host   *Host
-	id     clustermap.PartitionID
-	config *clustermap.Partition
-	since  clustermap.Version // names this copy; zero if the node is to hold none
+type Replica struct {
+	host    *Host
+	service Service
+	id      clustermap.PartitionID
+	config  *clustermap.Partition
+	since   clustermap.Version // names this copy; zero if the node is to hold none
 
 	partitionLog
 	// commit is the last entry known to be committed.
 	commit       clustermap.Seq
 	applied      clustermap.Seq
-	backlog      queue[call.Entry] // read back from the log, to be applied
-	backlogBytes int               // set aside for that
+	backlog      fifo.Queue[replog.Entry] // read back from the log, to be applied
+	backlogBytes int                      // set aside for that
 	// replayTime is how long the entries up to applied took, or longReplay more if some ran before this replica was opened.
 	replayTime time.Duration
 	// awaitsBacklog holds from asking for a read until it ends, and readsBacklog from its start.
 	awaitsBacklog, readsBacklog bool
-	// waiting says that the Machine has yet to deliver what apply needs.
-	waiting bool
-	// opened has the calls of the next entries to apply.
-	opened queue[openCall]
-	// running is the call that the Machine has begun and not finished, if any.
-	running *runningCall
-	stall   stall
-	// applyPutOff says that the last step left committed entries for the next.
-	applyPutOff bool
-	// loadedAhead is the last entry whose data it has been asked to load.
-	loadedAhead clustermap.Seq
 	// damaged says that the applied data cannot be trusted until a snapshot replaces it.
 	damaged bool
 	// panickedAt, if set, is the entry that panicked or failed, before which applying has stopped.
@@ -52,18 +43,7 @@ type replica struct {
 	readiness readiness
 	releases  releaseMark
 
-	// These serve clients. None of them decides what commits.
-	admission admission
-	inflight  inflight
-	shedder   shedder
-	window    window
-	share     timeShare
-
-	indexWaits queue[pending]
-
-	dirty, watched bool
-	wake           func() // resumes apply
-	resume         func() // is wakeRunning
+	due, watched bool // it is in the Host's list of the same name
 }
 
 // Intact reports whether a log and a Machine fit together as they would after any
@@ -78,42 +58,53 @@ func Intact(log Log, machine Machine, logged []clustermap.PartitionID) bool {
 }
 
 func (h *Host) hasData(id clustermap.PartitionID) bool {
-	_, logged := h.Log.Recovered(id)
-	return logged || h.Machine.Applied(id).Seq > 0 || h.Machine.Condemned(id)
+	_, logged := h.log.Recovered(id)
+	return logged || h.machine.Applied(id).Seq > 0 || h.machine.Condemned(id)
 }
 
-func newReplica(h *Host, id clustermap.PartitionID, config *clustermap.Partition) *replica {
-	r := &replica{host: h, id: id, config: config}
-	r.admission.replica, r.inflight.replica, r.shedder.replica, r.window.replica, r.share.replica = r, r, r, r, r
-	r.shedder.pressure.Wait = h.tuning.ShedWait
-	r.wake = func() { r.waiting = false; r.touch() }
-	r.resume = r.wakeRunning
-	r.admission.retry = r.admission.wakeHeld
+func newReplica(h *Host, id clustermap.PartitionID, config *clustermap.Partition) *Replica {
+	r := &Replica{host: h, id: id, config: config}
+	r.service = h.application.Open(r)
 	return r
 }
 
+// Service returns what [Application.Open] returned for the replica.
+func (r *Replica) Service() Service { return r.service }
+
+// ID returns the replica's partition.
+func (r *Replica) ID() clustermap.PartitionID { return r.id }
+
+// Config returns the map's record of the partition, as far as the replica has acted on it.
+func (r *Replica) Config() *clustermap.Partition { return r.config }
+
+// Epoch returns the epoch of that record.
+func (r *Replica) Epoch() clustermap.Epoch { return r.config.Epoch }
+
+// Busy reports whether the copy is being replaced or deleted. The Machine must then be left alone.
+func (r *Replica) Busy() bool { return r.busy }
+
 // open makes a replica. At the node's start it picks up whatever the log holds.
-func (h *Host) open(id clustermap.PartitionID, starting bool) *replica {
+func (h *Host) open(id clustermap.PartitionID, starting bool) *Replica {
 	r := newReplica(h, id, &clustermap.Partition{})
-	applied := h.Machine.Applied(r.id)
-	r.commit, r.applied, r.damaged = applied.Seq, applied.Seq, h.Machine.Condemned(id)
+	applied := h.machine.Applied(r.id)
+	r.commit, r.applied, r.damaged = applied.Seq, applied.Seq, h.machine.Condemned(id)
 	r.history = History{Base: applied}
 	if applied.Seq > 0 {
 		r.replayTime = longReplay
 	}
-	if history, ok := h.Log.Recovered(r.id); ok && starting {
+	if history, ok := h.log.Recovered(r.id); ok && starting {
 		if history.Holds(applied) {
 			r.history = History{Base: history.Base, Ends: append([]clustermap.Position(nil), history.Ends...)}
 		} else {
-			h.Log.Reset(r.id) // a snapshot overtook it
+			h.log.Reset(r.id) // a snapshot overtook it
 		}
 	}
-	r.logged, r.synced = r.end().Seq, r.end().Seq
+	r.logged, r.synced = r.End().Seq, r.End().Seq
 	return r
 }
 
 // reconfigure brings the replica into line with the Host's map.
-func (r *replica) reconfigure() {
+func (r *Replica) reconfigure() {
 	if r.busy {
 		return
 	}
@@ -127,12 +118,12 @@ func (r *replica) reconfigure() {
 	}
 	assignment, assigned := config.Replica(h.self.Node)
 	if config.Epoch != previous.Epoch || config.Leader != previous.Leader || assignment.Since != r.since {
-		r.cancelRunningRead()
+		r.service.Interrupt(EpochEnded)
 		r.stopLeading()
 		r.follow, r.seal = following{greet: true}, sealing{}
 	}
 	if config.Epoch.Generation() != previous.Epoch.Generation() {
-		r.cancelRunning()
+		r.service.Interrupt(HistoryRewritten)
 		r.commit, r.panickedAt = r.applied, clustermap.Position{} // history is being rewritten
 	}
 	r.config, r.since = config, assignment.Since
@@ -142,40 +133,39 @@ func (r *replica) reconfigure() {
 		r.drop()
 		return
 	}
-	if broken.Rule("R9 a backup cuts its log at its commit point") && config.Leader != h.self && config.Leader != previous.Leader && config.Leader.Node != 0 && r.commit < r.end().Seq {
+	if broken.Rule("R9 a backup cuts its log at its commit point") && config.Leader != h.self && config.Leader != previous.Leader && config.Leader.Node != 0 && r.commit < r.End().Seq {
 		r.cutLog(r.commit)
 	}
 	if config.Leader == h.self {
 		r.leadEpoch()
 	}
-	r.admission.retry()
-	r.watch()
+	r.noteChange()
+	r.Watch()
 }
 
 // drop deletes the copy: the log first, so that a crash leaves no gap before it.
-func (r *replica) drop() {
+func (r *Replica) drop() {
 	h := r.host
-	r.inflight.abandon()
+	r.service.Interrupt(CopyLost)
 	r.resetLog(clustermap.Position{})
 	r.commit, r.applied, r.damaged, r.busy = 0, 0, false, true
 	r.panickedAt = clustermap.Position{}
 	h.afterSync(func() {
-		h.Machine.Drop(r.id, func() {
+		h.machine.Drop(r.id, func() {
 			r.busy = false
 			if _, assigned := h.clusterMap.Partitions[r.id].Replica(h.self.Node); assigned {
 				r.reconfigure()
 			} else {
-				r.admission.retryHeld = true
-				r.admission.dispatchHeld()
+				r.service.Close()
 				r.busy, h.replicas[r.id] = true, nil
 			}
 			h.updatePeers()
 		})
 	})
-	r.admission.retry()
+	r.noteChange()
 }
 
-func (r *replica) receive(from *peer, m *message) {
+func (r *Replica) receive(from *peer, m *message) {
 	if r.busy || m.epoch != r.config.Epoch { // R5
 		return
 	}
@@ -190,7 +180,7 @@ func (r *replica) receive(from *peer, m *message) {
 }
 
 // reconnect starts afresh with p, since messages may have been lost.
-func (r *replica) reconnect(p *peer) {
+func (r *Replica) reconnect(p *peer) {
 	if r.lead != nil {
 		if f := r.lead.follower(p.member); f != nil && f.state != copying {
 			f.probe()
@@ -198,49 +188,30 @@ func (r *replica) reconnect(p *peer) {
 	}
 }
 
-// touch schedules a step for the next Flush.
-func (r *replica) touch() {
-	if !r.dirty {
-		r.dirty = true
-		r.host.dirty.push(r)
+// Touch makes the replica due for a step.
+func (r *Replica) Touch() {
+	if !r.due {
+		r.due = true
+		r.host.due.Push(r)
 	}
 }
 
-// watch schedules ticks until tick finds nothing left to time.
-func (r *replica) watch() {
+// noteChange tells the Service, and makes the replica due.
+func (r *Replica) noteChange() {
+	r.Touch()
+	r.service.Changed()
+}
+
+// Watch schedules ticks until tick finds nothing left to time.
+func (r *Replica) Watch() {
 	if !r.watched {
 		r.watched = true
 		r.host.watched = append(r.host.watched, r)
 	}
 }
 
-// step does all that the replica's state allows.
-func (r *replica) step() {
-	if r.lead != nil {
-		r.advanceCommit()
-	}
-	if r.running != nil {
-		r.resumeRunning()
-	}
-	// A primary waits for a backup's sync and ack, not for its apply. So a backup
-	// lets those start, and applies in the next Flush.
-	if r.applyPutOff = r.lead == nil && r.running == nil && !r.applyPutOff && r.canApply(); r.applyPutOff {
-		r.touch()
-	} else {
-		r.apply()
-	}
-	r.noteReadIndexReached()
-	r.endIndexWaits()
-	if len(r.inflight.offers) > 0 {
-		r.reviewOffers()
-	}
-	if r.admission.waiters != nil {
-		r.admission.serveWaiters()
-	}
-	if r.admission.held.len() > 0 {
-		r.admission.dispatchHeld()
-	}
-	r.admission.reviewRerun()
+// Replicate ends the replica's step. It hands new entries to the Log, and queues the messages that its role calls for.
+func (r *Replica) Replicate() {
 	if r.busy {
 		return
 	}
@@ -257,11 +228,8 @@ func (r *replica) step() {
 }
 
 // tick runs the replica's timers, and reports whether any is still running.
-func (r *replica) tick() bool {
-	running := r.admission.tick()
-	running = r.admission.tickWaiters() || running
-	running = r.tickTakes() || running
-	running = r.tickIndexWaits() || running
+func (r *Replica) tick() bool {
+	running := r.service.Tick()
 	running = r.reviewReadiness() || running
 	switch h := r.host; {
 	case r.busy:
@@ -277,31 +245,23 @@ func (r *replica) tick() bool {
 }
 
 // sweep does the chores that even an idle partition needs.
-func (r *replica) sweep() {
-	r.watchForStall()
-	r.admission.sweepWaiters()
+func (r *Replica) sweep() {
 	r.reviewReadiness()
 	if r.busy {
 		return
 	}
 	r.releaseLog()
-	r.tail.shrink()
-	r.inflight.writes.shrink()
-	r.inflight.reads.shrink()
-	r.inflight.seen = nil
+	r.tail.Shrink()
 	if r.lead == nil {
 		if r.damaged { // its hello may have been lost, and an idle leader would not ask again
 			r.follow.greet = true
-			r.touch()
+			r.Touch()
 		}
 		return
 	}
 	for _, f := range r.lead.followers {
 		f.sweep()
 	}
-	r.lead.heat.measure(r.host.now, r.end().Seq, &r.host.tuning)
+	r.lead.heat.measure(r.host.now, r.End().Seq, &r.host.tuning)
 	r.reviewSet()
-	if h := r.host; r.serving() && r.applied == r.end().Seq && h.Machine.Due(r.id, h.Now()) {
-		r.propose(nil)
-	}
 }

@@ -23,7 +23,7 @@ func (h *Host) Retired() bool {
 
 // needsThisNode is true of a primary that has an heir, and of any replica during a
 // failover that could succeed, since that may wait for its answer or its log.
-func (r *replica) needsThisNode() bool {
+func (r *Replica) needsThisNode() bool {
 	h := r.host
 	staying := func(member clustermap.Member) bool {
 		node := h.clusterMap.Node(member.Node)

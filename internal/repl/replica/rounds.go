@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -15,7 +16,7 @@ import (
 // rounds is a Host's part in all its links' rounds.
 type rounds struct {
 	last    uint64           // the last round begun, on any link
-	wanted  []*replica       // have had a read since the last Flush
+	wanted  []*Replica       // have had a read since the last Flush
 	changed clustermap.Stamp // the last map that changed one of its partitions
 }
 
@@ -62,7 +63,7 @@ type answering struct {
 	// mustSync says that a round has asked for a sync since the last Flush.
 	mustSync bool
 	echoDue  bool
-	owed     queue[owedEcho]
+	owed     fifo.Queue[owedEcho]
 }
 
 type owedEcho struct {
@@ -89,13 +90,13 @@ func (h *Host) stepRounds(p *peer) {
 	a := &p.answering
 	if a.mustSync {
 		a.mustSync = false
-		a.owed.push(owedEcho{a.heard, h.Log.Mark()})
+		a.owed.Push(owedEcho{a.heard, h.log.Mark()})
 		h.wantSync = true
 	}
-	for a.owed.len() > 0 && a.owed.front().mark <= h.synced {
-		a.settled, a.echoDue = a.owed.pop().round, true
+	for a.owed.Len() > 0 && a.owed.Front().mark <= h.synced {
+		a.settled, a.echoDue = a.owed.Pop().round, true
 	}
-	if a.owed.len() == 0 && a.settled < a.heard {
+	if a.owed.Len() == 0 && a.settled < a.heard {
 		a.settled, a.echoDue = a.heard, true
 	}
 	if a.echoDue || p.asking.urgent || p.asking.roundWanted(h.now) && !p.asking.inFlight() {

@@ -16,7 +16,7 @@ type sealing struct {
 
 // stepSeal answers once everything that the answer covers is on disk. The replica
 // stopped leading and following when it adopted the epoch, so its log cannot grow.
-func (r *replica) stepSeal() {
+func (r *Replica) stepSeal() {
 	if r.seal.started {
 		return
 	}
@@ -30,15 +30,15 @@ func (r *replica) stepSeal() {
 	})
 }
 
-func (r *replica) answer() {
+func (r *Replica) answer() {
 	var logFrom clustermap.Seq
 	if r.damaged {
-		logFrom = cmp.Or(r.host.Log.Oldest(r.id), r.end().Seq+1)
+		logFrom = cmp.Or(r.host.log.Oldest(r.id), r.End().Seq+1)
 	}
 	report := &r.host.report
 	report.Answers = append(report.Answers, control.Answer{
-		Partition: r.id, Epoch: r.config.Epoch, End: r.end(),
-		Unfit: r.unfit(), LogFrom: logFrom, PanickedAt: r.panickedAt,
+		Partition: r.id, Epoch: r.config.Epoch, End: r.End(),
+		Unfit: r.Unfit(), LogFrom: logFrom, PanickedAt: r.panickedAt,
 		Backlogged: r.backlogged(),
 	})
 	r.seal.answeredAt = r.host.now

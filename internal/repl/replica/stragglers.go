@@ -24,7 +24,7 @@ func (f *follower) keepsPace() bool {
 }
 
 // awaitStragglers returns how much of what a quorum holds may commit.
-func (r *replica) awaitStragglers(durable clustermap.Seq) clustermap.Seq {
+func (r *Replica) awaitStragglers(durable clustermap.Seq) clustermap.Seq {
 	everywhere, wait := durable, &r.lead.stragglers
 	for _, f := range r.lead.followers {
 		if f.synced < everywhere && f.keepsPace() {
@@ -41,7 +41,7 @@ func (r *replica) awaitStragglers(durable clustermap.Seq) clustermap.Seq {
 }
 
 // tickStragglers ends a wait that has lasted too long. All partitions then pass that peer for a while, or each would wait in turn.
-func (r *replica) tickStragglers() {
+func (r *Replica) tickStragglers() {
 	h, wait := r.host, r.lead.stragglers
 	if wait.goal == 0 {
 		return
@@ -51,5 +51,5 @@ func (r *replica) tickStragglers() {
 			f.peer.passedUntil = h.now + h.tuning.Sweep
 		}
 	}
-	r.touch()
+	r.Touch()
 }

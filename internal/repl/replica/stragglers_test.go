@@ -29,7 +29,7 @@ func TestBackupThatStragglesIsPassedForAWhile(t *testing.T) {
 	c.round(c.primary, c.standby)
 	c.now += h.tuning.Straggle
 	c.primary.turn()
-	h.replica(0).tick()
+	h.Replica(0).tick()
 	c.primary.turn()
 	c.expectServed(1, "once the wait for a frozen backup was over")
 	c.write(1)
@@ -54,7 +54,7 @@ func TestDeadBackupIsNotWaitedFor(t *testing.T) {
 func TestDistantBackupIsWaitedForAgainUnderLoad(t *testing.T) {
 	c := newTestCluster(t)
 	h, far := c.primary.host, c.partner
-	r := h.replica(0)
+	r := h.Replica(0)
 	r.lead.heat.hot = true
 	f := r.lead.followers[0]
 	f.peer.passedUntil = c.now + h.tuning.Sweep/4

@@ -3,17 +3,15 @@ package replica
 import (
 	"math/bits"
 	"testing"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 func TestTakeSetsAgreeWithSetsOfBits(t *testing.T) {
 	const versions = 5
-	setOf := func(mask uint) takeSet {
-		s := takeSet{upTo: uint64(bits.Len(mask))}
-		for bit := range s.upTo {
+	setOf := func(mask uint) TakeSet {
+		s := TakeSet{UpTo: uint64(bits.Len(mask))}
+		for bit := range s.UpTo {
 			if mask>>bit&1 == 0 {
-				s.except = append(s.except, bit+1)
+				s.Except = append(s.Except, bit+1)
 			}
 		}
 		return s
@@ -29,18 +27,6 @@ func TestTakeSetsAgreeWithSetsOfBits(t *testing.T) {
 					t.Errorf("%v with %v is %v", setOf(a), setOf(b), union)
 				}
 			}
-		}
-	}
-}
-
-func TestSetsOfTakesHaveExceptionsOnlyFromLevel6(t *testing.T) {
-	for level, want := range map[clustermap.Level]int{clustermap.Level5: 0, clustermap.Level6: 1} {
-		p := newSuccessor()
-		p.r.lead.settings.Level = level
-		p.expectEnded(t, p.takeFrom("a"), p.takeFrom("b"))
-		locks := p.r.host.Machine.Blocks(p.r.id).Locks()
-		if set := p.r.setOfOnly([]uint64{max(locks[0].Version, locks[1].Version)}); len(set.except) != want {
-			t.Errorf("at level %d the set of the later of two open takes is %+v", level, set)
 		}
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // TapLease is how long a log is kept for a reader that has stopped asking.
@@ -26,7 +26,7 @@ func (t Tap) Keep(after clustermap.LogPosition) { t.KeepFor(after, TapLease) }
 
 // KeepFor is Keep for another length of time.
 func (t Tap) KeepFor(after clustermap.LogPosition, length time.Duration) {
-	if r := t.host.replica(after.Partition); r != nil && !t.host.IsCramped() {
+	if r := t.host.Replica(after.Partition); r != nil && !t.host.IsCramped() {
 		r.leases = slices.DeleteFunc(r.leases, func(l lease) bool { return l.reader == t.reader })
 		r.leases = append(r.leases, lease{t.reader, after.Seq + 1, t.host.now + length})
 	}
@@ -55,7 +55,7 @@ func (h *Host) SetCramped(cramped bool) {
 // Unread returns the last committed entry, if this node is the primary and has any after a position.
 // lost says that its log cannot go on from there: it has been trimmed, or rewritten by a forced recovery.
 func (t Tap) Unread(after clustermap.LogPosition) (through clustermap.Seq, lost bool) {
-	r := t.host.replica(after.Partition)
+	r := t.host.Replica(after.Partition)
 	if r == nil || r.lead == nil || r.config.Phase != clustermap.Active || r.config.Epoch < after.Epoch {
 		return 0, false
 	}
@@ -66,20 +66,20 @@ func (t Tap) Unread(after clustermap.LogPosition) (through clustermap.Seq, lost 
 	if through <= after.Seq {
 		return 0, false
 	}
-	if oldest := t.host.Log.Oldest(r.id); oldest == 0 || oldest > after.Seq+1 {
+	if oldest := t.host.log.Oldest(r.id); oldest == 0 || oldest > after.Seq+1 {
 		return 0, true
 	}
 	return through, false
 }
 
 // Read fetches a chunk of what Unread reports. done gets nothing, perhaps at once, if that is nothing.
-func (t Tap) Read(after clustermap.LogPosition, done func([]call.Entry)) {
+func (t Tap) Read(after clustermap.LogPosition, done func([]replog.Entry)) {
 	through, _ := t.Unread(after)
 	if through == 0 {
 		done(nil)
 		return
 	}
-	t.host.Log.Read(after.Partition, after.Seq+1, t.host.tuning.ChunkBytes, func(entries []call.Entry) {
+	t.host.log.Read(after.Partition, after.Seq+1, t.host.tuning.ChunkBytes, func(entries []replog.Entry) {
 		done(entries[:min(len(entries), int(through-after.Seq))])
 	})
 }

@@ -3,8 +3,8 @@ package replica
 import (
 	"testing"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // tappedLog has every entry from oldest on, and notes what it is to keep.
@@ -15,8 +15,12 @@ type tappedLog struct {
 
 func (l *tappedLog) Oldest(clustermap.PartitionID) clustermap.Seq             { return l.oldest }
 func (l *tappedLog) Release(_ clustermap.PartitionID, _, keep clustermap.Seq) { l.keep = keep }
-func (*tappedLog) Read(p clustermap.PartitionID, from clustermap.Seq, bytes int, done func([]call.Entry)) {
-	instantLog{}.Read(p, from, bytes, done)
+func (*tappedLog) Read(_ clustermap.PartitionID, from clustermap.Seq, _ int, done func([]replog.Entry)) {
+	entries := make([]replog.Entry, 1000)
+	for i := range entries {
+		entries[i].Position = position(1, from+clustermap.Seq(i))
+	}
+	done(entries)
 }
 
 type flushedMachine struct{ Machine }
@@ -24,8 +28,8 @@ type flushedMachine struct{ Machine }
 func (flushedMachine) Flushed(clustermap.PartitionID) clustermap.Seq { return 1 }
 
 func tapLog(n *testNode) *tappedLog {
-	log := &tappedLog{Log: n.host.Log, oldest: 1}
-	n.host.Log, n.host.Machine = log, flushedMachine{n.host.Machine}
+	log := &tappedLog{Log: n.host.log, oldest: 1}
+	n.host.log, n.host.machine = log, flushedMachine{n.host.machine}
 	return log
 }
 
@@ -73,8 +77,8 @@ func TestTapGivesOnlyCommittedEntriesThatFollowTheReaders(t *testing.T) {
 	c.write(0)
 	c.round(c.primary) // it is on the primary's disk alone
 	log, tap := tapLog(c.primary), c.primary.host.Tap(1)
-	var read []call.Entry
-	if tap.Read(after(1, 1), func(entries []call.Entry) { read = entries }); len(read) == 0 || read[len(read)-1].Seq != committed {
+	var read []replog.Entry
+	if tap.Read(after(1, 1), func(entries []replog.Entry) { read = entries }); len(read) == 0 || read[len(read)-1].Seq != committed {
 		t.Errorf("it read %d entries after the first, and %d are committed", len(read), committed)
 	}
 	if through, lost := c.partner.host.Tap(1).Unread(after(1, 1)); through != 0 || lost {

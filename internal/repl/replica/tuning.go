@@ -2,8 +2,6 @@ package replica
 
 import (
 	"time"
-
-	"lanternfall.example/tallow/internal/base/overload"
 )
 
 // Tuning holds a Host's timeouts and bounds. They decide when it acts and how
@@ -21,11 +19,6 @@ type Tuning struct {
 	Resend time.Duration
 	// DropAfter is how long a backup may be silent or behind and stay in sync.
 	DropAfter time.Duration
-	// Hold is how long a request may wait for a primary, a commit or a confirmation, unless its
-	// submitter expires it. It ends before the 5 s after which stock clients hang up.
-	Hold time.Duration
-	// ShedWait is how long a request may wait while its partition is overloaded.
-	ShedWait time.Duration
 	// Drain is how long a handover may pause writers before it is put off for the first time.
 	Drain time.Duration
 	// Linger is how long news of a commit waits for company. Its round begins
@@ -44,10 +37,6 @@ type Tuning struct {
 	ChunkBytes int
 	// TailBytes bounds the unapplied entries kept in memory, over all partitions.
 	TailBytes int
-	// FlushTime is how long one Flush runs calls before it yields the core. Reads get half as much between two.
-	FlushTime time.Duration
-	// Slice is how long a call runs before it pauses. All calls that have run for longer share one Slice in each Flush.
-	Slice time.Duration
 }
 
 // DefaultTuning returns the values that nodes run with.
@@ -59,8 +48,6 @@ func DefaultTuning() Tuning {
 		FirstContact: 5 * time.Second,
 		Resend:       250 * time.Millisecond,
 		DropAfter:    4 * time.Second,
-		Hold:         4 * time.Second,
-		ShedWait:     overload.UsualWait,
 		Drain:        75 * time.Millisecond,
 		Linger:       20 * time.Millisecond,
 		Straggle:     50 * time.Millisecond,
@@ -69,7 +56,5 @@ func DefaultTuning() Tuning {
 		WindowBytes:  8 << 20,
 		ChunkBytes:   256 << 10,
 		TailBytes:    32 << 20,
-		FlushTime:    2 * time.Millisecond,
-		Slice:        250 * time.Microsecond,
 	}
 }

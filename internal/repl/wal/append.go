@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // firstSegmentSize keeps a new log small, since a thousand nodes may share a
@@ -20,7 +20,7 @@ type batch struct {
 }
 
 // Append implements [replica.Log].
-func (l *Log) Append(p clustermap.PartitionID, prev clustermap.Epoch, entries []call.Entry) {
+func (l *Log) Append(p clustermap.PartitionID, prev clustermap.Epoch, entries []replog.Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(entries) > 0 {
@@ -36,7 +36,7 @@ func (l *Log) Append(p clustermap.PartitionID, prev clustermap.Epoch, entries []
 }
 
 // fitRecord returns how many entries go in the next record, and a bound on its body's size.
-func fitRecord(entries []call.Entry) (count, size int) {
+func fitRecord(entries []replog.Entry) (count, size int) {
 	size = maxSpanSize
 	for ; count < len(entries); count++ {
 		entry := &entries[count]

@@ -13,16 +13,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/replog"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
 const modelPartitions = 5
 
 type modelEntry struct {
-	call.Entry
+	replog.Entry
 	prev     clustermap.Epoch
 	released bool
 }
@@ -85,9 +85,9 @@ func (w *workload) append(l *testLog, p clustermap.PartitionID, held []*modelEnt
 		epoch = w.epoch
 	}
 	held = slices.Clone(held)
-	var entries []call.Entry
+	var entries []replog.Entry
 	for i := range 1 + w.random.IntN(3) {
-		e := call.Entry{Position: clustermap.Position{Epoch: epoch, Seq: last.Seq + 1}, Time: w.random.Int64() - 1<<62, Seed: w.random.Uint32()}
+		e := replog.Entry{Position: clustermap.Position{Epoch: epoch, Seq: last.Seq + 1}, Time: w.random.Int64() - 1<<62, Seed: w.random.Uint32()}
 		size := w.random.IntN(600)
 		if i == 0 && w.random.IntN(60) == 0 {
 			size = testSegmentSize + w.random.IntN(testSegmentSize)
@@ -130,7 +130,7 @@ func (w *workload) check(t *testing.T, l *testLog) {
 	}
 }
 
-func checkSuffix(t *testing.T, p clustermap.PartitionID, got []call.Entry, want []*modelEntry) (kept []*modelEntry) {
+func checkSuffix(t *testing.T, p clustermap.PartitionID, got []replog.Entry, want []*modelEntry) (kept []*modelEntry) {
 	lost := len(want) - len(got)
 	if lost < 0 {
 		t.Fatalf("partition %d has %d entries, but should have at most %d", p, len(got), len(want))

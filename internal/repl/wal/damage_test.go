@@ -17,8 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 func must[T any](value T, err error) T {
@@ -164,7 +164,7 @@ func TestEntriesAreReadAcrossSealsOfEveryGap(t *testing.T) {
 	options := smallOptions(disk)
 	options.Retain = 1 << 30
 	l := mustOpen(t, options)
-	var want []call.Entry
+	var want []replog.Entry
 	for size := blockSize - 100; size < blockSize; size++ {
 		want = append(want, entry(clustermap.Seq(len(want)+1), size)...)
 		l.Append(0, 1, want[len(want)-1:])
@@ -189,7 +189,7 @@ func TestFlippedBitIsFoundByARead(t *testing.T) {
 		start := l.segments[0].size + headerSize
 		l.write(0, 2, 2, 100)
 		flipBit(disk, l.segments[0], start+bit/8, bit%8)
-		l.Read(0, 2, 1<<20, func([]call.Entry) { l.fatal <- errors.New("the read succeeded") })
+		l.Read(0, 2, 1<<20, func([]replog.Entry) { l.fatal <- errors.New("the read succeeded") })
 		if err := <-l.fatal; !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("bit %d: %v", bit, err)
 		}
@@ -308,7 +308,7 @@ func FuzzSegment(f *testing.F) {
 		}
 		for _, p := range l.Partitions() {
 			history, _ := l.Recovered(p)
-			l.Read(p, l.Oldest(p), 1<<30, func(entries []call.Entry) {
+			l.Read(p, l.Oldest(p), 1<<30, func(entries []replog.Entry) {
 				if got := clustermap.Seq(len(entries)); got != history.End().Seq-history.Base.Seq {
 					t.Errorf("read %d entries of %v", got, history)
 				}

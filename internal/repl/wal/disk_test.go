@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // Only a real file system checks the alignment of direct writes, and that reads through the page cache see them.
 func TestRealDisk(t *testing.T) {
 	options := Options{Dir: t.TempDir() + "/new/log", SegmentSize: 1 << 20}
-	var want []call.Entry
+	var want []replog.Entry
 	for range 3 {
 		l := mustOpen(t, options)
 		if len(want) == 0 {

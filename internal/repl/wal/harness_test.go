@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 const (
@@ -93,10 +93,10 @@ func (l *testLog) mustClose() {
 	}
 }
 
-func (l *testLog) read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes int) []call.Entry {
+func (l *testLog) read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes int) []replog.Entry {
 	l.t.Helper()
-	result := make(chan []call.Entry, 1)
-	l.Read(p, seq, maxBytes, func(entries []call.Entry) { result <- entries })
+	result := make(chan []replog.Entry, 1)
+	l.Read(p, seq, maxBytes, func(entries []replog.Entry) { result <- entries })
 	select {
 	case entries := <-result:
 		return entries
@@ -107,7 +107,7 @@ func (l *testLog) read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes in
 }
 
 // readAll returns every entry of p that can be read.
-func (l *testLog) readAll(p clustermap.PartitionID, maxBytes int) (all []call.Entry) {
+func (l *testLog) readAll(p clustermap.PartitionID, maxBytes int) (all []replog.Entry) {
 	l.t.Helper()
 	for seq := l.Oldest(p); seq != 0; {
 		entries := l.read(p, seq, maxBytes)
@@ -128,12 +128,12 @@ func (l *testLog) write(p clustermap.PartitionID, first, last clustermap.Seq, si
 	}
 }
 
-func entry(seq clustermap.Seq, size int) []call.Entry {
+func entry(seq clustermap.Seq, size int) []replog.Entry {
 	payload := make([]byte, size)
 	for i := range payload {
 		payload[i] = byte(int(seq) + i)
 	}
-	return []call.Entry{{Position: clustermap.Position{Epoch: 1, Seq: seq}, Payload: payload}}
+	return []replog.Entry{{Position: clustermap.Position{Epoch: 1, Seq: seq}, Payload: payload}}
 }
 
 func eventually(t *testing.T, what string, condition func() bool) {

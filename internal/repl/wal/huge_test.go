@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 func TestHugeEntriesAreReadWithoutASecondCopy(t *testing.T) {
@@ -19,7 +19,7 @@ func TestHugeEntriesAreReadWithoutASecondCopy(t *testing.T) {
 		l.Append(0, 1, entry(clustermap.Seq(i+1), size))
 		l.sync()
 	}
-	var got []call.Entry
+	var got []replog.Entry
 	eventually(t, "a read takes little more than its entries", func() bool { // the log may be preparing a segment meanwhile
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

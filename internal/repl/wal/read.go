@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/base/buffers"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 
 // Read implements [replica.Log]. Damage that it finds goes to Options.Fatal. Once
 // the log is closed or has failed, done may never be called.
-func (l *Log) Read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes int, done func([]call.Entry)) {
+func (l *Log) Read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes int, done func([]replog.Entry)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.closed {
@@ -82,7 +82,7 @@ type reading struct {
 	durable   control.Mark // nothing beyond it is read
 	checkAll  bool         // verify other partitions' records too
 	buffer    []byte
-	entries   []call.Entry
+	entries   []replog.Entry
 	payloads  []byte // the block of memory that payloads are being copied to
 }
 

@@ -7,8 +7,8 @@ import (
 	"math"
 
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // A segment is a row of records from offset 0. The format's version is in the file's name.
@@ -128,7 +128,7 @@ const (
 	maxEntryOverhead = binary.MaxVarintLen64 + 2*binary.MaxVarintLen32
 )
 
-func appendEntries(buffer []byte, s span, entries []call.Entry) []byte {
+func appendEntries(buffer []byte, s span, entries []replog.Entry) []byte {
 	buffer = wire.AppendUint(buffer, uint64(s.prev), uint64(s.epoch), uint64(s.first), uint64(len(entries)))
 	for i := range entries {
 		buffer = wire.AppendUint(buffer, uint64(entries[i].Time), uint64(entries[i].Seed))
@@ -149,6 +149,6 @@ func readSpan(body *wire.Reader) span {
 }
 
 // readEntry's payload shares the body's memory.
-func readEntry(body *wire.Reader, position clustermap.Position) call.Entry {
-	return call.Entry{Position: position, Time: int64(body.Uint()), Seed: uint32(body.Uint()), Payload: body.Bytes()}
+func readEntry(body *wire.Reader, position clustermap.Position) replog.Entry {
+	return replog.Entry{Position: position, Time: int64(body.Uint()), Seed: uint32(body.Uint()), Payload: body.Bytes()}
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // eraseCopies leaves a segment as a release without them wrote it.
@@ -72,7 +72,7 @@ func (f *garblingFile) SyncData() error {
 }
 
 // expectInAllRemains requires the entries in what each power cut since the last call would have left.
-func (d *garblingDisk) expectInAllRemains(t *testing.T, synced []call.Entry) {
+func (d *garblingDisk) expectInAllRemains(t *testing.T, synced []replog.Entry) {
 	t.Helper()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -94,7 +94,7 @@ func keepingAll(fs vfs.FS) Options {
 
 func TestGarbledBlocksTakeNoSyncedEntry(t *testing.T) {
 	disk, sizes := &garblingDisk{MemFS: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 1))}, rand.New(rand.NewPCG(2, 2))
-	var synced []call.Entry
+	var synced []replog.Entry
 	for range 8 {
 		l := mustOpen(t, keepingAll(disk))
 		disk.expectInAllRemains(t, synced)

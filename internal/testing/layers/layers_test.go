@@ -20,14 +20,15 @@ var mayImport = map[string][]string{
 	"data":          {"base", "proto"},
 	"exec":          {"base", "proto", "script", "data"},
 	"repl":          {"base", "sys", "proto"},
-	"repl/replica":  {"repl/vitals", "base", "proto"},
+	"repl/replica":  {"repl/vitals", "base", "proto/clustermap", "proto/control", "proto/replog"},
+	"serve":         {"repl/replica", "base", "proto"},
 	"controlplane":  {"base", "sys", "proto", "repl/peer"},
 	"front":         {"base", "sys", "proto", "pubsub", "script"},
 	"front/gateway": {"base", "sys", "proto", "pubsub", "script", "front", "client", "data/idtable"},
 	"client":        {"base", "proto", "pubsub"},
-	"node":          {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "controlplane", "front"},
+	"node":          {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "serve", "controlplane", "front"},
 	"tools":         {"base", "sys", "proto", "data", "exec", "repl", "controlplane", "front", "client", "node"},
-	"cmd":           {"base", "sys", "proto", "data", "exec", "repl", "controlplane", "front", "client", "node", "tools"},
+	"cmd":           {"base", "sys", "proto", "data", "exec", "repl", "serve", "controlplane", "front", "client", "node", "tools"},
 }
 
 func within(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }

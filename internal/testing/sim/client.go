@@ -126,10 +126,10 @@ func (n *node) submit(p clustermap.PartitionID, write bool, onConnection int) *o
 	return op
 }
 
-// SetFull implements replica.Clients. The simulator's requests all reach the Host.
+// SetFull implements serve.Clients. The simulator's requests all reach the Host.
 func (*node) SetFull(clustermap.PartitionID, bool) {}
 
-// Finish implements replica.Clients.
+// Finish implements serve.Clients.
 func (n *node) Finish(request *call.Request) {
 	op := request.Owner.(*operation)
 	if op.sentBeforeEnd != 0 {

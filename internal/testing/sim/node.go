@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/repl/vitals"
+	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/host"
 )
 
@@ -62,14 +63,14 @@ type node struct {
 	record   host.Process // what it saves with the map
 
 	self       clustermap.Member // zero until it is welcomed
-	host       *replica.Host
+	host       *serve.Host
 	clusterMap *clustermap.Map
 	started    time.Duration
 	retiring   bool
 	flushOwed  bool
 
 	connections []*connection
-	traced      map[clustermap.PartitionID]replica.Status
+	traced      map[clustermap.PartitionID]serve.Status
 }
 
 // startNode does nothing if the instance's node is running.
@@ -105,7 +106,7 @@ func (w *world) startNode(inst *instance) {
 func (n *node) serve(self clustermap.Member, first *clustermap.Map) {
 	n.tracef("%v is welcomed", self)
 	n.self, n.started, n.members[self] = self, n.now, n
-	n.host = replica.New(replica.Config{Self: self, Seed: n.random.Uint64(), Tuning: n.plan.tuning, Ports: replica.Ports{
+	n.host = serve.New(serve.Config{Self: self, Seed: n.random.Uint64(), Tuning: n.plan.tuning, Ports: serve.Ports{
 		Log: n.log, Machine: n.store, Network: n, Controllers: n, Clients: n, Copies: copier{n},
 	}})
 	n.recallTime()
@@ -118,7 +119,7 @@ func (n *node) serve(self clustermap.Member, first *clustermap.Map) {
 	})
 	n.repeat(&n.process, 500*time.Millisecond, n.reportUsage)
 	n.repeat(&n.process, vitals.Period, n.examine)
-	n.hintPeers(n.host.LinkUp, (*replica.Host).LinkUp)
+	n.hintPeers(n.host.LinkUp, (*serve.Host).LinkUp)
 }
 
 // reportUsage gives the planner partitions of different sizes and loads.
@@ -209,12 +210,12 @@ func (n *node) crash() {
 	n.store.crash()
 	n.closeSession()
 	if n.host != nil {
-		n.hintPeers(func(clustermap.Member) {}, (*replica.Host).LinkDown)
+		n.hintPeers(func(clustermap.Member) {}, (*serve.Host).LinkDown)
 	}
 }
 
 // hintPeers tells both ends of some of the node's links that they have opened or closed.
-func (n *node) hintPeers(here func(clustermap.Member), there func(*replica.Host, clustermap.Member)) {
+func (n *node) hintPeers(here func(clustermap.Member), there func(*serve.Host, clustermap.Member)) {
 	for _, member := range n.host.Peers() {
 		if peer := n.reach(member); peer.host != nil && n.chance(0.7) {
 			here(member)
@@ -275,7 +276,7 @@ func (n *node) traceReplicas() {
 		return
 	}
 	if n.traced == nil {
-		n.traced = map[clustermap.PartitionID]replica.Status{}
+		n.traced = map[clustermap.PartitionID]serve.Status{}
 	}
 	for status := range n.host.Replicas() {
 		if status.Requests = 0; n.traced[status.Partition] != status {

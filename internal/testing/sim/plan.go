@@ -6,7 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/repl/replica"
+	"lanternfall.example/tallow/internal/serve"
 )
 
 // plan is the shape of a run. Each seed draws its own, and uses only some kinds of
@@ -16,7 +16,7 @@ type plan struct {
 	copies                         int // at the start
 	// Machines are fewer than nodes in about half the runs. There may be no zones.
 	machines, zones int
-	tuning          replica.Tuning
+	tuning          serve.Tuning
 	policy          failover.Policy
 	compactAfter    int
 
@@ -71,17 +71,17 @@ func drawPlan(random *rand.Rand) plan {
 }
 
 // drawTuning makes bounds so small that a few entries fill them.
-func drawTuning(random *rand.Rand) replica.Tuning {
+func drawTuning(random *rand.Rand) serve.Tuning {
 	const ms = time.Millisecond
 	tick := pick(random, 25*ms, 50*ms, 50*ms)
-	return replica.Tuning{
-		Linger: pick(random, 2*ms, 20*ms), Straggle: pick(random, 0, 50*ms), HotRate: pick(random, 1.0, 20, 60, 1000),
-		Tick: tick, Heartbeat: 100 * ms, Silence: pick(random, 175*ms, 300*ms), FirstContact: pick(random, 400*ms, 1000*ms),
-		Resend: pick(random, 100*ms, 250*ms), DropAfter: pick(random, 150*ms, 400*ms, 4000*ms), Hold: pick(random, 200*ms, 1000*ms, 2000*ms),
-		Drain: pick(random, 75*ms, 200*ms), Sweep: pick(random, tick, 200*ms),
-		WindowBytes: pick(random, 200, 1000, 1<<20), ChunkBytes: pick(random, 1, 200, 1<<16), TailBytes: pick(random, 1, 500, 1<<20),
-		ShedWait: pick(random, ms, 50*ms, 50*ms), FlushTime: pick(random, 2*callTime, 8*callTime, 2*ms), Slice: pick(random, 2*callTime, ms/4),
-	}
+	var t serve.Tuning
+	t.Linger, t.Straggle, t.HotRate = pick(random, 2*ms, 20*ms), pick(random, 0, 50*ms), pick(random, 1.0, 20, 60, 1000)
+	t.Tick, t.Heartbeat, t.Silence, t.FirstContact = tick, 100*ms, pick(random, 175*ms, 300*ms), pick(random, 400*ms, 1000*ms)
+	t.Resend, t.DropAfter, t.Hold = pick(random, 100*ms, 250*ms), pick(random, 150*ms, 400*ms, 4000*ms), pick(random, 200*ms, 1000*ms, 2000*ms)
+	t.Drain, t.Sweep = pick(random, 75*ms, 200*ms), pick(random, tick, 200*ms)
+	t.WindowBytes, t.ChunkBytes, t.TailBytes = pick(random, 200, 1000, 1<<20), pick(random, 1, 200, 1<<16), pick(random, 1, 500, 1<<20)
+	t.ShedWait, t.FlushTime, t.Slice = pick(random, ms, 50*ms, 50*ms), pick(random, 2*callTime, 8*callTime, 2*ms), pick(random, 2*callTime, ms/4)
+	return t
 }
 
 // withoutFaults is fit to print: functions would show as addresses.

@@ -26,7 +26,7 @@ func mix(digest uint64, values ...uint64) uint64 {
 	return digest
 }
 
-// store implements replica.Machine. The node's disk holds what has been flushed.
+// store implements serve.Machine. The node's disk holds what has been flushed.
 type store struct {
 	*node
 	partitions []storedPartition

@@ -1,0 +1,27 @@
+package serve
+
+// A read at the primary runs at once, but its reply is held until the protocol has shown that no newer primary existed (R4).
+
+// awaitConfirmation holds a read that has run.
+func (r *partition) awaitConfirmation(p pending) {
+	p.at, p.round = r.End(), r.host.NextRound()
+	if reads := r.inflight.reads.Items(); len(reads) == 0 || reads[len(reads)-1].round != p.round {
+		r.WantRound()
+	}
+	r.inflight.reads.Push(p)
+}
+
+// Confirmed answers the reads of this epoch that have waited for a round or an earlier one.
+func (r *partition) Confirmed(round uint64) {
+	for r.inflight.reads.Len() > 0 && r.inflight.reads.Front().at.Epoch == r.Epoch() && r.inflight.reads.Front().round <= round {
+		r.inflight.finishRead()
+	}
+}
+
+// tickReads turns to all the backups once a read has waited long.
+func (r *partition) tickReads() {
+	h, reads := r.host, &r.inflight.reads
+	if r.ConfirmReads(); reads.Len() > 0 && h.now-reads.Front().arrived >= h.tuning.Tick/2 {
+		r.HastenReads(reads.Front().at)
+	}
+}

@@ -1,0 +1,88 @@
+package serve
+
+import (
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// This file ends requests: with their reply, with a redirect, or because they have waited too long.
+
+// tick ends requests that have waited too long, and reports whether any remain.
+func (a *admission) tick() bool {
+	r, h := a.replica, a.replica.host
+	r.inflight.expireOverdue(h.now - h.tuning.Hold)
+	isOut := !r.Serving() || !r.HasWorkingQuorum() || !r.HearsQuorum()
+	r.inflight.endExpired(isOut)
+	if c := r.running; c != nil && c.Request != nil && c.Abandoned.Load() {
+		r.cancelRunningRead()
+	}
+	r.shedder.shed()
+	if a.held.Len() == 0 {
+		return r.inflight.any()
+	}
+	// If only this node has lost touch with the primary, no failover will come.
+	end, patience := func(request *call.Request) { h.finish(request, call.Unavailable) }, h.tuning.Hold
+	if r.Config().Phase == clustermap.Active && r.lead == nil && r.inflight.writes.Len() == 0 && !r.inflight.runsRequest() {
+		end, patience = h.redirect, h.tuning.Hold/4
+	}
+	switch {
+	case !r.Serving():
+	case r.shedder.isShedding():
+		end = func(request *call.Request) { h.finish(request, call.Overloaded) }
+	case r.HasWorkingQuorum():
+		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
+	}
+	a.endExpiredInRuns(end)
+	a.endHeld(func(f *flow) bool {
+		first := f.requests.Front()
+		return h.now-f.movedAt >= patience || first.HasExpired(isOut, true) && !r.isBeingPromised(first)
+	}, end)
+	r.shedder.updateFull()
+	a.retry()
+	return true
+}
+
+// redirect names the primary, or during a failover a replica that will hold the request.
+func (h *Host) redirect(request *call.Request) {
+	if int(request.Partition) < len(h.Map().Partitions) {
+		config := h.Map().Partitions[request.Partition]
+		request.MovedTo = config.Leader.Node
+		if request.MovedTo == 0 {
+			request.MovedTo = config.Backups()[0].Node
+		}
+		if request.MovedTo != h.Self().Node {
+			h.finish(request, call.Moved)
+			return
+		}
+	}
+	request.MovedTo = 0
+	h.finish(request, call.Unavailable)
+}
+
+// answer ends a request whose entry has been applied.
+func (h *Host) answer(request *call.Request) {
+	after := request.Reply.After
+	if after == nil {
+		h.finish(request, call.Done)
+		return
+	}
+	request.Reply.After = nil
+	after(func() { h.finish(request, call.Done) })
+}
+
+func (h *Host) finish(request *call.Request, outcome call.Outcome) {
+	if request.Wait != nil && h.parksAgain(request, outcome) {
+		return
+	}
+	if outcome != call.Done {
+		request.DiscardReply()
+		request.NoteRefusal()
+	}
+	request.Outcome = outcome
+	h.handBack(request)
+}
+
+func (h *Host) handBack(request *call.Request) {
+	h.closeCall(request)
+	h.Clients.Finish(request)
+}

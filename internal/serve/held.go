@@ -1,0 +1,327 @@
+package serve
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/base/fifo"
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// Requests that have not started wait in one queue for each connection, which keeps its order. The queues
+// take turns by time, so a deep pipeline delays only its own client.
+
+// prepareAhead is how many of a connection's requests load their data at once.
+const prepareAhead = 64
+
+// A flow is one connection's held requests to one partition. It is never empty.
+type flow struct {
+	key      uint64 // see flowKey
+	requests fifo.Queue[pending]
+	// prepared counts the first requests, whose loads have been started.
+	prepared int
+	// movedAt is when it began, or last had a request started.
+	movedAt time.Duration
+	// place orders those that wait for locks, during a review.
+	place int64
+}
+
+// An obstacle is why a request cannot start.
+type obstacle uint8
+
+const (
+	none obstacle = iota
+	// noTurn holds up the whole partition: it has no primary, runs a long call, or has used its time.
+	noTurn
+	// noWindow holds up every write.
+	noWindow
+	// The rest hold up one connection. With noReplyMemory its own replies pile up, and with noMemory everyone's.
+	notLoaded
+	noMemory
+	noReplyMemory
+	// noDiskSpace lasts while the space that a write needs has been granted to others, or is being freed.
+	noDiskSpace
+	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
+	awaitsEarlier
+	// lockedKey lasts while a block across slots has one of its keys, or an older one waits for it.
+	lockedKey
+	// noReadIndex lasts until a backup has a state that it may show.
+	noReadIndex
+	// longWait is for the load of a big sorted set, a sweep, a rest, a census or a rerun. The partition serves other requests meanwhile.
+	longWait
+)
+
+// holdsOnlyRun reports whether a connection's other runs may pass a request that waits for this.
+func (why obstacle) holdsOnlyRun() bool { return why == lockedKey || why == longWait }
+
+// longWaitIfRoom bounds the flows that are set aside, since each is tried at every tick. So many requests are an overload.
+func (q *heldRequests) longWaitIfRoom() obstacle {
+	const mostAside = 1024
+	if q.aside.Len() < mostAside {
+		return longWait
+	}
+	return notLoaded
+}
+
+// heldRequests has each flow in one of five lists, by what its first request waits for.
+type heldRequests struct {
+	flows                                  map[uint64]*flow
+	ready, writers, blocked, locked, aside fifo.Queue[*flow]
+	count                                  int
+}
+
+func (q *heldRequests) Len() int { return q.count }
+
+func (q *heldRequests) lists() [5]*fifo.Queue[*flow] {
+	return [...]*fifo.Queue[*flow]{&q.writers, &q.ready, &q.blocked, &q.locked, &q.aside}
+}
+
+func (q *heldRequests) listFor(why obstacle) *fifo.Queue[*flow] {
+	switch why {
+	case noWindow:
+		return &q.writers
+	case notLoaded, noMemory, noReplyMemory, noDiskSpace, awaitsEarlier, noReadIndex:
+		return &q.blocked
+	case lockedKey:
+		return &q.locked
+	case longWait:
+		return &q.aside
+	default:
+		return &q.ready
+	}
+}
+
+func (q *heldRequests) all(yield func(*flow) bool) {
+	for _, list := range q.lists() {
+		for _, f := range list.Items() {
+			if !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// queued is all without the flows that wait for a lock or have been set aside. That is no sign of overload.
+func (q *heldRequests) queued(yield func(*flow) bool) {
+	left := len(q.flows) - q.locked.Len() - q.aside.Len()
+	for f := range q.all {
+		if left--; left < 0 || !yield(f) {
+			return
+		}
+	}
+}
+
+// hold puts a request behind its connection's others. The obstacle matters only if there are none.
+func (a *admission) hold(p pending, why obstacle) {
+	r := a.replica
+	h, q, key := r.host, &a.held, flowKey(p.Request, why)
+	f := q.flows[key]
+	if f == nil {
+		if q.flows == nil {
+			q.flows = map[uint64]*flow{}
+		}
+		f = h.newFlow()
+		f.key, f.movedAt = key, p.arrived
+		q.flows[key] = f
+		q.listFor(why).Push(f)
+	} else if f.prepared == f.requests.Len() && f.prepared < prepareAhead {
+		a.retry() // so that this one's data is loaded beside that of the others
+	}
+	f.requests.Push(p)
+	q.count++
+	h.held++
+	r.Watch()
+}
+
+// popHeld removes a flow's first request. The caller must then drop the flow or put it back in a list.
+func (a *admission) popHeld(f *flow) pending {
+	a.held.count--
+	a.replica.host.held--
+	f.prepared = max(f.prepared-1, 0)
+	return f.requests.Pop()
+}
+
+// maxSpareFlows is about the number of connections that a crowded partition has.
+const maxSpareFlows = 4096
+
+func (h *Host) newFlow() *flow {
+	if h.spareFlows.Len() == 0 {
+		return new(flow)
+	}
+	return h.spareFlows.Pop()
+}
+
+func (a *admission) dropFlow(f *flow) {
+	delete(a.held.flows, f.key)
+	if len(a.held.flows) == 0 {
+		a.held.flows = nil
+	}
+	if spare := &a.replica.host.spareFlows; spare.Len() < maxSpareFlows && f.requests.Cap() <= fifo.IdleCapacity/4 {
+		spare.Push(f)
+	}
+}
+
+// takeHeld removes all held requests, and returns them in order of arrival.
+func (a *admission) takeHeld() (held []pending) {
+	for f := range a.held.all {
+		held = append(held, f.requests.Items()...)
+	}
+	a.replica.host.held -= len(held)
+	a.held = heldRequests{}
+	slices.SortFunc(held, byTicket)
+	return held
+}
+
+func byTicket(a, b pending) int { return cmp.Compare(a.ticket, b.ticket) }
+
+// dispatchHeld gives the flows turns, until none can go on.
+func (a *admission) dispatchHeld() {
+	r := a.replica
+	q := &a.held
+	retryBlocked := a.retryHeld
+	a.retryHeld = false
+	defer r.shedder.updateFull()
+	if r.shedder.moreStale {
+		r.shedder.shedSome()
+	}
+	if !r.BetterElsewhere() && !r.Serving() {
+		return
+	}
+	for retryBlocked && q.aside.Len() > 0 {
+		q.ready.Push(q.aside.Pop())
+	}
+	for retryBlocked && q.blocked.Len() > 0 {
+		q.ready.Push(q.blocked.Pop())
+	}
+	if retryBlocked && a.gate != nil || q.locked.Len() > 0 && !r.Serving() {
+		a.reviewLocked()
+	}
+	for previewed := 0; ; previewed-- {
+		list := &q.ready
+		if q.writers.Len() > 0 && (!r.Serving() || r.window.isOpen()) {
+			list = &q.writers
+		}
+		if previewed == 0 && r.running == nil && r.share.hasTime() {
+			previewed = a.previewHeld(list)
+		}
+		if list.Len() == 0 || !a.giveTurn(list) {
+			return
+		}
+	}
+}
+
+// giveTurn starts about a Slice of work from the first flow of a list. It reports whether another turn may follow.
+func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
+	r := a.replica
+	h, f, why := r.host, *list.Front(), none
+	began, logged, started := r.share.used(), r.inflight.writes.Len(), false
+	for f.requests.Len() > 0 && why == none && r.share.used()-began+time.Duration(r.inflight.writes.Len()-logged)*r.window.entryCost < h.tuning.Slice {
+		p := *f.requests.Front()
+		waited := h.waited(&p)
+		p.arrived = max(p.arrived, f.movedAt) // its client has been hearing of earlier requests until then
+		if p.IsOutOfTurn() {
+			h.refuseOutOfTurn(p.Request, true)
+		} else {
+			why = a.dispatch(p)
+		}
+		if why == none {
+			a.popHeld(f)
+			f.movedAt, started = h.now, true
+			r.shedder.noteMove(waited)
+		} else if why.holdsOnlyRun() && flowKey(p.Request, why) != f.key {
+			a.hold(a.popHeld(f), why)
+			why = none
+		}
+	}
+	if why == noTurn && !started {
+		return false // it keeps its place
+	}
+	list.Pop()
+	if f.requests.Len() == 0 {
+		a.dropFlow(f)
+		return true
+	}
+	switch why {
+	case notLoaded:
+		a.prepareAhead(f)
+	case longWait:
+		if f.requests.Front().Census.IsOpen() {
+			a.prepareAhead(f)
+		}
+	case noReplyMemory:
+		f.movedAt = h.now // its own client keeps it waiting
+	default:
+	}
+	a.held.listFor(why).Push(f)
+	return true
+}
+
+// prepareAhead starts the loads of the requests behind one that waits for the disk.
+func (a *admission) prepareAhead(f *flow) {
+	r := a.replica
+	requests := f.requests.Items()
+	if end := min(len(requests), prepareAhead); requests[0].Census != nil {
+		a.countAhead(requests[min(f.prepared, end):end])
+	}
+	for f.prepared = max(f.prepared, 1); f.prepared < min(len(requests), prepareAhead); f.prepared++ {
+		if !r.host.Machine.LoadAhead(call.Upcoming{Partition: r.id, Payload: requests[f.prepared].Payload}) {
+			return
+		}
+	}
+}
+
+// endHeld ends the first requests of each flow, for as long as they are due or follow one that was refused.
+func (a *admission) endHeld(due func(*flow) bool, end func(*call.Request)) {
+	for _, list := range a.held.lists() {
+		for range list.Len() {
+			f := list.Pop()
+			a.endFirstOf(f, due, end)
+			if f.requests.Len() > 0 {
+				list.Push(f)
+			} else {
+				a.dropFlow(f)
+			}
+		}
+	}
+}
+
+func (a *admission) endFirstOf(f *flow, due func(*flow) bool, end func(*call.Request)) {
+	r := a.replica
+	for f.requests.Len() > 0 {
+		switch first := f.requests.Front(); {
+		case due(f):
+			end(a.popHeld(f).Request)
+		case first.Abandoned.Load() && !r.isBeingPromised(first):
+			r.host.finish(a.popHeld(f).Request, call.Unavailable)
+		case first.IsOutOfTurn():
+			r.host.refuseOutOfTurn(a.popHeld(f).Request, true)
+		default:
+			return
+		}
+	}
+}
+
+// holdAgain holds requests that had started, ahead of those that arrived later.
+func (a *admission) holdAgain(started []pending) {
+	all := slices.Concat(started, a.takeHeld())
+	slices.SortFunc(all, byTicket)
+	for _, p := range all {
+		p.DiscardReply()
+		a.hold(p, noTurn)
+	}
+	a.retryHeld = true
+}
+
+func (a *admission) holdFirst(p pending) {
+	later := a.takeHeld()
+	a.hold(p, noTurn)
+	for _, other := range later {
+		a.hold(other, noTurn)
+	}
+}
+
+func (a *admission) wakeHeld() {
+	a.retryHeld = true
+	a.replica.Touch()
+}

@@ -1,0 +1,79 @@
+package serve
+
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/fifo"
+	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// inflight has a replica's requests that have started, each queue in order of arrival, and keeps each connection's order
+// when one of them fails. They outlive an epoch: a deposed primary learns from the next one's log what
+// became of its writes, so their clients see a pause and not UNKNOWN.
+type inflight struct {
+	replica *partition
+	// writes are in the log, and wait to be applied.
+	writes  fifo.Queue[pending]
+	writers writerIndex
+	// reads have their answer, and wait for proof that it was current (R4).
+	reads fifo.Queue[pending]
+	// offers have their reply too, and wait for its release.
+	offers []*offer
+	seen   *seenTable
+}
+
+// any reports whether any request has started and is unanswered.
+func (in *inflight) any() bool {
+	return in.writes.Len()+in.reads.Len()+len(in.offers) > 0 || in.runsRequest()
+}
+
+func (in *inflight) runsRequest() bool {
+	return in.replica.running != nil && in.replica.running.Request != nil
+}
+
+func (in *inflight) mayHaveWrite(conn uint64) bool { return in.writers.has(in.writes.Items(), conn) }
+
+// awaits reports whether the first of the writes waits for e.
+func (in *inflight) awaits(e *call.Entry) bool {
+	return in.writes.Len() > 0 && in.writes.Front().at == e.Position
+}
+
+// settleEarlier answers or restarts the requests whose fate the commit of e settles.
+func (in *inflight) settleEarlier(e *call.Entry) {
+	// An entry made after a read ran, and committed, shows that the read was current.
+	for in.reads.Len() > 0 && in.reads.Front().at.Epoch == e.Epoch && in.reads.Front().at.Seq < e.Seq {
+		in.finishRead()
+	}
+	if in.writes.Len() > 0 && in.writes.Front().at.Epoch < e.Epoch || in.reads.Len() > 0 && in.reads.Front().at.Epoch < e.Epoch {
+		in.restart()
+	}
+}
+
+// finishRead answers the first read. The requests have left the processor's cache while they waited, so it fetches a later one.
+func (in *inflight) finishRead() {
+	const ahead = 6
+	if reads := in.reads.Items(); len(reads) > ahead {
+		prefetch.Value(reads[ahead].Request)
+	}
+	in.replica.host.finish(in.reads.Pop().Request, call.Done)
+}
+
+// restart holds again the requests of an epoch that has ended without
+// them. Epochs never fall along a log, so they can no longer commit.
+func (in *inflight) restart() {
+	started := slices.Concat(in.reads.Items(), in.writes.Items())
+	in.reads.Truncate(0)
+	in.writes.Truncate(0)
+	in.replica.admission.holdAgain(started)
+}
+
+// abandon gives up on started requests, when the log will not tell their fate.
+func (in *inflight) abandon() {
+	r := in.replica
+	r.cancelRunning()
+	for len(in.offers) > 0 {
+		in.giveUpOffer(in.offers[0])
+	}
+	in.expire(r.host.now)
+}

@@ -1,0 +1,197 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// This file holds the replies of provisional takes until they may be released (P3).
+
+// An offer is a request that has its reply, and a lock for it.
+type offer struct {
+	pending
+	lock *twophase.Lock
+	// isAsked says that its turn has come, and isAccepted that its owner has answered the last question. Until then it counts its silence.
+	isAsked, isAccepted bool
+	silence             time.Duration
+	// isSentOn says that this node has asked a later primary to withdraw it.
+	isSentOn bool
+}
+
+// keepsTake is told of each request whose entry has been applied, and reports whether that must not be answered yet.
+func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
+	r, in := a.replica, &a.replica.inflight
+	if p.Reply.PutOff {
+		a.returnToLine(p)
+		return true
+	}
+	if lock == nil || !p.Takes || resp.IsError(p.Reply.Body) {
+		return false
+	}
+	if earlier := in.offerOf(lock); earlier != nil { // its gateway has sent it again
+		in.giveUpOffer(earlier)
+	}
+	in.offers = append(in.offers, &offer{pending: p, lock: lock})
+	r.Watch()
+	return true
+}
+
+// returnToLine holds a fenced call that has left no trace, ahead of what was sent behind it.
+func (a *admission) returnToLine(p pending) {
+	if p.DiscardReply(); p.Wait != nil && p.Wait.Waiter != nil {
+		p.Wait.Waiter.(*waiter).isLogged = false
+	}
+	p.followsPush = false
+	_ = a.replica.host.callOf(p.Request).Decode() // a review needs its keys
+	a.currentGate()
+	a.hold(p, lockedKey)
+	slices.SortFunc(a.held.flows[flowKey(p.Request, lockedKey)].requests.Items(), byTicket)
+	a.retry()
+}
+
+func (in *inflight) offerOf(lock *twophase.Lock) *offer {
+	if i := slices.IndexFunc(in.offers, func(o *offer) bool { return o.lock == lock }); i >= 0 {
+		return in.offers[i]
+	}
+	return nil
+}
+
+func (in *inflight) dropOffer(o *offer) {
+	in.offers = slices.DeleteFunc(in.offers, func(other *offer) bool { return other == o })
+	if a := &in.replica.admission; a.held.flows[flowKey(o.Request, lockedKey)] != nil {
+		a.retry()
+	}
+}
+
+func (in *inflight) giveUpOffer(o *offer) {
+	in.dropOffer(o)
+	in.giveUp(o.pending)
+}
+
+func (in *inflight) answerOffer(o *offer) {
+	in.dropOffer(o)
+	in.replica.host.answer(o.Request)
+}
+
+// reviewOffers moves each as far as it can go.
+func (r *partition) reviewOffers() {
+	in := &r.inflight
+	var accepted []uint64
+	for _, o := range slices.Clone(in.offers) {
+		switch {
+		case r.MayPropose():
+			if r.advanceOffer(o) {
+				accepted = append(accepted, o.lock.Version)
+			}
+		case r.lead != nil, o.isSentOn, !r.BetterElsewhere():
+		case o.Taker != nil && o.Taker.Withdraw != nil:
+			o.isSentOn = true
+			o.Taker.Withdraw()
+		default:
+			in.giveUpOffer(o) // its gateway asks the new primary
+		}
+	}
+	if len(accepted) > 0 {
+		r.AnnounceReleases(r.setOfOnly(accepted))
+	}
+}
+
+// advanceOffer reports whether the backups must now be told of the take. That waits for its owner's answer, so that the next primary
+// can withdraw the take of a silent one. The owner is asked again meanwhile, so that its last word is only one round trip before its reply.
+func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
+	l := r.lead
+	take := l.openTake(o.lock)
+	isDelivered := func(earlier *twophase.Lock) bool { return l.openTake(earlier).isDelivered }
+	switch {
+	case take.verdictAt != 0, o.isSentOn, r.running != nil, !r.host.Machine.Blocks(r.id).Has(o.lock):
+		return false
+	case r.Applied() < l.lastWithdrawal: // that may have been meant for an earlier lock of the same name
+		return false
+	case o.isAsked:
+	case !r.host.Machine.Blocks(r.id).FollowsOnly(o.lock, isDelivered):
+		return false
+	default:
+		r.askOwner(o)
+	}
+	switch version := o.lock.Version; {
+	case !o.isAccepted:
+	case !r.HasAnnounced(version):
+		r.askOwner(o)
+		return true
+	case r.QuorumHasHeard(version):
+		take.isHeld, take.isInherited, take.age = false, false, 0
+		r.inflight.answerOffer(o)
+	}
+	return false
+}
+
+func (r *partition) askOwner(o *offer) {
+	if o.isAsked, o.isAccepted = true, o.Taker == nil || o.Taker.Ask == nil; !o.isAccepted {
+		o.Taker.Ask(func() {
+			o.isAccepted, o.silence = true, 0
+			r.Touch()
+		})
+	}
+}
+
+// endOffers follows the applying of a Finish, and ends the offers that have lost their locks.
+func (r *partition) endOffers(verdict *twophase.Step) {
+	in, records := &r.inflight, r.host.Machine.Blocks(r.id)
+	for _, o := range slices.Clone(in.offers) {
+		switch {
+		case records.Has(o.lock):
+		case verdict.Commit && string(verdict.Attempt) == string(o.lock.Attempt):
+			in.answerOffer(o)
+		case o.isSentOn: // its name is spent, since that verdict may come again
+			in.dropOffer(o)
+			r.host.redirect(o.Request)
+		default:
+			in.dropOffer(o)
+			r.admission.returnToLine(o.pending)
+		}
+	}
+}
+
+// tickOffers ends those that wait in vain.
+func (r *partition) tickOffers() {
+	in, h := &r.inflight, r.host
+	for _, o := range slices.Clone(in.offers) {
+		works := r.MayPropose() && r.HasWorkingQuorum() && r.HearsQuorum()
+		switch {
+		case !h.Machine.Blocks(r.id).Has(o.lock) && r.running == nil: // a restore has dropped it
+			in.giveUpOffer(o)
+		case !works:
+			if !in.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired(true, false) || h.now-o.started >= h.tuning.Hold) {
+				in.giveUpOffer(o)
+			}
+		case r.running == nil && r.lead.openTake(o.lock).verdictAt <= r.Applied():
+			r.awaitOwner(o)
+		}
+	}
+}
+
+// awaitOwner gives up on a gateway that does not answer. No verdict is logged in a handover, so that can't wait for turns either.
+func (r *partition) awaitOwner(o *offer) {
+	take, draining := r.lead.openTake(o.lock), r.Draining()
+	if o.isAsked && !o.isAccepted {
+		o.silence += r.host.tuning.Tick
+	}
+	switch {
+	case take.verdictAt != 0: // a stop of the log has skipped it
+	case o.isAccepted:
+		return
+	case draining && !o.isAsked, o.silence >= briefWait && (draining || o.Abandoned.Load()):
+	case o.silence >= r.host.tuning.Hold, o.silence >= wantedPatience && r.isWanted(o.lock):
+		r.admission.dismissTakesOf(o.lock)
+	default:
+		return
+	}
+	if take.isHeld {
+		r.proposeVerdict(o.lock, false)
+	} else {
+		r.inflight.giveUpOffer(o)
+	}
+}

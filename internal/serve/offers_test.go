@@ -1,0 +1,298 @@
+package serve
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
+)
+
+// expectLocksAfter lets only the takes age.
+func (p *lockingPrimary) expectLocksAfter(t *testing.T, wait time.Duration, locks int, swept uint64) {
+	t.Helper()
+	p.backup.SetSilent(false)
+	for range wait / p.r.host.tuning.Tick {
+		p.r.tickTakes()
+	}
+	p.run(4*stepTime, func() {})
+	if got := len(p.records.Locks()); got != locks || p.r.host.stats.TakesSwept != swept {
+		t.Fatalf("%d takes are open and %d were run unconfirmed, want %d and %d", got, p.r.host.stats.TakesSwept, locks, swept)
+	}
+}
+
+// takeByGateway returns what has the gateway accept the reply, once it has been asked.
+func (p *lockingPrimary) takeByGateway() (take *call.Request, accept *func()) {
+	take, accept = p.take(), new(func())
+	take.Taker = &call.Taker{Ask: func(given func()) { *accept = given }}
+	return take, accept
+}
+
+// stack has so many takes share a commit.
+func (p *lockingPrimary) stack(t *testing.T, count int) (takes []*call.Request) {
+	t.Helper()
+	first := p.take()
+	for range count {
+		takes = append(takes, p.take())
+	}
+	p.expectEnded(t, first)
+	p.r.host.pass(stackWait)
+	p.expectEnded(t, p.deliver(first), takes[0])
+	return takes
+}
+
+func TestReplyOfATakeWaitsForItsGatewayAndForABackup(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	p.expectEnded(t)
+	p.missesReleases = true
+	p.backup.HearReleases(false)
+	for range 2 {
+		(*accept)()
+		p.expectEnded(t)
+	}
+	p.missesReleases = false
+	p.expectEnded(t, take)
+}
+
+func TestTakeIsWithdrawnIfItsGatewayFallsSilentWhileTheBackupsAreTold(t *testing.T) {
+	p := newSuccessor()
+	_, accept := p.takeByGateway()
+	p.expectEnded(t)
+	(*accept)()
+	p.expectEnded(t)
+	p.r.inflight.offers[0].Abandoned.Store(true)
+	p.expectLocksAfter(t, 2*briefWait, 0, 0)
+}
+
+func TestSlowGatewayHasItsFullTimeForEachAnswer(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	p.expectEnded(t)
+	p.do("GET wallet", nil)
+	for range 2 {
+		p.expectLocksAfter(t, wantedPatience*2/3, 1, 0)
+		(*accept)()
+		p.r.reviewOffers()
+	}
+	if p.expectEnded(t, take); take.Outcome != call.Done {
+		t.Errorf("the take ended with outcome %d", take.Outcome)
+	}
+}
+
+func TestTakeOfASilentGatewayIsWithdrawn(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(stockedPrimary, *call.Request)
+		patience  time.Duration
+	}{
+		"unwanted": {func(stockedPrimary, *call.Request) {}, DefaultTuning().Hold},
+		"wanted":   {func(p stockedPrimary, _ *call.Request) { p.do("GET wallet", nil) }, wantedPatience},
+		"closed":   {func(_ stockedPrimary, take *call.Request) { take.Abandoned.Store(true) }, briefWait},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newSuccessor()
+			take, accept := p.takeByGateway()
+			p.expectEnded(t)
+			c.meanwhile(p, take)
+			p.expectLocksAfter(t, c.patience/2, 1, 0)
+			for range c.patience / p.r.host.tuning.Tick {
+				p.r.tickTakes()
+			}
+			(*accept)() // too late
+			p.r.reviewOffers()
+			take.Abandoned.Store(true)
+			if p.expectLocksAfter(t, 0, 0, 0); take.Outcome != call.Unavailable {
+				t.Errorf("the take ended with outcome %d", take.Outcome)
+			}
+		})
+	}
+}
+
+func TestReleasedTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T) {
+	p := newSuccessor()
+	p.expectEnded(t, p.take())
+	p.expectLocksAfter(t, wantedPatience/2, 1, 0)
+	p.do("GET wallet", nil)
+	p.r.Config().Phase = clustermap.Levelling
+	for range staleAge / p.r.host.tuning.Tick {
+		p.r.tickTakes()
+	}
+	p.r.Config().Phase = clustermap.Active
+	p.expectLocksAfter(t, wantedPatience/4, 1, 0)
+	p.expectLocksAfter(t, wantedPatience/4, 0, 1)
+}
+
+func TestTakesThatHoldUpNobodyStayOpenUnlessTheyAreMany(t *testing.T) {
+	p := newSuccessor()
+	for i := range mostStale + 2 {
+		p.expectEnded(t, p.takeFrom(string(rune('a'+i))))
+	}
+	p.expectLocksAfter(t, staleAge/2, mostStale+2, 0)
+	p.expectLocksAfter(t, 3*staleAge, mostStale, 2)
+}
+
+// No entry commits once the line is in the log.
+func TestPopsInASlowLineShareOneCommit(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 40)
+	for i, take := range line[1:] {
+		p.deliver(line[i])
+		p.r.reviewOffers()
+		p.backup.HearReleases(true)
+		if p.r.reviewOffers(); !slices.Equal(p.ended, line[1:i+2]) || take.Outcome != call.Done || take.Take == nil {
+			t.Fatalf("after %d verdicts, %d more pops have their replies", i+1, len(p.ended))
+		}
+	}
+}
+
+func TestSlowLinePassesAFullWindow(t *testing.T) {
+	p := newSuccessor()
+	first := p.take()
+	p.expectEnded(t, first)
+	const workers = 40
+	for range workers {
+		p.take().Taker = new(call.Taker)
+	}
+	p.r.host.pass(stackWait)
+	p.r.window.entryCost = mostAhead / (2 * workers)
+	p.deliver(first)
+	before := p.r.End().Seq
+	p.r.admission.dispatchHeld()
+	if logged := p.r.End().Seq - before; logged != workers || p.r.window.isOpen() {
+		t.Errorf("%d takes were logged, and the window is open: %t", logged, p.r.window.isOpen())
+	}
+}
+
+func TestTakesOverAWithdrawnOneStartAgainInOrder(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 3)
+	before := p.r.End().Seq
+	verdict := twophase.FinishOfTake(line[0].Take, clustermap.SlotOf("wallet"), false)
+	p.expectEnded(t, p.send(verdict.AppendPayload(nil, nil), true, nil), line[1])
+	if logged := p.r.End().Seq - before; logged != 3 {
+		t.Errorf("%d entries were logged, want the verdict and two takes", logged)
+	}
+	p.expectEnded(t, p.deliver(line[1]), line[2])
+}
+
+func TestVerdictOnATakeHoldsForThoseUnderIt(t *testing.T) {
+	p := newSuccessor()
+	p.deliver(p.stack(t, 3)[2])
+	p.expectLocksAfter(t, 0, 0, 0)
+}
+
+func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	write := &call.Request{Write: true, Conn: take.Conn, Behind: true, Turn: take.Turn, Payload: blockOf("INCR other").AppendPayload(nil)}
+	write.Number++
+	p.r.host.Submit(write)
+	for range 2 {
+		p.expectEnded(t)
+		(*accept)()
+	}
+	p.expectEnded(t, take, write)
+}
+
+// succeed has the primary die with its offers, and take over again as a replica that has heard what its backup had.
+func (p *lockingPrimary) succeed(isSure bool) {
+	p.r.inflight.offers, p.r.lead.takes = nil, nil
+	p.backup.ShareReleases(isSure)
+	p.r.inheritTakes()
+}
+
+func TestTakeOfASilentGatewayIsWithdrawnIfItsPrimaryDies(t *testing.T) {
+	for name, released := range map[string]int{"alone": 0, "before another that was released": 1} {
+		t.Run(name, func(t *testing.T) {
+			p := newSuccessor()
+			p.takeByGateway()
+			p.expectEnded(t)
+			for range released {
+				p.expectEnded(t, p.takeFrom("other"))
+			}
+			p.succeed(true)
+			p.do("GET wallet", nil)
+			p.expectLocksAfter(t, wantedPatience, released, 0)
+		})
+	}
+}
+
+// The mark first leaves it out, since a later take is released before it.
+func TestTakeThatWasReleasedLateRunsIfItsPrimaryDies(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	p.expectEnded(t)
+	p.expectEnded(t, p.takeFrom("other"))
+	p.missesReleases = true
+	for range 2 {
+		(*accept)()
+		p.expectEnded(t)
+	}
+	p.missesReleases = false
+	p.expectEnded(t, take)
+	p.succeed(true)
+	p.do("GET wallet", nil)
+	p.expectLocksAfter(t, wantedPatience, 1, 1)
+}
+
+// expectLossOfAJob has another request want the key of a take whose client has had no reply.
+func (p *lockingPrimary) expectLossOfAJob(t *testing.T, how string) {
+	t.Helper()
+	p.do("GET wallet", nil)
+	for range wantedPatience / p.r.host.tuning.Tick {
+		p.r.tickTakes()
+	}
+	var symptom error
+	if p.r.host.stats.TakesSwept > 0 {
+		symptom = errors.New(how + ", and the take has run")
+	}
+	knownbug.Expect(t, "Q2", symptom)
+}
+
+// The partition has seen the same as if the job had been delivered.
+func TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
+	p := newSuccessor()
+	take, accept := p.takeByGateway()
+	for range 2 {
+		p.expectEnded(t)
+		(*accept)()
+	}
+	p.expectEnded(t, take)
+	p.expectLossOfAJob(t, "the gateway passed nothing on")
+}
+
+// The backups have heard the same as if the gateway had answered again.
+func TestOpenBugGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *testing.T) {
+	p := newSuccessor()
+	_, accept := p.takeByGateway()
+	p.expectEnded(t)
+	(*accept)()
+	p.expectEnded(t)
+	p.succeed(true)
+	p.expectLossOfAJob(t, "no primary released the reply")
+}
+
+// What the backups have heard is only in their memory.
+func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *testing.T) {
+	p := newSuccessor()
+	p.takeByGateway()
+	p.expectEnded(t)
+	p.succeed(false)
+	p.expectLossOfAJob(t, "no replica was told of a release")
+}
+
+func TestSetsOfTakesHaveExceptionsOnlyFromLevel6(t *testing.T) {
+	for level, want := range map[clustermap.Level]int{clustermap.Level5: 0, clustermap.Level6: 1} {
+		p := newSuccessor()
+		p.fixture.SetLevels(level, level)
+		p.expectEnded(t, p.takeFrom("a"), p.takeFrom("b"))
+		locks := p.r.host.Machine.Blocks(p.r.id).Locks()
+		if set := p.r.setOfOnly([]uint64{max(locks[0].Version, locks[1].Version)}); len(set.Except) != want {
+			t.Errorf("at level %d the set of the later of two open takes is %+v", level, set)
+		}
+	}
+}

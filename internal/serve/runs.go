@@ -1,0 +1,91 @@
+package serve
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// Committed entries are taken a few dozen at a time. Their calls are opened together, so that each is
+// decoded once for the Machine's preview and for its applying, and the Machine may apply them as a run.
+
+// previewBytes ends a batch of long calls, such as blocks, early enough for all that they need to stay in the processor's cache.
+const previewBytes = 3 << 10
+
+// An openCall is that of a committed entry, until the entry has been applied.
+type openCall struct {
+	at clustermap.Position
+	*call.Call
+}
+
+// hasOpened reports whether e, the next entry to apply, has its call. That is the same one for as long as it waits for data.
+func (r *partition) hasOpened(e *call.Entry) bool {
+	return r.opened.Len() > 0 && r.opened.Front().at == e.Position
+}
+
+// openCalls opens those of the first of the next entries, and adds them to what the Machine is shown next.
+func (r *partition) openCalls(entries []call.Entry) {
+	h := r.host
+	for r.opened.Len() > 0 {
+		r.dropNextCall()
+	}
+	writes := r.inflight.writes.Items()
+	for i, bytes := 0, 0; i < min(len(entries), previewCalls) && bytes < previewBytes; i++ {
+		e := &entries[i]
+		c := h.calls.Open(e.Payload)
+		c.Committed, bytes = true, bytes+len(e.Payload)
+		r.opened.Push(openCall{e.Position, c})
+		h.upcoming = append(h.upcoming, call.Previewed{Partition: r.id, Call: c})
+		if i < len(writes) {
+			prefetch.Value(writes[i].Request)
+		}
+	}
+}
+
+func (r *partition) dropNextCall() {
+	if r.opened.Len() > 0 {
+		r.host.calls.Release(r.opened.Pop().Call)
+	}
+}
+
+// applyRun offers the Machine the open entries, of which the first has been prepared. It reports whether any has ended.
+func (r *partition) applyRun(entries []call.Entry) bool {
+	h := r.host
+	if r.opened.Len() < 2 || r.admission.feedsReaders(r.opened.Front().Call) {
+		return false
+	}
+	r.inflight.settleEarlier(&entries[0])
+	run := r.appendRun(h.run[:0], entries)
+	applied, err := h.Machine.ApplyRun(r.id, run, r.share.slice())
+	clear(run)
+	ended := runningCall{ran: r.share.spend() / time.Duration(max(applied, 1))}
+	for i := range applied {
+		r.takeEntry(&ended, &entries[i])
+		r.noteRan(&ended)
+		r.endEntry(&ended)
+	}
+	if err != nil {
+		r.takeEntry(&ended, &entries[applied])
+		r.failEntry(&ended, err)
+	}
+	return applied > 0 || err != nil
+}
+
+// appendRun goes no further than the epoch, whose end may restart requests.
+func (r *partition) appendRun(run []call.Committed, entries []call.Entry) []call.Committed {
+	opened, writes := r.opened.Items(), r.inflight.writes.Items()
+	for i := range min(len(opened), len(entries)) {
+		next := call.Committed{Entry: &entries[i], Call: opened[i].Call}
+		if at := next.Entry.Position; at != opened[i].at || at.Epoch != entries[0].Epoch {
+			break
+		}
+		if len(writes) > 0 && writes[0].at == next.Entry.Position {
+			writes[0].PrefetchRoom()
+			next.Reply, writes = writes[0].BeginReply(), writes[1:]
+		}
+		run = append(run, next)
+	}
+	return run
+}

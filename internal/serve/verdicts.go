@@ -1,0 +1,230 @@
+package serve
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/repl/replica"
+)
+
+// This file has the primary decide the provisional takes whose owners do not (P3).
+
+const (
+	// wantedPatience is how long an owner may keep other requests from a key. It is less than a plain write may wait.
+	wantedPatience = time.Second
+	// A take that holds up nobody stays open, since its owner may yet withdraw it. Only mostStale do so beyond staleAge.
+	staleAge, mostStale = time.Minute, 16
+)
+
+// An openTake is what a primary knows of a take that has a lock. The zero value is one whose reply may have been delivered.
+type openTake struct {
+	// isHeld says that no primary has released its reply.
+	isHeld bool
+	// isInherited says that it is from an earlier epoch, and has not been released in this one.
+	isInherited bool
+	// verdictAt is the entry that decides it. isDelivered says that its owner has had it run, and isDropped that its owner has withdrawn it.
+	verdictAt              clustermap.Seq
+	isDelivered, isDropped bool
+	// age counts the ticks in which a verdict could have been committed, so neither an outage nor a pause of this process.
+	age time.Duration
+}
+
+func (l *leader) openTake(lock *twophase.Lock) *openTake {
+	if l.takes[lock] == nil {
+		if l.takes == nil {
+			l.takes = map[*twophase.Lock]*openTake{}
+		}
+		l.takes[lock] = new(openTake)
+	}
+	return l.takes[lock]
+}
+
+// noteApplied follows each entry. It returns the lock of the take that the entry is or repeats, if there is one.
+func (r *partition) noteApplied(c *runningCall) *twophase.Lock {
+	l, step := r.lead, c.call.Step
+	switch {
+	case l == nil && c.Request == nil && len(r.inflight.offers) == 0:
+	case l != nil && c.entry.Seq == r.Marker():
+		r.inheritTakes()
+	case step != nil && step.Kind == twophase.Finish:
+		r.endOffers(step)
+	case isCommand(c.call) && (c.call.Take != nil || requestid.IsProvisional(c.call.RequestID)):
+		lock := r.host.Machine.Blocks(r.id).LockOfTake(&c.call.Call)
+		if lock != nil && l != nil && c.entry.Seq > r.Marker() && l.takes[lock] == nil {
+			l.openTake(lock).isHeld = true
+			r.Watch()
+		}
+		return lock
+	}
+	return nil
+}
+
+// precedeVerdict is told of an owner's Finish before it is logged. A take that was delivered
+// proves that those under it were, though their verdicts may have been lost with the last primary.
+func (r *partition) precedeVerdict(verdict *twophase.Step) {
+	records := r.host.Machine.Blocks(r.id)
+	lock := records.LockOf(verdict)
+	if lock == nil || !lock.IsTake {
+		return
+	}
+	for _, earlier := range records.Under(lock) {
+		if take := r.lead.openTake(earlier); verdict.Commit && take.verdictAt <= r.Applied() {
+			take.isDelivered = true
+			r.proposeVerdict(earlier, true)
+		}
+	}
+	take := r.lead.openTake(lock)
+	take.isDelivered = take.isDelivered || verdict.Commit && !take.isHeld
+	take.isDropped = !verdict.Commit && !take.isDelivered
+	take.verdictAt = r.End().Seq + 1
+}
+
+// proposeVerdict makes no request of it, since that could be started again in an epoch in which it no longer holds.
+func (r *partition) proposeVerdict(lock *twophase.Lock, runs bool) {
+	h, verdict := r.host, twophase.FinishOfTake(lock.Attempt, lock.Slot, runs)
+	verdict.Swept = true
+	p := pending{Request: &call.Request{Partition: r.id, Write: true, Payload: verdict.AppendPayload(nil, nil)}, arrived: h.now}
+	c := h.callOf(p.Request)
+	defer h.closeCall(p.Request)
+	c.Backups, c.Unapplied = r.FollowersCapacity(), r.End().Seq-r.Applied()
+	if c.Decode() != nil || !h.Machine.Admit(r.id, c, h.Now(), &p.Reply) {
+		return
+	}
+	if c.Grant != nil {
+		r.Propose(c.Grant)
+	}
+	p.at = r.Propose(p.Payload)
+	if r.lead.openTake(lock).verdictAt = p.at.Seq; !runs {
+		r.lead.lastWithdrawal = p.at.Seq
+	}
+	r.admission.noteStep(&p)
+}
+
+// tickTakes reports whether anything is left to time.
+func (r *partition) tickTakes() bool {
+	r.tickOffers()
+	l, h := r.lead, r.host
+	if l == nil || len(l.takes) == 0 || r.Busy() {
+		return false
+	}
+	if !r.MayPropose() || !r.HasWorkingQuorum() || r.running != nil {
+		return true
+	}
+	records, stale := h.Machine.Blocks(r.id), 0
+	maps.DeleteFunc(l.takes, func(lock *twophase.Lock, _ *openTake) bool { return !records.Has(lock) })
+	for _, take := range l.takes {
+		if r.Serving() {
+			take.age += h.tuning.Tick
+		}
+		if take.age >= staleAge && take.verdictAt <= r.Applied() {
+			stale++
+		}
+	}
+	isDecided := func(lock *twophase.Lock) bool { return l.openTake(lock).verdictAt > r.Applied() }
+	for _, lock := range records.Locks() {
+		if !lock.IsTake || isDecided(lock) {
+			continue
+		}
+		take := l.openTake(lock)
+		take.isHeld = take.isHeld || take.isInherited && r.ProvesHeld(lock.Version)
+		switch isSpare := take.age >= staleAge && stale > mostStale; {
+		case r.inflight.offerOf(lock) != nil && take.verdictAt == 0:
+		case take.isHeld:
+			r.proposeVerdict(lock, false)
+		case r.Serving() && (isSpare || take.age >= wantedPatience && r.isWanted(lock)) && records.FollowsOnly(lock, isDecided):
+			stale--
+			h.stats.TakesSwept++
+			r.admission.dismissTakesOf(lock)
+			r.proposeVerdict(lock, true)
+		}
+	}
+	return true
+}
+
+// IsStale reports whether a take's owner has been silent for so long that no verdict is to be expected.
+func (h *Host) IsStale(id clustermap.PartitionID, lock *twophase.Lock) bool {
+	r := h.partition(id)
+	return r != nil && r.lead != nil && r.lead.takes[lock] != nil && r.lead.takes[lock].age >= staleAge
+}
+
+// isWanted reports whether a take holds up some request.
+func (r *partition) isWanted(lock *twophase.Lock) bool {
+	return r.admission.waitsFor(lock) || slices.ContainsFunc(r.host.Machine.Blocks(r.id).Over(lock), func(later *twophase.Lock) bool {
+		return r.inflight.offerOf(later) != nil || r.admission.waitsFor(later)
+	})
+}
+
+// waitsFor reports whether a lock has a key of some held request.
+func (a *admission) waitsFor(lock *twophase.Lock) bool {
+	return slices.ContainsFunc(a.held.locked.Items(), func(f *flow) bool {
+		c, hasKeys := f.requests.Front().Call, false
+		if !isCommand(c) {
+			return true
+		}
+		for key := range c.Keys() {
+			if hasKeys = true; lock.Covers(key) {
+				return true
+			}
+		}
+		return !hasKeys || lock.Covers(c.LockedKey)
+	})
+}
+
+// dismissTakesOf refuses the waiting takes of a gateway that has fallen silent about one.
+// If it hangs, each would hold its key in turn. If not, it sends them again.
+func (a *admission) dismissTakesOf(lock *twophase.Lock) {
+	process := requestid.ProcessOf(lock.Attempt)
+	dismiss := func(request *call.Request) bool {
+		isTheirs := requestid.IsProvisional(request.Take) && bytes.Equal(requestid.ProcessOf(request.Take), process)
+		return isTheirs && !request.Abandoned.Swap(true)
+	}
+	for _, o := range a.replica.inflight.offers {
+		dismiss(o.Request)
+	}
+	for f := range a.held.all {
+		for _, p := range f.requests.Items() {
+			dismiss(p.Request)
+		}
+	}
+	if a.waiters != nil {
+		for _, w := range a.waiters.asleep() {
+			if dismiss(w.Request) {
+				w.Review()
+			}
+		}
+	}
+}
+
+// inheritTakes follows the applying of the marker. The mark must cover what any earlier primary may have released, before it is passed on.
+func (r *partition) inheritTakes() {
+	l := r.lead
+	r.InheritReleases()
+	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
+		if lock.IsTake {
+			l.openTake(lock).isInherited = true
+			r.AnnounceReleases(replica.TakeSet{UpTo: lock.Version})
+		}
+	}
+}
+
+// setOfOnly returns a set with some open takes, and no other that is open. It may have those that have ended, which keeps it short.
+func (r *partition) setOfOnly(versions []uint64) replica.TakeSet {
+	slices.Sort(versions)
+	set := replica.TakeSet{UpTo: versions[len(versions)-1]}
+	if r.LoggedLevel() < clustermap.Level6 { // release 0.4 can't read exceptions
+		return set
+	}
+	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
+		if _, isGiven := slices.BinarySearch(versions, lock.Version); lock.IsTake && !isGiven && lock.Version < set.UpTo {
+			set.Except = append(set.Except, lock.Version)
+		}
+	}
+	slices.Sort(set.Except)
+	return set
+}
