@@ -108,7 +108,7 @@ func (s *Server) listClients(ctx context.Context, filter session.Filter) ([]byte
 // findClients describes the connections that match, and has each one's worker act on it.
 func (s *Server) findClients(ctx context.Context, filter session.Filter, act func(*Conn)) (all []*session.Listing, err error) {
 	byWorker := map[*worker][]*Conn{}
-	for _, c := range s.roster.all() {
+	for _, c := range s.conns() {
 		byWorker[c.worker] = append(byWorker[c.worker], c)
 	}
 	results := make(chan []*session.Listing, 1)

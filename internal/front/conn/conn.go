@@ -9,32 +9,10 @@ import (
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
-
-// A socket is a transport's end of one connection. No method blocks. The
-// transport calls the conn's receive, noteHangUp, endInput and disconnect as things
-// happen, and its touch when a socket that was not drained can take more.
-type socket interface {
-	// send takes as much of data as it can, perhaps nothing.
-	send(data []byte) (int, error)
-	// flush hands the kernel what send has put off, as far as it can.
-	flush() error
-	// drained reports whether nothing that send took is waiting for room. After flush, that means that the kernel has it all.
-	drained() bool
-	// hasInput reports whether bytes have arrived that the conn has not been given.
-	hasInput() bool
-	// lookForHangUp calls noteHangUp if the kernel knows of one that the transport has yet to report.
-	lookForHangUp()
-	// unsentBytes counts what the kernel has yet to send, as when the client does not read.
-	unsentBytes() int
-	// await says whether the conn wants more input, and whether it has more to send.
-	await(input, output bool)
-	// closeWrite tells the client that nothing follows. The socket must be flushed and drained.
-	closeWrite()
-	close()
-}
 
 type connState uint8
 
@@ -53,7 +31,7 @@ const (
 // A Conn is one client's connection. Only its worker may use it.
 type Conn struct {
 	worker  *worker
-	socket  socket
+	socket  transport.Socket
 	session *session.Session
 	handler Handler
 	state   connState
@@ -131,11 +109,9 @@ type Conn struct {
 	lastOutput   time.Duration // the latest progress that was not input
 	lingersSince time.Duration
 	lastActive   time.Duration
-	// safeUntil is graceEnd as of when it was last asked, so that requests cost no shared write. Any goroutine may read it.
-	safeUntil atomic.Int64
 }
 
-func (w *worker) newConn(socket socket, remote, local net.Addr) *Conn {
+func (w *worker) Open(socket transport.Socket, remote, local net.Addr) transport.Client {
 	server := w.server
 	c := &Conn{
 		worker:  w,
@@ -148,10 +124,8 @@ func (w *worker) newConn(socket socket, remote, local net.Addr) *Conn {
 	c.allowance.Budget, c.allowance.Limit = server.budget, int64(server.config.MaxPipelineBytes)
 	c.session.Connection = c
 	c.handler = server.service.Open(c)
-	c.safeUntil.Store(int64(c.graceEnd()))
-	server.roster.add(c)
 	c.touch()
-	return c
+	return endpoint{c}
 }
 
 // Session returns the connection's session.
@@ -161,7 +135,7 @@ func (c *Conn) Session() *session.Session { return c.session }
 func (c *Conn) Now() time.Duration { return c.worker.now }
 
 // Loop returns the event loop that runs the connection, or nil if it has a goroutine of its own.
-func (c *Conn) Loop() Loop { return c.worker.loop }
+func (c *Conn) Loop() transport.Loop { return c.worker.loop }
 
 // Post has the connection's worker run a task. Any goroutine may call it.
 func (c *Conn) Post(task func()) { c.worker.mailbox.post(task) }
@@ -205,7 +179,7 @@ func (c *Conn) advance() {
 		c.endIfDone()
 	}
 	if c.state < orphaned {
-		c.socket.await(c.wantsInput() && !c.inputEnded && c.place.pace == watched, !c.backlog.empty() && !holds)
+		c.socket.Await(c.wantsInput() && !c.inputEnded && c.place.pace == watched, !c.backlog.empty() && !holds)
 		c.watchForStall()
 		c.watchDeadline()
 		c.lastActive = c.worker.now
@@ -223,7 +197,7 @@ func (c *Conn) advance() {
 
 func (c *Conn) sendReplies() {
 	// The socket is asked first, since input that follows the flush may be the client's answer to it.
-	caughtUp := c.session.Transaction.HasFailedWatch() && !c.midRequest() && !c.socket.hasInput()
+	caughtUp := c.session.Transaction.HasFailedWatch() && !c.midRequest() && c.socket.UnreadBytes() == 0
 	err := c.flush()
 	if err != nil {
 		c.disconnect()

@@ -72,7 +72,7 @@ func (c *Conn) noteCatchingUp() {
 	switch d := &c.deadline; {
 	case c.heldBack && d.behindSince == 0:
 		d.behindSince = c.receivedAt
-	case d.behindSince != 0 && !c.midRequest() && !c.socket.hasInput():
+	case d.behindSince != 0 && !c.midRequest() && c.socket.UnreadBytes() == 0:
 		d.behindSince = 0
 	}
 }

@@ -112,12 +112,12 @@ func (c *Conn) endIfDone() {
 	case c.stopped && c.state == serving:
 		c.state, c.lingersSince = lingering, c.worker.now
 		c.restartStallClock()
-		c.socket.closeWrite()
+		c.socket.CloseWrite()
 	}
 }
 
 // sendLast reports whether the kernel has all of the connection's output. A socket that has failed wants no more.
-func (c *Conn) sendLast() bool { return c.socket.flush() != nil || !c.congested() }
+func (c *Conn) sendLast() bool { return c.socket.Flush() != nil || !c.congested() }
 
 // abort closes the connection against its client's will.
 func (c *Conn) abort() {
@@ -145,7 +145,7 @@ func (c *Conn) close() {
 }
 
 func (c *Conn) closeSocket() {
-	c.socket.close()
+	c.socket.Close()
 	c.session.Close()
 	if c.pushes != nil {
 		c.closePushes()
@@ -160,7 +160,5 @@ func (c *Conn) closeSocket() {
 	if c.stallTimer != nil {
 		c.stallTimer.Stop()
 	}
-	c.worker.server.roster.remove(c)
-	c.worker.server.connections.Add(-1)
 	c.touch()
 }

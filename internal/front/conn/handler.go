@@ -1,9 +1,6 @@
 package conn
 
 import (
-	"io"
-	"net"
-
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -36,17 +33,6 @@ type Service struct {
 	NewDrafter func() func([]*call.Request)
 	// IsShared goes with NewDrafter. It reports whether some of a partition's reads can be drafted, and takes no lock.
 	IsShared func(clustermap.PartitionID) bool
-}
-
-// A Loop is the event loop of some connections. A handler that passes
-// their commands on can have it watch its sockets to other servers too.
-type Loop interface {
-	// Post has the loop run a task in its next turn. Any goroutine may call it.
-	Post(task func())
-	// Attach takes over a connection, whose reads and writes then belong on the loop and never block. From the first
-	// write on, the loop calls readable when there is input or an error, and writable when there is room after a short write.
-	// While readable reports that replies are owed, the loop may call it without cause.
-	Attach(socket *net.TCPConn, readable func() (owed bool), writable func()) (io.ReadWriteCloser, error)
 }
 
 // A Handler runs one connection's commands, except those of its session and of

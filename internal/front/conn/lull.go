@@ -75,7 +75,7 @@ func (c *Conn) awaitLull() (waits, came bool) {
 	if l.deep {
 		deadline = l.readyAt + deepLullWait
 	}
-	caughtUp, left := !blocksClient && !c.socket.hasInput(), max(c.receivedAt, l.heldBackAt)+l.pause-now
+	caughtUp, left := !blocksClient && c.socket.UnreadBytes() == 0, max(c.receivedAt, l.heldBackAt)+l.pause-now
 	stuck := c.isFull() && c.started.first == nil // calls that return make room
 	hasPaused := left <= 0 && caughtUp
 	mayWithhold := l.pause > 0 && !hasPaused && now < deadline && c.place.pace != resting
@@ -134,7 +134,7 @@ func (op *Call) forgetRequestInLull() {
 
 // keepsUp reports whether the server has taken all that the client has sent, and the client all that the server has.
 func (c *Conn) keepsUp() bool {
-	return !c.midRequest() && !c.socket.hasInput() && !c.congested() && c.socket.unsentBytes() == 0
+	return !c.midRequest() && c.socket.UnreadBytes() == 0 && !c.congested() && c.socket.UnsentBytes() == 0
 }
 
 // noteRendered is told of each reply that has been added to the output.
@@ -150,7 +150,7 @@ func (c *Conn) endLull() {
 	if head := c.replies.head; head != nil && head.Number <= l.last {
 		return
 	}
-	l.undelivered = c.written < l.lastByte+uint64(c.socket.unsentBytes())
+	l.undelivered = c.written < l.lastByte+uint64(c.socket.UnsentBytes())
 	if l.undelivered {
 		return
 	}

@@ -4,12 +4,12 @@ import (
 	"bytes"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 const (
-	// writeSize is how much output is gathered for one write, if there is that much.
-	writeSize = 64 << 10
+	writeSize = transport.WriteSize
 	// minSharedBytes is the size from which a shared reply is sent in place, not copied.
 	minSharedBytes = 4 << 10
 )
@@ -83,12 +83,12 @@ func (c *Conn) wantsPiece() bool {
 	if !c.congested() {
 		return true
 	}
-	_, seesInput := c.socket.(pollable)
-	return c.heldBack && !c.overdrawn(c.backlog.bytes) && (c.order.streams == 0 || !seesInput || c.socket.hasInput())
+	_, seesInput := c.socket.(transport.Pollable)
+	return c.heldBack && !c.overdrawn(c.backlog.bytes) && (c.order.streams == 0 || !seesInput || c.socket.UnreadBytes() > 0)
 }
 
 // congested reports whether the client has fallen behind in reading.
-func (c *Conn) congested() bool { return !c.backlog.empty() || !c.socket.drained() }
+func (c *Conn) congested() bool { return !c.backlog.empty() || !c.socket.Drained() }
 
 // render moves what a call has of its reply to the worker's output.
 func (c *Conn) render(op *Call) error {
@@ -183,7 +183,7 @@ func (c *Conn) sendBacklog() error {
 }
 
 func (c *Conn) write(data []byte) (int, error) {
-	sent, err := c.socket.send(data)
+	sent, err := c.socket.Send(data)
 	if sent > 0 {
 		c.worker.counters.bytesOut.Add(uint64(sent))
 		c.written, c.sentLastAt = c.written+uint64(sent), c.worker.now

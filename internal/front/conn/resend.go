@@ -52,7 +52,7 @@ func (op *Call) precedesWrite() bool {
 	}
 	c := op.conn
 	refusesUnread := max(c.order.barrier, c.spell.barrier) >= op.Number
-	return !refusesUnread && (c.midRequest() || c.socket.hasInput())
+	return !refusesUnread && (c.midRequest() || c.socket.UnreadBytes() > 0)
 }
 
 func mayHaveRun(refusal command.Refusal) bool {

@@ -96,7 +96,7 @@ func (c *Conn) shedWithoutCall(args [][]byte) bool {
 func (op *Call) NoteOverload() {
 	c := op.conn
 	s, now := &c.spell, c.worker.now
-	if s.lastAt == 0 || now-s.lastAt >= refusalMemory+c.worker.waiting().wait {
+	if s.lastAt == 0 || now-s.lastAt >= refusalMemory+c.worker.waiting().Wait {
 		s.firstAt, s.first = now, c.commands
 	}
 	s.lastAt = now

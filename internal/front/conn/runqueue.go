@@ -1,6 +1,10 @@
 package conn
 
-import "time"
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/front/transport"
+)
 
 // The poller serves sockets in the order that they became readable, so everyone waits behind a crowd. A worker
 // therefore takes the crowd's sockets out of the poller, and visits a few of them in each turn.
@@ -37,15 +41,9 @@ type place struct {
 	since    time.Duration
 }
 
-// A pollable socket can be read at any time, as a visit needs.
-type pollable interface {
-	// read reads once, and reports whether there may be more.
-	read() (more bool)
-}
-
 // slowTo has the connection visited from now on, if it can be.
 func (c *Conn) slowTo(slower pace) {
-	if _, canPoll := c.socket.(pollable); canPoll && !c.hungUp {
+	if _, canPoll := c.socket.(transport.Pollable); canPoll && !c.hungUp {
 		c.place.pace = max(c.place.pace, slower)
 		c.worker.enlist(c)
 	}
@@ -54,7 +52,7 @@ func (c *Conn) slowTo(slower pace) {
 // visit takes in what has arrived, and lets the replies leave.
 func (c *Conn) visit() {
 	for i, more := 0, true; more && i < readsInVisit && c.state < orphaned && !c.heldBack && !c.inputEnded; i++ {
-		more = c.socket.(pollable).read()
+		more = c.socket.(transport.Pollable).Read()
 	}
 	c.place.visiting = true
 	if c.place.pace == queued && c.receivedAt != c.worker.now || c.place.pace == resting && c.hasRested() {

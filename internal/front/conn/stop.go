@@ -26,7 +26,8 @@ const (
 // The service must go on meanwhile.
 func (s *Server) Drain() {
 	s.draining.Store(true)
-	for began := time.Now(); s.connections.Load() > 0; time.Sleep(drainPoll) {
+	s.transport.TakeNoMore()
+	for began := time.Now(); s.transport.Connections() > 0; time.Sleep(drainPoll) {
 		waited := time.Since(began)
 		if !s.windDown(waited) {
 			return
@@ -42,7 +43,7 @@ func (s *Server) Drain() {
 func (s *Server) windDown(waited time.Duration) bool {
 	var visits sync.WaitGroup
 	var owed atomic.Bool
-	for _, c := range s.roster.all() {
+	for _, c := range s.conns() {
 		visits.Add(1)
 		c.Post(func() {
 			defer visits.Done()
@@ -68,9 +69,9 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 		c.reviewParked()
 	}
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
-	unsent := c.calls > 0 || !c.sendLast() || c.socket.unsentBytes() > 0
+	unsent := c.calls > 0 || !c.sendLast() || c.socket.UnsentBytes() > 0
 	late := waited >= c.grace()
-	silent := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && !c.socket.hasInput()
+	silent := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && c.socket.UnreadBytes() == 0
 	switch between := silent && !c.inTransaction() && c.blocker == nil; { // the blocker may be a WATCH
 	case between && !unsent && !c.hasWritten && c.state == serving:
 		c.close()
@@ -88,7 +89,7 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 func (c *Conn) grace() time.Duration {
 	config := &c.worker.server.config
 	grace := max(config.ShutdownGrace, leastGrace)
-	writerWaits := c.hasWritten && (c.heldBack || c.blocker != nil || c.socket.hasInput())
+	writerWaits := c.hasWritten && (c.heldBack || c.blocker != nil || c.socket.UnreadBytes() > 0)
 	awaitsWatch := c.blocker != nil && c.blocker.isWatch
 	transactionMoves := c.inTransaction() && (c.calls > 0 || c.worker.now-c.lastOutput < grace)
 	if !c.stopped && (writerWaits || awaitsWatch || transactionMoves) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/overload"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -25,18 +26,12 @@ const (
 	hotLead = 128
 )
 
-// A socketQueue describes the readable sockets that wait for a worker.
-type socketQueue struct {
-	wait    time.Duration
-	sockets int
-}
-
 // waiting describes the queue of all the sockets that are to be read as soon as possible.
-func (w *worker) waiting() socketQueue {
-	return socketQueue{max(w.sockets.wait, w.queued.wait(w.now)), w.sockets.sockets + w.queued.count}
+func (w *worker) waiting() transport.Queue {
+	return transport.Queue{Wait: max(w.sockets.Wait, w.queued.wait(w.now)), Sockets: w.sockets.Sockets + w.queued.count}
 }
 
-func (w *worker) isCrowded() bool { return w.waiting().wait >= crowdedWait }
+func (w *worker) isCrowded() bool { return w.waiting().Wait >= crowdedWait }
 
 // A strain is how far a worker is behind its clients.
 type strain struct {
@@ -57,16 +52,16 @@ func (s *strain) isLate() bool { return s.refused > 0 }
 func (s *strain) crowdOf(connections int) int { return connections * max(s.splitBy, 1) }
 
 // judge sets the share to refuse. Resting connections show that there is an overload already. Otherwise the sockets must.
-func (s *strain) judge(now time.Duration, queue socketQueue, resting *runQueue) {
-	queue.sockets = s.crowdOf(queue.sockets)
-	s.gauge.NoteMove(queue.wait)
-	s.gauge.Tick(now, int(queue.wait.Milliseconds()), queue.haveWaited)
+func (s *strain) judge(now time.Duration, queue transport.Queue, resting *runQueue) {
+	queue.Sockets = s.crowdOf(queue.Sockets)
+	s.gauge.NoteMove(queue.Wait)
+	s.gauge.Tick(now, int(queue.Wait.Milliseconds()), func(senders int, long time.Duration) bool { return haveWaited(queue, senders, long) })
 	var wait time.Duration
 	if s.crowdOf(resting.count) >= leastRota {
 		wait = resting.wait(now)
 	}
 	if wait > 0 || s.gauge.Overloaded(now) {
-		wait = max(wait, queue.wait)
+		wait = max(wait, queue.Wait)
 	}
 	s.refused = usualRefusals*progress(wait, lateWait, usualWait) + (mostRefusals-usualRefusals)*progress(wait, usualWait, longestWait)
 	if s.isLate() {
@@ -80,8 +75,8 @@ func progress(wait, from, to time.Duration) float64 {
 }
 
 // haveWaited asks for a crowd in any case. One read of a bulk job takes long, so a few dozen of them can make a long wait.
-func (q socketQueue) haveWaited(senders int, long time.Duration) bool {
-	return q.sockets >= max(senders, overload.Crowd) && q.wait > long
+func haveWaited(q transport.Queue, senders int, long time.Duration) bool {
+	return q.Sockets >= max(senders, overload.Crowd) && q.Wait > long
 }
 
 // draw reports whether an arrival is to be refused.

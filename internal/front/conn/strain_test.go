@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/overload"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -12,7 +13,7 @@ import (
 func firstRefusal(sockets int, wait func(now time.Duration) time.Duration) time.Duration {
 	s := strain{gauge: overload.Gauge{Wait: overload.UsualWait}}
 	for now := time.Millisecond; now < 3*time.Second; now += time.Millisecond {
-		s.judge(now, socketQueue{wait(now), sockets}, new(runQueue))
+		s.judge(now, transport.Queue{Wait: wait(now), Sockets: sockets}, new(runQueue))
 		if s.isLate() {
 			return now
 		}
@@ -77,7 +78,7 @@ func TestVisitsThatBeganTogetherAreSpread(t *testing.T) {
 
 func TestACrowdOnAHotSlotIsQueuedUntilItsSocketsAreEmpty(t *testing.T) {
 	const crowd, hot = 1000, 7
-	w, visits := &worker{now: time.Second, sockets: socketQueue{wait: crowdedWait}}, 0
+	w, visits := &worker{now: time.Second, sockets: transport.Queue{Wait: crowdedWait}}, 0
 	send := func(slot clustermap.Slot) *Conn {
 		c := &Conn{worker: w, socket: &countedSocket{reads: &visits}}
 		c.IsTooBusyFor(slot)
@@ -103,11 +104,11 @@ func TestACrowdOnAHotSlotIsQueuedUntilItsSocketsAreEmpty(t *testing.T) {
 }
 
 type countedSocket struct {
-	socket
+	transport.Socket
 	reads *int
 }
 
-func (s *countedSocket) read() bool {
+func (s *countedSocket) Read() bool {
 	*s.reads++
 	return false
 }

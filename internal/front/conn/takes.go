@@ -112,7 +112,7 @@ func (op *Call) giveVerdict() {
 func (op *Call) lacksReceiver() bool {
 	c := op.conn
 	if !c.IsDeserted() {
-		c.socket.lookForHangUp() // this process may have been paused
+		c.socket.LookForHangUp() // this process may have been paused
 	}
 	return c.gaveUp || c.IsDeserted() && c.parked[op].mayWait()
 }
@@ -140,7 +140,7 @@ func (op *Call) Asker() func(accept func()) {
 // Accept takes a gateway's answer to the offer for the call with a tag.
 func (c *Conn) Accept(tag int64) {
 	if op := c.started.find(tag); op != nil && op.accept != nil {
-		if c.socket.lookForHangUp(); !c.IsDeserted() {
+		if c.socket.LookForHangUp(); !c.IsDeserted() {
 			c.worker.server.service.Post(op.accept)
 		}
 	}

@@ -118,7 +118,7 @@ func (s *Server) followUsers(ctx context.Context) {
 // visitAll returns the count of the reviews that have yet to run.
 func (s *Server) visitAll(review func(*Conn)) *atomic.Int64 {
 	pending := new(atomic.Int64)
-	for _, c := range s.roster.all() {
+	for _, c := range s.conns() {
 		pending.Add(1)
 		c.Post(func() {
 			review(c)

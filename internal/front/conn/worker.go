@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -21,7 +22,7 @@ type worker struct {
 	server   *Server
 	counters *counters
 	mailbox  mailbox
-	loop     Loop // nil under the portable transport
+	loop     transport.Loop // nil under the portable transport
 	// draft, if set, is shown each batch before it is submitted.
 	draft    func([]*call.Request)
 	mayDraft func(clustermap.PartitionID) bool
@@ -29,8 +30,8 @@ type worker struct {
 	indexQueues     map[clustermap.PartitionID]*indexQueue
 	spareIndexQueue *indexQueue
 
-	now     time.Duration // since the server started; read once for many requests
-	sockets socketQueue   // as of late, if its transport knows
+	now     time.Duration   // since the server started; read once for many requests
+	sockets transport.Queue // as of late, if its transport knows
 	runQueues
 	strain strain
 	batch  []*call.Request // parsed but not yet submitted
@@ -49,19 +50,47 @@ type worker struct {
 	maxScratch int
 }
 
-func newWorker(server *Server, counters *counters, maxScratch int, wake func()) *worker {
-	w := &worker{server: server, counters: counters, maxScratch: maxScratch, mailbox: mailbox{wake: wake}}
+func (s *Server) newWorker(thread transport.Thread) transport.Worker {
+	w := &worker{server: s, counters: &s.counters[thread.Index], loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
 	w.strain.gauge.Wait = overload.UsualWait
-	w.calls.keep = maxScratch / (2 * maxPooledBytes)
+	w.calls.keep = w.maxScratch / (2 * maxPooledBytes)
+	if w.loop != nil && s.config.Host != nil { // which may run all the loops on one thread
+		w.strain.splitBy = s.config.Loops / 2
+	}
+	if w.loop != nil && s.service.NewDrafter != nil {
+		w.startDrafting()
+	}
 	return w
 }
 
-func (w *worker) readClock() { w.now = time.Since(w.server.started) }
+// startDrafting has the worker draft replies, except on the host's goroutine, where that would spare the host nothing.
+func (w *worker) startDrafting() {
+	draft := w.server.service.NewDrafter()
+	w.mayDraft = func(partition clustermap.PartitionID) bool {
+		return !w.loop.IsInline() && w.server.service.IsShared(partition)
+	}
+	w.draft = func(batch []*call.Request) {
+		if !w.loop.IsInline() {
+			draft(batch)
+		}
+	}
+}
 
-// turn submits what the connections have parsed, takes in the mail, and writes
+func (w *worker) readClock() { w.now = w.server.clock() }
+
+func (w *worker) BeginInput() time.Duration {
+	w.readClock()
+	return w.now
+}
+
+func (w *worker) NoteQueue(queue transport.Queue) { w.sockets = queue }
+func (w *worker) EndInput()                       { w.submit() }
+func (w *worker) Post(task func())                { w.mailbox.post(task) }
+
+// Turn submits what the connections have parsed, takes in the mail, and writes
 // the replies, each connection's in one piece. It reports whether work is left
 // for another turn, which the transport grants after looking for new input.
-func (w *worker) turn() (busy bool) {
+func (w *worker) Turn() (busy bool) {
 	w.submit()
 
 	finished, tasks := w.mailbox.take(w.spareFinished)

@@ -19,6 +19,7 @@ import (
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/sys/wait"
@@ -62,7 +63,7 @@ type gateway struct {
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
-	shards map[conn.Loop]shard
+	shards map[transport.Loop]shard
 }
 
 // A shard has a client for each protocol. One that is never used never connects.
@@ -97,7 +98,7 @@ func newGateway(config Config) (*gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{model: model, shards: make(map[conn.Loop]shard)}
+	g := &gateway{model: model, shards: make(map[transport.Loop]shard)}
 	if g.users, err = newUserFollower(g, config); err != nil {
 		return nil, err
 	}
@@ -127,7 +128,7 @@ func newGateway(config Config) (*gateway, error) {
 // defaultLoops leaves half of a large machine alone, since more loops make smaller batches and more connections to each node.
 func defaultLoops(cores int) int { return max(min(cores, 4), min(cores/2, 8)) }
 
-func (g *gateway) shardOf(loop conn.Loop) shard {
+func (g *gateway) shardOf(loop transport.Loop) shard {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if _, made := g.shards[loop]; !made {

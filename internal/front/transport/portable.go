@@ -1,4 +1,4 @@
-package conn
+package transport
 
 import (
 	"context"
@@ -14,16 +14,14 @@ import (
 // portableBufferSize is small because every connection has its own buffers.
 const portableBufferSize = 4 << 10
 
-// portableTransport gives each connection a worker and a goroutine that reads. It
+// portableCarrier gives each connection a worker and a goroutine that reads. It
 // needs only package net, and serves on systems other than Linux.
-type portableTransport struct{ server *Server }
+type portableCarrier struct{ server *Server }
 
-func newPortableTransport(server *Server) (transport, error) { return portableTransport{server}, nil }
+func (portableCarrier) stop() {}
 
-func (portableTransport) stop() {}
-
-func (t portableTransport) adopt(ctx context.Context, plain net.Conn) error {
-	s := &portableSocket{plain: plain, stream: plain}
+func (t portableCarrier) adopt(ctx context.Context, plain net.Conn) error {
+	s := &portableSocket{place: place{server: t.server}, plain: plain, stream: plain}
 	if t.server.config.TLS != nil {
 		var err error
 		if s.stream, err = t.server.secure(ctx, plain); err != nil {
@@ -31,15 +29,15 @@ func (t portableTransport) adopt(ctx context.Context, plain net.Conn) error {
 		}
 	}
 	s.resumed.L = &s.mu
-	s.worker = newWorker(t.server, &t.server.counters[0], portableBufferSize, s.rouse)
+	s.worker = t.server.config.NewWorker(Thread{Wake: s.rouse, ScratchBytes: portableBufferSize})
 	s.mu.Lock()
-	s.worker.readClock()
-	s.conn = s.worker.newConn(s, plain.RemoteAddr(), plain.LocalAddr())
+	s.worker.BeginInput()
+	s.open(s, plain.RemoteAddr(), plain.LocalAddr())
 	s.mu.Unlock()
 	defer context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.conn.abort()
+		s.client.Abort()
 	})()
 
 	buffer := make([]byte, portableBufferSize)
@@ -53,6 +51,7 @@ func (t portableTransport) adopt(ctx context.Context, plain net.Conn) error {
 // input, and on a short-lived one after mail. Only the latter writes, so that a
 // client that is slow to read is still read from.
 type portableSocket struct {
+	place
 	plain  net.Conn
 	stream net.Conn // plain, or TLS over it
 
@@ -60,11 +59,8 @@ type portableSocket struct {
 
 	mu            sync.Mutex
 	resumed       sync.Cond
-	worker        *worker
-	conn          *Conn
 	paused        bool
 	writing       bool
-	closed        bool
 	unsent, spare []byte
 }
 
@@ -72,13 +68,14 @@ type portableSocket struct {
 func (s *portableSocket) deliver(data []byte, err error) (again bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.worker.readClock()
-	s.conn.receive(data)
+	s.worker.BeginInput()
+	s.client.Receive(data)
 	if errors.Is(err, io.EOF) {
-		s.conn.endInput()
+		s.client.EndInput()
 	} else if err != nil {
-		s.conn.disconnect()
+		s.client.Disconnect()
 	}
+	s.worker.EndInput()
 	s.settle()
 	if s.mustWrite() {
 		go s.respond()
@@ -93,7 +90,7 @@ func (s *portableSocket) deliver(data []byte, err error) (again bool) {
 func (s *portableSocket) settle() {
 	for busy := true; busy; {
 		s.roused.Store(false)
-		busy = s.worker.turn()
+		busy = s.worker.Turn()
 	}
 }
 
@@ -116,45 +113,45 @@ func (s *portableSocket) respond() {
 		s.mu.Lock()
 		s.spare, s.writing = buffers.Reuse(output, portableBufferSize), false
 		if err != nil {
-			s.conn.disconnect()
+			s.client.Disconnect()
 		}
-		s.conn.touch()
+		s.client.Writable(false)
 	}
 }
 
-func (s *portableSocket) send(data []byte) (int, error) {
-	n := min(len(data), writeSize-len(s.unsent))
+func (s *portableSocket) Send(data []byte) (int, error) {
+	n := min(len(data), WriteSize-len(s.unsent))
 	s.unsent = append(s.unsent, data[:n]...)
 	return n, nil
 }
 
-func (*portableSocket) flush() error { return nil }
+func (*portableSocket) Flush() error { return nil }
 
-func (s *portableSocket) drained() bool { return len(s.unsent) == 0 && !s.writing }
+func (s *portableSocket) Drained() bool { return len(s.unsent) == 0 && !s.writing }
 
-// hasInput cannot look into the kernel, but the reader passes input on as soon as it arrives.
-func (s *portableSocket) hasInput() bool { return false }
+// UnreadBytes cannot look into the kernel, but the reader passes input on as soon as it arrives.
+func (s *portableSocket) UnreadBytes() int { return 0 }
 
-func (s *portableSocket) lookForHangUp() {}
+func (s *portableSocket) LookForHangUp() {}
 
-func (s *portableSocket) unsentBytes() int { return 0 }
+func (s *portableSocket) UnsentBytes() int { return 0 }
 
-func (s *portableSocket) await(input, _ bool) {
+func (s *portableSocket) Await(input, _ bool) {
 	if s.paused && input {
 		s.resumed.Signal()
 	}
 	s.paused = !input
 }
 
-// closeWrite may block over TLS. It ignores errors, since the connection is ending anyway.
-func (s *portableSocket) closeWrite() {
+// CloseWrite may block over TLS. It ignores errors, since the connection is ending anyway.
+func (s *portableSocket) CloseWrite() {
 	if stream, ok := s.stream.(interface{ CloseWrite() error }); ok {
 		go func() { _ = stream.CloseWrite() }()
 	}
 }
 
-func (s *portableSocket) close() {
-	s.closed = true
+func (s *portableSocket) Close() {
+	s.leave()
 	_ = s.plain.Close()
 	s.resumed.Signal()
 }

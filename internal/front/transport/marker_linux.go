@@ -1,4 +1,4 @@
-package conn
+package transport
 
 import (
 	"time"
@@ -17,8 +17,8 @@ type marker struct {
 	fd      int32
 	armed   bool
 	armedAt time.Duration
-	passed  int         // events since it was armed
-	last    socketQueue // that it has been through
+	passed  int   // events since it was armed
+	last    Queue // that it has been through
 }
 
 func newMarker(poller *wait.Poller) (*marker, error) {
@@ -35,18 +35,18 @@ func newMarker(poller *wait.Poller) (*marker, error) {
 }
 
 // observe takes a turn's events, and describes the queue that they have come through.
-func (m *marker) observe(poller *wait.Poller, events []unix.EpollEvent, now time.Duration) socketQueue {
+func (m *marker) observe(poller *wait.Poller, events []unix.EpollEvent, now time.Duration) Queue {
 	for i := 0; m.armed && i < len(events); i++ {
 		m.passed++
 		if events[i].Fd == m.fd {
-			m.armed, m.last = false, socketQueue{now - m.armedAt, m.passed}
+			m.armed, m.last = false, Queue{now - m.armedAt, m.passed}
 		}
 	}
 	switch {
 	case m.armed:
-		return socketQueue{max(m.last.wait, now-m.armedAt), max(m.last.sockets, m.passed)}
+		return Queue{max(m.last.Wait, now-m.armedAt), max(m.last.Sockets, m.passed)}
 	case len(events) < busyEvents:
-		m.last = socketQueue{}
+		m.last = Queue{}
 	default:
 		m.armed, m.armedAt, m.passed = true, now, len(events)
 		_ = poller.Control(unix.EPOLL_CTL_MOD, m.fd, unix.EPOLLIN|unix.EPOLLONESHOT) // it is registered, so this cannot fail

@@ -1,4 +1,4 @@
-package conn
+package transport
 
 import (
 	"errors"
@@ -13,8 +13,8 @@ import (
 
 // A loopSocket is a non-blocking descriptor in a loop, with TLS or without.
 type loopSocket struct {
+	place
 	loop     *loop
-	conn     *Conn
 	tls      *tlsLayer // nil without TLS
 	outlet   wait.Outlet
 	fd       int32
@@ -25,81 +25,75 @@ type loopSocket struct {
 func (s *loopSocket) noteHangUp(events uint32) {
 	if events&unix.EPOLLRDHUP != 0 && !s.hungUp {
 		s.hungUp = true
-		s.conn.noteHangUp(s.timeHangUp(events))
+		s.client.HangUp(s.timeHangUp(events))
 	}
 }
 
 func (s *loopSocket) handle(events uint32) {
 	s.noteHangUp(events)
-	if events&unix.EPOLLOUT != 0 {
-		if !s.drained() {
-			s.conn.noteProgress()
-		}
-		if !s.resume() {
-			return
-		}
+	if events&unix.EPOLLOUT != 0 && !s.resume(!s.Drained()) {
+		return
 	}
 	if events&unix.EPOLLIN != 0 {
-		s.read()
+		s.Read()
 	} else if events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
-		s.conn.disconnect()
+		s.client.Disconnect()
 	}
 }
 
 // resume sends what the socket has taken and the kernel has not. It reports whether the socket is still open.
-func (s *loopSocket) resume() bool {
-	if s.conn.state >= orphaned {
+func (s *loopSocket) resume(progress bool) bool {
+	if s.closed {
 		return false
 	}
-	s.conn.touch()
-	if s.flush() != nil {
-		s.conn.disconnect()
+	s.client.Writable(progress)
+	if s.Flush() != nil {
+		s.client.Disconnect()
 		return false
 	}
 	return true
 }
 
 // timeHangUp asks the kernel, which knows when packets came even if this process was paused.
-func (s *loopSocket) timeHangUp(events uint32) hangUp {
-	intoTurn := time.Since(s.conn.worker.server.started) - s.conn.worker.now // first, since too long a wait would drop writes
+func (s *loopSocket) timeHangUp(events uint32) HangUp {
 	info, err := unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil || events&unix.EPOLLERR != 0 { // it records the time of a FIN, but not of a reset
-		return hangUp{}
+		return HangUp{}
 	}
 	ago, dataAge := time.Duration(info.Last_ack_recv)*time.Millisecond, time.Duration(info.Last_data_recv)*time.Millisecond
-	return hangUp{ago: ago, intoTurn: intoTurn, silence: dataAge - ago}
+	return HangUp{Ago: ago, Silence: dataAge - ago}
 }
 
-func (s *loopSocket) lookForHangUp() {
+func (s *loopSocket) LookForHangUp() {
 	polled := []unix.PollFd{{Fd: s.fd, Events: unix.POLLRDHUP}}
 	if _, err := unix.Poll(polled, 0); err == nil {
 		s.noteHangUp(uint32(polled[0].Revents)) // poll and epoll share their bits
 	}
 }
 
-func (s *loopSocket) hasInput() bool {
-	unread, err := unix.IoctlGetInt(int(s.fd), unix.SIOCINQ)
-	return err == nil && unread > 0
+func (s *loopSocket) UnreadBytes() int {
+	unread, _ := unix.IoctlGetInt(int(s.fd), unix.SIOCINQ) // zero for a socket that has failed
+	return unread
 }
 
-func (s *loopSocket) unsentBytes() int {
+func (s *loopSocket) UnsentBytes() int {
 	unsent, _ := unix.IoctlGetInt(int(s.fd), unix.SIOCOUTQNSD) // zero for a socket that has failed
 	return unsent
 }
 
-// read reads once, and reports whether there may be more. If there is, the poller says so again.
-func (s *loopSocket) read() (more bool) {
+// Read reads once, and reports whether there may be more. If there is, the poller says so again.
+func (s *loopSocket) Read() (more bool) {
 	n, err := raw.Receive(uintptr(s.fd), s.loop.input)
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 	case err != nil:
-		s.conn.disconnect()
+		s.client.Disconnect()
 	case n == 0:
-		s.conn.endInput()
+		s.client.EndInput()
 	case s.tls != nil:
 		s.decrypt(s.loop.input[:n])
 	default:
-		s.conn.receive(s.loop.input[:n])
+		s.client.Receive(s.loop.input[:n])
 	}
 	return n == len(s.loop.input)
 }
@@ -108,21 +102,21 @@ func (s *loopSocket) decrypt(ciphertext []byte) {
 	if s.loop.plaintext == nil {
 		s.loop.plaintext = make([]byte, maxRecordBytes)
 	}
-	err := s.tls.decrypt(ciphertext, s.loop.plaintext, s.conn.receive)
+	err := s.tls.decrypt(ciphertext, s.loop.plaintext, s.client.Receive)
 	if errors.Is(err, io.EOF) {
-		s.conn.endInput()
+		s.client.EndInput()
 	} else if err != nil {
-		s.conn.disconnect()
+		s.client.Disconnect()
 	}
 }
 
-func (s *loopSocket) send(data []byte) (int, error) {
+func (s *loopSocket) Send(data []byte) (int, error) {
 	if s.tls == nil {
 		return s.outlet.Write(data)
 	}
 	taken := 0
-	for taken < len(data) && s.drained() {
-		piece := data[taken:min(taken+writeSize, len(data))]
+	for taken < len(data) && s.Drained() {
+		piece := data[taken:min(taken+WriteSize, len(data))]
 		if err := errors.Join(s.tls.encrypt(piece), s.sendCiphertext()); err != nil {
 			return taken, err
 		}
@@ -142,11 +136,11 @@ func (s *loopSocket) sendCiphertext() error {
 
 func (s *loopSocket) hasCiphertext() bool { return s.tls != nil && len(s.tls.unsent) > 0 }
 
-func (s *loopSocket) flush() error { return errors.Join(s.sendCiphertext(), s.outlet.Flush()) }
+func (s *loopSocket) Flush() error { return errors.Join(s.sendCiphertext(), s.outlet.Flush()) }
 
-func (s *loopSocket) drained() bool { return !s.hasCiphertext() && !s.outlet.Behind() }
+func (s *loopSocket) Drained() bool { return !s.hasCiphertext() && !s.outlet.Behind() }
 
-func (s *loopSocket) await(input, output bool) {
+func (s *loopSocket) Await(input, output bool) {
 	var interest uint32
 	if input {
 		interest |= unix.EPOLLIN
@@ -154,7 +148,7 @@ func (s *loopSocket) await(input, output bool) {
 	if !s.hungUp {
 		interest |= unix.EPOLLRDHUP
 	}
-	if output || !s.drained() {
+	if output || !s.Drained() {
 		interest |= unix.EPOLLOUT
 	}
 	if interest != s.interest {
@@ -164,8 +158,8 @@ func (s *loopSocket) await(input, output bool) {
 	}
 }
 
-// closeWrite ignores errors, since the connection is ending anyway.
-func (s *loopSocket) closeWrite() {
+// CloseWrite ignores errors, since the connection is ending anyway.
+func (s *loopSocket) CloseWrite() {
 	if s.tls != nil {
 		_ = s.tls.secured.CloseWrite()
 		_ = s.sendCiphertext()
@@ -175,7 +169,8 @@ func (s *loopSocket) closeWrite() {
 	_ = unix.Shutdown(int(s.fd), unix.SHUT_WR)
 }
 
-func (s *loopSocket) close() {
+func (s *loopSocket) Close() {
+	s.leave()
 	s.outlet.Close()
 	delete(s.loop.sockets, s.fd)
 	s.loop.poller.CloseDescriptor(s.fd)

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package conn
-
-func newNativeTransport(server *Server) (transport, error) { return newPortableTransport(server) }

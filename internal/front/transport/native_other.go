@@ -1,0 +1,5 @@
+//go:build !linux
+
+package transport
+
+func newNativeCarrier(server *Server) (carrier, error) { return portableCarrier{server}, nil }
