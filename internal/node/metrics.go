@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/server"
+	"lanternfall.example/tallow/internal/front/stats"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 func newSyncHistogram() prometheus.Histogram {
 	return prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: metricPrefix + "log_sync_seconds", Help: "Time to write and sync a batch of the shared log.",
-		Buckets: prometheus.ExponentialBuckets(conn.LatencyBound(0).Seconds(), 2, conn.LatencyBuckets),
+		Buckets: prometheus.ExponentialBuckets(stats.LatencyBound(0).Seconds(), 2, stats.LatencyBuckets),
 	})
 }
 
@@ -56,7 +56,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- latencyMetric("read", clients.Reads)
 	metrics <- latencyMetric("write", clients.Writes)
 	metrics <- prometheus.MustNewConstMetric(slowCallsDesc, prometheus.CounterValue, float64(n.slowLog.Total()))
-	for name, stats := range n.server.CommandStats() {
+	for name, stats := range n.server.Recorder().Commands() {
 		for desc, value := range map[*prometheus.Desc]float64{
 			commandCallsDesc: float64(stats.Calls), commandErrorsDesc: float64(stats.Rejected + stats.Failed),
 			commandRunDesc: stats.Ran.Seconds(), commandWaitDesc: stats.Waited.Seconds(),
@@ -100,14 +100,14 @@ func commandDesc(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc(metricPrefix+"command_"+name, help, []string{"command"}, nil)
 }
 
-func latencyMetric(kind string, histogram conn.Histogram) prometheus.Metric {
+func latencyMetric(kind string, histogram stats.Histogram) prometheus.Metric {
 	buckets := map[float64]uint64{}
 	var below uint64
-	for i := range conn.LatencyBuckets {
+	for i := range stats.LatencyBuckets {
 		below += histogram.Buckets[i]
-		buckets[conn.LatencyBound(i).Seconds()] = below
+		buckets[stats.LatencyBound(i).Seconds()] = below
 	}
-	return prometheus.MustNewConstHistogram(latencyDesc, below+histogram.Buckets[conn.LatencyBuckets], histogram.Sum.Seconds(), buckets, kind)
+	return prometheus.MustNewConstHistogram(latencyDesc, below+histogram.Buckets[stats.LatencyBuckets], histogram.Sum.Seconds(), buckets, kind)
 }
 
 func clientFigures(stats server.Stats) []figure {

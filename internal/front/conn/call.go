@@ -257,12 +257,8 @@ func (op *Call) returned() {
 	c.noteReply(op)
 	op.LeaveBudget()
 	op.logIfSlow()
-	switch {
-	case op.Wait != nil, op.spec == tallowSpec: // it may have waited by its client's choice, as a gateway does for news
-	case op.Write:
-		w.counters.writes.record(w.now - op.startedAt)
-	default:
-		w.counters.reads.record(w.now - op.startedAt)
+	if op.Wait == nil && op.spec != tallowSpec { // those wait by their clients' choice, as a gateway does for news
+		w.counters.NoteLatency(op.Write, w.now-op.startedAt)
 	}
 	if op.Outcome != call.Done {
 		op.Reply.Body = resp.AppendError(op.Reply.Body[:0], w.server.service.Explain(op))

@@ -61,7 +61,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		}
 		c.restrictScript(parsed, err)
 	}
-	c.worker.counters.commands.Add(1)
+	c.worker.counters.Commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
 	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
 	switch {

@@ -128,7 +128,7 @@ func (c *Conn) abort() {
 }
 
 func (c *Conn) evict(reason string) {
-	c.worker.counters.evicted.Add(1)
+	c.worker.counters.Evicted.Add(1)
 	c.worker.server.complain("closed a client's connection", "client", c.session.ID(), "reason", reason)
 	c.abort()
 }

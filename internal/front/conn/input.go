@@ -15,7 +15,7 @@ func (c *Conn) receive(data []byte) {
 	if c.stopped {
 		return
 	}
-	c.worker.counters.bytesIn.Add(uint64(len(data)))
+	c.worker.counters.BytesIn.Add(uint64(len(data)))
 	c.touch()
 	c.received += uint64(len(data))
 	c.receivedAt, c.unlucky = c.worker.now, c.worker.strain.draw()
@@ -97,7 +97,7 @@ func (c *Conn) run(data []byte) (rest []byte) {
 		size, err := c.runFirst(data)
 		switch {
 		case err != nil:
-			c.worker.counters.protocolErrors.Add(1)
+			c.worker.counters.ProtocolErrors.Add(1)
 			c.fail("ERR " + err.Error())
 		case size == 0 && !c.stopped:
 			return data
@@ -121,7 +121,7 @@ func (c *Conn) runFirst(data []byte) (size int, err error) {
 	args, size, err := c.parser.Parse(data, c.worker.args[:], c.session.Limits())
 	switch {
 	case err != nil && errors.As(err, new(resp.LimitError)):
-		c.worker.counters.protocolErrors.Add(1)
+		c.worker.counters.ProtocolErrors.Add(1)
 		c.skipRequest(data, command.Error("ERR "+err.Error()))
 		return c.skipper.Skip(data)
 	case len(args) > 0 && !c.dispatch(args):

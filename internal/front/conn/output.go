@@ -185,7 +185,7 @@ func (c *Conn) sendBacklog() error {
 func (c *Conn) write(data []byte) (int, error) {
 	sent, err := c.socket.Send(data)
 	if sent > 0 {
-		c.worker.counters.bytesOut.Add(uint64(sent))
+		c.worker.counters.BytesOut.Add(uint64(sent))
 		c.written, c.sentLastAt = c.written+uint64(sent), c.worker.now
 		c.noteProgress()
 	}

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/front/transport"
 )
 
@@ -39,8 +41,7 @@ type Server struct {
 	parked      atomic.Int64
 	deniedWaits atomic.Int64 // the parked calls that are being ended for their users
 	draining    atomic.Bool
-	rates       atomic.Pointer[rates]
-	counters    []counters // one for each event loop
+	stats       *stats.Recorder
 }
 
 // NewServer returns a server that does nothing until Serve is called.
@@ -52,13 +53,12 @@ func NewServer(config Config, service Service) *Server {
 		started:    time.Now(),
 		complaints: rate.Sometimes{Interval: time.Second},
 		budget:     budget.New(config.BufferBytes),
-		counters:   newCounters(config.Loops),
 	}
 	s.transport = transport.NewServer(transport.Config{
 		NewWorker: s.newWorker, TLS: config.TLS, Loops: config.Loops, Host: config.Host, Portable: config.Portable,
 		MostConnections: s.mostConnections, Rejection: "-ERR max number of clients reached\r\n", Clock: s.clock, Complain: s.complain,
 	})
-	s.rates.Store(new(rates))
+	s.stats = stats.NewRecorder(config.Loops, s.gauges)
 	config.Users.Enforce = s.enforceUsers
 	config.Users.Recall = s.recallRounds
 	return s
@@ -80,7 +80,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	tasks.Go(func() { s.followUsers(life) })
-	tasks.Go(func() { s.measureRates(life) })
+	tasks.Go(func() { s.stats.MeasureRates(life) })
 	return s.transport.Serve(ctx, listener, func() {
 		if s.config.ShutdownGrace > 0 {
 			s.Drain()
@@ -116,12 +116,18 @@ func (s *Server) complain(message string, attributes ...any) {
 // Budget returns the account of Config.BufferBytes, for a service that holds more for its clients than their calls.
 func (s *Server) Budget() *budget.Budget { return s.budget }
 
-// Stats returns the server's counters.
-func (s *Server) Stats() Stats {
-	stats := Stats{Connections: s.transport.Connections(), BufferedBytes: s.budget.Used()}
-	stats.Accepted, stats.Rejected = s.transport.Arrivals()
-	for i := range s.counters {
-		s.counters[i].addTo(&stats)
+// Recorder returns the server's counts.
+func (s *Server) Recorder() *stats.Recorder { return s.stats }
+
+func (s *Server) gauges() stats.Gauges {
+	accepted, rejected := s.transport.Arrivals()
+	return stats.Gauges{
+		Connections: s.transport.Connections(), MostConnections: int64(s.mostConnections()), Accepted: accepted, Rejected: rejected,
+		Blocked: s.parked.Load(), BufferedBytes: s.budget.Used(),
 	}
-	return stats
+}
+
+// info returns the sections of INFO that a session does not know.
+func (s *Server) info() []session.Section {
+	return slices.Concat(s.stats.Sections(s.service.Cluster), []session.Section{s.scriptsSection(), s.denialsSection()}, s.service.Info())
 }

@@ -64,6 +64,12 @@ func (c *Conn) currentSender() string {
 	return c.session.Sender()
 }
 
+// info answers INFO on a goroutine of its own, since a node's figures come from its core.
+func (c *Conn) info(op *Call, args [][]byte) {
+	host, sections := c.worker.server.sessions, session.Words(args[1:])
+	op.Go(false, func(context.Context) ([]byte, error) { return host.AppendInfo(nil, sections), nil })
+}
+
 func (c *Conn) slowlog(op *Call, args [][]byte) {
 	ask, user, words := c.worker.server.config.Survey, c.session.User(), session.Words(args[1:])
 	c.answerAside(op, func(ctx context.Context) ([]byte, error) { return slowlog.Answer(ctx, ask, user, words) })

@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -20,7 +21,7 @@ const maxBatch = 256
 // turns to use, so that an idle connection holds no buffer.
 type worker struct {
 	server   *Server
-	counters *counters
+	counters *stats.Shard
 	mailbox  mailbox
 	loop     transport.Loop // nil under the portable transport
 	// draft, if set, is shown each batch before it is submitted.
@@ -51,7 +52,7 @@ type worker struct {
 }
 
 func (s *Server) newWorker(thread transport.Thread) transport.Worker {
-	w := &worker{server: s, counters: &s.counters[thread.Index], loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
+	w := &worker{server: s, counters: s.stats.Shard(thread.Index), loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
 	w.strain.gauge.Wait = overload.UsualWait
 	w.calls.keep = w.maxScratch / (2 * maxPooledBytes)
 	if w.loop != nil && s.config.Host != nil { // which may run all the loops on one thread

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -22,7 +22,7 @@ func start(t *testing.T, config Config) string {
 }
 
 // startObserved also returns the gateway's figures. INFO would count its own call in them.
-func startObserved(t *testing.T, config Config, changes ...func(*gateway)) (address string, stats func() conn.Stats) {
+func startObserved(t *testing.T, config Config, changes ...func(*gateway)) (address string, totals func() stats.Totals) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -44,7 +44,7 @@ func startObserved(t *testing.T, config Config, changes ...func(*gateway)) (addr
 			t.Error(err)
 		}
 	})
-	return listener.Addr().String(), g.server.Stats
+	return listener.Addr().String(), g.server.Recorder().Totals
 }
 
 // A user is a plain Redis connection.

@@ -69,7 +69,7 @@ func (g *gateway) info() []session.Section {
 	}
 	data := g.census.get()
 	return append(session.DataSections(data), session.Section{Name: "Gateway", Fields: []session.Field{
-		{Name: "gateway_buffered_bytes", Value: g.server.Stats().BufferedBytes},
+		{Name: "gateway_buffered_bytes", Value: g.server.Recorder().Totals().BufferedBytes},
 		{Name: "gateway_resends", Value: resends},
 		{Name: "gateway_redirects", Value: redirects},
 		{Name: "gateway_overloads", Value: overloads},

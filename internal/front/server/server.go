@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -63,7 +64,7 @@ type Server struct {
 
 // Stats is what a Server holds now, and what it has counted since it started.
 type Stats struct {
-	conn.Stats
+	stats.Totals
 	// Requests that ended with MOVED, CLUSTERDOWN, TRYAGAIN and UNKNOWN.
 	Moved, Unavailable, Overloaded, Unknown uint64
 }
@@ -89,7 +90,7 @@ func New(config conn.Config, backend Backend) *Server {
 // Stats returns the server's counters.
 func (s *Server) Stats() Stats {
 	return Stats{
-		Stats:       s.Server.Stats(),
+		Totals:      s.Recorder().Totals(),
 		Moved:       s.moved.Load(),
 		Unavailable: s.unavailable.Load(),
 		Overloaded:  s.overloaded.Load(),

@@ -6,7 +6,7 @@ import "time"
 type Traffic struct {
 	// Commands has those that were sent, by name.
 	Commands map[string]CommandStats `cbor:"1,keyasint"`
-	// Reads and Writes count requests by their wait, in the buckets of conn.Histogram.
+	// Reads and Writes count requests by their wait, in the buckets of stats.Histogram.
 	Reads       []int64 `cbor:"2,keyasint"`
 	Writes      []int64 `cbor:"3,keyasint"`
 	Connections int64   `cbor:"4,keyasint"`

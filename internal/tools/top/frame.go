@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/proto/survey"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
@@ -145,7 +145,7 @@ func quantile(buckets []int64, share float64) (seconds float64) {
 		rank += share * float64(count)
 	}
 	for i, count := range buckets {
-		upper := conn.LatencyBound(min(i, conn.LatencyBuckets-1)).Seconds()
+		upper := stats.LatencyBound(min(i, stats.LatencyBuckets-1)).Seconds()
 		if count > 0 && rank <= float64(count) {
 			return lower + (upper-lower)*rank/float64(count)
 		}

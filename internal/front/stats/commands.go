@@ -1,4 +1,4 @@
-package conn
+package stats
 
 import (
 	"bytes"
@@ -11,7 +11,6 @@ import (
 
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/survey"
 )
 
@@ -24,64 +23,23 @@ const (
 // commandCounters are one event loop's share of a survey.CommandStats.
 type commandCounters struct{ calls, rejected, failed, ran, waited atomic.Int64 }
 
-// count adds a command that has its final answer to the statistics, once.
-func (op *Call) count() {
-	w, code := op.worker, op.errorCode()
-	if code != nil {
-		w.counters.errors.add(code)
-	}
-	if op.spec == nil {
-		return
-	}
-	counters := &w.counters.byCommand[op.spec.Index]
-	waitsByChoice := op.spec.Is(command.Blocks) || op.spec == tallowSpec
-	op.spec = nil
-	if code != nil && (op.invalid || op.shared != nil || op.wasTurnedAway()) {
-		counters.rejected.Add(1)
-		return
-	} else if code != nil {
+// NoteRun counts a command that has been run, with or without an error.
+// Ran is its time on the core, and waited that until its answer.
+func (s *Shard) NoteRun(spec *command.Spec, failed bool, ran, waited time.Duration) {
+	counters := &s.byCommand[spec.Index]
+	if failed {
 		counters.failed.Add(1)
 	}
 	counters.calls.Add(1)
-	counters.ran.Add(int64(op.Ran))
-	if !waitsByChoice {
-		counters.waited.Add(int64(w.now - op.dispatchedAt))
-	}
+	counters.ran.Add(int64(ran))
+	counters.waited.Add(int64(waited))
 }
 
-// countShed counts a command that is refused without a call.
-func (w *worker) countShed(spec *command.Spec) {
-	w.counters.errors.add(codeInWire(overloadedReply))
-	if spec != nil {
-		w.counters.byCommand[spec.Index].rejected.Add(1)
-	}
-}
+// NoteRejection counts a command that was refused without being run.
+func (s *Shard) NoteRejection(spec *command.Spec) { s.byCommand[spec.Index].rejected.Add(1) }
 
-func (op *Call) wasTurnedAway() bool {
-	refusal := op.refusal()
-	return refusal != command.NotRefused && refusal != command.InDoubt
-}
-
-// errorCode returns the first word of the call's reply, or nil if that is no error.
-func (op *Call) errorCode() []byte {
-	switch {
-	case op.shared != nil:
-		return codeInWire(op.shared)
-	case op.rendered:
-		return codeInWire(op.Reply.Body)
-	case resp.IsError(op.Reply.Body):
-		item, _ := resp.CutNeutral(op.Reply.Body, resp.RESP2)
-		return firstWord(item.Bytes)
-	}
-	return nil
-}
-
-func codeInWire(reply []byte) []byte {
-	if len(reply) == 0 || reply[0] != '-' {
-		return nil
-	}
-	return firstWord(reply[1:])
-}
+// NoteError counts an error reply by the first word of its message.
+func (s *Shard) NoteError(message []byte) { s.errors.add(firstWord(message)) }
 
 func firstWord(text []byte) []byte {
 	if end := bytes.IndexAny(text, " \r"); end >= 0 {
@@ -118,12 +76,12 @@ func (e *errorCounts) open(code []byte) *int64 {
 	return e.byCode[name]
 }
 
-// CommandStats returns the totals of the commands that have been sent, by name.
-func (s *Server) CommandStats() map[string]survey.CommandStats {
+// Commands returns the totals of the commands that have been sent, by name.
+func (r *Recorder) Commands() map[string]survey.CommandStats {
 	totals := map[string]survey.CommandStats{}
-	for i := range s.counters {
+	for i := range r.shards {
 		for _, spec := range command.All() {
-			if c := &s.counters[i].byCommand[spec.Index]; c.calls.Load() > 0 || c.rejected.Load() > 0 {
+			if c := &r.shards[i].byCommand[spec.Index]; c.calls.Load() > 0 || c.rejected.Load() > 0 {
 				totals[spec.Name] = totals[spec.Name].Plus(survey.CommandStats{
 					Calls: c.calls.Load(), Rejected: c.rejected.Load(), Failed: c.failed.Load(),
 					Ran: time.Duration(c.ran.Load()), Waited: time.Duration(c.waited.Load()),
@@ -135,12 +93,12 @@ func (s *Server) CommandStats() map[string]survey.CommandStats {
 }
 
 // commandsSection gives a node's time for running commands, and a gateway's for awaiting them.
-func (s *Server) commandsSection() session.Section {
-	section, totals := session.Section{Name: "Commandstats", OnRequest: true}, s.CommandStats()
+func (r *Recorder) commandsSection(runsCommands bool) session.Section {
+	section, totals := session.Section{Name: "Commandstats", OnRequest: true}, r.Commands()
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		stats := totals[name]
 		took := stats.Waited
-		if s.service.Cluster {
+		if runsCommands {
 			took = stats.Ran
 		}
 		section.Fields = append(section.Fields, session.Field{Name: "cmdstat_" + name, Value: fmt.Sprintf(
@@ -150,10 +108,10 @@ func (s *Server) commandsSection() session.Section {
 	return section
 }
 
-func (s *Server) errorSections() []session.Section {
+func (r *Recorder) errorSections() []session.Section {
 	counts := map[string]int64{}
-	for i := range s.counters {
-		errors := &s.counters[i].errors
+	for i := range r.shards {
+		errors := &r.shards[i].errors
 		errors.mu.Lock()
 		for code, count := range errors.byCode {
 			counts[code] += *count

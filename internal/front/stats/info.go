@@ -1,28 +1,20 @@
-package conn
+package stats
 
 import (
 	"context"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/session"
 )
 
-// info answers INFO on a goroutine of its own, since a node's figures come from its core.
-func (c *Conn) info(op *Call, args [][]byte) {
-	host, sections := c.worker.server.sessions, session.Words(args[1:])
-	op.Go(false, func(context.Context) ([]byte, error) { return host.AppendInfo(nil, sections), nil })
-}
-
-// info returns the connections' part of INFO, under Redis's names, and then the service's.
-func (s *Server) info() []session.Section {
-	stats, latest := s.Stats(), s.rates.Load()
-	return slices.Concat([]session.Section{
-		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: s.mostConnections()}, {Name: "blocked_clients", Value: s.parked.Load()}}},
+// Sections returns the recorder's part of INFO, under Redis's names. RunsCommands tells a node from a gateway.
+func (r *Recorder) Sections(runsCommands bool) []session.Section {
+	stats, latest := r.Totals(), r.rates.Load()
+	return append([]session.Section{
+		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: stats.MostConnections}, {Name: "blocked_clients", Value: stats.Blocked}}},
 		{Name: "Memory", Fields: []session.Field{{Name: "mem_clients_normal", Value: stats.BufferedBytes}}},
-		s.scriptsSection(),
 		{Name: "Stats", Fields: []session.Field{
 			{Name: "total_connections_received", Value: stats.Accepted},
 			{Name: "rejected_connections", Value: stats.Rejected},
@@ -34,10 +26,9 @@ func (s *Server) info() []session.Section {
 			{Name: "instantaneous_input_kbps", Value: fmt.Sprintf("%.2f", latest.bytesIn/1024)},
 			{Name: "instantaneous_output_kbps", Value: fmt.Sprintf("%.2f", latest.bytesOut/1024)},
 		}},
-		s.denialsSection(),
 		cpuSection(),
-		s.commandsSection(),
-	}, s.errorSections(), s.service.Info())
+		r.commandsSection(runsCommands),
+	}, r.errorSections()...)
 }
 
 func cpuSection() session.Section {
@@ -50,15 +41,16 @@ func cpuSection() session.Section {
 // rates are those of the last second.
 type rates struct{ commands, bytesIn, bytesOut float64 }
 
-func (s *Server) measureRates(ctx context.Context) {
+// MeasureRates keeps the rates in INFO current, until ctx ends.
+func (r *Recorder) MeasureRates(ctx context.Context) {
 	for {
-		before, began := s.Stats(), time.Now()
+		before, began := r.Totals(), time.Now()
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(time.Second):
 		}
-		now, seconds := s.Stats(), time.Since(began).Seconds()
-		s.rates.Store(&rates{float64(now.Commands-before.Commands) / seconds, float64(now.BytesIn-before.BytesIn) / seconds, float64(now.BytesOut-before.BytesOut) / seconds})
+		now, seconds := r.Totals(), time.Since(began).Seconds()
+		r.rates.Store(&rates{float64(now.Commands-before.Commands) / seconds, float64(now.BytesIn-before.BytesIn) / seconds, float64(now.BytesOut-before.BytesOut) / seconds})
 	}
 }
