@@ -38,13 +38,29 @@ A logged message dates from when its entry was applied: a worker that subscribes
 - A channel stops, and its subscribers are closed, while most of its set is out of reach. Any one replica used to do. A pattern needs that of every partition.
 - A block or script that publishes replies after its messages are published, or after 0.75 s.
 
+## A set that has been replaced
+
+**The problem.** Most of a set can be cut off with its old map while the primary replaces it. Both sides then had a majority of some set, and neither heard the other ([M21](bugs/M21.md)).
+
+**The rule.** A relay that does without any member has the set verified by its primary, as a read is confirmed: the primary asks a quorum of its backups whether they know a later epoch (`pubsub/verifier.go`).
+A publisher does so after posting, once for all messages in line. A subscriber does so every 2 s, and is closed after 4 s of failures. Any hub passes the question on, so a relay need not reach the primary itself.
+
+| option | verdict |
+| --- | --- |
+| A lease for hubs, from the controllers | Not built. It trusts clocks, every change of a set would have to wait it out, and channels would stop with the controllers |
+| Count the primary's receipt among the majority | Not built. One cut link would stop a relay's channel. And the primary may be the one that is cut off, having asked for a change that it never hears of |
+| Verify every message | Not built. Two more trips with no fault |
+| **Verify only if a member is missing** | Chosen. With no fault it costs one lookup at each hub |
+
+A whole set can be replaced too, if its primary has asked for a set that keeps less than a quorum of it. Such a primary commits nothing meanwhile, and its hub now takes no messages. Any other set that it has asked for is part of its answer, and a message must meet every majority of that as well.
+
+**Cost.** A dead primary holds `PUBLISH` until the failover, as it holds writes. If no failover comes, as with the controllers down too, the channel stops and its subscribers are closed, and so are those of all patterns.
+That can't be avoided: the backups then have the very inputs that they have when the primary and the controllers are behind a cut, replacing them. Four tests had expected a majority to publish without any primary, and now strike a backup, or let a failover follow.
+
 ## Release 0.3
 
 A link's first request shows which release the other end has, so no feature level is needed. A new hub publishes for an old relay through its own. At first an old hub's word was enough; it now counts toward a majority ([M21](bugs/M21.md)). Two rolls from c65b260 under load missed 3 and 8 of about 100,000 deliveries each, mostly between old gateways as an old node stopped. A roll of c65b260 onto itself missed 37. A roll of the new build onto itself missed none.
 
 ## What remains
 
-[M21](bugs/M21.md) names a test for each.
-
-- If most of a set is cut off together, with its old map, while the rest replaces it, the two sides don't hear each other, and neither is told.
-- A backup keeps notices of about 15,000 messages beyond the 4 MiB that it keeps whole. If a primary dies with more than that unsent, or its successor dies too before repeating them, the loss can be silent.
+A gateway or Go client of release 0.4 verifies no set, and no process does below level 6.

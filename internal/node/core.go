@@ -175,6 +175,9 @@ func (p corePorts) SetFull(partition clustermap.PartitionID, full bool) {
 }
 
 func (p corePorts) Report(report *control.Report) {
+	for _, change := range report.SetChanges {
+		p.messenger.hub.NoteProposal(change)
+	}
 	p.output.reports = append(p.output.reports, report)
 }
 

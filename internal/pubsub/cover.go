@@ -20,6 +20,8 @@ type group struct {
 	coveredAt instant
 	// doubt runs while it hears only half of a set. That half may be cut off, and not know of the next set.
 	doubt *time.Timer
+	// isWatched says that Relay.watchSets is running.
+	isWatched bool
 	// former has the sets that have ended since some link was last proven.
 	former []formerSet
 }
@@ -208,6 +210,7 @@ func (r *Relay) checkCover(g *group, sets []set, since instant) {
 			}
 		})
 	}
+	r.watchIfIncomplete(g)
 }
 
 func (r *Relay) uncover(g *group) {

@@ -93,7 +93,9 @@ func TestAHubThatJoinsInMidstreamDoesNotPassTheOthers(t *testing.T) {
 func TestASubscriberOutlastsEachHubInTurn(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		l, publisher := w.listen(w.relay("subscriber"), news), w.relay("publisher")
-		for _, hub := range parseSet("a b c") {
+		for _, inSync := range []string{"b c a", "c a b", "a b c"} {
+			hub := parseSet(inSync)[2]
+			w.assign("a b c", inSync, "a b c d e")
 			w.fail(dead, hub)
 			w.mustPublish(publisher, hub, 1)
 			w.fail(none, hub)
@@ -113,9 +115,7 @@ func TestARelayFindsHubsThatHaveComeBackElsewhere(t *testing.T) {
 			w.fail(silent, hub)
 		}
 		w.assign("d e", "d e", "d e")
-		w.mu.Lock()
-		w.routes = []string{"d", "e"}
-		w.mu.Unlock()
+		w.setRoutes("d e")
 		before.expect(ErrMayHaveMissed, "before")
 		after := w.listen(r, news)
 		w.mustPublish(r, "after", 1)

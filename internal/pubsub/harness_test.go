@@ -22,6 +22,8 @@ type world struct {
 	*testing.T
 	hubs map[string]*Hub
 	maps map[string]*atomic.Pointer[clustermap.Map]
+	// recorded is the partition as the controllers have it.
+	recorded clustermap.Partition
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -64,25 +66,44 @@ func inWorld(t *testing.T, name string, test func(w *world)) {
 
 func idOf(name string) clustermap.NodeID { return clustermap.NodeID(name[0]-'a') + 1 }
 
-// assign gives some hubs a map in which the partition has these replicas and this in-sync set.
+func membersOf(names string) (members []clustermap.Member) {
+	for _, name := range parseSet(names) {
+		members = append(members, clustermap.Member{Node: idOf(name)})
+	}
+	return members
+}
+
+// assign gives some hubs a map in which the partition has these replicas and this in-sync set, whose first member leads.
 func (w *world) assign(replicas, inSync, told string) {
+	w.tell(w.record(replicas, inSync), told)
+	synctest.Wait()
+}
+
+func (w *world) record(replicas, inSync string) *clustermap.Map {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	p := new(clustermap.Partition)
-	m := &clustermap.Map{Level: clustermap.Level4, Partitions: []*clustermap.Partition{p}}
+	m := &clustermap.Map{Level: clustermap.NewestLevel, Partitions: []*clustermap.Partition{p}}
 	for _, name := range parseSet("a b c d e") {
 		m.Nodes = append(m.Nodes, &clustermap.Node{ID: idOf(name), ClientAddr: name})
 	}
 	for _, name := range parseSet(replicas) {
 		p.Replicas = append(p.Replicas, clustermap.Replica{Node: idOf(name)})
 	}
-	for _, name := range parseSet(inSync) {
-		p.InSync = append(p.InSync, clustermap.Member{Node: idOf(name)})
+	p.InSync = membersOf(inSync)
+	p.Leader, p.Epoch, p.Changed = p.InSync[0], w.recorded.Epoch, w.recorded.Changed+1
+	if p.Leader != w.recorded.Leader {
+		p.Epoch++
 	}
-	p.Leader = p.InSync[0]
+	w.recorded = *p
+	return m
+}
+
+func (w *world) tell(m *clustermap.Map, told string) {
 	for _, name := range parseSet(told) {
 		w.maps[name].Store(m)
 		w.hubs[name].NoteMap()
 	}
-	synctest.Wait()
 }
 
 func (w *world) fail(how fault, victims ...string) {
@@ -97,6 +118,12 @@ func (w *world) fail(how fault, victims ...string) {
 		}
 	}
 	w.changed.Broadcast()
+}
+
+func (w *world) setRoutes(hubs string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.routes = parseSet(hubs)
 }
 
 func (w *world) faultOf(link string) fault { return max(w.faults[link], w.faults[link[len(link)-1:]]) }

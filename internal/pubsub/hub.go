@@ -24,6 +24,8 @@ type Hub struct {
 	// own is the relay of the same node.
 	own *Relay
 	clock
+	// proposals has the node's latest control.SetChange for each partition.
+	proposals sync.Map
 
 	mu        sync.Mutex
 	freeBytes int64

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/command"
@@ -26,6 +27,8 @@ type Link struct {
 	out *Inbox
 	// isNodes says that the relay is a node's, and not a gateway's or a Go client's.
 	isNodes bool
+	// verifications counts the requests that are being answered aside.
+	verifications atomic.Int64
 
 	// The hub's mutex guards the rest.
 	topics   map[Topic]bool
@@ -120,6 +123,10 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	case askTaken:
 		source, _ := strconv.ParseUint(string(args[3]), 10, 64)
 		return resp.AppendWireInt(dst, int64(h.taken.highest(lane{source, topic.slot()}))), nil
+	case askVerify, askVerifyAll, askPrimary:
+		return nil, l.verifyAside(dst, request, string(args[3]))
+	case askEpoch:
+		return resp.AppendWireInt(dst, 0), h.checkEpoch(string(args[3]), string(args[len(args)-1]))
 	case askNames:
 		names, err := h.names(topic.Kind, args[2])
 		return resp.AppendCommand(dst, names...), err
@@ -132,6 +139,9 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 // post gives the hub's mutex up while it waits.
 func (l *Link) post(dst []byte, topic Topic, payload []byte, s stamp) ([]byte, error) {
 	for h := l.hub; !l.closed; h.mu.Lock() {
+		if h.isAbandoningSet(partitionOf(h.currentMap(), topic.slot())) {
+			break
+		}
 		subscribers, obstacle := h.publish(topic, payload, s)
 		if obstacle == nil {
 			h.taken.note(lane{s.id.Source, topic.slot()}, s.id.Number)

@@ -19,16 +19,6 @@ func (l listener) silentLoss(payload string) error {
 	return errors.New("a subscriber missed a published message, and was not told")
 }
 
-func TestOpenBugMostOfASetIsCutOffWithItsOldMap(t *testing.T) {
-	inWorld(t, "", func(w *world) {
-		l := w.listen(w.relay("s"), news)
-		w.fail(silent, "s>c", "s>d", "s>e", "c>a", "c>b")
-		w.assign("c d e", "c d e", "c d e")
-		w.mustPublish(w.hubs["c"].own, "m", 1)
-		knownbug.Expect(w, "M21", l.silentLoss("m"))
-	})
-}
-
 func TestOpenBugABackupForgetsAnUnsentMessage(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		l := w.listen(w.relay("subscriber"), news)

@@ -33,6 +33,12 @@ type outbox struct {
 	reviews *time.Timer
 	// lost stands for the logged messages that found no room. It is sent once the rest have been.
 	lost *letter
+	// posted counts its letters so far.
+	posted uint64
+	// verified is the latest answer about its set. isVerifying says that the last question has had none.
+	verified       verification
+	isVerifying    bool
+	verifyingSince instant
 }
 
 // A route is an outbox's dealings with one hub.
@@ -50,6 +56,8 @@ type route struct {
 type letter struct {
 	command.Message
 	stamp
+	// number is its place among its outbox's letters, from 1.
+	number uint64
 	// A logged letter is never given up, since its call has committed.
 	isLogged bool
 	postedAt instant
@@ -91,23 +99,29 @@ func (m *letter) isTakenBy(address string) bool {
 	return slices.ContainsFunc(m.receipts, func(r receipt) bool { return r.address == address })
 }
 
-// isPublished is the rule for that: most of a set have taken the message, and have named that set.
+// isPublished is the rule for that: a whole set has taken the message, or most of one that its primary has since verified.
+func (box *outbox) isPublished(m *letter, by set) bool {
+	isWhole := by.count(func(address string) bool { return m.agrees(address, by) }) == len(by)
+	return by != nil && (isWhole || box.verified.covers(m, by))
+}
+
+// agrees reports whether a hub has taken the message, and named the set.
+func (m *letter) agrees(address string, named set) bool {
+	return slices.ContainsFunc(m.receipts, func(c receipt) bool { return c.address == address && (c.set == nil || slices.Equal(c.set, named)) })
+}
+
+// majorityFor returns a set of which most agree, or nil.
 // A hub of release 0.3 names none, so it counts for any, and proposes the one that the routes give.
-func (r *Relay) isPublished(m *letter, slot clustermap.Slot) (by set, is bool) {
+func (r *Relay) majorityFor(m *letter, slot clustermap.Slot) set {
 	for _, first := range m.receipts {
 		if first.set == nil {
 			first.set = r.guess(slot)
 		}
-		agrees := func(address string) bool {
-			return slices.ContainsFunc(m.receipts, func(c receipt) bool {
-				return c.address == address && (c.set == nil || slices.Equal(c.set, first.set))
-			})
-		}
-		if first.set.count(agrees) >= first.set.majority() {
-			return first.set, true
+		if first.set.count(func(address string) bool { return m.agrees(address, first.set) }) >= first.set.majority() {
+			return first.set
 		}
 	}
-	return nil, false
+	return nil
 }
 
 func (m *letter) isInDoubt() bool { return m.mayBeSent || m.onWire > 0 || len(m.receipts) > 0 }
@@ -138,7 +152,8 @@ func (r *Relay) post(m *letter) {
 	if box == nil {
 		box = r.openOutbox(slot)
 	}
-	box.letters = append(box.letters, m)
+	box.posted++
+	m.number, box.letters = box.posted, append(box.letters, m)
 	for _, to := range box.routes {
 		r.send(box, to, m)
 	}
@@ -223,7 +238,7 @@ func (r *Relay) settle(l *uplink, p parcel, subscribers int64, named set, err er
 // In between, a subscriber may have regained those hubs and lost the last.
 func (r *Relay) renew(box *outbox, m *letter) {
 	isOld := func(c receipt) bool { return r.now()-c.at > retryPause }
-	if _, isPublished := r.isPublished(m, box.slot); m.wasRenewed || !isPublished {
+	if m.wasRenewed || r.majorityFor(m, box.slot) == nil {
 		return
 	}
 	if m.wasRenewed = true; slices.ContainsFunc(m.receipts, isOld) {
@@ -240,7 +255,11 @@ func (r *Relay) renew(box *outbox, m *letter) {
 // judge finishes a letter whose outcome is known. One that is published still waits for the prompt hubs,
 // or a message that it has caused could pass it at one of those.
 func (r *Relay) judge(box *outbox, m *letter) {
-	by, isPublished := r.isPublished(m, box.slot)
+	by, isAwaited := r.majorityFor(m, box.slot), slices.ContainsFunc(m.awaited, (*uplink).isPrompt)
+	isPublished := box.isPublished(m, by)
+	if by != nil && !isPublished && !isAwaited {
+		r.verifyOutbox(box, m, by)
+	}
 	for _, l := range m.awaited {
 		if l.reached <= m.linedUpAt {
 			m.movedAt = max(m.movedAt, l.reachedAt)
@@ -249,7 +268,7 @@ func (r *Relay) judge(box *outbox, m *letter) {
 	waited, isOver := r.now()-m.movedAt, r.life.Err() != nil
 	switch {
 	case isPublished:
-		if !slices.ContainsFunc(m.awaited, (*uplink).isPrompt) {
+		if !isAwaited {
 			r.lastSets[box.slot] = by
 			r.finish(m, m.subscribers, nil)
 		}
@@ -258,9 +277,22 @@ func (r *Relay) judge(box *outbox, m *letter) {
 		if waited >= doubtTime || isOver {
 			r.finish(m, 0, ErrMayBeSent)
 		}
-	case m.refusal != nil && !slices.ContainsFunc(m.awaited, (*uplink).isPrompt), waited >= patience, isOver:
+	case m.refusal != nil && !isAwaited, waited >= patience, isOver:
 		r.finish(m, 0, cmp.Or(m.refusal, error(ErrNoHub)))
 	}
+}
+
+// judgeOldest finishes letters from the oldest on, as far as their outcomes are known.
+func (r *Relay) judgeOldest(box *outbox) {
+	for _, m := range box.letters {
+		if m.done != nil {
+			r.judge(box, m)
+		}
+		if m.done != nil {
+			break
+		}
+	}
+	r.dropFinished(box)
 }
 
 func (r *Relay) finish(m *letter, subscribers int64, err error) {
@@ -282,7 +314,7 @@ func (r *Relay) dropFinished(box *outbox) {
 	}
 }
 
-// review ends the waits that are over. If the oldest letter is stuck, it tries again at each hub that owes no answer.
+// review ends the waits that are over. If the oldest letter is stuck, it tries again.
 func (r *Relay) review(box *outbox) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -300,9 +332,18 @@ func (r *Relay) review(box *outbox) {
 	}
 	box.reviews.Reset(retryPause)
 	oldest := box.letters[0]
-	if _, isPublished := r.isPublished(oldest, box.slot); isPublished || r.now()-oldest.postedAt < retryPause {
+	by := r.majorityFor(oldest, box.slot)
+	isOnItsWay := by != nil && slices.ContainsFunc(oldest.awaited, (*uplink).isPrompt) || r.now()-oldest.postedAt < retryPause
+	if isOnItsWay {
 		return
 	}
+	r.resend(box)
+	r.addRoutes(box, r.guess(box.slot))
+	r.locate(oldest.Channel)
+}
+
+// resend tries again at each hub that owes no answer.
+func (r *Relay) resend(box *outbox) {
 	for _, to := range box.routes {
 		switch {
 		case to.owed > 0:
@@ -310,9 +351,7 @@ func (r *Relay) review(box *outbox) {
 			to.isSpoilt = false
 			r.send(box, to, box.letters...)
 		default:
-			r.send(box, to, oldest) // to learn whether the set has changed
+			r.send(box, to, box.letters[0]) // to learn whether the set has changed
 		}
 	}
-	r.addRoutes(box, r.guess(box.slot))
-	r.locate(oldest.Channel)
 }

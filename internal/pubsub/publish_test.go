@@ -13,9 +13,14 @@ import (
 
 // eachFault has the steps by which a slot comes to do without hub a.
 var eachFault = map[string][]func(*world){
-	"kill":  {func(w *world) { w.fail(dead, "a") }, dropA, func(w *world) { w.fail(none, "a") }, restoreA},
-	"pause": {func(w *world) { w.fail(silent, "a") }, dropA, func(w *world) { w.fail(none, "a") }, restoreA},
-	"cut":   {func(w *world) { w.fail(silent, "subscriber>a", "publisher>b") }, func(w *world) { w.fail(none, "subscriber>a", "publisher>b") }},
+	"kill":              {strikeBackup(dead), dropA, reviveA, restoreA},
+	"pause":             {strikeBackup(silent), dropA, reviveA, restoreA},
+	"kill the primary":  {strikePrimary(dead), reviveA, restoreA},
+	"pause the primary": {strikePrimary(silent), reviveA, restoreA},
+	"cut from the primary": {
+		func(w *world) { w.fail(silent, "subscriber>a", "publisher>a") }, func(*world) {}, func(w *world) { w.fail(none, "subscriber>a", "publisher>a") },
+	},
+	"cut": {func(w *world) { w.fail(silent, "subscriber>a", "publisher>b") }, func(w *world) { w.fail(none, "subscriber>a", "publisher>b") }},
 	"move": {
 		func(w *world) { w.assign("a b c d e", "a b c", "a b c d e") },
 		func(w *world) { w.assign("a b c d e", "a b c d e", "a b c d e") },
@@ -23,6 +28,22 @@ var eachFault = map[string][]func(*world){
 	},
 }
 
+func strikeBackup(how fault) func(*world) {
+	return func(w *world) {
+		w.assign("a b c", "b a c", "a b c d e")
+		w.fail(how, "a")
+	}
+}
+
+func strikePrimary(how fault) func(*world) {
+	const failoverTime = 350 * time.Millisecond
+	return func(w *world) {
+		w.fail(how, "a")
+		time.AfterFunc(failoverTime, func() { w.tell(w.record("a b c", "b c"), "b c d e") })
+	}
+}
+
+func reviveA(w *world)  { w.fail(none, "a") }
 func dropA(w *world)    { w.assign("a b c", "b c", "b c d e") }
 func restoreA(w *world) { w.assign("a b c", "a b c", "a b c d e") }
 
@@ -137,7 +158,7 @@ func TestAFrozenHubIsOwedLittle(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		publisher, payload := w.relay("publisher"), string(make([]byte, 1<<20))
 		w.mustPublish(publisher, "", 0)
-		w.fail(silent, "a")
+		strikeBackup(silent)(w)
 		for range 64 {
 			w.mustPublish(publisher, payload, 0)
 		}

@@ -5,8 +5,9 @@
 // pattern at every node. A message goes to every hub in its slot's in-sync set, and each sends it to the relays that want it.
 // So its cost does not depend on the size of the cluster, and no one hub or link is needed.
 //
-//   - A message is published once most of the set have taken it (letter.isPublished). A subscription is confirmed once most
+//   - A message is published once most of the set have taken it (outbox.isPublished). A subscription is confirmed once most
 //     have it (Relay.confirm), and is ended as soon as most may have gone unheard (group.mayHaveMissed).
+//   - Unless all of a set answer, its primary must verify that it is still the set (verify.go).
 //   - A relay delivers only the first copy of a message, and only to subscriptions that are older than it (Relay.deliver).
 package pubsub
 
@@ -91,6 +92,13 @@ const (
 	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
 	askTaken = "taken"
+	// askVerify has a slot, and is answered with its set, and then any that its primary has proposed. A hub passes
+	// it on to that primary as askPrimary. The primary sends its backups askEpoch, with the slot and its epoch.
+	askVerify  = "verify"
+	askPrimary = "primary"
+	askEpoch   = "epoch"
+	// askVerifyAll has a set, and asks the same for each partition that has that set. Its answer is empty.
+	askVerifyAll = "verifyall"
 	// askNames lists the topics whose names match a pattern, and askHubs the hubs of a topic.
 	askNames = "names"
 	askHubs  = "hubs"

@@ -21,6 +21,10 @@ type question struct {
 
 // ask sends some questions at once, and waits for their answers.
 func (r *Relay) ask(ctx context.Context, questions ...question) error {
+	return r.askWith(ctx, (*uplink).ask, questions)
+}
+
+func (r *Relay) askWith(ctx context.Context, send func(*uplink, []byte, func(instant, resp.Value, error)), questions []question) error {
 	outcomes, isOver := make(chan error, len(questions)), false
 	defer r.locked(func() { isOver = true })
 	r.mu.Lock()
@@ -31,7 +35,7 @@ func (r *Relay) ask(ctx context.Context, questions ...question) error {
 			continue
 		}
 		for _, hub := range q.hubs {
-			r.uplinkTo(hub).ask(q.wire, func(_ instant, answer resp.Value, err error) {
+			send(r.uplinkTo(hub), q.wire, func(_ instant, answer resp.Value, err error) {
 				switch {
 				case isOver:
 				case err != nil:

@@ -177,6 +177,9 @@ func (r *Relay) confirm(w *wait, inbox *Inbox, audiences []*audience) (bool, err
 			a.terms[inbox], a.group.coveredAt = term{t.askedAt, now}, min(a.group.coveredAt, now)
 		}
 	}
+	for g := range groups {
+		r.watchIfIncomplete(g)
+	}
 	return true, nil
 }
 

@@ -79,14 +79,18 @@ func partitionOf(m *clustermap.Map, slot clustermap.Slot) *clustermap.Partition 
 	return m.Partitions[slot.Partition(len(m.Partitions))]
 }
 
-func isInSet(p *clustermap.Partition, node clustermap.NodeID) bool {
-	return slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool { return member.Node == node })
+func isInSet(p *clustermap.Partition, node clustermap.NodeID) bool { return hasNode(p.InSync, node) }
+
+func hasNode(members []clustermap.Member, node clustermap.NodeID) bool {
+	return slices.ContainsFunc(members, func(member clustermap.Member) bool { return member.Node == node })
 }
 
 // setIn includes the members that are called down, since they may only be cut off from the controllers.
-func setIn(m *clustermap.Map, p *clustermap.Partition) set {
-	s := make(set, 0, len(p.InSync))
-	for _, member := range p.InSync {
+func setIn(m *clustermap.Map, p *clustermap.Partition) set { return addressesOf(m, p.InSync) }
+
+func addressesOf(m *clustermap.Map, members []clustermap.Member) set {
+	s := make(set, 0, len(members))
+	for _, member := range members {
 		s = append(s, m.Node(member.Node).ClientAddr)
 	}
 	slices.Sort(s)

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // multi returns the commands of a block.
@@ -140,22 +142,43 @@ func TestASubscriberThatStopsAtAnErrorSitsOutAnOutage(t *testing.T) {
 
 func TestSubscriptionsOutlastAFrozenNode(t *testing.T) {
 	cluster := startCluster(t)
-	hub, publisher := cluster.Primary("news"), connect(t, cluster.Gateway)
+	primary, publisher := cluster.Primary("news"), connect(t, cluster.Gateway)
 	early := connect(t, cluster.Gateway).send("SUBSCRIBE news").expect("*")
-	atBackup := connect(t, cluster.Nodes[(slices.Index(cluster.Nodes, hub)+1)%len(cluster.Nodes)])
-	for _, controller := range cluster.Controllers { // so that no failover can help the first message
+	backups := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *testcluster.Process) bool { return node == primary })
+	atBackup := connect(t, backups[0])
+	for _, controller := range cluster.Controllers { // so that no change of the set can help the first message
 		controller.Pause()
 	}
-	hub.Pause()
-	atBackup.send("PUBLISH news 1").expect(":1")
+	backups[1].Pause()
+	atBackup.send("PUBLISH news 0").expect(":1")
+	backups[1].Resume()
 	for _, controller := range cluster.Controllers {
 		controller.Resume()
 	}
-	late := connect(t, cluster.Primary("news", hub)).send("PSUBSCRIBE n*").expect("*")
-	publisher.send("PUBLISH news 2").expect(":2")
-	hub.Resume()
 	cluster.WaitHealthy()
-	connect(t, hub).send("PUBLISH news 3").expect(":2")
-	early.expect(message("news", "1"), message("news", "2"), message("news", "3"))
+	primary = cluster.Primary("news")
+	primary.Pause()
+	publisher.send("PUBLISH news 1").expect(":1")
+	late := connect(t, cluster.Primary("news", primary)).send("PSUBSCRIBE n*").expect("*")
+	publisher.send("PUBLISH news 2").expect(":2")
+	primary.Resume()
+	cluster.WaitHealthy()
+	connect(t, primary).send("PUBLISH news 3").expect(":2")
+	early.expect(message("news", "0"), message("news", "1"), message("news", "2"), message("news", "3"))
 	late.expect(`*["pmessage" "n*" "news" "2"]`, `*["pmessage" "n*" "news" "3"]`)
+}
+
+// To the backups, this is the same as being cut off from a primary and controllers that replace them.
+func TestBackupsAlonePublishNothingAndKeepNoSubscriber(t *testing.T) {
+	cluster := startCluster(t)
+	primary := cluster.Primary("news")
+	backup := cluster.Nodes[(slices.Index(cluster.Nodes, primary)+1)%len(cluster.Nodes)]
+	subscriber := connect(t, backup).send("SUBSCRIBE news").expect("*")
+	for _, process := range append(slices.Clone(cluster.Controllers), primary) {
+		process.Kill()
+	}
+	connect(t, backup).send("PUBLISH news 1").expect("-UNKNOWN")
+	if _, err := io.ReadAll(subscriber); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the subscriber was not closed")
+	}
 }
