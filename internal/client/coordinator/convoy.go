@@ -63,13 +63,11 @@ func (c *convoy) isTooWide() bool {
 // shrinksFor halves a convoy that has been refused for its size, and reports whether it has.
 // The oldest rider always stays, so only one that is too large by itself goes on alone.
 func (c *convoy) shrinksFor(reply []byte) bool {
-	if len(c.riders) == 1 || command.RefusalIn(reply) != command.Withheld || c.mayHaveWritten() {
+	if len(c.riders) == 1 || command.RefusalIn(reply) != command.Withheld || c.block.mayHaveWritten() {
 		return false
 	}
 	return c.cut(max(len(c.block.Commands)/2, len(c.riders[0].Commands)))
 }
-
-func (c *convoy) mayHaveWritten() bool { return c.block.writes && c.block.current.mayCommit }
 
 // cut keeps only the riders that lie wholly within the block's first commands, and reports whether there is one.
 func (c *convoy) cut(commands int) bool {
@@ -108,7 +106,7 @@ func (m *Message) Transactions() []*Transaction {
 // Answer gives each rider its part of the block's result.
 func (c *convoy) Answer(result Result) {
 	if resp.IsError(result.Reply) {
-		result = Result{Err: command.Error(resp.ErrorMessage(result.Reply)), InDoubt: c.mayHaveWritten()}
+		result = Result{Err: command.Error(resp.ErrorMessage(result.Reply)), InDoubt: c.block.mayHaveWritten()}
 	}
 	replies, _ := resp.ArrayElements(result.Reply)
 	for _, rider := range c.riders {
@@ -125,10 +123,11 @@ func (c *convoy) Answer(result Result) {
 func (t *Transaction) alight(result Result) {
 	t.host.After(0, func() {
 		if t.line = nil; result.Err == nil || result.InDoubt && !broken.Rule("C1 the riders of a convoy in doubt go on alone") {
+			t.effect = decided
 			t.answer(result)
 			return
 		}
-		t.goesAlone = !errors.Is(result.Err, errNextConvoy)
+		t.effect, t.goesAlone = unchanged, !errors.Is(result.Err, errNextConvoy)
 		t.retry(0)
 	})
 }
@@ -149,6 +148,7 @@ func (t *Transaction) cutReply(replies []byte) (own, rest []byte) {
 func (t *Transaction) leaveLine(patience time.Duration) {
 	l := t.line
 	if l.withdraw(t) || broken.Rule("C1 a rider is refused while its convoy goes on") {
+		t.effect = unchanged
 		t.answer(Result{Err: t.stoppedBy})
 		return
 	}

@@ -19,10 +19,10 @@ var errDecisionTooLarge = command.Error(fmt.Sprintf(
 
 // A decision is an attempt's dealings with its pivot, and what follows from them.
 type decision struct {
-	// hasAsked says that a Decide has been sent, and mayCommit that this has not been refused for certain.
-	hasAsked, mayCommit bool
-	hasGivenUp          bool
-	wordsDue            int
+	// hasAsked says that a Decide has been sent.
+	hasAsked   bool
+	hasGivenUp bool
+	wordsDue   int
 	// setback is the first error that came in place of the pivot's word.
 	setback error
 	// finishesDue counts the writers of a committed attempt that may still be locked.
@@ -58,7 +58,7 @@ func (a *attempt) decide() {
 		return
 	}
 	a.stopProgram()
-	a.phase, a.hasAsked, a.mayCommit = asking, true, true
+	a.phase, a.hasAsked, a.effect = asking, true, undecided
 	a.wordsDue++
 	a.host.Send(m)
 }
@@ -88,7 +88,7 @@ func (a *attempt) giveUp() {
 		return
 	}
 	step := twophase.Step{Kind: twophase.GiveUp, Identity: a.identity}
-	if a.setback != nil && !a.mayCommit {
+	if a.setback != nil && a.effect == unchanged {
 		if _, isMisdated := requestid.ParseRefusal(a.setback.Error()); isMisdated {
 			step.Identity = twophase.Identity{} // or this would be refused too
 		}
@@ -104,25 +104,33 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		return
 	}
 	a.wordsDue--
-	if m.Kind == twophase.Decide {
-		a.mayCommit = d.Repeated
+	if isOnlyCopy := m.Kind == twophase.Decide && !d.Repeated; isOnlyCopy {
+		a.effect = unchanged
 	}
 	if d.Err != nil {
 		a.lackWord(d.Err)
 		return
 	}
-	a.phase = ended
+	// The pivot bars what it does not commit (T7). But it may have forgotten a commit by another copy, and kept only its reply.
+	hasUnseenCopy := a.effect == undecided
+	if a.phase, a.effect = ended, unchanged; word.Outcome == twophase.Committed {
+		a.effect = decided
+	}
 	a.unlock(word.Outcome == twophase.Committed)
 	switch message := resp.ErrorMessage(word.Reply); {
 	case word.Outcome == twophase.LacksKey:
 		a.retryHolding(word.Reply)
-	case a.mayCommit && strings.HasPrefix(message, "IDEXPIRED"): // it may have committed and been forgotten
-		a.answer(Result{Err: command.Error(message), InDoubt: true})
+	case hasUnseenCopy && strings.HasPrefix(message, "IDEXPIRED"): // the reply has been forgotten too
+		a.effect = undecided
+		a.answer(Result{Err: command.Error(message)})
 	case a.followReferral(message):
 	case len(word.Reply) > 0 && a.finishesDue > 0 && slices.ContainsFunc(a.calls, publishesAtFinish):
 		a.withheld = word.Reply
 		a.host.After(messagePatience, a.release)
 	case len(word.Reply) > 0:
+		if hasUnseenCopy {
+			a.effect = decided
+		}
 		a.answer(Result{Reply: word.Reply})
 	case word.Outcome == twophase.Mistimed:
 		if a.letsPivotLag() {
@@ -161,10 +169,6 @@ func (a *attempt) lackWord(err error) {
 		return
 	}
 	a.phase, a.refusal = ended, nil // only the pivot can tell that the block has not run before (T9)
-	if a.mayCommit && a.writes {
-		a.answer(Result{Err: a.setback, InDoubt: true})
-		return
-	}
 	a.endUncommitted()
 }
 

@@ -52,3 +52,32 @@ func TestACommittedBlockIsNeverRefused(t *testing.T) {
 		}
 	}
 }
+
+// Whatever the pivot and the network do once the Decide has left, the caller gets the block's reply or doubt, and there is no second attempt.
+func TestABlockThatMayHaveCommittedIsNeitherRefusedNorRepeated(t *testing.T) {
+	const errDown command.Error = "CLUSTERDOWN no primary"
+	committed := func(reply []byte) twophase.Answer { return twophase.Answer{Outcome: twophase.Committed, Reply: reply} }
+	for name, event := range map[string]func(*attempt, *Message){
+		"a commit without its reply": func(a *attempt, m *Message) { a.takeWord(m, committed(nil), Delivery{Repeated: true}) },
+		"a commit whose ID has expired": func(a *attempt, m *Message) {
+			a.takeWord(m, committed(errorReply(command.Error("IDEXPIRED too old"))), Delivery{Repeated: true})
+		},
+		"a commit whose ID is taken": func(a *attempt, m *Message) {
+			a.takeWord(m, committed(errorReply(command.Error("IDREUSED by others"))), Delivery{Repeated: true})
+		},
+		"no word": func(a *attempt, m *Message) {
+			a.takeWord(m, twophase.Answer{}, Delivery{Err: errDown, Repeated: true})
+			a.takeWord(&Message{Kind: twophase.GiveUp}, twophase.Answer{}, Delivery{Err: errDown})
+		},
+		"a stray failure": func(a *attempt, _ *Message) { a.fail(errDown) },
+		"a stray refusal": func(a *attempt, _ *Message) { a.refuse(errorReply(errDown)) },
+		"a stray retry":   func(a *attempt, _ *Message) { a.retry(0) },
+	} {
+		host := new(stillHost)
+		decide := host.askPivot("INCR a", "INCR b")
+		a := decide.share.attempt
+		if event(a, decide); !host.result.InDoubt || host.result.Reply != nil || a.current != a {
+			t.Errorf("after %s: got %q and %v, in doubt: %t, tried again: %t", name, host.result.Reply, host.result.Err, host.result.InDoubt, a.current != a)
+		}
+	}
+}

@@ -117,10 +117,13 @@ func (t *Transaction) joinLine() bool {
 		return false
 	}
 	var isNew bool
-	if t.line, isNew = t.Lines.join(t); isNew {
+	if t.line, isNew = t.Lines.join(t); t.line == nil {
+		return false
+	}
+	if t.effect = undecided; isNew {
 		t.line.depart()
 	}
-	return t.line != nil
+	return true
 }
 
 func (ls *Lines) join(t *Transaction) (l *line, isNew bool) {

@@ -6,6 +6,7 @@
 // contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
 // Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
+// outcome.go keeps a block that may have committed from being refused or repeated.
 package coordinator
 
 import (
@@ -119,6 +120,7 @@ type Transaction struct {
 	current   *attempt // nil before the first, and between two
 	misdated  int      // attempts that were refused for their date
 	peeks     int      // attempts that read without locks
+	effect    effect
 	stoppedBy error
 	answered  bool
 }
@@ -182,7 +184,7 @@ func (t *Transaction) Stop(cause error) {
 		t.answer(Result{Err: cause})
 	case a.withheld != nil:
 		a.release()
-	case a.mayCommit:
+	case t.effect == undecided:
 		a.giveUp()
 	default:
 		a.abortAlone()
@@ -196,59 +198,25 @@ func (t *Transaction) Abandon() {
 	case t.answered:
 	case t.line != nil:
 		t.leaveLine(0)
-		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes})
-	case t.current.withheld != nil:
+		t.answer(Result{Err: t.stoppedBy})
+	case t.current != nil && t.current.withheld != nil:
 		t.current.release()
 	default:
-		t.answer(Result{Err: t.stoppedBy, InDoubt: t.writes && t.current.mayCommit})
+		t.answer(Result{Err: t.stoppedBy})
 	}
 }
 
 // mostMisdated lets the host learn the time, and the eras of the block's partitions. A caller's own ID may stay wrong.
 const mostMisdated = 3
 
-// fail ends the transaction, after an attempt that has changed nothing.
+// fail ends the transaction, unless another attempt can correct the date of its request IDs.
 func (t *Transaction) fail(err error) {
-	if _, isMisdated := requestid.ParseRefusal(err.Error()); isMisdated && t.misdated < mostMisdated {
+	if _, isMisdated := requestid.ParseRefusal(err.Error()); isMisdated && t.misdated < mostMisdated && !t.mayHaveWritten() {
 		t.misdated++
 		t.retry(t.nextPause())
 		return
 	}
 	t.answer(Result{Err: err})
-}
-
-// retry follows an attempt that has changed nothing.
-func (t *Transaction) retry(pause time.Duration) {
-	t.current = nil
-	switch {
-	case t.stoppedBy != nil:
-		t.answer(Result{Err: t.stoppedBy})
-	case t.convoy != nil && t.convoy.isTooWide():
-		t.contended = nil // so that its line takes no more
-		t.answer(Result{Err: errGoAlone})
-	case pause == 0:
-		t.tryAgain()
-	default:
-		t.host.After(pause, t.tryAgain)
-	}
-}
-
-func (t *Transaction) answer(result Result) {
-	if t.answered {
-		return
-	}
-	if t.convoy != nil && t.convoy.shrinksFor(result.Reply) {
-		t.retry(0)
-		return
-	}
-	if t.current != nil {
-		result.ID, result.Key = t.current.identity.ID, t.pivotKey
-	}
-	if result.InDoubt && t.referredID != nil {
-		result.ID = t.referredID
-	}
-	t.answered = true
-	t.host.Answer(result)
 }
 
 // Receive takes what became of the message. It may keep the delivery's memory.

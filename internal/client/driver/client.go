@@ -251,7 +251,7 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 	for _, r := range requests {
 		r.ctx = ctx
 		if refusal != nil {
-			c.finish(r, nil, refusal)
+			c.finishUnanswered(r, refusal)
 			continue
 		}
 		c.weigh(r)
@@ -263,7 +263,11 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 	}
 }
 
-// finish records a request's outcome for unlock to deliver.
+// finishUnanswered ends a request without a node's answer. It is the only way to do so, which
+// keeps a write that may take effect from getting an error that says it has not.
+func (c *Client) finishUnanswered(r *request, cause error) { c.finish(r, nil, r.failure(cause)) }
+
+// finish records a request's answer for unlock to deliver.
 func (c *Client) finish(r *request, reply Reply, err error) {
 	r.reply, r.err = reply, err
 	c.unweigh(r)

@@ -97,7 +97,7 @@ func (c *Client) enqueue(r *request, now instant) {
 	default:
 		partition, stream = routes.partition(r.slot), r.stream
 		if r.turn.FollowsRefusalIn(clustermap.PartitionID(partition)) {
-			c.finish(r, nil, errOutOfTurn)
+			c.finishUnanswered(r, errOutOfTurn)
 			return
 		}
 		if r.oversized != nil {
@@ -488,7 +488,7 @@ func (q *partitionQueue) fail(r *request, cause error) {
 		q.abandon(r)
 	}
 	q.remove(r)
-	q.client.finish(r, nil, r.failure(cause))
+	q.client.finishUnanswered(r, cause)
 }
 
 func (q *partitionQueue) failAll(cause error) {

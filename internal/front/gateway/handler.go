@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
@@ -252,8 +253,11 @@ func (r *relay) Receive(reply driver.Reply, err error) {
 
 // asReply returns the error reply for an error of the driver.
 func asReply(err error) command.Error {
+	if doubt, inDoubt := errors.AsType[*driver.UnknownError](err); inDoubt {
+		return command.Error(doubt.Error())
+	}
 	switch err.(type) { //nolint:errorlint // A wrapped reply is about the gateway's own connection.
-	case driver.Error, command.Error, *driver.UnknownError:
+	case driver.Error, command.Error:
 		return command.Error(err.Error())
 	}
 	return command.Error(string(driver.ErrUnavailable) + " the gateway cannot use the cluster: " + err.Error())

@@ -84,12 +84,20 @@ func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 	}
 	add := l.cacher()
 	if err := l.keep(ctx, id, source); err != nil {
-		return nil, asReply(err)
+		return nil, loadFailure(err)
 	}
 	if id == nil { // or this may be a late copy, which has got the stored reply
 		add(source)
 	}
 	return resp.AppendBulk(nil, source.Digest[:]), nil
+}
+
+// loadFailure passes a refusal on. After any other error the script may yet reach its shelf.
+func loadFailure(err error) error {
+	if reply := asReply(err); !errors.Is(reply, ErrShelfUnavailable) || command.Error(err.Error()).Refusal().InvitesRetry() {
+		return reply
+	}
+	return errLoadInDoubt
 }
 
 // keep also fills the nodes' caches, so that they need not ask the shelf while its partition fails over.
@@ -165,7 +173,8 @@ const onlyCaches = "caches"
 
 const (
 	errBadFlushOption command.Error = "ERR SCRIPT FLUSH only support SYNC|ASYNC option"
-	errFlushInDoubt   command.Error = "UNKNOWN a partition that keeps scripts is unavailable; some or all may have been forgotten"
+	errFlushInDoubt   command.Error = "UNKNOWN some or all scripts may have been forgotten; send the command again: "
+	errLoadInDoubt    command.Error = "UNKNOWN the partition that keeps this script did not answer, so it may or may not be loaded; send the command again"
 )
 
 // flush clears the shelves itself, at a gateway too. Left to a node that then pauses, it would erase the scripts loaded meanwhile.
@@ -177,10 +186,10 @@ func (l *Library) flush(ctx context.Context, args [][]byte) ([]byte, error) {
 	case !command.IsWord(args[0], onlyCaches):
 		return nil, errBadFlushOption
 	}
-	if err = asReply(cmp.Or(err, l.clearCaches(ctx))); errors.Is(err, ErrShelfUnavailable) {
-		err = errFlushInDoubt
+	if err = cmp.Or(err, l.clearCaches(ctx)); err != nil { // even if one shelf has refused, others may be empty
+		return nil, errFlushInDoubt + command.Error(err.Error())
 	}
-	return resp.AppendOK(nil), err
+	return resp.AppendOK(nil), nil
 }
 
 func (l *Library) clearShelves(ctx context.Context) error {

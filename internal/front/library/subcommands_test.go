@@ -80,3 +80,23 @@ func TestFlushAtANodeWaitsForOnlyOneRoundOfCommits(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestChangeOfScriptsIsRefusedOnlyIfNothingHasChanged(t *testing.T) {
+	const full, down command.Error = "OOM no room", "CLUSTERDOWN no primary"
+	for _, c := range []struct {
+		line    string
+		failure error
+		want    command.Refusal
+	}{
+		{"SCRIPT LOAD return(1)", context.DeadlineExceeded, command.InDoubt},
+		{"SCRIPT LOAD return(1)", command.Error("UNKNOWN lost"), command.InDoubt},
+		{"SCRIPT LOAD return(1)", down, command.Unavailable},
+		{"SCRIPT LOAD return(1)", full, command.Withheld},
+		{"SCRIPT FLUSH", full, command.InDoubt}, // from one shelf of many
+	} {
+		l := Library{Cache: new(script.Cache), Do: func(context.Context, ...[]byte) (resp.Value, error) { return resp.Value{}, c.failure }}
+		if _, err := l.Answerer(bytes.Fields([]byte(c.line)), nil)(t.Context()); err == nil || command.Error(err.Error()).Refusal() != c.want {
+			t.Errorf("%s replied %v after %v", c.line, err, c.failure)
+		}
+	}
+}
