@@ -40,6 +40,8 @@ const (
 type librarian struct {
 	library.Library
 	node *Node
+	// missedFlush has, as keys, the members for which repeatFlush has set a timer.
+	missedFlush sync.Map
 
 	mu   sync.Mutex
 	idle map[clustermap.Member]*peer.Conn
@@ -47,7 +49,7 @@ type librarian struct {
 
 func newLibrarian(n *Node) *librarian {
 	l := &librarian{node: n, idle: map[clustermap.Member]*peer.Conn{}}
-	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce, Refer: l.refer, Level: l.level, Dating: l.dating}
+	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce, Refer: l.refer, Dating: l.dating}
 	context.AfterFunc(n.life, func() { l.swapIdle(clustermap.Member{}, nil) })
 	return l
 }
@@ -101,23 +103,37 @@ func (l *librarian) announce(ctx context.Context, news []byte) {
 	frame := append([]byte{scriptsNews}, news...)
 	var told sync.WaitGroup
 	for _, node := range l.node.Map().Nodes {
-		if !node.Down {
-			// One that misses a load asks the shelf, and one that misses a flush runs a script that it could have refused.
-			told.Go(func() { _, _ = l.ask(ctx, clustermap.Member{Node: node.ID, Incarnation: node.Incarnation}, frame) })
-		}
+		told.Go(func() {
+			if !node.Down {
+				if _, err := l.ask(ctx, node.Member(), frame); err == nil {
+					return
+				}
+			}
+			if len(news) == 0 { // one that misses a load asks the shelf
+				l.repeatFlush(node.Member())
+			}
+		})
 	}
 	told.Wait()
 }
 
+// repeatFlush goes on telling a process of a flush that it has missed, until it answers or is replaced.
+func (l *librarian) repeatFlush(member clustermap.Member) {
+	if _, isDue := l.missedFlush.LoadOrStore(member, true); isDue {
+		return
+	}
+	time.AfterFunc(announceTimeout, func() {
+		l.missedFlush.Delete(member)
+		ctx, cancel := context.WithTimeout(l.node.life, hearingTimeout)
+		defer cancel()
+		if _, err := l.ask(ctx, member, []byte{scriptsNews}); err != nil && l.node.life.Err() == nil && l.node.Map().Current(member) {
+			l.repeatFlush(member)
+		}
+	})
+}
+
 // dating leaves it to a partition to tell of a later era.
 func (l *librarian) dating([]byte) requestid.Dating { return requestid.Dating{Time: l.node.Time()} }
-
-func (l *librarian) level(context.Context) clustermap.Level {
-	if m := l.node.Map(); m != nil && m.Created() {
-		return m.Level
-	}
-	return 0
-}
 
 func (l *librarian) refer(ctx context.Context, key, news []byte) {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)

@@ -1,11 +1,18 @@
-# L67: a gateway runs a script that was flushed elsewhere
+# L67: a gateway ran a script that was flushed elsewhere
 
-**Open.** **Found by** a tester. After `SCRIPT FLUSH` at a node, a gateway still ran `EVALSHA` in a block or across slots, while its `SCRIPT EXISTS` said 0. The script that runs is the one whose digest the client sent.
+**Found by** a tester. After `SCRIPT FLUSH` at a node, a gateway still ran `EVALSHA` in a block or across slots, while its `SCRIPT EXISTS` said 0. The script that runs is the one whose digest the client sent.
 
-**Cause.** A gateway hears of no flush but its own, and `Library.atHand` trusts its cache where it must send the text itself.
+**Cause.** A gateway heard of no flush but its own, and trusted its cache where it must send the text itself.
 
-**Not built.** Reading the shelf for each such call would close it. That adds a round trip to each, and has them fail while the shelf's partition is down. Telling gateways of flushes needs a new message.
+**Fix** (`library/flushes.go`). Each gateway keeps asking every node for its count of flushes, which the node holds until that changes. A flush is answered once the gateways have asked again, or after 0.4 s.
+A node that missed a flush, as in a pause or a cut, kept its cache for ever. It is now told again until it answers.
 
-**To avoid it,** send the flush to every gateway.
+| option, judged by reasoning | verdict |
+| --- | --- |
+| Read the shelf for each such call | A round trip for each, and failure while the shelf's partition is down |
+| Leave the digest in a block of one slot | After a flush elsewhere, the gateway would not shelve an `EVAL` again, and a later `EVALSHA` in a block would fail alone |
+| **Tell the gateways** | Chosen. It costs each gateway one idle connection to each node, and nothing for each call |
 
-**Test.** `TestOpenBugGatewayRunsAScriptThatWasFlushedElsewhere`.
+**Limit.** A process that is paused or cut off during the flush can run the script until it is reached again. The script is the one that its client named.
+
+**Tests.** `TestGatewayRunsNoScriptThatWasFlushedElsewhere` and `TestFlushEndsOnceTheGatewaysHaveEmptiedTheirCaches`.

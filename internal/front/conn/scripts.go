@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // readyScript readies a command that runs a script, or pauses the connection while the library looks for something.
@@ -33,6 +34,10 @@ func (c *Conn) readyScript(parsed *command.Command, invalid error) (ready bool, 
 	if wait != nil {
 		c.awaitFinding(wait)
 	}
+	if errors.Is(err, command.ErrCrossSlot) && c.waitsForEarlier(parsed, err) {
+		c.finding = found
+		return false, nil
+	}
 	return wait == nil, cmp.Or(err, invalid)
 }
 
@@ -54,6 +59,18 @@ func (s *Server) scriptsSection() session.Section {
 		count, bytes = scripts.Cache.Size()
 	}
 	return session.Section{Name: "Memory", Fields: []session.Field{{Name: "number_of_cached_scripts", Value: count}, {Name: "used_memory_scripts", Value: bytes}}}
+}
+
+// AwaitFlush answers "TALLOW FLUSHES count".
+func (c *Conn) AwaitFlush(op *Call, known int64) {
+	scripts, id := c.worker.server.config.Scripts, c.session.ID()
+	if scripts == nil {
+		op.Refuse("ERR this server keeps no scripts")
+		return
+	}
+	op.Go(false, func(ctx context.Context) ([]byte, error) {
+		return resp.AppendInt(nil, scripts.AwaitFlush(ctx, id, known)), nil
+	})
 }
 
 // script answers SCRIPT.

@@ -19,9 +19,9 @@ import (
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/script"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -56,7 +56,7 @@ type gateway struct {
 	server     *conn.Server
 	model      *driver.Client // serves scripts and pub/sub, and the others are made like it
 	unsent     driver.UnsentAccount
-	scripts    *script.Cache
+	scripts    *library.Library
 	users      *userFollower
 	census     census
 	surveySlot atomic.Uint32
@@ -111,7 +111,7 @@ func newGateway(config Config) (*gateway, error) {
 	clients.MaxPipeline, clients.MaxPipelineBytes, clients.ShutdownGrace = maxPipeline, maxPipelineBytes, shutdownGrace
 	clients.StartedCallBytes = callBytes
 	clients.Scripts = newLibrary(model)
-	g.scripts = clients.Scripts.Cache
+	g.scripts = clients.Scripts
 	clients.Relay, clients.Survey = model.Relay(), g.survey
 	g.census.ask = g.survey
 	g.pickSurveyor()

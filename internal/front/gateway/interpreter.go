@@ -33,11 +33,11 @@ func (g *gateway) interpret(cmd *command.Command, seed uint64, call func(*comman
 	if cmd.Spec.Is(command.NamesScript) {
 		return nil, command.ErrNoScript
 	}
-	source := g.scripts.ByText(cmd.Args[1])
+	source := g.scripts.Cache.ByText(cmd.Args[1])
 	if source == nil {
 		source = script.NewSource(cmd.Args[1])
 	}
-	program, failure := g.scripts.Compile(source, clustermap.NewestLevel)
+	program, failure := g.scripts.Cache.Compile(source, clustermap.NewestLevel)
 	if failure != "" {
 		return resp.AppendError(nil, failure.Error()), nil
 	}

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/users"
@@ -38,44 +36,4 @@ func levelAt(ctx context.Context, cluster *driver.Client, address string) (clust
 	defer node.close()
 	reply, _ := node.ask(users.Lease, "TALLOW", "LEVEL")
 	return clustermap.Level(reply.Int), nil
-}
-
-// A knownLevel is the highest feature level that a node has told.
-type knownLevel struct {
-	cluster *driver.Client
-	mu      sync.Mutex
-	level   clustermap.Level
-	askedAt time.Time
-}
-
-// get asks the nodes once a second at most, until it has the newest. It waits for the first to answer.
-func (k *knownLevel) get(ctx context.Context) clustermap.Level {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.level >= clustermap.NewestLevel || time.Since(k.askedAt) < time.Second {
-		return k.level
-	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	const mostAsked = 3
-	addresses := k.cluster.Addresses()
-	addresses = addresses[:min(len(addresses), mostAsked)]
-	told := make(chan *clustermap.Level, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			if level, err := levelAt(ctx, k.cluster, address); err == nil {
-				told <- &level
-			} else {
-				told <- nil
-			}
-		}()
-	}
-	for range addresses {
-		if level := <-told; level != nil {
-			k.level = max(k.level, *level)
-			break
-		}
-	}
-	k.askedAt = time.Now()
-	return k.level
 }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"strconv"
+	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/library"
@@ -12,7 +14,6 @@ import (
 func newLibrary(cluster *driver.Client) *library.Library {
 	return &library.Library{
 		Cache:  new(script.Cache),
-		Level:  (&knownLevel{cluster: cluster}).get,
 		Dating: cluster.Dating,
 		Do: func(ctx context.Context, args ...[]byte) (resp.Value, error) {
 			reply, err := cluster.Do(ctx, args)
@@ -21,5 +22,21 @@ func newLibrary(cluster *driver.Client) *library.Library {
 			}
 			return resp.ParseValue(reply)
 		},
+	}
+}
+
+// followFlushes has the gateway's cache emptied whenever a node hears of a flush, until ctx ends.
+func (g *gateway) followFlushes(ctx context.Context, address string) {
+	const patience = library.FlushPoll + 2*time.Second
+	for known := int64(0); ctx.Err() == nil; pause(ctx) {
+		node, err := dialNode(ctx, g.model, address, patience)
+		if err != nil {
+			continue
+		}
+		known = g.scripts.FollowFlushes(known, func(known int64) (int64, error) {
+			reply, err := node.ask(patience, "TALLOW", "FLUSHES", strconv.FormatInt(known, 10))
+			return reply.Int, err
+		})
+		node.close()
 	}
 }

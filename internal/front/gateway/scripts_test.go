@@ -8,7 +8,6 @@ import (
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/resp"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -41,18 +40,23 @@ func TestLateCopyOfALoadBringsNoFlushedScriptBack(t *testing.T) {
 	u.script(exists + " => *[:0]")
 }
 
-func TestOpenBugGatewayRunsAScriptThatWasFlushedElsewhere(t *testing.T) {
+func TestGatewayRunsNoScriptThatWasFlushedElsewhere(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
+	u, node := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})), connect(t, cluster.Nodes[0].Addr)
 	u.send("SCRIPT LOAD return(1)")
 	digest := u.read().Text()
 	u.script("MULTI => +OK", "EVALSHA "+digest+" 1 k => +QUEUED", "EXEC => *[:1]")
-	connect(t, cluster.Nodes[0].Addr).script("SCRIPT FLUSH => +OK")
-	u.script("SCRIPT EXISTS "+digest+" => *[:0]", "MULTI => +OK", "EVALSHA "+digest+" 1 k => +QUEUED")
-	u.send("EXEC")
-	var symptom error
-	if reply := u.read().String(); !strings.Contains(reply, "NOSCRIPT") {
-		symptom = errors.New("the block replied " + reply)
+	node.script("SCRIPT FLUSH => +OK")
+	testcluster.Eventually(t, func() error { // a starved gateway may be later than the flush's reply
+		if u.send("EVALSHA " + digest + " 2 a b"); !strings.Contains(u.read().String(), "NOSCRIPT") {
+			return errors.New("the script still runs across slots")
+		}
+		return nil
+	})
+	u.script("MULTI => +OK", "EVALSHA "+digest+" 1 k => +QUEUED")
+	if u.send("EXEC"); !strings.Contains(u.read().String(), "NOSCRIPT") {
+		t.Error("the script still runs in a block")
 	}
-	knownbug.Expect(t, "L67", symptom)
+	u.script("EVAL return(1) 1 k => :1")
+	node.script("SCRIPT EXISTS " + digest + " => *[:1]")
 }

@@ -86,6 +86,7 @@ func (f *userFollower) run(ctx context.Context) {
 				followed[address] = stop
 				untried.Add(1)
 				go f.keepFollowing(following, address, sync.OnceFunc(untried.Done))
+				go f.gateway.followFlushes(following, address)
 			}
 		}
 		if isFirst {

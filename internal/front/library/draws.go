@@ -4,12 +4,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/script"
 )
 
@@ -49,7 +50,8 @@ func (d *draws) take(call uint64) (seed uint64) {
 }
 
 // route returns the first key of a script that declares none, and the seed that it must run with, if any.
-func (l *Library) route(ctx context.Context, source *script.Source, args [][]byte, use Use) (key []byte, seed uint64) {
+// If the script roams, the key is only where it reads the time.
+func (l *Library) route(ctx context.Context, source *script.Source, args [][]byte, use Use) (key []byte, seed uint64, roams bool) {
 	call := xxh3.Hash(source.Digest[:])
 	for _, arg := range args {
 		call = xxh3.HashSeed(arg, call)
@@ -57,20 +59,19 @@ func (l *Library) route(ctx context.Context, source *script.Source, args [][]byt
 	if seed = use.Seed; seed == 0 {
 		seed = l.draws.take(call)
 	}
-	key, drew := l.firstKey(source, args, seed)
-	switch {
-	case !drew:
-		return key, 0
-	case l.Level(ctx) < clustermap.Level5:
-		key, _ = l.firstKey(source, args, 0) // as release 0.3 would, which a retry may reach
-		return key, 0
+	r := l.rehearse(source, args, seed, time.Now())
+	switch key = r.key; {
+	case l.atGateway() && l.roams(source, args, seed, r):
+		return strconv.AppendUint(nil, call, 10), 0, true
+	case !r.drew:
+		return key, 0, false
 	case key == nil && use.BlockKey != nil:
-		return use.BlockKey, seed
+		return use.BlockKey, seed, false
 	case key == nil: // with another seed it might need one
 		key = []byte{}
 	}
 	if !l.atGateway() && use.Seed == 0 {
 		l.Refer(ctx, key, wire.AppendUint(nil, drawMark, call, seed))
 	}
-	return key, seed
+	return key, seed, false
 }

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -25,16 +26,19 @@ func needsKey(cmd *command.Command, source *script.Source) bool {
 type rehearsal struct {
 	steps int
 	bytes int64
-	key   []byte
+	now   time.Time
+	// key is nil if the script has used none by the end. The other two say whether the seed and the time may have had a say.
+	key             []byte
+	drew, readClock bool
 }
 
-// firstKey returns nil if the script has used no key by the end of its rehearsal. It also reports whether the seed may have had a say.
-func (l *Library) firstKey(source *script.Source, args [][]byte, seed uint64) (key []byte, drew bool) {
+// rehearse runs a script up to its first key, at a given time.
+func (l *Library) rehearse(source *script.Source, args [][]byte, seed uint64, now time.Time) (r *rehearsal) {
+	r = &rehearsal{steps: rehearsalSteps, bytes: rehearsalBytes, now: now}
 	program, _ := l.Cache.Compile(source, clustermap.NewestLevel)
 	if program == nil {
-		return nil, false
+		return r
 	}
-	r := &rehearsal{steps: rehearsalSteps, bytes: rehearsalBytes}
 	for _, arg := range args {
 		r.bytes += int64(len(arg))
 	}
@@ -44,10 +48,19 @@ func (l *Library) firstKey(source *script.Source, args [][]byte, seed uint64) (k
 		if cause := recover(); cause != nil && cause != r {
 			panic(cause)
 		}
-		key = r.key
 	}()
-	_ = program.Run(r, &script.Request{Args: args, Seed: seed, OnDraw: func() { drew = true }}, func([]byte) {}) // its partition will refuse it too
-	return nil, drew
+	_ = program.Run(r, &script.Request{Args: args, Seed: seed, OnDraw: func() { r.drew = true }}, func([]byte) {}) // its partition will refuse it too
+	return r
+}
+
+// roams reports whether a script's first key lies in another slot at some other time at which it may run, as
+// "rate:"..second does. Those times differ from the rehearsal's in every unit, and allow for a clock that is off and a slow commit.
+func (l *Library) roams(source *script.Source, args [][]byte, seed uint64, first *rehearsal) bool {
+	const unit = 1_111_111 * time.Microsecond
+	return first.readClock && slices.ContainsFunc([]time.Duration{-unit, unit, 4 * unit}, func(later time.Duration) bool {
+		other := l.rehearse(source, args, seed, first.now.Add(later))
+		return !command.SameSlot(first.key, other.key)
+	})
 }
 
 func (r *rehearsal) Call(cmd *command.Command) []byte {
@@ -56,7 +69,8 @@ func (r *rehearsal) Call(cmd *command.Command) []byte {
 		r.key = append([]byte{}, cmd.Key...)
 		panic(r)
 	case cmd.Spec.Is(command.ReadsClock):
-		return command.AppendTimeReply(nil, time.Now())
+		r.readClock = true
+		return command.AppendTimeReply(nil, r.now)
 	}
 	return resp.AppendInt(nil, 0)
 }

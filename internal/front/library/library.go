@@ -1,11 +1,12 @@
 // Package library makes a loaded script known everywhere. Nodes and gateways share it.
 //
 // The cluster keeps its scripts on shelves, which are part of some partitions' state. Each process
-// has a cache in front of those. A node puts the script into every entry that runs it.
+// has a cache in front of those, which a flush empties (flushes.go). A node puts the script into every entry that runs it.
 package library
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -41,11 +42,10 @@ type Library struct {
 	Refer func(ctx context.Context, key, news []byte)
 	// Dating returns that of a request ID for a key.
 	Dating func(key []byte) requestid.Dating
-	// Level returns a feature level that the cluster has reached. It may block.
-	Level func(ctx context.Context) clustermap.Level
 
-	draws   draws
-	flushes atomic.Int32 // under way
+	draws      draws
+	flushCount flushCount
+	flushes    atomic.Int32 // under way
 	// clearings counts those of the cache.
 	clearing  sync.Mutex
 	clearings atomic.Uint64
@@ -57,6 +57,7 @@ func (l *Library) atGateway() bool { return l.Announce == nil }
 func (l *Library) Hear(ctx context.Context, news []byte) {
 	if len(news) == 0 {
 		l.clearCache()
+		l.flushCount.tellGateways(ctx)
 	} else if news[0] == drawMark {
 		in := wire.NewReader(news[1:])
 		l.draws.add(draw{in.Uint(), in.Uint()})
@@ -72,7 +73,9 @@ type Finding struct {
 	// key is the first that a script uses, if it declares none and draws by seed.
 	key  []byte
 	seed uint64
-	err  error
+	// roams says that the slot of that key may change with the time, so that a gateway must run the script itself.
+	roams bool
+	err   error
 }
 
 // A Use says how a command has come.
@@ -90,6 +93,7 @@ type Use struct {
 
 // Ready makes a command that runs a script fit to be routed, unless that takes a wait. It then returns
 // what waits, and must be given the same command again with the finding. Until then found is nil.
+// The error is command.ErrCrossSlot if the command has become one across slots.
 func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait func(context.Context) *Finding, err error) {
 	if found == nil || found.digest != cmd.ScriptDigest() { // the command that waited may have been refused meanwhile
 		source := l.atHand(cmd, use)
@@ -98,7 +102,12 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 		}
 		found = &Finding{source: source}
 	}
-	if found.key != nil && !cmd.HasKey {
+	switch {
+	case cmd.HasKey:
+	case found.roams:
+		cmd.RunScriptAcrossSlots(found.key)
+		use.InBlock, err = true, command.ErrCrossSlot
+	case found.key != nil:
 		cmd.RunScriptAt(found.key, found.seed)
 	}
 	cmd.ScriptMayPublish = found.source != nil && cmd.IsWritingScript() && !use.Shared && found.source.MayPublish()
@@ -112,7 +121,7 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 	case use.InBlock: // which may reach its nodes as a payload
 		cmd.SetScript([]byte(found.source.Text), false)
 	}
-	return nil, found.err
+	return nil, cmp.Or(found.err, err)
 }
 
 func (l *Library) atHand(cmd *command.Command, use Use) *script.Source {
@@ -144,7 +153,7 @@ func (l *Library) finder(original *command.Command, use Use, known *script.Sourc
 			found.source.MayPublish() // so that the event loop need not search
 		}
 		if found.source != nil && needsKey(&cmd, found.source) {
-			found.key, found.seed = l.route(ctx, found.source, cmd.Args[3:], use)
+			found.key, found.seed, found.roams = l.route(ctx, found.source, cmd.Args[3:], use)
 		}
 		return found
 	}

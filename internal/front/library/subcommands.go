@@ -108,11 +108,7 @@ func (l *Library) keep(ctx context.Context, id []byte, source *script.Source) er
 	isNew, err := l.change(ctx, id, source.Digest.ShelfKey(), []byte("KEEP"), source.Packed)
 	switch {
 	case err != nil && strings.HasPrefix(err.Error(), "NOPERM "): // a gateway with a restricted user must leave it to a node
-		load := [][]byte{[]byte("SCRIPT"), []byte("LOAD"), []byte(source.Text)}
-		_, err = l.Do(ctx, append(load, []byte("ONCE"), ids.Append(nil, l.Dating(source.Digest.ShelfKey())))...)
-		if err != nil && err.Error() == errLoadArity.Error() { // from a node of release 0.3
-			_, err = l.Do(ctx, load...)
-		}
+		_, err = l.Do(ctx, []byte("SCRIPT"), []byte("LOAD"), []byte(source.Text), []byte("ONCE"), ids.Append(nil, l.Dating(source.Digest.ShelfKey())))
 	case isNew.Int != 1:
 	case l.atGateway(): // a node whose cache stays empty asks the shelf
 		ctx, cancel := context.WithTimeout(ctx, patience/3)
@@ -133,7 +129,7 @@ func (l *Library) fillCaches(ctx context.Context, digest command.Digest) error {
 	return err
 }
 
-// known trusts no gateway's cache, which hears of no flush but its own.
+// known asks the shelf at a gateway, whose cache may have a script that was only run there.
 func (l *Library) known(ctx context.Context, name []byte) (*script.Source, error) {
 	digest, ok := command.ParseDigest(name)
 	if source := l.Cache.ByDigest(digest); !ok || source != nil && !l.atGateway() {
@@ -214,9 +210,6 @@ func (l *Library) clearCaches(ctx context.Context) error {
 		return nil
 	}
 	_, err := l.Do(ctx, []byte("SCRIPT"), []byte("FLUSH"), []byte(onlyCaches))
-	if errors.Is(asReply(err), errBadFlushOption) { // from a node of release 0.3
-		_, err = l.Do(ctx, []byte("SCRIPT"), []byte("FLUSH"))
-	}
 	return err
 }
 

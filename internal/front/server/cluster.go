@@ -123,6 +123,8 @@ func (h *handler) listBackups(view *topology.View, subcommand string) *topology.
 //     permissions, or else 0. FROM text is the same without a reply or number, after TAGGED.
 //   - SURVEY question: replies with the sum of all nodes' reports, in CBOR (package survey). It takes all permissions.
 //   - LEVEL: replies with the cluster's feature level.
+//   - FLUSHES count: replies with how many flushes of scripts the node has heard of. It waits up to a second for that to
+//     differ from count. A flush waits for the connection's next FLUSHES.
 //   - UNREACHED address...: the gateway cannot reach those nodes now. It counts only from a user with all permissions.
 //   - USERS [version]: replies with the users' version, their rules if those are newer, and whether the node hears the
 //     controllers. With a version, it waits up to a second for a change.
@@ -167,6 +169,8 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "follow" && (len(args) == 2 || len(args) == 4):
 		h.conn.SendUsers(op, args[2:])
 	case h.conn.GuardUsers(op, args):
+	case subcommand == "flushes" && len(args) == 3:
+		withTag(op, args[2], h.conn.AwaitFlush)
 	case subcommand == "survey" && len(args) == 3:
 		h.conn.Survey(op, args[2])
 	case subcommand == "sender" && len(args) == 3:
@@ -186,7 +190,7 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	}
 }
 
-// withTag runs a subcommand whose argument is the number of an earlier command.
+// withTag runs a subcommand whose argument is a number, such as that of an earlier command.
 func withTag(op *conn.Call, number []byte, run func(op *conn.Call, tag int64)) {
 	tag, err := strconv.ParseUint(string(number), 10, 63)
 	if err != nil {

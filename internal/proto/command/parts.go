@@ -7,14 +7,14 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// SpansSlots reports whether the command's keys lie in more than one slot.
+// SpansSlots reports whether the command's keys lie in more than one slot, or may.
 func (c *Command) SpansSlots() bool {
 	for i := 1; i < c.KeyCount(); i++ {
 		if !SameSlot(c.Key, c.KeyAt(i)) {
 			return true
 		}
 	}
-	return false
+	return c.HasKey && c.Spec.Is(RunsScript) && string(scriptNumKeys(c.Args)) == anySlot
 }
 
 // A Part is the keys of a command that lie in one slot, by their numbers.

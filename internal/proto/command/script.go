@@ -87,6 +87,16 @@ func (c *Command) RunScriptAt(key []byte, seed uint64) {
 	if seed != 0 {
 		at = strconv.AppendUint([]byte(seededPrefix), seed, 10)
 	}
+	c.routeScript(at, key)
+}
+
+// RunScriptAcrossSlots makes a script that declares no key count as one across slots, which a gateway runs itself.
+func (c *Command) RunScriptAcrossSlots(key []byte) { c.routeScript([]byte(anySlot), key) }
+
+// anySlot stands for "AT" in such a script. It is a seed in a spelling that RunScriptAt never gives.
+const anySlot = seededPrefix + "01"
+
+func (c *Command) routeScript(at, key []byte) {
 	at = append(at, c.Args[2][len(scriptNumKeys(c.Args)):]...)
 	c.Args = slices.Concat(c.Args[:2], [][]byte{at, key}, c.Args[3:])
 	c.findKeys()

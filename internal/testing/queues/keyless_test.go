@@ -1,13 +1,10 @@
 package queues
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestKeylessScriptPicksItsKeyAtRandom(t *testing.T) {
@@ -39,18 +36,19 @@ func TestKeylessScriptPicksItsKeyAtRandom(t *testing.T) {
 	}
 }
 
-// The name changes each microsecond. One that changes each second fails only as the second turns.
-func TestOpenBugKeylessScriptNamesItsKeyAfterTheTime(t *testing.T) {
-	const script = "EVAL return(redis.call('incr','rate:'..table.concat(redis.call('time')))) 0"
+// The name changes each microsecond, so no rehearsal can tell its slot.
+func TestKeylessScriptNamesItsKeyAfterTheTime(t *testing.T) {
+	const script = "EVAL return(function(k)redis.call('incr',k)return(k)end)('rate:'..table.concat(redis.call('time'))) 0"
 	gateway := connect(t, startCluster(t).Gateway)
-	var symptom error
-	for range 8 { // two names may share a slot
-		if reply := gateway.send(script).read(); strings.Contains(reply, "same slot") {
-			symptom = errors.New(reply)
-		} else if !strings.HasPrefix(reply, ":") {
+	keyIn := func(reply string) string {
+		if !strings.Contains(reply, `"rate:`) {
 			t.Fatalf("it replied %s", reply)
 		}
+		return strings.Split(reply, `"`)[1]
 	}
-	gateway.send(strings.Replace(script, "rate", "{rate}", 1)).expect(":1")
-	knownbug.Expect(t, "L61", symptom)
+	for range 8 {
+		gateway.send("GET " + keyIn(gateway.send(script).read())).expect(`"1"`)
+		block := multi("INCR a", script)
+		gateway.send("GET " + keyIn(gateway.send(block...).outcome(block))).expect(`"1"`)
+	}
 }
