@@ -24,6 +24,7 @@ x-node: &node
   environment:
     <<: [*cluster, *password]
     TALLOW_LISTEN: 0.0.0.0:6400
+    TALLOW_READ_PORT: "6500"
     TALLOW_PEER_LISTEN: 0.0.0.0:7400
     TALLOW_HTTP_LISTEN: 0.0.0.0:9400
     TALLOW_MARKS_ON_DISK: /var/cache/tallow

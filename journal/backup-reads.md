@@ -65,10 +65,21 @@ No greeting tells that redis-py from an operator's script, so guessing could not
 
 | way to give a node a second address | verdict |
 | --- | --- |
-| A second port | Suits every library, but every firewall would have to learn of it at the upgrade. Not built |
+| A second port | Suits every library, but every firewall would have to learn of it at the upgrade. Built for 0.5, [below](#read-ports) |
 | A short or octal IPv4 address, such as `10.7` | Go refuses them, and Java reads octal as decimal. Not built |
-| **Another spelling of the host** | Chosen: the IPv4-mapped address, or the name in capitals. It needs no setting, and redis-py now finds every key and reads from backups, with or without its name |
+| Another spelling of the host | In 0.3 and 0.4: the IPv4-mapped address, or the name in capitals. It needs no setting, and redis-py now finds every key and reads from backups, with or without its name |
 
 A library that can't reach the spelling fails aloud, and only if it dials replicas or looks them up in a map. Our own tests' map broke that way when every library was shown the backups,
 so one that gives its name had to send `READONLY` first. Since [L13](bugs/L13.md), a nameless one must too. Six fresh nodes have 22 ranges with backups, and 6 without.
 `CLUSTER NODES` has one role to a line, and lists none.
+
+## Read ports
+
+The spelling needed a test of the library's name for go-redis, failed under TLS with IPv4 addresses, and left phpredis with no replica at all. Told to read from replicas, phpredis 5.3.7 then sends each command to any other node: all its reads failed, and its scan found 451 of 600 keys with no error.
+
+| question | options | choice |
+| --- | --- | --- |
+| Which port, by default? | Client port plus 10,000 collides with other programs' ports. Any port that nobody has opened in the firewall breaks clients that work today | None beyond loopback, unless the operator names one. `deploy/` does. On loopback, any free one |
+| What does a client see that has not sent `READONLY`? | Nothing leaves phpredis broken. By its source, ioredis refuses a pipeline whose slots differ in their replicas, as true backups do on over three nodes | Each primary's own read port. That has the shape of a Redis Cluster, and agrees with `CLUSTER NODES`, from which Ruby takes the roles |
+| Who sees the true backups? | ioredis sends `READONLY` to any replica, whatever its options, and may then ask that for the slots | Only a client that sends it at a client port. go-redis asks any address that it knows, so on each refresh about half of its clients go back to the primaries |
+| What does `SCAN` cover at a read port? | phpredis and GLIDE send a primary's scan to one of its replicas. A backup serves several primaries, and can't tell which is meant | After `READONLY`, every partition. That repeats keys, which `SCAN` allows, and misses none |

@@ -29,6 +29,7 @@ type nodeCommand struct {
 	Name        nodeName       `required:"" help:"The node's name, the same at every start."`
 	Dir         localPath      `required:"" help:"Data folder. It is made if it is missing."`
 	Listen      listenAddress  `required:"" placeholder:"HOST:PORT" help:"Address for clients."`
+	ReadPort    *uint16        `placeholder:"PORT" help:"Second port for clients, by which stock cluster clients read from backups, or 0 for none (default: none, or any free one if the node serves only loopback)."`
 	PeerListen  listenAddress  `required:"" placeholder:"HOST:PORT" help:"Address for other nodes."`
 	HTTPListen  listenAddress  `name:"http-listen" placeholder:"HOST:PORT" help:"Address for health checks and metrics."`
 	Controllers controllerList `required:"" placeholder:"ADDRS" help:"The controllers, as host:port,host:port,..."`
@@ -114,6 +115,9 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	if config.Clients, err = c.Cluster.listen(c.Listen); err != nil {
 		return config, err
 	}
+	if config.Readers, err = c.listenForReaders(config.Clients.Addr().(*net.TCPAddr)); err != nil {
+		return config, err
+	}
 	if config.Peers, err = peer.Listen(string(c.PeerListen), config.Credentials, config.OpenFiles); err != nil {
 		return config, err
 	}
@@ -125,6 +129,19 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	config.ClientAddr = c.advertised(c.Listen, config.Clients.Addr(), hostname)
 	config.PeerAddr = c.advertised(c.PeerListen, config.Peers.Addr(), hostname)
 	return config, nil
+}
+
+// listenForReaders opens the read port, if any, on the host of the client port. Clients are told
+// of it, so it needs a number from the operator wherever a firewall or proxy may stand between them.
+func (c *nodeCommand) listenForReaders(clients *net.TCPAddr) (net.Listener, error) {
+	address := net.TCPAddr{IP: clients.IP, Zone: clients.Zone}
+	switch {
+	case c.ReadPort != nil && *c.ReadPort != 0:
+		address.Port = int(*c.ReadPort)
+	case c.ReadPort != nil || !clients.IP.IsLoopback() || c.Advertise != "":
+		return nil, nil
+	}
+	return c.Cluster.listen(listenAddress(address.String()))
 }
 
 // secure gives the node its credentials, unless clients or peers would refuse one of its certificates.

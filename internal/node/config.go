@@ -42,6 +42,7 @@ type Config struct {
 	SlowerThan, SlowLogLength int64
 
 	Clients     net.Listener
+	Readers     net.Listener // the read port, or nil
 	HTTP        net.Listener // nil if there is none
 	Peers       *peer.Listener
 	ClientAddr  string // as advertised

@@ -136,9 +136,10 @@ func (n *Node) run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	admitClients := turnAwayClients(n.config.Clients)
+	admitClients, admitReaders := turnAwayClients(n.config.Clients), turnAwayClients(n.config.Readers)
 	first, err := n.register(ctx, ended)
 	admitClients()
+	admitReaders()
 	if err != nil {
 		if ctx.Err() != nil {
 			return n.closeDisk()
@@ -147,7 +148,7 @@ func (n *Node) run(ctx context.Context) error {
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	n.start(life, first)
-	n.logger.Info("serving", "incarnation", n.self.Incarnation, "clients", n.config.ClientAddr, "peers", n.config.PeerAddr)
+	n.logger.Info("serving", "incarnation", n.self.Incarnation, "clients", n.config.ClientAddr, "read_port", n.config.readPort(), "peers", n.config.PeerAddr)
 
 	<-ctx.Done()
 	n.retire()
@@ -168,7 +169,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 	registration := control.Registration{
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
-		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, Memory: c.Memory,
+		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, ReadPort: c.readPort(), PeerAddr: c.PeerAddr, Memory: c.Memory,
 		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(), Recoveries: n.saved.recoveries, Unmarked: !n.mark.Exact,
 		Process: clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
 	}
@@ -254,7 +255,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	})
 	n.tasks.Go(func() { n.config.Peers.Serve(life, func() peer.Hello { return n.hello("") }, n.servePeer) })
 	n.tasks.Go(func() {
-		if err := n.server.Serve(life, n.config.Clients); err != nil {
+		if err := n.server.Serve(life, n.clientListener()); err != nil {
 			n.fail(err)
 		}
 	})

@@ -1,5 +1,7 @@
 # L13: Ruby's redis 4.8 no longer worked in cluster mode
 
+**Superseded:** aliases gave way to [read ports](../backup-reads.md#read-ports).
+
 **Found by** the review of c65b260. The client raised `ReloadNeeded` on a healthy cluster. It had worked with release 0.2.
 
 **Cause.** A client that gave no library name was shown backups under an alias, such as `::ffff:127.0.0.1`. Ruby's takes roles from `CLUSTER NODES`, which has no such address, so it took each alias for a primary.

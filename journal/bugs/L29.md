@@ -5,13 +5,12 @@
 **Cause.** A subscriber that may miss messages is now closed ([M5](M5.md)), and its next `SUBSCRIBE` got `CLUSTERDOWN`. ioredis restores only the topics that its last connection had confirmed.
 And a `SUBSCRIBE` that was refused because the users were in doubt left its connection open, which was M5 again.
 
-**Fix.** That refusal closes the connection too. ioredis is closed without the error, since it does resend a command that has had no reply.
+**The first fix** went by `CLIENT SETINFO`: ioredis was closed without the error, and redis-py's `SUBSCRIBE` waited at a gateway. So forks of ioredis, and clients that give no name, stayed deaf.
 
-**Cost.** ioredis sees only lost connections during the outage. It is known by `CLIENT SETINFO`, so `disableClientInfo` defeats this.
+**Fix.** Every library gets the same. An error is the one answer that some can't bear, so there is none. At a gateway the subscription waits for as long as its client stays, unconfirmed. A node can't tell an outage from being cut off alone, when another node could serve. So it closes the connection without a reply, which every library takes for a server that is down.
 
-**redis-py.** Its `listen()` raised the `CLUSTERDOWN` after 8 s, where in 0.3 it sat out the outage. A gateway now lets its `SUBSCRIBE` wait for as long as the connection lasts. Closing it without a reply would only use up its retries.
-So it stays at a gateway that is cut off, unconfirmed. A node still refuses it, since a cluster client can turn to another. With a password, a login that comes once the gateway is in doubt still fails, as after a silent cut.
+**Cost.** A subscriber stays at a gateway that is cut off, where go-redis used to leave after 8 s.
 
-**Tests.** `TestSubscriberRefusedInDoubtIsMadeToAskAgain` in `internal/front/server`, and `TestASubscriberThatStopsAtAnErrorSitsOutAnOutage` in `internal/testing/queues`.
+**Tests.** `TestSubscriberRefusedInDoubtIsMadeToAskAgain` in `internal/front/server`, and `TestASubscriberAtAGatewaySitsOutAnOutage` in `internal/testing/queues`.
 
-**Still open.** redis-py gets the error at a node, which `TestOpenBugSubscriberAtANodeGetsAnErrorInALongOutage` shows. A node can't tell an outage from being cut off alone, and there a wait would leave the subscriber deaf while other nodes serve.
+**Still open.** With a password, a login that comes once the gateway is in doubt of its users still fails, and redis-py's `listen()` raises that.

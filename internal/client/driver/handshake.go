@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -130,7 +129,7 @@ func (i *introduction) take(command []string, reply Reply) error {
 	case slices.Equal(command, timeCommand):
 		i.time = reply.Clone()
 		return nil
-	case slices.Equal(command, []string{"TALLOW", concurrentMode}), slices.Equal(command, libraryCommand):
+	case slices.Equal(command, []string{"TALLOW", concurrentMode}):
 		return nil
 	case err == nil && slices.Equal(command, clusterCommand):
 		update, _ := reply.Bytes()
@@ -138,9 +137,6 @@ func (i *introduction) take(command []string, reply Reply) error {
 	}
 	return err
 }
-
-// libraryCommand has CLUSTER SLOTS list the backups, to which the client turns when a primary fails. A server may refuse it.
-var libraryCommand = []string{"CLIENT", "SETINFO", "LIB-NAME", command.GoClientLibrary}
 
 func greeting(options *Options, modes []string) (commands [][]string) {
 	if options.User != "" {
@@ -152,7 +148,7 @@ func greeting(options *Options, modes []string) (commands [][]string) {
 		commands = append(commands, []string{"HELLO", "3"})
 	}
 	if options.RedisCluster {
-		return append(commands, libraryCommand, []string{"PING"})
+		return append(commands, []string{"PING"})
 	}
 	commands = append(commands, clusterCommand, timeCommand)
 	for _, mode := range modes {

@@ -38,7 +38,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 	node.LostDisk, node.Forgot = e.lostFolder(node.ID)
 	formerMachine := node.Machine
 	node.Machine, node.Zone, node.Memory, node.Level = e.machineOf(r), r.Zone, r.Memory, r.Level
-	node.ClientAddr, node.PeerAddr, node.Build = r.ClientAddr, r.PeerAddr, r.Build
+	node.ClientAddr, node.ReadPort, node.PeerAddr, node.Build = r.ClientAddr, r.ReadPort, r.PeerAddr, r.Build
 	node.Cores, node.Access, node.Bar = r.Cores, r.Access, clustermap.NoBar
 	for _, p := range e.Map.Partitions {
 		if p.Leader.Node == node.ID {

@@ -155,19 +155,20 @@ func (c *Conn) subscribe(op *Call, commandName string, topics []pubsub.Topic) {
 // At a node it never does, since another node may serve the client.
 func (c *Conn) sitsOutOutages() bool {
 	server := c.worker.server
-	return c.session.StopsListeningAtAnError() && server.config.Users.Forward != nil && !server.draining.Load()
+	return server.config.Users.Forward != nil && !server.draining.Load()
 }
 
-// refuseSubscription also closes the connection, unless the refusal is for good. Stock clients take no notice
-// of the error, since a plain server never gives it, and would wait for messages for ever.
+// refuseSubscription closes the connection without a reply if the refusal may pass. A plain server never gives such an error, so
+// stock clients ignore it, forget the topic or stop listening. But all of them ask again for what a lost connection left unanswered.
 func (c *Conn) refuseSubscription(op *Call, err error) {
 	reply := asErrorReply(err)
-	if command.Error(reply).Refusal().InvitesRetry() || errors.Is(err, pubsub.ErrTooManySubscriptions) {
+	switch {
+	case errors.Is(err, pubsub.ErrTooManySubscriptions):
 		c.stopReading()
-		if c.session.ForgetsRefusedTopics() && !errors.Is(err, pubsub.ErrTooManySubscriptions) {
-			op.AnswerRendered(nil) // it does resend what has had no reply
-			return
-		}
+	case command.Error(reply).Refusal().InvitesRetry():
+		c.stopReading()
+		op.AnswerRendered(nil)
+		return
 	}
 	op.Refuse(reply)
 }

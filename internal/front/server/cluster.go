@@ -35,25 +35,28 @@ func (s *Server) currentView() *topology.View {
 	return view
 }
 
-var topologyReplies = map[string]func(*topology.View, resp.Protocol) []byte{
-	"slots":  (*topology.View).Slots,
-	"shards": (*topology.View).Shards,
-	"nodes":  (*topology.View).Nodes,
-	"info":   (*topology.View).Info,
-}
-
 // cluster answers CLUSTER.
 func (h *handler) cluster(op *conn.Call, args [][]byte) {
-	server, reply := h.server, op.Reply.Body
+	view, protocol, reply := h.server.currentView(), h.conn.Session().Protocol(), op.Reply.Body
+	// Libraries send READONLY to any replica, whatever their options. So only at the client port does it ask for the backups.
+	if h.conn.Session().ReadOnly() && h.role() == topology.Primary {
+		view = view.WithBackups()
+	}
+	show := func(slots []byte) {
+		h.noteShown(view)
+		op.AnswerShared(slots)
+	}
 	switch subcommand := session.Subcommand(args); {
-	case topologyReplies[subcommand] != nil && len(args) == 2:
-		view := server.currentView()
-		if subcommand != "info" {
-			h.noteShown(view)
-		}
-		op.AnswerShared(topologyReplies[subcommand](h.listBackups(view, subcommand), h.conn.Session().Protocol()))
+	case subcommand == "slots" && len(args) == 2:
+		show(view.Slots(protocol))
+	case subcommand == "shards" && len(args) == 2:
+		show(view.Shards(protocol))
+	case subcommand == "nodes" && len(args) == 2:
+		show(h.server.currentView().Nodes(protocol, h.role()))
+	case subcommand == "info" && len(args) == 2:
+		op.AnswerShared(view.Info(protocol))
 	case subcommand == "myid" && len(args) == 2:
-		op.Answer(resp.AppendBulk(reply, server.currentView().MyID()))
+		op.Answer(resp.AppendBulk(reply, view.MyID(h.role())))
 	case subcommand == "keyslot" && len(args) == 3:
 		op.Answer(resp.AppendInt(reply, int64(clustermap.SlotOf(args[2]))))
 	default:
@@ -61,19 +64,9 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 	}
 }
 
-// listBackups returns a view with the backups in a form that the client can bear. CLUSTER SHARDS must name a node in
-// several shards for that, which only a client that reads from them has to bear. CLUSTER NODES can't, with one role to a line.
-// An alias is an address that no other reply has, so only a client that has asked to read from backups is shown one.
-func (h *handler) listBackups(view *topology.View, subcommand string) *topology.View {
-	client := h.conn.Session()
-	reachesAliases := !h.server.usesTLS || view.AliasesMatchCertificates()
-	switch {
-	case client.BearsMixedRoles() && (subcommand == "slots" || subcommand == "shards" && client.ReadOnly()):
-		return view.WithBackups()
-	case subcommand == "slots" && reachesAliases && client.ReadOnly():
-		return view.WithAliasedBackups()
-	}
-	return view
+// role returns that of the port at which the client has connected.
+func (h *handler) role() topology.Role {
+	return h.server.currentView().RoleAt(h.conn.Session().LocalPort())
 }
 
 // extension answers TALLOW, which extends RESP for Tallow's own client, gateway and adapters.

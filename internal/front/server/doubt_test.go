@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // startInDoubt returns a client that has logged in at a server with no lease on its users, and what grants one.
@@ -97,29 +95,13 @@ func TestPipelineThatWaitsForItsScriptIsDroppedIfItsClientGivesUp(t *testing.T) 
 	other.converse("GET b", "_")
 }
 
-// Clients ask again only on a new connection, and ioredis only if it has had no reply.
+// Clients ask again only on a new connection. After an error, ioredis forgets the topic and redis-py stops listening.
 func TestSubscriberRefusedInDoubtIsMadeToAskAgain(t *testing.T) {
-	for library, want := range map[string]string{"go-redis": "-CLUSTERDOWN", "ioredis": ""} {
-		for _, name := range []string{"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"} {
-			_, c, _ := startInDoubt(t, conn.Config{RequestTimeout: time.Millisecond})
-			c.converse("CLIENT SETINFO LIB-NAME "+library, "+OK")
-			c.send(name + " news")
-			rest, err := io.ReadAll(c)
-			if got, _, _ := strings.Cut(string(rest), " "); err != nil || got != want {
-				t.Fatalf("%s of %s got %q, and then %v", name, library, rest, err)
-			}
+	for _, name := range []string{"SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"} {
+		_, c, _ := startInDoubt(t, conn.Config{RequestTimeout: time.Millisecond})
+		c.send(name + " news")
+		if rest, err := io.ReadAll(c); err != nil || len(rest) > 0 {
+			t.Fatalf("%s got %q, and then %v", name, rest, err)
 		}
 	}
-}
-
-// redis-py's listen() raises the error, and so ends.
-func TestOpenBugSubscriberAtANodeGetsAnErrorInALongOutage(t *testing.T) {
-	_, c, _ := startInDoubt(t, conn.Config{RequestTimeout: time.Millisecond})
-	c.converse("CLIENT SETINFO LIB-NAME redis-py", "+OK")
-	c.send("SUBSCRIBE news")
-	var symptom error
-	if reply, _ := io.ReadAll(c); strings.HasPrefix(string(reply), "-") {
-		symptom = errors.New(string(reply))
-	}
-	knownbug.Expect(t, "L29", symptom)
 }

@@ -14,7 +14,6 @@ type handler struct {
 	server   *Server
 	conn     *conn.Conn
 	refusals earlyRefusals
-	shown    shownOwners
 	// probe is the latest command that TALLOW PROBE has announced.
 	probe uint64
 }

@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/keyspace"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/topology"
 )
 
 // maxGatheredBytes bounds the partitions' replies to one command. Only lists of keys get that long.
@@ -32,6 +33,10 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 		return
 	}
 	request, view := keyspace.NewRequest(parsed), h.server.currentView()
+	if h.conn.Session().ReadOnly() && h.role() == topology.Replica && parsed.Spec.Merge != command.MergeRandom {
+		h.walkAsReplica(op, parsed, view)
+		return
+	}
 	if request.BeginsWalk() && h.mayLackOwner(view) {
 		op.Refuse(errStaleWalk.Error())
 		return
@@ -39,8 +44,8 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 	h.server.updateTenure()
 	part := h.server.tenure.portionAt(time.Now())
 	own := share{keyspace.Partitions{IDs: part.own, Ask: h.askPartitions}, part.tag}
-	if parsed.Spec.Merge == command.MergePages && h.server.currentMap().Level >= clustermap.Level5 {
-		own.Partitions = h.withLost(part)
+	if parsed.Spec.Merge == command.MergePages {
+		own.Partitions = h.withRemote(part.own, part.lost)
 	} else if request.BeginsWalk() && !part.settled {
 		op.Refuse(errUnsettled.Error())
 		return
@@ -48,16 +53,34 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 	op.Go(parsed.Writes(), func(ctx context.Context) ([]byte, error) { return request.Run(ctx, own) })
 }
 
-// withLost returns the partitions that a SCAN covers.
-func (h *handler) withLost(part portion) keyspace.Partitions {
-	isLost := func(id clustermap.PartitionID) bool {
-		_, found := slices.BinarySearch(part.lost, id)
+// walkAsReplica is for a client that takes the node for a replica. Some libraries send a replica the SCAN or KEYS that is
+// meant for its primary, and the node can't tell which primary that is. So it answers for all, and refuses to count or flush.
+func (h *handler) walkAsReplica(op *conn.Call, parsed *command.Command, view *topology.View) {
+	if merge := parsed.Spec.Merge; merge != command.MergePages && merge != command.MergeKeys {
+		op.Refuse(errWalkAtReplica.Error())
+		return
+	}
+	own := view.OwnPartitions()
+	var others []clustermap.PartitionID
+	for id := range clustermap.PartitionID(h.server.partitionCount()) {
+		if _, isOwn := slices.BinarySearch(own, id); !isOwn {
+			others = append(others, id)
+		}
+	}
+	request, all := keyspace.NewRequest(parsed), h.withRemote(own, others)
+	op.Go(false, func(ctx context.Context) ([]byte, error) { return request.Run(ctx, all) })
+}
+
+// withRemote returns some of the node's own partitions and some of others, which can only be scanned. Both lists are in order.
+func (h *handler) withRemote(own, remote []clustermap.PartitionID) keyspace.Partitions {
+	isRemote := func(id clustermap.PartitionID) bool {
+		_, found := slices.BinarySearch(remote, id)
 		return found
 	}
 	ask := func(ctx context.Context, ids []clustermap.PartitionID, args ...string) ([]resp.Value, error) {
-		pages, err := h.askPartitions(ctx, slices.DeleteFunc(slices.Clone(ids), isLost), args...)
+		pages, err := h.askPartitions(ctx, slices.DeleteFunc(slices.Clone(ids), isRemote), args...)
 		for i, room := 0, maxGatheredBytes; i < len(ids) && err == nil; i++ {
-			if isLost(ids[i]) {
+			if isRemote(ids[i]) {
 				var page resp.Value
 				page, err = h.server.scanElsewhere(ctx, ids[i], args, &room)
 				pages = slices.Insert(pages, i, page)
@@ -65,12 +88,12 @@ func (h *handler) withLost(part portion) keyspace.Partitions {
 		}
 		return pages, err
 	}
-	all := slices.Concat(part.own, part.lost)
+	all := slices.Concat(own, remote)
 	slices.Sort(all)
 	return keyspace.Partitions{IDs: all, Ask: ask}
 }
 
-// scanElsewhere returns one page of a lost partition, and takes its bytes from room.
+// scanElsewhere returns one page of another node's partition, and takes its bytes from room.
 func (s *Server) scanElsewhere(ctx context.Context, id clustermap.PartitionID, args []string, room *int) (page resp.Value, err error) {
 	parsed, err := parseWords(args)
 	if err != nil {

@@ -53,7 +53,6 @@ type Server struct {
 	news    news
 	walks   walks
 	tenure  *tenure
-	usesTLS bool
 	// takeNames names the provisional takes of the node's own clients.
 	takeNames *requestid.Generator
 	// unreachedAt maps a node's ID to the time at which a gateway last reported it as out of reach.
@@ -71,7 +70,7 @@ type Stats struct {
 
 // New returns a server that does nothing until Serve is called.
 func New(config conn.Config, backend Backend) *Server {
-	s := &Server{backend: backend, usesTLS: config.TLS != nil, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
+	s := &Server{backend: backend, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
 	s.takeNames, s.tenure = requestid.NewGenerator(), newTenure()
 	s.Server = conn.NewServer(config, conn.Service{
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },

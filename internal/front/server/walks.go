@@ -14,12 +14,13 @@ import (
 // It would miss keys in silence if it lacked a node, or if partitions changed hands meanwhile. This file and tenure.go prevent that.
 
 const (
-	// Stock clients fetch the slots again after CLUSTERDOWN, and start over.
+	// Stock clients fetch the slots again after CLUSTERDOWN. GLIDE then scans again what it has not covered.
 	errStaleWalk  command.Error = "CLUSTERDOWN a node that this client may not know has slots now; fetch CLUSTER SLOTS, and send the command again"
-	errBrokenScan command.Error = "ERR partitions have changed hands since this scan began; start again from cursor 0, or scan through the gateway"
+	errBrokenScan command.Error = "CLUSTERDOWN partitions have changed hands since this scan began; start again from cursor 0, or scan through the gateway"
 	// After TRYAGAIN, a client would repeat only this node's turn.
 	errUnsettled       command.Error = "ERR partitions have changed hands in the last 15 s; send the command to every node again later, or to the gateway"
-	errLostUnreachable command.Error = "TRYAGAIN a partition that has lately left this node did not answer; send the same cursor again"
+	errLostUnreachable command.Error = "TRYAGAIN a partition at another node did not answer; send the same cursor again"
+	errWalkAtReplica   command.Error = "ERR a replica stands for slots of several primaries, so send this command to the primaries or to the gateway"
 
 	// A node's cursor has a tag above the partition's number. It stays below 2^53, since some clients keep it in a float.
 	tagShift = command.ScanCursorBits + 14
@@ -34,7 +35,7 @@ const (
 // walks is what a server knows about its clients' walks.
 type walks struct {
 	mu sync.Mutex
-	// Clients fetch the slots on one connection and walk on another, so they are known only by [session.Session.Origin].
+	// Clients fetch the slots on one connection and walk on another, so they are known only by their host and user.
 	byOrigin map[string]*shownOwners
 }
 
@@ -44,12 +45,9 @@ type shownOwners struct {
 	retryEnds time.Duration
 }
 
-// shownTo returns the record of the connection's origin, or its own if it has none. The caller holds walks.mu.
+// shownTo returns the record of the connection's origin. The caller holds walks.mu.
 func (h *handler) shownTo() *shownOwners {
-	w, origin := &h.server.walks, h.conn.Session().Origin()
-	if origin == "" {
-		return &h.shown
-	}
+	w, origin := &h.server.walks, h.conn.Session().HostAndUser()
 	if w.byOrigin[origin] == nil {
 		if w.byOrigin == nil || len(w.byOrigin) == mostOrigins {
 			w.byOrigin = map[string]*shownOwners{}
@@ -65,7 +63,7 @@ func (h *handler) noteShown(view *topology.View) {
 	h.server.walks.mu.Lock()
 	defer h.server.walks.mu.Unlock()
 	shown := h.shownTo()
-	if shown.times == nil || shown == &h.shown {
+	if shown.times == nil {
 		shown.times = map[topology.Owners]int{}
 	}
 	if shown.times[owners] == 0 && len(shown.times) >= mostSets {

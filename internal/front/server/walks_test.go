@@ -26,33 +26,21 @@ func (b *fakeBackend) leadAll() (failBack func()) {
 	return func() { b.layout.Store(before) }
 }
 
-func (f *fixture) dialAs(library string) *testClient {
-	c := f.dial()
-	c.converse("CLIENT SETINFO LIB-NAME "+library, "+OK")
-	return c
-}
-
+// The client fetches the slots on one connection, and walks on another.
 func TestWalkFailsForAClientThatLacksANode(t *testing.T) {
-	f, plain := startPlain(t)
-	walks := map[string]string{"SCAN 0": `*["0"`, "KEYS *": "*[]", "DBSIZE": ":0", "FLUSHALL": "+OK"}
-	f.dialAs("informed").converse("CLUSTER SLOTS", "*")
-	failBack := f.backend.leadAll()
-	plain.converse("CLUSTER SLOTS", "*", "DBSIZE", ":0")
-	for walk := range walks {
-		f.dialAs(walk[:4]).converse("CLUSTER SLOTS", "*")
+	for walk, reply := range map[string]string{"SCAN 0": `*["0"`, "KEYS *": "*[]", "DBSIZE": ":0", "FLUSHALL": "+OK"} {
+		f, first := startPlain(t)
+		first.converse("CLUSTER SLOTS", "*", walk, reply)
+		failBack := f.backend.leadAll()
+		first.converse("CLUSTER SLOTS", "*")
+		failBack()
+		f.letPass(longestRound)
+		f.dial().converse(walk, "-CLUSTERDOWN", "CLUSTER SLOTS", "*", walk, reply)
 	}
-	failBack()
-	f.letPass(longestRound)
-	for walk, reply := range walks {
-		f.dialAs("informed").converse(walk, reply)
-		f.dialAs(walk[:4]).converse(walk, "-CLUSTERDOWN", "CLUSTER SLOTS", "*", walk, reply)
-	}
-	plain.converse("DBSIZE", "-CLUSTERDOWN", "DBSIZE", ":0")
 }
 
 func TestScanFailsOnceAPartitionHasChangedHands(t *testing.T) {
 	f, c := startPlain(t)
-	f.backend.setLevel(clustermap.Level5)
 	for i := range 50 {
 		c.converse(fmt.Sprint("SET key", i, " v"), "+OK")
 	}
@@ -64,7 +52,7 @@ func TestScanFailsOnceAPartitionHasChangedHands(t *testing.T) {
 	f.backend.lead("b", true) // it leads that already
 	c.converse("SCAN "+cursor, "*[")
 	f.backend.lead("b", false)
-	c.converse("SCAN "+cursor, "-ERR partitions have changed hands", "SCAN 0", "*[")
+	c.converse("SCAN "+cursor, "-CLUSTERDOWN partitions have changed hands", "SCAN 0", "*[")
 }
 
 // ScanElsewhere finds one key in each partition.
@@ -83,12 +71,6 @@ func (f *fixture) letPass(passed time.Duration) {
 	}
 }
 
-func (b *fakeBackend) setLevel(level clustermap.Level) {
-	layout := *b.Map()
-	layout.Level = level
-	b.layout.Store(&layout)
-}
-
 var unsettled = "-" + errUnsettled.Error()
 
 // The client has walked node 2 already. Nothing tells node 1 that its walk began before the move.
@@ -96,8 +78,7 @@ func TestWalkMissesNoPartitionThatMovesBetweenTwoNodesTurns(t *testing.T) {
 	f, c := startPlain(t)
 	f.NoteMap(nil, f.backend.Map())
 	f.backend.lead("b", false)
-	c.converse("KEYS *", unsettled, "DBSIZE", unsettled, "FLUSHALL", unsettled, "SCAN 0", unsettled, "RANDOMKEY", "_")
-	f.backend.setLevel(clustermap.Level5)
+	c.converse("KEYS *", unsettled, "DBSIZE", unsettled, "FLUSHALL", unsettled, "RANDOMKEY", "_")
 	withLost := fmt.Sprintf(`*["0" *["of%d"]]`, partitionOf("b"))
 	c.converse("SCAN 0", withLost)
 	f.letPass(longestRound)
@@ -129,7 +110,6 @@ func TestWalkNoticesAPartitionThatLeftDuringARestart(t *testing.T) {
 
 func TestWalksAreServedOnceARestartedClusterHasItsPrimariesBack(t *testing.T) {
 	f, c := startPlain(t)
-	f.backend.setLevel(clustermap.Level5)
 	saved := f.backend.Map()
 	sealed := *saved
 	sealed.Partitions = nil
@@ -156,7 +136,6 @@ func (c *testClient) missesLost(walk string) error {
 func TestOpenBugLongWalkMissesAPartitionThatMoves(t *testing.T) {
 	for walk, window := range map[string]time.Duration{"KEYS *": longestRound, "SCAN 0": longestScan} {
 		f, c := startPlain(t)
-		f.backend.setLevel(clustermap.Level5)
 		f.NoteMap(nil, f.backend.Map())
 		f.backend.lead("b", false)
 		if err := c.missesLost(walk); err != nil {
@@ -172,7 +151,6 @@ func TestWalkNoticesAPartitionThatLeftBeforeARestart(t *testing.T) {
 	withLost := fmt.Sprintf(`*["0" *["of%d"]]`, partitionOf("b"))
 	for age, replies := range map[time.Duration][2]string{0: {withLost, unsettled}, longestRound: {withLost, ":0"}, longestScan: {`*["0" *[]]`, ":0"}} {
 		f, c := startPlain(t)
-		f.backend.setLevel(clustermap.Level5)
 		f.backend.lead("b", false)
 		lost := map[clustermap.PartitionID]int64{partitionOf("b"): time.Now().Add(-age).UnixMilli()}
 		f.NoteRestart(f.backend.Map(), f.backend.Map(), lost)
@@ -182,7 +160,6 @@ func TestWalkNoticesAPartitionThatLeftBeforeARestart(t *testing.T) {
 
 func TestScanFailsOnceAPartitionHasMovedBetweenOtherNodes(t *testing.T) {
 	f, c := startPlain(t)
-	f.backend.setLevel(clustermap.Level5)
 	for i := range 50 {
 		c.converse(fmt.Sprint("SET key", i, " v"), "+OK")
 	}
@@ -199,5 +176,5 @@ func TestScanFailsOnceAPartitionHasMovedBetweenOtherNodes(t *testing.T) {
 		f.backend.layout.Store([]*clustermap.Map{&after, before}[i%2])
 		f.updateTenure()
 	}
-	c.converse("SCAN "+cursor, "-ERR partitions have changed hands since")
+	c.converse("SCAN "+cursor, "-CLUSTERDOWN partitions have changed hands since")
 }

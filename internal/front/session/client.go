@@ -2,6 +2,7 @@ package session
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 
 	"lanternfall.example/tallow/internal/proto/command"
@@ -32,13 +33,16 @@ func (s *Session) labelSetBy(args [][]byte) (label *string, text []byte) {
 	return nil, nil
 }
 
-// Origin names the client's library and host, or is empty if it has named no library.
-func (s *Session) Origin() string {
-	if s.library == "" {
-		return ""
-	}
+// HostAndUser returns what the connections of one client have in common.
+func (s *Session) HostAndUser() string {
 	host, _, _ := net.SplitHostPort(s.remoteAddr)
-	return s.library + " " + host
+	return host + " " + s.userName
+}
+
+// LocalPort returns the port at which the client has connected.
+func (s *Session) LocalPort() uint16 {
+	address, _ := netip.ParseAddrPort(s.localAddr)
+	return address.Port()
 }
 
 // Sender names the client in the slow log.

@@ -41,8 +41,10 @@ type Node struct {
 	Zone        string
 	ClientAddr  string
 	PeerAddr    string
-	Memory      int64 // the process's budget in bytes
-	Cores       int   `cbor:",omitempty"` // that the process can keep busy, and shares with the other nodes of its machine
+	// ReadPort is a second port for clients on the host of ClientAddr, or zero. Stock clients are shown it as a replica.
+	ReadPort uint16 `cbor:",omitempty"`
+	Memory   int64  // the process's budget in bytes
+	Cores    int    `cbor:",omitempty"` // that the process can keep busy, and shares with the other nodes of its machine
 	// Level is the highest that its build supports.
 	Level Level
 	// Build is the version of its binary. It is only shown.

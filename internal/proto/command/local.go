@@ -7,9 +7,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// GoClientLibrary is the Go client's LIB-NAME, which it gives when it speaks only the Redis Cluster protocol.
-const GoClientLibrary = "tallow-go"
-
 // A session answers these commands, and within a block the engine does.
 
 // CheckDatabase returns the error for an argument of SELECT that does not name database 0, the only one.

@@ -50,6 +50,7 @@ type Registration struct {
 
 	Name, Machine, Zone  string
 	ClientAddr, PeerAddr string
+	ReadPort             uint16 `cbor:",omitempty"`
 	Memory               int64
 	Cores                int `cbor:",omitempty"`
 	Access               clustermap.Access

@@ -1,8 +1,11 @@
 // Package topology shows a cluster map to clients, in the terms of Redis Cluster.
 //
-// Redis Cluster has whole nodes that are primaries or replicas, while a Tallow
-// node leads some partitions and backs up others. So every node appears as a
-// primary without replicas, except in [View.WithBackups] and [View.WithAliasedBackups].
+// Redis Cluster has whole nodes that are primaries or replicas, and its libraries keep one role for each address. A Tallow
+// node leads some partitions and backs up others. So a node appears as a primary at its client port, and as a replica at
+// its read port, if it has one.
+//
+// Libraries also expect all the slots of a primary to have the same replicas, which a node's partitions don't. So by
+// default a read port appears only as the replica of its own node. [View.WithBackups] is for clients that ask for more.
 package topology
 
 import (
@@ -27,51 +30,55 @@ type View struct {
 	ranges []slotRange
 	shards []shard
 
-	withBackups, withAliasedBackups func() *View
+	listsBackups bool
+	withBackups  func() *View
 
 	mu        sync.Mutex
 	encodings map[encodingKey][]byte
 }
 
-// slotRange is a run of neighbouring slots that have one owner, and the same backups if those are listed.
+// slotRange is a run of neighbouring slots that have one owner, and the same replicas.
 type slotRange struct {
 	first, last clustermap.Slot
 	owner       clustermap.NodeID
-	backups     backupList
+	replicas    replicaList
 }
 
 // shard is a node and its slots. Shards are indexed like the map's nodes.
 type shard struct {
 	*clustermap.Node
-	name   string
 	host   string
 	port   int64
 	ranges []slotRange
 	hidden bool
-	// backupHost is the node's host where it is listed as a backup. If that is empty, it is not listed.
-	backupHost string
+	// readPort is zero if the node is never listed as a replica.
+	readPort int64
 }
 
 type encodingKey struct {
 	reply    string
 	protocol resp.Protocol
 	have     clustermap.Version
+	role     Role
 }
 
 // NewView returns the view of a map from the node self.
 func NewView(layout *clustermap.Map, self clustermap.NodeID) *View {
-	return newView(layout, self, func(string) string { return "" })
+	return newView(layout, self, false)
 }
 
-func newView(layout *clustermap.Map, self clustermap.NodeID, backupHost func(host string) string) *View {
-	v := &View{layout: layout, self: self, encodings: make(map[encodingKey][]byte)}
-	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, func(host string) string { return host }) })
-	v.withAliasedBackups = sync.OnceValue(func() *View { return newView(layout, self, alias) })
+func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) *View {
+	v := &View{layout: layout, self: self, listsBackups: listsBackups, encodings: make(map[encodingKey][]byte)}
+	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, true) })
 	for _, node := range layout.Nodes {
 		// A node checks its address before it registers.
 		host, portText, _ := net.SplitHostPort(node.ClientAddr)
 		port, _ := strconv.ParseInt(portText, 10, 32)
-		v.shards = append(v.shards, shard{Node: node, name: v.nodeName(node.ID), host: host, port: port, hidden: layout.Hides(self, node.ID), backupHost: backupHost(host)})
+		s := shard{Node: node, host: host, port: port, hidden: layout.Hides(self, node.ID)}
+		if layout.Level >= clustermap.Level6 { // until then, some nodes would not list it
+			s.readPort = int64(node.ReadPort)
+		}
+		v.shards = append(v.shards, s)
 	}
 	for _, partition := range layout.Partitions {
 		first, last := partition.ID.Slots(len(layout.Partitions))
@@ -79,11 +86,11 @@ func newView(layout *clustermap.Map, self clustermap.NodeID, backupHost func(hos
 		if v.shards[owner-1].hidden { // some clients refuse a map with a gap, so they are refused here instead
 			owner = self
 		}
-		backups := v.readableBackups(partition, owner)
-		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner && v.ranges[n-1].backups == backups {
+		replicas := v.replicasOf(partition, owner)
+		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner && v.ranges[n-1].replicas == replicas {
 			v.ranges[n-1].last = last
 		} else {
-			v.ranges = append(v.ranges, slotRange{first, last, owner, backups})
+			v.ranges = append(v.ranges, slotRange{first, last, owner, replicas})
 		}
 	}
 	for _, r := range v.ranges {
@@ -153,12 +160,41 @@ func (o Owners) Cover(other Owners) bool {
 	return true
 }
 
-// MyID returns the node's own Redis Cluster name.
-func (v *View) MyID() string { return v.nodeName(v.self) }
+// A Role is one of the two in which a node appears.
+type Role uint8
 
-// nodeName returns the 40 hexadecimal digits that Redis Cluster knows a node by.
-func (v *View) nodeName(id clustermap.NodeID) string {
-	return fmt.Sprintf("%08x%032x", id, v.layout.Cluster)
+// A node is a Primary at its client port, and a Replica at its read port.
+const (
+	Primary Role = iota
+	Replica
+)
+
+// An endpoint is a node in one role.
+type endpoint struct {
+	host string
+	port int64
+	// name is the 40 hexadecimal digits that Redis Cluster knows it by.
+	name string
+}
+
+func (v *View) endpoint(id clustermap.NodeID, role Role) endpoint {
+	s := &v.shards[id-1]
+	return endpoint{s.host, [...]int64{Primary: s.port, Replica: s.readPort}[role], v.name(id, role)}
+}
+
+func (v *View) name(id clustermap.NodeID, role Role) string {
+	return fmt.Sprintf("%08x%08x%024x", id, role, v.layout.Cluster)
+}
+
+// MyID returns the Redis Cluster name of the view's own node in a role.
+func (v *View) MyID(role Role) string { return v.name(v.self, role) }
+
+// RoleAt returns the role of the view's own node at one of its ports.
+func (v *View) RoleAt(port uint16) Role {
+	if self := v.layout.Node(v.self); self != nil && v.shards[v.self-1].readPort == int64(port) {
+		return Replica
+	}
+	return Primary
 }
 
 // encoded returns the wire form of the neutral reply that build makes.

@@ -2,7 +2,6 @@ package topology
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -32,7 +31,7 @@ func shown(t *testing.T, wire []byte) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return strings.NewReplacer(fmt.Sprintf("%032x", 0xab), "", "0000000", "#").Replace(value.String())
+	return strings.NewReplacer(fmt.Sprintf("%032x", 0xab), "", fmt.Sprintf("%08x%024x", 1, 0xab), "r", "0000000", "#").Replace(value.String())
 }
 
 func TestReplies(t *testing.T) {
@@ -48,7 +47,7 @@ func TestReplies(t *testing.T) {
 	}{
 		{v.Slots(resp.RESP2), `*[*[:0 :8191 *["host" :1 "#1"]] *[:8192 :12287 *["host" :2 "#2"]] *[:12288 :16383 *["host" :1 "#1"]]]`},
 		{v.Shards(resp.RESP3), `*[%["slots" *[:0 :8191 :12288 :16383] ` + node(1) + `] %["slots" *[:8192 :12287] ` + node(2) + `]]`},
-		{v.Nodes(resp.RESP3), `"#1 host:1@0 myself,master - 0 0 1 connected 0-8191 12288-16383\n#2 host:2@0 master - 0 0 2 connected 8192-12287\n` +
+		{v.Nodes(resp.RESP3, Primary), `"#1 host:1@0 myself,master - 0 0 1 connected 0-8191 12288-16383\n#2 host:2@0 master - 0 0 2 connected 8192-12287\n` +
 			`#3 host:3@0 master,fail - 0 0 3 disconnected\n"`},
 	} {
 		if got := shown(t, test.wire); got != test.want {
@@ -66,7 +65,7 @@ func TestReplies(t *testing.T) {
 func TestStoppingNodeStillListsItself(t *testing.T) {
 	layout := threeNodes(1, 2)
 	layout.Nodes[2].Stopping = true
-	if nodes := shown(t, NewView(layout, 3).Nodes(resp.RESP2)); !strings.Contains(nodes, "#3 host:3@0 myself,master") {
+	if nodes := shown(t, NewView(layout, 3).Nodes(resp.RESP2, Primary)); !strings.Contains(nodes, "#3 host:3@0 myself,master") {
 		t.Errorf("CLUSTER NODES is %s", nodes)
 	}
 }
@@ -86,47 +85,63 @@ func TestEverySlotHasALiveOwnerDuringAFailover(t *testing.T) {
 	}
 }
 
-func TestABackupsAliasIsAnotherSpellingOfItsHost(t *testing.T) {
-	for host, want := range map[string]string{
-		"10.0.0.7": "::ffff:10.0.0.7",
-		"n1.game":  "N1.GAME",
-		"N1":       "n1",
-		"fd00::7":  "fd00:0000:0000:0000:0000:0000:0000:0007",
-		"fd00:1111:1111:1111:1111:1111:1111:1111": "FD00:1111:1111:1111:1111:1111:1111:1111",
-		"2001:1111:1111:1111:1111:1111:1111:1111": "",
-	} {
-		layout := threeNodes(1)
-		layout.Level = clustermap.Level4
-		layout.Nodes[2].ClientAddr = net.JoinHostPort(host, "3")
-		if want != "" {
-			want = ` *["` + want + `" :3 "#3"]`
-		}
-		want = `*[*[:0 :16383 *["host" :1 "#1"] *["HOST" :2 "#2"]` + want + `]]`
-		if got := shown(t, NewView(layout, 1).WithAliasedBackups().Slots(resp.RESP2)); got != want {
-			t.Errorf("\n got %s\nwant %s", got, want)
-		}
+// withReadPorts gives node n the read port 10+n.
+func withReadPorts(layout *clustermap.Map) *clustermap.Map {
+	layout.Level = clustermap.Level6
+	for _, node := range layout.Nodes {
+		node.ReadPort = 10 + uint16(node.ID)
+	}
+	return layout
+}
+
+const (
+	n1, n2     = ` *["host" :1 "#1"]`, ` *["host" :2 "#2"]`
+	r1, r2, r3 = ` *["host" :11 "#1r"]`, ` *["host" :12 "#2r"]`, ` *["host" :13 "#3r"]`
+)
+
+func TestByDefaultAReadPortIsTheReplicaOfItsOwnNode(t *testing.T) {
+	layout := withReadPorts(threeNodes(1, 2))
+	layout.Nodes[2].ReadPort = 0
+	v := NewView(layout, 1)
+	if got, want := shown(t, v.Slots(resp.RESP2)), `*[*[:0 :8191`+n1+r1+`] *[:8192 :16383`+n2+r2+`]]`; got != want {
+		t.Errorf("\n got %s\nwant %s", got, want)
+	}
+	const want = `"#1 host:1@0 master - 0 0 1 connected 0-8191\n#1r host:11@0 myself,slave #1 0 0 1 connected\n` +
+		`#2 host:2@0 master - 0 0 2 connected 8192-16383\n#2r host:12@0 slave #2 0 0 2 connected\n#3 host:3@0 master - 0 0 3 connected\n"`
+	if got := shown(t, v.Nodes(resp.RESP2, v.RoleAt(11))); got != want || v.RoleAt(1) != Primary {
+		t.Errorf("\n got %s\nwant %s", got, want)
 	}
 }
 
 func TestBackupsFollowTheirPrimary(t *testing.T) {
-	layout := threeNodes(1, 1, 1, 2)
-	layout.Level = clustermap.Level4
+	layout := withReadPorts(threeNodes(1, 1, 1, 2))
 	slices.Reverse(layout.Partitions[1].Backups())
 	layout.Partitions[2].InSync = layout.Partitions[2].InSync[:2]
-	const n1, n2, n3 = ` *["host" :1 "#1"]`, ` *["host" :2 "#2"]`, ` *["host" :3 "#3"]`
 	expect := func(want string) {
 		t.Helper()
 		if got := shown(t, NewView(layout, 1).WithBackups().Slots(resp.RESP2)); got != want {
 			t.Errorf("\n got %s\nwant %s", got, want)
 		}
 	}
-	expect(`*[*[:0 :8191` + n1 + n2 + n3 + `] *[:8192 :12287` + n1 + n2 + `] *[:12288 :16383` + n2 + n1 + n3 + `]]`)
+	expect(`*[*[:0 :8191` + n1 + r2 + r3 + `] *[:8192 :12287` + n1 + r2 + `] *[:12288 :16383` + n2 + r1 + r3 + `]]`)
 	shards := shown(t, NewView(layout, 1).WithBackups().Shards(resp.RESP3))
 	if strings.Count(shards, `"master"`) != 4 || strings.Count(shards, `"replica"`) != 5 {
 		t.Errorf("CLUSTER SHARDS is %s", shards)
 	}
 	layout.Nodes[2].Down = true
-	expect(`*[*[:0 :12287` + n1 + n2 + `] *[:12288 :16383` + n2 + n1 + `]]`)
-	layout.Level = clustermap.Level3
+	expect(`*[*[:0 :12287` + n1 + r2 + `] *[:12288 :16383` + n2 + r1 + `]]`)
+	layout.Nodes[1].ReadPort = 0
+	expect(`*[*[:0 :12287` + n1 + r1 + `] *[:12288 :16383` + n2 + r1 + `]]`)
+	layout.Level = clustermap.Level5
 	expect(`*[*[:0 :12287` + n1 + `] *[:12288 :16383` + n2 + `]]`)
+}
+
+func TestANodesEpochChangesOnlyWithItsOwnPartitions(t *testing.T) {
+	epoch := func(primaries ...clustermap.NodeID) string {
+		_, epoch, _ := strings.Cut(shown(t, NewView(threeNodes(primaries...), 1).Info(resp.RESP2)), "cluster_my_epoch")
+		return epoch
+	}
+	if before := epoch(1, 2); before != epoch(1, 3) || before == epoch(1, 1) {
+		t.Errorf("the epochs are %s, %s and %s", before, epoch(1, 3), epoch(1, 1))
+	}
 }

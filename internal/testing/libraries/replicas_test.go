@@ -68,7 +68,7 @@ func TestOnlyAClientThatAsksSeesTheBackupsAndItMissesNoKey(t *testing.T) {
 	}
 	asking, silent := nameless.Conn(), nameless.Conn()
 	testcluster.Eventually(t, func() error { return errors.Join(asking.ReadOnly(t.Context()).Err(), expectListed(asking, 3)) })
-	if err := expectListed(silent, 1); err != nil {
+	if err := expectListed(silent, 2); err != nil {
 		t.Error(err)
 	}
 	testcluster.Eventually(t, func() error {
@@ -77,6 +77,42 @@ func TestOnlyAClientThatAsksSeesTheBackupsAndItMissesNoKey(t *testing.T) {
 		}
 		return hasReadAsBackup(t, cluster.Nodes[0])
 	})
+}
+
+// phpredis and GLIDE send a primary's scan to one of its replicas.
+func TestAScanAtAReadPortMissesNoKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	gateway := plain(t, cluster.Gateway)
+	for i := range walkedKeys {
+		testcluster.Eventually(t, func() error { return gateway.Set(t.Context(), fmt.Sprint("key", i), i, 0).Err() })
+	}
+	ranges, err := plain(t, cluster.Nodes[0]).ClusterSlots(t.Context()).Result() //nolint:staticcheck // Most clients still ask this way.
+	if err != nil || len(ranges[0].Nodes) != 2 {
+		t.Fatalf("CLUSTER SLOTS is %v (error: %v)", ranges, err)
+	}
+	pool := redis.NewClient(&redis.Options{Addr: ranges[0].Nodes[1].Addr, ReadTimeout: testcluster.Patience})
+	defer pool.Close()
+	replica := pool.Conn()
+	testcluster.Eventually(t, func() error {
+		found := map[string]bool{}
+		err := replica.ReadOnly(t.Context()).Err()
+		for cursor, isFirst := uint64(0), true; err == nil && (isFirst || cursor != 0); isFirst = false {
+			var page []string
+			page, cursor, err = replica.Scan(t.Context(), cursor, "", 10).Result()
+			for _, key := range page {
+				found[key] = true
+			}
+		}
+		keys, keysErr := replica.Keys(t.Context(), "*").Result()
+		if err = errors.Join(err, keysErr); err == nil && (len(found) != walkedKeys || len(keys) != walkedKeys) {
+			t.Fatalf("SCAN finds %d keys, and KEYS %d", len(found), len(keys))
+		}
+		return err
+	})
+	if err := replica.FlushAll(t.Context()).Err(); !redis.HasErrorPrefix(err, "a replica stands for") {
+		t.Errorf("FLUSHALL got %v", err)
+	}
 }
 
 func hasFailedOver(cluster *testcluster.Cluster) bool {

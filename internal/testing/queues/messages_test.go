@@ -107,7 +107,7 @@ func TestASubscriberThatCanGetNoMessagesIsClosed(t *testing.T) {
 	confirmed := connect(t, cluster.Gateway).send("SUBSCRIBE news").expect("*")
 	cluster.Nodes[0].Kill()
 	cluster.Nodes[1].Pause()
-	refused := connect(t, cluster.Gateway).send("SUBSCRIBE news").expect("-CLUSTERDOWN")
+	refused := connect(t, cluster.Nodes[2]).send("SUBSCRIBE news")
 	for _, subscriber := range []*plain{confirmed, refused} {
 		if rest, err := io.ReadAll(subscriber); len(rest) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("it got %q, and then %v", rest, err)
@@ -115,19 +115,18 @@ func TestASubscriberThatCanGetNoMessagesIsClosed(t *testing.T) {
 	}
 }
 
-func TestASubscriberThatStopsAtAnErrorSitsOutAnOutage(t *testing.T) {
+func TestASubscriberAtAGatewaySitsOutAnOutage(t *testing.T) {
 	cluster := startCluster(t)
-	subscribeAs := func(library string) *plain {
-		return connect(t, cluster.Gateway).send("CLIENT SETINFO LIB-NAME " + library).expect("+OK").send("SUBSCRIBE news")
-	}
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}
 	// The first waits for hubs. By the time of the second, the gateway is also in doubt of its users.
 	var patient []*plain
 	for range 2 {
-		patient = append(patient, subscribeAs("redis-py"))
-		subscribeAs("go-redis").expect("-CLUSTERDOWN")
+		patient = append(patient, connect(t, cluster.Gateway).send("SUBSCRIBE news"))
+		for range 2 { // these take as long as a subscription would take to be refused
+			connect(t, cluster.Gateway).send("GET news").expect("-CLUSTERDOWN")
+		}
 	}
 	cluster.StartAll()
 	for _, subscriber := range patient {

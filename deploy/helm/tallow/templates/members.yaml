@@ -7,7 +7,7 @@
 {{- $isNode := eq $component "node" }}
 {{- /* A node's IP reaches everybody with the map, sooner than through DNS. But certificates have names. */}}
 {{- $goesByName := or (not $isNode) $.Values.tls.clients $.Values.tls.cluster }}
-{{- $ports := ternary (dict "clients" 6400 "peers" 7400 "http" 9400) (dict "control" 7000) $isNode }}
+{{- $ports := ternary (dict "clients" 6400 "reads" 6500 "peers" 7400 "http" 9400) (dict "control" 7000) $isNode }}
 ---
 apiVersion: v1
 kind: Service
@@ -95,6 +95,7 @@ spec:
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             {{- include "tallow.clusterEnv" $ | nindent 12 }}
             {{- if $isNode }}
+            - {name: TALLOW_READ_PORT, value: "6500"}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             {{- include "tallow.clientsEnv" (list $ "password") | nindent 12 }}
             {{- end }}
