@@ -83,3 +83,6 @@ The spelling needed a test of the library's name for go-redis, failed under TLS 
 | What does a client see that has not sent `READONLY`? | Nothing leaves phpredis broken. By its source, ioredis refuses a pipeline whose slots differ in their replicas, as true backups do on over three nodes | Each primary's own read port. That has the shape of a Redis Cluster, and agrees with `CLUSTER NODES`, from which Ruby takes the roles |
 | Who sees the true backups? | ioredis sends `READONLY` to any replica, whatever its options, and may then ask that for the slots | Only a client that sends it at a client port. go-redis asks any address that it knows, so on each refresh about half of its clients go back to the primaries |
 | What does `SCAN` cover at a read port? | phpredis and GLIDE send a primary's scan to one of its replicas. A backup serves several primaries, and can't tell which is meant | After `READONLY`, every partition. That repeats keys, which `SCAN` allows, and misses none |
+
+On five nodes and 4,096 partitions, redis-py 7.4, ioredis 6.2, node-redis 6.4, GLIDE 2.6 and phpredis 5.3.7 each read and scanned all of 300 keys, with and without their options for replicas. With those options, GLIDE and phpredis got each key five times, and phpredis's `dbSize` an error.
+A read port's scan of the whole cluster took 1.5 s when it asked other nodes for one partition at a time, and 0.18 s with sixteen at once.

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/front/server"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/topology"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
 
-// A client's SCAN at a node also covers the partitions that this has lately lost. Each page is one exchange with the new primary:
+// A client's SCAN at a node also covers the partitions that this has lately lost, or at its read port all. Each page is one exchange with a primary:
 //
 //	request  | partition | payload |
 //	answer   | neutral reply, or nothing if the read was refused |
@@ -24,17 +25,23 @@ const (
 
 var errScanRefused = errors.New("the partition's primary refused the read")
 
-// scanLinks keeps one idle link to each node, for errandIdle.
+// A scanLane is one of the links on which a node is asked at once.
+type scanLane struct {
+	to     clustermap.Member
+	number clustermap.PartitionID
+}
+
+// scanLinks keeps one idle link for each lane, for errandIdle.
 type scanLinks struct{ idle sync.Map }
 
-func (l *scanLinks) take(to clustermap.Member) *peer.Conn {
+func (l *scanLinks) take(to scanLane) *peer.Conn {
 	if conn, found := l.idle.LoadAndDelete(to); found {
 		return *conn.(**peer.Conn)
 	}
 	return nil
 }
 
-func (l *scanLinks) keep(to clustermap.Member, conn *peer.Conn) {
+func (l *scanLinks) keep(to scanLane, conn *peer.Conn) {
 	if _, hasOne := l.idle.LoadOrStore(to, &conn); hasOne {
 		_ = conn.Close()
 		return
@@ -50,7 +57,8 @@ func (l *scanLinks) keep(to clustermap.Member, conn *peer.Conn) {
 func (n *Node) ScanElsewhere(ctx context.Context, id clustermap.PartitionID, payload []byte) (reply []byte, err error) {
 	layout := n.Map()
 	owner := layout.Node(topology.Owner(layout, layout.Partitions[id])).Member()
-	conn := n.scanLinks.take(owner)
+	lane := scanLane{owner, id % server.ScanLanes}
+	conn := n.scanLinks.take(lane)
 	if conn == nil {
 		if conn, err = n.dial(ctx, owner, purposeScan); err != nil {
 			return nil, err
@@ -60,7 +68,7 @@ func (n *Node) ScanElsewhere(ctx context.Context, id clustermap.PartitionID, pay
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	defer n.scanLinks.keep(owner, conn)
+	defer n.scanLinks.keep(lane, conn)
 	in := wire.NewReader(answer)
 	if reply = append(reply, in.Bytes()...); len(reply) == 0 {
 		return nil, errScanRefused

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -16,6 +20,9 @@ import (
 
 // maxGatheredBytes bounds the partitions' replies to one command. Only lists of keys get that long.
 const maxGatheredBytes = 32 << 20
+
+// ScanLanes is how many partitions at other nodes one scan asks at once. Their IDs then differ modulo this.
+const ScanLanes = 16
 
 const (
 	errPartitionMoved command.Error = "TRYAGAIN a partition has just moved to another node"
@@ -79,13 +86,24 @@ func (h *handler) withRemote(own, remote []clustermap.PartitionID) keyspace.Part
 	}
 	ask := func(ctx context.Context, ids []clustermap.PartitionID, args ...string) ([]resp.Value, error) {
 		pages, err := h.askPartitions(ctx, slices.DeleteFunc(slices.Clone(ids), isRemote), args...)
-		for i, room := 0, maxGatheredBytes; i < len(ids) && err == nil; i++ {
+		for i := 0; i < len(ids) && err == nil; i++ {
 			if isRemote(ids[i]) {
-				var page resp.Value
-				page, err = h.server.scanElsewhere(ctx, ids[i], args, &room)
-				pages = slices.Insert(pages, i, page)
+				pages = slices.Insert(pages, i, resp.Value{})
 			}
 		}
+		var bytes atomic.Int64
+		var lanes errgroup.Group
+		for lane := clustermap.PartitionID(0); lane < ScanLanes && err == nil; lane++ {
+			lanes.Go(func() (err error) {
+				for i, id := range ids {
+					if id%ScanLanes == lane && isRemote(id) && err == nil {
+						pages[i], err = h.server.scanElsewhere(ctx, id, args, &bytes)
+					}
+				}
+				return err
+			})
+		}
+		err = cmp.Or(err, lanes.Wait())
 		return pages, err
 	}
 	all := slices.Concat(own, remote)
@@ -93,8 +111,8 @@ func (h *handler) withRemote(own, remote []clustermap.PartitionID) keyspace.Part
 	return keyspace.Partitions{IDs: all, Ask: ask}
 }
 
-// scanElsewhere returns one page of another node's partition, and takes its bytes from room.
-func (s *Server) scanElsewhere(ctx context.Context, id clustermap.PartitionID, args []string, room *int) (page resp.Value, err error) {
+// scanElsewhere returns one page of another node's partition, and adds its size to that of the others.
+func (s *Server) scanElsewhere(ctx context.Context, id clustermap.PartitionID, args []string, bytes *atomic.Int64) (page resp.Value, err error) {
 	parsed, err := parseWords(args)
 	if err != nil {
 		return page, err
@@ -103,7 +121,7 @@ func (s *Server) scanElsewhere(ctx context.Context, id clustermap.PartitionID, a
 	if err != nil {
 		return page, errLostUnreachable
 	}
-	if *room -= len(reply); *room < 0 {
+	if bytes.Add(int64(len(reply))) > maxGatheredBytes {
 		return page, errTooManyKeys
 	}
 	if resp.IsError(reply) {
