@@ -43,6 +43,11 @@ type node struct {
 	betweenSlices func()
 	// aroundPosted, if set, runs the work that the store posts to the core.
 	aroundPosted func(work func())
+
+	// These serve the -record flag.
+	recorded      *recordedLog
+	recordedBytes int
+	isReplaying   bool
 }
 
 // newestSettings are those of a cluster that runs only this build, with the usual memory.
@@ -149,6 +154,7 @@ func (n *node) applyWhole(id clustermap.PartitionID, entry *call.Entry, c *call.
 	for {
 		progress, err := n.engine.Apply(id, entry, c, reply, &n.slice)
 		if !progress.Unfinished() {
+			n.record(id, *entry)
 			return err
 		}
 		n.leaveCore(progress)
