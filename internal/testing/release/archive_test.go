@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
 	"lanternfall.example/tallow/client"
@@ -24,7 +25,7 @@ import (
 var write = flag.String("write", "", "write testdata/NAME.tar.zst with this version")
 
 // An archive holds the folders c1 to c3 and n1 to n3 of a cluster that was killed,
-// a backup taken just before, and what both must contain. From release 0.3 it also has what `tallow archive` stored.
+// a backup taken just after, and what both must contain. From release 0.3 it also has what `tallow archive` stored.
 const (
 	archiveSuffix = ".tar.zst"
 	backupDir     = "backup"
@@ -52,6 +53,8 @@ type contents struct {
 	// Committed and Undecided are the keys of unfinished blocks across slots.
 	Committed, Undecided []string
 	User                 string
+	// OpenPop is the key of a provisional pop that has no verdict. Releases from 0.4 on leave one.
+	OpenPop string
 }
 
 // A request is an increment by one that was made under an ID.
@@ -75,36 +78,34 @@ func TestWriteArchive(t *testing.T) {
 	if *write == "" {
 		t.Skip("it runs only with -write")
 	}
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Env: lastingIDs})
+	disk, err := vfs.Default.GetDiskUsage(t.TempDir())
+	check(t, err)
+	smallGrants := fmt.Sprint("TALLOW_DISK_RESERVE=", disk.AvailBytes>>20-1024, "MiB")
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Env: append([]string{smallGrants}, lastingIDs...)})
 	c := sample.Connect(t, cluster)
 	want := contents{Versions: map[string]int64{}}
 	want.add(t, c, 1, "stored:")
 	want.addServices(t, c, "stored:")
-	// A clean stop flushes a store. Putting that store back after the kill leaves what
-	// a crash before the next flush would, however long the steps between take.
-	flushed := t.TempDir()
 	for _, node := range cluster.Nodes {
-		node.Stop()
-		check(t, os.CopyFS(filepath.Join(flushed, node.Name), os.DirFS(filepath.Join(node.Dir, "store"))))
-		node.Start()
-		cluster.WaitHealthy()
+		restartAs(cluster, node.Binary, node) // a clean stop flushes its store
 	}
 	dir := t.TempDir()
 	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
 	want.add(t, c, 2, logOnlyPrefix)
 	want.addServices(t, c, logOnlyPrefix)
-	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
-	cluster.MustRun("backup", filepath.Join(dir, backupDir))
+	want.addDependentEntries(t, c, cluster, cluster.Nodes[0], logOnlyPrefix)
+	want.addOpenPop(t, c, cluster)
 	want.addUnbackedUp(t, c, cluster)
-	cluster.KillAll()
-
-	for _, node := range cluster.Nodes {
-		store := filepath.Join(node.Dir, "store")
-		check(t, os.RemoveAll(store), os.Rename(filepath.Join(flushed, node.Name), store))
-	}
+	cluster.KillAll() // before the next flush, as TestArchiveCoversEveryFormat checks
 	for _, p := range members(cluster) {
-		check(t, os.Rename(p.Dir, filepath.Join(dir, p.Name)))
+		check(t, os.CopyFS(filepath.Join(dir, p.Name), os.DirFS(p.Dir)))
 	}
+
+	cluster.StartAll()
+	cluster.WaitHealthy()
+	want.checkUnbackedUp(t, c, cluster)
+	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
+	cluster.MustRun("backup", filepath.Join(dir, backupDir)) // which waits a minute for the open pop's verdict
 	file, err := os.Create(filepath.Join(dir, contentsFile))
 	check(t, err)
 	check(t, gob.NewEncoder(file).Encode(want), file.Close())

@@ -3,38 +3,33 @@ package release
 import (
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
-func TestBackupDuringAnUpgradeSaysThatItIsNotOfOneInstant(t *testing.T) {
+// The cluster may yet go back, so the last release must read what this one's tools write meanwhile, whichever nodes they ask.
+func TestLastReleaseRestoresWhatWasSavedDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	old, current := release02.program(t), testcluster.Binary(t)
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 6, Binary: old})
+	current := testcluster.Binary(t)
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: lastRelease.program(t)})
 	c, keys := sample.Connect(t, cluster), sample.Keys(1, "", 6, 300)
 	sample.Write(t, c, keys)
-	expectWarning := func(want bool, arguments ...string) {
-		t.Helper()
+	restartAs(cluster, current, cluster.Nodes[0])
+	cluster.MustRun("move", "--partition", "0", "--to", cluster.Nodes[0].Name)
+
+	backup, archive := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "archive")
+	for _, arguments := range [][]string{{"backup", backup}, {"archive", archive, "--once"}} {
 		command := exec.CommandContext(t.Context(), current, append(arguments, "--controllers", cluster.ControllerList())...)
 		command.Env = testcluster.Environ()
-		if said, err := command.Output(); err != nil || strings.Contains(string(said), "WARNING its partitions are of different instants") != want {
-			t.Errorf("%s said %q: %v", arguments[0], said, err)
+		if said, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%s said %q: %v", arguments[0], said, err)
 		}
 	}
-
-	restartAs(cluster, current, cluster.Nodes[0])
-	during := filepath.Join(t.TempDir(), "during")
-	expectWarning(true, "backup", during)
-	check(t, c.FlushAll(t.Context()))
-	cluster.MustRun("restore", during) // by the old release, as after going back
-	sample.Check(t, c, keys)
-
-	restartAs(cluster, current, members(cluster)...)
-	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
-	expectWarning(false, "backup", filepath.Join(t.TempDir(), "after"))
-	expectWarning(true, "restore", "--check", during)
+	for _, source := range []string{backup, archive} {
+		check(t, c.FlushAll(t.Context()))
+		cluster.MustRun("restore", source) // with the controllers' program, which is the old one
+		sample.Check(t, c, keys)
+	}
 }

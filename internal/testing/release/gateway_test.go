@@ -11,7 +11,7 @@ import (
 
 func TestGatewayCanAwaitTheUpgradeOfItsNodes(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Binary: release03.program(t)})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Binary: lastRelease.program(t)})
 	gateway := cluster.NewProcess("gateway")
 	gateway.Binary, gateway.Args = testcluster.Binary(t), []string{"gateway", "--listen", gateway.Addr, "--seeds", strings.Join(cluster.Seeds(), ","), "--await-upgrade"}
 	gateway.Launch()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -126,11 +127,12 @@ func TestArchiveCoversEveryFormat(t *testing.T) {
 	})
 }
 
-// The first node's store in each archive, as releases 0.2 and 0.3 stream and digest it. Replicas of two releases compare these.
+// The first node's store in each archive, as the releases stream and digest it. Replicas of two releases compare these.
 var releasedContent = map[string]struct{ stream, digests uint64 }{
 	"v1": {0x73a5d2885e026cfd, 0xc9b20cbd333ea04b},
 	"v2": {0x22612cb8987a8258, 0xc16d115550200010},
 	"v3": {0xd76b28bd267f6c65, 0xdc43419eb5816c8c},
+	"v4": {0xfe9b17a3c9895364, 0x6d415472d814466b},
 }
 
 func TestStoredValuesKeepTheirBytesAndDigests(t *testing.T) {
@@ -145,4 +147,15 @@ func TestStoredValuesKeepTheirBytesAndDigests(t *testing.T) {
 			t.Errorf("got {%#x, %#x}, want %#x", streams.Sum64(), digests.Sum64(), want)
 		}
 	})
+}
+
+func TestLogsHoldDependentEntriesAndAnOpenPop(t *testing.T) {
+	t.Parallel()
+	dir, want := unpack(t, filepath.Join("testdata", "v4"+archiveSuffix))
+	log := filepath.Join(dir, "n1", "log")
+	check(t, expectDependentEntries(t, log))
+	_, open := classify(readLog(t, log)[clustermap.SlotOf(want.OpenPop).Partition(partitions)])
+	if !slices.Contains(slices.Collect(maps.Values(open)), want.OpenPop) {
+		t.Errorf("the open pops are %q", open)
+	}
 }

@@ -82,7 +82,7 @@ const userPassword = "an analyst's password"
 // The cluster must be killed before it sweeps their locks.
 func (want *contents) addUnbackedUp(t *testing.T, c *client.Client, cluster *testcluster.Cluster) {
 	want.User = "analyst"
-	sample.Do(t, c, "ACL", "SETUSER", want.User, "on", ">"+userPassword, "%R~stored:*", "+@read", "+@connection", "+cluster")
+	sample.Do(t, c, "ACL", "SETUSER", want.User, "on", ">"+userPassword, "%R~stored:*", "+@read", "+@connection", "+cluster", "+writeversion")
 	nodes := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()})
 	defer nodes.Close()
 	want.Committed, want.Undecided = []string{"won0", "won1"}, []string{"lost0", "lost1"}

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,36 +23,52 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
-// A release is one from which the upgrade must roll.
+// A release is an earlier one, which tests build from the repository's history.
 type release struct {
 	commit string
 	level  clustermap.Level
+	// hasSmallGrants changes only how much disk space its primaries grant, so that a test can exceed that on any disk.
+	hasSmallGrants bool
 }
 
-var release02, release03 = release{"0cd3c24", clustermap.Level3}, release{"c65b260", clustermap.Level4}
+var (
+	release02 = release{commit: "0cd3c24", level: clustermap.Level3}
+	release03 = release{commit: "c65b260", level: clustermap.Level4}
+	// The upgrade must roll from lastRelease.
+	lastRelease = release{commit: "2c5a9e10", level: clustermap.Level5}
+)
 
-// program builds the release from the repository's history, and keeps it.
+// building has parallel tests wait for one build of a release.
+var building sync.Mutex
+
+// program builds the release, and keeps it for later runs.
 func (r release) program(t *testing.T) string {
+	building.Lock()
+	defer building.Unlock()
 	root, err := filepath.Abs("../../..")
 	check(t, err)
 	path := filepath.Join(root, "bin", "test", "tallow-"+r.commit)
+	if r.hasSmallGrants {
+		path += "-small-grants"
+	}
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	source := t.TempDir()
+	source, unfinished := t.TempDir(), fmt.Sprint(path, ".", os.Getpid())
 	archive := filepath.Join(source, "source.tar")
 	if exec.Command("git", "-C", root, "archive", "--output", archive, r.commit).Run() != nil {
 		testcluster.Missing(t, "the history with commit "+r.commit)
 	}
-	unfinished := fmt.Sprint(path, ".", os.Getpid(), ".", filepath.Base(t.Name())) // parallel tests may each build it
-	for _, step := range []*exec.Cmd{
-		exec.Command("tar", "-xf", archive, "-C", source),
-		exec.Command("go", "build", "-C", source, "-buildvcs=false", "-o", unfinished, "./cmd/tallow"),
-	} {
+	run := func(step *exec.Cmd) {
 		if output, err := step.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v\n%s", step, err, output)
 		}
 	}
+	run(exec.Command("tar", "-xf", archive, "-C", source))
+	if r.hasSmallGrants {
+		replaceIn("internal/exec/engine/ledger.go", "fewestPartitions = 2, 64", "fewestPartitions = 2, 1 << 18")(t, source)
+	}
+	run(exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", unfinished, "./cmd/tallow"))
 	check(t, os.Rename(unfinished, path))
 	return path
 }
@@ -134,13 +152,9 @@ func refillBySnapshots(t *testing.T, c *client.Client, cluster *testcluster.Clus
 
 func TestUpgradeRollsAndCanBeUndone(t *testing.T) {
 	t.Parallel()
-	t.Run("0.2", release02.rollAndUndo)
-	t.Run("0.3", release03.rollAndUndo)
-}
-
-func (r release) rollAndUndo(t *testing.T) {
-	t.Parallel()
-	old, current := r.program(t), testcluster.Binary(t)
+	frugal := lastRelease
+	frugal.hasSmallGrants = true
+	old, current := lastRelease.program(t), testcluster.Binary(t)
 	settings := append([]string{"TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s"}, lastingIDs...)
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: settings})
 	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds()})
@@ -152,31 +166,34 @@ func (r release) rollAndUndo(t *testing.T) {
 	want := contents{Versions: map[string]int64{}}
 	add := func(seed uint64, prefix string) {
 		want.add(t, c, seed, prefix)
-		if r.level >= clustermap.Level4 {
-			want.addServices(t, c, prefix)
-		}
+		want.addServices(t, c, prefix)
 	}
 	add(1, "old:")
-	if r.level < clustermap.Level4 {
-		for _, blocking := range []client.Command{{"BLPOP", "a", 1}, {"BLPOP", "a", "b", 1}} {
-			if _, err := c.Do(t.Context(), blocking...); err == nil || !strings.Contains(err.Error(), "needs feature level 4") {
-				t.Errorf("%v at an old node: %v", blocking, err)
-			}
-		}
+	var load sync.WaitGroup
+	loading, stop := context.WithCancel(t.Context())
+	defer load.Wait()
+	defer stop()
+	load.Go(func() { keepSendingDependentEntries(loading, cluster.Gateway.Addr, "{through the gateway}") })
+	for _, node := range cluster.Nodes { // two of them only redirect
+		load.Go(func() { keepSendingDependentEntries(loading, node.Addr, "{direct}") })
 	}
 
 	// One node stays behind, and holds the level back. Each build applies what the other logs, is filled by it, and compares digests with it.
 	laggard, others := cluster.Nodes[2], cluster.Nodes[:2]
+	restartAs(cluster, frugal.program(t), laggard)
 	restartAs(cluster, current, cluster.Controllers...)
 	restartAs(cluster, current, others...)
 	add(2, "mixed:")
 	want.checkOn(t, c, cluster, others[1])
 	refillBySnapshots(t, c, cluster, laggard)
 	want.checkOn(t, c, cluster, laggard)
+	want.addDependentEntries(t, c, cluster, others[1], "unmixed:")
+	want.checkOn(t, c, cluster, others[1])
+	awaitAudits(t, others[0])
+	want.checkOn(t, c, cluster, laggard)
 	refillBySnapshots(t, c, cluster, others[0])
-	agreed := figure(t, laggard, "audits_agreed_total")
-	awaitFigure(t, laggard, "audits_agreed_total", func(count int64) bool { return count >= agreed+partitions })
-	check(t, expectLevel(cluster, r.level))
+	awaitAudits(t, laggard)
+	check(t, expectLevel(cluster, lastRelease.level))
 
 	// The old build opens the folders of the new one, after a stop and after a crash.
 	add(3, "undone:")
@@ -188,10 +205,18 @@ func (r release) rollAndUndo(t *testing.T) {
 	restartAs(cluster, current, members(cluster)...)
 	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
 	add(4, "new:")
+	awaitAudits(t, laggard)
 	attempts, err := recorder.Finish(t.Context())
 	check(t, err, history.Check(attempts))
 	want.checkOn(t, c, cluster, others[1])
 	expectNothingSetAside(t, cluster)
+}
+
+// awaitAudits waits until a node has compared its copies with the primaries' anew.
+func awaitAudits(t *testing.T, node *testcluster.Process) {
+	t.Helper()
+	agreed := figure(t, node, "audits_agreed_total")
+	awaitFigure(t, node, "audits_agreed_total", func(count int64) bool { return count >= agreed+partitions })
 }
 
 // checkOn has one node lead every partition, and checks its copies. It may hold other keys too.
