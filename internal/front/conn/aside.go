@@ -29,6 +29,14 @@ func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
 	}()
 }
 
+// AnswerAside is Go for work that writes nothing. On a connection that many callers share, it holds up none of the others.
+func (op *Call) AnswerAside(work func(context.Context) ([]byte, error)) {
+	c := op.conn
+	if op.Go(false, work); c.order.tagged {
+		c.blocker = nil
+	}
+}
+
 // reserveAside is for the work of Go, before it builds a reply whose size it knows.
 func (op *Call) reserveAside(size int) error {
 	if op.mayRefuseReply(size) && !op.worker.server.budget.Fits(size) {

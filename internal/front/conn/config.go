@@ -88,8 +88,5 @@ func (c Config) withDefaults() Config {
 	if c.Users == nil {
 		c.Users = users.NewDirectory(c.Password)
 	}
-	if c.Survey == nil {
-		c.Survey = noSurvey
-	}
 	return c
 }

@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/front/subscriber"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -61,13 +62,14 @@ type Conn struct {
 	// removals counts the unanswered calls that have Removes set.
 	removals int
 	// pushes is nil unless the client has used subscriptions.
-	pushes      *pushes
-	unpublished []*publication
+	pushes *subscriber.Subscriber
+	// pushesHeldBehind is the latest command whose reply must leave before any message does.
+	pushesHeldBehind uint64
+	unpublished      []*publication
 	// announcers has the unanswered calls that publish: each PUBLISH, and each block with one.
 	announcers map[*Call]bool
 
 	commands uint64 // so far, which is the Number of the latest
-	latest   latestCommand
 	order    order
 	deadline deadline
 	// sender is the client for which a gateway sends the present commands.

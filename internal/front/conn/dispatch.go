@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -14,8 +15,8 @@ import (
 // dispatch starts one command, or reports that it must wait for the calls under way.
 // Args are valid only until it returns.
 func (c *Conn) dispatch(args [][]byte) (started bool) {
-	if c.pushes != nil && c.pushes.hubLink != nil {
-		c.queueForHub(args)
+	if c.pushes.IsRelay() {
+		c.pushes.QueueForHub(args)
 		return true
 	}
 	if c.order.tagged && (c.declareOrder(args) || c.declareSender(args)) {
@@ -32,7 +33,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
-	c.latest.note(parsed)
+	c.session.NoteCommand(parsed)
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
@@ -59,7 +60,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		if ready, err = c.readyScript(parsed, err); !ready {
 			return false
 		}
-		c.restrictScript(parsed, err)
+		access.RestrictScript(c.session, parsed, err)
 	}
 	c.worker.counters.Commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
@@ -188,15 +189,15 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	case "exec":
 		c.exec(op, nil)
 	case "info":
-		c.info(op, args)
+		op.Go(false, c.Admin().Info(args))
 	case "acl":
-		c.acl(op, args)
+		op.AnswerAside(c.Admin().ACL(args))
 	case "client":
 		c.client(op, args)
 	case "slowlog":
-		c.slowlog(op, args)
+		op.AnswerAside(c.Admin().SlowLog(args))
 	case "config":
-		c.configure(op, args)
+		op.AnswerAside(c.Admin().Config(args))
 	case "script":
 		c.script(op, parsed)
 	case "watch":

@@ -126,7 +126,7 @@ func (c *Conn) replyBytes() int {
 }
 
 func (c *Conn) heldBytes() int {
-	return c.unfinishedBytes() + c.ahead.input.bytes + c.replyBytes() + c.pushes.heldBytes()
+	return c.unfinishedBytes() + c.ahead.input.bytes + c.replyBytes() + c.pushes.HeldBytes()
 }
 
 // IsOverrun reports whether the replies that could not be refused have taken the server far past its budget.

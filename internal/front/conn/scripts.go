@@ -80,5 +80,5 @@ func (c *Conn) script(op *Call, parsed *command.Command) {
 		c.handler.Run(op, parsed)
 		return
 	}
-	c.answerAside(op, scripts.Answerer(parsed.Args, op.reserveAside))
+	op.AnswerAside(scripts.Answerer(parsed.Args, op.reserveAside))
 }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lanternfall.example/tallow/internal/base/budget"
+	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/front/transport"
@@ -129,5 +130,5 @@ func (s *Server) gauges() stats.Gauges {
 
 // info returns the sections of INFO that a session does not know.
 func (s *Server) info() []session.Section {
-	return slices.Concat(s.stats.Sections(s.service.Cluster), []session.Section{s.scriptsSection(), s.denialsSection()}, s.service.Info())
+	return slices.Concat(s.stats.Sections(s.service.Cluster), []session.Section{s.scriptsSection(), admin.DenialsSection(s.config.Users)}, s.service.Info())
 }

@@ -1,12 +1,8 @@
 package conn
 
 import (
-	"context"
-
-	"github.com/fxamacker/cbor/v2"
-
-	"lanternfall.example/tallow/internal/front/session"
-	"lanternfall.example/tallow/internal/front/slowlog"
+	"lanternfall.example/tallow/internal/front/access"
+	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/survey"
@@ -27,7 +23,7 @@ func (op *Call) logIfSlow() {
 }
 
 // MayActAsGateway reports whether the connection's user has all permissions.
-func (c *Conn) MayActAsGateway() bool { return c.restrictedUser() == nil }
+func (c *Conn) MayActAsGateway() bool { return access.RestrictedUser(c.session) == nil }
 
 // setSender says whose the later commands of a gateway's connection are, or with no text that they are its own.
 // It reports whether the connection is believed, which takes a user with all permissions.
@@ -64,47 +60,8 @@ func (c *Conn) currentSender() string {
 	return c.session.Sender()
 }
 
-// info answers INFO on a goroutine of its own, since a node's figures come from its core.
-func (c *Conn) info(op *Call, args [][]byte) {
-	host, sections := c.worker.server.sessions, session.Words(args[1:])
-	op.Go(false, func(context.Context) ([]byte, error) { return host.AppendInfo(nil, sections), nil })
-}
-
-func (c *Conn) slowlog(op *Call, args [][]byte) {
-	ask, user, words := c.worker.server.config.Survey, c.session.User(), session.Words(args[1:])
-	c.answerAside(op, func(ctx context.Context) ([]byte, error) { return slowlog.Answer(ctx, ask, user, words) })
-}
-
-// configure answers a CONFIG GET or SET that the session has left.
-func (c *Conn) configure(op *Call, args [][]byte) {
-	ask, sets, words := c.worker.server.config.Survey, command.IsWord(args[1], "set"), session.Words(args[2:])
-	c.answerAside(op, func(ctx context.Context) ([]byte, error) {
-		if sets {
-			return resp.AppendOK(nil), slowlog.Configure(ctx, ask, words)
-		}
-		report, err := ask(ctx, survey.Question{})
-		return session.AppendSettings(nil, words, slowlog.Parameters(report.Settings)), err
-	})
-}
-
-// Survey answers "TALLOW SURVEY question", by which a gateway asks all nodes through one.
-func (c *Conn) Survey(op *Call, encoded []byte) {
-	var question survey.Question
-	if err := cbor.Unmarshal(encoded, &question); err != nil {
-		op.Refuse("ERR TALLOW SURVEY is for gateways, and this question is malformed")
-		return
-	}
-	ask := c.worker.server.config.Survey
-	c.answerAside(op, func(ctx context.Context) ([]byte, error) {
-		report, err := ask(ctx, question)
-		if err != nil {
-			return nil, err
-		}
-		answer, err := cbor.Marshal(report)
-		return resp.AppendBulk(nil, answer), err
-	})
-}
-
-func noSurvey(context.Context, survey.Question) (survey.Report, error) {
-	return survey.Report{}, command.Error("ERR this server has no nodes to ask")
+// Admin returns the connection's commands about the server and the cluster.
+func (c *Conn) Admin() admin.Commands {
+	server := c.worker.server
+	return admin.Commands{Session: c.session, Host: server.sessions, Users: server.config.Users, Cluster: server.config.Survey}
 }

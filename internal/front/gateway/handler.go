@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -57,7 +58,11 @@ func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 			op.Answer(resp.AppendInt(op.Reply.Body, h.client.Now().UnixMilli()))
 			return
 		}
-		if h.readOvertaking(op, parsed.Args) || h.conn.GuardUsers(op, parsed.Args) {
+		if admin.GuardsUsers(parsed.Args) {
+			op.AnswerAside(h.conn.Admin().GuardUsers(parsed.Args))
+			return
+		}
+		if h.readOvertaking(op, parsed.Args) {
 			return
 		}
 		op.Refuse("ERR this is a gateway; the Go client and the tools need the client port of a node")

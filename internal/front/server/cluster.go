@@ -1,8 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"strconv"
 
+	"lanternfall.example/tallow/internal/front/access"
+	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -158,14 +161,15 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "watch" && len(args) == 3:
 		h.withVersion(op, args[2], h.watch)
 	case subcommand == "users" && len(args) <= 3:
-		h.conn.SendUsersByVersion(op, args[2:])
+		op.Go(false, h.conn.Admin().FollowUsersByVersion(args[2:]))
 	case subcommand == "follow" && (len(args) == 2 || len(args) == 4):
-		h.conn.SendUsers(op, args[2:])
-	case h.conn.GuardUsers(op, args):
+		op.Go(false, h.conn.Admin().FollowUsers(args[2:]))
+	case admin.GuardsUsers(args):
+		op.AnswerAside(h.conn.Admin().GuardUsers(args))
 	case subcommand == "flushes" && len(args) == 3:
 		withTag(op, args[2], h.conn.AwaitFlush)
 	case subcommand == "survey" && len(args) == 3:
-		h.conn.Survey(op, args[2])
+		op.AnswerAside(h.conn.Admin().Survey(args[2]))
 	case subcommand == "sender" && len(args) == 3:
 		h.conn.AcceptSender(op, args[2])
 	case subcommand == "unreached" && len(args) > 2:
@@ -235,7 +239,7 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
 	case !parsed.Spec.Is(command.PerPartition):
 		op.Refuse("ERR TALLOW PARTITION cannot run '" + parsed.Spec.Name + "'")
 	default:
-		h.conn.AuthorizeProbe(op, &parsed)
+		h.authorizeProbe(op, &parsed)
 		op.IsProbe = op.Number == h.probe && !parsed.Writes()
 		h.routeToPartition(op, clustermap.PartitionID(partition))
 		op.SubmitCommand(&parsed)
@@ -246,4 +250,16 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
 func (h *handler) urge(op *conn.Call, tag int64) {
 	h.conn.Urge(tag)
 	op.Answer(resp.AppendOK(op.Reply.Body))
+}
+
+// authorizeProbe keeps the result of a command in TALLOW PARTITION from a user who may not run it.
+// Tallow's own client finds primaries by DBSIZE, so that is routed for anyone, and its refusal is not logged.
+func (h *handler) authorizeProbe(op *conn.Call, parsed *command.Command) {
+	user := access.RestrictedUser(h.conn.Session())
+	if user == nil {
+		return
+	}
+	if denial := user.Check(parsed); denial != nil {
+		op.Then = func(*conn.Call) { op.Refuse(cmp.Or[error](op.Err(), denial.Reply()).Error()) }
+	}
 }

@@ -10,9 +10,7 @@ import (
 
 // Activity is what only a session's connection knows.
 type Activity struct {
-	Idle time.Duration
-	// Command is the latest, with its subcommand.
-	Command                           string
+	Idle                              time.Duration
 	Commands                          uint64
 	Channels, Patterns, ShardChannels int
 	Blocked                           bool
@@ -28,6 +26,7 @@ type Listing struct {
 
 	remoteAddr, localAddr               string
 	name, user, library, libraryVersion string
+	command                             string // the latest, with its subcommand
 	age                                 time.Duration
 	protocol                            resp.Protocol
 	readOnly                            bool
@@ -38,7 +37,7 @@ type Listing struct {
 func (s *Session) Listing() Listing {
 	l := Listing{
 		ID: s.id, remoteAddr: s.remoteAddr, localAddr: s.localAddr, name: s.name, user: s.userName, library: s.library, libraryVersion: s.libraryVersion,
-		age: time.Since(s.opened), protocol: s.protocol, readOnly: s.readOnly, queuedBytes: s.Transaction.Bytes(),
+		command: s.latest.String(), age: time.Since(s.opened), protocol: s.protocol, readOnly: s.readOnly, queuedBytes: s.Transaction.Bytes(),
 	}
 	if t := &s.Transaction; !t.open {
 		l.queued = -1
@@ -70,6 +69,6 @@ func (l Listing) Append(dst []byte) []byte {
 	return fmt.Appendf(dst, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=%s db=0 sub=%d psub=%d ssub=%d multi=%d "+
 		"qbuf=%d multi-mem=%d omem=%d tot-mem=%d cmd=%s user=%s redir=-1 resp=%d lib-name=%s lib-ver=%s tot-net-in=%d tot-net-out=%d tot-cmds=%d\n",
 		l.ID, l.remoteAddr, l.localAddr, l.name, l.age/time.Second, l.Idle/time.Second, l.flags(), l.Channels, l.Patterns, l.ShardChannels, l.queued,
-		l.InputBytes, l.queuedBytes, l.OutputBytes, l.InputBytes+l.queuedBytes+l.OutputBytes+l.CallBytes, cmp.Or(l.Command, "NULL"),
+		l.InputBytes, l.queuedBytes, l.OutputBytes, l.InputBytes+l.queuedBytes+l.OutputBytes+l.CallBytes, cmp.Or(l.command, "NULL"),
 		l.user, l.protocol, l.library, l.libraryVersion, l.Received, l.Sent, l.Commands)
 }

@@ -61,6 +61,7 @@ type Session struct {
 	Transaction Transaction
 	// Connection, if set, adds to the Listing.
 	Connection interface{ Activity() Activity }
+	latest     latestCommand
 
 	host                  *Host
 	id                    uint64
