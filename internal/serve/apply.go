@@ -8,6 +8,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
+// This file applies committed entries, at every replica alike. At the primary, applying an entry also makes the reply of
+// the request that proposed it.
+
 // A backup that is catching up, as after a snapshot, gets this fraction of each Flush.
 // The rest is for partitions with clients waiting.
 const catchUpDivisor = 4
@@ -20,7 +23,7 @@ const (
 	backlogDivisor    = 8
 )
 
-// apply runs committed entries in order.
+// apply runs committed entries in order, until there are none, one must wait, or the partition has had its time.
 func (r *partition) apply() {
 	h := r.host
 	for from := r.Applied(); r.running == nil && !r.waiting && r.CanApply(); {
@@ -61,7 +64,8 @@ func (r *partition) hasTimeToApply(from clustermap.Seq) bool {
 	return r.share.hasTime() && !stepped && (!catchingUp || r.share.used() <= whole/catchUpDivisor)
 }
 
-// takeEntry answers the requests whose fate the next entry settles, and makes c that entry's call.
+// takeEntry makes c the next entry's call, with the request that waits for it if there is one. It first ends the earlier
+// requests whose fate that entry's commit has shown.
 func (r *partition) takeEntry(c *runningCall, e *call.Entry) {
 	r.inflight.settleEarlier(e)
 	c.entry, c.call, c.Request = e, r.opened.Front().Call, nil
@@ -70,6 +74,7 @@ func (r *partition) takeEntry(c *runningCall, e *call.Entry) {
 	}
 }
 
+// endEntry counts an entry as applied, wakes what has waited for it, and answers its request.
 func (r *partition) endEntry(c *runningCall) {
 	mayBeMarker := c.call.Kind == call.Tick || c.call.Kind == call.Settings
 	r.MarkApplied(c.entry.Seq, c.took())
@@ -81,7 +86,7 @@ func (r *partition) endEntry(c *runningCall) {
 	} else if r.admission.held.locked.Len() > 0 && isCommand(c.call) && c.call.IsFenced() {
 		r.admission.retry() // it may have locked nothing
 	}
-	r.admission.endRoaming()
+	r.admission.endPatternReads()
 	r.admission.lowerFences(c)
 	take := r.noteApplied(c)
 	r.noteEntryTime(c)
@@ -107,7 +112,8 @@ func (r *partition) failEntry(c *runningCall, err error) {
 	r.FailAt(c.entry.Position)
 }
 
-// giveUpEntry is for an entry that this replica has begun and not applied. Others may have.
+// giveUpEntry ends the request of an entry that this replica has begun and will not apply. Other replicas may have
+// applied it.
 func (r *partition) giveUpEntry(c *runningCall) {
 	r.dropNextCall()
 	if c.inDoubt {
@@ -117,7 +123,7 @@ func (r *partition) giveUpEntry(c *runningCall) {
 	}
 }
 
-// stopAt answers no request, since another replica may yet run the entry (P1).
+// stopAt stops before an entry that has panicked. Its request ends in doubt, since another replica may yet run it (P1).
 func (r *partition) stopAt(c *runningCall) {
 	if broken.Rule("P1 a replica passes over an entry that panics") {
 		r.host.Machine.Apply(r.id, c.entry, r.host.calls.Open(nil), nil, r.share.slice())

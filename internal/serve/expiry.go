@@ -4,15 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-// This file ends the requests that their submitter has expired. [call.Expiry] has the rules.
+// This file ends requests that have waited too long: by the Host's own limit, Tuning.Hold, or because their submitter
+// has expired them. [call.Expiry] has the rules for the latter.
 
 const (
 	// briefWait is longer than a request usually waits for its turn.
 	briefWait = 100 * time.Millisecond
-	// commitWait is what a write is left from its logging, even if it expires at once. Jedis resends half a second after the expiry.
+	// commitWait is how long a logged write may wait for its commit, even if it expires at once. It must end before the half
+	// second after which Jedis resends.
 	commitWait = 350 * time.Millisecond
 )
 
@@ -53,5 +56,70 @@ func (a *admission) endExpiredInRuns(end func(*call.Request)) {
 			a.held.count -= ended
 			r.host.held -= ended
 		}
+	}
+}
+
+// expire ends the started requests that arrived by the given time.
+func (in *inflight) expire(by time.Duration) {
+	var ended []pending
+	for _, q := range [...]*fifo.Queue[pending]{&in.reads, &in.writes} {
+		for q.Len() > 0 && q.Front().arrived <= by {
+			ended = append(ended, q.Pop())
+		}
+	}
+	if len(ended) > 0 {
+		in.giveUp(ended...)
+	}
+}
+
+// expireOverdue is expire for a partition that goes on working. It spares a committed write that takes data, such as a
+// pop, together with its pipeline. Those only wait to be applied, and UNKNOWN would lose what they remove.
+//
+// Tallow's own client keeps time by itself, and cancels a write when that is up. While a quorum works, such a write gets
+// its full time from when it was logged. While none does, it ends as soon as it is cancelled.
+func (in *inflight) expireOverdue(by time.Duration) {
+	r := in.replica
+	switch {
+	case !r.Serving() && slices.ContainsFunc(in.writes.Items(), in.isPatient):
+		in.giveUpWhere(in.isPatient, func(p pending) bool { return p.arrived <= by })
+		return
+	case in.writes.Len() == 0 || !r.Serving() || in.writes.Front().arrived > by && r.HasWorkingQuorum():
+		in.expire(by)
+		return
+	}
+	mayCommit := r.HasWorkingQuorum()
+	isLate := func(p pending) bool {
+		switch {
+		case !p.Write || !p.InRuns:
+			return p.arrived <= by
+		case mayCommit:
+			return p.started <= by
+		}
+		return p.arrived <= by || p.Abandoned.Load()
+	}
+	willDeliver := func(p pending) bool {
+		return in.isPatient(p) || p.Takes && p.at.Seq <= r.Commit() && (p.InRuns || !p.Abandoned.Load())
+	}
+	in.giveUpWhere(willDeliver, isLate)
+}
+
+// giveUpWhere gives up the started requests that are late. It spares a write that will deliver what it takes, and the rest of that one's pipeline.
+func (in *inflight) giveUpWhere(willDeliver, isLate func(pending) bool) {
+	pipelines := map[uint64]bool{}
+	for _, p := range in.writes.Items() {
+		pipelines[p.Conn] = pipelines[p.Conn] || willDeliver(p) && !p.InRuns
+	}
+	var ended []pending
+	for _, q := range [...]*fifo.Queue[pending]{&in.reads, &in.writes} {
+		q.Truncate(len(slices.DeleteFunc(q.Items(), func(p pending) bool {
+			overdue := isLate(p) && !willDeliver(p) && !pipelines[p.Conn]
+			if overdue {
+				ended = append(ended, p)
+			}
+			return overdue
+		})))
+	}
+	if len(ended) > 0 {
+		in.giveUp(ended...)
 	}
 }

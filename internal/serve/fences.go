@@ -8,10 +8,12 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A script that lacks an answer stops the log, to keep its own pipeline in order, and so delays all clients.
-// Its next calls are therefore fenced (command.Call.IsFenced), which delays only what is pipelined behind each.
+// A script that lacks an answer stops the log, so that the writes of its pipeline can't pass it, and that delays every
+// client. So the primary fences the next calls of such a script: it keeps whatever is pipelined behind each out of the
+// log until it has been applied. A fenced call can then start again without a stop. See [command.Call.IsFenced].
 
-// fences has, for such scripts, how many calls must yet end at their first run before no more are fenced.
+// fences has the scripts whose calls are fenced. It counts how many more of those must succeed at their first run before
+// that ends.
 type fences map[command.Digest]int
 
 const mostFences, callsPerFence = 256, 32
@@ -32,18 +34,19 @@ func (a *admission) raiseFence(c *call.Call) {
 	a.fences[script.ScriptDigest()] = callsPerFence
 }
 
-// fence precedes the logging of a request, and reports whether its briefing says that it is fenced.
+// fence is called before a request is logged. It marks the request as fenced if its script is, and reports whether it is
+// marked.
 func (a *admission) fence(p *pending) bool {
 	if len(a.fences) > 0 && p.Write && p.Take == nil && p.Call.Step == nil && a.replica.LoggedLevel() >= clustermap.Level5 {
 		if script := firstScript(p.Call); script != nil && a.fences[script.ScriptDigest()] > 0 {
-			_, b := brief(p.Request, p.Call)
+			_, b := inputsOf(p.Request, p.Call)
 			b.Fenced = true
 		}
 	}
-	return p.Census != nil && p.Census.Briefing != nil && p.Census.Briefing.Fenced
+	return p.Lookup != nil && p.Lookup.Inputs != nil && p.Lookup.Inputs.Fenced
 }
 
-// noteFenced follows the logging of such a request, or of a provisional take.
+// noteFenced records that a fenced request, or a provisional take, has been logged.
 func (a *admission) noteFenced(p *pending) {
 	a.currentGate()
 	a.gate.fenced = append(a.gate.fenced, fencedEntry{p.at.Seq, flowKey(p.Request, lockedKey), p.Number})
@@ -60,12 +63,13 @@ func (a *admission) followsFenced(p *pending) bool {
 		a.gate != nil && a.gate.epoch == a.replica.Epoch() && slices.ContainsFunc(a.gate.fenced, func(t fencedEntry) bool { return follows(t.flow, t.number) })
 }
 
-// lowerFences follows the applying of an entry.
+// lowerFences is called for each applied entry. It forgets the fenced entries up to there, and counts a call that needed
+// no second run.
 func (a *admission) lowerFences(c *runningCall) {
 	for a.gate != nil && len(a.gate.fenced) > 0 && a.gate.fenced[0].seq <= a.replica.Applied() {
 		a.gate.fenced = a.gate.fenced[1:]
 	}
-	if c.Request == nil || len(a.fences) == 0 || c.Census == nil || c.Census.Runs != 0 {
+	if c.Request == nil || len(a.fences) == 0 || c.Lookup == nil || c.Lookup.Runs != 0 {
 		return
 	}
 	if script := firstScript(c.call); script != nil {

@@ -74,7 +74,7 @@ func (p *fencingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.
 
 func (p *fencingPrimary) runScript(c *call.Call, reply *call.Reply) call.Progress {
 	question := command.Question{Name: fmt.Sprint(p.counter)}
-	for known := range c.Briefing.Extended(nil).Answers.All() {
+	for known := range c.Inputs.Extended(nil).Answers.All() {
 		if known == question {
 			p.counter++
 			return call.Finished

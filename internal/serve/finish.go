@@ -3,6 +3,8 @@ package serve
 import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // This file ends requests: with their reply, with a redirect, or because they have waited too long.
@@ -70,6 +72,7 @@ func (h *Host) answer(request *call.Request) {
 	after(func() { h.finish(request, call.Done) })
 }
 
+// finish ends a request, unless it is a blocking one that goes back to waiting.
 func (h *Host) finish(request *call.Request, outcome call.Outcome) {
 	if request.Wait != nil && h.parksAgain(request, outcome) {
 		return
@@ -85,4 +88,16 @@ func (h *Host) finish(request *call.Request, outcome call.Outcome) {
 func (h *Host) handBack(request *call.Request) {
 	h.closeCall(request)
 	h.Clients.Finish(request)
+}
+
+// chargeReply counts the memory of a reply that has just been built. A read's reply becomes an error if there is no room
+// for it. A write's is always kept, since it may be the only copy of what the write removed, and room was reserved
+// before it was logged. So is that of a read which its connection has been assured of.
+func chargeReply(request *call.Request) {
+	if request.ChargeReply() || request.Write || request.IsAssured() {
+		request.KeepReply()
+		return
+	}
+	request.DiscardReply()
+	request.Reply.Body = resp.AppendError(nil, command.ErrNoMemoryForReply.Error())
 }

@@ -10,8 +10,12 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// A write that exceeds its partition's disk grant changes nothing, and neither do the writes that are in the
-// log behind it. The primary starts them all again, in order, and the Machine gives the first a larger grant or refuses it.
+// A committed entry can't be refused because one replica's disk is full. So the primary logs a grant, which says how
+// much the partition's writes may store, and every replica enforces that alike.
+//
+// A write that exceeds the grant changes nothing, and stops the log: the writes behind it are skipped too, which keeps
+// each connection's order. The primary then starts them all again. The first claims its space from every replica, and
+// either gets a larger grant or is refused.
 
 // awaitsDiskSpace reports whether a prepared write should wait for space that will soon be free.
 // It stops waiting early enough to be refused for want of space, and not to time out.
@@ -37,7 +41,8 @@ func (a *admission) awaitsDiskSpace(p pending) bool {
 	return wait
 }
 
-// restartOverGrant follows the entry that has exceeded the grant.
+// restartOverGrant is called for an entry that has stopped the log. It logs that entry's request again if it can, and
+// holds those that were skipped behind it.
 func (a *admission) restartOverGrant(c *runningCall) {
 	r := a.replica
 	p, decoded := c.pending, c.call
@@ -47,8 +52,8 @@ func (a *admission) restartOverGrant(c *runningCall) {
 		decoded.Committed, decoded.Crowded = false, false
 		p.diskNeed, p.stops = max(p.diskNeed, decoded.DiskNeed), p.stops+1
 		p.arrived, p.claim, decoded.DiskPromised = r.host.now, nil, 0
-		if p.Census != nil {
-			p.Census.After = r.End().Seq
+		if p.Lookup != nil {
+			p.Lookup.After = r.End().Seq
 		}
 		// One that has stopped for a lock or an answer has nothing to claim.
 		if p.diskNeed > 0 && r.lead != nil && r.LoggedLevel() >= clustermap.Level5 {
@@ -94,23 +99,17 @@ func (a *admission) takeSkipped() []pending {
 	return skipped
 }
 
-// mayLogAgain reports whether a write can go straight back into the log. It then does so even if it has been abandoned,
-// as it would have run the first time. A gateway cancels every write at its timeout, and a long one could otherwise never run.
+// mayLogAgain reports whether a write that has stopped the log can go straight back into it. It then does so even if its
+// client has abandoned it, just as it would have run had the grant been enough. Otherwise a long write could never run
+// through a gateway, which cancels every write at its timeout.
 func (a *admission) mayLogAgain(p pending) bool {
 	r := a.replica
 	canCommit := r.Serving() && r.HasWorkingQuorum()
-	return canCommit && !p.Census.IsOpen() && !p.IsOutOfTurn() && !a.waitsForTime(p) && !a.awaitsDiskSpace(p)
+	return canCommit && !p.Lookup.IsOpen() && !p.IsOutOfTurn() && !a.waitsForTime(p) && !a.awaitsDiskSpace(p)
 }
 
-// outrunsRestart lets the log run only as far ahead as it has been applied since writes were last
-// started again. So a pipeline in which every write exceeds the grant is not logged once for each.
-func (w *window) outrunsRestart(unapplied clustermap.Seq) bool {
-	r := w.replica
-	return r.lead.restartedAt != 0 && r.Applied() < r.lead.restartedAt+unapplied
-}
-
-// isBeingPromised reports whether a held write waits only for the first answers to its claim. It is
-// then as good as back in the log, so it is not dropped for having been abandoned. mayLogAgain says why.
+// isBeingPromised reports whether a held write waits only for the first answers to its claim. It is then about to be
+// logged again, so it is not dropped for having been abandoned. mayLogAgain says why.
 func (r *partition) isBeingPromised(p *pending) bool {
 	return r.AwaitsFirstAnswers(p.claim) && r.Serving() && r.HasWorkingQuorum()
 }

@@ -9,8 +9,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-// Requests that have not started wait in one queue for each connection, which keeps its order. The queues
-// take turns by time, so a deep pipeline delays only its own client.
+// Requests that have not started wait in one queue for each connection, called a flow, which keeps its order. Flows take
+// turns by the time that their requests use, as in fair queueing, so a deep pipeline delays only its own client.
 
 // prepareAhead is how many of a connection's requests load their data at once.
 const prepareAhead = 64
@@ -42,20 +42,23 @@ const (
 	noReplyMemory
 	// noDiskSpace lasts while the space that a write needs has been granted to others, or is being freed.
 	noDiskSpace
-	// awaitsEarlier keeps a redirect from passing requests that a former primary had started, and a chained request one that it follows.
+	// awaitsEarlier lasts until an earlier request of the same connection has ended, which this one must not pass even by
+	// being refused.
 	awaitsEarlier
 	// lockedKey lasts while a block across slots has one of its keys, or an older one waits for it.
 	lockedKey
 	// noReadIndex lasts until a backup has a state that it may show.
 	noReadIndex
-	// longWait is for the load of a big sorted set, a sweep, a rest, a census or a rerun. The partition serves other requests meanwhile.
+	// longWait is for what may take seconds: the load of a big sorted set, the removal of expired fields, the throttle, a lookup
+	// of subscribers, or another script's rerun. The partition serves other requests meanwhile.
 	longWait
 )
 
 // holdsOnlyRun reports whether a connection's other runs may pass a request that waits for this.
 func (why obstacle) holdsOnlyRun() bool { return why == lockedKey || why == longWait }
 
-// longWaitIfRoom bounds the flows that are set aside, since each is tried at every tick. So many requests are an overload.
+// longWaitIfRoom returns longWait, unless too many flows have been set aside already. Each of those is tried at every
+// tick, and so many are an overload.
 func (q *heldRequests) longWaitIfRoom() obstacle {
 	const mostAside = 1024
 	if q.aside.Len() < mostAside {
@@ -102,7 +105,8 @@ func (q *heldRequests) all(yield func(*flow) bool) {
 	}
 }
 
-// queued is all without the flows that wait for a lock or have been set aside. That is no sign of overload.
+// queued is like all, without the flows that wait for a lock or have been set aside. Their waits are no sign of
+// overload.
 func (q *heldRequests) queued(yield func(*flow) bool) {
 	left := len(q.flows) - q.locked.Len() - q.aside.Len()
 	for f := range q.all {
@@ -246,7 +250,7 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 	case notLoaded:
 		a.prepareAhead(f)
 	case longWait:
-		if f.requests.Front().Census.IsOpen() {
+		if f.requests.Front().Lookup.IsOpen() {
 			a.prepareAhead(f)
 		}
 	case noReplyMemory:
@@ -261,8 +265,8 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 func (a *admission) prepareAhead(f *flow) {
 	r := a.replica
 	requests := f.requests.Items()
-	if end := min(len(requests), prepareAhead); requests[0].Census != nil {
-		a.countAhead(requests[min(f.prepared, end):end])
+	if end := min(len(requests), prepareAhead); requests[0].Lookup != nil {
+		a.lookUpAhead(requests[min(f.prepared, end):end])
 	}
 	for f.prepared = max(f.prepared, 1); f.prepared < min(len(requests), prepareAhead); f.prepared++ {
 		if !r.host.Machine.LoadAhead(call.Upcoming{Partition: r.id, Payload: requests[f.prepared].Payload}) {
@@ -313,6 +317,7 @@ func (a *admission) holdAgain(started []pending) {
 	a.retryHeld = true
 }
 
+// holdFirst holds a request ahead of all the others.
 func (a *admission) holdFirst(p pending) {
 	later := a.takeHeld()
 	a.hold(p, noTurn)
@@ -321,7 +326,28 @@ func (a *admission) holdFirst(p pending) {
 	}
 }
 
+// wakeHeld has the next step try the blocked flows again.
 func (a *admission) wakeHeld() {
 	a.retryHeld = true
 	a.replica.Touch()
+}
+
+// flowKey names the flow in which a request is held, which is usually its connection's. But a connection of Tallow's own
+// client carries many callers' requests, perhaps for the hot board too. So a run that waits for a lock or in a longWait
+// gets a flow to itself.
+func flowKey(request *call.Request, why obstacle) uint64 {
+	const ofRun = 1 << 62
+	if !why.holdsOnlyRun() || !request.InRuns {
+		return request.Conn
+	}
+	return ofRun | (request.Conn<<32 + request.Since)
+}
+
+// followsHeldRun reports whether an earlier request of the same run waits in a flow of its own.
+func (a *admission) followsHeldRun(p *pending) bool {
+	if a.held.Len() == 0 || !p.InRuns {
+		return false
+	}
+	run := a.held.flows[flowKey(p.Request, lockedKey)]
+	return run != nil && run.requests.Front().ticket < p.ticket
 }

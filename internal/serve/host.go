@@ -40,10 +40,10 @@ type Host struct {
 	starved fifo.Queue[*replica.Replica] // came when a Flush had no time left
 	yielded fifo.Queue[*partition]       // have used up their part of this Flush
 
-	held           int // requests, in all partitions
-	pressure       overload.Gauge
-	rests          rests
-	usualQuestions usualQuestions
+	held        int // requests, in all partitions
+	pressure    overload.Gauge
+	throttle    throttle
+	predictions predictions
 	// waitersOffset is the cluster's time less the Host's.
 	waitersOffset time.Duration
 	streamEnds    streamEnds

@@ -39,7 +39,8 @@ func (in *inflight) awaits(e *call.Entry) bool {
 	return in.writes.Len() > 0 && in.writes.Front().at == e.Position
 }
 
-// settleEarlier answers or restarts the requests whose fate the commit of e settles.
+// settleEarlier is told of an entry that has committed. It answers the reads which that confirms, and restarts the
+// requests of any earlier epoch.
 func (in *inflight) settleEarlier(e *call.Entry) {
 	// An entry made after a read ran, and committed, shows that the read was current.
 	for in.reads.Len() > 0 && in.reads.Front().at.Epoch == e.Epoch && in.reads.Front().at.Seq < e.Seq {
@@ -59,8 +60,8 @@ func (in *inflight) finishRead() {
 	in.replica.host.finish(in.reads.Pop().Request, call.Done)
 }
 
-// restart holds again the requests of an epoch that has ended without
-// them. Epochs never fall along a log, so they can no longer commit.
+// restart holds again the started requests of an epoch that has ended without them. Epochs never fall along a log, so
+// once an entry of a later one has committed, theirs never can.
 func (in *inflight) restart() {
 	started := slices.Concat(in.reads.Items(), in.writes.Items())
 	in.reads.Truncate(0)

@@ -8,19 +8,20 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file has requests wait for the locks of blocks across slots. The Machine enforces them.
+// A transaction across slots locks its keys, from its Prepare step to its Finish. The Machine enforces the locks. This
+// file keeps requests for locked keys waiting outside the log, and lets them go in the order that [twophase.Gate] gives.
 
-// A lockGate is the gate of one epoch.
+// A lockGate is what a primary knows, in one epoch, of the locks that its unapplied entries will take or free.
 type lockGate struct {
 	twophase.Gate
 	epoch clustermap.Epoch
-	// roaming has the logged reads that may meet a lock on a key that they don't name, oldest first. Such a
-	// read starts again, so what follows it on its connection stays out of the log until it has been applied.
-	roaming []roamingRead
+	// patternReads has the logged reads that follow patterns to keys which they don't name, as SORT ... BY does, oldest
+	// first. Such a read may meet a lock and have to start again. So what follows it on its connection stays out of the log
+	// until it has been applied.
+	patternReads []patternRead
 	// fenced has the provisional takes and the fenced scripts in the log, oldest first.
 	fenced []fencedEntry
 	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
@@ -29,7 +30,7 @@ type lockGate struct {
 	lastTake, lastPrepare clustermap.Seq
 }
 
-type roamingRead struct {
+type patternRead struct {
 	seq          clustermap.Seq
 	conn, number uint64
 }
@@ -38,51 +39,26 @@ type roamingRead struct {
 func (a *admission) noteLoggedRead(p *pending) {
 	if slices.ContainsFunc(p.Call.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.FollowsPatterns) }) {
 		a.currentGate()
-		a.gate.roaming = append(a.gate.roaming, roamingRead{p.at.Seq, p.Conn, p.Number})
+		a.gate.patternReads = append(a.gate.patternReads, patternRead{p.at.Seq, p.Conn, p.Number})
 	}
 }
 
-// endRoaming follows the applying of an entry.
-func (a *admission) endRoaming() {
-	for a.gate != nil && len(a.gate.roaming) > 0 && a.gate.roaming[0].seq <= a.replica.Applied() {
-		a.gate.roaming, a.retryHeld = a.gate.roaming[1:], true
+// endPatternReads follows the applying of an entry.
+func (a *admission) endPatternReads() {
+	for a.gate != nil && len(a.gate.patternReads) > 0 && a.gate.patternReads[0].seq <= a.replica.Applied() {
+		a.gate.patternReads, a.retryHeld = a.gate.patternReads[1:], true
 	}
 }
 
-func (a *admission) followsRoamingRead(p *pending) bool {
+func (a *admission) followsPatternRead(p *pending) bool {
 	if a.gate == nil || a.gate.epoch != a.replica.Epoch() {
 		return false
 	}
-	return slices.ContainsFunc(a.gate.roaming, func(read roamingRead) bool { return read.conn == p.Conn && p.Follows(read.number) })
+	return slices.ContainsFunc(a.gate.patternReads, func(read patternRead) bool { return read.conn == p.Conn && p.Follows(read.number) })
 }
 
-// unorder takes a step or a waiter out of its connection's order, so that it does not hold up the request that it waits for.
-func unorder(request *call.Request, ticket uint64) {
-	const noConnection = 1 << 63
-	request.Conn, request.Behind = noConnection|ticket, false
-	request.Refusals, request.Since, request.Declared, request.InRuns = nil, request.Number, false, false
-}
-
-// flowKey names the flow in which a request is held: that of its connection. But a run of Tallow's own client waits
-// for a lock or in a longWait by itself, since the connection has the requests of many other callers, perhaps for the hot board.
-func flowKey(request *call.Request, why obstacle) uint64 {
-	const ofRun = 1 << 62
-	if !why.holdsOnlyRun() || !request.InRuns {
-		return request.Conn
-	}
-	return ofRun | (request.Conn<<32 + request.Since)
-}
-
-// followsHeldRun reports whether an earlier request of the same run waits in a flow of its own.
-func (a *admission) followsHeldRun(p *pending) bool {
-	if a.held.Len() == 0 || !p.InRuns {
-		return false
-	}
-	run := a.held.flows[flowKey(p.Request, lockedKey)]
-	return run != nil && run.requests.Front().ticket < p.ticket
-}
-
-// settles reports whether a request is a step that frees locks. It goes ahead of held requests, and is never shed.
+// settles reports whether a request is a step that frees locks. Others may be waiting for it, so it passes held
+// requests, and is never refused for overload.
 func settles(request *call.Request) bool {
 	return request.Write && twophase.KindOf(request.Payload).Settles()
 }
@@ -146,43 +122,6 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 	return verdict
 }
 
-// start is the end of dispatch, for a request that only a lock or the room for its reply can still hold up.
-func (a *admission) start(p pending, logged bool) obstacle {
-	r, h := a.replica, a.replica.host
-	if a.followsHeldRun(&p) || a.followsFenced(&p) {
-		return lockedKey
-	}
-	if a.followsRoamingRead(&p) {
-		return awaitsEarlier
-	}
-	a.summonGathered(&p)
-	if a.yieldsToWaiters(&p) {
-		return lockedKey
-	}
-	a.judgeTake(&p)
-	switch verdict := a.judgeLocks(&p, logged); {
-	case verdict == twophase.Hold:
-		return lockedKey
-	case verdict == twophase.Refuse:
-		p.Reply.Body = resp.AppendBulk(p.Reply.Body, (&twophase.Answer{Outcome: twophase.Locked}).AppendTrailer(nil))
-		h.finish(p.Request, call.Done)
-	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
-		return noMemory
-	case logged || verdict == twophase.PassThroughLog:
-		a.startWrite(p)
-	default:
-		if a.startRead(p); a.readMetLock {
-			a.readMetLock = false
-			a.retry() // its Finish may be in the log already
-			if p.Call.LockedKey == nil && p.Census != nil {
-				return a.held.longWaitIfRoom()
-			}
-			return lockedKey
-		}
-	}
-	return none
-}
-
 // noteStep follows the logging of a step. A Finish lets the next in line be logged right behind it.
 func (a *admission) noteStep(p *pending) {
 	visitor := a.visitor(p, true)
@@ -199,8 +138,8 @@ func (a *admission) noteStep(p *pending) {
 	a.wakeAfter(visitor.Step)
 }
 
-// noteSkippedSteps follows a stop of the log. The steps that free locks go back into it first. Behind
-// a write that meets one of those locks they would be skipped again, and so on for ever.
+// noteSkippedSteps is called after a stop of the log, and puts the steps that free locks first among the skipped
+// requests. If one stayed behind a write that stops at its lock, it would be skipped again each time.
 func (a *admission) noteSkippedSteps(skipped []pending) {
 	if a.gate != nil {
 		a.gate.NoteStop()
@@ -265,7 +204,8 @@ func (f *flow) rank() int64 {
 	return visitor.Rank()
 }
 
-// holdLockedRead follows a read that has met a lock on a key that it does not name. atOnce says that start is still under way.
+// holdLockedRead holds a read again that has met a lock on a key which it does not name. atOnce says that it did so in
+// its first slice, so that start is still on the stack and will hold it.
 func (a *admission) holdLockedRead(c *runningCall, atOnce bool) {
 	r, p := a.replica, c.pending
 	if c.entry == nil && atOnce {

@@ -2,18 +2,20 @@ package serve
 
 import (
 	"slices"
-	"time"
 
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
+// This file keeps a connection's order when one of its requests fails. The client will send that one again, so those
+// that it had sent behind it must not run first. [call.Turn] says which they are.
+
 // refuseOutOfTurn ends a request that follows a refusal.
 //
-// That is itself noted only if the request was held: by then the client may have heard of
-// the first refusal, and sent more behind this one. A chained request is noted too. Were it always,
-// streams that share a connection could keep each other refused for good.
+// This refusal holds back later requests in turn only if the request had been held, or is chained. While it was held,
+// the client may have heard of the first refusal and sent more behind this one. If every refusal counted, callers that
+// share a connection could keep each other refused for ever.
 func (h *Host) refuseOutOfTurn(request *call.Request, wasHeld bool) {
 	// Stock clients resend a pipeline's redirected commands together, so repeat a redirect.
 	request.Outcome, request.MovedTo = call.OutOfTurn, request.RefusalTarget()
@@ -26,8 +28,9 @@ func (h *Host) refuseOutOfTurn(request *call.Request, wasHeld bool) {
 	h.handBack(request)
 }
 
-// followsUnapplied reports whether a request follows one that is still in the log. That one may yet meet a limit,
-// which can't take back the entries behind it. So a chained request, which must not pass any refusal, waits.
+// followsUnapplied reports whether a request was sent behind one that is still in the log. That one may yet fail at a
+// limit, when it would be too late to take back the entries behind it. So a chained request, which must pass no refusal,
+// waits for it.
 func (in *inflight) followsUnapplied(p pending) bool {
 	return slices.ContainsFunc(in.writes.Items(), func(earlier pending) bool {
 		return earlier.Conn == p.Conn && p.Follows(earlier.Number)
@@ -42,74 +45,9 @@ func (in *inflight) releaseChain(request *call.Request) {
 	in.replica.admission.retryHeld = true
 }
 
-// expire ends the started requests that arrived by the given time.
-func (in *inflight) expire(by time.Duration) {
-	var ended []pending
-	for _, q := range [...]*fifo.Queue[pending]{&in.reads, &in.writes} {
-		for q.Len() > 0 && q.Front().arrived <= by {
-			ended = append(ended, q.Pop())
-		}
-	}
-	if len(ended) > 0 {
-		in.giveUp(ended...)
-	}
-}
-
-// expireOverdue is expireStarted for a replica that goes on. It spares a committed write that takes data, and the
-// rest of that one's pipeline: they only wait to be applied, and UNKNOWN would lose what is removed.
-//
-// Tallow's own client keeps time by itself, and cancels a write when that is up. While a backup works, such a write
-// has its full time from when it was logged. While none does, a cancelled one ends at once.
-// It still waits for one that takes data and has committed.
-func (in *inflight) expireOverdue(by time.Duration) {
-	r := in.replica
-	switch {
-	case !r.Serving() && slices.ContainsFunc(in.writes.Items(), in.isPatient):
-		in.giveUpWhere(in.isPatient, func(p pending) bool { return p.arrived <= by })
-		return
-	case in.writes.Len() == 0 || !r.Serving() || in.writes.Front().arrived > by && r.HasWorkingQuorum():
-		in.expire(by)
-		return
-	}
-	mayCommit := r.HasWorkingQuorum()
-	isLate := func(p pending) bool {
-		switch {
-		case !p.Write || !p.InRuns:
-			return p.arrived <= by
-		case mayCommit:
-			return p.started <= by
-		}
-		return p.arrived <= by || p.Abandoned.Load()
-	}
-	willDeliver := func(p pending) bool {
-		return in.isPatient(p) || p.Takes && p.at.Seq <= r.Commit() && (p.InRuns || !p.Abandoned.Load())
-	}
-	in.giveUpWhere(willDeliver, isLate)
-}
-
-// giveUpWhere gives up the started requests that are late. It spares a write that will deliver what it takes, and the rest of that one's pipeline.
-func (in *inflight) giveUpWhere(willDeliver, isLate func(pending) bool) {
-	pipelines := map[uint64]bool{}
-	for _, p := range in.writes.Items() {
-		pipelines[p.Conn] = pipelines[p.Conn] || willDeliver(p) && !p.InRuns
-	}
-	var ended []pending
-	for _, q := range [...]*fifo.Queue[pending]{&in.reads, &in.writes} {
-		q.Truncate(len(slices.DeleteFunc(q.Items(), func(p pending) bool {
-			overdue := isLate(p) && !willDeliver(p) && !pipelines[p.Conn]
-			if overdue {
-				ended = append(ended, p)
-			}
-			return overdue
-		})))
-	}
-	if len(ended) > 0 {
-		in.giveUp(ended...)
-	}
-}
-
-// giveUp ends requests that have left their queue, and those that were sent behind them.
-// A read with a write in the log behind it is as much in doubt as that write: sent again, it might see the write.
+// giveUp ends started requests whose fate is not known, and those that were sent behind them. The given ones have left
+// their queues. A read with a write in the log behind it is as much in doubt as that write: if it were sent again, it
+// might see the write.
 func (in *inflight) giveUp(ended ...pending) {
 	r := in.replica
 	ended = append(ended, in.takeFollowers(ended)...)
@@ -151,4 +89,12 @@ func (in *inflight) takeFollowers(leaders []pending) (followers []pending) {
 		q.Truncate(len(kept))
 	}
 	return followers
+}
+
+// unorder takes a step or a waiter out of its connection's order. It may wait for a long time, even for a later request
+// of the same connection, so it must not hold that up.
+func unorder(request *call.Request, ticket uint64) {
+	const noConnection = 1 << 63
+	request.Conn, request.Behind = noConnection|ticket, false
+	request.Refusals, request.Since, request.Declared, request.InRuns = nil, request.Number, false, false
 }

@@ -8,8 +8,9 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// This file refuses what an overloaded partition cannot serve soon. A partition is overloaded by its own
-// requests, or with its whole node when the load is spread so thinly that no single queue shows a trend.
+// This file sheds load: it refuses what an overloaded partition cannot serve soon, while [overload.Gauge] decides
+// whether it is overloaded. A node has a gauge too, for a load that is spread so thinly that no single partition's queue
+// shows it.
 
 // A shedder refuses requests for one replica.
 type shedder struct {
@@ -49,7 +50,8 @@ func (s *shedder) isShedding() bool {
 	return s.pressure.Overloaded(r.host.now) || r.host.pressure.Overloaded(r.host.now)
 }
 
-// tickOverload judges the node as a whole. A few partitions are not enough, since the others would suffer for them.
+// tickOverload judges the node as a whole. That takes queues in several partitions, since all the others would have
+// requests refused too.
 func (h *Host) tickOverload() {
 	var queued, partitions int
 	for _, watched := range h.Watched() {
@@ -96,8 +98,9 @@ func (s *shedder) shed() {
 	s.updateFull()
 }
 
-// shedSome leaves some to later steps if there are many, as when an overload has just been recognised.
-// Refusing 100,000 at once would hold up the node's other partitions for a fifth of a second.
+// shedSome refuses the held requests that have waited too long. If there are many, as when an overload has just been
+// recognised, it leaves some to later steps. Refusing 100,000 at once would hold up the node's other partitions for a
+// fifth of a second.
 func (s *shedder) shedSome() {
 	r := s.replica
 	const mostInStep = 512
@@ -148,8 +151,9 @@ func (s *shedder) updateFull() {
 // A sender is a connection, or a run of requests within one. Tallow's own client names the run of each request.
 type sender struct{ conn, run uint64 }
 
-// runPatience is how many times longer a run must have waited than a connection, and in how much larger a backlog.
-// Each lone call of the Go client is a run, so a few lightly loaded clients would otherwise pass for a crowd whenever the machine is slow for a moment.
+// runPatience is how many times longer a run must have waited than a connection, and in how much larger a backlog, to
+// count as a sender that suffers. Each lone call of the Go client is a run of its own. Without this, a few lightly
+// loaded clients would pass for a crowd whenever the machine is slow for a moment.
 const runPatience = 4
 
 // haveWaited reports whether so many senders have a request that has waited so long, in replicas that serve.

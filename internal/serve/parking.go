@@ -62,8 +62,8 @@ func payloadToLog(request *call.Request) []byte {
 	if mayWait(request) || request.Wait != nil && request.Wait.Mode == call.WaitOneRound {
 		payload = command.AllowWait(payload)
 	}
-	if request.Census != nil {
-		payload = request.Census.Briefing.AppendTo(command.WithCensus(payload, request.Census.Counts))
+	if request.Lookup != nil {
+		payload = request.Lookup.Inputs.AppendTo(command.WithCounts(payload, request.Lookup.Counts))
 	}
 	if request.Take != nil {
 		payload = command.NameTake(payload, request.Take)

@@ -7,6 +7,9 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
+// This file only saves time. When load is spread over many keys and partitions, each request misses the processor's
+// cache several times in a row. Looking at a few dozen together lets those misses overlap.
+
 // previewCalls is how many calls the Machine is shown at a time.
 const previewCalls = 32
 

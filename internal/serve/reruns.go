@@ -8,10 +8,11 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A rerun is the turn of a call whose questions keep changing, as when its channel is named after a counter.
-// Its likely rivals wait, so that it finds the data that its last questions came from.
+// A rerun is a turn that one call has to itself, because its questions keep changing, as when its channel is named after
+// a counter that other calls raise. Those that are likely to do so wait, so that its next run finds the same data as its
+// last, and asks what it now has answers to.
 type rerun struct {
-	census *call.Census // nil if no call has the turn
+	lookup *call.SubscriberLookup // nil if no call has the turn
 	script command.Digest
 	at     clustermap.Position // of its latest entry
 }
@@ -23,32 +24,33 @@ func digestOf(c *call.Call) (digest command.Digest) {
 	return digest
 }
 
-func needsTurn(p *pending) bool { return p.Census != nil && p.Census.NeedsTurn }
+func needsTurn(p *pending) bool { return p.Lookup != nil && p.Lookup.NeedsTurn }
 
 // noteRerun follows the logging of a request.
 func (a *admission) noteRerun(p *pending) {
 	if needsTurn(p) {
-		a.rerun = rerun{p.Census, digestOf(p.Call), p.at}
+		a.rerun = rerun{p.Lookup, digestOf(p.Call), p.at}
 	}
 }
 
 // yieldsToRerun reports whether a prepared request must wait for another's turn to end.
 func (a *admission) yieldsToRerun(p *pending) bool {
 	turn := &a.rerun
-	if turn.census == nil || !p.Write || p.Census == turn.census || settles(p.Request) {
+	if turn.lookup == nil || !p.Write || p.Lookup == turn.lookup || settles(p.Request) {
 		return false
 	}
-	return turn.census.Runs >= runsUntilAlone || needsTurn(p) || firstScript(p.Call) != nil && digestOf(p.Call) == turn.script
+	return turn.lookup.Runs >= runsUntilAlone || needsTurn(p) || firstScript(p.Call) != nil && digestOf(p.Call) == turn.script
 }
 
-// reviewRerun follows the flows' turns. It ends the rerun, unless that waits for the hubs, the answers to its claim, its commit or the whole partition.
-// Anything else that it waits for, such as a lock, may be waiting for its rivals.
+// reviewRerun ends a rerun's turn, unless its call waits for something that is sure to come: the hubs' answers, the
+// answers to its claim, its commit, or the partition as a whole. Anything else, such as a lock, may in turn be waiting
+// for the calls that the rerun holds up.
 func (a *admission) reviewRerun() {
 	r, turn := a.replica, &a.rerun
-	isFirstIn := func(f *flow) bool { return f.requests.Front().Census == turn.census }
+	isFirstIn := func(f *flow) bool { return f.requests.Front().Lookup == turn.lookup }
 	claimsIn := func(f *flow) bool { return isFirstIn(f) && f.requests.Front().claim.IsAsked() }
 	switch {
-	case turn.census == nil, turn.census.Open, turn.at.Epoch == r.Epoch() && turn.at.Seq > r.Applied():
+	case turn.lookup == nil, turn.lookup.Open, turn.at.Epoch == r.Epoch() && turn.at.Seq > r.Applied():
 	case slices.ContainsFunc(a.held.ready.Items(), isFirstIn), slices.ContainsFunc(a.held.writers.Items(), isFirstIn):
 	case slices.ContainsFunc(a.held.blocked.Items(), claimsIn):
 	default:

@@ -21,10 +21,10 @@ func (m *timedScriptMachine) Apply(_ clustermap.PartitionID, e *call.Entry, c *c
 	if firstScript(c) == nil {
 		return call.Finished, nil
 	}
-	briefing := cmp.Or(c.Briefing, new(command.Briefing))
-	now := cmp.Or(briefing.Now, int64(e.Seq))
+	inputs := cmp.Or(c.Inputs, new(command.ScriptInputs))
+	now := cmp.Or(inputs.Now, int64(e.Seq))
 	question := command.Question{Name: fmt.Sprint(now)}
-	switch _, isAnswered := maps.Collect(briefing.Answers.All())[question]; {
+	switch _, isAnswered := maps.Collect(inputs.Answers.All())[question]; {
 	case m.exceededAt != 0:
 		m.nextRanAt = now
 		return call.Finished, nil
@@ -57,7 +57,7 @@ func TestRerunKeepsItsTimeAfterExceedingTheGrant(t *testing.T) {
 	if m.nextRanAt == 0 || m.nextRanAt != m.exceededAt {
 		t.Errorf("the script had its answer for time %d, and ran again at %d", m.exceededAt, m.nextRanAt)
 	}
-	if m.r.admission.rerun.census != nil {
+	if m.r.admission.rerun.lookup != nil {
 		t.Error("its turn has not ended")
 	}
 }

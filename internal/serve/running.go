@@ -6,8 +6,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-// A call that does not end in one slice stays with its replica, and has the partition to itself. Meanwhile
-// new requests are held, outside the log, where they can still be refused and take no room from other partitions.
+// A call that does not end in one slice of time stays with its partition, and has that to itself. New requests are held
+// meanwhile, outside the log, where they can still be refused and take no memory from other partitions.
 
 // A runningCall is an entry or a read that the Machine has begun.
 type runningCall struct {
@@ -84,7 +84,7 @@ func (c *runningCall) reply() *call.Reply {
 	return c.BeginReply()
 }
 
-// keep has an unfinished call go on later.
+// keep makes an unfinished call the running one, so that later steps give it more slices.
 func (r *partition) keep(c *runningCall, progress call.Progress) {
 	if r.running == nil {
 		r.running = new(*c)

@@ -73,7 +73,8 @@ func (r *partition) applyRun(entries []call.Entry) bool {
 	return applied > 0 || err != nil
 }
 
-// appendRun goes no further than the epoch, whose end may restart requests.
+// appendRun appends the open entries, each with the reply to fill. It stops at the end of an epoch, since the first
+// entry of the next may restart requests.
 func (r *partition) appendRun(run []call.Committed, entries []call.Entry) []call.Committed {
 	opened, writes := r.opened.Items(), r.inflight.writes.Items()
 	for i := range min(len(opened), len(entries)) {

@@ -6,9 +6,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-// This file shares the core's time among partitions. Calls run in periods: each Flush is one, and
-// the reads that are submitted between two are another. A partition may use as much of a period as
-// it leaves to the others, and one that has had its share goes last in the next.
+// This file shares the core's time among partitions. Time is divided into periods: each Flush is one, and the reads that
+// are submitted between two Flushes are another. A partition may go on until it has used as much of a period as is left
+// for the others. It then yields, and goes last in the next period.
 
 // A period is a stretch of time that replicas share.
 type period struct {

@@ -18,7 +18,7 @@ type stall struct {
 	served  uint64
 }
 
-// watchForStall runs in each sweep. A primary that may not serve is stalled even if it applies entries.
+// watchForStall runs in each sweep. A primary that does not serve yet counts as stalled even while it applies entries.
 func (r *partition) watchForStall() {
 	s := &r.stall
 	due := r.Config().Phase == clustermap.Active && r.Config().Leader == r.host.Self()
@@ -30,8 +30,8 @@ func (r *partition) watchForStall() {
 	}
 }
 
-// stalledFor returns how long the present stall has lasted, if it is worth reporting: one
-// call may keep a partition for as long as others can wait for it, and a promotion is quick.
+// stalledFor returns how long the present stall has lasted, or zero if it is not worth reporting. A promotion is allowed
+// one sweep, and a single call nearly as long as other requests can be held.
 func (r *partition) stalledFor() time.Duration {
 	lasted, tuning := r.host.now-r.stall.since, &r.host.tuning
 	moved := r.stall.applied != r.Applied() || r.stall.served != r.shedder.pressure.Served

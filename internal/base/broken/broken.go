@@ -8,6 +8,7 @@
 //	}
 //
 // Hooks work only under the build tag "broken". Without it Rule is constantly false, and the compiler removes them.
+// A call still counts against the budget for inlining, so in a small, hot function write "broken.Enabled &&" before it.
 // When you move or rewrite code, take its hooks along. When you read it, take them for false.
 package broken
 

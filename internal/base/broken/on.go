@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// Enabled says whether hooks work in this build.
+const Enabled = true
+
 var rules = strings.Split(os.Getenv(Variable), "\n")
 
 // Rule reports whether the named rule is to be broken.

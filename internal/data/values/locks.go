@@ -181,7 +181,7 @@ func (tx *Tx) MayRenumber(key *Key) bool {
 // timeOf returns the time, on the partition's own line, by which a key expires. A lock stops it (T3).
 func timeOf(state *records.State, name []byte) int64 {
 	if lock := state.Blocks.LockOn(name); lock != nil {
-		if broken.Rule("T3 a snapshot leaves out a locked key whose time has come") {
+		if broken.Enabled && broken.Rule("T3 a snapshot leaves out a locked key whose time has come") {
 			return state.OwnTime
 		}
 		return lock.OwnTime

@@ -41,7 +41,7 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 // It returns false if the call was refused for a reason that a retry may not meet.
 func (x *execution) execute(c *call.Call) (settled bool) {
 	seed := x.scope.Seed
-	x.scope.Brief(c.Briefing)
+	x.scope.SetInputs(c.Inputs)
 	if settled = x.runCommands(c); x.scope.Unanswered != nil {
 		x.undoGuesses(seed)
 		return false

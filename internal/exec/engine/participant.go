@@ -36,7 +36,7 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	}
 	isCurrent := s.Round == 0
 	if earlier != nil {
-		isCurrent = s.Round > earlier.Round || bytes.HasPrefix(earlier.Payload, x.call.WithoutCensus(x.call.Payload))
+		isCurrent = s.Round > earlier.Round || bytes.HasPrefix(earlier.Payload, x.call.WithoutCounts(x.call.Payload))
 	}
 	if !isCurrent {
 		return twophase.Ended, nil
@@ -49,7 +49,7 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 		}
 		blocks = blocks.WithLock(lock)
 	}
-	if briefed := x.briefShare(lock, earlier); briefed != lock {
+	if briefed := x.shareInputs(lock, earlier); briefed != lock {
 		blocks = blocks.WithoutLock(lock).WithLock(briefed)
 		if lock == earlier {
 			earlier = briefed

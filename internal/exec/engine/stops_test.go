@@ -47,7 +47,7 @@ func TestFencedScriptStopsNothing(t *testing.T) {
 		n.check(err)
 		for range 2 { // its request ID stays free
 			var reply call.Reply
-			n.apply(n.nextEntry((&command.Briefing{Fenced: true}).AppendTo(cmd.AppendPayload(nil))), &reply)
+			n.apply(n.nextEntry((&command.ScriptInputs{Fenced: true}).AppendTo(cmd.AppendPayload(nil))), &reply)
 			if reply.PutOff != isPutOff {
 				t.Errorf("%s: the reply is %+v", script, reply)
 			}

@@ -39,7 +39,7 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 		settled = x.execute(c)
 		lock.Work = x.tx.Work()
 	}
-	if settled && c.Briefing == nil && x.isRevocable() && blocks.Admits(lock) {
+	if settled && c.Inputs == nil && x.isRevocable() && blocks.Admits(lock) {
 		if runsScript(c) {
 			lock.Work += scriptStartWork
 		}

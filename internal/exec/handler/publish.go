@@ -45,8 +45,8 @@ func describeSubscriptions(c *run) {
 	}
 }
 
-// Brief gives the call's scripts their answers.
-func (s *Scope) Brief(b *command.Briefing) {
+// SetInputs gives the call's scripts their answers.
+func (s *Scope) SetInputs(b *command.ScriptInputs) {
 	s.answers, s.Unanswered = nil, nil
 	if b != nil {
 		s.answers = map[command.Question][]byte{}
@@ -57,7 +57,7 @@ func (s *Scope) Brief(b *command.Briefing) {
 	}
 }
 
-// answer guesses that there are no subscribers, if the briefing does not say. The run goes on, to find its other questions too.
+// answer guesses that there are no subscribers, if the call's inputs do not say. The run goes on, to find its other questions too.
 func (c *run) answer(q command.Question) {
 	reply := c.answers[q]
 	if reply == nil {

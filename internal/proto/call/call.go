@@ -186,8 +186,8 @@ func (c *Call) DecodeShort() error {
 // Decoded reports whether the payload has been decoded, or found to be damaged.
 func (c *Call) Decoded() bool { return c.decoded }
 
-// LacksCensus is false for the other kinds, whose commands are left over from an earlier payload.
-func (c *Call) LacksCensus() bool { return c.Kind == Command && c.err == nil && c.Call.LacksCensus() }
+// LacksCounts is false for the other kinds, whose commands are left over from an earlier payload.
+func (c *Call) LacksCounts() bool { return c.Kind == Command && c.err == nil && c.Call.LacksCounts() }
 
 func (c *Call) endDecoding(err error) {
 	c.decoded, c.err = true, err

@@ -60,8 +60,8 @@ type Request struct {
 	Waited time.Duration
 	// AdmittedAt is when the core took it, counted from the node's start.
 	AdmittedAt time.Duration
-	// Census is set once the primary has begun to ask about subscribers for a block or a script.
-	Census *Census
+	// Lookup is set once the primary has begun to ask about subscribers for a block or a script.
+	Lookup *SubscriberLookup
 	// Trailing is how many more for its partition were waiting in its connection then.
 	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.
@@ -95,12 +95,12 @@ type Taker struct {
 	Withdraw func()
 }
 
-// A Census is what the primary has learned of subscribers for a call. It is apart from the Request, which may have been reused by then.
-type Census struct {
+// A SubscriberLookup is what the primary has learned of subscribers for a call. It is apart from the Request, which may have been reused by then.
+type SubscriberLookup struct {
 	// Open says that the hubs are being asked.
-	Open     bool
-	Counts   []int64
-	Briefing *command.Briefing
+	Open   bool
+	Counts []int64
+	Inputs *command.ScriptInputs
 	// Runs counts those of the call that lacked an answer. No write up to the entry After has run since the last.
 	Runs  int
 	After clustermap.Seq
@@ -109,7 +109,7 @@ type Census struct {
 }
 
 // IsOpen is false for nil.
-func (c *Census) IsOpen() bool { return c != nil && c.Open }
+func (c *SubscriberLookup) IsOpen() bool { return c != nil && c.Open }
 
 // An Inquiry is what a run has asked about subscribers and not been told.
 type Inquiry struct {

@@ -14,7 +14,7 @@ import (
 // Numbers are varints, and "bytes" is a length followed by that many bytes.
 //
 //	payload  | version (1) | flags (1) | take: bytes, if flagged | request ID: bytes, if flagged |
-//	         | step header: bytes, if flagged | command or block | census, if any |
+//	         | step header: bytes, if flagged | command or block | subscriber counts, if any |
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
 //	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
@@ -138,16 +138,16 @@ type Call struct {
 	Identity []byte
 	// StepHeader is nil unless the call is a step of a block across slots.
 	StepHeader []byte
-	// Briefing is nil unless the call's scripts have been told about subscribers.
-	Briefing *Briefing
+	// Inputs is nil unless the call's scripts have been told about subscribers.
+	Inputs *ScriptInputs
 
 	args [][]byte
 	// identity is the memory of an Identity that is no part of the payload, as that of a call which runsScripts is not.
 	identity    []byte
 	runsScripts bool
 	publishes   bool
-	// censusBytes includes briefingBytes.
-	censusBytes, briefingBytes int
+	// countsBytes includes inputsBytes.
+	countsBytes, inputsBytes int
 }
 
 // ArgumentCount counts the arguments of all commands, with their names.
@@ -202,8 +202,8 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
-	c.runsScripts, c.Take, c.publishes, c.censusBytes = false, nil, false, 0
-	c.Briefing, c.briefingBytes = nil, 0
+	c.runsScripts, c.Take, c.publishes, c.countsBytes = false, nil, false, 0
+	c.Inputs, c.inputsBytes = nil, 0
 	if flags&flagTake != 0 {
 		name := wire.NewReader(payload[2:])
 		c.Take = name.Bytes()
@@ -231,7 +231,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 		}
 	}
 	if (c.publishes || c.runsScripts) && in.Err() == nil && in.Len() > 0 {
-		c.decodeCensus(&in)
+		c.decodeCounts(&in)
 	}
 	if in.Err() != nil || in.Len() > 0 {
 		return ErrBadPayload

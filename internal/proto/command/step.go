@@ -47,7 +47,7 @@ func (c *Call) DecodeStep(payload []byte, slot clustermap.Slot) error {
 	switch {
 	case errors.Is(err, ErrLongPayload):
 		return errStepTooLong
-	case err != nil, len(c.StepHeader) == 0, !c.IsBlock, !c.Writes, c.Resent, c.censusBytes > 0:
+	case err != nil, len(c.StepHeader) == 0, !c.IsBlock, !c.Writes, c.Resent, c.countsBytes > 0:
 		return ErrBadStep
 	}
 	for i := range c.Commands {

@@ -100,7 +100,7 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	return lock
 }
 
-// WithPayload returns a copy of the lock, with a payload that differs only in its census.
+// WithPayload returns a copy of the lock, with a payload that differs only in what it says of subscribers.
 func (l *Lock) WithPayload(payload []byte) *Lock {
 	next := *l
 	next.Payload, next.keys = payload, slices.Clone(l.keys)

@@ -9,10 +9,10 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// This file lets a backup answer reads, by rules B1 to B4 of docs/failover.md. readindex.go has the primary's part.
+// This file is a backup's part in reads at backups, rules B1 to B4. readindex.go has the primary's.
 //
-// A backup shows only a state that its primary had at some moment while the read was waiting. Until it has
-// such a state, the read is held like any other request, which keeps its connection's order.
+// A backup may show only a state that its primary had at some moment while the read was waiting. So it asks the primary
+// for a read index, the last entry applied there, and waits until it has applied that too.
 
 // backupReads is what a backup has asked and heard in one epoch. A question is named by the
 // latest ticket when it was sent, so it covers all the requests that had arrived by then (B1).
@@ -46,12 +46,16 @@ func (r *Replica) IsReadableBackup() bool {
 type IndexStanding uint8
 
 const (
+	// IndexReached means that it may.
 	IndexReached IndexStanding = iota
+	// IndexAhead means that the read must wait for an index, or for entries to be applied.
 	IndexAhead
+	// IndexOutOfReach means that this is taking so long that the read should go to the primary.
 	IndexOutOfReach
 )
 
-// SeekIndex has the primary asked if need be, for the reads that had arrived by a ticket.
+// SeekIndex reports whether a backup may show its present state to the reads that had arrived by a ticket. If it has no
+// index for them yet, its next step asks the primary.
 func (r *Replica) SeekIndex(ticket uint64) IndexStanding {
 	h, b := r.host, &r.follow.reads
 	mayBeStale, mayBeEarly := broken.If("B1 an earlier question covers a read", b.reached.ticket == 0, ticket > b.reached.ticket), r.applied > b.shown && !broken.Rule("B3 a backup shows what its primary has not applied") // B1, B3
@@ -105,7 +109,8 @@ func (b *backupReads) noteAnswer(index heardIndex) {
 	b.ahead.Push(index)
 }
 
-// hastenToReadIndex spares the reads the waits for news of commits, and for the round that asks for a sync.
+// hastenToReadIndex lets a backup apply up to its read index without delay. What the primary has applied is committed,
+// and the sync need not wait until a round asks for it.
 func (r *Replica) hastenToReadIndex() {
 	f := &r.follow
 	r.commit = max(r.commit, min(f.reads.shown, f.matched))

@@ -35,7 +35,8 @@ func (h *Host) TellCapacity(capacity replog.Capacity) {
 	}
 }
 
-// FollowersCapacity returns the least capacity of the followers that limit writes, or nil if there are none.
+// FollowersCapacity returns the least capacity of a leader's followers that limit writes, or nil if there are none. It
+// is valid until the next call for any replica.
 func (r *Replica) FollowersCapacity() (least *replog.Capacity) {
 	for _, f := range r.lead.followers {
 		if f.limitsWrites() {

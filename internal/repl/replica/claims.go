@@ -8,11 +8,13 @@ import (
 	"lanternfall.example/tallow/internal/proto/replog"
 )
 
-// Many primaries write to one disk, and its reports show each of them the same free space. So before a write that has exceeded
-// its grant is logged again, its primary claims the space from every replica, and each node promises its space only once.
-// A claim that any node denies is withdrawn from all, and made again after a random pause, so that rivals don't keep meeting.
+// Many primaries write to one disk, and its reports show each of them the same free space. So before a large write is
+// logged, its primary claims the space from every replica, and each node promises its space only once.
+//
+// A claim that any node denies is withdrawn from all of them. It is made again after a random pause, so that two rivals
+// don't keep blocking each other.
 
-// A Claim is a primary's side of that, for one write.
+// A Claim is a primary's attempt to reserve disk space for one write. The zero value is ready for [Replica.Pursue].
 type Claim struct {
 	replog.DiskClaim
 	// ticket names the latest round of questions. It is zero before the first, and after a denial.
@@ -92,7 +94,8 @@ func (r *Replica) tellClaim(note claimNote) {
 	}
 }
 
-// EndClaim frees the space once an entry has been applied, or with none at once. The Machine counts what its own node has logged.
+// EndClaim releases a claim, which may be nil. The followers keep the space until they have applied the entry until, or
+// free it at once if that is zero. The primary always frees it at once, since its Machine counts what it has logged.
 func (r *Replica) EndClaim(c *Claim, until clustermap.Seq) {
 	if c == nil {
 		return
@@ -157,7 +160,8 @@ func (r *Replica) promiseFor(ticket uint64) *promise {
 	return nil
 }
 
-// hasEnded lets a promise lapse whose write was dropped, or whose end was lost on the way.
+// hasEnded reports whether the space is free again. A promise also lapses by time, since its write may have been
+// dropped, or the message that ends it lost.
 func (p *promise) hasEnded() bool {
 	r, h := p.replica, p.replica.host
 	if p.bytes == 0 || h.Replica(r.id) != r || r.config.Epoch != p.epoch || r.since == 0 || r.Unfit() {

@@ -8,16 +8,16 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// This file confirms reads (R4), for all the partitions of a link at once.
+// This file proves that a primary's reads were current (R4), for all the partitions of a link at once.
 //
-// A read waits until a quorum of counted backups echo a round that began after it ran. An echo names
-// the last map that changed any of that backup's partitions. If the primary has that map too,
-// and still leads, the backup had not been sealed. No newer primary exists until one of every quorum has been.
+// A read waits until a quorum of counted backups have echoed a round that began after it ran. An echo names the last map
+// that changed any of that backup's partitions. If the primary has that map too, and still leads, then the backup had
+// not been sealed when it echoed. No newer primary can exist until one backup of every quorum has been.
 
 // confirming is what a peer has echoed, and the reads that wait for more.
 type confirming struct {
 	echoed uint64
-	// echoAhead names a map that has not come here.
+	// echoAhead is an echo that names a map which this node lacks. It counts once that map has come.
 	echoAhead echo
 	waiting   fifo.Queue[roundWait]
 }
@@ -36,10 +36,10 @@ func (h *Host) NextRound() uint64 {
 // WantRound has the next Flush ask a quorum to echo the NextRound. [Service.Confirmed] follows when they have.
 func (r *Replica) WantRound() { r.host.rounds.wanted = append(r.host.rounds.wanted, r) }
 
-// askWitnesses asks a quorum of backups of each partition that has new reads.
-func (h *Host) askWitnesses() {
+// askVoters asks a quorum of backups of each partition that has new reads.
+func (h *Host) askVoters() {
 	for _, r := range h.rounds.wanted {
-		if r.lead == nil || len(r.lead.witnesses) == 0 {
+		if r.lead == nil || len(r.lead.voters) == 0 {
 			r.Watch()
 		} else {
 			r.askQuorum(nil)
@@ -49,18 +49,18 @@ func (h *Host) askWitnesses() {
 	h.rounds.wanted = h.rounds.wanted[:0]
 }
 
-// askOtherWitnesses finds another backup for the reads that wait for a peer that is late.
-func (h *Host) askOtherWitnesses(late *peer) {
+// askOtherVoters finds another backup for the reads that wait for a peer that is late.
+func (h *Host) askOtherVoters(late *peer) {
 	for _, wait := range late.waiting.Items() {
-		if r := wait.replica; r.lead != nil && len(r.lead.witnesses) > r.lead.quorum() && r.service.Pending().Reads {
+		if r := wait.replica; r.lead != nil && len(r.lead.voters) > r.lead.quorum() && r.service.Pending().Reads {
 			r.askQuorum(late)
 		}
 	}
 }
 
-// askQuorum asks the best witnesses, but for one that has been asked already.
+// askQuorum asks the best voters, but for one that has been asked already.
 func (r *Replica) askQuorum(asked *peer) {
-	for _, p := range r.lead.chooseWitnesses() {
+	for _, p := range r.lead.chooseVoters() {
 		if p != nil && p != asked {
 			r.ask(p)
 		}
@@ -74,9 +74,13 @@ func (r *Replica) ask(p *peer) {
 	p.waiting.Push(roundWait{r, h.rounds.last + 1, h.now})
 }
 
-// hasHad goes by the era too, since controllers on old folders give a version to a second map.
+// hasHad reports whether this node has seen a map. It compares eras as well as versions, since controllers that start
+// from old folders may give a version to a second map.
 func (h *Host) hasHad(stamp clustermap.Stamp) bool {
-	return broken.If("R4 an echo counts though its map is of another era", stamp.Version <= h.clusterMap.Version, h.clusterMap.History().Remembers(stamp))
+	if broken.Enabled && broken.Rule("R4 an echo counts though its map is of another era") {
+		return stamp.Version <= h.clusterMap.Version
+	}
+	return h.clusterMap.History().Remembers(stamp)
 }
 
 func (h *Host) noteEcho(p *peer, e echo) {
@@ -109,13 +113,13 @@ func (r *Replica) ConfirmReads() {
 // echoed returns the last round that a quorum of counted backups have echoed.
 func (l *leader) echoed() uint64 {
 	var rounds topValues[uint64]
-	for _, p := range l.witnesses {
+	for _, p := range l.voters {
 		rounds.add(p.echoed)
 	}
 	return rounds.reachedBy(broken.If("R4 one backup of four confirms a read", 1, l.quorum()))
 }
 
-// tickConfirmations leaves the reads that have waited long for p to their replicas' own timers.
+// tickConfirmations stops waiting for p's echo of old rounds. Their replicas' timers then ask all the backups.
 func (h *Host) tickConfirmations(p *peer) {
 	for p.waiting.Len() > 0 && h.now-p.waiting.Front().began >= h.tuning.Tick/2 {
 		p.waiting.Pop().replica.Watch()
@@ -125,7 +129,7 @@ func (h *Host) tickConfirmations(p *peer) {
 // HastenReads asks every counted backup of a leader for a round, since a read has waited long that ran when the log ended at oldest.
 // If this node lacks the map that an echo names, it has an entry committed instead, which confirms the read too.
 func (r *Replica) HastenReads(oldest clustermap.Position) {
-	for _, p := range r.lead.witnesses {
+	for _, p := range r.lead.voters {
 		r.ask(p)
 		if p.echoAhead.heard > p.echoed && oldest == r.End() && r.onClock() {
 			r.Propose(nil)

@@ -2,6 +2,9 @@ package replica
 
 import "lanternfall.example/tallow/internal/proto/clustermap"
 
+// This file is a node's part in a cut, which is one instant of all partitions that a backup or an archive records.
+// tools/backup/cut.go has the rules, C1 to C5.
+
 // Ends is a node's part in a cut: where the logs that it leads ended at one moment.
 //
 // While they are held, no later entry commits, so none is applied, acknowledged or read. Later entries
@@ -99,7 +102,7 @@ func (e *Ends) Confirmed() (positions []clustermap.LogPosition, more bool) {
 			positions = append(positions, log.position())
 		default:
 			more = true
-			for _, p := range log.lead.witnesses {
+			for _, p := range log.lead.voters {
 				p.asking.wanted = true
 			}
 		}

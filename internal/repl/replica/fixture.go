@@ -65,7 +65,7 @@ func (b FixtureBackup) Ack(applied clustermap.Seq, ready bool) {
 
 // SetCatchUpDivisor makes the backup an unready one that has been found to need this divisor.
 func (b FixtureBackup) SetCatchUpDivisor(divisor int) {
-	b.follower.unready, b.follower.lap.divisor = true, divisor
+	b.follower.unready, b.follower.catchUp.divisor = true, divisor
 }
 
 // SetCounts says whether the backup is in the in-sync set.

@@ -7,6 +7,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
+// This file is a backup's side of replication. It takes the entries that continue its log, and tells the leader how far
+// it has synced and applied.
+
 // following is what a replica knows of the leader of its epoch.
 type following struct {
 	// matched is the last entry known to be the same as the leader's.

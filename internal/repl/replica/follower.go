@@ -10,6 +10,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/replog"
 )
 
+// This file is the leader's side of replication. It feeds each follower from memory, from the log, or with a snapshot.
+// follow.go has the other side.
+
 // followerState says how a leader is feeding a follower.
 type followerState uint8
 
@@ -19,7 +22,7 @@ const (
 	copying                        // sending a snapshot
 )
 
-// follower is a leader's record of one incarnation's copy.
+// A follower is a leader's record of another replica: how far that has come, and what is on its way there.
 type follower struct {
 	replica *Replica
 	peer    *peer
@@ -29,7 +32,7 @@ type follower struct {
 	counts bool
 	// unready says that it could not take over at once, by its latest ack.
 	unready bool
-	lap     lap
+	catchUp catchUp
 
 	synced  clustermap.Seq // it holds the leader's entries this far, on disk
 	applied clustermap.Seq
@@ -52,14 +55,15 @@ type follower struct {
 	copiedAt uint32
 
 	releases   followerReleases
-	questions  questions
+	backoff    backoff
 	progressAt time.Duration // when it was last probed or asked again, or acknowledged something new
-	// It is level if it soon reaches what was committed a moment ago: the goal.
+	// These measure its lag in time. goal was the commit point at goalAt, and levelAt is the last moment whose commits it is
+	// known to hold.
 	goal            clustermap.Seq
 	goalAt, levelAt time.Duration
 	// wasLevel says that it has reached a goal. Until then levelAt is only when this record was made.
 	wasLevel bool
-	// readsUntil is when it will no longer be taken to answer reads.
+	// readsUntil is how long it is assumed to be answering reads, since it last asked for a read index.
 	readsUntil time.Duration
 }
 
@@ -101,7 +105,7 @@ func (f *follower) receive(m *message) {
 		f.receiveReleaseAck(m.release)
 		return
 	}
-	f.questions = questions{}
+	f.backoff = backoff{}
 	switch m.kind {
 	case kindHello:
 		if f.state != copying && (m.attempt >= f.copiedAt || broken.Rule("a hello from before a snapshot sets off another")) {
@@ -114,7 +118,8 @@ func (f *follower) receive(m *message) {
 	f.replica.Touch()
 }
 
-// greeted resumes from where the two logs part (R9), or falls back on a snapshot.
+// greeted takes a hello, which describes the follower's log. It resumes from where the two logs part (R9), or falls back
+// on a snapshot.
 func (f *follower) greeted(m *message) {
 	r := f.replica
 	r.Watch()
@@ -321,8 +326,8 @@ func (f *follower) applyAwaited() bool {
 	return behind || f.readinessAwaited()
 }
 
-// sweep keeps a snapshot's urgency current, and tells a follower of the last commits before a lull. It
-// learns of the others with the next entries, which spares a seldom written partition half its messages.
+// sweep keeps a snapshot's urgency current, and tells a follower of the last commits once the partition has gone quiet.
+// It hears of the others with the next entries, which spares a seldom written partition half its messages.
 func (f *follower) sweep() {
 	r, h := f.replica, f.replica.host
 	if f.snapshot != nil {
@@ -356,8 +361,8 @@ func (f *follower) level(lag time.Duration) bool {
 	return f.replica.host.now-f.levelAt <= lag
 }
 
-// caughtUp reports whether the follower is near enough to join the set. Its lag is seen to swing
-// between one and two times its true one, so any follower that could stay in the set can also join it.
+// caughtUp reports whether the follower is near enough to join the set. A measured lag swings between one and two times
+// the true one. The bound is half of that for leaving, so a follower that joins is not dropped again at once.
 func (f *follower) caughtUp() bool {
 	tuning := &f.replica.host.tuning
 	return f.level(max(broken.If("a backup joins only when it is four ticks behind", 0, tuning.DropAfter/2), 4*tuning.Tick)) && f.wasLevel

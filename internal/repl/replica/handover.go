@@ -10,9 +10,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
-// handover is a primary's attempt to pass a partition to the map's Successor with
-// no write in doubt. It holds new requests, finishes the others, and resigns. Only
-// the seal makes that safe, so the primary is free to resume if it takes too long.
+// A handover is a primary's attempt to pass a partition to the map's Successor with no write in doubt. The primary stops
+// taking requests, finishes those that it has, and resigns. An ordinary failover follows, and only that is needed for
+// safety, so the primary is free to resume if it takes too long.
 type handover struct {
 	draining, resigned bool
 	// until is when the drain is given up, or, after that, when it may be tried again.
@@ -74,14 +74,16 @@ const ReachLimit = 40 * time.Second
 // SetUnreached names the nodes that one of this node's gateways cannot reach.
 func (h *Host) SetUnreached(nodes []clustermap.NodeID) { h.unreached = nodes }
 
-// awaitsGateways does not hold a primary that must go. One that is stopping has waited already.
+// awaitsGateways reports whether a handover should wait because a gateway can't reach the successor. A primary that must
+// go does not wait, and one that is stopping has waited already.
 func (r *Replica) awaitsGateways() bool {
 	h := r.host
 	return slices.Contains(h.unreached, r.config.Successor) && h.now-r.lead.handover.since < ReachLimit &&
 		!h.clusterMap.Node(h.self.Node).Yields()
 }
 
-// mayStartHandover lets a primary that limps go at once, unless its successor would be no better.
+// mayStartHandover reports whether the successor is near enough for the pause to be short. A primary that limps goes at
+// once, unless its successor would be no better.
 func (r *Replica) mayStartHandover() bool {
 	f := r.successor()
 	switch {
@@ -144,8 +146,9 @@ func (r *Replica) hasPassedLogOn() bool {
 // cold reports whether a new leader has entries of earlier epochs to apply before it can serve.
 func (r *Replica) cold() bool { return r.applied+1 < r.lead.marker }
 
-// yieldIfOutrun is for a leader that was chosen for its long log. Now that others have that, one that is ready can
-// serve sooner. Even a few entries can take seconds, so it may trail that one by no more than a ready replica would.
+// yieldIfOutrun resigns if a follower could serve sooner. A leader may have been chosen only for its long log, with much
+// of it still to apply, and by now the followers have that log too. Even a few entries can take seconds, so it also
+// resigns after trailing that follower for readyLag.
 func (r *Replica) yieldIfOutrun() {
 	h, state := r.host, &r.lead.handover
 	heir := r.readyHeir()

@@ -6,6 +6,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
+// This file tells hot partitions from others. A hot one's entries are sent and synced at once, instead of waiting for
+// the link's next round.
+
 // coolAfter is how many sweeps' time a hot partition must have few writes before it is an ordinary one again.
 const coolAfter = 10
 

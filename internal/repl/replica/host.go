@@ -273,7 +273,7 @@ func (h *Host) Watched() []*Replica { return h.watched }
 // Flush follows the replicas' steps. It sends each peer one frame with all that they have for it, and starts one sync for all of them.
 func (h *Host) Flush() {
 	h.grantBacklogs()
-	h.askWitnesses()
+	h.askVoters()
 	h.flushPeers()
 	if h.wantSync {
 		h.wantSync = false

@@ -6,6 +6,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
+// This file replaces a replica with a snapshot that its leader has sent.
+
 // Offer gives the Host a snapshot that from has sent as the leader of epoch. If it
 // returns true it has begun to install it, and calls installed when that is done.
 func (h *Host) Offer(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member, snapshot Snapshot, installed func()) bool {
@@ -51,8 +53,9 @@ func (r *Replica) install(snapshot Snapshot, keepLog bool, installed func()) {
 	})
 }
 
-// FreeSpaceFor deletes a stale copy that leaves no room for its snapshot, and reports whether it has begun to.
-// committed is as far as the sender had applied. If this log ends before that, two others hold all that is of use in it (R3).
+// FreeSpaceFor deletes a stale copy that leaves no room for its snapshot, and reports whether it has begun to. committed
+// is as far as the sender had applied. Deleting is safe if this log ends before that: two other replicas then hold
+// everything in it that will ever count (R3).
 func (h *Host) FreeSpaceFor(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member, committed clustermap.Position) bool {
 	if !h.Expects(id, epoch, from) {
 		return false

@@ -9,7 +9,10 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
-// setChange is a leader's wish for another in-sync set (R11), or another quorum (R17).
+// This file changes the in-sync set and the quorum. The leader decides on a change, waits until it is safe, and asks the
+// controllers to record it. backups.go chooses the members.
+
+// A setChange is a leader's request for another in-sync set (R11), or another quorum (R17).
 type setChange struct {
 	basis   clustermap.Version
 	members []clustermap.Member
@@ -26,7 +29,7 @@ func (c *setChange) extraQuorum() uint8 { return uint8(c.quorum - 1) }
 // active epoch (R10) that are not being dropped (R12). It also decides how many are needed.
 func (r *Replica) recount() {
 	l, change := r.lead, r.lead.change
-	l.witnesses, l.extraQuorum = l.witnessRoom[:0], r.config.ExtraQuorum
+	l.voters, l.extraQuorum = l.voterRoom[:0], r.config.ExtraQuorum
 	if change != nil {
 		l.extraQuorum = max(l.extraQuorum, change.extraQuorum())
 	}
@@ -52,7 +55,7 @@ func (r *Replica) recount() {
 			f.counts = false
 		}
 		if f.counts {
-			l.witnesses = append(l.witnesses, f.peer)
+			l.voters = append(l.voters, f.peer)
 		}
 	}
 	r.Watch() // reads may be waiting for a backup that no longer counts
@@ -80,7 +83,7 @@ func (r *Replica) wantedSet(room []clustermap.Member) (backups []clustermap.Memb
 	return r.wantedBackups(room, quorum), quorum
 }
 
-// reviewSet starts, changes or withdraws a wish that has not been sent.
+// reviewSet starts, changes or withdraws a request that has not been sent.
 func (r *Replica) reviewSet() {
 	l := r.lead
 	if broken.Rule("R12 a drop that was sent is given up after a timeout") && l.change != nil && l.change.sent && r.config.Phase == clustermap.Active && r.host.now-l.change.sentAt >= r.host.tuning.Resend/2 {
@@ -107,8 +110,8 @@ func (r *Replica) reviewSet() {
 	r.Watch()
 }
 
-// sendSetChange sends the wish once a quorum of the new set holds everything committed, the
-// marker (R9, R12, R17), and which takes have been released. It repeats the wish from then on.
+// sendSetChange sends the request once a quorum of the new set holds everything committed, the
+// marker (R9, R12, R17), and which takes have been released. It repeats the request from then on.
 func (r *Replica) sendSetChange() {
 	h, l, change := r.host, r.lead, r.lead.change
 	if change.sent && !h.mayRepeatReport(change.sentAt) {

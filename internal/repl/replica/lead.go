@@ -21,7 +21,7 @@ type leader struct {
 	settings clustermap.Settings
 	// sortedSetBytes is what the partition's smallest replica can hold.
 	sortedSetBytes int64
-	// clockFrom is the entry that gave the partition their clock epoch.
+	// clockFrom is the entry that gave the partition the clock epoch of those settings.
 	clockFrom    clustermap.Seq
 	followers    []*follower
 	followerRoom [clustermap.MostCopies]*follower // spares followers a cache miss
@@ -33,9 +33,9 @@ type leader struct {
 	handover    handover
 	// watchesApplied is as WatchBackupsApplied last said.
 	watchesApplied bool
-	// witnesses are the peers of the counted followers, kept here so that a read need not visit those.
-	witnesses   []*peer
-	witnessRoom [clustermap.MostCopies]*peer
+	// voters are the peers of the counted followers. They are kept here so that a read need not visit those.
+	voters    []*peer
+	voterRoom [clustermap.MostCopies]*peer
 
 	indexQuestions fifo.Queue[indexQuestion]
 	releases       leaderReleases
@@ -157,7 +157,10 @@ func (r *Replica) durable(quorum int, counts func(*follower) bool) clustermap.Se
 			synced.add(f.synced)
 		}
 	}
-	return min(synced.reachedBy(quorum), broken.If("R3 a commit does not wait for the primary's disk", r.End().Seq, r.synced))
+	if broken.Enabled && broken.Rule("R3 a commit does not wait for the primary's disk") {
+		return synced.reachedBy(quorum)
+	}
+	return min(synced.reachedBy(quorum), r.synced)
 }
 
 func (r *Replica) stepLeader() {

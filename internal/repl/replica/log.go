@@ -7,6 +7,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/replog"
 )
 
+// This file keeps a replica's entries: the newest in memory, and all in the node's shared Log, which it tells what may
+// be trimmed.
+
 // A backup that is catching up may fill only this fraction of the memory for entries. The rest is for partitions with clients waiting.
 const backupTailDivisor = 4
 

@@ -26,7 +26,7 @@ const (
 func (h *Host) rankPeers() {
 	var uncovered []*leader
 	for _, r := range h.replicas {
-		if r != nil && r.lead != nil && len(r.lead.witnesses) >= r.lead.quorum() {
+		if r != nil && r.lead != nil && len(r.lead.voters) >= r.lead.quorum() {
 			uncovered = append(uncovered, r.lead)
 		}
 	}
@@ -37,7 +37,7 @@ func (h *Host) rankPeers() {
 		covers := make([]int, len(h.peerByNode))
 		var candidates []*peer
 		for _, l := range uncovered {
-			for _, p := range l.witnesses {
+			for _, p := range l.voters {
 				covers[p.member.Node]++
 				if covers[p.member.Node] == 1 && p.rank > rank {
 					candidates = append(candidates, p)
@@ -78,9 +78,9 @@ func (p *peer) isMuchSlowerThan(other *peer) bool {
 	return usual > 0 && p.asking.usualWithSync > usual+max(usual, leastGain)
 }
 
-// chooseWitnesses returns the peers that should confirm the next reads.
-func (l *leader) chooseWitnesses() (chosen bestPeers) {
-	for _, p := range l.witnesses {
+// chooseVoters returns the peers that should confirm the next reads.
+func (l *leader) chooseVoters() (chosen bestPeers) {
+	for _, p := range l.voters {
 		chosen.offer(p, l.quorum())
 	}
 	return chosen
@@ -112,5 +112,5 @@ func (h *Host) hedge(p *peer) {
 	if !link.late {
 		return
 	}
-	h.askOtherWitnesses(p)
+	h.askOtherVoters(p)
 }

@@ -28,13 +28,13 @@ type peer struct {
 	silent    bool
 	suspected bool
 	health    health // as its last frame said
-	// falseAlarms counts recent suspicions that it lived through. Each but the first
-	// buys it more patience, so that an overloaded cluster does not elect in circles.
+	// falseAlarms counts the recent times that it was suspected and turned out to be alive. Each but the first lengthens its
+	// timeout, so that an overloaded cluster does not fail over in circles.
 	falseAlarms int
 	alarmAt     time.Duration
-	// lull is its longest recent silence that raised no alarm. A near miss buys
-	// patience too, so a jittery machine need not pay for that with a failover.
-	lull time.Duration
+	// longestGap is its longest recent silence that did not get it suspected. It is given twice as long from then on, so a
+	// jittery machine need not first cause a failover.
+	longestGap time.Duration
 	// unwatched is how long this process has not run since the peer was last heard.
 	unwatched time.Duration
 	// spacing is how far apart its frames have just been, up to Heartbeat.
@@ -58,9 +58,9 @@ type peer struct {
 const (
 	maxFalseAlarms = 12
 	alarmMemory    = 10 * time.Second // one false alarm is forgiven after this long
-	lullFading     = 200              // a lull is forgotten this many times slower than it lasted
+	gapFading      = 200              // a gap is forgotten this many times slower than it lasted
 	spacingFading  = 10               // and so is a spacing
-	maxLullCredit  = 4                // near misses buy this many times Silence at most
+	maxGapCredit   = 4                // gaps lengthen a timeout to this many times Silence at most
 )
 
 // Peers returns the members to which the caller should keep links.
@@ -165,11 +165,11 @@ func (h *Host) heard(p *peer, state health) {
 		p.contacted, p.heardAt, p.wellAt, p.spacing = true, h.now, h.now, h.tuning.Heartbeat
 		h.startFrame(p, 0)
 	}
-	// A silence that no amount of patience would have covered was a real outage, and buys none.
-	if lull := h.now - p.heardAt; !p.suspected && 2*lull <= maxLullCredit*h.tuning.Silence {
-		p.lull = max(p.lull, lull)
-	}
+	// A silence that no amount of patience would have covered was a real outage, and says nothing about jitter.
 	gap := h.now - p.heardAt
+	if !p.suspected && 2*gap <= maxGapCredit*h.tuning.Silence {
+		p.longestGap = max(p.longestGap, gap)
+	}
 	p.spacing = min(max(gap, p.spacing-gap/spacingFading), h.tuning.Heartbeat)
 	p.heardAt, p.unwatched, p.silent, p.health = h.now, 0, false, state
 	// When this disk is stalled too, no other primary would do better.
@@ -199,7 +199,7 @@ func (h *Host) tickPeers(sinceLastTick time.Duration) {
 		if p.falseAlarms > 0 && h.now-p.alarmAt > alarmMemory {
 			p.falseAlarms, p.alarmAt = p.falseAlarms-1, h.now
 		}
-		p.lull = max(0, p.lull-sinceLastTick/lullFading)
+		p.longestGap = max(0, p.longestGap-sinceLastTick/gapFading)
 		p.unwatched += absent
 		patience := p.spacing + h.lessUnwatched(p, max(h.patience(p), usual))
 		p.silent = p.silent || h.now-p.heardAt > patience
@@ -226,16 +226,17 @@ func (h *Host) patience(p *peer) time.Duration {
 	// Whatever holds a heartbeat up does so for longer on crowded machines.
 	crowded := time.Duration(float64(silence) * min(h.vitals.Crowding(), maxFalseAlarms-1))
 	alarmed := silence * time.Duration(max(p.falseAlarms-1, 0))
-	return max(silence-h.tuning.Heartbeat/2+max(crowded, alarmed), 2*p.lull-p.spacing)
+	return max(silence-h.tuning.Heartbeat/2+max(crowded, alarmed), 2*p.longestGap-p.spacing)
 }
 
-// lessUnwatched keeps crowding from counting twice. It lengthens the patience, and also makes most ticks late, which
-// stops the peer's clock. So that time comes off the part of the patience that the peer itself has given no cause for.
+// lessUnwatched shortens a timeout by the time for which this process did not run. On a crowded machine patience is
+// already longer, and tickPeers also leaves that time out of the peer's silence, so it would count twice. The part of
+// the timeout that the peer has earned by its own gaps and false alarms stays.
 func (h *Host) lessUnwatched(p *peer, patience time.Duration) time.Duration {
 	if !p.contacted || p.link.Condition() == vitals.Congested {
 		return patience
 	}
-	watched := h.tuning.Silence * time.Duration(maxLullCredit+p.falseAlarms)
+	watched := h.tuning.Silence * time.Duration(maxGapCredit+p.falseAlarms)
 	return max(patience-p.unwatched, min(patience, watched))
 }
 

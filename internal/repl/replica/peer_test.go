@@ -8,17 +8,17 @@ import (
 )
 
 func TestPatienceIsSharedOnlyWhenMostPeersAreSlow(t *testing.T) {
-	const peers, lull = 6, 200 * time.Millisecond
+	const peers, gap = 6, 200 * time.Millisecond
 	for slow, wantSuspected := range map[int]bool{0: true, peers / 2: true, peers/2 + 1: false} {
 		h := &Host{tuning: DefaultTuning()}
 		for i := range peers {
 			p := &peer{contacted: true}
 			if i < slow {
-				p.lull = lull
+				p.longestGap = gap
 			}
 			h.peers = append(h.peers, p)
 		}
-		h.SetTime(lull)
+		h.SetTime(gap)
 		h.tickPeers(h.tuning.Tick)
 		if punctual := h.peers[peers-1]; punctual.suspected != wantSuspected {
 			t.Errorf("with %d slow peers of %d, one that was never slow before is suspected: %v", slow, peers, punctual.suspected)

@@ -38,7 +38,8 @@ func (h *Host) prefetchSynced() {
 	}
 }
 
-// PrefetchForReading fetches what a read needs. It takes all the replicas through each level of their pointers together.
+// PrefetchForReading fetches what a read needs of some replicas. It takes them all through each level of their pointers
+// together.
 func PrefetchForReading(replicas []*Replica) {
 	for _, r := range replicas {
 		prefetch.Value(r)

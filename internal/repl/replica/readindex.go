@@ -24,7 +24,8 @@ type indexQuestion struct {
 	index readIndex
 }
 
-// takeQuestion ignores one that comes while the primary could not read either. The backup asks again, or gives up.
+// takeQuestion takes a request for a read index. It ignores one that comes while the primary could not read either, and
+// the backup then asks again or gives up.
 func (f *follower) takeQuestion(ticket uint64) {
 	r, h := f.replica, f.replica.host
 	if !r.Serving() && !broken.Rule("B2 a primary gives an index before it serves") || !h.KnowsTime() {
@@ -48,11 +49,12 @@ func (r *Replica) answerQuestions() {
 	}
 }
 
-// hasConfirmed takes a question for its asker's echo, since that was not sealed when it
-// asked, after its reads had arrived (B2). So three copies need no round, and five one more backup's.
+// hasConfirmed reports whether a quorum has shown that an index was current. The question itself counts as its asker's
+// echo, since the asker was not sealed when it asked, which was after its reads had arrived (B2). So three copies need
+// no round at all, and five need one more backup's.
 func (l *leader) hasConfirmed(q *indexQuestion) bool {
 	echoes := 0
-	for _, p := range l.witnesses {
+	for _, p := range l.voters {
 		if p == q.asker || p.echoed >= q.round {
 			echoes++
 		}

@@ -96,7 +96,7 @@ func (f *follower) noteReadiness(unready bool) {
 	} else if f.readinessAwaited() {
 		f.replica.Watch()
 	}
-	f.timeLap()
+	f.measureCatchUp()
 }
 
 // readinessAwaited reports whether a handover or the end of a move may be waiting for the follower.

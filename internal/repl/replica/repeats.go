@@ -8,12 +8,13 @@ import "time"
 // mostResends bounds the pause between two questions to a follower, in times Tuning.Resend.
 const mostResends = 8
 
-// questions spaces a leader's probes and empty appends while a follower answers none. The zero value awaits nothing.
-type questions struct{ askedAt, pause time.Duration }
+// A backoff spaces a leader's probes and empty appends while a follower answers none. The zero value lets the next one
+// go at once.
+type backoff struct{ askedAt, pause time.Duration }
 
 // mayAsk reports whether the follower may be asked again now, and if so counts the question.
 func (f *follower) mayAsk() bool {
-	h, q := f.replica.host, &f.questions
+	h, q := f.replica.host, &f.backoff
 	if h.now-q.askedAt < q.pause {
 		return false
 	}

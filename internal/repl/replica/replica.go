@@ -9,8 +9,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/replog"
 )
 
-// Replica is this node's copy of one partition. In each epoch it leads, follows
-// or is sealed.
+// A Replica is this node's copy of one partition. In each epoch it leads, follows, or is sealed while the controllers
+// choose a leader.
 type Replica struct {
 	host    *Host
 	service Service
@@ -24,9 +24,10 @@ type Replica struct {
 	applied      clustermap.Seq
 	backlog      fifo.Queue[replog.Entry] // read back from the log, to be applied
 	backlogBytes int                      // set aside for that
-	// replayTime is how long the entries up to applied took, or longReplay more if some ran before this replica was opened.
+	// replayTime estimates how long another node would need to replay the log up to applied. It starts at longReplay if some
+	// of those entries were applied before this replica was opened.
 	replayTime time.Duration
-	// awaitsBacklog holds from asking for a read until it ends, and readsBacklog from its start.
+	// awaitsBacklog is set from RequestBacklog until the entries have come, and readsBacklog once their read has begun.
 	awaitsBacklog, readsBacklog bool
 	// damaged says that the applied data cannot be trusted until a snapshot replaces it.
 	damaged bool
@@ -202,7 +203,7 @@ func (r *Replica) noteChange() {
 	r.service.Changed()
 }
 
-// Watch schedules ticks until tick finds nothing left to time.
+// Watch has the replica and its Service ticked, until neither has a timer running. An idle replica gets no ticks.
 func (r *Replica) Watch() {
 	if !r.watched {
 		r.watched = true

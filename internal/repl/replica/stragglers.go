@@ -16,7 +16,8 @@ type stragglerWait struct {
 	since time.Duration
 }
 
-// keepsPace reports whether commits wait for the follower. While they don't, its lag is seen to swing up to twice its true one.
+// keepsPace reports whether commits wait for the follower. Its measured lag may be twice its true one while they do not,
+// hence the factor.
 func (f *follower) keepsPace() bool {
 	h, p := f.replica.host, f.peer
 	return f.working() && !p.suspected && !p.ailing() && h.now >= p.passedUntil &&

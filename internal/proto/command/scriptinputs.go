@@ -9,16 +9,16 @@ import (
 )
 
 // What a script will ask about subscribers is not known until it runs. A run that lacks an answer is therefore undone, on every
-// replica alike. The primary then asks the hubs, and starts the call again with a briefing at the end of its census:
+// replica alike. The primary then asks the hubs, and starts the call again with these inputs behind its counts:
 //
-//	briefing | seed | seed's version | time | fenced | failure: bytes | answers: bytes |
+//	inputs   | seed | seed's version | time | fenced | failure: bytes | answers: bytes |
 //	answers  | ( 2 × kind + sharded | name: bytes | neutral reply: bytes ) ... |
 
 // MaxAnswerBytes bounds the Answers that a primary gathers for one call.
 const MaxAnswerBytes = 1 << 20
 
-// A Briefing is what a call's scripts are told. It needs clustermap.Level5.
-type Briefing struct {
+// ScriptInputs are what a call's scripts are told. They need clustermap.Level5.
+type ScriptInputs struct {
 	Draw
 	// Fenced is for [Call.IsFenced].
 	Fenced bool
@@ -27,7 +27,7 @@ type Briefing struct {
 	Answers Answers
 }
 
-// A Draw is what sets two runs of a call on the same data apart. In a Briefing, each part that is not zero is repeated.
+// A Draw is what sets two runs of a call on the same data apart. In ScriptInputs, each part that is not zero is repeated.
 type Draw struct {
 	Seed, SeedVersion uint64
 	Now               int64
@@ -57,9 +57,9 @@ func (a Answers) All() iter.Seq2[Question, []byte] {
 	}
 }
 
-// Extended returns a briefing with all of this one's answers, and those of a later one to other questions. Either may be nil.
-func (b *Briefing) Extended(later *Briefing) *Briefing {
-	var whole Briefing
+// Extended returns inputs with all of these answers, and those of later inputs to other questions. Either may be nil.
+func (b *ScriptInputs) Extended(later *ScriptInputs) *ScriptInputs {
+	var whole ScriptInputs
 	if b != nil {
 		whole.Answers = slices.Clip(b.Answers)
 	}
@@ -75,8 +75,8 @@ func (b *Briefing) Extended(later *Briefing) *Briefing {
 	return &whole
 }
 
-// AppendTo appends the briefing to a payload that has its counts. A nil one adds nothing.
-func (b *Briefing) AppendTo(payload []byte) []byte {
+// AppendTo appends the inputs to a payload that has its counts. Nil adds nothing.
+func (b *ScriptInputs) AppendTo(payload []byte) []byte {
 	if b == nil {
 		return payload
 	}
@@ -91,14 +91,14 @@ func (b *Briefing) AppendTo(payload []byte) []byte {
 // IsFenced reports whether the primary keeps all that must follow the call out of the log, until it has been applied.
 // If its script lacks an answer or meets a limit, other clients' writes then need not be skipped.
 func (c *Call) IsFenced() bool {
-	return c.Take != nil || c.StepHeader != nil || c.Briefing != nil && c.Briefing.Fenced
+	return c.Take != nil || c.StepHeader != nil || c.Inputs != nil && c.Inputs.Fenced
 }
 
-// WithBriefing returns a copy of the call's payload that has another.
-func (c *Call) WithBriefing(payload []byte, b *Briefing) []byte {
-	return b.AppendTo(slices.Clip(payload[:len(payload)-c.briefingBytes]))
+// WithInputs returns a copy of the call's payload that has other inputs.
+func (c *Call) WithInputs(payload []byte, b *ScriptInputs) []byte {
+	return b.AppendTo(slices.Clip(payload[:len(payload)-c.inputsBytes]))
 }
 
-func readBriefing(in *wire.Reader) *Briefing {
-	return &Briefing{Draw{in.Uint(), in.Uint(), int64(in.Uint())}, in.Uint() != 0, Error(in.Bytes()), in.Bytes()}
+func readScriptInputs(in *wire.Reader) *ScriptInputs {
+	return &ScriptInputs{Draw{in.Uint(), in.Uint(), int64(in.Uint())}, in.Uint() != 0, Error(in.Bytes()), in.Bytes()}
 }

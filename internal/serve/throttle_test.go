@@ -84,8 +84,8 @@ func TestCostlyWritesLeaveAnUnreadyReplicaTimeToCatchUp(t *testing.T) {
 	const length = 2 * time.Minute
 	for _, cost := range []time.Duration{20 * time.Millisecond, 3 * time.Second} {
 		for name, c := range map[string]struct {
-			setUp func(*unitingPrimary)
-			rests bool
+			setUp     func(*unitingPrimary)
+			throttles bool
 		}{
 			"all ready":       {func(*unitingPrimary) {}, false},
 			"backup unready":  {func(p *unitingPrimary) { p.backupIsReady = false }, true},
@@ -99,7 +99,7 @@ func TestCostlyWritesLeaveAnUnreadyReplicaTimeToCatchUp(t *testing.T) {
 			p := newUnitingPrimary(cost)
 			c.setUp(p)
 			p.sendSteadily(length, union, union)
-			if rested := p.done < length/3; rested != c.rests || p.done < length/5 {
+			if throttled := p.done < length/3; throttled != c.throttles || p.done < length/5 {
 				t.Errorf("%s: unions of %v ran for %v of %v", name, cost, p.done, length)
 			}
 		}
@@ -112,7 +112,7 @@ func TestMuchSlowerBackupCatchesUpWithCostlyWrites(t *testing.T) {
 		p := newUnitingPrimary(cost)
 		slow := p.fixture.AddBackup(false)
 		p.do(union, nil)
-		appliedAt, hasCaughtUp, mostRest := head, false, 0
+		appliedAt, hasCaughtUp, mostDivisor := head, false, 0
 		for !hasCaughtUp && p.r.host.now < 20*time.Minute {
 			p.run(cost, func() {
 				if p.r.running != nil {
@@ -125,12 +125,12 @@ func TestMuchSlowerBackupCatchesUpWithCostlyWrites(t *testing.T) {
 				if now := p.r.host.now; now-appliedAt >= time.Duration(slowness)*cost && !hasCaughtUp {
 					appliedAt = now
 					slow.Ack(slow.Applied()+1, false)
-					hasCaughtUp, mostRest = slow.Applied() == p.r.Applied(), max(mostRest, p.r.CatchUpDivisor())
+					hasCaughtUp, mostDivisor = slow.Applied() == p.r.Applied(), max(mostDivisor, p.r.CatchUpDivisor())
 				}
 			})
 		}
-		if !hasCaughtUp || mostRest > replica.LeastDivisor*slowness {
-			t.Errorf("%d times slower: it has applied %d of %d, and unions got down to 1/%d of the time", slowness, slow.Applied(), p.r.Applied(), mostRest)
+		if !hasCaughtUp || mostDivisor > replica.LeastDivisor*slowness {
+			t.Errorf("%d times slower: it has applied %d of %d, and unions got down to 1/%d of the time", slowness, slow.Applied(), p.r.Applied(), mostDivisor)
 		}
 	}
 }
@@ -153,7 +153,7 @@ func TestBriefWritesDoNotFollowAMuchSlowerBackup(t *testing.T) {
 	}
 }
 
-func TestCheapWritesOfTheSameConnectionGoOnDuringARest(t *testing.T) {
+func TestCheapWritesOfTheSameConnectionGoOnWhileOthersAreThrottled(t *testing.T) {
 	p := newUnitingPrimary(time.Second)
 	p.backupIsReady = false
 	if served := p.sendSteadily(time.Minute, union, "INCR {k}count"); served[0] < 10 || served[1] < 500*served[0] {
@@ -161,7 +161,7 @@ func TestCheapWritesOfTheSameConnectionGoOnDuringARest(t *testing.T) {
 	}
 }
 
-func TestCheapScriptsAndBlocksGoOnWhileCostlyOnesRest(t *testing.T) {
+func TestCheapScriptsAndBlocksGoOnWhileCostlyOnesAreThrottled(t *testing.T) {
 	for costly, cheap := range map[string]string{
 		scriptCall(1, "slow"):    scriptCall(2, "quick"),
 		"INCR {k}count;" + union: "INCR {k}count; ZINCRBY {k}board 1 alice",
@@ -174,7 +174,7 @@ func TestCheapScriptsAndBlocksGoOnWhileCostlyOnesRest(t *testing.T) {
 	}
 }
 
-func TestBriefCostlyWritesDoNotWaitOutTheRestsOfLongOnes(t *testing.T) {
+func TestBriefCostlyWritesDoNotWaitForTheThrottlingOfLongOnes(t *testing.T) {
 	p := newUnitingPrimary(2 * time.Second)
 	p.backupIsReady = false
 	if p.sendSteadily(2*time.Minute, union, "ZADD {k}board 1 alice"); p.refused[1] > 0 || p.done > 40*time.Second || p.done < 10*time.Second {
@@ -182,7 +182,7 @@ func TestBriefCostlyWritesDoNotWaitOutTheRestsOfLongOnes(t *testing.T) {
 	}
 }
 
-func TestCostlyScriptsRestAlthoughEachIsNew(t *testing.T) {
+func TestCostlyScriptsAreThrottledAlthoughEachIsNew(t *testing.T) {
 	p := newUnitingPrimary(time.Second)
 	p.backupIsReady = false
 	p.do(scriptCall(0, "slow"), nil)
@@ -200,7 +200,7 @@ func TestCostlyScriptsRestAlthoughEachIsNew(t *testing.T) {
 	}
 }
 
-func TestOneLongWriteBringsNoRest(t *testing.T) {
+func TestOneLongWriteIsNotThrottled(t *testing.T) {
 	p := newUnitingPrimary(3 * time.Second)
 	p.backupIsReady = false
 	if served := p.sendSteadily(7*time.Second, union); served[0] != 2 {

@@ -6,8 +6,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// This file keeps a primary from logging faster than it and its backups apply. A request
-// that is still held can be refused or dropped, and an entry in the log cannot.
+// This file keeps a primary from logging faster than it and its backups apply. A request that is still held can be
+// refused or dropped, and an entry in the log cannot, so any queue should form outside it.
 
 const (
 	// logAhead is how much work the log may hold that has not been applied, and mostAhead how much when commits are slow.
@@ -33,8 +33,8 @@ type window struct {
 // noteEntryCost learns from an entry that has run.
 func (w *window) noteEntryCost(ran time.Duration) { w.entryCost += (ran - w.entryCost) / costMemory }
 
-// isOpen reports whether a serving primary may log another request. One that
-// can't commit yet stays out of the log too.
+// isOpen reports whether a serving primary may log another request. It may not while too few backups work, since that
+// request could not commit.
 func (w *window) isOpen() bool {
 	r := w.replica
 	unapplied := r.End().Seq - r.Applied()
@@ -61,8 +61,9 @@ func (w *window) workAllowed() time.Duration {
 	return min(max(r.host.now-r.inflight.writes.Front().started, logAhead), mostAhead)
 }
 
-// entryInterval returns how often entries have been applied while the oldest write waited, once that is long. On a
-// busy core it is much more than their cost. Waiting for a sync is no sign of that, and the window must cover it.
+// entryInterval returns the time between two applied entries, as measured while the oldest write has waited, or zero if
+// that is too short to tell. On a busy core it is much longer than an entry's own cost. Time spent waiting for a commit
+// does not count, since the window must stay open through a slow sync.
 func (w *window) entryInterval() time.Duration {
 	r := w.replica
 	if r.inflight.writes.Len() == 0 {
@@ -92,8 +93,9 @@ func (w *window) lagAllowed() clustermap.Seq {
 	return clustermap.Seq(min(max(lagPeriod/max(w.entryCost, 1), leastWindow), leastLag))
 }
 
-// tickPace judges the backups once a period. One that stops applying, as while it loads a board, is not waited
-// for: that would turn its pause into the clients' own. It has stopped once it takes twice as long as it last did.
+// tickPace judges once in a period whether the backups lag. Backups that have stopped applying, as while they load a
+// large board, do not count as lagging, or their pause would become the clients'. They have stopped once they take twice
+// as long over an entry as they last did.
 func (w *window) tickPace() {
 	r := w.replica
 	pace, now := &r.lead.pace, r.host.now
@@ -122,4 +124,11 @@ func (w *window) outrunsBackups() bool {
 	}
 	applied := max(r.BackupsApplied(), pace.applied)
 	return applied+w.lagAllowed() < r.Commit() && r.End().Seq-pace.end >= (applied-pace.applied)*3/4
+}
+
+// outrunsRestart narrows the window after a stop of the log, to as many entries as have been applied since. In a
+// pipeline whose every write stops the log, the later writes would otherwise be logged again for each of the earlier.
+func (w *window) outrunsRestart(unapplied clustermap.Seq) bool {
+	r := w.replica
+	return r.lead.restartedAt != 0 && r.Applied() < r.lead.restartedAt+unapplied
 }

@@ -18,7 +18,7 @@ func TestScriptsAskNothingBelowLevel5(t *testing.T) {
 	n.expect("EVAL return(redis.pcall('pubsub','numpat').err) 1 k", `"ERR This Valkey command is not allowed from script"`)
 }
 
-func TestScriptThatDropsItsCountNeedsNoBriefing(t *testing.T) {
+func TestScriptThatDropsItsCountNeedsNoInputs(t *testing.T) {
 	n := newSteppingNode(t)
 	n.expect("EVAL redis.call('publish','news','m')return(redis.call('incr','k')) 1 k", ":1")
 }
@@ -33,8 +33,8 @@ func TestShareKeepsItsFirstAnswers(t *testing.T) {
 	payload := step.AppendPayload(nil, n.block(splitBlock(line)...))
 	n.apply(n.nextEntry(payload), nil)
 	for _, count := range []int64{3, 4} {
-		b := command.Briefing{Answers: command.Answers{}.Append(command.Question{Name: "news"}, resp.AppendInt(nil, count))}
-		n.apply(n.nextEntry(b.AppendTo(command.WithCensus(payload, nil))), new(call.Reply))
+		b := command.ScriptInputs{Answers: command.Answers{}.Append(command.Question{Name: "news"}, resp.AppendInt(nil, count))}
+		n.apply(n.nextEntry(b.AppendTo(command.WithCounts(payload, nil))), new(call.Reply))
 	}
 	n.reopen()
 	a.prepare(line, "agreed *[:3]")

@@ -10,9 +10,11 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// A backup applies a cheap entry much faster than its primary serves it, and so catches up under any load of those.
-// A costly entry takes both equally long. So while a replica is unready, a node runs costly entries for only a part
-// of the time. Only the kinds of write that have been costly wait, and for a bounded time, however slow the replica is.
+// A backup applies a cheap entry much faster than its primary serves it, so it catches up under any load of those. A
+// costly entry takes both equally long. So while a replica is unready, its primary's node gives costly entries only a
+// part of the time.
+//
+// Only the kinds of write that have been costly are held, so score updates go on beside a stream of large unions.
 
 const (
 	// costlyEntry is about ten times what serving a request adds to applying it.
@@ -21,15 +23,16 @@ const (
 	briefEntry = 10 * time.Millisecond
 	// A kind of write waits once it has taken leastCostlyWork, and one part in minorDivisor of what the costliest has.
 	leastCostlyWork, minorDivisor = 50 * time.Millisecond, 8
-	// mostKinds bounds an account. Further variants count only as their families.
+	// mostKinds bounds the kinds that are told apart. Further variants count only as their families.
 	mostKinds = 4096
 	// variantCommands is how many of a block's commands tell it from others.
 	variantCommands = 256
 )
 
-// rests is the account of all a node's primaries, since a backup's node has one core for all that it must catch up with.
-type rests struct {
-	// until is when the costly entries so far will have had only their part of the time.
+// throttle accounts for the costly entries of all a node's primaries together, since a backup's node has one core for
+// all that it must catch up with.
+type throttle struct {
+	// until is when the throttle opens: by then the costly entries so far will have had only their part of the time.
 	until time.Duration
 	// chargedTo is when the last entry that paused ended. The time in which several ran counts once.
 	chargedTo time.Duration
@@ -48,14 +51,17 @@ type writeKind struct {
 	variant uint64
 }
 
-// family stands for all the variants that are new to an account, since a client may never send the same one twice.
+// family returns the kind that stands for all variants which have not been seen before. A client may never send the same
+// one twice, as when it builds each script anew.
 func (k writeKind) family() writeKind { return writeKind{partition: k.partition, spec: k.spec} }
 
 type costlyWork struct {
 	total, longest time.Duration
-	// hasBrief spares a kind the longer rests for a slow backup, so that a hot board never follows a limping machine.
+	// hasBrief says that some entry of this kind was brief. Such a kind is throttled only by the least divisor, however slow
+	// a backup is, so that one limping machine cannot slow a hot board down to its own speed.
 	hasBrief bool
-	// until is when it will have had only an equal share of the costly entries' time. It waits no longer for others' sake.
+	// until is when this kind will have had only an equal share of the costly entries' time. It is not held beyond that on
+	// account of other kinds.
 	until time.Duration
 }
 
@@ -88,12 +94,12 @@ func variantOf(commands []command.Command) uint64 {
 	return hash.Sum64()
 }
 
-// noteEntryTime follows the applying of an entry.
+// noteEntryTime charges an entry that has been applied to the throttle, if some replica is catching up.
 func (r *partition) noteEntryTime(c *runningCall) {
-	h, s := r.host, &r.host.rests
+	h, s := r.host, &r.host.throttle
 	took := c.took()
 	cheap := took <= costlyEntry
-	if cheap && h.now >= s.until || r.lead == nil || !isCommand(c.call) || !r.AwaitsReadiness() {
+	if cheap && h.now >= s.until || r.lead == nil || !isCommand(c.call) || !r.HasUnreadyReplica() {
 		return
 	}
 	kind := r.kindOf(c.call)
@@ -121,7 +127,7 @@ func (r *partition) noteEntryTime(c *runningCall) {
 	s.addWork(kind, took, h.now, divisor)
 }
 
-func (s *rests) addWork(kind writeKind, took, now time.Duration, divisor int) {
+func (s *throttle) addWork(kind writeKind, took, now time.Duration, divisor int) {
 	if s.byKind == nil {
 		s.byKind = map[writeKind]costlyWork{}
 	}
@@ -139,23 +145,23 @@ func (s *rests) addWork(kind writeKind, took, now time.Duration, divisor int) {
 	s.byKind[kind] = work
 }
 
-func (s *rests) isMajor(work costlyWork) bool {
+func (s *throttle) isMajor(work costlyWork) bool {
 	return work.repeated() >= max(leastCostlyWork, s.most/minorDivisor)
 }
 
-func (s *rests) workOf(kind writeKind) costlyWork {
+func (s *throttle) workOf(kind writeKind) costlyWork {
 	if work, known := s.byKind[kind]; known {
 		return work
 	}
 	return s.byKind[kind.family()]
 }
 
-// restsFrom reports whether a prepared write must wait for a replica to catch up.
-func (r *partition) restsFrom(p *pending) bool {
-	s, now := &r.host.rests, r.host.now
+// isThrottled reports whether a prepared write must wait so that a replica can catch up.
+func (r *partition) isThrottled(p *pending) bool {
+	s, now := &r.host.throttle, r.host.now
 	if now >= s.until || s.most < leastCostlyWork || !isCommand(p.Call) || settles(p.Request) {
 		return false
 	}
 	work := s.workOf(r.kindOf(p.Call))
-	return now < work.until && s.isMajor(work) && r.AwaitsReadiness()
+	return now < work.until && s.isMajor(work) && r.HasUnreadyReplica()
 }

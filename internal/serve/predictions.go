@@ -8,25 +8,26 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// usualQuestions has what scripts have lately lacked. Asking that first spares their later calls a stop of the log each.
-// A wrong guess costs only time.
-type usualQuestions map[command.Digest][]usualQuestion
+// predictions has the questions about subscribers that each script has lately lacked answers to. Asking those before its
+// next calls are logged spares each a second run. A wrong prediction costs only time, since a script uses an answer only
+// for the very question that it asks.
+type predictions map[command.Digest][]prediction
 
-// A usualQuestion's channel is its Name, followed by one of the command's arguments and a suffix unless argument is zero.
-type usualQuestion struct {
+// A prediction's channel is its Name, followed by one of the command's arguments and a suffix unless argument is zero.
+type prediction struct {
 	command.Question
 	argument int
 	suffix   string
 }
 
-const mostUsualScripts, mostUsualQuestions, mostUsualArguments = 256, 16, 64
+const mostPredictedScripts, mostPredictions, mostArgumentsSearched = 256, 16, 64
 
 // firstScript returns nil if the call has none whose digest is at hand.
 func firstScript(c *call.Call) *command.Command {
 	if !isCommand(c) {
 		return nil
 	}
-	for i := range min(len(c.Commands), mostUsualArguments) {
+	for i := range min(len(c.Commands), mostArgumentsSearched) {
 		if cmd := &c.Commands[i]; cmd.Spec.Is(command.NamesScript) {
 			return cmd
 		}
@@ -34,7 +35,7 @@ func firstScript(c *call.Call) *command.Command {
 	return nil
 }
 
-func (u usualQuestions) of(c *call.Call) (questions []command.Question) {
+func (u predictions) of(c *call.Call) (questions []command.Question) {
 	script := firstScript(c)
 	if script == nil {
 		return nil
@@ -51,23 +52,24 @@ func (u usualQuestions) of(c *call.Call) (questions []command.Question) {
 	return questions
 }
 
-// learn also keeps a channel as it is, once it has guessed for the script before. An argument may be in its name by chance.
-func (u *usualQuestions) learn(c *call.Call, questions []command.Question) {
+// learn records the questions that a call has lacked answers to. From the second time on it also records each channel
+// literally, since an argument may have been part of the name only by chance.
+func (u *predictions) learn(c *call.Call, questions []command.Question) {
 	script := firstScript(c)
 	if script == nil {
 		return
 	}
-	if *u == nil || len(*u) >= mostUsualScripts {
-		*u = usualQuestions{}
+	if *u == nil || len(*u) >= mostPredictedScripts {
+		*u = predictions{}
 	}
 	known := (*u)[script.ScriptDigest()]
-	for _, q := range questions[:min(len(questions), mostUsualQuestions)] {
+	for _, q := range questions[:min(len(questions), mostPredictions)] {
 		if q.Kind > command.AskSubscribers { // the others go to every node
 			continue
 		}
-		usual := []usualQuestion{generalize(q, script.Args)}
+		usual := []prediction{generalize(q, script.Args)}
 		if len(known) > 0 {
-			usual = append(usual, usualQuestion{Question: q})
+			usual = append(usual, prediction{Question: q})
 		}
 		for _, form := range usual {
 			if !slices.Contains(known, form) {
@@ -75,14 +77,14 @@ func (u *usualQuestions) learn(c *call.Call, questions []command.Question) {
 			}
 		}
 	}
-	(*u)[script.ScriptDigest()] = known[max(len(known)-mostUsualQuestions, 0):]
+	(*u)[script.ScriptDigest()] = known[max(len(known)-mostPredictions, 0):]
 }
 
 // generalize looks for the longest key or argument in a channel's name.
-func generalize(q command.Question, args [][]byte) usualQuestion {
+func generalize(q command.Question, args [][]byte) prediction {
 	const firstKey = 3
-	usual, longest := usualQuestion{Question: q}, 0
-	for i := firstKey; i < min(len(args), mostUsualArguments); i++ {
+	usual, longest := prediction{Question: q}, 0
+	for i := firstKey; i < min(len(args), mostArgumentsSearched); i++ {
 		if len(args[i]) <= longest || len(args[i]) > len(q.Name) {
 			continue
 		}

@@ -8,11 +8,11 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file is the replicas' part in telling scripts about subscribers. See command.Briefing.
+// This file is the replicas' part in telling scripts about subscribers. See command.ScriptInputs.
 
 // repeatDraw follows the making of a call's scope.
 func (x *execution) repeatDraw() {
-	if b, s := x.call.Briefing, &x.scope; b != nil {
+	if b, s := x.call.Inputs, &x.scope; b != nil {
 		s.Seed, s.SeedVersion, s.Now = cmp.Or(b.Seed, s.Seed), b.SeedVersion, cmp.Or(b.Now, s.Now)
 	}
 }
@@ -22,8 +22,8 @@ func (x *execution) repeatDraw() {
 func (x *execution) undoGuesses(seed uint64) {
 	c, s := x.call, &x.scope
 	x.overGrant, x.metLimit, x.metLock, c.LockedKey = false, false, false, nil
-	if c.Briefing != nil && c.Briefing.Failure != "" {
-		x.refuse(string(c.Briefing.Failure))
+	if c.Inputs != nil && c.Inputs.Failure != "" {
+		x.refuse(string(c.Inputs.Failure))
 		return
 	}
 	x.out.Discard()
@@ -42,21 +42,21 @@ func (x *execution) undoGuesses(seed uint64) {
 	}
 }
 
-// briefShare returns a Prepare's lock with the answers of the entry, and gives the call those of that lock. An earlier
+// shareInputs returns a Prepare's lock with the answers of the entry, and gives the call those of that lock. An earlier
 // round or copy has the last word, since the coordinator may have its vote, which further answers can't change.
-func (x *execution) briefShare(lock, earlier *twophase.Lock) *twophase.Lock {
+func (x *execution) shareInputs(lock, earlier *twophase.Lock) *twophase.Lock {
 	c := x.call
 	if earlier == nil || !runsScript(c) {
 		return lock
 	}
 	var before command.Call
 	_ = before.Decode(earlier.Payload) // the lock was made from it
-	if before.Briefing == nil && c.Briefing == nil {
+	if before.Inputs == nil && c.Inputs == nil {
 		return lock
 	}
-	c.Briefing = before.Briefing.Extended(c.Briefing)
+	c.Inputs = before.Inputs.Extended(c.Inputs)
 	if lock == earlier {
-		return lock.WithPayload(before.WithBriefing(earlier.Payload, c.Briefing))
+		return lock.WithPayload(before.WithInputs(earlier.Payload, c.Inputs))
 	}
-	return lock.WithPayload(c.WithBriefing(c.Payload, c.Briefing))
+	return lock.WithPayload(c.WithInputs(c.Payload, c.Inputs))
 }

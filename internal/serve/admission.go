@@ -11,7 +11,10 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// admission decides when each of a replica's requests starts, and holds it until then. Held requests outlive an epoch.
+// This file decides when a request starts. Submit takes it, dispatch checks each thing that could hold it up, and it is
+// then logged or run.
+
+// admission decides when each of a partition's requests starts, and holds it until then. Held requests outlive an epoch.
 type admission struct {
 	replica *partition
 	held    heldRequests
@@ -35,12 +38,16 @@ type admission struct {
 	retry     func() // sets retryHeld
 }
 
+// A pending is a request with what the core notes about it. It is copied from queue to queue.
 type pending struct {
 	*call.Request
-	ticket           uint64
+	// ticket gives its order of arrival.
+	ticket uint64
+	// arrived is when its present wait began, and started when it was logged.
 	arrived, started time.Duration
 	// at is a write's entry, or the end of the log when a read ran.
-	at    clustermap.Position
+	at clustermap.Position
+	// round is the one whose echo confirms a read.
 	round uint64
 	// place is how many entries were unapplied once a write had been logged.
 	place clustermap.Seq
@@ -89,7 +96,7 @@ func (h *Host) Submit(request *call.Request) {
 	}
 }
 
-// queueAhead returns what the held requests wait for that a new one must not pass.
+// queueAhead returns why a new request must queue behind the held ones, or none if it may be dispatched at once.
 func (a *admission) queueAhead(request *call.Request) obstacle {
 	switch q := &a.held; {
 	case q.Len() == 0, settles(request):
@@ -140,14 +147,14 @@ func (a *admission) dispatch(p pending) obstacle {
 			return a.held.longWaitIfRoom()
 		}
 		return notLoaded
-	case a.awaitsCensus(p.Request, p.Call), a.yieldsToRerun(&p):
+	case a.awaitsLookup(p.Request, p.Call), a.yieldsToRerun(&p):
 		return a.held.longWaitIfRoom()
 	case p.Call.Level > r.LoggedLevel():
 		if p.Call.Level <= h.Level() {
-			return notLoaded // the next step logs it
+			return notLoaded // the next step logs the new level
 		}
 		a.refuseTooNew(p)
-	case p.Write && r.restsFrom(&p):
+	case p.Write && r.isThrottled(&p):
 		return a.held.longWaitIfRoom()
 	case p.Write && a.awaitsDiskSpace(p):
 		return noDiskSpace
@@ -200,13 +207,14 @@ func (a *admission) startWrite(p pending) {
 	}
 }
 
-// holdsBack reports whether the Machine has answered a request with a refusal that no write may pass.
+// holdsBack reports whether the Machine has answered a request with a refusal that must also stop the writes behind it.
 func holdsBack(request *call.Request) bool {
 	refusal, returnsData := command.RefusalIn(request.Reply.Body), !request.Write || request.Takes
 	return refusal == command.Restoring || refusal == command.Withheld && returnsData
 }
 
-// chargeRecall makes retries wait for the replica's time, as reads do. The log's window does not bound them.
+// chargeRecall counts an answer that needed no entry, such as a retry's stored reply, against the partition's time. The
+// window bounds only what is logged, so a flood of retries could otherwise take the whole core.
 func (a *admission) chargeRecall() {
 	r := a.replica
 	const usualTime = 10 * time.Microsecond
@@ -215,6 +223,7 @@ func (a *admission) chargeRecall() {
 	a.recalledIn = r.host.period.number
 }
 
+// logRequest proposes a request, and tells each part of admission that keeps track of what is in the log.
 func (a *admission) logRequest(p pending) {
 	r := a.replica
 	if step := p.Call.Step; step != nil && step.Kind == twophase.Finish && len(r.lead.takes) > 0 {
@@ -243,15 +252,17 @@ func (a *admission) logRequest(p pending) {
 	a.wake(true, fed...)
 }
 
-// startRead runs a read at once and then has it confirmed. One that must wait for a key to expire goes through the log instead.
+// startRead runs a read, for one slice at least.
 func (a *admission) startRead(p pending) {
 	r := a.replica
-	if p.Census != nil {
-		p.Call.Briefing = p.Census.Briefing
+	if p.Lookup != nil {
+		p.Call.Inputs = p.Lookup.Inputs
 	}
 	r.run(&runningCall{call: p.Call, pending: p, now: r.host.Now()})
 }
 
+// endRead takes a read that has run at the primary, and has it confirmed. One that has met an overdue key goes through
+// the log instead.
 func (a *admission) endRead(p pending, progress call.Progress) {
 	r := a.replica
 	if progress == call.NeedsLog {
@@ -279,18 +290,8 @@ func (a *admission) logRead(p pending) {
 	a.retry()
 }
 
-// chargeReply counts a reply that has just been built. That of a read is dropped at once if there is no room for it.
-// That of a write may be the only copy of what the write removed, so its room was reserved, as was that of an assured read.
-func chargeReply(request *call.Request) {
-	if request.ChargeReply() || request.Write || request.IsAssured() {
-		request.KeepReply()
-		return
-	}
-	request.DiscardReply()
-	request.Reply.Body = resp.AppendError(nil, command.ErrNoMemoryForReply.Error())
-}
-
-// refuseTooNew keeps a command out of the log until that has the command's level. Even a read might be logged.
+// refuseTooNew refuses a command that needs a higher feature level than the partition's log has. That includes reads,
+// since any of them might be logged.
 func (a *admission) refuseTooNew(p pending) {
 	r := a.replica
 	p.Reply.Body = resp.AppendError(p.Reply.Body, p.Call.TooNewFor(r.LoggedLevel()).Error())
@@ -298,4 +299,42 @@ func (a *admission) refuseTooNew(p pending) {
 		p.NoteRefusal()
 	}
 	r.host.finish(p.Request, call.Done)
+}
+
+// start is the end of dispatch. The request is prepared, and only a lock or the memory for its reply can still hold it
+// up.
+func (a *admission) start(p pending, logged bool) obstacle {
+	r, h := a.replica, a.replica.host
+	if a.followsHeldRun(&p) || a.followsFenced(&p) {
+		return lockedKey
+	}
+	if a.followsPatternRead(&p) {
+		return awaitsEarlier
+	}
+	a.summonGathered(&p)
+	if a.yieldsToWaiters(&p) {
+		return lockedKey
+	}
+	a.judgeTake(&p)
+	switch verdict := a.judgeLocks(&p, logged); {
+	case verdict == twophase.Hold:
+		return lockedKey
+	case verdict == twophase.Refuse:
+		p.Reply.Body = resp.AppendBulk(p.Reply.Body, (&twophase.Answer{Outcome: twophase.Locked}).AppendTrailer(nil))
+		h.finish(p.Request, call.Done)
+	case p.Write && p.Allowance != nil && !p.ReserveReply(h.Machine.ReplyBytes(r.id, p.Call)):
+		return noMemory
+	case logged || verdict == twophase.PassThroughLog:
+		a.startWrite(p)
+	default:
+		if a.startRead(p); a.readMetLock {
+			a.readMetLock = false
+			a.retry() // its Finish may be in the log already
+			if p.Call.LockedKey == nil && p.Lookup != nil {
+				return a.held.longWaitIfRoom()
+			}
+			return lockedKey
+		}
+	}
+	return none
 }
