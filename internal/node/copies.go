@@ -236,5 +236,6 @@ func (n *Node) receiveSnapshot(from clustermap.Member, conn *peer.Conn) error {
 		return errUnexpectedSnapshot
 	}
 	<-installed
+	n.messenger.noteSkip(p)
 	return conn.WriteFrame(nil)
 }

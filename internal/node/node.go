@@ -207,7 +207,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	n.librarian = newLibrarian(n)
 	serverConfig.Scripts = &n.librarian.Library
 	serverConfig.Users = n.openUsers(first)
-	n.messenger = newMessenger(n)
+	n.messenger = newMessenger(n, first)
 	serverConfig.Hub, serverConfig.Relay = n.messenger.hub, n.messenger.relay
 	n.slowLog, n.surveys = slowlog.New(n.config.Name, n.config.SlowerThan, n.config.SlowLogLength), semaphore.NewWeighted(concurrentSurveys)
 	serverConfig.SlowLog, serverConfig.Survey = n.slowLog, n.surveyCluster

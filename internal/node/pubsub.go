@@ -34,21 +34,31 @@ type messenger struct {
 	// Only sendMessages uses these. The standby has nothing of the partitions that the node leads in released.
 	standby  pubsub.Standby
 	released *clustermap.Map
+	// isReviewDue is set by a timer, which runs while awaitsReview.
+	awaitsReview bool
+	isReviewDue  atomic.Bool
 }
 
 // A publication has the messages of one call.
 type publication struct {
 	messages []command.Message
 	pubsub.Origin
+	// partition is set if the call has no reply to carry its messages.
+	partition clustermap.PartitionID
 	// These are set if this node logged the call.
 	admittedAt time.Time
 	sent       func()
 }
 
-func newMessenger(n *Node) *messenger {
+func newMessenger(n *Node, first *clustermap.Map) *messenger {
 	m := &messenger{node: n, hasWork: make(chan struct{}, 1), hasMap: make(chan struct{}, 1)}
 	m.relay = pubsub.NewRelay(n.life, m)
 	m.hub = pubsub.NewHub(n.self.Node, n.Map, m.relay, n.budget.clients/2)
+	for _, p := range first.Partitions {
+		if _, isReplica := p.Replica(n.self.Node); isReplica {
+			m.relay.NoteSkip(p.ID)
+		}
+	}
 	n.OnCore(func() { n.engine.OnUnsent = m.standBy })
 	n.tasks.Go(func() { m.upon(m.hasWork, m.sendMessages) })
 	n.tasks.Go(func() { m.upon(m.hasMap, m.hub.NoteMap) })
@@ -90,7 +100,7 @@ func (m *messenger) publish(request *call.Request, release func()) {
 			release()
 		}
 	}
-	m.enqueue(publication{request.Reply.Messages, pubsub.Origin{AppliedAt: time.Now()}, m.node.started.Add(request.AdmittedAt), sent})
+	m.enqueue(publication{request.Reply.Messages, pubsub.Origin{AppliedAt: time.Now()}, 0, m.node.started.Add(request.AdmittedAt), sent})
 }
 
 // CountSubscribers implements serve.Subscribers.
@@ -110,7 +120,7 @@ func (m *messenger) Answer(questions []command.Question, done func(command.Answe
 }
 
 func (m *messenger) standBy(id clustermap.PartitionID, entryTime int64, messages []command.Message) {
-	m.enqueue(publication{messages: messages, Origin: pubsub.Origin{Partition: id, Time: entryTime, AppliedAt: time.Now()}})
+	m.enqueue(publication{messages: messages, partition: id, Origin: pubsub.Origin{Time: entryTime, AppliedAt: time.Now()}})
 }
 
 func (m *messenger) enqueue(p publication) {
@@ -128,7 +138,7 @@ func (m *messenger) sendMessages() {
 	for _, p := range committed {
 		if p.sent != nil {
 			m.takeOver() // so that the last primary's messages go first
-		} else if m.leads(p.Partition) {
+		} else if m.leads(p.partition) {
 			m.released = nil
 		}
 		for _, message := range p.messages {
@@ -140,6 +150,30 @@ func (m *messenger) sendMessages() {
 		}
 	}
 	m.takeOver()
+	m.reviewStandby()
+}
+
+// reviewStandby runs a review some time after any work, and again for as long as the standby has more to do.
+func (m *messenger) reviewStandby() {
+	if m.isReviewDue.Swap(false) {
+		m.awaitsReview = false
+		if !m.standby.Review(m.relay, m.node.Map(), m.node.self.Node) {
+			return
+		}
+	}
+	if !m.awaitsReview {
+		m.awaitsReview = true
+		time.AfterFunc(pubsub.ReviewInterval, func() {
+			m.isReviewDue.Store(true)
+			raise(m.hasWork)
+		})
+	}
+}
+
+// noteSkip follows the installation of a snapshot.
+func (m *messenger) noteSkip(id clustermap.PartitionID) {
+	m.relay.NoteSkip(id)
+	raise(m.hasWork)
 }
 
 // takeOver waits until the node knows the time, without which it can't tell a message's age.

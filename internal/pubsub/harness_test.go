@@ -245,5 +245,9 @@ func (w *world) mustPublish(r *Relay, payload string, subscribers int64) {
 }
 
 func logged(number int) command.Message {
-	return command.Message{Channel: news.Name, Payload: []byte(strconv.Itoa(number)), ID: command.MessageID{Source: 1, Number: uint64(number)}}
+	return command.Message{Channel: news.Name, Payload: []byte(strconv.Itoa(number)), ID: loggedID(0, number)}
+}
+
+func loggedID(partition clustermap.PartitionID, number int) command.MessageID {
+	return command.LoggedMessageID(partition, clustermap.Position{Epoch: 1, Seq: clustermap.Seq(number)}, 0)
 }

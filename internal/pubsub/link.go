@@ -123,6 +123,10 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	case askTaken:
 		source, _ := strconv.ParseUint(string(args[3]), 10, 64)
 		return resp.AppendWireInt(dst, int64(h.taken.highest(lane{source, topic.slot()}))), nil
+	case askBacklogs:
+		if l.isNodes {
+			return resp.AppendArgument(dst, h.own.describeBacklogs(args[3])), nil
+		}
 	case askVerify, askVerifyAll, askPrimary:
 		return nil, l.verifyAside(dst, request, string(args[3]))
 	case askEpoch:

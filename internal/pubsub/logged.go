@@ -38,6 +38,7 @@ func (r *Relay) postLogged(message command.Message, role role, logged, applied t
 		Message: message, stamp: stamp{at: logged.Sub(r.start), role: role}, isLogged: true, done: func(int64, error) { done() },
 	}}
 	slot := clustermap.SlotOf(m.Channel)
+	m.claims = []claim{r.backlogOf(m.ID.Partition()).add(unsentMessage{m.ID, slot, role == slotNotice})}
 	waiting, isAsking := r.undated[slot]
 	if !isAsking && !m.mayBeForestalled() || r.unsentBytes > mostUnsentBytes {
 		r.postDated(m, false)
@@ -55,6 +56,7 @@ func (r *Relay) postDated(m loggedLetter, wasSent bool) {
 	}
 	switch {
 	case wasSent && m.role == slotNotice:
+		m.releaseClaims()
 		return
 	case wasSent && m.role != original: // a subscriber from within the clocks' error may have heard it at another relay
 		m.at, m.doubt, m.slack = m.at-repeatSlack, repeatSlack, 0

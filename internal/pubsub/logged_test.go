@@ -131,8 +131,8 @@ func TestAForgottenMessageEndsItsSubscribersOnlyIfItWasNotSent(t *testing.T) {
 			time.Sleep(time.Second)
 			for number := range 3 * standbyBytes / bytesOf(logged(1)) {
 				other := logged(1 + number)
-				other.ID.Source++
-				s.Keep(other, Origin{Partition: 1})
+				other.ID = loggedID(1, 1+number)
+				s.Keep(other, Origin{})
 			}
 			s.Release(w.hubs["b"].own, time.Now(), func(id clustermap.PartitionID) bool { return id == 0 })
 			if time.Sleep(3 * patience); (len(l.ended) > 0) == wasSent {

@@ -60,6 +60,8 @@ type letter struct {
 	number uint64
 	// A logged letter is never given up, since its call has committed.
 	isLogged bool
+	// claims are for the logged messages that it stands for, until it is published.
+	claims   []claim
 	postedAt instant
 	// linedUpAt is when it was posted or renewed, and movedAt when a hub last answered a copy that had been queued by then.
 	// Its time limits count from the latter, so a long line that moves is never cut short.
@@ -137,7 +139,7 @@ func (r *Relay) post(m *letter) {
 	slot := clustermap.SlotOf(m.Channel)
 	if r.unsentBytes > mostUnsentBytes && m.role != slotNotice {
 		if m.done(0, errTooMuchUnsent); m.isLogged {
-			r.reportLoss(slot, m.Channel)
+			r.reportLoss(slot, m)
 		}
 		return
 	}
@@ -163,13 +165,27 @@ func (r *Relay) post(m *letter) {
 }
 
 // reportLoss has the subscribers of a slot closed. It takes one letter, however many messages are lost.
-func (r *Relay) reportLoss(slot clustermap.Slot, channel string) {
-	m := &letter{Message: command.Message{Channel: channel}, stamp: stamp{at: r.now(), role: slotNotice}, isLogged: true, done: func(int64, error) {}}
-	if box := r.outboxes[slot]; box != nil {
+func (r *Relay) reportLoss(slot clustermap.Slot, lost *letter) {
+	m := &letter{Message: command.Message{Channel: lost.Channel}, stamp: stamp{at: r.now(), role: slotNotice}, isLogged: true, done: func(int64, error) {}}
+	box := r.outboxes[slot]
+	if box != nil && box.lost != nil {
+		m.claims = box.lost.claims
+	}
+	if slices.ContainsFunc(m.claims, func(c claim) bool { return c.backlog == lost.claims[0].backlog }) {
+		lost.releaseClaims() // the earlier one holds the floor lower
+	}
+	if m.claims = append(m.claims, lost.claims...); box != nil {
 		box.lost = m
 	} else {
 		r.post(m)
 	}
+}
+
+func (m *letter) releaseClaims() {
+	for _, c := range m.claims {
+		c.release()
+	}
+	m.claims = nil
 }
 
 func (r *Relay) openOutbox(slot clustermap.Slot) *outbox {
@@ -297,7 +313,9 @@ func (r *Relay) judgeOldest(box *outbox) {
 
 func (r *Relay) finish(m *letter, subscribers int64, err error) {
 	r.unsentBytes -= m.bytes()
-	m.hasFailed = err != nil
+	if m.hasFailed = err != nil; !m.hasFailed {
+		m.releaseClaims()
+	}
 	m.done(subscribers, err)
 	m.done = nil
 }

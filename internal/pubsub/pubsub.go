@@ -92,6 +92,8 @@ const (
 	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
 	askTaken = "taken"
+	// askBacklogs asks a primary which logged messages it has yet to publish.
+	askBacklogs = "backlogs"
 	// askVerify has a slot, and is answered with its set, and then any that its primary has proposed. A hub passes
 	// it on to that primary as askPrimary. The primary sends its backups askEpoch, with the slot and its epoch.
 	askVerify  = "verify"

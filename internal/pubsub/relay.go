@@ -44,6 +44,7 @@ type Relay struct {
 
 	outboxes map[clustermap.Slot]*outbox
 	undated  map[clustermap.Slot][]loggedLetter
+	backlogs map[clustermap.PartitionID]*backlog
 	// lastSets has, by slot, the set that took the latest message. Routes may be far older.
 	lastSets    map[clustermap.Slot]set
 	unsentBytes int
@@ -55,7 +56,7 @@ func NewRelay(life context.Context, cluster Cluster) *Relay {
 	return &Relay{
 		life: life, cluster: cluster, clock: newClock(), uplinks: map[string]*uplink{},
 		groups: map[groupID]*group{}, delivered: newDuplicateFilter(),
-		outboxes: map[clustermap.Slot]*outbox{}, undated: map[clustermap.Slot][]loggedLetter{},
+		outboxes: map[clustermap.Slot]*outbox{}, undated: map[clustermap.Slot][]loggedLetter{}, backlogs: map[clustermap.PartitionID]*backlog{},
 		lastSets: map[clustermap.Slot]set{}, lastID: command.MessageID{Source: rand.Uint64()},
 	}
 }

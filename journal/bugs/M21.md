@@ -1,13 +1,12 @@
-# M21: a message can still be lost silently, or repeated
+# M21: a message could be lost silently, or repeated
 
-**Three of five forms are fixed, and one is narrowed.** The table has the open ones.
+**Found by** reasoning about [message-majorities](../message-majorities.md). Only the form with release 0.3 has shown on real processes: a roll from c65b260 under load missed 20 of about 147,000 deliveries.
+All forms but [the last](#a-message-that-only-a-dead-primary-knew-to-be-unsent-open) are fixed.
 
-**Found by** reasoning about [message-majorities](../message-majorities.md), whose last two sections give the causes. Only the form with release 0.3 has shown on real processes: a roll from c65b260 under load missed 20 of about 147,000 deliveries.
+## Most of a set is cut off, and replaced
 
-| when | test |
-| --- | --- |
-| Most of a set is cut off with its subscribers, and is replaced | `TestOpenBugMostOfASetIsCutOffWithItsOldMap` |
-| A backup applies about 30,000 more messages before it takes over an unsent one, and then goes on so for over 30 s, or in over 16,000 pairs of a partition and a channel's slot | `TestOpenBugABackupForgetsAnUnsentMessage` |
+The primary now [verifies a set](../message-majorities.md#a-set-that-has-been-replaced) of which some member is missing.
+`TestASetThatHasBeenReplacedPublishesNothing`, `TestSubscribersOfASetThatHasBeenReplacedAreEnded` and `TestRandomSplits` show it, and `TestBackupsAlonePublishNothingAndKeepNoSubscriber` does on real processes.
 
 ## A hub of release 0.3 that answers alone
 
@@ -16,10 +15,20 @@ The cost is that a channel needs a majority during an upgrade too. A publisher o
 
 ## A message that the backup has forgotten
 
-A backup now keeps the last ID that it has dropped, for each partition and slot of a channel. When it takes over, it asks the hubs for each, and has that slot's subscribers closed if they have not had it. Closing without asking would end the subscribers of every busy channel at each failover.
-The cost is up to 32,768 such records, and needless closings if most hubs have restarted or forgotten the ID. `TestAForgottenMessageEndsItsSubscribersOnlyIfItWasNotSent` shows both sides. To drop the bound, a primary would have to tell its backups what it has sent.
+**Cause.** A backup could not tell a sent message from an unsent one, so it kept the latest 30,000 or so, and for half a minute more the last ID of each pair of a partition and a channel's slot.
 
-The table's first row was not attempted. A subscriber can't tell it from one dead node while the controllers are away, so it takes a lease for hubs, and closing in that case too.
+**Fix.** Ten times a second, a backup that holds messages asks their primary how far it has published them, and drops only those (`pubsub/unsent.go`). If room runs out even so, the subscribers of the oldest are closed at once, unless their hubs have had them.
+A node that has started, or taken a snapshot, also asks for a list of what is unsent, since it may never apply those entries.
+
+| option | why not |
+| --- | --- |
+| Never drop the last IDs | Hubs forget too, so an old ID would close healthy subscribers at each failover |
+| Have the primary push its progress | A backup that replays its log after a restart would never hear of an idle partition |
+| Log the progress | An entry for each burst of messages, and a new field in snapshots |
+
+**Cost.** One small request to each primary every 100 ms, while blocks or scripts publish. A failover now repeats only the last 100 ms of messages.
+
+**Tests.** `TestABackupNeverForgetsAnUnsentMessage`, and the others in `standby_test.go`.
 
 ## A repeat within the skew
 
@@ -30,3 +39,10 @@ A subscriber that had changed relays just after a logged message could hear a ne
 
 A relay can't tell it from a repeat, and drops it. Closing at every such copy would end all subscribers of a busy gateway whenever one hub wakes from a pause. So that hub only counts as unheard since the message's time, and the rule of majorities decides.
 The cost is that subscribers are closed when most hubs of a set lag that far. `TestACopyThatComesTooLateEndsItsSubscribersOnlyIfItMayBeTheFirst` shows both sides.
+
+## A message that only a dead primary knew to be unsent: open
+
+A primary can't reach the hubs of a block's message for some seconds, in which the entry reaches a backup's store. That backup restarts, and the primary dies before it has answered the backup's first question.
+If that backup takes over, nobody sends the message, and nobody is closed. It has no test.
+
+To close every subscriber whenever a node takes over without that answer would do so at each quick restart of a primary. The fix is to log the progress after all, so that a new primary knows whether anything is unsent.

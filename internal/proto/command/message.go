@@ -28,6 +28,11 @@ func LoggedMessageID(partition clustermap.PartitionID, at clustermap.Position, i
 	return MessageID{uint64(at.Epoch)<<16 | uint64(partition), uint64(at.Seq)<<20 | uint64(index)}
 }
 
+// Partition returns the partition in whose log a logged message is.
+func (id MessageID) Partition() clustermap.PartitionID {
+	return clustermap.PartitionID(id.Source & (1<<16 - 1))
+}
+
 var shardedPublishSpec = byName["spublish"]
 
 // MayPublish reports whether the command publishes, or runs a script that could.
