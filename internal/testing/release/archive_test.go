@@ -80,7 +80,7 @@ func TestWriteArchive(t *testing.T) {
 	}
 	disk, err := vfs.Default.GetDiskUsage(t.TempDir())
 	check(t, err)
-	smallGrants := fmt.Sprint("TALLOW_DISK_RESERVE=", disk.AvailBytes>>20-1024, "MiB")
+	smallGrants := fmt.Sprint("TALLOW_DISK_RESERVE=", disk.AvailBytes>>20-384, "MiB")
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Env: append([]string{smallGrants}, lastingIDs...)})
 	c := sample.Connect(t, cluster)
 	want := contents{Versions: map[string]int64{}}

@@ -30,8 +30,8 @@ import (
 
 const (
 	scriptedPop = "return redis.call('lpop',KEYS[1])"
-	// bigWrite stores 12 MB, which exceeds a small disk grant.
-	bigWrite = "local s=('x'):rep(1e6) for i=1,12 do redis.call('rpush',KEYS[1],s) end"
+	// bigWrite stores 2 MB, which exceeds a small disk grant.
+	bigWrite = "local s=('x'):rep(1e6) for i=1,2 do redis.call('rpush',KEYS[1],s) end"
 	// overLimit is stopped by the limit on a script's memory.
 	overLimit = "redis.call('incr',KEYS[1]) return ('x'):rep(2^30)"
 )
@@ -108,7 +108,7 @@ func (want *contents) addDependentEntries(t *testing.T, c *client.Client, cluste
 		err = os.CopyFS(copied, os.DirFS(filepath.Join(witness.Dir, "log")))
 		witness.Resume()
 		check(t, err)
-		return expectDependentEntries(t, copied)
+		return expectDependentEntries(readLog(t, copied))
 	})
 	sample.Do(t, c, "DEL", tag+"data")
 	for _, line := range []string{"LRANGE " + tag + "jobs 0 -1", "SORT_RO " + tag + "set ALPHA", "GET " + tag + "counter", "GET " + prefix + "elsewhere"} {
@@ -130,10 +130,10 @@ func (want *contents) addOpenPop(t *testing.T, c *client.Client, cluster *testcl
 	want.OpenPop, want.Keys = key, append(want.Keys, sample.Key{Name: key, Type: "list", Items: []string{"left"}})
 }
 
-// expectDependentEntries names the kinds that the log in a folder lacks.
-func expectDependentEntries(t *testing.T, dir string) error {
+// expectDependentEntries names the kinds that a log lacks.
+func expectDependentEntries(log map[clustermap.PartitionID][]call.Entry) error {
 	missing := []string{pop, stackedPop, pushBehindRefusal, writeBehindGrant, blockAcrossSlots}
-	for _, entries := range readLog(t, dir) {
+	for _, entries := range log {
 		found, _ := classify(entries)
 		missing = slices.DeleteFunc(missing, func(kind string) bool { return found[kind] })
 	}

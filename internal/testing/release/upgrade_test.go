@@ -66,7 +66,7 @@ func (r release) program(t *testing.T) string {
 	}
 	run(exec.Command("tar", "-xf", archive, "-C", source))
 	if r.hasSmallGrants {
-		replaceIn("internal/exec/engine/ledger.go", "fewestPartitions = 2, 64", "fewestPartitions = 2, 1 << 18")(t, source)
+		replaceIn("internal/exec/engine/ledger.go", "fewestPartitions = 2, 64", "fewestPartitions = 2, 1 << 20")(t, source)
 	}
 	run(exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", unfinished, "./cmd/tallow"))
 	check(t, os.Rename(unfinished, path))
