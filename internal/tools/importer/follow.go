@@ -224,6 +224,10 @@ func (f *follower) compare(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	var hollow int64
+	for _, s := range f.shards {
+		hollow += s.hollowKeys.Load()
+	}
 	count, err := f.target.DBSize(ctx)
 	if err != nil {
 		return nil, err
@@ -234,7 +238,7 @@ func (f *follower) compare(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if im.report.miscounted = count < least || count > most; im.report.miscounted {
+	if im.report.miscounted = count < least-hollow || count > most; im.report.miscounted {
 		im.report.warn(fmt.Sprintf("Tallow has %s keys, and the source %s", humanize.Comma(count), humanize.Comma(least)))
 	}
 	limited, cut := context.WithCancel(ctx)

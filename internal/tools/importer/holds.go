@@ -43,10 +43,13 @@ type holds struct {
 	fields map[string]map[string]int64
 	// leftovers has the hashes of which the source may still keep an expired field that Tallow has deleted.
 	leftovers map[string]bool
+	// hollow has the hashes that the source keeps, with their expiries, although they have no field. Tallow can't hold those.
+	// Valkey 9.1 makes one when it copies a hash whose fields have all just expired.
+	hollow map[string]bool
 }
 
 func newHolds(to *batch, now func() time.Time) *holds {
-	return &holds{to, now, map[string]int64{}, now().Add(holdHorizon).UnixMilli(), math.MaxInt64, map[string]map[string]int64{}, map[string]bool{}}
+	return &holds{to, now, map[string]int64{}, now().Add(holdHorizon).UnixMilli(), math.MaxInt64, map[string]map[string]int64{}, map[string]bool{}, map[string]bool{}}
 }
 
 // ofKeys notes a new expiry, and returns the one to give Tallow.
@@ -76,6 +79,7 @@ func (h *holds) forget(key string) {
 	delete(h.keys, key)
 	delete(h.fields, key)
 	delete(h.leftovers, key)
+	delete(h.hollow, key)
 }
 
 func (h *holds) copy(from, to string) {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/data/values"
 )
 
 const (
@@ -295,6 +296,8 @@ func (im *importer) verifyKey(ctx context.Context, key *sourceKey) error {
 		im.report.Verified.add(key.name)
 		return nil
 	case err != nil && key.fieldsMayExpire(): // it exists for a moment after its last field has expired
+		return nil
+	case err != nil && key.kind.Type == values.TypeHash && key.length == 0: // Valkey 9.1 can keep a hash without fields
 		return nil
 	}
 	// A key may expire between the two reads. If Tallow still has it, findExtraKeys says so.

@@ -28,6 +28,8 @@ const (
 var (
 	// errGap means that the source no longer has what a link has missed.
 	errGap = errors.New("the link broke, and the source cannot go on from that point; raise its repl-backlog-size and client-output-buffer-limit")
+	errBrokenSnapshot = errors.New("its snapshot broke off, and its log says why; it may need a higher client-output-buffer-limit, " +
+		"and Valkey 9.1 can make no snapshot until you delete each hash whose HLEN is 0")
 	// errOtherHistory is final. A replica would drop its data, but Tallow's may be the newest that is left.
 	errOtherHistory = errors.New("it has restarted or failed over, and cannot go on from what Tallow has, which may be newer than its own data")
 )
@@ -172,7 +174,7 @@ func (s *shard) redial(ctx context.Context, history string, offset int64) (*link
 func receiveSnapshot(ctx context.Context, l *link, to *spool) error {
 	err := l.copySnapshot(to)
 	if err != nil && !errors.Is(err, errSpool) {
-		return cmp.Or(ctx.Err(), errGap)
+		return cmp.Or(ctx.Err(), errBrokenSnapshot)
 	}
 	return err
 }

@@ -43,7 +43,7 @@ func (s *shard) doubt(key string) {
 	s.hasDoubts.Store(true)
 }
 
-func (s *shard) isStale(key string) bool { return s.doubted[key] || s.gone[key] }
+func (s *shard) isStale(key string) bool { return s.doubted[key] || s.gone[key] || s.holds.hollow[key] }
 
 func (s *shard) mayDiffer(ctx context.Context, args []string) (bool, error) {
 	switch args[0] {

@@ -183,3 +183,20 @@ func TestFollowFetchesSmallKeysTogether(t *testing.T) {
 		t.Errorf("want a block for the large key alone: %s (%v)", stats, err)
 	}
 }
+
+// Valkey 9.1 keeps such a copy for good, with its expiry, and counts it among its keys.
+func TestFollowACopyOfAHashWhoseFieldsHaveAllExpired(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{}, "--enable-debug-command", "local")
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	f := follow(t, source.Options().Addr, c)
+	f.await(verified)
+	do(t, source, words("DEBUG SET-ACTIVE-EXPIRE 0"),
+		client.Command{"EVAL", `redis.call('hsetex', 'h', 'px', 1, 'fields', 1, 'f', 1) return redis.call('pexpireat', 'h', ARGV[1])`, 0, sample.FarFuture})
+	time.Sleep(5 * time.Millisecond)
+	do(t, source, words("COPY h hollow"), words("COPY h refilled"), words("DEL h"), words("RPUSH list 1"), words("SORT list STORE fetched"))
+	testcluster.Eventually(t, func() error { _, err := sample.Do(t, c, "LINDEX", "fetched", 0).Text(); return err })
+	do(t, source, words("HSET refilled f 2"), words("DEL list fetched"))
+	f.cutOver()
+	sample.Check(t, c, []sample.Key{{Name: "refilled", Type: "hash", Items: []string{"f", "2"}, ExpiresAt: sample.FarFuture}})
+}

@@ -53,6 +53,8 @@ type shard struct {
 	doubted, gone map[string]bool
 	// hasDoubts lasts until all of those changes are committed.
 	hasDoubts atomic.Bool
+	// hollowKeys is how many more keys the source has than Tallow: see holds.
+	hollowKeys atomic.Int64
 
 	history atomic.Pointer[string]
 	// applied is the offset up to which Tallow has committed everything.
@@ -80,8 +82,8 @@ func (s *shard) run(ctx, stop context.Context) error {
 	l, err := s.dial(stop, "", 0)
 	for snapshots := 1; err == nil; snapshots++ {
 		s.history.Store(&l.history)
-		if err = s.follow(ctx, stop, l, snapshots > 1); errors.Is(err, errGap) && snapshots < maxSnapshots {
-			s.progress(fmt.Sprintf("%s: %s. Copying its keys again", s.name, errGap))
+		if err = s.follow(ctx, stop, l, snapshots > 1); (errors.Is(err, errGap) || errors.Is(err, errBrokenSnapshot)) && snapshots < maxSnapshots {
+			s.progress(fmt.Sprintf("%s: %s. Copying its keys again", s.name, err))
 			l, err = s.redial(stop, "", 0)
 		}
 	}
@@ -188,8 +190,9 @@ func (s *shard) loadKey(ctx context.Context, key rdb.Key, value *rdb.Reader) err
 	if err := s.checkOwns(key.Name); err != nil {
 		return err
 	}
-	fill := filler{to: s.batch, kind: kindNamed(key.Type), name: key.Name}
+	fill, isEmpty := filler{to: s.batch, kind: kindNamed(key.Type), name: key.Name}, true
 	err := value.Elements(func(element []string) error {
+		isEmpty = false
 		if fill.bytes == 0 || fill.bytes+sizeOf(element) > pieceBytes { // a sweep must come after the expiries that holds knows of
 			if err := cmp.Or(fill.flush(ctx), s.holds.sweep(ctx)); err != nil {
 				return err
@@ -201,7 +204,10 @@ func (s *shard) loadKey(ctx context.Context, key rdb.Key, value *rdb.Reader) err
 		s.elements.Add(1)
 		return fill.add(ctx, element)
 	})
-	if err == nil {
+	if err == nil && isEmpty && fill.kind.Type == values.TypeHash {
+		s.holds.hollow[key.Name] = true
+		return nil
+	} else if err == nil {
 		err = fill.flush(ctx)
 	}
 	if err != nil || key.ExpiresAt == 0 {
@@ -258,6 +264,7 @@ func (s *shard) commit(ctx context.Context) error {
 		return err
 	}
 	s.hasDoubts.Store(len(s.doubted)+len(s.gone) > 0)
+	s.hollowKeys.Store(int64(len(s.holds.hollow)))
 	s.applied.Store(s.in.offset)
 	return nil
 }
