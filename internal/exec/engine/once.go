@@ -97,14 +97,14 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 // earlierRefusal returns one that the call must get again, or else idtable.New.
 // A lost attempt may have been refused with later writes in the log behind it. This one must not run after those.
 func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
+	if !c.Resent {
+		return idtable.New, idtable.Reply{}, nil
+	}
 	p := x.partition
-	if namesItsScript(c, p) && (c.Resent || isPinnedRead(c, p)) {
+	if namesItsScript(c, p) {
 		if outcome, stored, err := p.RequestIDs().Lookup(request.OfUnknownScript(), now, x.retention); outcome == idtable.Stored || err != nil {
 			return outcome, stored, err
 		}
-	}
-	if !c.Resent {
-		return idtable.New, idtable.Reply{}, nil
 	}
 	outcome, stored, err := p.RequestIDs().Lookup(request.OfRefusal(), now, x.retention)
 	if outcome != idtable.Stored || err != nil {

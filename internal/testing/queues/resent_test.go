@@ -19,6 +19,14 @@ func TestResentScriptsAndStoredRefusals(t *testing.T) {
 	})
 
 	for _, suffix := range []string{"", "_RO"} {
+		t.Run("a client's own retry of EVALSHA"+suffix+" runs once the script is loaded", func(t *testing.T) {
+			text := "return(8)--" + suffix
+			digest := command.DigestOf([]byte(text))
+			byName := once("EVALSHA" + suffix + " " + string(digest[:]) + " 1 k")
+			node := connect(t, primary).send(byName).expect("-NOSCRIPT")
+			node.send("SCRIPT LOAD " + text).expect(`"`)
+			node.send(byName).expect(":8")
+		})
 		t.Run("NOSCRIPT does not bind EVAL"+suffix, func(t *testing.T) {
 			text := "return(7)--" + suffix
 			digest := command.DigestOf([]byte(text))
