@@ -101,7 +101,7 @@ func (n *Node) openStore() (err error) {
 	if n.folder.Repeated {
 		return fmt.Errorf("%w, as was found twice: %s", records.ErrCorrupt, n.folder.Complaint)
 	}
-	if n.engine, err = engine.Open(engine.Options{Store: n.storeOptions(), Halted: n.folder.halted}); err != nil {
+	if n.engine, err = engine.Open(engine.Options{NodeName: n.config.Name, Store: n.storeOptions(), Halted: n.folder.halted}); err != nil {
 		return err
 	}
 	intact := true

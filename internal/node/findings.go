@@ -12,7 +12,7 @@ import (
 // once for each usage report.
 func (n *Node) findings() (found control.Findings) {
 	if n.engine.DiskIsFull() {
-		found.Notice("its disk is nearly full, so it refuses writes that add data")
+		found.Notice("its disk is nearly full, down to its --disk-reserve, so it refuses writes that add data")
 	}
 	if n.damagedStores.Load() > 0 {
 		found.Notice("it has set damaged data aside; check its disk, and delete %s once the cluster is healthy", n.folder.path(damagedDir))

@@ -10,11 +10,11 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-const (
-	errDiskFull       command.Error = "OOM the node's disk is nearly full; reads and deletes still work"
-	errBackupDiskFull command.Error = "OOM the disk of one of the partition's backups is nearly full; reads and deletes still work"
-	errResultTooLarge command.Error = "OOM a disk of the partition has no room for the result; delete keys, or remove a range in smaller pieces"
-)
+const errResultTooLarge command.Error = "OOM a disk of the partition has no room for the result; delete keys, or remove a range in smaller pieces"
+
+func errDiskFull(node string) command.Error {
+	return command.Error("OOM the disk of node " + node + " is nearly full, down to its --disk-reserve; reads and deletes still work")
+}
 
 // Capacity returns what the node can take. Call it on the core.
 func (e *Engine) Capacity() call.Capacity {
@@ -32,9 +32,9 @@ func (e *Engine) DiskIsFull() bool {
 func (e *Engine) refusesGrowth(c *call.Call) command.Error {
 	switch {
 	case e.DiskIsFull():
-		return errDiskFull
+		return errDiskFull(e.nodeName)
 	case c.Backups != nil && c.Backups.Growth < 0:
-		return errBackupDiskFull
+		return errDiskFull(c.Backups.Node)
 	}
 	return ""
 }

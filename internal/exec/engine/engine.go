@@ -26,8 +26,10 @@ const DefaultIDRetention = 10 * time.Minute
 
 // Options configures an Engine.
 type Options struct {
-	Store   records.Options
-	Packing values.Packing
+	// NodeName is for errors.
+	NodeName string
+	Store    records.Options
+	Packing  values.Packing
 	// Halted has partitions whose entries, up to a position, are taken for ones that panic.
 	Halted map[clustermap.PartitionID]clustermap.Position
 }
@@ -62,6 +64,7 @@ type Engine struct {
 	// Now, if set, returns the time that an entry logged now would have. Prepare then gets ready for what has expired by that.
 	Now func() int64
 
+	nodeName  string
 	store     *values.Store
 	retention time.Duration
 	clockLead int64
@@ -95,6 +98,7 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	e := &Engine{
+		nodeName:   options.NodeName,
 		store:      opened,
 		halted:     options.Halted,
 		ledger:     ledger{store: opened},

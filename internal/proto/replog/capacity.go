@@ -10,6 +10,8 @@ type Capacity struct {
 	Spare int64
 	// SortedSet is the largest that it can load without evicting a board that is being written, or 0 if it has no such board.
 	SortedSet int64
+	// Node names the one whose Growth this is. It is not sent, since the receiver knows it.
+	Node string
 }
 
 // Least returns what both of two nodes have. other may be nil.
@@ -17,8 +19,12 @@ func (c Capacity) Least(other *Capacity) Capacity {
 	if other == nil {
 		return c
 	}
-	sortedSet := min(cmp.Or(c.SortedSet, other.SortedSet), cmp.Or(other.SortedSet, c.SortedSet))
-	return Capacity{min(c.Growth, other.Growth), min(c.Spare, other.Spare), sortedSet}
+	if other.Growth < c.Growth {
+		c.Growth, c.Node = other.Growth, other.Node
+	}
+	c.Spare = min(c.Spare, other.Spare)
+	c.SortedSet = min(cmp.Or(c.SortedSet, other.SortedSet), cmp.Or(other.SortedSet, c.SortedSet))
+	return c
 }
 
 // A DiskClaim is the disk space that a write asks of each of its replicas.

@@ -207,6 +207,7 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 			p.link.Hear(h.now, m.pulse)
 		case kindCapacity:
 			p.capacity, p.knowsCapacity = m.capacity, true
+			p.capacity.Node = h.clusterMap.Node(p.member.Node).Name
 		case kindMark:
 			p.mark = max(p.mark, m.mark)
 		case kindEcho, kindEraEcho:

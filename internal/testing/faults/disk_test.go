@@ -52,6 +52,19 @@ func TestNearlyFullDisksRefuseGrowth(t *testing.T) {
 	})
 }
 
+func TestRefusalNamesTheNodeWhoseDiskIsFull(t *testing.T) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
+		for _, node := range r.Nodes { // the primary and each backup in turn
+			r.inject(node, inject.Faults{DiskLow: true})
+			r.await("a write is refused in the name of "+node.Name, func() bool {
+				_, err := r.client.Do(t.Context(), "SET", "{board}key", "x")
+				return errors.Is(err, client.ErrOutOfMemory) && strings.Contains(err.Error(), "node "+node.Name+" is nearly full, down to its --disk-reserve")
+			})
+			r.inject(node, inject.Faults{})
+		}
+	})
+}
+
 // Something else takes the last byte, so the node's reserve is no help.
 func TestNodeWithAFullDiskStepsAside(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
