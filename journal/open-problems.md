@@ -93,7 +93,6 @@ The first four were at a load of 200 to 900 on 32 cores.
 - Through pauses of nodes, a stock ioredis `Cluster` counted 26 writes twice in one run, and 4 through gateways of two builds. [L63](bugs/L63.md) lists the likely forms.
 - On starved cores, a partition once served nothing for 10 s after kills, and replicas of large collections took 62 s to be ready.
 - `TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns` plays 3,000 operations a second and allows no error. At loads of 300 to 570 its node shed some with `TRYAGAIN`, in both runs. Every score was exact. In one, a `SET` of 5 MiB in `TestMessagesOfBlocksAndScripts` also took over 4 s.
-- Four cutovers from Valkey counted one or two keys fewer than the source. In two, Valkey held hashes with no live field. When Valkey's snapshot process crashes, the import wrongly advises a larger `repl-backlog-size`.
 - One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.
 - Popping scripts on keys that blocks across slots lock made 437 calls, against over 6,000 without the blocks.
 - `survives_zone_loss` is briefly false during moves.
