@@ -27,7 +27,7 @@ const (
 
 var (
 	// errGap means that the source no longer has what a link has missed.
-	errGap = errors.New("the link broke, and the source cannot go on from that point; raise its repl-backlog-size and client-output-buffer-limit")
+	errGap            = errors.New("the link broke, and the source cannot go on from that point; raise its repl-backlog-size and client-output-buffer-limit")
 	errBrokenSnapshot = errors.New("its snapshot broke off, and its log says why; it may need a higher client-output-buffer-limit, " +
 		"and Valkey 9.1 can make no snapshot until you delete each hash whose HLEN is 0")
 	// errOtherHistory is final. A replica would drop its data, but Tallow's may be the newest that is left.
