@@ -110,6 +110,7 @@ Each page records a design decision: the problem, the options with their numbers
 ## Clients and connections
 
 - [client](client.md): The Go client asks a backup about a quiet primary, and does not just resend.
+- [driver-states](driver-states.md): The driver's requests and queues have named states, and a simulator checks what callers are told.
 - [adapters](adapters.md): An adapter takes commands after the library's options, and sends them in rounds.
 - [adapter-calls](adapter-calls.md): ID, doubt and order belong to the caller's call, not to one attempt.
 - [connections](connections.md): Node and gateway share one implementation of a connection.

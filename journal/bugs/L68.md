@@ -4,11 +4,10 @@
 
 | pipeline, where the `SORT` gets `OOM` | who lets the last push run |
 | --- | --- |
-| `SORT l ... STORE data`, `RPUSH l v`, `RPUSH jobs j` | Every client |
-| `RPUSH l v`, `SORT l ... STORE data`, `RPUSH jobs j` | The Go client |
+| `SORT l ... STORE data`, `RPUSH l v`, `RPUSH jobs j` | A gateway |
 
 **Cause,** by reading. A write to a push's own key counts as tending that queue, as an `LTRIM` does, and is not waited for. That compares first keys, and a `SORT`'s or `COPY`'s is its source.
 
-**Not built.** Only a write with one key should count as tending, in `conn/stages.go` and `driver/handovers.go`.
+**Fixed in the Go client,** where only a write with one key counts as tending, and where an `APPEND` or `SETRANGE` past 32 MiB now stops a push too (`TestHandoverWaitsForAStoreFromItsOwnList`, `TestHandoverWaitsForItsStreamsData`). The gateway needs the same.
 
 **Test.** `TestOpenBugPushPassesAStoppedSortOfItsList`, for the first form.

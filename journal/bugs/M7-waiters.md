@@ -6,7 +6,7 @@ Found by the review of c65b260.
 
 **Cause.** A round ended only when its link fell silent. A gateway that had nothing but waiters did not even ask for news.
 
-**Fix.** Rounds leave a node when the routes do. While any wait, the client watches another replica of their partition (`driver/berths.go`).
+**Fix.** Rounds leave a node when the routes do. While any wait, the client watches another replica of their partition (`driver/waitsites.go`).
 
 **Cost.** Up to one more connection to each node.
 

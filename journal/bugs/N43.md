@@ -5,8 +5,8 @@
 **Cause.** We suspected the servers' new commit rule. Counting the resends by their last error showed failed dials of the dead node instead.
 Since [L13](L13.md), `CLUSTER SLOTS` hid the backups from a client with no name. So it had no node to turn to until it next fetched the routes.
 
-**Fix.** The client names itself, and nodes show it the backups under their own addresses. A server may refuse the name.
+**Fix.** The client asks for the slots between `READONLY` and `READWRITE`, and so is shown the backups' [read ports](../backup-reads.md#read-ports). In 0.4 it gave its name instead.
 
-**Cost.** One more command in each greeting.
+**Cost.** Two more commands in each fetch. Without read ports, the fault remains in this mode.
 
 **Test.** `TestPlainClusterClientKnowsTheBackups`.

@@ -27,7 +27,7 @@ type Transaction struct {
 	// isAwaited says that it takes data, and that its caller can wait out an outage for that.
 	isAwaited bool
 	place     streamPlace
-	seat      seat
+	permit    permit
 
 	// mu guards the rest, and comes before Client.mu.
 	mu       sync.Mutex
@@ -42,7 +42,7 @@ type Transaction struct {
 
 // ForwardAcross starts a call whose keys span slots, and keeps its memory. A gateway must itself keep it in order with the stream's other requests.
 func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.Call, scripts coordinator.Interpreter) *Transaction {
-	t := &Transaction{caller: c, done: done, isPlain: c.takesTurns && call.RequestID == nil}
+	t := &Transaction{caller: c, done: done, isPlain: c.mode == forwarded && call.RequestID == nil}
 	var taking command.Taking
 	for i := range call.Commands {
 		taking.Add(&call.Commands[i])
@@ -52,7 +52,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	}
 	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.take.isPatient())
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
-		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.takesTurns,
+		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded,
 		Crossings: &c.client.identity.crossings, Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral,
 	})
 
@@ -117,7 +117,7 @@ func (t *Transaction) handleNow(event func()) {
 func (t *Transaction) deliver(result *coordinator.Result) {
 	t.timer.Stop()
 	t.unwatch()
-	t.caller.client.throttle.leave(&t.seat, result.Err == nil)
+	t.caller.client.throttle.leave(&t.permit, result.Err == nil)
 	reply, err := t.outcomeOf(result)
 	t.leavePlace(result.Err != nil || command.RefusalIn(result.Reply) != command.NotRefused)
 	t.done.Receive(reply, err)

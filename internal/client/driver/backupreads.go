@@ -42,7 +42,7 @@ type readSplit struct {
 }
 
 func (r *request) suitsBackup() bool {
-	return !r.write && r.readsKey && r.commands == 1 && !r.bulk && !r.isCheck && !r.isStep
+	return r.access == readsKey && r.commands == 1 && !r.bulk
 }
 
 // draw reports whether a request is to go to the backup.
@@ -86,8 +86,8 @@ func (s *readSplit) note(partition int, atBackup bool, took time.Duration, now i
 func (s *readSplit) giveUp(now instant) { s.share, s.pausedUntil = 0, now+failurePause }
 
 func (q *partitionQueue) noteRead(r *request, now instant) {
-	if c := q.client; r.suitsBackup() && q.setbacks == 0 && !c.options.RedisCluster {
-		c.reads.note(q.partition, q.atBackup, now-r.sentAt, now)
+	if c := q.client; r.suitsBackup() && q.failures == 0 && !c.options.RedisCluster {
+		c.reads.note(q.partition, q.atBackup, now-r.attempt.sentAt, now)
 	}
 }
 
@@ -96,7 +96,7 @@ func (q *partitionQueue) chooseConn(r *request) *conn {
 	c := q.client
 	wanted := q.key == keyOfQueue(backupStream, q.partition) && c.reads.share > 0 || q.key.isOfStream() && c.reads.draw(r, q.partition)
 	address := c.router.primary(q.partition)
-	if q.atBackup = false; wanted && q.setbacks == 0 {
+	if q.atBackup = false; wanted && q.failures == 0 {
 		replicas := c.router.routes.replicas(q.partition)
 		backups := slices.DeleteFunc(replicas[1:], func(other string) bool { return other == "" || other == address })
 		if q.atBackup = len(backups) > 0; q.atBackup {

@@ -13,7 +13,7 @@ func TestBackupGetsReadsOnlyWhileItIsQuicker(t *testing.T) {
 	const ms = time.Millisecond
 	var s readSplit
 	var clock instant
-	read := &request{readsKey: true, commands: 1}
+	read := &request{traits: traits{access: readsKey}, commands: 1}
 	expect := func(when string, partitions int, primary, backup time.Duration, least, most int) {
 		t.Helper()
 		count := 0
@@ -42,7 +42,7 @@ func TestBackupGetsReadsOnlyWhileItIsQuicker(t *testing.T) {
 func TestBoardIsHotAmongTheRestOfAGame(t *testing.T) {
 	const board, reads = 4096, 10_000
 	var s readSplit
-	read, atBackup := &request{readsKey: true, commands: 1}, 0
+	read, atBackup := &request{traits: traits{access: readsKey}, commands: 1}, 0
 	for i := range reads {
 		partition, took := i%board, 10*time.Millisecond
 		if i%5 == 0 {
@@ -65,7 +65,7 @@ func TestReadsSentTogetherGoToOneNode(t *testing.T) {
 	for burst := range instant(1000) {
 		atBackup := 0
 		for i := range instant(3) {
-			if s.draw(&request{readsKey: true, commands: 1, submitted: burst*time.Millisecond + i*time.Microsecond}, 0) {
+			if s.draw(&request{traits: traits{access: readsKey}, commands: 1, deadline: deadline{submitted: burst*time.Millisecond + i*time.Microsecond}}, 0) {
 				atBackup++
 			}
 		}

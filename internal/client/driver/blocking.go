@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -58,7 +57,7 @@ func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time
 	timeout, _ := cmd.Timeout() // a node reports a bad one
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
 	b.deadline, b.take, b.gate, b.waiting = b.began+timeout, c.take, c.gate, cmp.Or(c.waiting, context.Background())
-	if c.takesTurns { // nobody waits for the outcome
+	if c.mode == forwarded { // nobody waits for the outcome
 		b.grace = longestRun
 	}
 	if _, err := c.client.topology(ctx); err != nil {
@@ -147,7 +146,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			continue
 		case err != nil, b.mustUseID():
 			isStored = true
-			if reply, err = b.settle(ctx); err != nil && ctx.Err() != nil {
+			if reply, err = b.storeReply(ctx); err != nil && ctx.Err() != nil {
 				continue
 			}
 		default:
@@ -206,11 +205,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	reply, err := b.client.park(ctx, b.waiting, b.place, key, wire)
-	if isOldNode := err != nil && strings.HasPrefix(err.Error(), "ERR unknown subcommand"); isOldNode {
-		err = "ERR a blocking command" + needsUpgrade
-	}
-	return reply, err
+	return b.client.park(ctx, b.waiting, b.place, key, wire)
 }
 
 // withdraw keeps the rounds in doubt from ever running, and then returns a null. If one has run, it returns
@@ -221,10 +216,10 @@ func (b *blockingPop) withdraw(ctx context.Context) (Reply, error) {
 	}
 	ctx, stop := context.WithTimeoutCause(context.WithoutCancel(ctx), b.grace, ErrHungUp)
 	defer stop()
-	fence := settlement{client: b.client, key: b.Key, id: b.id, ownID: true}
+	fence := resolution{client: b.client, key: b.Key, id: b.id, ownID: true}
 	switch err := fence.askUntilAnswered(ctx); {
 	case errors.Is(err, ErrIDReused):
-		return b.settle(ctx)
+		return b.storeReply(ctx)
 	case err != nil:
 		return nil, b.failure(err)
 	}
@@ -232,8 +227,8 @@ func (b *blockingPop) withdraw(ctx context.Context) (Reply, error) {
 	return b.nullReply(), nil
 }
 
-// settle has a reply stored under the request ID, and returns that.
-func (b *blockingPop) settle(ctx context.Context) (Reply, error) {
+// storeReply has a reply stored under the request ID, and returns that.
+func (b *blockingPop) storeReply(ctx context.Context) (Reply, error) {
 	ctx, stop := b.withGrace(ctx)
 	defer stop()
 	for began := now(); ; time.Sleep(jitter(roundPause)) {

@@ -39,9 +39,9 @@ type waitLine struct {
 type linePlace struct {
 	line          *waitLine
 	ahead, behind *linePlace
-	// berth and link are those of its unanswered round, if it has one.
-	berth *berth
-	link  *duplex.Link
+	// site and link are those of its unanswered round, if it has one.
+	site *waitSite
+	link *duplex.Link
 	// moved tells it that the one ahead has sent a round, or left.
 	moved chan struct{}
 }
@@ -89,8 +89,8 @@ func (p *linePlace) leave() {
 }
 
 // noteRound is told where a round has been sent, and nil once that has ended.
-func (p *linePlace) noteRound(b *berth, link *duplex.Link) {
-	p.change(func() { p.berth, p.link = b, link })
+func (p *linePlace) noteRound(b *waitSite, link *duplex.Link) {
+	p.change(func() { p.site, p.link = b, link })
 }
 
 func (p *linePlace) change(change func()) {
@@ -125,7 +125,7 @@ func (p *linePlace) hasTurn() bool {
 	p.line.all.mu.Lock()
 	defer p.line.all.mu.Unlock()
 	ahead := p.ahead
-	return ahead == nil || ahead.link != nil && ahead.link.Life().Err() == nil && !ahead.berth.isDeserted()
+	return ahead == nil || ahead.link != nil && ahead.link.Life().Err() == nil && !ahead.site.isDeserted()
 }
 
 // awaitTurn returns early if the pop can wait no longer.

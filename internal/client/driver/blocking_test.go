@@ -130,7 +130,7 @@ func TestLastAttemptOfAWaitIsNotSentAgainAfterAHangUp(t *testing.T) {
 func TestWaitThatIsRedirectedAtItsEndLooksOnceMore(t *testing.T) {
 	for _, line := range []string{"XREAD BLOCK 100 STREAMS a 0", "BLPOP a b 0.1"} {
 		f := newFakeCluster(t)
-		f.showsChecks.Store(true)
+		f.showsPreflights.Store(true)
 		f.setHandler(func(c call) {
 			switch c.args[0] {
 			case "TALLOW":

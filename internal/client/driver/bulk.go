@@ -15,7 +15,7 @@ const bulkStream = backoffStream - 1
 
 // weigh decides whether a new request is bulk, and counts it until it finishes.
 func (c *Client) weigh(r *request) {
-	if len(r.wire) < tinyBytes || r.isStep || c.options.RedisCluster {
+	if len(r.wire) < tinyBytes || r.kind == blockStep || c.options.RedisCluster {
 		return
 	}
 	r.weight = len(r.wire)
@@ -35,7 +35,7 @@ func (c *Client) unweigh(r *request) {
 // mayStepAside reports whether a request of no stream may leave its queue for that of bulkStream.
 // What was started with Send leaves in the order submitted. Callers that wait for their reply have no order between them.
 func (c *Client) mayStepAside(r *request, partition int) bool {
-	if r.isStep {
+	if r.kind == blockStep {
 		return r.bulk
 	}
 	if r.stream != noStream || !r.bulk || r.done != nil {

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -29,19 +28,14 @@ func (f Callback) Receive(reply Reply, err error) { f(reply, err) }
 // A Caller issues commands through a Client. It is a small value: Once, IfVersion
 // and Watch return a changed copy, meant for one call.
 type Caller struct {
-	client     *Client
-	stream     streamID
+	client *Client
+	origin
 	home       clustermap.Slot // stands in for the key of a command that has none
 	id         string
-	sender     string
 	hasID      bool
 	version    uint64
 	ifVersion  bool
 	inPieces   bool
-	turn       turns.Turn
-	takesTurns bool
-	inPipeline bool
-	take       *Take
 	gate       func()
 	waiting    context.Context // see WaitingWhile
 	neverWaits bool            // its blocking commands run as they would in a block
@@ -75,7 +69,7 @@ func (c Caller) Watch(ctx context.Context, keys ...string) (Caller, error) {
 		return c, err
 	}
 	parts, _ := all.PartsBySlot() // it has nothing but keys
-	watches, reader := make([]Command, len(keys)), Caller{client: c.client, stream: c.stream}
+	watches, reader := make([]Command, len(keys)), Caller{client: c.client, origin: origin{stream: c.stream}}
 	var reads errgroup.Group
 	for _, part := range parts {
 		reads.Go(func() error {

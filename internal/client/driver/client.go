@@ -48,8 +48,8 @@ type Client struct {
 	bulkConns     map[string]*conn             // likewise
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
 	parkLinks     map[string]*duplex.Link      // by address
-	berths        map[int]*berth               // by partition
-	lookouts      map[string]bool              // by address
+	waitSites     map[int]*waitSite            // by partition
+	observers     map[string]bool              // by address
 	relay         *pubsub.Relay                // nil until it is needed
 	lost          lostConns
 	failed        failedDials
@@ -107,8 +107,8 @@ func newClient(options Options, cluster *identity) *Client {
 	}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.parkLinks = make(map[string]*duplex.Link)
-	c.berths, c.lookouts = make(map[int]*berth), make(map[string]bool)
-	c.throttle.limit = firstSeats
+	c.waitSites, c.observers = make(map[int]*waitSite), make(map[string]bool)
+	c.throttle.limit = firstPermits
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
 	c.router = router{client: c, turn: rand.N(clustermap.RouteLength - 1), nextSource: rand.N(clustermap.SlotCount)}
@@ -182,7 +182,7 @@ func (c *Client) PartitionCount() int {
 
 // Stream returns a Caller whose requests to one partition take effect strictly in order. A stream costs nothing to drop.
 func (c *Client) Stream() Caller {
-	return Caller{client: c, home: c.home, stream: streamID(c.streams.Add(1))}
+	return Caller{client: c, home: c.home, origin: origin{stream: streamID(c.streams.Add(1))}}
 }
 
 // Stats returns the client's counters.

@@ -36,7 +36,7 @@ type conn struct {
 	writing, reading bool
 	out              *buffer // commands not yet handed to the socket
 	writtenTags      int     // commands below this tag have been
-	owed             ledger
+	owed             owedReplies
 	window           window
 	delay            linkDelay
 	unsent           unsent
@@ -125,13 +125,13 @@ func (c *conn) open(ctx context.Context) {
 
 func (c *conn) send(r *request, now instant) {
 	c.put(r.wire, now)
-	r.firstTag = c.owed.next()
+	r.attempt.firstTag = c.owed.next()
 	for range r.commands - 1 {
-		c.owed.add(debt{request: r})
+		c.owed.add(owedReply{request: r})
 	}
-	c.owed.add(debt{request: r, bytes: int32(r.size()), partition: uint16(r.queue.partition)})
+	c.owed.add(owedReply{request: r, bytes: int32(r.size()), partition: uint16(r.queue.partition)})
 	c.window.add(r.queue.partition, r.size())
-	c.needsBarrier = c.needsBarrier || r.write && c.client.options.AfterWrites != nil
+	c.needsBarrier = c.needsBarrier || r.isWrite() && c.client.options.AfterWrites != nil
 }
 
 // follow has the node refuse the next request if it refuses any to that partition from the given tag on.
@@ -153,7 +153,7 @@ func (c *conn) announceResend() {
 // ask sends a command of the client's own. The answer runs under the mutex, once, and is not retried.
 func (c *conn) ask(wire []byte, answer Callback) {
 	c.put(wire, now())
-	c.owed.add(debt{answer: answer})
+	c.owed.add(owedReply{answer: answer})
 }
 
 func (c *conn) put(wire []byte, now instant) {
@@ -182,7 +182,7 @@ func (c *conn) startWriting() {
 // cancel asks the node not to start a request in flight, if it is still holding it.
 func (c *conn) cancel(r *request) {
 	if !c.failed && !c.client.options.RedisCluster {
-		c.ask(resp.AppendCommand(nil, "TALLOW", "CANCEL", strconv.Itoa(r.firstTag+r.commands-1)), ignoreReply)
+		c.ask(resp.AppendCommand(nil, "TALLOW", "CANCEL", strconv.Itoa(r.lastTag())), ignoreReply)
 	}
 }
 
@@ -190,7 +190,7 @@ func ignoreReply(Reply, error) {}
 
 // forget drops the replies to a request in flight, and reports whether the node may get it, or has.
 func (c *conn) forget(r *request) (mayArrive bool) {
-	for tag := r.firstTag; tag < r.firstTag+r.commands; tag++ {
+	for tag := r.attempt.firstTag; tag < r.attempt.firstTag+r.commands; tag++ {
 		c.owed.disown(tag)
 	}
 	if i := slices.Index(c.unconfirmed, r); i >= 0 {
@@ -200,7 +200,7 @@ func (c *conn) forget(r *request) (mayArrive bool) {
 	if c.arriving == r {
 		c.arriving = nil
 	}
-	return !c.failed || r.firstTag < c.writtenTags
+	return !c.failed || r.attempt.firstTag < c.writtenTags
 }
 
 func (c *conn) writeLoop() {
@@ -324,24 +324,24 @@ func (c *conn) dispatch(tag int, reply Reply) error {
 		c.accept(tag)
 		return nil
 	}
-	debt, ok := c.owed.settle(tag)
+	owed, ok := c.owed.remove(tag)
 	if !ok {
 		return errStrayReply
 	}
-	c.window.add(int(debt.partition), -int(debt.bytes))
+	c.window.add(int(owed.partition), -int(owed.bytes))
 	err := reply.Err()
 	if err != nil {
 		reply = nil
 	}
-	switch r := debt.request; {
-	case debt.answer != nil:
-		debt.answer(reply, err)
+	switch r := owed.request; {
+	case owed.answer != nil:
+		owed.answer(reply, err)
 	case isLong(err):
 		c.takeLong(r, tag)
 	case r == nil: // abandoned
-	case tag < r.firstTag+r.commands-1:
-		if r.queueError == nil {
-			r.queueError = err
+	case tag < r.lastTag():
+		if r.attempt.queueError == nil {
+			r.attempt.queueError = err
 		}
 	default:
 		c.conclude(r, reply, err)
@@ -354,10 +354,10 @@ func (c *conn) conclude(r *request, reply Reply, err error) {
 	if r.commands > 1 {
 		c.forget(r) // should an earlier reply of the block still be due
 	}
-	if err != nil && r.queueError != nil {
-		err = r.queueError // it says more than EXECABORT, and may be a MOVED
+	if err != nil && r.attempt.queueError != nil {
+		err = r.attempt.queueError // it says more than EXECABORT, and may be a MOVED
 	}
-	if err == nil && r.write && c.client.options.AfterWrites != nil {
+	if err == nil && r.isWrite() && c.client.options.AfterWrites != nil {
 		r.reply = append(r.scratch[:0], reply...)
 		c.unconfirmed = append(c.unconfirmed, r)
 		return
@@ -418,9 +418,9 @@ func (c *conn) fail(cause error) {
 			queue.withdraw(cause, now)
 		}
 	}
-	for _, debt := range c.owed.debts {
-		if debt.answer != nil {
-			debt.answer(nil, cause)
+	for _, owed := range c.owed.replies {
+		if owed.answer != nil {
+			owed.answer(nil, cause)
 		}
 	}
 }

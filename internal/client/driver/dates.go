@@ -77,12 +77,12 @@ func (c *clusterClock) readingDue(now instant) bool {
 
 // makeID gives the request an ID of the client's own.
 func (r *request) makeID(ids *requestid.Generator, dating dating) {
-	r.id, r.ownID, r.dating = r.take.name(r.key, ids.Append(r.id[:0], dating.Dating)), true, dating
+	r.id, r.idKind, r.dating = r.take.name(r.key, ids.Append(r.id[:0], dating.Dating)), ownID, dating
 }
 
 // mayRedate reports whether the request may get another ID. After an attempt that
 // may have run it must not: the partition would take the two for different writes.
-func (r *request) mayRedate() bool { return r.ownID && !r.doubtful }
+func (r *request) mayRedate() bool { return r.idKind == ownID && !r.isInDoubt() }
 
 // redate replaces the request's ID.
 func (r *request) redate(ids *requestid.Generator, dating dating) {
@@ -101,7 +101,7 @@ func (q *partitionQueue) correctDate(r *request, now instant) {
 	wanted := clock.estimate(now)
 	wanted.Era = clock.eras[q.partition]
 	// A pipeline may outlast the retention of IDs.
-	isStale := r.inPipeline && !r.sentBefore && wanted.Time-r.dating.Time > q.client.options.Timeout.Milliseconds()
+	isStale := r.mode == pipelined && r.history == neverSent && wanted.Time-r.dating.Time > q.client.options.Timeout.Milliseconds()
 	if drift := wanted.offset - r.dating.offset; isStale || max(drift, -drift) > dateTolerance || wanted.Era != r.dating.Era {
 		r.redate(q.client.ids, wanted)
 	}
@@ -117,7 +117,7 @@ func (q *partitionQueue) answerMisdated(r *request, refusal Error, now instant) 
 		return
 	}
 	r.redate(q.client.ids, dating{told, clock.offset.Load()})
-	q.setBack(r, refusal, now)
+	q.failAttempt(r, refusal, now)
 }
 
 // Dating returns that of a new request ID for a key.

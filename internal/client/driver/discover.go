@@ -86,7 +86,7 @@ func (r *router) askSeeds(attempt int) {
 		r.nextSource++
 		seed := seeds[r.nextSource%len(seeds)]
 		c.stats.RouteFetches++
-		c.connTo(seed).ask(routesCommand(nil, c.options.RedisCluster), func(reply Reply, err error) { round.take(seed, reply, err) })
+		c.connTo(seed).askForRoutes(nil, func(reply Reply, err error) { round.take(seed, reply, err) })
 	}
 }
 

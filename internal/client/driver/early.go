@@ -12,14 +12,14 @@ type earlyReply struct {
 // isEarly reports whether a read directly follows one that may yet be sent again.
 func (r *request) isEarly() bool {
 	before := r.prev
-	followsRead := r.stream != noStream && !r.write && before != nil && !before.write
-	return followsRead && (before.inFlight || before.early != nil)
+	followsRead := r.stream != noStream && !r.isWrite() && before != nil && !before.isWrite()
+	return followsRead && (before.state == inFlight || before.state == answeredEarly)
 }
 
 // succeedInOrder is succeed, unless the reply must be kept. It also passes on the replies that have waited for this one.
 func (q *partitionQueue) succeedInOrder(r *request, reply Reply, err error) {
 	if r.isEarly() {
-		r.early = &earlyReply{reply.Clone(), err}
+		r.state, r.early = answeredEarly, &earlyReply{reply.Clone(), err}
 		q.client.gathered += len(reply)
 		return
 	}
@@ -31,7 +31,7 @@ func (q *partitionQueue) succeedInOrder(r *request, reply Reply, err error) {
 // releaseEarlyFrom follows the end of the request before first, which may be nil.
 func (q *partitionQueue) releaseEarlyFrom(first *request) {
 	for next := range (&requestList{head: first}).all {
-		if next.early == nil || q.mustRunAgain(next) || next.isEarly() {
+		if next.state != answeredEarly || q.mustRunAgain(next) || next.isEarly() {
 			return
 		}
 		early := q.takeEarlyReply(next)
@@ -42,20 +42,20 @@ func (q *partitionQueue) releaseEarlyFrom(first *request) {
 // nextWithoutReply skips the requests whose replies wait for this one.
 func (r *request) nextWithoutReply() *request {
 	next := r.next
-	for next != nil && next.early != nil {
+	for next != nil && next.state == answeredEarly {
 		next = next.next
 	}
 	return next
 }
 
 func (q *partitionQueue) takeEarlyReply(r *request) (early *earlyReply) {
-	early, r.early = r.early, nil
+	early, r.state, r.early = r.early, queued, nil
 	q.client.gathered -= len(early.reply)
 	return early
 }
 
 func (q *partitionQueue) dropEarlyReply(r *request) {
-	if r.early == nil {
+	if r.state != answeredEarly {
 		return
 	}
 	if long, inPieces := q.takeEarlyReply(r).err.(*LongReply); inPieces { //nolint:errorlint // A long reply is never wrapped.

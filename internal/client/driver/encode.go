@@ -35,9 +35,9 @@ type encoder struct {
 	args    [][]byte
 	scratch []byte // holds the arguments that did not come as bytes
 	taking  command.Taking
-	// script is the text or digest of a lone script that may write, and publishes marks a plain message.
-	script                 []byte
-	namesScript, publishes bool
+	// publishing says whether a lone command may publish. If that depends on a script, script has its text or digest.
+	publishing publishing
+	script     []byte
 }
 
 func (e *encoder) emptied() encoder {
@@ -81,20 +81,21 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	if c.ifVersion {
 		parsed.Version, parsed.HasVersion = c.version, true
 	}
-	r.slot, r.stream, r.turn, r.inPieces = slot, c.stream, c.turn, c.inPieces
-	r.takesTurns, r.sender = c.takesTurns, c.sender
+	r.slot, r.origin, r.inPieces = slot, c.origin, c.inPieces
 	r.note(&parsed)
-	if r.publishes = parsed.Spec.Is(command.Publishes); parsed.IsWritingScript() {
-		r.script, r.namesScript = parsed.Args[1], parsed.Spec.Is(command.NamesScript)
-	}
-	if r.write {
+	r.notePublishing(&parsed)
+	if r.isWrite() {
 		c.identify(r, &parsed)
 	}
-	r.write = r.write || parsed.ChangesSettings()
+	if parsed.ChangesSettings() {
+		r.access = max(r.access, logged)
+	}
 	if r.taking.Takes && parsed.SourceCount() == 1 {
 		r.ifAbsent = parsed.ReplyIfAbsent()
 	}
-	r.brief = c.stream != noStream && !c.client.options.NoRequestIDs && parsed.Spec.Is(command.Brief)
+	if c.stream != noStream && !r.isWrite() && !c.client.options.NoRequestIDs && parsed.Spec.Is(command.Brief) {
+		r.pinning = pinnable
+	}
 	r.appendCommand(&parsed)
 	return nil
 }
@@ -105,8 +106,7 @@ func (c *Caller) encodeBlock(r *request, commands []Command) (acrossSlots []comm
 	if c.ifVersion {
 		return nil, errVersionOnBlock
 	}
-	r.slot, r.stream, r.turn, r.inPieces, r.guarded = c.home, c.stream, c.turn, c.inPieces, len(c.watches) > 0
-	r.takesTurns, r.sender = c.takesTurns, c.sender
+	r.slot, r.origin, r.inPieces, r.guarded = c.home, c.origin, c.inPieces, len(c.watches) > 0
 	block, spansSlots, err := r.parseBlock(slices.Concat(c.watches, commands))
 	switch {
 	case err != nil:
@@ -116,7 +116,7 @@ func (c *Caller) encodeBlock(r *request, commands []Command) (acrossSlots []comm
 	case spansSlots:
 		return block, nil
 	}
-	if r.write {
+	if r.isWrite() {
 		first := slices.IndexFunc(block, func(c command.Command) bool { return !isWatch(c.Spec) })
 		if c.hasID && block[first].RequestID != nil {
 			return nil, errWrappedTwice
@@ -144,8 +144,8 @@ func (r *request) parseBlock(commands []Command) (block []command.Command, spans
 		if spec := block[i].Spec; !spec.RunsInBlocks() && !isWatch(spec) {
 			return nil, false, Error("ERR '" + spec.Name + "' is not allowed inside a MULTI block")
 		}
-		r.note(&block[i])
 		spansSlots = spansSlots || !r.joinSlot(&block[i])
+		r.note(&block[i])
 	}
 	return block, spansSlots, nil
 }
@@ -156,38 +156,44 @@ func isWatch(spec *command.Spec) bool { return spec.Is(command.CarriesWatch) }
 func (c *Caller) identify(r *request, first *command.Command) {
 	switch {
 	case first.RequestID != nil:
-		r.id = append(r.id, first.RequestID...)
+		r.id, r.idKind = append(r.id, first.RequestID...), callersID
 	case c.hasID:
-		r.id = append(r.id, c.id...)
+		r.id, r.idKind = append(r.id, c.id...), callersID
 		first.RequestID = []byte(c.id)
 	case first.HasKey && !c.client.options.NoRequestIDs:
-		r.key, r.take = append(r.key[:0], first.Key...), c.take
+		r.key = append(r.key[:0], first.Key...)
 		r.makeID(c.client.ids, c.client.clock.estimate(r.submitted))
 		first.RequestID = r.id
 	}
-	if len(r.id) > 0 && first.HasKey {
-		r.key, r.scoped = append(r.key[:0], first.Key...), true
+	if r.idKind == callersID && first.HasKey {
+		r.key = append(r.key[:0], first.Key...)
 	}
 }
 
 // note takes in what a command means for retries.
 func (r *request) note(c *command.Command) {
-	r.write = r.write || c.Writes()
-	r.changes = r.changes || c.Changes()
+	switch {
+	case c.Changes():
+		r.access = changesKeys
+	case c.Writes():
+		r.access = max(r.access, logged)
+	case c.HasKey && c.Spec.Is(command.Read):
+		r.access = max(r.access, readsKey)
+	}
+	r.keys += c.KeyCount()
 	r.taking.Add(c)
 	r.staging.Add(c)
-	r.readsKey = c.HasKey && c.Spec.Is(command.Read)
 	r.lengthy = r.lengthy || c.MayStream() || r.taking.Takes
 }
 
-// joinSlot routes a block by one more of its commands, and reports whether that fits the others.
+// joinSlot routes a block by one more of its commands, before that is noted, and reports whether that fits the others.
 func (r *request) joinSlot(c *command.Command) bool {
 	if !c.HasKey {
 		return true
 	}
 	slot := clustermap.SlotOf(c.Key)
-	if !r.keyed {
-		r.keyed, r.slot, r.key = true, slot, append(r.key, c.Key...)
+	if r.keys == 0 {
+		r.slot, r.key = slot, append(r.key, c.Key...)
 	}
 	return r.slot == slot
 }

@@ -10,7 +10,13 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// This file decides when a request's time or context has ended it.
+// This file decides when a request's time or context has ended it. A request is overdue after Options.Timeout, or once a
+// gateway has expired it. Two things then delay giving it up:
+//
+//   - It is awaited, if giving it up would lose data or finished work: its reply is arriving, or it is a pop or a lengthy
+//     command that a node may be running.
+//   - It is a gateway's write in flight. Its node is asked to refuse it, and the node's answer, its "word", is awaited for as
+//     long as that node shows signs of life. The gateway's client then gets a reply or a refusal in place of UNKNOWN.
 
 // searchPause is how long each request of a queue puts off the next search for ended contexts.
 const searchPause = 10 * time.Microsecond
@@ -45,7 +51,7 @@ func (q *partitionQueue) expire(now instant) {
 // A stream can go on only from its oldest request, so whatever is before an awaited one stays too.
 func (q *partitionQueue) dropOverdue(now instant) {
 	first := q.requests.head
-	if first != nil && first.inPipeline && first.holdsPlaceOf != nil && first.holdsPlaceOf.holders[first] {
+	if first != nil && first.mode == pipelined && first.kind == placeholder && first.place.holders[first] {
 		first.submitted = now // it has had its turn, and what it waits for has a timeout of its own
 	}
 	if first != nil && q.isOverdue(first, now) && q.key.isOfStream() {
@@ -68,8 +74,8 @@ func (q *partitionQueue) dropOverdue(now instant) {
 			return
 		case !q.isAwaited(r, now):
 			err := q.timeoutError(r)
-			if r.takesTurns && r.doubtful { // its node still has the writes behind it, and would answer them if they commit
-				q.doomFrom(r, err, true)
+			if r.mode == forwarded && r.isInDoubt() { // its node still has the writes behind it, and would answer them if they commit
+				q.abortFrom(r, err, true)
 			}
 			q.giveUp(r, err, err)
 		}
@@ -90,7 +96,7 @@ func (q *partitionQueue) isOverdue(r *request, now instant) bool {
 	if r.expired {
 		return now >= q.sparedUntil-max(timeout-cancelGrace, 0)
 	}
-	return now-r.submitted > timeout && now >= q.sparedUntil && (q.unavailable || !r.isInsisted(now))
+	return now-r.submitted > timeout && now >= q.sparedUntil && (q.round.unavailable || !r.isInsisted(now))
 }
 
 // isAwaited reports whether a request goes on beyond its timeout: its reply is arriving, a node may be running it,
@@ -98,14 +104,14 @@ func (q *partitionQueue) isOverdue(r *request, now instant) bool {
 // unless it is running a request, and the client leaves one that is silent or no longer the primary.
 func (q *partitionQueue) isAwaited(r *request, now instant) bool {
 	switch {
-	case r.inFlight && (q.conn.arriving == r || r.gathering != nil):
+	case r.state == inFlight && (q.conn.arriving == r || r.attempt.gathering != nil):
 		return true
 	case r.mayHoldOnlyCopy() && now-r.submitted <= q.client.options.Timeout:
 		return true // although it has expired: UNKNOWN would lose the data for every client, and waiting only for one that hangs up
 	case !q.mayOutlastTimeout(r, now):
-		return r.mayBeRepeatedBlindly() && r.inFlight && r.lengthy && !r.sentLate && (r.cancelledAt == 0 || q.awaitsWord(r, now))
+		return r.mayBeRepeatedBlindly() && r.state == inFlight && r.lengthy && !r.attempt.late && (r.attempt.cancelledAt == 0 || q.awaitsWord(r, now))
 	}
-	return r.inFlight && r.lengthy || r.taking.Takes && r.doubtful && (r.mayResend() || r.stopSettling != nil)
+	return r.state == inFlight && r.lengthy || r.taking.Takes && r.isInDoubt() && (r.mayResend() || r.state == resolving)
 }
 
 // mayOutlastTimeout reports whether a request may still be sent when it is overdue. In an outage,
@@ -114,17 +120,17 @@ func (q *partitionQueue) mayOutlastTimeout(r *request, now instant) bool {
 	return now-r.submitted <= q.client.options.Timeout+longestRun && (!r.mayBeRepeatedBlindly() || r.take.isPatient())
 }
 
-// cancelOverdue asks a node to refuse a gateway's overdue write, whose client has no ID by which to settle a doubt. It reports
+// cancelOverdue asks a node to refuse a gateway's overdue write, whose client has no ID by which to resolve a doubt. It reports
 // whether to wait for the node's word: that comes at once if the write is held or can't commit, and otherwise with its reply.
 func (q *partitionQueue) cancelOverdue(r *request, now instant) bool {
-	if !r.inFlight || !r.expired && (!r.takesTurns || !r.write) {
+	if r.state != inFlight || !r.expired && (r.mode != forwarded || !r.isWrite()) {
 		return false
 	}
-	if r.cancelledAt == 0 {
-		r.cancelledAt = now
+	if r.attempt.cancelledAt == 0 {
+		r.attempt.cancelledAt = now
 		q.conn.cancelOrExpire(r)
 	}
-	if c := q.conn; (r.lengthy || r.expired) && now-max(r.cancelledAt, c.nodeHeard(), c.promptedAt) >= promptInterval {
+	if c := q.conn; (r.lengthy || r.expired) && now-max(r.attempt.cancelledAt, c.nodeHeard(), c.promptedAt) >= promptInterval {
 		c.promptedAt = now
 		c.ping()
 	}
@@ -133,12 +139,12 @@ func (q *partitionQueue) cancelOverdue(r *request, now instant) bool {
 
 // awaitsWord reports whether the node of a cancelled write is still heard from. While this process was short of CPU, it could not be.
 func (q *partitionQueue) awaitsWord(r *request, now instant) bool {
-	askedAt, grace := r.cancelledAt, cancelGrace
+	askedAt, grace := r.attempt.cancelledAt, cancelGrace
 	if r.expired { // a pipeline's second round need not find out again that the node is silent
 		askedAt, grace = cmp.Or(q.conn.expiringSince, askedAt), expiryGrace
 	}
 	isHeard := now-max(q.conn.nodeHeard(), q.client.starvedUntil) < cancelGrace
-	return now-askedAt < grace || isHeard && now-r.cancelledAt < longestRun
+	return now-askedAt < grace || isHeard && now-r.attempt.cancelledAt < longestRun
 }
 
 func (c *conn) cancelOrExpire(r *request) {
@@ -146,8 +152,8 @@ func (c *conn) cancelOrExpire(r *request) {
 		c.cancel(r)
 		return
 	}
-	c.expiringSince = cmp.Or(c.expiringSince, r.cancelledAt)
-	c.ask(resp.AppendCommand(nil, "TALLOW", "EXPIRE", strconv.Itoa(r.firstTag+r.commands-1)), func(Reply, error) { c.expiringSince = 0 })
+	c.expiringSince = cmp.Or(c.expiringSince, r.attempt.cancelledAt)
+	c.ask(resp.AppendCommand(nil, "TALLOW", "EXPIRE", strconv.Itoa(r.lastTag())), func(Reply, error) { c.expiringSince = 0 })
 }
 
 // ExpireTurns is for a gateway, whose client can wait no longer. It ends the time of the stream's requests to a slot's
@@ -190,7 +196,7 @@ func (q *partitionQueue) dropCancelled(now instant) {
 		switch err := r.ctx.Err(); {
 		case err == nil:
 		case r.mayBeRepeatedBlindly() && r.take == nil && q.cancelOverdue(r, now): // if its node refuses it, a resend may run
-			q.doomFrom(r, errOutOfTurn, false)
+			q.abortFrom(r, errOutOfTurn, false)
 		default:
 			q.giveUp(r, err, errOutOfTurn)
 		}

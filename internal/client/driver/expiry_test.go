@@ -202,7 +202,7 @@ func setCancelled(c *Client, cancelledAt, heard instant) {
 	defer c.unlock()
 	for _, q := range c.queues {
 		q.requests.head.submitted -= 2 * patience
-		q.requests.head.cancelledAt, q.conn.heard = cancelledAt, heard
+		q.requests.head.attempt.cancelledAt, q.conn.heard = cancelledAt, heard
 		q.expire(now())
 	}
 }
@@ -294,7 +294,7 @@ func TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent(t *testing.T) {
 	c.starvedUntil, c.reviewDue = starvedAt, starvedAt
 	for _, q := range c.queues {
 		q.requests.head.submitted -= 2 * patience
-		q.requests.head.cancelledAt, q.conn.heard = starvedAt, starvedAt
+		q.requests.head.attempt.cancelledAt, q.conn.heard = starvedAt, starvedAt
 	}
 	c.review()
 	c.starvedUntil += time.Hour // the reply need not hurry

@@ -31,8 +31,8 @@ type fakeCluster struct {
 	// cancels and watches have the TALLOW CANCELs and WATCHes that found room.
 	cancels, watches chan call
 
-	// showsChecks passes on the reads that a gateway sends before its pops.
-	showsChecks atomic.Bool
+	// showsPreflights passes on the reads that a gateway sends before its pops.
+	showsPreflights atomic.Bool
 
 	mu      sync.Mutex
 	version clustermap.Version
@@ -186,17 +186,15 @@ func (n *fakeNode) dispatch(c call) {
 	switch text := c.String(); {
 	case text == "TALLOW TIME":
 		c.reply(fmt.Sprintf(":%d", time.Now().Add(n.cluster.clockLead).UnixMilli()))
-	case text == "TALLOW TAGGED" || text == "TALLOW PIECES" || text == "TALLOW RUNS" || text == "TALLOW AGAIN" ||
+	case text == "TALLOW TAGGED" || text == "TALLOW PIECES" || text == "TALLOW RUNS" || text == "TALLOW AGAIN" || text == "TALLOW CONCURRENT" ||
 		text == "AUTH right" && !n.denies.Load() || text == "PING":
 		c.reply("+OK")
-	case text == "TALLOW CONCURRENT":
-		c.reply("-ERR unknown subcommand") // as in release 0.2
-	case c.args[0] == "EXISTS" && !n.cluster.showsChecks.Load():
+	case c.args[0] == "EXISTS" && !n.cluster.showsPreflights.Load():
 		c.reply(":1")
 	case c.args[0] == "AUTH":
 		c.reply("-WRONGPASS invalid password")
-	case strings.HasPrefix(text, "CLIENT SETINFO"):
-		c.reply("-ERR unknown subcommand") // as before Redis 7.2
+	case strings.HasPrefix(text, "READ") && c.tag == "":
+		c.reply("+OK")
 	case text == "CLUSTER SLOTS":
 		_, port, _ := net.SplitHostPort(n.cluster.nodes[0].address)
 		c.reply("*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$0\r\n\r\n:" + port)

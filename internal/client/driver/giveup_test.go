@@ -149,7 +149,7 @@ func TestDeepPipelinesOfAGatewayTakeTurnsAndOutlastTheTimeout(t *testing.T) {
 	for next := receive(t, arrived); !strings.HasSuffix(next.String(), "light"); next = receive(t, arrived) {
 		ahead = append(ahead, next)
 	}
-	if len(ahead) > crowdedDebts+streams*turnLength {
+	if len(ahead) > crowdedReplies+streams*turnLength {
 		t.Fatalf("%d requests stand before the light one", len(ahead))
 	}
 

@@ -20,7 +20,7 @@ func (f *fakeCluster) expectNothingElse(c *Client) {
 }
 
 func TestHandoverWaitsForItsStreamsData(t *testing.T) {
-	for _, reply := range []string{"+OK", "-WRONGTYPE not a hash", "-OOM no room", "-" + string(command.ErrResultTooLarge)} {
+	for _, reply := range []string{"+OK", "-WRONGTYPE not a hash", "-OOM no room", "-" + string(command.ErrResultTooLarge), "-" + string(command.ErrValueTooLong)} {
 		f := newFakeCluster(t)
 		c := f.client(Options{QuietAfter: time.Hour})
 		stream := c.Stream()
@@ -28,12 +28,25 @@ func TestHandoverWaitsForItsStreamsData(t *testing.T) {
 		pushed, counted := send(t, stream, "RPUSH", "jobs", "job"), send(t, stream, "INCR", "n")
 		write := f.nodes[0].expect("HSET data field 1")
 		f.expectNothingElse(c)
-		if write.reply(reply); command.Error(reply[1:]).Refusal() == command.Withheld {
+		if write.reply(reply); reply != "+OK" && !strings.HasPrefix(reply, "-WRONGTYPE") {
 			_, _ = pushed.wantError(t, "TRYAGAIN"), counted.wantError(t, "TRYAGAIN")
 			send(t, stream, "RPUSH", "jobs", "job")
 		}
 		f.nodes[0].expect("RPUSH jobs job")
 	}
+}
+
+// The SORT names the list first, but writes another key.
+func TestHandoverWaitsForAStoreFromItsOwnList(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	stream := c.Stream()
+	for _, line := range []string{"RPUSH {a}list 1", "SORT {a}list STORE {a}data", "RPUSH {a}jobs 1"} {
+		send(t, stream, strings.Fields(line))
+	}
+	f.nodes[0].expect("RPUSH {a}list 1")
+	f.nodes[0].expect("STORE {a}data")
+	f.expectNothingElse(c)
 }
 
 func TestHandoverDoesNotWaitForItsOwnKind(t *testing.T) {

@@ -129,8 +129,6 @@ func (i *introduction) take(command []string, reply Reply) error {
 	case slices.Equal(command, timeCommand):
 		i.time = reply.Clone()
 		return nil
-	case slices.Equal(command, []string{"TALLOW", concurrentMode}):
-		return nil
 	case err == nil && slices.Equal(command, clusterCommand):
 		update, _ := reply.Bytes()
 		i.cluster, err = clustermap.RoutesCluster(update)

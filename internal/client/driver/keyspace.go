@@ -91,6 +91,8 @@ func (c *Client) partitions(ctx context.Context) (all keyspace.Partitions, err e
 func newPartitionRequest(partition clustermap.PartitionID, count int, args []string) *request {
 	slot, _ := partition.Slots(count)
 	r := newRawRequest(slot, append([]string{"TALLOW", "PARTITION", strconv.Itoa(int(partition))}, args...)...)
-	r.write = command.Lookup([]byte(args[0])).Is(command.Write)
+	if command.Lookup([]byte(args[0])).Is(command.Write) {
+		r.access = logged
+	}
 	return r
 }

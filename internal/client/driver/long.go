@@ -29,8 +29,8 @@ type LongReply struct {
 	write *storedWrite
 	// holds is the queue whose writes wait for the end of this read, or zero.
 	holds queueKey
-	// hasOpener holds until the first bytes have been handed over.
-	hasOpener bool
+	// hasIDCarrier holds until the first bytes have been handed over.
+	hasIDCarrier bool
 	// heartbeat runs from when the caller has the reply until that ends.
 	heartbeat *time.Timer
 }
@@ -49,8 +49,8 @@ func (c Caller) InPieces() Caller {
 func (l *LongReply) Next(done func(piece []byte, more bool, err error)) {
 	l.conn.client.mu.Lock()
 	defer l.conn.client.unlock()
-	if l.hasOpener {
-		done = l.droppingOpener(done)
+	if l.hasIDCarrier {
+		done = l.droppingIDCarrier(done)
 	}
 	done = l.noting(done)
 	if l.write != nil {
@@ -167,7 +167,7 @@ func (c *conn) takeLong(r *request, tag int) {
 		long.close()
 		return
 	}
-	r.gathering, r.hasRun = long, true
+	r.attempt.gathering, r.replyOffered = long, true
 	c.gatherers.waiting = append(c.gatherers.waiting, gatherer{long, r})
 	c.startGatherers()
 }
@@ -208,7 +208,7 @@ func (l *LongReply) gather(r *request) {
 		r.stopGathering()
 		r.queue.answer(r, nil, nil, l.conn.heard)
 	case r.inPieces && (len(l.start) >= gatheredBytes || c.gathered >= allGatheredBytes):
-		r.gathering = nil
+		r.attempt.gathering = nil
 		r.queue.answer(r, nil, l, l.conn.heard)
 	default:
 		l.conn.gatherers.active++
@@ -222,11 +222,11 @@ func (l *LongReply) gather(r *request) {
 
 // handOver readies the reply for the caller of a request that is still in its queue.
 func (l *LongReply) handOver(r *request) {
-	if r.write && len(r.id) > 0 {
+	if r.isWrite() && r.idKind != noID {
 		l.write = storedWriteOf(r)
 	}
 	// A read under a request ID is not stored if it is too long.
-	if (l.write == nil || !r.changes) && r.stream != noStream && r.returnsData() {
+	if (l.write == nil || r.access != changesKeys) && r.stream != noStream && r.returnsData() {
 		l.holdWrites(r.queue)
 	}
 	l.startHeartbeat()
@@ -244,13 +244,13 @@ func (l *LongReply) takePiece(r *request, piece []byte, more bool, err error) {
 		return
 	}
 	switch { // either error leads to another attempt
-	case err != nil && r.write:
+	case err != nil && r.isWrite():
 		err = ErrUnknown + Error(" the write's reply was lost: "+err.Error())
 	case err != nil:
 		err = ErrOverloaded + Error(" the read's reply was lost: "+err.Error())
 	}
 	whole := l.start
-	r.gathering = nil
+	r.attempt.gathering = nil
 	l.dropStart()
 	l.conn.conclude(r, whole, err)
 }
@@ -262,8 +262,8 @@ func (l *LongReply) dropStart() {
 
 // stopGathering drops the pieces of a request's reply, if it has any.
 func (r *request) stopGathering() {
-	if long := r.gathering; long != nil {
-		r.gathering, long.abandoned = nil, true
+	if long := r.attempt.gathering; long != nil {
+		r.attempt.gathering, long.abandoned = nil, true
 		long.close()
 	}
 }
@@ -274,7 +274,7 @@ const keptReplyBytes = 4 << 10
 // releaseReply tells the partition that it need not keep a write's reply. Only
 // this client knows the request ID, and it has the reply, so no retry will come.
 func (c *conn) releaseReply(r *request, reply Reply) {
-	if r.ownID && len(reply) > keptReplyBytes && !c.client.options.RedisCluster {
+	if r.idKind == ownID && len(reply) > keptReplyBytes && !c.client.options.RedisCluster {
 		c.ask(r.dropReplyCommand(), ignoreReply)
 	}
 }

@@ -3,13 +3,14 @@ package driver
 import (
 	"cmp"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A caller sends a failed request again. So when the client gives up on one of a stream,
-// it gives up on those behind it too, which would otherwise take effect before it.
+// A caller may send a failed request again. So when the client gives up on a request of a stream,
+// it aborts those behind it too, which would otherwise take effect before that retry.
 
 const errOutOfTurn = Error(command.ErrOutOfTurn)
 
@@ -17,7 +18,7 @@ const errOutOfTurn = Error(command.ErrOutOfTurn)
 // The stream then refuses the request if it has given up on one that the turn follows.
 // Such streams also take turns on a crowded connection, and a request's Timeout begins again as the one before it is served.
 func (c Caller) InTurn(turn turns.Turn) Caller {
-	c.turn, c.takesTurns = turn, true
+	c.turn, c.mode = turn, forwarded
 	return c
 }
 
@@ -34,38 +35,39 @@ func (c *Client) noteTrouble(now instant) { c.troubledUntil = now + 2*c.options.
 // firstTurn returns the turn of the first of some requests that are all sent before any has its outcome.
 func firstTurn() turns.Turn { return turns.Turn{Refusals: new(turns.Refusals), Number: 1, Since: 1} }
 
-// giveUp ends a request with cause, and the rest of its stream with theirs. Those in flight are refused by the node,
-// whose word is awaited. If the request is itself in flight, they are left in doubt, unless they take data.
+// giveUp ends a request with one cause, and the rest of its stream with another. If a node has refused the request, it also refuses
+// those in flight behind it, and their refusals are awaited. If the request is still in flight, they are left in doubt with it.
 func (q *partitionQueue) giveUp(r *request, cause, theirs error) {
-	if r.stream != noStream {
-		q.doomFrom(r, theirs, r.inFlight)
+	if r.stream != noStream && !broken.Rule("D3 a stream goes on behind a request that is given up") {
+		q.abortFrom(r, theirs, r.state == inFlight)
 	}
 	q.end(r, cause)
 }
 
-// doomFrom keeps a request and the rest of its stream from being sent, or sent again. All behind a doomed one are doomed already.
-func (q *partitionQueue) doomFrom(first *request, doom error, abandon bool) {
+// abortFrom keeps a request and the rest of its stream from being sent, or sent again. All behind an aborted one are aborted already.
+// If abandon is set, their attempts are no longer awaited, except those of pops.
+func (q *partitionQueue) abortFrom(first *request, cause error, abandon bool) {
 	for r := range (&requestList{head: first}).all {
 		switch {
 		case r.stream != first.stream:
 			continue
-		case r.doom != nil:
+		case r.abortCause != nil:
 			return
 		}
-		r.doom, q.hasDoomed = doom, true
+		r.abortCause, q.hasAborted = cause, true
 		r.turn.NoteRefusalIn(clustermap.PartitionID(q.partition), 0)
-		if abandon && r.inFlight && !r.taking.Takes {
+		if abandon && r.state == inFlight && !r.taking.Takes {
 			q.abandon(r)
 		}
 	}
 }
 
-// dropDoomed ends the requests that follow one which was given up, unless they are in flight.
-func (q *partitionQueue) dropDoomed() {
-	q.hasDoomed = false
+// dropAborted ends the requests that follow one which was given up, unless they are in flight.
+func (q *partitionQueue) dropAborted() {
+	q.hasAborted = false
 	for r := range q.requests.all {
-		if r.doom != nil && !r.inFlight {
-			q.end(r, cmp.Or(r.ctx.Err(), r.doom))
+		if r.abortCause != nil && r.state != inFlight {
+			q.end(r, cmp.Or(r.ctx.Err(), r.abortCause))
 		}
 	}
 }

@@ -8,19 +8,19 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// If every queue retried by itself, the traffic of a long outage would grow with its backlog, and could fill
-// the links that a failover needs. So those queues wait here, and a scout finds out for them: one queue, which sends
-// one request. A client sends scouts at a fixed pace, and others only for a new request, a new route or a success.
+// This is a circuit breaker. If every queue retried by itself, the traffic of a long outage would grow with its backlog, and could
+// fill the links that a failover needs. So those queues wait here, and a canary finds out for them: one queue, which sends
+// one request. A client sends canaries at a fixed pace, and others only for a new request, a new route or a success.
 // Thousands of clients may still fill a link between them, so a node whose link is slow gets fewer.
 
 const (
 	// longOutage is how long a queue retries by itself.
 	longOutage = time.Second
-	// Paced scouts are this share of the youngest outage's age apart, and longestRest at most.
-	scoutsPerAge = 128
-	// scoutsPerRecovery follow each partition that is served again, since others may have come back with it. On a slow link one does.
-	scoutsPerRecovery = 4
-	// A link is slow if a PING beside a scout takes slowLink. The next scout then waits for restPerDelay times the excess.
+	// Paced canaries are this share of the youngest outage's age apart, and longestRest at most.
+	canariesPerAge = 128
+	// canariesPerRecovery follow each partition that is served again, since others may have come back with it. On a slow link one does.
+	canariesPerRecovery = 4
+	// A link is slow if a PING beside a canary takes slowLink. The next canary then waits for restPerDelay times the excess.
 	slowLink, restPerDelay, longestLinkRest = 20 * time.Millisecond, 16, 4 * time.Second
 )
 
@@ -28,7 +28,7 @@ const (
 type outages struct {
 	byPartition map[int]*outage // the timer runs while there are any
 	timer       *time.Timer
-	earned      int // scouts that need not wait for the pace
+	earned      int // canaries that need not wait for the pace
 }
 
 type outage struct {
@@ -38,14 +38,14 @@ type outage struct {
 	primary        string // by the routes, when it was last tried
 }
 
-// A linkDelay times one connection. A scout's own reply can't, since its node may hold that.
+// A linkDelay times one connection. A canary's own reply can't, since its node may hold that.
 type linkDelay struct {
 	pingedAt  instant // zero unless a PING is unanswered
 	restUntil instant
 	excess    time.Duration // of the last PING over slowLink
 }
 
-func (d *linkDelay) takesScout(now instant) bool {
+func (d *linkDelay) takesCanary(now instant) bool {
 	isOverdue := d.pingedAt != 0 && (d.excess > 0 || now-d.pingedAt >= slowLink)
 	return now >= d.restUntil && !isOverdue
 }
@@ -67,35 +67,35 @@ func (c *conn) isResting() bool {
 	return c != nil && now() < min(c.delay.restUntil, c.heard+c.client.options.patience()/3)
 }
 
-func (r *router) linkTakesScout(partition int, now instant) bool {
+func (r *router) linkTakesCanary(partition int, now instant) bool {
 	c := r.client.conns[r.primary(partition)]
-	return c == nil || c.delay.takesScout(now)
+	return c == nil || c.delay.takesCanary(now)
 }
 
-// joinOutage has a drained queue wait for a scout's success, if its partition has been out for long or scouts have found its link slow.
+// joinOutage has a drained queue wait for a canary's success, if its partition has been out for long or canaries have found its link slow.
 func (q *partitionQueue) joinOutage(now instant) (joined bool) {
 	router := &q.client.router
 	all := &router.outages
 	o := all.byPartition[q.partition]
-	isFresh := o == nil && now-q.firstSetback < longOutage
-	if !q.unavailable || q.served || isFresh && router.linkTakesScout(q.partition, now) {
+	isFresh := o == nil && now-q.firstFailure < longOutage
+	if !q.round.unavailable || q.round.served || isFresh && router.linkTakesCanary(q.partition, now) {
 		return false
 	}
 	if all.byPartition == nil {
 		all.byPartition = make(map[int]*outage)
-		all.timer = q.client.after(jitter(longestRest), router.sendScouts)
+		all.timer = q.client.after(jitter(longestRest), router.sendCanaries)
 	}
 	if o == nil {
-		o = &outage{partition: q.partition, began: q.firstSetback, primary: router.routes.replicas(q.partition)[0]}
+		o = &outage{partition: q.partition, began: q.firstFailure, primary: router.routes.replicas(q.partition)[0]}
 		all.byPartition[q.partition] = o
 	}
 	o.waiting, o.triedAt = append(o.waiting, q), now
 	return true
 }
 
-// sendScouts tries the partitions that have a new route, and those that have waited longest for their age.
-// So partitions that stay down can't keep the scouts from one that has only just failed.
-func (r *router) sendScouts() {
+// sendCanaries tries the partitions that have a new route, and those that have waited longest for their age.
+// So partitions that stay down can't keep the canaries from one that has only just failed.
+func (r *router) sendCanaries() {
 	all, now := &r.outages, now()
 	pause := longestRest
 	var rerouted, due []*outage
@@ -110,7 +110,7 @@ func (r *router) sendScouts() {
 		case o.isDue(now):
 			due = append(due, o)
 		}
-		pause = min(pause, max(now-o.began, longOutage)/scoutsPerAge)
+		pause = min(pause, max(now-o.began, longOutage)/canariesPerAge)
 	}
 	slices.SortFunc(due, func(a, b *outage) int { return cmp.Compare(b.neglect(now), a.neglect(now)) })
 	earned := min(len(due), all.earned)
@@ -121,17 +121,17 @@ func (r *router) sendScouts() {
 		return
 	}
 	all.timer.Reset(jitter(pause))
-	hasOpenLink := func(o *outage) bool { return r.linkTakesScout(o.partition, now) }
+	hasOpenLink := func(o *outage) bool { return r.linkTakesCanary(o.partition, now) }
 	for _, o := range rerouted {
 		if hasOpenLink(o) {
-			o.sendScout(0, now)
+			o.sendCanary(0, now)
 		}
 	}
 	if paced := slices.IndexFunc(due[earned:], hasOpenLink); paced >= 0 {
-		due[earned+paced].sendScout(0, now)
+		due[earned+paced].sendCanary(0, now)
 	}
 	for _, o := range due[:earned] {
-		o.sendScout(0, now)
+		o.sendCanary(0, now)
 	}
 }
 
@@ -139,33 +139,33 @@ func (o *outage) isDue(now instant) bool { return now-o.triedAt >= longestRest/2
 
 func (o *outage) neglect(now instant) float64 { return float64(now-o.triedAt) / float64(now-o.began) }
 
-func (o *outage) sendScout(index int, now instant) {
+func (o *outage) sendCanary(index int, now instant) {
 	q := o.waiting[index]
 	o.waiting, o.triedAt = slices.Delete(o.waiting, index, index+1), now
 	c := q.client
 	o.primary = c.router.routes.replicas(o.partition)[0]
 	c.connTo(c.router.primary(o.partition)).measureDelay(now)
-	q.isScout = true
+	q.isCanary = true
 	q.restart(now)
 }
 
-// scoutForNewRequest takes the place of advance, if the queue waits here and may try again.
-func (q *partitionQueue) scoutForNewRequest(now instant) (sent bool) {
+// canaryForNewRequest takes the place of advance, if the queue waits here and may try again.
+func (q *partitionQueue) canaryForNewRequest(now instant) (sent bool) {
 	o := q.client.router.outages.byPartition[q.partition]
-	if o == nil || !o.isDue(now) || !q.client.router.linkTakesScout(q.partition, now) {
+	if o == nil || !o.isDue(now) || !q.client.router.linkTakesCanary(q.partition, now) {
 		return false
 	}
 	index := slices.Index(o.waiting, q)
 	if index >= 0 {
-		o.sendScout(index, now)
+		o.sendCanary(index, now)
 	}
 	return index >= 0
 }
 
 // noteServed ends the outage of the queue's partition. Those that wait go on a moment later, since the caller is changing a queue.
 func (q *partitionQueue) noteServed() {
-	all, wasScout := &q.client.router.outages, q.isScout
-	q.served, q.isScout = true, false
+	all, wasCanary := &q.client.router.outages, q.isCanary
+	q.round.served, q.isCanary = true, false
 	if all.byPartition == nil {
 		return
 	}
@@ -175,12 +175,12 @@ func (q *partitionQueue) noteServed() {
 		q.client.after(0, o.end)
 	}
 	switch {
-	case o == nil && !wasScout:
+	case o == nil && !wasCanary:
 		return
 	case q.conn.delay.excess > 0:
 		all.earned++
 	default:
-		all.earned += scoutsPerRecovery
+		all.earned += canariesPerRecovery
 	}
 	all.timer.Reset(0)
 }

@@ -42,7 +42,7 @@ func newBacklog(t *testing.T, partitions, streams int) *backlog {
 		b.client.mu.Lock()
 		defer b.client.unlock()
 		for _, q := range b.client.queues {
-			if q.setbacks == 0 || now()-q.firstSetback < longOutage {
+			if q.failures == 0 || now()-q.firstFailure < longOutage {
 				return fmt.Errorf("partition %d has not been out for long", q.partition)
 			}
 		}
@@ -71,8 +71,8 @@ func TestRetriesInALongOutageDoNotGrowWithTheBacklog(t *testing.T) {
 			began, before := now(), b.client.Stats().Resends
 			time.Sleep(time.Second)
 			resends := b.client.Stats().Resends - before
-			scouts := uint64((now() - began) / (longOutage / scoutsPerAge / 2))
-			if most := streams + scouts; resends > most { // each may have had a timer running
+			canaries := uint64((now() - began) / (longOutage / canariesPerAge / 2))
+			if most := streams + canaries; resends > most { // each may have had a timer running
 				t.Errorf("%d resends, want %d at most", resends, most)
 			}
 			b.servedFrom.Store(0)
@@ -81,7 +81,7 @@ func TestRetriesInALongOutageDoNotGrowWithTheBacklog(t *testing.T) {
 	}
 }
 
-func TestOnlyALinkThatStaysSlowGetsFewerScouts(t *testing.T) {
+func TestOnlyALinkThatStaysSlowGetsFewerCanaries(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setHandler(func(c call) { c.reply("+PONG") })
 	c := f.client(Options{})
@@ -90,11 +90,11 @@ func TestOnlyALinkThatStaysSlowGetsFewerScouts(t *testing.T) {
 		c.mu.Lock()
 		link := c.connTo(f.nodes[0].address)
 		link.measureDelay(now() - time.Minute)
-		if link.delay.takesScout(now()) {
-			t.Error("a link with an overdue PING takes scouts")
+		if link.delay.takesCanary(now()) {
+			t.Error("a link with an overdue PING takes canaries")
 		}
 		rests := make(chan bool, 1)
-		link.ask(resp.AppendCommand(nil, "PING"), func(Reply, error) { rests <- !link.delay.takesScout(now()) })
+		link.ask(resp.AppendCommand(nil, "PING"), func(Reply, error) { rests <- !link.delay.takesCanary(now()) })
 		c.unlock()
 		if got := receive(t, rests); got != wantsRest {
 			t.Errorf("after %d slow replies the link rests: %v", pings+1, got)
@@ -102,12 +102,12 @@ func TestOnlyALinkThatStaysSlowGetsFewerScouts(t *testing.T) {
 	}
 }
 
-// At the scouts' pace alone, the last of them would wait for minutes.
+// At the canaries' pace alone, the last of them would wait for minutes.
 func TestPartitionsThatComeBackAreFoundAmongThoseThatStayDown(t *testing.T) {
 	b := newBacklog(t, 4096, 3000)
 	b.client.mu.Lock()
 	for _, q := range b.client.queues {
-		q.firstSetback -= time.Hour
+		q.firstFailure -= time.Hour
 	}
 	for _, o := range b.client.router.outages.byPartition {
 		o.began -= time.Hour

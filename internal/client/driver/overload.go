@@ -49,23 +49,23 @@ func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 	c := q.client
 	c.stats.Overloads++
 	switch {
-	case r.doom != nil || !r.doubtful && !c.options.Patient && now >= c.patientUntil && !r.isInsisted(now) && !c.retries.spend():
+	case r.abortCause != nil || !r.isInDoubt() && !c.options.Patient && now >= c.patientUntil && !r.isInsisted(now) && !c.retries.spend():
 		q.giveUp(r, refusal, refusal)
 	case r.stream == noStream && !q.key.backsOff():
 		q.remove(r)
 		backoff := c.queueFor(backoffStream, q.partition, now)
 		backoff.conn = cmp.Or(backoff.conn, q.conn)
 		backoff.add(r, now)
-		backoff.shed = true
-		backoff.setBack(r, refusal, now)
+		backoff.round.shed = true
+		backoff.failAttempt(r, refusal, now)
 		backoff.advance(now)
 	default:
-		q.shed = true
-		q.setBack(r, refusal, now)
+		q.round.shed = true
+		q.failAttempt(r, refusal, now)
 	}
 }
 
 // backoff returns the longest wait before the next round of a queue that was shed.
 func (q *partitionQueue) backoff() time.Duration {
-	return firstBackoff << min(max(q.setbacks-1, 0), maxBackoffDoublings)
+	return firstBackoff << min(max(q.failures-1, 0), maxBackoffDoublings)
 }

@@ -35,7 +35,7 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 	stream, turn := c.Stream(), firstTurn()
 	var pending sync.WaitGroup
 	requests := make([]*request, 0, maxSubmitted)
-	isStopped, earlier := false, announcers{unshown: map[xxh3.Uint128]bool{}}
+	isStopped, earlier := false, publishers{unshown: map[xxh3.Uint128]bool{}}
 	for i := range batch.Len() {
 		command, done := batch.At(i)
 		if isStopped {
@@ -54,7 +54,7 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 			c.submitAll(ctx, requests...)
 			requests = requests[:0]
 			inTurn := stream
-			inTurn.turn, inTurn.inPipeline = turn, true
+			inTurn.turn, inTurn.mode = turn, pipelined
 			turn.Number++
 			reply, err := inTurn.lineUp(ctx, r.blocking)()
 			done.Receive(reply, err)
@@ -67,7 +67,7 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 			pending.Wait()
 			r.submitted = now()
 		}
-		r.done, r.pending, r.turn, r.inPipeline = done, &pending, turn, true
+		r.done, r.pending, r.turn, r.mode = done, &pending, turn, pipelined
 		turn.Number++
 		pending.Add(1)
 		requests = append(requests, r)

@@ -23,7 +23,9 @@ type streamPlace struct {
 	followsOwnSlot bool
 }
 
-func (t *Transaction) needsPlace() bool { return t.caller.stream != noStream && !t.caller.takesTurns }
+func (t *Transaction) needsPlace() bool {
+	return t.caller.stream != noStream && t.caller.mode != forwarded
+}
 
 func (t *Transaction) takePlace(ctx context.Context, call *command.Call) {
 	t.place.start, t.place.stop = t.start, func(err error) { t.stop(err, 0) }
@@ -49,8 +51,10 @@ func (p *streamPlace) take(ctx context.Context, caller *Caller, keys iter.Seq[[]
 			continue
 		}
 		r := newRequest()
-		r.slot, r.stream, r.turn, r.commands, r.write, r.holdsPlaceOf = slot, caller.stream, caller.turn, 1, writes, p
-		r.inPipeline = caller.inPipeline
+		r.kind, r.place, r.origin, r.slot, r.commands = placeholder, p, caller.origin, slot, 1
+		if writes {
+			r.access = logged
+		}
 		r.staging, r.done = staging, Callback(func(_ Reply, err error) { p.endHolder(c, r, err) })
 		seen[slot], hadTurn[r], holders = true, false, append(holders, r)
 	}
@@ -69,10 +73,10 @@ func (p *streamPlace) lookBack(holder *request) {
 
 // reachPlaceholder is called when one is next to be sent. Those of slots that share a partition follow each other.
 func (q *partitionQueue) reachPlaceholder(r *request) {
-	if r.prev != nil || r.doom != nil || q.awaitsUnread(r) {
+	if r.prev != nil || r.abortCause != nil || q.awaitsUnread(r) {
 		return
 	}
-	for p := r.holdsPlaceOf; r != nil && r.holdsPlaceOf == p && !p.holders[r]; r = r.next {
+	for p := r.place; r != nil && r.place == p && !p.holders[r]; r = r.next {
 		p.holders[r] = true
 		if p.waiting--; p.waiting == 0 {
 			go p.start()

@@ -1,11 +1,11 @@
 package driver
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -36,51 +36,68 @@ const unrouted = 1<<16 - 1
 const maxInFlight = 1 << 15
 
 // A partitionQueue holds one stream's unfinished requests to one partition, in the order submitted.
-//
-// It keeps that order by three rules. All its requests in flight are on one connection, where the
-// node keeps their order. Each names the start of its run, so that the node refuses it if it has
-// refused an earlier one, even when the client never hears of that. And once one is refused the queue
-// stalls: it sends nothing until the rest have been answered too, and then starts again from its oldest.
+// The package's comment says how it keeps that order.
 type partitionQueue struct {
 	client    *Client
 	key       queueKey
 	partition int
 	requests  requestList
 	unsent    *request // this one and all after it await their turn
+	state     queueState
 
 	hasCallbacks bool    // some request was started with Send
+	hasAborted   bool    // some request that is not in flight may have an abortCause
 	cancellable  bool    // some request's context can end
 	searchAt     instant // when to look for those that have
 	sparedUntil  instant // no request is overdue before this
 
 	conn     *conn // meaningful while the queue awaitsNode
-	routedIn int   // the router's edition in which conn was last known to be right
-	atBackup bool  // conn is to a backup, and only reads are in flight
-	inFlight int
-	bytes    int     // the sizes of those
-	window   int     // bounds inFlight
-	bulky    int     // of those in flight, the bulk ones
-	runStart int     // the tag of the last request sent with none in flight
-	reads    int     // of those in flight, the ones that hold writes
-	scripts  int     // those of them that are scripts
-	pinned   int     // and the pinned ones
-	heard    instant // when the requests in flight last made progress
-	probeAt  instant // when to ask a backup, if they make no more
+	room     room
+	routedIn int  // the router's edition in which conn was last known to be right
+	atBackup bool // conn is to a backup, and only reads are in flight
+	window   int  // bounds inFlight
+	run
 
-	justServed   bool // a request has had its reply since the queue last advanced
-	awaitsRoom   bool // it has nothing in flight, and is among those that wait for conn's window
-	admitted     bool // its next request has been given room there
-	stalled      bool
-	hasDoomed    bool // some requests have a doom, and are not in flight
-	resting      bool // stalled, drained, and waiting for a timer or a scout
-	rejected     bool // the requests in flight may follow one that was refused for good
-	shed         bool // a node has refused some of this round for overload
-	unavailable  bool // some of this round found no primary that serves
-	served       bool // some of this round had their replies
-	isScout      bool // it sends one request, until that has been served
-	setbacks     int  // stalls since the last success
-	firstSetback instant
+	justServed bool // a request has had its reply since the queue last advanced
+	isCanary   bool // it sends one request, until that has been served
+	round      round
+	// failures counts the rounds that have failed since the last success.
+	failures     int
+	firstFailure instant
 	lastError    error
+}
+
+// A queueState says whether a queue may send.
+type queueState uint8
+
+const (
+	// flowing: it sends its requests as there is room.
+	flowing queueState = iota
+	// draining: an attempt has failed, and it waits for the answers to the others that are in flight.
+	draining
+	// resting: nothing is in flight, and it waits for a timer or for the end of an outage before it starts again from its oldest.
+	resting
+)
+
+// A run is a queue's requests in flight. One begins with a request that is sent while none is.
+type run struct {
+	runStart int // the tag of that request
+	inFlight int
+	bytes    int     // their sizes
+	bulky    int     // of those in flight, the bulk ones
+	reads    int     // the ones that hold writes
+	scripts  int     // those of them that are scripts
+	pinned   int     // and the pinned reads
+	heard    instant // when they last made progress
+	probeAt  instant // when to ask a backup, if they make no more
+}
+
+// A round is what a queue's attempts have met since it last started from its oldest request.
+type round struct {
+	served      bool // some have had their replies
+	rejected    bool // those in flight may follow one that was refused for good
+	shed        bool // some were refused for overload
+	unavailable bool // some found no primary that serves
 }
 
 var queuePool = sync.Pool{New: func() any { return new(partitionQueue) }}
@@ -100,7 +117,7 @@ func (c *Client) enqueue(r *request, now instant) {
 			c.finishUnanswered(r, errOutOfTurn)
 			return
 		}
-		if r.oversized != nil {
+		if r.kind == oversizedWrite || r.kind == oversizedRead {
 			r.noteOversized(clustermap.PartitionID(partition))
 			c.finish(r, nil, nil)
 			return
@@ -109,7 +126,7 @@ func (c *Client) enqueue(r *request, now instant) {
 		switch {
 		case c.mayStepAside(r, partition):
 			stream = bulkStream
-		case r.isStep:
+		case r.kind == blockStep:
 			stream = stepStream
 		case stream == noStream && c.reads.draw(r, partition):
 			stream = backupStream
@@ -118,7 +135,7 @@ func (c *Client) enqueue(r *request, now instant) {
 	}
 	q := c.queueFor(stream, partition, now)
 	q.add(r, now)
-	if !q.resting || !q.scoutForNewRequest(now) {
+	if q.state != resting || !q.canaryForNewRequest(now) {
 		q.advance(now)
 	}
 }
@@ -145,14 +162,14 @@ func (q *partitionQueue) add(r *request, now instant) {
 		q.client.hastenReview(now)
 	}
 	q.requests.push(r)
-	if q.key.isOfStream() && !r.takesTurns && !q.client.options.RedisCluster {
+	if q.key.isOfStream() && r.mode != forwarded && !q.client.options.RedisCluster {
 		r.enterStage()
 	}
-	if q.key.isOfStream() && r.holdsPlaceOf != nil {
-		r.holdsPlaceOf.lookBack(r)
+	if q.key.isOfStream() && r.kind == placeholder {
+		r.place.lookBack(r)
 	}
-	if r.prev != nil && r.prev.doom != nil && r.prev.stream == r.stream {
-		q.doomFrom(r, errOutOfTurn, false)
+	if r.prev != nil && r.prev.abortCause != nil && r.prev.stream == r.stream {
+		q.abortFrom(r, errOutOfTurn, false)
 	}
 	if q.unsent == nil {
 		q.unsent = r
@@ -164,83 +181,92 @@ func (q *partitionQueue) add(r *request, now instant) {
 func (q *partitionQueue) advance(now instant) {
 	justServed := q.justServed
 	q.justServed = false
-	if q.hasDoomed {
-		q.dropDoomed()
+	if q.hasAborted {
+		q.dropAborted()
 	}
 	switch {
 	case q.requests.head == nil:
 		q.retire()
 	case q.partition == unrouted:
-	case !q.stalled:
+	case q.state == flowing:
 		q.sendUnsent(justServed, now)
-	case q.inFlight > 0 || q.resting:
+	case q.inFlight > 0 || q.state == resting:
 	default:
 		q.rest(now)
 	}
 }
 
 // awaitsNode reports whether the queue depends on replies from conn's node: to its own requests, or to those that hold the window.
-func (q *partitionQueue) awaitsNode() bool { return q.inFlight > 0 || q.awaitsRoom }
+func (q *partitionQueue) awaitsNode() bool { return q.inFlight > 0 || q.room == roomAwaited }
 
 func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 	for r := q.unsent; r != nil && (q.inFlight == 0 || q.hasRoomFor(r)); r = q.unsent {
-		if r.stopSettling != nil {
+		if r.state == resolving {
 			q.unsent = r.next
 			continue
 		}
-		if r.followsFailedWrite {
-			q.doomFrom(r, errOutOfTurn, false)
+		if r.dependency == followsFailedWrite && !broken.Rule("D4 a push is sent behind a write that has failed") {
+			q.abortFrom(r, errOutOfTurn, false)
 			q.advance(now)
 			return
 		}
-		if r.holdsPlaceOf != nil {
+		if r.kind == placeholder {
 			q.reachPlaceholder(r)
 			return
 		}
 		if q.shouldPin(r) {
 			r.pin(q.client.ids, q.client.clock.estimate(now))
 		}
-		if r.stream != noStream && r.write && q.holdsUp(r) || q.awaitsUnread(r) {
+		if r.stream != noStream && r.isWrite() && q.holdsUp(r) || q.awaitsUnread(r) {
 			return // a write must not pass a read that may yet fail, or be sent again
 		}
-		if !justServed && r.needsCheck() {
-			q.insertCheck()
+		if !justServed && r.needsPreflight() {
+			q.insertPreflight()
 			continue
 		}
 		if q.inFlight == 0 && !q.beginRun(r, now) {
 			return
 		}
-		q.correctDate(r, now)
-		q.conn.announceSender(r.sender, now)
-		if r.doubtful && r.stream != noStream {
-			q.conn.announceResend()
-		}
-		if q.inFlight == 0 {
-			q.runStart = q.conn.owed.next()
-		} else if r.stream != noStream {
-			q.conn.follow(q.runStart, now)
-		}
-		if r.sentBefore {
-			q.client.stats.Resends++
-		}
-		q.unsent, r.inFlight, r.sentBefore, r.queueError = r.next, true, true, nil
-		r.cancelledAt, r.sentLate = 0, r.expired || now-r.submitted > q.client.options.Timeout
-		r.sentAt = now
-		q.count(r, 1)
-		q.admitted = false
-		if r.changesData() && q.pinned > 0 {
-			r.passPinned()
-		}
-		q.conn.send(r, now)
-		if r.urgent {
-			q.conn.urge(r)
-		}
+		q.send(r, now)
+	}
+}
+
+// send makes an attempt at the queue's next request.
+func (q *partitionQueue) send(r *request, now instant) {
+	if broken.Rule("D1 a resend gets a new request ID") && r.idKind == ownID {
+		r.redate(q.client.ids, r.dating)
+	}
+	q.correctDate(r, now)
+	q.conn.announceSender(r.sender, now)
+	if r.isInDoubt() && r.stream != noStream && !broken.Rule("D3 a resend is not announced") {
+		q.conn.announceResend()
+	}
+	if q.inFlight == 0 {
+		q.runStart = q.conn.owed.next()
+	} else if r.stream != noStream && !broken.Rule("D3 a request does not name its run") {
+		q.conn.follow(q.runStart, now)
+	}
+	if r.history != neverSent {
+		q.client.stats.Resends++
+	}
+	r.state, r.history = inFlight, max(r.history, harmless)
+	r.attempt = attempt{sentAt: now, late: r.expired || now-r.submitted > q.client.options.Timeout}
+	q.unsent, q.room = r.next, roomUnasked
+	q.count(r, 1)
+	if r.isCallersWrite() && q.pinned > 0 {
+		r.passPinned()
+	}
+	q.conn.send(r, now)
+	if r.urgent {
+		q.conn.urge(r)
 	}
 }
 
 // holdsUp reports whether a write must wait for a request in flight.
 func (q *partitionQueue) holdsUp(write *request) bool {
-	return q.reads > q.scripts || q.reads > 0 && !write.taking.IsScript || q.inFlight > 0 && write.awaitsWrite
+	followsRead := q.reads > q.scripts || q.reads > 0 && !write.taking.IsScript
+	return followsRead && !broken.Rule("D3 a write does not wait for a read") ||
+		q.inFlight > 0 && write.dependency == awaitsWrite && !broken.Rule("D4 a push does not wait for its data")
 }
 
 func (q *partitionQueue) noteProgress(now instant) {
@@ -252,17 +278,17 @@ const shortestRest, longestRest = 2 * time.Millisecond, 100 * time.Millisecond
 // rest waits before the next round. The wait is an eighth of the time that the
 // trouble has lasted, so it adds little to a short outage.
 func (q *partitionQueue) rest(now instant) {
-	q.isScout = false
-	if q.rejected || (q.setbacks == 1 || errors.Is(q.lastError, errReplaced)) && q.client.router.primary(q.partition) != q.conn.address {
+	q.isCanary = false
+	if q.round.rejected || (q.failures == 1 || errors.Is(q.lastError, errReplaced)) && q.client.router.primary(q.partition) != q.conn.address {
 		q.restart(now)
 		return
 	}
-	q.resting = true
+	q.state = resting
 	if q.joinOutage(now) {
 		return
 	}
-	wait := min(max((now-q.firstSetback)/8, shortestRest), longestRest)
-	if q.shed {
+	wait := min(max((now-q.firstFailure)/8, shortestRest), longestRest)
+	if q.round.shed {
 		wait = q.backoff()
 	}
 	q.client.after(jitter(wait), q.wake)
@@ -277,8 +303,7 @@ func (q *partitionQueue) restart(now instant) {
 	for r := q.requests.head; r != q.unsent; r = r.next {
 		q.dropEarlyReply(r)
 	}
-	q.stalled, q.resting, q.unsent = false, false, q.requests.head
-	q.rejected, q.shed, q.unavailable, q.served = false, false, false, false
+	q.state, q.round, q.unsent = flowing, round{}, q.requests.head
 	q.dropOverdue(now)
 	q.dropCancelled(now)
 	q.advance(now)
@@ -290,177 +315,14 @@ func (q *partitionQueue) retire() {
 	if len(c.queues) == 0 {
 		c.reviewer.Stop()
 	}
-	if !q.resting { // or else its timer or its outage still refers to it
+	if q.state != resting { // or else its timer or its outage still refers to it
 		*q = partitionQueue{}
 		queuePool.Put(q)
 	}
 }
 
-// answer handles the reply to a request in flight.
-func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant) {
-	q.land(r)
-	q.noteProgress(now)
-	verdict := stored
-	code, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.
-	if isReply {
-		verdict = code.verdict()
-	}
-	if verdict == stored && r.queueError != nil {
-		verdict = rejected // the block never reached its partition
-	}
-	if verdict == unread {
-		verdict = q.judgeUnread(r)
-	}
-	if r.isCheck && verdict == rejected {
-		verdict = stored // the pop gets an answer of its own
-	}
-	if q.atBackup && verdict != stored { // the primary may do better
-		q.setBack(r, err, now)
-		q.advance(now)
-		return
-	}
-	switch verdict {
-	case stored:
-		if q.mustRunAgain(r) {
-			q.setBack(r, q.lastError, now)
-			break
-		}
-		q.noteRead(r, now)
-		q.succeedInOrder(r, reply, err)
-	case misdated:
-		q.answerMisdated(r, code, now)
-	case rejected, unread:
-		q.reject(r, err)
-	case shed:
-		q.answerShed(r, code, now)
-	case moved:
-		q.client.stats.Redirects++
-		q.unavailable = true
-		q.client.router.learn(q.partition, code.movedTo(), q.conn.address)
-		q.setBack(r, err, now)
-	case inDoubt:
-		r.doubtful, q.unavailable = r.write, true
-		q.setBack(r, err, now)
-	case busy:
-		if code.Is(ErrUnavailable) {
-			q.unavailable = true
-			q.client.noteOutage(now)
-		}
-		q.setBack(r, err, now)
-	}
-	q.advance(now)
-}
-
-// judgeUnread decides whether a request that its node had no buffers for is worth another attempt.
-func (q *partitionQueue) judgeUnread(r *request) verdict {
-	mayHaveTakenData := r.doubtful && r.taking.Takes // its reply may be stored, and there was room for it before
-	othersHoldRoom := q.conn.bulk && q.conn.window.bytes > q.bytes
-	if mayHaveTakenData || othersHoldRoom {
-		return busy
-	}
-	return rejected
-}
-
-// mustRunAgain reports whether a read has passed requests of its stream that will be sent again.
-func (q *partitionQueue) mustRunAgain(r *request) bool {
-	return r.stream != noStream && !r.write && (q.stalled && r.prev != nil || r.doom != nil)
-}
-
-// reject fails a request that the node has refused for good, as with OOM. The node then refuses what its stream sent
-// behind it. That is no reason to rest, but more may be rejected, so the queue starts again with one request at a time.
-// But nothing may pass a request whose data is withheld, or a write in doubt, since its caller may send it again.
-func (q *partitionQueue) reject(r *request, cause error) {
-	q.noteServed()
-	if r.stream != noStream && !errors.Is(cause, ErrIDReused) { // that stops nothing, and an adapter's look-ups draw it by the thousand
-		q.rejected, q.window = q.inFlight > 0, 1
-	}
-	q.noteError(r, cause)
-	if r.doubtful || r.isWithheldBy(cause) {
-		q.giveUp(r, cause, errOutOfTurn)
-		return
-	}
-	next := r.next
-	q.fail(r, cause)
-	q.releaseEarlyFrom(next)
-}
-
-func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
-	if long, inPieces := err.(*LongReply); inPieces { //nolint:errorlint // A long reply is never wrapped.
-		long.handOver(r)
-	}
-	if r.guarded && reply.IsNull() {
-		reply, err = nil, errWatchFailed
-	}
-	q.window, q.rejected = min(q.window+1, maxInFlight), q.rejected && q.inFlight > 0
-	q.justServed = true
-	q.noteServed()
-	if r.isCheck { // it is no sign that the pop will be taken
-		q.answerIfAbsent(r, reply)
-		q.admitted = r.next != nil && q.inFlight == 0
-		q.remove(r)
-		q.client.finish(r, nil, nil)
-		return
-	}
-	q.client.retries.earn()
-	if r.write && r.prev != nil && q.stalled && q.key.isOfStream() {
-		q.sparedUntil = q.heard + q.client.options.Timeout // those before it have run, and one more round fetches their replies
-	}
-	if !q.stalled && q.setbacks > 0 {
-		q.setbacks, q.lastError = 0, nil
-		q.client.router.learn(q.partition, q.conn.address, q.conn.address)
-	}
-	q.noteError(r, err)
-	if r.stream != noStream && r.isWithheldBy(err) {
-		q.doomFrom(r, errOutOfTurn, false)
-	}
-	q.remove(r)
-	q.client.finish(r, reply, err)
-}
-
-// setBack stalls the queue after a failed attempt, and keeps the request for the next round if that is safe.
-func (q *partitionQueue) setBack(r *request, cause error, now instant) {
-	if q.atBackup {
-		q.client.reads.giveUp(now)
-	}
-	if !q.stalled {
-		if q.setbacks++; q.setbacks == 1 {
-			q.firstSetback = now
-		}
-	}
-	q.stalled, q.lastError, r.metOutage = true, cause, r.metOutage || q.unavailable
-	if !r.mayResend() {
-		q.giveUp(r, cmp.Or(r.doom, cause), errOutOfTurn)
-	}
-}
-
-// withdraw stops waiting for the requests in flight, and keeps them for the next round.
-func (q *partitionQueue) withdraw(cause error, now instant) {
-	if !q.atBackup {
-		q.unavailable = true
-		q.client.noteOutage(now)
-	}
-	for r := range q.requests.all {
-		if r.inFlight {
-			q.abandon(r)
-			q.setBack(r, cause, now)
-		}
-	}
-	q.advance(now)
-}
-
-// abandon stops waiting for an attempt. Unless it can never leave, a write is in doubt from now on.
-func (q *partitionQueue) abandon(r *request) {
-	mayArrive := q.conn.forget(r)
-	q.conn.noteGivenUp()
-	if mayArrive && r.write {
-		r.doubtful = true
-		q.conn.cancel(r)
-	}
-	q.land(r)
-}
-
 func (q *partitionQueue) land(r *request) {
-	r.inFlight = false
+	r.state = queued
 	q.count(r, -1)
 }
 
@@ -477,14 +339,14 @@ func (q *partitionQueue) count(r *request, change int) {
 	if r.taking.IsScript {
 		q.scripts += change
 	}
-	if r.pinned {
+	if r.isPinned() {
 		q.pinned += change
 	}
 }
 
 // fail ends one request. Unless the whole queue ends, or the node has merely refused it, use giveUp.
 func (q *partitionQueue) fail(r *request, cause error) {
-	if r.inFlight {
+	if r.state == inFlight {
 		q.abandon(r)
 	}
 	q.remove(r)
@@ -503,14 +365,14 @@ func (q *partitionQueue) remove(r *request) {
 		q.unsent = r.next
 	}
 	switch next := r.next; {
-	case next == nil || !next.takesTurns && !next.inPipeline || next.doom != nil:
-	case r.isCheck:
+	case next == nil || next.mode == direct || next.abortCause != nil:
+	case r.kind == preflight:
 		next.submitted = max(next.submitted, r.submitted)
 	default:
 		next.submitted = max(next.submitted, q.heard)
 	}
-	if r.stopSettling != nil {
-		r.stopSettling()
+	if r.state == resolving {
+		r.stopResolving()
 	}
 	q.dropEarlyReply(r)
 	q.requests.remove(r)

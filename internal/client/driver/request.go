@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -22,88 +23,198 @@ var processStart = time.Now()
 func now() instant { return time.Since(processStart) }
 
 // A request is one command, or one MULTI block, from its encoding to its callback.
+// Client.mu guards it from when it is submitted until it has ended.
 type request struct {
 	encoder
-	slot      clustermap.Slot
-	stream    streamID
-	sender    string
-	commands  int  // in wire; the reply to the last one is the outcome
-	keyed     bool // slot is that of a key
-	readsKey  bool // its last command does
-	write     bool
-	changes   bool // it is a write, and not only for its request ID
-	guarded   bool // a block under watches: a null reply means a conflict
-	lengthy   bool // it may stream a large result, which takes seconds
-	inPieces  bool // its caller takes a LongReply
-	submitted instant
-	// ownID says that the client made the request ID, and dated it by dating.
-	ownID  bool
+	traits
+	kind     requestKind
+	slot     clustermap.Slot
+	commands int // in wire. The reply to the last one is the outcome
+
+	// The request ID is in encoder.id. dating is that of one which the client has made.
+	idKind idKind
 	dating dating
-	// scoped says that it has a request ID, whose scope is key.
-	scoped    bool
-	hasOpener bool
 
-	turn       turns.Turn
-	takesTurns bool
-	// inPipeline says that its time begins anew once the request before it has its answer, as that of one which takes turns does.
-	inPipeline bool
-	take       *Take // may be nil
-	staging    command.Staging
-	// stage is that of staging, or of the request before it whose key it tends.
-	stage command.Stage
-	// awaitsWrite says that it hands over work, and is sent only once those before it have their answers.
-	awaitsWrite bool
-	oversized   *oversized // if this is set, it is never sent
-	// followsFailedWrite says that it hands over work, and that an earlier write which it awaits was refused for good.
-	followsFailedWrite bool
-	brief              bool // it is a stream's read, whose reply is a few bytes
-	isCheck            bool // the client has put it before a pop
-	isStep             bool // of a block across slots
-	// holdsPlaceOf is set for a placeholder.
-	holdsPlaceOf *streamPlace
+	origin
+	ordering
+	deadline
+	delivery
 
-	// checkedBytes is the size of that pop.
-	checkedBytes int
-	bulk         bool // it goes on the bulk connection
-	weight       int  // what it counts for in Client.unfinished
+	state   requestState
+	history history
+	attempt attempt
+	// queue is nil before the request is queued, and once it has left for good.
+	queue      *partitionQueue
+	prev, next *request
+	// early is set in the state answeredEarly, and stopResolving in the state resolving.
+	early         *earlyReply
+	stopResolving context.CancelFunc
+}
 
+// A requestState says what a request is waiting for.
+type requestState uint8
+
+const (
+	// queued: its turn to be sent, for the first time or again.
+	queued requestState = iota
+	// inFlight: the reply to an attempt, which is on its queue's connection.
+	inFlight
+	// answeredEarly: the end of an earlier read, which its own reply has overtaken (early.go).
+	answeredEarly
+	// resolving: the news of whether it has run. It is in doubt, and can't be sent again (resolve.go).
+	resolving
+)
+
+// A history says what a request's attempts, apart from one in flight, may have done. It never goes back.
+type history uint8
+
+const (
+	neverSent history = iota
+	// harmless: it has been sent, but it only reads, or each attempt that has ended was refused.
+	harmless
+	// doubtful: it is a write, and some attempt may have taken effect or may yet.
+	doubtful
+)
+
+// A requestKind says what a request is for.
+type requestKind uint8
+
+const (
+	// ordinary is a command or block that is sent for its own sake.
+	ordinary requestKind = iota
+	// preflight is the read that goes before a gateway's pop (preflight.go).
+	preflight
+	// blockStep is a message of a block across slots (steps.go).
+	blockStep
+	// placeholder keeps a place in a stream for work that no queue sends. It is never sent itself (place.go).
+	placeholder
+	// These stand for a pipeline's command that was too large to send, and only stop what depends on it (handovers.go).
+	oversizedWrite
+	oversizedRead
+)
+
+// An idKind says what makes a write safe to send again.
+type idKind uint8
+
+const (
+	// noID: nothing does.
+	noID idKind = iota
+	// callersID and ownID are request IDs, given by the caller or made by the client. Their scope is encoder.key.
+	callersID
+	ownID
+	// idempotent: another copy of it does no harm, as with a step or with a write that is known to have run.
+	idempotent
+)
+
+// An access says how a request treats the data. That of a block is the highest of its commands'.
+type access uint8
+
+const (
+	readsNoKey access = iota
+	readsKey
+	// logged counts as a write, since it has an effect, but changes no key that its caller named. A read under a request ID is one.
+	logged
+	changesKeys
+)
+
+// traits describe a request's commands.
+type traits struct {
+	access access
+	keys   int
+	// guarded marks a block under watches, whose null reply means a conflict.
+	guarded bool
+	// lengthy says that a node may rightly take seconds over it.
+	lengthy bool
+	// hasIDCarrier marks a block to which the client has added a first command (idcarrier.go).
+	hasIDCarrier bool
+	// bulk says that it goes on the connection for large requests, and weight is what it counts for in that choice (bulk.go).
+	bulk   bool
+	weight int
 	// blocking, if set, is a command that waits. The request itself is then never submitted.
 	blocking *command.Command
-	// ifAbsent is the neutral reply of a pop from one key, should its check find none.
+	// ifAbsent is the neutral reply of a pop from one key, should its preflight find none.
 	ifAbsent []byte
+	// popBytes is the size of the pop behind a preflight.
+	popBytes int
+}
 
-	ctx  context.Context
-	done Receiver // nil if its caller waits on wake
+// A callMode is the way by which a request has come to the client.
+type callMode uint8
+
+const (
+	// direct is any call of the Go client but a Pipeline.
+	direct callMode = iota
+	// pipelined and forwarded requests have turns, and their time begins anew when the request before them is answered.
+	pipelined
+	// forwarded is a command of a gateway's client, who may have no request ID by which to ask for it again.
+	forwarded
+)
+
+// An origin is who has sent a request.
+type origin struct {
+	mode   callMode
+	stream streamID
+	turn   turns.Turn
+	// sender names a gateway's client in the slow log.
+	sender string
+	// take may be nil.
+	take *Take
+}
+
+// ordering is what a stream's request must wait for, and what must wait for it.
+type ordering struct {
+	staging command.Staging
+	// stage is that of staging, or of the push before it whose key it tends.
+	stage      command.Stage
+	dependency dependency
+	pinning    pinning
+	// place is that of a placeholder.
+	place *streamPlace
+	// abortCause is set once the client has given up on it or on an earlier request of its stream. It is not sent from then on.
+	abortCause error
+}
+
+// A deadline is what decides when a request's time is over (expiry.go).
+type deadline struct {
+	// submitted is when its timeout began.
+	submitted instant
+	// expired says that a gateway has ended its time early.
+	expired bool
+	// metOutage says that an attempt has found no primary that serves.
+	metOutage bool
+	// replyOffered says that it has run, and that a node has offered its long reply.
+	replyOffered bool
+	// urgent says that its node must not hold it back for want of memory (urge.go).
+	urgent bool
+}
+
+// An attempt is the latest sending of a request.
+type attempt struct {
+	// firstTag is the number of its first command on the connection.
+	firstTag int
+	sentAt   instant
+	// cancelledAt is when its node was asked to refuse it, or zero.
+	cancelledAt instant
+	// late says that it began after the timeout.
+	late bool
+	// queueError is the first error among a block's replies before EXEC.
+	queueError error
+	// gathering is its reply, while the pieces of that are fetched.
+	gathering *LongReply
+}
+
+// A delivery is how a request's outcome reaches its caller.
+type delivery struct {
+	ctx context.Context
+	// done is nil if the caller waits on wake.
+	done Receiver
 	wake chan struct{}
-	// A request of a Pipeline then counts as done in pending.
+	// pending counts the unfinished requests of a Pipeline.
 	pending *sync.WaitGroup
-
-	// The rest is guarded by Client.mu until the request finishes.
-	prev, next  *request
-	queue       *partitionQueue
-	inFlight    bool // sent on queue.conn, from firstTag on, and not answered yet
-	firstTag    int
-	sentAt      instant
-	sentBefore  bool
-	sentLate    bool       // this attempt began after the timeout
-	urgent      bool       // see Urge
-	expired     bool       // see ExpireTurns
-	metOutage   bool       // an attempt has found no primary that serves
-	hasRun      bool       // a node has offered its long reply
-	cancelledAt instant    // when its node was asked to refuse this attempt
-	doubtful    bool       // it is a write, and an earlier attempt may take effect
-	queueError  error      // the first error among a block's replies before EXEC
-	doom        error      // set once an earlier request of its stream has been given up
-	gathering   *LongReply // its reply, while the pieces are fetched
-	early       *earlyReply
-	reply       Reply
-	err         error
-
-	// stopSettling is set while a settlement finds out what became of it. It is not sent meanwhile.
-	stopSettling context.CancelFunc
-
-	pinned bool
-	passed bool // it is pinned, and a write has been sent behind it
+	// inPieces says that the caller takes a LongReply.
+	inPieces bool
+	reply    Reply
+	err      error
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
@@ -123,14 +234,14 @@ func newRawRequest(slot clustermap.Slot, args ...string) *request {
 
 func (r *request) release() {
 	if cap(r.wire)+cap(r.scratch) <= maxPooledBytes {
-		*r = request{encoder: r.emptied(), wake: r.wake}
+		*r = request{encoder: r.emptied(), delivery: delivery{wake: r.wake}}
 		requestPool.Put(r)
 	}
 }
 
 func (r *request) deliver() {
-	if r.hasOpener {
-		r.dropOpener()
+	if r.hasIDCarrier {
+		r.dropIDCarrier()
 	}
 	if r.done == nil {
 		r.reply = r.reply.Clone()
@@ -144,13 +255,35 @@ func (r *request) deliver() {
 	r.release()
 }
 
-// mayResend reports whether another attempt can neither repeat a write nor pass an earlier request.
-func (r *request) mayResend() bool { return r.doom == nil && (!r.doubtful || len(r.id) > 0) }
+func (r *request) isWrite() bool { return r.access >= logged }
 
-// mayBeRepeatedBlindly reports whether it is a gateway's write whose client has no request ID, or holds up such a write's reply,
-// and has no part of its own reply yet. If that client hears nothing for long, it may send the write again, and both would run.
+// isCallersWrite leaves out a pinned read, which only the client has made a write.
+func (r *request) isCallersWrite() bool { return r.isWrite() && !r.isPinned() }
+
+func (r *request) isInDoubt() bool { return r.history == doubtful }
+
+// noteUnanswered follows an attempt that a node may have received, and has not refused.
+func (r *request) noteUnanswered() {
+	if r.isWrite() {
+		r.history = doubtful
+	}
+}
+
+// lastTag is the number by which a node knows the attempt in flight.
+func (r *request) lastTag() int { return r.attempt.firstTag + r.commands - 1 }
+
+// mayResend reports whether another attempt can neither repeat a write nor pass an earlier request.
+func (r *request) mayResend() bool {
+	return r.abortCause == nil && (!r.isInDoubt() || r.idKind != noID || broken.Rule("D1 a write without an ID is sent again in doubt"))
+}
+
+// isPlainWrite reports whether it is a write to which its caller has given no request ID.
+func (r *request) isPlainWrite() bool { return r.idKind == ownID || r.isWrite() && r.idKind == noID }
+
+// mayBeRepeatedBlindly reports whether a gateway's client might send a write again, if it heard nothing of this request for
+// long, and so have it run twice. That holds for its plain writes, and for whatever the gateway has expired because it delays one.
 func (r *request) mayBeRepeatedBlindly() bool {
-	return (r.takesTurns && r.isPlainWrite() || r.expired) && !r.hasRun
+	return (r.mode == forwarded && r.isPlainWrite() || r.expired) && !r.replyOffered
 }
 
 // isInsisted reports whether it is tried on through an overload, beyond its timeout.
@@ -158,20 +291,17 @@ func (r *request) isInsisted(now instant) bool {
 	return r.turn.IsInsisted() && !r.metOutage && now-r.submitted < longestInsistence
 }
 
-// isPlainWrite reports whether it is a write to which its caller has given no request ID.
-func (r *request) isPlainWrite() bool { return r.ownID || r.write && len(r.id) == 0 }
-
-// mayHoldOnlyCopy reports whether it may have taken data that this client can still fetch, and its caller can't.
+// mayHoldOnlyCopy reports whether it may have popped data that this client can still fetch, and its caller can't.
 func (r *request) mayHoldOnlyCopy() bool {
-	return r.taking.Takes && r.isPlainWrite() && (r.inFlight || r.doubtful && r.mayResend())
+	return r.taking.Takes && r.isPlainWrite() && (r.state == inFlight || r.isInDoubt() && r.mayResend())
 }
 
-// holdsWrites reports whether its stream's writes must wait for its reply. A write can be refused for its size
-// as late as when it is applied, and the next would then be in the log.
-func (r *request) holdsWrites() bool { return !r.write || r.taking.MayOutgrow }
+// holdsWrites reports whether its stream's writes must wait for its reply. A read that is sent again must not see them.
+// And a write that returns much data can be refused for that as late as when it is applied, with the next already in the log.
+func (r *request) holdsWrites() bool { return !r.isWrite() || r.taking.MayOutgrow }
 
 func (r *request) returnsData() bool {
-	return !r.changesData() || r.taking.Takes || r.taking.MayOutgrow
+	return !r.isCallersWrite() || r.taking.Takes || r.taking.MayOutgrow
 }
 
 // isWithheldBy reports whether an error leaves the caller without data that a later write might remove.
@@ -181,56 +311,10 @@ func (r *request) isWithheldBy(err error) bool {
 }
 
 // failure returns the error for giving up: any doubt outranks the cause.
+// A pinned read has changed nothing, but its caller can no longer repeat it once a write may have passed it.
 func (r *request) failure(cause error) error {
-	if r.doubtful && (!r.pinned || r.passed) {
+	if r.isInDoubt() && r.pinning != pinned && !broken.Rule("D2 an error hides an earlier doubt") {
 		return &UnknownError{RequestID: string(r.id), Cause: cause}
 	}
 	return cause
-}
-
-// requestList is a queue linked through its requests.
-type requestList struct{ head, tail *request }
-
-func (l *requestList) push(r *request) {
-	r.prev, r.next = l.tail, nil
-	if l.tail == nil {
-		l.head = r
-	} else {
-		l.tail.next = r
-	}
-	l.tail = r
-}
-
-func (l *requestList) insertBefore(r, next *request) {
-	r.prev, r.next = next.prev, next
-	if next.prev == nil {
-		l.head = r
-	} else {
-		next.prev.next = r
-	}
-	next.prev = r
-}
-
-func (l *requestList) remove(r *request) {
-	if r.prev == nil {
-		l.head = r.next
-	} else {
-		r.prev.next = r.next
-	}
-	if r.next == nil {
-		l.tail = r.prev
-	} else {
-		r.next.prev = r.prev
-	}
-}
-
-// all visits the requests in order. The one being visited may be removed.
-func (l *requestList) all(yield func(*request) bool) {
-	for r := l.head; r != nil; {
-		next := r.next
-		if !yield(r) {
-			return
-		}
-		r = next
-	}
 }

@@ -29,7 +29,7 @@ type storedWrite struct {
 
 func storedWriteOf(r *request) *storedWrite {
 	w := &storedWrite{wire: bytes.Clone(r.wire), id: bytes.Clone(r.id), slot: r.slot, commands: r.commands}
-	if r.ownID {
+	if r.idKind == ownID {
 		w.drop = r.dropReplyCommand()
 	}
 	return w
@@ -69,7 +69,7 @@ func (l *LongReply) resuming(done func(piece []byte, more bool, err error)) func
 func newRepeat(wire, id []byte, slot clustermap.Slot, commands int) *request {
 	r := newRequest()
 	r.wire, r.id, r.slot, r.commands = append(r.wire, wire...), append(r.id, id...), slot, commands
-	r.write, r.doubtful, r.lengthy, r.taking.Takes = true, true, true, true
+	r.access, r.idKind, r.history, r.lengthy, r.taking.Takes = logged, idempotent, doubtful, true, true
 	r.bulk = len(wire) >= bulkBytes
 	return r
 }

@@ -105,7 +105,7 @@ func (c *Client) followRoutes(now instant) {
 // awaitsOnlyCopy reports whether a request in flight takes data and can't be sent again, so that only its node has the reply.
 func (q *partitionQueue) awaitsOnlyCopy() bool {
 	for r := range q.requests.all {
-		if r.inFlight && r.taking.Takes && (len(r.id) == 0 || r.doom != nil) {
+		if r.state == inFlight && r.taking.Takes && (r.idKind == noID || r.abortCause != nil) {
 			return true
 		}
 	}
@@ -221,7 +221,7 @@ func (c *Client) askBackup(partition int, quiet, backup string, unanswered func(
 	c.stats.Probes++
 	wire := resp.AppendCommand(nil, "TALLOW", "PARTITION", strconv.Itoa(partition), "DBSIZE")
 	patience := c.after(probePatience, unanswered)
-	c.connTo(backup).ask(resp.AppendCommand(nil, "TALLOW", "PROBE"), ignoreReply) // a node of release 0.3 refuses only this
+	c.connTo(backup).ask(resp.AppendCommand(nil, "TALLOW", "PROBE"), ignoreReply)
 	c.connTo(backup).ask(wire, func(_ Reply, err error) {
 		primary := backup
 		code, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.

@@ -92,7 +92,7 @@ func (r *router) after(partition int, address string) string {
 func (r *router) point(partition int, address string) bool {
 	primary := r.routes.replicas(partition)[0]
 	r.edition++
-	defer r.client.reviewBerth(partition)
+	defer r.client.reviewWaitSite(partition)
 	if address == primary {
 		delete(r.hints, partition)
 		return false
@@ -163,7 +163,7 @@ func (r *router) fetch() {
 	c, source := r.client, r.source()
 	c.stats.RouteFetches++
 	overdue := c.after(r.patience(), func() { r.endFetch(attempt, errFetchTimeout) })
-	c.connTo(source).ask(routesCommand(r.routes, c.options.RedisCluster), func(reply Reply, err error) {
+	c.connTo(source).askForRoutes(r.routes, func(reply Reply, err error) {
 		overdue.Stop()
 		if err == nil {
 			err = r.install(reply, source)
@@ -204,8 +204,8 @@ func (r *router) install(reply Reply, source string) error {
 	r.routes = routes
 	r.edition++
 	c.identity.share(routes)
-	for partition := range c.berths {
-		c.reviewBerth(partition)
+	for partition := range c.waitSites {
+		c.reviewWaitSite(partition)
 	}
 	c.followRoutes(now())
 	return nil

@@ -14,13 +14,10 @@ import (
 
 // The subcommands of TALLOW that end the greeting of each kind of connection.
 var (
-	mainModes  = []string{"PIECES", "RUNS", concurrentMode, "TAGGED"}
+	mainModes  = []string{"PIECES", "RUNS", "CONCURRENT", "TAGGED"}
 	parkModes  = []string{"RUNS", "TAGGED"}
 	relayModes = []string{"RELAY"}
 )
-
-// concurrentMode lets a read pass other callers' writes. A node of release 0.2 refuses it, and only makes such reads wait.
-const concurrentMode = "CONCURRENT"
 
 func (c *Client) dialSide(ctx context.Context, address string, modes []string) (net.Conn, error) {
 	socket, node, err := connect(ctx, &c.options, address, modes)
@@ -49,8 +46,8 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 // end the command, and still waits for the outcome, until that primary is replaced.
 // If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
 func (c *Client) park(ctx, waiting context.Context, place *linePlace, key, wire []byte) (Reply, error) {
-	b := c.enterBerth(key)
-	defer c.leaveBerth(b)
+	b := c.enterWaitSite(key)
+	defer c.leaveWaitSite(b)
 	type outcome struct {
 		reply Reply
 		err   error

@@ -16,8 +16,8 @@ type senders struct {
 	accepted, refused bool
 }
 
-// announceSender precedes a request. It uses the form without a reply only once the node has accepted
-// the other, since a node of release 0.2 would answer both, and so upset the tags.
+// announceSender precedes a request. It uses the form without a reply once the node has accepted
+// the other, which it does only from a user with all permissions.
 func (c *conn) announceSender(sender string, now instant) {
 	s := &c.senders
 	switch {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/coordinator"
@@ -43,7 +42,7 @@ func (h *host) After(delay time.Duration, event func()) {
 
 func (h *host) Answer(result coordinator.Result) { h.result, h.hasEnded = &result, true }
 
-// WhenServing makes sure by a read, if there is cause for doubt, or if the block needs a check as a pop would (check.go).
+// WhenServing makes sure by a read, if there is cause for doubt, or if the block needs a preflight as a pop would (preflight.go).
 func (h *host) WhenServing(key []byte, ready func(error)) {
 	c, slot := h.caller.client, clustermap.SlotOf(key)
 	c.mu.Lock()
@@ -66,7 +65,7 @@ func (c *Client) seemsToServe(slot clustermap.Slot) bool {
 	}
 	partition := c.router.routes.partition(slot)
 	q := c.queues[keyOfQueue(stepStream, partition)]
-	isTroubled := q != nil && (q.setbacks > 0 || q.awaitsNode() && now()-q.heard > c.options.QuietAfter)
+	isTroubled := q != nil && (q.failures > 0 || q.awaitsNode() && now()-q.heard > c.options.QuietAfter)
 	return c.router.primary(partition) != "" && !isTroubled
 }
 
@@ -77,7 +76,7 @@ func (h *host) Send(m *coordinator.Message) {
 		r.taking.Takes, r.lengthy = true, true
 	}
 	if m.Kind == twophase.Peek { // it may wait for a lock, so it keeps out of the queue of the steps that free those
-		r.id, r.write, r.isStep, r.bulk = r.id[:0], false, false, false
+		r.kind, r.access, r.idKind, r.bulk = ordinary, readsNoKey, noID, false
 	}
 	if m.Kind == twophase.Finish {
 		h.caller.client.finishing.Add(1)
@@ -89,8 +88,8 @@ func (h *host) Send(m *coordinator.Message) {
 // newStep returns a write that may be sent any number of times, like one under a request ID.
 func newStep(slot clustermap.Slot, key, payload []byte) *request {
 	r := newRequest()
-	r.wire, r.id = resp.AppendCommand(r.wire, []byte(twophase.Command), key, payload), append(r.id, twophase.Command...)
-	r.slot, r.commands, r.write, r.isStep, r.bulk = slot, 1, true, true, len(r.wire) >= bulkBytes
+	r.wire, r.slot, r.commands = resp.AppendCommand(r.wire, []byte(twophase.Command), key, payload), slot, 1
+	r.kind, r.access, r.idKind, r.bulk = blockStep, logged, idempotent, len(r.wire) >= bulkBytes
 	return r
 }
 
@@ -101,26 +100,21 @@ type sentStep struct {
 	request     *request
 }
 
-// needsUpgrade ends the error for what a node of release 0.2 does not know.
-const needsUpgrade Error = " needs feature level 4, which takes every node and controller to be upgraded; nothing was run"
-
 func (s *sentStep) Receive(reply Reply, err error) {
 	c, m := s.transaction.caller.client, s.message
 	if m.Kind == twophase.Finish {
 		c.finishing.Add(-1)
 	}
-	if mayHaveQueued := m.Waits && m.Kind == twophase.Prepare || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !s.request.doubtful {
-		c.throttle.noteStep(&s.transaction.seat, s.request.submitted, now())
+	if mayHaveQueued := m.Waits && m.Kind == twophase.Prepare || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !s.request.isInDoubt() {
+		c.throttle.noteStep(&s.transaction.permit, s.request.submitted, now())
 	}
-	delivery := coordinator.Delivery{Err: err, Repeated: s.request.doubtful}
+	delivery := coordinator.Delivery{Err: err, Repeated: s.request.isInDoubt()}
 	switch unknown, isUnknown := errors.AsType[*UnknownError](err); {
 	case err == nil:
 		delivery.Answer, delivery.Err = reply.Bytes()
 		delivery.Answer = bytes.Clone(delivery.Answer)
 	case isUnknown:
 		delivery.Err = unknown.Cause
-	case strings.HasPrefix(err.Error(), "ERR unknown command"):
-		delivery.Err = "ERR a block across slots" + needsUpgrade
 	}
 	s.transaction.handle(func() { s.message.Receive(delivery) })
 }

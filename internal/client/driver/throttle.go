@@ -11,28 +11,28 @@ import (
 // So a client bounds those that it has under way, by how fast nodes answer their steps. The rest wait here, holding nothing.
 
 const (
-	leastSeats, firstSeats, mostSeats = 1, 4, 1024
+	leastPermits, firstPermits, mostPermits = 1, 4, 1024
 	// A step is slow if it takes slowStep longer than twice the fastest ever.
 	slowStep = 40 * time.Millisecond
 	// Steps count as slow for four times as long as one has been, up to longestSlowSpell.
 	longestSlowSpell = 2 * time.Second
-	// Unless steps are slow, a block that takes longestSeat is waiting for a lock or a primary. It then makes way for others.
-	longestSeat = 100 * time.Millisecond
+	// Unless steps are slow, a block that takes longestPermit is waiting for a lock or a primary. It then makes way for others.
+	longestPermit = 100 * time.Millisecond
 )
 
 // A throttle cuts its limit for a slow step. While the limit is in use, it adds one for each block whose steps were all fast.
 type throttle struct {
-	mu            sync.Mutex
-	limit, seated int
-	waiting       []*seat
-	fastest       time.Duration
+	mu          sync.Mutex
+	limit, held int
+	waiting     []*permit
+	fastest     time.Duration
 	// The limit was last cut at cutAt, from cutFrom blocks under way.
 	cutAt, slowUntil instant
 	cutFrom          int
 }
 
-// A seat is a transaction's dealings with the throttle, whose mutex guards it.
-type seat struct {
+// A permit is one transaction's leave to run, which it waits for, holds, and gives up. The throttle's mutex guards it.
+type permit struct {
 	// start is told whether the transaction's turn has come before its deadline.
 	start    func(inTime bool)
 	deadline instant
@@ -44,22 +44,22 @@ type seat struct {
 	timer       *time.Timer
 }
 
-// enter calls the seat's start once, unless it leaves first.
-func (t *throttle) enter(s *seat) {
+// enter calls the permit's start once, unless it leaves first.
+func (t *throttle) enter(s *permit) {
 	t.mu.Lock()
 	t.waiting = append(t.waiting, s)
 	t.mu.Unlock()
 	t.admit()
 }
 
-func (t *throttle) leave(s *seat, served bool) {
+func (t *throttle) leave(s *permit, served bool) {
 	t.mu.Lock()
 	if s.taken {
 		s.timer.Stop()
-		if served && !s.wasDelayed && t.limit < 4*t.seated {
-			t.limit = min(t.limit+1, mostSeats)
+		if served && !s.wasDelayed && t.limit < 4*t.held {
+			t.limit = min(t.limit+1, mostPermits)
 		}
-		t.seated--
+		t.held--
 	}
 	freed := s.taken
 	s.taken, s.left = false, true
@@ -69,14 +69,14 @@ func (t *throttle) leave(s *seat, served bool) {
 	}
 }
 
-func (t *throttle) review(s *seat) {
+func (t *throttle) review(s *permit) {
 	t.mu.Lock()
-	staysSeated := s.taken && now() < t.slowUntil && (!s.isShared || t.limit > firstSeats)
-	if staysSeated {
-		s.timer.Reset(longestSeat)
+	keepsPermit := s.taken && now() < t.slowUntil && (!s.isShared || t.limit > firstPermits)
+	if keepsPermit {
+		s.timer.Reset(longestPermit)
 	}
 	t.mu.Unlock()
-	if !staysSeated {
+	if !keepsPermit {
 		t.leave(s, true)
 	}
 }
@@ -87,18 +87,18 @@ func (t *throttle) admit() {
 	}
 }
 
-func (t *throttle) next() (_ *seat, inTime bool) {
+func (t *throttle) next() (_ *permit, inTime bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for len(t.waiting) > 0 && t.seated < t.limit {
+	for len(t.waiting) > 0 && t.held < t.limit {
 		s := t.waiting[0]
 		t.waiting[0], t.waiting = nil, t.waiting[1:]
 		if s.left {
 			continue
 		}
 		if s.taken = now() < s.deadline; s.taken {
-			t.seated++
-			s.timer = time.AfterFunc(longestSeat, func() { t.review(s) })
+			t.held++
+			s.timer = time.AfterFunc(longestPermit, func() { t.review(s) })
 		}
 		return s, s.taken
 	}
@@ -106,7 +106,7 @@ func (t *throttle) next() (_ *seat, inTime bool) {
 }
 
 // noteStep takes the time of a step that was served as first sent. One that began before the last cut can only deepen that.
-func (t *throttle) noteStep(s *seat, began, ended instant) {
+func (t *throttle) noteStep(s *permit, began, ended instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	took := ended - began
@@ -119,25 +119,25 @@ func (t *throttle) noteStep(s *seat, began, ended instant) {
 		return
 	}
 	if began >= t.cutAt {
-		t.cutAt, t.cutFrom = ended, t.seated
+		t.cutAt, t.cutFrom = ended, t.held
 	}
-	t.limit = max(min(t.limit, int(time.Duration(t.cutFrom)*slowStep/2/delay)), leastSeats)
+	t.limit = max(min(t.limit, int(time.Duration(t.cutFrom)*slowStep/2/delay)), leastPermits)
 	t.slowUntil = max(t.slowUntil, ended+min(4*delay, longestSlowSpell))
 }
 
 // start leaves some of the transaction's time for its attempts.
 func (t *Transaction) start() {
 	options := &t.caller.client.options
-	t.seat.deadline, t.seat.isShared = now()+options.Timeout/4, t.caller.takesTurns
+	t.permit.deadline, t.permit.isShared = now()+options.Timeout/4, t.caller.mode == forwarded
 	if options.Patient {
-		t.seat.deadline += options.Timeout / 2
+		t.permit.deadline += options.Timeout / 2
 	}
-	t.seat.start = func(inTime bool) {
+	t.permit.start = func(inTime bool) {
 		if inTime {
 			t.handle(t.machine.Start)
 		} else {
 			t.stop(Error(command.ErrOverloaded), 0)
 		}
 	}
-	t.caller.client.throttle.enter(&t.seat)
+	t.caller.client.throttle.enter(&t.permit)
 }

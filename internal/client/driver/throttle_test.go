@@ -8,11 +8,11 @@ import (
 
 func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := &throttle{limit: firstSeats, cutAt: now(), slowUntil: now()} // the fake clock is behind the process's start
-		started, refused := make(chan *seat, 5000), make(chan *seat, 5000)
+		gate := &throttle{limit: firstPermits, cutAt: now(), slowUntil: now()} // the fake clock is behind the process's start
+		started, refused := make(chan *permit, 5000), make(chan *permit, 5000)
 		for range cap(started) {
-			s := &seat{deadline: now() + 10*longestSeat}
-			s.start = func(inTime bool) { map[bool]chan *seat{true: started, false: refused}[inTime] <- s }
+			s := &permit{deadline: now() + 10*longestPermit}
+			s.start = func(inTime bool) { map[bool]chan *permit{true: started, false: refused}[inTime] <- s }
 			gate.enter(s)
 		}
 		serveAll := func(took time.Duration) {
@@ -30,21 +30,21 @@ func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
 				t.Fatalf("%s, %d blocks are under way; want %d", when, len(started), want)
 			}
 		}
-		expect("at first", firstSeats)
+		expect("at first", firstPermits)
 		for range 3 {
 			serveAll(time.Millisecond)
 		}
-		expect("after fast steps", 8*firstSeats)
+		expect("after fast steps", 8*firstPermits)
 		serveAll(2*slowStep + 2*time.Millisecond)
-		expect("after slow ones", 2*firstSeats)
-		time.Sleep(3 * longestSeat)
-		expect("while steps count as slow", 2*firstSeats)
-		time.Sleep(longestSeat)
-		if synctest.Wait(); len(started) < 4*firstSeats || len(refused) > 0 {
+		expect("after slow ones", 2*firstPermits)
+		time.Sleep(3 * longestPermit)
+		expect("while steps count as slow", 2*firstPermits)
+		time.Sleep(longestPermit)
+		if synctest.Wait(); len(started) < 4*firstPermits || len(refused) > 0 {
 			t.Fatalf("behind blocks that are stuck, %d have started and %d were refused", len(started), len(refused))
 		}
-		time.Sleep(10 * longestSeat)
-		if synctest.Wait(); len(refused) == 0 || len(started)+len(refused) != cap(started)-15*firstSeats {
+		time.Sleep(10 * longestPermit)
+		if synctest.Wait(); len(refused) == 0 || len(started)+len(refused) != cap(started)-15*firstPermits {
 			t.Errorf("after the deadline, %d have started and %d were refused", len(started), len(refused))
 		}
 	})
@@ -52,15 +52,15 @@ func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
 
 func TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := &throttle{limit: leastSeats, slowUntil: now() + time.Hour}
-		started := make(chan *seat, 8)
+		gate := &throttle{limit: leastPermits, slowUntil: now() + time.Hour}
+		started := make(chan *permit, 8)
 		for range cap(started) {
-			s := &seat{deadline: now() + time.Second, isShared: true}
+			s := &permit{deadline: now() + time.Second, isShared: true}
 			s.start = func(bool) { started <- s }
 			gate.enter(s)
 			defer gate.leave(s, false)
 		}
-		if time.Sleep(8 * longestSeat); len(started) != cap(started) {
+		if time.Sleep(8 * longestPermit); len(started) != cap(started) {
 			t.Errorf("%d blocks of %d have started", len(started), cap(started))
 		}
 	})

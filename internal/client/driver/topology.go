@@ -31,12 +31,16 @@ type topology interface {
 	addresses() []string
 }
 
-// routesCommand returns the command whose reply readRoutes wants.
-func routesCommand(have topology, redisCluster bool) []byte {
-	if redisCluster {
-		return resp.AppendCommand(nil, "CLUSTER", "SLOTS")
+// askForRoutes sends the command whose reply readRoutes wants.
+func (c *conn) askForRoutes(have topology, answer Callback) {
+	if !c.client.options.RedisCluster {
+		c.ask(resp.AppendCommand(nil, "TALLOW", "ROUTES", strconv.FormatUint(uint64(baseRoutes(have).Version), 10)), answer)
+		return
 	}
-	return resp.AppendCommand(nil, "TALLOW", "ROUTES", strconv.FormatUint(uint64(baseRoutes(have).Version), 10))
+	// Only after READONLY does a node list the backups, to which the client turns when a primary fails. No request may run in that mode.
+	c.ask(resp.AppendCommand(nil, "READONLY"), ignoreReply)
+	c.ask(resp.AppendCommand(nil, "CLUSTER", "SLOTS"), answer)
+	c.ask(resp.AppendCommand(nil, "READWRITE"), ignoreReply)
 }
 
 // readRoutes returns the topology that a reply from the node at source leads to.

@@ -21,9 +21,7 @@ func TestPlainClusterClientKnowsTheBackups(t *testing.T) {
 		t.Fatal(err)
 	}
 	replicas := routes.replicas(routes.partition(clustermap.SlotOf([]byte("board"))))
-	for _, address := range replicas[:3] {
-		if !slices.Contains(cluster.Seeds(), address) {
-			t.Fatalf("the replicas are %q, want three of %q", replicas, cluster.Seeds())
-		}
+	if distinct := slices.Compact(slices.Sorted(slices.Values(replicas[:3]))); len(distinct) != 3 || distinct[0] == "" {
+		t.Fatalf("the replicas are %q, want three", replicas)
 	}
 }

@@ -5,7 +5,7 @@ package driver
 
 // awaitsUnread reports whether a request must wait for a read that has left the queue. One that was sent before is older than that.
 func (q *partitionQueue) awaitsUnread(r *request) bool {
-	return len(q.client.unread) > 0 && r.changesData() && !r.sentBefore && q.client.unread[q.key] > 0
+	return len(q.client.unread) > 0 && r.isCallersWrite() && r.history == neverSent && q.client.unread[q.key] > 0
 }
 
 // holdWrites is called as a queue's read is passed to its caller.
@@ -24,7 +24,7 @@ func (l *LongReply) notePiece(more, lost bool) {
 	if waiting != nil && lost {
 		for r := range waiting.requests.all {
 			if waiting.awaitsUnread(r) {
-				waiting.doomFrom(r, errOutOfTurn, false)
+				waiting.abortFrom(r, errOutOfTurn, false)
 				break
 			}
 		}

@@ -21,8 +21,8 @@ func (c Caller) Urge(slot clustermap.Slot) {
 		return
 	}
 	for r := range q.requests.all {
-		if r.write {
-			if r.urgent = true; r.inFlight {
+		if r.isWrite() {
+			if r.urgent = true; r.state == inFlight {
 				q.conn.urge(r)
 			}
 			return
@@ -31,5 +31,5 @@ func (c Caller) Urge(slot clustermap.Slot) {
 }
 
 func (c *conn) urge(r *request) {
-	c.ask(resp.AppendCommand(nil, "TALLOW", "URGE", strconv.Itoa(r.firstTag+r.commands-1)), ignoreReply)
+	c.ask(resp.AppendCommand(nil, "TALLOW", "URGE", strconv.Itoa(r.lastTag())), ignoreReply)
 }

@@ -16,9 +16,20 @@ const (
 	mostBulkBytes = 4 * windowBytes
 )
 
-// A node serves one connection's requests to a partition in their order. Once it owes crowdedDebts, a stream
+// A node serves one connection's requests to a partition in their order. Once it owes crowdedReplies, a stream
 // that takes turns has only turnLength in flight, or a few deep pipelines would stand before every other client.
-const crowdedDebts, turnLength = 1024, 16
+const crowdedReplies, turnLength = 1024, 16
+
+// A room says how a queue with nothing in flight stands with its connection's window.
+type room uint8
+
+const (
+	roomUnasked room = iota
+	// roomAwaited: it is among the queues that wait for the window.
+	roomAwaited
+	// roomGranted: its next request may go at once.
+	roomGranted
+)
 
 // A window counts the bytes of a connection's unanswered requests, even those that were given up.
 type window struct {
@@ -53,18 +64,18 @@ func (c *conn) admits(partition int) bool {
 	return !c.isBackedUp() && (!c.bulk || c.window.admits(partition))
 }
 
-// size is what a request counts for in a window. A check holds the place of its pop.
-func (r *request) size() int { return max(len(r.wire), r.checkedBytes) }
+// size is what a request counts for in a window. A preflight holds the place of its pop.
+func (r *request) size() int { return max(len(r.wire), r.popBytes) }
 
 // hasRoomFor reports whether a queue with requests in flight may add its next. If not, a reply has it look again.
 func (q *partitionQueue) hasRoomFor(r *request) bool {
 	c := q.conn
 	switch {
-	case q.inFlight >= q.window || q.isScout || c.isBackedUp():
+	case q.inFlight >= q.window || q.isCanary || c.isBackedUp():
 		return false
 	case q.atBackup && (!r.suitsBackup() || q.client.reads.share == 0):
 		return false
-	case r.takesTurns && q.inFlight >= turnLength && c.owed.count >= crowdedDebts:
+	case r.mode == forwarded && q.inFlight >= turnLength && c.owed.count >= crowdedReplies:
 		return false
 	case r.bulk:
 		return c.bulk && len(c.window.waiting) == 0 && c.window.admits(q.partition)
@@ -79,18 +90,18 @@ func (q *partitionQueue) beginRun(r *request, now instant) bool {
 	client := q.client
 	c := q.chooseConn(r)
 	q.routedIn = client.router.edition
-	if q.awaitsRoom && q.conn == c && !q.admitted {
+	if q.room == roomAwaited && q.conn == c {
 		return false
 	}
 	q.conn = c
 	q.noteProgress(now)
 	w := &c.window
-	q.awaitsRoom = !q.admitted && (len(w.waiting) > 0 || !c.admits(q.partition))
-	if q.awaitsRoom {
-		w.waiting = append(w.waiting, q.key)
-		c.scheduleAdmission()
+	if q.room == roomGranted || len(w.waiting) == 0 && c.admits(q.partition) {
+		return true
 	}
-	return !q.awaitsRoom
+	q.room, w.waiting = roomAwaited, append(w.waiting, q.key)
+	c.scheduleAdmission()
+	return false
 }
 
 // scheduleAdmission has the waiting queues look for room, but not at once: the caller may be in the middle of a change to one.
@@ -112,9 +123,12 @@ func (c *conn) admitWaiting() {
 	backedUp := false
 	for _, key := range waiting {
 		switch q := c.client.queues[key]; {
-		case q == nil || !q.awaitsRoom || q.conn != c: // it has ended or moved on
-		case c.failed || c.admits(q.partition):
-			q.awaitsRoom, q.admitted = false, !c.failed
+		case q == nil || q.room != roomAwaited || q.conn != c: // it has ended or moved on
+		case c.failed:
+			q.room = roomUnasked
+			q.advance(now)
+		case c.admits(q.partition):
+			q.room = roomGranted
 			q.advance(now)
 		default:
 			w.waiting = append(w.waiting, key)

@@ -12,7 +12,7 @@ import (
 
 func TestGatewayPopsOnlyRightAfterAReply(t *testing.T) {
 	f := newFakeCluster(t)
-	f.showsChecks.Store(true)
+	f.showsPreflights.Store(true)
 	node, c := f.nodes[0], f.client(Options{QuietAfter: time.Hour})
 	stream := c.Stream().InTurn(firstTurn())
 
@@ -46,7 +46,7 @@ func TestGatewayPopsOnlyRightAfterAReply(t *testing.T) {
 
 func TestCheckGivesAPopNoMoreTime(t *testing.T) {
 	f := newFakeCluster(t)
-	f.showsChecks.Store(true)
+	f.showsPreflights.Store(true)
 	c := f.client(Options{QuietAfter: time.Hour})
 	popped := send(t, c.Stream().InTurn(firstTurn()), "LPOP", "k")
 	check := f.nodes[0].expect("EXISTS k")
@@ -188,7 +188,7 @@ func TestOneSilentBackupIsNoOutage(t *testing.T) {
 
 func TestGatewayChecksBeforeABlockThatHasNoRequestID(t *testing.T) {
 	f := newFakeCluster(t)
-	f.showsChecks.Store(true)
+	f.showsPreflights.Store(true)
 	c := f.client(Options{QuietAfter: time.Hour})
 	popped := make(outcome, 1)
 	c.Stream().InTurn(firstTurn()).SendMulti(t.Context(), popped, Command{"TIME"}, Command{"LPOP", "k"})
@@ -218,7 +218,7 @@ func TestGatewayPushesNoJobBehindAWriteThatFoundNoRoom(t *testing.T) {
 func TestNodeThatHasIgnoredOneExpiryGetsNoGraceForTheNext(t *testing.T) {
 	const askedAt = time.Hour
 	q := &partitionQueue{client: new(Client), conn: &conn{client: new(Client)}}
-	r := &request{expired: true, cancelledAt: askedAt}
+	r := &request{deadline: deadline{expired: true}, attempt: attempt{cancelledAt: askedAt}}
 	if !q.awaitsWord(r, askedAt) {
 		t.Error("the first expiry got no grace")
 	}

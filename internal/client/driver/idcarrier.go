@@ -9,7 +9,7 @@ import (
 )
 
 // Only a first command with a key can carry a block's request ID at every feature level. So where the ID is
-// the client's own, a block that starts with another gets an opener: an EXISTS of its first key, whose reply is dropped.
+// the client's own, a block that starts with another gets an ID carrier: an EXISTS of its first key, whose reply is dropped.
 
 // scopeBlock sees to a block that writes, given the index of its first command.
 func (c *Caller) scopeBlock(r *request, block []command.Command, first int) []command.Command {
@@ -17,38 +17,38 @@ func (c *Caller) scopeBlock(r *request, block []command.Command, first int) []co
 	switch {
 	case keyed <= first:
 	case c.hasID || block[first].RequestID != nil:
-		r.key, r.scoped = append(r.key[:0], block[keyed].Key...), true
+		r.key = append(r.key[:0], block[keyed].Key...)
 	case !c.client.options.NoRequestIDs:
-		opener, _ := command.Parse([][]byte{[]byte("EXISTS"), block[keyed].Key})
-		block, r.hasOpener = slices.Insert(block, first, opener), true
+		carrier, _ := command.Parse([][]byte{[]byte("EXISTS"), block[keyed].Key})
+		block, r.hasIDCarrier = slices.Insert(block, first, carrier), true
 	}
 	return block
 }
 
-// dropOpener readies the outcome of a block that has one for its caller.
-func (r *request) dropOpener() {
+// dropIDCarrier readies the outcome of a block that has one for its caller.
+func (r *request) dropIDCarrier() {
 	if long, isLong := r.err.(*LongReply); isLong { //nolint:errorlint // It is never wrapped.
-		long.hasOpener = true
+		long.hasIDCarrier = true
 	}
-	r.reply = withoutOpener(r.reply)
+	r.reply = withoutIDCarrier(r.reply)
 }
 
-// withoutOpener takes the reply of EXEC, or its first piece.
-func withoutOpener(reply []byte) []byte {
+// withoutIDCarrier takes the reply of EXEC, or its first piece.
+func withoutIDCarrier(reply []byte) []byte {
 	header, err := resp.ParseItem(reply)
 	if err != nil || header.Kind != resp.Array || header.Children == 0 {
 		return reply
 	}
-	const headerAndOpener = 2
-	lines := bytes.SplitAfterN(reply, []byte("\n"), headerAndOpener+1)
-	return append(resp.AppendCommandHeader(nil, header.Children-1), lines[headerAndOpener]...)
+	const headerAndIDCarrier = 2
+	lines := bytes.SplitAfterN(reply, []byte("\n"), headerAndIDCarrier+1)
+	return append(resp.AppendCommandHeader(nil, header.Children-1), lines[headerAndIDCarrier]...)
 }
 
-// droppingOpener returns what takes each piece in place of done.
-func (l *LongReply) droppingOpener(done func([]byte, bool, error)) func([]byte, bool, error) {
+// droppingIDCarrier returns what takes each piece in place of done.
+func (l *LongReply) droppingIDCarrier(done func([]byte, bool, error)) func([]byte, bool, error) {
 	return func(piece []byte, more bool, err error) {
 		if len(piece) > 0 {
-			piece, l.hasOpener = withoutOpener(piece), false
+			piece, l.hasIDCarrier = withoutIDCarrier(piece), false
 		}
 		done(piece, more, err)
 	}

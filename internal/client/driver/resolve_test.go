@@ -67,7 +67,7 @@ func (d *detour) deliver(t *testing.T, observer *Client, marker string) {
 	})
 }
 
-func TestPopInDoubtIsSettledBehindACancelledWrite(t *testing.T) {
+func TestPopInDoubtIsResolvedBehindACancelledWrite(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for _, c := range []struct {
@@ -136,7 +136,7 @@ func (n *fakeNode) expectFence(pop call) call {
 	return n.expect("ONCE " + pop.args[1] + " EXISTS " + pop.args[3])
 }
 
-func TestPopInDoubtIsSettledBehindAWriteInDoubtThatIsRefused(t *testing.T) {
+func TestPopInDoubtIsResolvedBehindAWriteInDoubtThatIsRefused(t *testing.T) {
 	f := newFakeCluster(t)
 	node, c := f.nodes[0], f.client(Options{QuietAfter: time.Hour})
 	stream := c.Stream()
@@ -159,7 +159,7 @@ func TestPopInDoubtIsSettledBehindAWriteInDoubtThatIsRefused(t *testing.T) {
 	removed.wantReply(t, ":1")
 }
 
-func TestPopInDoubtThatIsRefusedIsSettled(t *testing.T) {
+func TestPopInDoubtThatIsRefusedIsResolved(t *testing.T) {
 	f := newFakeCluster(t)
 	node, c := f.nodes[0], f.client(Options{QuietAfter: time.Hour})
 	refuse := func(ctx context.Context, popper Caller) (outcome, call) {

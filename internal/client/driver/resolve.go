@@ -8,29 +8,30 @@ import (
 	"time"
 )
 
-// A write in doubt can't always be sent again: it might then run for the first time behind a request that was given up,
-// or its node refuses it. If it takes data, the client settles it instead, by sending another command under its request ID.
-// Whichever of the two the log has first keeps the ID, and the other gets IDREUSED. So either the write never runs, even
-// if a copy is still on its way, or it has run, and sending it again only fetches its reply.
+// A pop in doubt can't always be sent again: it might then run for the first time behind a request that was given up, or its
+// node may refuse it. Giving it up could lose what it has popped. So the client resolves it, by sending a harmless command,
+// a fence, under the same request ID. Whichever of the two the log has first keeps the ID, and the other gets IDREUSED.
+// So either the pop never runs, even if a copy is still on its way, or it has run, and sending it again only fetches its reply.
 
-// end fails a request that will not be sent again in its turn, unless it can be settled.
+// end fails a request that will not be sent again in its turn, unless it can be resolved.
 // It then keeps its place, so that its context and time still end it and nothing of its stream passes it.
 func (q *partitionQueue) end(r *request, cause error) {
 	switch {
-	case !q.maySettle(r, cause):
+	case !q.mayResolve(r, cause):
 		q.fail(r, cause)
-	case r.stopSettling == nil:
+	case r.state != resolving:
 		var ctx context.Context
-		ctx, r.stopSettling = context.WithCancel(context.Background())
-		s := settlement{client: q.client, request: r, cause: cause, key: bytes.Clone(r.key), id: bytes.Clone(r.id), ownID: r.ownID}
+		r.state = resolving
+		ctx, r.stopResolving = context.WithCancel(context.Background())
+		s := resolution{client: q.client, request: r, cause: cause, key: bytes.Clone(r.key), id: bytes.Clone(r.id), ownID: r.idKind == ownID}
 		s.fetch = newRepeat(r.wire, r.id, r.slot, r.commands)
 		s.fetch.guarded, s.fetch.inPieces = r.guarded, r.inPieces
 		go s.run(ctx)
 	}
 }
 
-func (q *partitionQueue) maySettle(r *request, cause error) bool {
-	if !r.doubtful || !r.taking.Takes || !r.scoped || r.inFlight || r.ctx.Err() != nil || q.client.options.RedisCluster {
+func (q *partitionQueue) mayResolve(r *request, cause error) bool {
+	if !r.isInDoubt() || !r.taking.Takes || r.idKind != callersID && r.idKind != ownID || r.state == inFlight || r.ctx.Err() != nil || q.client.options.RedisCluster {
 		return false
 	}
 	if code, isReply := cause.(Error); isReply && code.verdict() == rejected && !code.Is(ErrOutOfMemory) { //nolint:errorlint // Replies are never wrapped.
@@ -40,17 +41,17 @@ func (q *partitionQueue) maySettle(r *request, cause error) bool {
 	return !q.isOverdue(r, now) || q.mayOutlastTimeout(r, now)
 }
 
-// A settlement finds out what became of one write.
-type settlement struct {
+// A resolution finds out what became of one write.
+type resolution struct {
 	client  *Client
-	request *request // may be used only under the mutex, and until the settlement's context ends
+	request *request // may be used only under the mutex, and until the resolution's context ends
 	cause   error    // of its failure, if it has not run
 	key, id []byte
 	ownID   bool
 	fetch   *request
 }
 
-func (s *settlement) run(ctx context.Context) {
+func (s *resolution) run(ctx context.Context) {
 	var reply Reply
 	err := s.askUntilAnswered(ctx)
 	hasRun := errors.Is(err, ErrIDReused)
@@ -64,7 +65,7 @@ func (s *settlement) run(ctx context.Context) {
 }
 
 // conclude ends the request, unless it has ended already.
-func (s *settlement) conclude(ctx context.Context, hasRun bool, reply Reply, err error) (concluded bool) {
+func (s *resolution) conclude(ctx context.Context, hasRun bool, reply Reply, err error) (concluded bool) {
 	s.client.mu.Lock()
 	defer s.client.unlock()
 	if ctx.Err() != nil {
@@ -82,7 +83,7 @@ func (s *settlement) conclude(ctx context.Context, hasRun bool, reply Reply, err
 }
 
 // askUntilAnswered outlasts any outage. A node that has no room for another ID still says IDREUSED, once it has applied the write.
-func (s *settlement) askUntilAnswered(ctx context.Context) error {
+func (s *resolution) askUntilAnswered(ctx context.Context) error {
 	for began := now(); ; time.Sleep(resumePause) {
 		switch err := s.ask(ctx); {
 		case ctx.Err() != nil:
@@ -97,7 +98,7 @@ func (s *settlement) askUntilAnswered(ctx context.Context) error {
 
 // ask returns ErrIDReused if the write has run. A caller's own ID must stay usable for its retry, so
 // that is only looked up, by a block whose watch never holds and which is therefore not remembered.
-func (s *settlement) ask(ctx context.Context) error {
+func (s *resolution) ask(ctx context.Context) error {
 	fence := Command{"ONCE", s.id, "EXISTS", s.key}
 	if s.ownID {
 		_, err := s.client.Do(ctx, fence...)
