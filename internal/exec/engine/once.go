@@ -110,9 +110,6 @@ func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now in
 	if outcome != idtable.Stored || err != nil {
 		return idtable.New, idtable.Reply{}, err
 	}
-	if p.Settings().Level >= clustermap.Level6 {
-		x.stopBehindScript(c) // what the lost attempt held back has been resent too
-	}
 	return outcome, stored, nil
 }
 
