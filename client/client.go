@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // A Client is safe for concurrent use. Its commands are those of the embedded Caller.
@@ -98,4 +100,10 @@ func (c *Client) Stats() Stats { return Stats(c.driver.Stats()) }
 // The name must tell the event from all others on the same key.
 func NewRequestID(event time.Time, name string) string {
 	return strconv.FormatInt(event.UnixMilli(), 10) + "-" + name
+}
+
+// KeptRequestID returns a request ID for any text, such as a store's receipt, as ONCEKEY does with KEEP.
+// It is remembered for keep from when its write runs, up to 366 days. After that the same write would run again.
+func KeptRequestID(text string, keep time.Duration) string {
+	return string(requestid.Kept([]byte(text), int64(math.Ceil(keep.Seconds()))))
 }

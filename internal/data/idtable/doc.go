@@ -4,6 +4,7 @@
 // every ID it has run, and a horizon below which IDs are refused, so forgetting never causes a
 // repeat. Records lie on disk in immutable pages, grouped into slices of ID time. One Index per
 // node says, within a memory budget, which page might hold an ID, so a fresh ID reads nothing.
+// A kept ID has no time, and is looked up on the disk every time: see kept.go.
 //
 // Tables and the Index are single-threaded. Export is not tied to a thread.
 package idtable

@@ -5,7 +5,7 @@ import (
 	"errors"
 )
 
-// Record is a remembered request, as a backup holds it. Its time is rounded down to its slice.
+// Record is a remembered request, as a backup holds it. The time of a dated one is rounded down to its slice.
 type Record struct {
 	Request
 	Reply []byte
@@ -32,6 +32,9 @@ func Export(side Reader, visit func(Record) error) (forgotten []Span, err error)
 		}
 		return err == nil
 	})
+	if scanErr == nil && err == nil {
+		err = exportKept(side, visit)
+	}
 	for _, stretch := range x.lost() {
 		forgotten = append(forgotten, Span{stretch.from.start(), stretch.to.start()})
 	}
@@ -44,6 +47,10 @@ func (e entry) record(time int64) Record {
 
 // Import adds an exported record, unless the table has it already or has forgotten its date.
 func (t *Table) Import(r Record) error {
+	if r.Keep > 0 {
+		t.kept.record(r) // a second import only writes the same again
+		return nil
+	}
 	if t.refuses(r.Request) {
 		return nil
 	}
@@ -70,24 +77,38 @@ func (t *Table) RaiseHorizon(horizon int64) {
 	t.extentChanged = true
 }
 
-// AppendRecord encodes a record for a backup or a log entry:
+// keptVersion marks the record of a kept ID, which needs clustermap.Level6.
+const keptVersion = 2
+
+// AppendRecord encodes a record for a backup or a log entry. Numbers are big-endian.
 //
-//	| version 1 | time 8, big-endian | entry, as in a page, with its reply inline |
+//	dated | version 1 | time 8 |          entry, as in a page, with its reply inline |
+//	kept  | version 2 | time 8 | keep 4 | entry |
 func AppendRecord(dst []byte, r Record) []byte {
-	dst = binary.BigEndian.AppendUint64(append(dst, formatVersion), uint64(r.Time))
+	if r.Keep > 0 {
+		dst = binary.BigEndian.AppendUint64(append(dst, keptVersion), uint64(r.Time))
+		dst = binary.BigEndian.AppendUint32(dst, uint32(r.Keep))
+	} else {
+		dst = binary.BigEndian.AppendUint64(append(dst, formatVersion), uint64(r.Time))
+	}
 	return appendEntry(dst, entry{digest: r.Digest, fingerprint: r.Fingerprint, slot: r.Slot, reply: r.Reply})
 }
 
 // DecodeRecord reads the record at the start of data, which its reply then aliases.
 func DecodeRecord(data []byte) (r Record, rest []byte, err error) {
-	const headerBytes = 1 + 8
-	if len(data) < headerBytes || data[0] != formatVersion {
+	const headerBytes, keepBytes = 1 + 8, 4
+	if len(data) < headerBytes+keepBytes || data[0] != formatVersion && data[0] != keptVersion {
 		return r, nil, ErrCorrupt
+	}
+	time, keep, rest := int64(binary.BigEndian.Uint64(data[1:])), int64(0), data[headerBytes:]
+	if data[0] == keptVersion {
+		keep, rest = int64(binary.BigEndian.Uint32(rest)), rest[keepBytes:]
 	}
 	var e entry
-	time := int64(binary.BigEndian.Uint64(data[1:]))
-	if rest, err = e.decode(data[headerBytes:]); err != nil || e.replyApart || time < 0 {
+	if rest, err = e.decode(rest); err != nil || e.replyApart || time < 0 {
 		return r, nil, ErrCorrupt
 	}
-	return e.record(time), rest, nil
+	r = e.record(time)
+	r.Keep = keep
+	return r, rest, nil
 }

@@ -7,7 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 )
 
-// A partition's side key space, version 1. Integers are big-endian.
+// A partition's side key space, version 1. Integers are big-endian. kept.go has two more kinds of key.
 //
 //	| 'h' |                                      -> | version 1 | horizon slice 8 | extent |
 //	| 's' | ^slice 8 | 0 | first digest 16 |     -> | version 1 | entry | entry | ...    a page

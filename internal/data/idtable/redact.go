@@ -11,7 +11,7 @@ type Redactor struct {
 
 // Redact returns what stands for a record's value, if anything does. That lasts until the next call.
 func (r *Redactor) Redact(key, value []byte) (_ []byte, kept bool, _ error) {
-	if string(key) == string(horizonKey) {
+	if string(key) == string(horizonKey) || isKeptKey(key) {
 		return value, true, nil
 	}
 	s, kind, digest, err := decodeKey(key)

@@ -11,7 +11,8 @@ type Digest [16]byte
 
 // Request is all that a Table needs to know about one write.
 type Request struct {
-	Time        int64 // the ID's, in Unix milliseconds
+	Time        int64 // the ID's, in Unix milliseconds. For a kept ID it is when the write ran, which only Record needs.
+	Keep        int64 // the seconds for which a kept ID is remembered, and zero for a dated one
 	Digest      Digest
 	Fingerprint uint64 // of the command, to tell a retry from a reuse
 	Slot        uint16 // the key's, so that a restore can find the record's new partition
@@ -28,14 +29,13 @@ func NewRequest(id requestid.ID, key []byte, slot uint16, command []byte) Reques
 // RequestWithDigest is NewRequest for a caller that has the DigestOf the ID and the key.
 func RequestWithDigest(id requestid.ID, digest Digest, slot uint16, command []byte) Request {
 	era, _ := id.Era()
-	return Request{Era: era, Time: id.Time, Digest: digest, Fingerprint: xxh3.Hash(command), Slot: slot}
+	return Request{Era: era, Time: id.Time, Keep: id.Keep, Digest: digest, Fingerprint: xxh3.Hash(command), Slot: slot}
 }
 
 // DigestOf names an ID within the scope of a key.
 func DigestOf(id requestid.ID, key []byte) Digest {
 	var buffer [2 * requestid.MaxLength]byte
-	scoped := append(buffer[:0], byte(len(id.Text)))
-	return xxh3.Hash128(append(id.AppendCanonical(scoped), key...)).Bytes()
+	return xxh3.Hash128(append(id.AppendCanonical(buffer[:0]), key...)).Bytes()
 }
 
 // WithinKeySet returns the same request in the scope of a set of keys, which are given sorted and distinct.
@@ -47,9 +47,13 @@ func (r Request) WithinKeySet(id requestid.ID, keys [][]byte) Request {
 // refusalTag sets the digest of a refusal apart, since it is no ID's length.
 const refusalTag = 0xfe
 
+// refusalSeconds is how long the refusal of a kept ID is remembered. Only a resend looks for it, within minutes.
+const refusalSeconds = 3600
+
 // OfRefusal returns the request under which a refusal of this one is recorded, so that its own ID stays unused.
 func (r Request) OfRefusal() Request {
 	r.Digest = xxh3.Hash128(append([]byte{refusalTag}, r.Digest[:]...)).Bytes()
+	r.Keep = min(r.Keep, refusalSeconds)
 	return r
 }
 

@@ -3,6 +3,7 @@ package idtable
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"time"
 )
 
@@ -13,6 +14,7 @@ type Table struct {
 	number  tableNumber
 	side    Reader
 	pending pending
+	kept    kept
 
 	extent
 	extentChanged bool // since the last Flush
@@ -24,7 +26,7 @@ type Table struct {
 	endAtOpen slice
 }
 
-// Open takes two seeks, however many IDs the partition has. A table needs no closing.
+// Open takes three seeks, however many IDs the partition has. A table needs no closing.
 // Several may be opened at once.
 func Open(index *Index, side Reader) (*Table, error) {
 	stored, err := readExtent(side)
@@ -35,9 +37,13 @@ func Open(index *Index, side Reader) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find the newest request ID: %w", err)
 	}
+	kept, err := readKept(side)
+	if err != nil {
+		return nil, fmt.Errorf("list the kept request IDs: %w", err)
+	}
 	stored.end = max(stored.end, end)
 	return &Table{
-		index: index, number: tableNumber(index.tables.Add(1)), side: side,
+		index: index, number: tableNumber(index.tables.Add(1)), side: side, kept: kept,
 		extent: stored, flushedHorizon: stored.horizon, endAtOpen: stored.end,
 	}, nil
 }
@@ -54,6 +60,7 @@ func discardStep(retention time.Duration) slice {
 // way here. The horizon never passes the newest record, so a clock that jumps forward and comes
 // back leaves later IDs usable.
 func (t *Table) Advance(now int64, retention time.Duration) {
+	t.kept.advance(now)
 	if horizon := min(cutoff(now, retention), t.end); horizon > t.horizon {
 		t.raiseHorizon(horizon)
 		t.extentChanged = true
@@ -90,18 +97,25 @@ func (t *Table) MayRefuse(date, now int64, retention time.Duration) bool {
 // Horizon is the time, in Unix milliseconds, before which every ID is refused.
 func (t *Table) Horizon() int64 { return t.horizon.start() }
 
-// TickDue returns the time at which Advance would discard every record, if there are any. An
+// TickDue returns the time at which Advance would discard every dated record or a bucket of kept ones, if there are any. An
 // idle partition should log a tick then, to get its space back.
 func (t *Table) TickDue(retention time.Duration) (unixMilliseconds int64, ok bool) {
 	step := discardStep(retention)
 	stepsToEnd := (t.end + step - 1) / step
-	return ((stepsToEnd + 1) * step).start() + retention.Milliseconds(), t.end > t.horizon
+	due, ok := ((stepsToEnd+1)*step).start()+retention.Milliseconds(), t.end > t.horizon
+	if buckets := t.kept.buckets; len(buckets) > 0 && (!ok || int64(buckets[0]) < due) {
+		return int64(buckets[0]), true
+	}
+	return due, ok
 }
 
 // Lookup decides a request at the partition's time now, and changes no logical state. The reply
-// comes with Stored. Only a retry, or an ID from before the index's
+// comes with Stored. Only a retry, a kept ID, or one from before the index's
 // memory, reads the disk; after an error the outcome is unknown and the command must not run.
 func (t *Table) Lookup(r Request, now int64, retention time.Duration) (Outcome, Reply, error) {
+	if r.Keep > 0 {
+		return t.kept.lookUp(t.side, r, now)
+	}
 	if t.refuses(r) {
 		return Expired, Reply{}, nil
 	}
@@ -120,7 +134,10 @@ func (t *Table) Lookup(r Request, now int64, retention time.Duration) (Outcome, 
 // Predates reports whether an ID of this date may have been recorded before the table was opened.
 func (t *Table) Predates(date int64) bool { return sliceOf(date) < t.endAtOpen }
 
-// WouldRead returns the keys of the Reader that a Lookup would scan now, if there are any.
+// KeptSpans yields the keys of the Reader that the Lookup of a kept ID would scan now.
+func (t *Table) KeptSpans(r Request) iter.Seq2[[]byte, []byte] { return t.kept.spans(r.Digest) }
+
+// WouldRead returns the keys of the Reader that the Lookup of a dated ID would scan now, if there are any.
 func (t *Table) WouldRead(r Request) (from, to []byte, reads bool) {
 	s := sliceOf(r.Time)
 	if t.refuses(r) || t.unused(s) {
@@ -221,6 +238,10 @@ func (t *Table) Prefetch() { t.pending.prefetch() }
 
 // Record remembers a copy of the reply to a request that Lookup called New.
 func (t *Table) Record(r Request, reply []byte) {
+	if r.Keep > 0 {
+		t.kept.record(Record{r, reply})
+		return
+	}
 	apart := len(reply) > maxInlineReply
 	if apart {
 		t.pending.addReply(r, bytes.Clone(reply), nil)
@@ -228,7 +249,7 @@ func (t *Table) Record(r Request, reply []byte) {
 	t.record(r, reply, apart)
 }
 
-// RecordParts is Record for a reply whose r.Parts the caller has put in the batch of the next Flush. They must never change.
+// RecordParts is Record for a dated ID's reply whose r.Parts the caller has put in the batch of the next Flush. They must never change.
 func (t *Table) RecordParts(r Request, parts [][]byte) {
 	t.pending.addReply(r, nil, &parts)
 	t.record(r, nil, true)
@@ -247,7 +268,7 @@ func (t *Table) record(r Request, reply []byte, apart bool) {
 	t.index.trim()
 }
 
-// ReplaceLongReply frees the room of an ID's reply, if that is too long for a page. The ID is still
+// ReplaceLongReply frees the room of a dated ID's reply, if that is too long for a page. The ID is still
 // remembered, and a retry gets the substitute, which must never change. It reads nothing.
 func (t *Table) ReplaceLongReply(r Request, substitute []byte) {
 	if s := sliceOf(r.Time); !t.refuses(r) && !t.unused(s) {
@@ -264,14 +285,15 @@ func (t *Table) use(used span) {
 }
 
 // Dirty reports whether Flush would write anything.
-func (t *Table) Dirty() bool { return t.pending.dirty() || t.extentChanged }
+func (t *Table) Dirty() bool { return t.pending.dirty() || t.extentChanged || t.kept.dirty() }
 
 // PendingBytes is the size of the records that wait for Flush, which resets it.
-func (t *Table) PendingBytes() int { return t.pending.bytes }
+func (t *Table) PendingBytes() int { return t.pending.bytes + t.kept.freshBytes }
 
 // Flush writes every change since the last Flush into a batch that is being cut.
 func (t *Table) Flush(w Writer) {
 	t.pending.flush(w, t.horizon)
+	t.kept.flush(w)
 	if t.extentChanged {
 		w.Put(horizonKey, encodeExtent(&t.extent))
 	}
@@ -290,4 +312,7 @@ func (t *Table) deletionDue() bool {
 }
 
 // Flushed says that the Reader now sees the batch of the oldest Flush not yet reported.
-func (t *Table) Flushed() { t.pending.committed() }
+func (t *Table) Flushed() {
+	t.pending.committed()
+	t.kept.committed()
+}

@@ -26,7 +26,7 @@ func (e *Engine) ageRequestIDs(p *values.Partition, tx *values.Tx, now int64) {
 // An expired ID is usually left to Apply, which also sees the attempts that are still in the log. But the Go client
 // replaces an ID of its own making, and only a refusal here holds back the requests that it has sent since.
 func (e *Engine) misdated(c *call.Call, p *values.Partition, now int64) command.Error {
-	if c.RequestID == nil || now == 0 {
+	if c.RequestID == nil || now == 0 || isKept(c) {
 		return ""
 	}
 	ids := p.RequestIDs()

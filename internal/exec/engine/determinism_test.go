@@ -98,7 +98,11 @@ func (m *callMaker) next() []byte {
 	}
 	retriable := m.g.chance(30)
 	if retriable {
-		m.last[0] = append([]string{"ONCE", fmt.Sprint(m.node.now, "-", len(m.node.log))}, m.last[0]...)
+		id := fmt.Sprint(m.node.now, "-", len(m.node.log))
+		if len(m.node.log)%4 == 0 {
+			id = fmt.Sprint("keep-", 1+len(m.node.log)%100, "-", id)
+		}
+		m.last[0] = append([]string{"ONCE", id}, m.last[0]...)
 	}
 	if m.g.chance(10) {
 		absentAt := -max(len(m.node.log)-m.g.IntN(50), 0)

@@ -61,6 +61,8 @@ func onlyStoresItsReply(c *call.Call) bool {
 // needsGrowth reports whether a full disk refuses a call. A step of a block across slots counts as its whole block would within one slot.
 func needsGrowth(c *call.Call) bool {
 	switch s := c.Step; {
+	case isKept(c): // whatever its commands do, its record stays
+		return true
 	case s != nil && s.Kind == twophase.Prepare: // it stores no reply, and without a request ID it fills only scratch keys, for its vote
 		return c.RequestID != nil && keepsGrowth(c)
 	case s != nil && len(s.Writers) > 0:

@@ -46,7 +46,7 @@ func (x *execution) execute(c *call.Call) (settled bool) {
 		x.undoGuesses(seed)
 		return false
 	}
-	return settled
+	return settled && !x.refusesLongKeptReply(c)
 }
 
 func (x *execution) runCommands(c *call.Call) (settled bool) {

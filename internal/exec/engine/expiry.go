@@ -28,7 +28,7 @@ func (e *Engine) NeedsTime(id clustermap.PartitionID, c *call.Call) (needs bool)
 		return true
 	case c.Decode() != nil:
 		return false
-	case len(c.Commands) > preparedKeys:
+	case len(c.Commands) > preparedKeys, isKept(c):
 		return true
 	case slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.MaySetExpiry() || cmd.Spec.Is(command.ReadsClock) }):
 		return true

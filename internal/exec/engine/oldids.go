@@ -47,6 +47,9 @@ func mayReadOldID(p *values.Partition, c *call.Call) bool {
 
 // readsOldID is mayReadOldID that asks the index, for a call with one key.
 func (e *Engine) readsOldID(p *values.Partition, c *call.Call) (reads bool) {
+	if isKept(c) {
+		return true
+	}
 	if mayReadOldID(p, c) {
 		_, _, reads = p.RequestIDs().WouldRead(e.requestsOf(c, p.Settings().Level)[0])
 	}
@@ -59,19 +62,25 @@ func (e *Engine) loadRequestIDs(p *values.Partition, c *call.Call, ready func())
 		return
 	}
 	for _, request := range e.requestsOf(c, p.Settings().Level) {
-		from, to, reads := p.RequestIDs().WouldRead(request)
-		page := idPage{p.ID(), string(from)}
-		if !reads || e.warmPages.has(page) {
-			continue
+		load := func(from, to []byte) {
+			page := idPage{p.ID(), string(from)}
+			if e.warmPages.has(page) {
+				return
+			}
+			if done := e.await(c, ready); isKept(c) || !e.reindex(p, request, page, done) {
+				p.LoadRequestIDs(from, to, func() {
+					e.warmPages.add(page)
+					done()
+				})
+			}
 		}
-		done := e.await(c, ready)
-		if e.reindex(p, request, page, done) {
-			continue
+		if isKept(c) {
+			for from, to := range p.RequestIDs().KeptSpans(request) {
+				load(from, to)
+			}
+		} else if from, to, reads := p.RequestIDs().WouldRead(request); reads {
+			load(from, to)
 		}
-		p.LoadRequestIDs(from, to, func() {
-			e.warmPages.add(page)
-			done()
-		})
 	}
 }
 
@@ -103,6 +112,9 @@ const youngestRetryMilliseconds = 250
 func (e *Engine) Recall(id clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) (recalled bool) {
 	defer survivePanic(id, func() { recalled = false })
 	if c.Kind != call.Command || c.Decode() != nil || c.RequestID == nil || c.Step != nil || c.ID.Time > now-youngestRetryMilliseconds {
+		return false
+	}
+	if isKept(c) { // its age is unknown, and most are fresh
 		return false
 	}
 	p := e.store.Partition(id)

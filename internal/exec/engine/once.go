@@ -197,7 +197,12 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 	if x.reply != nil {
 		x.idQuotas.noteReply(len(reply))
 	}
-	if len(reply) >= records.LongReplyBytes {
+	if requests[0].Keep > 0 {
+		for i := range requests {
+			requests[i].Time = max(x.entry.Time, x.tx.Time())
+		}
+	}
+	if len(reply) >= records.LongReplyBytes && requests[0].Keep == 0 {
 		parts := x.tx.PutReply(requests[0], reply)
 		x.tx.PrepareEnd(0)
 		x.remembered = true

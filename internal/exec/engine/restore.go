@@ -16,7 +16,7 @@ import (
 
 const (
 	errRestoring  command.Error = "LOADING the cluster is being restored from a backup"
-	errTypeTooNew command.Error = "ERR the backup has a type of value that needs a higher feature level; finish the upgrade first"
+	errTypeTooNew command.Error = "ERR the backup has a type of value or of request ID that needs a higher feature level; finish the upgrade first"
 	errSuperseded command.Error = "ERR this restore is over, or another has taken its place"
 	errBatchGap   command.Error = "ERR the partition lacks an earlier batch of this restore; run it again"
 )

@@ -108,7 +108,7 @@ func (b *callBuffers) requestsOfStep(c *call.Call) []idtable.Request {
 	s := c.Step
 	era, generated := c.ID.Era()
 	b.requests[0] = idtable.Request{
-		Time: c.ID.Time, Era: era, Digest: idtable.DigestOf(c.ID, s.Key), Fingerprint: s.Fingerprint, Slot: uint16(s.Slot),
+		Time: c.ID.Time, Keep: c.ID.Keep, Era: era, Digest: idtable.DigestOf(c.ID, s.Key), Fingerprint: s.Fingerprint, Slot: uint16(s.Slot),
 	}
 	b.requests[1] = b.requests[0]
 	b.requests[0].Private, b.requests[1].Digest = generated && s.HoldsData, s.KeySet

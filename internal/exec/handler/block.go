@@ -17,6 +17,7 @@ func init() {
 		"watchtoken": watchToken,
 		"dropreply":  dropReply,
 		"unwatch":    func(c *run) { c.okay() },
+		"oncekey":    func(c *run) { c.okay() },
 		"echo":       func(c *run) { c.bulk(c.args[1]) },
 		"ping":       ping,
 		"select":     func(c *run) { c.Body = command.AppendSelectReply(c.roomy(), c.args[1]) },
@@ -72,6 +73,9 @@ func dropReply(c *run) {
 	id, err := requestid.Parse(c.args[2])
 	if err != nil {
 		c.Error(command.Error("ERR " + err.Error()))
+		return
+	}
+	if !c.require(id.Keep == 0, "ERR the reply under a kept request ID can't be dropped") {
 		return
 	}
 	isUndoneWithVote := c.Level() >= clustermap.Level5

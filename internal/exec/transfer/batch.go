@@ -248,13 +248,19 @@ func (i ignored) Element(element values.Element) {
 	}
 }
 
-func (ignored) Piece([]byte)                 {}
-func (ignored) Unordered()                   {}
-func (ignored) EndKey(int64, bool)           {}
-func (ignored) Request(idtable.Record) error { return nil }
-func (ignored) Horizon(int64)                {}
-func (ignored) Forgotten(idtable.Span)       {}
-func (ignored) Source(Source)                {}
+func (i ignored) Request(record idtable.Record) error {
+	if record.Keep > 0 {
+		*i.level = max(*i.level, clustermap.Level6)
+	}
+	return nil
+}
+
+func (ignored) Piece([]byte)           {}
+func (ignored) Unordered()             {}
+func (ignored) EndKey(int64, bool)     {}
+func (ignored) Horizon(int64)          {}
+func (ignored) Forgotten(idtable.Span) {}
+func (ignored) Source(Source)          {}
 
 // Walk passes on the batch's items, up to the first that is malformed.
 func (b Batch) Walk(items Items) error {

@@ -67,7 +67,7 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 	s.command.Args = cloneArgs(s.command.Args)
 	args := s.command.Args[1:]
 	whole := idtable.NewRequest(id, args[0], 0, resp.AppendCommand([]byte(s.spec.Name), args...))
-	partsID := fmt.Appendf(nil, "%d-%x", id.Time, whole.Digest)
+	partsID := id.Renamed(fmt.Appendf(nil, "%x", whole.Digest))
 	s.ctx, s.release = context.WithTimeout(s.ctx, h.client.Timeout())
 	claim := h.conn.NewPart(func(claim *conn.Call) {
 		defer claim.Release()

@@ -47,6 +47,10 @@ func (s *Session) selectDatabase(dst []byte, args [][]byte) []byte {
 
 func (*Session) time(dst []byte, _ [][]byte) []byte { return command.AppendTimeReply(dst, time.Now()) }
 
+func (*Session) onceKeyAlone(dst []byte, _ [][]byte) []byte {
+	return resp.AppendError(dst, command.ErrOnceKeyAlone.Error())
+}
+
 // role names no replicas, since Tallow's backups are per partition and serve no client.
 func (*Session) role(dst []byte, _ [][]byte) []byte {
 	return resp.AppendArray(resp.AppendInt(resp.AppendBulk(resp.AppendArray(dst, 3), "master"), 0), 0)

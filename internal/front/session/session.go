@@ -139,6 +139,7 @@ var handlers = map[string]handler{
 	"echo":      (*Session).echo,
 	"select":    (*Session).selectDatabase,
 	"time":      (*Session).time,
+	"oncekey":   (*Session).onceKeyAlone,
 	"role":      (*Session).role,
 	"wait":      (*Session).wait,
 	"waitaof":   (*Session).wait,

@@ -22,7 +22,7 @@ var standIns = map[*command.Spec]*command.Command{
 	Named("shelved").Spec:     Named("script", "show"),
 }
 
-var dropReplySpec, tallowSpec = Named("dropreply").Spec, Named("tallow").Spec
+var dropReplySpec, onceKeySpec, tallowSpec = Named("dropreply").Spec, Named("oncekey").Spec, Named("tallow").Spec
 
 // Named returns a command without keys, to be checked in place of a request that does the same.
 func Named(words ...string) *command.Command {
@@ -35,7 +35,7 @@ func Named(words ...string) *command.Command {
 
 // isCarrier reports whether a command of Tallow's own only serves others, which are checked in their turn.
 func isCarrier(spec *command.Spec) bool {
-	return spec.Is(command.Wrapper|command.CarriesStep) || spec == dropReplySpec || spec == tallowSpec
+	return spec.Is(command.Wrapper|command.CarriesStep) || spec == dropReplySpec || spec == onceKeySpec || spec == tallowSpec
 }
 
 func hasOwnRules(spec *command.Spec) bool { return !isCarrier(spec) && standIns[spec] == nil }

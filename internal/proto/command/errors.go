@@ -45,7 +45,7 @@ const (
 
 	errBadVersion    Error = "ERR IFVERSION needs a version: a whole number, 0 for an absent key"
 	errWrapperOrder  Error = "ERR ONCE may wrap IFVERSION and STRICT, but must come first, and none can be given twice"
-	errLateRequestID Error = "ERR ONCE must wrap the first command of a MULTI block, and then covers the whole block"
+	errLateRequestID Error = "ERR ONCE must wrap the first command of a MULTI block, or ONCEKEY be that, and then covers the whole block"
 )
 
 // Errors for input past a limit.

@@ -22,6 +22,9 @@ func (w *Wording) Add(spec *Spec, args [][]byte) {
 	if spec != nil && spec.Is(CarriesID) && len(args) > 2 { // a block that was refused may get another ID
 		spec, args = Lookup(args[2]), args[2:]
 	}
+	if spec == onceKeySpec {
+		args = args[:min(len(args), nameAndKey)]
+	}
 	if spec != nil && spec.Is(RunsScript) && len(args) > 1 { // a client may go from EVALSHA to EVAL
 		digest := (&Command{Spec: spec, Args: args}).ScriptDigest()
 		w.hash, args = xxh3.HashSeed(digest[:], w.hash), args[2:]

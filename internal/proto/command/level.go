@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // Every release has the commands of level0.
@@ -15,6 +16,8 @@ func (c *Call) TooNewFor(level clustermap.Level) Error {
 	newest := "'" + strictSpec.Name + "'"
 	if i := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level }); i >= 0 {
 		newest = "'" + c.Commands[i].Spec.Name + "'"
+	} else if requestid.IsKept(c.RequestID) {
+		newest = "a kept request ID"
 	} else if slices.ContainsFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Is(RunsScript) && cmd.ScriptSeed() != 0 }) {
 		newest = "a script's seed"
 	} else if c.StepHeader != nil {

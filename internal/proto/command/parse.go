@@ -33,7 +33,7 @@ type Command struct {
 	// It counts only if HasKey is set, since the empty string is a valid key.
 	Key    []byte
 	HasKey bool
-	// RequestID is the argument of ONCE, or nil.
+	// RequestID is that of ONCE or ONCEKEY, or nil.
 	RequestID []byte
 	// Version is the argument of IFVERSION. It counts only if HasVersion is set.
 	Version    uint64
@@ -135,6 +135,8 @@ func (c *Command) unwrap(args [][]byte) error {
 			return unknownCommand(args[0])
 		case !c.Spec.AcceptsCount(len(args)):
 			return WrongArity(c.Spec.Name)
+		case c.Spec == onceKeySpec:
+			return c.takeOnceKey()
 		case !c.Spec.Is(Wrapper):
 			mayLeadBlock := c.Spec.Is(Publishes) && !c.HasVersion && !c.Strict
 			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep) && !mayLeadBlock {
@@ -165,17 +167,21 @@ func (c *Command) takeWrapper(argument []byte) error {
 		c.Strict = true
 		return nil
 	case isOnce:
-		if _, err := requestid.Parse(argument); err != nil {
-			return Error("ERR " + err.Error())
-		}
-		c.RequestID = argument
-		return nil
+		return c.takeRequestID(argument)
 	}
 	version, err := strconv.ParseUint(string(argument), 10, 64)
 	if err != nil {
 		return errBadVersion
 	}
 	c.Version, c.HasVersion = version, true
+	return nil
+}
+
+func (c *Command) takeRequestID(text []byte) error {
+	if _, err := requestid.Parse(text); err != nil {
+		return Error("ERR " + err.Error())
+	}
+	c.RequestID = text
 	return nil
 }
 

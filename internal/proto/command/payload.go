@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // A payload is one call, a command or a MULTI block, as the log carries it.
@@ -241,6 +242,9 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 			return ErrBadPayload
 		}
 		c.Level = max(c.Level, clustermap.Level5)
+	}
+	if requestid.IsKept(c.RequestID) {
+		c.Level = max(c.Level, clustermap.Level6)
 	}
 	if c.runsScripts && c.RequestID != nil {
 		c.identifyByDigests()

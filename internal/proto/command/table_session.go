@@ -23,6 +23,8 @@ var transactionFamily = family{
 			"key token", "O(1)", "Inside MULTI, watches a key as of its token. Adds no element to the reply of EXEC."},
 		{0, "once", level0, -4, Wrapper | Extension | CarriesID, noKeys, NoElements, LoadHeader, NoMerge,
 			"request-id command key [arg ...]", "that of the command", "Runs a command at most once, however often it is sent."},
+		{232, "oncekey", clustermap.Level6, -2, Local | Extension | NotInScripts, oneKey, NoElements, LoadHeader, NoMerge,
+			"key request-id [KEEP seconds]", "O(1)", "First in a MULTI block, gives the block that request ID. Adds OK to the reply of EXEC."},
 		{0, "ifversion", level0, -4, Wrapper | Extension, noKeys, NoElements, LoadHeader, NoMerge,
 			"version command key [arg ...]", "that of the command", "Runs a command only if its first key is at a version."},
 	},

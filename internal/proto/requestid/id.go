@@ -1,5 +1,5 @@
 // Package requestid parses and makes request IDs. An ID carries the time of its event,
-// which stays the same on every retry.
+// which stays the same on every retry, or else how long it is to be kept.
 package requestid
 
 import (
@@ -13,18 +13,24 @@ import (
 const MaxLength = 128
 
 // ErrMalformed shows the accepted forms. It never quotes the ID, so it is safe in any reply.
-var ErrMalformed = errors.New("invalid request ID: use <unix-milliseconds>-<any text> (128 bytes at most), a UUIDv7 or a ULID")
+var ErrMalformed = errors.New("invalid request ID: use <unix-milliseconds>-<any text> (128 bytes at most), a UUIDv7 or a ULID, or ONCEKEY with KEEP")
 
 // ID is a parsed request ID. Two IDs are the same only if their text is, but the
 // specifications of UUIDs and ULIDs disregard case, and libraries differ in it.
 type ID struct {
 	Text []byte
 	Time int64 // of the event, in Unix milliseconds
+	Keep int64 // in seconds, for a kept ID, which has no Time
 }
 
-// AppendCanonical appends the text, with a UUID in lower case and a ULID in upper case.
+// AppendCanonical appends a byte for the length and then the text, with a UUID in lower case,
+// a ULID in upper case, and a kept ID without its seconds.
 func (id ID) AppendCanonical(dst []byte) []byte {
-	switch {
+	if id.Keep > 0 {
+		_, name := cutKept(id.Text)
+		return append(append(append(dst, byte(len(keptPrefix)+len(name))), keptPrefix...), name...)
+	}
+	switch dst = append(dst, byte(len(id.Text))); {
 	case hasUUIDDashes(id.Text):
 		return appendInCase(dst, id.Text, unicode.ToLower)
 	case len(id.Text) == ulidLength && bytes.IndexByte(id.Text, '-') < 0:
@@ -54,6 +60,9 @@ const (
 
 // Parse finds the time in an ID. The result aliases text.
 func Parse(text []byte) (ID, error) {
+	if IsKept(text) {
+		return parseKept(text)
+	}
 	// The UUID goes first, because one may begin with eight decimal digits and a dash.
 	time, ok := uuidTime(text)
 	if !ok {

@@ -12,7 +12,7 @@ const keySetTag = 0xff
 // WithinKeySet names the ID in the scope of a set of keys, which are given sorted and distinct.
 func (id ID) WithinKeySet(keys [][]byte) [16]byte {
 	var buffer [8 * MaxLength]byte
-	scoped := id.AppendCanonical(append(buffer[:0], keySetTag, byte(len(id.Text))))
+	scoped := id.AppendCanonical(append(buffer[:0], keySetTag))
 	for _, key := range keys {
 		scoped = wire.AppendBytes(scoped, key)
 	}

@@ -12,5 +12,13 @@ func Successor(text, fresh []byte) []byte {
 	if _, isGenerated := id.Era(); isGenerated {
 		_, fresh, _ = bytes.Cut(fresh, []byte("-"))
 	}
-	return fmt.Appendf(nil, "%d-%s", id.Time, fresh)
+	return id.Renamed(fresh)
+}
+
+// Renamed returns the text of another ID that is remembered for as long as this one.
+func (id ID) Renamed(name []byte) []byte {
+	if id.Keep > 0 {
+		return Kept(name, id.Keep)
+	}
+	return fmt.Appendf(nil, "%d-%s", id.Time, name)
 }

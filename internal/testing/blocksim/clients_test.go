@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -122,6 +123,9 @@ func (op *operation) isStoppedByWatch(reply []byte) bool {
 
 func (w *world) drawOperation() *operation {
 	id := pick(w, nil, w.newID(), w.newID())
+	if id != nil && w.now%4 == 0 {
+		id = requestid.Kept(id, requestid.MaxKeepSeconds)
+	}
 	switch w.IntN(13) {
 	case 12:
 		reads := readsOfAllKeys()

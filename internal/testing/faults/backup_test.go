@@ -37,6 +37,7 @@ func TestBackupAndRestoreUnderRandomFaults(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "backup")
 		accounts, stop := r.startTransfers(8)
 		least := accounts.read()
+		sample.Do(t, r.client, "DEL", r.redeemReceipt(round))
 		r.strikeDuring(round, random, []string{"backup", dir}, func() bool {
 			files, _ := filepath.Glob(filepath.Join(dir, "partition-*"))
 			return len(files) > 0
@@ -50,12 +51,25 @@ func TestBackupAndRestoreUnderRandomFaults(t *testing.T) {
 			_, _ = r.Status(&status)
 			return strings.Contains(status.Trouble, "a restore has not finished")
 		})
+		for earlier := range round + 1 {
+			r.redeemReceipt(earlier) // if it ran again, its key would be one too many
+		}
 		sample.Check(t, r.client, slices.Concat(keys, r.restoredAccounts(least, accounts.read())))
 		for i := range accounts {
 			sample.Do(t, r.client, "DEL", upKey(i), downKey(i))
 		}
 	}
 	r.expectAuditsAgreed()
+}
+
+// redeemReceipt creates a key under a kept request ID, and returns it.
+func (r *rig) redeemReceipt(round int) (key string) {
+	r.t.Helper()
+	key = fmt.Sprint("receipt", round)
+	if _, err := r.client.Once(client.KeptRequestID(key, time.Hour)).IncrBy(r.t.Context(), key, 1); err != nil {
+		r.t.Fatal(err)
+	}
+	return key
 }
 
 // longLists take several pieces each, and show one that is lost or applied twice.

@@ -77,3 +77,30 @@ func checkExpiry(s spentID, err error) error {
 	}
 	return nil
 }
+
+// receiptWitnesses redeem receipts under ONCEKEY with KEEP, new ones and old ones in turn. At the gateway the blocks span slots.
+func (r *rig) receiptWitnesses(seed uint64) (witnesses []witness) {
+	for i, w := range r.ways() {
+		random, serial := rand.New(rand.NewPCG(seed, 4)), 0
+		witnesses = append(witnesses, witness{"kept request IDs through " + w.name, func(ctx context.Context) error {
+			serial++
+			var err error
+			for _, receipt := range []int{serial, 1 + random.IntN(serial)} {
+				gems, sales := fmt.Sprintf("{buyer:%d:%d}gems", i, receipt), fmt.Sprintf("sales:%d:%d", i, receipt)
+				if i > 0 {
+					sales = gems + sales
+				}
+				block := w.reach(gems).TxPipeline()
+				block.Do(ctx, "ONCEKEY", gems, fmt.Sprint("GPA.3372-", receipt), "KEEP", 30*24*60*60)
+				balance, sold := block.IncrBy(ctx, gems, 100), block.Incr(ctx, sales)
+				_, failure := block.Exec(ctx)
+				if failure == nil && (balance.Val() != 100 || sold.Val() != 1) || hasCode(failure, "ERR", "IDREUSED", "IDEXPIRED") {
+					return breached("receipt %d gave %v and %v", receipt, balance, sold)
+				}
+				err = errors.Join(err, failure)
+			}
+			return err
+		}})
+	}
+	return witnesses
+}

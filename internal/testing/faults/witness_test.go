@@ -45,7 +45,7 @@ func TestWitnessesUnderRandomFaults(t *testing.T) {
 	seed, rounds := uint64(setting(t, "TALLOW_TEST_SEED", 1)), setting(t, "TALLOW_TEST_ROUNDS", 6)
 	t.Parallel()
 	r := startScenario(t, testcluster.Options{Nodes: 5, Env: []string{"TALLOW_DROP_AFTER=1s"}}, seed)
-	dismiss := r.summon(slices.Concat(r.orderWitnesses(), r.watchWitnesses(), r.wholenessWitnesses(seed), r.idWitnesses(seed), r.gatewayWitnesses()))
+	dismiss := r.summon(slices.Concat(r.orderWitnesses(), r.watchWitnesses(), r.wholenessWitnesses(seed), r.idWitnesses(seed), r.receiptWitnesses(seed), r.gatewayWitnesses()))
 	defer dismiss()
 	r.strikeDuringMoves(rounds, append(slices.Clone(strikes), fillTheDisk), rand.New(rand.NewPCG(seed, 1)))
 	if err := r.verdict(); err != nil {

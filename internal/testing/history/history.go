@@ -112,7 +112,7 @@ func (a Attempt) String() string {
 // allowExpiry takes IDEXPIRED for a refusal if the ID is old enough. Otherwise it stays an answer, which no order explains.
 func (a *Attempt) allowExpiry(retention time.Duration) {
 	id, err := requestid.Parse([]byte(a.ID))
-	if err == nil && slices.Equal(a.Replies, []string{"!IDEXPIRED"}) && a.Return-time.Duration(id.Time)*time.Millisecond >= retention-ClockTolerance {
+	if err == nil && id.Keep == 0 && slices.Equal(a.Replies, []string{"!IDEXPIRED"}) && a.Return-time.Duration(id.Time)*time.Millisecond >= retention-ClockTolerance {
 		a.Result = Result{Outcome: Expired, Error: a.Error}
 	}
 }

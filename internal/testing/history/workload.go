@@ -62,7 +62,14 @@ func misuse(earlier Request) Request {
 	return Request{Group: earlier.Group, ID: earlier.ID, Misuse: true, Commands: []Command{{"SET", earlier.Commands[0].key(), "-1"}}}
 }
 
-func (g generator) requestID() string { return decimal(g.now().Milliseconds()) + "-" + g.unique() }
+// requestID returns a kept ID one time in four.
+func (g generator) requestID() string {
+	name := g.random.Int64()
+	if name%4 == 0 {
+		return "keep-86400-" + decimal(name)
+	}
+	return decimal(g.now().Milliseconds()) + "-" + decimal(name)
+}
 
 func (g generator) unique() string { return decimal(g.random.Int64()) }
 
