@@ -3,6 +3,7 @@ package engine_test
 func init() {
 	addCostliest(map[string]string{
 		"dropreply":  "{t}text 1-id",
+		"oncekey":    "{t}text TEXT KEEP 100",
 		"unwatch":    "",
 		"select":     "0",
 		"time":       "",
