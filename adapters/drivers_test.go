@@ -39,6 +39,7 @@ type order struct {
 	//     pops a job that the first client pushes, and is disconnected during its next pop
 	//   - race: starts the commands at once, and returns the first reply
 	//   - cancel: waits in BLPOP on Key, and cancels that once the list is gone
+	//   - burst: increments Key in 50 tasks at once
 	//   - crowded: increments Key on a new connection, while the event loop is slow, and counts the handshakes
 	//   - endDuringPing: has a BLPOP on Key end while the adapter checks its server, and counts the checks that go on
 	//   - pid: returns that of redis-py's driver, in which SIGALRM and SIGUSR1 raise an exception: "interrupted" and its request ID

@@ -35,6 +35,12 @@ var endings = []scene{
 	{name: "a handshake on a crowded event loop", only: "asyncio/gateway", play: func(b bench) {
 		b.expect(b.order("crowded"), "1 1")
 	}},
+	{name: "many first calls at once", only: "asyncio", play: func(b bench) {
+		b.expect(b.order("burst"), "50")
+		if count := strings.Count(b.proxies.TakeRequests(), "*1\r\n$7\r\nCOMMAND\r\n"); count > 2 { // a cluster client asks too
+			b.Errorf("the table of commands was fetched %d times", count)
+		}
+	}},
 	{name: "a live server that stops reading", only: "redis-py/gateway", play: func(b bench) {
 		b.expectDespite(proxy.Fault{Marker: "APPEND", Stalls: 8 * time.Second}, b.order("calls", "APPEND @ "+strings.Repeat("v", 16<<20)), "16777216")
 		if count := strings.Count(b.proxies.TakeRequests(), "APPEND"); count != 1 {

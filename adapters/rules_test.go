@@ -217,10 +217,8 @@ var trueErrors = []scene{
 		b.expect(b.order("behind", "LCS @long @long", "INCR "+b.stranger(), "INCR @n"), `unknown \d.*`)
 		b.expectStored(b.stranger(), "1")
 	}},
-	{name: "a pipeline with a command that the library can't make sense of", only: "redis-py.*/cluster", play: func(b bench) {
-		b.expect(b.order("wholePipeline", "INCR @n", "KEYS"), `unknown \d.*`)
-		b.expect(b.order("pipeline", "INCR @n", "SCAN nowhere"), "2 -.*")
-	}},
+	{name: "an invalid command without keys stops nothing", except: "go-client", play: func(b bench) { b.expectInvalidPassed("pipeline") }},
+	{name: "nor does it leave a pipeline in doubt", only: "redis-py|go-redis", play: func(b bench) { b.expectInvalidPassed("wholePipeline") }},
 	{name: "a command that can run only in part", only: "gateway", play: func(b bench) {
 		b.expect(b.order("calls", "SET @ 1", "FREEZE @"), "OK .*")
 		b.expect(b.order("calls", "UNLINK @ "+b.neighbour()), `unknown \d.*`)
@@ -500,6 +498,20 @@ func TestOpenBugALateRefusalLetsAWriteRunOutOfTurn(t *testing.T) {
 		}
 		knownbug.Expect(b.T, "N2", symptom)
 	}}.playAll(t, testcluster.Start(t, testcluster.Options{Gateway: true}))
+}
+
+// expectInvalidPassed puts invalid commands between two writes, which must both run.
+func (b bench) expectInvalidPassed(kind string) {
+	b.Helper()
+	for i, command := range []string{
+		"KEYS", "SCAN nowhere", "SCAN 0 COUNT some", "DBSIZE 1", "NONSENSE", "GET", "ZUNION 0 x", "XREAD STREAMS a", "CONFIG NONSENSE",
+	} {
+		if command == "GET" && strings.Contains(b.Name(), "ioredis") {
+			command = "GET @ @" // without a key, the bare library crashes
+		}
+		b.expect(b.order(kind, "INCR @n", command, "INCR @n"), `(?s)(\d+ )?-.*`)
+		b.expectStored("@n", fmt.Sprint(2*i+2))
+	}
 }
 
 // expectSentOnce loses the reply to a request that can have no ID.

@@ -102,6 +102,8 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 				lacksWatch = false
 			}
 			i += length
+		case len(r.slots) == 0 && s.walks && isInvalid(commands[i]):
+			// It goes in a round, and a node says what is wrong with it. go-redis would fail to route it, with an error like that of a fault.
 		case len(r.slots) == 0 && (!r.writes || isFlush(name) && s.adapter.cluster != nil):
 			r.runApart(func() error { return s.runKeyless(ctx, cmd, passOn) })
 		}

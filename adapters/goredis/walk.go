@@ -15,11 +15,7 @@ import (
 
 // walk runs SCAN and its kin partition by partition, so that a move can't hide one. It reports whether cmd is such a command.
 func (a *adapter) walk(ctx context.Context, cmd redis.Cmder) bool {
-	var words [][]byte
-	for _, arg := range cmd.Args() {
-		words = append(words, []byte(text(arg)))
-	}
-	parsed, err := command.Parse(words)
+	parsed, err := parse(cmd.Args())
 	if err != nil || !parsed.Spec.Is(command.PerPartition) {
 		return false
 	}
@@ -33,10 +29,26 @@ func (a *adapter) walk(ctx context.Context, cmd redis.Cmder) bool {
 			err = &UnknownError{Cause: err}
 		}
 	}
+	if mistake, isMistake := errors.AsType[command.Error](err); isMistake { // such as a bad cursor
+		err = asReply(resp.Render(nil, resp.AppendError(nil, mistake.Error()), resp.RESP2))
+	}
 	if cmd.SetErr(err); err == nil {
 		replay(resp.Render(nil, reply, resp.RESP2), cmd)
 	}
 	return true
+}
+
+func parse(args []any) (command.Command, error) {
+	var words [][]byte
+	for _, arg := range args {
+		words = append(words, []byte(text(arg)))
+	}
+	return command.Parse(words)
+}
+
+func isInvalid(args []any) bool {
+	_, err := parse(args)
+	return err != nil
 }
 
 func isFlush(name string) bool { return strings.HasPrefix(strings.ToLower(name), "flush") }

@@ -223,6 +223,8 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
             )
             derived = getattr(derived, "redis_connection", derived)
             return [await done(derived.execute_command("INCR", key))]
+        case "burst":
+            return [max(await asyncio.gather(*[client.incr(key) for _ in range(50)]))]
         case "crowded":
             return await connect_on_a_crowded_loop(client, key)
         case "endDuringPing":

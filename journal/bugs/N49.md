@@ -6,6 +6,7 @@
 
 **Fix.** Such an exception is that command's result. At first every exception was, which caused N54. A pipeline that raises then gives an `UnknownError` with its ID and each outcome. It costs nothing.
 
-**What remains.** The adapter can't tell whether the library had sent such a command. So one that is unknown, or lacks its key, also fails the rest of its pipeline and gives that `UnknownError`, where bare redis-py goes on or sends nothing.
+**The rest of its kind.** The adapter could not tell such an exception from an outage, so an invalid command still failed the rest of its pipeline, with a needless `UnknownError`. The go-redis adapter did the same for a bad cursor.
+Now a command that the server's `COMMAND` table rejects is sent to a node, which says what is wrong with it. A walk's bad argument, and redis-py's "no way to dispatch", count as error replies too. None stops anything.
 
-**Test.** `TestRules`: "a pipeline with a command that the library can't make sense of".
+**Test.** `TestRules`: "an invalid command without keys stops nothing", "nor does it leave a pipeline in doubt".

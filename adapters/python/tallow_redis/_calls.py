@@ -68,6 +68,10 @@ class CrossSlotError(
     """A command's keys span slots. redis-py raises the first kind, and a node's refusal is of the second."""
 
 
+class NoRouteError(exceptions.RedisClusterException, exceptions.ResponseError):
+    """redis-py knows no node for a command, and has sent nothing. A pipeline goes on, as after an error reply."""
+
+
 class Calls:
     """The part of an adapter that does no I/O."""
 
@@ -137,9 +141,7 @@ class Calls:
                 raise CrossSlotError(  # type: ignore[no-untyped-call]
                     f"{call[0][0]} - all keys must map to the same key slot"
                 )
-            if not request.slots and (
-                not request.writes or (self.is_cluster and is_walk(command))
-            ):
+            if not request.slots and self._runs_apart(table, request, call[1]):
                 request.run = partial(self._keyless, call)
             requests.append(request)
         yield from self._settle(requests)
@@ -148,6 +150,16 @@ class Calls:
             r.result if r.run else self._convert(call, r.result, self.callbacks)
             for call, r in pairs
         ], requests
+
+    def _runs_apart(
+        self, table: Table, request: Request, options: Mapping[str, Any]
+    ) -> bool:
+        """Tell whether a command without keys is left to the library or to a walk, and goes in no round."""
+        [command] = request.commands
+        # The library would fail to route it, with an error like that of an outage. A node says what is wrong with it.
+        if self.walks and table.rejects(command) and "target_nodes" not in options:
+            return False
+        return not request.writes or (self.is_cluster and is_walk(command))
 
     def run_parts(self, name: str, parts: Mapping[int, Args]) -> Any:
         """Run a command that a cluster client has split by slot."""
@@ -281,7 +293,13 @@ class Calls:
         names_nodes = targets is not None and not isinstance(targets, str)
         if not self.walks or name not in WALKS or names_nodes:
             step = PassOn(args, {k: v for k, v in options.items() if k != QUEUED_ID})
-            yield step
+            try:
+                yield step
+            except exceptions.RedisClusterException as error:
+                # It raises that kind in an outage too, which must stop the rest of a pipeline.
+                if str(error).startswith("No way to dispatch"):
+                    raise NoRouteError(str(error)) from error  # type: ignore[no-untyped-call]
+                raise
             return step.result
         reply = yield from walk(self.engine, args)
         if name == "scan":

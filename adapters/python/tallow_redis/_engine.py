@@ -41,11 +41,16 @@ class Engine:
         self._retention = 600.0
         self._table: Table | None = None
         self._learned_at = 0.0
+        self._first_answer_due = 0.0
         self._clock = Clock()
         self._kept_guards: dict[Hashable, tuple[float, Sequence[Args]]] = {}
 
     def table(self, commands: Iterable[Args]) -> Steps[Table]:
         """Return the server's commands. Ask for them and the time if they are old."""
+        # The first calls share one answer, unless that is slow to come.
+        due = self._first_answer_due
+        while not self._table and time.monotonic() < min(due, self._first_answer_due):
+            yield 0.02
         table, now = self._table, time.monotonic()
         age = now - self._learned_at
         if table and age < UNKNOWN_NAME_DELAY:
@@ -53,6 +58,13 @@ class Engine:
         if table and age < TABLE_LIFE and all(table.lookup(c)[0] for c in commands):
             return table
         self._learned_at = now
+        self._first_answer_due = self._first_answer_due or now + SILENCE_LIMIT
+        try:
+            return (yield from self._learn(now))
+        finally:
+            self._first_answer_due = 0
+
+    def _learn(self, now: float) -> Steps[Table]:
         if self.routes:
             yield from self.routes.fetch(now, set())
         table = Table((yield from self.ask("COMMAND")))

@@ -18,6 +18,8 @@ def text(word: Any) -> str:
 class Spec:
     """One command's entry."""
 
+    # The number of words, or if negative the least.
+    arity: int
     flags: frozenset[str]
     first: int
     last: int
@@ -70,9 +72,9 @@ class Table:
         self._add(entries)
 
     def _add(self, entries: Sequence[Args]) -> None:
-        for name, _, flags, first, last, step, _, _, _, subcommands, *_ in entries:
+        for name, arity, flags, first, last, step, _, _, _, subcommands, *_ in entries:
             self._specs[text(name)] = Spec(
-                frozenset(map(text, flags)), first, last, step, bool(subcommands)
+                arity, frozenset(map(text, flags)), first, last, step, bool(subcommands)
             )
             self._add(subcommands)
 
@@ -85,3 +87,13 @@ class Table:
         if spec and spec.has_subcommands and len(args) > 1:
             spec = self._specs.get(f"{name}|{text(args[1]).lower()}")
         return spec, args
+
+    def rejects(self, command: Args) -> bool:
+        """Tell whether a command in which no key was found is unknown, or lacks its keys or other arguments."""
+        spec, args = self.lookup(command)
+        if not spec:
+            return True
+        is_script = text(args[0]).lower().startswith(("eval", "fcall"))
+        if "movablekeys" in spec.flags and not is_script:
+            return True
+        return len(args) != spec.arity if spec.arity > 0 else len(args) < -spec.arity

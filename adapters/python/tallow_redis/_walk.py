@@ -23,7 +23,7 @@ def walk(engine: Engine, args: Args) -> Steps[Any]:
     everywhere = range(engine.partition_count)
     match text(args[0]).lower():
         case "scan":
-            return (yield from scan(engine, int(args[1]), args[2:]))
+            return (yield from scan(engine, number(args[1]), args[2:]))
         case "keys":
             keys, cursor = [], 0
             while True:
@@ -44,13 +44,21 @@ def walk(engine: Engine, args: Args) -> Steps[Any]:
         raise UnknownError(None, error) from error
 
 
+def number(arg: Any) -> int:
+    """Read an argument, and refuse a bad one as a server would."""
+    try:
+        return int(arg)
+    except ValueError:
+        raise exceptions.ResponseError("invalid cursor or count") from None
+
+
 def scan(engine: Engine, cursor: int, options: Args) -> Steps[tuple[int, list[Any]]]:
     """Return the next cursor and some keys."""
     partition, inner = divmod(cursor, 1 << CURSOR_BITS)
     if not 0 <= partition < engine.partition_count:
         raise exceptions.ResponseError("invalid cursor")
     pairs = zip(options[::2], options[1::2], strict=False)
-    wanted = next((int(n) for word, n in pairs if text(word).lower() == "count"), 10)
+    wanted = next((number(n) for word, n in pairs if text(word).lower() == "count"), 10)
     keys: list[Any] = []
     batch = 1
     # A partition may have far fewer keys than are wanted, so ever more are asked at once.
