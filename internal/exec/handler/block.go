@@ -71,11 +71,11 @@ func OpenToken(token command.WatchToken) (version uint64, existed bool) {
 // dropReply frees the room of a reply that has reached its client.
 func dropReply(c *run) {
 	id, err := requestid.Parse(c.args[2])
+	if requestid.IsKept(c.args[2]) { // its reply stays, and every level gives the same error
+		err = requestid.ErrMalformed
+	}
 	if err != nil {
 		c.Error(command.Error("ERR " + err.Error()))
-		return
-	}
-	if !c.require(id.Keep == 0, "ERR the reply under a kept request ID can't be dropped") {
 		return
 	}
 	isUndoneWithVote := c.Level() >= clustermap.Level5

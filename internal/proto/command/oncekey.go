@@ -41,6 +41,8 @@ func (c *Command) takeOnceKey() error {
 			return Error("ERR " + requestid.ErrBadKeep.Error())
 		}
 		id = requestid.Kept(id, seconds)
+	} else if _, err := requestid.Parse(id); err != nil {
+		return Error("ERR " + err.Error() + "; with KEEP, any text will do")
 	}
 	c.Args = c.Args[:nameAndKey]
 	return c.takeRequestID(id)

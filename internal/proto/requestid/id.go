@@ -13,7 +13,8 @@ import (
 const MaxLength = 128
 
 // ErrMalformed shows the accepted forms. It never quotes the ID, so it is safe in any reply.
-var ErrMalformed = errors.New("invalid request ID: use <unix-milliseconds>-<any text> (128 bytes at most), a UUIDv7 or a ULID, or ONCEKEY with KEEP")
+// A logged DROPREPLY can store it, so a change to its text needs a feature level.
+var ErrMalformed = errors.New("invalid request ID: use <unix-milliseconds>-<any text> (128 bytes at most), a UUIDv7 or a ULID")
 
 // ID is a parsed request ID. Two IDs are the same only if their text is, but the
 // specifications of UUIDs and ULIDs disregard case, and libraries differ in it.
