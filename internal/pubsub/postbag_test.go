@@ -37,6 +37,13 @@ func TestAMessageInALineThatMovesIsNotGivenUp(t *testing.T) {
 			l.expect(nil, payloads...)
 		})
 	}
+	inWorld(t, "its verification is in the same line", func(w *world) {
+		w.fail(slow, "a>b")
+		w.fail(dead, "c")
+		if payloads, outcomes := w.burst(w.hubs["a"].own); outcomes[nil] != len(payloads) {
+			w.Errorf("the outcomes are %v", outcomes)
+		}
+	})
 	inWorld(t, "no majority", func(w *world) {
 		w.fail(slow, "a")
 		w.fail(dead, "b", "c")

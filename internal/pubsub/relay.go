@@ -32,6 +32,8 @@ type Relay struct {
 	life    context.Context
 	cluster Cluster
 	clock
+	// aside has links of its own for verifications, which therefore wait behind no messages.
+	aside *Relay
 
 	// mu is taken by the callbacks of links, which are never called within Send.
 	mu         sync.Mutex
@@ -53,6 +55,12 @@ type Relay struct {
 
 // NewRelay returns a relay that connects when it is used, until life ends.
 func NewRelay(life context.Context, cluster Cluster) *Relay {
+	r := newRelay(life, cluster)
+	r.aside = newRelay(life, cluster)
+	return r
+}
+
+func newRelay(life context.Context, cluster Cluster) *Relay {
 	return &Relay{
 		life: life, cluster: cluster, clock: newClock(), uplinks: map[string]*uplink{},
 		groups: map[groupID]*group{}, delivered: newDuplicateFilter(),

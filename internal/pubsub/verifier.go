@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -64,9 +65,7 @@ func (l *Link) verifyAside(tag []byte, request, argument string) error {
 	l.verifications.Add(1)
 	go func() {
 		defer l.verifications.Add(-1)
-		ctx, cancel := context.WithTimeout(h.own.life, lateAfter)
-		defer cancel()
-		sets, err := h.verify(ctx, request, argument)
+		sets, err := h.verify(h.own.life, request, argument)
 		if err != nil {
 			err = errUnverified
 		}
@@ -108,6 +107,8 @@ func (h *Hub) verifyAtPrimary(ctx context.Context, m *clustermap.Map, slot clust
 	if p.Primary().Node == h.self {
 		return h.verifyAsPrimary(ctx, m, slot)
 	}
+	ctx, cancel := h.whileUnchanged(ctx, slot, p)
+	defer cancel()
 	take := func(answer resp.Value) { sets = texts(answer.Elements) }
 	err = h.own.askToVerify(ctx, question{addressesOf(m, p.InSync[:1]), 1, slotRequest(askPrimary, slot), take})
 	if err == nil && (len(sets) == 0 || sets[0] != setIn(m, p).String()) {
@@ -127,8 +128,27 @@ func (h *Hub) verifyAsPrimary(ctx context.Context, m *clustermap.Map, slot clust
 	if p.Phase != clustermap.Active || p.Leader.Node != h.self || !isCurrent {
 		return nil, errUnverified
 	}
+	ctx, cancel := h.whileUnchanged(ctx, slot, p)
+	defer cancel()
 	wire := slotRequest(askEpoch, slot, strconv.AppendUint(nil, uint64(p.Epoch), 10))
 	return sets, h.own.ask(ctx, question{witnesses, p.Quorum(), wire, func(resp.Value) {}})
+}
+
+// whileUnchanged ends the wait for a silent node at its failover. A fixed timeout would also
+// fail every verification on nodes that are merely slow.
+func (h *Hub) whileUnchanged(ctx context.Context, slot clustermap.Slot, p *clustermap.Partition) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for partitionOf(h.currentMap(), slot).Changed == p.Changed {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(retryPause):
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // checkEpoch is a backup's part: it fails if the node knows of a later epoch than the one given.

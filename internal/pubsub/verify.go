@@ -138,7 +138,7 @@ func (g *group) verifications() (questions []question) {
 
 // askToVerify is [Relay.ask] for verifications. A hub that can't verify at its release or level counts as giving an empty answer.
 func (r *Relay) askToVerify(ctx context.Context, questions ...question) error {
-	return r.askWith(ctx, (*uplink).askToVerify, questions)
+	return r.aside.askWith(ctx, (*uplink).askToVerify, questions)
 }
 
 // askToVerify passes by the link's count of answers, since the hub answers these requests out of turn.
