@@ -114,6 +114,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [driver-states](driver-states.md): The driver's requests and queues have named states, and a simulator checks what callers are told.
 - [adapters](adapters.md): An adapter takes commands after the library's options, and sends them in rounds.
 - [adapter-calls](adapter-calls.md): ID, doubt and order belong to the caller's call, not to one attempt.
+- [stock-recipes](stock-recipes.md): Libraries without an adapter get a recipe, and StackExchange.Redis a message at each failover.
 - [connections](connections.md): Node and gateway share one implementation of a connection.
 - [shared-links](shared-links.md): Large requests get a second connection to the node.
 - [plain-write-deadline](plain-write-deadline.md): A pipeline with a plain write is answered before a stock client would resend it.

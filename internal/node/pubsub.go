@@ -34,6 +34,9 @@ type messenger struct {
 	// Only sendMessages uses these. The standby has nothing of the partitions that the node leads in released.
 	standby  pubsub.Standby
 	released *clustermap.Map
+
+	// Only announceFailover uses this. It has the nodes that owned slots in the last map.
+	owners map[clustermap.NodeID]bool
 	// isReviewDue is set by a timer, which runs while awaitsReview.
 	awaitsReview bool
 	isReviewDue  atomic.Bool
@@ -61,7 +64,7 @@ func newMessenger(n *Node, first *clustermap.Map) *messenger {
 	}
 	n.OnCore(func() { n.engine.OnUnsent = m.standBy })
 	n.tasks.Go(func() { m.upon(m.hasWork, m.sendMessages) })
-	n.tasks.Go(func() { m.upon(m.hasMap, m.hub.NoteMap) })
+	n.tasks.Go(func() { m.upon(m.hasMap, func() { m.announceFailover(); m.hub.NoteMap() }) })
 	return m
 }
 
