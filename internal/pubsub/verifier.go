@@ -131,7 +131,7 @@ func (h *Hub) verifyAsPrimary(ctx context.Context, m *clustermap.Map, slot clust
 	ctx, cancel := h.whileUnchanged(ctx, slot, p)
 	defer cancel()
 	wire := slotRequest(askEpoch, slot, strconv.AppendUint(nil, uint64(p.Epoch), 10))
-	return sets, h.own.ask(ctx, question{witnesses, p.Quorum(), wire, func(resp.Value) {}})
+	return sets, h.own.aside.ask(ctx, question{witnesses, p.Quorum(), wire, func(resp.Value) {}})
 }
 
 // whileUnchanged ends the wait for a silent node at its failover. A fixed timeout would also
