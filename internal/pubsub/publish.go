@@ -14,6 +14,9 @@ import (
 const (
 	// mostUnsentBytes bounds the messages that a relay has not had answered.
 	mostUnsentBytes = 64 << 20
+	// mostLettersOut bounds an outbox's letters that have gone to its hubs and are not finished. Only those are ever in
+	// doubt, reviewed, or sent again when the set changes, so none of that takes longer as the line grows.
+	mostLettersOut = 1024
 	// doubtTime is how long a message that some hub may have taken is sent again. It outlasts a failover.
 	doubtTime = 10 * time.Second
 )
@@ -26,14 +29,15 @@ const (
 
 // An outbox has a slot's messages that are not published yet. Each goes to all of its hubs, in order.
 type outbox struct {
-	slot    clustermap.Slot
-	letters []*letter
-	routes  []*route
+	slot clustermap.Slot
+	// letters have gone out, and those that are waiting follow as they make room.
+	letters, waiting []*letter
+	routes           []*route
 	// reviews runs Relay.review for as long as there are letters.
 	reviews *time.Timer
 	// lost stands for the logged messages that found no room. It is sent once the rest have been.
 	lost *letter
-	// posted counts its letters so far.
+	// posted counts the letters that have gone out.
 	posted uint64
 	// verified is the latest answer about its set. isVerifying says that the last question has had none.
 	verified       verification
@@ -63,7 +67,7 @@ type letter struct {
 	// claims are for the logged messages that it stands for, until it is published.
 	claims   []claim
 	postedAt instant
-	// linedUpAt is when it was posted or renewed, and movedAt when a hub last answered a copy that had been queued by then.
+	// linedUpAt is when it went out or was renewed, and movedAt when a hub last answered a copy that had been queued by then.
 	// Its time limits count from the latter, so a long line that moves is never cut short.
 	linedUpAt, movedAt instant
 	// done is nil once it has been called.
@@ -148,20 +152,39 @@ func (r *Relay) post(m *letter) {
 		m.id = r.lastID
 	}
 	m.postedAt = r.now()
-	m.movedAt = m.postedAt
 	r.unsentBytes += m.bytes()
 	box := r.outboxes[slot]
 	if box == nil {
 		box = r.openOutbox(slot)
 	}
-	box.posted++
-	m.number, box.letters = box.posted, append(box.letters, m)
-	for _, to := range box.routes {
-		r.send(box, to, m)
-	}
-	if m.linedUpAt = r.now(); len(box.routes) == 0 {
+	box.waiting = append(box.waiting, m)
+	if r.sendWaiting(box); len(box.routes) == 0 {
 		r.locate(m.Channel)
 	}
+}
+
+func (r *Relay) sendWaiting(box *outbox) {
+	for len(box.waiting) > 0 && len(box.letters) < mostLettersOut {
+		m := box.waiting[0]
+		box.waiting[0], box.waiting = nil, box.waiting[1:]
+		box.posted++
+		m.number, box.letters = box.posted, append(box.letters, m)
+		for _, to := range box.routes {
+			r.send(box, to, m)
+		}
+		m.linedUpAt = r.now()
+		m.movedAt = m.linedUpAt
+	}
+}
+
+// refuseWaiting is for a line that has stopped. The letters that have not gone out are in no doubt.
+func (r *Relay) refuseWaiting(box *outbox) {
+	box.waiting = slices.DeleteFunc(box.waiting, func(m *letter) bool {
+		if !m.isLogged && r.now()-m.postedAt >= patience {
+			r.finish(m, 0, ErrNoHub)
+		}
+		return m.done == nil
+	})
 }
 
 // reportLoss has the subscribers of a slot closed. It takes one letter, however many messages are lost.
@@ -324,7 +347,7 @@ func (r *Relay) dropFinished(box *outbox) {
 	for len(box.letters) > 0 && box.letters[0].done == nil {
 		box.letters[0], box.letters = nil, box.letters[1:]
 	}
-	if len(box.letters) == 0 {
+	if r.sendWaiting(box); len(box.letters) == 0 {
 		box.reviews.Stop()
 		if delete(r.outboxes, box.slot); box.lost != nil {
 			r.post(box.lost)
@@ -344,6 +367,9 @@ func (r *Relay) review(box *outbox) {
 			r.judge(box, m)
 		}
 	}
+	if r.now()-box.letters[0].movedAt >= patience {
+		r.refuseWaiting(box)
+	}
 	box.letters = slices.DeleteFunc(box.letters, func(m *letter) bool { return m.done == nil })
 	if r.dropFinished(box); len(box.letters) == 0 {
 		return
@@ -351,7 +377,7 @@ func (r *Relay) review(box *outbox) {
 	box.reviews.Reset(retryPause)
 	oldest := box.letters[0]
 	by := r.majorityFor(oldest, box.slot)
-	isOnItsWay := by != nil && slices.ContainsFunc(oldest.awaited, (*uplink).isPrompt) || r.now()-oldest.postedAt < retryPause
+	isOnItsWay := by != nil && slices.ContainsFunc(oldest.awaited, (*uplink).isPrompt) || r.now()-oldest.linedUpAt < retryPause
 	if isOnItsWay {
 		return
 	}
