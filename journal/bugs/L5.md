@@ -13,7 +13,9 @@ Setting the old mark to "superseded" was rejected: it would condemn a folder tha
 
 **Cost.** A few directory listings at each start, and an empty file in each place for each move.
 
-**What remains.** A note ages out as the old path's mark does. A move to another machine leaves none.
+**Notes aged out.** Nothing touched a note once it was written, so the cleaner of `/var/tmp` removed it after a month, and the folder left behind passed for whole again.
+A running process now touches every note that leads to its mark, and that of its recoveries (`TestNotesLastAsLongAsTheMarkThatTheyLeadTo`).
+
 [L33](L33.md) deals with a recovery on the folders left behind, and [U25](U25.md) with a drill at a former path.
 
 **Tests.** `TestFoldersLeftBehindByAMoveAreOld` and `TestMarkFollowsItsFolder`.

@@ -87,6 +87,7 @@ func (m *Mark) keepCopied(ctx context.Context, logger *slog.Logger) {
 	ticker := time.NewTicker(copyInterval)
 	defer ticker.Stop()
 	var failed error
+	var notesTouchedAt time.Time
 	for stopping := false; !stopping; {
 		select {
 		case <-ctx.Done():
@@ -98,6 +99,10 @@ func (m *Mark) keepCopied(ctx context.Context, logger *slog.Logger) {
 			logger.Warn("cannot copy the mark", "error", err)
 		}
 		failed = cmp.Or(failed, err)
+		if time.Since(notesTouchedAt) >= noteTouchInterval {
+			m.touchNotes()
+			notesTouchedAt = time.Now()
+		}
 	}
 }
 

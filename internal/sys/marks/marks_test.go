@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -141,6 +142,44 @@ func TestMarkFollowsItsFolder(t *testing.T) {
 	check(t, m.Close())
 	if got := found(t, places, here, 1); got != 1 {
 		t.Errorf("a new log at the old path finds %d", got)
+	}
+}
+
+func TestNotesLastAsLongAsTheMarkThatTheyLeadTo(t *testing.T) {
+	const third, given, stranger host.Path = 3, 4, 5
+	places, logger := Places{Disk: t.TempDir()}, slog.New(slog.DiscardHandler)
+	second := open(t, places, elsewhere, 1)
+	second.Succeed(here, 1, logger)
+	second.NoteRivals(given, 2, logger)
+	second.Prevail(logger)
+	last := open(t, places, third, 1)
+	second.Store(5)
+	last.Store(5)
+	last.Depart(elsewhere, 1, logger)
+	last.NoteRecoveries(7, 1, logger)
+	last.Store(9)
+	unrelated := open(t, places, stranger, 3)
+	unrelated.Succeed(here, 3, logger)
+	unrelated.Store(1)
+	check(t, errors.Join(second.Close(), last.Close(), unrelated.Close()))
+
+	files, err := filepath.Glob(filepath.Join(places.Disk, "*", "*"))
+	check(t, err)
+	monthAgo := time.Now().AddDate(0, -1, 0)
+	for _, file := range files {
+		check(t, os.Chtimes(file, monthAgo, monthAgo))
+	}
+	check(t, open(t, places, third, 1).Close())
+	for _, file := range files { // as the system's cleaner would
+		if info, err := os.Stat(file); err == nil && info.ModTime().Before(monthAgo.Add(time.Hour)) {
+			check(t, os.Remove(file))
+		}
+	}
+
+	_, recoveries := last.Recoveries()
+	got := fmt.Sprint(places.LeftAt(elsewhere, 1), places.LeftAt(here, 1), places.GaveUp(given, 2), recoveries, places.LeftAt(here, 3))
+	if want := "9 5 true 1 0"; got != want {
+		t.Errorf("the departure, move, verdict, recovery and unrelated move show %s, want %s", got, want)
 	}
 }
 
