@@ -69,6 +69,8 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | bug | what would close it |
 | --- | --- |
+| A rollback is missed after the only peer that knew better has restarted | Save peers' marks, and let a late one revoke a folder's standing: [L7](bugs/L7-replicas.md#what-the-proofs-leave-out-open) |
+| A block's unsent message dies with its primary, just as the successor restarts | Log how far messages have been published: [M21](bugs/M21.md) |
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
 | A shared commit can lose 64 pops | [Released replies](released-replies.md) |
 | A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
@@ -84,10 +86,9 @@ Two rules that a change can break without any compiler error: every path that wr
 
 ## Seen, and not traced
 
-The first four were at a load of 200 to 900 on 32 cores.
+The first few were at a load of 200 to 900 on 32 cores.
 
 - One of 3,168 plain writes counted twice at a paused node, and one of ioredis while all nodes were stopped in turns.
-- Four pipelines of 50,000 `PUBLISH`es got 2,530 `UNKNOWN`s. They passed at a lower load. [M35](bugs/M35.md) may be the cause.
 - `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers`, `TestRequestLargerThanASocketsBuffer` and `TestUsers` have each failed. They pass on two cores, and time out with 8 to 16 copies there.
 - Three runs of the checker ended `DEGRADED`, and one with no leader among the controllers.
 - Through pauses of nodes, a stock ioredis `Cluster` counted 26 writes twice in one run, and 4 through gateways of two builds. [L63](bugs/L63.md) lists the likely forms.

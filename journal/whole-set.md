@@ -25,6 +25,8 @@ The review of c65b260 (L7) held that two rows of [what Tallow cannot notice](../
 
 ## Why B and C stay open
 
+Both are now limits, and [L7](bugs/L7-replicas.md) has the proofs in full.
+
 Two promises force both. Reads and writes go on without the controllers, even if a backup dies too. And after a power cut the cluster serves again by itself.
 
 **B.** By the first, the primary and one backup acknowledge a write while nothing else runs. Only their two machines change. Put those back, and every disk is as if the power had failed before the write. By the second, that cluster serves.
@@ -82,4 +84,4 @@ Every write now takes a frame and a sync at each backup, where a standby took on
 
 `TestCommitWaitsForEveryBackupThatKeepsPace`, `TestBackupThatStragglesIsPassedForAWhile` and `TestDeadBackupIsNotWaitedFor`. Story A is not kept as a test, since a crowded machine may pass the third.
 Half of the simulator's runs wait for no straggler, so that they still show a quorum to be enough.
-B is `TestOpenBugBothHoldersAreRolledBackWithTheirMarks`, and C is `TestOpenBugCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff`.
+B is `TestLimitBothHoldersAreRolledBackWithTheirMarks`, and C is `TestLimitCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff`.

@@ -55,26 +55,6 @@ func TestAMessageInALineThatMovesIsNotGivenUp(t *testing.T) {
 	})
 }
 
-func TestALongLineOutlastsChangesOfTheSet(t *testing.T) {
-	inWorld(t, "", func(w *world) {
-		const count = 20 * mostLettersOut
-		publisher, results := w.relay("publisher"), make(chan error, count)
-		w.fail(slow, "publisher>b", "publisher>c")
-		for range count {
-			publisher.Publish(command.Message{Channel: news.Name}, func(_ int64, err error) { results <- err })
-		}
-		for turn := 0; len(results) < count; turn++ {
-			time.Sleep(2 * patience)
-			w.assign("a b c", []string{"b c", "a b c"}[turn%2], "a b c d e")
-		}
-		for range count {
-			if err := <-results; err != nil {
-				w.Fatal(err)
-			}
-		}
-	})
-}
-
 func TestMostOfALongLineThatHasStoppedIsInNoDoubt(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		const count = 5 * mostLettersOut

@@ -79,15 +79,30 @@ Each command is checked alone, so one block that moves several large hashes can 
 
 **Tests.** `TestRestorePassesVersionsThatRenamesSetAside` and `TestPiecesOfAHashSetItsVersionsAsideOnce`.
 
-## Clocks that were ahead: open
+## Wrong clocks: a limit
 
-A restore or recovery runs under clocks that are ahead. A restore of an earlier backup, under right clocks, then starts below its versions. They repeat only if it goes on to use up the difference.
+A restore or forced recovery runs under clocks that are ahead. A restore of an earlier backup, under right clocks, then starts below its versions. They repeat only if it goes on to use up the difference.
+Clocks that are rolled back with the disks do the same to a second recovery ([L4](L4.md)).
 
-The two runs share no input but the backup. With right clocks throughout, the same two runs happen in the other order, and the opposite one must be higher. So no rule can order them.
+**Proof.** Let A and B each start from the same backup or snapshots, on machines that know nothing of the other. All that either can read is that state, its clocks and random numbers.
+
+| | X | Y |
+| --- | --- | --- |
+| First | A runs, with clocks that wrongly say 14:00 | B runs, at 13:00 |
+| Then | B runs, at 13:00 | A runs, at 14:00 |
+
+A has the same inputs in both, and so has B. Y has right clocks throughout, so A must start above B. X needs B above A. No rule does both.
+
+**Could they at least never repeat?** Let both clocks say 13:00. A and B then have the same inputs, so only chance can part them, and not with certainty. To part them almost surely, the start must be drawn from a range far wider than a history's versions.
+But Y needs all of that range below the next minute's, and versions must stay below 2⁵³. That leaves under two million numbers for each second, of which a busy partition uses a tenth. So order under right clocks and distinctness under wrong ones exclude each other. We keep the first, which is exact.
+
+**What the proof leaves out.** An archive that ran on after the first recovery holds its versions, so a restore of an earlier instant could read them. It does not: that would cover only some of the runs in which most clocks are wrong.
 
 | attempt | why not |
 | --- | --- |
 | Give a restore a larger head start than a recovery | Versions would fall under right clocks, for an operator who restores and then recovers the old cluster after all |
+| Start each restore at a random place below 2⁵³ | A forced recovery must also rise above the state that it keeps, so a few would use up the range. And right clocks would no longer give certainty |
+| Raise versions past any that a client names in `IFVERSION` | It may first name one when it has just been reused. And one wrong number could use up the range |
 | Let a recovery go by the partition's own time | It helps only if the cluster has measured the step, which a reboot hides. And it would not pass a restore that followed a true step |
 
-**Test.** `TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead`.
+**Test.** `TestLimitRestoreStartsBelowARecoveryUnderClocksAhead`.

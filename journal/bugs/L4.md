@@ -16,7 +16,7 @@ A random epoch was rejected: it is lower than the first one half of the time, an
 
 **Cost.** Nothing on the write path. The archiver copies every partition once after a rebuild of the map, and once when it takes over an archive of 0.3. Versions have 16 digits after a recovery, as after a restore.
 
-**What remains.** Clocks that are rolled back with the snapshots can repeat epochs and versions. So can snapshots whose map or partition is below level 5.
+**What remains.** Clocks that are rolled back with the snapshots can repeat epochs and versions, which is [a limit](L11.md#wrong-clocks-a-limit). So can snapshots whose map or partition is below level 5.
 Both histories still share a generation. If a folder of the first ever followed a leader of the second, `refuseToCutCommitted` would panic, where it should ask for a snapshot. That has not been tried.
 
 **Tests.** `TestTwoRecoveriesFromTheSameFoldersShareNoHistory`, `TestSecondRecoveryFromOneStatePassesTheEpochsOfTheFirst` and `TestChainsGoOnOnlyInTheHistoryThatTheyFollow`.

@@ -45,11 +45,22 @@ At first that hash was taken only at the start, so a move after a change of secr
 
 **Tests.** `TestFoldersLeftWithFormerControllersAreOld` and `TestDepartureCountsOnlyWhileTheOriginalHasLoggedNothing`.
 
-## A move to other machines: open
+## A move to other machines: a limit
 
-If the nodes or the controllers stay, they notice the others' old folders. If both move, no process runs on the former machines meanwhile, so nothing there changes.
-Their next start has the very inputs of a restart after the folders were only copied, which must serve. Only something outside both could tell, such as a command that retires the former folders.
+If the nodes or the controllers stay, they notice the others' old folders. If both move, nothing can.
+
+**Proof.** In both runs the cluster stops, and its folders are copied to other machines.
+
+| | X | Y |
+| --- | --- | --- |
+| 1 | The copies start, take writes, and stop | The copies are kept as a backup |
+| 2 | The former machines start | The same |
+
+No process runs on the former machines in step 1, and none on the others in step 2. So step 2 has the same inputs in both runs. Y is a plain restart, which must serve, so X serves too.
+Only the operator can tell, and does so by deleting the former folders. A command that retires them would be the same step under another name.
+
+**Other controllers and another secret.** On the same machines, such a copy is by definition a drill, after which its original must serve. A move of that kind has the very same steps, so it is taken for one.
 
 Having the moved controllers call their former addresses was rejected. It works only while both clusters run, and would let a drill stop the live one.
 
-**Test.** `TestOpenBugFoldersLeftOnFormerMachinesPassForWhole`.
+**Test.** `TestLimitFoldersLeftOnFormerMachinesPassForWhole`.

@@ -15,3 +15,18 @@
 
 **Cost.** None in speed. For the second row, a restart of all controllers with two machines missing holds the partitions that either led.
 For the third, a whole restart on suspect controllers' folders holds the partitions of any node that is down. For the fifth, a rebuild with two lost folders holds every partition that had a replica on either, and all of them if the saved maps were behind.
+
+## What no design can notice
+
+In each case the last step has the same inputs in X as in Y, since every machine that took part in X's extra steps is down, emptied or rolled back by then. Y must serve, so X does, and loses the writes of those steps.
+
+| | both runs begin | only in X | both end | Y must serve, as |
+| --- | --- | --- | --- | --- |
+| A forgotten recovery | A partition's set is a and b, and both stop | A recovery is forced onto c and a new node d, which take writes. d stops. The controllers' machines are rolled back whole | c is down. The controllers, a and b start | A restart with one machine lost |
+| Five copies | Three of five machines stop | The other two go on, after `tallow copies 3` or with a new node, which then stops. The controllers' machines are rolled back whole | Those two are down. The controllers and the three start | A restart with two of five machines lost |
+| A rollback with memory | The controllers' machines are saved, and cut off from all nodes but two | The partition goes on to those two alone, which take writes. The controllers are put back, and the two are cut off | The two are down, and the cut heals. The controllers' leader finds that it has missed under 5 s | A failover after the leader was frozen that long |
+
+The first two also rest on X's writes being allowed: a forced recovery must work with one machine left, and two machines of five must serve once they are given a third or told to do without.
+In the third the 5 s are a choice. Any threshold leaves the rollbacks that are shorter, and with none every failover in which two machines are missing would wait for an operator. If the nodes' clocks are rolled back too, no length shows.
+
+**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`, `TestLimitUnnoticedRollbackForgetsThatFiveCopiesBecameThree` and `TestLimitUnnoticedRollbackOfFiveCopiesForgetsANewNode`. The third case has none.

@@ -8,4 +8,49 @@
 
 Peers also [remember each other's marks](../whole-set.md#the-witness), which covers a third that is slow, or any other peer that runs on.
 
-**Open.** The same with no such peer, and copies of a cut-off pair with the same hardware IDs. That page says why.
+Two cases are limits. Both proofs rest on two promises:
+
+- **P1.** A primary and one backup serve without the controllers and the third replica.
+- **P2.** After crashes and power cuts that lose at most one disk, the cluster serves again by itself.
+
+Neither depends on whether a commit waits for more than a quorum.
+
+## Both holders are rolled back
+
+A partition is on a, b and c. The controllers and every other node lose power, and a and b run on.
+
+| | X | Y |
+| --- | --- | --- |
+| 1 | The whole machines of a and b are saved | The same |
+| 2 | They acknowledge a write, by P1 | They lose power |
+| 3 | Both are put back. Or one is, and the other loses its disk | Nothing. Or the same one loses its disk |
+| 4 | Everything starts | The same |
+
+Only a and b change in step 2, and step 3 undoes that. So step 4 has the same inputs in both runs. It serves in Y, by P2, and so in X, without the write.
+
+If other processes run, they hear of the write a heartbeat later, and [then expose the rollback](../whole-set.md#the-witness). Let a and b be cut off just before step 2 instead, and the proof holds with all others running. So no witness that a commit does not wait for can close the gap, and by P1 a commit can't wait for one.
+
+**Test.** `TestLimitBothHoldersAreRolledBackWithTheirMarks`.
+
+## A pair and its copies
+
+In X, a and b are cut off together and run on. Copies of their whole machines, with the same hardware IDs or none, boot on the other side.
+
+| side | has the inputs of a run in which | so it |
+| --- | --- | --- |
+| a and b | Everything else has lost power | Acknowledges writes, by P1 |
+| The rest | a and b have lost power, and have come back | Serves, by P2 |
+
+No message passes between the sides, so each acts as in its own run, and the pair's writes are lost. If only one is copied, and the other is replaced by an empty machine, P2 still applies.
+A wait does not help, since the pair must serve for as long as the outage lasts. [A lease](../whole-set.md#the-lease) was tried, and breaks P1.
+
+**Test.** `TestLimitCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff`.
+
+## What the proofs leave out: open
+
+They show that no design survives these kinds of fault. They don't show that Tallow notices every instance that could be noticed, and two are known that it misses. Neither has a test.
+
+| case | what would close it |
+| --- | --- |
+| A peer has heard the holders' marks, and restarts before any controller has. It kept them only in memory | Save them with its map, and send them in its registration. A holder may have registered first, so a late mark must also be able to take a folder's standing away while its partitions are still held |
+| Controllers are rolled back with their memory by over 5 s, their clocks stay behind, and the leader changes before it hears a node. A node's time would show it, but [only the same leader can compare](../census.md#controllers-that-are-rolled-back-with-their-memory) | Let followers keep the leader's reading of the cluster's time |

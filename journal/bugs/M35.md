@@ -11,7 +11,21 @@ Release 0.3 gave 2,924 `CLUSTERDOWN`s there. With the fix all were published. Ea
 
 **Cost.** Without a majority, the error comes later by the time that the remaining hubs take for the line.
 
-**What remains.** Fifty such pipelines still got 54,000 and 138,000 `UNKNOWN`s. In a traced run, two hubs answered no message for 18 s, and later lines held copies that had been queued anew, which give a message no more time.
-By reading, the relay also reviews every waiting message ten times a second, which takes the CPU that it lacks.
-
 **Test.** `TestAMessageInALineThatMovesIsNotGivenUp`.
+
+## Longer lines
+
+Fifty such pipelines still got `UNKNOWN`s.
+
+**Cause.** The whole line went to the hubs at once. Each change of the set sent all of it again, behind the first copies and with no more time, and the relay reviewed every message ten times a second.
+
+**Fix.** Only the first 1,024 messages of a slot are out at a time. The rest are in no doubt, so they get `CLUSTERDOWN` if the line stops.
+
+| 50 pipelines at one node | release 0.4.0 | now |
+| --- | --- | --- |
+| 2,000 messages each, on one core, with the other two nodes stopped for 300 ms after every 15 | 57,642 and 60,565 `UNKNOWN`s, in 11 s | None, in 35 and 36 s |
+| 5,000 each, on four shared cores, with no fault | 3.0 to 4.2 s | 2.8 to 3.4 s |
+
+**Cost.** One slot takes at most 1,024 messages from a relay in each round trip.
+
+**Test.** `TestMostOfALongLineThatHasStoppedIsInNoDoubt` shows the bound. The first row has no test, since it needs starved processes.

@@ -84,7 +84,7 @@ func TestRestorePassesAForcedRecoveryOfVersionsThatWereAhead(t *testing.T) {
 	}
 }
 
-func TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead(t *testing.T) {
+func TestLimitRestoreStartsBelowARecoveryUnderClocksAhead(t *testing.T) {
 	n, next := newNode(t, engine.Options{}), newNode(t, engine.Options{})
 	n.expect("RPUSH list a", ":1")
 	n.restartAfter(time.Hour)
@@ -92,7 +92,7 @@ func TestOpenBugRestoreStartsBelowARecoveryUnderClocksAhead(t *testing.T) {
 	n.forceRecovery()
 	next.wait(time.Minute)
 	next.restoreList()
-	knownbug.Expect(t, "L11", versionFall(n, next))
+	knownbug.ExpectLimit(t, versionFall(n, next))
 }
 
 func TestTwoRestoresOfABackupFromAClockAheadShareNoVersion(t *testing.T) {

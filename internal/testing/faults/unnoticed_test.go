@@ -26,7 +26,7 @@ func (r *rig) staleBoard() error {
 	return nil
 }
 
-func TestOpenBugFoldersLeftOnFormerMachinesPassForWhole(t *testing.T) {
+func TestLimitFoldersLeftOnFormerMachinesPassForWhole(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, testcluster.Options{Partitions: 1})
 	r.client = r.newClient()
@@ -47,11 +47,11 @@ func TestOpenBugFoldersLeftOnFormerMachinesPassForWhole(t *testing.T) {
 		p.Args = args
 	}
 	r.StartAll()
-	knownbug.Expect(t, "L5", r.staleBoard())
+	knownbug.ExpectLimit(t, r.staleBoard())
 }
 
 // The write must be acknowledged, since one backup's death stops nothing even without the controllers.
-func TestOpenBugBothHoldersAreRolledBackWithTheirMarks(t *testing.T) {
+func TestLimitBothHoldersAreRolledBackWithTheirMarks(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, testcluster.Options{Partitions: 1})
 	r.client = r.newClient()
@@ -67,10 +67,10 @@ func TestOpenBugBothHoldersAreRolledBackWithTheirMarks(t *testing.T) {
 	r.loseMarks(primary)
 	r.loseMarks(backup)
 	r.StartAll()
-	knownbug.Expect(t, "L7", r.staleBoard())
+	knownbug.ExpectLimit(t, r.staleBoard())
 }
 
-func TestOpenBugCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff(t *testing.T) {
+func TestLimitCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, testcluster.Options{Partitions: 1, Binary: faultyBinary(t)})
 	for _, node := range r.Nodes {
@@ -94,5 +94,5 @@ func TestOpenBugCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff(t *testi
 			return symptom != nil || node != primary && reply.Text() == "after"
 		})
 	})
-	knownbug.Expect(t, "L7", symptom)
+	knownbug.ExpectLimit(t, symptom)
 }

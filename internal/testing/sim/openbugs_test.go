@@ -7,9 +7,8 @@ import (
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
-// expectOpenBug plays a script that must fail one check under some seed, and no other check under any.
-func expectOpenBug(t *testing.T, bug string, check Check, on stage, play func(script)) {
-	var symptom error
+// symptomOf plays a script that may fail one check, and no other. It returns that failure, if any seed has it.
+func symptomOf(t *testing.T, check Check, on stage, play func(script)) (symptom error) {
 	for seed := uint64(1); seed <= *scenarioSeeds; seed++ {
 		if violation := playScript(newWorld(seed, Coverage{}, nil), on, play); violation != nil && violation.Check == check {
 			symptom = violation
@@ -17,15 +16,19 @@ func expectOpenBug(t *testing.T, bug string, check Check, on stage, play func(sc
 			report(t, violation)
 		}
 	}
-	knownbug.Expect(t, bug, symptom)
+	return symptom
 }
 
-func TestOpenBugRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, fourMachines, func(s script) { s.forgetRecovery(oldStore, s.removeD()) })
+func expectOpenBug(t *testing.T, bug string, check Check, on stage, play func(script)) {
+	knownbug.Expect(t, bug, symptomOf(t, check, on, play))
 }
 
-func TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) })
+func TestLimitRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {
+	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fourMachines, func(s script) { s.forgetRecovery(oldStore, s.removeD()) }))
+}
+
+func TestLimitUnnoticedRollbackForgetsThatFiveCopiesBecameThree(t *testing.T) {
+	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) }))
 }
 
 // It can't without losing writes, as the scenario rebuild_knows_nothing_of_a_new_node shows.
@@ -38,8 +41,8 @@ func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
 	})
 }
 
-func TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode(t *testing.T) {
-	expectOpenBug(t, "L8", lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) })
+func TestLimitUnnoticedRollbackOfFiveCopiesForgetsANewNode(t *testing.T) {
+	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) }))
 }
 
 // The map that b takes from the old controllers has the highest version, and lacks the folder with which c rejoined the set.
