@@ -25,8 +25,6 @@ type admission struct {
 	waiters *waiters  // nil unless a request has been parked lately
 	// lastPush is the latest entry of a request that may do more than pop.
 	lastPush clustermap.Seq
-	// lastFinish is the latest entry that frees a lock.
-	lastFinish clustermap.Seq
 	// lastWrite is the latest entry of a request that writes.
 	lastWrite clustermap.Seq
 	fences    fences
@@ -58,6 +56,10 @@ type pending struct {
 	claim *replica.Claim
 	// followsPush says that a waiter has been woken for an entry that is not applied yet.
 	followsPush bool
+	// wasPutOff says that a provisional pop has failed to join a stack.
+	wasPutOff bool
+	// follows names the open provisional pop that its client has pipelined before it, if it is to be stacked on that.
+	follows []byte
 }
 
 // Submit starts a client's request.
@@ -189,7 +191,10 @@ func (a *admission) startWrite(p pending) {
 		a.chargeRecall()
 		a.endRead(p, call.Finished)
 	case p.Call.Step != nil && a.skipsVerdict(p):
-	case p.Takes && a.startPoll(p):
+	case p.Takes && p.follows == nil && a.startPoll(p):
+		if a.gate != nil && a.gate.expectsPops {
+			a.wakeHeld()
+		}
 	case h.Machine.Admit(r.id, p.Call, h.Now(), &p.Reply):
 		if p.Call.Grant != nil {
 			r.Propose(p.Call.Grant)
@@ -231,7 +236,7 @@ func (a *admission) logRequest(p pending) {
 	}
 	a.keepTimeInOrder(p.Request)
 	isFenced := a.fence(&p)
-	p.at, p.Logged = r.Propose(payloadToLog(p.Request)), true
+	p.at, p.Logged = r.Propose(payloadToLog(&p)), true
 	p.started, p.place = r.host.now, p.at.Seq-r.Applied()
 	if p.Call.Step != nil {
 		a.noteStep(&p)
@@ -305,7 +310,7 @@ func (a *admission) refuseTooNew(p pending) {
 // up.
 func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
-	if a.followsHeldRun(&p) || a.followsFenced(&p) {
+	if a.judgeTake(&p); a.followsHeldRun(&p) || a.followsFenced(&p) {
 		return lockedKey
 	}
 	if a.followsPatternRead(&p) {
@@ -315,7 +320,6 @@ func (a *admission) start(p pending, logged bool) obstacle {
 	if a.yieldsToWaiters(&p) {
 		return lockedKey
 	}
-	a.judgeTake(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
 		return lockedKey

@@ -1,11 +1,10 @@
 package serve
 
 import (
-	"slices"
-
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // A script that lacks an answer stops the log, so that the writes of its pipeline can't pass it, and that delays every
@@ -21,6 +20,7 @@ const mostFences, callsPerFence = 256, 32
 type fencedEntry struct {
 	seq          clustermap.Seq
 	flow, number uint64
+	pop          []byte // its name, if it is a provisional pop
 }
 
 func (a *admission) raiseFence(c *call.Call) {
@@ -49,18 +49,44 @@ func (a *admission) fence(p *pending) bool {
 // noteFenced records that a fenced request, or a provisional take, has been logged.
 func (a *admission) noteFenced(p *pending) {
 	a.currentGate()
-	a.gate.fenced = append(a.gate.fenced, fencedEntry{p.at.Seq, flowKey(p.Request, lockedKey), p.Number})
+	a.gate.fenced = append(a.gate.fenced, fencedEntry{p.at.Seq, flowKey(p.Request, lockedKey), p.Number, p.Take})
 }
 
-// followsFenced reports whether a request was sent behind one that may yet be started again, or refused.
+// followsFenced reports whether a request must wait, since it was sent behind one that may yet be started again, or refused.
+// A provisional pop need not wait for others. It is stacked on the last of them instead, and so shares their fate.
 func (a *admission) followsFenced(p *pending) bool {
-	if p.Since == p.Number {
+	if p.follows = nil; p.Since == p.Number {
 		return false
 	}
-	flow := flowKey(p.Request, lockedKey)
-	follows := func(other, number uint64) bool { return other == flow && number < p.Number && p.Follows(number) }
-	return slices.ContainsFunc(a.replica.inflight.offers, func(o *offer) bool { return follows(flowKey(o.Request, lockedKey), o.Number) }) ||
-		a.gate != nil && a.gate.epoch == a.replica.Epoch() && slices.ContainsFunc(a.gate.fenced, func(t fencedEntry) bool { return follows(t.flow, t.number) })
+	r, flow := a.replica, flowKey(p.Request, lockedKey)
+	var last fencedEntry
+	count, onlyPops := 0, true
+	note := func(earlier fencedEntry) {
+		if earlier.flow == flow && earlier.number < p.Number && p.Follows(earlier.number) {
+			if count++; earlier.number >= last.number {
+				last = earlier
+			}
+			onlyPops = onlyPops && earlier.pop != nil
+		}
+	}
+	for _, o := range r.inflight.offers {
+		if !o.isDelivered {
+			note(fencedEntry{flow: flowKey(o.Request, lockedKey), number: o.Number, pop: o.lock.Attempt})
+		}
+	}
+	if a.gate != nil && a.gate.epoch == r.Epoch() {
+		for _, earlier := range a.gate.fenced {
+			note(earlier)
+		}
+	}
+	if count == 0 {
+		return false
+	}
+	if !onlyPops || count >= twophase.MostStacked || a.stackLimit(p) == 0 || p.Wait != nil {
+		return true
+	}
+	p.follows = last.pop
+	return false
 }
 
 // lowerFences is called for each applied entry. It forgets the fenced entries up to there, and counts a call that needed

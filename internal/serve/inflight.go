@@ -6,6 +6,7 @@ import (
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // inflight has a replica's requests that have started, each queue in order of arrival, and keeps each connection's order
@@ -19,8 +20,9 @@ type inflight struct {
 	// reads have their answer, and wait for proof that it was current (R4).
 	reads fifo.Queue[pending]
 	// offers have their reply too, and wait for its release.
-	offers []*offer
-	seen   *seenTable
+	offers      []*offer
+	offerByLock map[*twophase.Lock]*offer
+	seen        *seenTable
 }
 
 // any reports whether any request has started and is unanswered.

@@ -26,6 +26,8 @@ type lockGate struct {
 	fenced []fencedEntry
 	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
 	isReviewDue bool
+	// expectsPops says that the last review kept requests behind pops that it let go. If one finds its key empty, they need another.
+	expectsPops bool
 	// lastTake and lastPrepare are the latest of each in the log.
 	lastTake, lastPrepare clustermap.Seq
 }
@@ -98,9 +100,16 @@ func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 	now := h.Now()
 	arrived := now - (h.now - p.arrived).Milliseconds()
 	return twophase.Visitor{
-		Call: &c.Call, Step: c.Step, Take: p.Take, MayStack: a.mayStack(p),
+		Call: &c.Call, Step: c.Step, Take: p.Take, WasPutOff: p.wasPutOff,
 		Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now,
 	}
+}
+
+// waitingVisitor is visitor for a request that is to be judged.
+func (a *admission) waitingVisitor(p *pending, logged bool) twophase.Visitor {
+	v := a.visitor(p, logged)
+	v.StackLimit, v.Place = a.stackLimit(p), twophase.Place{Order: a.placeInLine(p), Ticket: p.ticket}
+	return v
 }
 
 func isCommand(c *call.Call) bool {
@@ -113,7 +122,7 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 	if gate == nil || p.IsProbe || !isCommand(p.Call) {
 		return twophase.Pass
 	}
-	visitor := a.visitor(p, logged)
+	visitor := a.waitingVisitor(p, logged)
 	if a.gate.isReviewDue && logged && p.Call.Step == nil && gate.IsWanted(&visitor) {
 		return twophase.Hold // or it would pass those who have waited
 	}
@@ -133,7 +142,7 @@ func (a *admission) noteStep(p *pending) {
 		a.gate.lastPrepare = p.at.Seq
 	}
 	if visitor.Step.Kind == twophase.Finish {
-		a.lastFinish, a.gate.isReviewDue = p.at.Seq, a.held.locked.Len() > 0
+		a.gate.isReviewDue = a.held.locked.Len() > 0
 	}
 	a.wakeAfter(visitor.Step)
 }
@@ -175,25 +184,24 @@ func (a *admission) reviewLocked() {
 		f.place = rank(f)
 	}
 	slices.SortStableFunc(q.locked.Items(), func(f, g *flow) int { return cmp.Compare(f.place, g.place) })
-	lines := a.countTakes()
 	a.gate.isReviewDue = false
 	for range q.locked.Len() {
 		f := q.locked.Pop()
 		if p := f.requests.Front(); r.Serving() && isCommand(p.Call) {
-			visitor := a.visitor(p, p.Write)
-			line := lines[string(firstKey(p.Call))]
-			if a.stops(line, p) || a.yieldsToWaiters(p) || gate.Judge(records, &visitor) == twophase.Hold {
+			visitor := a.waitingVisitor(p, p.Write)
+			if a.yieldsToWaiters(p) || gate.Judge(records, &visitor) == twophase.Hold {
 				q.locked.Push(f)
 				continue
 			}
 			if visitor.TakesLock() {
 				gate.Reserve(&visitor)
 			} else if p.Take != nil {
-				a.letTake(f, line)
+				gate.Expect(&visitor)
 			}
 		}
 		q.ready.Push(f)
 	}
+	a.gate.expectsPops = gate.EndReview() && q.locked.Len() > 0
 }
 
 func (f *flow) rank() int64 {

@@ -1,9 +1,13 @@
 package serve
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -19,12 +23,17 @@ type offer struct {
 	silence             time.Duration
 	// isSentOn says that this node has asked a later primary to withdraw it.
 	isSentOn bool
+	// isSentEarly says that its gateway has the reply. It may pass that on once it has passed on the reply of after, unless that is nil.
+	isSentEarly bool
+	after       *twophase.Lock
+	// isDelivered says that its owner has passed the reply on.
+	isDelivered bool
 }
 
 // keepsTake is told of each request whose entry has been applied, and reports whether that must not be answered yet.
 func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
 	r, in := a.replica, &a.replica.inflight
-	if p.Reply.PutOff {
+	if p.wasPutOff = p.Reply.PutOff && p.follows == nil; p.Reply.PutOff {
 		a.returnToLine(p)
 		return true
 	}
@@ -34,7 +43,11 @@ func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
 	if earlier := in.offerOf(lock); earlier != nil { // its gateway has sent it again
 		in.giveUpOffer(earlier)
 	}
-	in.offers = append(in.offers, &offer{pending: p, lock: lock})
+	o := &offer{pending: p, lock: lock}
+	if in.offers = append(in.offers, o); in.offerByLock == nil {
+		in.offerByLock = map[*twophase.Lock]*offer{}
+	}
+	in.offerByLock[lock] = o
 	r.Watch()
 	return true
 }
@@ -52,15 +65,13 @@ func (a *admission) returnToLine(p pending) {
 	a.retry()
 }
 
-func (in *inflight) offerOf(lock *twophase.Lock) *offer {
-	if i := slices.IndexFunc(in.offers, func(o *offer) bool { return o.lock == lock }); i >= 0 {
-		return in.offers[i]
-	}
-	return nil
-}
+func (in *inflight) offerOf(lock *twophase.Lock) *offer { return in.offerByLock[lock] }
 
 func (in *inflight) dropOffer(o *offer) {
-	in.offers = slices.DeleteFunc(in.offers, func(other *offer) bool { return other == o })
+	delete(in.offerByLock, o.lock)
+	if in.offers = slices.DeleteFunc(in.offers, func(other *offer) bool { return other == o }); len(in.offers) == 0 {
+		in.offerByLock = nil
+	}
 	if a := &in.replica.admission; a.held.flows[flowKey(o.Request, lockedKey)] != nil {
 		a.retry()
 	}
@@ -102,18 +113,22 @@ func (r *partition) reviewOffers() {
 // advanceOffer reports whether the backups must now be told of the take. That waits for its owner's answer, so that the next primary
 // can withdraw the take of a silent one. The owner is asked again meanwhile, so that its last word is only one round trip before its reply.
 func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
+	if o.isSentEarly || o.isAsked && !o.isAccepted {
+		return false
+	}
 	l := r.lead
 	take := l.openTake(o.lock)
-	isDelivered := func(earlier *twophase.Lock) bool { return l.openTake(earlier).isDelivered }
 	switch {
 	case take.verdictAt != 0, o.isSentOn, r.running != nil, !r.host.Machine.Blocks(r.id).Has(o.lock):
 		return false
 	case r.Applied() < l.lastWithdrawal: // that may have been meant for an earlier lock of the same name
 		return false
-	case o.isAsked:
-	case !r.host.Machine.Blocks(r.id).FollowsOnly(o.lock, isDelivered):
+	}
+	after, hasTurn := r.turnOf(o)
+	if !hasTurn {
 		return false
-	default:
+	}
+	if !o.isAsked {
 		r.askOwner(o)
 	}
 	switch version := o.lock.Version; {
@@ -121,11 +136,50 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 	case !r.HasAnnounced(version):
 		r.askOwner(o)
 		return true
-	case r.QuorumHasHeard(version):
+	case !r.QuorumHasHeard(version):
+	case r.maySendEarly(o) && (after == nil || after.isSentEarly):
+		take.isHeld, take.isInherited, take.age = false, false, 0
+		r.sendEarly(o, after)
+	case after == nil:
 		take.isHeld, take.isInherited, take.age = false, false, 0
 		r.inflight.answerOffer(o)
 	}
 	return false
+}
+
+// turnOf reports whether the release of a reply may begin. That is so once the pops directly under it have been delivered.
+// One of those may still be open if its own release has begun, and both have one owner who can keep their order. That one is returned.
+func (r *partition) turnOf(o *offer) (after *offer, hasTurn bool) {
+	for under := range r.host.Machine.Blocks(r.id).DirectlyUnder(o.lock) {
+		earlier, take := r.inflight.offerOf(under), r.lead.openTake(under)
+		switch {
+		case take.isDelivered, earlier != nil && earlier == after:
+		case after != nil, earlier == nil, !earlier.isAsked, take.verdictAt != 0:
+			return nil, false
+		case !bytes.Equal(requestid.ProcessOf(under.Attempt), requestid.ProcessOf(o.lock.Attempt)), !r.keepsOrder(o), !r.keepsOrder(earlier):
+			return nil, false
+		default:
+			after = earlier
+		}
+	}
+	return after, true
+}
+
+func (r *partition) keepsOrder(o *offer) bool {
+	return r.maySendEarly(o) || o.Taker != nil && o.Taker.Withdraw != nil
+}
+
+func (r *partition) maySendEarly(o *offer) bool {
+	isShort := o.Reply.More == nil && o.Reply.After == nil && len(o.Reply.Body) <= call.MaxEarlyReplyBytes
+	return isShort && o.Taker != nil && o.Taker.SendEarly != nil && r.LoggedLevel() >= clustermap.Level6
+}
+
+func (r *partition) sendEarly(o, after *offer) {
+	reply := call.EarlyReply{Partition: int64(r.id), Version: o.lock.Version, Body: bytes.Clone(o.Reply.Body)}
+	if o.isSentEarly, o.after = true, nil; after != nil {
+		o.after, reply.After = after.lock, after.lock.Version
+	}
+	o.Taker.SendEarly(reply)
 }
 
 func (r *partition) askOwner(o *offer) {
@@ -140,11 +194,16 @@ func (r *partition) askOwner(o *offer) {
 // endOffers follows the applying of a Finish, and ends the offers that have lost their locks.
 func (r *partition) endOffers(verdict *twophase.Step) {
 	in, records := &r.inflight, r.host.Machine.Blocks(r.id)
+	if verdict.Commit {
+		i := slices.IndexFunc(in.offers, func(o *offer) bool { return bytes.Equal(verdict.Attempt, o.lock.Attempt) })
+		if i >= 0 && !records.Has(in.offers[i].lock) {
+			in.answerOffer(in.offers[i])
+		}
+		return
+	}
 	for _, o := range slices.Clone(in.offers) {
 		switch {
 		case records.Has(o.lock):
-		case verdict.Commit && string(verdict.Attempt) == string(o.lock.Attempt):
-			in.answerOffer(o)
 		case o.isSentOn: // its name is spent, since that verdict may come again
 			in.dropOffer(o)
 			r.host.redirect(o.Request)
@@ -181,6 +240,10 @@ func (r *partition) awaitOwner(o *offer) {
 	}
 	switch {
 	case take.verdictAt != 0: // a stop of the log has skipped it
+	case o.isSentEarly && (draining || o.Abandoned.Load()):
+	case o.after != nil && (!r.host.Machine.Blocks(r.id).Has(o.after) || r.lead.openTake(o.after).isDelivered):
+		r.sendEarly(o, nil) // the gateway may not know that it has delivered that very run
+		return
 	case o.isAccepted:
 		return
 	case draining && !o.isAsked, o.silence >= briefWait && (draining || o.Abandoned.Load()):

@@ -35,13 +35,10 @@ func (p *lockingPrimary) takeByGateway() (take *call.Request, accept *func()) {
 // stack has so many takes share a commit.
 func (p *lockingPrimary) stack(t *testing.T, count int) (takes []*call.Request) {
 	t.Helper()
-	first := p.take()
 	for range count {
 		takes = append(takes, p.take())
 	}
-	p.expectEnded(t, first)
-	p.r.host.pass(stackWait)
-	p.expectEnded(t, p.deliver(first), takes[0])
+	p.expectEnded(t, takes[0])
 	return takes
 }
 
@@ -151,14 +148,14 @@ func TestPopsInASlowLineShareOneCommit(t *testing.T) {
 
 func TestSlowLinePassesAFullWindow(t *testing.T) {
 	p := newSuccessor()
-	first := p.take()
-	p.expectEnded(t, first)
 	const workers = 40
-	for range workers {
+	first, waiting := p.fillStack(t)
+	waiting.Taker = new(call.Taker)
+	for range workers - 1 {
 		p.take().Taker = new(call.Taker)
 	}
-	p.r.host.pass(stackWait)
-	p.r.window.entryCost = mostAhead / (2 * workers)
+	p.r.host.pass(briefWait)
+	p.r.window.entryCost = mostAhead / (2 * (workers + twophase.MostStacked))
 	p.deliver(first)
 	before := p.r.End().Seq
 	p.r.admission.dispatchHeld()
@@ -200,7 +197,7 @@ func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
 
 // succeed has the primary die with its offers, and take over again as a replica that has heard what its backup had.
 func (p *lockingPrimary) succeed(isSure bool) {
-	p.r.inflight.offers, p.r.lead.takes = nil, nil
+	p.r.inflight.offers, p.r.inflight.offerByLock, p.r.lead.takes = nil, nil, nil
 	p.backup.ShareReleases(isSure)
 	p.r.inheritTakes()
 }

@@ -30,7 +30,7 @@ func (a *admission) startPoll(p pending) (handled bool) {
 	if p.Wait != nil {
 		mode = p.Wait.Mode
 	}
-	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd; {
+	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd && !p.needsNoStoredNull(); {
 	case a.mustGather(p.Request, empty == nil):
 		a.gather(p.Request)
 	case empty != nil && mayWait(p.Request):
@@ -57,8 +57,8 @@ func mayWait(request *call.Request) bool { return request.Wait != nil && !reques
 
 // payloadToLog tells the replicas whether to store the reply of a blocking pop that finds nothing, whether a take
 // is provisional, and what a block or script needs to know of subscribers.
-func payloadToLog(request *call.Request) []byte {
-	payload := request.Payload
+func payloadToLog(p *pending) []byte {
+	request, payload := p.Request, p.Payload
 	if mayWait(request) || request.Wait != nil && request.Wait.Mode == call.WaitOneRound {
 		payload = command.AllowWait(payload)
 	}
@@ -66,7 +66,7 @@ func payloadToLog(request *call.Request) []byte {
 		payload = request.Lookup.Inputs.AppendTo(command.WithCounts(payload, request.Lookup.Counts))
 	}
 	if request.Take != nil {
-		payload = command.NameTake(payload, request.Take)
+		payload = command.NameTake(payload, request.Take, p.follows)
 	}
 	return payload
 }

@@ -31,15 +31,55 @@ func (p *lockingPrimary) deliver(take *call.Request) *call.Request {
 	return p.send(verdict.AppendPayload(nil, nil), true, nil)
 }
 
-func TestTakesGetAKeyInTheOrderInWhichTheyCameAndABlockAfterOneOfThem(t *testing.T) {
+func TestPopsJoinAStackOnlyUntilSomebodyWaitsForIt(t *testing.T) {
 	p := newSuccessor()
-	first, second, block, third, write := p.take(), p.take(), p.lockWallet("block", 1), p.take(), p.do("DEL wallet", nil)
-	p.expectEnded(t, first)
-	verdict, newcomer := p.deliver(first), p.take()
+	first, second, block, third := p.take(), p.take(), p.lockWallet("block", 1), p.take()
+	if p.expectEnded(t, first); !second.Logged || third.Logged {
+		t.Fatalf("the second pop is logged: %t, and the third: %t", second.Logged, third.Logged)
+	}
+	p.expectEnded(t, p.deliver(first), second)
+	verdict, newcomer := p.deliver(second), p.take()
 	p.expectEnded(t, verdict, block)
-	p.expectEnded(t, p.unlock("block"), second)
-	p.expectEnded(t, p.deliver(second), third)
-	p.expectEnded(t, p.deliver(third), write, newcomer)
+	p.expectEnded(t, p.unlock("block"), third)
+	p.expectEnded(t, p.deliver(third), newcomer)
+}
+
+// Release 0.4 runs a whole stack at the time of its first pop, which can bring back an expired key.
+func TestPopsDoNotStackBelowLevel6(t *testing.T) {
+	p := newSuccessor()
+	p.fixture.SetLevels(clustermap.Level5, clustermap.Level5)
+	first, second := p.take(), p.take()
+	if p.expectEnded(t, first); second.Logged {
+		t.Fatal("the second pop is in the log")
+	}
+	p.expectEnded(t, p.deliver(first), second)
+}
+
+func TestNoPopBecomesFinalInALongLine(t *testing.T) {
+	p := newSuccessor()
+	var line []*call.Request
+	for range 3000 {
+		line = append(line, p.take())
+	}
+	p.r.host.pass(time.Second)
+	for i, pop := range line[:3*twophase.MostStacked] {
+		p.run(4*stepTime, func() {})
+		if !slices.Contains(p.ended, pop) || slices.Contains(p.ended, line[i+1]) || len(p.records.Locks()) != twophase.MostStacked {
+			t.Fatalf("after %d verdicts, %d requests have ended and %d pops are open", i, len(p.ended), len(p.records.Locks()))
+		}
+		p.deliver(pop)
+	}
+}
+
+// fillStack returns the last pop of a full stack whose others have been delivered but for their verdicts, and a pop that waits behind it.
+func (p *lockingPrimary) fillStack(t *testing.T) (last, waiting *call.Request) {
+	t.Helper()
+	stack := p.stack(t, twophase.MostStacked)
+	p.r.inflight.offers, p.r.inflight.offerByLock = nil, nil
+	for _, open := range p.r.lead.takes {
+		open.isHeld = false
+	}
+	return stack[len(stack)-1], p.take()
 }
 
 func TestTakesDoNotKeepAFlushWaitingForEver(t *testing.T) {
@@ -56,69 +96,11 @@ func TestTakeIsFinalBelowLevel5(t *testing.T) {
 	p.expectEnded(t, p.take(), p.take())
 }
 
-func TestLongLineOfTakesIsShortenedBeforeItTimesOut(t *testing.T) {
-	p := newSuccessor()
-	var line []*call.Request
-	for range crowdSize + 4 {
-		line = append(line, p.take())
-	}
-	p.expectEnded(t, line[0])
-	p.expectEnded(t, p.deliver(line[0]), line[1])
-	p.r.host.pass(crowdWait)
-	p.expectEnded(t, p.deliver(line[1]), line[2], line[3], line[4])
-}
-
-func TestShorterLineOfScriptsIsShortenedToo(t *testing.T) {
-	for waited, want := range map[time.Duration]int{0: 0, crowdWait: 3} {
-		p := newSuccessor()
-		first := p.take()
-		p.expectEnded(t, first)
-		var line []*call.Request
-		for range crowdOfScripts + 3 {
-			line = append(line, p.takeBy("EVAL return 1 wallet"))
-		}
-		p.r.host.pass(waited)
-		p.expectEnded(t, append([]*call.Request{p.deliver(first)}, line[:want+1]...)...)
-	}
-}
-
-func TestFloodOfTakesIsShortenedAtOnce(t *testing.T) {
-	p := newSuccessor()
-	var line []*call.Request
-	for range floodSize + 3 {
-		line = append(line, p.take())
-	}
-	p.expectEnded(t, line[0])
-	p.expectEnded(t, p.deliver(line[0]), line[1], line[2], line[3])
-}
-
-func TestLongLineMakesNoTakeFinalForASilentGateway(t *testing.T) {
-	for size, waited := range map[int]time.Duration{crowdSize: crowdWait, floodSize: 0} {
-		p := newSuccessor()
-		p.r.host.pass(gatheringTime)
-		first := p.take()
-		p.expectEnded(t, first)
-		var line []*call.Request
-		for i := range size + 4 {
-			waiter := p.pop("BLPOP wallet 0", &call.Wait{IsSilent: func() bool { return true }})
-			waiter.Take = fmt.Append(nil, "2-", i)
-			line = append(line, waiter)
-		}
-		p.r.host.pass(waited)
-		before := p.r.End().Seq
-		p.deliver(first)
-		p.run(8*stepTime, func() {})
-		if pops := p.r.End().Seq - before - 1; pops != 0 || !slices.Contains(p.ended, line[0]) {
-			t.Errorf("of %d silent waiters, %d were logged, and %d requests have ended", len(line), pops, len(p.ended))
-		}
-	}
-}
-
 func TestWriteDoesNotWaitForAWholeLineOfTakes(t *testing.T) {
 	for _, line := range []string{"DEL wallet", "EVAL return 1 wallet", "LMOVE wallet {wallet}2 LEFT LEFT"} {
 		p := newSuccessor()
-		first, second, write := p.take(), p.take(), p.pop(line, nil)
-		p.expectEnded(t, first)
+		first, second := p.fillStack(t)
+		write := p.pop(line, nil)
 		p.r.host.pass(briefWait)
 		p.expectEnded(t, p.deliver(first), write, second)
 	}
@@ -126,10 +108,9 @@ func TestWriteDoesNotWaitForAWholeLineOfTakes(t *testing.T) {
 
 func TestBlocksPassALineOfTakesOnlyOneAtATime(t *testing.T) {
 	p := newSuccessor()
-	first, second := p.take(), p.take()
+	first, second := p.fillStack(t)
 	p.r.host.pass(time.Millisecond)
 	block, other := p.lockWallet("block", 1), p.lockWallet("other", 2)
-	p.expectEnded(t, first)
 	p.r.host.pass(briefWait)
 	p.expectEnded(t, p.deliver(first), block)
 	p.expectEnded(t, p.unlock("block"), second)
@@ -148,7 +129,8 @@ func TestWriteLeavesWokenWaitersTheirElements(t *testing.T) {
 	p.expectEnded(t, waiter)
 	p.r.host.pass(briefWait)
 	p.expectEnded(t, p.deliver(waiter), later)
-	p.expectEnded(t, p.deliver(later), write, take)
+	p.expectEnded(t, p.deliver(later), take)
+	p.expectEnded(t, p.deliver(take), write)
 }
 
 func TestNoWayToRemovePassesWokenWaiters(t *testing.T) {
@@ -191,11 +173,10 @@ func TestNoWayToRemovePassesWokenWaiters(t *testing.T) {
 }
 
 // Its block has other slots locked meanwhile.
-func TestDecisionWaitsForOnlyOneTake(t *testing.T) {
+func TestDecisionWaitsForOnlyOneStack(t *testing.T) {
 	p := newSuccessor()
-	first, second := p.take(), p.take()
+	first, second := p.fillStack(t)
 	step := twophase.Step{Kind: twophase.Decide, Attempt: []byte("1-block"), Wait: true}
 	decision := p.send(step.AppendPayload(nil, blockOf("LREM wallet 1 a")), true, nil)
-	p.expectEnded(t, first)
 	p.expectEnded(t, p.deliver(first), decision, second)
 }

@@ -75,14 +75,29 @@ func (r *partition) precedeVerdict(verdict *twophase.Step) {
 	}
 	for _, earlier := range records.Under(lock) {
 		if take := r.lead.openTake(earlier); verdict.Commit && take.verdictAt <= r.Applied() {
-			take.isDelivered = true
+			r.noteDelivered(earlier)
 			r.proposeVerdict(earlier, true)
 		}
 	}
 	take := r.lead.openTake(lock)
-	take.isDelivered = take.isDelivered || verdict.Commit && !take.isHeld
+	if verdict.Commit && !take.isHeld {
+		r.noteDelivered(lock)
+	}
 	take.isDropped = !verdict.Commit && !take.isDelivered
 	take.verdictAt = r.End().Seq + 1
+}
+
+func (r *partition) noteDelivered(lock *twophase.Lock) {
+	r.lead.openTake(lock).isDelivered = true
+	if o := r.inflight.offerOf(lock); o != nil {
+		o.isDelivered = true
+	}
+}
+
+// holdsReply reports whether a request waits here for a pop's reply, which has not been sent.
+func (r *partition) holdsReply(lock *twophase.Lock) bool {
+	o := r.inflight.offerOf(lock)
+	return o != nil && !o.isSentEarly
 }
 
 // proposeVerdict makes no request of it, since that could be started again in an epoch in which it no longer holds.
@@ -126,18 +141,18 @@ func (r *partition) tickTakes() bool {
 			stale++
 		}
 	}
-	isDecided := func(lock *twophase.Lock) bool { return l.openTake(lock).verdictAt > r.Applied() }
+	isOpen := func(lock *twophase.Lock) bool { return l.openTake(lock).verdictAt <= r.Applied() }
 	for _, lock := range records.Locks() {
-		if !lock.IsTake || isDecided(lock) {
+		if !lock.IsTake || !isOpen(lock) {
 			continue
 		}
 		take := l.openTake(lock)
 		take.isHeld = take.isHeld || take.isInherited && r.ProvesHeld(lock.Version)
 		switch isSpare := take.age >= staleAge && stale > mostStale; {
-		case r.inflight.offerOf(lock) != nil && take.verdictAt == 0:
+		case r.holdsReply(lock) && take.verdictAt == 0:
 		case take.isHeld:
 			r.proposeVerdict(lock, false)
-		case r.Serving() && (isSpare || take.age >= wantedPatience && r.isWanted(lock)) && records.FollowsOnly(lock, isDecided):
+		case r.Serving() && (isSpare || take.age >= wantedPatience && r.isWanted(lock)) && !slices.ContainsFunc(records.Under(lock), isOpen):
 			stale--
 			h.stats.TakesSwept++
 			r.admission.dismissTakesOf(lock)
@@ -156,7 +171,7 @@ func (h *Host) IsStale(id clustermap.PartitionID, lock *twophase.Lock) bool {
 // isWanted reports whether a take holds up some request.
 func (r *partition) isWanted(lock *twophase.Lock) bool {
 	return r.admission.waitsFor(lock) || slices.ContainsFunc(r.host.Machine.Blocks(r.id).Over(lock), func(later *twophase.Lock) bool {
-		return r.inflight.offerOf(later) != nil || r.admission.waitsFor(later)
+		return r.holdsReply(later) || r.admission.waitsFor(later)
 	})
 }
 

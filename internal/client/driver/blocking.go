@@ -205,7 +205,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	return b.client.park(ctx, b.waiting, b.place, key, wire)
+	return b.client.park(ctx, b.waiting, b.place, b.take, key, wire)
 }
 
 // withdraw keeps the rounds in doubt from ever running, and then returns a null. If one has run, it returns

@@ -22,6 +22,7 @@ var errSeedsDisagree = errors.New("the seeds belong to different clusters")
 type identity struct {
 	waitersOffset atomic.Int64 // see sharedOffset
 	waitLines     waitLines
+	pops          popOrder
 	crossings     coordinator.Crossings
 
 	cluster atomic.Uint64

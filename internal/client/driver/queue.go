@@ -220,7 +220,7 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 		if r.stream != noStream && r.isWrite() && q.holdsUp(r) || q.awaitsUnread(r) {
 			return // a write must not pass a read that may yet fail, or be sent again
 		}
-		if !justServed && r.needsPreflight() {
+		if !justServed && r.needsPreflight() && !q.sparesPreflight(r, now) {
 			q.insertPreflight()
 			continue
 		}

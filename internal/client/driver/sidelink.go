@@ -4,8 +4,10 @@ import (
 	"context"
 	"net"
 	"strconv"
+	"sync/atomic"
 	"time"
 
+	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -45,15 +47,31 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 // park runs a command that may wait at a key's primary. If ctx ends first, it has the node
 // end the command, and still waits for the outcome, until that primary is replaced.
 // If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
-func (c *Client) park(ctx, waiting context.Context, place *linePlace, key, wire []byte) (Reply, error) {
+func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take, key, wire []byte) (Reply, error) {
 	b := c.enterWaitSite(key)
 	defer c.leaveWaitSite(b)
 	type outcome struct {
 		reply Reply
 		err   error
+		early earlyPop
 	}
 	link, answered := c.parkLinkTo(b.address), make(chan outcome, 1)
-	tag := link.Send(wire, func(answer []byte, err error) { answered <- outcome{Reply(answer).Clone(), err} })
+	var isAnswered atomic.Bool
+	answer := func(first outcome) (isFirst bool) {
+		if isFirst = !isAnswered.Swap(true); isFirst {
+			answered <- first
+		}
+		return isFirst
+	}
+	tag := link.Send(wire, func(frame []byte, err error) {
+		if early, isEarly := turns.ParseEarlyReply(frame); isEarly {
+			c.identity.pops.whenDue(early, func(body []byte, pop earlyPop, _ bool) bool {
+				return answer(outcome{reply: Reply(body).Clone(), early: pop}) && take != nil
+			})
+		} else if !isAnswered.Load() {
+			answer(outcome{reply: Reply(frame).Clone(), err: err})
+		}
+	})
 	place.noteRound(b, link)
 	defer place.noteRound(nil, nil)
 	tell := func(word string) {
@@ -72,15 +90,21 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, key, wire 
 			time.AfterFunc(heldRound, end)
 		}
 	})()
+	var first outcome
 	select {
 	case <-b.deserted:
-		cancel()
-		return nil, duplex.GiveUp(errReplaced)
-	case answer := <-answered:
-		if answer.reply.isError() {
-			c.followRedirect(b, answer.reply.Err())
-			return nil, answer.reply.Err()
+		if answer(outcome{err: duplex.GiveUp(errReplaced)}) {
+			cancel()
 		}
-		return answer.reply, answer.err
+		first = <-answered
+	case first = <-answered:
 	}
+	if first.reply.isError() {
+		c.followRedirect(b, first.reply.Err())
+		return nil, first.reply.Err()
+	}
+	if first.early.run != (popRun{}) {
+		take.noteEarly(first.early)
+	}
+	return first.reply, first.err
 }

@@ -21,6 +21,8 @@ type Take struct {
 
 	// key and id are those of the latest attempt. An ID is replaced only when it is known to have taken nothing.
 	key, id []byte
+	// early is set if the caller has been given an early reply.
+	early earlyPop
 }
 
 // Taking returns a Caller for the command or block of a Take.
@@ -39,6 +41,16 @@ func (t *Take) name(key, id []byte) []byte {
 	return id
 }
 
+// noteEarly reports whether there is a Take.
+func (t *Take) noteEarly(pop earlyPop) bool {
+	if t != nil {
+		t.early = pop
+	}
+	return t != nil
+}
+
+func (t *Take) isProvisional() bool { return t != nil && t.Provisional }
+
 func (t *Take) isPatient() bool { return t != nil && !t.Impatient.Load() }
 
 // accept answers a node's offer of a take's reply, unless that request has been given up.
@@ -55,9 +67,20 @@ func (c *Client) Conclude(t *Take, delivered bool) {
 	if t == nil || t.id == nil {
 		return
 	}
-	verdict := twophase.FinishOfTake(t.id, clustermap.SlotOf(t.key), delivered)
-	c.sendVerdict(verdict.Slot, t.key, verdict.AppendPayload(nil, nil))
-	t.key, t.id = nil, nil
+	id, key, early := t.id, t.key, t.early
+	t.key, t.id, t.early = nil, nil, earlyPop{}
+	send := func() {
+		verdict := twophase.FinishOfTake(id, clustermap.SlotOf(key), delivered)
+		c.sendVerdict(verdict.Slot, key, verdict.AppendPayload(nil, nil))
+	}
+	if delivered && early.run != (popRun{}) {
+		c.identity.pops.noteDelivered(early.run, send)
+		return
+	}
+	if early.verdictUnder != nil {
+		early.verdictUnder()
+	}
+	send()
 }
 
 // sendVerdict outlasts any outage, since the partition's patience does too.

@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/idtable"
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -29,43 +31,52 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 	x.out.Mode = handler.Whole          // every replica decides by the reply
 	lock := twophase.NewLock(c.Payload, &c.Call, twophase.StepOfTake(&c.Call), terms)
 	under := blocks.Under(lock)
-	if len(under) > 0 {
-		lock.ShareTimeOf(under[0])
-		if mayStack(c, lock, under) && (stacksAddKeys(x.scope.Level()) || addsNoKey(c, under)) {
-			lock.Work, settled = x.rehearse(under, lock)
-		}
-	} else {
+	waits := len(under) > 0 || c.Follows != nil
+	switch {
+	case !waits:
 		x.tx.ExpectOnly(lock)
 		settled = x.execute(c)
 		lock.Work = x.tx.Work()
+	case !mayStack(c, under) || c.Follows != nil && blocks.Followed(lock) == nil:
+	case terms.Settings.Level < clustermap.Level6:
+		settled = x.stackAtLevel5(under, lock)
+	default:
+		settled = x.stack(under, lock)
 	}
-	if settled && c.Inputs == nil && x.isRevocable() && blocks.Admits(lock) {
-		if runsScript(c) {
-			lock.Work += scriptStartWork
+	if settled && c.Inputs == nil && x.isRevocable() {
+		if blocks.Admits(lock) {
+			if runsScript(c) {
+				lock.Work += scriptStartWork
+			}
+			x.tx.RollBack()
+			x.tx.SetBlocks(blocks.WithLock(lock))
+			x.isProvisional = true
+			return true
 		}
-		x.tx.RollBack()
-		x.tx.SetBlocks(blocks.WithLock(lock))
-		x.isProvisional = true
-	} else if len(under) > 0 {
+		waits = waits || blocks.HasLocks() && terms.Settings.Level >= clustermap.Level6 // for room
+	}
+	if waits {
 		x.putOff()
 		return false
 	}
 	return settled
 }
 
-func mayStack(c *call.Call, lock *twophase.Lock, under []*twophase.Lock) bool {
+func mayStack(c *call.Call, under []*twophase.Lock) bool {
 	isGuarded := len(c.Watches) > 0 || slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion })
-	return !isGuarded && !twophase.IsFull(under) && !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.OwnTime != lock.OwnTime })
+	return !isGuarded && !twophase.IsFull(under)
 }
 
-// addsNoKey reports whether a stack has locked all of a take's keys. Any other may have expired since the stack's time.
-func addsNoKey(c *call.Call, under []*twophase.Lock) bool {
-	for name := range c.Keys() {
-		if !slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.Covers(name) }) {
-			return false
-		}
+// stack rehearses a pop on top of others, and reports whether its reply is sure. Each pop runs at the time of its own entry.
+// A rehearsal looks at a key's expiry only when it first opens that key, so it is sure only if nothing has expired since.
+func (x *execution) stack(under []*twophase.Lock, lock *twophase.Lock) (isSure bool) {
+	if slices.ContainsFunc(under, func(other *twophase.Lock) bool { return other.SetBack != lock.SetBack }) {
+		return false
 	}
-	return true
+	x.tx.AgreeOnDeadlines(lock.Time())
+	lock.Work, isSure = x.rehearse(under, lock)
+	firstExpiry := x.tx.Deadlines().First
+	return isSure && (firstExpiry == 0 || firstExpiry > lock.Time())
 }
 
 // isRevocable follows the run of a take, and reports whether it has returned data, and done only what its lock holds back.
@@ -78,7 +89,10 @@ func (x *execution) isRevocable() bool {
 // rehearse leaves the reply that a take will have after those under it, and returns the work of its own run. It must be rolled back.
 // A reply that depends on a version is not sure, since a key gets only one in a Tx.
 func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) (work int64, isSure bool) {
-	left, restoreDisk := twophase.MaxVoteBytes, x.tx.SaveDiskMeter()
+	left, restoreDisk, isStacked := twophase.MaxVoteBytes, x.tx.SaveDiskMeter(), len(under) > 0
+	if x.skipsSamePops(under, lock) {
+		under = nil
+	}
 	x.rehearsing, x.call = x.call, new(call.Call)
 	defer func() { x.rehearsing, x.call = nil, x.rehearsing }()
 	for _, take := range append(under, lock) {
@@ -94,7 +108,38 @@ func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) (work 
 		}
 		work = x.tx.Work() - before
 	}
-	return work, len(under) == 0 || !x.tx.HasReadVersion()
+	return work, !isStacked || !x.tx.HasReadVersion()
+}
+
+// skipsSamePops is the quick way to rehearse the usual stack, in which all workers have sent the same pop of one element of a list.
+// It trims away what those under a pop will remove, and reports whether it has. Running each would cost the square of the stack's height.
+func (x *execution) skipsSamePops(under []*twophase.Lock, lock *twophase.Lock) bool {
+	differs := func(other *twophase.Lock) bool { return !bytes.Equal(other.Command, lock.Command) }
+	if len(under) == 0 || lock.Command == nil || lock.Settings.Level < clustermap.Level6 || slices.ContainsFunc(under, differs) {
+		return false
+	}
+	cmd := &x.call.Commands[0]
+	name, hasCount := cmd.Spec.Name, !cmd.Spec.Is(command.Blocks) && len(cmd.Args) > 2
+	isHead := name == "lpop" || name == "blpop"
+	if hasCount || !isHead && name != "rpop" && name != "brpop" {
+		return false
+	}
+	x.tx.UnderLock(under[0], func() {
+		for i, left := 0, len(under); i < cmd.KeyCount() && left > 0; i++ {
+			key := x.tx.Key(cmd.KeyAt(i))
+			if key.Type() != values.TypeList {
+				continue
+			}
+			length := key.List().Len()
+			count := min(left, length)
+			if left -= count; isHead {
+				key.List().Trim(count, length)
+			} else {
+				key.List().Trim(0, length-count)
+			}
+		}
+	})
+	return true
 }
 
 // putOff takes back a take that can't have a reply before those under it have their verdicts. The primary starts it again.

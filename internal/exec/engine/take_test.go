@@ -38,7 +38,7 @@ func (n *node) payloadOfTake(name []byte, line string) []byte {
 		payload = cmd.AppendPayload(nil)
 	}
 	if name != nil {
-		payload = command.NameTake(payload, name)
+		payload = command.NameTake(payload, name, nil)
 	}
 	return payload
 }
@@ -113,6 +113,9 @@ func TestStackedTakesRemoveWhatEachReplied(t *testing.T) {
 		for take, fill := range map[string]string{
 			"LPOP q":                    "RPUSH q" + members,
 			"BRPOP {q}none q 0":         "RPUSH q" + members,
+			"BLPOP {q}few q 0":          "RPUSH {q}few JOBa JOBb JOBc;RPUSH q" + members,
+			"RPOP q":                    "RPUSH q" + members,
+			"LPOP q 2":                  "RPUSH q" + members + strings.ToUpper(members),
 			"LRANGE q 0 0;LTRIM q 1 -1": "RPUSH q" + members,
 			"SPOP q":                    "SADD q" + members,
 			"SPOP q 2":                  "SADD q" + members + strings.ToUpper(members),
@@ -214,7 +217,7 @@ func TestCostlyTakesFormShortStacks(t *testing.T) {
 	}
 }
 
-// A stack runs at the time of its first take, which has not locked the other keys of the later ones.
+// The first pop of a stack has not locked the other keys of the later ones.
 func TestStackedTakeBringsNoExpiredKeyBack(t *testing.T) {
 	for _, take := range []string{"BLPOP {q}old q 0", "LPOP q;PERSIST {q}old"} {
 		n := newSteppingNode(t)
@@ -231,6 +234,71 @@ func TestStackedTakeBringsNoExpiredKeyBack(t *testing.T) {
 		n.conclude(second, true)
 		if exists := n.take(nil, "EXISTS {q}old"); !strings.Contains(reply, `"b"`) || exists != ":0" {
 			t.Errorf("%s replied %s, and EXISTS of the expired key then %s", take, reply, exists)
+		}
+		n.expectSameOnBackup()
+	}
+}
+
+// New pops could otherwise keep a stack going, and its key from expiring, for ever.
+func TestPopJoinsNoStackWhoseKeyHasExpired(t *testing.T) {
+	for _, c := range []struct{ fill, first, second string }{
+		{"RPUSH q a b c;PEXPIRE q 50", "LPOP q", "LPOP q"},
+		{"RPUSH {q}2 z;RPUSH q a b c;PEXPIRE q 50", "BLPOP q {q}2 0", "BLPOP q {q}2 0"},
+		{"RPUSH q a b c", "LPOP q;PEXPIRE q 50", "LPOP q"},
+		{"HSET q 1 a 2 b 3 c;HPEXPIRE q 50 FIELDS 1 2", "HGETDEL q FIELDS 1 1", "HGETDEL q FIELDS 2 2 3"},
+	} {
+		for wait, mayStack := range map[int64]bool{10: true, 100: false} {
+			n := newSteppingNode(t)
+			n.take(nil, c.fill)
+			first, second := n.newTakeName(), n.newTakeName()
+			n.take(first, c.first)
+			n.now += wait
+			if reply := n.offer(second, c.second); strings.Contains(reply, `"b"`) != mayStack || !mayStack && reply != "" {
+				t.Errorf("%d ms after %s, %s replied %q", wait, c.first, c.second, reply)
+			}
+			n.conclude(first, true)
+			n.conclude(second, true)
+			n.expectSameOnBackup()
+		}
+	}
+}
+
+func TestStackedPopCountsFromItsOwnTime(t *testing.T) {
+	n := newSteppingNode(t)
+	n.take(nil, "RPUSH q a b c")
+	first, second := n.newTakeName(), n.newTakeName()
+	n.take(first, "LPOP q")
+	n.now += 100
+	n.take(second, "LPOP q;PEXPIRE q 1000")
+	want := fmt.Sprint(":", n.now+1000)
+	n.conclude(first, true)
+	n.conclude(second, true)
+	n.expect("PEXPIRETIME q", want)
+	n.expectSameOnBackup()
+}
+
+func TestPopRunsOnlyIfTheOneThatItFollowsDoes(t *testing.T) {
+	for fate, want := range map[string]string{"delivered": `*[:0 :0]`, "withdrawn": `*[:1 :1]`, "missing": `*[:1 :1]`} {
+		n := newSteppingNode(t)
+		n.take(nil, "RPUSH q a;RPUSH {q}2 b")
+		first, second := n.newTakeName(), n.newTakeName()
+		if fate != "missing" {
+			n.take(first, "LPOP q")
+		}
+		reply := n.submit(command.NameTake(n.payloadOfTake(nil, "LPOP {q}2"), second, first), true)
+		if reply.PutOff != (fate == "missing") {
+			t.Errorf("behind a pop that is to be %s, it is put off: %t", fate, reply.PutOff)
+		}
+		n.onCore(func() {
+			stored, err := twophase.ParseRecords(n.engine.Blocks(testPartition).Append(nil))
+			if locks := stored.Locks(); err != nil || len(locks) == 2 && stored.Followed(locks[1]) != locks[0] {
+				t.Errorf("the stored locks have lost their order: %v", err)
+			}
+		})
+		n.conclude(first, fate == "delivered")
+		n.conclude(second, true)
+		if got := n.take(nil, "LLEN q;LLEN {q}2"); got != want {
+			t.Errorf("behind a pop that was %s, the lengths are %s", fate, got)
 		}
 		n.expectSameOnBackup()
 	}

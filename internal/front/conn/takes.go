@@ -117,24 +117,37 @@ func (op *Call) lacksReceiver() bool {
 	return c.gaveUp || c.IsDeserted() && c.parked[op].mayWait()
 }
 
-// Asker returns the [call.Taker.Ask] of a gateway's take, or nil if its connection can't be asked.
-func (op *Call) Asker() func(accept func()) {
-	c, tag := op.conn, op.tag
+// NewTaker returns the means by which the core reaches the gateway that has sent a provisional pop.
+func (op *Call) NewTaker(acceptsEarlyReplies bool) *call.Taker {
+	c, tag, taker := op.conn, op.tag, new(call.Taker)
 	if tag == untagged {
-		return nil
+		return taker
 	}
-	return func(accept func()) {
+	taker.Ask = func(accept func()) {
 		c.Post(func() {
-			take := c.started.find(tag)
-			if take == nil || c.IsDeserted() {
-				return
+			if pop := c.pushAhead(tag, []byte(call.Offer), nil); pop != nil {
+				pop.accept = accept
 			}
-			offer := c.NewPart(nil)
-			take.accept, offer.Number, offer.tag, offer.shared, offer.answered = accept, take.Number, tag, []byte(call.Offer), true
-			c.replies.push(offer)
-			c.touch()
 		})
 	}
+	if acceptsEarlyReplies {
+		taker.SendEarly = func(reply call.EarlyReply) { c.Post(func() { c.pushAhead(tag, reply.Header(), reply.Body) }) }
+	}
+	return taker
+}
+
+// pushAhead sends a header in wire form and a neutral body under the tag of a call that has yet to end. It returns that call, or nil.
+func (c *Conn) pushAhead(tag int64, header, body []byte) *Call {
+	pop := c.started.find(tag)
+	if pop == nil || c.IsDeserted() {
+		return nil
+	}
+	push := c.NewPart(nil)
+	push.Number, push.tag, push.protocol, push.shared, push.answered = pop.Number, tag, pop.protocol, header, true
+	push.Reply.Body = append(push.Reply.Body, body...)
+	c.replies.push(push)
+	c.touch()
+	return pop
 }
 
 // Accept takes a gateway's answer to the offer for the call with a tag.

@@ -14,7 +14,7 @@ import (
 func (h *handler) nameTake(op *conn.Call, id []byte) {
 	switch backend := h.server.backend; {
 	case requestid.IsProvisional(id):
-		op.Take, op.Taker = bytes.Clone(id), &call.Taker{Ask: op.Asker()}
+		op.Take, op.Taker = bytes.Clone(id), op.NewTaker(requestid.AcceptsEarlyReplies(id))
 	case op.Provisional:
 		op.Take = h.server.takeNames.Append(nil, requestid.Dating{Time: backend.Time()})
 		name, slot := op.Take, op.Slot

@@ -87,10 +87,12 @@ type Request struct {
 // Offer follows a provisional take's tag on a gateway's link, ahead of its reply. The gateway answers with TALLOW ACCEPT and the tag.
 const Offer = ">1\r\n+offer\r\n"
 
-// A Taker reaches the owner of a provisional take. It has one of its functions, which the core calls and which must not block.
+// A Taker reaches the owner of a provisional take. It has either Ask or Withdraw. The core calls its functions, which must not block.
 type Taker struct {
 	// Ask has a gateway say whether it still waits. If it does, accept is run on the core.
 	Ask func(accept func())
+	// SendEarly sends the gateway a reply ahead of the request's end. It is nil for a gateway of release 0.4.
+	SendEarly func(EarlyReply)
 	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the take.
 	Withdraw func()
 }

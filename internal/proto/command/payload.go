@@ -16,6 +16,7 @@ import (
 //
 //	payload  | version (1) | flags (1) | take: bytes, if flagged | request ID: bytes, if flagged |
 //	         | step header: bytes, if flagged | command or block | subscriber counts, if any |
+//	take     | name |, or from level 6 | 0 (1) | name of the pop that it follows: bytes | name |
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
 //	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
@@ -50,9 +51,22 @@ const (
 // MarkResent sets [Call.Resent] in a payload.
 func MarkResent(payload []byte) { payload[1] |= byte(flagResent) }
 
-// NameTake returns a copy of a payload in which [Call.Take] is set.
-func NameTake(payload, name []byte) []byte {
-	return append(wire.AppendBytes([]byte{payload[0], payload[1] | byte(flagTake)}, name), payload[2:]...)
+// NameTake returns a copy of a payload in which [Call.Take] is set, and [Call.Follows] unless follows is nil.
+func NameTake(payload, name, follows []byte) []byte {
+	if follows != nil {
+		name = append(wire.AppendBytes([]byte{0}, follows), name...)
+	}
+	named := append(make([]byte, 0, len(payload)+len(name)+maxLengthBytes), payload[0], payload[1]|byte(flagTake))
+	return append(wire.AppendBytes(named, name), payload[2:]...)
+}
+
+// decodeTake reads what NameTake has added. A name is a request ID, so it never begins with a zero byte.
+func (c *Call) decodeTake(field []byte) {
+	if c.Take = field; len(field) > 0 && field[0] == 0 {
+		in := wire.NewReader(field[1:])
+		c.Follows, c.Level = in.Bytes(), clustermap.Level6
+		c.Take = field[len(field)-in.Len():]
+	}
 }
 
 // ErrBadPayload reports a payload that this release did not write.
@@ -132,6 +146,8 @@ type Call struct {
 	MayWait bool
 	// Take is the name of a provisional take, and nil for any other call.
 	Take []byte
+	// Follows names the provisional pop that its client pipelined just before this one. This one runs only if that one does.
+	Follows []byte
 	// Level is the highest that its commands need.
 	Level clustermap.Level
 	// Identity is equal for two calls exactly when they ask for the same thing.
@@ -203,11 +219,11 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
-	c.runsScripts, c.Take, c.publishes, c.countsBytes = false, nil, false, 0
+	c.runsScripts, c.Take, c.Follows, c.publishes, c.countsBytes = false, nil, nil, false, 0
 	c.Inputs, c.inputsBytes = nil, 0
 	if flags&flagTake != 0 {
 		name := wire.NewReader(payload[2:])
-		c.Take = name.Bytes()
+		c.decodeTake(name.Bytes())
 	}
 	if flags&flagStep != 0 {
 		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()

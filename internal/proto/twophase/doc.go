@@ -53,20 +53,23 @@
 // If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. A write that meets a lock on
 // a key that it does not name, as a script may, stops its partition's log for one commit, so that its connection keeps its order.
 //
-// # Provisional takes
+// # Provisional pops
 //
-// A call of one slot that removes what it returns, for a client without a request ID, uses the same locks from Level5 on.
-// Its entry acts as a Prepare, and the process that has the client's socket, its owner, stands in for the pivot.
+// A client without a request ID can't ask again for a reply that it has missed. So a call of one slot that removes what it
+// returns, a pop for short, runs in two phases too. Its entry acts as a Prepare. The process that has the client's socket,
+// the pop's owner, stands in for the pivot, and its Finish is the pop's verdict: it confirms the pop or withdraws it.
 //
-//   - P1: The entry gives the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing, and one that
-//     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the take runs (exec/engine/take.go).
-//   - P2: The owner passes the reply on and sends a Finish that runs the call, or else drops the reply and sends one that
-//     does not. That verdict is repeated until it is answered, and bars a take that it has overtaken (front/conn/takes.go).
-//   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has then heard of that take.
-//     Without a verdict, a take that no primary can have released is withdrawn. Any other may have been delivered, and runs
+//   - P1: The entry finds the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing, and one that
+//     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the pop runs (exec/engine/take.go).
+//   - P2: The owner confirms the pop if its client is still there for the reply, and otherwise withdraws it. The verdict is
+//     repeated until it is answered, and bars a pop that it has overtaken (front/conn/takes.go).
+//   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has then heard of that pop.
+//     Without a verdict, a pop that no primary can have released is withdrawn. Any other may have been delivered, and runs
 //     when it has held up a request for a second (serve/offers.go, verdicts.go, and repl/replica/releases.go).
-//   - P4: Takes of one key may share a commit, as a stack. Each is released once those under it have been delivered,
-//     and is dropped and started again if one of them is withdrawn. The stack must already lock all its keys (stack.go).
+//   - P4: Pops that share a key, or follow each other in a pipeline, form a stack. Each has the reply that it gets if all under it run.
+//     If one is withdrawn, those over it are dropped and started again. One that is confirmed confirms those under it (stack.go).
+//   - P5: No reply reaches its client before those under it have. The primary waits for their verdicts, unless they have the
+//     same owner. That owner gets all the replies at once, and passes them on in order (client/driver/poporder.go).
 //
 // # Convoys
 //

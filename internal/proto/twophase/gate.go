@@ -16,23 +16,38 @@ import (
 type Gate struct {
 	// logged has the Prepares and Finishes that may not have been applied yet, oldest first.
 	logged []loggedStep
-	// wanted has the Rank of the first waiter for each key, by its hash.
-	wanted     map[uint64]int64
+	// wanted has the first waiters for each key, by its hash.
+	wanted map[uint64]firstWaiters
+	// expected counts, during a review, the provisional pops of each key that have been let go and are not logged yet.
+	expected   map[uint64]int
 	flushWaits bool
 	// swept names the coordinator whose lock a sweep last freed, at sweptAt. Its waiting Prepares would each have to be swept in turn.
 	swept   string
 	sweptAt int64
 }
 
+// firstWaiters has the lowest Rank and the lowest Place of those who wait for a key.
+type firstWaiters struct {
+	rank  int64
+	place Place
+}
+
+// A Place orders the calls that wait for a key: by Order, and then by Ticket.
+type Place struct {
+	Order  int64
+	Ticket uint64
+}
+
+func (p Place) isBefore(other Place) bool {
+	return p.Order < other.Order || p.Order == other.Order && p.Ticket < other.Ticket
+}
+
 type loggedStep struct {
 	seq    clustermap.Seq
 	holder holder
 	keys   []uint64 // sorted hashes, which replace the holder's
-	// takenAt is when a provisional take was logged, and notStacked for a step.
-	takenAt int64
+	isPop  bool
 }
-
-const notStacked = math.MinInt64
 
 // A Visitor is a decoded call at a Gate.
 type Visitor struct {
@@ -40,8 +55,12 @@ type Visitor struct {
 	Step *Step // nil for any other call
 	// Take is its name, if it is to be logged as a provisional take.
 	Take []byte
-	// MayStack lets it follow other takes through the log, if it came before the first of them was logged.
-	MayStack bool
+	// StackLimit is how many provisional pops may have one of its keys once it has joined them. Below two, it waits for free keys.
+	StackLimit int
+	// WasPutOff says that it has failed to join a stack. It does not try again on the pops that had their locks by then.
+	WasPutOff bool
+	// Place is its own. A pop joins no stack for which an earlier Place waits, so nobody waits for ever.
+	Place Place
 	// Met is a key at which the call has met a lock, and which it need not name.
 	Met []byte
 	// Found is set by Judge when a call on all keys first comes to the gate. Pass it again for as long as the call waits.
@@ -115,7 +134,7 @@ const (
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.Take != nil {
-		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes(), v.Now})
+		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes(), true})
 		return
 	}
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
@@ -128,7 +147,7 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.TakesLock() {
 		keys = v.hashes()
 	}
-	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys, notStacked})
+	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys, false})
 }
 
 // NoteStop is told that the log has stopped, so that none of the steps in it will run.
@@ -152,16 +171,40 @@ func (g *Gate) Review() {
 	g.flushWaits = false
 }
 
+// Expect notes that a review has let a provisional pop go, so that no more follow it than its stack has room for.
+func (g *Gate) Expect(v *Visitor) {
+	if g.expected == nil {
+		g.expected = map[uint64]int{}
+	}
+	for _, hash := range slices.Compact(v.hashes()) {
+		g.expected[hash]++
+	}
+}
+
+// EndReview forgets what Expect was told, and reports whether there was anything.
+func (g *Gate) EndReview() (hasExpected bool) {
+	defer clear(g.expected)
+	return len(g.expected) > 0
+}
+
 // Reserve keeps later Prepares from a visitor's keys, until the next Review.
 func (g *Gate) Reserve(v *Visitor) {
 	if g.wanted == nil {
-		g.wanted = map[uint64]int64{}
+		g.wanted = map[uint64]firstWaiters{}
 	}
 	g.flushWaits = g.flushWaits || isOnAllKeys(v.Call) && v.Call.Writes
 	for key := range v.keys {
-		if first, waits := g.wanted[key.hash]; !waits || v.Rank() < first {
-			g.wanted[key.hash] = v.Rank()
+		first, waits := g.wanted[key.hash]
+		if !waits {
+			first = firstWaiters{math.MaxInt64, v.Place}
 		}
+		if v.Place.isBefore(first.place) {
+			first.place = v.Place
+		}
+		if g.expected[key.hash] == 0 { // or else it could hold back a Prepare that the review has let go before those pops
+			first.rank = min(first.rank, v.Rank())
+		}
+		g.wanted[key.hash] = first
 	}
 }
 
@@ -196,10 +239,11 @@ func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 		if len(locks) == 0 && !v.Logged {
 			continue
 		}
-		var room [MostStacked]holder
-		switch next, stackedAt := g.nextHolders(room[:0], key.hash, locks); {
-		case v.MayStack && len(next) < MostStacked && v.Arrived <= stackedAt:
-		case len(next) > 0 && !slices.Contains(next, self), len(next) == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
+		var room [2 * MostStacked]holder
+		next, kind := g.nextHolders(room[:0], key.hash, locks)
+		switch holders := len(next) + g.expected[key.hash]; {
+		case holders > 0 && holders < v.StackLimit && g.letsJoin(key.hash, kind, v):
+		case holders > 0 && !slices.Contains(next, self), holders == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
 			return Hold
 		case !v.Logged:
 			logged := *v
@@ -210,10 +254,15 @@ func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 	return Pass
 }
 
+func (g *Gate) letsJoin(hash uint64, kind holderKind, v *Visitor) bool {
+	first, waits := g.wanted[hash]
+	return (kind == loggedPops || kind == appliedPops && !v.WasPutOff) && (!waits || !first.place.isBefore(v.Place))
+}
+
 // IsWanted reports whether some call waits for one of the visitor's keys.
 func (g *Gate) IsWanted(v *Visitor) bool {
 	for key := range v.keys {
-		if g.isWantedBefore(key.hash, math.MaxInt64) {
+		if _, waits := g.wanted[key.hash]; waits {
 			return true
 		}
 	}
@@ -222,30 +271,46 @@ func (g *Gate) IsWanted(v *Visitor) bool {
 
 func (g *Gate) isWantedBefore(hash uint64, rank int64) bool {
 	first, waits := g.wanted[hash]
-	return waits && first < rank
+	return waits && first.rank < rank
 }
 
-// nextHolders appends those who will have a key at the end of the log. If all are takes that
-// have yet to be applied, stackedAt is when the first was logged, and otherwise it is notStacked.
-func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []holder, stackedAt int64) {
-	stackedAt = notStacked
+// A holderKind describes those who will have a key.
+type holderKind uint8
+
+const (
+	loggedPops  holderKind = iota // only provisional pops, whose entries have yet to be applied
+	appliedPops                   // only provisional pops, of which some have their locks
+	aShare
+)
+
+// nextHolders appends those who will have a key at the end of the log.
+func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []holder, kind holderKind) {
 	for _, held := range locks {
 		next = append(next, held.lock.holder)
 	}
+	applied, isShare := len(next), len(locks) > 0 && !locks[0].lock.IsTake
 	for i := range g.logged {
 		step := &g.logged[i]
 		switch _, takes := slices.BinarySearch(step.keys, hash); {
 		case !takes:
 			if at := slices.Index(next, step.holder); at >= 0 {
-				next = slices.Delete(next, at, at+1)
+				if next = slices.Delete(next, at, at+1); at < applied {
+					applied--
+				}
 			}
 		case len(next) == 0:
-			next, stackedAt = append(next, step.holder), step.takenAt
-		case step.takenAt != notStacked && stackedAt != notStacked:
+			next, isShare = append(next, step.holder), !step.isPop
+		case step.isPop && !isShare:
 			next = append(next, step.holder)
 		}
 	}
-	return next, stackedAt
+	switch {
+	case isShare && len(next) > 0:
+		return next, aShare
+	case applied > 0:
+		return next, appliedPops
+	}
+	return next, loggedPops
 }
 
 func isOnAllKeys(c *command.Call) bool {

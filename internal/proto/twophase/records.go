@@ -41,6 +41,10 @@ type Lock struct {
 	Clock int64
 	// IsTake says that it is a provisional take, which has no pivot to ask.
 	IsTake bool
+	// Follows names the pop that such a one is stacked on whatever their keys, and may be nil. See command.Call.Follows.
+	Follows []byte
+	// Command is such a one's only command as the payload has it, and nil for a block or a script.
+	Command []byte
 	// Work is what one run of a take costs, in visits.
 	Work int64
 
@@ -70,6 +74,14 @@ func compareKeys(a, b lockedKey) int {
 	return bytes.Compare(a.name, b.name)
 }
 
+// compareHolders also orders the locks that share a key, oldest first.
+func compareHolders(a, b lockedKey) int {
+	if order := compareKeys(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.lock.Version, b.lock.Version)
+}
+
 // keysOf returns the keys that a call names or watches, sorted and distinct.
 func keysOf(c *command.Call) []lockedKey {
 	keys := make([]lockedKey, 0, len(c.Watches)+len(c.Commands))
@@ -92,6 +104,12 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	lock := &Lock{
 		Terms: terms, Payload: kept, Attempt: moved(s.Attempt), Slot: s.Slot, Pivot: s.Pivot, Round: s.Round, Writes: share.HasEffect(),
 		IsTake: share.Take != nil, holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
+	}
+	if share.Follows != nil {
+		lock.Follows = moved(share.Follows)
+	}
+	if lock.IsTake && !share.IsBlock && !share.Commands[0].Spec.Is(command.RunsScript) {
+		lock.Command = moved(share.Identity)
 	}
 	lock.Clock = cmp.Or(s.Time, lock.Time())
 	for i := range lock.keys {
@@ -130,7 +148,7 @@ type Commit struct {
 // new Records, so a rollback or a snapshot costs nothing, and any goroutine may read them. Nil is empty.
 type Records struct {
 	locks   []*Lock     // oldest first
-	keys    []lockedKey // of all locks, sorted
+	keys    []lockedKey // of all locks, sorted by compareHolders
 	commits []*Commit   // oldest first
 }
 
@@ -220,7 +238,7 @@ func mergeKeys(older, added []lockedKey) []lockedKey {
 	}
 	merged := make([]lockedKey, 0, len(older)+len(added))
 	for _, key := range added {
-		before, _ := slices.BinarySearchFunc(older, key, compareKeys)
+		before, _ := slices.BinarySearchFunc(older, key, compareHolders)
 		merged, older = append(append(merged, older[:before]...), key), older[before:]
 	}
 	return append(merged, older...)
@@ -309,7 +327,7 @@ func ParseRecords(data []byte) (*Records, error) {
 		}
 		r.locks, r.keys = append(r.locks, lock), append(r.keys, lock.keys...)
 	}
-	slices.SortFunc(r.keys, compareKeys)
+	slices.SortFunc(r.keys, compareHolders)
 	for left := in.Count(); left > 0 && in.Err() == nil; left-- {
 		r.commits = append(r.commits, &Commit{bytes.Clone(in.Bytes()), readSlot(&in), readSlots(&in, nil)})
 	}

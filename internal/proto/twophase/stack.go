@@ -2,8 +2,9 @@ package twophase
 
 import (
 	"bytes"
-	"cmp"
+	"iter"
 	"slices"
+	"sort"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -47,64 +48,109 @@ func (r *Records) LockOfTake(c *command.Call) *Lock {
 	return nil
 }
 
+// locksOn returns the holders of a key, oldest first.
 func (r *Records) locksOn(key lockedKey) []lockedKey {
 	keys := r.value().keys
-	first, _ := slices.BinarySearchFunc(keys, key, compareKeys)
-	end := first
-	for end < len(keys) && compareKeys(keys[end], key) == 0 {
-		end++
+	first, found := slices.BinarySearchFunc(keys, key, compareKeys)
+	if !found {
+		return nil
 	}
-	return keys[first:end]
+	keys = keys[first:]
+	return keys[:sort.Search(len(keys), func(i int) bool { return compareKeys(keys[i], key) != 0 })]
 }
 
-// Has reports whether a take's lock still stands.
+// Has reports whether a pop's lock still stands.
 func (r *Records) Has(lock *Lock) bool {
-	return slices.ContainsFunc(r.locksOn(lock.keys[0]), func(holder lockedKey) bool { return holder.lock == lock })
+	keys := r.value().keys
+	i, found := slices.BinarySearchFunc(keys, lock.keys[0], compareHolders)
+	return found && keys[i].lock == lock
 }
 
-// ShareTimeOf has a new lock find its keys as the first of its stack does, with nothing more expired.
-func (l *Lock) ShareTimeOf(first *Lock) {
-	l.OwnTime, l.SetBack, l.Clock = first.OwnTime, first.SetBack, first.Clock
+// Followed returns the lock that a pop's Follows names, or nil if there is none.
+func (r *Records) Followed(lock *Lock) *Lock {
+	if lock.Follows == nil {
+		return nil
+	}
+	for _, other := range slices.Backward(r.Locks()) {
+		if other.IsTake && other.Version < lock.Version && bytes.Equal(other.Attempt, lock.Follows) {
+			return other
+		}
+	}
+	return nil
 }
 
-// FollowsOnly reports whether all the earlier locks on a take's keys match.
-func (r *Records) FollowsOnly(lock *Lock, matches func(*Lock) bool) bool {
-	for _, key := range lock.keys {
-		for _, other := range r.locksOn(key) {
-			if other.lock.Version < lock.Version && !matches(other.lock) {
-				return false
+// DirectlyUnder yields the pop that one follows, and the last before it on each of its keys. It may yield a pop more than once.
+func (r *Records) DirectlyUnder(lock *Lock) iter.Seq[*Lock] {
+	return func(yield func(*Lock) bool) {
+		if followed := r.Followed(lock); followed != nil && !yield(followed) {
+			return
+		}
+		keys := r.value().keys
+		for _, key := range lock.keys {
+			i, _ := slices.BinarySearchFunc(keys, key, compareHolders)
+			if i > 0 && compareKeys(keys[i-1], key) == 0 && keys[i-1].lock.IsTake && !yield(keys[i-1].lock) {
+				return
 			}
 		}
 	}
-	return true
 }
 
-// Under returns the takes on which one's reply depends, oldest first. Its own lock need not have been added.
+// Under returns the pops on which one's reply depends, oldest first. Its own lock need not have been added.
 func (r *Records) Under(lock *Lock) []*Lock {
-	return r.linkedTo(lock, func(from, other *Lock) bool { return other.Version < from.Version })
-}
-
-// Over returns the takes whose replies depend on one, oldest first.
-func (r *Records) Over(lock *Lock) []*Lock {
-	return r.linkedTo(lock, func(from, other *Lock) bool { return other.Version > from.Version })
-}
-
-// linkedTo follows shared keys from take to take.
-func (r *Records) linkedTo(lock *Lock, leads func(from, other *Lock) bool) []*Lock {
-	var found []*Lock
-	seen := map[*Lock]bool{}
-	for from, next := lock, 0; ; from, next = found[next], next+1 {
-		for _, key := range from.keys {
-			for _, holder := range r.locksOn(key) {
-				if other := holder.lock; other.IsTake && leads(from, other) && !seen[other] {
-					found, seen[other] = append(found, other), true
-				}
-			}
-		}
-		if next == len(found) {
-			break
+	var under []*Lock
+	var linked links
+	linked.add(lock, lock.Follows)
+	for _, other := range slices.Backward(r.Locks()) {
+		if other.Version < lock.Version && linked.reach(other, other.Attempt) {
+			under = append(under, other)
+			linked.add(other, other.Follows)
 		}
 	}
-	slices.SortFunc(found, func(a, b *Lock) int { return cmp.Compare(a.Version, b.Version) })
-	return found
+	slices.Reverse(under)
+	return under
+}
+
+// Over returns the pops whose replies depend on one, oldest first.
+func (r *Records) Over(lock *Lock) []*Lock {
+	var over []*Lock
+	var linked links
+	linked.add(lock, lock.Attempt)
+	for _, other := range r.Locks() {
+		if other.Version > lock.Version && linked.reach(other, other.Follows) {
+			over = append(over, other)
+			linked.add(other, other.Attempt)
+		}
+	}
+	return over
+}
+
+// links has the keys and the names by which some pops are tied to others.
+type links struct {
+	keys  []lockedKey // sorted
+	names [][]byte
+}
+
+func (l *links) add(lock *Lock, name []byte) {
+	if name != nil {
+		l.names = append(l.names, name)
+	}
+	if l.keys == nil {
+		l.keys = slices.Clip(lock.keys) // so that an insertion copies them
+		return
+	}
+	for _, key := range lock.keys {
+		if i, found := slices.BinarySearchFunc(l.keys, key, compareKeys); !found {
+			l.keys = slices.Insert(l.keys, i, key)
+		}
+	}
+}
+
+// reach reports whether a lock is a pop with one of the keys, or the name is one of the names.
+func (l *links) reach(lock *Lock, name []byte) bool {
+	sharesKey := func(key lockedKey) bool {
+		_, found := slices.BinarySearchFunc(l.keys, key, compareKeys)
+		return found
+	}
+	isName := func(other []byte) bool { return bytes.Equal(other, name) }
+	return lock.IsTake && (slices.ContainsFunc(lock.keys, sharesKey) || name != nil && slices.ContainsFunc(l.names, isName))
 }

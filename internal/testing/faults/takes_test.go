@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -165,6 +166,117 @@ func TestEachJobIsReceivedOrRemains(t *testing.T) {
 				r.audit(k)
 			}
 		})
+	}
+}
+
+var jobName = regexp.MustCompile(`job\d+`)
+
+// The pops share a commit, and every third worker leaves before it. Had a later pop kept the job that it first found, a gap would show.
+func TestWorkersThatStayGetTheFirstJobsOfAStack(t *testing.T) {
+	for _, atGateway := range []bool{false, true} {
+		t.Run(fmt.Sprint("atGateway=", atGateway), func(t *testing.T) {
+			r := startQueueRig(t)
+			const jobs = 100
+			var list []any
+			for i := range jobs {
+				list = append(list, fmt.Sprint("job", 100+i))
+			}
+			r.expect(fmt.Sprint(":", jobs), append([]any{"RPUSH", "q"}, list...)...)
+			primary := r.Primary("q")
+			door := primary
+			if atGateway {
+				door = r.Gateway
+			}
+			for _, seat := range r.Controllers {
+				seat.Pause()
+			}
+			r.network.cutOneWay(r.peers(primary), []string{primary.Name})
+			ways := [][]string{{"LPOP q"}, {"BLPOP q 0"}, {"LPOP q", "LPOP q", "LPOP q"}, {"LPOP q"}}
+			var workers []*worker
+			for i := range 24 {
+				workers = append(workers, r.startWorker(door, ways[i%len(ways)]...))
+			}
+			time.Sleep(200 * time.Millisecond) // the outcome must be the same if some have yet to arrive
+			for i := 0; i < len(workers); i += 3 {
+				_ = workers[i].Close()
+			}
+			r.network.heal()
+			var received []string
+			for i, w := range workers {
+				var own []string
+				_ = w.SetReadDeadline(time.Now().Add(testcluster.Patience))
+				for replies, left := resp.NewReader(w), len(w.commands); left > 0 && i%3 != 0; left-- {
+					reply, err := replies.ReadRaw()
+					if err != nil {
+						t.Fatal(err)
+					}
+					own = append(own, jobName.FindAllString(string(reply), -1)...)
+				}
+				if received = append(received, own...); !slices.IsSorted(own) {
+					t.Errorf("one pipeline got %s", own)
+				}
+			}
+			for _, seat := range r.Controllers {
+				seat.Resume()
+			}
+			slices.Sort(received)
+			left := jobName.FindAllString(r.startWorker(r.Gateway, "LRANGE q 0 -1").reply(), -1)
+			if all := append(received, left...); len(received) == 0 || len(all) != jobs || !slices.IsSorted(all) || len(slices.Compact(all)) != jobs {
+				t.Errorf("the workers got %s, and the list has %s", received, left)
+			}
+		})
+	}
+}
+
+// Other workers keep hanging up at every stage of a pop. A job that went back behind one that was delivered would come out of order.
+func TestBusyListStaysInOrderWhileWorkersLeave(t *testing.T) {
+	r := startQueueRig(t)
+	const jobs, steady, leaving = 3000, 24, 4
+	list := []any{"RPUSH", "q"}
+	for i := range jobs {
+		list = append(list, fmt.Sprint("job", 10_000+i))
+	}
+	r.expect(fmt.Sprint(":", jobs), list...)
+	doors := []*process{r.Gateway, r.Gateway, r.Gateway, r.Primary("q")}
+	var mu sync.Mutex
+	received, latest := map[string]bool{}, ""
+	var running, leavers sync.WaitGroup
+	var isEmpty atomic.Bool
+	for i := range steady {
+		w, pop := r.startWorker(doors[i%len(doors)]), [][]string{{"LPOP", "q"}, {"BLPOP", "q", "0.01"}, {"LPOP", "q"}}[i%3]
+		running.Go(func() {
+			for reader := resp.NewReader(w); !isEmpty.Load(); {
+				mu.Lock()
+				before := latest
+				mu.Unlock()
+				replies, err := exchange(w, reader, testcluster.Patience, slices.Repeat([][]string{pop}, 1+i%5/4))
+				own := jobName.FindAllString(fmt.Sprint(replies), -1)
+				mu.Lock()
+				for _, job := range own {
+					if job <= before || received[job] {
+						t.Errorf("%s came after %s, and has come before: %t", job, before, received[job])
+					}
+					before, latest, received[job] = job, max(latest, job), true
+				}
+				mu.Unlock()
+				if err != nil || len(own) == 0 && replies[0].String() == "_" {
+					isEmpty.Store(true)
+				}
+			}
+		})
+	}
+	for i := range leaving {
+		leavers.Go(func() {
+			for turn := 0; !isEmpty.Load(); turn++ {
+				w := r.startWorker(doors[i], "BLPOP q 0")
+				time.Sleep(time.Duration(turn%20) * 200 * time.Microsecond)
+				_ = w.Close()
+			}
+		})
+	}
+	running.Wait()
+	if leavers.Wait(); len(received) == 0 {
+		t.Error("no job was received")
 	}
 }
 

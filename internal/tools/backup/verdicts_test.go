@@ -19,7 +19,7 @@ func TestFirstVerdictPastTheCutDecidesATake(t *testing.T) {
 	var later []call.Entry
 	for i := range verdicts {
 		pop, _ := command.Parse([][]byte{[]byte("LPOP"), bytes.Repeat([]byte("q"), i+1)})
-		payload := command.NameTake(pop.AppendPayload(nil), []byte(names.Next()))
+		payload := command.NameTake(pop.AppendPayload(nil), []byte(names.Next()), nil)
 		var take command.Call
 		if err := take.Decode(payload); err != nil {
 			t.Fatal(err)
@@ -51,7 +51,7 @@ func TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered(t *testing.T) {
 	var records *twophase.Records
 	for i := range 3 {
 		pop, _ := command.Parse([][]byte{[]byte("LPOP"), []byte("q")})
-		payload := command.NameTake(pop.AppendPayload(nil), []byte(requestid.NewGenerator().Next()))
+		payload := command.NameTake(pop.AppendPayload(nil), []byte(requestid.NewGenerator().Next()), nil)
 		var take command.Call
 		if err := take.Decode(payload); err != nil {
 			t.Fatal(err)
