@@ -65,7 +65,7 @@ The end of a small disk fills more slowly, since a draw counts three times until
 
 - Primaries learn of each other's draws only as they apply them, or from the next report of free space. So from level 5 a raise after a stop is [claimed from every replica](bugs/D54.md#copies-at-once) first.
 - A few `LINSERT` or `LREM` may rewrite a long list, which the meter does not count. The primary checks the list's size before it logs the write, if the header is in memory. A script needs that check for the keys that it declares.
-- Below level 4 only the headers of a call's keys decide, so D80's and D91's old ways to fill a disk are open during an upgrade. [Chains of copies](bugs/D94.md) are followed.
+- Below level 4 only the headers of a call's keys decided, with [chains of copies](bugs/D94.md) followed. That code is gone, since [no cluster serves below level 5](one-release-back.md).
 
 ## Tests
 

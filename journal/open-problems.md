@@ -61,7 +61,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | `COPY` and `RENAME` across slots take four commits within one timeout, so syncs of a second get them refused. A script's 256 rounds share one timeout too | [V2](bugs/V2.md) |
 | Standing disk grants, of a sixteenth of the free space for each primary, reserve nothing | [D54](bugs/D54.md) |
 | A planned handover waits 40 s at most for a gateway. Costly writes are slowed for a backup only down to 1/128 of the time. That it then catches up is shown only in simulated time: a real one was still unready after 190 s | [V7](bugs/V7.md), [U7](bugs/U7.md) |
-| `XREADGROUP` needs write access, and `BITFIELD` with only `GET` more than `%R~`, unlike in Valkey. Release 0.3 calls a backup damaged if the level rose to 5 during it | Each was seen once, and has no test |
+| `XREADGROUP` needs write access, and `BITFIELD` with only `GET` more than `%R~`, unlike in Valkey. | Each was seen once, and has no test |
 | An import can't know of a server that nobody names while it runs. From Redis 8.8, a group's `entries-read` once differed | [T30](bugs/T30.md) |
 | 200,000 pipelined messages took 7 s, against 2 s with release 0.3, in one run on a crowded machine | [M32](bugs/M32.md) |
 
@@ -97,6 +97,5 @@ The first few were at a load of 200 to 900 on 32 cores.
 - One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.
 - Popping scripts on keys that blocks across slots lock made 437 calls, against over 6,000 without the blocks.
 - `survives_zone_loss` is briefly false during moves.
-- Below level 5, under costly writes, a restarted replica stayed unready for over 90 s. So it does with release 0.3 alone.
 - `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.
 - `TestRunningArchiverFollowsARollback` failed in 2 of 30 runs at a load of 470, apparently while no controller led.

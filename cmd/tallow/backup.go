@@ -76,15 +76,11 @@ func (c backupCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	// A nightly job must not take yesterday's interrupted backup for today's.
-	if !taken.Instant.IsZero() && began.Sub(taken.Instant) > c.ResumeWithin {
+	if began.Sub(taken.Instant) > c.ResumeWithin {
 		return fmt.Errorf("finished an earlier backup in %q, %s; it can be restored, but lacks the writes since, so back up again into a new folder",
 			c.Folder, describeInstant(taken.Manifest))
 	}
 	fmt.Printf("backed up to %q: %s\n", c.Folder, describeBackup(taken.Manifest))
-	if taken.Instant.IsZero() {
-		showProgress("WARNING the cluster is below feature level 4, so writes made meanwhile may be in some partitions and not in others; " +
-			"stop the writers and back up again, or do so after the upgrade")
-	}
 	return nil
 }
 

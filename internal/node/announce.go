@@ -81,7 +81,7 @@ func (a *UserAnnouncer) Announce(ctx context.Context, committed *clustermap.Map)
 	if len(silent) == 0 {
 		return nil
 	}
-	if len(silent) == 1 && seemsStopped && committed.Level >= clustermap.Level5 {
+	if len(silent) == 1 && seemsStopped {
 		select {
 		case <-time.After(vouchedFor):
 			return nil

@@ -56,9 +56,6 @@ func (n *Node) dialForSweeps(primary clustermap.Member) (*peer.Conn, error) {
 // detoursTo picks among the primary's own backups, which it is known to reach.
 func (n *Node) detoursTo(primary clustermap.Member) (ways []clustermap.Member) {
 	m := n.Map()
-	if m.Level < clustermap.Level5 {
-		return nil
-	}
 	known := map[clustermap.Member]bool{n.self: true}
 	for _, p := range m.Partitions {
 		for _, backup := range p.Backups() {

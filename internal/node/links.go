@@ -84,6 +84,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	switch purpose := conn.Remote().Purpose; {
 	case purpose == transfer.Purpose:
 		err = n.serveTransfers(conn)
+	case conn.Remote().Level < clustermap.OldestLevel:
+		err = clustermap.ErrOldRelease
 	case purpose == survey.Purpose:
 		err = survey.Serve(conn, n.answerSurvey)
 	case purpose == purposeUsers && !errors.Is(err, errOtherHistory): // an admin command may call too

@@ -311,9 +311,11 @@ func (n *Node) adoptMap(next *clustermap.Map) {
 	n.updateDialers()
 }
 
-// checkCurrent explains why this process must stop, if the map no longer names it (R2).
+// checkCurrent explains why this process must stop, if the map no longer names it (R2), or has a level that it can't serve at.
 func (n *Node) checkCurrent(m *clustermap.Map) error {
 	switch self := m.Node(n.self.Node); {
+	case m.CheckServable() != nil:
+		return m.CheckServable()
 	case self.Removed:
 		return ErrRemoved
 	case self.Member() != n.self && self.PeerAddr == n.config.PeerAddr && len(m.Eras) > 0 && m.Eras[0].From > n.admitted.Version:

@@ -74,7 +74,7 @@ func (a *auditor) recount(p clustermap.PartitionID, name []byte) {
 	switch leader := m.Partitions[p].Leader; {
 	case leader == n.self:
 		a.proposeRecount(p, name)
-	case m.Level >= clustermap.Level5 && m.Node(leader.Node) != nil:
+	case m.Node(leader.Node) != nil:
 		a.send(leader, purposeRecount, wire.AppendBytes(wire.AppendUint(nil, uint64(p)), name))
 	}
 }
@@ -94,7 +94,7 @@ func (a *auditor) receiveRecount(conn *peer.Conn) error {
 func (a *auditor) proposeRecount(p clustermap.PartitionID, name []byte) {
 	n, payload := a.node, call.RecountPayload(name)
 	n.Post(func() {
-		if n.life.Err() == nil && n.store.Partition(p).Settings().Level >= clustermap.Level5 {
+		if n.life.Err() == nil {
 			n.host.Propose(p, payload)
 		}
 	})

@@ -63,9 +63,6 @@ func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) 
 	frame := parsed.AppendPayload([]byte{scriptsCommand})
 	for {
 		if m := l.node.Map(); m != nil && m.Created() {
-			if level := m.Settings().Level; level < parsed.Spec.Level { // an older node would not know the connection's purpose
-				return resp.Value{}, command.Lookup([]byte("script")).TooNewFor(level)
-			}
 			reply, err := l.askPrimary(ctx, clustermap.SlotOf(parsed.Key).Partition(len(m.Partitions)), frame)
 			switch message := resp.ErrorMessage(reply); {
 			case err != nil || message == errNotPrimary:

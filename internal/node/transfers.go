@@ -103,11 +103,8 @@ func (n *Node) sendPartition(request transfer.Request, conn *peer.Conn) error {
 	}
 	snapshot.ReadSideBySide()
 	out := bufio.NewWriterSize(pacedWriter{n.life, &n.copier.pace.output, new(outgoingCopy), conn}, copyChunk)
-	if request.Verb == transfer.VerbBase {
-		_, err := snapshot.WriteTo(out)
-		return errors.Join(err, out.Flush())
-	}
-	return errors.Join(transfer.Export(out, snapshot), out.Flush())
+	_, err := snapshot.WriteTo(out)
+	return errors.Join(err, out.Flush())
 }
 
 func writeTransferReply(conn *peer.Conn, reply transfer.Reply) error {
@@ -138,9 +135,7 @@ func (n *Node) probe(request transfer.Request) (transfer.Reply, *snapshot.Snapsh
 			reply = stoppingReply
 		default:
 			snapshot = n.engine.Snapshot(request.Partition)
-			if request.Verb == transfer.VerbBase {
-				n.host.Tap(request.Reader).Keep(clustermap.LogPosition{Partition: request.Partition, Position: snapshot.Position()})
-			}
+			n.host.Tap(request.Reader).Keep(clustermap.LogPosition{Partition: request.Partition, Position: snapshot.Position()})
 		}
 	})
 	if !ended {

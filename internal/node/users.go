@@ -132,8 +132,6 @@ func (n *Node) keepUsersCurrent(ctx context.Context) {
 	for ctx.Err() == nil {
 		switch links := n.allLinks.Load(); {
 		case n.heardControllersWithin(users.LongestPoll):
-		case n.Map().Level < clustermap.Level5: // its peers may not know the question
-			n.users.Renew(time.Now())
 		case links != nil:
 			for _, i := range rand.Perm(len(*links))[:min(len(*links), peersAskedForUsers)] {
 				n.tasks.Go(func() { n.checkUsersWith(ctx, (*links)[i].member) })

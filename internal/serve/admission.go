@@ -52,7 +52,7 @@ type pending struct {
 	// diskNeed and stops are those of a write's Call, which it gives up when it is logged.
 	diskNeed int64
 	stops    int
-	// claim is set, from clustermap.Level5, once the write has exceeded a grant.
+	// claim is set once the write has exceeded a grant.
 	claim *replica.Claim
 	// followsPush says that a waiter has been woken for an entry that is not applied yet.
 	followsPush bool

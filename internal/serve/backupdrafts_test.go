@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 func TestBackupAcceptsOnlyADraftOfAStateThatThePrimaryHad(t *testing.T) {
@@ -16,11 +15,6 @@ func TestBackupAcceptsOnlyADraftOfAStateThatThePrimaryHad(t *testing.T) {
 		"it ran ahead of the primary": func(_ *partition, q *call.Request) { q.Draft.At.Seq++ },
 		"its index is of old":         func(_ *partition, q *call.Request) { q.Index.Epoch-- },
 		"the copy is damaged":         func(r *partition, _ *call.Request) { r.host.Distrust(r.id) },
-		"the level is too low": func(r *partition, _ *call.Request) {
-			next := *r.host.Map()
-			next.Version, next.Level = next.Version+1, clustermap.Level3
-			r.host.SetMap(&next)
-		},
 		"its own read is held": func(r *partition, _ *call.Request) {
 			r.host.Submit(&call.Request{Conn: 7, AtBackup: true, Payload: []byte("call")})
 		},

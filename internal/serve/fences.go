@@ -37,7 +37,7 @@ func (a *admission) raiseFence(c *call.Call) {
 // fence is called before a request is logged. It marks the request as fenced if its script is, and reports whether it is
 // marked.
 func (a *admission) fence(p *pending) bool {
-	if len(a.fences) > 0 && p.Write && p.Take == nil && p.Call.Step == nil && a.replica.LoggedLevel() >= clustermap.Level5 {
+	if len(a.fences) > 0 && p.Write && p.Take == nil && p.Call.Step == nil {
 		if script := firstScript(p.Call); script != nil && a.fences[script.ScriptDigest()] > 0 {
 			_, b := inputsOf(p.Request, p.Call)
 			b.Fenced = true

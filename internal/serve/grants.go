@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
@@ -56,7 +55,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 			p.Lookup.After = r.End().Seq
 		}
 		// One that has stopped for a lock or an answer has nothing to claim.
-		if p.diskNeed > 0 && r.lead != nil && r.LoggedLevel() >= clustermap.Level5 {
+		if p.diskNeed > 0 && r.lead != nil {
 			p.claim = new(replica.Claim)
 		}
 	}

@@ -29,6 +29,8 @@ func newGrantingPrimary() *grantingPrimary {
 
 func (p *grantingPrimary) AwaitsDiskSpace(clustermap.PartitionID, *call.Call) bool { return p.waits }
 
+func (*grantingPrimary) DiskClaimOf(*call.Call) call.DiskClaim { return call.DiskClaim{} }
+
 func (p *grantingPrimary) Admit(_ clustermap.PartitionID, c *call.Call, _ int64, reply *call.Reply) bool {
 	if p.stopped || c.DiskNeed > 0 {
 		c.Grant = call.GrantPayload(clustermap.DiskGrant{Growth: c.DiskNeed})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -35,7 +34,7 @@ var (
 func (a *admission) awaitsLookup(request *call.Request, c *call.Call) bool {
 	r := a.replica
 	switch {
-	case request.Lookup != nil || r.LoggedLevel() < clustermap.Level5:
+	case request.Lookup != nil:
 	case c.LacksCounts():
 		lookup := &call.SubscriberLookup{Open: true}
 		request.Lookup = lookup

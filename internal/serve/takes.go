@@ -22,7 +22,7 @@ const longestDoubt = 5 * time.Minute
 // judgeTake makes a prepared take final if the replicas could not lock for it.
 func (a *admission) judgeTake(p *pending) {
 	r := a.replica
-	if p.Take != nil && (r.LoggedLevel() < clustermap.Level5 || len(p.Payload) > twophase.MaxTakeBytes ||
+	if p.Take != nil && (len(p.Payload) > twophase.MaxTakeBytes ||
 		r.host.Machine.ReplyBytes(r.id, p.Call) > twophase.MaxVoteBytes) {
 		p.Take = nil
 	}

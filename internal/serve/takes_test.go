@@ -90,12 +90,6 @@ func TestTakesDoNotKeepAFlushWaitingForEver(t *testing.T) {
 	p.expectEnded(t, p.deliver(first), flush, later)
 }
 
-func TestTakeIsFinalBelowLevel5(t *testing.T) {
-	p := newSuccessor()
-	p.fixture.SetLevels(clustermap.Level4, clustermap.Level4)
-	p.expectEnded(t, p.take(), p.take())
-}
-
 func TestWriteDoesNotWaitForAWholeLineOfTakes(t *testing.T) {
 	for _, line := range []string{"DEL wallet", "EVAL return 1 wallet", "LMOVE wallet {wallet}2 LEFT LEFT"} {
 		p := newSuccessor()

@@ -110,18 +110,8 @@ func (k *Keeper) step() int64 {
 // isLeap reports whether a step is too large to follow. One that undoes a step back is not.
 func isLeap(step int64, m *clustermap.Map) bool { return step > maxStep+m.Clock.SetBack }
 
-// needsAcceptance also holds for a step that would age keys, as one forward does below Level5.
-func needsAcceptance(step int64, m *clustermap.Map) bool {
-	return isLeap(step, m) || m.Level < clustermap.Level5 && step > m.Clock.SetBack+control.ClockTolerance
-}
-
 // acceptedStep leaves out of a step forward the time that an operator says has truly passed, so that keys age by it.
-func acceptedStep(step int64, m *clustermap.Map) int64 {
-	if m.Level < clustermap.Level5 {
-		return step
-	}
-	return min(step, m.Clock.SetBack)
-}
+func acceptedStep(step int64, m *clustermap.Map) int64 { return min(step, m.Clock.SetBack) }
 
 // followAt returns when a step has lasted long enough for every request ID from before it to have had its time.
 func (k *Keeper) followAt(m *clustermap.Map) time.Time {
@@ -150,7 +140,7 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 		k.dispute = dispute{}
 	case k.confirmed:
 		k.known, k.offset, k.dispute = true, walls, dispute{}
-		if k.accepted != nil && m.Clock.SetBack != 0 && m.Level >= clustermap.Level4 {
+		if k.accepted != nil && m.Clock.SetBack != 0 {
 			return &clustermap.ClockChange{Settles: true}
 		}
 	case !k.known:
@@ -158,7 +148,7 @@ func (k *Keeper) Count(now time.Time, m *clustermap.Map) *clustermap.ClockChange
 		k.dispute = dispute{walls, now}
 	case k.accepted != nil:
 		return k.propose(walls, acceptedStep(walls-k.offset, m))
-	case !now.Before(k.followAt(m)) && !needsAcceptance(k.step(), m):
+	case !now.Before(k.followAt(m)) && !isLeap(k.step(), m):
 		if broken.Rule("clocks that are put right are not followed back") && walls < k.offset {
 			return nil
 		}

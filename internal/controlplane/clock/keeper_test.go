@@ -182,24 +182,18 @@ func TestLeapForwardIsFollowedOnlyWhenAccepted(t *testing.T) {
 }
 
 func TestOnlyAnAcceptedStepForwardAgesKeys(t *testing.T) {
-	for level, stepped := range map[clustermap.Level]time.Duration{clustermap.Level4: day, clustermap.Level5: 0} {
-		r := newRig(t, "abc")
-		r.m.Level = level
-		r.runAll(time.Second, 0)
-		if r.runAll(time.Minute, day); level < clustermap.Level5 { // whose partitions age by any step
-			r.runAll(2*retention, day)
-		}
-		r.expect(0, day)
-		r.accept(nil)
-		r.runAll(time.Second, day)
-		r.expect(day, 0)
-		r.expectStepped(stepped)
-	}
+	r := newRig(t, "abc")
+	r.runAll(time.Second, 0)
+	r.runAll(time.Minute, day)
+	r.expect(0, day)
+	r.accept(nil)
+	r.runAll(time.Second, day)
+	r.expect(day, 0)
+	r.expectStepped(0)
 }
 
 func TestAcceptedReturnAgesNoKeyAfterAnEarlierStep(t *testing.T) {
 	r := newRig(t, "abc")
-	r.m.Level = clustermap.Level5
 	for _, clock := range []time.Duration{0, day, day - time.Hour} {
 		r.runAll(retention+time.Second, clock)
 	}

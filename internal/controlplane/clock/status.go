@@ -56,7 +56,7 @@ func (k *Keeper) Status(now time.Time, m *clustermap.Map) Status {
 	}
 	step := k.step()
 	if step != 0 {
-		status.Step, status.FollowsIn, status.Leap = step, max(k.followAt(m).Sub(now), 0), needsAcceptance(step, m)
+		status.Step, status.FollowsIn, status.Leap = step, max(k.followAt(m).Sub(now), 0), isLeap(step, m)
 	}
 	for _, machine := range slices.Sorted(maps.Keys(poll.wallOf)) {
 		if wall := poll.wallOf[machine]; !control.ClocksAgree(wall, k.offset+step) {

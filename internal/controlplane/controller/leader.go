@@ -152,7 +152,9 @@ func (l *leader) next() *failover.Command {
 	case !l.begun:
 		l.begun = true
 		return &failover.Command{Founding: &founding}
-	case m.Level < clustermap.Level5 || !m.Created():
+	case m.Level < clustermap.OldestLevel:
+		return l.stepUp()
+	case !m.Created():
 		c.sleep.wokeAt = time.Time{}
 	case !c.sleep.wokeAt.IsZero():
 		return &failover.Command{WokeAt: c.now.Unix()}
@@ -169,6 +171,15 @@ func (l *leader) next() *failover.Command {
 		command.Level = max(command.Level, l.director.LevelFor(command.Order))
 	}
 	return command
+}
+
+// stepUp raises a cluster that an older release has left, before anything else is decided. That can't be undone, so it
+// waits for a node to register or an operator to give an order. Until then the controllers can go back to that release.
+func (l *leader) stepUp() *failover.Command {
+	if len(l.orders) == 0 && !slices.ContainsFunc(l.core.links, func(link *nodeLink) bool { return link.registering }) {
+		return nil
+	}
+	return &failover.Command{Level: clustermap.OldestLevel}
 }
 
 // nextWhileLost refuses orders, and returns a rebuild once there can be one.

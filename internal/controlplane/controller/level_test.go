@@ -16,7 +16,7 @@ func TestAbsentControllerHoldsBackANewClusterOnlyIfKnownToBeOlder(t *testing.T) 
 	}{
 		"late":        {func(*seatWatch) {}, clustermap.NewestLevel},
 		"never heard": {func(w *seatWatch) { *w = seatWatch{} }, clustermap.NewestLevel},
-		"older":       {func(w *seatWatch) { w.Level = clustermap.Level4 }, clustermap.Level4},
+		"older":       {func(w *seatWatch) { w.Level = clustermap.OldestLevel }, clustermap.OldestLevel},
 	} {
 		w := newWorld(t, 1, 3)
 		w.await(time.Second, "group", w.whole)

@@ -182,15 +182,26 @@ func (s *server) dialMember(ctx context.Context, seat Seat) {
 }
 
 func (s *server) serveLink(conn *peer.Conn) {
-	switch conn.Remote().Purpose {
-	case purposeMember:
-		s.serveMember(conn)
-	case purposeNode:
-		s.serveNode(conn)
-	case purposeAdmin:
+	switch remote := conn.Remote(); {
+	case remote.Purpose == purposeAdmin: // which gets any refusal with each reply
 		s.serveAdmin(conn)
+	case remote.Level < clustermap.OldestLevel:
+		s.refuseOldRelease(conn)
+	case remote.Purpose == purposeMember:
+		s.serveMember(conn)
+	case remote.Purpose == purposeNode:
+		s.serveNode(conn)
 	default:
 		s.complain("refused a link that was not meant for a controller", "from", conn.RemoteAddr())
+	}
+}
+
+// refuseOldRelease keeps a controller or a node out. A node shows the reason, and exits with it unless it is serving already.
+func (s *server) refuseOldRelease(conn *peer.Conn) {
+	s.complain("refused a process of an old release", "from", conn.RemoteAddr(), "it_is", conn.Remote().Sender, "error", clustermap.ErrOldRelease)
+	if conn.Remote().Purpose == purposeNode {
+		_ = conn.WriteFrame(encode(Notice{Refusal: refusalOf(clustermap.ErrOldRelease)}))
+		receiveAll(conn, func(*NodeMessage) {}) // closing with its messages unread could discard the refusal
 	}
 }
 

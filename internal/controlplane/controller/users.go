@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,11 +39,11 @@ func (e UserEditor) Change(ctx context.Context, edit func(acl.Table) error) (*cl
 		return nil, err
 	}
 	defer link.Close()
-	if err := failover.CheckUsersAllowed(whole.Level, len(whole.Partitions) > 0); err != nil { // an older controller would pass over the order
-		return nil, err
-	}
 	m, err := new(clustermap.Map).Apply(whole)
 	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(m.CheckServable(), failover.CheckUsersAllowed(m)); err != nil {
 		return nil, err
 	}
 	for e.Base == nil || *e.Base == (clustermap.Stamp{Era: m.Stamp().Era, Version: m.Users.Changed}) {

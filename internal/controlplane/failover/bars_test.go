@@ -59,8 +59,7 @@ func TestNodeStartedAfterAChangeOfSecretIsNotBarred(t *testing.T) {
 	s.restartWith(spare, clustermap.Access{Password: 3})
 	s.expectBars(none, none, none, clustermap.OtherPassword)
 
-	s.apply(&Command{Level: clustermap.Level4})
-	s.mustOrder(Order{Users: &clustermap.Users{Table: []byte("users"), OwnPassword: true}})
+	s.mustOrder(Order{Users: &clustermap.Users{OwnPassword: true}})
 	s.expectBars(none, none, none, none)
 }
 

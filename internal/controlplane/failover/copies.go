@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"errors"
 	"fmt"
 
 	"lanternfall.example/tallow/internal/controlplane/placement"
@@ -11,15 +10,12 @@ import (
 // A change of the number of copies is one number in the map. The steward then moves each partition to a
 // target of that size, and its primary changes the quorum (R17).
 
-// ErrCopiesNeedLevel refuses a quorum that some process could not read.
-var ErrCopiesNeedLevel = errors.New("five copies need feature level 4; upgrade every controller and node first")
-
 func (s *State) checkCopies(copies int) error {
 	if err := clustermap.CheckCopies(copies); err != nil || copies <= s.Map.Copies() {
 		return err
 	}
-	if s.Map.Level < clustermap.Level4 {
-		return ErrCopiesNeedLevel
+	if hasOnlyThreeCopies(s.Map.Level) {
+		return errCopiesNeedLevel
 	}
 	machines := make(map[string]bool)
 	for _, node := range s.Map.Nodes {

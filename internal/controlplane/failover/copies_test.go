@@ -11,8 +11,9 @@ import (
 
 func TestFiveCopiesNeedTheLevelAndFiveMachines(t *testing.T) {
 	s := newScript(t)
+	s.state.Map.Level = clustermap.Level3 // as while an old log is replayed
 	refusal := func(order Order) error { return s.apply(&Command{Order: &order}).OrderErr }
-	if err := refusal(Order{Copies: 5}); !errors.Is(err, ErrCopiesNeedLevel) {
+	if err := refusal(Order{Copies: 5}); !errors.Is(err, errCopiesNeedLevel) {
 		t.Errorf("below level 4: %v", err)
 	}
 	s.apply(&Command{Level: clustermap.Level4})

@@ -82,7 +82,7 @@ func (e *edit) noteStart(node *clustermap.Node, r control.Registration) {
 	disk := &e.Disks[node.ID-1]
 	run, named := Run{ID: r.Disk, Durable: r.Durable}, e.namedInSets(node.ID)
 	switch {
-	case e.Map.Level < clustermap.Level2:
+	case keepsOneRunPerDisk(e.Map.Level):
 		if disk.IntactSince == 0 || r.Disk != disk.ID || r.Durable < disk.Durable {
 			disk.IntactSince = e.LastIncarnation
 		}

@@ -12,7 +12,7 @@ import (
 
 // fallenDormant waits for the end of a census, since the map may be older than the node's last replica.
 func (d *Director) fallenDormant() (members []clustermap.Member) {
-	if d.state.Map.Level < clustermap.Level5 || !d.state.Map.Created() || len(d.state.Doubts)+len(d.state.Failovers) > 0 {
+	if !d.state.Map.Created() || len(d.state.Doubts)+len(d.state.Failovers) > 0 {
 		return nil
 	}
 	for i, node := range d.state.Map.Nodes {

@@ -26,8 +26,8 @@ type Witnesses struct {
 // Doubt holds every partition at a founding, and keeps to the witnesses of one that is held already. suspect says that
 // the controllers' folders show cause. Below Level5 it takes that, since no partition could then do without a witness.
 func (s *State) Doubt(suspect bool) {
-	counted := s.Map.Level >= clustermap.Level5
-	if s.Map.Level < clustermap.Level4 || !s.Map.Created() || !suspect && (!counted || broken.Rule("R15 only a suspect founding holds partitions")) {
+	counted := !takesNoCensus(s.Map.Level)
+	if holdsNoPartition(s.Map.Level) || !s.Map.Created() || !suspect && (!counted || broken.Rule("R15 only a suspect founding holds partitions")) {
 		return
 	}
 	if counted {

@@ -101,7 +101,7 @@ func (s *State) onSeparateMachines(set []clustermap.Member) bool {
 	if broken.Rule("R13 the controllers accept any set") {
 		return true
 	}
-	return s.Map.Level < clustermap.Level2 || !slices.ContainsFunc(set, func(member clustermap.Member) bool {
+	return acceptsAnySet(s.Map.Level) || !slices.ContainsFunc(set, func(member clustermap.Member) bool {
 		return s.Map.MachineTaken(set, member.Node)
 	})
 }
@@ -109,7 +109,7 @@ func (s *State) onSeparateMachines(set []clustermap.Member) bool {
 // addsEmptyCopy reports whether a late request would bring in a superseded process for which no folder vouches
 // any more (R7). It would count as a bad disk in the next failover, though none need have gone bad.
 func (s *State) addsEmptyCopy(p *clustermap.Partition, set []clustermap.Member) bool {
-	return s.Map.Level >= clustermap.Level2 && slices.ContainsFunc(set, func(member clustermap.Member) bool {
+	return !acceptsAnySet(s.Map.Level) && slices.ContainsFunc(set, func(member clustermap.Member) bool {
 		vouched := s.Map.Current(member) || s.Disks[member.Node-1].holds(member.Incarnation)
 		return !vouched && !slices.Contains(p.InSync, member)
 	})

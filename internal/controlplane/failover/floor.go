@@ -63,7 +63,7 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 	// committed entry. R8: each gives a floor, and reaching any floor is enough.
 	f.lowerFloor(f.recordedAnswers(p.InSync[:1], 1))
 	f.lowerFloor(f.recordedAnswers(p.Backups(), broken.If("R6 one backup's answer is enough", 1, p.SealingQuorum())))
-	primaryHasAll := m.Level >= clustermap.Level2 && (!f.Rebuilt || broken.Rule("R6 the first member of a rebuilt set passes for the primary"))
+	primaryHasAll := !failsOverWithinTheSet(m.Level) && (!f.Rebuilt || broken.Rule("R6 the first member of a rebuilt set passes for the primary"))
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Recorded, f.Latest))
 	// A recorded answer may name an uncommitted tail that has since been lost with its disk.
 	f.lowerFloor(answersOfAll(p, primaryHasAll, f.Latest, f.Recorded))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
@@ -19,7 +18,7 @@ var (
 // only if over a quorum of machines have gone back, as they do when an operator goes back on purpose.
 func (d *Director) dismiss(r control.Registration) error {
 	m := d.state.Map
-	if !r.GivenUp || m.Generation() == 0 || m.Level < clustermap.Level5 {
+	if !r.GivenUp || m.Generation() == 0 {
 		return nil
 	}
 	d.givenUp[r.Machine] = true

@@ -14,7 +14,7 @@ func date(unixSeconds int64) uint32 {
 // leap returns a version or an epoch beyond any that has followed from, which includes the time up to dated. It also returns
 // the date that the result includes, so that all the leaps of one history together add each second once.
 func leap[Number ~uint64](m *clustermap.Map, from Number, dated uint32, unixSeconds int64) (Number, uint32) {
-	if m.Level < clustermap.Level5 {
+	if leapsWithoutTime(m.Level) {
 		return from + rebuildGap, 0
 	}
 	now := max(date(unixSeconds), dated)

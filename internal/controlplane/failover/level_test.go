@@ -7,9 +7,9 @@ import (
 )
 
 func TestClusterIsCreatedAtItsMembersLevel(t *testing.T) {
-	m := &clustermap.Map{Level: clustermap.OldestLevel, Nodes: []*clustermap.Node{{Level: clustermap.NewestLevel}, {Level: clustermap.Level4}}}
+	m := &clustermap.Map{Level: clustermap.Level2, Nodes: []*clustermap.Node{{Level: clustermap.NewestLevel}, {Level: clustermap.OldestLevel}}}
 	d := &Director{state: &State{Map: m}, ControllersLevel: clustermap.NewestLevel}
-	if got := d.LevelFor(&Order{Init: new(Init), Copies: clustermap.LeastCopies}); got != clustermap.Level4 {
+	if got := d.LevelFor(&Order{Init: new(Init), Copies: clustermap.LeastCopies}); got != clustermap.OldestLevel {
 		t.Errorf("the cluster is created at level %d", got)
 	}
 }

@@ -47,7 +47,7 @@ func CheckMembership(m *clustermap.Map, changes []Membership, unreachable []clus
 		draining[change.Node] = change.Draining
 	}
 	for _, node := range m.Nodes {
-		down := node.Down && !broken.Rule("repair a drain counts dead machines") && m.Level >= clustermap.Level2
+		down := node.Down && !broken.Rule("repair a drain counts dead machines") && !placesNaively(m.Level)
 		if !node.Removed && !node.Draining && !draining[node.ID] && !down && !slices.Contains(unreachable, node.ID) {
 			machines[node.Machine] = true
 		}
@@ -166,7 +166,7 @@ func (s *State) checkTarget(r Retarget) error {
 	if needed := min(len(s.Goals[r.Partition].Target), s.Map.Copies()); len(r.Goal.Target) < needed {
 		return fmt.Errorf("a partition needs %d nodes, not %d", needed, len(r.Goal.Target))
 	}
-	if s.Map.Level < clustermap.Level2 || r.Goal.Cause == placement.Operator || broken.Rule("repair a move is refused if it leaves two replicas on a machine") {
+	if placesNaively(s.Map.Level) || r.Goal.Cause == placement.Operator || broken.Rule("repair a move is refused if it leaves two replicas on a machine") {
 		return r.Goal.Target.Check(s.Map)
 	}
 	return r.Goal.Target.CheckAfter(s.Map, s.Goals[r.Partition].Target)

@@ -17,7 +17,7 @@ import (
 const introducers = 2
 
 func (e *edit) noteNewcomer(node clustermap.NodeID) {
-	if e.Map.Level < clustermap.Level5 || !e.Map.Created() {
+	if takesNoCensus(e.Map.Level) || !e.Map.Created() {
 		return
 	}
 	if e.Newcomers == nil {

@@ -94,7 +94,7 @@ func (e *edit) initialise(init *Init, copies int) error {
 	}
 	// A node may have joined since the partitions were placed, and they were dealt out evenly whatever the nodes' sizes.
 	joined := len(placement.Load(init.Targets)) < len(m.Nodes) && len(init.Targets) >= len(m.Nodes)
-	if joined || m.Level >= clustermap.Level2 && placement.DifferInMemory(m.Nodes) {
+	if joined || !placesNaively(m.Level) && placement.DifferInMemory(m.Nodes) {
 		e.askForBalance()
 	}
 	return nil

@@ -24,7 +24,7 @@ func (p Parting) divides(a, b clustermap.NodeID) bool {
 // noteParting leaves out the mates that are in a set with node. That set is from before they shared the machine (R13),
 // so every map in which they did shows the machine as crowded.
 func (e *edit) noteParting(node clustermap.NodeID, from string) {
-	if e.Map.Level < clustermap.Level5 || !e.Map.Created() || e.Map.Node(node).Machine == from {
+	if takesNoCensus(e.Map.Level) || !e.Map.Created() || e.Map.Node(node).Machine == from {
 		return
 	}
 	parting := Parting{Node: node, Version: e.Map.Version}

@@ -21,7 +21,7 @@ func (d *Director) hearPeerMark(mark control.PeerMark) {
 func (d *Director) awaitsPeers(r control.Registration) bool {
 	m := d.state.Map
 	node := m.NodeNamed(r.Name)
-	if node == nil || m.Level < clustermap.Level5 || !m.Created() || d.now.Sub(d.askedAt) >= silentAfter {
+	if node == nil || !m.Created() || d.now.Sub(d.askedAt) >= silentAfter {
 		return false
 	}
 	d.nodes[node.ID-1].restarted = true

@@ -34,7 +34,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	m.Eras, m.Controllers = leapVersions(base, m.Version, founding.Era, unixSeconds), founding.Controllers
 	m.Version = m.Eras[1].From
 	m.Nodes, m.Partitions = nil, nil
-	if m.Level >= clustermap.Level4 { // they replace any that a node has from another history
+	if !hasNoUsers(m.Level) { // they replace any that a node has from another history
 		m.Users.Changed = m.Version
 	}
 
@@ -75,7 +75,7 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 		}
 		s.Failovers[p.ID].Saved = savedSet(base, p)
 	}
-	if m.Level >= clustermap.Level5 {
+	if !takesNoCensus(m.Level) {
 		s.doubtBase(base, offers)
 	}
 	return s

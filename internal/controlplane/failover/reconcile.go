@@ -94,7 +94,7 @@ func (s *State) successorFor(p *clustermap.Partition) clustermap.NodeID {
 
 // mayTakeOver is true of a node that is in sync, and of one that is kept out, unless the primary has no time to see it catch up.
 func (s *State) mayTakeOver(p *clustermap.Partition, node clustermap.NodeID) bool {
-	return InSync(s.Map, p, node) || s.keptOut(p, node) && s.Map.Level >= clustermap.Level2 && !s.Map.Node(p.Leader.Node).Stopping
+	return InSync(s.Map, p, node) || s.keptOut(p, node) && !failsOverWithinTheSet(s.Map.Level) && !s.Map.Node(p.Leader.Node).Stopping
 }
 
 // keptOut reports whether a node may be unable to join the set however level it is: another

@@ -71,7 +71,7 @@ func (e *edit) force(r Recovery, unixSeconds int64) {
 // forcedDate returns where the epochs of the next generation start. Old folders may have been forced into that generation
 // before, and know nothing of it. So from Level5 that is at the time, above the epochs that it has had.
 func (s *State) forcedDate(unixSeconds int64) uint32 {
-	if s.Map.Level < clustermap.Level5 {
+	if leapsWithoutTime(s.Map.Level) {
 		return 0
 	}
 	return date(unixSeconds)

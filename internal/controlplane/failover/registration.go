@@ -15,7 +15,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 		return clustermap.Member{}, err
 	}
 	known := e.Map.NodeNamed(r.Name)
-	if known == nil || known.Name != r.Name && r.Level < clustermap.Level2 { // release 0.1 took the name as it was
+	if known == nil || known.Name != r.Name && takesNamesAsGiven(r.Level) {
 		m := e.changeMap()
 		known = &clustermap.Node{ID: clustermap.NodeID(len(m.Nodes) + 1), Name: r.Name}
 		m.Nodes, e.Disks = append(m.Nodes, known), append(e.Disks, DiskRecord{})
@@ -61,7 +61,7 @@ func (s *State) vet(r control.Registration) error {
 	case r.Level < s.Map.Level:
 		return fmt.Errorf("the cluster is at feature level %d, and the build of %q supports only %d; run a newer Tallow there",
 			s.Map.Level, r.Name, r.Level)
-	case r.Level >= clustermap.Level2 && s.otherSpelling(r.Name) != "": // release 0.1 admitted it
+	case !takesNamesAsGiven(r.Level) && s.otherSpelling(r.Name) != "":
 		return fmt.Errorf("the cluster has a node named %q; spell --name that way, or choose one that differs from it in more than case", s.otherSpelling(r.Name))
 	case s.wasRemoved(r):
 		return fmt.Errorf("%q %w; give it an empty --dir if it is to join again", r.Name, ErrRemoved)

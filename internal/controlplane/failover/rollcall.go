@@ -10,7 +10,7 @@ import (
 // callRoll marks every node of a new era's first map as absent. One that has missed earlier eras stays absent since those.
 // Removed nodes count too, since clients keep their addresses as seeds.
 func callRoll(m *clustermap.Map, last clustermap.Incarnation) {
-	if m.Level < clustermap.Level4 {
+	if holdsNoPartition(m.Level) {
 		return
 	}
 	roll := clustermap.RollCall{Changed: m.Version}

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"unicode"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
@@ -25,7 +24,7 @@ func (s *State) otherSpelling(name string) string {
 // two machines for one costs at worst a place for replicas, but to take one for two can lose writes.
 func (s *State) machineOf(r control.Registration) string {
 	machine := r.Machine
-	if r.Level < clustermap.Level2 { // release 0.1 took the name as it was
+	if takesNamesAsGiven(r.Level) {
 		return machine
 	}
 	for _, node := range s.Map.Nodes {

@@ -49,7 +49,7 @@ func mergeUsers(rebuilt, base *clustermap.Map, others []*control.HeldUsers) {
 			merged.add(newUserMerge(held), originStamp(rebuilt))
 		}
 	}
-	if len(merged.histories) == 1 || rebuilt.Level < clustermap.Level4 {
+	if len(merged.histories) == 1 || hasNoUsers(rebuilt.Level) {
 		return
 	}
 	rebuilt.Users = clustermap.Users{Changed: rebuilt.Version, OwnPassword: merged.ownPassword}

@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -11,38 +10,29 @@ import (
 
 // Refusals of an order that sets the users.
 var (
-	ErrUsersChanged   = errors.New("the users have changed meanwhile")
-	errUsersNeedLevel = errors.New("users need feature level 4; upgrade every controller and node first")
-	errUsersNeedInit  = errors.New("users can be set only after `tallow init`")
+	ErrUsersChanged  = errors.New("the users have changed meanwhile")
+	errUsersNeedInit = errors.New("users can be set only after `tallow init`")
 )
 
 // CheckUsersAllowed says why a cluster cannot keep users yet, if it cannot.
-func CheckUsersAllowed(level clustermap.Level, created bool) error {
-	switch {
-	case !created:
+func CheckUsersAllowed(m *clustermap.Map) error {
+	if !m.Created() {
 		return errUsersNeedInit
-	case level < clustermap.Level4:
-		return errUsersNeedLevel
 	}
 	return nil
 }
 
-// setUsers counts even a change that alters nothing, from Level5 on. A delayed one that names the same base must fail,
+// setUsers counts even a change that alters nothing. A delayed one that names the same base must fail,
 // or it could make a user just after a deletion that found none.
 func (e *edit) setUsers(users clustermap.Users, era clustermap.EraID) error {
-	if err := CheckUsersAllowed(e.Map.Level, e.Map.Created()); err != nil {
+	if err := CheckUsersAllowed(e.Map); err != nil {
 		return err
 	}
 	if users.Changed != e.Map.Users.Changed {
 		return ErrUsersChanged
 	}
-	if e.Map.Level < clustermap.Level5 {
-		if !bytes.Equal(users.Table, e.Map.Users.Table) {
-			m := e.changeMap()
-			users.Changed = m.Version
-			m.Users = users
-		}
-		return nil
+	if usersHaveNoOrigins(e.Map.Level) {
+		return e.setUsersWithoutOrigins(users)
 	}
 	if era != 0 && era != e.Map.Stamp().Era {
 		return ErrUsersChanged

@@ -175,7 +175,7 @@ func TestStreamedResultsNeedRoomOnEveryDisk(t *testing.T) {
 		line, refusal string
 		backups       call.Capacity
 	}{
-		{"SET k v", "OOM the disk of one of", call.Capacity{Growth: -1}},
+		{"SET k v", "OOM the disk of node n2", call.Capacity{Growth: -1, Node: "n2"}},
 		{"ZREMRANGEBYRANK {t}a 0 9", "", call.Capacity{Growth: -1}},
 		{"ZREMRANGEBYSCORE {t}a 0 49", "OOM a disk of", call.Capacity{Growth: -1, Spare: oneCopy / 4}},
 		{"COPY {t}a {t}x; COPY {t}x {t}y", "OOM a disk of", call.Capacity{Growth: oneCopy * 3 / 2}},

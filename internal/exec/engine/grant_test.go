@@ -344,41 +344,6 @@ func TestPartitionsTogetherAreGrantedNoMoreThanTheDisksHave(t *testing.T) {
 	}
 }
 
-func TestBelowLevel4NoGrantIsLoggedAndTheKeysSizesDecide(t *testing.T) {
-	const size, fitting = 100_000, 10
-	n := newBlankNode(t, engine.Options{})
-	n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level3 })
-	n.call("SET", "{t}s", strings.Repeat("x", size))
-	replies := n.pipeline(space(size*(fitting+0.5)), strings.Split(strings.TrimSuffix(lines("COPY {t}s {t}c#", 3*fitting), ";"), ";")...)
-	if replies[fitting-1] != "*[:1]" || !strings.HasPrefix(replies[fitting], noSpace) {
-		t.Errorf("%d fit, and got %.8q", fitting, replies)
-	}
-	if slices.ContainsFunc(n.log, func(e call.Entry) bool { return call.KindOf(e.Payload) == call.Grant }) {
-		t.Error("a grant was logged")
-	}
-}
-
-func TestChainOfCopiesKeepsToTheDiskBelowLevel4(t *testing.T) {
-	const size, fitting = 100_000, 10
-	for _, link := range []string{"COPY {t}c# {t}c@", "SUNIONSTORE {t}c@ {t}c# {t}c#", "COPY {t}c# {t}x; RENAME {t}x {t}c@"} {
-		for _, first := range []string{"RENAME {t}s {t}c0;", "COPY {t}s {t}c0;"} {
-			n := newBlankNode(t, engine.Options{})
-			n.changeSettings(func(s *clustermap.Settings) { s.Level = clustermap.Level3 })
-			n.fill("SADD", "{t}s", 100, func(i int) []string { return words(fmt.Sprint(i, strings.Repeat("x", size/100))) })
-			chain := strings.TrimSuffix(first+lines(link, 60), ";")
-			if n.runs(chain, space(fitting*size)) {
-				t.Fatalf("a block of %s %s has stored %d bytes", first, link, n.storedBytes())
-			}
-			if !n.runs(first+lines(link, fitting/2)+"RENAME {t}c0 {t}s;"+lines("DEL {t}c@", fitting/2), space(fitting*size)) {
-				t.Fatalf("a short block of %s %s was refused", first, link)
-			}
-			if n.pipeline(space(fitting*size), strings.Split(chain, ";")...); n.storedBytes() > (fitting+1)*size {
-				t.Errorf("a pipeline of %s %s has stored %d bytes with %d free", first, link, n.storedBytes(), fitting*size)
-			}
-		}
-	}
-}
-
 func TestRaiseKeepsToWhatTheReplicasHavePromised(t *testing.T) {
 	const need = 1 << 20
 	for promised, want := range map[int64]int64{0: 8 * need, 2 * need: 2 * need, call.DiskDenied: 0} {

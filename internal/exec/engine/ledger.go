@@ -30,8 +30,6 @@ type ledger struct {
 	renewals []renewal
 	// paces has what an entry has lately been charged for rewrites, in each partition.
 	paces map[*values.Partition]pace
-	// coming is used only below Level4.
-	coming map[*values.Partition]comingKeys
 	// drawn is what entries have been charged since drawnSince, and drawnBefore what in the drawDelay before.
 	drawn, drawnBefore draws
 	drawnSince         time.Time
@@ -158,7 +156,7 @@ func (e *Engine) AwaitsDiskSpace(id clustermap.PartitionID, c *call.Call) (waits
 		return false
 	}
 	p := e.store.Partition(id)
-	if need, space := e.diskNeed(c, p), e.diskSpace(c).forCall(c); need > 0 {
+	if need, space := c.DiskNeed, e.diskSpace(c).forCall(c); need > 0 {
 		return need <= space && need > space-e.ledger.outstanding()
 	}
 	return e.awaitsRewriteQuota(c, p)
@@ -182,19 +180,10 @@ func (e *Engine) HasDiskSpace(claim call.DiskClaim) bool {
 	return claim.Bytes <= space-e.ledger.outstanding()
 }
 
-// diskNeed is what a write is known to need. Below Level4 nothing would stop it, so the sizes of its keys must do.
-func (e *Engine) diskNeed(c *call.Call, p *values.Partition) int64 {
-	if len(c.Streaming) > 0 && p.Settings().Level < clustermap.Level4 {
-		written, _ := e.ledger.followChains(p, c)
-		return written
-	}
-	return c.DiskNeed
-}
-
 // fitsOnDisk reports whether every replica has the space that a write is known to need.
 func (e *Engine) fitsOnDisk(c *call.Call, p *values.Partition) bool {
 	_, rewritten := handler.ForecastBytes(p, &c.Call)
-	need, space := e.diskNeed(c, p), e.diskSpace(c).forCall(c)
+	need, space := c.DiskNeed, e.diskSpace(c).forCall(c)
 	return c.DiskPromised != call.DiskDenied && (rewritten == 0 || rewritten <= space) && (need == 0 || need <= space-e.ledger.outstanding())
 }
 
@@ -203,10 +192,6 @@ func (e *Engine) grantFor(c *call.Call, p *values.Partition) {
 	e.precedent.partition = nil
 	settings, outstanding := &p.State().Settings, e.ledger.outstanding()
 	seq := p.Applied().Seq + c.Unapplied + 1
-	if settings.Level < clustermap.Level4 {
-		e.ledger.noteChains(p, c, seq)
-		return
-	}
 	free := e.diskSpace(c).less(outstanding)
 	shares := int64(standingShare * max(e.store.MostPartitions(), fewestPartitions))
 	grant := clustermap.DiskGrant{Growth: free.growth / shares, Spare: free.spare / shares, StoppedAt: settings.DiskGrant.StoppedAt}

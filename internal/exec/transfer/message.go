@@ -19,7 +19,7 @@ import (
 //	command  a frame: | format 1 | verb | partition | map | batch: string ... |
 //	         VerbBase to VerbArchived: | format 1 | verb | partition | map | reader | hold | position ... |
 //	node     a frame: | outcome | keys | reason: string | position ... |
-//	node     after VerbExport, VerbBase or VerbEntries, if it is Done, the stream
+//	node     after VerbBase or VerbEntries, if it is Done, the stream
 const Purpose = "transfer"
 
 const messageFormat = 1
@@ -30,14 +30,12 @@ type Verb uint8
 const (
 	// VerbCount asks for the number of keys.
 	VerbCount Verb = iota + 1
-	// VerbExport asks for the partition, with every write acknowledged so far.
-	VerbExport
+	// verbExport was sent by releases before 0.3, and is refused.
+	verbExport
 	// VerbFill asks for batches to be committed, in order.
 	VerbFill
-
-	// The rest need clustermap.Level4.
-
-	// VerbBase is VerbExport for a snapshot stream, on which entries can be replayed. The log keeps those for Reader.
+	// VerbBase asks for a snapshot of the partition, with every write acknowledged so far.
+	// Entries can be replayed on it, and the log keeps those for Reader.
 	VerbBase
 	// VerbEntries asks for the committed entries after each position. Backups send none, but keep them for Reader too.
 	VerbEntries
@@ -51,7 +49,7 @@ const (
 	VerbRun
 	// VerbPlace asks for the number of the batch that the partition awaits in the present restore.
 	VerbPlace
-	// VerbTakes asks which provisional takes lack a verdict, and at which position. It needs clustermap.Level5.
+	// VerbTakes asks which provisional takes lack a verdict, and at which position.
 	VerbTakes
 )
 
@@ -123,7 +121,7 @@ func DecodeRequest(frame []byte) (Request, error) {
 			in.Fail()
 		}
 	}
-	if r.Verb < VerbCount || r.Verb > VerbTakes || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
+	if r.Verb < VerbCount || r.Verb == verbExport || r.Verb > VerbTakes || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
 		in.Fail()
 	}
 	return r, in.Err()

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"errors"
 	"fmt"
 
 	"lanternfall.example/tallow/internal/base/wire"
@@ -21,15 +22,16 @@ const (
 	// counts all that a job reads towards CallVisits, keeps the stored reply of a SORT out of backups,
 	// streams a removal that is too large to make in place, and does not charge a call for its longest string of release 0.1. Release 0.2 has it too.
 	Level3 Level = 3
-	// Level4 is that of release 0.3. Until a cluster has it, nothing is logged, stored or sent that release 0.2 cannot read.
+	// Level4 is that of release 0.3.
 	Level4 Level = 4
-	// Level5 is that of release 0.4. Until a cluster has it, nothing is logged, stored or sent that release 0.3 cannot read.
+	// Level5 is that of release 0.4.
 	Level5 Level = 5
 	// Level6 is that of release 0.5. Until a cluster has it, nothing is logged, stored or sent that release 0.4 cannot read.
 	Level6 Level = 6
 
-	// OldestLevel is the lowest that a cluster runs at with this build in it.
-	OldestLevel = Level2
+	// OldestLevel is the lowest that this build serves at, and that every other process in its cluster must support.
+	// Lower levels matter only for replaying what was stored: the controllers raise such a cluster before they admit a node.
+	OldestLevel = Level5
 	// NewestLevel is the highest that this build supports.
 	NewestLevel = Level6
 )
@@ -42,10 +44,26 @@ func (l Level) CheckSupported() error {
 	return nil
 }
 
+// upgradePath ends each refusal of a release from before OldestLevel.
+const upgradePath = "either stop every controller and node and then start them all with release 0.5, or finish a rolling upgrade to release 0.4 first"
+
+// ErrOldRelease refuses a process that does not support OldestLevel. Such a process states no level.
+var ErrOldRelease = errors.New("a release before 0.4 cannot run beside release 0.5; " + upgradePath)
+
+// CheckServable says why this build cannot work with a running cluster, if it cannot. A cluster has no fixed level until it is created.
+func (m *Map) CheckServable() error {
+	if m.Created() && m.Level < OldestLevel {
+		return fmt.Errorf("the cluster is at feature level %d, and this build needs %d; %s", m.Level, OldestLevel, upgradePath)
+	}
+	return m.Level.CheckSupported()
+}
+
 // CheckTool says why a cluster at level l must not serve a tool, which would misread what it does not know.
-// Tools state the level that they support from Level5 on.
 func (l Level) CheckTool(supported Level) error {
-	if l > max(supported, Level4) {
+	switch {
+	case supported < OldestLevel:
+		return fmt.Errorf("this command is from an older release: %w", ErrOldRelease)
+	case supported < l:
 		return fmt.Errorf("the cluster is at feature level %d, and this command is from an older release; run a newer Tallow", l)
 	}
 	return nil

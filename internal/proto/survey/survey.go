@@ -78,7 +78,7 @@ func Sum(question Question, reports []*Report) (sum Report) {
 
 // CanAnswer reports whether a node is worth asking.
 func CanAnswer(node *clustermap.Node) bool {
-	return !node.Down && !node.Removed && node.Level >= clustermap.Level4
+	return !node.Down && !node.Removed
 }
 
 // A Link is a peer connection.

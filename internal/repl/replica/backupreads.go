@@ -38,8 +38,7 @@ type heardIndex struct {
 func (r *Replica) IsReadableBackup() bool {
 	h := r.host
 	inSync := r.lead == nil && r.config.Phase == clustermap.Active && slices.Contains(r.config.Backups(), h.self)
-	clusterAllows := h.settings.Level >= clustermap.Level4 && !h.clusterMap.Restore.UnderWay()
-	return inSync && clusterAllows && !r.busy && !r.Unfit() && !h.machine.Warming(r.id)
+	return inSync && !h.clusterMap.Restore.UnderWay() && !r.busy && !r.Unfit() && !h.machine.Warming(r.id)
 }
 
 // An IndexStanding says whether a backup may show its present state to a read.

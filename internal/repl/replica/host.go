@@ -210,7 +210,7 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 			p.capacity.Node = h.clusterMap.Node(p.member.Node).Name
 		case kindMark:
 			p.mark = max(p.mark, m.mark)
-		case kindEcho, kindEraEcho:
+		case kindEcho:
 			p.asking.noteSettled(m.settled, h.now)
 			h.noteEcho(p, m.echo)
 		default:

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
@@ -12,7 +11,7 @@ import (
 type peerMarks struct{ mark, toldMark control.Mark }
 
 func (h *Host) tellMark(p *peer) {
-	if h.synced > p.toldMark && h.clusterMap.Level >= clustermap.Level5 {
+	if h.synced > p.toldMark {
 		p.toldMark = h.synced
 		h.sendWithin(h.tuning.Heartbeat, p, &message{kind: kindMark, mark: h.synced}) // it needs no frame of its own
 	}

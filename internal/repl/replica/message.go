@@ -18,7 +18,7 @@ import (
 //	append  4 or 11 | partition | epoch | commit | previous | count | entry...
 //	ack     5 or 10 | partition | epoch | since | synced | applied | panicked at
 //	ask     6 | round | sync
-//	echo    7 | round heard | round settled | map version
+//	echo    14 | round heard | round settled | map version | era
 //	pulse   8 | see [vitals.Pulse.AppendTo]
 //	room    9 | growth | spare (both in two's complement)
 //	query   12 | partition | epoch | since | ticket
@@ -46,30 +46,24 @@ const (
 type kind uint64
 
 const (
-	kindProbe      kind = iota + 2 // leader: send a hello
-	kindHello                      // follower: this is my log
-	kindAppend                     // leader: entries, and the commit point
-	kindAck                        // follower: how far I have synced and applied
-	kindAsk                        // echo this round
-	kindEcho                       // none of my partitions has changed since this version of the map
-	kindPulse                      // this is how fast I am
-	kindCapacity                   // this is the room on my disk
-	kindUnreadyAck                 // follower: an ack, and I could not take over at once
-
-	// These need clustermap.Level4.
-	kindShownAppend // leader: an append, and I have applied up to its commit point
-	kindQuestion    // follower: what must my reads show?
-	kindReadIndex   // leader: this much
-
-	// This needs a receiver that supports clustermap.Level5.
-	kindEraEcho // an echo, and the era of its version
-
-	// These need clustermap.Level5.
-	kindClaim      // leader: set this disk space aside, or free it
-	kindPromise    // follower: I have, or I can't
-	kindRelease    // leader: the replies of these takes may leave
-	kindReleaseAck // follower: I have heard
-	kindMark       // this is how far my log is synced
+	kindProbe       kind = iota + 2 // leader: send a hello
+	kindHello                       // follower: this is my log
+	kindAppend                      // leader: entries, and the commit point
+	kindAck                         // follower: how far I have synced and applied
+	kindAsk                         // echo this round
+	_                               // releases before 0.4 sent an echo without an era
+	kindPulse                       // this is how fast I am
+	kindCapacity                    // this is the room on my disk
+	kindUnreadyAck                  // follower: an ack, and I could not take over at once
+	kindShownAppend                 // leader: an append, and I have applied up to its commit point
+	kindQuestion                    // follower: what must my reads show?
+	kindReadIndex                   // leader: this much
+	kindEcho                        // none of my partitions has changed since this version and era of the map
+	kindClaim                       // leader: set this disk space aside, or free it
+	kindPromise                     // follower: I have, or I can't
+	kindRelease                     // leader: the replies of these takes may leave
+	kindReleaseAck                  // follower: I have heard
+	kindMark                        // this is how far my log is synced
 
 	// These need clustermap.Level6. They exist only in frames, and stand for the two kinds when a set of takes has exceptions.
 	kindReleaseExcept
@@ -133,8 +127,6 @@ func (m *message) appendTo(dst []byte) []byte {
 	case kindMark:
 		return wire.AppendUint(dst, uint64(m.kind), uint64(m.mark))
 	case kindEcho:
-		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.changed.Version))
-	case kindEraEcho:
 		return wire.AppendUint(dst, uint64(m.kind), m.heard, m.settled, uint64(m.changed.Version), uint64(m.changed.Era))
 	case kindPulse:
 		return m.pulse.AppendTo(wire.AppendUint(dst, uint64(m.kind)))
@@ -194,11 +186,8 @@ func (m *message) read(in *wire.Reader) error {
 	case kindMark:
 		m.mark = control.Mark(in.Uint())
 		return in.Err()
-	case kindEcho, kindEraEcho:
-		m.heard, m.settled, m.changed = in.Uint(), in.Uint(), clustermap.Stamp{Version: clustermap.Version(in.Uint())}
-		if m.kind == kindEraEcho {
-			m.changed.Era = clustermap.EraID(in.Uint())
-		}
+	case kindEcho:
+		m.heard, m.settled, m.changed = in.Uint(), in.Uint(), clustermap.Stamp{Version: clustermap.Version(in.Uint()), Era: clustermap.EraID(in.Uint())}
 		return in.Err()
 	case kindPulse:
 		if m.pulse == nil {

@@ -31,8 +31,7 @@ var sampleMessages = []message{
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindMark, mark: 1 << 40},
 	{kind: kindCapacity, capacity: replog.Capacity{Growth: -5, Spare: 1 << 40, SortedSet: 7}},
-	{kind: kindEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Version: 9}}},
-	{kind: kindEraEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Era: 1 << 63, Version: 9}}},
+	{kind: kindEcho, echo: echo{heard: 4, settled: 3, changed: clustermap.Stamp{Era: 1 << 63, Version: 9}}},
 	{kind: kindUnreadyAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 2},
 	{kind: kindAck, partition: 3, epoch: 7, since: 3, synced: 13, applied: 10},
 }

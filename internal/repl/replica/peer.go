@@ -14,7 +14,6 @@ type peer struct {
 	member  clustermap.Member
 	machine string
 	zone    string
-	level   clustermap.Level // the highest that its build supports
 
 	outbox []byte // the frame being built
 	// sendBy is when the outbox must leave: at once, unless it holds only what can wait for a round.
@@ -119,7 +118,7 @@ func (h *Host) needPeer(node clustermap.NodeID) *peer {
 		h.peerByNode = append(h.peerByNode, nil)
 	}
 	n := h.clusterMap.Node(node)
-	p := &peer{member: n.Member(), machine: n.Machine, zone: n.Zone, level: n.Level, heardAt: h.now, wellAt: h.now}
+	p := &peer{member: n.Member(), machine: n.Machine, zone: n.Zone, heardAt: h.now, wellAt: h.now}
 	h.peerByNode[node] = p
 	return p
 }

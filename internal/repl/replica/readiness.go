@@ -70,9 +70,9 @@ func (r *Replica) noteMembership(previous *clustermap.Partition) {
 	}
 }
 
-// ackKind says nothing of readiness until every leader can read that.
+// ackKind tells the leader whether the replica could take over at once.
 func (r *Replica) ackKind() kind {
-	if !r.readiness.ready && r.host.clusterMap.Level >= clustermap.Level4 {
+	if !r.readiness.ready {
 		return kindUnreadyAck
 	}
 	return kindAck

@@ -30,7 +30,7 @@ type ask struct {
 type echo struct {
 	// heard is the last round that has come, and settled the last whose sync has ended too.
 	heard, settled uint64
-	// changed is the last map that changed any of the sender's partitions. Builds below clustermap.Level5 know no era here.
+	// changed is the last map that changed any of the sender's partitions.
 	changed clustermap.Stamp
 }
 
@@ -109,9 +109,6 @@ func (h *Host) addRounds(p *peer) {
 	if a := &p.answering; a.echoDue || a.told < a.heard {
 		a.echoDue, a.told = false, a.heard
 		m := message{kind: kindEcho, echo: echo{a.heard, a.settled, h.rounds.changed}}
-		if p.level >= clustermap.Level5 { // not the cluster's level, which the controllers' old folders may lower
-			m.kind = kindEraEcho
-		}
 		p.outbox = m.appendTo(p.outbox)
 	}
 	a := &p.asking

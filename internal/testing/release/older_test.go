@@ -14,6 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
 func expectRefusal(t *testing.T, words, binary string, env []string, arguments ...string) {
@@ -40,6 +41,8 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 	expectRefusal(t, "from a newer Tallow", programs[1], nil, "restore", "--check", backup+"-archive")
 	for _, old := range programs {
 		expectRefusal(t, "from a newer Tallow", old, nil, "restore", "--check", backup)
+	}
+	for _, old := range append(programs, lastRelease.program(t)) {
 		for _, arguments := range [][]string{
 			{"status"}, {"init", "--nodes", "3"}, {"drain", "n1"}, {"rebalance"}, {"recover", "--accept-data-loss"}, {"backup", backup + "2"}, {"restore", "--abandon"},
 		} {
@@ -63,7 +66,7 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 
 // expectOlderLinkRefused asks as a tool does that got its map before the level rose.
 func expectOlderLinkRefused(ctx context.Context, node *testcluster.Process) error {
-	link, err := peer.Dial(ctx, node.PeerAddr, peer.Credentials{}, peer.Hello{Purpose: transfer.Purpose, Level: clustermap.Level4})
+	link, err := peer.Dial(ctx, node.PeerAddr, peer.Credentials{}, peer.Hello{Purpose: transfer.Purpose, Level: lastRelease.level})
 	if err != nil {
 		return err
 	}
@@ -79,4 +82,67 @@ func expectOlderLinkRefused(ctx context.Context, node *testcluster.Process) erro
 		return fmt.Errorf("%s replied %+v (%w)", node.Name, reply, err)
 	}
 	return nil
+}
+
+const upgradePath = "stop every controller and node"
+
+// An operator tries to roll from release 0.3, and sees why that fails at each step. Nothing is lost, and a full stop then works.
+func TestUpgradeFromAnOlderReleaseNeedsAFullStop(t *testing.T) {
+	t.Parallel()
+	old, current := release03.program(t), testcluster.Binary(t)
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true})
+	c, keys := sample.Connect(t, cluster), sample.Keys(1, "", 6, 300)
+	sample.Write(t, c, keys)
+	controllers, first, last := []string{"TALLOW_CONTROLLERS=" + cluster.ControllerList()}, cluster.Nodes[0], cluster.Nodes[2]
+	awaitRefusalIn := func(p *testcluster.Process, words string) {
+		t.Helper()
+		testcluster.Eventually(t, func() error {
+			if !strings.Contains(p.Log(), words) {
+				return fmt.Errorf("%s has not logged %q", p.Name, words)
+			}
+			return nil
+		})
+	}
+	swap := func(binary string, processes ...*testcluster.Process) {
+		for _, p := range processes {
+			p.Stop()
+			p.Binary = binary
+			p.Start()
+		}
+	}
+
+	// New nodes and tools refuse the old controllers.
+	expectRefusal(t, upgradePath, current, controllers, "backup", filepath.Join(t.TempDir(), "backup"))
+	first.Stop()
+	expectRefusal(t, upgradePath, current, first.Env, first.Args...)
+	first.Start()
+	cluster.WaitHealthy()
+
+	// New controllers refuse everything old. While no new node has started, they can go back.
+	swap(current, cluster.Controllers[1])
+	awaitRefusalIn(cluster.Controllers[1], upgradePath)
+	swap(current, cluster.Controllers[0], cluster.Controllers[2])
+	awaitRefusalIn(first, upgradePath)
+	expectRefusal(t, upgradePath, old, controllers, "status")
+	sample.Check(t, c, keys)
+	swap(old, cluster.Controllers...)
+	cluster.WaitHealthy()
+	check(t, expectLevel(cluster, release03.level))
+
+	// A node that is started again with the old release is refused.
+	for _, p := range members(cluster) {
+		p.Stop()
+		p.Binary = current
+	}
+	for _, p := range members(cluster) {
+		if p != last {
+			p.Launch()
+		}
+	}
+	expectRefusal(t, upgradePath, old, last.Env, last.Args...)
+	last.Start()
+	cluster.WaitHealthy()
+	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
+	sample.Check(t, c, keys)
+	expectNothingSetAside(t, cluster)
 }

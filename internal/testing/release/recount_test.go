@@ -12,7 +12,6 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/wal"
 	"lanternfall.example/tallow/internal/testing/storetest"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -32,8 +31,7 @@ func TestBackupAfterTheUpgradeMendsCopiedHashes(t *testing.T) {
 			check(t, result.Err)
 		}
 	}
-	restartAs(cluster, testcluster.Binary(t), members(cluster)...)
-	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
+	restartAllAs(t, cluster, testcluster.Binary(t), func() {})
 	cluster.MustRun("backup", t.TempDir())
 	for i := range copies {
 		name := fmt.Sprint("{a}", i)
@@ -60,18 +58,20 @@ func TestUpgradeMendsHashesThatAreDamagedOnlyAtBackups(t *testing.T) {
 				sample.Do(t, c, numbered(client.Command{"HSETEX", i, "PXAT", sample.FarFuture, "FIELDS", fields}, fields, func(i int) []any { return []any{i, 1} })...)
 				sample.Do(t, c, "HSET", i, "lasting", 1)
 			}
-			restartAs(cluster, testcluster.Binary(t), cluster.Nodes...)
-			backups := cluster.Locate("0").Backups
-			for i, backup := range backups {
-				changeStore(t, cluster.Node(backup), func(p *values.Partition) {
-					for hash := i; hash < hashes; hash += len(backups) {
-						test.damage(p, fmt.Append(nil, hash))
-					}
-				})
-				cluster.WaitHealthy()
+			placed := cluster.Locate("0")
+			backups := placed.Backups
+			restartAllAs(t, cluster, testcluster.Binary(t), func() {
+				for i, backup := range backups {
+					changeStore(t, cluster.Node(backup), func(p *values.Partition) {
+						for hash := i; hash < hashes; hash += len(backups) {
+							test.damage(p, fmt.Append(nil, hash))
+						}
+					})
+				}
+			})
+			if primary := cluster.Locate("0").Primary; primary != placed.Primary {
+				t.Fatalf("%s has taken over from %s", primary, placed.Primary)
 			}
-			sample.Do(t, c, "SET", "time", "passes")
-			restartAs(cluster, testcluster.Binary(t), cluster.Controllers...)
 			for _, backup := range backups {
 				awaitFigure(t, cluster.Node(backup), "audits_agreed_total", func(count int64) bool { return count > 0 })
 			}
@@ -93,9 +93,8 @@ func TestUpgradeMendsHashesThatAreDamagedOnlyAtBackups(t *testing.T) {
 	}
 }
 
-// changeStore stops a node, changes its only partition behind the log's back, and starts it.
+// changeStore changes a stopped node's only partition behind the log's back.
 func changeStore(t *testing.T, node *testcluster.Process, change func(*values.Partition)) {
-	node.Stop()
 	log, err := wal.Open(wal.Options{FS: vfs.Default, Dir: filepath.Join(node.Dir, "log"), Post: func(func()) {}, Fatal: func(err error) { t.Error(err) }})
 	check(t, err)
 	reached := records.Stamp(log.NotedStore())
@@ -103,7 +102,6 @@ func changeStore(t *testing.T, node *testcluster.Process, change func(*values.Pa
 	core := storetest.Open(t, records.Options{FS: vfs.Default, Dir: filepath.Join(node.Dir, "store"), Reached: reached})
 	core.Do(func() { change(core.Store.Partition(0)) })
 	core.Close()
-	node.Start()
 }
 
 // keepOldExpiry does what an HSET did that missed its field's expiry. The hash does not contradict itself.

@@ -8,7 +8,6 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/clock"
 	"lanternfall.example/tallow/internal/controlplane/controller"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 const (
@@ -84,7 +83,7 @@ func (c *Client) hearClocks(ctx context.Context) (*Cluster, error) {
 
 func (c *Cluster) followsClocks() bool {
 	clocks := c.View.Clocks
-	settled := c.Clock.SetBack == 0 || c.Level < clustermap.Level4 || clocks.Heard <= clocks.Machines/2
+	settled := c.Clock.SetBack == 0 || clocks.Heard <= clocks.Machines/2
 	return clocks.Followed && clocks.Untold == 0 && settled
 }
 
@@ -92,7 +91,7 @@ func (c *Cluster) followsClocks() bool {
 // bounds the versions that lost writes gave out. Without it they would leap past those of any later restore.
 func (c *Cluster) timeForRecovery(say Progress) (needed bool, err error) {
 	switch clocks := c.View.Clocks; {
-	case !clocks.Unknown || clocks.Shown == 0 && c.Level < clustermap.Level4: // a leader of release 0.2 shows none
+	case !clocks.Unknown:
 		return false, nil
 	case clocks.Shown == 0:
 		return false, fmt.Errorf("nothing was forced, since that needs the time, and %w", errClocksDiffer)

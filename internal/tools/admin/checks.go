@@ -178,6 +178,9 @@ func checkAbsentNodes(c *Cluster, found *control.Findings) {
 
 // checkLevels names the nodes that keep the cluster from the feature level of its newest build.
 func checkLevels(c *Cluster, found *control.Findings) {
+	if err := c.CheckServable(); err != nil {
+		found.Problem("%v", err)
+	}
 	newest := c.Level
 	for _, node := range c.Nodes {
 		if !node.Removed {

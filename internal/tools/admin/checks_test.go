@@ -15,7 +15,7 @@ import (
 // soundCluster has one partition on n1 to n3, an empty n4, and three controllers.
 func soundCluster() *Cluster {
 	p := &clustermap.Partition{Leader: clustermap.Member{Node: 1, Incarnation: 1}}
-	c := &Cluster{Map: &clustermap.Map{Level: clustermap.Level2, Partitions: []*clustermap.Partition{p}}, View: &controller.View{}}
+	c := &Cluster{Map: &clustermap.Map{Level: clustermap.Level5, Partitions: []*clustermap.Partition{p}}, View: &controller.View{}}
 	for i, number := range []string{"1", "2", "3", "4"} {
 		node := &clustermap.Node{
 			ID: clustermap.NodeID(i + 1), Incarnation: 1, Name: "n" + number, Machine: "m" + number, Level: c.Level, Build: "v0.2." + number,
@@ -36,8 +36,9 @@ func TestStatusFindings(t *testing.T) {
 		healthy bool
 		change  func(*Cluster)
 	}{
-		{"feature level 2", true, func(*Cluster) {}},
-		{"feature level 2", true, func(c *Cluster) { c.Level, c.View.Health[3].Level = clustermap.Level5, clustermap.Level2 }},
+		{"feature level 5", true, func(*Cluster) {}},
+		{"stop every controller and node", false, func(c *Cluster) { c.Level = clustermap.Level4 }},
+		{"feature level 5", true, func(c *Cluster) { c.Level, c.View.Health[3].Level = clustermap.Level6, clustermap.Level5 }},
 		{"v0.2.3", true, func(*Cluster) {}},
 		{"UNHEALTHY: controller c2:7000 does not answer", false, func(c *Cluster) { c.Seats[1].Role = controller.Absent }},
 		{"controller c2:7000 does not vote", false, func(c *Cluster) { c.Seats[1].Role = controller.Learner }},
@@ -55,7 +56,7 @@ func TestStatusFindings(t *testing.T) {
 		{"UNHEALTHY: stopping: n2", false, func(c *Cluster) { c.Nodes[1].Stopping = true }},
 		{"stopping", true, func(c *Cluster) { c.Nodes[3].Stopping = true }},
 		{"down: n4", true, func(c *Cluster) { c.Nodes[3].Down = true }},
-		{"level 3 waits for the upgrade of n2, n3, n4", true, func(c *Cluster) { c.Nodes[0].Level++ }},
+		{"level 6 waits for the upgrade of n2, n3, n4", true, func(c *Cluster) { c.Nodes[0].Level++ }},
 	} {
 		c := soundCluster()
 		test.change(c)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/clock"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
 
@@ -28,7 +27,7 @@ func checkClocks(c *Cluster, found *control.Findings) {
 	case clocks.Step < 0:
 		found.Notice("most machines' clocks are %s the cluster's time, which will follow them in %s, or at `tallow clock accept`",
 			describeLead(clocks.Step), clocks.FollowsIn.Round(time.Second))
-	case clock.MayAsk(c.Map) && c.Level >= clustermap.Level4:
+	case clock.MayAsk(c.Map):
 		found.Notice("the clocks have gone back, to %s their earlier time; if they are right now, run `tallow clock accept`, "+
 			"or else a reboot of all machines may wait for that", describeLead(-c.Clock.OpenSetBack()))
 	}

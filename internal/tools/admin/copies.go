@@ -27,8 +27,6 @@ func (c *Client) SetCopies(ctx context.Context, copies int, progress Progress) (
 		return nil, err
 	case len(cluster.Partitions) == 0:
 		return nil, cluster.CheckCreated()
-	case cluster.Level < clustermap.Level4 && copies != cluster.Copies(): // an older controller would pass over the order
-		return nil, failover.ErrCopiesNeedLevel
 	}
 	if _, err := c.Submit(ctx, &failover.Order{Copies: copies}); err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 
 // zonedCluster has a running node for each zone given, and one partition, which is in sync on the first three.
 func zonedCluster(zones ...string) *Cluster {
-	c := &Cluster{Map: &clustermap.Map{}, View: &controller.View{
+	c := &Cluster{Map: &clustermap.Map{Level: clustermap.NewestLevel}, View: &controller.View{
 		Goals: []failover.Goal{{Target: placement.Target{1, 2, 3}}}, Outlook: &failover.Outlook{Bytes: []int64{0}},
 	}}
 	p := &clustermap.Partition{}

@@ -25,8 +25,8 @@ const (
 	basesDir    = "bases"
 	segmentsDir = "segments"
 	archiveKind = "tallow archive"
-	// An archive has format 2 from feature level 5, for the same reason as a backup has format 3.
-	plainArchiveFormat, archiveFormat = 1, 2
+	// Format 1 is that of release 0.3, which would take later snapshots for damaged.
+	archiveFormat = 2
 )
 
 // A label is the content of labelFile.

@@ -100,9 +100,6 @@ func archiveOneHistory(ctx context.Context, options ArchiveOptions) error {
 		return err
 	}
 	defer c.close()
-	if err := c.requireLevel4("an archive"); err != nil {
-		return err
-	}
 	a := &archiver{keep: options.Keep, once: options.Once, ready: options.Ready, cluster: c, links: cutLinks{}}
 	defer a.links.close()
 	if a.archive, err = c.openOrCreateArchive(ctx); err != nil {
@@ -139,26 +136,11 @@ func (a *archiver) run(ctx context.Context) error {
 	return jobs.Wait()
 }
 
-func (c *cluster) requireLevel4(what string) error {
-	level := c.currentMap().Level
-	if level < clustermap.Level4 {
-		return fmt.Errorf("%s needs feature level 4, and the cluster has %d; finish the upgrade first", what, level)
-	}
-	return level.CheckSupported()
-}
-
-func (c *cluster) archiveFormat() int {
-	if c.currentMap().Level >= clustermap.Level5 {
-		return archiveFormat
-	}
-	return plainArchiveFormat
-}
-
 func (c *cluster) openOrCreateArchive(ctx context.Context) (*archive, error) {
 	m := c.currentMap()
 	stranger, err := c.location.stranger(ctx)
 	if err == nil && stranger == "" {
-		made := label{Kind: archiveKind, Format: c.archiveFormat(), ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
+		made := label{Kind: archiveKind, Format: archiveFormat, ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
 		err = c.location.create(ctx, labelFile, made.encode())
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {

@@ -39,6 +39,9 @@ func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 		}
 		return found, found.CheckCreated()
 	})
+	if err == nil {
+		err = c.currentMap().CheckServable()
+	}
 	if err != nil {
 		c.close()
 		return nil, err

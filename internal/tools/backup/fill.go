@@ -80,7 +80,7 @@ func (r *restorer) fillAll(ctx context.Context, attempt uint64) error {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(all[b].bytes(manifest), all[a].bytes(manifest)) })
 	return c.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		d := dealer{
-			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room, inRounds: r.inRounds,
+			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room,
 			files: fileReader{location: c.location, manifest: manifest, meter: meter},
 		}
 		d.to = &d
@@ -104,7 +104,6 @@ type dealer struct {
 	// inFlight is shared by all dealers, and room is its size.
 	inFlight *semaphore.Weighted
 	room     int64
-	inRounds bool
 
 	span    span
 	targets []target
@@ -154,9 +153,6 @@ func (d *dealer) fill(s span, attempt uint64) error {
 
 // beginRound takes a partition over from any other run. One that is filled ignores what it is sent.
 func (d *dealer) beginRound(t *target) error {
-	if !d.inRounds {
-		return nil
-	}
 	reply, err := d.primaries.deliver(d.ctx, transfer.Request{Verb: transfer.VerbPlace, Partition: t.id}, nil)
 	if awaited := (transfer.Place{Attempt: t.place.Attempt, Number: uint64(reply.Number)}); awaited.Number != transfer.Filled {
 		first := awaited.NextRound(rand.Uint64())
@@ -166,9 +162,6 @@ func (d *dealer) beginRound(t *target) error {
 }
 
 func (d *dealer) endRound(t *target) error {
-	if !d.inRounds {
-		return nil
-	}
 	_, err := d.primaries.deliver(d.ctx, transfer.Request{Verb: transfer.VerbFill, Partition: t.id, Batches: [][]byte{emptyBatch(t.place.Last())}}, nil)
 	return err
 }

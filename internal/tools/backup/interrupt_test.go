@@ -60,7 +60,7 @@ func TestDeposedPrimaryExportsNothing(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	deposed := cluster.Primary("key")
-	export := transfer.Request{Verb: transfer.VerbExport}
+	export := transfer.Request{Verb: transfer.VerbBase}
 	if reply, err := askPeerPort(t, deposed, export); err != nil || reply.Outcome != transfer.Done {
 		t.Fatalf("the primary answered %+v, %v", reply, err)
 	}

@@ -47,7 +47,6 @@ type PlannedKey struct {
 	Name     []byte
 	Type     values.Type
 	Elements int
-	expires  bool
 }
 
 func (l *KeyList) add(key PlannedKey) {
@@ -81,9 +80,6 @@ func RestoreKeys(ctx context.Context, options KeyOptions) (*Plan, error) {
 		return nil, err
 	}
 	defer c.close()
-	if err := c.requireLevel4("a restore of chosen keys"); err != nil {
-		return nil, err
-	}
 	r := &keyRestore{cluster: c, selection: selection{[]byte(options.Match)}, prefix: []byte(options.Prefix)}
 	files := r.partitions(len(source.Partitions))
 	clearUp, err := c.provide(ctx, source, files, exportKeys)
@@ -170,7 +166,7 @@ func (p *planner) packed(complete bool) error {
 	if p.discarded.Start(transfer.Place{}); !complete {
 		return nil
 	}
-	if p.current.expires = p.goneAt() != 0; r.isPast(p.goneAt()) {
+	if r.isPast(p.goneAt()) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.plan.Expired++
@@ -198,9 +194,7 @@ func (p *planner) ask() error {
 				return err
 			}
 			for i, found := range answers {
-				if err := r.addToPlan(keys[i], found); err != nil {
-					return err
-				}
+				r.addToPlan(keys[i], found)
 			}
 		}
 	}
@@ -208,17 +202,12 @@ func (p *planner) ask() error {
 	return nil
 }
 
-func (r *keyRestore) addToPlan(key PlannedKey, exists bool) error {
+func (r *keyRestore) addToPlan(key PlannedKey, exists bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
-	case key.expires && (exists || len(r.prefix) == 0) && r.currentMap().Level < clustermap.Level5: // a client may yet create it
-		return finalError{fmt.Errorf("the old value of %.80q expires, and below feature level 5 a live one would be lost if it did so on the way; "+
-			"nothing was changed, so finish the upgrade, or restore a copy with --prefix and RENAME that", key.Name)}
-	case exists:
+	if exists {
 		r.plan.Overwritten.add(key)
-	default:
+	} else {
 		r.plan.Created.add(key)
 	}
-	return nil
 }

@@ -91,21 +91,18 @@ func (o Options) usedError(name string) error {
 }
 
 // claim takes a new or empty location. Of any number of backups that try at once, on any hosts, one at most succeeds.
-func (o Options) claim(ctx context.Context) (release func(), err error) {
+func (o Options) claim(ctx context.Context) error {
 	if err := o.location.create(ctx, claimFile, nil); errors.Is(err, fs.ErrExist) {
-		return nil, o.usedError(claimFile)
+		return o.usedError(claimFile)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	release = func() {
+	// Another backup may have come and gone since the location was last looked at.
+	err := o.checkUnused(ctx, claimFile)
+	if err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), silenceTimeout)
 		defer cancel()
 		_ = o.location.remove(ctx, claimFile) // a restore ignores one that is left
 	}
-	// Another backup may have come and gone since the location was last looked at.
-	if err := o.checkUnused(ctx, claimFile); err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
+	return err
 }

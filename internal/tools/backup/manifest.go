@@ -35,8 +35,8 @@ const (
 	scratchDir   = "scratch"
 	manifestFile = "manifest.json"
 	manifestKind = "tallow backup"
-	// A backup has format 3 from feature level 5, whose snapshots an older release would take for damaged.
-	plainFormat, folderFormat = 2, 3
+	// Formats 1 and 2 are those of releases before 0.4, which would take later snapshots for damaged.
+	folderFormat = 3
 )
 
 // Manifest describes a whole backup.

@@ -113,9 +113,6 @@ func (r *rebuilder) withVerdicts(ctx context.Context, p clustermap.PartitionID, 
 
 // followPastCut lets the spools gather verdicts. The cut holds without them, so a partition that has stopped costs only time.
 func (c *capture) followPastCut(ctx context.Context) {
-	if c.cluster.currentMap().Level < clustermap.Level5 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, verdictWait)
 	defer cancel()
 	decided := make(cut, len(c.spools))

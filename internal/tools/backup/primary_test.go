@@ -46,7 +46,7 @@ func TestTimeSpentCopyingIsNotFailing(t *testing.T) {
 	const patience = 20 * time.Millisecond
 	for breaks, succeeds := range map[int]bool{3: true, 1000: false} {
 		tries := 0
-		_, err := clientOfWillingNode(t, patience, func([]byte) {}).deliver(t.Context(), transfer.Request{Verb: transfer.VerbExport}, func(io.Reader) error {
+		_, err := clientOfWillingNode(t, patience, func([]byte) {}).deliver(t.Context(), transfer.Request{Verb: transfer.VerbBase}, func(io.Reader) error {
 			time.Sleep(2 * patience)
 			if tries++; tries <= breaks {
 				return io.ErrUnexpectedEOF
@@ -84,7 +84,7 @@ func TestNoRequestGoesToAnAddressThatTheControllersHaveNotConfirmed(t *testing.T
 	t.Parallel()
 	c := clientOfWillingNode(t, time.Millisecond, func([]byte) { t.Error("a node of the original cluster was asked") })
 	c.cluster.known.RollCall.Absent = []clustermap.Absence{{Node: 1}}
-	if _, err := c.deliver(t.Context(), transfer.Request{Verb: transfer.VerbExport}, nil); err == nil || !strings.Contains(err.Error(), errUnconfirmed.Error()) {
+	if _, err := c.deliver(t.Context(), transfer.Request{Verb: transfer.VerbBase}, nil); err == nil || !strings.Contains(err.Error(), errUnconfirmed.Error()) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -39,8 +39,8 @@ func (a *archiver) pruneOnce(ctx context.Context) error {
 	if current.ID != a.ID || current.First > max(newest, 1) { // this run has slept for so long that no segment was left to fence it
 		return errTakenOver
 	}
-	if format := a.cluster.archiveFormat(); format > current.Format { // here, since only pruning writes the label
-		current.Format = format
+	if current.Format < archiveFormat { // here, since only pruning writes the label
+		current.Format = archiveFormat
 		if err := current.moveStart(ctx, current.First); err != nil {
 			a.Progress(fmt.Sprintf("WARNING cannot raise the archive's format: %v", err))
 		}

@@ -79,8 +79,8 @@ type restorer struct {
 	// spans are those that it is to fill.
 	spans []span
 	homes []failover.Retarget
-	// inRounds says that other runs can join its attempt.
-	inRounds bool
+	// abandons says that it only empties the partitions.
+	abandons bool
 	// newestOf is set for a share of an archive's newest instant, which the others may not have seen as the newest.
 	newestOf *archive
 	shelves  [][]byte
@@ -93,10 +93,7 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 		return nil, err
 	}
 	defer c.close()
-	r := &restorer{cluster: c, manifest: source.Manifest, inRounds: c.currentMap().Level >= clustermap.Level4}
-	if options.Share.Of > 0 && !r.inRounds {
-		return nil, c.requireLevel4("--share")
-	}
+	r := &restorer{cluster: c, manifest: source.Manifest}
 	if options.Share.Of > 1 && options.Until.IsZero() {
 		r.newestOf = source.archive
 	}
@@ -178,7 +175,7 @@ func Abandon(ctx context.Context, options Options) error {
 	case !earlier.Filling:
 		return c.open(ctx, earlier)
 	}
-	r := &restorer{cluster: c, manifest: &Manifest{}}
+	r := &restorer{cluster: c, manifest: &Manifest{}, abandons: true}
 	restore, err := r.closeCluster(ctx, c.currentMap())
 	if err == nil {
 		_, err = r.fillAndOpen(ctx, restore)
@@ -241,7 +238,7 @@ func (r *restorer) closeCluster(ctx context.Context, m *clustermap.Map) (restore
 // fillAndOpen leaves the cluster closed if other runs have partitions left.
 func (r *restorer) fillAndOpen(ctx context.Context, restore clustermap.Restore) (left int, err error) {
 	var filled []bool
-	if err = r.replaceAll(ctx, restore.Attempt); err == nil && r.inRounds {
+	if err = r.replaceAll(ctx, restore.Attempt); err == nil && !r.abandons {
 		filled, err = r.filledPartitions(ctx)
 	}
 	if err != nil {
@@ -264,19 +261,10 @@ func (r *restorer) fillAndOpen(ctx context.Context, restore clustermap.Restore) 
 }
 
 func (r *restorer) loadScriptsAndOpen(ctx context.Context, restore clustermap.Restore) error {
-	if r.currentMap().Level >= clustermap.Level5 {
-		if err := r.loadScripts(ctx, r.shelves); err != nil {
-			return r.unfinished(restore, err)
-		}
-		return r.open(ctx, restore)
-	}
-	if err := r.open(ctx, restore); err != nil {
-		return err
-	}
 	if err := r.loadScripts(ctx, r.shelves); err != nil {
-		return fmt.Errorf("%w; the keys are restored, and the cluster serves", err)
+		return r.unfinished(restore, err)
 	}
-	return nil
+	return r.open(ctx, restore)
 }
 
 // unfinished adds the ways out to an error that leaves the cluster closed by this run.

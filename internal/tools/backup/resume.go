@@ -12,7 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// From Level4 on, each partition records that it has been filled. So any run of the command can join an attempt with the same
+// Each partition records that it has been filled. So any run of the command can join an attempt with the same
 // source, and fill what is left. That is how a restore resumes, and how several machines share one. The last to finish opens the cluster.
 
 // An attempt's upper bits name its source, and so many below them are random.
@@ -31,7 +31,7 @@ func isSourceOf(restore clustermap.Restore, checksum string) bool {
 
 // canJoin reports whether the cluster is being restored from the manifest's source, and has lost nothing of that.
 func (m *Manifest) canJoin(cluster *clustermap.Map) bool {
-	return isSourceOf(cluster.Restore, m.Checksum) && cluster.Level >= clustermap.Level4 && cluster.Generation() <= cluster.Restore.Generation
+	return isSourceOf(cluster.Restore, m.Checksum) && cluster.Generation() <= cluster.Restore.Generation
 }
 
 // filledPartitions says of each whether the present attempt has completed it.

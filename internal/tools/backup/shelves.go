@@ -18,7 +18,7 @@ func shelfFiles(manifest *Manifest) []bool {
 	return has
 }
 
-// loadScripts puts back the loaded scripts of a backup's shelves. Below Level5 the cluster must be open.
+// loadScripts puts back the loaded scripts of a backup's shelves.
 func (c *cluster) loadScripts(ctx context.Context, shelves [][]byte) error {
 	commander, shelve := c.newCommander(), command.Lookup([]byte("shelve"))
 	defer commander.close()

@@ -5,13 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -23,8 +20,7 @@ type Taken struct {
 }
 
 // Take writes a backup of a running cluster, or a share of one, into a new or empty location, or goes on with the unfinished one there.
-// That has every write acknowledged before it was begun. From Level4 on it is of one instant.
-// Before that only each partition is, the manifest has no Instant, and it can be neither shared nor resumed.
+// That has every write acknowledged before it was begun. It is of one instant.
 func Take(ctx context.Context, options Options) (*Taken, error) {
 	if err := options.locate(); err != nil {
 		return nil, err
@@ -42,25 +38,16 @@ func Take(ctx context.Context, options Options) (*Taken, error) {
 	switch m := c.currentMap(); {
 	case m.Restore.UnderWay():
 		return nil, errors.New("the cluster is being restored, so a backup of it would not be whole")
-	case m.Level.CheckSupported() != nil:
-		return nil, m.Level.CheckSupported()
 	case c.Share.Of > len(m.Partitions):
 		return nil, fmt.Errorf("--share %v: the cluster has only %d partitions to share", c.Share, len(m.Partitions))
-	case m.Level >= clustermap.Level4:
-		return c.takeInstant(ctx, begun)
-	case c.Share.Of > 1:
-		return nil, c.requireLevel4("--share")
 	}
-	return c.takeEach(ctx)
+	return c.takeInstant(ctx, begun)
 }
 
 func (c *cluster) newManifest() *Manifest {
-	m, format := c.currentMap(), plainFormat
-	if m.Level >= clustermap.Level5 {
-		format = folderFormat
-	}
+	m := c.currentMap()
 	return &Manifest{
-		Kind: manifestKind, Format: format, Cluster: m.Cluster, Started: time.Now().UTC(),
+		Kind: manifestKind, Format: folderFormat, Cluster: m.Cluster, Started: time.Now().UTC(),
 		Generation: m.Generation(), NodeMemory: roomiestPartition(m), Partitions: make([]File, len(m.Partitions)),
 	}
 }
@@ -107,7 +94,7 @@ func (c *cluster) join(ctx context.Context, begun bool) (_ *board, err error) {
 	switch {
 	case begun:
 	case c.Share.Of == 1:
-		_, err = c.claim(ctx)
+		err = c.claim(ctx)
 	default:
 		err = ignore(c.location.create(ctx, claimFile, nil), fs.ErrExist)
 	}
@@ -180,56 +167,4 @@ func (o Options) checkPresent(ctx context.Context, manifest *Manifest) error {
 		}
 	}
 	return nil
-}
-
-// takeEach takes a backup below Level4.
-func (c *cluster) takeEach(ctx context.Context) (*Taken, error) {
-	release, err := c.claim(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	work, clearWork, err := c.location.workFolder("")
-	if err != nil {
-		return nil, err
-	}
-	defer clearWork()
-	c.work = work
-	manifest := c.newManifest()
-	if err = c.exportEach(ctx, manifest); err == nil {
-		_, err = c.checkFiles(ctx, manifest, rand.Perm(len(manifest.Partitions)))
-	}
-	if err != nil {
-		return nil, c.partial(err)
-	}
-	manifest.Finished = time.Now().UTC()
-	return &Taken{Manifest: manifest}, manifest.save(ctx, c.location)
-}
-
-// exportEach writes each partition as it is when its turn comes, which is all that release 0.2 can give.
-func (c *cluster) exportEach(ctx context.Context, manifest *Manifest) error {
-	count := len(manifest.Partitions)
-	meter := c.newMeter("backing up", count)
-	return c.inParallel(ctx, rand.Perm(count), func(ctx context.Context, jobs <-chan int) error {
-		compressor, primaries := newCompressor(), primaryClient{cluster: c}
-		defer primaries.close()
-		for job := range jobs {
-			p := clustermap.PartitionID(job)
-			file := fileWriter{path: c.workPath(p), compressor: compressor}
-			_, err := primaries.deliver(ctx, transfer.Request{Verb: transfer.VerbExport, Partition: p}, func(export io.Reader) (err error) {
-				manifest.Partitions[p], err = file.write(func(into io.Writer) error {
-					return transfer.ReadExport(io.TeeReader(meter.reader(ctx, export), into), new(tally))
-				})
-				return err
-			})
-			if err := errors.Join(err, file.close()); err != nil {
-				return err
-			}
-			if err := c.location.keep(ctx, partitionFile(p), file.path); err != nil {
-				return err
-			}
-			meter.add(1, 0)
-		}
-		return nil
-	})
 }
