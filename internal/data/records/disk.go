@@ -39,6 +39,8 @@ type disk struct {
 	// These are for stale.go. heldBytes is the size of the data as of the last cut.
 	heldBytes            atomic.Int64
 	merging, muchGarbage atomic.Bool
+	// blobPercent is the share of Pebble's files that are blob files, as of its last writing.
+	blobPercent atomic.Int64
 
 	// lifetime ends when the store begins to close. Transfers hold using for reading, so that
 	// Pebble outlives them.

@@ -57,6 +57,17 @@ func TestGarbageOfBusyKeysIsFreedEarly(t *testing.T) {
 	}
 }
 
+func TestRewritesSpeedUpWithTheGarbageBeyondTheTarget(t *testing.T) {
+	const values = 30 << 30
+	for garbage, want := range map[uint64]int64{0: 0, values / 10: 0, values/10 + 10*mebibyte: mebibyte, values * 3 / 10: reclaimPace} {
+		var metrics pebble.Metrics
+		metrics.BlobFiles.ValueSize, metrics.BlobFiles.ReferencedValueSize = values, values-garbage
+		if pace := freeingPace(&metrics, mostGarbageRatio); pace != want {
+			t.Errorf("%d bytes of garbage add a pace of %d, want %d", garbage, pace, want)
+		}
+	}
+}
+
 func TestScatteredGarbageIsLeftToGather(t *testing.T) {
 	d := openFilledDisk(t)
 	const changedKeys = coldKeys / 50

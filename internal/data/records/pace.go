@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"lanternfall.example/tallow/internal/base/buffers"
@@ -26,6 +27,7 @@ const (
 	bulkInflow           = 12 * mebibyte
 	bulkHaste            = 8
 	reclaimPace          = 64 * mebibyte
+	freeingSeconds       = 10
 	inflowSeconds        = 5
 	// paceInterval is how often the paces are set, while anything is written.
 	paceInterval = 250 * time.Millisecond
@@ -56,6 +58,13 @@ func compactionPace(inflow int64, debt uint64, sublevels int) int64 {
 	return int64(steady) + bulkHaste*max(inflow-bulkInflow, 0)
 }
 
+// freeingPace is added for the rewrites of blob files, which Pebble makes while they hold more than a target ratio of garbage.
+// It follows the excess, so steady overwriting causes no bursts, and the garbage of a mass deletion goes at reclaimPace.
+func freeingPace(metrics *pebble.Metrics, targetRatio float64) int64 {
+	excess := int64(blobGarbage(metrics)) - int64(targetRatio*float64(metrics.BlobFiles.ValueSize))
+	return min(max(excess, 0)/freeingSeconds, reclaimPace)
+}
+
 // release goes to full speed, until the paces are next set.
 func (p *pacer) release() {
 	p.flushes.Store(fullSpeed)
@@ -82,8 +91,10 @@ func (d *disk) setPaces() {
 			flushes = fullSpeed
 		}
 		compactions := compactionPace(inflow, metrics.Compact.EstimatedDebt, int(metrics.Levels[0].Sublevels))
-		if d.pacer.reclaiming.Load() || d.space.IsShort() { // Pebble rewrites blob files after the reclaiming compactions
+		if d.pacer.reclaiming.Load() || d.space.IsShort() {
 			compactions += reclaimPace
+		} else {
+			compactions += freeingPace(metrics, d.garbageTarget.ratio())
 		}
 		p.flushes.Store(flushes)
 		p.compactions.Store(compactions)

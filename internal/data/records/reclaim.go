@@ -56,11 +56,18 @@ func (r *reclaimer) mayGain(inflow, mostGarbage int64) bool {
 		r.peakBytes-r.heldBytes >= max(r.heldBytes/1024, 64*kibibyte) || inflow-r.inflow >= max(min(r.heldBytes/64, mostGarbage), 4*mebibyte)
 }
 
+// worthCompacting is the loss of data that pays for a compaction of everything, so that about three bytes are rewritten for each
+// one freed. That is a quarter of what the tables hold. Values in blob files count for little, since they stay where they are.
+func (r *reclaimer) worthCompacting(blobPercent int64) int64 {
+	const leastPercent = 10 // each of those values has a key in a table, which is read and written
+	return max(r.peakBytes/100*max(100-blobPercent, leastPercent)/4, leastReclaimed)
+}
+
 // maxAbandoned keeps a stream of tiny copies from making the list long before it is worth a compaction.
 const maxAbandoned = 1 << 14
 
-// claimReclaim returns the spans to compact, if any. That is everything once a quarter of the data has gone,
-// which bounds the bytes rewritten at three for each one freed, or sooner if space is short. Abandoned areas are cheaper to remove.
+// claimReclaim returns the spans to compact, if any. That is everything once enough of the data has gone,
+// or sooner if space is short. Abandoned areas are cheaper to remove.
 //
 // The caller must flush and then call reclaim: only the deletions that Pebble has by then are
 // compacted, and later ones count towards the next.
@@ -69,7 +76,7 @@ func (s *Store) claimReclaim() (steps []Span) {
 	switch {
 	case s.pacer.reclaiming.Load():
 		return nil
-	case r.peakBytes-r.heldBytes >= max(r.peakBytes/4, leastReclaimed), s.space.IsShort() && r.mayGain(s.pacer.inflow.Load(), s.space.MostGarbage()):
+	case r.peakBytes-r.heldBytes >= r.worthCompacting(s.blobPercent.Load()), s.space.IsShort() && r.mayGain(s.pacer.inflow.Load(), s.space.MostGarbage()):
 		r.peakBytes, r.inflow, steps = r.heldBytes, s.pacer.inflow.Load(), stepsOverEverything(s.areas.inUse())
 		r.uncounted = false
 	case r.abandonedBytes >= max(r.heldBytes/16, leastReclaimed):

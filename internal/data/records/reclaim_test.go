@@ -78,6 +78,24 @@ func TestSpaceComesBackFromDataDeletedDuringAFlush(t *testing.T) {
 	flushAndAwaitSpace(t, core)
 }
 
+// Under a quarter of the data goes, but the tables are so small beside it that they are worth compacting.
+func TestSpaceComesBackFromASmallShareOfLargeValues(t *testing.T) {
+	const rounds = 5
+	core := storetest.Open(t, records.Options{FlushInterval: time.Hour})
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, bulkValueBytes)
+	for i := bulkKeys; i < rounds*bulkKeys; i++ {
+		_, _ = random.Read(value)
+		storetest.Write(core, 0, string(storetest.MemberName(i)), func(k *values.Key) { k.SetValue(value) })
+		storetest.AwaitRelief(core)
+	}
+	writeBulk(core)
+	core.Await(core.Store.Flush)
+	storetest.Must(t, core.Store.CompactAll())
+	deleteBulk(core)
+	core.Await(core.Store.Flush)
+	storetest.Eventually(t, "the space is back", func() bool { return core.Store.DiskStats().DiskBytes < rounds*bulkBytes-bulkBytes/2 })
+}
+
 func TestOverwrittenValuesDoNotLingerInTheUpperLevels(t *testing.T) {
 	core := storetest.Open(t, records.Options{Memory: 1 << 30})
 	for range 4 {

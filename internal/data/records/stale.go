@@ -33,6 +33,8 @@ func blobGarbage(metrics *pebble.Metrics) uint64 {
 // watchSpace is given Pebble's metrics several times a second, while anything is written.
 func (d *disk) watchSpace(metrics *pebble.Metrics) {
 	d.muchGarbage.Store(hasMuchGarbage(metrics))
+	blobs := metrics.BlobFiles.LiveSize
+	d.blobPercent.Store(int64(100 * blobs / max(blobs+uint64(metrics.Total().TablesSize), 1)))
 	if !hidesStaleValues(metrics, d.heldBytes.Load()) {
 		return
 	}
