@@ -145,7 +145,7 @@ func (c usersCluster) checkCommandsOfUsers(t *testing.T, server *testcluster.Pro
 	admin.want("MSET {k}r 7 {k}w 0 {k}x 9", "+OK", "ACL LOG RESET", "+OK")
 	visit(t, server, "ann pw").want(
 		"GET {k}r", `"7"`, "GET {k}x", noKey, "MGET {k}r elsewhere", noKey, "INCR {k}r", noKey, "INCR {k}w", ":1", "CLIENT INFO", "user=ann",
-		"FLUSHALL", "-NOPERM", "ACL SETUSER ann +@all", "'acl|setuser'", "CLIENT LIST", "-NOPERM", "TALLOW USERS", "'acl|list'",
+		"FLUSHALL", "-NOPERM", "ACL SETUSER ann +@all", "'acl|setuser'", "CLIENT LIST", "-NOPERM",
 		"TALLOW PARTITION 0 FLUSHALL", "'flushall'", "TALLOW PARK POP 0 1 BLPOP {k}w 0", "'blpop'", "SHELVE {k}w CLEAR", "-NOPERM",
 		"TALLOW PARK POP 0 0 XREAD STREAMS {k}x elsewhere 0 $", noKey, once+"EXISTS {k}x", noKey,
 		once+"SET {k}w 5", noSet, "STRICT SET {k}w 5", noSet, "IFVERSION 1 INCR {k}x", noKey, once+"INCR {k}w", ":2",
@@ -268,11 +268,13 @@ func (c usersCluster) checkUsersOfGoClient(t *testing.T) {
 	expect("*[:0 :5]")(game.Multi(ctx, client.Command{"PUBLISH", "game", "m"}, first))
 
 	relay := visit(t, c.Primary("game"), "game pw")
-	relay.want("TALLOW RELAY", "+OK", `sub "" other 1`, ":0")
+	relay.want("TALLOW RELAY", "+OK", "clock", ":0")
+	relay.read()
+	relay.want(`sub "" other 1`, ":1")
 	wantText(t, "a relay's subscription", relay.read(), "-NOPERM")
-	relay.want(`pub "" other m`, ":1")
+	relay.want(`post "" other m`, ":2")
 	wantText(t, "a relay's message", relay.read(), "-NOPERM")
-	relay.want(`sub "" game 1`, "hubs")
+	relay.want(`sub "" game 1`, "view")
 	c.setUser(t, "game resetchannels")
 	wantText(t, "a relay that lost its channel", relay.read()+relay.read()+relay.read(), `"revoked" "" "game" "NOPERM`)
 	c.setUser(t, "game &game")

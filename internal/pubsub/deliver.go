@@ -47,8 +47,6 @@ func (l *uplink) receive(frame []byte) {
 	switch words[0] {
 	case viewWord:
 		r.takeView(l, groupID(id), parseView(words[2:]))
-	case oldViewWord:
-		r.takeView(l, groupID(id), view{hubs: words[3:], sets: []set{words[3:]}})
 	case revokedWord:
 		if a := r.audienceOf(Topic{Kind(words[1]), words[2]}); a != nil {
 			r.dissolve(a, command.Error(words[len(words)-1]))
@@ -59,7 +57,7 @@ func (l *uplink) receive(frame []byte) {
 // takeDelivery gives all subscribers the same copy of a message.
 func (l *uplink) takeDelivery(kind Kind, wire []byte, patterns []resp.Value, channel, payload []byte) {
 	r := l.relay
-	s, ok := decodeStamp(wire, r.now())
+	s, ok := decodeStamp(wire)
 	if !ok {
 		return
 	}
@@ -69,9 +67,7 @@ func (l *uplink) takeDelivery(kind Kind, wire []byte, patterns []resp.Value, cha
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(wire) == stampBytes {
-		c.stamp = l.offset.fromHub(c.stamp)
-	}
+	c.stamp = l.offset.fromHub(c.stamp)
 	if c.role == slotNotice {
 		topics = r.topicsOf(groupID(c.slot), allPatterns)
 	}

@@ -18,7 +18,7 @@ func (guard Guard) check(request string, topic Topic) error {
 	switch {
 	case request == askSubscribe:
 		return guard(string(topic.Kind)+"subscribe", topic.Name)
-	case request == askPost, request == askReach, request == askTaken, request == askPublish, request == askPublishNext:
+	case request == askPost, request == askReach, request == askTaken:
 		return guard(publish, topic.Name)
 	case request == askCount:
 		return guard("pubsub", prefix+"numsub")

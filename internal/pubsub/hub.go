@@ -52,11 +52,8 @@ func NewHub(self clustermap.NodeID, currentMap func() *clustermap.Map, own *Rela
 
 // Check returns the reason why the hub takes no links yet, if there is one.
 func (h *Hub) Check() error {
-	switch m := h.currentMap(); {
-	case m == nil || !m.Created():
+	if m := h.currentMap(); m == nil || !m.Created() {
 		return command.Error("CLUSTERDOWN the cluster is not initialised, or this node has not joined it yet")
-	case m.Level < clustermap.Level4:
-		return command.Error("ERR pub/sub needs feature level 4, which comes once every node and controller is upgraded")
 	}
 	return nil
 }
@@ -78,16 +75,12 @@ func (h *Hub) updateView(m *clustermap.Map, group groupID, f *followers) {
 	}
 	f.view = v
 	for l := range f.topics {
-		l.tell(m.Version, group, v)
+		l.tell(group, v)
 	}
 }
 
-func (l *Link) tell(version clustermap.Version, group groupID, v view) {
-	if id := strconv.Itoa(int(group)); l.isOld {
-		l.out.put(pushOf(append([]string{oldViewWord, id, strconv.FormatUint(uint64(version), 10)}, v.hubs...)...))
-	} else {
-		l.out.put(pushOf(append([]string{viewWord, id}, v.words()...)...))
-	}
+func (l *Link) tell(group groupID, v view) {
+	l.out.put(pushOf(append([]string{viewWord, strconv.Itoa(int(group))}, v.words()...)...))
 }
 
 func (h *Hub) subscribe(l *Link, topic Topic, count int64) error {
@@ -116,7 +109,7 @@ func (h *Hub) follow(l *Link, group groupID) {
 	if f.topics[l] == 0 {
 		m := h.currentMap()
 		h.updateView(m, group, f)
-		l.tell(m.Version, group, f.view)
+		l.tell(group, f.view)
 	}
 	f.topics[l]++
 }
@@ -139,7 +132,7 @@ func (h *Hub) unsubscribe(l *Link, topic Topic) {
 	}
 }
 
-// revoke ends a link's subscription, and says why. A relay of release 0.3 can't be told.
+// revoke ends a link's subscription, and says why.
 func (h *Hub) revoke(l *Link, topic Topic, cause error) {
 	h.unsubscribe(l, topic)
 	l.out.put(pushOf(revokedWord, string(topic.Kind), topic.Name, cause.Error()))
@@ -189,11 +182,7 @@ func (h *Hub) publish(topic Topic, payload []byte, s stamp) (subscribers int64, 
 	}
 	body, wire := messageBody([]byte(topic.Name), payload), s.encode()
 	for l, matched := range patterns {
-		if !l.isOld {
-			l.out.put(Frame{deliveryHead(topic.Kind, wire, matched), body, len(patterns)})
-		} else if s.role < notice {
-			l.out.put(Frame{deliveryHead(topic.Kind, s.encodeOld(h.now()), matched), body, len(patterns)})
-		}
+		l.out.put(Frame{deliveryHead(topic.Kind, wire, matched), body, len(patterns)})
 	}
 	return subscribers, nil
 }

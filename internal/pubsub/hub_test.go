@@ -19,11 +19,11 @@ func startBurst() (inbox *Inbox, overflowed *atomic.Bool, published chan struct{
 	}
 	hub, overflowed, published := NewHub(1, func() *clustermap.Map { return m }, nil, 1<<20), new(atomic.Bool), make(chan struct{})
 	inbox = NewInbox(func() {}, func(error) { overflowed.Store(true) })
-	hub.Open(inbox).Handle([][]byte{[]byte(askSubscribe), []byte(Pattern), []byte("*"), []byte("1")})
+	openLink(hub, inbox).Handle([][]byte{[]byte(askSubscribe), []byte(Pattern), []byte("*"), []byte("1")})
 	inbox.TakeAll()
 	go func() {
 		defer close(published)
-		publisher, payload := hub.Open(NewInbox(func() {}, nil)), make([]byte, 1<<20)
+		publisher, payload := openLink(hub, NewInbox(func() {}, nil)), make([]byte, 1<<20)
 		for range burstMessages {
 			publisher.Handle([][]byte{[]byte(askPost), []byte(Channel), []byte("news"), payload, make([]byte, stampBytes)})
 		}
@@ -54,4 +54,12 @@ func TestARelayThatHasHungHoldsPublishersUpOnce(t *testing.T) {
 			t.Errorf("they waited for %v, and the link's overflow is %v", time.Since(began), overflowed.Load())
 		}
 	})
+}
+
+// openLink returns a link that has had a relay's first request.
+func openLink(hub *Hub, out *Inbox) *Link {
+	l := hub.Open(out)
+	l.Handle([][]byte{[]byte(askClock)})
+	out.TakeAll()
+	return l
 }

@@ -2,7 +2,6 @@ package pubsub
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"net"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 
 const (
 	errBadRequest command.Error = "ERR this connection takes only the requests of a relay"
+	errOldRelay   command.Error = "ERR pub/sub needs a gateway or a Go client of release 0.4 or later; upgrade this one"
 	errNotHere    command.Error = "TRYAGAIN this node does not serve the channel"
 )
 
@@ -34,14 +34,14 @@ type Link struct {
 	topics   map[Topic]bool
 	requests int64
 	closed   bool
-	// isOld holds until the relay shows that it is not of release 0.3.
-	isOld bool
+	// hasAskedClock says that the relay has made its first request. One of release 0.3 never makes it.
+	hasAskedClock bool
 }
 
 // Open returns a link whose replies and pushes go to out. Check must have succeeded.
 func (h *Hub) Open(out *Inbox) *Link {
 	out.widen()
-	return &Link{hub: h, out: out, topics: map[Topic]bool{}, isOld: true}
+	return &Link{hub: h, out: out, topics: map[Topic]bool{}}
 }
 
 // Close ends the link's subscriptions.
@@ -82,8 +82,11 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 		return resp.AppendWireInt(dst, 0), nil
 	}
 	if len(args) == 1 && string(args[0]) == askClock {
-		l.isOld = false
+		l.hasAskedClock = true
 		return resp.AppendWireInt(dst, int64(h.now())), nil
+	}
+	if !l.hasAskedClock {
+		return nil, errOldRelay
 	}
 	if len(args) < 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > command.MaxChannelBytes {
 		return nil, errBadRequest
@@ -102,16 +105,12 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	switch request {
 	case askSubscribe:
 		return resp.AppendWireInt(dst, count), h.subscribe(l, topic, count)
-	case askPost, askPublish, askPublishNext:
-		s, ok := decodeStamp(args[len(args)-1], h.now())
-		switch {
-		case len(args) != 5 || !ok || (s.role >= notice || s.doubt != 0) && !l.isNodes:
+	case askPost:
+		s, ok := decodeStamp(args[len(args)-1])
+		if len(args) != 5 || !ok || (s.role >= notice || s.doubt != 0) && !l.isNodes {
 			return nil, errBadRequest
-		case request == askPost:
-			return l.post(dst, topic, args[3], s)
 		}
-		l.forward(dst, topic, args[3], s)
-		return nil, nil
+		return l.post(dst, topic, args[3], s)
 	case askCount:
 		if !isInSet(partitionOf(h.currentMap(), topic.slot()), h.self) {
 			return nil, errNotHere
@@ -157,16 +156,6 @@ func (l *Link) post(dst []byte, topic Topic, payload []byte, s stamp) ([]byte, e
 		obstacle.wait()
 	}
 	return nil, errNotHere
-}
-
-// forward has the node's relay publish for one of release 0.3, which sends a message to this hub alone.
-func (l *Link) forward(tag []byte, topic Topic, payload []byte, s stamp) {
-	r, age := l.hub.own, l.hub.now()-s.at
-	message := command.Message{Channel: topic.Name, Payload: bytes.Clone(payload), Sharded: topic.Kind == Shard, ID: s.id}
-	done := func(subscribers int64, err error) { l.reply(tag, resp.AppendWireInt(tag, subscribers), err) }
-	r.locked(func() {
-		r.post(&letter{Message: message, stamp: stamp{at: r.now() - age, slack: s.slack, role: s.role}, done: done})
-	})
 }
 
 // Serve answers a node's relay until the connection fails or ctx ends, and closes it.

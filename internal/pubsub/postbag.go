@@ -57,7 +57,7 @@ func (l *uplink) dequeue() parcel {
 
 func (l *uplink) sendQueued() {
 	for len(l.queue) > 0 && l.sentBytes < windowBytes && l.isLive() {
-		if !l.isOld && !l.offset.isFresh(l.relay.now()) {
+		if !l.offset.isFresh(l.relay.now()) {
 			if l.probes == 0 {
 				l.probe(nil)
 			}
@@ -79,16 +79,9 @@ func (l *uplink) failQueued() {
 }
 
 func (l *uplink) transmit(p parcel) {
-	name, wire := askPost, l.offset.toHub(p.stamp).encode()
-	if l.isOld {
-		name, wire = askPublish, p.encodeOld(l.relay.now())
-		if p.role >= notice { // which release 0.3 would deliver as an empty message
-			name = askCount
-		}
-	}
 	l.sentBytes += p.bytes()
 	p.onWire++
-	l.ask(request(name, p.topic(), p.Payload, wire), func(asked instant, answer resp.Value, err error) {
+	l.ask(request(askPost, p.topic(), p.Payload, l.offset.toHub(p.stamp).encode()), func(asked instant, answer resp.Value, err error) {
 		l.sentBytes -= p.bytes()
 		p.onWire--
 		if err == nil {

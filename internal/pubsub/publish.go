@@ -86,7 +86,7 @@ type letter struct {
 	hasFailed bool
 }
 
-// A receipt says that a hub has passed a message on, and which is the slot's set by its map. One of release 0.3 names none.
+// A receipt says that a hub has passed a message on, and which is the slot's set by its map.
 type receipt struct {
 	address string
 	set     set
@@ -113,16 +113,12 @@ func (box *outbox) isPublished(m *letter, by set) bool {
 
 // agrees reports whether a hub has taken the message, and named the set.
 func (m *letter) agrees(address string, named set) bool {
-	return slices.ContainsFunc(m.receipts, func(c receipt) bool { return c.address == address && (c.set == nil || slices.Equal(c.set, named)) })
+	return slices.ContainsFunc(m.receipts, func(c receipt) bool { return c.address == address && slices.Equal(c.set, named) })
 }
 
-// majorityFor returns a set of which most agree, or nil.
-// A hub of release 0.3 names none, so it counts for any, and proposes the one that the routes give.
-func (r *Relay) majorityFor(m *letter, slot clustermap.Slot) set {
+// majority returns a set of which most agree, or nil.
+func (m *letter) majority() set {
 	for _, first := range m.receipts {
-		if first.set == nil {
-			first.set = r.guess(slot)
-		}
 		if first.set.count(func(address string) bool { return m.agrees(address, first.set) }) >= first.set.majority() {
 			return first.set
 		}
@@ -277,7 +273,7 @@ func (r *Relay) settle(l *uplink, p parcel, subscribers int64, named set, err er
 // In between, a subscriber may have regained those hubs and lost the last.
 func (r *Relay) renew(box *outbox, m *letter) {
 	isOld := func(c receipt) bool { return r.now()-c.at > retryPause }
-	if m.wasRenewed || r.majorityFor(m, box.slot) == nil {
+	if m.wasRenewed || m.majority() == nil {
 		return
 	}
 	if m.wasRenewed = true; slices.ContainsFunc(m.receipts, isOld) {
@@ -294,7 +290,7 @@ func (r *Relay) renew(box *outbox, m *letter) {
 // judge finishes a letter whose outcome is known. One that is published still waits for the prompt hubs,
 // or a message that it has caused could pass it at one of those.
 func (r *Relay) judge(box *outbox, m *letter) {
-	by, isAwaited := r.majorityFor(m, box.slot), slices.ContainsFunc(m.awaited, (*uplink).isPrompt)
+	by, isAwaited := m.majority(), slices.ContainsFunc(m.awaited, (*uplink).isPrompt)
 	isPublished := box.isPublished(m, by)
 	if by != nil && !isPublished && !isAwaited {
 		r.verifyOutbox(box, m, by)
@@ -376,7 +372,7 @@ func (r *Relay) review(box *outbox) {
 	}
 	box.reviews.Reset(retryPause)
 	oldest := box.letters[0]
-	by := r.majorityFor(oldest, box.slot)
+	by := oldest.majority()
 	isOnItsWay := by != nil && slices.ContainsFunc(oldest.awaited, (*uplink).isPrompt) || r.now()-oldest.linedUpAt < retryPause
 	if isOnItsWay {
 		return

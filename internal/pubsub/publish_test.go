@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -170,22 +171,12 @@ func TestAFrozenHubIsOwedLittle(t *testing.T) {
 	})
 }
 
-func TestARelayOfTheLastReleaseIsServed(t *testing.T) {
+func TestARelayOfRelease03IsRefused(t *testing.T) {
 	inWorld(t, "", func(w *world) {
-		w.fail(dead, "subscriber>a")
-		l, out := w.listen(w.relay("subscriber"), news), NewInbox(func() {}, nil)
-		old, id := w.hubs["a"].Open(out), stamp{id: logged(1).ID}
-		old.Handle([][]byte{[]byte("sub"), nil, []byte("news"), []byte("1")})
-		old.Handle([][]byte{[]byte("pub"), nil, []byte("news"), []byte("m"), id.encode()[:24]})
-		l.expect(nil, "m")
-		var got string
-		for _, frame := range out.TakeAll() {
-			got += string(frame.Head) + string(frame.Body)
-		}
-		want := string(pushOf("hubs", fmt.Sprint(news.group()), "0", "a", "b", "c").Body) + ":0\r\n:1\r\n" +
-			string(pushOf("deliver", "", string(id.encodeOld(0)), "news", "m").Body) + ":1\r\n:1\r\n"
-		if got != want {
-			w.Errorf("it got %q, want %q", got, want)
+		out := NewInbox(func() {}, nil)
+		w.hubs["a"].Open(out).Handle([][]byte{[]byte(askSubscribe), nil, []byte("news"), []byte("1")})
+		if frames := out.TakeAll(); len(frames) != 1 || !strings.Contains(string(frames[0].Head)+string(frames[0].Body), string(errOldRelay)) {
+			w.Errorf("it got %+v", frames)
 		}
 	})
 }

@@ -80,14 +80,11 @@ func topicOf(m command.Message) Topic {
 const (
 	// askSubscribe has the relay's number of subscribers.
 	askSubscribe = "sub"
-	// askClock has no arguments, and is answered with the hub's time. It is a link's first request. Release 0.3 neither sends nor takes it.
+	// askClock has no arguments, and is answered with the hub's time. It is a link's first request.
 	askClock = "clock"
 	// askPost has a message and its stamp. It is answered with the number of subscribers, the hub's time and the slot's set.
-	askPost = "post"
-	// askPublish and askPublishNext are its forms in release 0.3, which go to one hub, and are answered with the number alone.
-	askPublish     = "pub"
-	askPublishNext = "next"
-	askCount       = "count"
+	askPost  = "post"
+	askCount = "count"
 	// askReach is askCount with the subscribers of the patterns that match.
 	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.
@@ -110,9 +107,8 @@ const (
 const (
 	// deliveryWord is followed by a kind, a stamp, the relay's patterns that match, a channel and a payload.
 	deliveryWord = "deliver"
-	// viewWord is followed by a group, its hubs and its sets, and oldViewWord by a group, a version of the map and each hub.
-	viewWord    = "view"
-	oldViewWord = "hubs"
+	// viewWord is followed by a group, its hubs and its sets.
+	viewWord = "view"
 	// revokedWord is followed by the kind and name of a topic that the hub has dropped, and by an error.
 	revokedWord = "revoked"
 )

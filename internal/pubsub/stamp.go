@@ -35,8 +35,7 @@ const (
 // repeatSlack allows for the error of the cluster's time, by which a repeat is dated.
 const repeatSlack = 250 * time.Millisecond
 
-// A stamp of release 0.3 ends with an age in place of the time. The age is zero if no other copy exists.
-const stampBytes, oldStampBytes = 41, 24
+const stampBytes = 41
 
 func (s stamp) encode() []byte {
 	wire := make([]byte, 0, stampBytes)
@@ -46,24 +45,12 @@ func (s stamp) encode() []byte {
 	return append(wire, byte(s.role))
 }
 
-func (s stamp) encodeOld(now instant) []byte {
-	return stamp{id: s.id, at: max(now-s.at, 1)}.encode()[:oldStampBytes]
-}
-
-// decodeStamp reads both forms.
-func decodeStamp(wire []byte, now instant) (s stamp, ok bool) {
-	if len(wire) != stampBytes && len(wire) != oldStampBytes {
+func decodeStamp(wire []byte) (s stamp, ok bool) {
+	if len(wire) != stampBytes {
 		return s, false
 	}
 	word := binary.LittleEndian.Uint64
 	s.id, s.at = command.MessageID{Source: word(wire), Number: word(wire[8:])}, instant(word(wire[16:]))
-	if len(wire) == stampBytes {
-		s.doubt, s.slack, s.role = time.Duration(word(wire[24:])), time.Duration(word(wire[32:])), role(wire[40])
-		return s, s.role <= slotNotice
-	}
-	if s.at != 0 {
-		s.role, s.slack = repeat, repeatSlack
-	}
-	s.at = now - s.at
-	return s, true
+	s.doubt, s.slack, s.role = time.Duration(word(wire[24:])), time.Duration(word(wire[32:])), role(wire[40])
+	return s, s.role <= slotNotice
 }

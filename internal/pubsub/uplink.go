@@ -25,8 +25,6 @@ type uplink struct {
 	address string
 	groups  map[*group]bool // those that are subscribed here
 	offset  offset
-	// isOld says that the hub is of release 0.3.
-	isOld bool
 	// owed has when each unanswered request was made. A hub answers in order, and answered counts the rest.
 	owed     []instant
 	answered int
@@ -92,9 +90,7 @@ func (l *uplink) ask(wire []byte, done func(asked instant, answer resp.Value, er
 func (l *uplink) probe(done func(lost error)) {
 	l.probes, l.wantsProbe = l.probes+1, false
 	l.ask(resp.AppendCommand(nil, askClock), func(asked instant, answer resp.Value, err error) {
-		if errors.Is(err, errBadRequest) {
-			l.isOld, err = true, nil
-		} else if err == nil {
+		if err == nil {
 			l.offset.note(asked, instant(answer.Int), l.relay.now())
 		}
 		if l.probes--; l.wantsProbe {

@@ -105,7 +105,7 @@ func HubsIn(m *clustermap.Map, slot clustermap.Slot) []string {
 	return hubsIn(m, groupID(slot))
 }
 
-// hubsIn puts a slot's owner first, where a relay of release 0.3 looks for it.
+// hubsIn puts a slot's owner first.
 func hubsIn(m *clustermap.Map, group groupID) (hubs set) {
 	add := func(node *clustermap.Node) {
 		if !node.Down && !node.Removed && !slices.Contains(hubs, node.ClientAddr) {

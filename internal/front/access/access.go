@@ -73,8 +73,6 @@ func onlyCarriesID(cmd *command.Command) bool {
 func (c *Check) extension(user *acl.User, args [][]byte) *acl.Denial {
 	var inner [][]byte
 	switch session.Subcommand(args) {
-	case "users":
-		return user.Check(acl.Named("acl", "list"))
 	case "survey": // its report is not redacted
 		return &acl.Denial{Reason: acl.ForCommand, User: user.Name, Object: "tallow|survey", Command: "tallow|survey"}
 	case "partition":

@@ -67,20 +67,6 @@ func (c Commands) FollowUsers(args [][]byte) Work {
 	return func(ctx context.Context) ([]byte, error) { return c.Users.Follow(ctx, id, login, have) }
 }
 
-// FollowUsersByVersion answers "TALLOW USERS [version]".
-func (c Commands) FollowUsersByVersion(args [][]byte) Work {
-	var have *clustermap.Version
-	if len(args) > 0 {
-		version, err := strconv.ParseUint(string(args[0]), 10, 63)
-		if err != nil {
-			return refuse(command.ErrNotInteger)
-		}
-		have = new(clustermap.Version(version))
-	}
-	id := c.Session.ID()
-	return func(ctx context.Context) ([]byte, error) { return c.Users.FollowByVersion(ctx, id, have), nil }
-}
-
 // DenialsSection returns the counts of refused logins and commands, for INFO.
 func DenialsSection(directory *users.Directory) session.Section {
 	total := directory.Log.Total

@@ -26,9 +26,6 @@ import (
 // followPause is the wait before a node is asked again, after a failure or an answer of no use.
 const followPause = 250 * time.Millisecond
 
-// errOlderNode is the answer of a node whose release lacks a subcommand of TALLOW.
-var errOlderNode = errors.New("the node is of an older release")
-
 var errOddReply = errors.New("a node's reply about the users is malformed")
 
 // A userFollower keeps the gateway's directory level with the nodes'.
@@ -164,10 +161,8 @@ func (f *userFollower) reportUnreached(to *nodeLink) error {
 	if len(addresses) == 0 {
 		return nil
 	}
-	if reply, err := to.ask(users.Lease, append([]string{"TALLOW", "UNREACHED"}, addresses...)...); reply.Kind != resp.Error {
-		return err
-	}
-	return nil // an older node refuses it
+	_, err := to.ask(users.Lease, append([]string{"TALLOW", "UNREACHED"}, addresses...)...)
+	return err
 }
 
 // take acts on a node's answer, and returns the edition that the gateway then enforces.
@@ -218,7 +213,7 @@ func dialNode(ctx context.Context, cluster *driver.Client, address string, patie
 	return &nodeLink{address, password, socket, resp.NewReader(socket), end}, nil
 }
 
-// ask returns an error reply as errOlderNode or a driver.Error.
+// ask returns an error reply as a driver.Error, or as clustermap.ErrOldRelease.
 func (l *nodeLink) ask(patience time.Duration, args ...string) (resp.Value, error) {
 	_ = l.socket.SetDeadline(time.Now().Add(patience)) // if this fails, so does the write
 	if _, err := l.socket.Write(resp.AppendCommand(nil, args...)); err != nil {
@@ -228,7 +223,7 @@ func (l *nodeLink) ask(patience time.Duration, args ...string) (resp.Value, erro
 	case err != nil || reply.Kind != resp.Error:
 		return reply, err
 	case strings.HasPrefix(reply.Text(), "ERR unknown subcommand"): // released nodes have no other way to say so
-		return reply, errOlderNode
+		return reply, clustermap.ErrOldRelease
 	default:
 		return reply, driver.Error(reply.Text())
 	}
@@ -250,10 +245,7 @@ func stampWords(stamp *clustermap.Stamp) []string {
 
 func (l *nodeLink) askForUsers(have *clustermap.Stamp) (news usersNews, err error) {
 	reply, err := l.ask(users.Lease, append([]string{"TALLOW", "FOLLOW"}, stampWords(have)...)...)
-	switch {
-	case errors.Is(err, errOlderNode):
-		return l.askOlderNodeForUsers(have)
-	case err != nil || len(reply.Elements) != 2:
+	if err != nil || len(reply.Elements) != 2 {
 		return news, cmp.Or(err, errOddReply)
 	}
 	if encoded := reply.Elements[0].Bytes; len(encoded) > 0 {
@@ -262,20 +254,4 @@ func (l *nodeLink) askForUsers(have *clustermap.Stamp) (news usersNews, err erro
 	}
 	news.inTouch = reply.Elements[1].Int == 1
 	return news, err
-}
-
-func (l *nodeLink) askOlderNodeForUsers(have *clustermap.Stamp) (news usersNews, err error) {
-	question := []string{"TALLOW", "USERS"}
-	if have != nil {
-		question = append(question, stampWords(have)[1])
-	}
-	switch reply, err := l.ask(users.Lease, question...); {
-	case errors.Is(err, errOlderNode): // a cluster with a node of release 0.2 has no users
-		news.edition = new(users.Edition)
-	case err != nil || len(reply.Elements) != 3:
-		return news, cmp.Or(err, errOddReply)
-	case len(reply.Elements[1].Bytes) > 0:
-		news.edition = &users.Edition{Users: clustermap.Users{Changed: clustermap.Version(reply.Elements[0].Int), Table: reply.Elements[1].Bytes}}
-	}
-	return news, nil
 }

@@ -160,8 +160,9 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.withVersion(op, args[2], h.sendRoutes)
 	case subcommand == "watch" && len(args) == 3:
 		h.withVersion(op, args[2], h.watch)
-	case subcommand == "users" && len(args) <= 3:
-		op.Go(false, h.conn.Admin().FollowUsersByVersion(args[2:]))
+	case subcommand == "users":
+		// Only a gateway of release 0.3 asks this. After any other kind of error it would take the cluster for one without users, and let anyone in.
+		op.Refuse("NOPERM this gateway is from a release before 0.4, and can't enforce this cluster's users; upgrade it")
 	case subcommand == "follow" && (len(args) == 2 || len(args) == 4):
 		op.Go(false, h.conn.Admin().FollowUsers(args[2:]))
 	case admin.GuardsUsers(args):

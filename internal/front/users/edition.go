@@ -12,7 +12,7 @@ import (
 type Edition struct {
 	clustermap.Users
 	// Era is that of a map that has them. Controllers on old folders use versions again, but never an era.
-	// Release 0.3 sends none, which stands for the receiver's.
+	// Zero stands for the era of the edition that it replaces.
 	Era clustermap.EraID
 	// Partial says that it has only the user who asked for it.
 	Partial bool
@@ -34,7 +34,7 @@ func (e Edition) hasSameUsers(other Edition) bool {
 		slices.EqualFunc(e.Origins, other.Origins, func(a, b clustermap.UserOrigin) bool { return a.Made == b.Made })
 }
 
-// Encode returns what a process needs to enforce the users. Release 0.3 reads the first two fields.
+// Encode returns what a process needs to enforce the users.
 func (e Edition) Encode() []byte {
 	encoded := wire.AppendBytes(wire.AppendUint(nil, uint64(e.Changed)), e.Table)
 	encoded = wire.AppendUint(encoded, uint64(e.Era), uint64(len(e.Origins)))
@@ -51,9 +51,6 @@ func (e Edition) Encode() []byte {
 func DecodeEdition(encoded []byte) (e Edition, err error) {
 	in := wire.NewReader(encoded)
 	e.Changed, e.Table = clustermap.Version(in.Uint()), bytes.Clone(in.Bytes())
-	if in.Len() == 0 {
-		return e, in.Err()
-	}
 	e.Era, e.Origins = clustermap.EraID(in.Uint()), make([]clustermap.UserOrigin, in.Count())
 	for i := range e.Origins {
 		e.Origins[i].Made = clustermap.Stamp{Era: clustermap.EraID(in.Uint()), Version: clustermap.Version(in.Uint())}

@@ -126,19 +126,3 @@ func (d *Directory) Follow(ctx context.Context, session uint64, login acl.Login,
 	}
 	return resp.AppendBoolean(resp.AppendBulk(resp.AppendArray(nil, 2), news), d.inTouch()), nil
 }
-
-// FollowByVersion answers TALLOW USERS, which gateways of release 0.3 ask in place of TALLOW FOLLOW.
-// The reply has the version, the table unless the gateway has it, and whether this node hears the controllers.
-func (d *Directory) FollowByVersion(ctx context.Context, session uint64, version *clustermap.Version) []byte {
-	var have *clustermap.Stamp
-	if version != nil {
-		have = &clustermap.Stamp{Era: d.Current().Edition.Era, Version: *version}
-	}
-	s, isNews := d.awaitNews(ctx, session, have)
-	var table []byte
-	if isNews {
-		table = s.Table.Encode().Table
-	}
-	reply := resp.AppendBulk(resp.AppendInt(resp.AppendArray(nil, 3), int64(s.Edition.Changed)), table)
-	return resp.AppendBoolean(reply, d.inTouch())
-}

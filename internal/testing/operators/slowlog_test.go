@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -207,7 +208,13 @@ func TestCommandsAndErrorsAreCounted(t *testing.T) {
 func TestAGatewaysWaitForNewsIsNoSlowRead(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	c := connect(t, cluster.Nodes[0])
-	c.do("TALLOW USERS " + flat(c.do("TALLOW USERS").Elements[0]))
+	edition, err := users.DecodeEdition(c.do("TALLOW FOLLOW").Elements[0].Bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if news := c.do(fmt.Sprintf("TALLOW FOLLOW %d %d", edition.Era, edition.Changed)); len(news.Elements) != 2 || len(news.Elements[0].Bytes) > 0 {
+		t.Fatalf("the wait ended with %v", news)
+	}
 	response, err := http.Get("http://" + cluster.Nodes[0].HTTPAddr + "/metrics")
 	if err != nil {
 		t.Fatal(err)

@@ -145,4 +145,5 @@ func TestUpgradeFromAnOlderReleaseNeedsAFullStop(t *testing.T) {
 	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
 	sample.Check(t, c, keys)
 	expectNothingSetAside(t, cluster)
+	awaitRefusalIn(cluster.Gateway, "this gateway is from a release before 0.4")
 }
