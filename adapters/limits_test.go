@@ -57,9 +57,15 @@ var limits = []scene{
 			b.expectNoHandoverBehind(write, tooLong)
 		}
 	}},
-	{name: "a write that is stopped as it is applied", play: func(b bench) {
+	{name: "a write that is stopped as it is applied", only: "go-client", play: func(b bench) {
 		b.expect(b.sendTogether("SETRANGE @value 1000000 x", "RPUSH @names"+strings.Repeat(" value", 50)), "1000001 50")
 		b.expectNoHandoverBehind("SORT @names BY nosort GET @* STORE @data", "-OOM .*")
+	}},
+	// A server lets a push share a commit with its partition's writes, so other clients need a block for that.
+	{name: "such a write in a block", except: "go-client", play: func(b bench) {
+		b.expect(b.sendTogether("SETRANGE @value 1000000 x", "RPUSH @names"+strings.Repeat(" value", 50)), "1000001 50")
+		b.expect(b.order("block", "STRICT SORT @names BY nosort GET @* STORE @data", "RPUSH @jobs job"), "-OOM .*")
+		b.expect(b.order("calls", "LLEN @jobs"), "0")
 	}},
 	{name: "a block that is too long", except: "go-client|node-redis|redis-py", play: func(b bench) {
 		o := b.sendTogether("MULTI", "HSET @data "+longField+" 1", "EXEC", "RPUSH @jobs job")
