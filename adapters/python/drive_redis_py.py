@@ -14,6 +14,7 @@ from typing import Any
 import redis
 import redis.asyncio
 import tallow_redis
+from tallow_redis._verdict import wire_text
 
 LIBRARY, MODE, SEED, PROXIES, TIMEOUT, USER, PASSWORD = sys.argv[1:]
 
@@ -22,14 +23,14 @@ class TimeLimit(Exception):
     """What ends a job in a worker of a queue."""
 
 
-class TimeLimitAsValueError(TimeLimit, ValueError):
+class TimeLimitAsTypeError(TimeLimit, TypeError):
     """One of a kind that the library raises too."""
 
 
 def interrupt(number: int, frame: Any) -> None:
     """Handle a signal."""
     if number == signal.SIGUSR1:
-        raise TimeLimitAsValueError
+        raise TimeLimitAsTypeError
     del frame  # an exception that another thread has sent shows none
     raise TimeLimit
 
@@ -261,9 +262,7 @@ def show(reply: Any) -> str:
     if isinstance(reply, redis.WatchError):
         return "conflict"
     if isinstance(reply, Exception):
-        return f"-{getattr(reply, 'status_code', None) or ''} {reply}".replace(
-            "- ", "-"
-        )
+        return f"-{wire_text(reply)}"
     if isinstance(reply, list):
         return ",".join(map(show, reply))
     return "OK" if reply is True else str(reply)

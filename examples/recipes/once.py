@@ -5,7 +5,7 @@ from typing import Any
 import tallow_redis
 from redis import Redis, RedisCluster
 
-# Pass these to Redis or RedisCluster. By default redis-py waits for a silent gateway for ever.
+# Pass these to Redis or RedisCluster. By default redis-py 7 waits for a silent gateway for ever.
 TIMEOUTS: dict[str, Any] = {"socket_timeout": 5, "socket_connect_timeout": 2}
 
 

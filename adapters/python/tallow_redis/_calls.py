@@ -28,7 +28,7 @@ NODE_NAME = "cluster"
 # These are sent before the server's commands are known, as a server may demand.
 HANDSHAKE = frozenset({"auth", "hello", "ping", "select", "cluster", "command"})
 PUBLISHING = frozenset({"publish", "spublish"})
-# redis-py waits for a silent node for ever by default.
+# redis-py 7 waits for a silent node for ever by default.
 NODE_TIMEOUTS = {"socket_timeout": SILENCE_LIMIT, "socket_connect_timeout": 2}
 # The option that holds the ID in whose scope a call was made.
 QUEUED_ID = "tallow_request_id"

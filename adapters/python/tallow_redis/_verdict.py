@@ -7,6 +7,7 @@ from itertools import pairwise
 from typing import Any
 
 from redis import exceptions
+from redis._parsers.base import BaseParser
 
 OUT_OF_TURN = "an earlier request was refused, so this one was not run"
 PASSED = "the write was refused, and a later one has run"
@@ -110,7 +111,7 @@ def shows_outage(error: Exception) -> bool:
 def wire_text(error: Exception) -> str:
     """Return an error reply as it was sent. redis-py takes off the codes that it knows."""
     code = getattr(error, "status_code", None)
-    return f"{code} {error}" if code else str(error)
+    return f"{code} {error}" if code in BaseParser.EXCEPTION_CLASSES else str(error)
 
 
 def verdict_of(error: Exception, was_sent: bool = True) -> Verdict:
