@@ -16,7 +16,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -313,6 +312,37 @@ var asBare = []scene{
 		b.expect(b.order("calls", "LRANGE @l 0 -1"), "second")
 		b.expectDespite(proxy.Fault{Marker: "LPOP"}, b.order("pipeline", "LPOP @empty", "RPUSH @empty a"), "(-redis: nil|null|None) 1")
 	}},
+	{name: "nor does one whose refusal comes after its look-up", except: "go-client", play: func(b bench) {
+		b.expect(b.order("calls", "EXISTS @l"), "0")
+		// The first attempt is lost. Its second write arrives after all, while the retry is held up.
+		retries := proxy.Fault{Marker: "RPUSH", Stalls: 2 * time.Second, Times: 1}
+		before := b.proxies.Spoiled.Load()
+		b.proxies.Inject(proxy.Fault{Marker: "RPUSH", Holds: true, Times: 1, Next: &retries})
+		pushes, replies := b.order("pipeline", "RPUSH @l first", "RPUSH @l second"), make(chan []string, 1)
+		pushes.IDs = []string{"", client.NewRequestID(time.Now(), "second")}
+		go func() { replies <- b.obey(pushes) }()
+		testcluster.Eventually(b.T, func() error {
+			if b.proxies.Spoiled.Load() < before+2 {
+				return errors.New("the adapter has not retried yet")
+			}
+			return nil
+		})
+		length, err := b.witness.Once(pushes.IDs[1]).RPush(b.Context(), b.expand("@l"), "second")
+		if err != nil {
+			b.Fatal(err)
+		}
+		// On a slow machine the retry may have come first.
+		if got := <-replies; length == 1 && !strings.Contains(got[0], "a later one has run") {
+			b.Errorf("the pipeline gave %q", got)
+		}
+		b.expect(b.order("calls", "LRANGE @l 0 -1"), "(first.*)?second")
+	}},
+	{name: "a kept ID of the caller's", play: func(b bench) {
+		o := b.order("calls", "INCR @n")
+		o.ID = client.KeptRequestID("a receipt", time.Hour)
+		b.expectDespite(proxy.Fault{Marker: "INCR"}, o, "1")
+		b.expect(o, "1")
+	}},
 	{name: "a message waits for the write before it", except: "go-client", play: func(b bench) {
 		b.expectDespite(proxy.Fault{Marker: "INCR", Holds: true}, b.order("pipeline", "INCR @n", "PUBLISH news written"), "1 0")
 		if sent := b.proxies.TakeRequests(); strings.Index(sent, "PUBLISH") < strings.LastIndex(sent, "INCR") {
@@ -473,33 +503,6 @@ func TestAReadFromNowBeginsBeforeAFailover(t *testing.T) {
 }
 
 // The witness stands in for a first attempt that arrives after the adapter's look-up, and whose first write is refused.
-func TestOpenBugALateRefusalLetsAWriteRunOutOfTurn(t *testing.T) {
-	t.Parallel()
-	scene{only: "go-redis/gateway", play: func(b bench) {
-		const pair = "PIPELINE\r\n$1\r\n2\r\n"
-		retries := proxy.Fault{Marker: pair, Holds: true, Reply: "+OK\r\n-TRYAGAIN not now\r\n-TRYAGAIN not now\r\n", Times: always}
-		b.proxies.Inject(proxy.Fault{Marker: pair, Holds: true, Times: 1, Next: &retries})
-		pushes, replies := b.order("pipeline", "RPUSH @ first", "RPUSH @ second"), make(chan []string, 1)
-		pushes.IDs = []string{"", client.NewRequestID(time.Now(), "second")}
-		go func() { replies <- b.obey(pushes) }()
-		testcluster.Eventually(b.T, func() error {
-			if b.proxies.Spoiled.Load() < 2 {
-				return errors.New("the adapter has not retried yet")
-			}
-			return nil
-		})
-		if _, err := b.witness.Once(pushes.IDs[1]).RPush(b.Context(), b.expand("@"), "second"); err != nil {
-			b.Fatal(err)
-		}
-		b.proxies.Inject(proxy.Fault{})
-		var symptom error
-		if lengths := <-replies; lengths[0] == "2" {
-			symptom = fmt.Errorf("the pushes gave the lengths %v", lengths)
-		}
-		knownbug.Expect(b.T, "N2", symptom)
-	}}.playAll(t, testcluster.Start(t, testcluster.Options{Gateway: true}))
-}
-
 // expectInvalidPassed puts invalid commands between two writes, which must both run.
 func (b bench) expectInvalidPassed(kind string) {
 	b.Helper()

@@ -75,7 +75,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | A shared commit can lose 64 pops | [Released replies](released-replies.md) |
 | A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
 | Four of the five ways in which a command passes a refused one | [F1](bugs/F1.md) |
-| An adapter's write runs out of turn | A guard on later IDs: [N2](bugs/N2.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
 ## Tests that still avoid the default settings

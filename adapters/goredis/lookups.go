@@ -2,20 +2,18 @@ package goredis
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
-
-	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
-// the write behind those. So the writes of one partition that have lost their replies are first looked up, by a block
-// whose guard never holds. That gets a null if the ID is unused, and leaves it so.
+// the write behind those. So the writes of one partition that have lost their replies are first looked up, by WATCHID.
+// Their first attempt may still be on its way, so the repeats go under IFWATCHED, and are looked up again if they fail.
 type lookup int
 
 const (
@@ -46,11 +44,34 @@ func (a *adapter) orderLookups(round []*request) {
 	lostReply := func(r *request) bool {
 		return !r.settled && r.inDoubt && !r.isFencing && !isReply(r.failure()) && verdictOf(r.failure()) == lost
 	}
+	for _, r := range round {
+		if r.isWatched() && r.lookup == notLookedUp {
+			r.lookup, r.watch = lookupDue, 0
+		}
+	}
 	for _, lane := range a.lanesOf(round, lostReply) {
 		for _, r := range lane {
 			if len(lane) > 1 {
-				r.lookup = lookupDue
+				r.lookup, r.watch = lookupDue, 0
 			}
+		}
+	}
+}
+
+// isWatched reports whether the request's attempts go under IFWATCHED.
+func (r *request) isWatched() bool {
+	return r.watch != 0 && r.inDoubt && !r.settled && !r.isFencing
+}
+
+// renewWatch looks all the watched requests up again if one must be, since one token must cover them.
+func renewWatch(queue []*request) {
+	if !slices.ContainsFunc(queue, func(r *request) bool { return r.lookup == lookupDue && r.watch == 0 }) {
+		return
+	}
+	token := 1 + rand.Uint64N(math.MaxInt64)
+	for _, r := range queue {
+		if r.lookup == lookupDue || r.isWatched() {
+			r.lookup, r.watch = lookupDue, token
 		}
 	}
 }
@@ -58,6 +79,7 @@ func (a *adapter) orderLookups(round []*request) {
 // dueLookups returns those that go before anything else. Once there are none, it withdraws the writes that have been passed.
 // Their fences go with the writes that have run, and ahead of the rest, which may hand over work that needs their data.
 func (c *call) dueLookups(queue []*request) (due []*request) {
+	renewWatch(queue)
 	for _, r := range queue {
 		if r.lookup == lookupDue && len(due) < c.roundLimit/4 {
 			due = append(due, r)
@@ -87,22 +109,14 @@ func (c *call) dueLookups(queue []*request) (due []*request) {
 	return due
 }
 
-func (r *request) appendLookup(ctx context.Context, wire []redis.Cmder) []redis.Cmder {
-	wire = append(wire, newStatus(ctx, "MULTI"), newStatus(ctx, "IFUNCHANGED", r.key, int64(math.MaxInt64)))
-	first := len(wire) - 2
-	wire = r.appendCommands(ctx, wire)
-	r.sent, r.queueing = redis.NewRawCmd(ctx, "EXEC"), wire[first:]
-	return append(wire, attempt{r.sent, r.sent.Args()})
-}
-
 // takeLookup takes a reply that is no fault. Most errors tell nothing.
 func (r *request) takeLookup(err error) {
 	switch {
-	case err == nil && isNull(r.rawReply()):
+	case err == nil:
 		r.lookup = foundNotRun
-	case err == nil || strings.HasPrefix(err.Error(), "IDREUSED "):
+	case strings.HasPrefix(err.Error(), "IDREUSED "):
 		r.lookup = foundRun
 	default:
-		r.lookup = notLookedUp
+		r.lookup, r.watch = notLookedUp, 0
 	}
 }

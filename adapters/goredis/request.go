@@ -61,6 +61,8 @@ type request struct {
 	// ifNotRun is what it ends with if the fence shows that it has not run. Without this it starts afresh.
 	ifNotRun error
 	lookup   lookup
+	// watch is the token of its latest look-up, or zero.
+	watch uint64
 
 	settled, answered bool
 	stops             reach
@@ -199,7 +201,7 @@ func (r *request) appendAttempt(ctx context.Context, wire []redis.Cmder) []redis
 	}
 	switch {
 	case r.lookup == lookupDue:
-		return r.appendLookup(ctx, wire)
+		r.sent = redis.NewRawCmd(ctx, "WATCHID", r.key, r.watch)
 	case r.pins != nil:
 		return r.appendPins(ctx, wire)
 	case r.unpinned != nil:
@@ -247,6 +249,9 @@ func (r *request) appendCommands(ctx context.Context, wire []redis.Cmder) []redi
 func (r *request) underID(args []any) []any {
 	if r.id == "" && !r.callersID {
 		return args
+	}
+	if r.isWatched() && r.lookup != lookupDue {
+		return slices.Concat([]any{"ONCE", r.id, "IFWATCHED", r.watch}, args)
 	}
 	return slices.Concat([]any{"ONCE", r.id}, args)
 }

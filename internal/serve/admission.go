@@ -215,7 +215,7 @@ func (a *admission) startWrite(p pending) {
 // holdsBack reports whether the Machine has answered a request with a refusal that must also stop the writes behind it.
 func holdsBack(request *call.Request) bool {
 	refusal, returnsData := command.RefusalIn(request.Reply.Body), !request.Write || request.Takes
-	return refusal == command.Restoring || refusal == command.Withheld && returnsData
+	return refusal.InvitesRetry() || refusal == command.Withheld && returnsData
 }
 
 // chargeRecall counts an answer that needed no entry, such as a retry's stored reply, against the partition's time. The

@@ -1,7 +1,8 @@
 // A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
-// the write behind those. So the writes of one partition that have lost their replies are first looked up, by a block
-// whose guard never holds. That gets a null if the ID is unused, and leaves it so.
+// the write behind those. So the writes of one partition that have lost their replies are first looked up, by WATCHID.
+// Their first attempt may still be on its way, so the repeats go under IFWATCHED, and are looked up again if they fail.
 
+import { randomInt } from "node:crypto";
 import { reach } from "./failures.js";
 import { slotCount } from "./table.js";
 import { passed } from "./verdict.js";
@@ -22,15 +23,24 @@ function lanesOf(requests, count) {
   return [...lanes.values()];
 }
 
-/** @type {(lost: Request[], count: number) => void} */
-export function orderLookups(lost, count) {
-  for (const request of lanesOf(lost, count).filter((lane) => lane.length > 1).flat()) request.lookup = "due";
+/** @type {(round: Request[], lost: Request[], count: number) => void} Follows a round that must be repeated. */
+export function orderLookups(round, lost, count) {
+  const watched = round.filter((request) => request.isWatched && !request.lookup);
+  for (const request of watched.concat(...lanesOf(lost, count).filter((lane) => lane.length > 1))) [request.lookup, request.watch] = ["due", 0];
+}
+
+/** @type {(queue: Request[]) => void} Looks all the watched requests up again if one must be, since one token must cover them. */
+function renewWatch(queue) {
+  if (!queue.some(({ lookup, watch }) => lookup === "due" && watch === 0)) return;
+  const token = randomInt(1, 2 ** 48);
+  for (const request of queue) if (request.lookup === "due" || request.isWatched) [request.lookup, request.watch] = ["due", token];
 }
 
 /** @type {(request: Request, reply: unknown) => void} Takes a reply that is no fault. Most errors tell nothing. */
 export function takeLookup(request, reply) {
-  if (reply instanceof Error) request.lookup = reply.message.startsWith("IDREUSED ") ? "run" : undefined;
-  else request.lookup = reply === null ? "notRun" : "run";
+  if (!(reply instanceof Error)) request.lookup = "notRun";
+  else if (reply.message.startsWith("IDREUSED ")) request.lookup = "run";
+  else [request.lookup, request.watch] = [undefined, 0];
 }
 
 /**
@@ -40,6 +50,7 @@ export function takeLookup(request, reply) {
  */
 export function dueLookups(queue, count) {
   const mostAtOnce = 1000;
+  renewWatch(queue);
   const known = queue.filter(({ lookup }) => lookup);
   const due = known.filter(({ lookup }) => lookup === "due");
   if (due.length > 0) return due.slice(0, mostAtOnce);

@@ -83,6 +83,8 @@ export class Request {
   ifNotRun;
   /** @type {"due" | "run" | "notRun" | undefined} What is known of it since its reply was lost. */
   lookup;
+  /** The token of its latest look-up, or zero. */
+  watch = 0;
   /** When to stop repeating it. It is set at the first failure. */
   deadline = Infinity;
 
@@ -179,10 +181,16 @@ export class Request {
     }
     if (this.unpinned) return [["TALLOW", "PARK", "POP", String(Math.floor((performance.now() - this.#began) * 1000)), "0", ...this.unpinned]];
     if (this.isFencing) return [["ONCE", String(this.id), "EXISTS", this.#key]];
+    if (this.lookup === "due") return [["ONCE", String(this.id), "WATCHID", this.#key, String(this.watch)]];
     const commands = this.wait ? [this.wait.apply(this.commands[0] ?? [])] : this.#opener.concat(this.commands);
-    if (this.id !== undefined) commands[0] = ["ONCE", this.id, ...(commands[0] ?? [])];
-    if (this.lookup === "due") return [["MULTI"], ["IFUNCHANGED", this.#key, String(2n ** 63n - 1n)], ...commands, ["EXEC"]];
+    const watched = this.isWatched ? ["IFWATCHED", String(this.watch)] : [];
+    if (this.id !== undefined) commands[0] = ["ONCE", this.id, ...watched, ...(commands[0] ?? [])];
     return this.guards ? [["MULTI"], ...this.guards, ...commands, ["EXEC"]] : commands;
+  }
+
+  /** Whether its attempts go under IFWATCHED. */
+  get isWatched() {
+    return this.watch !== 0 && this.inDoubt && !this.settled && !this.isFencing;
   }
 
   /** @param {Set<number>} slots */

@@ -171,7 +171,7 @@ export class Rounds {
     if (mustRepeat) {
       /** @type {(reply: unknown) => boolean} */
       const isLost = (reply) => wasSent && reply instanceof Error && !this.library.isReply(reply);
-      orderLookups(round.filter((request, i) => !request.settled && !request.isFencing && isLost(results[i]?.at(-1))), this.partitionCount);
+      orderLookups(round, round.filter((request, i) => !request.settled && !request.isFencing && isLost(results[i]?.at(-1))), this.partitionCount);
       this.#failures.set(server, failures + 1);
       await sleep(Math.min(10 * 2 ** failures, 500) * (0.5 + Math.random() / 2));
       await this.servers.fetchRoutes(server);

@@ -1,10 +1,11 @@
 """Keeps a write whose refusal was lost from running out of turn.
 
 A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
-the write behind those. So the writes of one partition that have lost their replies are first looked up, by a block
-whose guard never holds. That gets a null if the ID is unused, and leaves it so.
+the write behind those. So the writes of one partition that have lost their replies are first looked up, by WATCHID.
+Their first attempt may still be on its way, so the repeats go under IFWATCHED, and are looked up again if they fail.
 """
 
+import secrets
 from collections.abc import Iterable, Sequence
 
 from redis import exceptions
@@ -26,22 +27,34 @@ def lanes(requests: Iterable[Request], count: int) -> Iterable[list[Request]]:
 
 def order_lookups(batch: Sequence[Request], count: int) -> None:
     """Follow a round that was sent."""
+    for request in batch:
+        if request.is_watched() and not request.lookup:
+            request.lookup, request.watch = Lookup.DUE, 0
     failed = (r for r in batch if not r.settled and isinstance(r.result, Exception))
     lost = (r for r in failed if not r.is_fencing and not is_reply(r.result))
     for lane in lanes(lost, count):
         for request in lane if len(lane) > 1 else ():
-            request.lookup = Lookup.DUE
+            request.lookup, request.watch = Lookup.DUE, 0
+
+
+def renew_watch(queue: Sequence[Request]) -> None:
+    """Look all the watched requests up again if one must be, since one token must cover them."""
+    if any(r.lookup is Lookup.DUE and not r.watch for r in queue):
+        token = 1 + secrets.randbits(48)
+        for request in queue:
+            if request.lookup is Lookup.DUE or request.is_watched():
+                request.lookup, request.watch = Lookup.DUE, token
 
 
 def take_lookup(request: Request) -> None:
     """Take a reply that is no fault. Most errors tell nothing."""
     reply = request.result
     if not isinstance(reply, Exception):
-        request.lookup = Lookup.NOT_RUN if reply is None else Lookup.RUN
+        request.lookup = Lookup.NOT_RUN
+    elif wire_text(reply).startswith("IDREUSED "):
+        request.lookup = Lookup.RUN
     else:
-        request.lookup = (
-            Lookup.RUN if wire_text(reply).startswith("IDREUSED ") else None
-        )
+        request.lookup, request.watch = None, 0
 
 
 def due_lookups(queue: Sequence[Request], count: int) -> list[Request]:
@@ -49,6 +62,7 @@ def due_lookups(queue: Sequence[Request], count: int) -> list[Request]:
 
     Their fences go with the writes that have run, and ahead of the rest, which may hand over work that needs their data.
     """
+    renew_watch(queue)
     if due := [r for r in queue if r.lookup is Lookup.DUE]:
         return due
     for lane in lanes((r for r in queue if r.lookup), count):

@@ -119,6 +119,8 @@ class Request:
     # What it ends with if the fence shows that it has not run. Without this it starts afresh.
     if_not_run: Exception | None = None
     lookup: Lookup | None = None
+    # The token of its latest look-up, or zero.
+    watch: int = 0
 
     settled: bool = False
     answered: bool = False
@@ -138,19 +140,21 @@ class Request:
             ]
         if self.is_fencing:
             return [("ONCE", self.id, "EXISTS", self.key)]
+        if self.lookup is Lookup.DUE:
+            return [("ONCE", self.id, "WATCHID", self.key, self.watch)]
         commands = [self.wait.apply(self.commands[0])] if self.wait else self.commands
         if self.id is not None:
-            commands = [("ONCE", self.id, *commands[0]), *commands[1:]]
-        if self.lookup is Lookup.DUE:
-            return [
-                ("MULTI",),
-                ("IFUNCHANGED", self.key, 2**63 - 1),
-                *commands,
-                ("EXEC",),
-            ]
+            watched = ("IFWATCHED", self.watch) if self.is_watched() else ()
+            commands = [("ONCE", self.id, *watched, *commands[0]), *commands[1:]]
         if self.guards is None:
             return commands
         return [("MULTI",), *self.guards, *commands, ("EXEC",)]
+
+    def is_watched(self) -> bool:
+        """Tell whether its attempts go under IFWATCHED."""
+        return (
+            bool(self.watch) and self.in_doubt and not (self.settled or self.is_fencing)
+        )
 
     def take(self, replies: Sequence[Any]) -> None:
         """Take an attempt's replies. A block that was aborted fails with the reason."""

@@ -216,7 +216,7 @@ func (s *share) encodeWith(block *command.Block, commands iter.Seq[*command.Comm
 	}
 	for next := range commands {
 		cmd := *next
-		cmd.RequestID = nil
+		cmd.RequestID, cmd.IDWatch = nil, 0
 		if err := block.Add(cmd); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // This file decides what follows each attempt: the request ends, or its queue drains and sends it again.
@@ -58,6 +59,10 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 		q.round.unavailable = true
 		q.failAttempt(r, err, now)
 	case busy:
+		if command.Error(code) == command.ErrIDWatchEnded {
+			q.giveUp(r, err, errOutOfTurn)
+			break
+		}
 		if code.Is(ErrUnavailable) {
 			q.round.unavailable = true
 			q.client.noteOutage(now)

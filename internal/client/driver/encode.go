@@ -209,6 +209,9 @@ func (r *request) appendCommand(c *command.Command) {
 	if c.RequestID != nil {
 		count += 2
 	}
+	if c.IDWatch != 0 {
+		count += 2
+	}
 	if c.HasVersion {
 		count += 2
 	}
@@ -218,6 +221,9 @@ func (r *request) appendCommand(c *command.Command) {
 	r.wire = resp.AppendCommandHeader(r.wire, count)
 	if c.RequestID != nil {
 		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "ONCE"), c.RequestID)
+	}
+	if c.IDWatch != 0 {
+		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "IFWATCHED"), strconv.FormatUint(c.IDWatch, 10))
 	}
 	if c.HasVersion {
 		r.wire = resp.AppendArgument(resp.AppendArgument(r.wire, "IFVERSION"), strconv.FormatUint(c.Version, 10))

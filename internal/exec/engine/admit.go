@@ -39,6 +39,23 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		refuse(reply, refusal)
 		return false
 	}
+	switch {
+	case watchesID(c): // it stores nothing, and must get its answer whatever is short
+		e.idWatches.add(watchNameIn(p, command.ParseIDWatch(c.Commands[0].Args[2])), digestOf(c))
+		e.grantFor(c, p)
+		return true
+	case c.IDWatch != 0 && !e.idWatches.isInTurn(c, p) && !e.isSettled(c, p, now):
+		refuse(reply, command.ErrIDWatchEnded)
+		return false
+	case !e.hasRoomFor(c, p, now, reply):
+		return false
+	}
+	e.idWatches.noteAdmitted(c)
+	return true
+}
+
+// hasRoomFor is the end of Admit for a write.
+func (e *Engine) hasRoomFor(c *call.Call, p *values.Partition, now int64, reply *call.Reply) bool {
 	idIsCrowded := c.RequestID != nil && p.RequestIDs().Crowded(c.ID.Time)
 	if !idIsCrowded && e.precedent.covers(c, p) {
 		return true

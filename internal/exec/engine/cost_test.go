@@ -61,7 +61,7 @@ func forEachForm(t *testing.T, check func(t *testing.T, line string)) {
 	for _, spec := range command.All() {
 		forms, listed := costliest[spec.Name]
 		if !listed {
-			if spec.RunsInBlocks() {
+			if spec.RunsInBlocks() && spec != command.WatchID { // which looks at no data
 				t.Errorf("%s has no entry in costliest", spec.Name)
 			}
 			continue

@@ -75,6 +75,7 @@ type Engine struct {
 	rewrites  rewrites
 	trims     rewrites
 	warmPages warmPages
+	idWatches idWatches
 	scripts   script.Cache
 	habits    habits
 	halted    map[clustermap.PartitionID]clustermap.Position

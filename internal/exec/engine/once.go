@@ -80,6 +80,11 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		x.repeatTake(c, lock)
 		return nil
 	}
+	if outcome == idtable.New && watchesID(c) {
+		x.out.Stored(resp.AppendOK(nil))
+		x.tx.PrepareEnd(0)
+		return nil
+	}
 	if outcome == idtable.New {
 		if outcome, stored, err = x.earlierRefusal(c, requests[0], now); err != nil {
 			return err

@@ -18,6 +18,7 @@ func init() {
 		"dropreply":  dropReply,
 		"unwatch":    func(c *run) { c.okay() },
 		"oncekey":    func(c *run) { c.okay() },
+		"watchid":    func(c *run) { c.Error(command.ErrBadWatchID) }, // the engine answers its proper form
 		"echo":       func(c *run) { c.bulk(c.args[1]) },
 		"ping":       ping,
 		"select":     func(c *run) { c.Body = command.AppendSelectReply(c.roomy(), c.args[1]) },

@@ -187,6 +187,9 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		if i == 0 && call.RequestID != nil {
 			wrappers = driver.Command{"ONCE", call.RequestID}
 		}
+		if i == 0 && call.IDWatch != 0 {
+			wrappers = append(wrappers, "IFWATCHED", call.IDWatch)
+		}
 		if queued.HasVersion {
 			wrappers = append(wrappers, "IFVERSION", queued.Version)
 		}

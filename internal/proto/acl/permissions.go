@@ -35,7 +35,7 @@ func Named(words ...string) *command.Command {
 
 // isCarrier reports whether a command of Tallow's own only serves others, which are checked in their turn.
 func isCarrier(spec *command.Spec) bool {
-	return spec.Is(command.Wrapper|command.CarriesStep) || spec == dropReplySpec || spec == onceKeySpec || spec == tallowSpec
+	return spec.Is(command.Wrapper|command.CarriesStep) || spec == dropReplySpec || spec == onceKeySpec || spec == command.WatchID || spec == tallowSpec
 }
 
 func hasOwnRules(spec *command.Spec) bool { return !isCarrier(spec) && standIns[spec] == nil }

@@ -109,7 +109,7 @@ const (
 type keyAccess struct{ first, rest Access }
 
 var (
-	revealsNoValue = setOf("exists touch type object memory strlen hexists hlen hstrlen llen scard sismember zcard xlen version frozen watchtoken blockstep")
+	revealsNoValue = setOf("exists touch type object memory strlen hexists hlen hstrlen llen scard sismember zcard xlen version frozen watchtoken watchid blockstep")
 	returnsResult  = setOf("incr decr incrby decrby incrbyfloat hincrby hincrbyfloat zincrby zincrtie getex hgetex setbit bitfield xreadgroup move")
 	onlyWrites     = setOf("xclaim xautoclaim")
 )

@@ -25,6 +25,7 @@ type Block struct {
 	key                   []byte
 	hasKey                bool
 	requestID             []byte
+	idWatch               uint64
 	flags                 payloadFlags
 	watches               []byte
 	body                  []byte
@@ -82,7 +83,7 @@ func (b *Block) Add(c Command) error {
 	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()
 	b.flags |= c.payloadFlags()
-	b.requestID = append(b.requestID, c.RequestID...)
+	b.requestID, b.idWatch = append(b.requestID, c.RequestID...), b.idWatch|c.IDWatch
 	return nil
 }
 
@@ -106,6 +107,9 @@ func (b *Block) admit(key []byte, hasKey bool, size int) error {
 func (b *Block) Check() error {
 	if len(b.requestID) > 0 && !b.namesKey {
 		return ErrIDWithoutKey
+	}
+	if b.idWatch != 0 && b.spans {
+		return ErrBadWatchID
 	}
 	return nil
 }
@@ -161,7 +165,7 @@ const maxKeptBlockBytes = 4 << 10
 
 // AppendPayload appends the block's payload. Its reply is that of EXEC.
 func (b *Block) AppendPayload(payload []byte) []byte {
-	return b.appendBody(appendHeader(payload, b.flags|flagBlock, b.requestID))
+	return b.appendBody(appendHeader(payload, b.flags|flagBlock, b.requestID, b.idWatch))
 }
 
 func (b *Block) appendBody(payload []byte) []byte {

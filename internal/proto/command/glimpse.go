@@ -11,7 +11,7 @@ type Glimpse struct {
 // Glimpses describes a payload, however long, in bounded memory: by so many commands at most, with so many arguments each.
 // Scripts are as a client may send them. Length is that of a block, or else zero.
 func Glimpses(payload []byte, most int) (glimpses []Glimpse, length int) {
-	flags, _, in, ok := decodeHeader(payload)
+	flags, _, _, in, ok := decodeHeader(payload)
 	if !ok {
 		return nil, 0
 	}

@@ -16,6 +16,8 @@ func (c *Call) TooNewFor(level clustermap.Level) Error {
 	newest := "'" + strictSpec.Name + "'"
 	if i := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level }); i >= 0 {
 		newest = "'" + c.Commands[i].Spec.Name + "'"
+	} else if c.IDWatch != 0 {
+		newest = "'" + ifWatchedSpec.Name + "'"
 	} else if requestid.IsKept(c.RequestID) {
 		newest = "a kept request ID"
 	} else if slices.ContainsFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Is(RunsScript) && cmd.ScriptSeed() != 0 }) {

@@ -35,6 +35,8 @@ type Command struct {
 	HasKey bool
 	// RequestID is that of ONCE or ONCEKEY, or nil.
 	RequestID []byte
+	// IDWatch is the argument of IFWATCHED, or zero.
+	IDWatch uint64
 	// Version is the argument of IFVERSION. It counts only if HasVersion is set.
 	Version    uint64
 	HasVersion bool
@@ -161,6 +163,8 @@ func (s *Spec) Wrapped(args [][]byte) [][]byte {
 
 func (c *Command) takeWrapper(argument []byte) error {
 	switch isOnce, isStrict := c.Spec.Is(CarriesID), c.Spec.Is(FailsBlock); {
+	case c.Spec == ifWatchedSpec:
+		return c.takeIDWatch(argument)
 	case isOnce && c.isWrapped(), isStrict && c.Strict, !isStrict && c.HasVersion:
 		return errWrapperOrder
 	case isStrict:
@@ -237,10 +241,13 @@ func (c *Command) checkKeys() error {
 			return errKeyTooLong
 		}
 	}
-	if c.SpansSlots() {
-		return ErrCrossSlot
+	switch {
+	case !c.SpansSlots():
+		return nil
+	case c.IDWatch != 0: // a gateway would run it without that
+		return ErrBadWatchID
 	}
-	return nil
+	return ErrCrossSlot
 }
 
 // SameSlot reports whether two keys may appear in one command.

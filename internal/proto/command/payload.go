@@ -26,6 +26,9 @@ import (
 // would drift apart.
 const payloadVersion = 1
 
+// watchedVersion is for a call under IFWATCHED, which needs clustermap.Level6. It only adds the token, behind the request ID.
+const watchedVersion = 2
+
 // maxLengthBytes is the longest varint that an argument's length can need.
 const maxLengthBytes = 4
 
@@ -74,7 +77,7 @@ var ErrBadPayload = errors.New("command payload is damaged or from a newer relea
 
 // AppendPayload appends the payload of a command that has an opcode.
 func (c *Command) AppendPayload(payload []byte) []byte {
-	return c.appendBody(appendHeader(payload, c.payloadFlags(), c.RequestID))
+	return c.appendBody(appendHeader(payload, c.payloadFlags(), c.RequestID, c.IDWatch))
 }
 
 func (c *Command) payloadFlags() payloadFlags {
@@ -91,7 +94,10 @@ func (c *Command) payloadFlags() payloadFlags {
 	return flags
 }
 
-func appendHeader(payload []byte, flags payloadFlags, requestID []byte) []byte {
+func appendHeader(payload []byte, flags payloadFlags, requestID []byte, idWatch uint64) []byte {
+	if idWatch != 0 {
+		return wire.AppendUint(wire.AppendBytes(append(payload, watchedVersion, byte(flags)), requestID), idWatch)
+	}
 	payload = append(payload, payloadVersion, byte(flags))
 	if flags&flagRequestID != 0 {
 		payload = wire.AppendBytes(payload, requestID)
@@ -132,6 +138,8 @@ type Watch struct {
 type Call struct {
 	// RequestID covers the whole call, and is scoped to FirstKey. It may be nil.
 	RequestID []byte
+	// IDWatch is the argument of IFWATCHED, or zero. Only admission heeds it.
+	IDWatch uint64
 	// IsBlock tells a MULTI block, whose reply is an array, from a lone command.
 	IsBlock bool
 	Writes  bool
@@ -208,7 +216,7 @@ func (c *Call) DecodeShort(payload []byte) error {
 }
 
 func (c *Call) decode(payload []byte, mostArguments int) error {
-	flags, requestID, in, ok := decodeHeader(payload)
+	flags, requestID, idWatch, in, ok := decodeHeader(payload)
 	if !ok {
 		return ErrBadPayload
 	}
@@ -259,7 +267,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 		}
 		c.Level = max(c.Level, clustermap.Level5)
 	}
-	if requestid.IsKept(c.RequestID) {
+	if c.IDWatch = idWatch; idWatch != 0 || requestid.IsKept(c.RequestID) {
 		c.Level = max(c.Level, clustermap.Level6)
 	}
 	if c.runsScripts && c.RequestID != nil {
@@ -298,9 +306,9 @@ func (c *Call) decodeWatches(watches []byte, most int) error {
 	return nil
 }
 
-func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, rest wire.Reader, ok bool) {
-	if len(payload) < 2 || payload[0] != payloadVersion {
-		return 0, nil, rest, false
+func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, idWatch uint64, rest wire.Reader, ok bool) {
+	if len(payload) < 2 || payload[0] != payloadVersion && payload[0] != watchedVersion {
+		return 0, nil, 0, rest, false
 	}
 	flags, rest = payloadFlags(payload[1]), wire.NewReader(payload[2:])
 	if flags&flagTake != 0 {
@@ -309,7 +317,11 @@ func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, rest wi
 	if flags&flagRequestID != 0 {
 		requestID = rest.Bytes()
 	}
-	return flags, requestID, rest, flags&flagTake == 0 || flags&flagStep == 0
+	if payload[0] == watchedVersion {
+		idWatch = rest.Uint()
+		return flags, requestID, idWatch, rest, idWatch != 0 && flags&(flagRequestID|flagStep) == flagRequestID
+	}
+	return flags, requestID, 0, rest, flags&flagTake == 0 || flags&flagStep == 0
 }
 
 // decodeStart reads what precedes a command's arguments, and returns their number.

@@ -29,7 +29,7 @@ func (b *Block) AppendStepPayload(payload, requestID, header []byte) []byte {
 	if len(requestID) > 0 {
 		flags |= flagRequestID
 	}
-	return b.appendBody(wire.AppendBytes(appendHeader(payload, flags, requestID), header))
+	return b.appendBody(wire.AppendBytes(appendHeader(payload, flags, requestID, 0), header))
 }
 
 // StepHeaderOf returns the header of a payload that is a step, or else nil.
@@ -37,7 +37,7 @@ func StepHeaderOf(payload []byte) []byte {
 	if len(payload) < 2 || payload[0] != payloadVersion || payloadFlags(payload[1])&flagStep == 0 {
 		return nil
 	}
-	_, _, in, _ := decodeHeader(payload)
+	_, _, _, in, _ := decodeHeader(payload)
 	return in.Bytes()
 }
 
