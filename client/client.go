@@ -59,7 +59,7 @@ type Loop interface {
 // Connect opens a connection to every primary, so that no request has to wait for one.
 func (c *Client) Connect(ctx context.Context) error { return c.driver.Connect(ctx) }
 
-// Close fails the requests in flight and closes the connections.
+// Close fails the requests in flight and closes the connections. Pops that are under way first get a second for their replies.
 func (c *Client) Close() error { return c.driver.Close() }
 
 // Stream returns a Caller whose requests to one partition take effect strictly in order,

@@ -44,7 +44,7 @@ type Options struct {
 	// A Stream then keeps its order across refusals only as well as any plain pipeline.
 	RedisCluster bool
 	// NoRequestIDs stops the client from giving writes a request ID. A write without one
-	// is never sent again after a doubtful attempt: it fails with ErrUnknown.
+	// is never sent again after a doubtful attempt: it fails with ErrUnknown. A pop still gets one, except with RedisCluster.
 	NoRequestIDs bool
 	// AfterWrites, which needs RedisCluster, is a command such as {"WAITAOF", 1, 1, 0} that follows
 	// every batch of writes on their connection. The writes are answered only once it has been,

@@ -68,10 +68,15 @@ func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time
 		return nil, Error(command.ErrWaitUnderID)
 	case !cmd.Writes():
 		return b.readStreams(ctx)
-	case cmd.SpansSlots():
-		return b.runAcrossSlots(ctx)
 	}
-	return b.run(ctx)
+	run := b.run
+	if cmd.SpansSlots() {
+		run = b.runAcrossSlots
+	}
+	if c.mode == forwarded {
+		return run(ctx)
+	}
+	return c.client.pops.whileOpen(ctx, run)
 }
 
 func (c *Caller) waitsFor(cmd *command.Command) bool {
@@ -288,7 +293,7 @@ func mayPass(err error) bool {
 }
 
 // atOnce returns a Caller whose blocking commands do not wait.
-func (c *Client) atOnce() Caller { return Caller{client: c, neverWaits: true} }
+func (c *Client) atOnce() Caller { return Caller{client: c, origin: origin{neverWaits: true}} }
 
 // findPrimary follows a round that has failed. An ordinary read waits out a failover, and corrects the routes.
 func (c *Client) findPrimary(ctx context.Context, key []byte, cause error) {

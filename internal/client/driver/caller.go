@@ -30,18 +30,17 @@ func (f Callback) Receive(reply Reply, err error) { f(reply, err) }
 type Caller struct {
 	client *Client
 	origin
-	home       clustermap.Slot // stands in for the key of a command that has none
-	id         string
-	hasID      bool
-	version    uint64
-	ifVersion  bool
-	inPieces   bool
-	gate       func()
-	waiting    context.Context // see WaitingWhile
-	neverWaits bool            // its blocking commands run as they would in a block
-	popsAgain  bool            // see coordinator.Request
-	referral   command.Error   // likewise
-	watches    []Command       // an IFUNCHANGED for each watched key
+	home      clustermap.Slot // stands in for the key of a command that has none
+	id        string
+	hasID     bool
+	version   uint64
+	ifVersion bool
+	inPieces  bool
+	gate      func()
+	waiting   context.Context // see WaitingWhile
+	popsAgain bool            // see coordinator.Request
+	referral  command.Error   // likewise
+	watches   []Command       // an IFUNCHANGED for each watched key
 }
 
 // Once returns a Caller whose writes carry the given request ID instead of a fresh one.
@@ -174,7 +173,7 @@ func (c *Client) cancel(r *request) {
 	c.mu.Lock()
 	defer c.unlock()
 	if queue := r.queue; queue != nil {
-		queue.giveUp(r, r.ctx.Err(), errOutOfTurn)
+		queue.endCancelled(r, now())
 		queue.advance(now())
 	}
 }

@@ -31,6 +31,7 @@ type Client struct {
 	// life ends at Close.
 	life      context.Context
 	end       context.CancelCauseFunc
+	pops      openPops
 	throttle  throttle
 	lines     coordinator.Lines
 	pipelines pipelineLoad
@@ -106,6 +107,7 @@ func newClient(options Options, cluster *identity) *Client {
 		forgettable: make(map[clustermap.Slot][][]byte),
 	}
 	c.life, c.end = context.WithCancelCause(context.Background())
+	c.pops.closing, c.pops.beginClose = context.WithCancel(context.Background())
 	c.parkLinks = make(map[string]*duplex.Link)
 	c.waitSites, c.observers = make(map[int]*waitSite), make(map[string]bool)
 	c.throttle.limit = firstPermits
@@ -205,8 +207,9 @@ func (s *Stats) add(other Stats) {
 	s.Dials += other.Dials
 }
 
-// Close fails the requests in flight and closes the connections.
+// Close fails the requests in flight and closes the connections. It first lets pops get their replies.
 func (c *Client) Close() error {
+	c.endPops()
 	c.awaitFinishes()
 	c.close()
 	for sibling := range c.spreadSiblings {
@@ -249,7 +252,11 @@ func (c *Client) submitAll(ctx context.Context, requests ...*request) {
 		refusal = ErrClosed
 	}
 	for _, r := range requests {
-		r.ctx = ctx
+		if r.ctx = ctx; r.isOpenPop() {
+			if c.pops.count.Add(1); c.pops.closing.Err() != nil {
+				refusal = ErrClosed // for those behind it too
+			}
+		}
 		if refusal != nil {
 			c.finishUnanswered(r, refusal)
 			continue
@@ -270,6 +277,9 @@ func (c *Client) finishUnanswered(r *request, cause error) { c.finish(r, nil, r.
 // finish records a request's answer for unlock to deliver.
 func (c *Client) finish(r *request, reply Reply, err error) {
 	r.reply, r.err = reply, err
+	if r.isOpenPop() {
+		c.pops.count.Add(-1)
+	}
 	c.unweigh(r)
 	c.finished.push(r)
 }

@@ -160,7 +160,7 @@ func (c *Caller) identify(r *request, first *command.Command) {
 	case c.hasID:
 		r.id, r.idKind = append(r.id, c.id...), callersID
 		first.RequestID = []byte(c.id)
-	case first.HasKey && !c.client.options.NoRequestIDs:
+	case first.HasKey && (!c.client.options.NoRequestIDs || c.client.needsOwnID(r)):
 		r.key = append(r.key[:0], first.Key...)
 		r.makeID(c.client.ids, c.client.clock.estimate(r.submitted))
 		first.RequestID = r.id

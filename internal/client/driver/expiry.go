@@ -198,7 +198,7 @@ func (q *partitionQueue) dropCancelled(now instant) {
 		case r.mayBeRepeatedBlindly() && r.take == nil && q.cancelOverdue(r, now): // if its node refuses it, a resend may run
 			q.abortFrom(r, errOutOfTurn, false)
 		default:
-			q.giveUp(r, err, errOutOfTurn)
+			q.endCancelled(r, now)
 		}
 	}
 }

@@ -18,7 +18,9 @@ func age(c *Client, by time.Duration) {
 	defer c.unlock()
 	for _, q := range c.queues {
 		for r := range q.requests.all {
-			r.submitted -= by
+			if r.submitted -= by; r.graceEnds != 0 {
+				r.graceEnds -= by
+			}
 		}
 		q.expire(now())
 	}
@@ -152,8 +154,8 @@ func TestGatewayAwaitsAnOverduePopOnlyWhileItsNodeIsHeard(t *testing.T) {
 func TestPopWithoutAnIDIsAwaitedAtAFormerPrimary(t *testing.T) {
 	f := newFakeCluster(t)
 	c := f.client(Options{NoRequestIDs: true, QuietAfter: time.Hour})
-	popped := send(t, c.Caller, "LPOP", "k")
-	pop := f.nodes[0].expect("LPOP k")
+	popped := send(t, c.Caller, "RPOPLPUSH", "k", "k")
+	pop := f.nodes[0].expect("RPOPLPUSH k k")
 	c.mu.Lock()
 	c.router.learn(0, f.nodes[1].address, f.nodes[1].address)
 	c.followRoutes(now() + 2*time.Hour)

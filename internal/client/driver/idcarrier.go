@@ -18,7 +18,7 @@ func (c *Caller) scopeBlock(r *request, block []command.Command, first int) []co
 	case keyed <= first:
 	case c.hasID || block[first].RequestID != nil:
 		r.key = append(r.key[:0], block[keyed].Key...)
-	case !c.client.options.NoRequestIDs:
+	case !c.client.options.NoRequestIDs || c.client.needsOwnID(r):
 		carrier, _ := command.Parse([][]byte{[]byte("EXISTS"), block[keyed].Key})
 		block, r.hasIDCarrier = slices.Insert(block, first, carrier), true
 	}

@@ -157,6 +157,8 @@ type origin struct {
 	turn   turns.Turn
 	// sender names a gateway's client in the slow log.
 	sender string
+	// neverWaits has blocking commands run as they would in a block. It marks the parts of a blocking command.
+	neverWaits bool
 	// take may be nil.
 	take *Take
 }
@@ -178,6 +180,8 @@ type ordering struct {
 type deadline struct {
 	// submitted is when its timeout began.
 	submitted instant
+	// graceEnds is set once the context of a pop that may have run has ended (openpops.go).
+	graceEnds instant
 	// expired says that a gateway has ended its time early.
 	expired bool
 	// metOutage says that an attempt has found no primary that serves.

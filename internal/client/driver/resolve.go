@@ -31,13 +31,16 @@ func (q *partitionQueue) end(r *request, cause error) {
 }
 
 func (q *partitionQueue) mayResolve(r *request, cause error) bool {
-	if !r.isInDoubt() || !r.taking.Takes || r.idKind != callersID && r.idKind != ownID || r.state == inFlight || r.ctx.Err() != nil || q.client.options.RedisCluster {
+	if !r.isInDoubt() || !r.taking.Takes || r.idKind != callersID && r.idKind != ownID || r.state == inFlight || q.client.options.RedisCluster {
+		return false
+	}
+	now := now()
+	if r.ctx.Err() != nil && now >= r.graceEnds {
 		return false
 	}
 	if code, isReply := cause.(Error); isReply && code.verdict() == rejected && !code.Is(ErrOutOfMemory) { //nolint:errorlint // Replies are never wrapped.
 		return false // the ID is of no use
 	}
-	now := now()
 	return !q.isOverdue(r, now) || q.mayOutlastTimeout(r, now)
 }
 

@@ -181,6 +181,8 @@ func TestPopInDoubtThatIsRefusedIsResolved(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	popped, _ = refuse(ctx, c.Stream())
 	cancel()
+	age(c, 0)
+	age(c, c.options.Timeout)
 	if err := popped.wantError(t, "UNKNOWN"); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
