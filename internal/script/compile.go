@@ -136,7 +136,7 @@ func compile(source, name string, level clustermap.Level) (p *Program, err error
 			err = fmt.Errorf("%s: the compiler cannot handle this script", name)
 		}
 	}()
-	if level >= clustermap.Level5 {
+	if level >= sinceLargerPrograms {
 		source = mendComments(source)
 	}
 	p = &Program{level: max(level, clustermap.Level4), callees: map[string]string{}}
@@ -155,7 +155,7 @@ func compile(source, name string, level clustermap.Level) (p *Program, err error
 		panic(syntaxError{mistake.Line, mistake.Message})
 	}
 	p.size = len(source) + p.trim(p.proto)
-	if level >= clustermap.Level5 {
+	if level >= sinceLargerPrograms {
 		splitMoves(p.proto)
 	}
 	return p, err

@@ -7,7 +7,6 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -312,7 +311,7 @@ func (m *machine) compileChunk(source, name string) int {
 	var err error
 	level := m.program.level
 	m.compute(steps, func() { p, err = compile(source, name, level) })
-	m.spendFrom(clustermap.Level5, p.looks/looksPerStep)
+	m.spendFrom(sinceFullPrices, p.looks/looksPerStep)
 	if err != nil {
 		return m.give(lua.LNil, m.join(err.Error()))
 	}

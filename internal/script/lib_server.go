@@ -62,7 +62,7 @@ func (m *machine) callCommand(raises bool) int {
 		reply = resp.AppendInt(nil, int64(clustermap.SlotOf(m.words[2])))
 	} else {
 		if m.command.Spec.Is(command.Seeks) {
-			m.spendFrom(clustermap.Level5, seekCost)
+			m.spendFrom(sinceFullPrices, seekCost)
 		}
 		m.command.IsUnheeded = m.command.Spec.Is(command.Publishes) && dropsResults(m.L)
 		m.inHost, m.detached = true, false
@@ -107,12 +107,7 @@ func (m *machine) parseWords() (err error) {
 
 // asksForSlot reports whether the command is CLUSTER KEYSLOT, which needs no host.
 func (m *machine) asksForSlot() bool {
-	return m.command.Spec.Is(command.TellsSlots) && m.program.level >= clustermap.Level5 && len(m.words) == 3 && command.IsWord(m.words[1], "keyslot")
-}
-
-// predatesPubSub reports whether the command is PUBSUB, at a level whose scripts and permissions don't have it.
-func (m *machine) predatesPubSub() bool {
-	return m.command.Spec.DescribesSubscriptions() && m.program.level < clustermap.Level5
+	return m.command.Spec.Is(command.TellsSlots) && m.program.level >= sinceKeyslot && len(m.words) == 3 && command.IsWord(m.words[1], "keyslot")
 }
 
 func (m *machine) gatherWords() (refusal string) {

@@ -2,8 +2,6 @@ package script
 
 import (
 	lua "github.com/yuin/gopher-lua"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 func (m *machine) tableLibrary() *table {
@@ -111,7 +109,7 @@ func (m *machine) sort() int {
 	if m.has(2) {
 		s.order = m.functionArg(2)
 	}
-	if m.program.level >= clustermap.Level5 {
+	if m.program.level >= sinceFullPrices {
 		m.L.SetTop(pivotSlot)
 	}
 	s.sortRange(1, s.list.length())
@@ -175,7 +173,7 @@ func (s *sorter) sortRange(low, high int) {
 
 func (s *sorter) partition(low, middle, high int) (split int) {
 	pivot := s.list.at(middle)
-	if s.program.level >= clustermap.Level5 {
+	if s.program.level >= sinceFullPrices {
 		s.L.Replace(pivotSlot, pivot)
 	}
 	s.swap(middle, high-1)

@@ -9,7 +9,6 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"lanternfall.example/tallow/internal/base/buffers"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // MaxSteps bounds a script's own work. A step is one instruction, or about as much time in a builtin.
@@ -82,13 +81,6 @@ func (m *machine) spend(steps int) {
 
 func (m *machine) spendOn(bytes int) { m.spend(bytes / bytesPerStep) }
 
-// spendFrom is for a price that came with a feature level.
-func (m *machine) spendFrom(level clustermap.Level, steps int) {
-	if m.program.level >= level {
-		m.spend(steps)
-	}
-}
-
 func (m *machine) refuel() {
 	batch := stepsPerBatch - m.fuel
 	m.fuel, m.spent = stepsPerBatch, m.spent+batch
@@ -99,7 +91,7 @@ func (m *machine) refuel() {
 	m.host.Step(batch / stepsPerHostStep)
 	m.leaveHost()
 	m.noteLargeStack()
-	if m.program.level >= clustermap.Level5 {
+	if m.program.level >= sinceLargerPrograms {
 		m.noteExtraSlots()
 	}
 }
@@ -213,7 +205,7 @@ func (m *machine) closureMayTakeLong() bool {
 func (m *machine) noteClosure(f *lua.LFunction) {
 	const variablesPerStep = 32
 	m.allocate(closureBytes + upvalueBytes*len(f.Upvalues))
-	m.spendFrom(clustermap.Level5, len(f.Upvalues)*m.drag*builtinCost) // each was looked for among all
+	m.spendFrom(sinceFullPrices, len(f.Upvalues)*m.drag*builtinCost) // each was looked for among all
 	if m.captured = append(m.captured, f.Upvalues...); len(m.captured) < m.nextRecount() {
 		return
 	}

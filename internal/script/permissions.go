@@ -4,7 +4,6 @@ import (
 	lua "github.com/yuin/gopher-lua"
 
 	"lanternfall.example/tallow/internal/proto/acl"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -30,7 +29,7 @@ func (m *machine) denialOf(cmd *command.Command) *acl.Denial {
 	return g.decoded.Check(cmd, func(visits int) {
 		const stepsPerVisit = 16
 		m.spend(visits)
-		m.spendFrom(clustermap.Level5, visits*(stepsPerVisit-1))
+		m.spendFrom(sinceFullPrices, visits*(stepsPerVisit-1))
 	})
 }
 
@@ -54,7 +53,7 @@ func (m *machine) checkPermission() int {
 	_ = m.parseWords() // only permissions are in question
 	m.refuseUnless(m.command.Spec != nil, "ERR Invalid command passed to server.acl_check_cmd()")
 	m.refuseUnless(m.command.Spec.AcceptsCount(len(m.command.Args)), "ERR Wrong number of args for server.acl_check_cmd()")
-	if m.command.Spec == dropReplySpec && m.program.level < clustermap.Level5 { // like this one, it needed only a pattern that matches its key
+	if m.command.Spec == dropReplySpec && m.program.level < sinceStrictDropReply { // like this one, it needed only a pattern that matches its key
 		m.command.Spec = blockStepSpec
 	}
 	isAllowed := m.denialOf(&m.command) == nil && (len(m.guard.encoded) == 0 || !m.predatesPubSub())

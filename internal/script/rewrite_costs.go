@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/yuin/gopher-lua/ast"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // The compiler finds each constant, variable and upvalue by looking through all the others. This file counts those looks.
@@ -58,7 +56,7 @@ func (r *rewriter) noteName(name string) {
 	for f := r.inside; f.firstLocal > places[len(places)-1] && !f.upvalues[name]; f = f.outer {
 		f.upvalues[name] = true
 		r.noteSearch(name, 2*len(f.upvalues)+looksPerStep*builtinCost)
-		if len(f.upvalues) > maxUpvalues && r.program.level >= clustermap.Level5 { // or else trim finds it, once the work has been done
+		if len(f.upvalues) > maxUpvalues && r.program.level >= sinceLargerPrograms { // or else trim finds it, once the work has been done
 			panic(syntaxError{f.line, fmt.Sprintf("function has more than %d upvalues", maxUpvalues)})
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"strconv"
 
 	"github.com/yuin/gopher-lua/ast"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // maxHelperArguments keeps a long constructor or concatenation within a function's 200 registers.
@@ -159,7 +157,7 @@ func (r *rewriter) call(e *ast.FuncCallExpr) {
 func (r *rewriter) values(list []ast.Expr) []ast.Expr {
 	const surelyFreeRegisters = 100
 	fits := len(list) <= max(maxHelperArguments, surelyFreeRegisters-len(r.locals[r.inside.firstLocal:]))
-	if fits || r.program.level < clustermap.Level5 {
+	if fits || r.program.level < sinceLargerPrograms {
 		return r.expressions(list)
 	}
 	fields := make([]*ast.Field, len(list))

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"unsafe"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -90,7 +89,7 @@ func (m *machine) parseNumber(s string) (float64, bool) {
 	if ok && (len(s) > shortDigits+len("-.e+00") || isTiny || math.Abs(n) > 1e300) {
 		m.spend(slowCost)
 	} else if ok && len(s) > shortDigits && countDigits(s) > shortDigits && (math.Abs(n) < 1e-30 || math.Abs(n) > 1e30) {
-		m.spendFrom(clustermap.Level5, slowCost)
+		m.spendFrom(sinceFullPrices, slowCost)
 	}
 	return n, ok
 }

@@ -8,7 +8,6 @@ import (
 
 	lua "github.com/yuin/gopher-lua"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -40,7 +39,7 @@ func (m *machine) newThread(size threadSize) *lua.LState {
 		CallStackSize: size.frames, MinimizeStackMemory: true,
 		RegistrySize: 128, RegistryMaxSize: size.slots, RegistryGrowStep: size.slots / 32,
 	}
-	if m.threadLevel >= clustermap.Level5 {
+	if m.threadLevel >= sinceLargerPrograms {
 		m.root.Options.RegistryMaxSize, m.root.Options.RegistryGrowStep = size.mostSlots, size.slots/16
 	}
 	thread, _ := m.root.NewThread()

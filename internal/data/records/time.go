@@ -3,8 +3,6 @@ package records
 import (
 	"cmp"
 	"math"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A partition keeps expiry on a time line of its own, which never falls, so that no expired key can
@@ -54,11 +52,11 @@ func (tx *Tx) ResetClock(unixMilli, step int64) {
 		reached = max(reached, unixMilli-step+tx.SetBack)
 	}
 	moved, least := unixMilli+tx.SetBack-reached, cmp.Or(tx.Settings.LeastSetBack, max(tx.SetBack, 0))
-	undoesParts := tx.Settings.Level >= clustermap.Level3
+	undoesParts := tx.Settings.Level >= sincePartialReturns
 	switch {
 	case moved < -stampSlack:
 		tx.OwnTime, tx.SetBack, least = reached, reached-unixMilli, min(cmp.Or(least, -moved), -moved)
-	case tx.Settings.Level >= clustermap.Level5 && step != 0 && unixMilli > reached+stampSlack:
+	case tx.Settings.Level >= sinceStepsAgeNoKey && step != 0 && unixMilli > reached+stampSlack:
 		tx.OwnTime, tx.SetBack = reached, reached-unixMilli
 	case step == 0 && tx.SetBack < 0: // the time has truly passed, on the line as it is
 	case unixMilli >= reached-stampSlack:

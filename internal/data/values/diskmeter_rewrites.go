@@ -2,8 +2,6 @@ package values
 
 import (
 	"slices"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A change writes anew each record that it falls in, and the old copy stays until a compaction frees it. From clustermap.Level5
@@ -48,7 +46,7 @@ func (k *Key) chargeRewrite(bytes int64) {
 func (k *Key) chargeRecord() {
 	disk := &k.tx.meter.disk
 	isFirst := !disk.hasChanged
-	k.rewrites.hasRecord, disk.hasChanged, disk.chargesRewrites = true, true, k.tx.Settings().Level >= clustermap.Level5
+	k.rewrites.hasRecord, disk.hasChanged, disk.chargesRewrites = true, true, k.tx.Settings().Level >= sinceRewritesDrawOnGrant
 	if !k.exists() {
 		return
 	}
@@ -118,7 +116,7 @@ func (k *Key) chargePush() {
 
 // chargeMove precedes an edit that moves a range of a list's elements to other records.
 func (k *Key) chargeMove(start, stop int) {
-	if k.tx.Settings().Level < clustermap.Level5 {
+	if k.tx.Settings().Level < sinceRewritesDrawOnGrant {
 		return
 	}
 	var bytes int64

@@ -1,7 +1,5 @@
 package values
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
-
 // Replicas differ in which edit rewrites a list, so the meter charges each its share of that. See list_rewrite.go.
 
 type editMeter struct {
@@ -29,7 +27,7 @@ func (k *Key) chargeEdit(elements, start, stop int) {
 	if elements > mostRemovedInPlace {
 		shares = editsPerRewrite
 	}
-	if k.records.Settings.Level >= clustermap.Level4 && k.mayNeedJob(shares) {
+	if k.records.Settings.Level >= sinceListRewritesAreMetered && k.mayNeedJob(shares) {
 		k.visitForRewrite(shares)
 	}
 	if distance > max(elements, nearEnd) {

@@ -148,7 +148,7 @@ func (tx *Tx) SaveDiskMeter() (restore func()) {
 
 // Rules returns the settings by which commands choose how to work. Below clustermap.Level5 a share chose by its partition's, not its lock's.
 func (tx *Tx) Rules() *clustermap.Settings {
-	if current := &tx.partition.State().Settings; current.Level < clustermap.Level5 {
+	if current := &tx.partition.State().Settings; current.Level < sinceLocksKeepSettings {
 		return current
 	}
 	return tx.Settings()

@@ -129,7 +129,7 @@ func (tx *Tx) VisitLong(size int) {
 // visitInJob precedes a job that reads sources of some size, of which the caller has counted some visits already.
 // Below Level3 nothing more counts. A job syncs a file, so it costs at least what the fewest elements that get one do.
 func (tx *Tx) visitInJob(sources Size, counted int) {
-	if tx.records.Settings.Level >= clustermap.Level3 {
+	if tx.records.Settings.Level >= sinceJobsAreMetered {
 		visits := max(sources.Elements, int(sources.Bytes/kibibyte), tx.partition.store.packing.StreamedElements)
 		tx.Visit(max(visits-counted, 0))
 	}
@@ -182,7 +182,7 @@ func (tx *Tx) ChargeSnapshot() { tx.Charge(tx.meter.changed) }
 func (k *Key) chargeKey() {
 	m, record := &k.tx.meter, 2*types[k.kind].recordCost(k)
 	var exempt int64
-	if record > 2*longestUncut && (m.limits.Level >= clustermap.Level3 || !k.tx.Logged()) {
+	if record > 2*longestUncut && (m.limits.Level >= sinceLongStringsAreExempt || !k.tx.Logged()) {
 		exempt = max(record-m.longestRecord, 0)
 		m.longestRecord += exempt
 		m.unmetered += exempt

@@ -30,7 +30,7 @@ func (p *Partition) StreamsRemoval(whole Size, removed int, settings *clustermap
 		return p.Streams(whole.Part(kept))
 	}
 	charge := whole.Part(removed).Bytes + int64(removed)*changeCost
-	if settings.Level >= clustermap.Level3 && settings.CallBytes > 0 && charge > settings.CallBytes/2 && p.Streams(whole.Part(removed)) {
+	if settings.Level >= sinceLargeRemovalsStream && settings.CallBytes > 0 && charge > settings.CallBytes/2 && p.Streams(whole.Part(removed)) {
 		return true // half, since the members may be longer than the set's average
 	}
 	return p.Streams(whole.Part(removed / removalsPerStreamed))

@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"lanternfall.example/tallow/internal/data/records"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // Cursor is a place in the canonical order of keys or members.
@@ -64,7 +63,7 @@ const (
 
 // newPage has no bound on its bytes in an entry of release 0.1, whose reply may have been stored.
 func (tx *Tx) newPage(count int) page {
-	if tx.Logged() && tx.records.Settings.Level < clustermap.Level2 {
+	if tx.Logged() && tx.records.Settings.Level < sinceBoundedPages {
 		return page{left: count, room: math.MaxInt64}
 	}
 	return page{left: count, room: pageBytes}

@@ -266,7 +266,7 @@ func (tx *Tx) PrepareEnd(replyBytes int) {
 
 // DropReply frees the room of a long stored reply. No rollback could undo that, so from clustermap.Level5 it waits for PrepareEnd.
 func (tx *Tx) DropReply(request idtable.Request) {
-	if tx.dropped = append(tx.dropped, request); tx.Settings().Level < clustermap.Level5 {
+	if tx.dropped = append(tx.dropped, request); tx.Settings().Level < sinceDropsWait {
 		tx.dropReplies()
 	}
 }

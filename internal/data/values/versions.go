@@ -29,9 +29,9 @@ func (p *PartitionInfo) Versions() uint64 {
 func (tx *Tx) OutrunVersions() {
 	state, floor := tx.records.State, versionAt(tx.records.OwnTime)
 	switch level := state.Settings.Level; {
-	case level < clustermap.Level2:
+	case level < sinceVersionsFollowTime:
 		floor += state.Applied.KeyVersion() - uint64(state.Applied.Seq)
-	case level >= clustermap.Level5:
+	case level >= sinceVersionLead:
 		floor = freshVersionAt(state.Time())
 	}
 	tx.RaiseVersions(floor)
@@ -41,7 +41,7 @@ func (tx *Tx) OutrunVersions() {
 func (tx *Tx) RaiseVersions(floor uint64) {
 	tx.mustBeWritable()
 	tx.records.VersionBase += max(tx.Version(), floor) - tx.Version()
-	if settings, now := &tx.records.Settings, versionAt(tx.records.OwnTime); settings.Level >= clustermap.Level5 {
+	if settings, now := &tx.records.Settings, versionAt(tx.records.OwnTime); settings.Level >= sinceVersionLead {
 		settings.VersionLead = max(settings.VersionLead, max(floor, now)-now)
 	}
 }
@@ -56,12 +56,12 @@ func (tx *Tx) beginGeneration(lastVersion uint64, lastTime int64) {
 	level, now := state.Settings.Level, versionAt(state.OwnTime)
 	timeSuffices := lastVersion < versionAt(lastTime+1)+state.Settings.VersionLead && lastTime < state.OwnTime
 	switch {
-	case level >= clustermap.Level5 && timeSuffices:
+	case level >= sinceVersionLead && timeSuffices:
 		state.VersionBase += lastVersion - tx.Version()
 		tx.RaiseVersions(max(freshVersionAt(state.Time()), withLead(lastVersion, lastTime, state.Settings)+now-versionAt(lastTime)))
-	case level >= clustermap.Level5:
+	case level >= sinceVersionLead:
 		tx.RaiseVersions(max(freshVersionAt(state.Time()), tx.Version()+now-versionAt(lastTime)))
-	case level >= clustermap.Level2 && timeSuffices:
+	case level >= sinceVersionsFollowTime && timeSuffices:
 		state.VersionBase -= tx.Version() - min(tx.Version(), now)
 	}
 }
@@ -121,7 +121,7 @@ func (h *header) noteExpired(moment int64, settings *clustermap.Settings) {
 func (k *Key) advanceVersion() {
 	entry := k.tx.Version()
 	switch {
-	case k.newVersion != 0 || k.tx.Settings().Level < clustermap.Level5:
+	case k.newVersion != 0 || k.tx.Settings().Level < sinceFieldVersions:
 	case k.fields == nil:
 		k.newVersion = entry
 	default:
@@ -135,7 +135,7 @@ func (k *Key) advanceVersion() {
 func (tx *Tx) HasVersionsFor(k *Key) bool {
 	state, needed := tx.records.State, k.versionsToCome()
 	ceiling := withLead(freshVersionAt(state.Time()+1), state.OwnTime+1, state.Settings)
-	return needed == 0 || state.Settings.Level < clustermap.Level5 || tx.Version()+needed < ceiling
+	return needed == 0 || state.Settings.Level < sinceFieldVersions || tx.Version()+needed < ceiling
 }
 
 // ReserveNoVersions is for a changed key that is only a draft. Its version stays as its fields expire.

@@ -65,17 +65,11 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	last := p.Settings()
 	settings.Level = max(settings.Level, last.Level)
 	settings.LastOldVersion, settings.LeastSetBack, settings.DiskGrant = last.LastOldVersion, last.LeastSetBack, last.DiskGrant
-	if last.Level < clustermap.Level2 {
-		settings.LastOldVersion = p.Version()
-	}
-	settings.Level4Ended, settings.OldHashVersion, settings.HashesAgreed = last.Level4Ended, last.OldHashVersion, last.HashesAgreed
-	if last.Level == clustermap.Level4 && settings.Level > last.Level {
-		settings.Level4Ended, settings.OldHashVersion = p.State().OwnTime, tx.ReserveForOldHashes()
-	}
+	noteLevelsLeft(p, tx, &settings)
 	if settings.ClockEpoch == 0 {
 		settings.ClockEpoch, settings.ClockStepped = last.ClockEpoch, last.ClockStepped
 	}
-	if tx.SetSettings(settings); last.Level < clustermap.Level5 {
+	if tx.SetSettings(settings); last.Level < sinceVersionLead {
 		tx.RaiseVersions(tx.Version()) // which notes their lead
 	}
 	switch {

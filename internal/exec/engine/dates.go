@@ -4,7 +4,6 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
@@ -14,7 +13,7 @@ const maxIDLeadMilliseconds = 60_000
 
 // ageRequestIDs moves the partition's request IDs to the time of the entry being applied.
 func (e *Engine) ageRequestIDs(p *values.Partition, tx *values.Tx, now int64) {
-	if p.Settings().Level < clustermap.Level2 {
+	if p.Settings().Level < sinceIDsFollowClock {
 		tx.RequestIDs().Advance(now, e.retention)
 		return
 	}

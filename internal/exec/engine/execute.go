@@ -6,7 +6,6 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -21,7 +20,7 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 	} else {
 		settled = x.execute(c)
 	}
-	if x.lacksAnswers || x.metLock && x.scope.Level() >= clustermap.Level5 {
+	if x.lacksAnswers || x.metLock && x.scope.Level() >= sinceLockSkipsGrant {
 		return false
 	}
 	if x.metLimit {
@@ -62,7 +61,7 @@ func (x *execution) runCommands(c *call.Call) (settled bool) {
 		return settled
 	}
 	x.failedAt = twophase.AtGuard
-	guardsCoverBlock := x.scope.Level() >= clustermap.Level2
+	guardsCoverBlock := x.scope.Level() >= sinceGuardsCoverBlock
 	if !x.watchesHold(c) {
 		x.out.NullArray()
 		return !guardsCoverBlock
@@ -75,7 +74,7 @@ func (x *execution) runCommands(c *call.Call) (settled bool) {
 	for i := range x.commandsAhead(c.Commands) {
 		start := len(x.out.Body)
 		// This is the result if the command ends with a panic. Below Level4, such a refusal of a later command is remembered.
-		settled = settled && x.scope.Level() < clustermap.Level4
+		settled = settled && x.scope.Level() < sinceLimitsAreForgotten
 		if guardsCoverBlock {
 			settled = x.run(&c.Commands[i])
 		} else {

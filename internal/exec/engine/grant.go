@@ -2,7 +2,6 @@ package engine
 
 import (
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -79,23 +78,4 @@ func (x *execution) stopPartition() {
 	grant := *x.grant()
 	x.overGrant, grant.StoppedAt = true, x.entry.Seq
 	x.setGrant(grant)
-}
-
-// confirmStop keeps the primary from restarting writes that will run. Below Level5, a
-// script that has drawn on the grant before it meets a lock is undone and stops nothing.
-func (x *execution) confirmStop() {
-	if x.overGrant && x.tx.Settings().DiskGrant.StoppedAt == 0 {
-		x.overGrant, x.metLock = false, x.reply != nil
-	}
-}
-
-// stopBehindScript applies a rule that only Level5 has: a script that meets a limit stops its partition, unless it is fenced.
-// The writes behind it in the log are skipped, and the primary logs them again. At other levels the refusal is an ordinary reply.
-func (x *execution) stopBehindScript(c *call.Call) {
-	grant := *x.grant()
-	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
-	if isScript && grant.Given && x.scope.Level() == clustermap.Level5 && !c.IsFenced() {
-		x.stopped, grant.StoppedAt = true, x.entry.Seq
-		x.setGrant(grant)
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"lanternfall.example/tallow/internal/base/broken"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -31,7 +30,7 @@ func (x *execution) span(from int64) twophase.Span {
 func (x *execution) spanOfVote(lock, earlier *twophase.Lock) twophase.Span {
 	x.useGuardedKeys()
 	switch {
-	case x.partition.Settings().Level < clustermap.Level5 || x.entry.Time == 0:
+	case x.partition.Settings().Level < sinceVotesHaveSpans || x.entry.Time == 0:
 		return twophase.Span{}
 	case lock != earlier && x.keepsKeysOf(earlier):
 		return x.span(lock.Time())

@@ -86,14 +86,12 @@ func TestPivotNeedsAnInstantInCommonWithTheVotes(t *testing.T) {
 	n.expectSameOnBackup()
 }
 
-func TestStepsHaveNoTimesBelowLevel5(t *testing.T) {
+func TestVotesHaveNoSpansBelowLevel5(t *testing.T) {
 	n := newSteppingNodeAt(t, clustermap.Level4)
 	a := n.attempt("match", "INCR board; INCR wallet")
 	if span := a.prepare("INCR wallet", "agreed *[:1]").Span; span != (twophase.Span{}) {
 		t.Errorf("the span is %+v", span)
 	}
-	a.step.Span.From = n.now
-	a.decide("INCR board", "-TRYAGAIN...")
 }
 
 func TestLaggingPivotLosesNothingToAnExpiryThatItSets(t *testing.T) {

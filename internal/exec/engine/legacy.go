@@ -3,11 +3,84 @@ package engine
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file has rules that only entries of earlier feature levels follow. Logs and archives hold commands, not their
+// This file has the rules that only entries of earlier feature levels follow. Logs and archives hold commands, not their
 // results, so an old entry must replay exactly as it first ran, even where that was a mistake.
+// The logs in testdata/logs test that.
+
+// Each constant is the feature level at which a rule began. Its comment says what entries of lower levels do instead.
+const (
+	// The horizon of request IDs only moves forward, even if the clock is set back.
+	sinceIDsFollowClock = clustermap.Level2
+	// IFVERSION guards only its own command in a block, and a failed WATCH is remembered under the request ID.
+	sinceGuardsCoverBlock = clustermap.Level2
+	// A block's request ID is remembered only in the scope of its first key.
+	sinceKeySetIDs = clustermap.Level2
+	// A refusal is not stored under its request ID, not even that of a read.
+	sinceRefusalsAreStored = clustermap.Level2
+	// No stored reply is kept out of backups.
+	sincePrivateReplies = clustermap.Level2
+	// A restore keeps the partition's request IDs.
+	sinceRestoresClearIDs = clustermap.Level2
+	// A flush fails every WATCH, even of a key that was absent.
+	sinceFlushesListKeys = clustermap.Level2
+	// The stored reply of a SORT that only reads goes into backups.
+	sincePrivateSorts = clustermap.Level3
+	// A limit that stops a block's later command is remembered under the request ID, as if the block had run.
+	sinceLimitsAreForgotten = clustermap.Level4
+	// A partition does not note how far its versions are ahead of its time.
+	sinceVersionLead = clustermap.Level5
+	// A write that has met a lock still draws on the disk grant. See confirmStop.
+	sinceLockSkipsGrant = clustermap.Level5
+	// A vote for a block across slots holds at any time.
+	sinceVotesHaveSpans = clustermap.Level5
+	// A prepared share may store only what is left of the disk grant, however little that is.
+	sinceSharesMayRewrite = clustermap.Level5
+	// A read-only script may publish in a call that writes.
+	sinceReadsCannotPublish = clustermap.Level5
+	// A script's steps and replies do not count toward the limits of its call.
+	sinceScriptsShareLimits = clustermap.Level5
+	// A NOSCRIPT is stored like any refusal, so a resend with the script's text gets it too.
+	sinceNoscriptIsApart = clustermap.Level6
+	// See stackAtLevel5.
+	sinceOwnTimesInStacks = clustermap.Level6
+)
+
+// noteLevelsLeft carries over what a partition has noted about its old levels into its next settings, and adds to that as it leaves one.
+func noteLevelsLeft(p *values.Partition, tx *values.Tx, next *clustermap.Settings) {
+	last := p.Settings()
+	if last.Level < clustermap.Level2 {
+		next.LastOldVersion = p.Version()
+	}
+	next.Level4Ended, next.OldHashVersion, next.HashesAgreed = last.Level4Ended, last.OldHashVersion, last.HashesAgreed
+	if last.Level == clustermap.Level4 && next.Level > last.Level {
+		next.Level4Ended, next.OldHashVersion = p.State().OwnTime, tx.ReserveForOldHashes()
+	}
+}
+
+// confirmStop keeps the primary from restarting writes that will run. Below Level5, a
+// script that has drawn on the grant before it meets a lock is undone and stops nothing.
+func (x *execution) confirmStop() {
+	if x.overGrant && x.tx.Settings().DiskGrant.StoppedAt == 0 {
+		x.overGrant, x.metLock = false, x.reply != nil
+	}
+}
+
+// stopBehindScript applies a rule that only Level5 has: a script that meets a limit stops its partition, unless it is fenced.
+// The writes behind it in the log are skipped, and the primary logs them again. At other levels the refusal is an ordinary reply.
+func (x *execution) stopBehindScript(c *call.Call) {
+	grant := *x.grant()
+	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
+	if isScript && grant.Given && x.scope.Level() == clustermap.Level5 && !c.IsFenced() {
+		x.stopped, grant.StoppedAt = true, x.entry.Seq
+		x.setGrant(grant)
+	}
+}
 
 // stackAtLevel5 is stack for the entries of release 0.4, in which a whole stack of provisional pops runs at the time of its first.
 // A later pop can then find a key that has expired. So this release logs no stack below level 6.

@@ -12,12 +12,13 @@ import (
 
 // In these tests, the outcomes at level 5 are those of release 0.4.0, with which a replica of this build must agree.
 
-func TestStackAddsKeysOnlyBelowLevel6(t *testing.T) {
-	for level, isStacked := range map[clustermap.Level]bool{clustermap.Level5: true, clustermap.Level6: false} {
+func TestStackedPopFindsAnExpiredKeyOnlyBelowLevel6(t *testing.T) {
+	for level, findsIt := range map[clustermap.Level]bool{clustermap.Level5: true, clustermap.Level6: false} {
 		n := newSteppingNodeAt(t, level)
-		n.take(nil, "RPUSH q a b c; RPUSH {q}other x")
+		n.take(nil, "RPUSH q a b c; RPUSH {q}old stale; PEXPIRE {q}old 50")
 		n.take(n.newTakeName(), "LPOP q")
-		if reply := n.offer(n.newTakeName(), "BLPOP {q}other q 0"); strings.Contains(reply, `"x"`) != isStacked {
+		n.now += 100
+		if reply := n.offer(n.newTakeName(), "BLPOP {q}old q 0"); strings.Contains(reply, "stale") != findsIt {
 			t.Errorf("at level %d the second pop replied %q", level, reply)
 		}
 	}

@@ -29,14 +29,14 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 		return b.requestsOfStep(c)
 	}
 	if derived, ok := c.Derived.([]idtable.Request); ok {
-		if level < clustermap.Level2 {
+		if level < sinceKeySetIDs {
 			return derived[:1]
 		}
 		return derived
 	}
 	key, _ := c.FirstKey()
 	b.requests[0] = idtable.RequestWithDigest(c.ID, digestOf(c), uint16(clustermap.SlotOf(key)), c.Identity)
-	if !c.IsBlock || level < clustermap.Level2 {
+	if !c.IsBlock || level < sinceKeySetIDs {
 		return b.requests[:1]
 	}
 	if b.keys = command.KeySet(b.keys, c.Commands); len(b.keys) == 1 {
@@ -120,7 +120,7 @@ func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now in
 
 // namesItsScript reports whether a call's NOSCRIPT is stored apart, where the same call with the script's text does not look.
 func namesItsScript(c *call.Call, p *values.Partition) bool {
-	return !c.IsBlock && c.Commands[0].Spec.Is(command.NamesScript) && p.Settings().Level >= clustermap.Level6
+	return !c.IsBlock && c.Commands[0].Spec.Is(command.NamesScript) && p.Settings().Level >= sinceNoscriptIsApart
 }
 
 // answerKnown answers a call whose request ID keeps it from running.
@@ -160,7 +160,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		x.remember(requests, stored)
 		return nil
 	}
-	if resp.IsError(stored) && p.Settings().Level >= clustermap.Level2 {
+	if resp.IsError(stored) && p.Settings().Level >= sinceRefusalsAreStored {
 		refusal := requests[0].OfRefusal()
 		if lacksScript {
 			refusal = requests[0].OfUnknownScript()
@@ -181,16 +181,16 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 // isPinnedRead reports whether a call with a request ID is one read. Even its
 // refusal is remembered, since another attempt would see the writes sent behind it.
 func isPinnedRead(c *call.Call, p *values.Partition) bool {
-	return !c.IsBlock && !c.Commands[0].Spec.Is(command.Write) && p.Settings().Level >= clustermap.Level2
+	return !c.IsBlock && !c.Commands[0].Spec.Is(command.Write) && p.Settings().Level >= sinceRefusalsAreStored
 }
 
 // isPrivate reports whether a call's reply may hold data, under an ID that the Go client or the gateway has made.
 func (x *execution) isPrivate(c *call.Call, p *values.Partition) bool {
 	for i := range c.Commands {
 		x.tx.Step(1)
-		if cmd := &c.Commands[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlyReads() && p.Settings().Level >= clustermap.Level3 {
+		if cmd := &c.Commands[i]; cmd.Takes() || cmd.ReadsData() || cmd.OnlyReads() && p.Settings().Level >= sincePrivateSorts {
 			_, generated := c.ID.Era()
-			return generated && p.Settings().Level >= clustermap.Level2
+			return generated && p.Settings().Level >= sincePrivateReplies
 		}
 	}
 	return false

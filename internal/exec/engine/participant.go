@@ -9,7 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -95,7 +94,7 @@ func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 	}
 	// A standing grant is this small a part of the fullest replica's free space, at most.
 	terms.DiskBytes = min(diskSpace{x.grant().Growth, x.grant().Spare}.forCall(c), mostShareDiskBytes/fewestPartitions) * fewestPartitions
-	if terms.Settings.Level >= clustermap.Level5 { // the writes just before it may have used the grant up
+	if terms.Settings.Level >= sinceSharesMayRewrite { // the writes just before it may have used the grant up
 		terms.DiskBytes = max(terms.DiskBytes, values.SmallRewriteBytes)
 	}
 	return twophase.NewLock(c.Payload, &c.Call, c.Step, terms)

@@ -127,7 +127,7 @@ func (e *Engine) applyBatch(p *values.Partition, tx *values.Tx, payload []byte, 
 func clearForRestore(p *values.Partition, tx *values.Tx) {
 	tx.OutrunVersions()
 	switch {
-	case p.Settings().Level >= clustermap.Level2:
+	case p.Settings().Level >= sinceRestoresClearIDs:
 		tx.Reset()
 	case p.KeyCount() > 0:
 		tx.DeleteAll()

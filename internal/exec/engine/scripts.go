@@ -54,7 +54,7 @@ func (x *execution) runScript(cmd *command.Command) {
 	h := &x.scriptHost
 	h.x, h.outer = x, cmd
 	h.request = script.Request{Seed: cmp.Or(cmd.ScriptSeed(), x.scope.Seed), ReadOnly: !cmd.Spec.Is(command.Write), Logs: x.reply != nil}
-	h.request.ReadsMayPublish = x.call.Writes && x.scope.Level() < clustermap.Level5
+	h.request.ReadsMayPublish = x.call.Writes && x.scope.Level() < sinceReadsCannotPublish
 	h.request.Keys, h.request.Args = cmd.ScriptInput()
 	h.request.Restrictions, h.request.OnDenial = cmd.Restrictions(), x.OnDenial
 	defer func() { *h = scriptHost{replies: buffers.Reuse(h.replies, maxIdleReplyBytes)} }()
@@ -67,7 +67,7 @@ func (x *execution) runScript(cmd *command.Command) {
 // visitForScript bounds the work of all of a block's scripts together, as that of its commands is.
 func (x *execution) visitForScript(steps int) {
 	const visitsPerStep = 2
-	if x.scope.Level() >= clustermap.Level5 {
+	if x.scope.Level() >= sinceScriptsShareLimits {
 		x.tx.Visit(visitsPerStep * steps)
 	}
 }
@@ -164,7 +164,7 @@ func (h *scriptHost) Call(cmd *command.Command) []byte {
 
 // scriptReplyLimit stops the building of a reply that the script could not be charged for. Zero leaves it to MaxReplyBytes.
 func (x *execution) scriptReplyLimit() int {
-	if limit := x.tx.Settings().CallBytes; x.scope.Level() >= clustermap.Level5 && limit < handler.MaxReplyBytes {
+	if limit := x.tx.Settings().CallBytes; x.scope.Level() >= sinceScriptsShareLimits && limit < handler.MaxReplyBytes {
 		return int(limit)
 	}
 	return 0

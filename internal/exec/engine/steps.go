@@ -26,7 +26,6 @@ const (
 		"put a command on that board first, and give two such boards one {hash tag}"
 	errVotesVoid command.Error = "TRYAGAIN the cluster has been restored since this block was prepared"
 	errLocksFull command.Error = "TRYAGAIN blocks across slots fill the node's memory for locks; this one was not run"
-	errLevelDue  command.Error = "TRYAGAIN the partition has yet to reach the feature level of the block's other slots"
 	// hotMembers is the size from which a sorted set in a hot partition counts as a board.
 	hotMembers = 100_000
 )
@@ -55,8 +54,6 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		return true, true
 	case now != 0 && ids.MayRefuse(s.Name().Time, now, e.retention) && e.isForgotten(s, p, now):
 		refuse(reply, command.Error(dating.RefuseExpired()))
-	case s.IsTimed() && p.Settings().Level < clustermap.Level5:
-		refuse(reply, errLevelDue)
 	case s.Restores != 0 && s.Restores != e.restores():
 		refuse(reply, errVotesVoid)
 	case s.Kind == twophase.Prepare && !e.store.AdmitsLock(len(c.Payload), lockMemory(p)):

@@ -38,7 +38,7 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 		settled = x.execute(c)
 		lock.Work = x.tx.Work()
 	case !mayStack(c, under) || c.Follows != nil && blocks.Followed(lock) == nil:
-	case terms.Settings.Level < clustermap.Level6:
+	case terms.Settings.Level < sinceOwnTimesInStacks:
 		settled = x.stackAtLevel5(under, lock)
 	default:
 		settled = x.stack(under, lock)

@@ -9,7 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -121,7 +120,7 @@ func (x *execution) noteDeparture(name []byte) {
 // noteFlush precedes the deletion of every key. It lists them if the list has room, so that a watch of a key that stays absent holds.
 func (x *execution) noteFlush() {
 	var names [][]byte
-	lists := x.scope.Level() >= clustermap.Level2
+	lists := x.scope.Level() >= sinceFlushesListKeys
 	for cursor, more := values.Cursor(0), lists; more; more = lists && cursor != 0 {
 		cursor = x.tx.Scan(cursor, maxDepartures+1, func(name []byte, _ values.Type) { names = append(names, bytes.Clone(name)) })
 		lists = len(names) <= maxDepartures

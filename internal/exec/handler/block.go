@@ -5,7 +5,6 @@ import (
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
@@ -79,7 +78,7 @@ func dropReply(c *run) {
 		c.Error(command.Error("ERR " + err.Error()))
 		return
 	}
-	isUndoneWithVote := c.Level() >= clustermap.Level5
+	isUndoneWithVote := c.Level() >= sinceDropsAreUndone
 	if c.require(isUndoneWithVote || !c.Tx.IsUnderLock(), "ERR DROPREPLY must be in the first slot of its block") {
 		c.Tx.DropReply(idtable.NewRequest(id, c.args[1], 0, nil))
 		c.okay()

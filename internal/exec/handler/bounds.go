@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -47,30 +46,4 @@ func (c *run) canHold(size int) bool {
 	}
 	c.Tx.Charge(int64(size))
 	return c.ok()
-}
-
-// fitsOldLimit is canHold for what a later level charges elsewhere.
-func (c *run) fitsOldLimit(size int) bool {
-	if c.isOld() && c.require(c.built+size+builtOverhead <= MaxBuiltBytes, errTooLarge) {
-		c.built += size + builtOverhead
-	}
-	return c.ok()
-}
-
-// copyBytes returns what a copy counts for, or any number above MaxBuiltBytes if it is more.
-func copyBytes(key *values.Key) (size int) {
-	switch key.Type() {
-	case values.TypeString:
-		return key.Len()
-	case values.TypeList: // its recorded size is an estimate, in which replicas differ
-		for element := range key.List().Range(0, key.Len()) {
-			size += len(element) + builtOverhead
-			if size > MaxBuiltBytes {
-				break
-			}
-		}
-		return size
-	default:
-		return int(key.Bytes()) + key.Len()*builtOverhead
-	}
 }

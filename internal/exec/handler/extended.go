@@ -6,7 +6,6 @@ import (
 	"math/big"
 	"regexp"
 
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -32,7 +31,7 @@ func (c *run) extended(text []byte, notFloat command.Error) *big.Float {
 			return big.NewFloat(double)
 		}
 		parse := parseExtended
-		if c.Level() < clustermap.Level3 {
+		if c.Level() < sinceHexIncrements {
 			parse = parseOldExtended
 		}
 		if value, ok := parse(text); ok {
@@ -58,16 +57,6 @@ func parseExtended(text []byte) (*big.Float, bool) {
 	}
 	inRange := !value.IsInf() && value.MantExp(nil) <= extendedMaxExponent && new(big.Float).Abs(value).Cmp(extendedUnderflow) > 0
 	return value, inRange && !bytes.ContainsAny(text, foreign)
-}
-
-// parseOldExtended is parseExtended below Level3. It takes no hexadecimal, and differs at the ends of the range.
-func parseOldExtended(text []byte) (*big.Float, bool) {
-	value, _, err := big.ParseFloat(string(text), 10, extendedMantissaBits, big.ToNearestEven)
-	if err != nil || value.IsInf() || bytes.ContainsAny(text, "pP") {
-		return nil, false
-	}
-	exponent := value.MantExp(nil)
-	return value, extendedMinExponent <= exponent && exponent <= extendedMaxExponent
 }
 
 // addFloat replies with old plus increment, and returns the sum as text.

@@ -5,7 +5,6 @@ import (
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -17,7 +16,7 @@ func init() { byOpcode[command.FillKey.Opcode] = fillKey }
 // fillKey replies whether the draft has taken the key's place. The key is kept if the draft has gone, or its value has expired by
 // the entry's time. Each piece of a large key leaves it under another name, so a piece that comes twice, or before its turn, does nothing.
 func fillKey(c *run) {
-	if c.Level() >= clustermap.Level5 {
+	if c.Level() >= sinceFillsKeepLiveKeys {
 		c.Tx.AllowOvershoot()
 	}
 	key, _ := c.key(1, anyType)
@@ -37,7 +36,7 @@ func fillKey(c *run) {
 	if !complete {
 		draft.SetExpiresAt(c.Now + draftLife.Milliseconds())
 	}
-	if draft.Type() == values.TypeNone && c.Level() >= clustermap.Level5 {
+	if draft.Type() == values.TypeNone && c.Level() >= sinceFillsKeepLiveKeys {
 		c.boolean(false)
 		return
 	}

@@ -73,9 +73,6 @@ func (s *Scope) showClock() int64 {
 	return s.readClock()
 }
 
-// isOld reports whether the call follows release 0.1, even in the texts of errors, since a request ID may have stored one.
-func (s *Scope) isOld() bool { return s.Level() < clustermap.Level2 }
-
 // Runner runs commands, one at a time. It reuses its memory between them.
 type Runner struct{ run run }
 

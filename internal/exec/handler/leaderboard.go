@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // leaderboardHandlers are the operations that Redis lacks; see docs/leaderboards.md.
@@ -70,7 +69,7 @@ func addPointsWithTieBreak(c *run) {
 	if !c.require(math.Abs(old) <= maxPoints && math.Abs(points) <= maxPoints, errOverflow) {
 		return
 	}
-	if kept := old - math.Floor(old); kept > 0 && c.Level() >= clustermap.Level2 {
+	if kept := old - math.Floor(old); kept > 0 && !c.isOld() {
 		tieBreak = min(tieBreak, kept)
 	}
 	// A fraction just under 1 could round up and so be taken for another point.

@@ -1,7 +1,6 @@
 package handler
 
 import (
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -17,7 +16,7 @@ func publish(c *run) {
 		return
 	}
 	c.Tx.Messages = append(c.Tx.Messages, message)
-	if c.InScript && !c.isUnheeded && c.Level() >= clustermap.Level5 {
+	if c.InScript && !c.isUnheeded && c.Level() >= sinceScriptsCountReach {
 		c.answer(command.Question{Kind: command.AskReach, Sharded: message.Sharded, Name: message.Channel})
 	} else {
 		c.count(int(c.subscribers))

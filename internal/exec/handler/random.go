@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A random element is the one at a random rank, so every element has the same chance
@@ -73,9 +72,6 @@ func (c *run) chance() *rand.PCG {
 
 // below returns a random number from 0 to limit-1. The remainder's bias is below limit in 2 to the 64.
 func (c *run) below(limit int) int { return int(c.chance().Uint64() % uint64(limit)) }
-
-// keepsOldPicks reports whether the call is an entry of release 0.1, which must replay as it ran.
-func (c *run) keepsOldPicks() bool { return c.Tx.Logged() && c.Level() < clustermap.Level2 }
 
 // pickOne visits a random element of a hash, set or sorted set that exists.
 func (c *run) pickOne(key *values.Key, visit func(values.Element)) {

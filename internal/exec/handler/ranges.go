@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -186,10 +185,10 @@ func countRange(c *run, by measure) {
 var errHugeRemoval = command.Error(fmt.Sprintf(
 	"ERR one command can remove %d members at most, or keep that many at most; remove the range in pieces", MaxBuiltElements))
 
-// removeRange has a limit only below Level2.
+// removeRange has a limit only in entries of release 0.1.
 func removeRange(c *run, by measure) {
 	key, ranks, ok := c.selectRanks(&rangeQuery{by: by})
-	if ok && c.require(c.Level() >= clustermap.Level2 || min(ranks.len(), key.Len()-ranks.len()) <= MaxBuiltElements, errHugeRemoval) {
+	if ok && c.require(!c.isOld() || min(ranks.len(), key.Len()-ranks.len()) <= MaxBuiltElements, errHugeRemoval) {
 		removeRanks(key, ranks)
 		c.count(ranks.len())
 	}

@@ -2,15 +2,14 @@ package handler
 
 import (
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // This file has the writes whose results, if large, a job streams to the disk. They take no memory
-// for those, so no limit on what a call builds applies. Below Level2 the limits hold as they did.
+// for those, so no limit on what a call builds applies. Entries of release 0.1 keep their limits.
 
 // streams reports whether a result of at most some size is left to a job.
 func (c *run) streams(result values.Size) bool {
-	return c.Level() >= clustermap.Level2 && c.Partition.Streams(result)
+	return !c.isOld() && c.Partition.Streams(result)
 }
 
 // widen takes the bound on a combination of i operands, and returns that with one more of some size.
@@ -35,7 +34,7 @@ func (j *combination) store(c *run, destination *values.Key) {
 		c.replaceWith(destination, j.kind, j.result(c))
 		return
 	}
-	if c.Level() >= clustermap.Level4 && j.isCopy() {
+	if c.Level() >= sinceWholeCopies && j.isCopy() {
 		j.operands[0].key.StoreWhole(destination)
 		c.count(destination.Len())
 		return

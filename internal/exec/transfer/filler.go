@@ -6,7 +6,6 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/data/zset"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // Fill writes the batch's items to a partition.
@@ -72,7 +71,7 @@ func (f *filler) Source(source Source) {
 	switch {
 	case age >= 0:
 		f.tx.RaiseVersions(source.Versions + uint64(age)*1000)
-	case f.tx.Settings().Level < clustermap.Level5:
+	case f.tx.Settings().Level < sinceRestoresDiffer:
 		f.tx.RaiseVersions(source.Versions + lostVersions)
 	default: // with a part of the time, or two restores of the backup would give out the same
 		f.tx.RaiseVersions(source.Versions + lostVersions + uint64(f.tx.Time())*1000%lostVersions)

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
@@ -18,6 +20,10 @@ func TestLastReleaseRestoresWhatWasSavedDuringAnUpgrade(t *testing.T) {
 	sample.Write(t, c, keys)
 	restartAs(cluster, current, cluster.Nodes[0])
 	cluster.MustRun("move", "--partition", "0", "--to", cluster.Nodes[0].Name)
+	// An archive would store the names of open pops, which the last release does not know.
+	if cut, err := askAsTool(t.Context(), cluster.Nodes[0], clustermap.NewestLevel, transfer.VerbEnds, transfer.VerbRelease); err != nil || cut.Outcome != transfer.Done || cut.Number == transfer.NamesTakes {
+		t.Errorf("at level 5 a cut is %+v (%v)", cut, err)
+	}
 
 	backup, archive := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "archive")
 	for _, arguments := range [][]string{{"backup", backup}, {"archive", archive, "--once"}} {

@@ -66,22 +66,33 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 
 // expectOlderLinkRefused asks as a tool does that got its map before the level rose.
 func expectOlderLinkRefused(ctx context.Context, node *testcluster.Process) error {
-	link, err := peer.Dial(ctx, node.PeerAddr, peer.Credentials{}, peer.Hello{Purpose: transfer.Purpose, Level: lastRelease.level})
-	if err != nil {
-		return err
-	}
-	defer link.Close()
-	if err := link.WriteFrame(transfer.Request{Verb: transfer.VerbBase}.Encode()); err != nil {
-		return err
-	}
-	frame, err := link.ReadFrame()
-	if err != nil {
-		return err
-	}
-	if reply, err := transfer.DecodeReply(frame); reply.Outcome != transfer.Refused || !strings.Contains(reply.Reason, "older release") {
+	reply, err := askAsTool(ctx, node, lastRelease.level, transfer.VerbBase)
+	if reply.Outcome != transfer.Refused || !strings.Contains(reply.Reason, "older release") {
 		return fmt.Errorf("%s replied %+v (%w)", node.Name, reply, err)
 	}
 	return nil
+}
+
+// askAsTool makes requests on one link, as a tool that supports some level, and returns the last reply.
+func askAsTool(ctx context.Context, node *testcluster.Process, level clustermap.Level, verbs ...transfer.Verb) (reply transfer.Reply, err error) {
+	link, err := peer.Dial(ctx, node.PeerAddr, peer.Credentials{}, peer.Hello{Purpose: transfer.Purpose, Level: level})
+	if err != nil {
+		return reply, err
+	}
+	defer link.Close()
+	for _, verb := range verbs {
+		if err := link.WriteFrame(transfer.Request{Verb: verb}.Encode()); err != nil {
+			return reply, err
+		}
+		frame, err := link.ReadFrame()
+		if err != nil {
+			return reply, err
+		}
+		if reply, err = transfer.DecodeReply(frame); err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
 }
 
 const upgradePath = "stop every controller and node"
