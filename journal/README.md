@@ -7,6 +7,7 @@ Each page records a design decision: the problem, the options with their numbers
 ## Replication and failover
 
 - [replication](replication.md): The log carries commands, which are applied after they commit.
+- [protocol-and-serving](protocol-and-serving.md): The protocol carries opaque entries, and a separate package serves requests.
 - [failover-and-fencing](failover-and-fencing.md): There are no leases. Commits and reads need a backup, and a failover seals the backups.
 - [trade-offs](trade-offs.md): A commit waits for one backup rather than all, and reads are confirmed rather than leased.
 - [any-two-disks-removed](any-two-disks-removed.md): The primary's own sync is always needed, so commits on any two disks were taken out.
@@ -88,6 +89,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [streamed-results](streamed-results.md): Large stored results go from disk to disk.
 - [disk-budget](disk-budget.md): A node counts the space that its pending work will need.
 - [disk-grants](disk-grants.md): Disk space is granted in the log and enforced, not forecast.
+- [always-a-result](always-a-result.md): A design to replace stops of the log. It is not built, and waits for bundles.
 - [unsent-copies](unsent-copies.md): A gateway counts the requests that a stalled node has not taken.
 
 ## Commands and transactions

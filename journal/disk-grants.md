@@ -37,6 +37,8 @@ None of these was built.
 | Hold a connection while one of its writes may draw | D91 measured that: 600 calls a second. Every script would pay it |
 | Count every byte three times | Three primaries could then never overfill a disk, but no result could take over a third of it |
 
+[A later design](always-a-result.md) would do without stops.
+
 ## Guessed wrong
 
 A raise was first eight times the need. Ten copies of 500 MB would then have reserved a disk of 20 GiB, and made others wait. The need is nearly always exact, so only a second stop multiplies it.
@@ -69,4 +71,4 @@ The end of a small disk fills more slowly, since a draw counts three times until
 
 ## Tests
 
-`exec/engine/grant_test.go`, `repl/replica/grants_test.go`, `TestSeedsWithSmallGrants` in the simulator, and the odd seeds of `TestCrampedEngineAnswersLikeARoomyOne`.
+`exec/engine/grant_test.go`, `serve/grants_test.go`, `TestSeedsWithSmallGrants` in the simulator, and the odd seeds of `TestCrampedEngineAnswersLikeARoomyOne`.

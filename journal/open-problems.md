@@ -21,6 +21,7 @@ Nothing in the first three tables is known to lose a stored write or give a wron
 | An hour of cold data missed the p99 of 10 ms, and no run has outlasted Pebble's regrouping of a bulk load | [The median minute had 26 ms on a busy host, and garbage peaked at 13%](cold-hour.md) | Eight hours of `scripts/soak.sh`, on a quiet machine |
 | A request of tens of MiB delays the node's other writes, and several at once can pass a small budget | 31 MiB: 320 to 410 ms. Four at once with 512 MiB: 620 MiB | The log, the links and Pebble each copy it whole. Send and log it in parts |
 | A connection's loop parses a long request in one piece | 300,000 keys: 52 to 77 ms | `resp.Parser`, `command.Parse` and `AppendPayload` |
+| One client's writes can stop a partition's log, and the others' are then logged twice | A client whose every write exceeds its grant cuts 50 others to 37% of their rate, in simulated time | [A committed entry always ends in a result](always-a-result.md) |
 
 Two rules that a change can break without any compiler error: every path that writes a key must feed the name filter, and the meter's charges must be the same for every encoding and cache state.
 

@@ -27,7 +27,7 @@ at one backup, or at the primary's link to the controllers, were added at the sa
 | R12 a drop is given up after a timeout | 1 in 5,000 | 6 in 2,000 |
 
 **One patched binary for all broken rules.** Every patch is compiled in at once behind an environment variable, so the whole proof takes one build and about 6 s, and runs in CI.
-The price is that patches name lines of source, and must follow when those change.
+The price is that patches name lines of source, and must follow when those change. [Named hooks](protocol-and-serving.md#named-hooks) have since replaced them.
 
 **Speed.** A fifth of the time went on `replica.Intact`, which looked at all 16,384 partition IDs at each start; it now takes the log's list. About 40% is the controllers. A 32 MB heap
 was slower than 256 MB (6.6 against 4.6 ms a seed).

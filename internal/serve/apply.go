@@ -126,7 +126,7 @@ func (r *partition) giveUpEntry(c *runningCall) {
 // stopAt stops before an entry that has panicked. Its request ends in doubt, since another replica may yet run it (P1).
 func (r *partition) stopAt(c *runningCall) {
 	if broken.Rule("P1 a replica passes over an entry that panics") {
-		r.host.Machine.Apply(r.id, c.entry, r.host.calls.Open(nil), nil, r.share.slice())
+		_, _ = r.host.Machine.Apply(r.id, c.entry, r.host.calls.Open(nil), nil, r.share.slice())
 		r.endEntry(c)
 		return
 	}

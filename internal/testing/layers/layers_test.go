@@ -19,7 +19,7 @@ var mayImport = map[string][]string{
 	"pubsub":          {"base", "proto"},
 	"data":            {"base", "proto"},
 	"exec":            {"base", "proto", "script", "data"},
-	"repl":            {"base", "sys", "proto"},
+	"repl":            {"base", "sys", "proto/clustermap", "proto/control", "proto/replog"},
 	"repl/replica":    {"repl/vitals", "base", "proto/clustermap", "proto/control", "proto/replog"},
 	"serve":           {"repl/replica", "base", "proto"},
 	"controlplane":    {"base", "sys", "proto", "repl/peer"},
