@@ -1,5 +1,7 @@
 # Reads on the socket threads, as drafts
 
+The code now calls a draft a speculative read.
+
 **Decision:** a socket thread runs a simple read of a hot key, and submits the request with its reply attached. The core accepts that draft or drops it.
 
 ## The problem

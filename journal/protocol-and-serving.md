@@ -47,6 +47,20 @@ The last is the CPU time of three real nodes, in eight alternating runs of 10 s 
 
 The split added lines: from 7,440 to 7,850 without comments, imports and the fixture. They are accessors, two more constructors and the ports. `Replica` exports 56 methods, which is the honest width of what serving asks of replication.
 
+## Words
+
+Older pages use the names on the left. The metrics `drafts_accepted_total` and `drafts_dropped_total` keep theirs, since dashboards may use them.
+
+| was | is |
+| --- | --- |
+| Draft | Speculative read |
+| Census, of subscribers | Lookup, and the counts that it gives |
+| Briefing | A script's inputs |
+| Usual questions | Predictions |
+| Rests, laps | The throttle, and periods of catching up |
+| Witnesses, of a read | Voters |
+| Roaming read | Pattern read |
+
 ## Named hooks
 
 The simulators prove their own checks by breaking one rule at a time. Each breakage was a patch that matched exact source text, so the split would have broken about 50 of them, and any edit of such a line broke one.

@@ -85,7 +85,7 @@ func (h *Host) Submit(request *call.Request) {
 		r.awaitIndex(p)
 		return
 	}
-	if r.acceptsDraft(p) {
+	if r.acceptsSpeculation(p) {
 		return
 	}
 	why := r.admission.queueAhead(request)

@@ -23,7 +23,7 @@ type testNode struct {
 	inbox   []func() error
 }
 
-// newTestCluster returns a cluster whose primary knows the time, as it must to accept a draft, and that primary's partition.
+// newTestCluster returns a cluster whose primary knows the time, as it must to accept a speculation, and that primary's partition.
 func newTestCluster(t *testing.T) (*testCluster, *partition) {
 	c := &testCluster{t: t}
 	config := &clustermap.Partition{Changed: 1, Epoch: 1, Phase: clustermap.Active}

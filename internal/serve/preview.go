@@ -47,7 +47,7 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*partition,
 	}
 	h.prefetchForRequests(requests)
 	for _, request := range requests {
-		if !request.HasDraft() { // or else its payload and reply stay in the cache of its event loop
+		if !request.IsSpeculative() { // or else its payload and reply stay in the cache of its event loop
 			prefetchParts(request)
 		}
 	}
@@ -55,7 +55,7 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*partition,
 		if request.Write && i > 0 && request.Partition == requests[i-1].Partition {
 			continue // probably a hot key, and a write's members are fetched once it commits
 		}
-		if r := h.partition(request.Partition); r != nil && !request.HasDraft() && !request.AsksIndex && starts(r, request) {
+		if r := h.partition(request.Partition); r != nil && !request.IsSpeculative() && !request.AsksIndex && starts(r, request) {
 			h.upcoming = append(h.upcoming, call.Previewed{Partition: request.Partition, Call: h.callOf(request)})
 		}
 	}

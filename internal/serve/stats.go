@@ -11,8 +11,8 @@ import (
 // Stats are a Host's counters and gauges.
 type Stats struct {
 	replica.Stats
-	DraftsAccepted uint64
-	DraftsDropped  uint64
+	SpeculationsAccepted uint64
+	SpeculationsDropped  uint64
 	// TakesSwept were run with no word from their owners.
 	TakesSwept uint64
 	// BackupReads were answered as a backup.

@@ -54,7 +54,7 @@ func hotBoardCalls(random *rand.Rand) []string {
 }
 
 func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
-	const entries, readers, draftsInStep = 12_000, 2, 2
+	const entries, readers, speculationsInStep = 12_000, 2, 2
 	probes := []string{"ZRANK board " + playerName(1), "ZRANGE board 2500 2503 WITHSCORES"}
 	plain, shared, random := newHotBoard(t), newHotBoard(t), rand.New(rand.NewPCG(*seedFlag, 1))
 	first := len(plain.log)
@@ -73,19 +73,19 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 		}
 	}
 
-	var applied, attempts, drafts atomic.Uint64
+	var applied, attempts, speculations atomic.Uint64
 	var ended atomic.Bool
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	defer ended.Store(true)
 	for range readers {
 		reading.Go(func() {
-			for d := shared.engine.NewDrafter(); !ended.Load(); attempts.Add(1) {
+			for d := shared.engine.NewSpeculator(); !ended.Load(); attempts.Add(1) {
 				before := clustermap.Seq(applied.Load())
-				replies, requests := draftsOf(d, startTime, probes...)
+				replies, requests := speculationsOf(d, startTime, probes...)
 				for i, request := range requests {
-					if at := request.Draft.At.Seq; at != 0 && !t.Failed() {
-						if drafts.Add(1); at < before || replies[i] != answers[at][i] {
+					if at := request.Speculation.At.Seq; at != 0 && !t.Failed() {
+						if speculations.Add(1); at < before || replies[i] != answers[at][i] {
 							t.Errorf("after entry %d, %s shows entry %d as %s, want %s", before, probes[i], at, replies[i], answers[at][i])
 						}
 					}
@@ -103,7 +103,7 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 		shared.share("{board}week")
 		shared.applyInRuns(plain.log[first+from:first+to], replies[from:to])
 		applied.Store(uint64(first + to))
-		for enough := attempts.Load() + uint64(random.IntN(draftsInStep*readers)); attempts.Load() < enough; {
+		for enough := attempts.Load() + uint64(random.IntN(speculationsInStep*readers)); attempts.Load() < enough; {
 			runtime.Gosched()
 		}
 	}
@@ -113,8 +113,8 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 		}
 	}
 	shared.expect("ZRANGE board 0 -1 WITHSCORES", plain.do("ZRANGE board 0 -1 WITHSCORES").String())
-	if drafts.Load() == 0 || plain.engine.Stats().Refusals == 0 {
-		t.Errorf("too little was covered: %d drafts, and %+v", drafts.Load(), plain.engine.Stats())
+	if speculations.Load() == 0 || plain.engine.Stats().Refusals == 0 {
+		t.Errorf("too little was covered: %d speculations, and %+v", speculations.Load(), plain.engine.Stats())
 	}
 }
 
@@ -159,7 +159,7 @@ func TestQueuedMoveIsSeenWhenItsBlockShutsReadersOutOfAnotherSet(t *testing.T) {
 			}
 			n.submitBlock(splitBlock("ZINCRBY board 9000 " + playerName(0) + "; " + other)...)
 			n.expect("ZREVRANK board "+playerName(0), ":0")
-			n.expectDraft(n.engine.NewDrafter(), "ZREVRANK board "+playerName(0), ":0")
+			n.expectSpeculation(n.engine.NewSpeculator(), "ZREVRANK board "+playerName(0), ":0")
 		})
 	}
 }

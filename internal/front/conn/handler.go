@@ -28,10 +28,10 @@ type Service struct {
 	Explain func(*Call) string
 	// Post runs a function soon, where a [call.Stream] may be used. It must not block.
 	Post func(func())
-	// NewDrafter, if set, returns a function that gives some of a batch's reads a [call.Draft]. Each event
+	// NewSpeculator, if set, returns a function that gives some of a batch's reads a [call.Speculation]. Each event
 	// loop gets one, and calls it before Submit while it has a thread of its own. It must not keep the slice.
-	NewDrafter func() func([]*call.Request)
-	// IsShared goes with NewDrafter. It reports whether some of a partition's reads can be drafted, and takes no lock.
+	NewSpeculator func() func([]*call.Request)
+	// IsShared goes with NewSpeculator. It reports whether some of a partition's reads can run speculatively, and takes no lock.
 	IsShared func(clustermap.PartitionID) bool
 }
 

@@ -7,8 +7,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// A backup's draft would be stale if it were made as its read arrives. So a worker keeps the reads of a shared
-// partition, asks the core for one read index on behalf of them all, and drafts them when that has been reached.
+// A backup's speculation would be stale if it were made as its read arrives. So a worker keeps the reads of a shared
+// partition, asks the core for one read index on behalf of them all, and runs them speculatively when that has been reached.
 
 // An indexQueue has a worker's requests to one partition while it awaits an index. All pass through it, to keep their order.
 type indexQueue struct {
@@ -46,7 +46,7 @@ func (w *worker) indexQueueFor(request *call.Request) *indexQueue {
 		return nil
 	}
 	q := w.indexQueues[request.Partition]
-	if q == nil && request.AtBackup && !request.Write && w.mayDraft(request.Partition) {
+	if q == nil && request.AtBackup && !request.Write && w.maySpeculate(request.Partition) {
 		if q, w.spareIndexQueue = w.spareIndexQueue, nil; q == nil {
 			q = new(indexQueue)
 		}
@@ -67,7 +67,7 @@ func (w *worker) indexReached(question *call.Request) {
 			request.Index = question.Index
 		}
 	}
-	w.draft(covered)
+	w.speculate(covered)
 	w.server.service.Submit(covered)
 	q.requests, q.covered = slices.Delete(q.requests, 0, q.covered), 0
 }

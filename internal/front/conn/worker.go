@@ -24,9 +24,9 @@ type worker struct {
 	counters *stats.Shard
 	mailbox  mailbox
 	loop     transport.Loop // nil under the portable transport
-	// draft, if set, is shown each batch before it is submitted.
-	draft    func([]*call.Request)
-	mayDraft func(clustermap.PartitionID) bool
+	// speculate, if set, is shown each batch before it is submitted.
+	speculate    func([]*call.Request)
+	maySpeculate func(clustermap.PartitionID) bool
 
 	indexQueues     map[clustermap.PartitionID]*indexQueue
 	spareIndexQueue *indexQueue
@@ -58,21 +58,21 @@ func (s *Server) newWorker(thread transport.Thread) transport.Worker {
 	if w.loop != nil && s.config.Host != nil { // which may run all the loops on one thread
 		w.strain.splitBy = s.config.Loops / 2
 	}
-	if w.loop != nil && s.service.NewDrafter != nil {
-		w.startDrafting()
+	if w.loop != nil && s.service.NewSpeculator != nil {
+		w.startSpeculating()
 	}
 	return w
 }
 
-// startDrafting has the worker draft replies, except on the host's goroutine, where that would spare the host nothing.
-func (w *worker) startDrafting() {
-	draft := w.server.service.NewDrafter()
-	w.mayDraft = func(partition clustermap.PartitionID) bool {
+// startSpeculating has the worker run reads speculatively, except on the host's goroutine, where that would spare the host nothing.
+func (w *worker) startSpeculating() {
+	speculate := w.server.service.NewSpeculator()
+	w.maySpeculate = func(partition clustermap.PartitionID) bool {
 		return !w.loop.IsInline() && w.server.service.IsShared(partition)
 	}
-	w.draft = func(batch []*call.Request) {
+	w.speculate = func(batch []*call.Request) {
 		if !w.loop.IsInline() {
-			draft(batch)
+			speculate(batch)
 		}
 	}
 }
@@ -152,12 +152,12 @@ func (w *worker) add(request *call.Request) {
 }
 
 func (w *worker) submit() {
-	if w.draft != nil {
+	if w.speculate != nil {
 		w.batch = w.divertToIndexQueues(w.batch)
 	}
 	if len(w.batch) > 0 {
-		if w.draft != nil {
-			w.draft(w.batch)
+		if w.speculate != nil {
+			w.speculate(w.batch)
 		}
 		w.server.service.Submit(w.batch)
 		clear(w.batch)

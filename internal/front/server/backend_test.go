@@ -84,7 +84,7 @@ func (*fakeBackend) Conclude(twophase.Step) {}
 
 func (*fakeBackend) IsShared(clustermap.PartitionID) bool { return false }
 
-func (*fakeBackend) NewDrafter() func([]*call.Request) { return func([]*call.Request) {} }
+func (*fakeBackend) NewSpeculator() func([]*call.Request) { return func([]*call.Request) {} }
 
 func (b *fakeBackend) Self() clustermap.NodeID { return 1 }
 func (b *fakeBackend) Figures() Figures        { return Figures{Keys: 3, Extra: []Figure{{"primaries", 100}}} }

@@ -22,8 +22,8 @@ type Backend interface {
 	// Submit takes requests in order, and must not keep the slice. Each comes back
 	// exactly once through [conn.Finish], perhaps before Submit returns. It never waits.
 	Submit(requests []*call.Request)
-	// NewDrafter is [conn.Service.NewDrafter].
-	NewDrafter() func([]*call.Request)
+	// NewSpeculator is [conn.Service.NewSpeculator].
+	NewSpeculator() func([]*call.Request)
 	// IsShared is [conn.Service.IsShared].
 	IsShared(partition clustermap.PartitionID) bool
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
@@ -80,8 +80,8 @@ func New(config conn.Config, backend Backend) *Server {
 		Explain: s.explain,
 		Post:    backend.Post,
 
-		NewDrafter: backend.NewDrafter,
-		IsShared:   backend.IsShared,
+		NewSpeculator: backend.NewSpeculator,
+		IsShared:      backend.IsShared,
 	})
 	return s
 }

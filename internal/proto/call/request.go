@@ -77,9 +77,9 @@ type Request struct {
 	Ran time.Duration
 	// Reply is set when Outcome is Done. Its Body is appended to, so a reused
 	// Request can bring an empty buffer.
-	Reply Reply
-	Draft Draft
-	Index ReadIndex
+	Reply       Reply
+	Speculation Speculation
+	Index       ReadIndex
 	// MovedTo is set when Outcome is Moved.
 	MovedTo clustermap.NodeID
 }

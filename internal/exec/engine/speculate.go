@@ -13,24 +13,24 @@ import (
 )
 
 const (
-	// A partition's writes wait while a drafter takes a step. That is so many reads, or fewer once they have taken so long.
+	// A partition's writes wait while a speculator takes a step. That is so many reads, or fewer once they have taken so long.
 	stepReads, stepTime = 16, 30 * time.Microsecond
-	// longestDraft is how long a read may run before it is left to the core.
-	longestDraft = 64 * time.Microsecond
-	// writePatience is how long a drafter waits for a write, or a run of writes. A longer one has probably paused.
+	// longestSpeculation is how long a read may run before it is left to the core.
+	longestSpeculation = 64 * time.Microsecond
+	// writePatience is how long a speculator waits for a write, or a run of writes. A longer one has probably paused.
 	writePatience = 500 * time.Microsecond
-	// draftLife is the milliseconds for which the core may accept a draft. It reads a key that expires within them itself.
-	draftLife = 250
+	// speculationLife is the milliseconds for which the core may accept a speculation. It reads a key that expires within them itself.
+	speculationLife = 250
 )
 
-// Share lets drafters read the key of a call, if it is a call that they take. See values.Partition.Share.
+// Share lets speculators read the key of a call, if it is a call that they take. See values.Partition.Share.
 func (e *Engine) Share(id clustermap.PartitionID, c *command.Call) {
 	if isSimpleRead(c) {
 		e.store.Partition(id).Share(c.Commands[0].Key)
 	}
 }
 
-// IsShared reports whether drafters can read some of a partition's keys. Any goroutine may call it.
+// IsShared reports whether speculators can read some of a partition's keys. Any goroutine may call it.
 func (e *Engine) IsShared(id clustermap.PartitionID) bool { return e.store.IsShared(id) }
 
 func isSimpleRead(c *command.Call) bool {
@@ -42,13 +42,13 @@ func isSimpleRead(c *command.Call) bool {
 	return cmd.Spec.Is(command.Read) && hasOneKey && !seesAnyKey(cmd)
 }
 
-// A Drafter runs simple reads of shared keys outside the core, for one goroutine. It is an engine of
+// A Speculator runs simple reads of shared keys outside the core, for one goroutine. It is an engine of
 // its own over a mirror of the store, so a read meets the same handler, limits and locks as on the core.
-type Drafter struct {
+type Speculator struct {
 	mirror    *values.Mirror
 	execution *execution
 	now       int64
-	// stopped is the connection of the latest request left to the core. Drafts behind that would seldom be accepted.
+	// stopped is the connection of the latest request left to the core. Speculations behind that would seldom be accepted.
 	stopped uint64
 
 	// step has the reads that are to run together, all of one partition, and calls their decodings.
@@ -57,15 +57,15 @@ type Drafter struct {
 	accesses []values.Access
 }
 
-// NewDrafter returns a drafter for the engine's store. Any goroutine may call it.
-func (e *Engine) NewDrafter() *Drafter {
-	x := &execution{Engine: new(Engine), expiryMargin: draftLife}
+// NewSpeculator returns a speculator for the engine's store. Any goroutine may call it.
+func (e *Engine) NewSpeculator() *Speculator {
+	x := &execution{Engine: new(Engine), expiryMargin: speculationLife}
 	x.coroutine = coroutine.New(x.runTask)
-	return &Drafter{mirror: e.store.NewMirror(), execution: x}
+	return &Speculator{mirror: e.store.NewMirror(), execution: x}
 }
 
-// Draft gives a [call.Draft] to as many of some requests as it can. It takes the cluster's time.
-func (d *Drafter) Draft(requests []*call.Request, now int64) {
+// Speculate gives a [call.Speculation] to as many of some requests as it can. It takes the cluster's time.
+func (d *Speculator) Speculate(requests []*call.Request, now int64) {
 	d.now, d.stopped = now, 0
 	for _, request := range requests {
 		if !d.mirror.MayEnter(request.Partition) || d.followsCore(request) {
@@ -82,11 +82,11 @@ func (d *Drafter) Draft(requests []*call.Request, now int64) {
 	d.takeStep()
 }
 
-func (d *Drafter) followsCore(request *call.Request) bool {
+func (d *Speculator) followsCore(request *call.Request) bool {
 	return request.SeesEarlier() && request.Conn == d.stopped
 }
 
-func (d *Drafter) addToStep(request *call.Request) (added bool) {
+func (d *Speculator) addToStep(request *call.Request) (added bool) {
 	lacksIndex := request.AtBackup && request.Index.Ticket == 0
 	if request.Write || lacksIndex || len(request.Payload) > maxTriedPayload {
 		return false
@@ -101,7 +101,7 @@ func (d *Drafter) addToStep(request *call.Request) (added bool) {
 	return true
 }
 
-func (d *Drafter) takeStep() {
+func (d *Speculator) takeStep() {
 	for next := 0; next < len(d.step) && d.mirror.Enter(d.step[0].Partition, writePatience); {
 		next = d.runFrom(next)
 	}
@@ -110,7 +110,7 @@ func (d *Drafter) takeStep() {
 }
 
 // runFrom runs reads in the mirror for stepTime, leaves it, and returns the index of the next.
-func (d *Drafter) runFrom(first int) (next int) {
+func (d *Speculator) runFrom(first int) (next int) {
 	defer d.mirror.Leave()
 	defer survivePanic(d.mirror.ID(), func() { next = len(d.step) })
 	if first == 0 && len(d.step) > 1 {
@@ -120,7 +120,7 @@ func (d *Drafter) runFrom(first int) (next int) {
 	for next = first; next < len(d.step) && used < stepTime; next++ {
 		if request := d.step[next]; !d.followsCore(request) {
 			used += d.run(request, &d.calls[next])
-			if !request.HasDraft() {
+			if !request.IsSpeculative() {
 				d.stopped = request.Conn
 			}
 		}
@@ -128,7 +128,7 @@ func (d *Drafter) runFrom(first int) (next int) {
 	return next
 }
 
-func (d *Drafter) preview() {
+func (d *Speculator) preview() {
 	d.accesses = d.accesses[:0]
 	for i := range d.step {
 		cmd := &d.calls[i].Commands[0]
@@ -140,20 +140,20 @@ func (d *Drafter) preview() {
 	}
 }
 
-// run drafts one read, unless anything about it is unusual. Even an error is left to the core, where it may hold back other requests.
-func (d *Drafter) run(request *call.Request, c *call.Call) time.Duration {
+// run runs one read, unless anything about it is unusual. Even an error is left to the core, where it may hold back other requests.
+func (d *Speculator) run(request *call.Request, c *call.Call) time.Duration {
 	x, p := d.execution, d.mirror.Partition
 	if c.Level > p.Settings().Level || !d.mirror.Show(c.Commands[0].Key) {
 		return 0
 	}
 	reply, buffer := &request.Reply, request.Reply.Body
 	x.task = task{partition: p, call: c, reply: reply, entry: call.Entry{Time: cmp.Or(request.Index.Now, d.now)}}
-	finished, used := x.coroutine.Try(longestDraft)
+	finished, used := x.coroutine.Try(longestSpeculation)
 	progress, err := x.finish(true)
-	x.idle = x.idle[:0] // the drafter keeps its one execution
+	x.idle = x.idle[:0] // the speculator keeps its one execution
 	succeeded := finished && err == nil && progress == call.Finished && !resp.IsError(reply.Body)
-	if succeeded && reply.More == nil && len(reply.Body) <= call.MaxDraftBytes {
-		request.Draft = call.Draft{At: p.Applied(), Until: d.now + draftLife}
+	if succeeded && reply.More == nil && len(reply.Body) <= call.MaxSpeculativeBytes {
+		request.Speculation = call.Speculation{At: p.Applied(), Until: d.now + speculationLife}
 		request.Ran = used
 	} else {
 		reply.Discard()

@@ -29,28 +29,28 @@ func requestFor(args ...string) *call.Request {
 	return request
 }
 
-const noDraft = "no draft"
+const noSpeculation = "no speculation"
 
-// draftsOf has some lines drafted in one batch.
-func draftsOf(d *engine.Drafter, now int64, lines ...string) (replies []string, requests []*call.Request) {
+// speculationsOf has some lines run speculatively in one batch.
+func speculationsOf(d *engine.Speculator, now int64, lines ...string) (replies []string, requests []*call.Request) {
 	for _, line := range lines {
 		requests = append(requests, requestFor(strings.Fields(line)...))
 	}
-	d.Draft(requests, now)
+	d.Speculate(requests, now)
 	for _, request := range requests {
 		value, _ := resp.Decode(request.Reply.Body, resp.RESP3)
-		if request.HasDraft() || len(request.Reply.Body) > 0 {
+		if request.IsSpeculative() || len(request.Reply.Body) > 0 {
 			replies = append(replies, value.String())
 		} else {
-			replies = append(replies, noDraft)
+			replies = append(replies, noSpeculation)
 		}
 	}
 	return replies, requests
 }
 
-func (n *node) expectDraft(d *engine.Drafter, line, want string) {
+func (n *node) expectSpeculation(d *engine.Speculator, line, want string) {
 	n.t.Helper()
-	if got, _ := draftsOf(d, n.now, line); got[0] != want {
+	if got, _ := speculationsOf(d, n.now, line); got[0] != want {
 		n.t.Fatalf("%s\n got %s\nwant %s", line, got[0], want)
 	}
 }
@@ -60,11 +60,11 @@ func (n *node) fillSharedBoard(members int) {
 	n.share("board")
 }
 
-func TestDraftsAreWhatTheCoreWouldAnswer(t *testing.T) {
+func TestSpeculationsAreWhatTheCoreWouldAnswer(t *testing.T) {
 	for _, packing := range []values.Packing{{}, {Elements: 2}} {
 		n := newNode(t, engine.Options{Packing: packing})
-		d, g := n.engine.NewDrafter(), newGenerator(*seedFlag, 120, func(*command.Spec) bool { return true })
-		drafted := map[string]bool{}
+		d, g := n.engine.NewSpeculator(), newGenerator(*seedFlag, 120, func(*command.Spec) bool { return true })
+		speculative := map[string]bool{}
 		for step := range 6000 {
 			n.now += int64(g.IntN(400))
 			if step%20 == 0 {
@@ -76,112 +76,112 @@ func TestDraftsAreWhatTheCoreWouldAnswer(t *testing.T) {
 				n.share(args[1])
 			}
 			request := requestFor(args...)
-			d.Draft([]*call.Request{request}, n.now)
+			d.Speculate([]*call.Request{request}, n.now)
 			cmd, _ := parse(args)
-			if !request.HasDraft() || cmd.Spec.Selects == command.RandomElements {
+			if !request.IsSpeculative() || cmd.Spec.Selects == command.RandomElements {
 				n.call(args...)
 				continue
 			}
-			drafted[cmd.Spec.Name] = true
+			speculative[cmd.Spec.Name] = true
 			if want := n.submit(request.Payload, false).Body; !bytes.Equal(request.Reply.Body, want) {
-				t.Fatalf("seed %d, step %d: %q\n draft: %q\n  core: %q", *seedFlag, step, args, request.Reply.Body, want)
+				t.Fatalf("seed %d, step %d: %q\n speculation: %q\n  core: %q", *seedFlag, step, args, request.Reply.Body, want)
 			}
 		}
-		if len(drafted) < 30 {
-			t.Errorf("only these commands were drafted: %v", drafted)
+		if len(speculative) < 30 {
+			t.Errorf("only these commands ran speculatively: %v", speculative)
 		}
 	}
 }
 
 func TestUnusualReadsAreLeftToTheCore(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	d := n.engine.NewDrafter()
+	d := n.engine.NewSpeculator()
 	n.fillSharedBoard(5000)
 	n.expect("SET {board}cold 1", "+OK")
 	for _, line := range []string{
 		"GET {board}cold", "GET board", "ZRANGE board 0 400", "ZRANGE board 0 2000", "ZRANGE board 0 -1",
 		"EXISTS board {board}cold", "SORT_RO board LIMIT 0 1 ALPHA", "ZINCRBY board 1 alice",
 	} {
-		n.expectDraft(d, line, noDraft)
-		n.expectDraft(d, "ZCARD board", ":5000")
+		n.expectSpeculation(d, line, noSpeculation)
+		n.expectSpeculation(d, "ZCARD board", ":5000")
 	}
 	n.changeSettings(func(s *clustermap.Settings) { s.CallBytes = 1 })
-	n.expectDraft(d, "ZCARD board", noDraft)
+	n.expectSpeculation(d, "ZCARD board", noSpeculation)
 }
 
 func TestKeyThatIsAboutToExpireIsLeftToTheCore(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	d := n.engine.NewDrafter()
+	d := n.engine.NewSpeculator()
 	n.expect("SET key value PX 10000", "+OK")
 	n.share("key")
 	for expiry := n.now + 10000; n.now <= expiry; n.now += 50 {
-		replies, requests := draftsOf(d, n.now, "PTTL key")
-		if left := expiry - n.now; requests[0].Draft.Until > expiry || left > 1000 && replies[0] != fmt.Sprint(":", left) {
-			t.Fatalf("with %d ms left, the draft is %s, and %+v", left, replies[0], requests[0].Draft)
+		replies, requests := speculationsOf(d, n.now, "PTTL key")
+		if left := expiry - n.now; requests[0].Speculation.Until > expiry || left > 1000 && replies[0] != fmt.Sprint(":", left) {
+			t.Fatalf("with %d ms left, the speculation is %s, and %+v", left, replies[0], requests[0].Speculation)
 		}
 	}
 }
 
 func TestLockedKeyIsLeftToTheCore(t *testing.T) {
 	n := newSteppingNode(t)
-	d := n.engine.NewDrafter()
+	d := n.engine.NewSpeculator()
 	n.expect("SET wallet 0", "+OK")
 	n.share("wallet")
 	a := n.attempt("match", "INCR board; SET wallet 1")
 	a.prepare("SET wallet 1", "agreed *[+OK]")
-	n.expectDraft(d, "GET wallet", noDraft)
+	n.expectSpeculation(d, "GET wallet", noSpeculation)
 	a.finish(true)
-	n.expectDraft(d, "GET wallet", `"1"`)
+	n.expectSpeculation(d, "GET wallet", `"1"`)
 }
 
 func TestKeyStaysSharedOnlyWhileItIsRenewed(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	d := n.engine.NewDrafter()
+	d := n.engine.NewSpeculator()
 	n.fillSharedBoard(1000)
 	n.onCore(n.engine.Store().UnshareIdle)
 	n.expect("DEL board", ":1")
-	n.expectDraft(d, "ZCARD board", ":0")
+	n.expectSpeculation(d, "ZCARD board", ":0")
 	n.onCore(n.engine.Store().UnshareIdle)
 	n.expect("ZADD board 1 alice", ":1")
-	n.expectDraft(d, "ZCARD board", noDraft)
+	n.expectSpeculation(d, "ZCARD board", noSpeculation)
 }
 
-func TestNoDraftShowsPartOfAPausedWrite(t *testing.T) {
+func TestNoSpeculationShowsPartOfAPausedWrite(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	d := n.engine.NewDrafter()
+	d := n.engine.NewSpeculator()
 	n.fillSharedBoard(5000)
 	pauses := 0
 	n.slice.Time, n.betweenSlices = 0, func() {
 		pauses++
-		if got, _ := draftsOf(d, n.now, "ZRANK board "+playerName(4000)); got[0] != noDraft && got[0] != ":4000" {
+		if got, _ := speculationsOf(d, n.now, "ZRANK board "+playerName(4000)); got[0] != noSpeculation && got[0] != ":4000" {
 			t.Errorf("at pause %d the rank is %s", pauses, got[0])
 		}
 	}
 	n.expect("ZREMRANGEBYRANK board 0 99", ":100")
-	n.expectDraft(d, "ZRANK board "+playerName(4000), ":3900")
+	n.expectSpeculation(d, "ZRANK board "+playerName(4000), ":3900")
 	if pauses == 0 {
 		t.Error("the write never paused")
 	}
 }
 
-// Each entry moves one member far away and then to its next rank, so a draft's position gives its only right answer.
-func TestDraftsBesideWritesShowExactlyTheirPosition(t *testing.T) {
-	const members, readers, leastDrafts = 2000, 3, 5000
+// Each entry moves one member far away and then to its next rank, so a speculation's position gives its only right answer.
+func TestSpeculationsBesideWritesShowExactlyTheirPosition(t *testing.T) {
+	const members, readers, leastSpeculations = 2000, 3, 5000
 	n := newNode(t, engine.Options{})
 	n.fillSharedBoard(members)
 	n.expect("ZADD board -0.5 climber", ":1")
 	first := clustermap.Seq(len(n.log))
-	var drafts atomic.Int64
+	var speculations atomic.Int64
 	var ended atomic.Bool
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	defer ended.Store(true)
 	for range readers {
 		reading.Go(func() {
-			for d := n.engine.NewDrafter(); !ended.Load(); {
-				replies, requests := draftsOf(d, startTime, "ZRANK board climber", "ZRANK board climber")
-				if at := requests[1].Draft.At.Seq; at != 0 {
-					drafts.Add(1)
+			for d := n.engine.NewSpeculator(); !ended.Load(); {
+				replies, requests := speculationsOf(d, startTime, "ZRANK board climber", "ZRANK board climber")
+				if at := requests[1].Speculation.At.Seq; at != 0 {
+					speculations.Add(1)
 					if want := fmt.Sprint(":", (at-first)%members); replies[1] != want {
 						t.Errorf("at entry %d the rank is %s, not %s", at, replies[1], want)
 						return
@@ -190,7 +190,7 @@ func TestDraftsBesideWritesShowExactlyTheirPosition(t *testing.T) {
 			}
 		})
 	}
-	for entry := 1; (entry < members || drafts.Load() < leastDrafts) && !t.Failed(); entry++ {
+	for entry := 1; (entry < members || speculations.Load() < leastSpeculations) && !t.Failed(); entry++ {
 		n.do(fmt.Sprint("ZADD board 1e9 climber; ZADD board ", float64(entry%members)-0.5, " climber"))
 	}
 }

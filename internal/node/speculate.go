@@ -7,12 +7,12 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// NewDrafter implements server.Backend.
-func (n *Node) NewDrafter() func([]*call.Request) {
-	drafter := n.engine.NewDrafter()
+// NewSpeculator implements server.Backend.
+func (n *Node) NewSpeculator() func([]*call.Request) {
+	speculator := n.engine.NewSpeculator()
 	return func(requests []*call.Request) {
 		if n.Time() != 0 {
-			drafter.Draft(requests, n.timeAtStart.Load()+time.Since(n.started).Milliseconds())
+			speculator.Speculate(requests, n.timeAtStart.Load()+time.Since(n.started).Milliseconds())
 		}
 	}
 }

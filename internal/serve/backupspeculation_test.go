@@ -6,13 +6,13 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-func TestBackupAcceptsOnlyADraftOfAStateThatThePrimaryHad(t *testing.T) {
+func TestBackupAcceptsOnlyASpeculationOfAStateThatThePrimaryHad(t *testing.T) {
 	const usual = "nothing happens"
 	for name, meanwhile := range map[string]func(*partition, *call.Request){
 		usual:                         func(*partition, *call.Request) {},
 		"it has no index":             func(_ *partition, q *call.Request) { q.Index = call.ReadIndex{} },
 		"it ran before its index":     func(_ *partition, q *call.Request) { q.Index.Seq++ },
-		"it ran ahead of the primary": func(_ *partition, q *call.Request) { q.Draft.At.Seq++ },
+		"it ran ahead of the primary": func(_ *partition, q *call.Request) { q.Speculation.At.Seq++ },
 		"its index is of old":         func(_ *partition, q *call.Request) { q.Index.Epoch-- },
 		"the copy is damaged":         func(r *partition, _ *call.Request) { r.host.Distrust(r.id) },
 		"its own read is held": func(r *partition, _ *call.Request) {
@@ -30,11 +30,11 @@ func TestBackupAcceptsOnlyADraftOfAStateThatThePrimaryHad(t *testing.T) {
 			if question.Outcome != call.Done {
 				t.Fatalf("the question's outcome is %d", question.Outcome)
 			}
-			request := draftedRead(r)
+			request := speculativeRead(r)
 			request.AtBackup, request.Index = true, question.Index
 			meanwhile(r, request)
 			r.host.Submit(request)
-			if accepted := string(request.Reply.Body) == draftedReply && request.Outcome == call.Done; accepted != (name == usual) {
+			if accepted := string(request.Reply.Body) == speculativeReply && request.Outcome == call.Done; accepted != (name == usual) {
 				t.Errorf("accepted is %t", accepted)
 			}
 		})

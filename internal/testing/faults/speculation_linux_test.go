@@ -48,9 +48,9 @@ func readThroughFailovers(t *testing.T, readOnly bool) {
 		_, backup, _ := r.replicas(board)
 		r.lead(board, backup)
 	}} {
-		old := r.awaitDrafts(&h)
+		old := r.awaitSpeculations(&h)
 		strike(old)
-		r.awaitDrafts(&h, old)
+		r.awaitSpeculations(&h, old)
 		r.undoFaults()
 	}
 	stop()
@@ -69,34 +69,34 @@ var (
 	scoreReads = [][]string{
 		{"ZREVRANK", board, leader, "WITHSCORE"}, {"ZSCORE", board, leader}, {"ZREVAROUND", board, leader, "0"}, {"ZREVRANGE", board, "0", "0", "WITHSCORES"},
 	}
-	draftsAccepted = regexp.MustCompile(`drafts_accepted_total:(\d+)`)
+	speculationsAccepted = regexp.MustCompile(`drafts_accepted_total:(\d+)`)
 )
 
-// awaitDrafts waits for a primary that is not deposed, and returns the primary once it has taken writes, and then answered reads from drafts.
-func (r *rig) awaitDrafts(h *scoreHistory, deposed ...*process) (primary *process) {
+// awaitSpeculations waits for a primary that is not deposed, and returns the primary once it has taken writes, and then answered reads from speculations.
+func (r *rig) awaitSpeculations(h *scoreHistory, deposed ...*process) (primary *process) {
 	r.t.Helper()
 	r.Primary(board, deposed...)
 	writes := h.acknowledged.Load()
 	r.await("writes are acknowledged", func() bool { return h.acknowledged.Load() >= writes+20 })
 	before := map[*process]int{}
-	r.await("drafts are accepted", func() bool {
+	r.await("speculations are accepted", func() bool {
 		primary = r.Primary(board)
-		drafter := primary
+		speculator := primary
 		if h.readOnly { // a deposed primary may still be listed
 			for _, name := range r.Locate(board).Backups {
 				if !slices.Contains(deposed, r.Node(name)) {
-					drafter = r.Node(name)
+					speculator = r.Node(name)
 				}
 			}
 		}
-		info, _ := ask(drafter, time.Second, "INFO", "everything")
-		match := draftsAccepted.FindSubmatch(info.Bytes)
+		info, _ := ask(speculator, time.Second, "INFO", "everything")
+		match := speculationsAccepted.FindSubmatch(info.Bytes)
 		if match == nil {
 			return false
 		}
 		count, _ := strconv.Atoi(string(match[1]))
-		before[drafter] = cmp.Or(before[drafter], count)
-		return count >= before[drafter]+2000
+		before[speculator] = cmp.Or(before[speculator], count)
+		return count >= before[speculator]+2000
 	})
 	return primary
 }

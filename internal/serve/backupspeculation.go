@@ -5,8 +5,8 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// This file lets a backup's socket threads draft its reads. A thread first asks to be told
-// when a read index has been reached, and the core then checks each draft against B1 and B3.
+// This file lets a backup's socket threads run its reads speculatively. A thread first asks to be told
+// when a read index has been reached, and the core then checks each speculation against B1 and B3.
 
 // awaitIndex takes a request that [call.Request.AsksIndex]. It is not held
 // like a client's, which would keep those that it covers out of sight through a failover.
@@ -45,10 +45,10 @@ func (r *partition) endIndexWaits() {
 	}
 }
 
-// isCurrentAtBackup is isCurrent for a draft that was made after a read index.
-func (r *partition) isCurrentAtBackup(p *pending, draft call.Draft) bool {
-	sameEpoch := p.Index.Epoch == r.Epoch() && draft.At.Epoch == r.Epoch()
-	wasPrimarysState := p.Index.Seq <= draft.At.Seq && draft.At.Seq <= r.Shown()
+// isCurrentAtBackup is isCurrent for a speculation that was made after a read index.
+func (r *partition) isCurrentAtBackup(p *pending, speculation call.Speculation) bool {
+	sameEpoch := p.Index.Epoch == r.Epoch() && speculation.At.Epoch == r.Epoch()
+	wasPrimarysState := p.Index.Seq <= speculation.At.Seq && speculation.At.Seq <= r.Shown()
 	followsFormerPrimarys := p.Behind && r.inflight.writes.Len()+r.inflight.reads.Len() > 0
 	return sameEpoch && wasPrimarysState && !followsFormerPrimarys && r.IsReadableBackup()
 }

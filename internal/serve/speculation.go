@@ -5,26 +5,27 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// This file decides whether the reply that a read has brought with it will do. See [call.Draft].
+// This file decides whether to accept the reply of a speculative read, which has run on a socket thread. See
+// [call.Speculation].
 //
 // The read ran after it arrived, on all the entries applied until then. If those include this epoch's marker, it saw
-// every acknowledged write unless a newer primary existed, which its confirmation rules out as for any read (R4).
+// every acknowledged write unless a newer primary existed. Its confirmation rules that out, as for any read (R4).
 
-// acceptsDraft has a request's draft confirmed, or else drops it. Other connections' held requests
-// and running calls are no obstacle, since a draft takes nothing that they wait for.
-func (r *partition) acceptsDraft(p pending) bool {
-	if !p.HasDraft() {
+// acceptsSpeculation has a request's speculation confirmed, or else drops it. Other connections' held requests
+// and running calls are no obstacle, since a speculation takes nothing that they wait for.
+func (r *partition) acceptsSpeculation(p pending) bool {
+	if !p.IsSpeculative() {
 		return false
 	}
-	draft := p.Draft
-	p.Draft = call.Draft{}
-	current := !p.AtBackup && r.isCurrent(draft) || p.AtBackup && r.isCurrentAtBackup(&p, draft)
-	if p.Abandoned.Load() || !current || p.SeesEarlier() && (r.overtakes(p.Conn, draft) || r.admission.followsHeldRun(&p)) {
+	speculation := p.Speculation
+	p.Speculation = call.Speculation{}
+	current := !p.AtBackup && r.isCurrent(speculation) || p.AtBackup && r.isCurrentAtBackup(&p, speculation)
+	if p.Abandoned.Load() || !current || p.SeesEarlier() && (r.overtakes(p.Conn, speculation) || r.admission.followsHeldRun(&p)) {
 		p.Reply.Discard()
-		r.host.stats.DraftsDropped++
+		r.host.stats.SpeculationsDropped++
 		return false
 	}
-	r.host.stats.DraftsAccepted++
+	r.host.stats.SpeculationsAccepted++
 	if p.AtBackup {
 		r.host.stats.BackupReads++
 		r.host.finish(p.Request, call.Done)
@@ -35,28 +36,28 @@ func (r *partition) acceptsDraft(p pending) bool {
 	return true
 }
 
-func (r *partition) isCurrent(draft call.Draft) bool {
+func (r *partition) isCurrent(speculation call.Speculation) bool {
 	if !r.Serving() || r.host.Map().Restore.UnderWay() {
 		return false
 	}
-	ranWhileServing := draft.At.Epoch == r.Epoch() && draft.At.Seq >= r.ServesFrom()
+	ranWhileServing := speculation.At.Epoch == r.Epoch() && speculation.At.Seq >= r.ServesFrom()
 	now := r.host.Now()
-	return ranWhileServing && now != 0 && now < draft.Until
+	return ranWhileServing && now != 0 && now < speculation.Until
 }
 
-// overtakes reports whether an earlier request of a connection has seen more than a draft, or may yet.
-func (r *partition) overtakes(conn uint64, draft call.Draft) bool {
+// overtakes reports whether an earlier request of a connection has seen more than a speculation, or may yet.
+func (r *partition) overtakes(conn uint64, speculation call.Speculation) bool {
 	if r.admission.held.flows[conn] != nil || r.inflight.runsRequest() && r.running.Conn == conn {
 		return true
 	}
 	if r.inflight.seen == nil {
 		r.inflight.seen = newSeenTable(r.End().Seq)
 	}
-	return draft.At.Seq < r.inflight.seen.by(conn)
+	return speculation.At.Seq < r.inflight.seen.by(conn)
 }
 
 // A seenTable has the latest entry that each connection's requests have seen on the core, or will see in the log.
-// Connections share its places, so it errs on the high side. A replica has one only while drafts come in pipelines.
+// Connections share its places, so it errs on the high side. A replica has one only while speculations come in pipelines.
 type seenTable [2048]clustermap.Seq
 
 // newSeenTable takes every connection to have seen the end of the log.
